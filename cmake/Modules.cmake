@@ -1,0 +1,35 @@
+# Adds every folder of `parent` that has a CMakeLists.txt.
+function(tessera_add_folders parent)
+  file(GLOB lists CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  foreach(list IN LISTS lists)
+    cmake_path(GET list PARENT_PATH folder)
+    add_subdirectory(${folder})
+  endforeach()
+endfunction()
+
+# tessera_module(NAME [USES module...] [LIBS library...] [PRIVATE_LIBS library...])
+# Builds the current folder as the library tessera_NAME.
+function(tessera_module name)
+  cmake_parse_arguments(arg "" "" "USES;LIBS;PRIVATE_LIBS" ${ARGN})
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  list(TRANSFORM arg_USES PREPEND tessera_)
+  add_library(tessera_${name} STATIC ${sources})
+  set_target_properties(tessera_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_compile_features(tessera_${name} PUBLIC cxx_std_20)
+  target_include_directories(tessera_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+  target_link_libraries(tessera_${name} PUBLIC ${arg_USES} ${arg_LIBS} PRIVATE ${arg_PRIVATE_LIBS})
+endfunction()
+
+# tessera_test(NAME [USES module...] [LIBS library...] [PROPERTIES key value...])
+# Builds the current folder as the GoogleTest program NAME_test.
+function(tessera_test name)
+  cmake_parse_arguments(arg "" "" "USES;LIBS;PROPERTIES" ${ARGN})
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  list(TRANSFORM arg_USES PREPEND tessera_)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE ${arg_USES} ${arg_LIBS} GTest::gtest_main)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
+                       DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600 ${arg_PROPERTIES})
+endfunction()

@@ -1,0 +1,231 @@
+// The one binary encoding, for the wire and for the disk. See docs/formats.md.
+//
+//   one-byte integers, bool     as they are
+//   wider unsigned integers     LEB128; signed ones are zigzagged first
+//   enums                       as their underlying type (the reader checks the range)
+//   strings, vectors, views     a count, then the items
+//   std::array                  the items
+//   std::optional, std::variant a tag byte, then the value
+//   structs with RawEncoding    their bytes, little-endian, without padding
+//   other aggregates            their fields, in order
+#pragma once
+
+#include <array>
+#include <bit>
+#include <boost/pfr/core.hpp>
+#include <cstring>
+#include <optional>
+#include <string>
+#include <type_traits>
+#include <variant>
+
+#include "tessera/base/bytes.h"
+
+namespace tessera {
+
+static_assert(std::endian::native == std::endian::little);
+
+namespace codec {
+
+template <class T>
+concept Raw = std::has_unique_object_representations_v<T> && requires {
+  typename T::RawEncoding;
+};
+template <class T>
+concept Blob = std::same_as<T, Bytes> || std::same_as<T, ByteView> ||
+    std::same_as<T, std::string> || std::same_as<T, std::string_view>;
+template <class T>
+concept List = !Blob<T> && requires(T list) {
+  list.emplace_back();
+};
+template <class T>
+concept Optional = std::same_as<T, std::optional<typename T::value_type>>;
+template <class T>
+concept Variant = requires(T variant) {
+  variant.valueless_by_exception();
+};
+template <class T>
+concept Array = requires(T array) {
+  array.fill(array[0]);
+};
+
+}  // namespace codec
+
+// Appends values to a buffer.
+class Writer {
+ public:
+  explicit Writer(Bytes& out) : out_(out) {}
+
+  template <class... T>
+  void put(const T&... values) {
+    (put_one(values), ...);
+  }
+
+ private:
+  void put_varint(uint64_t value) {
+    for (; value >= 0x80; value >>= 7) out_.push_back(static_cast<uint8_t>(value | 0x80));
+    out_.push_back(static_cast<uint8_t>(value));
+  }
+
+  void put_raw(const void* data, size_t size) {
+    append(out_, {static_cast<const uint8_t*>(data), size});
+  }
+
+  template <class T>
+  void put_one(const T& value) {
+    if constexpr (std::is_enum_v<T>) {
+      put_one(static_cast<std::underlying_type_t<T>>(value));
+    } else if constexpr (std::is_integral_v<T> && sizeof(T) == 1) {
+      out_.push_back(static_cast<uint8_t>(value));
+    } else if constexpr (std::is_unsigned_v<T>) {
+      put_varint(value);
+    } else if constexpr (std::is_integral_v<T>) {
+      put_varint((static_cast<uint64_t>(value) << 1) ^ (value < 0 ? ~uint64_t{0} : 0));
+    } else if constexpr (codec::Raw<T>) {
+      put_raw(&value, sizeof value);
+    } else if constexpr (codec::Blob<T>) {
+      put_varint(value.size());
+      put_raw(value.data(), value.size());
+    } else if constexpr (codec::List<T> || codec::Array<T>) {
+      if constexpr (codec::List<T>) put_varint(value.size());
+      for (const auto& item : value) put_one(item);
+    } else if constexpr (codec::Optional<T>) {
+      put_one(value.has_value());
+      if (value) put_one(*value);
+    } else if constexpr (codec::Variant<T>) {
+      put_one(static_cast<uint8_t>(value.index()));
+      std::visit([this](const auto& held) { this->put_one(held); }, value);
+    } else if constexpr (!std::is_empty_v<T>) {
+      boost::pfr::for_each_field(value, [this](const auto& field) { this->put_one(field); });
+    }
+  }
+
+  Bytes& out_;
+};
+
+// Reads values from untrusted bytes. After a failure it stays failed. Views point into the input.
+class Reader {
+ public:
+  explicit Reader(ByteView in) : in_(in) {}
+
+  template <class... T>
+  [[nodiscard]] bool get(T&... values) {
+    (get_one(values), ...);
+    return ok_;
+  }
+
+  [[nodiscard]] bool done() const { return ok_ && in_.empty(); }
+  [[nodiscard]] ByteView rest() const { return in_; }
+
+ private:
+  void fail() {
+    ok_ = false;
+    in_ = {};
+  }
+
+  ByteView take(uint64_t size) {
+    if (size > in_.size()) fail();
+    const ByteView taken = in_.first(ok_ ? size : 0);
+    in_ = in_.subspan(taken.size());
+    return taken;
+  }
+
+  uint64_t get_varint() {
+    uint64_t value = 0;
+    for (size_t i = 0; i < in_.size() && i < 10; ++i) {
+      value |= uint64_t{in_[i] & 0x7fU} << (7 * i);
+      if (in_[i] >= 0x80) continue;
+      if (i == 9 && in_[i] > 1) break;
+      in_ = in_.subspan(i + 1);
+      return value;
+    }
+    fail();
+    return 0;
+  }
+
+  template <class T>
+  void get_integer(T& value) {
+    if constexpr (sizeof(T) == 1) {
+      const ByteView byte = take(1);
+      if (std::same_as<T, bool> && ok_ && byte[0] > 1) fail();
+      value = ok_ ? static_cast<T>(byte[0]) : T{};
+    } else {
+      uint64_t wide = get_varint();
+      if constexpr (std::is_signed_v<T>) wide = (wide >> 1) ^ (0 - (wide & 1));
+      value = static_cast<T>(wide);
+      if (static_cast<uint64_t>(value) != wide) fail();
+    }
+  }
+
+  template <class T>
+  void get_blob(T& value) {
+    const ByteView bytes = take(get_varint());
+    if constexpr (std::same_as<T, Bytes>) {
+      value.assign(bytes.begin(), bytes.end());
+    } else if constexpr (std::same_as<T, ByteView>) {
+      value = bytes;
+    } else {
+      value = text_of(bytes);
+    }
+  }
+
+  template <class T, size_t... I>
+  void get_alternative(T& value, size_t tag, std::index_sequence<I...> /*all*/) {
+    if (!((tag == I && (get_one(value.template emplace<I>()), true)) || ...)) fail();
+  }
+
+  template <class T>
+  void get_one(T& value) {
+    if constexpr (std::is_enum_v<T>) {
+      std::underlying_type_t<T> number{};
+      get_integer(number);
+      value = static_cast<T>(number);
+    } else if constexpr (std::is_integral_v<T>) {
+      get_integer(value);
+    } else if constexpr (codec::Raw<T>) {
+      const ByteView bytes = take(sizeof value);
+      if (ok_) std::memcpy(&value, bytes.data(), sizeof value);
+    } else if constexpr (codec::Blob<T>) {
+      get_blob(value);
+    } else if constexpr (codec::List<T>) {
+      uint64_t count = get_varint();
+      if (count > in_.size()) fail();  // Every item takes a byte, so a lie allocates nothing.
+      value.clear();
+      for (; ok_ && count > 0; --count) get_one(value.emplace_back());
+    } else if constexpr (codec::Array<T>) {
+      for (auto& item : value) get_one(item);
+    } else if constexpr (codec::Optional<T>) {
+      bool present = false;
+      get_integer(present);
+      value.reset();
+      if (present) get_one(value.emplace());
+    } else if constexpr (codec::Variant<T>) {
+      uint8_t tag = 0;
+      get_integer(tag);
+      get_alternative(value, tag, std::make_index_sequence<std::variant_size_v<T>>());
+    } else if constexpr (!std::is_empty_v<T>) {
+      boost::pfr::for_each_field(value, [this](auto& field) { this->get_one(field); });
+    }
+  }
+
+  ByteView in_;
+  bool ok_ = true;
+};
+
+template <class... T>
+Bytes encode(const T&... values) {
+  Bytes out;
+  Writer(out).put(values...);
+  return out;
+}
+
+// Empty unless `in` is exactly one T.
+template <class T>
+std::optional<T> decode(ByteView in) {
+  T value{};
+  Reader reader(in);
+  if (!reader.get(value) || !reader.done()) return std::nullopt;
+  return value;
+}
+
+}  // namespace tessera

@@ -1,0 +1,12 @@
+#include "tessera/base/digest.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+namespace tessera {
+
+Digest digest_of(ByteView bytes, uint64_t seed) {
+  return {XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed)};
+}
+
+}  // namespace tessera

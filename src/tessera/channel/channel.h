@@ -1,0 +1,48 @@
+// A client's side of the protocol, for one group. Like a replica it has no sockets or clocks.
+#pragma once
+
+#include <memory>
+
+#include "tessera/channel/call.h"
+#include "tessera/ports/network.h"
+#include "tessera/ports/settings.h"
+
+namespace tessera::channel {
+
+struct Identity {
+  Run run;                       // Also seeds the channel's randomness.
+  Uid client;                    // The `client` of most request IDs. Others cost 16 bytes more.
+  KeyKind key = KeyKind::kSale;  // kSale or kOperator.
+};
+
+struct Traffic {
+  uint64_t bodies = 0;
+  uint64_t bodies_resent = 0;  // Sent again, to any replica, or packed again in a new body.
+  uint64_t bodies_thinned = 0;
+  uint64_t probes = 0;
+  uint64_t bytes = 0;        // Over all receivers.
+  uint64_t extra_bytes = 0;  // The part of `bytes` in probes and in bodies sent again.
+};
+
+// One thread drives it. Each turn: any submits and datagrams, then poll.
+class Channel {
+ public:
+  Channel(const Identity& identity, const Settings& settings, std::vector<Address> replicas,
+          Network& network);
+  ~Channel();
+
+  void submit(Call call, Instant now);
+  void on_datagram(const Datagram& datagram, Instant now);
+  // Sends what is due. Returns when to poll again if nothing happens, or kNever when idle.
+  Instant poll(Instant now);
+  // Ends every open call with kClosed.
+  void close();
+
+  [[nodiscard]] const Traffic& traffic() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tessera::channel

@@ -1,0 +1,54 @@
+// Everything that can be tuned, with the reason for each default.
+#pragma once
+
+#include "tessera/base/bytes.h"
+#include "tessera/base/time.h"
+
+namespace tessera {
+
+// How many replicas log a payload that is not replicated state.
+enum class Copies : uint8_t {
+  kAuto,      // All while there is room, a rotating majority under pressure.
+  kAll,       // Always all.
+  kMajority,  // Always a rotating majority.
+};
+
+enum class Spread : uint8_t {
+  kMulticast,  // Clients send bodies to every replica, and all replicas reply.
+  kLeader,     // The benchmarks' control: the leader receives, forwards and answers everything.
+};
+
+// Shared by a cluster's replicas and clients.
+struct Settings {
+  // The largest UDP payload. Hosts lower it to what the path's MTU carries.
+  size_t max_datagram_bytes = 65507;
+  Copies copies = Copies::kAuto;
+  Spread spread = Spread::kMulticast;
+
+  // Ten missed heartbeats start an election, which keeps a failover under 400 ms.
+  Duration heartbeat = 25ms;
+  Duration election_timeout = 250ms;
+  // Under load the leader cuts entries no more often than this, to save datagrams.
+  Duration entry_gap = 300us;
+  // The most entries that one replier may owe.
+  size_t reply_queue_bound = 64;
+  // Under load a client sends a group bodies no more often than this share of the round trip.
+  size_t batch_percent_of_round_trip = 25;
+  // With Copies::kAuto, a group that takes in more than this asks clients for fewer copies.
+  size_t thin_above_bytes_per_s = 120 * kMiB;
+
+  // Bodies that no entry names yet. Past half of it, only bodies with a purchase are let in.
+  size_t pool_bytes = 256 * kMiB;
+  // Applied entries stay in memory up to this, for replicas that fell behind.
+  size_t retained_bytes = 256 * kMiB;
+  // The log on disk. A checkpoint starts when half is used.
+  size_t log_bytes = 1024 * kMiB;
+
+  size_t receive_slots = 8;
+  // What one slot holds. All slots together must cover a round trip at full speed.
+  size_t transfer_chunk_bytes = 256 * kKiB;
+  // A replica this many entries behind the commit fetches them in bulk.
+  size_t catch_up_entries = 512;
+};
+
+}  // namespace tessera

@@ -1,0 +1,83 @@
+// One replica's whole protocol: events go in, effects come out through the ports.
+#pragma once
+
+#include <memory>
+
+#include "tessera/ports/counters.h"
+#include "tessera/ports/log.h"
+#include "tessera/ports/machine.h"
+#include "tessera/ports/network.h"
+#include "tessera/ports/observer.h"
+#include "tessera/ports/settings.h"
+#include "tessera/replica/recovery.h"
+
+namespace tessera::replica {
+
+struct Identity {
+  ReplicaId id = 0;
+  Incarnation incarnation = Incarnation::kNone;
+  Address address;
+  Run run;  // Also seeds the replica's randomness.
+};
+
+struct Ports {
+  Network& network;
+  Log& log;
+  Machine& machine;
+  Snapshots& snapshots;
+  Observer& observer;
+};
+
+struct Report {
+  Role role = Role::kLearner;
+  Term term{};
+  ReplicaId leader = kNoReplica;
+  bool ready = false;  // It votes, is caught up, and hears a leader.
+  bool catching_up = false;
+  Index first{};  // The oldest entry in memory.
+  Index last{};
+  Index synced{};
+  Index commit{};
+  Index applied{};
+  Index checkpoint{};
+  Membership membership;
+  uint64_t pool_bytes = 0;
+  uint64_t replies_owed = 0;
+  std::vector<ReplicaId> slot_sources;  // The sender of each receive slot in use.
+  Counters counters;
+};
+
+// One thread drives it. Each turn: set_time, then any events and completions, then poll.
+class Replica {
+ public:
+  Replica(const Identity& identity, const Settings& settings, Ports ports, Recovery recovery,
+          Instant now);
+  ~Replica();
+
+  void set_time(Instant now, UnixMs wall_clock);
+  void on_datagram(const Datagram& datagram);
+  // Every record up to this one is durable.
+  void on_synced(WriteId write);
+  // Does what the turn's events made due. Returns when to poll again if nothing happens.
+  Instant poll();
+
+  // Passes leadership to `to`, or to the best follower for kNoReplica. False unless it leads.
+  bool hand_over(ReplicaId to);
+  // Moves a place to a new machine, which then joins by itself. False unless it leads, no other
+  // change is under way, and `id` is another replica.
+  bool replace(ReplicaId id, Address address);
+  // Starts to give up leadership and reply duty, before a planned stop.
+  void drain();
+  [[nodiscard]] bool drained() const;
+  // Calls `durable` once a checkpoint covers everything that is committed here now.
+  void checkpoint(std::function<void()> durable);
+
+  [[nodiscard]] Report report() const;
+  [[nodiscard]] bool leads() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tessera::replica

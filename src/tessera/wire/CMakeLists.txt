@@ -1,0 +1,1 @@
+tessera_module(wire USES base PRIVATE_LIBS PkgConfig::zstd)

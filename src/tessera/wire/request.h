@@ -1,0 +1,35 @@
+// A request as replication sees it: who may retry it, and opaque bytes.
+#pragma once
+
+#include "tessera/base/digest.h"
+#include "tessera/wire/ids.h"
+
+namespace tessera {
+
+// Unique within a scope. Clients count from 1, per scope. Counter 0 is a free-form key: `client`
+// is the key's hash, and makes that one request.
+struct RequestId {
+  Uid client;
+  uint64_t counter = 0;
+  auto operator<=>(const RequestId&) const = default;
+};
+
+enum class RequestKind : uint8_t {
+  kRead,         // Has no ID, and runs on one replica.
+  kWrite,        // Its payload is logged, but the service sees only the digest.
+  kKeptPayload,  // A write whose payload is replicated state, such as a purchase.
+};
+
+// The views last for the call that receives the request.
+struct Request {
+  RequestKind kind = RequestKind::kRead;
+  bool from_operator = false;  // Its body was sealed with the operator's key.
+  uint64_t scope = 0;          // The event.
+  RequestId id;
+  ByteView command;
+  uint32_t payload_size = 0;
+  Digest payload_digest;  // digest_of(payload), or zero for an empty payload.
+  ByteView payload;       // Set for kKeptPayload only.
+};
+
+}  // namespace tessera
