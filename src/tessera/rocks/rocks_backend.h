@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+
+#include "tessera/store/backend.h"
+
+namespace tessera::store {
+
+struct RocksOptions {
+  // Filled as it is used, so an idle replica pays nothing for it.
+  size_t cache_bytes = 128 * kMiB;
+  // Reads every file and checks its checksum at open. Otherwise damage shows when it is read.
+  bool verify_at_open = true;
+  // For power-cut tests: file contents stay in the process until synced, so kill -9 loses them.
+  bool hold_unsynced_writes = false;
+};
+
+// Opens the checkpoints in `directory`, which is this backend's alone, or starts empty if it is
+// absent or empty. Discards what was staged. Throws Damaged or DiskError.
+std::shared_ptr<Backend> open_rocks_backend(const std::filesystem::path& directory,
+                                            const RocksOptions& options = {});
+
+}  // namespace tessera::store

@@ -1,0 +1,50 @@
+// The replicated state machine: the inventory behind an exactly-once layer.
+//
+// A host implements ports/machine.h with this class and its backend:
+//
+//   at start            backend->meta(), then TicketService(backend)
+//   checkpoint          freeze(meta) on the apply thread, then the job on another
+//   open, read, close   backend->export_newest(), Export::read, dropping the Export
+//   stage, discard      backend->stage, backend->discard_staged
+//   install             install(snapshot) on the apply thread, after the last stage has returned
+#pragma once
+
+#include <memory>
+
+#include "tessera/base/digest.h"
+#include "tessera/ports/service.h"
+#include "tessera/store/backend.h"
+
+namespace tessera::service {
+
+// One thread at a time calls it. Every call, job and LateAnswer may throw store::Damaged or
+// store::DiskError, after which the service must not be used.
+class TicketService final : public Service {
+ public:
+  // Loads the backend's newest durable checkpoint.
+  TicketService(std::shared_ptr<store::Backend> backend, GroupId group);
+  ~TicketService() override;
+
+  void begin_entry(Index index, UnixMs time) override;
+  void write(const Request& request, Stamp stamp, AnswerSink& sink) override;
+  void read(const Request& request, Stamp stamp, AnswerSink& sink) override;
+
+  // Call between entries, once the last job has returned. The job makes the state as of now
+  // durable, atomically with `meta`, while later entries are applied. It may outlive the service.
+  [[nodiscard]] store::CheckpointJob freeze(Bytes meta);
+  // Replaces the state with the backend's staged files, or returns false if they are damaged and
+  // keeps it. It waits for the disk. No checkpoint's job may be pending.
+  [[nodiscard]] bool install(const Snapshot& snapshot);
+
+  // Equal on all replicas that have applied the same entries, whatever their checkpoints,
+  // restarts and installs. Call between entries.
+  [[nodiscard]] Digest state_digest();
+
+ private:
+  struct Parts;
+  std::shared_ptr<store::Backend> backend_;
+  GroupId group_;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tessera::service

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "tessera/base/bytes.h"
+
+namespace tessera::store {
+
+// Names a kind of record. The inventory owns 0 to 127, results and the store the rest.
+using Table = uint8_t;
+
+// A key, or a prefix of keys. Keys sort by event, then table, then by their parts in turn.
+//
+//   Key::of_event(event, kOrders).add(order_number)
+class Key {
+ public:
+  static Key of_event(uint64_t event, Table table) { return whole_event(event).add_byte(table); }
+  // Outside every event, so drop_event leaves it: for a list of the events, say.
+  static Key global(Table table) { return Key().add_byte(0).add_byte(table); }
+  // The prefix of all that drop_event removes.
+  static Key whole_event(uint64_t event) { return Key().add_byte(1).add(event); }
+
+  // Eight bytes, big-endian, so that numbers sort in order.
+  Key& add(uint64_t number) {
+    const uint64_t big = __builtin_bswap64(number);
+    return add(ByteView(reinterpret_cast<const uint8_t*>(&big), sizeof big));
+  }
+  Key& add(ByteView bytes) {
+    bytes_.insert(bytes_.end(), bytes.begin(), bytes.end());
+    return *this;
+  }
+  Key& add_byte(uint8_t byte) {
+    bytes_.push_back(byte);
+    return *this;
+  }
+
+  [[nodiscard]] ByteView bytes() const { return {bytes_.data(), bytes_.size()}; }
+
+ private:
+  Key() = default;
+  absl::InlinedVector<uint8_t, 56> bytes_;
+};
+
+// Reads back a number that Key::add wrote at `offset`.
+inline uint64_t number_in(ByteView key, size_t offset = 0) {
+  uint64_t number = 0;
+  for (const uint8_t byte : key.subspan(offset, sizeof number)) number = number << 8 | byte;
+  return number;
+}
+
+}  // namespace tessera::store
