@@ -1,0 +1,1 @@
+tessera_module(storage USES ports PRIVATE_LIBS fmt::fmt Threads::Threads)

@@ -1,0 +1,85 @@
+// A replica's files, and the decision whether they can be trusted. A host starts like this:
+//
+//   DataDirectory directory(disk, options);
+//   for (;;) {
+//     open the service in directory.state_folder(), and make a Recovery from its checkpoint
+//     OpenedLog log = directory.open_log([&](auto... record) { return recovery.add(record...); });
+//     if (the service opened && log.parts && recovery.finish()) break;
+//     close the service and the log, then directory.rejoin(why);
+//   }
+//   ThreadedLog or SteppedLog takes log.parts; the replica takes directory.incarnation()
+#pragma once
+
+#include <functional>
+
+#include "tessera/ports/log.h"
+#include "tessera/storage/disk.h"
+#include "tessera/storage/identity.h"
+
+namespace tessera::storage {
+
+struct LogParts;
+
+// Takes one record, which lasts for the call. False means that it makes no sense.
+using RecordVisitor = std::function<bool(RecordKind kind, Index index, ByteView record)>;
+
+struct OpenedLog {
+  std::shared_ptr<LogParts> parts;  // Null if the log cannot be trusted.
+  std::string problem;              // Why not.
+  bool torn_tail = false;           // A write that was never reported was found cut short.
+};
+
+struct DirectoryOptions {
+  Path folder;
+  // Outside `folder`, so that it is not copied or rolled back with it. Replicas may share it.
+  Path marks_folder;
+  Owner owner;
+  // Settings::log_bytes. A few KiB work on a FakeDisk.
+  uint64_t log_bytes = 0;
+  // Never repeats itself, also across restarts.
+  std::function<uint64_t()> random;
+};
+
+// Makes the directory of a founding replica: one small file. Only a new cluster may do this.
+// Throws Refusal if the folder already belongs to a replica.
+void found(Disk& disk, const Path& folder, const Owner& owner);
+
+// Where a directory keeps the service's files. The service creates that folder.
+Path state_folder_of(const Path& folder);
+
+// Every call blocks, and may throw DiskError.
+class DataDirectory {
+ public:
+  // Creates the folders if need be and takes the lock. Rejoins at once if the directory is empty,
+  // or its identity or mark is damaged, missing or from another life. Throws Refusal, having
+  // changed nothing, if it is in use, another replica's, or in a newer format.
+  DataDirectory(Disk& disk, DirectoryOptions options);
+
+  [[nodiscard]] Incarnation incarnation() const { return identity_.incarnation; }
+  [[nodiscard]] Path state_folder() const { return state_folder_of(options_.folder); }
+  // Why this object last rejoined, or empty if it has not.
+  [[nodiscard]] const std::string& rejoin_reason() const { return rejoin_reason_; }
+
+  // Streams the records, oldest first, makes them durable, and lays out missing segments. If there
+  // is a problem, forget the records and rejoin. No earlier log may still be open.
+  OpenedLog open_log(const RecordVisitor& visit);
+
+  // Sets the log and the state aside and starts empty, as a new incarnation. Neither may be open.
+  // If it is cut short, the next start does it again.
+  void rejoin(std::string reason);
+  // Call once the group has admitted this incarnation. It may run beside an open log, on any
+  // thread.
+  void drop_set_aside();
+
+ private:
+  std::string find_reason_to_rejoin();
+  void begin_life();
+
+  Disk& disk_;
+  DirectoryOptions options_;
+  std::unique_ptr<Lock> lock_;
+  Identity identity_;
+  std::string rejoin_reason_;
+};
+
+}  // namespace tessera::storage

@@ -1,0 +1,68 @@
+// The little that storage needs from a file system.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <stdexcept>
+#include <string>
+
+#include "tessera/base/bytes.h"
+
+namespace tessera::storage {
+
+using Path = std::filesystem::path;
+
+// The disk failed or is full. Nothing is known about unsynced writes, so the replica must stop.
+class DiskError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Offsets, sizes and addresses are multiples of the disk's block. One thread at a time.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Returns how many bytes there were. Writes show for certain only once they are synced.
+  virtual size_t read(uint64_t offset, std::span<uint8_t> into) = 0;
+  // Until the next sync, a power cut may keep any part of it.
+  virtual void write(uint64_t offset, ByteView bytes) = 0;
+  virtual void sync() = 0;
+  [[nodiscard]] virtual uint64_t size() = 0;
+};
+
+// Held until it is destroyed, or the process ends.
+class Lock {
+ public:
+  virtual ~Lock() = default;
+};
+
+// Every call may block, and throws DiskError. A change of names is atomic, and durable once its
+// folders are synced.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  // A power of two. A write never harms a block that it does not touch.
+  [[nodiscard]] virtual size_t block_bytes() const = 0;
+
+  // The file must exist.
+  virtual std::unique_ptr<File> open(const Path& file) = 0;
+  // The file must not exist.
+  virtual std::unique_ptr<File> create(const Path& file) = 0;
+  // Null if someone else holds it.
+  virtual std::unique_ptr<Lock> lock(const Path& folder) = 0;
+
+  virtual bool exists(const Path& path) = 0;
+  // Names, sorted.
+  virtual std::vector<std::string> list(const Path& folder) = 0;
+  // The parent must exist, and the folder may.
+  virtual void make_folder(const Path& folder) = 0;
+  // Replaces a file at `to`.
+  virtual void rename(const Path& from, const Path& to) = 0;
+  // A file, a folder with all that is in it, or nothing.
+  virtual void remove(const Path& path) = 0;
+  virtual void sync_folder(const Path& folder) = 0;
+};
+
+}  // namespace tessera::storage
