@@ -1,0 +1,1 @@
+tessera_module(http USES base PRIVATE_LIBS OpenSSL::SSL Threads::Threads fmt::fmt)

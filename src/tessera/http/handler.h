@@ -1,0 +1,64 @@
+// What the server asks of an application, and what it offers in return.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <variant>
+
+#include "tessera/base/time.h"
+#include "tessera/http/message.h"
+
+namespace tessera::http {
+
+// One request that awaits its answer. Use it on its own thread only.
+class Exchange {
+ public:
+  virtual ~Exchange() = default;
+
+  virtual Request& request() = 0;
+  // Call either this or `open_stream`, once.
+  virtual void respond(Response response) = 0;
+
+  // Starts an answer that lasts until the last owner lets go of the exchange. `written` runs once
+  // the kernel has the bytes, and never if the peer has gone. One write at a time.
+  virtual void open_stream(Response head, std::function<void()> written) = 0;
+  virtual void write_stream(std::string text, std::function<void()> written) = 0;
+  [[nodiscard]] virtual bool is_open() const = 0;
+};
+
+// An alarm on a loop. Destroying it cancels it.
+class Alarm {
+ public:
+  virtual ~Alarm() = default;
+  // Rings at `when` or sooner: an earlier setting that has not rung yet stays.
+  virtual void ring_by(Instant when) = 0;
+};
+
+// One I/O thread. Every callback but `work` runs on it.
+class Loop {
+ public:
+  virtual ~Loop() = default;
+
+  // Runs `task` after the work that is ready now. Any thread may call it.
+  virtual void post(std::function<void()> task) = 0;
+  virtual std::unique_ptr<Alarm> make_alarm(std::function<void()> ring) = 0;
+  // Calls `ready` whenever `fd` has input, for the life of the loop.
+  virtual void watch(int fd, std::function<void()> ready) = 0;
+  // Runs `work` on a background thread, so that it delays no other request, and then `then`.
+  virtual void offload(std::function<void()> work, std::function<void()> then) = 0;
+};
+
+Instant now();
+
+// Each I/O thread has its own.
+class Handler {
+ public:
+  virtual ~Handler() = default;
+
+  // Sees the head alone. Returns the most bytes of body to accept, or a refusal.
+  virtual std::variant<size_t, Response> admit(const Request& head) = 0;
+  virtual void handle(std::shared_ptr<Exchange> exchange) = 0;
+  virtual Response describe(Fault fault) = 0;
+};
+
+}  // namespace tessera::http

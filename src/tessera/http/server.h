@@ -1,0 +1,46 @@
+// An HTTP/1.1 server on Boost.Beast, with TLS, and with a bound on everything a peer can use up.
+#pragma once
+
+#include "tessera/base/bytes.h"
+#include "tessera/http/handler.h"
+
+namespace tessera::http {
+
+constexpr size_t kMaxHeadBytes = 8 * kKiB;
+// A large body earns this much more time than `request_timeout`.
+constexpr size_t kBodyBytesPerExtraSecond = 256 * kKiB;
+
+struct Limits {
+  size_t max_connections = 10'000;
+  // For a request from its first byte to its last, for a TLS handshake, and for a write.
+  Duration request_timeout = 10s;
+  Duration idle_timeout = 75s;  // Longer than the 60 s that load balancers usually keep.
+};
+
+struct ServerOptions {
+  std::string address = "127.0.0.1";
+  uint16_t port = 0;  // 0: any free port.
+  size_t threads = 1;
+  std::string certificate_file;  // PEM. With `key_file`, turns TLS on.
+  std::string key_file;
+  Limits limits;
+};
+
+using HandlerFactory = std::function<std::unique_ptr<Handler>(Loop&)>;
+
+class Server {
+ public:
+  // Listens and starts its threads. Throws std::runtime_error with a message for the operator.
+  Server(const ServerOptions& options, const HandlerFactory& make_handler);
+  // Stops accepting, ends streams, and waits for the requests in hand to be answered.
+  ~Server();
+
+  [[nodiscard]] uint16_t port() const;
+  [[nodiscard]] std::string url() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tessera::http
