@@ -1,0 +1,194 @@
+// Everything that can be asked of the inventory. docs/inventory.md has the rules. A command
+// travels as encode(Command), and its event is the request's scope. "Gives" names the result on
+// success; a refusal is a Status or a Conflict.
+#pragma once
+
+#include <variant>
+
+#include "tessera/api/manifest.h"
+#include "tessera/wire/request.h"
+
+namespace tessera::api {
+
+// ---- The sale ----
+
+// Gives Held.
+struct HoldSeats {
+  BuyerId buyer = 0;
+  SeatRuns seats;
+  Standing standing;
+};
+
+// Gives Held.
+struct HoldBest {
+  BuyerId buyer = 0;
+  uint16_t count = 0;
+  std::optional<uint16_t> section;
+  std::optional<uint16_t> tier;
+  bool allow_split = false;
+  Standing standing;
+};
+
+// Gives Held.
+struct HoldStanding {
+  BuyerId buyer = 0;
+  Standing standing;
+};
+
+// Asks for a deadline `for_ms` after the request's log time. Gives Extended.
+struct Extend {
+  HoldId hold;
+  uint64_t for_ms = 0;
+};
+
+// Gives Status::kOk.
+struct Release {
+  HoldId hold;
+  std::optional<Places> part;  // Absent: all of it.
+};
+
+// The request's payload is kept with the order. Gives Purchased.
+struct Purchase {
+  HoldId hold;
+  std::string reference;  // Unique in the event. May be empty, for none.
+};
+
+// Gives Refunded.
+struct Refund {
+  OrderId order = 0;
+  // Absent: all of it. Its standing count is the total to have been refunded, earlier refunds
+  // included, so that a repeat frees nothing more.
+  std::optional<Places> part;
+};
+
+// ---- Reads ----
+
+// Gives Availability.
+struct ReadAvailability {};
+// Gives SeatMap.
+struct ReadSeatMap {};
+// Gives PackedManifest.
+struct ReadManifest {};
+
+// Gives HoldInfo while the hold is live, and Purchased once it is an order.
+struct ReadHold {
+  HoldId hold;
+};
+
+// Gives Order, with its payload.
+struct ReadOrder {
+  OrderId order = 0;
+};
+
+// Gives Order, with its payload.
+struct FindOrder {
+  std::string reference;
+};
+
+// Gives BuyerInfo.
+struct ReadBuyer {
+  BuyerId buyer = 0;
+};
+
+// Gives ChangePage.
+struct ReadChanges {
+  Cursor after = 0;
+  uint32_t limit = kMaxItemsPerPage;
+};
+
+// ---- Operators only ----
+
+// The second step of creation, sent to the ID that ReserveEvent gave. Gives Status::kOk.
+struct CreateEvent {
+  Bytes packed_manifest;  // From pack().
+};
+
+// Gives Status::kOk, as do the next four.
+struct Block {
+  SeatRuns seats;
+  std::string reason;
+};
+struct Unblock {
+  SeatRuns seats;
+};
+struct Pause {};
+struct Resume {};
+struct Archive {};
+
+// Gives OrderPage.
+struct ExportOrders {
+  OrderId after = 0;
+  uint32_t limit = kMaxOrdersPerPage;
+  bool with_payloads = false;
+};
+
+// Gives BlockPage.
+struct ReadBlocks {
+  SeatNumber from = 0;
+};
+
+// ---- The catalogue: scope kCatalogue. Its writes are for operators only. ----
+
+// The first step of creation. Gives EventEntry.
+struct ReserveEvent {
+  std::string name;
+  Digest manifest;               // From manifest_digest().
+  uint64_t expected_demand = 0;  // In any unit that all events share. 0: no forecast.
+  std::optional<GroupId> group;
+  GroupId group_count = 1;
+};
+
+// Follows Archive, and gives the event's demand back to its group. Gives Status::kOk.
+struct RetireEvent {
+  EventId event = 0;
+};
+
+// Gives EventEntry.
+struct FindEvent {
+  std::string name;
+};
+
+// Gives EventPage.
+struct ListEvents {
+  EventId after = 0;
+  uint32_t limit = kMaxItemsPerPage;
+};
+
+// The order is the encoding, so new ones go last.
+using Command =
+    std::variant<HoldSeats, HoldBest, HoldStanding, Extend, Release, Purchase, Refund,
+                 ReadAvailability, ReadSeatMap, ReadManifest, ReadHold, ReadOrder, FindOrder,
+                 ReadBuyer, ReadChanges, CreateEvent, Block, Unblock, Pause, Resume, Archive,
+                 ExportOrders, ReadBlocks, ReserveEvent, RetireEvent, FindEvent, ListEvents>;
+
+template <class T, class... Set>
+concept OneOf = (std::same_as<T, Set> || ...);
+
+template <class T>
+concept ReadCommand =
+    OneOf<T, ReadAvailability, ReadSeatMap, ReadManifest, ReadHold, ReadOrder, FindOrder, ReadBuyer,
+          ReadChanges, ExportOrders, ReadBlocks, FindEvent, ListEvents>;
+template <class T>
+concept OperatorCommand = OneOf<T, CreateEvent, Block, Unblock, Pause, Resume, Archive,
+                                ExportOrders, ReadBlocks, ReserveEvent, RetireEvent>;
+template <class T>
+concept CatalogueCommand = OneOf<T, ReserveEvent, RetireEvent, FindEvent, ListEvents>;
+
+template <class T>
+constexpr RequestKind kKindOf = ReadCommand<T>              ? RequestKind::kRead
+                                : std::same_as<T, Purchase> ? RequestKind::kKeptPayload
+                                                            : RequestKind::kWrite;
+
+// The kind that the request must have.
+inline RequestKind kind_of(const Command& command) {
+  return std::visit([]<class T>(const T&) { return kKindOf<T>; }, command);
+}
+// Whether it goes first under overload.
+inline bool is_urgent(const Command& command) { return std::holds_alternative<Purchase>(command); }
+inline bool is_operator_only(const Command& command) {
+  return std::visit([]<class T>(const T&) { return OperatorCommand<T>; }, command);
+}
+// Such as "hold_best".
+std::string_view name_of(const Command& command);
+
+}  // namespace tessera::api

@@ -1,0 +1,189 @@
+// Everything that the inventory can answer. A result travels as encode(Result), and its log
+// position and log time travel beside it. A write's result is stored until its event is archived,
+// so those are kept small.
+#pragma once
+
+#include <string>
+#include <variant>
+
+#include "tessera/api/status.h"
+#include "tessera/api/types.h"
+#include "tessera/base/digest.h"
+
+namespace tessera::api {
+
+// A refusal, with Status::kConflict.
+struct Conflict {
+  SeatRuns seats;  // Every named seat that stood in the way.
+  bool operator==(const Conflict&) const = default;
+};
+
+struct Held {
+  HoldId hold;
+  Places places;
+  Money total = 0;
+  uint64_t expires_in_ms = 0;  // The deadline is the answer's log time plus this.
+  bool operator==(const Held&) const = default;
+};
+
+struct Extended {
+  uint64_t expires_in_ms = 0;  // As in Held.
+  bool operator==(const Extended&) const = default;
+};
+
+struct Purchased {
+  OrderId order = 0;
+  Money total = 0;
+  bool operator==(const Purchased&) const = default;
+};
+
+// What this request freed, which is nothing for a repeat.
+struct Refunded {
+  uint32_t places = 0;
+  Money amount = 0;
+  bool operator==(const Refunded&) const = default;
+};
+
+struct Counts {
+  uint32_t free = 0;
+  uint32_t held = 0;
+  uint32_t sold = 0;
+  uint32_t blocked = 0;
+  bool operator==(const Counts&) const = default;
+};
+
+enum class SaleState : uint8_t { kOpen, kNotOpen, kClosed, kPaused };
+
+// The lists follow the manifest's. Standing places count in `total`, `tiers` and `pools`.
+struct Availability {
+  SaleState sale = SaleState::kOpen;
+  Counts total;
+  std::vector<Counts> sections;
+  std::vector<Counts> tiers;
+  std::vector<Counts> pools;
+  bool operator==(const Availability&) const = default;
+};
+
+enum class SeatState : uint8_t { kFree, kHeld, kSold, kBlocked };
+
+struct SeatMap {
+  Cursor cursor = 0;  // ReadChanges after this gives exactly what the map lacks.
+  uint32_t seat_count = 0;
+  Bytes states;  // Two bits a seat, lowest bits first.
+  std::vector<Counts> pools;
+  bool operator==(const SeatMap&) const = default;
+};
+// The seat must be below the map's count.
+inline SeatState state_of(const SeatMap& map, SeatNumber seat) {
+  return static_cast<SeatState>(map.states[seat / 4] >> (seat % 4 * 2) & 3);
+}
+
+struct PackedManifest {
+  Bytes bytes;  // For unpack().
+  bool operator==(const PackedManifest&) const = default;
+};
+
+struct HoldInfo {
+  HoldId hold;
+  BuyerId buyer = 0;
+  Places places;
+  Money total = 0;
+  UnixMs deadline = 0;
+  bool operator==(const HoldInfo&) const = default;
+};
+
+struct Order {
+  OrderId id = 0;
+  BuyerId buyer = 0;
+  std::string reference;
+  UnixMs time = 0;
+  Places places;  // As sold. Refunds change neither this nor the total.
+  Money total = 0;
+  Places refunded;
+  Money refunded_total = 0;
+  Bytes payload;
+  bool operator==(const Order&) const = default;
+};
+
+// Both lists are newest first, and cut at kMaxItemsPerPage.
+struct BuyerInfo {
+  uint32_t places = 0;  // What counts against the limit.
+  std::vector<HoldInfo> holds;
+  std::vector<OrderId> orders;
+  bool operator==(const BuyerInfo&) const = default;
+};
+
+// Ascending. An empty page is the end.
+struct OrderPage {
+  std::vector<Order> orders;
+  bool operator==(const OrderPage&) const = default;
+};
+
+enum class ChangeKind : uint8_t {
+  kHeld,
+  kExtended,
+  kReleased,
+  kExpired,
+  kSold,
+  kRefunded,
+  kBlocked,
+  kUnblocked,
+  kPaused,
+  kResumed,
+};
+
+// It names no buyer and no hold ID, so a feed can be shown to anyone. Unused fields are zero.
+struct Change {
+  ChangeKind kind = ChangeKind::kHeld;
+  UnixMs time = 0;
+  Places places;             // Those whose state changed.
+  uint64_t hold_number = 0;  // Counts the event's holds from 1. For kHeld to kSold.
+  OrderId order = 0;         // For kSold and kRefunded.
+  UnixMs deadline = 0;       // For kHeld and kExtended.
+  bool operator==(const Change&) const = default;
+};
+
+struct ChangePage {
+  std::vector<Change> changes;
+  Cursor next = 0;  // The cursor asked for, plus the number of changes.
+  bool operator==(const ChangePage&) const = default;
+};
+
+struct BlockedRun {
+  SeatRun seats;
+  std::string reason;
+  bool operator==(const BlockedRun&) const = default;
+};
+
+// Ascending. An empty page is the end.
+struct BlockPage {
+  std::vector<BlockedRun> runs;
+  bool operator==(const BlockPage&) const = default;
+};
+
+struct EventEntry {
+  EventId event = 0;
+  std::string name;
+  Digest manifest;
+  uint64_t expected_demand = 0;
+  bool retired = false;
+  bool operator==(const EventEntry&) const = default;
+};
+
+// Oldest first. An empty page is the end.
+struct EventPage {
+  std::vector<EventEntry> events;
+  bool operator==(const EventPage&) const = default;
+};
+
+// The order is the encoding, so new ones go last.
+using Result = std::variant<Status, Conflict, Held, Extended, Purchased, Refunded, Availability,
+                            SeatMap, PackedManifest, HoldInfo, Order, BuyerInfo, OrderPage,
+                            ChangePage, BlockPage, EventEntry, EventPage>;
+
+inline Status status_of(const Result& result) {
+  if (const auto* status = std::get_if<Status>(&result)) return *status;
+  return std::holds_alternative<Conflict>(result) ? Status::kConflict : Status::kOk;
+}
+
+}  // namespace tessera::api

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "tessera/api/manifest.h"
+
+namespace tessera::api {
+
+struct SeatLabel {
+  std::string_view section;
+  std::string_view row;
+  std::string_view seat;
+  auto operator<=>(const SeatLabel&) const = default;
+};
+
+// Turns labels into seat numbers and back, on the caller's side. A manifest never changes, so one
+// ReadManifest serves for an event's whole life. Safe to share between threads.
+class SeatIndex {
+ public:
+  // The manifest must be valid.
+  explicit SeatIndex(Manifest manifest);
+  // A copy's views would point into the original.
+  SeatIndex(const SeatIndex&) = delete;
+  SeatIndex& operator=(const SeatIndex&) = delete;
+  SeatIndex(SeatIndex&&) = default;
+  SeatIndex& operator=(SeatIndex&&) = default;
+  ~SeatIndex() = default;
+
+  [[nodiscard]] const Manifest& manifest() const { return manifest_; }
+  [[nodiscard]] uint32_t seat_count() const { return by_label_.size(); }
+
+  [[nodiscard]] std::optional<SeatNumber> find(const SeatLabel& label) const;
+  [[nodiscard]] std::optional<uint16_t> find_section(std::string_view name) const;
+  [[nodiscard]] std::optional<uint16_t> find_tier(std::string_view name) const;
+  [[nodiscard]] std::optional<uint16_t> find_pool(std::string_view name) const;
+
+  // These need a seat below seat_count(). The views last as long as the index.
+  [[nodiscard]] SeatLabel label_of(SeatNumber seat) const;
+  [[nodiscard]] const Tier& tier_of(SeatNumber seat) const;
+
+ private:
+  struct RowStart {
+    SeatNumber first;
+    const Section* section;
+    const Row* row;
+  };
+  [[nodiscard]] const RowStart& row_of(SeatNumber seat) const;
+
+  Manifest manifest_;
+  std::vector<RowStart> rows_;
+  std::vector<SeatNumber> by_label_;
+};
+
+}  // namespace tessera::api
