@@ -1,1 +1,1 @@
-tessera_module(store USES ports LIBS PRIVATE_LIBS absl::flat_hash_map)
+tessera_module(store USES ports LIBS absl::btree)

@@ -14,6 +14,9 @@ using Table = uint8_t;
 //   Key::of_event(event, kOrders).add(order_number)
 class Key {
  public:
+  // The size of whole_event.
+  static constexpr size_t kEventBytes = 9;
+
   static Key of_event(uint64_t event, Table table) { return whole_event(event).add_byte(table); }
   // Outside every event, so drop_event leaves it: for a list of the events, say.
   static Key global(Table table) { return Key().add_byte(0).add_byte(table); }

@@ -53,6 +53,8 @@ class Store {
 
   // Everything written so far. Costs one allocation, or none if nothing changed since the last.
   [[nodiscard]] std::shared_ptr<const View> view();
+  // What the checkpoints whose jobs have returned hold. It is faster to read than view().
+  [[nodiscard]] const std::shared_ptr<const View>& durable_view();
 
   // Ends the open batch, in constant time. The last checkpoint's job must have returned.
   // `finish` runs first in the job, and may add writes that are too costly to prepare here. Those
@@ -61,7 +63,7 @@ class Store {
 
  private:
   struct Parts;
-  std::shared_ptr<Parts> parts_;
+  std::unique_ptr<Parts> parts_;
 };
 
 constexpr size_t kLargeValueBytes = 512;
