@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+
+#include "tessera/api/types.h"
+#include "tessera/ports/service.h"
+#include "tessera/store/store.h"
+
+namespace tessera::inventory {
+
+// One group's events, and in group 0 the catalogue. docs/inventory.md has the rules. It is
+// deterministic, belongs to one thread, and knows nothing of request IDs: every write that it is
+// given runs. A request's bytes are untrusted.
+class Inventory {
+ public:
+  // Loads what `store` holds, which waits for the disk and may throw store::Error. No later call
+  // does either. `secret` keys the hold IDs: it may have any length, must be the same on every
+  // replica of the group for good, and must not be known to buyers.
+  Inventory(store::Store& store, GroupId group, ByteView secret);
+  ~Inventory();
+
+  // Expires the holds that are due. Comes before each entry's requests, whose stamps have this
+  // time. Time never runs backwards.
+  void advance(UnixMs time);
+  // Appends an encoded api::Result to `result`. Archiving calls Store::drop_event.
+  void write(const Request& request, Stamp stamp, Bytes& result);
+  // Changes nothing that another replica would have to know.
+  void read(const Request& request, Stamp stamp, AnswerSink& sink);
+
+  // Puts whatever the store still lacks: one small page for each event changed since the last call.
+  // Call it just before Store::freeze.
+  void save();
+  // Of the whole state, so it takes about a millisecond for each large event. Equal on replicas
+  // that have applied the same entries, whenever they saved or restarted.
+  [[nodiscard]] Digest digest() const;
+
+  // Created in this group, and not archived.
+  [[nodiscard]] bool is_live(api::EventId event) const;
+  [[nodiscard]] bool is_archived(api::EventId event) const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tessera::inventory
