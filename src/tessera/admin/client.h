@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "tessera/admin/messages.h"
+#include "tessera/base/codec.h"
+#include "tessera/config/cluster.h"
+#include "tessera/config/keys.h"
+
+namespace tessera::admin {
+
+struct Target {
+  GroupId group = 0;
+  ReplicaId replica = 0;
+  auto operator<=>(const Target&) const = default;
+};
+
+// A value, or why there is none: the replica's refusal, or its silence.
+template <class T>
+struct Answered {
+  std::optional<T> value;
+  std::string error;
+};
+
+// Blocking calls with the operator's key, for one thread at a time. It sends again until the
+// timeout, and a replica acts on each call at most once.
+class Client {
+ public:
+  static constexpr Duration kDefaultTimeout = 1s;
+
+  Client(config::Cluster cluster, const config::Keys& keys);
+  ~Client();
+
+  template <class R>
+  Answered<typename R::Answer> call(Target target, const R& request,
+                                    Duration timeout = kDefaultTimeout) {
+    return std::move(call_all({target}, request, timeout).front());
+  }
+
+  // Asks all the targets at once, and answers in their order.
+  template <class R>
+  std::vector<Answered<typename R::Answer>> call_all(const std::vector<Target>& targets,
+                                                     const R& request,
+                                                     Duration timeout = kDefaultTimeout) {
+    std::vector<Answered<typename R::Answer>> answers;
+    for (Answered<Bytes>& raw : exchange(targets, request, timeout)) {
+      auto& answer = answers.emplace_back();
+      if (raw.value) answer.value = decode<typename R::Answer>(*raw.value);
+      if (!answer.value) answer.error = raw.value ? "malformed answer" : std::move(raw.error);
+    }
+    return answers;
+  }
+
+  // Waits until a replica leads the group, and a majority names it as the leader of its term.
+  std::optional<Target> find_leader(GroupId group, Duration timeout = kDefaultTimeout);
+
+  [[nodiscard]] std::vector<Target> targets(GroupId group) const;
+  [[nodiscard]] std::vector<Target> all_targets() const;
+  [[nodiscard]] const config::Cluster& cluster() const;
+
+ private:
+  std::vector<Answered<Bytes>> exchange(const std::vector<Target>& targets, const Request& request,
+                                        Duration timeout);
+
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tessera::admin

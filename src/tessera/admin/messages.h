@@ -1,0 +1,98 @@
+// What an operator can ask of one replica. Each request names the type of its answer.
+#pragma once
+
+#include <string>
+#include <variant>
+
+#include "tessera/base/digest.h"
+#include "tessera/replica/replica.h"
+
+// X(name, help). All count from the start of the process.
+#define TESSERA_HOST_COUNTERS(X)                                          \
+  X(cpu_us, "User and system CPU time")                                   \
+  X(peak_memory_bytes, "Peak resident memory")                            \
+  X(bytes_in, "Bytes received in datagrams")                              \
+  X(bytes_out, "Bytes sent in datagrams")                                 \
+  X(bytes_out_as_leader, "Bytes sent while leading")                      \
+  X(bytes_written, "Bytes written to the disk")                           \
+  X(datagrams_in, "Datagrams received")                                   \
+  X(datagrams_out, "Datagrams sent")                                      \
+  X(datagrams_rejected, "Datagrams that were malformed or not authentic") \
+  X(datagrams_overflowed, "Datagrams dropped by a full receive buffer")   \
+  X(datagrams_unsent, "Datagrams that the kernel refused to send")        \
+  X(datagrams_faulted, "Datagrams dropped by injected faults")            \
+  X(rejoins, "Times that the files were set aside to rejoin as a new incarnation")
+
+namespace tessera::admin {
+
+struct HostCounters {
+#define TESSERA_FIELD(name, help) uint64_t name = 0;
+  TESSERA_HOST_COUNTERS(TESSERA_FIELD)
+#undef TESSERA_FIELD
+};
+
+struct Status {
+  Run run;  // Counters start again when it changes.
+  Incarnation incarnation = Incarnation::kNone;
+  replica::Report report;
+  HostCounters host;
+};
+
+struct StateDigest {
+  Index applied{};  // Replicas at the same index must have the same digest.
+  Digest digest;
+};
+
+struct Done {};
+
+struct GetStatus {
+  using Answer = Status;
+};
+
+// Reads the whole state, and holds up apply on that replica meanwhile.
+struct GetDigest {
+  using Answer = StateDigest;
+  // If it is not 0, the digest is taken right after this entry. Refused if that is in the past.
+  Index at{};
+};
+
+// To the leader. Done means that the hand-over has started.
+struct HandOver {
+  using Answer = Done;
+  ReplicaId to = kNoReplica;
+};
+
+// To the leader. Done means that the change has been proposed.
+struct Replace {
+  using Answer = Done;
+  ReplicaId id = 0;
+  Address address;
+};
+
+// Answers once a durable checkpoint covers what is committed now.
+struct Checkpoint {
+  using Answer = Done;
+};
+
+// Replaces all injected faults, so Faults{} heals. Refused without `serve --allow-faults`.
+// Operator messages pass through every network fault.
+struct Faults {
+  using Answer = Done;
+  ReplicaSet deaf_to = 0;  // Peers whose datagrams are dropped.
+  ReplicaSet mute_to = 0;  // Peers to which nothing is sent.
+  bool deaf_to_clients = false;
+  bool mute_to_clients = false;
+  uint32_t loss_ppm = 0;  // Parts per million, of everything in and out.
+  uint32_t sync_delay_ms = 0;
+  bool disk_hung = false;
+  bool disk_full = false;
+  int64_t clock_offset_ms = 0;  // Added to the wall clock.
+};
+
+constexpr Faults kIsolated{
+    .deaf_to = 0xff, .mute_to = 0xff, .deaf_to_clients = true, .mute_to_clients = true};
+
+// New requests go on the end.
+using Request = std::variant<GetStatus, GetDigest, HandOver, Replace, Checkpoint, Faults>;
+
+}  // namespace tessera::admin

@@ -1,0 +1,12 @@
+find_package(CLI11 REQUIRED)
+
+tessera_module(cli
+  USES
+    config
+  LIBS
+    CLI11::CLI11
+    fmt::fmt)
+
+add_executable(tessera main.cpp)
+target_link_libraries(tessera PRIVATE tessera_cli)
+target_compile_definitions(tessera PRIVATE TESSERA_VERSION="${PROJECT_VERSION}")

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "tessera/config/cluster.h"
+#include "tessera/config/keys.h"
+
+namespace tessera::cli {
+
+// The flags by which a subcommand finds its cluster: --config and --keys.
+struct ClusterFlags {
+  std::string file = "tessera-cluster/cluster.toml";
+  std::string keys;
+
+  void add_to(CLI::App& command) {
+    command.add_option("-c,--config", file, "The cluster file")
+        ->envname("TESSERA_CONFIG")
+        ->capture_default_str();
+    command.add_option("--keys", keys, "The key folder (default: keys, beside the cluster file)")
+        ->envname("TESSERA_KEYS");
+  }
+
+  [[nodiscard]] std::filesystem::path key_folder() const {
+    return keys.empty() ? config::default_key_folder(file) : std::filesystem::path(keys);
+  }
+};
+
+}  // namespace tessera::cli

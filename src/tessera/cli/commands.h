@@ -1,0 +1,8 @@
+// Each file of subcommands registers them through one function here. A subcommand's callback
+// fails by throwing: main prints the exception's text and exits with 1. To exit with another code
+// in silence, throw CLI::RuntimeError(code).
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace tessera::cli {}  // namespace tessera::cli

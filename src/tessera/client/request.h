@@ -1,0 +1,71 @@
+// What a caller hands to a client, and what it gets back. See docs/client.md.
+#pragma once
+
+#include <functional>
+
+#include "tessera/api/command.h"
+#include "tessera/api/result.h"
+
+namespace tessera::client {
+
+constexpr Duration kDefaultTimeout = 10s;
+
+struct Request {
+  api::EventId event = api::kCatalogue;
+  api::Command command;
+  Bytes payload;
+  // To retry a write, from any client. If it is absent the client assigns one. Reads ignore it.
+  std::optional<RequestId> id;
+  Duration timeout = kDefaultTimeout;
+};
+
+// The ID for a free-form idempotency key: the first half of its SHA-256, with counter 0.
+RequestId id_from_key(std::string_view key);
+
+// Creation is safe to repeat: the same name and manifest always give the same event.
+struct NewEvent {
+  std::string name;
+  api::Manifest manifest;
+  uint64_t expected_demand = 0;
+  std::optional<GroupId> group;        // Absent: placed by expected demand.
+  Duration timeout = kDefaultTimeout;  // For each of the two steps.
+};
+
+enum class Outcome : uint8_t {
+  kDone,
+  kNotDone,  // Certainly not: it was refused, or its ID never left this process.
+  kUnknown,  // Retry with the same ID to find out.
+};
+
+enum class Cause : uint8_t {
+  kAnswered,
+  kRejected,  // By this client, at once: too large, malformed, or for a group that doesn't exist.
+  kShed,      // The group is past its capacity. Back off before a retry.
+  kTimedOut,
+  kClosed,
+};
+
+std::string_view name_of(Outcome outcome);
+std::string_view name_of(Cause cause);
+
+struct Reply {
+  Outcome outcome = Outcome::kUnknown;
+  Cause cause = Cause::kTimedOut;
+  RequestId id;
+  Stamp stamp;  // For kAnswered.
+  // For kAnswered, and a Status for kRejected. Otherwise absent.
+  std::optional<api::Result> result;
+  std::string detail;  // For kRejected: what is wrong, for a person.
+  ByteView encoded;    // The result as it came. It lasts for the callback only.
+
+  // Null unless the result is a T.
+  template <class T>
+  [[nodiscard]] const T* get() const {
+    return result ? std::get_if<T>(&*result) : nullptr;
+  }
+};
+
+// Called exactly once, and never from within submit. It may submit, and must not throw.
+using Callback = std::function<void(Reply&& reply)>;
+
+}  // namespace tessera::client

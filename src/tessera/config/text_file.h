@@ -1,0 +1,20 @@
+// Small files that an operator keeps. Every function throws Error.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+
+namespace tessera::config {
+
+std::string read_text(const std::filesystem::path& file);
+// Both are durable on return.
+void create_text(const std::filesystem::path& file, std::string_view text, mode_t mode);
+void replace_text(const std::filesystem::path& file, std::string_view text);
+
+std::string to_hex(std::span<const uint8_t> bytes);
+// False unless `text` is exactly that many bytes in hexadecimal.
+[[nodiscard]] bool from_hex(std::string_view text, std::span<uint8_t> bytes);
+
+}  // namespace tessera::config

@@ -1,0 +1,159 @@
+#include "tessera/net/socket.h"
+
+#include <linux/sock_diag.h>
+#include <netinet/udp.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <memory>
+#include <system_error>
+
+#include "tessera/config/address.h"
+#include "tessera/wire/limits.h"
+
+namespace tessera::net {
+namespace {
+
+constexpr size_t kIpAndUdpHeaderBytes = 20 + 8;
+constexpr int kEthernetMtu = 1500;
+
+// Room for one recvmmsg. With GRO each slot holds a run of one sender's datagrams.
+class Landing {
+ public:
+  static constexpr size_t kSlots = 16;
+
+  Landing() {
+    for (size_t i = 0; i < kSlots; ++i) {
+      vectors_[i] = {slots_[i].data(), slots_[i].size()};
+      reset(i);
+    }
+  }
+
+  size_t read(int fd, Socket::Handler handle) {
+    const size_t count = std::max(recvmmsg(fd, headers_.data(), kSlots, 0, nullptr), 0);
+    for (size_t i = 0; i < count; ++i) {
+      const Address from{ntohl(senders_[i].sin_addr.s_addr), ntohs(senders_[i].sin_port)};
+      std::span<uint8_t> rest(slots_[i].data(), headers_[i].msg_len);
+      const size_t segment = segment_bytes(i);
+      reset(i);
+      do {
+        const size_t size = std::min(segment, rest.size());
+        handle(from, rest.first(size));
+        rest = rest.subspan(size);
+      } while (!rest.empty());
+    }
+    return count;
+  }
+
+ private:
+  struct alignas(cmsghdr) Control {
+    std::array<uint8_t, CMSG_SPACE(sizeof(int))> bytes;
+  };
+
+  void reset(size_t i) {
+    headers_[i].msg_hdr = {.msg_name = &senders_[i],
+                           .msg_namelen = sizeof(sockaddr_in),
+                           .msg_iov = &vectors_[i],
+                           .msg_iovlen = 1,
+                           .msg_control = &controls_[i],
+                           .msg_controllen = sizeof(Control)};
+  }
+
+  size_t segment_bytes(size_t i) {
+    const cmsghdr* control = CMSG_FIRSTHDR(&headers_[i].msg_hdr);
+    int segment = 0;
+    if (control != nullptr && control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
+      std::memcpy(&segment, CMSG_DATA(control), sizeof segment);
+    }
+    return segment > 0 ? segment : headers_[i].msg_len;
+  }
+
+  std::array<mmsghdr, kSlots> headers_{};
+  std::array<iovec, kSlots> vectors_{};
+  std::array<sockaddr_in, kSlots> senders_{};
+  std::array<Control, kSlots> controls_{};
+  std::array<std::array<uint8_t, 64 * kKiB>, kSlots> slots_;
+};
+
+Descriptor open_udp() {
+  return {socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"};
+}
+
+bool set_option(int fd, int level, int name, int value) {
+  return setsockopt(fd, level, name, &value, sizeof value) == 0;
+}
+
+template <class T>
+T get_option(int fd, int level, int name) {
+  T value{};
+  socklen_t size = sizeof value;
+  getsockopt(fd, level, name, &value, &size);
+  return value;
+}
+
+}  // namespace
+
+sockaddr_in to_sockaddr(Address address) {
+  return {.sin_family = AF_INET, .sin_port = htons(address.port), .sin_addr = {htonl(address.ip)}};
+}
+
+size_t path_datagram_bytes(std::span<const Address> peers, size_t limit) {
+  for (const Address peer : peers) {
+    const Descriptor probe = open_udp();
+    const sockaddr_in to = to_sockaddr(peer);
+    const bool routed =
+        connect(probe.get(), reinterpret_cast<const sockaddr*>(&to), sizeof to) == 0;
+    const size_t mtu = routed ? get_option<int>(probe.get(), IPPROTO_IP, IP_MTU) : kEthernetMtu;
+    limit = std::min(limit, mtu - kIpAndUdpHeaderBytes);
+  }
+  return std::clamp(limit, kMinDatagramBytes, kMaxDatagramBytes);
+}
+
+Socket::Socket(Address local, size_t buffer_bytes) : socket_(open_udp()) {
+  // Only a privileged process may pass the system's limit. Others get as much as it allows.
+  const int size = static_cast<int>(buffer_bytes);
+  if (!set_option(fd(), SOL_SOCKET, SO_RCVBUFFORCE, size)) {
+    set_option(fd(), SOL_SOCKET, SO_RCVBUF, size);
+  }
+  if (!set_option(fd(), SOL_SOCKET, SO_SNDBUFFORCE, size)) {
+    set_option(fd(), SOL_SOCKET, SO_SNDBUF, size);
+  }
+  set_option(fd(), SOL_UDP, UDP_GRO, 1);
+  const sockaddr_in name = to_sockaddr(local);
+  if (bind(fd(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0) {
+    const int error = errno;
+    throw std::system_error(error, std::generic_category(),
+                            "cannot listen on UDP " + config::to_string(local));
+  }
+}
+
+bool Socket::receive(size_t max_reads, Handler handle) {
+  // A thread's sockets share one landing, so a thousand clients cost no more memory than one. A
+  // handler that itself receives finds it taken, and makes another.
+  thread_local std::unique_ptr<Landing> spare;
+  std::unique_ptr<Landing> landing = spare ? std::move(spare) : std::make_unique<Landing>();
+  bool more = true;
+  for (; more && max_reads > 0; --max_reads) more = landing->read(fd(), handle) == Landing::kSlots;
+  spare = std::move(landing);
+  return more;
+}
+
+Address Socket::address() const {
+  sockaddr_in name{};
+  socklen_t size = sizeof name;
+  getsockname(fd(), reinterpret_cast<sockaddr*>(&name), &size);
+  return {ntohl(name.sin_addr.s_addr), ntohs(name.sin_port)};
+}
+
+size_t Socket::receive_buffer_bytes() const {
+  return get_option<int>(fd(), SOL_SOCKET, SO_RCVBUF) / 2;  // The kernel reports twice the request.
+}
+
+uint64_t Socket::overflows() const {
+  using Info = std::array<uint32_t, SK_MEMINFO_VARS>;
+  return get_option<Info>(fd(), SOL_SOCKET, SO_MEMINFO)[SK_MEMINFO_DROPS];
+}
+
+}  // namespace tessera::net
