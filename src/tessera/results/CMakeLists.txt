@@ -1,0 +1,1 @@
+tessera_module(results USES store LIBS absl::flat_hash_map absl::function_ref)

@@ -1,0 +1,41 @@
+#include "tessera/results/clients.h"
+
+namespace tessera::results {
+namespace {
+
+// A step ends with the event in which it passes this many clients.
+constexpr size_t kClientsPerStep = 2048;
+
+}  // namespace
+
+Client& Clients::add(const Caller& caller, Seen seen) {
+  ++size_;
+  return events_[caller.event].emplace(id_of(caller), Client{std::move(seen)}).first->second;
+}
+
+void Clients::drop_event(uint64_t event) {
+  if (const auto dropped = events_.extract(event)) size_ -= dropped.mapped().size();
+}
+
+void Clients::start_sweep() {
+  if (!unswept_.empty()) return;
+  for (const auto& [event, clients] : events_) unswept_.push_back(event);
+}
+
+void Clients::sweep(uint32_t now_s, const Journal& even, const Journal& odd) {
+  for (size_t passed = 0; passed < kClientsPerStep && !unswept_.empty(); unswept_.pop_back()) {
+    const auto event = events_.find(unswept_.back());
+    if (event == events_.end()) continue;
+    passed += event->second.size();
+    const bool crowded = size_ > limits_.max_resident;
+    size_ -= absl::erase_if(event->second, [&](const auto& entry) {
+      const auto& [id, client] = entry;
+      if (!crowded && now_s - client.last_used_s < limits_.idle_s) return false;
+      const Caller caller{event->first, {id.first, id.second}};
+      return !even.has(caller, client.hints[0]) && !odd.has(caller, client.hints[1]);
+    });
+    if (event->second.empty()) events_.erase(event);
+  }
+}
+
+}  // namespace tessera::results

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "tessera/results/journal.h"
+#include "tessera/results/seen.h"
+
+namespace tessera::results {
+
+struct Client {
+  Seen seen;
+  std::array<Journal::Hint, 2> hints{};  // Into the even and the odd journal.
+  uint32_t last_used_s = 0;              // Log time.
+};
+
+struct ClientLimits {
+  // Longer than callers go on retrying, since coming back costs the apply thread a disk read.
+  uint32_t idle_s = 120;
+  // About 200 MB. Past it clients go as soon as a checkpoint has their results.
+  size_t max_resident = 2'000'000;
+};
+
+// The clients that are in memory, by event. It is only a cache: replicas need not agree on it.
+class Clients {
+ public:
+  explicit Clients(ClientLimits limits) : limits_(limits) {}
+
+  // Null if absent. A client stays in place until the next call that is not a find.
+  Client* find(const Caller& caller) {
+    const auto event = events_.find(caller.event);
+    if (event == events_.end()) return nullptr;
+    const auto client = event->second.find(id_of(caller));
+    return client != event->second.end() ? &client->second : nullptr;
+  }
+  Client& add(const Caller& caller, Seen seen);
+  void drop_event(uint64_t event);
+
+  // Starts a pass over all clients, unless one is under way.
+  void start_sweep();
+  // Does a few microseconds of that pass. It keeps the clients that are in either journal.
+  void sweep(uint32_t now_s, const Journal& even, const Journal& odd);
+
+  [[nodiscard]] size_t size() const { return size_; }
+
+ private:
+  using Id = std::pair<uint64_t, uint64_t>;
+  static Id id_of(const Caller& caller) { return {caller.client.high, caller.client.low}; }
+
+  ClientLimits limits_;
+  // Two levels, so that no table is large enough for its growth to hold up apply.
+  absl::flat_hash_map<uint64_t, absl::flat_hash_map<Id, Client>> events_;
+  size_t size_ = 0;
+  std::vector<uint64_t> unswept_;
+};
+
+}  // namespace tessera::results

@@ -1,0 +1,68 @@
+#include "tessera/results/journal.h"
+
+#include <algorithm>
+
+namespace tessera::results {
+namespace {
+
+// A spare series keeps room for this many records, so that quiet callers never allocate, and a
+// busy one's room is not handed to each of them in turn.
+constexpr size_t kMaxSpareRecords = 256;
+
+auto first_at_least(const Journal::Series& series, uint64_t counter) {
+  return std::partition_point(series.records.begin(), series.records.end(),
+                              [&](const auto* record) { return record->counter < counter; });
+}
+
+}  // namespace
+
+const Journal::Record* Journal::keep(uint64_t counter, const Outcome& outcome) {
+  uint8_t* const place = arena_.allocate(sizeof(Record) + outcome.result.size());
+  std::copy(outcome.result.begin(), outcome.result.end(), place + sizeof(Record));
+  return new (place) Record{counter, outcome.stamp, outcome.content, outcome.result.size()};
+}
+
+Journal::Hint Journal::start_series(const Caller& caller, uint64_t highest) {
+  if (series_count_ == series_.size()) series_.emplace_back();
+  Series& series = series_[series_count_];
+  series.caller = caller;
+  series.highest_before = highest;
+  series.records.resize(0);
+  if (series.records.capacity() > kMaxSpareRecords) series.records.shrink_to_fit();
+  return static_cast<Hint>(series_count_++);
+}
+
+void Journal::add(const Caller& caller, Hint& hint, uint64_t highest, uint64_t counter,
+                  const Outcome& outcome) {
+  if (!has(caller, hint)) hint = start_series(caller, highest);
+  Series& series = series_[hint];
+  if (counter > highest) {
+    series.records.push_back(keep(counter, outcome));
+  } else {
+    series.records.insert(first_at_least(series, counter), keep(counter, outcome));
+  }
+}
+
+void Journal::add_key(const Caller& key, const Outcome& outcome) { keys_[key] = keep(0, outcome); }
+
+void Journal::clear() {
+  arena_.clear();
+  series_count_ = 0;
+  const size_t keys = keys_.size();
+  keys_.clear();
+  keys_.reserve(keys);
+}
+
+const Journal::Record* Journal::find(const Caller& caller, Hint hint, uint64_t counter) const {
+  if (!has(caller, hint)) return nullptr;
+  const Series& series = series_[hint];
+  const auto* const found = first_at_least(series, counter);
+  return found != series.records.end() && (*found)->counter == counter ? *found : nullptr;
+}
+
+const Journal::Record* Journal::find_key(const Caller& key) const {
+  const auto found = keys_.find(key);
+  return found != keys_.end() ? found->second : nullptr;
+}
+
+}  // namespace tessera::results

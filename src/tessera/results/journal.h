@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+
+#include "tessera/results/page.h"
+#include "tessera/store/arena.h"
+
+namespace tessera::results {
+
+// A client within an event, or a free-form key within an event.
+struct Caller {
+  uint64_t event = 0;
+  Uid client;
+  auto operator<=>(const Caller&) const = default;
+
+  template <class Hash>
+  friend Hash AbslHashValue(Hash hash, const Caller& caller) {
+    return Hash::combine(std::move(hash), caller.event, caller.client.high, caller.client.low);
+  }
+};
+
+// The outcomes of the requests between two checkpoints. Once frozen, any threads may read it.
+class Journal {
+ public:
+  // The result follows it in memory.
+  struct Record {
+    uint64_t counter;
+    Stamp stamp;
+    Digest content;
+    size_t result_size;
+
+    [[nodiscard]] Outcome outcome() const {
+      return {stamp, content, {reinterpret_cast<const uint8_t*>(this + 1), result_size}};
+    }
+  };
+
+  // One caller's records.
+  struct Series {
+    Caller caller;
+    uint64_t highest_before = 0;                    // Its highest counter in earlier journals.
+    absl::InlinedVector<const Record*, 3> records;  // By counter.
+  };
+
+  // Where a caller's series was last found. A stale one is harmless, so clear need not tell anyone.
+  using Hint = uint32_t;
+
+  explicit Journal(std::shared_ptr<store::ChunkPool> pool) : arena_(std::move(pool)) {}
+
+  // `highest` is the caller's highest counter before this one. Updates the hint.
+  void add(const Caller& caller, Hint& hint, uint64_t highest, uint64_t counter,
+           const Outcome& outcome);
+  void add_key(const Caller& key, const Outcome& outcome);
+  // Keeps its memory for the next use.
+  void clear();
+
+  [[nodiscard]] bool has(const Caller& caller, Hint hint) const {
+    return hint < series_count_ && series_[hint].caller == caller;
+  }
+  // Both give null if there is none.
+  [[nodiscard]] const Record* find(const Caller& caller, Hint hint, uint64_t counter) const;
+  [[nodiscard]] const Record* find_key(const Caller& key) const;
+
+  [[nodiscard]] size_t series_count() const { return series_count_; }
+  [[nodiscard]] const Series& series(size_t number) const { return series_[number]; }
+  [[nodiscard]] const auto& keys() const { return keys_; }
+
+ private:
+  const Record* keep(uint64_t counter, const Outcome& outcome);
+  Hint start_series(const Caller& caller, uint64_t highest);
+
+  store::Arena arena_;
+  std::deque<Series> series_;  // Those past series_count_ are spares.
+  size_t series_count_ = 0;
+  absl::flat_hash_map<Caller, const Record*> keys_;
+};
+
+}  // namespace tessera::results

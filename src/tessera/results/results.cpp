@@ -1,0 +1,130 @@
+#include "tessera/results/results.h"
+
+#include "tessera/base/hooks.h"
+#include "tessera/results/saved.h"
+
+namespace tessera::results {
+
+// A request whose ID may be known.
+struct Results::Repeat {
+  Stamp stamp;
+  Digest content;
+  ByteView id_reused;
+
+  [[nodiscard]] Outcome outcome_after(const Outcome& first) const {
+    return first.content == content ? first : Outcome{stamp, content, id_reused};
+  }
+  [[nodiscard]] Outcome outcome_after(const SavedOutcome& first) const {
+    return outcome_after(Outcome{first.answer.stamp, first.content, first.answer.result});
+  }
+};
+
+namespace {
+
+bool send(const Outcome& outcome, AnswerSink& sink) {
+  sink.answer(outcome.stamp, outcome.result);
+  return true;
+}
+
+}  // namespace
+
+Results::Results(store::Store& store, Bytes id_reused, ClientLimits limits)
+    : store_(store),
+      id_reused_(std::move(id_reused)),
+      clients_(limits),
+      digest_(load_digest(*store.durable_view())) {
+  const auto pool = std::make_shared<store::ChunkPool>();
+  for (auto& journal : journals_) journal = std::make_shared<Journal>(pool);
+}
+
+void Results::begin_entry(UnixMs time) {
+  now_s_ = static_cast<uint32_t>(time / 1000);
+  clients_.sweep(now_s_, *journals_[0], *journals_[1]);
+}
+
+void Results::apply(const Request& request, Stamp stamp, AnswerSink& sink,
+                    absl::FunctionRef<ByteView()> execute) {
+  const Caller caller{request.scope, request.id.client};
+  const uint64_t counter = request.id.counter;
+  const Repeat repeat{stamp, digest_of(request.command, request.payload_digest.value), id_reused_};
+  Client* const client = counter != 0 ? &client_of(caller) : nullptr;
+  if (!TESSERA_PLANTED("no_duplicate_check") &&
+      (client != nullptr ? answer_counter(caller, *client, counter, repeat, sink)
+                         : answer_key(caller, repeat, sink))) {
+    return;
+  }
+
+  const Outcome outcome{stamp, repeat.content, execute()};
+  Journal& journal = *journals_[open_];
+  if (client != nullptr) {
+    journal.add(caller, client->hints[open_], client->seen.highest(), counter, outcome);
+    client->seen.add(counter);
+  } else {
+    journal.add_key(caller, outcome);
+  }
+  add_to_digest(request, outcome);
+  send(outcome, sink);
+}
+
+Client& Results::client_of(const Caller& caller) {
+  Client* client = clients_.find(caller);
+  if (client == nullptr) client = &clients_.add(caller, load_seen(*store_.durable_view(), caller));
+  client->last_used_s = now_s_;
+  return *client;
+}
+
+bool Results::answer_key(const Caller& key, const Repeat& repeat, AnswerSink& sink) {
+  for (const auto& journal : journals_) {
+    if (const auto* record = journal->find_key(key)) {
+      return send(repeat.outcome_after(record->outcome()), sink);
+    }
+  }
+  const auto saved = load_outcome(*store_.durable_view(), key, 0);
+  return saved && send(repeat.outcome_after(*saved), sink);
+}
+
+bool Results::answer_counter(const Caller& caller, const Client& client, uint64_t counter,
+                             const Repeat& repeat, AnswerSink& sink) {
+  const Seen::Verdict verdict = client.seen.check(counter);
+  if (verdict == Seen::Verdict::kNew) return false;
+  for (size_t i = 0; i < journals_.size(); ++i) {
+    if (const auto* record = journals_[i]->find(caller, client.hints[i], counter)) {
+      return send(repeat.outcome_after(record->outcome()), sink);
+    }
+  }
+  if (verdict == Seen::Verdict::kUnsure) {
+    const auto saved = load_outcome(*store_.durable_view(), caller, counter);
+    return saved && send(repeat.outcome_after(*saved), sink);
+  }
+  TESSERA_MARK("old_result_deferred");
+  sink.defer([view = store_.durable_view(), caller, counter, stamp = repeat.stamp,
+              content = repeat.content, id_reused = id_reused_] {
+    const auto saved = load_outcome(*view, caller, counter);
+    if (!saved) throw store::Damaged("a stored result is missing");
+    const Outcome outcome = Repeat{stamp, content, id_reused}.outcome_after(*saved);
+    return Answer{outcome.stamp, copy_of(outcome.result)};
+  });
+  return true;
+}
+
+void Results::add_to_digest(const Request& request, const Outcome& outcome) {
+  const std::array<uint64_t, 8> words{request.scope,          request.id.client.high,
+                                      request.id.client.low,  request.id.counter,
+                                      outcome.stamp.position, outcome.stamp.time,
+                                      outcome.content.value,  digest_of(outcome.result).value};
+  digest_ =
+      digest_of({reinterpret_cast<const uint8_t*>(words.data()), sizeof words}, digest_.value);
+}
+
+std::function<void(store::Batch&)> Results::freeze() {
+  const std::shared_ptr<const Journal> frozen = journals_[open_];
+  open_ ^= 1;
+  journals_[open_]->clear();
+  clients_.start_sweep();
+  return [frozen, before = store_.durable_view(), digest = digest_](store::Batch& batch) {
+    save(*frozen, *before, batch);
+    save_digest(digest, batch);
+  };
+}
+
+}  // namespace tessera::results

@@ -1,0 +1,52 @@
+// Exactly once: every write's outcome, kept under its request ID until its event is dropped.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "tessera/ports/service.h"
+#include "tessera/results/clients.h"
+#include "tessera/store/store.h"
+
+namespace tessera::results {
+
+// One thread calls it. The last two checkpoint periods are in memory, and the rest in the store.
+class Results {
+ public:
+  // `id_reused` is the result for a known ID with other content.
+  Results(store::Store& store, Bytes id_reused, ClientLimits limits = {});
+
+  void begin_entry(UnixMs time);
+  // For a new ID, calls `execute` and keeps its result. Otherwise answers as the first time.
+  void apply(const Request& request, Stamp stamp, AnswerSink& sink,
+             absl::FunctionRef<ByteView()> execute);
+  // Frees what memory holds of an event that the store has dropped, and that gets no more calls.
+  void forget_event(uint64_t event) { clients_.drop_event(event); }
+
+  // Returns the `finish` for a Store::freeze that follows at once.
+  [[nodiscard]] std::function<void(store::Batch&)> freeze();
+
+  // Covers every outcome ever kept, in order.
+  [[nodiscard]] Digest digest() const { return digest_; }
+  [[nodiscard]] size_t resident_clients() const { return clients_.size(); }
+
+ private:
+  struct Repeat;
+
+  Client& client_of(const Caller& caller);
+  // Each returns false if the ID is new, and otherwise answers.
+  bool answer_key(const Caller& key, const Repeat& repeat, AnswerSink& sink);
+  bool answer_counter(const Caller& caller, const Client& client, uint64_t counter,
+                      const Repeat& repeat, AnswerSink& sink);
+  void add_to_digest(const Request& request, const Outcome& outcome);
+
+  store::Store& store_;
+  Bytes id_reused_;
+  Clients clients_;
+  // They take turns. The frozen one is cleared at the next freeze, when the store surely has it.
+  std::array<std::shared_ptr<Journal>, 2> journals_;
+  size_t open_ = 0;
+  uint32_t now_s_ = 0;
+  Digest digest_;
+};
+
+}  // namespace tessera::results

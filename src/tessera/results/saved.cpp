@@ -1,0 +1,137 @@
+#include "tessera/results/saved.h"
+
+#include <algorithm>
+
+#include "tessera/base/codec.h"
+
+namespace tessera::results {
+namespace {
+
+using store::Key;
+
+// Global: the running digest.
+constexpr store::Table kDigest = 128;
+// Client -> Gaps. It exists for every client with a page, and is rewritten only when it changes.
+constexpr store::Table kClients = 129;
+// Client, ~first counter -> page. Inverted, so that a forward seek finds the page with a counter.
+constexpr store::Table kPages = 130;
+// Free-form key -> a page of one.
+constexpr store::Table kKeys = 131;
+
+// One read of an old result fetches and walks about this much.
+constexpr size_t kPageBytes = 4 * kKiB;
+
+Key key_of(store::Table table, const Caller& caller) {
+  return Key::of_event(caller.event, table).add(caller.client.high).add(caller.client.low);
+}
+
+template <class T>
+std::optional<T> load(const store::View& view, const Key& key) {
+  const auto bytes = view.get(key);
+  if (!bytes) return std::nullopt;
+  auto value = decode<T>(*bytes);
+  if (!value) throw store::Damaged("a record about results is malformed");
+  return value;
+}
+
+// Visits the counters and outcomes of the last page that starts at or below `counter`, until told
+// to stop.
+template <class Visit>
+void walk_page(const store::View& view, const Caller& caller, uint64_t counter, Visit visit) {
+  const Key prefix = key_of(kPages, caller);
+  const Key start = Key(prefix).add(~counter);
+  view.scan(prefix, start.bytes().subspan(prefix.bytes().size()), [&](auto suffix, auto page) {
+    PageReader reader(page);
+    for (uint64_t at = ~store::number_in(suffix); const auto outcome = reader.next(); ++at) {
+      if (!visit(at, *outcome)) break;
+    }
+    return false;
+  });
+}
+
+SavedOutcome own(const Outcome& outcome) {
+  return {{outcome.stamp, copy_of(outcome.result)}, outcome.content};
+}
+
+void save_gaps(const Journal::Series& series, const store::View& before, store::Batch& batch) {
+  const bool known = series.highest_before != 0;
+  const bool in_turn =
+      series.records.front()->counter > series.highest_before &&
+      series.records.back()->counter - series.highest_before == series.records.size();
+  if (known && in_turn) return;
+  const Key key = key_of(kClients, series.caller);
+  Seen seen(series.highest_before, known ? load<Gaps>(before, key).value_or(Gaps()) : Gaps());
+  for (const Journal::Record* record : series.records) seen.add(record->counter);
+  batch.put(key, encode(seen.gaps()));
+}
+
+void save_pages(const Journal::Series& series, PageWriter& page, store::Batch& batch) {
+  // Far enough ahead to hide a cache miss: a series is scattered over the journal.
+  constexpr size_t kPrefetchRecords = 8;
+  const auto& records = series.records;
+  for (size_t i = 0; i < records.size();) {
+    const uint64_t first = records[i]->counter;
+    page.clear();
+    do {
+      __builtin_prefetch(records[std::min(i + kPrefetchRecords, records.size() - 1)]);
+      page.add(records[i++]->outcome());
+    } while (i < records.size() && records[i]->counter == records[i - 1]->counter + 1 &&
+             page.bytes().size() < kPageBytes);
+    batch.put(key_of(kPages, series.caller).add(~first), page.bytes());
+  }
+}
+
+}  // namespace
+
+void save(const Journal& journal, const store::View& before, store::Batch& batch) {
+  PageWriter page;
+  for (size_t i = 0; i < journal.series_count(); ++i) {
+    save_gaps(journal.series(i), before, batch);
+    save_pages(journal.series(i), page, batch);
+  }
+  // In order, which is both repeatable and the cheapest for the backend.
+  std::vector<std::pair<Caller, const Journal::Record*>> keys(journal.keys().begin(),
+                                                              journal.keys().end());
+  std::sort(keys.begin(), keys.end());
+  for (const auto& [key, record] : keys) {
+    page.clear();
+    page.add(record->outcome());
+    batch.put(key_of(kKeys, key), page.bytes());
+  }
+}
+
+void save_digest(Digest digest, store::Batch& batch) {
+  batch.put(Key::global(kDigest), encode(digest));
+}
+
+std::optional<SavedOutcome> load_outcome(const store::View& view, const Caller& caller,
+                                         uint64_t counter) {
+  std::optional<SavedOutcome> found;
+  if (counter != 0) {
+    walk_page(view, caller, counter, [&](uint64_t at, const Outcome& outcome) {
+      if (at == counter) found = own(outcome);
+      return !found;
+    });
+  } else if (const auto page = view.get(key_of(kKeys, caller))) {
+    if (const auto outcome = PageReader(*page).next()) found = own(*outcome);
+  }
+  return found;
+}
+
+Seen load_seen(const store::View& view, const Caller& caller) {
+  auto gaps = load<Gaps>(view, key_of(kClients, caller));
+  if (!gaps) return {};
+  uint64_t highest = 0;
+  walk_page(view, caller, UINT64_MAX, [&](uint64_t at, const Outcome& /*outcome*/) {
+    highest = at;
+    return true;
+  });
+  if (highest == 0) throw store::Damaged("a client's results are missing");
+  return {highest, std::move(*gaps)};
+}
+
+Digest load_digest(const store::View& view) {
+  return load<Digest>(view, Key::global(kDigest)).value_or(Digest());
+}
+
+}  // namespace tessera::results

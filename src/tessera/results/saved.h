@@ -1,0 +1,27 @@
+// How results lie in the store. See docs/state.md. Any of these may wait for the disk.
+#pragma once
+
+#include "tessera/ports/service.h"
+#include "tessera/results/journal.h"
+#include "tessera/results/seen.h"
+#include "tessera/store/batch.h"
+#include "tessera/store/store.h"
+
+namespace tessera::results {
+
+struct SavedOutcome {
+  Answer answer;
+  Digest content;
+};
+
+// Adds the journal to `batch`. `before` holds all earlier journals.
+void save(const Journal& journal, const store::View& before, store::Batch& batch);
+void save_digest(Digest digest, store::Batch& batch);
+
+// Counter 0 finds a free-form key. The store's filters turn away an unknown key or caller.
+std::optional<SavedOutcome> load_outcome(const store::View& view, const Caller& caller,
+                                         uint64_t counter);
+Seen load_seen(const store::View& view, const Caller& caller);
+Digest load_digest(const store::View& view);
+
+}  // namespace tessera::results

@@ -1,0 +1,194 @@
+#include "tessera/rocks/database.h"
+
+#include "tessera/base/codec.h"
+#include "tessera/rocks/files.h"
+#include "tessera/rocks/status.h"
+#include "tessera/store/batch.h"
+
+namespace tessera::store {
+namespace {
+
+// Covers the keys and values of the store, the results and the inventory.
+constexpr uint32_t kFormatVersion = 1;
+// Global: the format version, then the optional meta.
+constexpr Table kHeader = 255;
+
+// Live values are moved out of old blob files only while this much, and half, of them is garbage.
+constexpr uint64_t kMinBlobGarbageBytes = 64 * kMiB;
+
+rocksdb::Slice slice_of(ByteView bytes) { return text_of(bytes); }
+ByteView bytes_in(const rocksdb::Slice& slice) { return bytes_of(slice.ToStringView()); }
+
+std::unique_ptr<rocksdb::DB> open(const std::filesystem::path& directory,
+                                  const rocksdb::Options& options) {
+  rocksdb::DB* db = nullptr;
+  throw_if_failed(rocksdb::DB::Open(options, directory, &db));
+  return std::unique_ptr<rocksdb::DB>(db);
+}
+
+// One write goes to one memtable, and one edit of the manifest records its flush. That is what
+// makes a checkpoint atomic without a write-ahead log.
+void write_durably(rocksdb::DB& db, rocksdb::WriteBatch& writes, std::optional<ByteView> meta) {
+  throw_if_failed(
+      writes.Put(slice_of(Key::global(kHeader).bytes()), slice_of(encode(kFormatVersion, meta))));
+  rocksdb::WriteOptions unlogged;
+  unlogged.disableWAL = true;
+  throw_if_failed(db.Write(unlogged, &writes));
+  rocksdb::FlushOptions at_once;
+  at_once.allow_write_stall = true;
+  throw_if_failed(db.Flush(at_once));
+}
+
+rocksdb::Status add(const Batch::Write& write, rocksdb::WriteBatch& writes) {
+  if (write.action == Batch::Action::kPut) return writes.Put(write.key(), write.value());
+  if (write.action == Batch::Action::kErase) return writes.Delete(write.key());
+  return writes.DeleteRange(write.key(), end_of_prefix(write.key()));
+}
+
+class RocksView final : public View {
+ public:
+  explicit RocksView(std::shared_ptr<rocksdb::DB> db) : db_(std::move(db)) {
+    options_.snapshot = db_->GetSnapshot();
+  }
+  ~RocksView() override { db_->ReleaseSnapshot(options_.snapshot); }
+
+  [[nodiscard]] std::optional<Bytes> get(const Key& key) const override {
+    rocksdb::PinnableSlice value;
+    const auto status =
+        db_->Get(options_, db_->DefaultColumnFamily(), slice_of(key.bytes()), &value);
+    if (status.IsNotFound()) return std::nullopt;
+    throw_if_failed(status);
+    return copy_of(bytes_in(value));
+  }
+
+  void scan(const Key& prefix, ByteView from, const Visitor& visit) const override {
+    const std::string end = end_of_prefix(text_of(prefix.bytes()));
+    const rocksdb::Slice bound(end);
+    rocksdb::ReadOptions options = options_;
+    options.iterate_upper_bound = &bound;
+    const std::unique_ptr<rocksdb::Iterator> pair(db_->NewIterator(options));
+    for (pair->Seek(slice_of(Key(prefix).add(from).bytes())); pair->Valid(); pair->Next()) {
+      const ByteView suffix = bytes_in(pair->key()).subspan(prefix.bytes().size());
+      if (!visit(suffix, bytes_in(pair->value()))) return;
+    }
+    throw_if_failed(pair->status());
+  }
+
+ private:
+  std::shared_ptr<rocksdb::DB> db_;
+  rocksdb::ReadOptions options_;
+};
+
+// RocksDB's files never change, but for the manifest, which only grows. So holding off their
+// deletion freezes a checkpoint without copying it.
+class RocksExport final : public Export {
+ public:
+  RocksExport(std::shared_ptr<rocksdb::DB> db, std::string name_prefix)
+      : db_(std::move(db)), name_prefix_(std::move(name_prefix)) {
+    throw_if_failed(db_->DisableFileDeletions());
+  }
+  ~RocksExport() override { db_->EnableFileDeletions(/*force=*/false).PermitUncheckedError(); }
+
+  void list(Bytes meta) {
+    snapshot_.meta = std::move(meta);
+    std::vector<std::string> paths;
+    uint64_t manifest_size = 0;
+    throw_if_failed(db_->GetLiveFiles(paths, &manifest_size, /*flush_memtable=*/false));
+    for (const std::filesystem::path path : paths) {
+      const std::string name = path.filename();
+      if (!is_data_file(name) && !is_manifest(name)) continue;
+      uint64_t size = manifest_size;
+      if (is_data_file(name)) throw_if_failed(db_->GetEnv()->GetFileSize(path_of(name), &size));
+      snapshot_.files.push_back({name_prefix_ + name, size, is_data_file(name)});
+    }
+  }
+
+  [[nodiscard]] const Snapshot& snapshot() const override { return snapshot_; }
+
+  [[nodiscard]] Bytes read(const std::string& file, uint64_t offset, uint32_t size) const override {
+    return read_at(path_of(file.substr(name_prefix_.size())), offset, size);
+  }
+
+ private:
+  [[nodiscard]] std::string path_of(const std::string& name) const {
+    return db_->GetName() + "/" + name;
+  }
+
+  std::shared_ptr<rocksdb::DB> db_;
+  std::string name_prefix_;
+  Snapshot snapshot_;
+};
+
+}  // namespace
+
+Database::Database(std::filesystem::path directory, std::shared_ptr<const Tuning> tuning)
+    : directory_(std::move(directory)), tuning_(std::move(tuning)) {
+  if (!std::filesystem::exists(directory_ / "CURRENT")) {
+    throw Damaged("the checkpoint is damaged: " + directory_.string() + " has no CURRENT file");
+  }
+  db_ = open(directory_, tuning_->options());
+}
+
+Database::~Database() {
+  db_ = nullptr;
+  std::error_code ignored;  // The next start removes what is left.
+  if (doomed_) std::filesystem::remove_all(directory_, ignored);
+}
+
+void Database::create(const std::filesystem::path& directory, const Tuning& tuning) {
+  rocksdb::Options options = tuning.options();
+  options.create_if_missing = true;
+  rocksdb::WriteBatch writes;
+  write_durably(*open(directory, options), writes, std::nullopt);
+}
+
+void Database::verify() { throw_if_failed(db_->VerifyFileChecksums(rocksdb::ReadOptions())); }
+
+void Database::commit(std::span<const Batch* const> batches, ByteView meta) {
+  writes_.Clear();
+  for (const Batch* batch : batches) {
+    for (const auto* write = batch->first(); write != nullptr; write = write->next) {
+      throw_if_failed(add(*write, writes_));
+    }
+  }
+  write_durably(*db_, writes_, meta);
+  steer_blob_collection();
+}
+
+void Database::steer_blob_collection() {
+  uint64_t total = 0;
+  uint64_t garbage = 0;
+  db_->GetIntProperty(rocksdb::DB::Properties::kLiveBlobFileSize, &total);
+  db_->GetIntProperty(rocksdb::DB::Properties::kLiveBlobFileGarbageSize, &garbage);
+  const bool worth_it = garbage >= std::max(kMinBlobGarbageBytes, total / 2);
+  if (worth_it == std::exchange(collecting_blobs_, worth_it)) return;
+  throw_if_failed(
+      db_->SetOptions({{"enable_blob_garbage_collection", worth_it ? "true" : "false"}}));
+}
+
+std::optional<Bytes> Database::meta() const {
+  std::string header;
+  throw_if_failed(db_->Get({}, slice_of(Key::global(kHeader).bytes()), &header));
+  Reader reader(bytes_of(header));
+  uint32_t version = 0;
+  if (reader.get(version) && version != kFormatVersion) {
+    throw DiskError("the checkpoint has format version " + std::to_string(version) +
+                    ", and this program reads version " + std::to_string(kFormatVersion));
+  }
+  std::optional<Bytes> meta;
+  if (!reader.get(meta)) throw Damaged("the checkpoint's header is malformed");
+  return meta;
+}
+
+std::shared_ptr<const View> Database::view() {
+  return std::make_shared<RocksView>(std::shared_ptr<rocksdb::DB>(shared_from_this(), db_.get()));
+}
+
+std::shared_ptr<const Export> Database::export_files(const std::string& name_prefix) {
+  auto frozen = std::make_shared<RocksExport>(
+      std::shared_ptr<rocksdb::DB>(shared_from_this(), db_.get()), name_prefix);
+  frozen->list(meta().value_or(Bytes()));
+  return frozen;
+}
+
+}  // namespace tessera::store

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include <filesystem>
+
+#include "tessera/rocks/tuning.h"
+#include "tessera/store/backend.h"
+
+namespace tessera::store {
+
+// One open RocksDB directory. Views and exports share in owning it.
+class Database : public std::enable_shared_from_this<Database> {
+ public:
+  // Opens an existing directory.
+  Database(std::filesystem::path directory, std::shared_ptr<const Tuning> tuning);
+  ~Database();
+  // Makes a directory that holds no checkpoint.
+  static void create(const std::filesystem::path& directory, const Tuning& tuning);
+
+  // Reads every file, and throws Damaged unless it is as it was written.
+  void verify();
+  // Removes the directory once the last owner is gone.
+  void remove_when_closed() { doomed_ = true; }
+
+  // These four must not overlap one another.
+  void commit(std::span<const Batch* const> batches, ByteView meta);
+  [[nodiscard]] std::optional<Bytes> meta() const;
+  [[nodiscard]] std::shared_ptr<const View> view();
+  // Each file's name starts with `name_prefix`.
+  [[nodiscard]] std::shared_ptr<const Export> export_files(const std::string& name_prefix);
+
+ private:
+  void steer_blob_collection();
+
+  std::filesystem::path directory_;
+  std::shared_ptr<const Tuning> tuning_;
+  std::unique_ptr<rocksdb::DB> db_;
+  rocksdb::WriteBatch writes_;  // Kept for its memory.
+  bool collecting_blobs_ = false;
+  std::atomic<bool> doomed_ = false;
+};
+
+}  // namespace tessera::store

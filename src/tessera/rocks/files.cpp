@@ -1,0 +1,82 @@
+#include "tessera/rocks/files.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <system_error>
+
+#include "tessera/store/error.h"
+
+namespace tessera::store {
+namespace {
+
+class OpenFile {
+ public:
+  OpenFile(const std::filesystem::path& path, int flags)
+      : path_(path), descriptor_(::open(path.c_str(), flags | O_CLOEXEC, 0600)) {
+    if (descriptor_ < 0 && errno == ENOENT) throw Damaged(path_.string() + " is missing");
+    checked(descriptor_);
+  }
+  OpenFile(const OpenFile&) = delete;
+  OpenFile& operator=(const OpenFile&) = delete;
+  ~OpenFile() { ::close(descriptor_); }
+
+  [[nodiscard]] int descriptor() const { return descriptor_; }
+
+  // Passes on the result of a system call that did not fail.
+  size_t checked(ssize_t result) const {
+    if (result >= 0) return result;
+    const std::string reason = std::generic_category().message(errno);
+    throw DiskError(path_.string() + ": " + reason);
+  }
+
+ private:
+  std::filesystem::path path_;
+  int descriptor_;
+};
+
+bool is_numbered(std::string_view name, std::string_view before, std::string_view after) {
+  constexpr size_t kMaxDigits = 20;
+  const size_t fixed = before.size() + after.size();
+  return name.size() > fixed && name.size() <= fixed + kMaxDigits && name.starts_with(before) &&
+         name.ends_with(after) &&
+         name.substr(before.size(), name.size() - fixed).find_first_not_of("0123456789") ==
+             std::string_view::npos;
+}
+
+}  // namespace
+
+bool is_data_file(std::string_view name) {
+  return is_numbered(name, "", ".sst") || is_numbered(name, "", ".blob");
+}
+
+bool is_manifest(std::string_view name) { return is_numbered(name, "MANIFEST-", ""); }
+
+Bytes read_at(const std::filesystem::path& file, uint64_t offset, uint32_t size) {
+  const OpenFile in(file, O_RDONLY);
+  Bytes bytes(size);
+  for (size_t done = 0; done < size;) {
+    const size_t got =
+        in.checked(::pread(in.descriptor(), &bytes[done], size - done, offset + done));
+    if (got == 0) throw Damaged(file.string() + " is too short");
+    done += got;
+  }
+  return bytes;
+}
+
+void write_at(const std::filesystem::path& file, uint64_t offset, ByteView bytes) {
+  const OpenFile out(file, O_WRONLY | O_CREAT);
+  for (size_t done = 0; done < bytes.size();) {
+    done +=
+        out.checked(::pwrite(out.descriptor(), &bytes[done], bytes.size() - done, offset + done));
+  }
+  // Only a hint. The sync before the install reports any failure.
+  ::sync_file_range(out.descriptor(), offset, bytes.size(), SYNC_FILE_RANGE_WRITE);
+}
+
+void sync_path(const std::filesystem::path& path) {
+  const OpenFile file(path, O_RDONLY);
+  file.checked(::fsync(file.descriptor()));
+}
+
+}  // namespace tessera::store

@@ -1,0 +1,20 @@
+// Plain file work around RocksDB's directories. Failures throw Error.
+#pragma once
+
+#include <filesystem>
+
+#include "tessera/base/bytes.h"
+
+namespace tessera::store {
+
+// Whether RocksDB would give this name to a table or blob file, or to a manifest.
+bool is_data_file(std::string_view name);
+bool is_manifest(std::string_view name);
+
+Bytes read_at(const std::filesystem::path& file, uint64_t offset, uint32_t size);
+// Creates the file if need be, and starts writing the bytes to the disk without waiting.
+void write_at(const std::filesystem::path& file, uint64_t offset, ByteView bytes);
+// For a file or a directory.
+void sync_path(const std::filesystem::path& path);
+
+}  // namespace tessera::store

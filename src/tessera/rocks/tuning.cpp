@@ -1,0 +1,90 @@
+#include "tessera/rocks/tuning.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/file_checksum.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+
+#include "tessera/rocks/held_writes.h"
+
+namespace tessera::store {
+namespace {
+
+// Every failure that matters comes back as a status.
+class SilentLogger final : public rocksdb::Logger {
+ public:
+  using Logger::Logv;
+  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
+};
+
+// Filters and indexes are cut into pieces that live in the cache, so memory has one bound however
+// many keys there are.
+rocksdb::BlockBasedTableOptions table_options(size_t cache_bytes) {
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = rocksdb::NewLRUCache(cache_bytes, /*num_shard_bits=*/2,
+                                           /*strict_capacity_limit=*/false,
+                                           /*high_pri_pool_ratio=*/0.9);
+  // A new free-form key asks every sorted run's filter, and a false hit is a read on the apply
+  // thread. This gives about one in 700.
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(/*bits_per_key=*/14));
+  table.optimize_filters_for_memory = true;
+  table.partition_filters = true;
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.cache_index_and_filter_blocks = true;
+  table.checksum = rocksdb::kXXH3;
+  table.format_version = 5;
+  return table;
+}
+
+// The disk is shared with the log, so write each byte as few times, and as evenly, as possible.
+void spare_the_disk(rocksdb::Options& options) {
+  options.compaction_style = rocksdb::kCompactionStyleUniversal;
+  options.level0_file_num_compaction_trigger = 8;
+  options.compaction_options_universal.size_ratio = 20;
+  options.compaction_options_universal.min_merge_width = 4;
+  // A stalled checkpoint would stall the log, so slower reads are the lesser harm.
+  options.level0_slowdown_writes_trigger = 200;
+  options.level0_stop_writes_trigger = 400;
+  options.compression = rocksdb::kNoCompression;
+  options.enable_blob_files = true;
+  options.min_blob_size = kLargeValueBytes;
+  options.blob_garbage_collection_age_cutoff = 0.5;
+  options.bytes_per_sync = kMiB;
+  options.allow_fallocate = false;
+  options.max_manifest_file_size = 16 * kMiB;
+}
+
+}  // namespace
+
+Tuning::Tuning(const RocksOptions& choices) {
+  if (choices.hold_unsynced_writes) {
+    env_ = rocksdb::NewCompositeEnv(file_system_holding_writes());
+    options_.env = env_.get();
+  }
+  options_.table_factory.reset(NewBlockBasedTableFactory(table_options(choices.cache_bytes)));
+  spare_the_disk(options_);
+
+  // Each checkpoint is one write by one thread, flushed at once.
+  options_.write_buffer_size = 1024 * kMiB;
+  options_.arena_block_size = 256 * kKiB;
+  options_.allow_concurrent_memtable_write = false;
+  options_.avoid_flush_during_shutdown = true;
+
+  // One flush and two compactions, so that a long one does not leave small files to pile up.
+  options_.max_background_jobs = 3;
+  options_.env->LowerThreadPoolCPUPriority(rocksdb::Env::LOW, rocksdb::CpuPriority::kLow)
+      .PermitUncheckedError();
+  // The apply thread may drop a file's last reference, and must not wait for its deletion.
+  options_.avoid_unnecessary_blocking_io = true;
+  // Half of the usual limit for a process.
+  options_.max_open_files = 512;
+  options_.max_file_opening_threads = 1;
+
+  options_.file_checksum_gen_factory = rocksdb::GetFileChecksumGenCrc32cFactory();
+  options_.max_bgerror_resume_count = 0;
+  options_.info_log = std::make_shared<SilentLogger>();
+  options_.stats_dump_period_sec = 0;
+  options_.stats_persist_period_sec = 0;
+}
+
+}  // namespace tessera::store

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <rocksdb/env.h>
+#include <rocksdb/options.h>
+
+#include "tessera/rocks/rocks_backend.h"
+
+namespace tessera::store {
+
+// RocksDB's options, and what they point to. One backend's databases share them, cache included.
+class Tuning {
+ public:
+  explicit Tuning(const RocksOptions& choices);
+  [[nodiscard]] const rocksdb::Options& options() const { return options_; }
+
+ private:
+  std::unique_ptr<rocksdb::Env> env_;
+  rocksdb::Options options_;
+};
+
+}  // namespace tessera::store
