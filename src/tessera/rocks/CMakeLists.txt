@@ -1,2 +1,4 @@
-find_package(RocksDB REQUIRED)
-tessera_module(rocks USES store PRIVATE_LIBS RocksDB::rocksdb-shared)
+pkg_check_modules(rocksdb REQUIRED IMPORTED_TARGET rocksdb)
+# Its package file asks for an older standard than ours.
+set_target_properties(PkgConfig::rocksdb PROPERTIES INTERFACE_COMPILE_OPTIONS "")
+tessera_module(rocks USES store PRIVATE_LIBS PkgConfig::rocksdb)

@@ -2,7 +2,7 @@
 //
 // A host implements ports/machine.h with this class and its backend:
 //
-//   at start            backend->meta(), then TicketService(backend)
+//   at start            backend->meta(), then the constructor
 //   checkpoint          freeze(meta) on the apply thread, then the job on another
 //   open, read, close   backend->export_newest(), Export::read, dropping the Export
 //   stage, discard      backend->stage, backend->discard_staged
@@ -21,8 +21,9 @@ namespace tessera::service {
 // store::DiskError, after which the service must not be used.
 class TicketService final : public Service {
  public:
-  // Loads the backend's newest durable checkpoint.
-  TicketService(std::shared_ptr<store::Backend> backend, GroupId group);
+  // Loads the backend's newest durable checkpoint. `secret` keys the hold IDs: it is the same on
+  // every replica of the group for good, and unknown to buyers.
+  TicketService(std::shared_ptr<store::Backend> backend, GroupId group, ByteView secret);
   ~TicketService() override;
 
   void begin_entry(Index index, UnixMs time) override;
@@ -37,13 +38,15 @@ class TicketService final : public Service {
   [[nodiscard]] bool install(const Snapshot& snapshot);
 
   // Equal on all replicas that have applied the same entries, whatever their checkpoints,
-  // restarts and installs. Call between entries.
+  // restarts and installs. Call between entries. It takes about a millisecond for each large
+  // event.
   [[nodiscard]] Digest state_digest();
 
  private:
   struct Parts;
   std::shared_ptr<store::Backend> backend_;
   GroupId group_;
+  Bytes secret_;
   std::unique_ptr<Parts> parts_;
 };
 

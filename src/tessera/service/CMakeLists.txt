@@ -1,0 +1,1 @@
+tessera_module(service USES inventory results)

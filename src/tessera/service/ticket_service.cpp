@@ -1,0 +1,76 @@
+#include "tessera/service/ticket_service.h"
+
+#include "tessera/api/result.h"
+#include "tessera/base/codec.h"
+#include "tessera/inventory/inventory.h"
+#include "tessera/results/results.h"
+
+namespace tessera::service {
+
+// Everything that an install replaces.
+struct TicketService::Parts {
+  Parts(const std::shared_ptr<store::Backend>& backend, GroupId group, ByteView secret)
+      : store(backend),
+        inventory(store, group, secret),
+        results(store, encode(api::Result{api::Status::kIdReused})) {}
+
+  store::Store store;
+  inventory::Inventory inventory;
+  results::Results results;
+  Bytes result;  // Kept for its memory.
+};
+
+TicketService::TicketService(std::shared_ptr<store::Backend> backend, GroupId group,
+                             ByteView secret)
+    : backend_(std::move(backend)),
+      group_(group),
+      secret_(copy_of(secret)),
+      parts_(std::make_unique<Parts>(backend_, group_, secret_)) {}
+
+TicketService::~TicketService() = default;
+
+void TicketService::begin_entry(Index /*index*/, UnixMs time) {
+  parts_->inventory.advance(time);
+  parts_->results.begin_entry(time);
+}
+
+void TicketService::write(const Request& request, Stamp stamp, AnswerSink& sink) {
+  Parts& parts = *parts_;
+  parts.result.clear();
+  // The event's results went with it, so this goes for old IDs too, the archive's own included.
+  if (parts.inventory.is_archived(request.scope)) {
+    Writer(parts.result).put(api::Result{api::Status::kEventArchived});
+    sink.answer(stamp, parts.result);
+    return;
+  }
+  parts.results.apply(request, stamp, sink, [&] {
+    parts.inventory.write(request, stamp, parts.result);
+    return ByteView(parts.result);
+  });
+  // Only an operator can have archived it, which spares all other requests this look-up.
+  if (request.from_operator && parts.inventory.is_archived(request.scope)) {
+    parts.results.forget_event(request.scope);
+  }
+}
+
+void TicketService::read(const Request& request, Stamp stamp, AnswerSink& sink) {
+  parts_->inventory.read(request, stamp, sink);
+}
+
+store::CheckpointJob TicketService::freeze(Bytes meta) {
+  parts_->inventory.save();
+  return parts_->store.freeze(std::move(meta), parts_->results.freeze());
+}
+
+bool TicketService::install(const Snapshot& snapshot) {
+  if (!backend_->install(snapshot)) return false;
+  parts_ = nullptr;  // First, so that the two states are never in memory together.
+  parts_ = std::make_unique<Parts>(backend_, group_, secret_);
+  return true;
+}
+
+Digest TicketService::state_digest() {
+  return digest_of(encode(parts_->inventory.digest(), parts_->results.digest()));
+}
+
+}  // namespace tessera::service
