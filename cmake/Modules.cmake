@@ -7,18 +7,31 @@ function(tessera_add_folders parent)
   endforeach()
 endfunction()
 
-# tessera_module(NAME [USES module...] [LIBS library...] [PRIVATE_LIBS library...])
-# Builds the current folder as the library tessera_NAME.
-function(tessera_module name)
+# Builds the current folder as the library PREFIXNAME, on other modules with the same prefix.
+function(tessera_library prefix name)
   cmake_parse_arguments(arg "" "" "USES;LIBS;PRIVATE_LIBS" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
-  list(TRANSFORM arg_USES PREPEND tessera_)
-  add_library(tessera_${name} STATIC ${sources})
-  set_target_properties(tessera_${name} PROPERTIES LINKER_LANGUAGE CXX)
-  target_compile_features(tessera_${name} PUBLIC cxx_std_20)
-  target_include_directories(tessera_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
-  target_link_libraries(tessera_${name} PUBLIC ${arg_USES} ${arg_LIBS} PRIVATE ${arg_PRIVATE_LIBS})
+  list(TRANSFORM arg_USES PREPEND ${prefix})
+  set(target ${prefix}${name})
+  add_library(${target} STATIC ${sources})
+  set_target_properties(${target} PROPERTIES LINKER_LANGUAGE CXX)
+  target_compile_features(${target} PUBLIC cxx_std_20)
+  target_include_directories(${target} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+  target_link_libraries(${target} PUBLIC ${arg_USES} ${arg_LIBS} PRIVATE ${arg_PRIVATE_LIBS})
+endfunction()
+
+# tessera_module(NAME [USES module...] [LIBS library...] [PRIVATE_LIBS library...])
+# Builds the current folder as the library tessera_NAME. Its twin tessera_hooked_NAME has the test
+# hooks of base/hooks.h, and is built only if a test links it.
+function(tessera_module name)
+  tessera_library(tessera_ ${name} ${ARGN})
+  if(TESSERA_BUILD_TESTS)
+    tessera_library(tessera_hooked_ ${name} ${ARGN})
+    target_compile_definitions(tessera_hooked_${name} PUBLIC TESSERA_TEST_HOOKS)
+    set_target_properties(tessera_hooked_${name} PROPERTIES EXCLUDE_FROM_ALL ON
+                                                            EXPORT_COMPILE_COMMANDS OFF)
+  endif()
 endfunction()
 
 # tessera_test(NAME [USES module...] [LIBS library...] [PROPERTIES key value...])
