@@ -1,0 +1,19 @@
+// A manifest's JSON form, in which tiers go by name. What is written can be read back.
+#pragma once
+
+#include "tessera/api/manifest.h"
+#include "tessera/json/fields.h"
+
+namespace tessera::json {
+
+// These throw Error. They check the form, and api::validate checks the content.
+api::Manifest read_manifest(Fields& fields);
+api::Terms read_terms(Fields& fields);
+
+// These add fields to `out`.
+void write_manifest(Object& out, const api::Manifest& manifest);
+void write_terms(Object& out, const api::Terms& terms);
+// Counts of sections, seats and standing places, and the tiers: what a dry run shows.
+void write_summary(Object& out, const api::Manifest& manifest);
+
+}  // namespace tessera::json

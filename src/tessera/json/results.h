@@ -1,0 +1,26 @@
+// Results in their JSON form. Equal results give equal text, so a retry's answer is the original.
+#pragma once
+
+#include "tessera/api/result.h"
+#include "tessera/api/seat_index.h"
+#include "tessera/json/fields.h"
+
+namespace tessera::json {
+
+// An object whose memory is freed all at once.
+Object make_object();
+
+// Adds the result's fields and the stamp's to `out`. A Status adds only the stamp's. `index` is the
+// event's, and may be null for a Status and for the catalogue's results.
+void write_result(Object& out, const api::Result& result, Stamp stamp, const api::SeatIndex* index);
+void write_stamp(Object& out, Stamp stamp);
+// `cursor` is the one that follows the change.
+void write_change(Object& out, const api::Change& change, api::Cursor cursor,
+                  const api::SeatIndex& index);
+
+// Whether writing it could take longer than about a millisecond.
+bool is_large(const api::Result& result);
+
+std::string to_text(const Object& object);
+
+}  // namespace tessera::json
