@@ -12,16 +12,13 @@
 
 #include <functional>
 
-#include "tessera/ports/log.h"
 #include "tessera/storage/disk.h"
 #include "tessera/storage/identity.h"
+#include "tessera/storage/log_reader.h"
 
 namespace tessera::storage {
 
 struct LogParts;
-
-// Takes one record, which lasts for the call. False means that it makes no sense.
-using RecordVisitor = std::function<bool(RecordKind kind, Index index, ByteView record)>;
 
 struct OpenedLog {
   std::shared_ptr<LogParts> parts;  // Null if the log cannot be trusted.
@@ -46,6 +43,12 @@ void found(Disk& disk, const Path& folder, const Owner& owner);
 
 // Where a directory keeps the service's files. The service creates that folder.
 Path state_folder_of(const Path& folder);
+
+// Reads the log of a replica that is not running, and changes nothing. Without its mark, damage in
+// the newest segment looks like a torn tail. Throws Refusal unless `folder` is an idle data
+// directory.
+FoundLog inspect_log(Disk& disk, const Path& folder, const std::optional<Path>& marks_folder,
+                     const RecordVisitor& visit);
 
 // Every call blocks, and may throw DiskError.
 class DataDirectory {

@@ -18,6 +18,12 @@ class DiskError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// The operator must put something right. Starting again will not help.
+class Refusal : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 // Offsets, sizes and addresses are multiples of the disk's block. One thread at a time.
 class File {
  public:

@@ -3,16 +3,11 @@
 
 #include <optional>
 
+#include "tessera/base/digest.h"
 #include "tessera/storage/disk.h"
 #include "tessera/wire/ids.h"
 
 namespace tessera::storage {
-
-// The operator must put something right. Starting again will not help.
-class Refusal : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
 
 struct Owner {
   Uid cluster;
@@ -33,6 +28,8 @@ struct Identity {
   Stage stage = Stage::kClearing;
 };
 
+// Names one life of one replica, in its mark and its frames.
+Digest life_of(const Identity& identity);
 std::string describe(const Owner& owner);
 
 Path identity_file(const Path& folder);

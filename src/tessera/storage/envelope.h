@@ -1,0 +1,46 @@
+// The checksummed, versioned wrapper around everything that storage writes. Its layout is fixed for
+// all versions, so that a newer format can be told from damage.
+#pragma once
+
+#include <optional>
+
+#include "tessera/base/digest.h"
+#include "tessera/storage/aligned_buffer.h"
+#include "tessera/storage/disk.h"
+
+namespace tessera::storage {
+
+constexpr uint32_t kFormatVersion = 1;
+
+// In a file they read TIDN, TMRK and TFRM.
+enum class Magic : uint32_t { kIdentity = 0x4e444954, kMark = 0x4b524d54, kFrame = 0x4d524654 };
+
+struct Envelope {
+  using RawEncoding = void;
+  Digest checksum;  // Of the rest of this header and the contents.
+  Magic magic{};
+  uint32_t version = 0;
+  uint64_t size = 0;  // With this header, without padding.
+};
+
+struct Wrapped {
+  Digest checksum;
+  std::span<uint8_t> blocks;
+};
+
+struct Unwrapped {
+  Digest checksum;
+  uint64_t size = 0;
+  ByteView contents;
+};
+
+// Fills in the header at the start of the buffer's first `size` bytes, and pads them with zeros.
+Wrapped wrap_in_place(Magic magic, std::span<uint8_t> buffer, size_t size, size_t block_bytes);
+// Empty unless `bytes` start with an intact envelope. Throws Refusal for a newer format.
+std::optional<Unwrapped> unwrap(Magic magic, ByteView bytes);
+
+void write_wrapped(File& file, uint64_t offset, Magic magic, ByteView contents, size_t block_bytes);
+// The contents of the envelope at `offset`, if it is intact.
+std::optional<Bytes> read_wrapped(File& file, uint64_t offset, Magic magic, size_t block_bytes);
+
+}  // namespace tessera::storage

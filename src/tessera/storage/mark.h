@@ -1,0 +1,41 @@
+// The mark: how far the log had come when the replica last told anyone. It lives outside the data
+// directory, and so exposes a directory that was rolled back.
+#pragma once
+
+#include "tessera/storage/frame.h"
+#include "tessera/storage/identity.h"
+
+namespace tessera::storage {
+
+Path mark_file(const Path& marks_folder, const Owner& owner);
+
+// Two blocks, written in turn, so that a torn write leaves the one before.
+class Mark {
+ public:
+  // Atomically replaces the file with the mark of an empty log.
+  static void reset(Disk& disk, const Path& file, Digest life);
+  // Empty if the file is missing or damaged, or belongs to another life.
+  static std::optional<Mark> open(Disk& disk, const Path& file, Digest life);
+
+  [[nodiscard]] const LogEnd& end() const { return slot_.end; }
+  // Writes and syncs. The log must already be synced as far as `end`.
+  void move_to(const LogEnd& end);
+  // A killed process may have left its last write unsynced. Call before the first move_to, which
+  // overwrites the other block.
+  void sync();
+
+ private:
+  struct Slot {
+    Digest life;
+    uint64_t count = 0;  // Of writes. Its lowest bit picks the block.
+    LogEnd end;
+  };
+
+  Mark(std::unique_ptr<File> file, size_t block_bytes, const Slot& slot);
+
+  std::unique_ptr<File> file_;
+  size_t block_bytes_;
+  Slot slot_;
+};
+
+}  // namespace tessera::storage

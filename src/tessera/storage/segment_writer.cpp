@@ -1,0 +1,118 @@
+#include "tessera/storage/segment_writer.h"
+
+#include <fmt/format.h>
+
+#include <cstring>
+#include <utility>
+
+namespace tessera::storage {
+namespace {
+
+// Not zero: a virtual disk may take zeros as a reason to allocate nothing.
+AlignedBuffer make_filler(size_t bytes, size_t block_bytes) {
+  AlignedBuffer filler(bytes, block_bytes);
+  std::memset(filler.span().data(), 0xee, filler.size());
+  return filler;
+}
+
+}  // namespace
+
+SegmentWriter::SegmentWriter(Disk& disk, Path folder, const Layout& layout, const FoundLog& found,
+                             Digest life, uint64_t salt)
+    : disk_(disk),
+      folder_(std::move(folder)),
+      layout_(layout),
+      life_(life),
+      salt_(salt),
+      spare_(found.spare_files.begin(), found.spare_files.end()),
+      written_{found.end} {
+  for (const FoundSegment& segment : found.segments)
+    live_.push_back({segment.file, segment.number});
+  if (live_.empty()) return;
+  // A killed process leaves writes that can be read but are not synced, in its newest segment only.
+  file_ = disk_.open(folder_ / live_.back().name);
+  file_->sync();
+  offset_ = found.segments.back().used_bytes;
+}
+
+void SegmentWriter::erase(const TornFrame& torn) {
+  const auto file = disk_.open(folder_ / torn.file);
+  file->write(torn.offset, make_filler(1, layout_.block_bytes).span());
+  file->sync();
+}
+
+void SegmentWriter::lay_out() {
+  for (std::string& name : std::exchange(spare_, {})) {
+    if (file_count() < layout_.segments &&
+        disk_.open(folder_ / name)->size() == layout_.segment_bytes) {
+      spare_.push_back(std::move(name));
+    } else {
+      disk_.remove(folder_ / name);
+    }
+  }
+  const AlignedBuffer filler = make_filler(layout_.frame_bytes, layout_.block_bytes);
+  while (file_count() < layout_.segments) {
+    const auto file = disk_.create(folder_ / spare_.emplace_back(unused_name()));
+    for (uint64_t at = 0; at < layout_.segment_bytes; at += filler.size()) {
+      file->write(at, filler.span().first(std::min(filler.size(), layout_.segment_bytes - at)));
+    }
+    file->sync();
+  }
+  disk_.sync_folder(folder_);
+}
+
+void SegmentWriter::write(QueuedFrame& frame) {
+  if (live_.empty() || live_.back().segment != frame.segment) begin_segment(frame.segment);
+  const FrameHeader header{.life = life_,
+                           .previous = written_.end.checksum,
+                           .salt = salt_,
+                           .number = written_.end.frame + 1,
+                           .segment = frame.segment,
+                           .first_segment = frame.first_segment};
+  std::memcpy(frame.buffer.span().data() + sizeof(Envelope), &header, sizeof header);
+  const Wrapped wrapped =
+      wrap_in_place(Magic::kFrame, frame.buffer.span(), frame.size, layout_.block_bytes);
+  file_->write(offset_, wrapped.blocks);
+  offset_ += wrapped.blocks.size();
+  unsynced_ = true;
+  written_ = {{header.number, wrapped.checksum, frame.first_segment}, frame.tally};
+}
+
+Progress SegmentWriter::sync() {
+  if (unsynced_) file_->sync();
+  unsynced_ = false;
+  return written_;
+}
+
+void SegmentWriter::release_before(SegmentNumber first) {
+  for (; !live_.empty() && live_.front().segment < first; live_.pop_front()) {
+    const Path file = folder_ / live_.front().name;
+    if (file_count() > layout_.segments || disk_.open(file)->size() > layout_.segment_bytes) {
+      disk_.remove(file);
+    } else {
+      spare_.push_back(live_.front().name);
+    }
+  }
+}
+
+void SegmentWriter::begin_segment(SegmentNumber segment) {
+  sync();
+  if (spare_.empty()) {
+    // Waiting for a trim could deadlock, since a checkpoint may need this very write.
+    disk_.create(folder_ / spare_.emplace_back(unused_name()));
+    disk_.sync_folder(folder_);
+  }
+  live_.push_back({std::move(spare_.front()), segment});
+  spare_.pop_front();
+  file_ = disk_.open(folder_ / live_.back().name);
+  offset_ = 0;
+}
+
+std::string SegmentWriter::unused_name() {
+  for (size_t number = file_count();; ++number) {
+    std::string name = fmt::format("{:04}.seg", number);
+    if (!disk_.exists(folder_ / name)) return name;
+  }
+}
+
+}  // namespace tessera::storage

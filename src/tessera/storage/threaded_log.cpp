@@ -1,0 +1,106 @@
+#include "tessera/storage/threaded_log.h"
+
+#include <pthread.h>
+
+#include <utility>
+
+#include "tessera/storage/log_parts.h"
+
+// The mutex guards the queue, `synced` and `marked`. The writer and the mark each belong to one
+// thread, and are used without it.
+namespace tessera::storage {
+
+ThreadedLog::ThreadedLog(std::shared_ptr<LogParts> parts, Callbacks callbacks)
+    : parts_(std::move(parts)),
+      callbacks_(std::move(callbacks)),
+      writer_([this] { run("log-writer", &ThreadedLog::write_until_stopped); }),
+      marker_([this] { run("log-marker", &ThreadedLog::mark_until_stopped); }) {}
+
+ThreadedLog::~ThreadedLog() {
+  stop();
+  writer_.join();
+  marker_.join();
+}
+
+WriteId ThreadedLog::append(RecordKind kind, Index index, std::span<const ByteView> parts) {
+  const std::lock_guard lock(mutex_);
+  return parts_->queue.append(kind, index, parts);
+}
+
+void ThreadedLog::trim(Index through) {
+  const std::lock_guard lock(mutex_);
+  parts_->queue.trim(through);
+}
+
+LogUsage ThreadedLog::usage() const {
+  const std::lock_guard lock(mutex_);
+  return parts_->queue.usage(parts_->marked.tally);
+}
+
+void ThreadedLog::flush() {
+  std::unique_lock lock(mutex_);
+  if (parts_->queue.empty()) return;
+  lock.unlock();
+  writer_wake_.notify_one();
+}
+
+void ThreadedLog::run(const char* name, void (ThreadedLog::*stage)()) {
+  pthread_setname_np(pthread_self(), name);
+  try {
+    (this->*stage)();
+  } catch (const DiskError& error) {
+    if (stop()) callbacks_.failed(error.what());
+  }
+}
+
+void ThreadedLog::write_until_stopped() {
+  std::vector<QueuedFrame> frames;
+  SegmentNumber first_kept = 0;
+  for (;;) {
+    {
+      std::unique_lock lock(mutex_);
+      writer_wake_.wait(lock, [&] {
+        return stopped_ || !frames.empty() || !parts_->queue.empty() ||
+               first_kept < parts_->marked.end.first_segment;
+      });
+      if (stopped_) return;
+      parts_->queue.exchange(frames);
+      first_kept = parts_->marked.end.first_segment;
+    }
+    parts_->writer.release_before(first_kept);
+    if (frames.empty()) continue;
+    for (QueuedFrame& frame : frames) parts_->writer.write(frame);
+    const Progress synced = parts_->writer.sync();
+    {
+      const std::lock_guard lock(mutex_);
+      parts_->synced = synced;
+    }
+    marker_wake_.notify_one();
+  }
+}
+
+void ThreadedLog::mark_until_stopped() {
+  for (;;) {
+    std::unique_lock lock(mutex_);
+    marker_wake_.wait(lock, [&] { return stopped_ || parts_->mark_is_due(); });
+    if (stopped_) return;
+    const Progress now = parts_->synced;
+    lock.unlock();
+    parts_->mark.move_to(now.end);
+    lock.lock();
+    if (stopped_) return;
+    const Progress before = std::exchange(parts_->marked, now);
+    lock.unlock();
+    if (before.tally.write < now.tally.write) callbacks_.synced(now.tally.write);
+    if (before.end.first_segment < now.end.first_segment) writer_wake_.notify_one();
+  }
+}
+
+bool ThreadedLog::stop() {
+  const std::lock_guard lock(mutex_);
+  writer_wake_.notify_one();
+  marker_wake_.notify_one();
+  return !std::exchange(stopped_, true);
+}
+
+}  // namespace tessera::storage
