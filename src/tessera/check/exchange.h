@@ -2,7 +2,6 @@
 // encrypted nor authenticated, and carries data only: run it on a network that you trust.
 #pragma once
 
-#include <functional>
 #include <string>
 
 #include "tessera/base/bytes.h"
@@ -10,6 +9,8 @@
 #include "tessera/check/spool.h"
 
 namespace tessera::check {
+
+class Link;
 
 struct ExchangeOptions {
   uint32_t rank = 0;  // This process's number, from 0.
@@ -55,7 +56,8 @@ class Exchange {
   void shuffle(Spool& spool);
 
  private:
-  class Link;
+  void join(const ExchangeOptions& options);
+  std::map<uint64_t, uint32_t> agree_on_owners(const std::map<uint64_t, uint64_t>& sizes);
 
   uint32_t rank_;
   std::vector<std::unique_ptr<Link>> links_;  // By rank. This process's own is empty.
