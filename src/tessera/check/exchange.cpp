@@ -32,7 +32,7 @@ struct KeyAnd {
 
 struct Parcel {
   uint64_t key = 0;
-  Chunk chunk;
+  ByteView bytes;
 };
 
 // Takes connections from all higher ranks.
@@ -71,8 +71,8 @@ ClockOffset probe_clock(const Link& link) {
 void send_keys(const Link& link, Spool& spool, const std::vector<uint64_t>& keys) {
   Bytes message;
   for (const uint64_t key : keys) {
-    for (Chunk& chunk : spool.take(key)) {
-      Writer(message).put(Parcel{key, std::move(chunk)});
+    for (const Chunk& chunk : spool.take(key)) {
+      Writer(message).put(Parcel{key, chunk.bytes});
       if (message.size() >= kShuffleMessageBytes) link.send(std::exchange(message, {}));
     }
   }
@@ -80,12 +80,12 @@ void send_keys(const Link& link, Spool& spool, const std::vector<uint64_t>& keys
   link.send({});
 }
 
-void receive_keys(const Link& link, Spool& spool) {
+void receive_keys(const Link& link, uint32_t origin, Spool& spool) {
   for (Bytes message = link.receive(); !message.empty(); message = link.receive()) {
     for (Reader reader(message); !reader.done();) {
       Parcel parcel;
       if (!reader.get(parcel)) throw std::runtime_error("a bench process sent a damaged record");
-      spool.add(parcel.key, std::move(parcel.chunk));
+      spool.add(parcel.key, {origin, copy_of(parcel.bytes)});
     }
   }
 }
@@ -156,6 +156,10 @@ std::vector<Bytes> Exchange::gather(ByteView blob) {
   return blobs;
 }
 
+std::vector<Bytes> Exchange::all_gather(ByteView blob) {
+  return understand<std::vector<Bytes>>(broadcast(encode(gather(blob))));
+}
+
 ClockOffset Exchange::measure_clocks() {
   barrier();
   std::vector<ClockOffset> measured(count());
@@ -216,7 +220,8 @@ void Exchange::shuffle(Spool& spool) {
     const Link* link = links_[task / 2].get();
     if (link == nullptr) return;
     try {
-      task % 2 == 0 ? send_keys(*link, spool, outgoing[task / 2]) : receive_keys(*link, spool);
+      task % 2 == 0 ? send_keys(*link, spool, outgoing[task / 2])
+                    : receive_keys(*link, task / 2, spool);
     } catch (...) {
       link->abort();
       throw;

@@ -25,8 +25,9 @@ struct Call {
   Instant sent;      // No later than the real send.
   Instant ended;     // No earlier than the answer's arrival.
   Fate fate = Fate::kAnswered;
-  Stamp stamp;      // Of an answered call.
-  ByteView result;  // Of an answered call: an encoded api::Result.
+  Stamp stamp;                // Of an answered call.
+  ByteView result;            // Of an answered call: an encoded api::Result.
+  bool from_operator = true;  // Whether the client had the operator's key.
 };
 
 // Packs one thread's calls, in any order, into about 60 bytes each. It allocates by the chunk.
@@ -48,10 +49,32 @@ class Recorder {
     Stamp stamp;
   };
 
+  void hand_over_largest();
+
   Spool& spool_;
   absl::flat_hash_map<uint64_t, Stream> streams_;
   size_t buffered_bytes_ = 0;
-  Bytes scratch_;
 };
+
+// A call as the record keeps it. The views point into a chunk.
+struct Recorded {
+  uint64_t id = 0;  // A digest of the request ID.
+  Digest payload;
+  int64_t sent_us = 0;
+  int64_t ended_us = 0;
+  Stamp stamp;
+  ByteView command;
+  ByteView result;
+  bool write = false;
+  bool answered = false;
+  bool from_operator = false;
+  bool result_is_digest = false;  // Long results of reads are kept as their encoded Digest.
+};
+
+// Appends the chunk's calls, with the times of its origin's clock. Leaves out those never sent.
+void unpack_calls(ByteView chunk, std::vector<Recorded>& calls);
+
+// What stands for an order's payload in a recorded result.
+Bytes payload_token(Digest payload);
 
 }  // namespace tessera::check

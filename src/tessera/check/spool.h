@@ -21,7 +21,9 @@ struct SpoolOptions {
 };
 
 struct Chunk {
-  uint32_t origin = 0;  // The rank of the process whose clock timed its calls.
+  static constexpr uint32_t kHere = UINT32_MAX;
+
+  uint32_t origin = kHere;  // Or the rank of the process that sent it.
   Bytes bytes;
 };
 

@@ -1,0 +1,29 @@
+// A model of the catalogue. A cluster may have had events before the record began, so the model
+// learns entries from answers, and then holds later answers to them. It does not judge placement,
+// which depends on those earlier events.
+#pragma once
+
+#include <map>
+
+#include "tessera/api/command.h"
+#include "tessera/api/result.h"
+
+namespace tessera::check {
+
+class Catalogue {
+ public:
+  // The result that the command should have had, given the one that it got.
+  api::Result apply(const api::Command& command, const api::Result& got);
+
+ private:
+  api::Result reserve(const api::ReserveEvent& command, const api::Result& got);
+  api::Result retire(const api::RetireEvent& command, const api::Result& got);
+  api::Result find(const api::FindEvent& command, const api::Result& got);
+  api::Result list(const api::ListEvents& command, const api::Result& got);
+  void learn(const api::EventEntry& entry);
+
+  std::map<api::EventId, api::EventEntry> entries_;
+  std::map<std::string, api::EventId> ids_;
+};
+
+}  // namespace tessera::check

@@ -1,0 +1,50 @@
+#include "tessera/check/model.h"
+
+#include "tessera/base/codec.h"
+#include "tessera/check/tag.h"
+
+namespace tessera::check {
+
+using api::Status;
+
+api::Result Model::apply(const Recorded& call) {
+  if (archived_) return Status::kEventArchived;
+  const std::optional<api::Command> command = decode<api::Command>(call.command);
+  if (!command || call.write == (kind_of(*command) == RequestKind::kRead)) return Status::kInvalid;
+  if (is_operator_only(*command) && !call.from_operator) return Status::kForbidden;
+  if (event_ == api::kCatalogue) {
+    return catalogue_.apply(*command, decode<api::Result>(call.result).value_or(Status::kInvalid));
+  }
+  if (std::visit([]<class T>(const T&) { return api::CatalogueCommand<T>; }, *command)) {
+    return Status::kInvalid;
+  }
+  if (const auto* creation = std::get_if<api::CreateEvent>(&*command)) return create(*creation);
+  if (!sale_) return Status::kUnknownEvent;
+  if (std::holds_alternative<api::Archive>(*command)) {
+    archive();
+    return Status::kOk;
+  }
+
+  Circumstances circumstances{call.stamp.time, call.payload};
+  if (!call.result_is_digest && holds<api::Held, api::Result>(call.result)) {
+    (void)Reader(call.result.subspan(1)).get(circumstances.new_hold);
+    // An ID that was given out before must not match.
+    while (sale_->has_issued(circumstances.new_hold)) ++circumstances.new_hold.value;
+  }
+  return sale_->apply(*command, circumstances);
+}
+
+api::Result Model::create(const api::CreateEvent& command) {
+  const std::optional<api::Manifest> manifest = api::unpack(command.packed_manifest);
+  if (event_ == api::event_id(0, api::group_of(event_)) || !manifest ||
+      !api::validate_content(*manifest).empty()) {
+    return Status::kInvalid;
+  }
+  const Digest digest = api::manifest_digest(*manifest);
+  if (sale_) return digest == manifest_ ? Status::kOk : Status::kEventExists;
+  manifest_ = digest;
+  sale_.emplace(*manifest, command.packed_manifest, keep_feed_);
+  return Status::kOk;
+}
+
+}  // namespace tessera::check

@@ -1,0 +1,283 @@
+#include "tessera/check/sale.h"
+
+#include <algorithm>
+
+#include "tessera/check/places.h"
+#include "tessera/check/record.h"
+
+namespace tessera::check {
+
+using api::ChangeKind;
+using api::Places;
+using api::Result;
+using api::SeatState;
+using api::Status;
+
+namespace {
+
+// Empty if the part is invalid.
+std::optional<Places> tidy_part(const Places& part) {
+  return count_of(part) == 0 ? std::nullopt : tidy(part);
+}
+
+api::Standing standing(uint16_t pool, int count) {
+  return count > 0 ? api::Standing{pool, static_cast<uint16_t>(count)} : api::Standing{};
+}
+
+}  // namespace
+
+Sale::Sale(const api::Manifest& manifest, Bytes packed_manifest, bool keep_feed)
+    : venue_(manifest),
+      terms_(manifest.terms),
+      packed_manifest_(std::move(packed_manifest)),
+      keep_feed_(keep_feed) {}
+
+Result Sale::apply(const api::Command& command, const Circumstances& circumstances) {
+  at_ = circumstances;
+  expire_holds();
+  return std::visit(
+      [this]<class T>(const T& typed) -> Result {
+        if constexpr (api::CatalogueCommand<T> || api::OneOf<T, api::CreateEvent, api::Archive>) {
+          return Status::kInvalid;
+        } else {
+          return run(typed);
+        }
+      },
+      command);
+}
+
+void Sale::expire_holds() {
+  for (; !deadlines_.empty() && deadlines_.top().first <= at_.now; deadlines_.pop()) {
+    const auto [deadline, number] = deadlines_.top();
+    Hold& hold = holds_[number - 1];
+    if (hold.status != Status::kOk || hold.info.deadline != deadline) continue;
+    hold.status = Status::kExpired;
+    give_back(hold.info.buyer, hold.info.places, SeatState::kHeld);
+    note({ChangeKind::kExpired, deadline, hold.info.places, number});
+  }
+}
+
+api::SaleState Sale::sale_state() const {
+  if (at_.now < terms_.opens_at) return api::SaleState::kNotOpen;
+  if (terms_.closes_at != 0 && at_.now >= terms_.closes_at) return api::SaleState::kClosed;
+  return paused_ ? api::SaleState::kPaused : api::SaleState::kOpen;
+}
+
+Status Sale::may_hold(const Places& places) const {
+  if (!venue_.has(places)) return Status::kUnknownSeat;
+  constexpr std::array kBySaleState = {Status::kOk, Status::kNotOpen, Status::kClosed,
+                                       Status::kPaused};
+  return kBySaleState.at(static_cast<size_t>(sale_state()));
+}
+
+Result Sale::run(const api::HoldSeats& command) {
+  const auto places = tidy({command.seats, command.standing});
+  if (!places || places->seats.empty() || count_of(*places) > api::kMaxPlacesPerHold) {
+    return Status::kInvalid;
+  }
+  if (const Status status = may_hold(*places); status != Status::kOk) return status;
+  api::SeatRuns taken = seats_not_in(SeatState::kFree, places->seats);
+  if (!taken.empty()) return api::Conflict{std::move(taken)};
+  return grant(command.buyer, *places);
+}
+
+Result Sale::run(const api::HoldBest& command) {
+  if (command.count < 1 || command.count > api::kMaxParty ||
+      uint32_t{command.count} + command.standing.count > api::kMaxPlacesPerHold) {
+    return Status::kInvalid;
+  }
+  Places places{.standing = standing(command.standing.pool, command.standing.count)};
+  if (!venue_.has_section_and_tier(command)) return Status::kUnknownSeat;
+  if (const Status status = may_hold(places); status != Status::kOk) return status;
+  if (venue_.free_seats(command) < command.count) return Status::kSoldOut;
+  if (const auto first = venue_.best_adjacent(command)) {
+    places.seats = {{*first, command.count}};
+  } else if (command.allow_split) {
+    places.seats = venue_.lowest_free(command);
+  } else {
+    return Status::kNoAdjacent;
+  }
+  return grant(command.buyer, places);
+}
+
+Result Sale::run(const api::HoldStanding& command) {
+  const Places places{.standing = command.standing};
+  if (count_of(places) == 0 || count_of(places) > api::kMaxPlacesPerHold) return Status::kInvalid;
+  if (const Status status = may_hold(places); status != Status::kOk) return status;
+  return grant(command.buyer, places);
+}
+
+// The seats are free.
+Result Sale::grant(api::BuyerId buyer_id, const Places& places) {
+  const auto [pool, standing_count] = places.standing;
+  if (standing_count > 0 && venue_.free_standing(pool) < standing_count) return Status::kSoldOut;
+  Buyer& buyer = buyers_[buyer_id];
+  if (terms_.max_per_buyer != 0 && buyer.places + count_of(places) > terms_.max_per_buyer) {
+    return Status::kOverLimit;
+  }
+  const UnixMs deadline = at_.now + terms_.hold_ms;
+  const api::Money total = venue_.price(places);
+  holds_.push_back({.info = {at_.new_hold, buyer_id, places, total, deadline},
+                    .created = at_.now,
+                    .buyers_previous = buyer.newest_hold});
+  const auto number = static_cast<uint32_t>(holds_.size());
+  buyer.newest_hold = number;
+  buyer.places += count_of(places);
+  hold_numbers_[at_.new_hold.value] = number;
+  deadlines_.emplace(deadline, number);
+  venue_.move(places, SeatState::kFree, SeatState::kHeld);
+  note({ChangeKind::kHeld, at_.now, places, number, 0, deadline});
+  return api::Held{at_.new_hold, places, total, terms_.hold_ms};
+}
+
+Result Sale::run(const api::Extend& command) {
+  const uint32_t number = number_of(command.hold);
+  if (status_of(number) != Status::kOk) return status_of(number);
+  Hold& hold = holds_[number - 1];
+  const uint64_t cap_ms = terms_.max_hold_ms != 0 ? terms_.max_hold_ms : 2 * terms_.hold_ms;
+  const UnixMs wanted = std::min(at_.now + std::min(command.for_ms, cap_ms), hold.created + cap_ms);
+  if (wanted > hold.info.deadline) {
+    hold.info.deadline = wanted;
+    deadlines_.emplace(wanted, number);
+    note({ChangeKind::kExtended, at_.now, {}, number, 0, wanted});
+  }
+  return api::Extended{hold.info.deadline - at_.now};
+}
+
+Result Sale::run(const api::Release& command) {
+  const auto part = command.part ? tidy_part(*command.part) : std::nullopt;
+  if (command.part && !part) return Status::kInvalid;
+  const uint32_t number = number_of(command.hold);
+  if (status_of(number) != Status::kOk) return status_of(number);
+  Hold& hold = holds_[number - 1];
+  Places& held = hold.info.places;
+  const Places freed = part.value_or(held);
+  if (!includes(held, freed)) return Status::kNotInHold;
+
+  held = {without(held.seats, freed.seats),
+          standing(held.standing.pool, held.standing.count - freed.standing.count)};
+  hold.info.total = venue_.price(held);
+  if (count_of(held) == 0) hold.status = Status::kReleased;
+  give_back(hold.info.buyer, freed, SeatState::kHeld);
+  note({ChangeKind::kReleased, at_.now, freed, number});
+  return Status::kOk;
+}
+
+Result Sale::run(const api::Purchase& command) {
+  if (command.reference.size() > api::kMaxReferenceBytes) return Status::kInvalid;
+  const uint32_t number = number_of(command.hold);
+  const Status status = status_of(number);
+  if (status != Status::kOk && status != Status::kAlreadyPurchased) return status;
+  Hold& hold = holds_[number - 1];
+  if (status == Status::kAlreadyPurchased) return api::Purchased{hold.order, hold.info.total};
+  if (references_.contains(command.reference)) return Status::kReferenceTaken;
+
+  hold.status = Status::kAlreadyPurchased;
+  hold.order = orders_.size() + 1;
+  if (!command.reference.empty()) references_[command.reference] = hold.order;
+  orders_.push_back(
+      {.info = {.id = hold.order,
+                .buyer = hold.info.buyer,
+                .reference = command.reference,
+                .time = at_.now,
+                .places = hold.info.places,
+                .total = hold.info.total,
+                .payload = payload_token(at_.payload)},
+       .buyers_previous = std::exchange(buyers_[hold.info.buyer].newest_order, hold.order)});
+  venue_.move(hold.info.places, SeatState::kHeld, SeatState::kSold);
+  note({ChangeKind::kSold, at_.now, hold.info.places, number, hold.order});
+  return api::Purchased{hold.order, hold.info.total};
+}
+
+Result Sale::run(const api::Refund& command) {
+  const auto part = command.part ? tidy_part(*command.part) : std::nullopt;
+  if (command.part && !part) return Status::kInvalid;
+  if (command.order == 0 || command.order > orders_.size()) return Status::kUnknownOrder;
+  api::Order& order = orders_[command.order - 1].info;
+  const Places asked = part.value_or(order.places);
+  if (!includes(order.places, asked)) return Status::kNotInOrder;
+
+  const uint16_t pool = order.places.standing.pool;
+  const Places freed{without(asked.seats, order.refunded.seats),
+                     standing(pool, asked.standing.count - order.refunded.standing.count)};
+  if (count_of(freed) == 0) return api::Refunded{};
+  const api::SeatRuns kept =
+      without(without(order.places.seats, order.refunded.seats), freed.seats);
+  order.refunded = {without(order.places.seats, kept),
+                    standing(pool, order.refunded.standing.count + freed.standing.count)};
+  order.refunded_total = venue_.price(order.refunded);
+  give_back(order.buyer, freed, SeatState::kSold);
+  note({ChangeKind::kRefunded, at_.now, freed, 0, order.id});
+  return api::Refunded{static_cast<uint32_t>(count_of(freed)), venue_.price(freed)};
+}
+
+Result Sale::run(const api::Block& command) {
+  if (command.reason.size() > api::kMaxReasonBytes) return Status::kInvalid;
+  Result result =
+      move_seats(command.seats, SeatState::kFree, SeatState::kBlocked, ChangeKind::kBlocked);
+  if (api::status_of(result) != Status::kOk) return result;
+  for (const auto [first, count] : command.seats) {
+    block_of_seat_.resize(std::max<size_t>(block_of_seat_.size(), first + count));
+    std::fill_n(block_of_seat_.begin() + first, count, block_reasons_.size());
+  }
+  block_reasons_.push_back(command.reason);
+  return result;
+}
+
+Result Sale::run(const api::Unblock& command) {
+  return move_seats(command.seats, SeatState::kBlocked, SeatState::kFree, ChangeKind::kUnblocked);
+}
+
+Result Sale::move_seats(const api::SeatRuns& runs, SeatState from, SeatState to, ChangeKind kind) {
+  const auto places = tidy_part({runs});
+  if (!places) return Status::kInvalid;
+  if (!venue_.has(*places)) return Status::kUnknownSeat;
+  api::SeatRuns in_the_way = seats_not_in(from, places->seats);
+  if (!in_the_way.empty()) return api::Conflict{std::move(in_the_way)};
+  venue_.move(*places, from, to);
+  for (const api::SeatRun run : places->seats) note({kind, at_.now, {{run}}});
+  return Status::kOk;
+}
+
+Result Sale::run(const api::Pause& /*command*/) { return set_paused(true); }
+Result Sale::run(const api::Resume& /*command*/) { return set_paused(false); }
+
+Result Sale::set_paused(bool paused) {
+  if (paused != paused_) note({paused ? ChangeKind::kPaused : ChangeKind::kResumed, at_.now});
+  paused_ = paused;
+  return Status::kOk;
+}
+
+// 0 for a hold that was never issued.
+uint32_t Sale::number_of(api::HoldId hold) const {
+  const auto found = hold_numbers_.find(hold.value);
+  return found == hold_numbers_.end() ? 0 : found->second;
+}
+
+Status Sale::status_of(uint32_t hold_number) const {
+  return hold_number == 0 ? Status::kUnknownHold : holds_[hold_number - 1].status;
+}
+
+void Sale::give_back(api::BuyerId buyer, const Places& places, SeatState from) {
+  buyers_[buyer].places -= count_of(places);
+  venue_.move(places, from, SeatState::kFree);
+}
+
+api::SeatRuns Sale::seats_not_in(SeatState state, const api::SeatRuns& runs) const {
+  api::SeatRuns others;
+  for (const api::SeatRun run : runs) {
+    for (api::SeatNumber seat = run.first; seat < run.first + run.count; ++seat) {
+      if (venue_.state(seat) != state) api::append_run(others, {seat, 1});
+    }
+  }
+  return others;
+}
+
+void Sale::note(api::Change change) {
+  ++cursor_;
+  if (!keep_feed_) return;
+  feed_.push_back(std::move(change));
+  if (feed_.size() > api::kFeedRetention) feed_.pop_front();
+}
+
+}  // namespace tessera::check

@@ -1,0 +1,113 @@
+// A plain model of one event's sale. It is written from docs/inventory.md and shares no logic with
+// the inventory, so that a mistake in either shows as a disagreement.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <queue>
+
+#include "tessera/check/venue.h"
+
+namespace tessera::check {
+
+// What the model needs beside the command.
+struct Circumstances {
+  UnixMs now = 0;
+  Digest payload;
+  // What a granted hold is to be called. Real IDs are enciphered, so the model learns them.
+  api::HoldId new_hold;
+};
+
+// Results are as the record keeps them: an order's payload is its payload_token().
+class Sale {
+ public:
+  // The manifest must be valid. The feed is large, so it is kept only for a record that reads it.
+  Sale(const api::Manifest& manifest, Bytes packed_manifest, bool keep_feed);
+
+  // Takes any command but CreateEvent, Archive and the catalogue's.
+  api::Result apply(const api::Command& command, const Circumstances& circumstances);
+
+  [[nodiscard]] bool has_issued(api::HoldId hold) const {
+    return hold_numbers_.contains(hold.value);
+  }
+  [[nodiscard]] uint64_t places_sold() const { return venue_.totals().total.sold; }
+  [[nodiscard]] uint64_t orders() const { return orders_.size(); }
+  [[nodiscard]] uint64_t orders_read_back() const;
+
+ private:
+  struct Hold {
+    api::HoldInfo info;
+    UnixMs created = 0;
+    api::Status status = api::Status::kOk;  // While live, and then why it is not.
+    api::OrderId order = 0;
+    uint32_t buyers_previous = 0;
+  };
+  struct Order {
+    api::Order info;
+    api::OrderId buyers_previous = 0;
+    bool read_back = false;
+  };
+  struct Buyer {
+    uint32_t places = 0;
+    uint32_t newest_hold = 0;
+    api::OrderId newest_order = 0;
+  };
+  using Deadline = std::pair<UnixMs, uint32_t>;  // And the hold's number.
+
+  // In sale.cpp.
+  api::Result run(const api::HoldSeats& command);
+  api::Result run(const api::HoldBest& command);
+  api::Result run(const api::HoldStanding& command);
+  api::Result run(const api::Extend& command);
+  api::Result run(const api::Release& command);
+  api::Result run(const api::Purchase& command);
+  api::Result run(const api::Refund& command);
+  api::Result run(const api::Block& command);
+  api::Result run(const api::Unblock& command);
+  api::Result run(const api::Pause& command);
+  api::Result run(const api::Resume& command);
+  // In sale_reads.cpp.
+  api::Result run(const api::ReadAvailability& command);
+  api::Result run(const api::ReadSeatMap& command);
+  api::Result run(const api::ReadManifest& command);
+  api::Result run(const api::ReadHold& command);
+  api::Result run(const api::ReadOrder& command);
+  api::Result run(const api::FindOrder& command);
+  api::Result run(const api::ReadBuyer& command);
+  api::Result run(const api::ReadChanges& command);
+  api::Result run(const api::ExportOrders& command);
+  api::Result run(const api::ReadBlocks& command);
+
+  void expire_holds();
+  [[nodiscard]] api::SaleState sale_state() const;
+  [[nodiscard]] api::Status may_hold(const api::Places& places) const;
+  api::Result grant(api::BuyerId buyer, const api::Places& places);
+  [[nodiscard]] uint32_t number_of(api::HoldId hold) const;
+  [[nodiscard]] api::Status status_of(uint32_t hold_number) const;
+  void give_back(api::BuyerId buyer, const api::Places& places, api::SeatState from);
+  api::Result move_seats(const api::SeatRuns& runs, api::SeatState from, api::SeatState to,
+                         api::ChangeKind kind);
+  [[nodiscard]] api::SeatRuns seats_not_in(api::SeatState state, const api::SeatRuns& runs) const;
+  api::Result set_paused(bool paused);
+  void note(api::Change change);
+
+  Venue venue_;
+  api::Terms terms_;
+  Bytes packed_manifest_;
+  bool keep_feed_;
+  Circumstances at_;
+  bool paused_ = false;
+  std::deque<Hold> holds_;  // By number less one, as are orders.
+  std::deque<Order> orders_;
+  absl::flat_hash_map<uint64_t, uint32_t> hold_numbers_;
+  absl::flat_hash_map<std::string, api::OrderId> references_;
+  absl::flat_hash_map<api::BuyerId, Buyer> buyers_;
+  std::priority_queue<Deadline, std::vector<Deadline>, std::greater<>> deadlines_;
+  std::vector<std::string> block_reasons_;  // One for each Block command.
+  std::vector<uint32_t> block_of_seat_;     // Means something while the seat is blocked.
+  api::Cursor cursor_ = 0;
+  std::deque<api::Change> feed_;  // The newest kFeedRetention.
+};
+
+}  // namespace tessera::check

@@ -1,0 +1,21 @@
+// Looks at an encoded command or result without decoding it.
+#pragma once
+
+#include <boost/mp11/algorithm.hpp>
+
+#include "tessera/api/result.h"
+#include "tessera/base/bytes.h"
+
+namespace tessera::check {
+
+template <class T, class Variant>
+bool holds(ByteView encoded) {
+  return !encoded.empty() && encoded[0] == boost::mp11::mp_find<Variant, T>::value;
+}
+
+inline bool is_status(ByteView result, api::Status status) {
+  return result.size() == 2 && holds<api::Status, api::Result>(result) &&
+         result[1] == static_cast<uint8_t>(status);
+}
+
+}  // namespace tessera::check
