@@ -1,0 +1,2 @@
+tessera_module(inventory USES api ports store
+               LIBS absl::btree absl::flat_hash_map absl::flat_hash_set OpenSSL::Crypto)

@@ -1,0 +1,95 @@
+#include "tessera/inventory/catalogue.h"
+
+#include <algorithm>
+
+#include "tessera/inventory/tables.h"
+
+namespace tessera::inventory {
+
+using api::Result;
+using api::Status;
+
+Catalogue::Catalogue(store::Store& store) : store_(store) {
+  store.view()->scan(store::Key::global(kCatalogueTable), {}, [&](ByteView /*id*/, ByteView value) {
+    Reader reader(value);
+    add(read_stored<api::EventEntry>(reader, "the catalogue"));
+    return true;
+  });
+}
+
+void Catalogue::add(api::EventEntry entry) {
+  const GroupId group = api::group_of(entry.event);
+  if (loads_.size() <= group) loads_.resize(group + 1);
+  if (!entry.retired) {
+    loads_[group].demand += entry.expected_demand;
+    ++loads_[group].events;
+  }
+  by_name_[entry.name] = entries_.size();
+  entries_.push_back(std::move(entry));
+}
+
+void Catalogue::save(const api::EventEntry& entry) {
+  store_.put(store::Key::global(kCatalogueTable).add(entry.event), encode(entry));
+}
+
+GroupId Catalogue::place(const api::ReserveEvent& command) const {
+  const auto rank_of = [&](GroupId group) -> std::pair<__uint128_t, __uint128_t> {
+    const Load load = group < loads_.size() ? loads_[group] : Load{};
+    if (command.expected_demand == 0) return {load.events, load.demand};
+    return {load.demand, load.events};
+  };
+  GroupId best = 0;
+  for (GroupId group = 1; group < command.group_count; ++group) {
+    if (rank_of(group) < rank_of(best)) best = group;
+  }
+  return best;
+}
+
+Result Catalogue::run(const api::ReserveEvent& command) {
+  if (command.name.empty() || command.name.size() > api::kMaxNameBytes ||
+      command.group.value_or(0) >= command.group_count) {
+    return Status::kInvalid;
+  }
+  if (const auto known = by_name_.find(command.name); known != by_name_.end()) {
+    const api::EventEntry& entry = entries_[known->second];
+    if (entry.manifest != command.manifest) return Status::kNameTaken;
+    return entry;
+  }
+  const GroupId group = command.group ? *command.group : place(command);
+  add({api::event_id(entries_.size() + 1, group), command.name, command.manifest,
+       command.expected_demand});
+  save(entries_.back());
+  return entries_.back();
+}
+
+Result Catalogue::run(const api::RetireEvent& command) {
+  const auto entry = std::partition_point(entries_.begin(), entries_.end(),
+                                          [&](const auto& at) { return at.event < command.event; });
+  if (entry == entries_.end() || entry->event != command.event) return Status::kUnknownEvent;
+  if (entry->retired) return Status::kOk;
+  entry->retired = true;
+  Load& load = loads_[api::group_of(entry->event)];
+  load.demand -= entry->expected_demand;
+  --load.events;
+  save(*entry);
+  return Status::kOk;
+}
+
+Result Catalogue::run(const api::FindEvent& command) const {
+  const auto known = by_name_.find(command.name);
+  if (known == by_name_.end()) return Status::kUnknownEvent;
+  return entries_[known->second];
+}
+
+Result Catalogue::run(const api::ListEvents& command) const {
+  if (command.limit == 0) return Status::kInvalid;
+  const auto first = std::partition_point(
+      entries_.begin(), entries_.end(), [&](const auto& at) { return at.event <= command.after; });
+  const auto count =
+      std::min<ptrdiff_t>({command.limit, api::kMaxItemsPerPage, entries_.end() - first});
+  return api::EventPage{{first, first + count}};
+}
+
+Digest Catalogue::digest() const { return digest_of(encode(entries_)); }
+
+}  // namespace tessera::inventory

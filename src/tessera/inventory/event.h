@@ -1,0 +1,48 @@
+#pragma once
+
+#include "tessera/inventory/event_state.h"
+#include "tessera/inventory/journal.h"
+
+namespace tessera::inventory {
+
+// An event's state, and its copy in the store: the manifest, an occasional image, and the journal.
+// Saving happens as the sale goes, so a checkpoint only has to flush the journal's last page.
+class Event {
+ public:
+  // Fresh. Follow with create or load.
+  Event(store::Store& store, api::EventId id, std::shared_ptr<const Layout> layout);
+  void create();
+  void load(const store::View& view);
+
+  [[nodiscard]] api::EventId id() const { return id_; }
+  [[nodiscard]] const EventState& state() const { return state_; }
+  [[nodiscard]] const Journal& journal() const { return journal_; }
+  [[nodiscard]] store::Store& store() const { return store_; }
+  [[nodiscard]] Digest digest() const;
+
+  // The only way to change the event.
+  template <class Record>
+  void commit(UnixMs time, const Record& record) {
+    state_.apply(time, record);
+    journal_.append(time, record);
+    if (journal_.cursor() >= next_image_check_) consider_image();
+  }
+  void flush() { journal_.flush(); }
+
+  // Expires the holds that are due. Returns when to call again, which no later hold or extension
+  // can bring forward, or nothing if no hold is live.
+  std::optional<UnixMs> expire(UnixMs now);
+
+ private:
+  void consider_image();
+  void save_image();
+
+  api::EventId id_;
+  store::Store& store_;
+  api::Cursor image_cursor_ = 0;
+  api::Cursor next_image_check_ = 0;
+  EventState state_;
+  Journal journal_;
+};
+
+}  // namespace tessera::inventory

@@ -1,0 +1,84 @@
+#include "tessera/inventory/holds.h"
+
+namespace tessera::inventory {
+
+Slot Holds::find(HoldNumber number) const {
+  const uint64_t place = number - queue_start_;
+  if (place < queue_.size() && queue_[place] != kNoSlot) return queue_[place];
+  const auto found = extended_.find(number);
+  return found == extended_.end() ? kNoSlot : found->second.slot;
+}
+
+Fate Holds::fate_of(HoldNumber number) const {
+  return static_cast<Fate>(fates_[number / 4] >> (number % 4 * 2) & 3);
+}
+
+UnixMs Holds::first_deadline(const Hold& hold) const {
+  if (extended_.empty()) return hold.deadline;
+  const auto found = extended_.find(hold.number);
+  return found == extended_.end() ? hold.deadline : found->second.first_deadline;
+}
+
+Slot Holds::next_due() const {
+  const Slot queued = queue_.empty() ? kNoSlot : queue_.front();
+  if (extended_due_.empty()) return queued;
+  const std::pair<UnixMs, HoldNumber> extended = *extended_due_.begin();
+  const bool queued_first =
+      queued != kNoSlot && std::pair((*this)[queued].deadline, queue_start_) < extended;
+  return queued_first ? queued : find(extended.second);
+}
+
+Slot Holds::add(HoldNumber number, UnixMs deadline) {
+  if (first_free_ == kNoSlot) {
+    const Slot start = chunks_.size() * kChunkHolds;
+    chunks_.push_back(std::make_unique<std::array<Hold, kChunkHolds>>());
+    for (Slot slot = start + kChunkHolds; slot-- > start;) {
+      (*this)[slot].older = std::exchange(first_free_, slot);
+    }
+  }
+  const Slot slot = first_free_;
+  Hold& hold = (*this)[slot];
+  first_free_ = hold.older;
+  hold.number = number;
+  hold.deadline = deadline;
+  ++live_;
+
+  if (queue_.empty()) queue_start_ = number;
+  while (queue_start_ + queue_.size() < number) queue_.push_back(kNoSlot);
+  queue_.push_back(slot);
+  issued_ = std::max(issued_, number);
+  if (fates_.size() <= number / 4) fates_.push_back(0);
+  return slot;
+}
+
+bool Holds::leave_queue(HoldNumber number) {
+  const uint64_t place = number - queue_start_;
+  if (place >= queue_.size() || std::exchange(queue_[place], kNoSlot) == kNoSlot) return false;
+  if (place > 0) return true;
+  for (; !queue_.empty() && queue_.front() == kNoSlot; ++queue_start_) queue_.pop_front();
+  return true;
+}
+
+void Holds::extend(Slot slot, UnixMs deadline) {
+  Hold& hold = (*this)[slot];
+  if (leave_queue(hold.number)) {
+    extended_[hold.number] = {slot, hold.deadline};
+  } else {
+    extended_due_.erase({hold.deadline, hold.number});
+  }
+  hold.deadline = deadline;
+  extended_due_.emplace(deadline, hold.number);
+}
+
+void Holds::end(Slot slot, Fate fate) {
+  Hold& hold = (*this)[slot];
+  if (!leave_queue(hold.number)) {
+    extended_.erase(hold.number);
+    extended_due_.erase({hold.deadline, hold.number});
+  }
+  fates_[hold.number / 4] |= static_cast<unsigned>(fate) << (hold.number % 4 * 2);
+  hold.older = std::exchange(first_free_, slot);
+  --live_;
+}
+
+}  // namespace tessera::inventory

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <memory>
+
+#include "tessera/api/types.h"
+#include "tessera/base/bytes.h"
+
+namespace tessera::inventory {
+
+// Counts an event's holds from 1.
+using HoldNumber = uint64_t;
+// Where a live hold is in memory. It differs between replicas, so it is never saved or shown.
+using Slot = uint32_t;
+constexpr Slot kNoSlot = UINT32_MAX;
+
+struct alignas(64) Hold {
+  HoldNumber number = 0;
+  api::BuyerId buyer = 0;
+  UnixMs deadline = 0;
+  api::Places places;
+  // The buyer's other holds. In a free slot, `older` is the next free one.
+  Slot older = kNoSlot;
+  Slot newer = kNoSlot;
+};
+
+enum class Fate : uint8_t { kLive, kExpired, kReleased, kPurchased };
+
+// An event's holds: a cache line for each live one, and two bits for each that has ended.
+//
+// Holds that were never extended fall due in the order of their numbers, so one queue serves both
+// to find them and to expire them. Extended ones leave that queue for a sorted set.
+class Holds {
+ public:
+  Holds() = default;
+  // Resumes from saved fates. The live holds must then be added, in the order of their numbers.
+  Holds(HoldNumber issued, Bytes fates) : issued_(issued), fates_(std::move(fates)) {}
+
+  [[nodiscard]] HoldNumber issued() const { return issued_; }
+  [[nodiscard]] size_t live() const { return live_; }
+  [[nodiscard]] ByteView fates() const { return fates_; }
+
+  Hold& operator[](Slot slot) { return (*chunks_[slot / kChunkHolds])[slot % kChunkHolds]; }
+  const Hold& operator[](Slot slot) const {
+    return (*chunks_[slot / kChunkHolds])[slot % kChunkHolds];
+  }
+
+  // kNoSlot unless the hold is live.
+  [[nodiscard]] Slot find(HoldNumber number) const;
+  // The number must have been issued.
+  [[nodiscard]] Fate fate_of(HoldNumber number) const;
+  // A live hold's deadline before any extension.
+  [[nodiscard]] UnixMs first_deadline(const Hold& hold) const;
+  // The live hold with the earliest deadline, the oldest among equals, or kNoSlot.
+  [[nodiscard]] Slot next_due() const;
+
+  // Numbers ascend, and deadlines never descend. The caller fills in the rest.
+  Slot add(HoldNumber number, UnixMs deadline);
+  void extend(Slot slot, UnixMs deadline);
+  void end(Slot slot, Fate fate);
+
+  // In an order that is the same on every replica.
+  template <class Visit>
+  void for_each(Visit visit) const {
+    for (const Slot slot : queue_) {
+      if (slot != kNoSlot) visit((*this)[slot]);
+    }
+    for (const auto& [deadline, number] : extended_due_) visit((*this)[find(number)]);
+  }
+
+ private:
+  // Small, so that growing never pauses and a quiet event costs little.
+  static constexpr size_t kChunkHolds = 64;
+  struct Extension {
+    Slot slot;
+    UnixMs first_deadline;
+  };
+
+  // False if the hold has been extended, and so is not there.
+  bool leave_queue(HoldNumber number);
+
+  HoldNumber issued_ = 0;
+  size_t live_ = 0;
+  Slot first_free_ = kNoSlot;
+  std::vector<std::unique_ptr<std::array<Hold, kChunkHolds>>> chunks_;
+  // By number, from queue_start_. kNoSlot marks a gap, and is never at the front.
+  std::deque<Slot> queue_;
+  HoldNumber queue_start_ = 0;
+  Bytes fates_;
+  absl::flat_hash_map<HoldNumber, Extension> extended_;
+  absl::btree_set<std::pair<UnixMs, HoldNumber>> extended_due_;
+};
+
+}  // namespace tessera::inventory

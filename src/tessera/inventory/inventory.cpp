@@ -1,0 +1,252 @@
+#include "tessera/inventory/inventory.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <queue>
+
+#include "tessera/inventory/catalogue.h"
+#include "tessera/inventory/reads.h"
+#include "tessera/inventory/writes.h"
+
+namespace tessera::inventory {
+
+using api::EventId;
+using api::Result;
+using api::Status;
+
+// Routes each request to its event, and keeps track of which events have work to do.
+class Inventory::Impl {
+ public:
+  Impl(store::Store& store, GroupId group, ByteView secret)
+      : store_(store), group_(group), cipher_(secret), catalogue_(checked_format(store)) {
+    const std::shared_ptr<const store::View> view = store.view();
+    std::vector<EventId> live;
+    view->scan(store::Key::global(kEventsTable), {}, [&](ByteView id, ByteView value) {
+      Reader reader(value);
+      if (read_stored<bool>(reader, "the list of events")) {
+        archived_.insert(store::number_in(id));
+      } else {
+        live.push_back(store::number_in(id));
+      }
+      return true;
+    });
+    for (const EventId id : live) load(*view, id);
+  }
+
+  void advance(UnixMs now) {
+    while (!alarms_.empty() && alarms_.top().first <= now) {
+      Tracked* tracked = find(alarms_.top().second);
+      alarms_.pop();
+      if (tracked == nullptr) continue;
+      tracked->has_alarm = false;
+      tend(*tracked, now);
+    }
+  }
+
+  void write(const Request& request, UnixMs now, Bytes& result) {
+    api::Command command;
+    if (!parse(request, command)) return put_as<Result>(result, unreadable(request));
+    const auto run = [&]<class T>(T& parsed) -> Result {
+      if constexpr (api::ReadCommand<T>) {
+        return unreadable(request);
+      } else {
+        const Status status = admit<T>(request);
+        return status == Status::kOk ? apply(parsed, request, now) : status;
+      }
+    };
+    Writer(result).put(std::visit(run, command));
+  }
+
+  void read(const Request& request, Stamp stamp, AnswerSink& sink) {
+    const Reply reply{stamp, sink, read_buffer_};
+    api::Command command;
+    if (!parse(request, command)) return reply.now(unreadable(request));
+    const auto run = [&]<class T>(const T& parsed) {
+      if constexpr (!api::ReadCommand<T>) {
+        reply.now(unreadable(request));
+      } else if (const Status status = admit<T>(request); status != Status::kOk) {
+        reply.now(status);
+      } else if constexpr (api::CatalogueCommand<T>) {
+        reply.now(catalogue_.run(parsed));
+      } else if (const Tracked* tracked = find(request.scope)) {
+        Read(tracked->event, cipher_, reply).run(parsed);
+      } else {
+        reply.now(Status::kUnknownEvent);
+      }
+    };
+    std::visit(run, command);
+  }
+
+  void save() {
+    for (const EventId id : unsaved_) {
+      Tracked* tracked = find(id);
+      if (tracked == nullptr) continue;
+      tracked->event.flush();
+      tracked->unsaved = false;
+    }
+    unsaved_.clear();
+  }
+
+  [[nodiscard]] Digest digest() const {
+    // A sum, since the tables' order differs between replicas.
+    uint64_t sum = catalogue_.digest().value;
+    for (const auto& [id, tracked] : events_) sum += tracked->event.digest().value;
+    for (const EventId id : archived_) sum += digest_of(encode(id)).value;
+    return {sum};
+  }
+
+  [[nodiscard]] bool is_live(EventId id) const { return events_.contains(id); }
+  [[nodiscard]] bool is_archived(EventId id) const { return archived_.contains(id); }
+
+ private:
+  struct Tracked {
+    Tracked(store::Store& store, EventId id, std::shared_ptr<const Layout> layout)
+        : event(store, id, std::move(layout)) {}
+    bool has_alarm = false;  // It is in alarms_, once.
+    bool unsaved = false;    // It is in unsaved_, once.
+    Event event;
+  };
+  using Alarm = std::pair<UnixMs, EventId>;
+
+  static store::Store& checked_format(store::Store& store) {
+    const store::Key key = store::Key::global(kFormatTable);
+    const Bytes current = encode(kFormatVersion);
+    const std::optional<Bytes> found = store.view()->get(key);
+    if (!found) store.put(key, current);
+    if (found && *found != current) {
+      throw store::DiskError("the inventory was saved by another version of tessera");
+    }
+    return store;
+  }
+
+  static bool parse(const Request& request, api::Command& command) {
+    Reader reader(request.command);
+    return reader.get(command) && reader.done();
+  }
+
+  [[nodiscard]] Status unreadable(const Request& request) const {
+    return is_archived(request.scope) ? Status::kEventArchived : Status::kInvalid;
+  }
+
+  // The checks that need no event.
+  template <class T>
+  [[nodiscard]] Status admit(const Request& request) const {
+    if (is_archived(request.scope)) return Status::kEventArchived;
+    if (request.kind != api::kKindOf<T>) return Status::kInvalid;
+    if (api::OperatorCommand<T> && !request.from_operator) return Status::kForbidden;
+    if (api::CatalogueCommand<T> != (request.scope == api::kCatalogue)) return Status::kInvalid;
+    if (api::CatalogueCommand<T> && group_ != 0) return Status::kInvalid;
+    return Status::kOk;
+  }
+
+  template <class T>
+  Result apply(T& command, const Request& request, UnixMs now) {
+    if constexpr (api::CatalogueCommand<T>) {
+      return catalogue_.run(command);
+    } else if constexpr (std::same_as<T, api::CreateEvent>) {
+      return create(request.scope, command.packed_manifest);
+    } else if constexpr (std::same_as<T, api::Archive>) {
+      return archive(request.scope);
+    } else {
+      return apply_to(find(request.scope), command, request, now);
+    }
+  }
+
+  template <class T>
+  Result apply_to(Tracked* tracked, T& command, const Request& request, UnixMs now) {
+    Result result = tracked == nullptr ? Status::kUnknownEvent
+                                       : Write(tracked->event, cipher_, request, now).run(command);
+    if (tracked != nullptr) tend(*tracked, now);
+    return result;
+  }
+
+  // Expires what is due unless an alarm says that nothing is, and notes what is left to do.
+  void tend(Tracked& tracked, UnixMs now) {
+    Event& event = tracked.event;
+    if (!tracked.has_alarm) {
+      if (const std::optional<UnixMs> next = event.expire(now)) set_alarm(tracked, *next);
+    }
+    if (!tracked.unsaved && !event.journal().flushed()) {
+      tracked.unsaved = true;
+      unsaved_.push_back(event.id());
+    }
+  }
+
+  void set_alarm(Tracked& tracked, UnixMs time) {
+    tracked.has_alarm = true;
+    alarms_.emplace(time, tracked.event.id());
+  }
+
+  Tracked* find(EventId id) {
+    const auto found = events_.find(id);
+    return found == events_.end() ? nullptr : found->second.get();
+  }
+
+  Tracked& add(EventId id, std::shared_ptr<const Layout> layout) {
+    return *(events_[id] = std::make_unique<Tracked>(store_, id, std::move(layout)));
+  }
+
+  void load(const store::View& view, EventId id) {
+    std::shared_ptr<const Layout> layout =
+        layouts_.get(get_stored(view, store::Key::of_event(id, kManifestTable), "a lost manifest"));
+    expect_intact(layout != nullptr, "a manifest");
+    Tracked& tracked = add(id, std::move(layout));
+    tracked.event.load(view);
+    set_alarm(tracked, 0);
+  }
+
+  Status create(EventId id, ByteView packed_manifest) {
+    if (api::group_of(id) != group_ || id == api::event_id(0, group_)) return Status::kInvalid;
+    std::shared_ptr<const Layout> layout = layouts_.get(packed_manifest);
+    if (!layout) return Status::kInvalid;
+    if (const Tracked* known = find(id)) {
+      const bool same = known->event.state().layout().digest == layout->digest;
+      return same ? Status::kOk : Status::kEventExists;
+    }
+    add(id, std::move(layout)).event.create();
+    save_archived(id, false);
+    return Status::kOk;
+  }
+
+  Status archive(EventId id) {
+    if (events_.erase(id) == 0) return Status::kUnknownEvent;
+    archived_.insert(id);
+    store_.drop_event(id);
+    save_archived(id, true);
+    return Status::kOk;
+  }
+
+  void save_archived(EventId id, bool archived) {
+    store_.put(store::Key::global(kEventsTable).add(id), encode(archived));
+  }
+
+  store::Store& store_;
+  GroupId group_;
+  HoldCipher cipher_;
+  Catalogue catalogue_;
+  Layouts layouts_;
+  absl::flat_hash_map<EventId, std::unique_ptr<Tracked>> events_;
+  absl::flat_hash_set<EventId> archived_;
+  // Both may still name events that have been archived since.
+  std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
+  std::vector<EventId> unsaved_;
+  Bytes read_buffer_;
+};
+
+Inventory::Inventory(store::Store& store, GroupId group, ByteView secret)
+    : impl_(std::make_unique<Impl>(store, group, secret)) {}
+Inventory::~Inventory() = default;
+
+void Inventory::advance(UnixMs time) { impl_->advance(time); }
+void Inventory::write(const Request& request, Stamp stamp, Bytes& result) {
+  impl_->write(request, stamp.time, result);
+}
+void Inventory::read(const Request& request, Stamp stamp, AnswerSink& sink) {
+  impl_->read(request, stamp, sink);
+}
+void Inventory::save() { impl_->save(); }
+Digest Inventory::digest() const { return impl_->digest(); }
+bool Inventory::is_live(EventId event) const { return impl_->is_live(event); }
+bool Inventory::is_archived(EventId event) const { return impl_->is_archived(event); }
+
+}  // namespace tessera::inventory

@@ -1,0 +1,92 @@
+#include "tessera/inventory/layout.h"
+
+#include <numeric>
+
+namespace tessera::inventory {
+namespace {
+
+void add_row(Layout& layout, uint16_t section, const api::Row& row) {
+  std::vector<Strip>& strips = layout.strips;
+  const uint32_t length = row.seats.size();
+  const bool fits = !strips.empty() && strips.back().section == section &&
+                    strips.back().tier == row.tier && strips.back().count + length <= kStripSeats;
+  for (uint32_t done = 0; done < length; done += kStripSeats) {
+    if (!fits) strips.push_back({.first = layout.seat_count, .section = section, .tier = row.tier});
+    Strip& strip = strips.back();
+    const uint32_t count = std::min(length - done, kStripSeats);
+    strip.joins |= bits_of(strip.count, count);
+    if (done == 0) strip.joins &= ~bits_of(strip.count, 1);
+    strip.count += count;
+    layout.seat_count += count;
+    while (layout.strip_near.size() * kStripSeats < layout.seat_count) {
+      layout.strip_near.push_back(strips.size() - 1);
+    }
+  }
+  layout.unsold.total.free += length;
+  layout.unsold.sections[section].free += length;
+  layout.unsold.tiers[row.tier].free += length;
+}
+
+}  // namespace
+
+Layout::Layout(const api::Manifest& manifest, ByteView packed_manifest)
+    : terms(manifest.terms), digest(manifest_digest(manifest)), packed(copy_of(packed_manifest)) {
+  if (terms.max_hold_ms == 0) terms.max_hold_ms = 2 * terms.hold_ms;
+  for (const api::Tier& tier : manifest.tiers) prices.push_back(tier.price);
+  unsold.tiers.resize(manifest.tiers.size());
+  unsold.sections.resize(manifest.sections.size());
+
+  for (size_t section = 0; section < manifest.sections.size(); ++section) {
+    section_starts.push_back(strips.size());
+    for (const api::Row& row : manifest.sections[section].rows) add_row(*this, section, row);
+  }
+  section_starts.push_back(strips.size());
+
+  for (const api::Pool& pool : manifest.pools) {
+    pool_tiers.push_back(pool.tier);
+    unsold.pools.push_back({.free = pool.capacity});
+    unsold.tiers[pool.tier].free += pool.capacity;
+    unsold.total.free += pool.capacity;
+  }
+
+  by_tier.resize(strips.size());
+  std::iota(by_tier.begin(), by_tier.end(), 0);
+  std::stable_sort(by_tier.begin(), by_tier.end(),
+                   [&](uint32_t a, uint32_t b) { return strips[a].tier < strips[b].tier; });
+  for (uint32_t rank = 0; rank < by_tier.size(); ++rank) strips[by_tier[rank]].tier_rank = rank;
+}
+
+bool Layout::has(const api::Places& places) const {
+  if (places.standing.count > 0 && places.standing.pool >= pool_tiers.size()) return false;
+  return places.seats.empty() ||
+         places.seats.back().first + places.seats.back().count <= seat_count;
+}
+
+api::Money Layout::price_of(const api::Places& places) const {
+  api::Money total = 0;
+  for_each_piece(places.seats, [&](uint32_t strip, api::SeatRun piece) {
+    total += prices[strips[strip].tier] * piece.count;
+  });
+  if (places.standing.count > 0) {
+    total += prices[pool_tiers[places.standing.pool]] * places.standing.count;
+  }
+  return total;
+}
+
+std::shared_ptr<const Layout> Layouts::get(ByteView packed_manifest) {
+  if (by_digest_.size() >= sweep_at_) {
+    absl::erase_if(by_digest_, [](const auto& item) { return item.second.expired(); });
+    sweep_at_ = 2 * by_digest_.size() + 1;
+  }
+  std::weak_ptr<const Layout>& known = by_digest_[digest_of(packed_manifest).value];
+  std::shared_ptr<const Layout> layout = known.lock();
+  if (layout && text_of(layout->packed) == text_of(packed_manifest)) return layout;
+
+  const std::optional<api::Manifest> manifest = api::unpack(packed_manifest);
+  if (!manifest || !validate_content(*manifest).empty()) return nullptr;
+  layout = std::make_shared<Layout>(*manifest, packed_manifest);
+  known = layout;
+  return layout;
+}
+
+}  // namespace tessera::inventory

@@ -1,0 +1,182 @@
+#include "tessera/inventory/reads.h"
+
+#include "tessera/inventory/writes.h"
+
+namespace tessera::inventory {
+namespace {
+
+using api::Change;
+using api::ChangeKind;
+using api::Status;
+
+// What the feed shows of a record.
+struct ToChange {
+  UnixMs time;
+  uint64_t hold_ms;
+
+  Change operator()(const record::Held& held) const {
+    return {ChangeKind::kHeld, time, held.places, held.hold, 0, time + hold_ms};
+  }
+  Change operator()(const record::Extended& extended) const {
+    return {ChangeKind::kExtended, time, {}, extended.hold, 0, extended.deadline};
+  }
+  Change operator()(const record::Released& released) const {
+    return {ChangeKind::kReleased, time, released.places, released.hold};
+  }
+  Change operator()(const record::Expired& expired) const {
+    return {ChangeKind::kExpired, time, expired.places, expired.hold};
+  }
+  Change operator()(const record::Sold& sold) const {
+    return {ChangeKind::kSold, time, sold.places, sold.hold, sold.order};
+  }
+  Change operator()(const record::Refunded& refunded) const {
+    return {ChangeKind::kRefunded, time, refunded.places, 0, refunded.order};
+  }
+  Change operator()(const record::Blocked& blocked) const {
+    return {ChangeKind::kBlocked, time, {{blocked.seats}}};
+  }
+  Change operator()(const record::Unblocked& unblocked) const {
+    return {ChangeKind::kUnblocked, time, {{unblocked.seats}}};
+  }
+  Change operator()(const record::Paused& paused) const {
+    return {paused.paused ? ChangeKind::kPaused : ChangeKind::kResumed, time};
+  }
+};
+
+Bytes fetch_payload(const store::View& view, api::EventId event, api::OrderId order) {
+  return get_stored(view, payload_key(event, order), "a lost payload");
+}
+
+}  // namespace
+
+void Read::run(const api::ReadAvailability& /*command*/) const {
+  api::Availability availability = state_.stock().totals();
+  availability.sale = state_.sale_at(reply_.stamp.time);
+  reply_.now(availability);
+}
+
+void Read::run(const api::ReadSeatMap& /*command*/) const {
+  const Stock& stock = state_.stock();
+  reply_.now(api::SeatMap{event_.journal().cursor(), state_.layout().seat_count,
+                          copy_of(stock.states()), stock.totals().pools});
+}
+
+void Read::run(const api::ReadManifest& /*command*/) const {
+  reply_.now(api::PackedManifest{state_.layout().packed});
+}
+
+api::HoldInfo Read::describe_hold(Slot slot) const {
+  const Hold& hold = state_.holds()[slot];
+  return {cipher_.id_of(event_.id(), hold.number), hold.buyer, hold.places,
+          state_.layout().price_of(hold.places), hold.deadline};
+}
+
+void Read::run(const api::ReadHold& command) const {
+  const HoldNumber number = cipher_.number_of(event_.id(), command.hold);
+  const Slot slot = state_.holds().find(number);
+  if (slot != kNoSlot) return reply_.now(describe_hold(slot));
+  const Status refusal = refusal_for(state_.holds(), number);
+  if (refusal != Status::kAlreadyPurchased) return reply_.now(refusal);
+  reply_.now(receipt_of(state_, state_.orders().of_hold(number)));
+}
+
+api::Order Read::describe_order(api::OrderId id) const {
+  const Order& order = state_.orders()[id];
+  return {.id = id,
+          .buyer = order.buyer,
+          .reference = order.reference,
+          .time = order.time,
+          .places = order.places,
+          .total = state_.layout().price_of(order.places),
+          .refunded = order.refunded,
+          .refunded_total = state_.layout().price_of(order.refunded)};
+}
+
+void Read::run(const api::ReadOrder& command) const {
+  if (!state_.orders().has(command.order)) return reply_.now(Status::kUnknownOrder);
+  if (state_.orders()[command.order].payload_size == 0) {
+    return reply_.now(describe_order(command.order));
+  }
+  reply_.later(
+      [bare = describe_order(command.order), event = event_.id(), view = event_.store().view()] {
+        api::Order order = bare;
+        order.payload = fetch_payload(*view, event, order.id);
+        return order;
+      });
+}
+
+void Read::run(const api::FindOrder& command) const {
+  run(api::ReadOrder{state_.orders().of_reference(command.reference)});
+}
+
+void Read::run(const api::ReadBuyer& command) const {
+  const Buyer buyer = state_.buyer(command.buyer);
+  api::BuyerInfo info{buyer.places};
+  for (Slot slot = buyer.newest_hold; slot != kNoSlot && info.holds.size() < api::kMaxItemsPerPage;
+       slot = state_.holds()[slot].older) {
+    info.holds.push_back(describe_hold(slot));
+  }
+  for (api::OrderId id = buyer.newest_order; id != 0 && info.orders.size() < api::kMaxItemsPerPage;
+       id = state_.orders()[id].older) {
+    info.orders.push_back(id);
+  }
+  reply_.now(info);
+}
+
+void Read::run(const api::ReadChanges& command) const {
+  const api::Cursor after = command.after;
+  const api::Cursor newest = event_.journal().cursor();
+  if (command.limit == 0 || after > newest) return reply_.now(Status::kInvalid);
+  if (newest - after > api::kFeedRetention) return reply_.now(Status::kCursorTooOld);
+  if (after == newest) return reply_.now(api::ChangePage{{}, after});
+
+  const uint64_t count = std::min<uint64_t>({command.limit, api::kMaxItemsPerPage, newest - after});
+  JournalView view = event_.journal().view_after(after);
+  const bool needs_disk = view.pages != nullptr;
+  auto read_page = [view = std::move(view), after, count, hold_ms = state_.layout().terms.hold_ms] {
+    api::ChangePage page{{}, after + count};
+    view.read(after, [&](UnixMs time, const record::Record& record) {
+      page.changes.push_back(std::visit(ToChange{time, hold_ms}, record));
+      return page.changes.size() < count;
+    });
+    expect_intact(page.changes.size() == count, "a journal that ends early");
+    return page;
+  };
+  if (!needs_disk) return reply_.now(read_page());
+  reply_.later(std::move(read_page));
+}
+
+void Read::run(const api::ExportOrders& command) const {
+  if (command.limit == 0) return reply_.now(Status::kInvalid);
+  const uint64_t last =
+      std::min<uint64_t>(uint64_t{command.after} + std::min(command.limit, api::kMaxOrdersPerPage),
+                         state_.orders().count());
+  api::OrderPage bare;
+  std::vector<size_t> to_fetch;
+  for (uint64_t id = uint64_t{command.after} + 1; id <= last; ++id) {
+    if (command.with_payloads && state_.orders()[id].payload_size > 0) {
+      to_fetch.push_back(bare.orders.size());
+    }
+    bare.orders.push_back(describe_order(id));
+  }
+  if (to_fetch.empty()) return reply_.now(bare);
+  reply_.later([bare = std::move(bare), to_fetch = std::move(to_fetch), event = event_.id(),
+                view = event_.store().view()] {
+    api::OrderPage page = bare;
+    for (const size_t at : to_fetch) {
+      page.orders[at].payload = fetch_payload(*view, event, page.orders[at].id);
+    }
+    return page;
+  });
+}
+
+void Read::run(const api::ReadBlocks& command) const {
+  api::BlockPage page;
+  for (auto at = state_.blocks().lower_bound(command.from);
+       at != state_.blocks().end() && page.runs.size() < api::kMaxItemsPerPage; ++at) {
+    page.runs.push_back(at->second);
+  }
+  reply_.now(page);
+}
+
+}  // namespace tessera::inventory

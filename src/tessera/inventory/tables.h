@@ -1,0 +1,47 @@
+// What the inventory keeps in the store.
+#pragma once
+
+#include "tessera/api/types.h"
+#include "tessera/base/codec.h"
+#include "tessera/store/store.h"
+
+namespace tessera::inventory {
+
+// Covers every table below.
+constexpr uint8_t kFormatVersion = 1;
+
+enum Tables : store::Table {
+  // Global.
+  kFormatTable = 0,     // -> kFormatVersion
+  kEventsTable = 1,     // event ID -> whether it is archived
+  kCatalogueTable = 2,  // event ID -> api::EventEntry
+  // Under each event.
+  kManifestTable = 3,  // -> the packed manifest
+  kImageTable = 4,     // -> the journal's index and the event's state, at some cursor
+  kJournalTable = 5,   // the cursor at a page's end -> the page
+  kPayloadTable = 6,   // order ID -> the purchase's payload, unless it is empty
+};
+
+inline store::Key payload_key(api::EventId event, api::OrderId order) {
+  return store::Key::of_event(event, kPayloadTable).add(order);
+}
+
+// For what was read from the store.
+inline void expect_intact(bool condition, const char* what) {
+  if (!condition) throw store::Damaged(std::string("the inventory cannot read ") + what);
+}
+
+template <class T>
+T read_stored(Reader& reader, const char* what) {
+  T value{};
+  expect_intact(reader.get(value), what);
+  return value;
+}
+
+inline Bytes get_stored(const store::View& view, const store::Key& key, const char* what) {
+  std::optional<Bytes> value = view.get(key);
+  expect_intact(value.has_value(), what);
+  return std::move(value).value_or(Bytes{});
+}
+
+}  // namespace tessera::inventory

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "tessera/api/command.h"
+#include "tessera/inventory/event.h"
+#include "tessera/inventory/hold_cipher.h"
+
+namespace tessera::inventory {
+
+// Why a hold is not live.
+api::Status refusal_for(const Holds& holds, HoldNumber number);
+api::Purchased receipt_of(const EventState& state, api::OrderId order);
+
+// The rules for one write to one event: each run() decides, and commits records if it agrees. Holds
+// that are due must have expired already. Commands are taken apart.
+class Write {
+ public:
+  Write(Event& event, const HoldCipher& cipher, const Request& request, UnixMs now)
+      : event_(event), state_(event.state()), cipher_(cipher), request_(request), now_(now) {}
+
+  api::Result run(api::HoldSeats& command);
+  api::Result run(api::HoldBest& command);
+  api::Result run(api::HoldStanding& command);
+  api::Result run(api::Extend& command);
+  api::Result run(api::Release& command);
+  api::Result run(api::Purchase& command);
+  api::Result run(api::Refund& command);
+  api::Result run(api::Block& command);
+  api::Result run(api::Unblock& command);
+  api::Result run(api::Pause& command);
+  api::Result run(api::Resume& command);
+
+ private:
+  [[nodiscard]] api::Status check_sale() const;
+  api::Result hold_named(api::BuyerId buyer, api::Places places);
+  // The seats are known to be free.
+  api::Result grant(api::BuyerId buyer, api::Places& places);
+  // A refusal, unless the seats are well formed, known and all in the given state.
+  std::optional<api::Result> check_seats(api::Places& places, api::SeatState expected) const;
+  api::Result set_paused(bool paused);
+
+  Event& event_;
+  const EventState& state_;
+  const HoldCipher& cipher_;
+  const Request& request_;
+  UnixMs now_;
+};
+
+}  // namespace tessera::inventory
