@@ -1,4 +1,2 @@
-pkg_check_modules(rocksdb REQUIRED IMPORTED_TARGET rocksdb)
-# Its package file asks for an older standard than ours.
-set_target_properties(PkgConfig::rocksdb PROPERTIES INTERFACE_COMPILE_OPTIONS "")
+pkg_check_modules(rocksdb REQUIRED IMPORTED_TARGET GLOBAL rocksdb)
 tessera_module(rocks USES store PRIVATE_LIBS PkgConfig::rocksdb)

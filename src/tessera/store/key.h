@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
+
 #include "tessera/base/bytes.h"
 
 namespace tessera::store {
@@ -29,7 +31,8 @@ class Key {
     return add(ByteView(reinterpret_cast<const uint8_t*>(&big), sizeof big));
   }
   Key& add(ByteView bytes) {
-    bytes_.insert(bytes_.end(), bytes.begin(), bytes.end());
+    bytes_.resize(bytes_.size() + bytes.size());
+    std::copy_backward(bytes.begin(), bytes.end(), bytes_.end());
     return *this;
   }
   Key& add_byte(uint8_t byte) {

@@ -1,0 +1,178 @@
+#include "tessera/results/results.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "store/helpers.h"
+#include "tessera/base/codec.h"
+#include "tessera/store/memory_backend.h"
+
+namespace tessera::results {
+namespace {
+
+const Bytes kReused{0xee};
+
+// Results over a service whose every execution gives a new result.
+class ResultsTest : public testing::Test {
+ protected:
+  ResultsTest() { restart(); }
+
+  void restart() {
+    job_ = nullptr;
+    store_ = std::make_unique<store::Store>(backend_);
+    results_ = std::make_unique<Results>(*store_, kReused, limits_);
+  }
+
+  void finish_checkpoint() {
+    if (job_) std::exchange(job_, nullptr)();
+  }
+  void start_checkpoint() {
+    finish_checkpoint();
+    job_ = store_->freeze({}, results_->freeze());
+  }
+  // Leaves no result in memory.
+  void age() {
+    start_checkpoint();
+    start_checkpoint();
+    finish_checkpoint();
+  }
+
+  Answer send(uint64_t event, uint64_t client, uint64_t counter, std::string_view command = "c",
+              uint64_t payload_digest = 0) {
+    stamp_ = {stamp_.position + 1, stamp_.time + 1};
+    results_->begin_entry(stamp_.time);
+    const Request request{.scope = event,
+                          .id = {{7, client}, counter},
+                          .command = bytes_of(command),
+                          .payload_digest = {payload_digest}};
+    Bytes result;
+    results_->apply(request, stamp_, sink_, [&] { return ByteView(result = encode(++runs_)); });
+    return sink_.get();
+  }
+
+  std::shared_ptr<store::Backend> backend_ = std::make_shared<store::MemoryBackend>();
+  ClientLimits limits_;
+  std::unique_ptr<store::Store> store_;
+  std::unique_ptr<Results> results_;
+  store::CheckpointJob job_;
+  store::LastAnswer sink_;
+  Stamp stamp_{position_of(Index{1'000'000}, 0), 1'800'000'000'000};
+  uint64_t runs_ = 0;
+};
+
+bool same(const Answer& a, const Answer& b) { return a.stamp == b.stamp && a.result == b.result; }
+
+TEST_F(ResultsTest, MatchesAPlainMapThroughCheckpointsEvictionsAndRestarts) {
+  limits_ = {.idle_s = 1, .max_resident = 20};
+  restart();
+  std::mt19937_64 random(1);
+  std::map<std::array<uint64_t, 3>, Answer> firsts;
+  for (uint64_t step = 0; step < 60'000; ++step) {
+    const uint64_t choice = random() % 1000;
+    if (choice < 3) start_checkpoint();
+    if (choice == 3) finish_checkpoint();
+    if (choice == 4) start_checkpoint(), finish_checkpoint(), restart();
+    const uint64_t counter = choice < 30    ? UINT64_MAX - random() % 8
+                             : choice < 300 ? random() % (1 + step / 200)
+                                            : step / 200 + random() % 8;
+    const std::array<uint64_t, 3> id{random() % 3, random() % (1 + random() % 30), counter};
+    const auto first = firsts.find(id);
+    if (first == firsts.end()) {
+      firsts[id] = {{}, encode(runs_ + 1)};
+      const Answer answer = send(id[0], id[1], id[2]);
+      firsts[id].stamp = stamp_;
+      ASSERT_TRUE(same(answer, firsts[id])) << step;
+    } else if (choice % 5 == 0) {
+      const Answer answer = send(id[0], id[1], id[2], choice % 2 == 0 ? "c" : "d", ~choice % 2);
+      ASSERT_TRUE(same(answer, {stamp_, kReused})) << step;
+    } else {
+      ASSERT_TRUE(same(send(id[0], id[1], id[2]), first->second)) << step;
+    }
+  }
+  EXPECT_EQ(runs_, firsts.size());
+}
+
+TEST_F(ResultsTest, AnOldResultIsFetchedLateAndOutlivesItsEventAndTheService) {
+  const Answer first = send(1, 1, 1);
+  send(1, 1, 1);
+  EXPECT_FALSE(sink_.late);
+  age();
+  send(1, 1, 1);
+  const LateAnswer late = sink_.late;
+  ASSERT_TRUE(late);
+  store_->drop_event(1);
+  results_->forget_event(1);
+  EXPECT_EQ(results_->resident_clients(), 0);
+  age();
+  restart();
+  EXPECT_TRUE(same(late(), first));
+}
+
+TEST_F(ResultsTest, HolesStayExactPastWhatMemoryLists) {
+  constexpr uint64_t kUsed = 3 * Seen::kMaxGaps;
+  std::vector<Answer> firsts;
+  for (uint64_t i = 1; i <= kUsed; ++i) firsts.push_back(send(1, 1, 2 * i));
+  age();
+  restart();
+  for (int pass = 0; pass < 3; ++pass) {
+    for (uint64_t i = 1; i <= kUsed; ++i) {
+      ASSERT_TRUE(same(send(1, 1, 2 * i), firsts[i - 1]));
+      ASSERT_EQ(send(1, 1, 2 * i - 1).result, encode(kUsed + i));
+    }
+    if (pass == 1) age(), restart();
+  }
+  EXPECT_EQ(runs_, 2 * kUsed);
+}
+
+TEST_F(ResultsTest, IdleClientsLeaveMemoryOnlyOnceSaved) {
+  for (uint64_t client = 0; client < 100; ++client) send(client % 5, client, 1);
+  stamp_.time += uint64_t{1000} * limits_.idle_s + 1000;
+  start_checkpoint();
+  send(9, 0, 1);
+  EXPECT_EQ(results_->resident_clients(), 101);
+  start_checkpoint();
+  send(9, 0, 2);
+  EXPECT_EQ(results_->resident_clients(), 1);
+  EXPECT_EQ(send(3, 3, 1).result, encode(uint64_t{4}));
+}
+
+TEST_F(ResultsTest, PagesSpendUnderFourteenBytesARequestBesideTheResult) {
+  constexpr size_t kRequests = 10'000;
+  size_t result_bytes = 0;
+  for (uint64_t i = 0; i < kRequests; ++i)
+    result_bytes += send(1, i % 10, i / 10 + 1).result.size();
+  age();
+  size_t stored_bytes = 0;
+  store_->view()->scan(store::Key::whole_event(1), {}, [&](ByteView key, ByteView value) {
+    stored_bytes += key.size() + value.size();
+    return true;
+  });
+  EXPECT_GT(stored_bytes, result_bytes);
+  EXPECT_LT(stored_bytes - result_bytes, 14 * kRequests);
+}
+
+TEST_F(ResultsTest, TheDigestFollowsNewOutcomesOnly) {
+  send(1, 1, 1);
+  const Digest one = results_->digest();
+  send(1, 1, 1);
+  send(1, 1, 1, "other");
+  age();
+  restart();
+  EXPECT_EQ(results_->digest(), one);
+  send(1, 1, 0);
+  EXPECT_NE(results_->digest(), one);
+}
+
+TEST(Seen, AHugeCounterIsOneGap) {
+  Seen seen;
+  seen.add(UINT64_MAX);
+  seen.add(5);
+  EXPECT_EQ(seen.gaps().ranges.size(), 2);
+  EXPECT_EQ(seen.check(5), Seen::Verdict::kSeen);
+  EXPECT_EQ(seen.check(UINT64_MAX), Seen::Verdict::kSeen);
+  EXPECT_EQ(seen.check(UINT64_MAX - 1), Seen::Verdict::kNew);
+}
+
+}  // namespace
+}  // namespace tessera::results

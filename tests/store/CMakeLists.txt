@@ -1,0 +1,1 @@
+tessera_test(store USES store rocks)
