@@ -15,6 +15,7 @@ class Damage : public testing::Test {
   Damage() {
     const auto backend = open_rocks_backend(temp_ / "good");
     commit_round(backend, 1);
+    first_manifest_bytes_ = backend->export_newest()->snapshot().files.back().size;
     commit_round(backend, 2);
   }
 
@@ -42,6 +43,7 @@ class Damage : public testing::Test {
   }
 
   TempDirectory temp_;
+  uint64_t first_manifest_bytes_ = 0;
 };
 
 TEST_F(Damage, AFlippedBitIsReportedAtOpen) {
@@ -82,7 +84,7 @@ TEST_F(Damage, ADamagedManifestIsReportedOrGivesAWholeOlderCheckpoint) {
   }
   EXPECT_GT(reported, 0);
   copy_afresh();
-  fs::resize_file(manifest, fs::file_size(manifest) - 1);
+  fs::resize_file(manifest, first_manifest_bytes_ + 10);
   const auto rolled_back = open_rocks_backend(temp_ / "copy");
   EXPECT_EQ(round_of(*rolled_back), 1);
   EXPECT_TRUE(is_whole(*rolled_back));

@@ -55,6 +55,7 @@ class RocksBackend final : public Backend {
       Database::create(staged(), *tuning_);
       promote_staged();
     } else {
+      sync_path(directory_);  // The last run may have died just after a rename.
       generation_ = *generations.rbegin();
       database_ = std::make_shared<Database>(path_of(generation_), tuning_);
     }

@@ -3,6 +3,7 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/file_checksum.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/table.h>
 
 #include "tessera/rocks/held_writes.h"
@@ -15,6 +16,15 @@ class SilentLogger final : public rocksdb::Logger {
  public:
   using Logger::Logv;
   void Logv(const char* /*format*/, va_list /*arguments*/) override {}
+};
+
+// After a full disk RocksDB would wait for room and try again, which holds up the replica's stop.
+class NoRecovery final : public rocksdb::EventListener {
+ public:
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*error*/,
+                            bool* recover) override {
+    *recover = false;
+  }
 };
 
 // Filters and indexes are cut into pieces that live in the cache, so memory has one bound however
@@ -82,6 +92,7 @@ Tuning::Tuning(const RocksOptions& choices) {
 
   options_.file_checksum_gen_factory = rocksdb::GetFileChecksumGenCrc32cFactory();
   options_.max_bgerror_resume_count = 0;
+  options_.listeners.push_back(std::make_shared<NoRecovery>());
   options_.info_log = std::make_shared<SilentLogger>();
   options_.stats_dump_period_sec = 0;
   options_.stats_persist_period_sec = 0;
