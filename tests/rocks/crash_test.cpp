@@ -2,6 +2,7 @@
 #include <sys/wait.h>
 
 #include <fstream>
+#include <future>
 #include <set>
 
 #include "rocks/rounds.h"
@@ -11,31 +12,38 @@
 namespace tessera::store {
 namespace {
 
-// Runs the victim with a fault at each step in turn, until it finishes without meeting the fault.
-void strike_at_every_step(const std::string& fault) {
-  const TempDirectory temp;
-  std::set<int> rounds_found;
-  for (int step = 1;; ++step) {
-    SCOPED_TRACE("step " + std::to_string(step));
-    std::filesystem::remove_all(temp / "state");
-    std::filesystem::remove_all(temp / "source");
-    commit_round(open_rocks_backend(temp / "source"), kInstalledRound);
-    std::ostringstream command;
-    command << "exec " << std::quoted(VICTIM_PATH) << ' ' << temp / "state" << ' '
-            << temp / "source" << ' ' << step << ' ' << fault << " >" << temp / "out";
-    const int status = std::system(command.str().c_str());
-    if (status == 0) break;
-    ASSERT_TRUE(fault == "kill" ? WTERMSIG(status) == SIGKILL : WEXITSTATUS(status) == 1) << status;
+constexpr int kNotStruck = -1;
 
-    int promised = 0;
-    std::ifstream out(temp / "out");
-    for (int round = 0; out >> round;) promised = round;
-    const auto backend = open_rocks_backend(temp / "state");
-    ASSERT_GE(round_of(*backend), promised);
-    ASSERT_TRUE(is_whole(*backend));
-    rounds_found.insert(round_of(*backend));
+// Runs the victim, and returns the round that it left behind.
+int strike(const std::string& fault, int step) {
+  SCOPED_TRACE("step " + std::to_string(step));
+  const TempDirectory temp;
+  commit_round(open_rocks_backend(temp / "source"), kInstalledRound);
+  std::ostringstream command;
+  command << "exec " << std::quoted(VICTIM_PATH) << ' ' << temp / "state" << ' ' << temp / "source"
+          << ' ' << step << ' ' << fault << " >" << temp / "out";
+  const int status = std::system(command.str().c_str());
+  if (status == 0) return kNotStruck;
+  EXPECT_TRUE(fault == "kill" ? WTERMSIG(status) == SIGKILL : WEXITSTATUS(status) == 1) << status;
+
+  int promised = 0;
+  std::ifstream out(temp / "out");
+  for (int round = 0; out >> round;) promised = round;
+  const auto backend = open_rocks_backend(temp / "state");
+  EXPECT_GE(round_of(*backend), promised);
+  EXPECT_TRUE(is_whole(*backend));
+  return round_of(*backend);
+}
+
+void strike_at_every_step(const std::string& fault) {
+  constexpr int kAtOnce = 16;  // RocksDB sleeps for a second after a failed flush.
+  std::set<int> rounds;
+  for (int step = 0; !rounds.contains(kNotStruck) && !testing::Test::HasFailure();) {
+    std::array<std::future<int>, kAtOnce> runs;
+    for (auto& run : runs) run = std::async(std::launch::async, strike, fault, ++step);
+    for (auto& run : runs) rounds.insert(run.get());
   }
-  EXPECT_EQ(rounds_found, (std::set<int>{0, 1, 2, kInstalledRound, kInstalledRound + 1}));
+  EXPECT_EQ(rounds, (std::set<int>{kNotStruck, 0, 1, 2, kInstalledRound, kInstalledRound + 1}));
 }
 
 TEST(Crash, AKillAtAnyStepLeavesAWholeCheckpoint) { strike_at_every_step("kill"); }

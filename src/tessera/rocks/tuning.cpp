@@ -18,7 +18,7 @@ class SilentLogger final : public rocksdb::Logger {
   void Logv(const char* /*format*/, va_list /*arguments*/) override {}
 };
 
-// After a full disk RocksDB would wait for room and try again, which holds up the replica's stop.
+// After a full disk RocksDB would wait for room and try again. Here any failure is final.
 class NoRecovery final : public rocksdb::EventListener {
  public:
   void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*error*/,
