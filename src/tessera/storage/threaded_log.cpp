@@ -6,8 +6,8 @@
 
 #include "tessera/storage/log_parts.h"
 
-// The mutex guards the queue, `synced` and `marked`. The writer belongs to its thread, and the mark
-// to whichever thread set marking_; both are used without it.
+// The mutex guards the queue, `synced` and `marked`. The writer and the mark each belong to one
+// thread, and are used without it.
 namespace tessera::storage {
 
 ThreadedLog::ThreadedLog(std::shared_ptr<LogParts> parts, Callbacks callbacks)
@@ -71,41 +71,29 @@ void ThreadedLog::write_until_stopped() {
     if (frames.empty()) continue;
     for (QueuedFrame& frame : frames) parts_->writer.write(frame);
     const Progress synced = parts_->writer.sync();
-    std::unique_lock lock(mutex_);
-    parts_->synced = synced;
-    if (marking_) continue;
-    // With nothing more to write, this thread moves the mark sooner than another could wake.
-    if (parts_->queue.empty()) {
-      move_mark(lock);
-    } else {
-      lock.unlock();
-      marker_wake_.notify_one();
+    {
+      const std::lock_guard lock(mutex_);
+      parts_->synced = synced;
     }
+    marker_wake_.notify_one();
   }
 }
 
 void ThreadedLog::mark_until_stopped() {
-  std::unique_lock lock(mutex_);
   for (;;) {
-    marker_wake_.wait(lock, [&] { return stopped_ || (!marking_ && parts_->mark_is_due()); });
+    std::unique_lock lock(mutex_);
+    marker_wake_.wait(lock, [&] { return stopped_ || parts_->mark_is_due(); });
     if (stopped_) return;
-    move_mark(lock);
+    const Progress now = parts_->synced;
+    lock.unlock();
+    parts_->mark.move_to(now.end);
+    lock.lock();
+    if (stopped_) return;
+    const Progress before = std::exchange(parts_->marked, now);
+    lock.unlock();
+    if (before.tally.write < now.tally.write) callbacks_.synced(now.tally.write);
+    if (before.end.first_segment < now.end.first_segment) writer_wake_.notify_one();
   }
-}
-
-void ThreadedLog::move_mark(std::unique_lock<std::mutex>& lock) {
-  marking_ = true;
-  const Progress now = parts_->synced;
-  lock.unlock();
-  parts_->mark.move_to(now.end);
-  lock.lock();
-  if (stopped_) return;
-  const Progress before = std::exchange(parts_->marked, now);
-  lock.unlock();
-  if (before.tally.write < now.tally.write) callbacks_.synced(now.tally.write);
-  if (before.end.first_segment < now.end.first_segment) writer_wake_.notify_one();
-  lock.lock();
-  marking_ = false;
 }
 
 bool ThreadedLog::stop() {

@@ -39,7 +39,6 @@ class ThreadedLog final : public Log {
   void run(const char* name, void (ThreadedLog::*stage)());
   void write_until_stopped();
   void mark_until_stopped();
-  void move_mark(std::unique_lock<std::mutex>& lock);
   // Returns whether it was running.
   bool stop();
 
@@ -49,7 +48,6 @@ class ThreadedLog final : public Log {
   std::condition_variable writer_wake_;
   std::condition_variable marker_wake_;
   bool stopped_ = false;
-  bool marking_ = false;
   std::thread writer_;
   std::thread marker_;
 };
