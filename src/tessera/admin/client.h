@@ -16,13 +16,6 @@ struct Target {
   auto operator<=>(const Target&) const = default;
 };
 
-// A value, or why there is none: the replica's refusal, or its silence.
-template <class T>
-struct Answered {
-  std::optional<T> value;
-  std::string error;
-};
-
 // Blocking calls with the operator's key, for one thread at a time. It sends again until the
 // timeout, and a replica acts on each call at most once.
 class Client {

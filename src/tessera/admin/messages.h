@@ -1,6 +1,7 @@
 // What an operator can ask of one replica. Each request names the type of its answer.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <variant>
 
@@ -44,6 +45,13 @@ struct StateDigest {
 };
 
 struct Done {};
+
+// A value, or why there is none: the replica's refusal, or its silence.
+template <class T>
+struct Answered {
+  std::optional<T> value;
+  std::string error;
+};
 
 struct GetStatus {
   using Answer = Status;
@@ -92,7 +100,7 @@ struct Faults {
 constexpr Faults kIsolated{
     .deaf_to = 0xff, .mute_to = 0xff, .deaf_to_clients = true, .mute_to_clients = true};
 
-// New requests go on the end.
+// A new request goes on the end, and gets a handler in server/operator_desk.h.
 using Request = std::variant<GetStatus, GetDigest, HandOver, Replace, Checkpoint, Faults>;
 
 }  // namespace tessera::admin

@@ -22,8 +22,7 @@ class EmbeddedClient {
  public:
   // Throws config::Error if the role's key is missing, and std::system_error without a socket.
   explicit EmbeddedClient(Options options);
-  // Ends every open call with Cause::kClosed.
-  ~EmbeddedClient();
+  ~EmbeddedClient();  // Closes.
 
   // Queues the request for the next poll, and returns its ID.
   RequestId submit(Request request, Callback done);
@@ -37,6 +36,8 @@ class EmbeddedClient {
   // readable. A callback must not poll.
   Instant poll(bool readable = true);
   [[nodiscard]] int fd() const;
+  // Ends every open call, and every later one, with Cause::kClosed. Not from a callback.
+  void close();
 
   [[nodiscard]] Uid uid() const;
   [[nodiscard]] size_t open_calls() const;

@@ -29,6 +29,8 @@ struct NewEvent {
   uint64_t expected_demand = 0;
   std::optional<GroupId> group;        // Absent: placed by expected demand.
   Duration timeout = kDefaultTimeout;  // For each of the two steps.
+  // For the first step, whose ID and stamp the reply has.
+  std::optional<RequestId> id;
 };
 
 enum class Outcome : uint8_t {
@@ -53,7 +55,7 @@ struct Reply {
   Cause cause = Cause::kTimedOut;
   RequestId id;
   Stamp stamp;  // For kAnswered.
-  // For kAnswered, and a Status for kRejected. Otherwise absent.
+  // For kAnswered (unless a newer server sent a kind unknown here), and a Status for kRejected.
   std::optional<api::Result> result;
   std::string detail;  // For kRejected: what is wrong, for a person.
   ByteView encoded;    // The result as it came. It lasts for the callback only.

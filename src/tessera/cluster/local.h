@@ -11,12 +11,15 @@ namespace tessera::cluster {
 using admin::Target;
 
 struct LocalOptions {
-  std::filesystem::path folder;   // Created. It must not hold a cluster yet.
+  std::filesystem::path folder;   // It must be absent or empty.
   std::filesystem::path program;  // The `tessera` program. Empty: the running one.
   size_t groups = 1;
   size_t replicas = 5;
   Settings settings;
   bool allow_faults = true;
+  // Replicas keep unsynced writes in their own memory, so every kill is a power cut. It costs a
+  // copy.
+  bool power_cuts = false;
   bool keep_files = false;  // Otherwise the destructor removes `folder`.
 };
 
@@ -39,7 +42,7 @@ class LocalCluster {
   void resume(Target target);
   // Kills it and empties its data directory. start() brings it back.
   void wipe(Target target);
-  // Kills them all at once and drops the writes that they had not synced. Needs allow_faults.
+  // Kills them all at once and drops the writes that they had not synced. Needs power_cuts.
   // start() brings each back.
   void power_cut(const std::vector<Target>& targets);
   [[nodiscard]] bool running(Target target);

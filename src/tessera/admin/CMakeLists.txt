@@ -1,0 +1,1 @@
+tessera_module(admin USES net PRIVATE_LIBS fmt::fmt)

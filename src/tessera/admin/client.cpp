@@ -1,0 +1,159 @@
+#include "tessera/admin/client.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "tessera/admin/exchange.h"
+#include "tessera/config/address.h"
+#include "tessera/config/error.h"
+#include "tessera/net/endpoint.h"
+
+namespace tessera::admin {
+namespace {
+
+constexpr Duration kResendAfter = 50ms;
+constexpr Duration kLeaderPollGap = 10ms;
+
+std::optional<ReplicaId> agreed_leader(const std::vector<std::optional<Status>>& statuses) {
+  for (size_t id = 0; id < statuses.size(); ++id) {
+    const std::optional<Status>& leader = statuses[id];
+    if (!leader || leader->report.role != Role::kLeader) continue;
+    const Term term = leader->report.term;
+    const size_t supporters = std::ranges::count_if(statuses, [&](const auto& status) {
+      return status && status->report.term == term && status->report.leader == id;
+    });
+    if (supporters > statuses.size() / 2) return id;
+  }
+  return std::nullopt;
+}
+
+std::vector<std::optional<Status>> statuses_in(const std::vector<Exchange>& exchanges) {
+  std::vector<std::optional<Status>> statuses;
+  for (const Exchange& exchange : exchanges) {
+    const auto& answer = exchange.answer();
+    statuses.push_back(answer && answer->value ? decode<Status>(*answer->value) : std::nullopt);
+  }
+  return statuses;
+}
+
+}  // namespace
+
+struct Client::Parts {
+  using Enough = absl::FunctionRef<bool(const std::vector<Exchange>&)>;
+
+  Parts(config::Cluster file, const config::Keys& keys)
+      : cluster(std::move(file)),
+        endpoint({cluster.id, keys}, {.accepts = {KeyKind::kOperatorReply}}) {}
+
+  [[nodiscard]] Address address_of(Target target) const {
+    if (target.group >= cluster.groups.size() ||
+        target.replica >= cluster.groups[target.group].replicas.size()) {
+      throw config::Error(
+          fmt::format("there is no replica {} in group {}", target.replica, target.group));
+    }
+    return cluster.groups[target.group].replicas[target.replica];
+  }
+
+  // Runs until all have answered, the answers are enough, or it is too late.
+  std::vector<Exchange> run(const std::vector<Target>& targets, const Request& request,
+                            Instant deadline, Enough enough) {
+    const uint64_t first = std::exchange(next_call, next_call + targets.size());
+    std::vector<Exchange> calls;
+    calls.reserve(targets.size());
+    for (const Target target : targets) {
+      calls.emplace_back(first + calls.size(), target.replica, request);
+    }
+    const auto ask = [&](size_t i) {
+      const Address to = control_of(address_of(targets[i]));
+      if (calls[i].answer()) return;
+      endpoint.send(targets[i].group, {&to, 1}, KeyKind::kOperator, calls[i].ask(), {});
+    };
+    const auto is_ours = [&](const auto& in) {
+      return in && in->caller == endpoint.run() && in->call - first < calls.size();
+    };
+    const auto is_answered = [](const Exchange& call) { return call.answer().has_value(); };
+
+    Instant resend_at{};
+    while (net::now() < deadline && !std::ranges::all_of(calls, is_answered) && !enough(calls)) {
+      if (net::now() >= resend_at) {
+        for (size_t i = 0; i < calls.size(); ++i) ask(i);
+        resend_at = net::now() + kResendAfter;
+      }
+      endpoint.flush();
+      net::wait_readable(endpoint.socket().fd(), std::min(resend_at, deadline));
+      endpoint.receive(1, [&](GroupId /*group*/, const Datagram& datagram) {
+        if (const auto part = unwrap<Part>(datagram.message); is_ours(part)) {
+          calls[part->call - first].on_part(*part);
+        } else if (const auto challenge = unwrap<Challenge>(datagram.message); is_ours(challenge)) {
+          calls[challenge->call - first].on_challenge(*challenge);
+          ask(challenge->call - first);
+        }
+      });
+    }
+    endpoint.flush();
+    return calls;
+  }
+
+  config::Cluster cluster;
+  net::Endpoint endpoint;
+  uint64_t next_call = 0;
+};
+
+Client::Client(config::Cluster cluster, const config::Keys& keys) {
+  if (!keys.operators) throw config::Error("this needs the operator's key");
+  parts_ = std::make_unique<Parts>(std::move(cluster), keys);
+}
+
+Client::~Client() = default;
+
+std::vector<Answered<Bytes>> Client::exchange(const std::vector<Target>& targets,
+                                              const Request& request, Duration timeout) {
+  std::vector<Answered<Bytes>> answers;
+  const auto never = [](const std::vector<Exchange>& /*calls*/) { return false; };
+  for (const Exchange& call : parts_->run(targets, request, net::now() + timeout, never)) {
+    const Address address = parts_->address_of(targets[answers.size()]);
+    answers.push_back(call.answer().value_or(
+        Answered<Bytes>{.error = "no answer from " + config::to_string(address)}));
+  }
+  return answers;
+}
+
+std::optional<Target> Client::find_leader(GroupId group, Duration timeout) {
+  const Instant deadline = net::now() + timeout;
+  const auto agreed = [](const std::vector<Exchange>& calls) {
+    return agreed_leader(statuses_in(calls)).has_value();
+  };
+  // Each round takes longer than the last, until one covers the round trip.
+  for (Duration round = kResendAfter; net::now() < deadline; round += kResendAfter) {
+    const Instant end = std::min(deadline, net::now() + round);
+    const auto calls = parts_->run(targets(group), GetStatus{}, end, agreed);
+    if (const auto leader = agreed_leader(statuses_in(calls))) return Target{group, *leader};
+    std::this_thread::sleep_for(kLeaderPollGap);
+  }
+  return std::nullopt;
+}
+
+std::vector<Target> Client::targets(GroupId group) const {
+  if (group >= cluster().groups.size()) {
+    throw config::Error(fmt::format("there is no group {}", group));
+  }
+  std::vector<Target> found;
+  for (size_t id = 0; id < cluster().groups[group].replicas.size(); ++id) {
+    found.push_back({group, static_cast<ReplicaId>(id)});
+  }
+  return found;
+}
+
+std::vector<Target> Client::all_targets() const {
+  std::vector<Target> found;
+  for (size_t group = 0; group < cluster().groups.size(); ++group) {
+    std::ranges::copy(targets(group), std::back_inserter(found));
+  }
+  return found;
+}
+
+const config::Cluster& Client::cluster() const { return parts_->cluster; }
+
+}  // namespace tessera::admin

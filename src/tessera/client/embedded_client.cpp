@@ -1,0 +1,188 @@
+#include "tessera/client/embedded_client.h"
+
+#include <fmt/format.h>
+
+#include "tessera/base/codec.h"
+#include "tessera/client/outcome.h"
+#include "tessera/client/routes.h"
+
+namespace tessera::client {
+namespace {
+
+// Most commands fit, so that encoding one allocates once.
+constexpr size_t kUsualCommandBytes = 40;
+
+std::optional<Reply> check_size(std::string_view what, size_t size, size_t limit) {
+  if (size <= limit) return std::nullopt;
+  return rejection(api::Status::kInvalid,
+                   fmt::format("the {} has {} bytes; the limit is {}", what, size, limit));
+}
+
+}  // namespace
+
+struct EmbeddedClient::Parts {
+  struct Open {
+    Callback done;
+    RequestId id;
+    bool fresh = false;
+  };
+
+  explicit Parts(Options options) : routes(std::move(options)) {}
+
+  // Open calls live in recycled slots, so that what a channel keeps is too small to allocate.
+  uint32_t remember(Open call) {
+    if (free_slots.empty()) {
+      free_slots.push_back(open.size());
+      open.emplace_back();
+    }
+    const uint32_t slot = free_slots.back();
+    free_slots.pop_back();
+    open[slot] = std::move(call);
+    return slot;
+  }
+
+  void complete(uint32_t slot, const channel::Completion& completion) {
+    const Open call = std::exchange(open[slot], {});
+    free_slots.push_back(slot);
+    call.done(judge(completion, call.id, call.fresh));
+  }
+
+  // Says why the request cannot be sent, if it cannot.
+  std::optional<Reply> refuse(const Request& request, const Bytes& command, bool fresh) {
+    if (auto reply = check_size("payload", request.payload.size(), kMaxPayloadBytes)) return reply;
+    if (auto reply = check_size("command", command.size(), kMaxCommandBytes)) return reply;
+    if (closed) return judge({.ending = channel::Ending::kClosed}, {}, fresh);
+    const GroupId group = api::group_of(request.event);
+    if (routes.find(group) != nullptr) return std::nullopt;
+    Reply reply = rejection(api::Status::kUnknownEvent,
+                            fmt::format("this client's cluster file has no group {}", group));
+    // Another client, with a newer file, may have sent this ID.
+    if (!fresh) reply.outcome = Outcome::kUnknown;
+    return reply;
+  }
+
+  void deliver_refusals() {
+    for (auto& [done, reply] : std::exchange(refused, {})) done(std::move(reply));
+  }
+
+  Routes routes;
+  absl::flat_hash_map<api::EventId, uint64_t> counters;
+  std::vector<Open> open;
+  std::vector<uint32_t> free_slots;
+  std::vector<std::pair<Callback, Reply>> refused;  // Until the next poll.
+  bool submitted = false;                           // Since the current poll began.
+  bool closed = false;
+};
+
+EmbeddedClient::EmbeddedClient(Options options)
+    : parts_(std::make_unique<Parts>(std::move(options))) {}
+
+EmbeddedClient::~EmbeddedClient() { close(); }
+
+void EmbeddedClient::close() {
+  if (!std::exchange(parts_->closed, true)) parts_->routes.close();
+  while (!parts_->refused.empty()) parts_->deliver_refusals();
+}
+
+RequestId EmbeddedClient::submit(Request request, Callback done) {
+  Parts& parts = *parts_;
+  parts.submitted = true;
+  const RequestKind kind = api::kind_of(request.command);
+  const bool fresh = kind == RequestKind::kRead || !request.id;
+  RequestId id = fresh ? RequestId{} : request.id.value_or(RequestId{});
+  Bytes command;
+  command.reserve(kUsualCommandBytes);
+  Writer(command).put(request.command);
+
+  if (std::optional<Reply> reply = parts.refuse(request, command, fresh)) {
+    // It takes no counter, because the servers would remember the gap for good.
+    reply->id = id;
+    parts.refused.emplace_back(std::move(done), std::move(*reply));
+    return id;
+  }
+  if (fresh && kind != RequestKind::kRead) id = {uid(), ++parts.counters[request.event]};
+
+  const uint32_t slot = parts.remember({std::move(done), id, fresh});
+  const Instant now = net::now();
+  channel::Call call{
+      .kind = kind,
+      .scope = request.event,
+      .id = id,
+      .command = std::move(command),
+      .payload = std::move(request.payload),
+      .urgent = api::is_urgent(request.command),
+      .deadline = now + std::clamp(request.timeout, Duration::zero(), kNever - now),
+      .done = [&parts, slot](const channel::Completion& end) { parts.complete(slot, end); }};
+  parts.routes.find(api::group_of(request.event))->submit(std::move(call), now);
+  return id;
+}
+
+void EmbeddedClient::create_event(NewEvent event, Callback done) {
+  if (const auto problems = api::validate(event.manifest); !problems.empty()) {
+    parts_->refused.emplace_back(
+        std::move(done),
+        rejection(api::Status::kInvalid, fmt::format("{}", fmt::join(problems, "\n"))));
+    return;
+  }
+  Request reserve{.command = api::ReserveEvent{.name = std::move(event.name),
+                                               .manifest = api::manifest_digest(event.manifest),
+                                               .expected_demand = event.expected_demand,
+                                               .group = event.group,
+                                               .group_count = parts_->routes.group_count()},
+                  .id = event.id,
+                  .timeout = event.timeout};
+  Request create{.command = api::CreateEvent{api::pack(event.manifest)}, .timeout = event.timeout};
+  submit(std::move(reserve),
+         [this, create = std::move(create), done = std::move(done)](Reply&& reserved) mutable {
+           reserved.encoded = {};
+           const auto* entry = reserved.get<api::EventEntry>();
+           if (entry == nullptr) return done(std::move(reserved));
+           create.event = entry->event;
+           submit(std::move(create), [reserved = std::move(reserved),
+                                      done = std::move(done)](Reply&& created) mutable {
+             // The name is reserved by now, so only a refusal is "not done".
+             if (created.cause != Cause::kAnswered) created.outcome = Outcome::kUnknown;
+             created.id = reserved.id;
+             done(std::move(created.outcome == Outcome::kDone ? reserved : created));
+           });
+         });
+}
+
+void EmbeddedClient::archive_event(api::EventId event, Callback done, Duration timeout) {
+  submit({.event = event, .command = api::Archive{}, .timeout = timeout},
+         [this, event, timeout, done = std::move(done)](Reply&& archived) mutable {
+           const auto* status = archived.get<api::Status>();
+           const bool repeated = status != nullptr && *status == api::Status::kEventArchived;
+           if (archived.outcome != Outcome::kDone && !repeated) return done(std::move(archived));
+           submit({.command = api::RetireEvent{event}, .timeout = timeout},
+                  [done = std::move(done)](Reply&& retired) {
+                    // The first step has taken effect, so "not done" would be untrue.
+                    if (retired.outcome != Outcome::kDone) retired.outcome = Outcome::kUnknown;
+                    done(std::move(retired));
+                  });
+         });
+}
+
+Instant EmbeddedClient::poll(bool readable) {
+  parts_->deliver_refusals();
+  parts_->submitted = false;
+  const Instant next = parts_->routes.poll(readable);
+  // A callback may have submitted to a channel that has already had its turn.
+  return parts_->submitted || !parts_->refused.empty() ? net::now() : next;
+}
+
+int EmbeddedClient::fd() const { return parts_->routes.fd(); }
+
+Uid EmbeddedClient::uid() const { return parts_->routes.uid(); }
+
+size_t EmbeddedClient::open_calls() const {
+  return parts_->open.size() - parts_->free_slots.size() + parts_->refused.size();
+}
+
+channel::Traffic EmbeddedClient::traffic() const { return parts_->routes.traffic(); }
+
+size_t EmbeddedClient::datagram_bytes(GroupId group) const {
+  return parts_->routes.datagram_bytes(group);
+}
+
+}  // namespace tessera::client

@@ -1,0 +1,15 @@
+// The rules that tell done, not done and unknown apart.
+#pragma once
+
+#include "tessera/channel/call.h"
+#include "tessera/client/request.h"
+
+namespace tessera::client {
+
+// `fresh` says that this client made the ID up for this call, so that no earlier try can have won.
+Reply judge(const channel::Completion& completion, RequestId id, bool fresh);
+
+// For a request that this client will not send.
+Reply rejection(api::Status status, std::string detail);
+
+}  // namespace tessera::client

@@ -1,0 +1,1 @@
+tessera_module(cluster USES admin storage PRIVATE_LIBS Threads::Threads fmt::fmt absl::strings)

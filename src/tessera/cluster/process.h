@@ -1,0 +1,58 @@
+// Starting and ending the `tessera` processes of a local cluster.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+#include <thread>
+#include <vector>
+
+namespace tessera::cluster {
+
+struct Launch {
+  std::filesystem::path program;  // Empty: the running one.
+  std::vector<std::string> arguments;
+  std::filesystem::path log;  // Its output is appended here.
+};
+
+// A process that is killed when this object or this process ends.
+class Child {
+ public:
+  explicit Child(const Launch& launch);
+  ~Child();
+
+  void signal(int number) const;
+  [[nodiscard]] bool running() const;
+  // Waits for the end. Returns the exit code, or 128 plus the signal.
+  int wait() const;
+
+ private:
+  pid_t pid_ = 0;
+  // The kernel ties a child's life to the thread that started it, so each has a thread of its own.
+  std::thread parent_;
+};
+
+// The other half of Child, for the start of main. It does nothing in other processes.
+void die_with_parent();
+
+// A process that outlives this one, known by a file.
+class Daemon {
+ public:
+  explicit Daemon(std::filesystem::path pid_file) : pid_file_(std::move(pid_file)) {}
+
+  void start(const Launch& launch) const;
+  // Neither mistakes a later process with the same ID for it.
+  [[nodiscard]] bool running() const;
+  void signal(int number) const;
+
+ private:
+  [[nodiscard]] pid_t live_pid() const;
+
+  std::filesystem::path pid_file_;
+};
+
+// The last few lines, for an error message.
+std::string end_of_log(const std::filesystem::path& log);
+
+}  // namespace tessera::cluster
