@@ -1,4 +1,4 @@
-# Compiler settings and the libraries that several modules share.
+# Compiler settings.
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
@@ -15,12 +15,3 @@ if(TESSERA_SANITIZE)
                       -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${TESSERA_SANITIZE})
 endif()
-
-find_package(Threads REQUIRED)
-find_package(PkgConfig REQUIRED)
-find_package(Boost 1.81 REQUIRED)
-find_package(OpenSSL 3 REQUIRED)
-find_package(absl REQUIRED)
-find_package(fmt REQUIRED)
-pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
-pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)

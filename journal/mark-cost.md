@@ -5,10 +5,10 @@ taking turns, on a 32-core VM where others were compiling. Median microseconds f
 
 | Load | Own thread (kept) | Writer's thread when idle | No mark (unsafe) |
 |---|---|---|---|
-| 200 x 1 KB/s | 838, 1183, 1044 | 1178, 1264, 880 | 818, 927 |
-| 1,000 x 1 KB/s | 550, 689, 594 | 606, 619, 520 | 465, 434 |
-| 10,000 x 10 KB/s | 709, 813, 671 | 814, 810, 765 | 342, 459 |
-| 50,000 x 10 KB/s | 992, 1041, 808 | 957, 864, 999 | 373, 376 |
+| 200 x 1 KB/s | 838, 1183, 1044 | 1178, 1264, 880 | 818, 927, 1061 |
+| 1,000 x 1 KB/s | 550, 689, 594 | 606, 619, 520 | 465, 434, 428 |
+| 10,000 x 10 KB/s | 709, 813, 671 | 814, 810, 765 | 342, 459, 372 |
+| 50,000 x 10 KB/s | 992, 1041, 808 | 957, 864, 999 | 373, 376, 452 |
 
 The mark costs about 0.15 ms for a lone record and 0.6 ms at 500 MB/s, where its write queues behind
 the log's on the same device. All three kept up with every load.

@@ -1,0 +1,21 @@
+# cmake -DRULES=FILE -DSOURCES=FOLDER -P CheckLayers.cmake
+# The rules set `modules`, and `beneath_NAME` for each of them.
+cmake_minimum_required(VERSION 3.25)
+include(${RULES})
+
+foreach(module IN LISTS modules)
+  if(module IN_LIST beneath_${module})
+    message(SEND_ERROR "${module} is part of a cycle")
+  endif()
+  set(allowed ${module} ${beneath_${module}})
+  file(GLOB_RECURSE files RELATIVE ${SOURCES} ${SOURCES}/${module}/*.h ${SOURCES}/${module}/*.cpp)
+  foreach(file IN LISTS files)
+    file(STRINGS ${SOURCES}/${file} lines REGEX "^#include [\"<](tessera|\\.\\.)/")
+    foreach(line IN LISTS lines)
+      string(REGEX REPLACE "^[^/]*/([^/]*)/.*" "\\1" used "${line}")
+      if(NOT used IN_LIST allowed)
+        message(SEND_ERROR "${file} includes ${used}, which is not in its USES")
+      endif()
+    endforeach()
+  endforeach()
+endforeach()
