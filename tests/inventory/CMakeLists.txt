@@ -1,0 +1,2 @@
+find_package(rapidcheck REQUIRED)
+tessera_test(inventory USES inventory LIBS rapidcheck)

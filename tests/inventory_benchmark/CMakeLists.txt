@@ -1,0 +1,3 @@
+find_package(benchmark REQUIRED)
+add_executable(inventory_benchmark inventory_benchmark.cpp)
+target_link_libraries(inventory_benchmark PRIVATE tessera_inventory benchmark::benchmark_main)

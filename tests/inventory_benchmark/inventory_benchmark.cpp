@@ -1,0 +1,217 @@
+// What the inventory costs the apply thread. A sale is first recorded in simulated time, and then
+// replayed against a fresh inventory, so that the timing holds no load generator.
+#include <benchmark/benchmark.h>
+
+#include <cmath>
+#include <random>
+
+#include "tessera/api/command.h"
+#include "tessera/api/result.h"
+#include "tessera/base/codec.h"
+#include "tessera/inventory/inventory.h"
+#include "tessera/store/memory_backend.h"
+
+namespace tessera::inventory {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr UnixMs kStart = 1'800'000'000'000;
+constexpr size_t kRequestsPerMs = 500;
+constexpr size_t kSaleMs = 20'000;
+constexpr size_t kCheckpointMs = 1000;
+constexpr uint32_t kSections = 50;
+constexpr uint32_t kSectionSeats = 1000;
+
+struct Mix {
+  size_t events;
+  double event_zipf;
+  double named_share;  // Of holds.
+  double purchase_share;
+};
+
+struct Call {
+  api::EventId event;
+  uint32_t size;
+  RequestKind kind;
+};
+
+struct Trace {
+  std::vector<Call> calls;
+  Bytes commands;
+  size_t granted = 0;
+};
+
+double ms_since(Clock::time_point start) {
+  return std::chrono::duration<double, std::milli>(Clock::now() - start).count();
+}
+
+class Replica {
+ public:
+  explicit Replica(size_t events) {
+    api::Manifest manifest = api::grid_manifest(kSections, 40, 25);
+    manifest.terms = {.max_per_buyer = 8, .hold_ms = 5000};
+    const Bytes create = encode(api::Command{api::CreateEvent{pack(manifest)}});
+    for (size_t i = 1; i <= events; ++i) {
+      write({api::event_id(i, 0), 0, RequestKind::kWrite}, create, kStart);
+    }
+    freeze()();
+  }
+
+  ByteView write(const Call& call, ByteView command, UnixMs now) {
+    Request request{.kind = call.kind, .from_operator = true, .scope = call.event};
+    request.command = command;
+    if (call.kind == RequestKind::kKeptPayload) request.payload = payload_;
+    result_.clear();
+    inventory.write(request, {0, now}, result_);
+    return result_;
+  }
+
+  store::CheckpointJob freeze() {
+    inventory.save();
+    return store.freeze({1});
+  }
+
+  std::shared_ptr<store::MemoryBackend> backend = std::make_shared<store::MemoryBackend>();
+  store::Store store{backend};
+  Inventory inventory{store, 0, bytes_of("secret")};
+
+ private:
+  Bytes payload_ = Bytes(1000);
+  Bytes result_;
+};
+
+std::discrete_distribution<uint32_t> zipf(size_t count, double exponent) {
+  std::vector<double> weights;
+  for (size_t rank = 1; rank <= count; ++rank) weights.push_back(std::pow(rank, -exponent));
+  return {weights.begin(), weights.end()};
+}
+
+// Buyers as in workloads/onsale.toml.
+class Crowd {
+ public:
+  using Step = std::pair<api::EventId, api::Command>;
+
+  explicit Crowd(const Mix& mix) : mix_(mix), events_(zipf(mix.events, mix.event_zipf)) {}
+
+  Step next(size_t ms) {
+    while (oldest_ms_ < ms && later_[oldest_ms_].empty()) ++oldest_ms_;
+    if (std::vector<Step>& due = later_[oldest_ms_]; !due.empty()) {
+      Step step = std::move(due.back());
+      due.pop_back();
+      return step;
+    }
+    const api::EventId event = api::event_id(1 + events_(random_), 0);
+    const api::BuyerId buyer = random_() % (chance() < 0.1 ? 10'000 : 40'000'000);
+    const uint16_t party = 1 + parties_(random_);
+    if (chance() >= mix_.named_share) return {event, api::HoldBest{buyer, party}};
+    const uint32_t first = sections_(random_) * kSectionSeats + random_() % (kSectionSeats - party);
+    return {event, api::HoldSeats{buyer, {{first, party}}}};
+  }
+
+  void react(size_t ms, api::EventId event, const api::Result& result) {
+    std::vector<Step>& then = later_[ms + 50 + random_() % (kMaxThinkMs - 50)];
+    const double draw = chance();
+    if (const auto* held = std::get_if<api::Held>(&result)) {
+      if (draw < mix_.purchase_share) {
+        then.emplace_back(event, api::Purchase{held->hold, std::to_string(++references_)});
+      } else if (draw < mix_.purchase_share + 0.6) {
+        then.emplace_back(event, api::Release{held->hold});
+      }
+    } else if (const auto* bought = std::get_if<api::Purchased>(&result); bought && draw < 0.02) {
+      then.emplace_back(event, api::Refund{bought->order});
+    }
+  }
+
+ private:
+  static constexpr size_t kMaxThinkMs = 2000;
+  double chance() { return std::uniform_real_distribution()(random_); }
+
+  Mix mix_;
+  std::mt19937_64 random_{1};
+  std::discrete_distribution<uint32_t> events_;
+  std::discrete_distribution<uint32_t> sections_ = zipf(kSections, 1);
+  std::discrete_distribution<uint32_t> parties_{15, 50, 10, 25};
+  std::vector<std::vector<Step>> later_{kSaleMs + kMaxThinkMs};
+  size_t oldest_ms_ = 0;
+  uint64_t references_ = 0;
+};
+
+Trace record(const Mix& mix) {
+  Trace trace;
+  Replica replica(mix.events);
+  Crowd crowd(mix);
+  for (size_t ms = 0; ms < kSaleMs; ++ms) {
+    replica.inventory.advance(kStart + ms);
+    for (size_t i = 0; i < kRequestsPerMs; ++i) {
+      const auto [event, command] = crowd.next(ms);
+      const Bytes bytes = encode(command);
+      append(trace.commands, bytes);
+      trace.calls.push_back({event, static_cast<uint32_t>(bytes.size()), kind_of(command)});
+      const api::Result result =
+          decode<api::Result>(replica.write(trace.calls.back(), bytes, kStart + ms))
+              .value_or(api::Status::kInvalid);
+      trace.granted += status_of(result) == api::Status::kOk;
+      crowd.react(ms, event, result);
+    }
+  }
+  return trace;
+}
+
+// Not inlined, so that a profile can tell it from the recording.
+[[gnu::noinline]] void replay(benchmark::State& state, const Trace& trace, Replica& replica) {
+  std::vector<double> entries_ms;
+  std::vector<double> freezes_ms;
+  ByteView commands = trace.commands;
+  for (size_t ms = 0; ms < kSaleMs; ++ms) {
+    Clock::time_point start = Clock::now();
+    replica.inventory.advance(kStart + ms);
+    for (const Call& call : std::span(trace.calls).subspan(ms * kRequestsPerMs, kRequestsPerMs)) {
+      replica.write(call, commands.first(call.size), kStart + ms);
+      commands = commands.subspan(call.size);
+    }
+    entries_ms.push_back(ms_since(start));
+    if ((ms + 1) % kCheckpointMs != 0) continue;
+    start = Clock::now();
+    const store::CheckpointJob job = replica.freeze();
+    freezes_ms.push_back(ms_since(start));
+    job();  // Another thread's work in a server.
+  }
+  double total_ms = 0;
+  for (std::vector<double>* times : {&entries_ms, &freezes_ms}) {
+    std::sort(times->begin(), times->end());
+    total_ms = std::accumulate(times->begin(), times->end(), total_ms);
+  }
+  const auto requests = static_cast<double>(trace.calls.size());
+  state.SetIterationTime(total_ms / 1e3);
+  state.counters["ns_per_request"] = total_ms * 1e6 / requests;
+  state.counters["granted_share"] = static_cast<double>(trace.granted) / requests;
+  state.counters["entry_p999_ms"] = entries_ms[entries_ms.size() * 999 / 1000];
+  state.counters["entry_max_ms"] = entries_ms.back();
+  state.counters["freeze_p50_ms"] = freezes_ms[freezes_ms.size() / 2];
+}
+
+void sale(benchmark::State& state, Mix mix) {
+  const Trace trace = record(mix);
+  while (state.KeepRunning()) {
+    Replica replica(mix.events);
+    replay(state, trace, replica);
+    const Clock::time_point start = Clock::now();
+    store::Store store(replica.backend);
+    const Inventory restarted(store, 0, bytes_of("secret"));
+    state.counters["restart_ms"] = ms_since(start);
+    if (restarted.digest() != replica.inventory.digest()) state.SkipWithError("reloaded wrongly");
+  }
+}
+
+void once(benchmark::internal::Benchmark* benchmark) {
+  benchmark->Iterations(1)->UseManualTime()->Unit(benchmark::kMillisecond);
+}
+
+BENCHMARK_CAPTURE(sale, onsale, Mix{80, 0.8, 0.3, 0.1})->Apply(once);
+BENCHMARK_CAPTURE(sale, all_writes, Mix{600, 0.4, 0, 0.3})->Apply(once);
+BENCHMARK_CAPTURE(sale, one_show, Mix{1, 0, 0.33, 0.02})->Apply(once);
+BENCHMARK_CAPTURE(sale, many_events, Mix{10'000, 0.8, 0.3, 0.1})->Apply(once);
+
+}  // namespace
+}  // namespace tessera::inventory
