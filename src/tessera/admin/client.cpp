@@ -48,12 +48,7 @@ struct Client::Parts {
         endpoint({cluster.id, keys}, {.accepts = {KeyKind::kOperatorReply}}) {}
 
   [[nodiscard]] Address address_of(Target target) const {
-    if (target.group >= cluster.groups.size() ||
-        target.replica >= cluster.groups[target.group].replicas.size()) {
-      throw config::Error(
-          fmt::format("there is no replica {} in group {}", target.replica, target.group));
-    }
-    return cluster.groups[target.group].replicas[target.replica];
+    return config::address_of(cluster, target.group, target.replica);
   }
 
   // Runs until all have answered, the answers are enough, or it is too late.

@@ -104,6 +104,13 @@ Group resolve_group(std::vector<std::string> names) {
   return group;
 }
 
+Address address_of(const Cluster& cluster, size_t group, size_t replica) {
+  if (group >= cluster.groups.size() || replica >= cluster.groups[group].replicas.size()) {
+    throw Error(fmt::format("the cluster file has no replica {} in group {}", replica, group));
+  }
+  return cluster.groups[group].replicas[replica];
+}
+
 void validate(const Cluster& cluster) {
   if (cluster.groups.empty() || cluster.groups.size() > kMaxGroups) {
     throw Error(fmt::format("a cluster has 1 to {} groups", kMaxGroups));

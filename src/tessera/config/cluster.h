@@ -25,6 +25,7 @@ struct Cluster {
 
 // All of these throw Error.
 Group resolve_group(std::vector<std::string> names);
+Address address_of(const Cluster& cluster, size_t group, size_t replica);
 // Checks the groups' sizes, and that no two replicas share a port.
 void validate(const Cluster& cluster);
 Cluster load_cluster(const std::filesystem::path& file);

@@ -1,0 +1,50 @@
+#include "tessera/admin/names.h"
+
+#include <algorithm>
+#include <array>
+
+namespace tessera::admin {
+namespace {
+
+// The other counters are maxima, which have no rate.
+bool is_total(std::string_view name) {
+  return !name.starts_with("peak_") && !name.starts_with("longest_");
+}
+
+}  // namespace
+
+std::string_view name_of(Role role) {
+  constexpr std::array kNames{"learner", "follower", "candidate", "leader"};
+  const auto number = static_cast<size_t>(role);
+  return number < kNames.size() ? kNames[number] : "unrecognised";
+}
+
+std::vector<Figure> figures_of(const Status& status) {
+  const replica::Report& report = status.report;
+  const uint64_t voters = std::ranges::count_if(
+      report.membership.members,
+      [](const Member& member) { return member.incarnation != Incarnation::kNone; });
+  std::vector<Figure> figures{
+      {"term", "The current term", static_cast<uint64_t>(report.term)},
+      {"voters", "Places in the group that have a voter", voters},
+      {"last_index", "The last entry in the log", number(report.last)},
+      {"synced_index", "The last entry on disk", number(report.synced)},
+      {"commit_index", "The last entry known to be committed", number(report.commit)},
+      {"applied_index", "The last entry applied", number(report.applied)},
+      {"checkpoint_index", "The entry of the newest checkpoint", number(report.checkpoint)},
+      {"pool_bytes", "Memory in bodies that wait to be ordered", report.pool_bytes},
+      {"replies_owed", "Replies that this replica has yet to send", report.replies_owed},
+      {"slots_in_use", "Receive slots held by transfers", report.slot_sources.size()},
+  };
+#define TESSERA_FIGURE(name, help) \
+  figures.push_back({#name, help, report.counters.name, is_total(#name)});
+  TESSERA_REPLICA_COUNTERS(TESSERA_FIGURE)
+#undef TESSERA_FIGURE
+#define TESSERA_FIGURE(name, help) \
+  figures.push_back({#name, help, status.host.name, is_total(#name)});
+  TESSERA_HOST_COUNTERS(TESSERA_FIGURE)
+#undef TESSERA_FIGURE
+  return figures;
+}
+
+}  // namespace tessera::admin

@@ -1,0 +1,19 @@
+// A status as named numbers, for metrics and JSON.
+#pragma once
+
+#include "tessera/admin/messages.h"
+
+namespace tessera::admin {
+
+std::string_view name_of(Role role);
+
+struct Figure {
+  std::string_view name;
+  std::string_view help;
+  uint64_t value = 0;
+  bool cumulative = false;  // It counts from the start of the run.
+};
+
+std::vector<Figure> figures_of(const Status& status);
+
+}  // namespace tessera::admin

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "tessera/server/monitor.h"
+#include "tessera/storage/data_directory.h"
+#include "tessera/storage/real_disk.h"
+
+namespace tessera::server {
+
+// What lasts as long as the process, through any number of rejoins.
+struct Host {
+  const Options& options;
+  storage::RealDisk& disk;
+  storage::DataDirectory& directory;
+  StatusBoard& board;
+  int stop_fd = -1;  // Readable once the process has been told to stop.
+  uint64_t rejoins = 0;
+};
+
+}  // namespace tessera::server

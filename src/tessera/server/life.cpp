@@ -1,0 +1,120 @@
+#include "tessera/server/life.h"
+
+#include <spdlog/spdlog.h>
+
+#include "tessera/admin/names.h"
+
+namespace tessera::server {
+namespace {
+
+// A group with no other leader to offer must not hold up a stop.
+constexpr Duration kLongestDrain = 2s;
+constexpr Duration kStatusPeriod = 250ms;
+
+Settings fit_to_network(const Options& options) {
+  Settings settings = options.cluster.settings;
+  settings.max_datagram_bytes =
+      net::path_datagram_bytes(options.peers(), settings.max_datagram_bytes);
+  return settings;
+}
+
+}  // namespace
+
+Life::Life(const Host& host, Recovered recovered)
+    : host_(host),
+      link_(host.options),
+      settings_(fit_to_network(host.options)),
+      machine_(std::move(recovered.backend), {std::move(recovered.service), recovered.checkpoint},
+               mailbox_),
+      log_(std::move(recovered.log), log_callbacks()),
+      replica_(
+          {host.options.replica, host.directory.incarnation(), host.options.address(), link_.run()},
+          settings_, {link_, log_, machine_, machine_, *this}, std::move(recovered.recovery),
+          net::now()),
+      desk_(host, link_, machine_, replica_) {
+  spdlog::info("serving, with datagrams of up to {} bytes", settings_.max_datagram_bytes);
+}
+
+Life::~Life() {
+  host_.disk.set_sync_delay({});  // Or the log would wait for an injected hang.
+  machine_.stop();                // Jobs may point into the replica.
+}
+
+storage::ThreadedLog::Callbacks Life::log_callbacks() {
+  return {
+      .synced =
+          [this](WriteId write) { mailbox_.post([this, write] { replica_.on_synced(write); }); },
+      .failed =
+          [this](const std::string& error) {
+            mailbox_.post([error] { throw storage::DiskError(error); });
+          }};
+}
+
+void Life::run() {
+  net::sharpen_timers();
+  std::array<pollfd, 4> inputs{{{link_.fd(Link::Port::kData), POLLIN},
+                                {link_.fd(Link::Port::kControl), POLLIN},
+                                {host_.stop_fd, POLLIN},
+                                {mailbox_.fd(), POLLIN}}};
+  auto& [data, control, stop, mail] = inputs;
+  Instant stop_by = kNever;
+  Instant publish_at{};
+  for (;;) {
+    const Instant due = turn(data.revents != 0, control.revents != 0);
+    const Instant now = net::now();
+    if (now >= stop_by || (stop_by != kNever && replica_.drained())) return;
+    if (now >= publish_at) {
+      publish_status();
+      publish_at = now + kStatusPeriod;
+    }
+    mailbox_.wait(inputs, std::min({due, publish_at, stop_by}));
+    if (stop.revents != 0) {
+      spdlog::info("told to stop: passing on leadership and reply duty");
+      stop.fd = -1;
+      stop_by = net::now() + kLongestDrain;
+      replica_.set_time(net::now(), desk_.wall_clock());
+      replica_.drain();
+    }
+  }
+}
+
+Instant Life::turn(bool data_ready, bool control_ready) {
+  const Instant now = net::now();
+  replica_.set_time(now, desk_.wall_clock());
+  const auto deliver = [this, now](const Datagram& datagram) {
+    if (admin::Responder::claims(datagram.message)) {
+      desk_.on_datagram(datagram, now);
+    } else {
+      replica_.on_datagram(datagram);
+    }
+  };
+  // Bodies come first, so that an entry finds the bodies that arrived before it.
+  if (data_ready) link_.receive(Link::Port::kData, deliver);
+  if (control_ready) link_.receive(Link::Port::kControl, deliver);
+  mailbox_.run_tasks();
+
+  const Instant due = replica_.poll();
+  if (rejoin_reason_) throw MustRejoin(*rejoin_reason_);
+  log_.flush();
+  link_.flush(replica_.leads());
+  return due;
+}
+
+void Life::publish_status() {
+  admin::Status status = desk_.status();
+  if (status.report.ready && !std::exchange(was_ready_, true)) {
+    spdlog::info("ready, at index {}", number(status.report.applied));
+    machine_.in_background([&directory = host_.directory] { directory.drop_set_aside(); });
+  }
+  host_.board.publish(std::move(status));
+}
+
+void Life::role_changed(Role role, Term term, std::string_view reason) {
+  spdlog::info("{} in term {}: {}", admin::name_of(role), static_cast<uint64_t>(term), reason);
+}
+
+void Life::note(std::string_view event) { spdlog::info("{}", event); }
+
+void Life::must_rejoin(std::string_view reason) { rejoin_reason_ = reason; }
+
+}  // namespace tessera::server

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "tessera/server/operator_desk.h"
+#include "tessera/server/recover.h"
+#include "tessera/storage/threaded_log.h"
+
+namespace tessera::server {
+
+// One run of the protocol, from recovery until a stop or a rejoin.
+//
+// The calling thread owns the sockets and the replica, and never waits for anything but input.
+// The log's threads and the machine's do all that can block, and report through one mailbox.
+class Life final : private Observer {
+ public:
+  Life(const Host& host, Recovered recovered);
+  ~Life() override;
+
+  // Returns after a planned stop. Throws MustRejoin, store::Damaged, or a disk's error.
+  void run();
+
+ private:
+  void role_changed(Role role, Term term, std::string_view reason) override;
+  void note(std::string_view event) override;
+  void must_rejoin(std::string_view reason) override;
+
+  storage::ThreadedLog::Callbacks log_callbacks();
+  // Returns when the next one is due.
+  Instant turn(bool data_ready, bool control_ready);
+  void publish_status();
+
+  const Host& host_;
+  net::Mailbox mailbox_;
+  Link link_;
+  Settings settings_;
+  std::optional<std::string> rejoin_reason_;
+  bool was_ready_ = false;
+  ThreadedMachine machine_;
+  storage::ThreadedLog log_;
+  replica::Replica replica_;
+  OperatorDesk desk_;
+};
+
+}  // namespace tessera::server

@@ -1,0 +1,97 @@
+#include "tessera/server/monitor.h"
+
+#include <fmt/format.h>
+
+#include "tessera/admin/names.h"
+#include "tessera/config/address.h"
+#include "tessera/net/poll.h"
+
+namespace tessera::server {
+namespace {
+
+// The replica's thread posts several times a second, and never blocks.
+constexpr Duration kStuckAfter = 10s;
+constexpr size_t kMaxConnections = 64;
+
+http::Response plain(unsigned status, std::string text) {
+  return {status, "text/plain; charset=utf-8", std::move(text)};
+}
+
+class Monitor final : public http::Handler {
+ public:
+  Monitor(const Options& options, const StatusBoard& board)
+      : labels_(fmt::format(R"({{group="{}",replica="{}"}})", options.group, options.replica)),
+        board_(board) {}
+
+  std::variant<size_t, http::Response> admit(const http::Request& head) override {
+    if (head.method == "GET") return size_t{0};
+    http::Response refusal = plain(405, "only GET is allowed\n");
+    refusal.headers.push_back({"Allow", "GET, HEAD"});
+    return refusal;
+  }
+
+  void handle(std::shared_ptr<http::Exchange> exchange) override {
+    const std::string_view target = exchange->request().target;
+    exchange->respond(answer(target.substr(0, target.find('?'))));
+  }
+
+  http::Response describe(http::Fault fault) override {
+    return fault == http::Fault::kTooManyConnections ? plain(503, "too many connections\n")
+                                                     : plain(400, "bad request\n");
+  }
+
+ private:
+  [[nodiscard]] http::Response answer(std::string_view path) const {
+    const std::optional<StatusBoard::Posting> posting = board_.read();
+    const bool stuck = posting && net::now() - posting->at > kStuckAfter;
+    const bool ready = posting && !stuck && posting->status.report.ready;
+    if (path == "/livez") return stuck ? plain(503, "stuck\n") : plain(200, "live\n");
+    if (path == "/readyz") return ready ? plain(200, "ready\n") : plain(503, "not ready\n");
+    if (path != "/metrics") return plain(404, "try /metrics, /livez or /readyz\n");
+
+    std::string text = metric({"ready", "It votes, is caught up, and hears a leader", ready});
+    if (posting) {
+      const bool leads = posting->status.report.role == Role::kLeader;
+      text += metric({"is_leader", "It leads its group", leads});
+      for (const admin::Figure& figure : admin::figures_of(posting->status)) text += metric(figure);
+    }
+    return {200, "text/plain; version=0.0.4; charset=utf-8", std::move(text)};
+  }
+
+  [[nodiscard]] std::string metric(const admin::Figure& figure) const {
+    return fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n{0}{3} {4}\n",
+                       fmt::format("tessera_{}{}", figure.name, figure.cumulative ? "_total" : ""),
+                       figure.help, figure.cumulative ? "counter" : "gauge", labels_, figure.value);
+  }
+
+  std::string labels_;
+  const StatusBoard& board_;
+};
+
+}  // namespace
+
+void StatusBoard::publish(admin::Status status) {
+  const std::lock_guard lock(mutex_);
+  posting_ = {std::move(status), net::now()};
+}
+
+void StatusBoard::clear() {
+  const std::lock_guard lock(mutex_);
+  posting_.reset();
+}
+
+std::optional<StatusBoard::Posting> StatusBoard::read() const {
+  const std::lock_guard lock(mutex_);
+  return posting_;
+}
+
+std::unique_ptr<http::Server> start_monitor(const Options& options, const StatusBoard& board) {
+  if (!options.http) return nullptr;
+  return std::make_unique<http::Server>(
+      http::ServerOptions{.address = config::ip_to_string(options.http->ip),
+                          .port = options.http->port,
+                          .limits = {.max_connections = kMaxConnections}},
+      [&](http::Loop& /*loop*/) { return std::make_unique<Monitor>(options, board); });
+}
+
+}  // namespace tessera::server

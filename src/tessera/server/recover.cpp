@@ -1,0 +1,40 @@
+#include "tessera/server/recover.h"
+
+#include <spdlog/spdlog.h>
+
+#include "tessera/base/codec.h"
+#include "tessera/rocks/rocks_backend.h"
+
+namespace tessera::server {
+
+CheckpointMeta decode_meta(ByteView meta) {
+  std::optional<CheckpointMeta> decoded = decode<CheckpointMeta>(meta);
+  if (!decoded) throw MustRejoin("the checkpoint's own record is damaged");
+  return std::move(*decoded);
+}
+
+Recovered recover(storage::DataDirectory& directory, const Options& options) {
+  auto backend = store::open_rocks_backend(directory.state_folder(),
+                                           {.hold_unsynced_writes = options.hold_unsynced_writes});
+  const std::optional<Bytes> meta = backend->meta();
+  const CheckpointMeta checkpoint =
+      meta ? decode_meta(*meta)
+           : CheckpointMeta{.membership = founding_membership(options.peers())};
+  const std::optional<config::Secret>& secret = options.keys.service;
+  if (!secret) throw std::invalid_argument("a replica needs the service key");
+  auto service = std::make_unique<service::TicketService>(backend, options.group, *secret);
+
+  replica::Recovery recovery(checkpoint);
+  storage::OpenedLog log = directory.open_log([&](RecordKind kind, Index index, ByteView record) {
+    return recovery.add(kind, index, record);
+  });
+  if (!log.parts) throw MustRejoin(log.problem);
+  if (!recovery.finish())
+    throw MustRejoin("entries are missing between the checkpoint and the log");
+  if (log.torn_tail) spdlog::info("dropped a write that was cut short and never acknowledged");
+  spdlog::info("recovered from the checkpoint at index {}", number(checkpoint.index));
+  return {std::move(backend), std::move(service), checkpoint.index, std::move(log.parts),
+          std::move(recovery)};
+}
+
+}  // namespace tessera::server

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "tessera/replica/recovery.h"
+#include "tessera/server/server.h"
+#include "tessera/service/ticket_service.h"
+#include "tessera/storage/data_directory.h"
+
+namespace tessera::server {
+
+// The files cannot be trusted, for the reason given.
+class MustRejoin : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+struct Recovered {
+  std::shared_ptr<store::Backend> backend;
+  std::unique_ptr<service::TicketService> service;
+  Index checkpoint{};
+  std::shared_ptr<storage::LogParts> log;
+  replica::Recovery recovery;
+};
+
+// Loads the checkpoint and reads the log. Throws MustRejoin or store::Damaged, with nothing left
+// open, or a disk's error.
+Recovered recover(storage::DataDirectory& directory, const Options& options);
+
+// The `meta` of a checkpoint. Throws MustRejoin if it makes no sense.
+CheckpointMeta decode_meta(ByteView meta);
+
+}  // namespace tessera::server

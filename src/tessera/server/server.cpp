@@ -1,0 +1,97 @@
+#include "tessera/server/server.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/signalfd.h>
+
+#include <csignal>
+
+#include "tessera/config/address.h"
+#include "tessera/config/layout.h"
+#include "tessera/server/life.h"
+
+namespace tessera::server {
+namespace {
+
+void start_logging(const Options& options) {
+  spdlog::set_default_logger(
+      spdlog::stderr_logger_mt(config::replica_name(options.group, options.replica)));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
+}
+
+// Threads inherit the mask, so from here on these signals only make the descriptor readable.
+net::Descriptor catch_stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return {signalfd(-1, &signals, SFD_CLOEXEC), "signalfd"};
+}
+
+storage::DirectoryOptions directory_options(const Options& options) {
+  return {.folder = options.data_folder,
+          .marks_folder = options.marks_folder,
+          .owner = {options.cluster.id, options.group, options.replica},
+          .log_bytes = options.cluster.settings.log_bytes,
+          .random = [] { return config::random_uid().low; }};
+}
+
+// Returns why the replica must rejoin, or nothing once it has been told to stop.
+std::optional<std::string> live_once(const Host& host) {
+  try {
+    Life(host, recover(host.directory, host.options)).run();
+    return std::nullopt;
+  } catch (const MustRejoin& reason) {
+    return reason.what();
+  } catch (const store::Damaged& damage) {
+    return damage.what();
+  }
+}
+
+void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
+  using Writes = storage::RealDisk::Writes;
+  storage::RealDisk disk(options.hold_unsynced_writes ? Writes::kHeldUntilSync : Writes::kDirect);
+  storage::DataDirectory directory(disk, directory_options(options));
+  Host host{options, disk, directory, board, stop_fd};
+  for (;;) {
+    if (!directory.rejoin_reason().empty()) {
+      ++host.rejoins;
+      spdlog::warn("joining as a new incarnation, with no vote until caught up: {}",
+                   directory.rejoin_reason());
+    }
+    std::optional<std::string> reason = live_once(host);
+    if (!reason) return;
+    board.clear();
+    directory.rejoin(std::move(*reason));
+  }
+}
+
+[[noreturn]] void stop_for_disk(const std::exception& error) {
+  throw std::runtime_error(
+      fmt::format("stopped, because the disk is full or failing: {}", error.what()));
+}
+
+}  // namespace
+
+void serve(const Options& options) {
+  const net::Descriptor stop = catch_stop_signals();
+  start_logging(options);
+  // Before the disk is touched. The sockets are opened for good after recovery, so that they do
+  // not fill with stale datagrams meanwhile.
+  Link::check_ports(options);
+  StatusBoard board;
+  const std::unique_ptr<http::Server> monitor = start_monitor(options, board);
+  spdlog::info("starting on {}, with data in {}", config::to_string(options.listen),
+               options.data_folder.string());
+  try {
+    serve_from_disk(options, stop.get(), board);
+  } catch (const storage::DiskError& error) {
+    stop_for_disk(error);
+  } catch (const store::DiskError& error) {
+    stop_for_disk(error);
+  }
+  spdlog::info("stopped");
+}
+
+}  // namespace tessera::server

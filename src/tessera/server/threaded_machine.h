@@ -1,0 +1,52 @@
+#pragma once
+
+#include <list>
+
+#include "tessera/ports/machine.h"
+#include "tessera/server/applier.h"
+#include "tessera/server/worker.h"
+
+namespace tessera::server {
+
+// Runs a replica's slow work on four threads. All calls are made on the replica's thread, and
+// completions and errors come back to it through `home`.
+class ThreadedMachine final : public Machine, public Snapshots {
+ public:
+  ThreadedMachine(std::shared_ptr<store::Backend> backend, Applier applier, net::Mailbox& home);
+  ~ThreadedMachine() override { stop(); }
+
+  void submit(std::unique_ptr<Job> job) override;
+  void checkpoint(Bytes meta, std::function<void()> durable) override;
+
+  void open(uint64_t id, std::function<void(Snapshot)> opened) override;
+  void read(uint64_t id, std::string file, uint64_t offset, uint32_t size,
+            std::function<void(Bytes)> done) override;
+  void close(uint64_t id) override;
+  void discard_staged() override;
+  void stage(std::string file, uint64_t offset, Bytes bytes, std::function<void()> done) override;
+  void install(Snapshot snapshot, std::function<void(bool)> done) override;
+
+  void digest_at(Index index, Applier::DigestTaken taken);
+  // For disk work that nothing waits for.
+  void in_background(Worker::Task task) { files_.post(std::move(task)); }
+
+  // Ends the threads, and destroys all jobs and all that is in `home`. Later calls do nothing.
+  void stop();
+
+ private:
+  using Jobs = std::list<std::unique_ptr<Job>>;
+
+  void finish_at_home(Jobs::iterator job);
+
+  net::Mailbox& home_;
+  std::shared_ptr<store::Backend> backend_;
+  Jobs jobs_;  // Owned here, so that even at a stop they are destroyed on the replica's thread.
+  Applier applier_;                                                   // Belongs to `apply_`.
+  std::map<uint64_t, std::shared_ptr<const store::Export>> exports_;  // Belongs to `files_`.
+  Worker apply_;
+  Worker fetch_;       // Answers that need the disk.
+  Worker checkpoint_;  // Makes a frozen state durable.
+  Worker files_;       // Snapshots, going out and coming in.
+};
+
+}  // namespace tessera::server

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <thread>
+
+#include "tessera/net/mailbox.h"
+
+namespace tessera::server {
+
+// A thread that runs tasks in order. Its queue is bounded by what the replica lets be outstanding.
+// If a task throws, the worker runs no other, and the exception is thrown again from `home`.
+class Worker {
+ public:
+  using Task = net::Mailbox::Task;
+
+  Worker(const char* name, net::Mailbox& home);
+  ~Worker();
+
+  // After a stop it drops the task.
+  void post(Task task);
+  // Drops the queue, and lets the task in hand finish.
+  void stop();
+  // Waits for that.
+  void join();
+
+ private:
+  void run();
+  Task take();
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::deque<Task> tasks_;
+  bool stopped_ = false;
+  std::thread thread_;
+};
+
+}  // namespace tessera::server
