@@ -1,2 +1,2 @@
 find_package(tomlplusplus REQUIRED)
-tessera_module(workload USES base wire PRIVATE_LIBS tomlplusplus::tomlplusplus fmt::fmt)
+tessera_module(workload USES api base wire PRIVATE_LIBS tomlplusplus::tomlplusplus fmt::fmt)

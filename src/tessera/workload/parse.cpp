@@ -6,7 +6,7 @@
 #include <cmath>
 #include <fstream>
 
-#include "tessera/wire/limits.h"
+#include "tessera/api/limits.h"
 #include "tessera/workload/fields.h"
 
 namespace tessera::workload {
@@ -17,9 +17,9 @@ constexpr Bounds kWeight{0, 1e12};
 constexpr Bounds kZipf{0, 10};
 constexpr double kMaxUsers = 1e15;
 constexpr double kMaxEvents = 1'000'000;
-constexpr double kMaxSeats = 250'000;
+using api::kMaxSeats;
 constexpr double kMaxClients = 20'000;
-constexpr double kMaxParty = 100;
+
 constexpr double kMaxOverload = 1000;
 constexpr uint32_t kDefaultRetryMax = 3;
 constexpr uintmax_t kMaxFileBytes = kMiB;
@@ -30,11 +30,11 @@ Inventory read_inventory(Fields fields) {
   };
   Inventory inventory;
   inventory.events = count("events", {1, kMaxEvents});
-  inventory.sections = count("sections", {0, kMaxSeats});
+  inventory.sections = count("sections", {0, api::kMaxSections});
   inventory.rows = count("rows", {0, kMaxSeats});
   inventory.seats_per_row = count("seats_per_row", {0, kMaxSeats});
-  inventory.standing = fields.whole("standing", {0, 1e9}).value_or(0);
-  inventory.max_per_buyer = count("max_per_buyer", {1, 1e9});
+  inventory.standing = fields.whole("standing", {0, api::kMaxStanding}).value_or(0);
+  inventory.max_per_buyer = count("max_per_buyer", {0, 1e9});
   inventory.hold_ttl = fields.need("hold_ttl_s", fields.time("hold_ttl_s", 1ms));
   inventory.forecast_error = fields.number("forecast_error", kShare);
   inventory.copies = fields.whole("copies", {1, kMaxEvents}).value_or(1);
@@ -81,7 +81,7 @@ Traffic read_traffic(Fields fields, uint64_t users) {
   traffic.shape = read_shape(fields);
   traffic.event_zipf = fields.number("event_zipf", kZipf).value_or(0);
   traffic.section_zipf = fields.number("section_zipf", kZipf).value_or(0);
-  traffic.party_size = read_sizes(fields, "party_size", {1, kMaxParty});
+  traffic.party_size = read_sizes(fields, "party_size", {1, api::kMaxParty});
   traffic.payload_bytes = read_sizes(fields, "payload_bytes", {0, kMaxPayloadBytes});
   traffic.payload_kind =
       static_cast<PayloadKind>(fields.word("payload_kind", kPayloadKindNames).value_or(0));

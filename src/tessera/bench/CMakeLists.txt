@@ -1,0 +1,3 @@
+find_package(Boost 1.81 REQUIRED COMPONENTS json)
+tessera_module(bench USES admin api check client cluster config net workload
+               LIBS Boost::json absl::flat_hash_map fmt::fmt)
