@@ -25,7 +25,8 @@ void show(const T& value, std::string& text) {
   } else if constexpr (std::is_enum_v<T> || std::is_integral_v<T>) {
     text += std::to_string(static_cast<uint64_t>(value));
   } else if constexpr (codec::Blob<T>) {
-    text += fmt::format("{} bytes #{:04x}", value.size(), digest_of(encode(value)).value & 0xffff);
+    text += fmt::format("{} bytes", value.size());
+    if (!value.empty()) text += fmt::format(" #{:04x}", digest_of(encode(value)).value & 0xffff);
   } else if constexpr (codec::Optional<T>) {
     value ? show(*value, text) : void(text += '-');
   } else {

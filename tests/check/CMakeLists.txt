@@ -1,0 +1,1 @@
+tessera_test(check USES check service)
