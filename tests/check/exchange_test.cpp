@@ -24,10 +24,16 @@ uint16_t free_ports() {
   }
 }
 
+// As on machines that were started at different times.
+Duration shift_of(size_t rank) { return std::array{5h, 0h, 9h, 1h}.at(rank); }
+
 void on_each(const std::function<void(Exchange&)>& work) {
   const uint16_t port = free_ports();
   in_parallel(kCount, [&](size_t rank) {
-    Exchange exchange({.rank = static_cast<uint32_t>(rank), .count = kCount, .port = port});
+    Exchange exchange({.rank = static_cast<uint32_t>(rank),
+                       .count = kCount,
+                       .port = port,
+                       .clock_shift = shift_of(rank)});
     work(exchange);
   });
 }
@@ -39,7 +45,10 @@ Verdict check_in_shares(const History& history) {
     Spool spool({.memory_bytes = 20 * kKiB});
     Recorder recorder(spool);
     for (size_t i = exchange.rank(); i < history.calls.size(); i += kCount) {
-      record(recorder, history.calls[i]);
+      Try call = history.calls[i];
+      call.sent += shift_of(exchange.rank());
+      call.ended += shift_of(exchange.rank());
+      record(recorder, call);
     }
     recorder.flush();
     verdicts.at(exchange.rank()) = check(spool, exchange, 2);
@@ -62,8 +71,9 @@ TEST(Exchange, SharesBlobs) {
 TEST(Exchange, ClockBoundsHoldTheTrueOffsetAndOnlyWiden) {
   on_each([](Exchange& exchange) {
     const ClockOffset first = exchange.measure_clocks();
-    EXPECT_LE(first.least_us, 0);
-    EXPECT_GE(first.most_us, 0);
+    const Duration truth = shift_of(0) - shift_of(exchange.rank());
+    EXPECT_LE(first.least_us, truth.count());
+    EXPECT_GE(first.most_us, truth.count());
     exchange.measure_clocks();
     EXPECT_LE(exchange.clocks().at(exchange.rank()).least_us, first.least_us);
     EXPECT_GE(exchange.clocks().at(exchange.rank()).most_us, first.most_us);

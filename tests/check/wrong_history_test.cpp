@@ -171,6 +171,7 @@ TEST_F(WrongHistory, UnalteredRetryGetsIdReused) {
   Try& retry = repeat(first_hold());
   retry.command = api::HoldBest{1, 3};
   retry.result = Status::kIdReused;
+  retry.stamp = {position_of(index, 0), time};
   expect_caught(Flaw::kNotOnce, [&] { retry.command = first_hold().command; });
 }
 

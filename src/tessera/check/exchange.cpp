@@ -52,17 +52,17 @@ void admit(const Link& listener, const Hello& mine, Instant deadline,
   }
 }
 
-int64_t clock_us() { return steady_now().time_since_epoch().count(); }
+int64_t clock_us(Duration shift) { return (steady_now() + shift).time_since_epoch().count(); }
 
 // The peer read its clock between our send and our receive, whatever the path's asymmetry. The
 // extra microsecond covers rounding.
-ClockOffset probe_clock(const Link& link) {
+ClockOffset probe_clock(const Link& link, Duration shift) {
   ClockOffset best;
   for (int probe = 0; probe < kClockProbes; ++probe) {
-    const int64_t before = clock_us();
+    const int64_t before = clock_us(shift);
     link.send({});
     const auto theirs = understand<int64_t>(link.receive());
-    const ClockOffset bounds{before - theirs - 1, clock_us() - theirs + 1};
+    const ClockOffset bounds{before - theirs - 1, clock_us(shift) - theirs + 1};
     if (probe == 0 || bounds.error() < best.error()) best = bounds;
   }
   return best;
@@ -92,7 +92,8 @@ void receive_keys(const Link& link, uint32_t origin, Spool& spool) {
 
 }  // namespace
 
-Exchange::Exchange(const ExchangeOptions& options) : rank_(options.rank) {
+Exchange::Exchange(const ExchangeOptions& options)
+    : rank_(options.rank), clock_shift_(options.clock_shift) {
   if (options.rank >= options.count ||
       options.port + uint64_t{options.count} - 1 > std::numeric_limits<uint16_t>::max()) {
     throw std::runtime_error(fmt::format("there is no bench process {} of {} from port {}",
@@ -164,11 +165,12 @@ ClockOffset Exchange::measure_clocks() {
   barrier();
   std::vector<ClockOffset> measured(count());
   if (rank_ == 0) {
-    for (uint32_t rank = 1; rank < count(); ++rank) measured[rank] = probe_clock(*links_[rank]);
+    for (uint32_t rank = 1; rank < count(); ++rank)
+      measured[rank] = probe_clock(*links_[rank], clock_shift_);
   } else {
     for (int probe = 0; probe < kClockProbes; ++probe) {
       (void)links_[0]->receive();
-      links_[0]->send(encode(clock_us()));
+      links_[0]->send(encode(clock_us(clock_shift_)));
     }
   }
   measured = understand<std::vector<ClockOffset>>(broadcast(encode(measured)));

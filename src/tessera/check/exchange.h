@@ -19,6 +19,7 @@ struct ExchangeOptions {
   uint16_t port = 7900;                  // Rank r listens on port + r, while joining.
   uint64_t plan = 0;                     // Must be equal everywhere: a digest of the workload, say.
   Duration join_timeout = 120s;
+  Duration clock_shift{};  // What the recorded times add to the steady clock.
 };
 
 // Bounds on what to add to one process's steady clock to get rank 0's.
@@ -62,6 +63,7 @@ class Exchange {
   std::map<uint64_t, uint32_t> agree_on_owners(const std::map<uint64_t, uint64_t>& sizes);
 
   uint32_t rank_;
+  Duration clock_shift_;
   std::vector<std::unique_ptr<Link>> links_;  // By rank. This process's own is empty.
   std::vector<ClockOffset> clocks_;
 };

@@ -133,9 +133,8 @@ class EventCheck {
     if (altered && got(call, Status::kIdReused) && call.stamp.position > winner.stamp.position) {
       return add_mark(call);
     }
-    const bool right =
-        altered ? got(call, Status::kIdReused) : std::ranges::equal(call.result, winner.result);
-    if (right && call.stamp == winner.stamp) return;
+    if (!altered && call.stamp == winner.stamp && std::ranges::equal(call.result, winner.result))
+      return;
     report(Flaw::kNotOnce, call,
            fmt::format("got {}, but its ID, with {} content, got {} at {}",
                        show_result(call.result), altered ? "other" : "the same",
