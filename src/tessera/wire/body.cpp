@@ -1,0 +1,142 @@
+#include "tessera/wire/body.h"
+
+#include <zstd.h>
+
+#include <bit>
+
+namespace tessera::wire {
+namespace {
+
+// A request's first byte is its kind, plus this when its ID names a client of its own.
+constexpr uint8_t kOwnClient = 4;
+
+Digest payload_digest(ByteView payload) { return payload.empty() ? Digest{} : digest_of(payload); }
+
+}  // namespace
+
+ReplicaSet rotating_keepers(const BodyId& id, ReplicaSet healthy, size_t quorum) {
+  const auto count = static_cast<size_t>(std::popcount(healthy));
+  const size_t start = (id.run.low % count + id.sequence * quorum) % count;
+  ReplicaSet keepers = 0;
+  size_t rank = 0;
+  for (ReplicaId replica = 0; replica < kMaxReplicas; ++replica) {
+    if (!contains(healthy, replica)) continue;
+    if ((rank++ + count - start) % count < quorum) keepers |= only(replica);
+  }
+  return keepers;
+}
+
+// Compresses extras while that pays, and tries only now and then when it doesn't.
+class BodyBuilder::Compressor {
+ public:
+  // Empty if `bytes` should go as they are.
+  ByteView shrink(ByteView bytes) {
+    if (bytes.size() < kWorthTrying) return {};
+    if (skip_ > 0) {
+      --skip_;
+      return {};
+    }
+    // One context a thread: a process may hold thousands of builders.
+    thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(
+        ZSTD_createCCtx(), ZSTD_freeCCtx);
+    out_.resize(ZSTD_compressBound(bytes.size()));
+    const size_t size = ZSTD_compressCCtx(context.get(), out_.data(), out_.size(), bytes.data(),
+                                          bytes.size(), kLevel);
+    if (ZSTD_isError(size) != 0 || size > bytes.size() - bytes.size() / 8) {
+      skip_ = kSkipAfterFailure;
+      return {};
+    }
+    return ByteView(out_).first(size);
+  }
+
+ private:
+  static constexpr size_t kWorthTrying = 4 * kKiB;
+  static constexpr int kLevel = 1;
+  static constexpr int kSkipAfterFailure = 128;
+
+  Bytes out_;
+  int skip_ = 0;
+};
+
+BodyBuilder::BodyBuilder(Uid client)
+    : client_(client), compressor_(std::make_unique<Compressor>()) {}
+BodyBuilder::~BodyBuilder() = default;
+
+void BodyBuilder::add(RequestKind kind, uint64_t scope, const RequestId& id, ByteView command,
+                      ByteView payload) {
+  const bool own_client = kind != RequestKind::kRead && id.client != client_;
+  Writer out(requests_);
+  out.put(static_cast<uint8_t>(static_cast<uint8_t>(kind) | (own_client ? kOwnClient : 0)), scope);
+  if (own_client) out.put(id.client);
+  if (kind != RequestKind::kRead) out.put(id.counter);
+  out.put(command);
+  if (kind == RequestKind::kKeptPayload) {
+    out.put(payload);
+  } else {
+    out.put(payload.size());
+    if (!payload.empty()) out.put(payload_digest(payload));
+    append(extra_, payload);
+  }
+  ++count_;
+}
+
+BuiltBody BodyBuilder::finish() {
+  const ByteView shrunk = compressor_->shrink(extra_);
+  const ByteView extra = shrunk.empty() ? ByteView(extra_) : shrunk;
+  BuiltBody body;
+  body.bytes.reserve(sizeof(CoreHeader) + requests_.size() + extra.size());
+  Writer(body.bytes)
+      .put(CoreHeader{client_, static_cast<uint32_t>(extra.size()), digest_of(extra),
+                      !shrunk.empty(), count_});
+  append(body.bytes, requests_);
+  body.core_size = static_cast<uint32_t>(body.bytes.size());
+  body.digest = digest_of(body.bytes);
+  append(body.bytes, extra);
+  count_ = 0;
+  requests_.clear();
+  extra_.clear();
+  return body;
+}
+
+CoreReader::CoreReader(ByteView core, bool from_operator)
+    : reader_(core),
+      from_operator_(from_operator),
+      valid_(reader_.get(header_) && header_.requests <= kMaxRequestsPerBody) {}
+
+bool CoreReader::next(Request& request) {
+  if (!valid_ || taken_ == header_.requests) return false;
+  request = {.from_operator = from_operator_};
+  uint8_t first = 0;
+  valid_ = reader_.get(first, request.scope);
+  request.kind = static_cast<RequestKind>(first & ~kOwnClient);
+  if (request.kind != RequestKind::kRead) {
+    request.id.client = header_.client;
+    if ((first & kOwnClient) != 0) valid_ &= reader_.get(request.id.client);
+    valid_ &= reader_.get(request.id.counter);
+  }
+  valid_ &= reader_.get(request.command);
+  if (request.kind == RequestKind::kKeptPayload) {
+    valid_ &= reader_.get(request.payload);
+    request.payload_size = static_cast<uint32_t>(request.payload.size());
+    request.payload_digest = payload_digest(request.payload);
+  } else {
+    valid_ &= reader_.get(request.payload_size);
+    if (request.payload_size > 0) valid_ &= reader_.get(request.payload_digest);
+  }
+  valid_ &= request.kind <= RequestKind::kKeptPayload && request.payload_size <= kMaxPayloadBytes &&
+            request.command.size() <= kMaxCommandBytes;
+  ++taken_;
+  return valid_;
+}
+
+std::optional<Bytes> unpack_extra(const CoreHeader& header, ByteView extra) {
+  if (digest_of(extra) != header.extra_digest) return std::nullopt;
+  if (!header.extra_compressed) return copy_of(extra);
+  const uint64_t size = ZSTD_getFrameContentSize(extra.data(), extra.size());
+  if (size > kMaxBodyBytes) return std::nullopt;
+  Bytes plain(size);
+  if (ZSTD_decompress(plain.data(), size, extra.data(), extra.size()) != size) return std::nullopt;
+  return plain;
+}
+
+}  // namespace tessera::wire

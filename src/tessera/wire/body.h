@@ -1,0 +1,117 @@
+// A body is one client's batch of requests, as one byte string in two parts. The core holds the
+// commands and the payloads that are replicated state, and goes to every replica. The extra holds
+// the other payloads, and goes to the body's keepers.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "tessera/base/codec.h"
+#include "tessera/wire/limits.h"
+#include "tessera/wire/request.h"
+
+namespace tessera::wire {
+
+// A client numbers its bodies for each group from 1, without gaps.
+struct BodyId {
+  Run run;
+  uint64_t sequence = 0;
+  auto operator<=>(const BodyId&) const = default;
+};
+
+// The digest is of the core, which holds the extra's. Zero stands for "not known yet".
+struct BodyKey {
+  BodyId id;
+  Digest digest;
+  auto operator<=>(const BodyKey&) const = default;
+};
+
+// Where a body came from, and so where its answers go.
+struct Origin {
+  Address address;
+  bool from_operator = false;
+  [[nodiscard]] KeyKind reply_key() const {
+    return from_operator ? KeyKind::kOperatorReply : KeyKind::kSaleReply;
+  }
+};
+
+struct BodyShape {
+  uint32_t core_size = 0;
+  uint32_t extra_size = 0;
+  ReplicaSet keepers = 0;
+
+  [[nodiscard]] uint32_t size() const { return core_size + extra_size; }
+  [[nodiscard]] bool valid() const {
+    return core_size > 0 && uint64_t{core_size} + extra_size <= kMaxBodyBytes;
+  }
+};
+
+// How an entry names a body.
+struct BodyRef {
+  BodyKey key;
+  Origin origin;
+  BodyShape shape;
+};
+constexpr size_t kMaxBodyRefBytes = 34 + 9 + 9;
+
+// Starts every core. The requests follow.
+struct CoreHeader {
+  Uid client;  // Of each request ID that doesn't name its own.
+  uint32_t extra_size = 0;
+  Digest extra_digest;
+  bool extra_compressed = false;  // As one zstd frame.
+  uint16_t requests = 0;
+};
+
+// The majority that keeps a thinned body's extra. It rotates over `healthy`, which holds at least
+// `quorum` replicas. A replica that missed a body can guess it too.
+ReplicaSet rotating_keepers(const BodyId& id, ReplicaSet healthy, size_t quorum);
+
+struct BuiltBody {
+  Bytes bytes;  // The core, then the extra.
+  uint32_t core_size = 0;
+  Digest digest;
+};
+
+// Packs requests into bodies, one body after another.
+class BodyBuilder {
+ public:
+  explicit BodyBuilder(Uid client);
+  ~BodyBuilder();
+
+  void add(RequestKind kind, uint64_t scope, const RequestId& id, ByteView command,
+           ByteView payload);
+  [[nodiscard]] size_t size() const { return requests_.size() + extra_.size(); }
+  BuiltBody finish();
+
+ private:
+  class Compressor;
+
+  Uid client_;
+  uint16_t count_ = 0;
+  Bytes requests_;
+  Bytes extra_;
+  std::unique_ptr<Compressor> compressor_;
+};
+
+// Walks a core's requests. It stops at the first malformed one, on every replica alike.
+class CoreReader {
+ public:
+  CoreReader(ByteView core, bool from_operator);
+
+  [[nodiscard]] bool valid() const { return valid_; }
+  [[nodiscard]] const CoreHeader& header() const { return header_; }
+  [[nodiscard]] bool next(Request& request);
+
+ private:
+  Reader reader_;
+  CoreHeader header_;
+  bool from_operator_;
+  bool valid_;
+  uint16_t taken_ = 0;
+};
+
+// The payloads of a core's requests, other than the kept ones, end to end in request order.
+std::optional<Bytes> unpack_extra(const CoreHeader& header, ByteView extra);
+
+}  // namespace tessera::wire

@@ -1,0 +1,94 @@
+// What clients and replicas say to each other. A "piece" is followed by its bytes.
+#pragma once
+
+#include "tessera/wire/body.h"
+#include "tessera/wire/membership.h"
+#include "tessera/wire/ranges.h"
+
+namespace tessera::wire {
+
+// It has a fixed size, so that a body's datagrams are equal and leave in one segmented send.
+struct BodyPiece {
+  using RawEncoding = void;
+  static constexpr uint16_t kUrgent = 1;
+  static constexpr uint16_t kResent = 2;
+
+  uint64_t sequence = 0;
+  Digest digest;
+  uint32_t core_size = 0;
+  uint32_t extra_size = 0;
+  uint32_t offset = 0;
+  uint16_t keepers = 0;
+  uint16_t flags = 0;
+
+  [[nodiscard]] BodyShape shape() const {
+    return {core_size, extra_size, static_cast<ReplicaSet>(keepers)};
+  }
+};
+
+// "What became of these bodies?"
+struct Probe {
+  std::vector<uint64_t> sequences;
+};
+constexpr size_t kMaxProbed = 32;
+
+// Asks for the rest of a parcel.
+struct ParcelAsk {
+  uint64_t sequence = 0;
+  Digest digest;
+  Ranges ranges;
+};
+
+struct MembersAsk {};
+
+using ToReplica = std::variant<BodyPiece, Probe, ParcelAsk, MembersAsk>;
+
+// A parcel is a run of these, for some or all of one body's requests.
+struct ParcelAnswer {
+  uint16_t request = 0;  // Its number in the body.
+  Stamp stamp;
+  ByteView result;
+};
+constexpr size_t kMaxParcelBytes = 2 * kMaxResultBytes + 4 * kMiB;
+
+struct ParcelPiece {
+  uint64_t sequence = 0;
+  Digest digest;
+  uint32_t total = 0;
+  uint32_t offset = 0;
+  bool last = false;
+};
+
+// "Send me this body again."
+struct BodyMissing {
+  uint64_t sequence = 0;
+  Ranges ranges;  // kEverything stands for what this replica was first sent.
+};
+
+// "This body will get no answer from me. Put its requests in a new one."
+struct BodyGone {
+  uint64_t sequence = 0;
+};
+
+// "Wait."
+struct BodiesPending {};
+
+// How the group is doing, as one replica sees it.
+struct Feedback {
+  ReplicaId from = 0;
+  ReplicaId leader = kNoReplica;
+  ReplicaSet healthy = 0;
+  bool pressure = false;  // Asks for fewer copies.
+  Index members_since{};
+};
+
+using ClientNews = std::variant<ParcelPiece, BodyMissing, BodyGone, BodiesPending, Membership>;
+
+struct ToClient {
+  Feedback feedback;
+  Run run;  // The client's, so that a reply to an earlier process on its port is ignored.
+  ClientNews news;
+};
+constexpr size_t kMaxParcelHeadBytes = 64;
+
+}  // namespace tessera::wire

@@ -1,0 +1,148 @@
+// What the replicas of a group say to each other. A "piece" is followed by its bytes.
+#pragma once
+
+#include "tessera/wire/client_messages.h"
+#include "tessera/wire/entry.h"
+
+namespace tessera::wire {
+
+// Ordering
+
+// Also the leader's heartbeat.
+struct Append {
+  Index previous{};
+  Term previous_term{};
+  // What this incarnation of the receiver has acknowledged, so that it can notice an old disk.
+  Incarnation incarnation = Incarnation::kNone;
+  Index acknowledged{};
+  std::vector<Entry> entries;
+};
+
+struct VoteAsk {
+  bool trial = false;  // A pre-vote, for the term after the sender's.
+  Index last{};
+  Term last_term{};
+  Incarnation voter = Incarnation::kNone;  // Whom the sender takes the receiver for.
+};
+
+// Sent only when granted.
+struct Vote {
+  bool trial = false;
+  Term asked_in{};
+};
+
+struct TakeOver {};
+
+// Bit i is body i of the entry.
+struct EntryBodies {
+  Index index{};
+  Term term{};
+  uint64_t bodies = 0;
+};
+
+// Every replica tells all the others, after each sync and at each heartbeat. It serves as the
+// acknowledgement, so a replier sees a commit as soon as the leader does.
+struct Status {
+  static constexpr size_t kMaxLogged = 24;
+  static constexpr size_t kMaxWanted = 8;
+  static constexpr size_t kMaxOffers = 8;
+
+  uint64_t serial = 0;  // Counts up within a run.
+  UnixMs clock = 0;
+  Index members_since{};
+  ReplicaId leader = kNoReplica;  // The one it hears.
+  bool catching_up = false;
+  bool draining = false;
+  Index base{};      // It holds the entries after this one.
+  Index received{};  // Matched with this term's leader, perhaps still waiting for bodies.
+  Index matched{};   // Matched with this term's leader, and synced with their bodies.
+  Index commit{};
+  Index replied{};      // It owes no reply up to here.
+  Index resend_from{};  // Asks the leader to go back. Zero if not.
+  Index keep_after{};   // While catching up: asks peers to keep the entries after this one.
+  std::array<uint32_t, kMaxReplicas> probes_against{};  // For replies that each claimed to send.
+  std::vector<EntryBodies> logged;                      // Extras that it has synced.
+  std::vector<EntryBodies> wanted;                      // Extras that still lack a majority.
+  std::vector<BodyKey> offers;                          // Whole bodies that nobody has ordered.
+};
+
+// Repair
+
+struct RepairWant {
+  BodyKey key;
+  Ranges ranges;  // kEverything stands for what the client first sent to the asker.
+};
+
+struct RepairAsk {
+  int64_t asked_us = 0;  // Echoed, to time the round trip.
+  std::vector<RepairWant> wants;
+};
+
+struct RepairPiece {
+  using RawEncoding = void;
+  Run run;
+  int64_t asked_us = 0;  // Zero when the leader forwards a body unasked.
+  uint32_t ip = 0;
+  uint16_t port = 0;
+  uint8_t from_operator = 0;
+  uint8_t last = 0;
+  BodyPiece piece;
+};
+
+struct RepairLack {
+  int64_t asked_us = 0;
+  std::vector<BodyKey> keys;
+};
+
+// Transfers
+
+// Gives the term of the entry before `first`, then up to `count` committed entry records.
+struct EntriesChunk {
+  Index first{};
+  uint32_t count = 0;
+};
+// Freezes a snapshot for this round, and gives its description.
+struct ListingChunk {
+  uint64_t round = 0;
+};
+struct FileChunk {
+  uint64_t round = 0;
+  uint32_t file = 0;
+  uint64_t offset = 0;
+  uint32_t size = 0;
+};
+using Chunk = std::variant<EntriesChunk, ListingChunk, FileChunk>;
+constexpr size_t kMaxChunkBytes = 16 * kMiB;
+
+struct ChunkAsk {
+  uint64_t transfer = 0;
+  Chunk chunk;
+  Ranges ranges;
+};
+
+struct ChunkPiece {
+  using RawEncoding = void;
+  uint64_t transfer = 0;
+  uint32_t total = 0;
+  uint32_t offset = 0;
+  uint64_t last = 0;
+};
+
+struct ChunkRefusal {
+  uint64_t transfer = 0;
+};
+
+// The envelope
+
+struct PeerHeader {
+  ReplicaId from = 0;
+  Incarnation incarnation = Incarnation::kNone;
+  Address address;
+  Term term{};
+};
+constexpr size_t kMaxPeerHeaderBytes = 1 + 10 + 8 + 10 + 1;
+
+using PeerMessage = std::variant<Append, VoteAsk, Vote, TakeOver, Status, RepairAsk, RepairPiece,
+                                 RepairLack, ChunkAsk, ChunkPiece, ChunkRefusal>;
+
+}  // namespace tessera::wire
