@@ -1,0 +1,1 @@
+tessera_module(peers USES ports)

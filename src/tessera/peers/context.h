@@ -1,0 +1,52 @@
+#pragma once
+
+#include <random>
+
+#include "tessera/ports/counters.h"
+#include "tessera/ports/observer.h"
+#include "tessera/ports/settings.h"
+#include "tessera/wire/membership.h"
+
+namespace tessera::peers {
+
+// What every part of one replica may know.
+struct Context {
+  ReplicaId id;
+  Incarnation incarnation;
+  Address address;
+  Settings settings;
+  Observer& observer;
+  std::mt19937_64 random;
+  Counters counters;
+
+  // This turn's clocks.
+  Instant now;
+  UnixMs wall_clock = 0;
+  Instant next_turn = kNever;
+
+  // Written by consensus alone.
+  Term term{};
+  ReplicaId leader = kNoReplica;
+  Index commit{};
+  Membership membership;  // The newest in the log, committed or not.
+
+  bool catching_up = false;  // Written by transfers alone.
+  bool draining = false;
+
+  [[nodiscard]] size_t size() const { return membership.size(); }
+  [[nodiscard]] bool leads() const { return leader == id; }
+  [[nodiscard]] bool votes() const { return membership.votes(id, incarnation); }
+  [[nodiscard]] ReplicaSet everyone() const { return first_replicas(size()); }
+  [[nodiscard]] ReplicaSet others() const { return everyone() & ~only(id); }
+
+  // Whether `time` has come. If not, a turn is booked for it.
+  bool due(Instant time) {
+    if (time > now) wake_at(time);
+    return time <= now;
+  }
+  void wake_at(Instant time) { next_turn = std::min(next_turn, time); }
+
+  Duration random_up_to(Duration limit) { return Duration(random() % (limit.count() + 1)); }
+};
+
+}  // namespace tessera::peers

@@ -1,0 +1,33 @@
+#include "tessera/peers/post.h"
+
+namespace tessera::peers {
+
+void Post::to_peers(ReplicaSet to, const wire::PeerMessage& message, ByteView bytes) {
+  absl::InlinedVector<Address, kMaxReplicas> addresses;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (!contains(to, id)) continue;
+    addresses.push_back(bytes.empty() ? control_of(roster_.address(id)) : roster_.address(id));
+  }
+  if (!addresses.empty()) send(addresses, message, bytes);
+}
+
+void Post::to_address(Address to, const wire::PeerMessage& message) {
+  const Address control = control_of(to);
+  send({&control, 1}, message, {});
+}
+
+void Post::send(std::span<const Address> to, const wire::PeerMessage& message, ByteView bytes) {
+  head_.clear();
+  Writer(head_).put(header(), message);
+  network_.send(to, KeyKind::kReplica, head_, bytes);
+}
+
+void Post::to_client(const wire::Origin& origin, Run run, wire::ClientNews news, ByteView bytes) {
+  const wire::Feedback feedback{context_.id, context_.leader, roster_.healthy(), pressure_,
+                                members_since_};
+  head_.clear();
+  Writer(head_).put(wire::ToClient{feedback, run, std::move(news)});
+  network_.send({&origin.address, 1}, origin.reply_key(), head_, bytes);
+}
+
+}  // namespace tessera::peers

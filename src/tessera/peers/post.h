@@ -1,0 +1,47 @@
+#pragma once
+
+#include "tessera/peers/roster.h"
+#include "tessera/ports/network.h"
+
+namespace tessera::peers {
+
+// Addresses and encodes what a replica sends.
+class Post {
+ public:
+  Post(Context& context, const Roster& roster, Network& network)
+      : context_(context), roster_(roster), network_(network) {}
+
+  // A message with `bytes` goes to the data socket, and any other to the control socket.
+  void to_peers(ReplicaSet to, const wire::PeerMessage& message, ByteView bytes = {});
+  // For an answer to a sender that the members here may not show yet.
+  void to_address(Address to, const wire::PeerMessage& message);
+  void to_client(const wire::Origin& origin, Run run, wire::ClientNews news, ByteView bytes = {});
+
+  // How much fits in one datagram to a peer, or after a parcel piece's head.
+  [[nodiscard]] size_t peer_room() const {
+    return context_.settings.max_datagram_bytes - kSealBytes - wire::kMaxPeerHeaderBytes;
+  }
+  [[nodiscard]] size_t parcel_room() const {
+    return context_.settings.max_datagram_bytes - kSealBytes - wire::kMaxParcelHeadBytes;
+  }
+
+  [[nodiscard]] wire::PeerHeader header() const {
+    return {context_.id, context_.incarnation, context_.address, context_.term};
+  }
+
+  // What clients are told along with everything else.
+  void set_pressure(bool pressure) { pressure_ = pressure; }
+  void set_members_since(Index since) { members_since_ = since; }
+
+ private:
+  void send(std::span<const Address> to, const wire::PeerMessage& message, ByteView bytes);
+
+  Context& context_;
+  const Roster& roster_;
+  Network& network_;
+  Bytes head_;
+  bool pressure_ = false;
+  Index members_since_{};
+};
+
+}  // namespace tessera::peers

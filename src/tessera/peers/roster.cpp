@@ -1,0 +1,72 @@
+#include "tessera/peers/roster.h"
+
+namespace tessera::peers {
+namespace {
+
+// A replica that syncs this much later than the majority would spoil the tail as a keeper.
+constexpr Duration kSlowLag = 20ms;
+// It then rests this long, so that a slow one isn't tried again on every request.
+constexpr Duration kSlowRest = 200ms;
+constexpr Duration kWordLasts = 1s;
+
+}  // namespace
+
+bool Roster::replaced(const Peer& peer) const {
+  const Membership& members = context_.membership;
+  return peer.header.address != members.members[peer.header.from].address &&
+         peer.status.members_since <= members.since && peer.header.from != context_.leader;
+}
+
+bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& status) {
+  Peer& peer = peers_[header.from];
+  if (run == peer.run && status.serial < peer.status.serial) return false;
+  Peer next = peer;
+  next.heard = context_.now;
+  next.run = run;
+  next.header = header;
+  next.status = status;
+  if (header.from != context_.id && replaced(next)) return false;
+  peer = std::move(next);
+  return true;
+}
+
+void Roster::poll() {
+  healthy_ = 0;
+  // A new term starts every acknowledgement afresh, which is no sign of slowness.
+  const bool new_term = std::exchange(polled_term_, context_.term) != context_.term;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    Peer& peer = peers_[id];
+    if (matched(id) >= peer.goal || new_term) {
+      peer.goal = context_.commit;
+      peer.goal_set = context_.now;
+    }
+    if (lag(id) > kSlowLag) peer.slow_until = context_.now + kSlowRest;
+    if (alive(id) && votes(id) && !peer.status.catching_up && !peer.status.draining &&
+        peer.slow_until < context_.now) {
+      healthy_ |= only(id);
+    }
+  }
+}
+
+Duration Roster::lag(ReplicaId id) const {
+  return matched(id) >= peers_[id].goal ? 0us : context_.now - peers_[id].goal_set;
+}
+
+Address Roster::address(ReplicaId id) const {
+  // A peer with newer members than ours knows better where it lives.
+  const bool trusted = heard_within(id, kWordLasts) && !replaced(peers_[id]);
+  return trusted ? peers_[id].header.address : context_.membership.members[id].address;
+}
+
+std::optional<UnixMs> Roster::median_clock() const {
+  absl::InlinedVector<UnixMs, kMaxReplicas> clocks;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (!heard_within(id, kWordLasts)) continue;
+    clocks.push_back(peers_[id].status.clock + (context_.now - peers_[id].heard) / 1ms);
+  }
+  if (clocks.size() < context_.membership.quorum()) return std::nullopt;
+  std::ranges::sort(clocks);
+  return clocks[(clocks.size() - 1) / 2];
+}
+
+}  // namespace tessera::peers

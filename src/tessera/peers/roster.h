@@ -1,0 +1,63 @@
+#pragma once
+
+#include "tessera/peers/context.h"
+#include "tessera/wire/peer_messages.h"
+
+namespace tessera::peers {
+
+// One replica's last word. The roster holds one for this replica too.
+struct Peer {
+  Instant heard = Instant::min();
+  Run run;
+  wire::PeerHeader header;
+  wire::Status status;  // Without its lists.
+
+  // It keeps up if it syncs `goal`, the commit at `goal_set`, soon after.
+  Index goal{};
+  Instant goal_set;
+  Instant slow_until = Instant::min();
+};
+
+// What each replica of the group last said, and what follows from that.
+class Roster {
+ public:
+  explicit Roster(Context& context) : context_(context) {}
+
+  // False for a report that is out of date, or comes from a machine that has been replaced.
+  bool hear(const wire::PeerHeader& header, Run run, const wire::Status& status);
+  // Works out healthy() anew.
+  void poll();
+
+  [[nodiscard]] const Peer& operator[](ReplicaId id) const { return peers_[id]; }
+  [[nodiscard]] Address address(ReplicaId id) const;
+  [[nodiscard]] bool heard_within(ReplicaId id, Duration time) const {
+    return peers_[id].heard >= context_.now - time;
+  }
+  // It has missed no more than two heartbeats.
+  [[nodiscard]] bool alive(ReplicaId id) const {
+    return heard_within(id, 3 * context_.settings.heartbeat);
+  }
+  [[nodiscard]] bool votes(ReplicaId id) const {
+    return context_.membership.votes(id, peers_[id].header.incarnation);
+  }
+  // What it has acknowledged in the current term.
+  [[nodiscard]] Index matched(ReplicaId id) const {
+    return peers_[id].header.term == context_.term ? peers_[id].status.matched : Index{};
+  }
+  // How long it has been short of something that is committed.
+  [[nodiscard]] Duration lag(ReplicaId id) const;
+  // The voters that are alive, keep up, and can take duties.
+  [[nodiscard]] ReplicaSet healthy() const { return healthy_; }
+  // The median of the replicas' clocks, once a quorum has been heard.
+  [[nodiscard]] std::optional<UnixMs> median_clock() const;
+
+ private:
+  [[nodiscard]] bool replaced(const Peer& peer) const;
+
+  Context& context_;
+  std::array<Peer, kMaxReplicas> peers_;
+  ReplicaSet healthy_ = 0;
+  Term polled_term_{};
+};
+
+}  // namespace tessera::peers
