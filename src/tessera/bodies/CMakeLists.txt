@@ -1,0 +1,1 @@
+tessera_module(bodies USES peers LIBS absl::btree)

@@ -1,0 +1,91 @@
+#include "tessera/bodies/intake.h"
+
+#include "tessera/base/hooks.h"
+
+namespace tessera::bodies {
+namespace {
+
+// A longer gap is an outage rather than loss. Entries then name what is still needed.
+constexpr uint64_t kMaxGap = 64;
+// Further senders are served too, but their losses show only through entries and offers.
+constexpr size_t kMaxSenders = 65536;
+constexpr Duration kSenderLife = 10s;
+
+}  // namespace
+
+bool fits(const wire::BodyPiece& piece, ByteView bytes) {
+  return piece.shape().valid() && piece.digest != Digest{} && !bytes.empty() &&
+         uint64_t{piece.offset} + bytes.size() <= piece.shape().size();
+}
+
+void Intake::on_piece(Run run, const wire::Origin& origin, const wire::BodyPiece& piece,
+                      ByteView bytes) {
+  const wire::BodyId id{run, piece.sequence};
+  const bool resent = (piece.flags & wire::BodyPiece::kResent) != 0;
+  Sender untracked;
+  const auto known = senders_.find(run);
+  Sender& sender = known != senders_.end()         ? known->second
+                   : senders_.size() < kMaxSenders ? senders_[run]
+                                                   : untracked;
+  note_sequence(sender, id, origin);
+
+  const BodyPtr body = pool_.admit({{id, piece.digest}, origin, piece.shape()},
+                                   (piece.flags & wire::BodyPiece::kUrgent) != 0);
+  if (!body) return;
+  body->from_client = true;
+  if (!resent) repair_.came_from_client(*body);
+  pool_.fill(body, piece.offset, bytes);
+
+  const wire::BodyShape& shape = body->ref.shape;
+  const uint32_t share = contains(shape.keepers, context_.id) ? shape.size() : shape.core_size;
+  if (piece.offset + bytes.size() >= share) {
+    if (id.sequence == sender.highest) sender.unfinished = nullptr;
+    repair_.lost(body);
+  } else {
+    if (id.sequence == sender.highest) sender.unfinished = body;
+    repair_.overdue(body);
+  }
+}
+
+void Intake::note_sequence(Sender& sender, const wire::BodyId& id, const wire::Origin& origin) {
+  sender.heard = context_.now;
+  if (id.sequence <= sender.highest) return;
+  if (sender.unfinished) repair_.lost(std::exchange(sender.unfinished, nullptr));
+  if (sender.highest > 0 && id.sequence - sender.highest <= kMaxGap) {
+    for (uint64_t skipped = sender.highest + 1; skipped < id.sequence; ++skipped) {
+      TESSERA_MARK("gap in a sender's numbers");
+      BodyPtr body = pool_.expect({id.run, skipped}, origin);
+      if (!body) body = pool_.find({{id.run, skipped}, {}});
+      if (body) repair_.lost(body);
+    }
+  }
+  sender.highest = id.sequence;
+}
+
+void Intake::on_offer(const wire::BodyKey& key) {
+  BodyPtr body = pool_.expect(key.id, {});
+  if (!body) body = pool_.find(key);
+  if (!body || body->names > 0 || body->queued) return;
+  TESSERA_MARK("leader learns of a body from a follower");
+  repair_.lost(body);
+}
+
+void Intake::on_named(const BodyPtr& body) {
+  repair_.count_named();
+  if (body->content.has_extra()) return;
+  const auto sender = senders_.find(body->ref.key.id.run);
+  if (sender != senders_.end() && sender->second.highest > body->ref.key.id.sequence) {
+    repair_.lost(body);
+  } else {
+    repair_.overdue(body);
+  }
+}
+
+void Intake::poll() {
+  if (context_.now < next_sweep_) return;
+  next_sweep_ = context_.now + kSenderLife;
+  absl::erase_if(
+      senders_, [&](const auto& entry) { return entry.second.heard + kSenderLife < context_.now; });
+}
+
+}  // namespace tessera::bodies

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "tessera/bodies/repair.h"
+
+namespace tessera::bodies {
+
+// Takes clients' datagrams into the pool, and starts repair where their numbers show a loss.
+class Intake {
+ public:
+  Intake(peers::Context& context, Pool& pool, Repair& repair)
+      : context_(context), pool_(pool), repair_(repair) {}
+
+  void on_piece(Run run, const wire::Origin& origin, const wire::BodyPiece& piece, ByteView bytes);
+  // A follower holds this body, and has not seen it ordered.
+  void on_offer(const wire::BodyKey& key);
+  // An entry names this body.
+  void on_named(const BodyPtr& body);
+  void poll();
+
+ private:
+  struct Sender {
+    uint64_t highest = 0;
+    BodyPtr unfinished;  // The newest body, while its last datagram is still to come.
+    Instant heard;
+  };
+
+  void note_sequence(Sender& sender, const wire::BodyId& id, const wire::Origin& origin);
+
+  peers::Context& context_;
+  Pool& pool_;
+  Repair& repair_;
+  absl::btree_map<Run, Sender> senders_;
+  Instant next_sweep_;
+};
+
+// Whether a piece's bytes lie within a body that may exist.
+bool fits(const wire::BodyPiece& piece, ByteView bytes);
+
+}  // namespace tessera::bodies

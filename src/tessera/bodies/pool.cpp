@@ -1,0 +1,170 @@
+#include "tessera/bodies/pool.h"
+
+#include "tessera/base/hooks.h"
+
+namespace tessera::bodies {
+namespace {
+
+// Long enough for a failover. After that the client's probe gets the body sent again.
+constexpr Duration kUnorderedLife = 3s;
+
+size_t charge(const Body& body) { return sizeof(Body) + body.ref.shape.size(); }
+
+bool same_sizes(const wire::BodyShape& a, const wire::BodyShape& b) {
+  return a.core_size == b.core_size && a.extra_size == b.extra_size;
+}
+
+}  // namespace
+
+BodyPtr Pool::find(const wire::BodyKey& key) const {
+  if (latest_ && latest_->pooled && latest_->ref.key == key) return latest_;
+  // A body that only a gap has shown sorts first, and stands for any digest.
+  for (auto it = bodies_.lower_bound({key.id, {}}); it != bodies_.end() && it->first.id == key.id;
+       ++it) {
+    if (key.digest == Digest{} || !it->second->known() || it->first == key) return it->second;
+  }
+  return nullptr;
+}
+
+bool Pool::has_room(bool urgent) const {
+  return unordered_bytes_ < context_.settings.pool_bytes / (urgent ? 1 : 2);
+}
+
+BodyPtr Pool::create(const wire::BodyRef& ref) {
+  auto body = std::make_shared<Body>();
+  body->ref = ref;
+  body->first_seen = context_.now;
+  bodies_.emplace(ref.key, body);
+  by_age_.emplace_back(context_.now, body);
+  unordered_bytes_ += charge(*body);
+  return body;
+}
+
+void Pool::reshape(Body& body, const wire::BodyRef& ref) {
+  if (body.ref.key != ref.key) {
+    auto node = bodies_.extract(body.ref.key);
+    bodies_.emplace(ref.key, std::move(node.mapped()));
+  }
+  if (body.names == 0) unordered_bytes_ += size_t{ref.shape.size()} - body.ref.shape.size();
+  body.ref = ref;
+  body.content = {};
+}
+
+BodyPtr Pool::admit(const wire::BodyRef& ref, bool urgent) {
+  BodyPtr body = find(ref.key);
+  if ((!body || !body->known()) && !has_room(urgent)) {
+    TESSERA_MARK("pool full");
+    ++context_.counters.bodies_shed;
+    return nullptr;
+  }
+  if (!body) body = create(ref);
+  if (!body->known()) reshape(*body, ref);
+  if (!same_sizes(body->ref.shape, ref.shape) ||
+      body->ref.origin.from_operator != ref.origin.from_operator) {
+    ++context_.counters.malformed;
+    return nullptr;
+  }
+  body->urgent |= urgent;
+  return latest_ = body;
+}
+
+BodyPtr Pool::expect(const wire::BodyId& id, const wire::Origin& origin) {
+  if (find({id, {}}) || !has_room(false)) return nullptr;
+  return create({{id, {}}, origin, {}});
+}
+
+void Pool::fill(const BodyPtr& body, uint32_t offset, ByteView bytes) {
+  if (!body->content.add(body->ref.shape, body->ref.key.digest, offset, bytes)) {
+    ++context_.counters.malformed;
+  }
+  queue_if_orderable(body);
+}
+
+void Pool::queue_if_orderable(const BodyPtr& body) {
+  // An extra that all should keep is waited for, so that anyone can get it from the leader.
+  const bool thinned = body->ref.shape.keepers != context_.everyone();
+  if (body->queued || body->names > 0 || !body->content.has_core() ||
+      !(thinned || body->content.has_extra())) {
+    return;
+  }
+  body->queued = true;
+  to_order_.push_back(body);
+}
+
+BodyPtr Pool::name(const wire::BodyRef& ref, Index index) {
+  BodyPtr body = find(ref.key);
+  if (!body) body = create(ref);
+  if (!body->content.has_core() && !(body->known() && same_sizes(body->ref.shape, ref.shape))) {
+    reshape(*body, ref);
+  }
+  body->ref.origin = ref.origin;
+  if (body->names++ == 0) unordered_bytes_ -= charge(*body);
+  body->index = index;
+  return body;
+}
+
+void Pool::unname(const BodyPtr& body) {
+  if (--body->names > 0) return;
+  unordered_bytes_ += charge(*body);
+  if (body->committed) return erase(*body);
+  TESSERA_MARK("body unordered again");
+  body->first_seen = context_.now;
+  by_age_.emplace_back(context_.now, body);
+  queue_if_orderable(body);
+}
+
+void Pool::erase(Body& body) {
+  unordered_bytes_ -= charge(body);
+  body.pooled = false;
+  body.content.drop_extra();
+  const wire::BodyKey key = body.ref.key;
+  bodies_.erase(key);
+}
+
+BodyPtr Pool::next_to_order() {
+  while (!to_order_.empty() && (to_order_.front()->names > 0 || !to_order_.front()->pooled)) {
+    to_order_.front()->queued = false;
+    to_order_.pop_front();
+  }
+  return to_order_.empty() ? nullptr : to_order_.front();
+}
+
+BodyPtr Pool::take_to_order() {
+  BodyPtr body = next_to_order();
+  if (!body) return nullptr;
+  body->queued = false;
+  to_order_.pop_front();
+  return body;
+}
+
+Instant Pool::oldest_unordered() {
+  const BodyPtr body = next_to_order();
+  return body ? body->first_seen : kNever;
+}
+
+std::vector<wire::BodyKey> Pool::unordered_for(Duration age, size_t limit) {
+  constexpr size_t kMostVisited = 4096;
+  std::vector<wire::BodyKey> keys;
+  size_t at = offer_turn_ < to_order_.size() ? offer_turn_ : 0;
+  const size_t end = std::min(to_order_.size(), at + kMostVisited);
+  for (; at < end && keys.size() < limit; ++at) {
+    const Body& body = *to_order_[at];
+    if (body.names == 0 && body.pooled && body.first_seen <= context_.now - age) {
+      keys.push_back(body.ref.key);
+    }
+  }
+  offer_turn_ = at < to_order_.size() ? at : 0;
+  return keys;
+}
+
+void Pool::poll() {
+  for (; !by_age_.empty(); by_age_.pop_front()) {
+    auto& [since, body] = by_age_.front();
+    if (body->names > 0 || !body->pooled || since != body->first_seen) continue;
+    if (!context_.due(since + kUnorderedLife)) break;
+    erase(*body);
+  }
+  next_to_order();
+}
+
+}  // namespace tessera::bodies

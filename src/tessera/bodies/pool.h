@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+
+#include "tessera/bodies/body.h"
+#include "tessera/peers/context.h"
+
+namespace tessera::bodies {
+
+// Every body that this replica knows of. It outlives terms. A body that an entry names stays as
+// long as the entry. The others are bounded by Settings::pool_bytes, and by age.
+class Pool {
+ public:
+  explicit Pool(peers::Context& context) : context_(context) {}
+
+  // A zero digest matches any body of that ID.
+  [[nodiscard]] BodyPtr find(const wire::BodyKey& key) const;
+  // Finds the body, or makes room for it. Null if the pool is full or the shapes disagree.
+  BodyPtr admit(const wire::BodyRef& ref, bool urgent);
+  // Notes a body of which only the ID is known. Null if it is here already, or the pool is full.
+  BodyPtr expect(const wire::BodyId& id, const wire::Origin& origin);
+  void fill(const BodyPtr& body, uint32_t offset, ByteView bytes);
+
+  // Pins the body for the entry at `index`, whether or not it has arrived.
+  BodyPtr name(const wire::BodyRef& ref, Index index);
+  // With its last name gone, a committed body is forgotten, and any other can be ordered again.
+  void unname(const BodyPtr& body);
+
+  // The oldest whole body that no entry names, or null.
+  BodyPtr next_to_order();
+  // The same, for a caller that names it at once.
+  BodyPtr take_to_order();
+  // Up to `limit` such bodies that have waited `age`, taking turns from call to call.
+  std::vector<wire::BodyKey> unordered_for(Duration age, size_t limit);
+  // When the oldest of them arrived.
+  Instant oldest_unordered();
+
+  void poll();
+  [[nodiscard]] size_t unordered_bytes() const { return unordered_bytes_; }
+  [[nodiscard]] bool has_room(bool urgent) const;
+
+ private:
+  using Map = absl::btree_map<wire::BodyKey, BodyPtr>;
+
+  BodyPtr create(const wire::BodyRef& ref);
+  void reshape(Body& body, const wire::BodyRef& ref);
+  void queue_if_orderable(const BodyPtr& body);
+  void erase(Body& body);
+
+  peers::Context& context_;
+  Map bodies_;
+  BodyPtr latest_;  // Most datagrams belong to the same body as the one before.
+  std::deque<BodyPtr> to_order_;
+  std::deque<std::pair<Instant, BodyPtr>> by_age_;
+  size_t unordered_bytes_ = 0;
+  size_t offer_turn_ = 0;
+};
+
+}  // namespace tessera::bodies

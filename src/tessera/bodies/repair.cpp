@@ -1,0 +1,188 @@
+#include "tessera/bodies/repair.h"
+
+#include <bit>
+
+#include "tessera/base/hooks.h"
+
+namespace tessera::bodies {
+namespace {
+
+// Unanswered requests to one peer. Bodies that no entry names yet get half, which keeps room for
+// the ones that block the log.
+constexpr size_t kAsksPerPeer = 64;
+// Past this many searches, only bodies that an entry names start a new one.
+constexpr size_t kMaxOptionalSearches = 2048;
+// A body that no entry names is given up after this many tries. The client's probe covers it.
+constexpr uint8_t kMaxOptionalTries = 12;
+constexpr size_t kMaxWantBytes = 34 + 1 + 10 * wire::kMaxRangesAsked;
+constexpr Duration kMinGrace = 100us;
+constexpr Duration kMaxGrace = 30ms;
+constexpr Duration kMaxRoundTrip = 50ms;
+
+}  // namespace
+
+bool Repair::wants_extra(const Body& body) const {
+  if (body.names > 0) return context_.now < body.extra_wanted_until;
+  return contains(body.ref.shape.keepers, context_.id);
+}
+
+bool Repair::satisfied(const Body& body) const {
+  if (!body.pooled || (body.names == 0 && body.search.tries >= kMaxOptionalTries)) return true;
+  return body.content.has_core() && (body.content.has_extra() || !wants_extra(body));
+}
+
+wire::Ranges Repair::missing(const Body& body) const {
+  if (!body.known()) return {wire::kEverything};
+  const wire::BodyShape& shape = body.ref.shape;
+  return body.content.coverage().missing({0, wants_extra(body) ? shape.size() : shape.core_size});
+}
+
+void Repair::list(const BodyPtr& body, Instant due, bool on_suspicion) {
+  Search& search = body->search;
+  if (!search.listed) {
+    search = {};
+    if (satisfied(*body) || (body->names == 0 && listed_.size() >= kMaxOptionalSearches)) return;
+    search = {.listed = true, .on_suspicion = on_suspicion, .due = due};
+    listed_.push_back(body);
+  } else if (search.tries == 0 && search.on_suspicion) {
+    search.on_suspicion = on_suspicion;
+    search.due = due;
+  }
+  next_due_ = std::min(next_due_, search.due);
+}
+
+void Repair::came_from_client(Body& body) {
+  if (!body.search.on_suspicion || body.search.tries == 0) return;
+  body.search.on_suspicion = false;
+  grace_ = std::min(grace_ + grace_ / 16, kMaxGrace);
+}
+
+void Repair::count_named() {
+  if (++named_ % 100 == 0) grace_ = std::max(grace_ - grace_ / 16, kMinGrace);
+}
+
+// The peers worth asking now: the best kind that has an untried one left.
+ReplicaSet Repair::sources(const Body& body) const {
+  if (context_.settings.spread == Spread::kLeader && body.names == 0) return 0;
+  ReplicaSet open = 0;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (roster_.alive(id) && !roster_[id].status.catching_up) open |= only(id);
+  }
+  open &= context_.others() & ~body.search.tried;
+
+  ReplicaSet holders = context_.everyone();
+  const size_t quorum = context_.membership.quorum();
+  if (body.known()) {
+    if (wants_extra(body) && body.ref.shape.extra_size > 0) holders = body.ref.shape.keepers;
+  } else if (static_cast<size_t>(std::popcount(roster_.healthy())) >= quorum) {
+    holders = wire::rotating_keepers(body.ref.key.id, roster_.healthy(), quorum);
+  }
+  const ReplicaSet followers = ~only(context_.leader);
+  for (const int kind :
+       {holders & followers & roster_.healthy(), holders & followers, +holders, +followers}) {
+    if ((open & kind) != 0) return open & kind;
+  }
+  return open;
+}
+
+void Repair::ask(Body& body, Load& load, size_t budget) {
+  Search& search = body.search;
+  const ReplicaSet choices = sources(body);
+  if (choices == 0) return ask_client(body);
+  const wire::BodyId& id = body.ref.key.id;
+  const uint64_t spread = id.run.high + id.sequence * 7 + context_.id;
+  for (size_t step = 0; step < context_.size(); ++step) {
+    const auto peer = static_cast<ReplicaId>((spread % context_.size() + step) % context_.size());
+    if (!contains(choices, peer) || load[peer] >= budget) continue;
+    ++load[peer];
+    ++context_.counters.repairs_asked;
+    search.tries += search.tries < UINT8_MAX ? 1 : 0;
+    search.asked = peer;
+    search.tried |= only(peer);
+    search.due = context_.now + timeout();
+    asks_[peer].wants.push_back({body.ref.key, missing(body)});
+    if ((asks_[peer].wants.size() + 1) * kMaxWantBytes + 16 > post_.peer_room()) flush(peer);
+    return;
+  }
+  TESSERA_MARK("repair budget spent");
+  search.due = context_.now + round_trip_ / 2 + 100us;
+}
+
+void Repair::ask_client(Body& body) {
+  TESSERA_MARK("repair from the client");
+  Search& search = body.search;
+  if (body.ref.origin.address != Address{})  // An offer does not say where the client is.
+    post_.to_client(body.ref.origin, body.ref.key.id.run,
+                    wire::BodyMissing{body.ref.key.id.sequence, missing(body)});
+  search.tries += search.tries < UINT8_MAX ? 1 : 0;
+  search.tried = 0;
+  search.due = context_.now + timeout() + std::min<Duration>(search.tries * 1ms, 20ms);
+}
+
+void Repair::flush(ReplicaId peer) {
+  if (asks_[peer].wants.empty()) return;
+  asks_[peer].asked_us = context_.now.time_since_epoch().count() | 1;
+  post_.to_peers(only(peer), std::exchange(asks_[peer], {}));
+}
+
+void Repair::poll() {
+  if (!context_.due(next_due_)) return;
+  Load load{};
+  std::erase_if(listed_, [&](const BodyPtr& body) {
+    Search& search = body->search;
+    search.listed = !satisfied(*body);
+    if (search.due <= context_.now) search.asked = kNoReplica;
+    if (search.listed && search.asked != kNoReplica) ++load[search.asked];
+    return !search.listed;
+  });
+  next_due_ = kNever;
+  for (const bool named : {true, false}) {
+    for (const BodyPtr& body : listed_) {
+      if ((body->names > 0) != named) continue;
+      if (body->search.due <= context_.now) ask(*body, load, kAsksPerPeer / (named ? 1 : 2));
+      next_due_ = std::min(next_due_, body->search.due);
+    }
+  }
+  for (ReplicaId peer = 0; peer < context_.size(); ++peer) flush(peer);
+  context_.wake_at(next_due_);
+}
+
+void Repair::time_round_trip(int64_t asked_us) {
+  const Duration now = context_.now.time_since_epoch();
+  if (asked_us <= 0 || Duration(asked_us) > now) return;
+  round_trip_ += (std::min(now - Duration(asked_us), kMaxRoundTrip) - round_trip_) / 8;
+}
+
+void Repair::answered(Body& body, ReplicaId from) {
+  if (!body.search.listed || body.search.asked != from) return;
+  body.search.asked = kNoReplica;
+  next_due_ = body.search.due = context_.now;
+}
+
+void Repair::on_piece(ReplicaId from, const wire::RepairPiece& message, ByteView bytes) {
+  const wire::BodyPiece& piece = message.piece;
+  const wire::BodyRef ref{{{message.run, piece.sequence}, piece.digest},
+                          {{message.ip, message.port}, message.from_operator != 0},
+                          piece.shape()};
+  const BodyPtr body = pool_.admit(ref, true);
+  if (!body) return;
+  pool_.fill(body, piece.offset, bytes);
+  if (message.last == 0) return;
+  time_round_trip(message.asked_us);
+  if (body->search.asked == from) {
+    // It had bytes for us, so it may have more, and the search is getting somewhere.
+    body->search.tried &= ~only(from);
+    body->search.tries = 1;
+  }
+  answered(*body, from);
+}
+
+void Repair::on_lack(ReplicaId from, const wire::RepairLack& lack) {
+  time_round_trip(lack.asked_us);
+  for (const wire::BodyKey& key : lack.keys) {
+    TESSERA_MARK("repair source lacks it too");
+    if (const BodyPtr body = pool_.find(key)) answered(*body, from);
+  }
+}
+
+}  // namespace tessera::bodies

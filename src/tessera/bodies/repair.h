@@ -1,0 +1,64 @@
+#pragma once
+
+#include "tessera/bodies/pool.h"
+#include "tessera/peers/post.h"
+
+namespace tessera::bodies {
+
+// Fetches the bytes that this replica missed: from followers, then the leader, then the client.
+class Repair {
+ public:
+  Repair(peers::Context& context, const peers::Roster& roster, peers::Post& post, Pool& pool)
+      : context_(context), roster_(roster), post_(post), pool_(pool) {}
+
+  // Something shows that bytes of this body were lost.
+  void lost(const BodyPtr& body) { list(body, context_.now, false); }
+  // Bytes are missing, but may be on their way from the client.
+  void overdue(const BodyPtr& body) { list(body, context_.now + grace_, true); }
+  // The client's own datagram came, whether or not peers had been asked.
+  void came_from_client(Body& body);
+  // One more body was named. Most need no repair, which lets the grace shrink.
+  void count_named();
+
+  void on_piece(ReplicaId from, const wire::RepairPiece& message, ByteView bytes);
+  void on_lack(ReplicaId from, const wire::RepairLack& lack);
+  void poll();
+
+  [[nodiscard]] Duration round_trip() const { return round_trip_; }
+
+ private:
+  using Load = std::array<size_t, kMaxReplicas>;
+
+  void list(const BodyPtr& body, Instant due, bool on_suspicion);
+  [[nodiscard]] bool wants_extra(const Body& body) const;
+  [[nodiscard]] bool satisfied(const Body& body) const;
+  [[nodiscard]] wire::Ranges missing(const Body& body) const;
+  [[nodiscard]] ReplicaSet sources(const Body& body) const;
+  void ask(Body& body, Load& load, size_t budget);
+  void ask_client(Body& body);
+  void flush(ReplicaId peer);
+  void answered(Body& body, ReplicaId from);
+  void time_round_trip(int64_t asked_us);
+  [[nodiscard]] Duration timeout() const { return 2 * round_trip_ + 2ms; }
+
+  peers::Context& context_;
+  const peers::Roster& roster_;
+  peers::Post& post_;
+  Pool& pool_;
+
+  std::vector<BodyPtr> listed_;
+  Instant next_due_ = kNever;
+  std::array<wire::RepairAsk, kMaxReplicas> asks_;
+  Duration round_trip_ = 1ms;
+  // How long to wait on suspicion. It settles where one body in a hundred is asked for needlessly.
+  Duration grace_ = 1ms;
+  uint32_t named_ = 0;
+};
+
+// Answers a peer's request from the pool.
+void serve_repair(peers::Context& context, peers::Post& post, const Pool& pool, ReplicaId to,
+                  const wire::RepairAsk& ask);
+// Sends a whole body to peers that did not ask for it.
+void forward_body(peers::Post& post, const Body& body, ReplicaSet to);
+
+}  // namespace tessera::bodies

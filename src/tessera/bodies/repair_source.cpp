@@ -1,0 +1,67 @@
+// The giving side of repair.
+#include "tessera/bodies/repair.h"
+
+namespace tessera::bodies {
+namespace {
+
+// One answer's share of a large body. More would overrun the asker's socket.
+constexpr size_t kServedBytesPerWant = 128 * kKiB;
+constexpr size_t kMaxKeyBytes = 34;
+
+void send_ranges(peers::Post& post, const Body& body, ReplicaSet to, const wire::Ranges& ranges,
+                 int64_t asked_us, size_t budget_bytes) {
+  const auto& [key, origin, shape] = body.ref;
+  wire::RepairPiece message{
+      key.id.run,
+      asked_us,
+      origin.address.ip,
+      origin.address.port,
+      static_cast<uint8_t>(origin.from_operator),
+      0,
+      {key.id.sequence, key.digest, shape.core_size, shape.extra_size, 0, shape.keepers, 0}};
+  Bytes joined;
+  const size_t room = post.peer_room() - sizeof message;
+  wire::for_each_piece(ranges, room, budget_bytes, [&](wire::Range range, bool last) {
+    message.piece.offset = range.begin;
+    message.last = static_cast<uint8_t>(last);
+    if (range.begin >= shape.core_size || range.end <= shape.core_size) {
+      return post.to_peers(to, message, body.content.bytes(shape, range));
+    }
+    joined = copy_of(body.content.bytes(shape, {range.begin, shape.core_size}));
+    append(joined, body.content.bytes(shape, {shape.core_size, range.end}));
+    post.to_peers(to, message, joined);
+  });
+}
+
+wire::Ranges ranges_to_serve(const Body& body, const wire::Ranges& asked, ReplicaId asker) {
+  if (asked.size() > wire::kMaxRangesAsked) return {};
+  const bool core_only =
+      asked == wire::Ranges{wire::kEverything} && !contains(body.ref.shape.keepers, asker);
+  return body.content.coverage().held(core_only ? wire::clip(asked, body.ref.shape.core_size)
+                                                : asked);
+}
+
+}  // namespace
+
+void serve_repair(peers::Context& context, peers::Post& post, const Pool& pool, ReplicaId to,
+                  const wire::RepairAsk& ask) {
+  wire::RepairLack lack{ask.asked_us, {}};
+  for (const wire::RepairWant& want : ask.wants) {
+    const BodyPtr body = pool.find(want.key);
+    const wire::Ranges ranges = body ? ranges_to_serve(*body, want.ranges, to) : wire::Ranges{};
+    if (ranges.empty()) {
+      if ((lack.keys.size() + 2) * kMaxKeyBytes <= post.peer_room()) lack.keys.push_back(want.key);
+      continue;
+    }
+    ++context.counters.repairs_served;
+    if (context.leads()) ++context.counters.repairs_served_as_leader;
+    send_ranges(post, *body, only(to), ranges, ask.asked_us, kServedBytesPerWant);
+  }
+  if (!lack.keys.empty()) post.to_peers(only(to), lack);
+}
+
+void forward_body(peers::Post& post, const Body& body, ReplicaSet to) {
+  send_ranges(post, body, to, body.content.coverage().held({wire::kEverything}), 0, kMaxBodyBytes);
+}
+
+}  // namespace tessera::bodies
