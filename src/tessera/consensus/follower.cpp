@@ -1,0 +1,63 @@
+#include "tessera/consensus/follower.h"
+
+#include "tessera/base/hooks.h"
+
+namespace tessera::consensus {
+namespace {
+
+// Further entries are dropped, and asked for again once there is room.
+constexpr size_t kWindowEntries = 1024;
+
+}  // namespace
+
+bool Follower::connects(Index previous, Term previous_term) {
+  if (previous <= received()) return true;
+  if (window_.empty() && parts_.log.has(previous, previous_term)) {
+    matched_ = previous;
+    return true;
+  }
+  if (window_.empty() && previous <= parts_.log.last()) conflict_ = true;
+  if (window_.size() < kWindowEntries / 2 && !parts_.context.catching_up) {
+    TESSERA_MARK("follower asks for entries again");
+    resend_from_ = (window_.empty() ? plausible() : received()) + 1;
+  }
+  return false;
+}
+
+void Follower::on_append(wire::Append append) {
+  if (!connects(append.previous, append.previous_term) || parts_.context.catching_up) return;
+  Index index = append.previous;
+  for (wire::Entry& entry : append.entries) {
+    if (++index <= received()) continue;
+    if (window_.empty() && parts_.log.has(index, entry.term)) {
+      matched_ = index;
+    } else if (window_.size() < kWindowEntries) {
+      window_.push_back(parts_.log.hold(std::move(entry), index, true));
+      parts_.named(window_.back());
+    } else {
+      TESSERA_MARK("window full");
+      return;
+    }
+  }
+}
+
+void Follower::append_ready() {
+  for (; !window_.empty() && window_.front()->has_cores(); window_.pop_front()) {
+    parts_.log.append(window_.front());
+    matched_ = window_.front()->index;
+  }
+}
+
+void Follower::adopt(wire::StoredEntry stored, Index index) {
+  if (index > parts_.context.commit && !parts_.log.has(index, stored.entry.term)) {
+    parts_.log.append(parts_.log.hold(std::move(stored), index));
+  }
+  parts_.context.commit = std::max(parts_.context.commit, index);
+}
+
+void Follower::drop_window() {
+  for (const EntryPtr& entry : window_) parts_.log.release(*entry);
+  window_.clear();
+}
+
+}  // namespace tessera::consensus

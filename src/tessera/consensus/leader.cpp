@@ -1,0 +1,142 @@
+#include "tessera/consensus/leader.h"
+
+#include "tessera/base/hooks.h"
+
+namespace tessera::consensus {
+
+Leader::Leader(Parts& parts)
+    : parts_(parts), streams_(parts), elected_(parts.context.now), last_progress_(elected_) {
+  no_op_ = propose({});
+}
+
+Index Leader::propose(wire::Entry entry) {
+  RaftLog& log = parts_.log;
+  entry.term = parts_.context.term;
+  entry.time = std::max(log.last_time(), parts_.roster.median_clock().value_or(0));
+  const EntryPtr held = log.hold(std::move(entry), log.last() + 1, true);
+  log.append(held);
+  parts_.named(held);
+  return held->index;
+}
+
+// One change at a time, after the no-op, and only if a quorum is alive without this place.
+bool Leader::may_change(ReplicaId id) const {
+  const peers::Context& context = parts_.context;
+  size_t others = 0;
+  for (ReplicaId other = 0; other < context.size(); ++other) {
+    if (other != id && parts_.roster.alive(other) && parts_.roster.votes(other)) ++others;
+  }
+  return id != context.id && id < context.size() && takes_entries() &&
+         context.commit >= std::max(no_op_, context.membership.since) &&
+         others >= context.membership.quorum();
+}
+
+void Leader::set_member(ReplicaId id, Member member) {
+  Membership next = parts_.context.membership;
+  next.members[id] = member;
+  propose({.membership = std::move(next)});
+}
+
+bool Leader::replace(ReplicaId id, Address address) {
+  if (!may_change(id)) return false;
+  TESSERA_MARK("machine replaced");
+  set_member(id, {address, Incarnation::kNone});
+  return true;
+}
+
+// A place is emptied first and filled second: swapped in one step, two quorums need not meet.
+void Leader::admit_learners() {
+  const peers::Context& context = parts_.context;
+  for (ReplicaId id = 0; id < context.size(); ++id) {
+    const peers::Peer& peer = parts_.roster[id];
+    const Member member = context.membership.members[id];
+    if (!parts_.roster.alive(id) || parts_.roster.votes(id) ||
+        peer.header.address != member.address) {
+      continue;
+    }
+    auto& [learner, goal] = learner_goals_[id];
+    if (learner != peer.header.incarnation) {
+      learner = peer.header.incarnation;
+      goal = std::max(no_op_, context.commit);
+    }
+    const Index matched = parts_.roster.matched(id);
+    if (peer.status.catching_up || matched < goal ||
+        lead(context.commit, matched) > context.settings.catch_up_entries || !may_change(id)) {
+      continue;
+    }
+    const bool empty = member.incarnation == Incarnation::kNone;
+    if (empty) TESSERA_MARK("learner admitted");
+    set_member(id, {member.address, empty ? learner : Incarnation::kNone});
+  }
+}
+
+ReplicaId Leader::best_heir() const {
+  const peers::Roster& roster = parts_.roster;
+  ReplicaId best = kNoReplica;
+  for (ReplicaId id = 0; id < parts_.context.size(); ++id) {
+    if (id == parts_.context.id || !contains(roster.healthy(), id)) continue;
+    if (best == kNoReplica || roster.matched(id) > roster.matched(best)) best = id;
+  }
+  return best;
+}
+
+bool Leader::hand_over(ReplicaId to) {
+  if (!takes_entries()) return to == kNoReplica || to == heir_;
+  if (to == kNoReplica) to = best_heir();
+  if (to == parts_.context.id) return true;
+  if (to >= parts_.context.size() || !parts_.roster.alive(to) || !parts_.roster.votes(to)) {
+    return false;
+  }
+  heir_ = to;
+  hand_over_ends_ = parts_.context.now + parts_.context.settings.election_timeout;
+  return true;
+}
+
+void Leader::poll_hand_over() {
+  peers::Context& context = parts_.context;
+  if (takes_entries()) return;
+  if (context.due(hand_over_ends_)) {
+    heir_ = kNoReplica;
+  } else if (parts_.roster.matched(heir_) == parts_.log.last() &&
+             context.now >= heir_told_ + context.settings.heartbeat) {
+    TESSERA_MARK("leadership handed over");
+    heir_told_ = context.now;
+    parts_.post.to_peers(only(heir_), wire::TakeOver{});
+  }
+}
+
+const char* Leader::reason_to_step_down() {
+  const peers::Context& context = parts_.context;
+  const Duration timeout = context.settings.election_timeout;
+  size_t in_touch = 0;
+  for (ReplicaId id = 0; id < context.size(); ++id) {
+    const bool follows = parts_.roster.votes(id) && parts_.roster.heard_within(id, 2 * timeout) &&
+                         parts_.roster[id].status.leader == context.id;
+    if (follows || id == context.id) ++in_touch;
+  }
+  if (in_touch < context.membership.quorum() && context.now > elected_ + 2 * timeout) {
+    TESSERA_MARK("leader lost its quorum");
+    return "it lost touch with a quorum";
+  }
+  if (context.commit != last_commit_ || context.commit == parts_.log.last()) {
+    last_commit_ = context.commit;
+    last_progress_ = context.now;
+  }
+  if (context.now > last_progress_ + 6 * timeout) return "nothing commits";
+  // The others commit without this disk, but only until its buffer is full.
+  if (parts_.roster.lag(context.id) > timeout && takes_entries() && hand_over(kNoReplica)) {
+    TESSERA_MARK("leader's disk is stuck");
+    context.observer.note("handing over leadership: the disk is stuck");
+  }
+  return nullptr;
+}
+
+const char* Leader::poll() {
+  if (parts_.context.draining) hand_over(kNoReplica);
+  admit_learners();
+  streams_.poll();
+  poll_hand_over();
+  return reason_to_step_down();
+}
+
+}  // namespace tessera::consensus

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "tessera/consensus/progress.h"
+
+namespace tessera::consensus {
+
+// One term of leadership.
+class Leader {
+ public:
+  // Appends the term's no-op.
+  explicit Leader(Parts& parts);
+
+  // False while it is handing over.
+  [[nodiscard]] bool takes_entries() const { return heir_ == kNoReplica; }
+  // Fills in the term and the time.
+  Index propose(wire::Entry entry);
+  bool replace(ReplicaId id, Address address);
+  bool hand_over(ReplicaId to);
+  void on_status(ReplicaId from, const wire::Status& status) { streams_.on_status(from, status); }
+
+  // Returns why it must step down, or null.
+  [[nodiscard]] const char* poll();
+
+ private:
+  [[nodiscard]] bool may_change(ReplicaId id) const;
+  void set_member(ReplicaId id, Member member);
+  void admit_learners();
+  [[nodiscard]] ReplicaId best_heir() const;
+  void poll_hand_over();
+  [[nodiscard]] const char* reason_to_step_down();
+
+  Parts& parts_;
+  Streams streams_;
+  Instant elected_;
+  Index no_op_{};
+
+  ReplicaId heir_ = kNoReplica;
+  Instant hand_over_ends_;
+  Instant heir_told_;
+
+  // What each learner must reach: the commit when it was first heard.
+  std::array<std::pair<Incarnation, Index>, kMaxReplicas> learner_goals_{};
+  Index last_commit_{};
+  Instant last_progress_;
+};
+
+}  // namespace tessera::consensus

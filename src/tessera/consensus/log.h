@@ -1,0 +1,94 @@
+#pragma once
+
+#include <deque>
+
+#include "tessera/bodies/pool.h"
+#include "tessera/ports/log.h"
+#include "tessera/wire/entry.h"
+
+namespace tessera::consensus {
+
+// An entry and the bodies that it pins. It never changes, so the apply thread may read it.
+struct HeldEntry : wire::Entry {
+  Index index{};
+  std::vector<bodies::BodyPtr> held;
+  bool live = false;  // It came from the leader, not from the disk or a transfer.
+
+  [[nodiscard]] bool has_cores() const;
+  [[nodiscard]] size_t memory_bytes() const;
+};
+using EntryPtr = std::shared_ptr<const HeldEntry>;
+
+// The Raft log and vote: in memory from `base`, and on their way to the disk.
+class RaftLog {
+ public:
+  RaftLog(peers::Context& context, bodies::Pool& pool, Log& disk, const CheckpointMeta& checkpoint);
+
+  [[nodiscard]] Index base() const { return base_; }
+  [[nodiscard]] Index last() const { return base_ + entries_.size(); }
+  [[nodiscard]] Index synced() const { return synced_; }
+  // From base() to last().
+  [[nodiscard]] Term term_at(Index index) const {
+    return index == base_ ? base_term_ : at(index)->term;
+  }
+  [[nodiscard]] const EntryPtr& at(Index index) const {
+    return entries_.at(lead(index, base_) - 1);
+  }
+  [[nodiscard]] bool has(Index index, Term term) const {
+    return index >= base_ && index <= last() && term_at(index) == term;
+  }
+  [[nodiscard]] UnixMs last_time() const {
+    return entries_.empty() ? base_time_ : entries_.back()->time;
+  }
+  [[nodiscard]] size_t memory_bytes() const { return memory_bytes_; }
+
+  // Pins an entry's bodies. The result goes to append or to release.
+  EntryPtr hold(wire::Entry entry, Index index, bool live);
+  EntryPtr hold(wire::StoredEntry stored, Index index);
+  void release(const HeldEntry& entry);
+
+  // Replaces any entries from its index on. Its cores are here.
+  void append(const EntryPtr& entry);
+  // The same for an entry that the disk holds already.
+  void load(const EntryPtr& entry);
+  // Goes on from a durable checkpoint. Later entries stay if they follow it.
+  void restart(const CheckpointMeta& checkpoint, bool force);
+  // Drops the oldest entry, which a checkpoint covers, from memory.
+  void forget_oldest();
+
+  void save_vote(const wire::StoredVote& vote);
+  [[nodiscard]] bool vote_synced() const { return vote_write_ <= synced_write_; }
+  void on_synced(WriteId write);
+
+ private:
+  void truncate_from(Index index);
+  void push(const EntryPtr& entry);
+  void publish_membership();
+
+  peers::Context& context_;
+  bodies::Pool& pool_;
+  Log& disk_;
+
+  Index base_;
+  Term base_term_;
+  UnixMs base_time_;
+  std::deque<EntryPtr> entries_;
+  std::deque<Membership> memberships_;  // The one in force at the base, and each since.
+  size_t memory_bytes_ = 0;
+
+  std::deque<std::pair<WriteId, Index>> unsynced_;
+  Index synced_;
+  WriteId vote_write_ = 0;
+  WriteId synced_write_ = 0;
+};
+
+// Calls `take` with each part of the entry's record, in order. `head` is scratch space.
+template <class Take>
+void for_each_record_part(const HeldEntry& entry, Bytes& head, Take take) {
+  head.clear();
+  Writer(head).put(static_cast<const wire::Entry&>(entry));
+  take(ByteView(head));
+  for (const bodies::BodyPtr& body : entry.held) take(body->content.core());
+}
+
+}  // namespace tessera::consensus

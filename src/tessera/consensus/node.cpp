@@ -1,0 +1,212 @@
+#include "tessera/consensus/node.h"
+
+#include <bit>
+
+#include "tessera/base/hooks.h"
+
+namespace tessera::consensus {
+
+Node::Node(Parts parts, wire::StoredVote vote)
+    : parts_(std::move(parts)), voted_for_(vote.voted_for) {
+  // A restored checkpoint brings a term with it, but no vote record.
+  const Term log_term = parts_.log.term_at(parts_.log.last());
+  parts_.context.term = vote.term;
+  if (log_term > vote.term) set_vote(log_term, kNoReplica);
+  become<Follower>("started", parts_);
+  restart_timer();
+}
+
+Role Node::role() const {
+  if (std::holds_alternative<Leader>(role_)) return Role::kLeader;
+  if (std::holds_alternative<Candidate>(role_)) return Role::kCandidate;
+  return parts_.context.votes() ? Role::kFollower : Role::kLearner;
+}
+
+template <class NewRole, class... Args>
+void Node::become(const char* reason, Args&... args) {
+  trial_votes_ = 0;
+  parts_.context.leader = std::same_as<NewRole, Leader> ? parts_.context.id : kNoReplica;
+  role_.emplace<NewRole>(args...);
+  announce(reason);
+}
+
+void Node::announce(const char* reason) {
+  announced_ = role();
+  parts_.context.observer.role_changed(announced_, parts_.context.term, reason);
+}
+
+void Node::set_vote(Term term, ReplicaId voted_for) {
+  parts_.context.term = term;
+  voted_for_ = voted_for;
+  vote_to_send_.reset();
+  parts_.log.save_vote({term, voted_for});
+}
+
+// Replicas time out in turn, starting after the last leader, so that votes are seldom split.
+void Node::restart_timer() {
+  peers::Context& context = parts_.context;
+  const Duration timeout = context.settings.election_timeout;
+  const size_t after = last_leader_ == kNoReplica ? context.size() : last_leader_ + 1;
+  const size_t turn = (context.id + context.size() - after) % context.size();
+  const Duration jitter = context.leader == kNoReplica ? timeout / 2 : timeout / 32;
+  election_due_ = context.now + timeout + turn * timeout / 10 + context.random_up_to(jitter);
+}
+
+void Node::observe_term(Term term) {
+  if (term <= parts_.context.term) return;
+  const bool was_leader = leader() != nullptr;
+  set_vote(term, kNoReplica);
+  become<Follower>("a newer term began", parts_);
+  if (was_leader) restart_timer();
+}
+
+bool Node::on_append(const wire::PeerHeader& from, wire::Append append) {
+  peers::Context& context = parts_.context;
+  if (from.term != context.term || leader() != nullptr) return true;
+  if (append.incarnation == context.incarnation && append.acknowledged > parts_.log.last()) {
+    TESSERA_MARK("leader exposes an old disk");
+    return false;
+  }
+  if (follower() == nullptr) become<Follower>("another candidate won", parts_);
+  context.leader = last_leader_ = from.from;
+  leader_heard_ = context.now;
+  trial_votes_ = 0;
+  restart_timer();
+  follower()->on_append(std::move(append));
+  return true;
+}
+
+void Node::on_vote_ask(const wire::PeerHeader& from, const wire::VoteAsk& ask) {
+  peers::Context& context = parts_.context;
+  const RaftLog& log = parts_.log;
+  // A new incarnation votes only once a candidate's log has admitted it.
+  if (ask.voter != context.incarnation && !TESSERA_PLANTED("wiped_replica_votes")) return;
+  if (from.term != context.term) return;
+  if (std::pair(ask.last_term, ask.last) < std::pair(log.term_at(log.last()), log.last())) return;
+  if (ask.trial) {
+    const bool led = leader() != nullptr ||
+                     leader_heard_ > context.now - context.settings.election_timeout * 3 / 4;
+    if (!led) parts_.post.to_address(from.address, wire::Vote{true, from.term});
+    return;
+  }
+  if (voted_for_ != kNoReplica && voted_for_ != from.from) return;
+  if (voted_for_ == kNoReplica) set_vote(context.term, from.from);
+  vote_to_send_ = from.address;
+  restart_timer();
+}
+
+void Node::on_vote(const wire::PeerHeader& from, const wire::Vote& vote) {
+  const peers::Context& context = parts_.context;
+  if (vote.asked_in != context.term) return;
+  if (!context.membership.votes(from.from, from.incarnation) &&
+      !TESSERA_PLANTED("wiped_replica_votes")) {
+    return;
+  }
+  auto* candidate = std::get_if<Candidate>(&role_);
+  if (vote.trial && trial_votes_ != 0) trial_votes_ |= only(from.from);
+  if (!vote.trial && candidate != nullptr) candidate->votes |= only(from.from);
+  count_votes();
+}
+
+void Node::count_votes() {
+  const auto quorum = static_cast<int>(parts_.context.membership.quorum());
+  const auto* candidate = std::get_if<Candidate>(&role_);
+  if (candidate != nullptr && std::popcount(candidate->votes) >= quorum) {
+    last_leader_ = parts_.context.id;
+    become<Leader>("it won the election", parts_);
+  } else if (std::popcount(trial_votes_) >= quorum && may_stand()) {
+    stand("no leader was heard");
+  }
+}
+
+void Node::on_take_over(const wire::PeerHeader& from) {
+  if (from.term == parts_.context.term && follower() != nullptr && may_stand()) {
+    stand("the leader handed over");
+  }
+}
+
+bool Node::may_stand() const {
+  const peers::Context& context = parts_.context;
+  return context.votes() && !context.catching_up && !context.draining;
+}
+
+void Node::stand(const char* reason) {
+  ++parts_.context.counters.elections;
+  set_vote(next(parts_.context.term), parts_.context.id);
+  become<Candidate>(reason);
+}
+
+void Node::ask_for_votes(bool trial) {
+  const peers::Context& context = parts_.context;
+  const RaftLog& log = parts_.log;
+  for (ReplicaId id = 0; id < context.size(); ++id) {
+    if (id == context.id) continue;
+    parts_.post.to_peers(only(id), wire::VoteAsk{trial, log.last(), log.term_at(log.last()),
+                                                 context.membership.members[id].incarnation});
+  }
+}
+
+void Node::poll_election() {
+  peers::Context& context = parts_.context;
+  // Nothing is promised, and no timer runs out, while the vote is on its way to the disk.
+  if (!parts_.log.vote_synced()) return restart_timer();
+  if (vote_to_send_) {
+    parts_.post.to_address(*std::exchange(vote_to_send_, {}), wire::Vote{false, context.term});
+  }
+  if (auto* candidate = std::get_if<Candidate>(&role_); candidate != nullptr && !candidate->asked) {
+    *candidate = {only(context.id), true};
+    ask_for_votes(false);
+    restart_timer();
+  } else if (context.due(election_due_)) {
+    context.leader = kNoReplica;
+    const Duration retry = context.settings.election_timeout / 4;
+    election_due_ = context.now + retry + context.random_up_to(retry);
+    if (!may_stand()) return;
+    trial_votes_ = only(context.id);
+    ask_for_votes(true);
+  }
+  count_votes();
+}
+
+void Node::poll() {
+  if (leader() == nullptr) poll_election();
+  if (leader() != nullptr) {
+    if (const char* reason = leader()->poll()) {
+      become<Follower>(reason, parts_);
+      restart_timer();
+    }
+  }
+  if (role() != announced_) announce("the members changed");
+}
+
+Index Node::matched() const {
+  if (const auto* following = std::get_if<Follower>(&role_)) return following->matched();
+  return std::holds_alternative<Leader>(role_) ? parts_.log.last() : parts_.context.commit;
+}
+
+Index Node::acknowledged() const {
+  if (TESSERA_PLANTED("reply_before_sync")) return matched();
+  if (const auto* following = std::get_if<Follower>(&role_);
+      following != nullptr && TESSERA_PLANTED("ack_without_body")) {
+    if (following->received() > following->matched()) return following->received();
+  }
+  return parts_.log.vote_synced() ? std::min(matched(), parts_.log.synced()) : Index{};
+}
+
+void Node::advance_commit() {
+  peers::Context& context = parts_.context;
+  const peers::Roster& roster = parts_.roster;
+  std::array<Index, kMaxReplicas> acknowledgements{};
+  Index known = context.commit;
+  for (ReplicaId id = 0; id < context.size(); ++id) {
+    if (roster.votes(id)) acknowledgements[id] = roster.matched(id);
+    // Whatever a peer knew to be committed by this term is in this term's leader's log.
+    if (roster[id].header.term <= context.term) known = std::max(known, roster[id].status.commit);
+  }
+  std::ranges::sort(acknowledgements, std::greater());
+  const Index counted = std::min(acknowledgements[context.membership.quorum() - 1], matched());
+  if (counted > known && parts_.log.term_at(counted) == context.term) known = counted;
+  context.commit = std::max(context.commit, std::min(known, matched()));
+}
+
+}  // namespace tessera::consensus

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <variant>
+
+#include "tessera/consensus/follower.h"
+#include "tessera/consensus/leader.h"
+
+namespace tessera::consensus {
+
+struct Candidate {
+  ReplicaSet votes = 0;
+  bool asked = false;
+};
+
+// Terms, elections and the commit. Every change of role passes through here.
+class Node {
+ public:
+  Node(Parts parts, wire::StoredVote vote);
+
+  // Comes first for every peer message.
+  void observe_term(Term term);
+  // False if the leader knows of an acknowledgement that this disk has lost.
+  [[nodiscard]] bool on_append(const wire::PeerHeader& from, wire::Append append);
+  void on_vote_ask(const wire::PeerHeader& from, const wire::VoteAsk& ask);
+  void on_vote(const wire::PeerHeader& from, const wire::Vote& vote);
+  void on_take_over(const wire::PeerHeader& from);
+
+  // Counts the acknowledgements in the roster. Followers do it too, so that a replier need not
+  // wait for the leader's word.
+  void advance_commit();
+  void poll();
+
+  // What this replica may acknowledge: matched with this term's leader, and durable.
+  [[nodiscard]] Index acknowledged() const;
+  [[nodiscard]] Role role() const;
+  Leader* leader() { return std::get_if<Leader>(&role_); }
+  Follower* follower() { return std::get_if<Follower>(&role_); }
+
+ private:
+  template <class NewRole, class... Args>
+  void become(const char* reason, Args&... args);
+  void announce(const char* reason);
+  void set_vote(Term term, ReplicaId voted_for);
+  void restart_timer();
+  void ask_for_votes(bool trial);
+  void stand(const char* reason);
+  void count_votes();
+  void poll_election();
+  [[nodiscard]] bool may_stand() const;
+  [[nodiscard]] Index matched() const;
+
+  Parts parts_;
+  std::variant<Candidate, Follower, Leader> role_;
+  Role announced_ = Role::kCandidate;
+  ReplicaId voted_for_;
+  std::optional<Address> vote_to_send_;  // Waits for the disk, and dies with the term.
+  ReplicaSet trial_votes_ = 0;           // Empty unless a pre-vote is under way.
+
+  Instant leader_heard_ = Instant::min();
+  ReplicaId last_leader_ = kNoReplica;
+  Instant election_due_;
+};
+
+}  // namespace tessera::consensus

@@ -1,0 +1,94 @@
+#include "tessera/consensus/progress.h"
+
+namespace tessera::consensus {
+namespace {
+
+constexpr uint64_t kEntriesInFlight = 512;
+// A follower repeats its request for each append that it drops. One rewind answers them all.
+constexpr Duration kRewindGap = 10ms;
+constexpr size_t kAppendOverheadBytes = 48;
+constexpr size_t kMaxMembershipBytes = 12 + 18 * kMaxReplicas;
+
+size_t wire_bytes(const wire::Entry& entry) {
+  return wire::kMaxEntryOverheadBytes + entry.bodies.size() * wire::kMaxBodyRefBytes +
+         (entry.membership ? kMaxMembershipBytes : 0);
+}
+
+}  // namespace
+
+size_t bodies_per_entry(const peers::Post& post) {
+  const size_t room = post.peer_room() - kAppendOverheadBytes - wire::kMaxEntryOverheadBytes;
+  return std::min(kMaxBodiesPerEntry, room / wire::kMaxBodyRefBytes);
+}
+
+Streams::Streams(Parts& parts) : parts_(parts) {
+  streams_.fill({.next = parts.log.last() + 1, .anchor = parts.log.last()});
+}
+
+void Streams::on_status(ReplicaId from, const wire::Status& status) {
+  Stream& stream = streams_[from];
+  const Incarnation incarnation = parts_.roster[from].header.incarnation;
+  if (incarnation != stream.incarnation) stream.acknowledged = {};
+  stream.incarnation = incarnation;
+  stream.acknowledged = std::max(stream.acknowledged, std::min(status.matched, parts_.log.last()));
+  stream.anchor = std::max(stream.anchor, status.received);
+
+  const Index wanted = std::min(status.resend_from, parts_.log.last() + 1);
+  if (wanted <= parts_.log.base()) return;
+  if (wanted == stream.rewound_to && parts_.context.now < stream.rewound + kRewindGap) return;
+  stream.next = stream.rewound_to = wanted;
+  stream.anchor = wanted - 1;
+  stream.rewound = parts_.context.now;
+}
+
+Index Streams::limit(ReplicaId id) const {
+  return std::min(parts_.log.last(), streams_[id].anchor + kEntriesInFlight);
+}
+
+// Followers that are level share one sealed datagram.
+void Streams::send_entries(ReplicaId id) {
+  const Index first = streams_[id].next;
+  wire::Append append{first - 1, parts_.log.term_at(first - 1)};
+  size_t bytes = kAppendOverheadBytes;
+  Index next = first;
+  for (; next <= limit(id); ++next) {
+    bytes += wire_bytes(*parts_.log.at(next));
+    if (bytes > parts_.post.peer_room() && next > first) break;
+    append.entries.push_back(*parts_.log.at(next));
+  }
+  ReplicaSet to = 0;
+  for (ReplicaId other = 0; other < parts_.context.size(); ++other) {
+    if (other == parts_.context.id || streams_[other].next != first || limit(other) + 1 < next) {
+      continue;
+    }
+    to |= only(other);
+    streams_[other].next = next;
+  }
+  parts_.post.to_peers(to, std::move(append));
+}
+
+void Streams::send_heartbeat(ReplicaId id) {
+  Stream& stream = streams_[id];
+  stream.heartbeat_due = parts_.context.now + parts_.context.settings.heartbeat;
+  const Index previous = stream.next - 1;
+  parts_.post.to_peers(only(id), wire::Append{previous, parts_.log.term_at(previous),
+                                              stream.incarnation, stream.acknowledged});
+  parts_.context.wake_at(stream.heartbeat_due);
+}
+
+void Streams::poll() {
+  for (ReplicaId id = 0; id < parts_.context.size(); ++id) {
+    Stream& stream = streams_[id];
+    // A follower that is out of reach of the stream fetches entries by itself, then asks.
+    if (stream.next <= parts_.log.base() || parts_.roster[id].status.catching_up) {
+      stream.next = parts_.log.last() + 1;
+    }
+  }
+  for (ReplicaId id = 0; id < parts_.context.size(); ++id) {
+    if (id == parts_.context.id) continue;
+    while (streams_[id].next <= limit(id)) send_entries(id);
+    if (parts_.context.due(streams_[id].heartbeat_due)) send_heartbeat(id);
+  }
+}
+
+}  // namespace tessera::consensus

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "tessera/consensus/parts.h"
+
+namespace tessera::consensus {
+
+// Streams one term's entries to the followers, pipelined, and keeps them hearing from the leader.
+class Streams {
+ public:
+  explicit Streams(Parts& parts);
+
+  void on_status(ReplicaId from, const wire::Status& status);
+  void poll();
+
+ private:
+  struct Stream {
+    Index next{};
+    Index anchor{};  // What the follower has, or is taken to have. It bounds what is in flight.
+    Index rewound_to{};
+    Instant rewound;
+    Instant heartbeat_due;
+    // The most that this incarnation has acknowledged in this term.
+    Incarnation incarnation = Incarnation::kNone;
+    Index acknowledged{};
+  };
+
+  [[nodiscard]] Index limit(ReplicaId id) const;
+  void send_entries(ReplicaId id);
+  void send_heartbeat(ReplicaId id);
+
+  Parts& parts_;
+  std::array<Stream, kMaxReplicas> streams_;
+};
+
+// The most bodies that an entry can name and still fit one datagram.
+size_t bodies_per_entry(const peers::Post& post);
+
+}  // namespace tessera::consensus
