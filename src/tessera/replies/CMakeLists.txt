@@ -1,0 +1,1 @@
+tessera_module(replies USES consensus)

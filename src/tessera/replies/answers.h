@@ -1,0 +1,35 @@
+// Runs bodies through the service. These functions are for the apply and fetch threads.
+#pragma once
+
+#include "tessera/consensus/log.h"
+#include "tessera/ports/service.h"
+
+namespace tessera::replies {
+
+// Some of one body's answers.
+struct Answers {
+  Bytes parcel;  // Encoded wire::ParcelAnswers.
+  std::vector<std::pair<uint16_t, LateAnswer>> late;
+
+  // Moves the late answers into the parcel.
+  void fetch();
+};
+
+struct BodyAnswers {
+  Answers writes;
+  bool has_reads = false;
+  std::optional<Answers> reads;  // Only where they ran, and only until they are sent.
+};
+
+struct AppliedEntry {
+  consensus::EntryPtr entry;
+  std::vector<BodyAnswers> bodies;
+  size_t requests = 0;
+};
+
+// Applies the writes, and the reads too if asked.
+AppliedEntry apply_entry(Service& service, consensus::EntryPtr entry, bool run_reads);
+// Runs a body's reads afresh, on the state as it is at `stamp`.
+void run_reads(Service& service, ByteView core, bool from_operator, Stamp stamp, Answers& answers);
+
+}  // namespace tessera::replies

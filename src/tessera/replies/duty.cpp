@@ -1,0 +1,167 @@
+#include "tessera/replies/duty.h"
+
+#include "tessera/base/hooks.h"
+
+namespace tessera::replies {
+namespace {
+
+// Shorter than a client's wait before it probes.
+constexpr Duration kStandbyDelay = 20ms;
+// How long a healthy keeper gets before a spare fetches the payload too. It covers one repair.
+constexpr Duration kKeeperPatience = 15ms;
+// Extras stay for repair at least this long after apply, and until they have a majority.
+constexpr Duration kExtraLife = 100ms;
+// Answers stay for probes. After that the client sends the requests again.
+constexpr Duration kAnswerLife = 1s;
+constexpr size_t kAnswerBytes = 64 * kMiB;
+// Probes past this many debts are ignored.
+constexpr size_t kMaxDebts = 8192;
+
+}  // namespace
+
+void Duty::on_applied(AppliedEntry applied) {
+  auto recent = std::make_shared<Recent>(Recent{std::move(applied), context_.now, sizeof(Recent)});
+  for (const BodyAnswers& body : recent->bodies) {
+    recent->bytes += sizeof body + body.writes.parcel.capacity();
+  }
+  recent_bytes_ += recent->bytes;
+  const consensus::HeldEntry& entry = *recent->entry;
+  if (entry.live && entry.replier == context_.id) {
+    owe(recent, all_bodies(entry.bodies.size()), Cause::kAssigned);
+  }
+  recent_.push_back(std::move(recent));
+}
+
+void Duty::owe(const std::shared_ptr<Recent>& recent, uint64_t bodies, Cause cause) {
+  if (!context_.votes()) return;
+  debts_.push_back({recent, bodies, cause, context_.now, context_.now + kKeeperPatience});
+}
+
+bool Duty::on_probe(const bodies::Body& body) {
+  const auto found = std::ranges::lower_bound(
+      recent_, body.index, {}, [](const auto& recent) { return recent->entry->index; });
+  if (found == recent_.end()) return false;
+  const consensus::HeldEntry& entry = *(*found)->entry;
+  const auto held = std::ranges::find(entry.held, &body, &bodies::BodyPtr::get);
+  if (held == entry.held.end()) return false;
+  if (roster_[entry.replier].status.replied >= entry.index) {
+    ++probes_against_[entry.replier];
+    changed_ = true;
+  }
+  if (debts_.size() < kMaxDebts) owe(*found, bit(held - entry.held.begin()), Cause::kProbe);
+  return true;
+}
+
+void Duty::count_reply(Cause cause) {
+  Counters& counters = context_.counters;
+  ++counters.replies;
+  if (context_.leads()) ++counters.replies_as_leader;
+  if (cause == Cause::kStandby) ++counters.standby_replies;
+  if (cause == Cause::kProbe) ++counters.probe_replies;
+}
+
+bool Duty::pay(Debt& debt) {
+  const consensus::EntryPtr& entry = debt.recent->entry;
+  const uint64_t safe = keeping_.safe(*entry) & debt.bodies;
+  debt.bodies &= ~safe;
+  for_each_body(safe, [&](size_t i) {
+    courier_.deliver(entry->bodies[i], entry->held[i], debt.recent->bodies[i]);
+    count_reply(debt.cause);
+  });
+  if (debt.bodies == 0) return true;
+
+  if (context_.now >= debt.since + kCopiesPatience) {
+    for_each_body(debt.bodies, [&](size_t i) {
+      TESSERA_MARK("reply expired");
+      ++context_.counters.replies_expired;
+      const wire::BodyRef& body = entry->bodies[i];
+      post_.to_client(body.origin, body.key.id.run, wire::BodyGone{body.key.id.sequence});
+    });
+    return true;
+  }
+  if (context_.due(debt.next_want) ||
+      (!debt.wanted && keeping_.keeper_failed(*entry, debt.bodies))) {
+    debt.wanted = true;
+    debt.next_want = context_.now + kKeeperPatience + (context_.now - debt.since) / 4;
+    context_.wake_at(debt.next_want);
+    wanted_.push_back({entry->index, entry->term, debt.bodies});
+    keeping_.on_wanted(entry, debt.bodies);
+  }
+  return false;
+}
+
+ReplicaId Duty::standby_for(ReplicaId replier) const {
+  for (size_t step = 1; step < context_.size(); ++step) {
+    const auto id = static_cast<ReplicaId>((replier + step) % context_.size());
+    if (contains(roster_.healthy(), id)) return id;
+  }
+  return context_.leader;
+}
+
+void Duty::stand_by() {
+  for (; watched_ < recent_.size(); ++watched_) {
+    const std::shared_ptr<Recent>& recent = recent_[watched_];
+    const consensus::HeldEntry& entry = *recent->entry;
+    if (!entry.live || entry.bodies.empty() || entry.replier == context_.id ||
+        roster_[entry.replier].status.replied >= entry.index) {
+      continue;
+    }
+    if (!context_.due(recent->applied + kStandbyDelay)) return;
+    if (standby_for(entry.replier) != context_.id || context_.settings.spread == Spread::kLeader) {
+      continue;
+    }
+    TESSERA_MARK("standby reply");
+    owe(recent, all_bodies(entry.bodies.size()), Cause::kStandby);
+  }
+}
+
+void Duty::drop_extras() {
+  for (; thinned_ < recent_.size(); ++thinned_) {
+    const Recent& recent = *recent_[thinned_];
+    if (context_.now < recent.applied + kExtraLife) return;
+    const uint64_t safe = keeping_.safe(*recent.entry) & all_bodies(recent.bodies.size());
+    for_each_body(safe, [&](size_t i) {
+      bodies::Body& body = *recent.entry->held[i];
+      if (body.index != recent.entry->index) return;
+      body.extra_wanted_until = Instant::min();
+      body.content.drop_extra();
+    });
+  }
+}
+
+void Duty::forget_old() {
+  while (!recent_.empty() &&
+         (recent_bytes_ > kAnswerBytes || context_.now >= recent_.front()->applied + kAnswerLife)) {
+    const consensus::HeldEntry& entry = *recent_.front()->entry;
+    for (const bodies::BodyPtr& body : entry.held) {
+      if (body->index == entry.index) body->content.drop_extra();
+    }
+    keeping_.forget_through(entry.index);
+    recent_bytes_ -= recent_.front()->bytes;
+    recent_.pop_front();
+    watched_ -= watched_ > 0 ? 1 : 0;
+    thinned_ -= thinned_ > 0 ? 1 : 0;
+  }
+}
+
+void Duty::poll() {
+  stand_by();
+  std::erase_if(debts_, [&](Debt& debt) {
+    const bool settled = pay(debt);
+    changed_ |= settled;
+    return settled;
+  });
+  drop_extras();
+  forget_old();
+}
+
+Index Duty::replied(Index applied) const {
+  const auto first = std::ranges::find(debts_, Cause::kAssigned, &Debt::cause);
+  return first == debts_.end() ? applied : first->recent->entry->index - 1;
+}
+
+std::vector<wire::EntryBodies> Duty::take_wanted(size_t limit) {
+  return take_front(wanted_, limit);
+}
+
+}  // namespace tessera::replies

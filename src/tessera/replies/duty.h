@@ -1,0 +1,74 @@
+#pragma once
+
+#include "tessera/replies/courier.h"
+#include "tessera/replies/keeping.h"
+
+namespace tessera::replies {
+
+// Decides which applied bodies this replica answers, and when: its own share, the share of a
+// replier that has gone quiet, and whatever a client probes for. No answer leaves before a majority
+// has synced the body's extra.
+class Duty {
+ public:
+  Duty(peers::Context& context, const peers::Roster& roster, peers::Post& post, Keeping& keeping,
+       Courier& courier)
+      : context_(context), roster_(roster), post_(post), keeping_(keeping), courier_(courier) {}
+
+  // In log order. After a snapshot there is a gap.
+  void on_applied(AppliedEntry applied);
+  // For a body of an applied entry. False if its answers are no longer here.
+  [[nodiscard]] bool on_probe(const bodies::Body& body);
+  void poll();
+
+  // Given the last applied index, the index up to which this replica owes nothing.
+  [[nodiscard]] Index replied(Index applied) const;
+  [[nodiscard]] size_t owed() const { return debts_.size(); }
+  [[nodiscard]] const std::array<uint32_t, kMaxReplicas>& probes_against() const {
+    return probes_against_;
+  }
+  // Whether peers should soon hear of something here. It resets.
+  bool take_changed() { return std::exchange(changed_, false); }
+  [[nodiscard]] bool has_wanted() const { return !wanted_.empty(); }
+  std::vector<wire::EntryBodies> take_wanted(size_t limit);
+
+ private:
+  enum class Cause : uint8_t { kAssigned, kStandby, kProbe };
+  struct Recent : AppliedEntry {
+    Instant applied;
+    size_t bytes = 0;
+  };
+  struct Debt {
+    std::shared_ptr<Recent> recent;
+    uint64_t bodies;
+    Cause cause;
+    Instant since;
+    Instant next_want;
+    bool wanted = false;
+  };
+
+  void owe(const std::shared_ptr<Recent>& recent, uint64_t bodies, Cause cause);
+  // Returns whether the debt is settled.
+  bool pay(Debt& debt);
+  void count_reply(Cause cause);
+  void stand_by();
+  [[nodiscard]] ReplicaId standby_for(ReplicaId replier) const;
+  void drop_extras();
+  void forget_old();
+
+  peers::Context& context_;
+  const peers::Roster& roster_;
+  peers::Post& post_;
+  Keeping& keeping_;
+  Courier& courier_;
+
+  std::deque<std::shared_ptr<Recent>> recent_;
+  size_t recent_bytes_ = 0;
+  size_t watched_ = 0;  // How many of recent_ the standby has looked at.
+  size_t thinned_ = 0;  // How many have had their extras dropped.
+  std::vector<Debt> debts_;
+  std::deque<wire::EntryBodies> wanted_;
+  std::array<uint32_t, kMaxReplicas> probes_against_{};
+  bool changed_ = false;
+};
+
+}  // namespace tessera::replies

@@ -1,0 +1,80 @@
+#pragma once
+
+#include "tessera/bodies/repair.h"
+#include "tessera/consensus/log.h"
+
+namespace tessera::replies {
+
+// Logs the extras that this replica keeps, and counts the copies that the group has synced. An
+// extra is logged apart from its entry, so a hole in one holds up no other request.
+class Keeping {
+ public:
+  Keeping(peers::Context& context, const peers::Roster& roster, bodies::Repair& repair, Log& disk)
+      : context_(context), roster_(roster), repair_(repair), disk_(disk) {}
+
+  // Starts to keep the extras that name this replica as a keeper.
+  void on_named(const consensus::EntryPtr& entry);
+  // A replier waits for more copies of these. Says again what is here, and steps in for a keeper.
+  void on_wanted(const consensus::EntryPtr& entry, uint64_t bodies);
+  void on_logged(ReplicaId by, const wire::EntryBodies& logged);
+  void on_synced(WriteId write);
+  // Writes the extras that have arrived, if the log has room.
+  void poll(bool room);
+
+  // The bodies of the entry whose extras are synced by a majority, or empty.
+  [[nodiscard]] uint64_t safe(const consensus::HeldEntry& entry) const;
+  // Whether a keeper that has not synced one of these bodies is slow or dead.
+  [[nodiscard]] bool keeper_failed(const consensus::HeldEntry& entry, uint64_t bodies) const;
+  void forget_through(Index index);
+
+  [[nodiscard]] bool has_news() const { return !news_.empty(); }
+  std::vector<wire::EntryBodies> take_news(size_t limit);
+
+ private:
+  struct Copies {
+    std::array<uint64_t, kMaxReplicas> synced{};
+    uint64_t undertaken = 0;  // By this replica: being fetched, written or synced.
+    uint8_t times_wanted = 0;
+  };
+  struct Task {
+    consensus::EntryPtr entry;
+    uint64_t bodies;
+    Instant deadline;
+  };
+
+  void undertake(const consensus::EntryPtr& entry, uint64_t bodies);
+  [[nodiscard]] bool first_spare(const wire::BodyRef& body) const;
+  void write_arrived(Task& task);
+  [[nodiscard]] const Copies& copies_of(const consensus::HeldEntry& entry) const;
+
+  peers::Context& context_;
+  const peers::Roster& roster_;
+  bodies::Repair& repair_;
+  Log& disk_;
+
+  absl::btree_map<std::pair<Index, Term>, Copies> copies_;
+  std::vector<Task> tasks_;
+  std::deque<std::pair<WriteId, wire::EntryBodies>> unsynced_;
+  std::deque<wire::EntryBodies> news_;
+  Bytes head_;
+};
+
+// How long a reply waits for a majority of copies, and so how long an extra is worth fetching.
+constexpr Duration kCopiesPatience = 500ms;
+
+// Calls `visit(i)` for each set bit.
+template <class Visit>
+void for_each_body(uint64_t bodies, Visit visit) {
+  for (; bodies != 0; bodies &= bodies - 1) visit(static_cast<size_t>(std::countr_zero(bodies)));
+}
+inline std::vector<wire::EntryBodies> take_front(std::deque<wire::EntryBodies>& queue,
+                                                 size_t limit) {
+  const auto end = queue.begin() + static_cast<ptrdiff_t>(std::min(limit, queue.size()));
+  std::vector<wire::EntryBodies> taken(queue.begin(), end);
+  queue.erase(queue.begin(), end);
+  return taken;
+}
+constexpr uint64_t bit(size_t body) { return uint64_t{1} << body; }
+constexpr uint64_t all_bodies(size_t count) { return count < 64 ? bit(count) - 1 : ~uint64_t{0}; }
+
+}  // namespace tessera::replies
