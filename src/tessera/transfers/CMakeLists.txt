@@ -1,0 +1,1 @@
+tessera_module(transfers USES consensus)

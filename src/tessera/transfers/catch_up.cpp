@@ -1,0 +1,161 @@
+#include "tessera/transfers/catch_up.h"
+
+#include "tessera/base/hooks.h"
+
+namespace tessera::transfers {
+namespace {
+
+constexpr Duration kShunTime = 1s;
+constexpr uint32_t kMaxEntriesPerChunk = 4096;
+
+}  // namespace
+
+Index CatchUp::best_commit() const {
+  Index best{};
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (id != context_.id && roster_.heard_within(id, context_.settings.election_timeout * 2)) {
+      best = std::max(best, roster_[id].status.commit);
+    }
+  }
+  return best;
+}
+
+Index CatchUp::keep_after() const {
+  if (installing_) return *installing_;
+  // Until the snapshot's index is known, everything is asked to stay.
+  return snapshot_ ? snapshot_->index().value_or(Index{}) : taken_;
+}
+
+void CatchUp::restart_at(Index next) {
+  slots_.clear();
+  next_ = next;
+  taken_ = next - 1;
+}
+
+void CatchUp::decide(consensus::Follower& follower) {
+  const Index have =
+      context_.catching_up ? std::max(taken_, context_.commit) : follower.plausible();
+  const uint64_t behind = lead(best_commit(), have);
+  const bool out_of_reach = behind > 0 && context_.leader < context_.size() &&
+                            roster_[context_.leader].status.base > have;
+  const uint64_t limit = context_.settings.catch_up_entries;
+  far_behind_ = behind > 4 * limit;
+  const bool wanted = out_of_reach || behind > (context_.catching_up ? limit / 8 : limit);
+  if (wanted == context_.catching_up) return;
+  context_.catching_up = wanted;
+  context_.observer.note(wanted ? "catching up" : "caught up");
+  if (wanted) TESSERA_MARK("catch-up started");
+  follower.drop_window();
+  snapshot_.reset();
+  restart_at(have + 1);
+}
+
+template <class Able>
+ReplicaId CatchUp::pick_source(Able able) {
+  ReplicaId best = kNoReplica;
+  int best_rank = 0;
+  for (size_t step = 1; step <= context_.size(); ++step) {
+    const auto id = static_cast<ReplicaId>((last_source_ + step) % context_.size());
+    if (id == context_.id || !roster_.alive(id) || !able(roster_[id].status)) continue;
+    const int rank =
+        1 + (id != context_.leader ? 1 : 0) + (shunned_until_[id] <= context_.now ? 2 : 0);
+    if (rank > best_rank) {
+      best = id;
+      best_rank = rank;
+    }
+  }
+  if (best != kNoReplica) last_source_ = best;
+  return best;
+}
+
+void CatchUp::take_entries(consensus::Follower& follower, const wire::EntriesChunk& chunk,
+                           ByteView bytes) {
+  const size_t size = bytes.size();
+  Reader reader(bytes);
+  Term previous_term{};
+  if (!reader.get(previous_term)) return restart_at(chunk.first);
+  if (chunk.first - 1 > context_.commit && !log_.has(chunk.first - 1, previous_term)) {
+    TESSERA_MARK("catch-up found a stale tail");
+    follower.note_conflict();
+    return restart_at(context_.commit + 1);
+  }
+  uint32_t count = 0;
+  for (bytes = reader.rest(); !bytes.empty(); ++count) {
+    auto stored = wire::take_stored_entry(bytes);
+    if (!stored || !stored->entry.valid(context_.size()) || stored->entry.term > context_.term) {
+      ++context_.counters.malformed;
+      break;
+    }
+    follower.adopt(std::move(*stored), chunk.first + count);
+  }
+  taken_ = chunk.first + count - 1;
+  entries_per_chunk_ = static_cast<uint32_t>(
+      std::clamp<uint64_t>(context_.settings.transfer_chunk_bytes * count / size, 1,
+                           std::min(2 * entries_per_chunk_, kMaxEntriesPerChunk)));
+  if (count != chunk.count) restart_at(taken_ + 1);
+}
+
+void CatchUp::fetch_entries(consensus::Follower& follower, bool room) {
+  while (room) {
+    const auto fetched = slots_.take();
+    if (!fetched) break;
+    take_entries(follower, std::get<wire::EntriesChunk>(fetched->chunk), fetched->bytes);
+  }
+  while (slots_.has_free()) {
+    const ReplicaId source = pick_source(
+        [&](const wire::Status& peer) { return peer.base < next_ && peer.commit >= next_; });
+    if (source == kNoReplica) break;
+    const auto count = static_cast<uint32_t>(
+        std::min<uint64_t>(entries_per_chunk_, lead(roster_[source].status.commit + 1, next_)));
+    slots_.fetch(source, wire::EntriesChunk{next_, count});
+    next_ = next_ + count;
+  }
+  if (slots_.used() > 0) return;
+  const ReplicaId source = pick_source(
+      [&](const wire::Status& peer) { return peer.base >= next_ && !peer.catching_up; });
+  if (source == kNoReplica) return;
+  context_.observer.note("fetching a snapshot");
+  snapshot_.emplace(context_, roster_, slots_, snapshots_, source);
+}
+
+void CatchUp::fetch_snapshot() {
+  auto staged = snapshot_->poll();
+  if (!staged) return;
+  const Index index = staged->second.index;
+  const auto installed = [this] {
+    installing_.reset();
+    restart_at(context_.commit + 1);
+  };
+  if (index > context_.commit) {
+    if (!log_.vote_synced() ||
+        !install_(std::move(staged->first), std::move(staged->second), installed)) {
+      return;
+    }
+    installing_ = index;
+  }
+  snapshot_.reset();
+  restart_at(context_.commit + 1);
+}
+
+void CatchUp::poll(bool room) {
+  consensus::Follower* follower = node_.follower();
+  if (follower == nullptr || installing_) return;
+  decide(*follower);
+  if (!context_.catching_up) return;
+
+  if (const auto failure = slots_.poll()) {
+    restart_at(taken_ + 1);
+    if (snapshot_) snapshot_->resume(failure->refused);
+    if (failure->timed_out) shunned_until_[failure->source] = context_.now + kShunTime;
+  }
+  if (snapshot_ && !snapshot_->viable() && !TESSERA_PLANTED("no_transfer_fencing")) {
+    TESSERA_MARK("snapshot source lost");
+    shunned_until_[snapshot_->source()] = context_.now + kShunTime;
+    snapshot_.reset();
+    restart_at(taken_ + 1);
+  }
+  if (!snapshot_) fetch_entries(*follower, room);
+  if (snapshot_) fetch_snapshot();
+}
+
+}  // namespace tessera::transfers

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "tessera/consensus/node.h"
+#include "tessera/transfers/snapshot_fetch.h"
+
+namespace tessera::transfers {
+
+// Notices that this replica is far behind, and fetches committed entries, or a snapshot if no peer
+// has them. The receiver drives everything, so it takes no more than it can write.
+class CatchUp {
+ public:
+  // Replaces the service's state with a staged snapshot and calls back, or returns false for "not
+  // now".
+  using Install = std::function<bool(Snapshot, CheckpointMeta, std::function<void()>)>;
+
+  CatchUp(peers::Context& context, const peers::Roster& roster, peers::Post& post,
+          consensus::Node& node, const consensus::RaftLog& log, Snapshots& snapshots,
+          Install install)
+      : context_(context),
+        roster_(roster),
+        node_(node),
+        log_(log),
+        snapshots_(snapshots),
+        install_(std::move(install)),
+        slots_(context, roster, post) {}
+
+  // `room` says whether the log can take more.
+  void poll(bool room);
+
+  Slots& slots() { return slots_; }
+  [[nodiscard]] const Slots& slots() const { return slots_; }
+  // Peers should keep the entries after this one.
+  [[nodiscard]] Index keep_after() const;
+  // Whether live bodies would be stale before their entries got here.
+  [[nodiscard]] bool far_behind() const { return far_behind_; }
+
+ private:
+  [[nodiscard]] Index best_commit() const;
+  void decide(consensus::Follower& follower);
+  void take_entries(consensus::Follower& follower, const wire::EntriesChunk& chunk, ByteView bytes);
+  void restart_at(Index next);
+  // Followers come before the leader, and a source that has just failed comes last.
+  template <class Able>
+  [[nodiscard]] ReplicaId pick_source(Able able);
+  void fetch_entries(consensus::Follower& follower, bool room);
+  void fetch_snapshot();
+
+  peers::Context& context_;
+  const peers::Roster& roster_;
+  consensus::Node& node_;
+  const consensus::RaftLog& log_;
+  Snapshots& snapshots_;
+  Install install_;
+  Slots slots_;
+
+  Index taken_{};  // The log is taken to be right up to here.
+  Index next_{};   // The first entry not yet asked for.
+  uint32_t entries_per_chunk_ = 8;
+  std::optional<SnapshotFetch> snapshot_;
+  std::optional<Index> installing_;
+  bool far_behind_ = false;
+  ReplicaId last_source_ = 0;
+  std::array<Instant, kMaxReplicas> shunned_until_{};
+};
+
+}  // namespace tessera::transfers

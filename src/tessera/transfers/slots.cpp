@@ -1,0 +1,103 @@
+#include "tessera/transfers/slots.h"
+
+#include "tessera/base/hooks.h"
+
+namespace tessera::transfers {
+namespace {
+
+constexpr Duration kNoProgressLimit = 400ms;
+constexpr Duration kAskAgainAfter = 30ms;
+
+}  // namespace
+
+std::vector<ReplicaId> Slots::sources() const {
+  std::vector<ReplicaId> sources;
+  sources.reserve(slots_.size());
+  for (const Slot& slot : slots_) sources.push_back(slot.source);
+  return sources;
+}
+
+void Slots::fetch(ReplicaId source, const wire::Chunk& chunk) {
+  if (slots_.empty()) polled_ = context_.now;
+  slots_.push_back({context_.term, source, roster_[source].run, next_transfer_++, chunk});
+  if (!has_free()) TESSERA_MARK("all receive slots in use");
+  ask(slots_.back());
+}
+
+void Slots::ask(Slot& slot) {
+  slot.ask_again = context_.now + kAskAgainAfter + slot.stalled / 2;
+  context_.wake_at(slot.ask_again);
+  post_.to_peers(only(slot.source),
+                 wire::ChunkAsk{slot.transfer, slot.chunk, slot.assembly.missing()});
+}
+
+std::optional<Slots::Fetched> Slots::take() {
+  if (slots_.empty() || !slots_.front().assembly.complete()) return std::nullopt;
+  Fetched fetched{slots_.front().chunk, slots_.front().assembly.take()};
+  slots_.pop_front();
+  return fetched;
+}
+
+Slots::Slot* Slots::find(ReplicaId from, uint64_t transfer) {
+  const auto slot = std::ranges::find(slots_, transfer, &Slot::transfer);
+  return slot != slots_.end() && slot->source == from ? &*slot : nullptr;
+}
+
+void Slots::on_piece(ReplicaId from, Run run, const wire::ChunkPiece& piece, ByteView bytes) {
+  Slot* slot = find(from, piece.transfer);
+  if (slot == nullptr || slot->source_run != run || slot->assembly.complete()) {
+    return TESSERA_MARK("late transfer piece");
+  }
+  if (piece.total > wire::kMaxChunkBytes || !slot->assembly.add(piece.total, piece.offset, bytes)) {
+    ++context_.counters.malformed;
+    return;
+  }
+  context_.counters.transfer_bytes_in += bytes.size();
+  slot->stalled = {};
+  slot->ask_again = context_.now + kAskAgainAfter;
+  if (piece.last != 0 && !slot->assembly.complete()) ask(*slot);
+}
+
+void Slots::on_refusal(ReplicaId from, const wire::ChunkRefusal& refusal) {
+  if (Slot* slot = find(from, refusal.transfer)) slot->refused = true;
+}
+
+bool Slots::failed(const Slot& slot) {
+  if (TESSERA_PLANTED("no_transfer_fencing") &&
+      (slot.term != context_.term || slot.source_run != roster_[slot.source].run ||
+       !roster_.alive(slot.source))) {
+    return false;
+  }
+  Counters& counters = context_.counters;
+  if (slot.term != context_.term || slot.source_run != roster_[slot.source].run) {
+    if (slot.term != context_.term) TESSERA_MARK("slot fenced by a new term");
+    if (slot.term == context_.term) TESSERA_MARK("slot fenced by a restarted sender");
+    counters.slots_fenced += slots_.size();
+  } else if (slot.stalled >= kNoProgressLimit) {
+    TESSERA_MARK("slot timed out");
+    counters.slots_timed_out += slots_.size();
+  } else {
+    return slot.refused;
+  }
+  counters.longest_transfer_stall_us =
+      std::max<uint64_t>(counters.longest_transfer_stall_us, slot.stalled.count());
+  return true;
+}
+
+std::optional<Slots::Failure> Slots::poll() {
+  const Duration elapsed = std::min(context_.now - std::exchange(polled_, context_.now),
+                                    2 * context_.settings.heartbeat);
+  for (Slot& slot : slots_) {
+    if (!slot.assembly.complete()) slot.stalled += elapsed;
+    if (failed(slot)) {
+      const Failure failure{slot.source, slot.refused, slot.stalled >= kNoProgressLimit};
+      clear();
+      return failure;
+    }
+    if (TESSERA_PLANTED("no_transfer_fencing") && slot.term != context_.term) continue;
+    if (!slot.assembly.complete() && context_.due(slot.ask_again)) ask(slot);
+  }
+  return std::nullopt;
+}
+
+}  // namespace tessera::transfers

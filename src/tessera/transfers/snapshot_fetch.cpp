@@ -1,0 +1,117 @@
+#include "tessera/transfers/snapshot_fetch.h"
+
+#include "tessera/base/hooks.h"
+
+namespace tessera::transfers {
+namespace {
+
+// Leaves the source's link and disk mostly to live traffic, and outruns the growth of the state.
+constexpr uint64_t kBytesPerMicrosecond = 200;
+constexpr Duration kSourcePatience = 1s;
+constexpr int kMaxFailures = 4;
+
+bool plain_name(const SnapshotFile& file) {
+  return !file.name.empty() && file.name[0] != '.' &&
+         file.name.find_first_of(std::string_view("/\0", 2)) == std::string::npos;
+}
+
+}  // namespace
+
+SnapshotFetch::SnapshotFetch(peers::Context& context, const peers::Roster& roster, Slots& slots,
+                             Snapshots& snapshots, ReplicaId source)
+    : context_(context),
+      roster_(roster),
+      slots_(slots),
+      snapshots_(snapshots),
+      source_(source),
+      source_run_(roster[source].run),
+      round_(context.random()) {
+  snapshots_.discard_staged();
+}
+
+bool SnapshotFetch::viable() const {
+  return roster_[source_].run == source_run_ && roster_.heard_within(source_, kSourcePatience) &&
+         !roster_[source_].status.catching_up && failures_ < kMaxFailures;
+}
+
+std::optional<Index> SnapshotFetch::index() const {
+  return snapshot_ ? std::optional(meta_.index) : std::nullopt;
+}
+
+void SnapshotFetch::resume(bool new_round) {
+  ++failures_;
+  next_file_ = 0;
+  next_offset_ = 0;
+  if (!new_round) return TESSERA_MARK("snapshot resumed");
+  TESSERA_MARK("snapshot round repeated");
+  ++round_;
+  snapshot_.reset();
+}
+
+void SnapshotFetch::take_listing(ByteView bytes) {
+  auto snapshot = decode<Snapshot>(bytes);
+  auto meta = snapshot ? decode<CheckpointMeta>(snapshot->meta) : std::nullopt;
+  if (!meta || meta->membership.size() != context_.size() || meta->term > context_.term ||
+      !std::ranges::all_of(snapshot->files, plain_name)) {
+    ++context_.counters.malformed;
+    return resume(true);
+  }
+  for (const SnapshotFile& file : snapshot->files) {
+    if (!file.immutable) staged_.erase(file.name);
+    if (file.size == 0) snapshots_.stage(file.name, 0, {}, [] {});
+  }
+  snapshot_ = std::move(snapshot);
+  meta_ = std::move(*meta);
+}
+
+void SnapshotFetch::take_file_chunk(const wire::FileChunk& chunk, Bytes bytes) {
+  if (!snapshot_ || bytes.size() != chunk.size) {
+    slots_.clear();
+    return resume(true);
+  }
+  const std::string& name = snapshot_->files[chunk.file].name;
+  staged_[name] = chunk.offset + chunk.size;
+  failures_ = 0;
+  ++*staging_;
+  snapshots_.stage(name, chunk.offset, std::move(bytes), [staging = staging_] { --*staging; });
+}
+
+bool SnapshotFetch::ask_for_files(const Snapshot& snapshot) {
+  while (next_file_ < snapshot.files.size()) {
+    const SnapshotFile& file = snapshot.files[next_file_];
+    next_offset_ = std::max(next_offset_, staged_[file.name]);
+    if (next_offset_ >= file.size) {
+      ++next_file_;
+      next_offset_ = 0;
+      continue;
+    }
+    if (slots_.used() + *staging_ >= context_.settings.receive_slots || !context_.due(next_ask_)) {
+      return false;
+    }
+    const auto size = static_cast<uint32_t>(
+        std::min<uint64_t>(context_.settings.transfer_chunk_bytes, file.size - next_offset_));
+    slots_.fetch(source_, wire::FileChunk{round_, next_file_, next_offset_, size});
+    next_offset_ += size;
+    next_ask_ = std::max(next_ask_, context_.now - 2ms) + Duration(size / kBytesPerMicrosecond);
+  }
+  return true;
+}
+
+std::optional<std::pair<Snapshot, CheckpointMeta>> SnapshotFetch::poll() {
+  while (auto fetched = slots_.take()) {
+    if (const auto* chunk = std::get_if<wire::FileChunk>(&fetched->chunk)) {
+      take_file_chunk(*chunk, std::move(fetched->bytes));
+    } else {
+      take_listing(fetched->bytes);
+    }
+  }
+  if (snapshot_) {
+    if (!ask_for_files(*snapshot_) || slots_.used() + *staging_ > 0) return std::nullopt;
+    if (roster_[source_].status.base <= meta_.index) return std::pair(*snapshot_, meta_);
+    resume(true);
+  }
+  if (slots_.used() == 0) slots_.fetch(source_, wire::ListingChunk{round_});
+  return std::nullopt;
+}
+
+}  // namespace tessera::transfers

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+
+#include "tessera/ports/machine.h"
+#include "tessera/transfers/slots.h"
+
+namespace tessera::transfers {
+
+// Stages one source's snapshot. If the source's log moves past it meanwhile, a new round fetches
+// only the files that changed. Rounds get shorter, so the transfer ends even under load.
+class SnapshotFetch {
+ public:
+  SnapshotFetch(peers::Context& context, const peers::Roster& roster, Slots& slots,
+                Snapshots& snapshots, ReplicaId source);
+
+  [[nodiscard]] ReplicaId source() const { return source_; }
+  // False once the source has restarted, or has given nothing for long.
+  [[nodiscard]] bool viable() const;
+  // The index of the snapshot under way, once known.
+  [[nodiscard]] std::optional<Index> index() const;
+
+  // The slots were cleared. Goes on from what is staged.
+  void resume(bool new_round);
+  // Returns the snapshot once all of it is staged, and the source's log still follows on from it.
+  std::optional<std::pair<Snapshot, CheckpointMeta>> poll();
+
+ private:
+  void take_listing(ByteView bytes);
+  void take_file_chunk(const wire::FileChunk& chunk, Bytes bytes);
+  // Returns whether everything has been asked for.
+  bool ask_for_files(const Snapshot& snapshot);
+
+  peers::Context& context_;
+  const peers::Roster& roster_;
+  Slots& slots_;
+  Snapshots& snapshots_;
+  ReplicaId source_;
+  Run source_run_;
+
+  uint64_t round_;
+  std::optional<Snapshot> snapshot_;
+  CheckpointMeta meta_;
+  std::map<std::string, uint64_t> staged_;  // Bytes, from the start of each file.
+  uint32_t next_file_ = 0;
+  uint64_t next_offset_ = 0;
+  Instant next_ask_;
+  int failures_ = 0;  // Since the last chunk.
+  // Chunks on their way to the disk. Shared, because completions may outlive this object.
+  std::shared_ptr<size_t> staging_ = std::make_shared<size_t>(0);
+};
+
+}  // namespace tessera::transfers
