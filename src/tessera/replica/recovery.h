@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "tessera/ports/log.h"
-#include "tessera/wire/membership.h"
+#include "tessera/wire/entry.h"
 
 namespace tessera::replica {
 
@@ -18,6 +18,23 @@ class Recovery {
   [[nodiscard]] bool add(RecordKind kind, Index index, ByteView record);
   // Call last. False means that entries are missing between the checkpoint and the log.
   [[nodiscard]] bool finish();
+
+  [[nodiscard]] const CheckpointMeta& checkpoint() const { return checkpoint_; }
+  [[nodiscard]] wire::StoredVote vote() const { return vote_; }
+  // False if the checkpoint got ahead of the log, which must then start again from it.
+  [[nodiscard]] bool log_follows_checkpoint() const { return follows_; }
+  // The records of the entries after the checkpoint.
+  std::deque<Bytes>& entries() { return entries_; }
+
+ private:
+  CheckpointMeta checkpoint_;
+  wire::StoredVote vote_;
+  std::deque<Bytes> entries_;
+  // The log is trimmed only to just before the checkpoint's own entry, so a log that starts later
+  // shows that the checkpoint is older than it was.
+  bool reaches_back_;
+  bool follows_;
+  bool gap_ = false;
 };
 
 }  // namespace tessera::replica

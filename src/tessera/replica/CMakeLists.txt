@@ -1,0 +1,1 @@
+tessera_module(replica USES replies transfers)

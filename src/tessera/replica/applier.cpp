@@ -1,0 +1,197 @@
+#include "tessera/replica/applier.h"
+
+#include "tessera/base/hooks.h"
+
+namespace tessera::replica {
+namespace {
+
+// Enough to keep the apply thread busy. Short batches let the first replies leave early.
+constexpr size_t kMaxBatches = 8;
+constexpr size_t kBatchBytes = 64 * kKiB;
+constexpr uint64_t kMaxUnsyncedBytes = 48 * kMiB;
+// Bounds the replay after a restart when the log fills slowly.
+constexpr Duration kCheckpointPeriod = 10s;
+// Bounds the results that the service holds in memory when requests are tiny.
+constexpr uint64_t kCheckpointRequests = 1'000'000;
+constexpr Duration kPressurePeriod = 50ms;
+
+uint64_t nearly_all(uint64_t budget) { return budget - budget / 16; }
+
+}  // namespace
+
+class Applier::Batch final : public Job {
+ public:
+  explicit Batch(Applier& applier) : applier_(applier) {}
+
+  void add(consensus::EntryPtr entry, bool run_reads) {
+    work_.emplace_back(std::move(entry), run_reads);
+  }
+  bool run(Service& service) override {
+    applied_.reserve(work_.size());
+    for (const auto& [entry, run_reads] : work_) {
+      applied_.push_back(replies::apply_entry(service, entry, run_reads));
+    }
+    return false;
+  }
+  void fetch() override {}
+  void finish() override { applier_.on_applied(std::move(applied_)); }
+
+ private:
+  Applier& applier_;
+  std::vector<std::pair<consensus::EntryPtr, bool>> work_;
+  std::vector<replies::AppliedEntry> applied_;
+};
+
+Applier::Applier(peers::Context& context, const peers::Roster& roster, peers::Post& post,
+                 consensus::RaftLog& log, replies::Duty& duty, Log& disk, Machine& machine,
+                 Snapshots& snapshots, const CheckpointMeta& checkpoint)
+    : context_(context),
+      roster_(roster),
+      post_(post),
+      log_(log),
+      duty_(duty),
+      disk_(disk),
+      machine_(machine),
+      snapshots_(snapshots),
+      dispatched_(checkpoint),
+      applied_(checkpoint.index),
+      checkpointed_(checkpoint.index),
+      checkpoint_began_(context.now),
+      period_began_(context.now) {}
+
+std::optional<Stamp> Applier::state_stamp() const {
+  if (installing_) return std::nullopt;
+  return Stamp{position_of(dispatched_.index, kAfterEntry), dispatched_.time};
+}
+
+bool Applier::log_has_room() const {
+  const LogUsage usage = disk_.usage();
+  const uint64_t budget = context_.settings.log_bytes;
+  // The budget gives way when no checkpoint could free anything.
+  return usage.unsynced_bytes < std::min(kMaxUnsyncedBytes, budget / 4) &&
+         (usage.used_bytes < nearly_all(budget) || checkpointed_ >= context_.commit);
+}
+
+void Applier::dispatch() {
+  // A checkpoint must never reach the disk before the term in which its entries committed.
+  if (installing_ || !log_.vote_synced()) return;
+  while (batches_ < kMaxBatches && dispatched_.index < context_.commit) {
+    auto batch = std::make_unique<Batch>(*this);
+    for (size_t bytes = 0; bytes < kBatchBytes && dispatched_.index < context_.commit;) {
+      const consensus::EntryPtr& entry = log_.at(++dispatched_.index);
+      dispatched_.term = entry->term;
+      dispatched_.time = entry->time;
+      if (entry->membership) dispatched_.membership = *entry->membership;
+      batch->add(entry, entry->live && entry->replier == context_.id);
+      bytes += entry->memory_bytes();
+    }
+    ++batches_;
+    machine_.submit(std::move(batch));
+  }
+}
+
+void Applier::on_applied(std::vector<replies::AppliedEntry> entries) {
+  --batches_;
+  for (replies::AppliedEntry& applied : entries) {
+    applied_ = std::max(applied_, applied.entry->index);
+    context_.counters.requests_applied += applied.requests;
+    for (const wire::BodyRef& body : applied.entry->bodies) {
+      if (body.shape.extra_size > 0) ++context_.counters.payloads_ordered;
+      if (applied.entry->live) period_bytes_ += body.shape.size();
+    }
+    duty_.on_applied(std::move(applied));
+  }
+}
+
+void Applier::measure_pressure() {
+  const Duration elapsed = context_.now - period_began_;
+  if (elapsed < kPressurePeriod) return;
+  const uint64_t bytes_per_s = period_bytes_ * 1000 / (elapsed / 1ms);
+  const uint64_t threshold = context_.settings.thin_above_bytes_per_s;
+  pressure_ = bytes_per_s > (pressure_ ? threshold * 3 / 4 : threshold);
+  post_.set_pressure(pressure_);
+  period_bytes_ = 0;
+  period_began_ = context_.now;
+}
+
+bool Applier::checkpoint_due() const {
+  if (checkpointing_ || installing_ || dispatched_.index <= checkpointed_) return false;
+  const uint64_t used = disk_.usage().used_bytes;
+  const uint64_t budget = context_.settings.log_bytes;
+  return (used >= budget / 2 && used >= used_after_trim_ + budget / 8) ||
+         used >= nearly_all(budget) ||
+         context_.counters.requests_applied >= requests_at_checkpoint_ + kCheckpointRequests ||
+         !waiting_for_checkpoint_.empty() || context_.now >= checkpoint_began_ + kCheckpointPeriod;
+}
+
+void Applier::on_checkpoint(Index index) {
+  checkpointed_ = index;
+  // The checkpoint's own entry stays, so that recovery can tell that the log follows on from it.
+  disk_.trim(index - 1);
+  used_after_trim_ = disk_.usage().used_bytes;
+}
+
+void Applier::when_checkpointed(std::function<void()> durable) {
+  waiting_for_checkpoint_.emplace_back(context_.commit, std::move(durable));
+}
+
+bool Applier::install(Snapshot snapshot, CheckpointMeta meta, std::function<void()> done) {
+  if (checkpointing_ || batches_ > 0) return false;
+  installing_ = true;
+  snapshots_.install(
+      std::move(snapshot), [this, meta = std::move(meta), done = std::move(done)](bool whole) {
+        installing_ = false;
+        context_.observer.note(whole ? "installed a snapshot" : "discarded a damaged snapshot");
+        if (whole) {
+          TESSERA_MARK("snapshot installed");
+          ++context_.counters.snapshots_installed;
+          log_.restart(meta, false);
+          dispatched_ = meta;
+          applied_ = meta.index;
+          on_checkpoint(meta.index);
+        }
+        done();
+      });
+  return true;
+}
+
+// Entries stay back to the checkpoint, so that a snapshot can always be followed by the log.
+void Applier::forget_entries() {
+  const size_t budget = context_.settings.retained_bytes;
+  if (log_.memory_bytes() <= budget) return;
+  Index asked = checkpointed_;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    const wire::Status& peer = roster_[id].status;
+    if (id != context_.id && peer.catching_up && roster_.heard_within(id, 1s) &&
+        (peer.keep_after >= log_.base() || peer.keep_after == Index{})) {
+      asked = std::min(asked, peer.keep_after);
+    }
+  }
+  while (log_.base() < std::min(checkpointed_, applied_) &&
+         log_.memory_bytes() > (log_.base() < asked ? budget : 3 * budget)) {
+    log_.forget_oldest();
+  }
+}
+
+void Applier::poll() {
+  dispatch();
+  if (checkpoint_due()) {
+    checkpointing_ = true;
+    requests_at_checkpoint_ = context_.counters.requests_applied;
+    checkpoint_began_ = context_.now;
+    machine_.checkpoint(encode(dispatched_), [this, index = dispatched_.index] {
+      checkpointing_ = false;
+      ++context_.counters.checkpoints;
+      on_checkpoint(index);
+    });
+  }
+  std::erase_if(waiting_for_checkpoint_, [&](auto& waiter) {
+    if (waiter.first <= checkpointed_) waiter.second();
+    return waiter.first <= checkpointed_;
+  });
+  forget_entries();
+  measure_pressure();
+  post_.set_members_since(dispatched_.membership.since);
+}
+
+}  // namespace tessera::replica

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "tessera/replies/duty.h"
+
+namespace tessera::replica {
+
+// Feeds committed entries to the service, takes checkpoints, and trims the log behind them.
+class Applier {
+ public:
+  Applier(peers::Context& context, const peers::Roster& roster, peers::Post& post,
+          consensus::RaftLog& log, replies::Duty& duty, Log& disk, Machine& machine,
+          Snapshots& snapshots, const CheckpointMeta& checkpoint);
+
+  void poll();
+  // See transfers::CatchUp::Install.
+  bool install(Snapshot snapshot, CheckpointMeta meta, std::function<void()> done);
+  void when_checkpointed(std::function<void()> durable);
+
+  [[nodiscard]] Index applied() const { return applied_; }
+  [[nodiscard]] Index checkpointed() const { return checkpointed_; }
+  [[nodiscard]] const Membership& membership() const { return dispatched_.membership; }
+  // Where a job submitted now will find the service. Empty during an install.
+  [[nodiscard]] std::optional<Stamp> state_stamp() const;
+  // Whether the log should take more entries and payloads.
+  [[nodiscard]] bool log_has_room() const;
+
+ private:
+  class Batch;
+
+  void dispatch();
+  void on_applied(std::vector<replies::AppliedEntry> entries);
+  void measure_pressure();
+  [[nodiscard]] bool checkpoint_due() const;
+  void on_checkpoint(Index index);
+  void forget_entries();
+
+  peers::Context& context_;
+  const peers::Roster& roster_;
+  peers::Post& post_;
+  consensus::RaftLog& log_;
+  replies::Duty& duty_;
+  Log& disk_;
+  Machine& machine_;
+  Snapshots& snapshots_;
+
+  CheckpointMeta dispatched_;  // The state once every submitted batch has run.
+  Index applied_;
+  size_t batches_ = 0;
+  Index checkpointed_;
+  Instant checkpoint_began_;
+  uint64_t requests_at_checkpoint_ = 0;
+  uint64_t used_after_trim_ = 0;
+  bool checkpointing_ = false;
+  bool installing_ = false;
+  std::vector<std::pair<Index, std::function<void()>>> waiting_for_checkpoint_;
+
+  uint64_t period_bytes_ = 0;
+  Instant period_began_;
+  bool pressure_ = false;
+};
+
+}  // namespace tessera::replica

@@ -1,0 +1,60 @@
+#include "tessera/replica/client_door.h"
+
+#include "tessera/base/hooks.h"
+
+namespace tessera::replica {
+
+bool ClientDoor::on_datagram(const Datagram& datagram) {
+  wire::ToReplica message;
+  Reader reader(datagram.message);
+  if (!reader.get(message)) return false;
+  const wire::Origin origin{datagram.from, datagram.key == KeyKind::kOperator};
+
+  if (const auto* piece = std::get_if<wire::BodyPiece>(&message)) {
+    if (!bodies::fits(*piece, reader.rest())) return false;
+    if (!catch_up.far_behind()) intake.on_piece(datagram.run, origin, *piece, reader.rest());
+    if (TESSERA_PLANTED("local_read")) {
+      const auto body = pool.find({{datagram.run, piece->sequence}, piece->digest});
+      replies::BodyAnswers reads_only{.has_reads = true};
+      if (body && body->content.has_core()) courier.deliver(body->ref, body, reads_only);
+    }
+    return true;
+  }
+  if (!reader.done()) return false;
+  if (const auto* probe = std::get_if<wire::Probe>(&message)) {
+    if (probe->sequences.size() > wire::kMaxProbed) return false;
+    on_probe(datagram.run, origin, *probe);
+  } else if (const auto* ask = std::get_if<wire::ParcelAsk>(&message)) {
+    courier.on_parcel_ask(datagram.run, origin, *ask);
+  } else {
+    post.to_client(origin, datagram.run, applier.membership());
+  }
+  return true;
+}
+
+void ClientDoor::on_probe(Run run, const wire::Origin& origin, const wire::Probe& probe) {
+  if (!context.votes() || context.catching_up) return;
+  bool pending = false;
+  for (const uint64_t sequence : probe.sequences) pending |= answer_probe({run, sequence}, origin);
+  if (pending) post.to_client(origin, run, wire::BodiesPending{});
+}
+
+bool ClientDoor::answer_probe(const wire::BodyId& id, const wire::Origin& origin) {
+  const bodies::BodyPtr body = pool.find({id, {}});
+  if (body && body->names > 0) {
+    if (body->index > applier.applied()) return true;
+    if (!duty.on_probe(*body)) post.to_client(origin, id.run, wire::BodyGone{id.sequence});
+    return false;
+  }
+  const bool takes_bodies = context.settings.spread == Spread::kMulticast || context.leads();
+  if ((body && body->queued) || !takes_bodies || !pool.has_room(false)) return true;
+  TESSERA_MARK("probe finds a body missing");
+  wire::BodyMissing missing{id.sequence, {wire::kEverything}};
+  if (body && body->known()) {
+    missing.ranges = body->content.coverage().missing({0, body->ref.shape.size()});
+  }
+  post.to_client(origin, id.run, std::move(missing));
+  return false;
+}
+
+}  // namespace tessera::replica

@@ -1,0 +1,80 @@
+#include "tessera/replica/herald.h"
+
+namespace tessera::replica {
+namespace {
+
+// News that no request waits for rides on the next report, or goes after this.
+constexpr Duration kLazyDelay = 2ms;
+// Urgent news too leaves no more often than this, to bound the datagrams.
+constexpr Duration kMinGap = 100us;
+
+}  // namespace
+
+wire::Status Herald::status() const {
+  const consensus::Follower* follower = from_.node.follower();
+  return {.serial = sent_.serial + 1,
+          .clock = context_.wall_clock,
+          .members_since = context_.membership.since,
+          .leader = context_.leader,
+          .catching_up = context_.catching_up,
+          .draining = context_.draining,
+          .base = from_.log.base(),
+          .received = follower != nullptr ? follower->received() : Index{},
+          .matched = from_.node.acknowledged(),
+          .commit = context_.commit,
+          .replied = from_.duty.replied(from_.applier.applied()),
+          .keep_after = from_.catch_up.keep_after(),
+          .probes_against = from_.duty.probes_against()};
+}
+
+// An entry normally names a body within half a round trip and one entry gap of its arrival.
+Duration Herald::offer_age() const {
+  return from_.repair.round_trip() + context_.settings.entry_gap + 500us;
+}
+
+Instant Herald::offers_due() {
+  if (context_.leads() || context_.leader == kNoReplica || context_.catching_up) return kNever;
+  const Instant oldest = from_.pool.oldest_unordered();
+  if (oldest == kNever) return kNever;
+  // A body that stays unordered is offered less and less often.
+  const Duration gap = std::min((context_.now - oldest) / 2, context_.settings.heartbeat);
+  return std::max(oldest + offer_age(), offered_ + gap);
+}
+
+void Herald::send() {
+  wire::Status next = status();
+  sent_ = next;
+  if (consensus::Follower* follower = from_.node.follower()) {
+    next.resend_from = follower->take_resend_request();
+  }
+  next.logged = from_.keeping.take_news(wire::Status::kMaxLogged);
+  next.wanted = from_.duty.take_wanted(wire::Status::kMaxWanted);
+  if (offers_due() <= context_.now) {
+    offered_ = context_.now;
+    next.offers = from_.pool.unordered_for(offer_age(), wire::Status::kMaxOffers);
+  }
+  post_.to_peers(context_.others(), std::move(next));
+  sent_at_ = context_.now;
+  due_ = context_.now + context_.settings.heartbeat;
+}
+
+void Herald::poll() {
+  const consensus::Follower* follower = from_.node.follower();
+  const auto has_lists = [&] { return from_.keeping.has_news() || from_.duty.has_wanted(); };
+  if (from_.node.acknowledged() != sent_.matched || has_lists() ||
+      (follower != nullptr && follower->wants_resend()) || context_.draining != sent_.draining ||
+      context_.catching_up != sent_.catching_up || context_.leader != sent_.leader) {
+    due_ = std::min(due_, sent_at_ + kMinGap);
+  } else if (from_.duty.take_changed()) {
+    due_ = std::min(due_, context_.now + kLazyDelay);
+  }
+  if (std::min(due_, offers_due()) <= context_.now) {
+    from_.duty.take_changed();
+    do {
+      send();
+    } while (has_lists());
+  }
+  context_.wake_at(std::min(due_, std::max(offers_due(), context_.now + kMinGap)));
+}
+
+}  // namespace tessera::replica

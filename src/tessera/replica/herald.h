@@ -1,0 +1,48 @@
+#pragma once
+
+#include "tessera/replica/applier.h"
+#include "tessera/transfers/catch_up.h"
+
+namespace tessera::replica {
+
+// Writes this replica's status, and sends it to the peers when they need it.
+class Herald {
+ public:
+  struct Sources {
+    const consensus::RaftLog& log;
+    consensus::Node& node;
+    bodies::Pool& pool;
+    const bodies::Repair& repair;
+    replies::Keeping& keeping;
+    replies::Duty& duty;
+    const Applier& applier;
+    const transfers::CatchUp& catch_up;
+  };
+
+  Herald(peers::Context& context, peers::Roster& roster, peers::Post& post, Run run,
+         Sources sources)
+      : context_(context), roster_(roster), post_(post), run_(run), from_(sources) {}
+
+  // Brings this replica's own line in the roster up to date.
+  void tell_self() { roster_.hear(post_.header(), run_, status()); }
+  void poll();
+
+ private:
+  [[nodiscard]] wire::Status status() const;
+  [[nodiscard]] Instant offers_due();
+  [[nodiscard]] Duration offer_age() const;
+  void send();
+
+  peers::Context& context_;
+  peers::Roster& roster_;
+  peers::Post& post_;
+  Run run_;
+  Sources from_;
+
+  wire::Status sent_;
+  Instant sent_at_;
+  Instant due_;
+  Instant offered_;
+};
+
+}  // namespace tessera::replica

@@ -1,0 +1,48 @@
+#include "tessera/replica/recovery.h"
+
+namespace tessera::replica {
+
+Recovery::Recovery(CheckpointMeta checkpoint)
+    : checkpoint_(std::move(checkpoint)),
+      reaches_back_(checkpoint_.index == Index{}),
+      follows_(reaches_back_) {}
+
+bool Recovery::add(RecordKind kind, Index index, ByteView record) {
+  if (kind == RecordKind::kPayload) return true;
+  if (kind == RecordKind::kVote) {
+    const auto vote = decode<wire::StoredVote>(record);
+    vote_ = vote.value_or(vote_);
+    return vote.has_value();
+  }
+  Term term = checkpoint_.term;
+  if (kind == RecordKind::kEntry) {
+    ByteView rest = record;
+    const auto stored = wire::take_stored_entry(rest);
+    if (!stored || !rest.empty() || !stored->entry.valid(checkpoint_.membership.size()))
+      return false;
+    term = stored->entry.term;
+  } else if (kind != RecordKind::kRestart) {
+    return false;
+  }
+
+  if (index <= checkpoint_.index) {
+    entries_.clear();
+    reaches_back_ = true;
+    follows_ = index == checkpoint_.index && term == checkpoint_.term;
+    gap_ = false;
+  } else if (const uint64_t before = lead(index, checkpoint_.index) - 1;
+             kind == RecordKind::kRestart || !reaches_back_ || before > entries_.size()) {
+    gap_ = true;
+  } else {
+    entries_.resize(before);
+    entries_.push_back(copy_of(record));
+  }
+  return true;
+}
+
+bool Recovery::finish() {
+  if (!follows_) entries_.clear();
+  return !gap_;
+}
+
+}  // namespace tessera::replica

@@ -1,0 +1,282 @@
+#include "tessera/replica/replica.h"
+
+#include "tessera/base/check.h"
+#include "tessera/replica/client_door.h"
+#include "tessera/replica/herald.h"
+#include "tessera/replica/sequencer.h"
+#include "tessera/transfers/source.h"
+
+namespace tessera::replica {
+namespace {
+
+// Long enough for clients to hear that this replica is no longer a keeper.
+constexpr Duration kDrainTime = 60ms;
+
+// Returns the recovered vote.
+wire::StoredVote load(consensus::RaftLog& log, Recovery& recovery) {
+  if (!recovery.log_follows_checkpoint()) log.restart(recovery.checkpoint(), true);
+  for (auto& records = recovery.entries(); !records.empty(); records.pop_front()) {
+    ByteView record = records.front();
+    auto stored = wire::take_stored_entry(record);
+    TESSERA_CHECK(stored.has_value());
+    log.load(log.hold(std::move(*stored), log.last() + 1));
+  }
+  return recovery.vote();
+}
+
+}  // namespace
+
+// The parts are listed in the order in which a request meets them.
+struct Replica::Parts {
+  Parts(const Identity& identity, const Settings& settings, Ports ports, Recovery& recovery,
+        Instant now)
+      : context{identity.id,
+                identity.incarnation,
+                identity.address,
+                settings,
+                ports.observer,
+                std::mt19937_64(identity.run.low),
+                {},
+                now},
+        roster(context),
+        post(context, roster, ports.network),
+        pool(context),
+        repair(context, roster, post, pool),
+        intake(context, pool, repair),
+        log(context, pool, ports.log, recovery.checkpoint()),
+        keeping(context, roster, repair, ports.log),
+        node({context, roster, post, log, [this](const auto& entry) { on_named(entry); }},
+             load(log, recovery)),
+        courier(post, ports.machine, [this] { return applier.state_stamp(); }),
+        duty(context, roster, post, keeping, courier),
+        applier(context, roster, post, log, duty, ports.log, ports.machine, ports.snapshots,
+                recovery.checkpoint()),
+        source(context, post, log, ports.snapshots),
+        catch_up(context, roster, post, node, log, ports.snapshots,
+                 std::bind_front(&Applier::install, &applier)),
+        door{context, post, pool, intake, duty, courier, applier, catch_up},
+        herald(context, roster, post, identity.run,
+               {log, node, pool, repair, keeping, duty, applier, catch_up}) {}
+
+  void on_named(const consensus::EntryPtr& entry) {
+    keeping.on_named(entry);
+    for (const bodies::BodyPtr& body : entry->held) intake.on_named(body);
+  }
+
+  // A peer's message, with what came before and after it.
+  struct From : wire::PeerHeader {
+    Run run;
+    ByteView bytes;
+  };
+  [[nodiscard]] bool on_peer_datagram(const Datagram& datagram);
+  bool handle(const From& from, wire::Append& append);
+  bool handle(const From& from, wire::Status& status);
+  bool handle(const From& from, wire::RepairPiece& message);
+  template <class Message>
+  bool handle(const From& from, Message& message);
+
+  void order();
+
+  peers::Context context;
+  peers::Roster roster;
+  peers::Post post;
+  bodies::Pool pool;
+  bodies::Repair repair;
+  bodies::Intake intake;
+  consensus::RaftLog log;
+  replies::Keeping keeping;
+  consensus::Node node;
+  std::optional<Sequencer> sequencer;
+  replies::Courier courier;
+  replies::Duty duty;
+  Applier applier;
+  transfers::Source source;
+  transfers::CatchUp catch_up;
+  ClientDoor door;
+  Herald herald;
+
+  bool silenced = false;
+  Instant drain_ends = kNever;
+};
+
+bool Replica::Parts::handle(const From& from, wire::Append& append) {
+  if (!std::ranges::all_of(append.entries, [&](const wire::Entry& entry) {
+        return entry.valid(context.size()) && entry.term <= from.term;
+      })) {
+    return false;
+  }
+  if (!node.on_append(from, std::move(append))) {
+    silenced = true;
+    context.observer.must_rejoin("the disk holds less than this replica has acknowledged");
+  }
+  return true;
+}
+
+bool Replica::Parts::handle(const From& from, wire::Status& status) {
+  const auto logged = std::exchange(status.logged, {});
+  const auto wanted = std::exchange(status.wanted, {});
+  const auto offers = std::exchange(status.offers, {});
+  const bool newest = roster.hear(from, from.run, status);
+  if (context.membership.votes(from.from, from.incarnation)) {
+    for (const wire::EntryBodies& bodies : logged) keeping.on_logged(from.from, bodies);
+  }
+  for (const auto& [index, term, bodies] : wanted) {
+    if (index > log.base() && log.has(index, term) && !context.catching_up) {
+      keeping.on_wanted(log.at(index), bodies);
+    }
+  }
+  if (consensus::Leader* leader = node.leader(); leader != nullptr && newest) {
+    if (from.term == context.term) leader->on_status(from.from, status);
+    for (const wire::BodyKey& key : offers) intake.on_offer(key);
+  }
+  return true;
+}
+
+bool Replica::Parts::handle(const From& from, wire::RepairPiece& message) {
+  if (!bodies::fits(message.piece, from.bytes)) return false;
+  if (!catch_up.far_behind()) repair.on_piece(from.from, message, from.bytes);
+  return true;
+}
+
+template <class Message>
+bool Replica::Parts::handle(const From& from, Message& message) {
+  if constexpr (std::same_as<Message, wire::VoteAsk>) {
+    node.on_vote_ask(from, message);
+  } else if constexpr (std::same_as<Message, wire::Vote>) {
+    node.on_vote(from, message);
+  } else if constexpr (std::same_as<Message, wire::TakeOver>) {
+    node.on_take_over(from);
+  } else if constexpr (std::same_as<Message, wire::RepairAsk>) {
+    bodies::serve_repair(context, post, pool, from.from, message);
+  } else if constexpr (std::same_as<Message, wire::RepairLack>) {
+    repair.on_lack(from.from, message);
+  } else if constexpr (std::same_as<Message, wire::ChunkAsk>) {
+    source.on_ask(from.from, message);
+  } else if constexpr (std::same_as<Message, wire::ChunkPiece>) {
+    catch_up.slots().on_piece(from.from, from.run, message, from.bytes);
+  } else {
+    catch_up.slots().on_refusal(from.from, message);
+  }
+  return true;
+}
+
+bool Replica::Parts::on_peer_datagram(const Datagram& datagram) {
+  wire::PeerHeader header;
+  wire::PeerMessage message;
+  Reader reader(datagram.message);
+  if (!reader.get(header, message) || !contains(context.others(), header.from)) return false;
+  node.observe_term(header.term);
+  const From from{header, datagram.run, reader.rest()};
+  return std::visit([&](auto& held) { return handle(from, held); }, message);
+}
+
+void Replica::Parts::order() {
+  consensus::Leader* leader = node.leader();
+  if (leader == nullptr) {
+    sequencer.reset();
+    consensus::Follower* follower = node.follower();
+    if (follower != nullptr && applier.log_has_room()) follower->append_ready();
+    return;
+  }
+  if (!sequencer || sequencer->term() != context.term)
+    sequencer.emplace(context, roster, post, pool);
+  sequencer->poll(*leader, [this] { return applier.log_has_room(); });
+}
+
+Replica::Replica(const Identity& identity, const Settings& settings, Ports ports, Recovery recovery,
+                 Instant now)
+    : parts_(std::make_unique<Parts>(identity, settings, ports, recovery, now)) {}
+
+Replica::~Replica() = default;
+
+void Replica::set_time(Instant now, UnixMs wall_clock) {
+  parts_->context.now = now;
+  parts_->context.wall_clock = wall_clock;
+}
+
+void Replica::on_datagram(const Datagram& datagram) {
+  Parts& parts = *parts_;
+  if (parts.silenced) return;
+  const bool from_client = datagram.key == KeyKind::kSale || datagram.key == KeyKind::kOperator;
+  const bool understood =
+      from_client ? parts.door.on_datagram(datagram)
+                  : datagram.key == KeyKind::kReplica && parts.on_peer_datagram(datagram);
+  if (!understood) ++parts.context.counters.malformed;
+}
+
+void Replica::on_synced(WriteId write) {
+  parts_->log.on_synced(write);
+  parts_->keeping.on_synced(write);
+}
+
+Instant Replica::poll() {
+  Parts& parts = *parts_;
+  if (parts.silenced) return kNever;
+  parts.context.next_turn = kNever;
+  parts.herald.tell_self();
+  parts.roster.poll();
+  parts.order();
+  parts.node.advance_commit();
+  parts.node.poll();
+  parts.catch_up.poll(parts.applier.log_has_room());
+  parts.applier.poll();
+  parts.duty.poll();
+  parts.keeping.poll(parts.applier.log_has_room());
+  parts.repair.poll();
+  parts.pool.poll();
+  parts.intake.poll();
+  parts.source.poll();
+  parts.herald.poll();
+  return parts.context.next_turn;
+}
+
+bool Replica::hand_over(ReplicaId to) {
+  return parts_->node.leader() != nullptr && parts_->node.leader()->hand_over(to);
+}
+
+bool Replica::replace(ReplicaId id, Address address) {
+  return parts_->node.leader() != nullptr && parts_->node.leader()->replace(id, address);
+}
+
+void Replica::drain() {
+  parts_->context.draining = true;
+  parts_->drain_ends = std::min(parts_->drain_ends, parts_->context.now + kDrainTime);
+}
+
+bool Replica::drained() const {
+  return parts_->context.now >= parts_->drain_ends && !leads() && parts_->duty.owed() == 0 &&
+         parts_->context.leader != kNoReplica;
+}
+
+void Replica::checkpoint(std::function<void()> durable) {
+  parts_->applier.when_checkpointed(std::move(durable));
+}
+
+bool Replica::leads() const { return parts_->context.leads(); }
+
+Report Replica::report() const {
+  const Parts& parts = *parts_;
+  const peers::Context& context = parts.context;
+  const bool led = context.leader != kNoReplica;
+  const Index commit = led ? parts.roster[context.leader].status.commit : Index{};
+  return {.role = parts.node.role(),
+          .term = context.term,
+          .leader = context.leader,
+          .ready = led && context.votes() && !context.catching_up && !context.draining &&
+                   parts.log.term_at(context.commit) == context.term &&
+                   lead(commit, parts.applier.applied()) <= context.settings.catch_up_entries,
+          .catching_up = context.catching_up,
+          .first = parts.log.base() + 1,
+          .last = parts.log.last(),
+          .synced = parts.log.synced(),
+          .commit = context.commit,
+          .applied = parts.applier.applied(),
+          .checkpoint = parts.applier.checkpointed(),
+          .membership = context.membership,
+          .pool_bytes = parts.pool.unordered_bytes(),
+          .replies_owed = parts.duty.owed(),
+          .slot_sources = parts.catch_up.slots().sources(),
+          .counters = context.counters};
+}
+
+}  // namespace tessera::replica

@@ -1,0 +1,55 @@
+#include "tessera/replica/sequencer.h"
+
+#include "tessera/base/hooks.h"
+#include "tessera/bodies/repair.h"
+
+namespace tessera::replica {
+namespace {
+
+// An entry takes no further body past this, which bounds its log record.
+constexpr size_t kEntryBytes = kMiB;
+constexpr Duration kHearingPeriod = 400ms;
+constexpr size_t kBodiesToJudgeHearing = 8;
+
+}  // namespace
+
+void Sequencer::cut_entry(consensus::Leader& leader, ReplicaId replier) {
+  wire::Entry entry{.replier = replier};
+  const size_t most = consensus::bodies_per_entry(post_);
+  for (size_t bytes = 0; entry.bodies.size() < most && bytes < kEntryBytes;) {
+    const bodies::BodyPtr body = pool_.take_to_order();
+    if (!body) break;
+    entry.bodies.push_back(body->ref);
+    bytes += body->ref.shape.size();
+    ++ordered_;
+    if (!body->from_client) ++second_hand_;
+    if (context_.settings.spread == Spread::kLeader) {
+      bodies::forward_body(post_, *body, context_.others());
+    }
+  }
+  const size_t count = entry.bodies.size();
+  repliers_.assign(replier, leader.propose(std::move(entry)), count);
+}
+
+void Sequencer::check_hearing(consensus::Leader& leader) {
+  if (context_.now < period_began_ + kHearingPeriod || ordered_ < kBodiesToJudgeHearing) return;
+  if (4 * second_hand_ > 3 * ordered_ && leader.hand_over(kNoReplica)) {
+    TESSERA_MARK("leader is deaf to clients");
+    context_.observer.note("handing over leadership: clients are not heard");
+  }
+  period_began_ = context_.now;
+  ordered_ = second_hand_ = 0;
+}
+
+void Sequencer::poll(consensus::Leader& leader, const std::function<bool()>& room) {
+  check_hearing(leader);
+  if (!leader.takes_entries() || !pool_.next_to_order() || !context_.due(next_cut_)) return;
+  while (pool_.next_to_order() && room()) {
+    const ReplicaId replier = repliers_.choose();
+    if (replier == kNoReplica) return TESSERA_MARK("all reply queues full");
+    cut_entry(leader, replier);
+    next_cut_ = context_.now + context_.settings.entry_gap;
+  }
+}
+
+}  // namespace tessera::replica

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "tessera/bodies/pool.h"
+#include "tessera/consensus/leader.h"
+#include "tessera/replies/replier_choice.h"
+
+namespace tessera::replica {
+
+// For one term of leadership: turns pooled bodies into entries.
+class Sequencer {
+ public:
+  Sequencer(peers::Context& context, const peers::Roster& roster, peers::Post& post,
+            bodies::Pool& pool)
+      : context_(context),
+        post_(post),
+        pool_(pool),
+        repliers_(context, roster),
+        term_(context.term),
+        period_began_(context.now) {}
+
+  [[nodiscard]] Term term() const { return term_; }
+  // `room` says whether the log can take another entry.
+  void poll(consensus::Leader& leader, const std::function<bool()>& room);
+
+ private:
+  void cut_entry(consensus::Leader& leader, ReplicaId replier);
+  void check_hearing(consensus::Leader& leader);
+
+  peers::Context& context_;
+  peers::Post& post_;
+  bodies::Pool& pool_;
+  replies::ReplierChoice repliers_;
+  Term term_;
+  Instant next_cut_;
+
+  // The bodies ordered in this period, and those of them that came only through followers.
+  Instant period_began_;
+  size_t ordered_ = 0;
+  size_t second_hand_ = 0;
+};
+
+}  // namespace tessera::replica
