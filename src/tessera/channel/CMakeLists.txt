@@ -1,0 +1,1 @@
+tessera_module(channel USES ports LIBS absl::btree)

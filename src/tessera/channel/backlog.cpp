@@ -1,0 +1,78 @@
+#include "tessera/channel/backlog.h"
+
+#include <algorithm>
+
+namespace tessera::channel {
+namespace {
+
+// Ordinary calls are shed past this. Urgent ones get twice as much.
+constexpr size_t kMaxBytes = 64 * kMiB;
+// While the group answers, a queue this old means that it is past capacity.
+constexpr Duration kShedAge = 200ms;
+constexpr Duration kOutage = 100ms;
+
+}  // namespace
+
+bool Backlog::should_shed(const OpenCall& call, Instant now) const {
+  if (bytes_ > (call.urgent ? 2 : 1) * kMaxBytes) return true;
+  if (call.urgent || ordinary_.empty() || answered_ < now - kOutage) return false;
+  return now - ordinary_.front().queued > kShedAge + (now < outage_forgotten_ ? outage_ : 0us);
+}
+
+void Backlog::push(OpenCall call, Instant now) {
+  call.queued = now;
+  if (should_shed(call, now)) return shed_.push_back(std::move(call));
+  bytes_ += call.bytes();
+  (call.urgent ? urgent_ : ordinary_).push_back(std::move(call));
+}
+
+void Backlog::put_back(OpenCall call) {
+  bytes_ += call.bytes();
+  urgent_.push_front(std::move(call));
+}
+
+const OpenCall* Backlog::front() const {
+  const auto& queue = urgent_.empty() ? ordinary_ : urgent_;
+  return queue.empty() ? nullptr : &queue.front();
+}
+
+OpenCall Backlog::pop() {
+  auto& queue = urgent_.empty() ? ordinary_ : urgent_;
+  OpenCall call = std::move(queue.front());
+  queue.pop_front();
+  bytes_ -= call.bytes();
+  return call;
+}
+
+void Backlog::on_answer(Duration silence, Instant now) {
+  answered_ = now;
+  if (silence < kOutage) return;
+  outage_ = silence + (now < outage_forgotten_ ? outage_ : 0us);
+  outage_forgotten_ = now + std::min<Duration>(8 * silence, 5s);
+}
+
+bool Backlog::end_shed() {
+  if (shed_.empty()) return false;
+  for (OpenCall& call : std::exchange(shed_, {})) call.end(Ending::kShed);
+  return true;
+}
+
+Instant Backlog::end_due(Instant now, Ending ending) {
+  std::vector<OpenCall> due;
+  Instant earliest = kNever;
+  for (auto* queue : {&urgent_, &ordinary_}) {
+    std::erase_if(*queue, [&](OpenCall& call) {
+      if (call.deadline > now) {
+        earliest = std::min(earliest, call.deadline);
+        return false;
+      }
+      bytes_ -= call.bytes();
+      due.push_back(std::move(call));
+      return true;
+    });
+  }
+  for (OpenCall& call : due) call.end(ending);
+  return earliest;
+}
+
+}  // namespace tessera::channel

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+#include <utility>
+
+#include "tessera/channel/call.h"
+
+namespace tessera::channel {
+
+struct OpenCall : Call {
+  Instant queued;
+  bool sent = false;
+
+  [[nodiscard]] bool open() const { return static_cast<bool>(done); }
+  [[nodiscard]] size_t bytes() const { return command.size() + payload.size() + kOverheadBytes; }
+  void end(Ending ending, Stamp stamp = {}, ByteView result = {}) {
+    std::exchange(done, nullptr)({ending, sent, stamp, result});
+  }
+
+  static constexpr size_t kOverheadBytes = 24;
+};
+
+// The calls that wait for room in the window, urgent ones first. Past capacity it sheds new calls
+// at once. It doesn't take a failover for overload.
+class Backlog {
+ public:
+  void push(OpenCall call, Instant now);
+  // For a call whose body will get no answer. It goes first.
+  void put_back(OpenCall call);
+  // Null when empty.
+  [[nodiscard]] const OpenCall* front() const;
+  OpenCall pop();
+  [[nodiscard]] size_t bytes() const { return bytes_; }
+  [[nodiscard]] size_t size() const { return urgent_.size() + ordinary_.size(); }
+
+  // The group has answered, after leaving this channel waiting for `silence`.
+  void on_answer(Duration silence, Instant now);
+  // Ends the calls that were shed. Returns whether there were any.
+  bool end_shed();
+  // Ends the calls that are due by `now` with `ending`, and returns the earliest deadline left.
+  Instant end_due(Instant now, Ending ending);
+
+ private:
+  [[nodiscard]] bool should_shed(const OpenCall& call, Instant now) const;
+
+  std::deque<OpenCall> urgent_;
+  std::deque<OpenCall> ordinary_;
+  std::vector<OpenCall> shed_;
+  size_t bytes_ = 0;
+
+  Instant answered_ = Instant::min();
+  // After an outage the queue may be as old as the outage was long, while it drains.
+  Duration outage_{};
+  Instant outage_forgotten_ = Instant::min();
+};
+
+}  // namespace tessera::channel

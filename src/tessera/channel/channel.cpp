@@ -1,0 +1,291 @@
+#include "tessera/channel/channel.h"
+
+#include <map>
+#include <random>
+
+#include "tessera/base/hooks.h"
+#include "tessera/channel/flight.h"
+#include "tessera/channel/route.h"
+#include "tessera/channel/window.h"
+
+namespace tessera::channel {
+namespace {
+
+// One large datagram, or one segmented send of small ones.
+constexpr size_t kBodyBytes = 56 * kKiB;
+constexpr Duration kLongestBatchGap = 5ms;
+// Longer than a standby's delay, so that a dead replier costs the client nothing.
+constexpr Duration kFirstNudge = 35ms;
+constexpr Duration kLongestNudgeGap = 200ms;
+constexpr int kMaxIdleParcelAsks = 3;
+constexpr Duration kDeadlineGrain = 5ms;
+// The retry budget: a tenth of the bytes first sent, plus a trickle, saved up to a limit.
+constexpr int64_t kRetryBytesPerMicrosecond = 16;
+constexpr int64_t kMaxRetryBytes = 8 * kMiB;
+
+}  // namespace
+
+struct Channel::Parts {
+  using Flights = std::map<uint64_t, Flight>;
+
+  Parts(const Identity& identity, const Settings& given, std::vector<Address> replicas,
+        Network& network)
+      : run(identity.run),
+        settings(given),
+        random(identity.run.low),
+        builder(identity.client),
+        route(identity, settings, std::move(replicas), network, traffic) {}
+
+  void send_body(Instant now);
+  Instant send_bodies(Instant now);
+  void on_news(ReplicaId from, const wire::ClientNews& news, ByteView bytes, Instant now);
+  void on_parcel(ReplicaId from, const wire::ParcelPiece& piece, ByteView bytes, Instant now);
+  void on_missing(ReplicaId from, const wire::BodyMissing& missing, Instant now);
+  // Puts the calls that are still open back in the backlog.
+  Flights::iterator retire(Flights::iterator flight);
+  void count_resent(Flight& flight);
+  void book_nudge(Flight& flight, Instant now);
+  bool ask_for_parcels(uint64_t sequence, Flight& flight);
+  void nudge(Instant now);
+  void end_due(Instant now, Ending ending);
+
+  Run run;
+  Settings settings;
+  std::minstd_rand random;
+  Traffic traffic;
+  Backlog backlog;
+  Window window;
+  wire::BodyBuilder builder;
+  Route route;
+
+  Flights flights;
+  size_t flight_bytes = 0;
+  uint64_t last_sequence = 0;
+  Instant last_sent;
+  Instant waiting_since;  // The last answer, or the send that ended an idle time.
+  Instant next_nudge = kNever;
+  Instant next_deadline = kNever;
+  int64_t retry_bytes = kMaxRetryBytes;
+  Instant retry_topped_up;
+};
+
+void Channel::Parts::send_body(Instant now) {
+  if (flights.empty()) waiting_since = now;
+  Flight& flight = flights.emplace_hint(flights.end(), ++last_sequence, Flight{})->second;
+  bool urgent = false;
+  bool again = false;
+  for (const OpenCall* next = backlog.front();
+       next != nullptr && flight.calls.size() < kMaxRequestsPerBody &&
+       (flight.calls.empty() || flight.window_bytes + next->bytes() <= kBodyBytes);
+       next = backlog.front()) {
+    if (flight.calls.empty()) flight.calls.reserve(std::min(backlog.size(), size_t{64}));
+    OpenCall& call = flight.calls.emplace_back(backlog.pop());
+    builder.add(call.kind, call.scope, call.id, call.command, call.payload);
+    flight.window_bytes += call.bytes();
+    urgent |= call.urgent;
+    again |= std::exchange(call.sent, true);
+  }
+  wire::BuiltBody built = builder.finish();
+  flight.body = std::move(built.bytes);
+  const auto extra_size = static_cast<uint32_t>(flight.body.size() - built.core_size);
+  const ReplicaSet keepers = again || extra_size == 0
+                                 ? route.everyone()
+                                 : route.keepers(last_sequence, window.pressed(now));
+  flight.piece = {last_sequence,
+                  built.digest,
+                  built.core_size,
+                  extra_size,
+                  0,
+                  keepers,
+                  urgent ? wire::BodyPiece::kUrgent : uint16_t{0}};
+  route.multicast(flight.piece, flight.body);
+
+  flight.open_calls = flight.calls.size();
+  flight.sent = last_sent = now;
+  book_nudge(flight, now);
+  flight_bytes += flight.window_bytes;
+  retry_bytes += static_cast<int64_t>(flight.body.size() / 10);
+  ++traffic.bodies;
+  if (keepers != route.everyone()) ++traffic.bodies_thinned;
+}
+
+// A lone request leaves at once. Behind others it waits a share of the round trip, so batches grow
+// with the load.
+Instant Channel::Parts::send_bodies(Instant now) {
+  while (backlog.front() != nullptr) {
+    if (flight_bytes >= window.bytes()) {
+      window.on_blocked();
+      break;
+    }
+    const Duration gap = std::min<Duration>(
+        window.round_trip() * settings.batch_percent_of_round_trip / 100, kLongestBatchGap);
+    if (!flights.empty() && backlog.bytes() < kBodyBytes && now < last_sent + gap) {
+      return last_sent + gap;
+    }
+    send_body(now);
+  }
+  return kNever;
+}
+
+void Channel::Parts::count_resent(Flight& flight) {
+  if (!std::exchange(flight.resent, true)) ++traffic.bodies_resent;
+}
+
+Channel::Parts::Flights::iterator Channel::Parts::retire(Flights::iterator flight) {
+  if (flight->second.open_calls > 0) {
+    TESSERA_MARK("requests packed again");
+    count_resent(flight->second);
+    for (OpenCall& call : flight->second.calls) {
+      if (call.open()) backlog.put_back(std::move(call));
+    }
+  }
+  flight_bytes -= flight->second.window_bytes;
+  return flights.erase(flight);
+}
+
+void Channel::Parts::on_parcel(ReplicaId from, const wire::ParcelPiece& piece, ByteView bytes,
+                               Instant now) {
+  const auto found = flights.find(piece.sequence);
+  if (found == flights.end()) return;
+  Flight& flight = found->second;
+  if (!flight.answered_in_part && flight.parcels.empty()) window.on_answer(now - flight.sent, now);
+  backlog.on_answer(now - std::exchange(waiting_since, now), now);
+  const Flight::Parcel* unfinished = flight.take(from, piece, bytes);
+  if (flight.open_calls == 0) {
+    retire(found);
+    return;
+  }
+  if (unfinished != nullptr && piece.last) {
+    route.send_extra(from,
+                     wire::ParcelAsk{piece.sequence, piece.digest, unfinished->assembly.missing()});
+  }
+  book_nudge(flight, now);
+}
+
+void Channel::Parts::on_missing(ReplicaId from, const wire::BodyMissing& missing, Instant now) {
+  const auto found = flights.find(missing.sequence);
+  const Duration elapsed = std::min<Duration>(now - std::exchange(retry_topped_up, now), 1s);
+  retry_bytes = std::min(retry_bytes + elapsed.count() * kRetryBytesPerMicrosecond, kMaxRetryBytes);
+  if (found == flights.end() || retry_bytes <= 0) return;
+  Flight& flight = found->second;
+  count_resent(flight);
+  retry_bytes -=
+      static_cast<int64_t>(route.resend(from, flight.piece, flight.body, missing.ranges));
+}
+
+void Channel::Parts::on_news(ReplicaId from, const wire::ClientNews& news, ByteView bytes,
+                             Instant now) {
+  if (const auto* piece = std::get_if<wire::ParcelPiece>(&news)) {
+    on_parcel(from, *piece, bytes, now);
+  } else if (const auto* missing = std::get_if<wire::BodyMissing>(&news)) {
+    on_missing(from, *missing, now);
+  } else if (const auto* gone = std::get_if<wire::BodyGone>(&news)) {
+    if (const auto flight = flights.find(gone->sequence); flight != flights.end()) retire(flight);
+  } else if (const auto* membership = std::get_if<Membership>(&news)) {
+    route.on_members(*membership);
+  }
+}
+
+void Channel::Parts::book_nudge(Flight& flight, Instant now) {
+  const Duration gap =
+      std::min((kFirstNudge + 2 * window.round_trip()) * (2 + std::min(flight.nudges, 16)) / 2,
+               kLongestNudgeGap);
+  flight.nudge_due = now + gap + Duration(random() % (gap.count() / 4));
+  next_nudge = std::min(next_nudge, flight.nudge_due);
+}
+
+// Returns whether any parcel is still worth waiting for.
+bool Channel::Parts::ask_for_parcels(uint64_t sequence, Flight& flight) {
+  std::erase_if(flight.parcels,
+                [](Flight::Parcel& parcel) { return ++parcel.idle_asks > kMaxIdleParcelAsks; });
+  for (const Flight::Parcel& parcel : flight.parcels) {
+    route.send_extra(parcel.from,
+                     wire::ParcelAsk{sequence, parcel.digest, parcel.assembly.missing()});
+  }
+  return !flight.parcels.empty();
+}
+
+// Chases the bodies whose answers are late. Those nearly due ride along, to share a probe.
+void Channel::Parts::nudge(Instant now) {
+  next_nudge = kNever;
+  wire::Probe probe;
+  const auto send_probe = [&] {
+    ++traffic.probes;
+    route.send_extra(route.next_to_probe(), std::exchange(probe, {}));
+  };
+  const bool any_due = std::ranges::any_of(
+      flights, [&](const auto& entry) { return entry.second.nudge_due <= now; });
+  for (auto it = flights.begin(); it != flights.end();) {
+    auto& [sequence, flight] = *it;
+    if (!any_due || flight.nudge_due > now + kFirstNudge / 4) {
+      next_nudge = std::min(next_nudge, flight.nudge_due);
+    } else if (ask_for_parcels(sequence, flight)) {
+      book_nudge(flight, now);
+    } else if (flight.answered_in_part) {
+      it = retire(it);
+      continue;
+    } else {
+      ++flight.nudges;
+      book_nudge(flight, now);
+      probe.sequences.push_back(sequence);
+      if (probe.sequences.size() == wire::kMaxProbed) send_probe();
+    }
+    ++it;
+  }
+  if (!probe.sequences.empty()) send_probe();
+}
+
+void Channel::Parts::end_due(Instant now, Ending ending) {
+  // The callbacks may submit, which lowers next_deadline.
+  next_deadline = kNever;
+  Instant earliest = backlog.end_due(now, ending);
+  for (auto it = flights.begin(); it != flights.end();) {
+    earliest = std::min(earliest, it->second.end_due(now, ending));
+    it = it->second.open_calls == 0 ? retire(it) : std::next(it);
+  }
+  if (earliest != kNever) {
+    next_deadline = std::min(next_deadline, std::max(earliest, now + kDeadlineGrain));
+  }
+}
+
+Channel::Channel(const Identity& identity, const Settings& settings, std::vector<Address> replicas,
+                 Network& network)
+    : parts_(std::make_unique<Parts>(identity, settings, std::move(replicas), network)) {}
+
+Channel::~Channel() = default;
+
+void Channel::submit(Call call, Instant now) {
+  parts_->next_deadline = std::min(parts_->next_deadline, call.deadline);
+  parts_->backlog.push({std::move(call)}, now);
+}
+
+void Channel::on_datagram(const Datagram& datagram, Instant now) {
+  wire::ToClient message;
+  Reader reader(datagram.message);
+  const bool reply = datagram.key == KeyKind::kSaleReply || datagram.key == KeyKind::kOperatorReply;
+  if (!reply || !reader.get(message) || message.run != parts_->run ||
+      !parts_->route.hear(message.feedback, now)) {
+    return;
+  }
+  parts_->on_news(message.feedback.from, message.news, reader.rest(), now);
+}
+
+Instant Channel::poll(Instant now) {
+  Parts& parts = *parts_;
+  if (now >= parts.next_deadline) parts.end_due(now, Ending::kTimedOut);
+  if (now >= parts.next_nudge) parts.nudge(now);
+  // A callback may have been shed in turn.
+  const Instant shed_again = parts.backlog.end_shed() ? now + 1ms : kNever;
+  const Instant next_body = parts.send_bodies(now);
+  if (parts.flights.empty()) return shed_again;
+  return std::min({shed_again, next_body, parts.next_nudge, parts.next_deadline});
+}
+
+void Channel::close() {
+  parts_->backlog.end_shed();
+  parts_->end_due(kNever, Ending::kClosed);
+}
+
+const Traffic& Channel::traffic() const { return parts_->traffic; }
+
+}  // namespace tessera::channel

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "tessera/channel/backlog.h"
+#include "tessera/wire/client_messages.h"
+
+namespace tessera::channel {
+
+// A body that has been sent and not fully answered.
+struct Flight {
+  // A parcel of which pieces are still missing.
+  struct Parcel {
+    Digest digest;
+    ReplicaId from = 0;
+    wire::Assembly assembly;
+    int idle_asks = 0;
+  };
+
+  wire::BodyPiece piece;
+  Bytes body;
+  std::vector<OpenCall> calls;
+  size_t open_calls = 0;
+  size_t window_bytes = 0;
+
+  Instant sent;
+  Instant nudge_due;
+  int nudges = 0;
+  bool answered_in_part = false;
+  bool resent = false;
+  std::vector<Parcel> parcels;
+
+  // Takes a piece of a parcel, and ends the calls that a whole one answers. Returns the parcel if
+  // it is still incomplete.
+  Parcel* take(ReplicaId from, const wire::ParcelPiece& parcel, ByteView bytes);
+  // Ends the calls that are due by `now`, and returns the earliest deadline left.
+  Instant end_due(Instant now, Ending ending);
+
+ private:
+  void answer(ByteView parcel);
+};
+
+}  // namespace tessera::channel

@@ -1,0 +1,109 @@
+#include "tessera/channel/route.h"
+
+#include <bit>
+
+namespace tessera::channel {
+namespace {
+
+// One request's share of a large body. More would overrun the replica's socket.
+constexpr size_t kResendBytes = 128 * kKiB;
+
+}  // namespace
+
+Route::Route(const Identity& identity, const Settings& settings, std::vector<Address> replicas,
+             Network& network, Traffic& traffic)
+    : identity_(identity),
+      settings_(settings),
+      replicas_(std::move(replicas)),
+      network_(network),
+      traffic_(traffic),
+      probe_turn_(identity.run.high % kMaxReplicas) {}
+
+bool Route::hear(const wire::Feedback& feedback, Instant now) {
+  if (feedback.from >= replicas_.size()) return false;
+  feedback_ = feedback;
+  if (feedback.members_since > members_since_ && members_asked_ < now - 100ms) {
+    members_asked_ = now;
+    // The sender may be the very replica that moved, so all are asked.
+    send(everyone(), wire::MembersAsk{}, {});
+  }
+  return true;
+}
+
+void Route::on_members(const Membership& membership) {
+  if (membership.since <= members_since_ || membership.size() != replicas_.size()) return;
+  members_since_ = membership.since;
+  std::ranges::transform(membership.members, replicas_.begin(), &Member::address);
+}
+
+ReplicaSet Route::keepers(uint64_t sequence, bool pressed) const {
+  const bool thin = settings_.copies == Copies::kMajority ||
+                    (settings_.copies == Copies::kAuto && (pressed || feedback_.pressure));
+  const ReplicaSet healthy = feedback_.healthy & everyone();
+  const size_t quorum = replicas_.size() / 2 + 1;
+  if (!thin || settings_.spread == Spread::kLeader) return everyone();
+  if (static_cast<size_t>(std::popcount(healthy)) < quorum) return everyone();
+  return wire::rotating_keepers({identity_.run, sequence}, healthy, quorum);
+}
+
+ReplicaId Route::next_to_probe() {
+  const auto id = static_cast<ReplicaId>(++probe_turn_ % replicas_.size());
+  // Every other round skips nobody, in case what was last heard is out of date.
+  const bool choosy = probe_turn_ / replicas_.size() % 2 == 0;
+  return choosy && !contains(feedback_.healthy, id) ? next_to_probe() : id;
+}
+
+size_t Route::room() const {
+  return settings_.max_datagram_bytes - kSealBytes - 1 - sizeof(wire::BodyPiece);
+}
+
+size_t Route::send(ReplicaSet to, const wire::ToReplica& message, ByteView bytes) {
+  absl::InlinedVector<Address, kMaxReplicas> addresses;
+  for (size_t id = 0; id < replicas_.size(); ++id) {
+    if (contains(to, id)) addresses.push_back(replicas_[id]);
+  }
+  if (addresses.empty()) return 0;
+  head_.clear();
+  Writer(head_).put(message);
+  network_.send(addresses, identity_.key, head_, bytes);
+  const size_t sent = addresses.size() * (kSealBytes + head_.size() + bytes.size());
+  traffic_.bytes += sent;
+  return sent;
+}
+
+void Route::multicast(wire::BodyPiece piece, ByteView body) {
+  const bool via_leader =
+      settings_.spread == Spread::kLeader && feedback_.leader < replicas_.size();
+  const ReplicaSet keepers = via_leader ? only(feedback_.leader) : piece.shape().keepers;
+  const ReplicaSet others = via_leader ? 0 : everyone() & ~keepers;
+  wire::for_each_piece(
+      {{0, piece.shape().size()}}, room(), kMaxBodyBytes, [&](wire::Range range, bool /*last*/) {
+        piece.offset = range.begin;
+        const bool all_core = range.end <= piece.core_size;
+        send(all_core ? keepers | others : keepers, piece, wire::slice(body, range));
+        if (!all_core && range.begin < piece.core_size) {
+          send(others, piece, wire::slice(body, {range.begin, piece.core_size}));
+        }
+      });
+}
+
+size_t Route::resend(ReplicaId to, wire::BodyPiece piece, ByteView body,
+                     const wire::Ranges& ranges) {
+  const bool core_only =
+      ranges == wire::Ranges{wire::kEverything} && !contains(piece.shape().keepers, to);
+  piece.flags |= wire::BodyPiece::kResent;
+  size_t sent = 0;
+  wire::for_each_piece(wire::clip(ranges, core_only ? piece.core_size : body.size()), room(),
+                       kResendBytes, [&](wire::Range range, bool /*last*/) {
+                         piece.offset = range.begin;
+                         sent += send(only(to), piece, wire::slice(body, range));
+                       });
+  traffic_.extra_bytes += sent;
+  return sent;
+}
+
+void Route::send_extra(ReplicaId to, const wire::ToReplica& message) {
+  traffic_.extra_bytes += send(only(to), message, {});
+}
+
+}  // namespace tessera::channel

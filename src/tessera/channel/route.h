@@ -1,0 +1,47 @@
+#pragma once
+
+#include "tessera/channel/channel.h"
+#include "tessera/wire/client_messages.h"
+
+namespace tessera::channel {
+
+// Where the group's replicas are, how they are doing, and how to get bytes to them.
+class Route {
+ public:
+  Route(const Identity& identity, const Settings& settings, std::vector<Address> replicas,
+        Network& network, Traffic& traffic);
+
+  // False if it names no replica of this group.
+  [[nodiscard]] bool hear(const wire::Feedback& feedback, Instant now);
+  void on_members(const Membership& membership);
+
+  // Who should log this body's extra.
+  [[nodiscard]] ReplicaSet keepers(uint64_t sequence, bool pressed) const;
+  // A different replica each time, healthy ones more often.
+  ReplicaId next_to_probe();
+  [[nodiscard]] ReplicaSet everyone() const { return first_replicas(replicas_.size()); }
+
+  // Sends the core to everyone and the extra to its keepers, sealing each datagram once.
+  void multicast(wire::BodyPiece piece, ByteView body);
+  // Returns the bytes sent.
+  size_t resend(ReplicaId to, wire::BodyPiece piece, ByteView body, const wire::Ranges& ranges);
+  void send_extra(ReplicaId to, const wire::ToReplica& message);
+
+ private:
+  size_t send(ReplicaSet to, const wire::ToReplica& message, ByteView bytes);
+  [[nodiscard]] size_t room() const;
+
+  Identity identity_;
+  const Settings& settings_;
+  std::vector<Address> replicas_;
+  Network& network_;
+  Traffic& traffic_;
+  Bytes head_;
+
+  wire::Feedback feedback_;
+  Index members_since_{};
+  Instant members_asked_ = Instant::min();
+  uint64_t probe_turn_;
+};
+
+}  // namespace tessera::channel

@@ -1,0 +1,49 @@
+#include "tessera/channel/window.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tessera::channel {
+namespace {
+
+constexpr size_t kMinBytes = 32 * kKiB;
+constexpr size_t kMaxBytes = 16 * kMiB;
+// Queueing that shrinks the window. Above the p99 target, so it acts only past capacity.
+constexpr Duration kCongested = 25ms;
+// Queueing that, for some rounds running, asks for fewer copies.
+constexpr Duration kPressed = 4ms;
+constexpr int kPressedRounds = 3;
+constexpr Duration kPressureLasts = 30s;
+constexpr Duration kEpoch = 30s;
+// One failover or one lost reply must not stretch the batching for long.
+constexpr Duration kLongestSample = 100ms;
+
+}  // namespace
+
+void Window::on_answer(Duration wait, Instant now) {
+  const Duration sample = std::min(wait, kLongestSample);
+  round_trip_ += round_trip_ == 0us ? sample : (sample - round_trip_) / 8;
+  quickest_ = std::min(quickest_, wait);
+  if (now >= epoch_ends_) {
+    base_ = std::exchange(next_base_, Duration::max());
+    epoch_ends_ = now + kEpoch;
+  }
+  base_ = std::min(base_, wait);
+  next_base_ = std::min(next_base_, wait);
+  if (now >= round_ends_) end_round(now);
+}
+
+void Window::end_round(Instant now) {
+  const Duration queueing = std::exchange(quickest_, Duration::max()) - base_;
+  slow_rounds_ = queueing > kPressed ? slow_rounds_ + 1 : 0;
+  if (slow_rounds_ >= kPressedRounds) pressed_until_ = now + kPressureLasts;
+  if (queueing > kCongested && slow_rounds_ > 1) {
+    bytes_ = std::max(kMinBytes, bytes_ - bytes_ / 5);
+  } else if (blocked_) {
+    bytes_ = std::min(kMaxBytes, bytes_ + bytes_ / 8);
+  }
+  blocked_ = false;
+  round_ends_ = now + std::max<Duration>(round_trip_, 5ms);
+}
+
+}  // namespace tessera::channel
