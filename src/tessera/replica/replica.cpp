@@ -44,7 +44,7 @@ struct Replica::Parts {
         repair(context, roster, post, pool),
         intake(context, pool, repair),
         log(context, pool, ports.log, recovery.checkpoint()),
-        keeping(context, roster, repair, ports.log),
+        keeping(context, roster, repair, log, ports.log),
         node({context, roster, post, log, [this](const auto& entry) { on_named(entry); }},
              load(log, recovery)),
         courier(post, ports.machine, [this] { return applier.state_stamp(); }),

@@ -87,7 +87,8 @@ void Keeping::write_arrived(Task& task) {
 
 void Keeping::poll(bool room) {
   std::erase_if(tasks_, [&](Task& task) {
-    if (room) write_arrived(task);
+    // An extra follows its entry into the log, so that a synced copy is of the whole request.
+    if (room && log_.has(task.entry->index, task.entry->term)) write_arrived(task);
     if (task.bodies == 0) return true;
     if (!context_.due(task.deadline)) return false;
     const auto copies = copies_.find({task.entry->index, task.entry->term});

@@ -9,8 +9,9 @@ namespace tessera::replies {
 // extra is logged apart from its entry, so a hole in one holds up no other request.
 class Keeping {
  public:
-  Keeping(peers::Context& context, const peers::Roster& roster, bodies::Repair& repair, Log& disk)
-      : context_(context), roster_(roster), repair_(repair), disk_(disk) {}
+  Keeping(peers::Context& context, const peers::Roster& roster, bodies::Repair& repair,
+          const consensus::RaftLog& log, Log& disk)
+      : context_(context), roster_(roster), repair_(repair), log_(log), disk_(disk) {}
 
   // Starts to keep the extras that name this replica as a keeper.
   void on_named(const consensus::EntryPtr& entry);
@@ -50,6 +51,7 @@ class Keeping {
   peers::Context& context_;
   const peers::Roster& roster_;
   bodies::Repair& repair_;
+  const consensus::RaftLog& log_;
   Log& disk_;
 
   absl::btree_map<std::pair<Index, Term>, Copies> copies_;
