@@ -1,0 +1,76 @@
+#include "sim/harness/fabric.h"
+
+#include "sim/harness/records.h"
+#include "sim/harness/violation.h"
+#include "tessera/base/digest.h"
+#include "tessera/wire/limits.h"
+
+namespace tessera::sim {
+
+void Fabric::send(const PacketPtr& packet, std::span<const Address> to) {
+  require(packet->message.size() + kSealBytes <= max_datagram_bytes_,
+          "datagram size: {} is over the limit of {}", packet->message.size() + kSealBytes,
+          max_datagram_bytes_);
+  fingerprint_ = digest_of(packet->message, fingerprint_ + (packet->sent - kStart).count()).value;
+  for (const Address address : to) carry(packet, address);
+}
+
+bool Fabric::loses(Link& link, const Packet& packet) {
+  const bool from_client = packet.key == KeyKind::kSale || packet.key == KeyKind::kOperator;
+  if (weather_.only_multicast_is_lost && !from_client) return false;
+  if (scheduler_.random().chance(weather_.loss / static_cast<double>(weather_.burst))) {
+    link.burst_left += weather_.burst;
+  }
+  link.burst_left = std::min(link.burst_left, weather_.burst);
+  if (link.burst_left == 0) return false;
+  --link.burst_left;
+  return true;
+}
+
+void Fabric::carry(const PacketPtr& packet, Address to) {
+  Link& link = links_[{packet->from.ip, to}];
+  const bool dropped = cuts_.contains({packet->from.ip, to.ip}) ||
+                       (filter_ && filter_(*packet, to)) || loses(link, *packet);
+  if (scheduler_.traces(3)) {
+    scheduler_.trace(3, "  {} {} {} {}", packet->from.ip, dropped ? "-x" : "->", to.ip,
+                     describe(*packet));
+  }
+  if (dropped) {
+    ++lost_;
+    return;
+  }
+  Random& random = scheduler_.random();
+  link.last_arrival = std::max(
+      link.last_arrival, scheduler_.now() + weather_.delay + random.between(0us, weather_.jitter));
+  Instant arrival = link.last_arrival;
+  if (random.chance(weather_.reorder)) arrival += random.between(0us, 10 * weather_.delay);
+  deliver_at(arrival, packet, to.ip);
+  if (random.chance(weather_.duplicate)) {
+    deliver_at(arrival + random.between(0us, weather_.delay), packet, to.ip);
+  }
+  if (random.chance(weather_.replay)) deliver_at(arrival + random.between(0us, 3s), packet, to.ip);
+}
+
+void Fabric::deliver_at(Instant when, const PacketPtr& packet, Ip to) {
+  scheduler_.at(when, [this, packet, to] {
+    if (const auto found = receivers_.find(to); found != receivers_.end()) found->second(packet);
+  });
+}
+
+Socket::Socket(Fabric& fabric, Address address, Run run, Fabric::Receiver receiver)
+    : fabric_(fabric), address_(address), run_(run) {
+  fabric_.receivers_[address_.ip] = std::move(receiver);
+}
+
+Socket::~Socket() { fabric_.receivers_.erase(address_.ip); }
+
+void Socket::send(std::span<const Address> to, KeyKind key, ByteView head, ByteView tail) {
+  Packet packet{address_, key, run_, {}, fabric_.scheduler_.now()};
+  packet.message.reserve(head.size() + tail.size());
+  append(packet.message, head);
+  append(packet.message, tail);
+  if (watcher_) watcher_(packet);
+  fabric_.send(std::make_shared<const Packet>(std::move(packet)), to);
+}
+
+}  // namespace tessera::sim

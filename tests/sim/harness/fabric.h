@@ -1,0 +1,101 @@
+// The fake network.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "sim/harness/scheduler.h"
+#include "tessera/ports/network.h"
+
+namespace tessera::sim {
+
+using Ip = uint32_t;
+
+struct Packet {
+  Address from;
+  KeyKind key = KeyKind::kSale;
+  Run run;
+  Bytes message;
+  Instant sent;
+
+  [[nodiscard]] Datagram datagram() const { return {from, key, run, message}; }
+};
+using PacketPtr = std::shared_ptr<const Packet>;
+
+// Chances are per datagram and per receiver.
+struct Weather {
+  Duration delay = 500us;   // One way.
+  Duration jitter = 100us;  // Keeps each link in order.
+  double loss = 0;
+  size_t burst = 1;  // A loss takes this many datagrams in a row; `loss` stays the total share.
+  bool only_multicast_is_lost = false;
+  double duplicate = 0;
+  double reorder = 0;  // Held back by up to ten delays.
+  double replay = 0;   // Delivered again up to three seconds later.
+};
+
+class Fabric {
+ public:
+  using Receiver = std::function<void(const PacketPtr&)>;
+  // True drops the datagram.
+  using Filter = std::function<bool(const Packet&, Address to)>;
+
+  Fabric(Scheduler& scheduler, size_t max_datagram_bytes)
+      : scheduler_(scheduler), max_datagram_bytes_(max_datagram_bytes) {}
+
+  Weather& weather() { return weather_; }
+  void set_filter(Filter filter) { filter_ = std::move(filter); }
+
+  // Loses what `from` sends to `to`. The other direction is not affected.
+  void cut(Ip from, Ip to) { cuts_.emplace(from, to); }
+  void mend(Ip from, Ip to) { cuts_.erase({from, to}); }
+  void mend_all() { cuts_.clear(); }
+
+  void send(const PacketPtr& packet, std::span<const Address> to);
+
+  [[nodiscard]] uint64_t lost() const { return lost_; }
+  // A digest of everything sent so far, and when. Two runs of one seed must agree on it.
+  [[nodiscard]] uint64_t fingerprint() const { return fingerprint_; }
+
+ private:
+  friend class Socket;
+
+  struct Link {
+    Instant last_arrival;
+    size_t burst_left = 0;
+  };
+
+  bool loses(Link& link, const Packet& packet);
+  void carry(const PacketPtr& packet, Address to);
+  void deliver_at(Instant when, const PacketPtr& packet, Ip to);
+
+  Scheduler& scheduler_;
+  size_t max_datagram_bytes_;
+  Weather weather_;
+  Filter filter_;
+  std::map<Ip, Receiver> receivers_;
+  std::set<std::pair<Ip, Ip>> cuts_;
+  std::map<std::pair<Ip, Address>, Link> links_;
+  uint64_t lost_ = 0;
+  uint64_t fingerprint_ = 0;
+};
+
+// One run's hold on a machine's ports.
+class Socket final : public Network {
+ public:
+  Socket(Fabric& fabric, Address address, Run run, Fabric::Receiver receiver);
+  ~Socket() override;
+
+  void send(std::span<const Address> to, KeyKind key, ByteView head, ByteView tail) override;
+  // `watcher` sees each datagram as it is sent.
+  void watch(std::function<void(const Packet&)> watcher) { watcher_ = std::move(watcher); }
+
+ private:
+  Fabric& fabric_;
+  Address address_;
+  Run run_;
+  std::function<void(const Packet&)> watcher_;
+};
+
+}  // namespace tessera::sim

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <list>
+
+#include "sim/harness/lane.h"
+#include "sim/harness/oracle.h"
+#include "tessera/ports/machine.h"
+
+namespace tessera::sim {
+
+struct Paces {
+  Pace apply{5us, 200us};
+  Pace log{50us, 1ms};
+  Pace state{100us, 5ms};  // Checkpoints, snapshot files and late answers.
+};
+
+// A host's threads and snapshot files. It shows the oracle all that is applied, and holds the
+// replica to its side of ports/machine.h.
+class FakeMachine final : public Machine, public Snapshots, private Service {
+ public:
+  FakeMachine(Scheduler& scheduler, Process& process, const Paces& paces, Oracle& oracle, Life life,
+              std::shared_ptr<store::Backend> backend, std::unique_ptr<StateMachine> state);
+
+  void submit(std::unique_ptr<Job> job) override;
+  void checkpoint(Bytes meta, std::function<void()> durable) override;
+
+  void open(uint64_t id, std::function<void(Snapshot)> opened) override;
+  void read(uint64_t id, std::string file, uint64_t offset, uint32_t size,
+            std::function<void(Bytes)> done) override;
+  void close(uint64_t id) override;
+  void discard_staged() override;
+  void stage(std::string file, uint64_t offset, Bytes bytes, std::function<void()> done) override;
+  void install(Snapshot snapshot, std::function<void(bool)> done) override;
+
+  // Call before destroying the replica that the jobs belong to.
+  void drop_jobs() { jobs_.clear(); }
+  [[nodiscard]] Digest state_digest() { return state_->state_digest(); }
+  [[nodiscard]] size_t open_snapshots() const { return exports_.size(); }
+  [[nodiscard]] bool checkpointing() const { return checkpointing_; }
+
+ private:
+  void begin_entry(Index index, UnixMs time) override;
+  void write(const Request& request, Stamp stamp, AnswerSink& sink) override;
+  void read(const Request& request, Stamp stamp, AnswerSink& sink) override;
+
+  Scheduler& scheduler_;
+  Process& process_;
+  Oracle& oracle_;
+  Life life_;
+  std::shared_ptr<store::Backend> backend_;
+  std::unique_ptr<StateMachine> state_;
+  Lane apply_;
+  Lane checkpoints_;
+  Lane outgoing_;
+  Lane staging_;
+  std::array<Lane, 2> fetchers_;
+  std::list<std::unique_ptr<Job>> jobs_;
+  std::map<uint64_t, std::shared_ptr<const store::Export>> exports_;
+  Index applied_{};
+  bool checkpointing_ = false;
+  bool installing_ = false;
+};
+
+// Index 0 for a backend without a checkpoint.
+Index checkpoint_index(const std::optional<Bytes>& meta);
+
+}  // namespace tessera::sim

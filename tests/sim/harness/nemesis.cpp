@@ -1,0 +1,266 @@
+#include "sim/harness/nemesis.h"
+
+namespace tessera::sim {
+
+Nemesis::Nemesis(World& world)
+    : world_(world),
+      random_(world.random()),
+      usual_weather_(world.fabric().weather()),
+      longest_gap_(random_.one_of({60ms, 200ms, 600ms})),
+      longest_fault_(random_.one_of({100ms, 600ms, 600ms, 2000ms})),
+      wrong_clock_(random_.below(world.all().size())) {
+  const double share = random_.one_of({0.2, 0.5, 1.0});
+  while (faults_.empty()) {
+    for (const Fault fault :
+         {&Nemesis::crash, &Nemesis::power_cut, &Nemesis::blackout, &Nemesis::pause,
+          &Nemesis::split, &Nemesis::cut_one_way, &Nemesis::cut_some_links, &Nemesis::cut_clients,
+          &Nemesis::storm, &Nemesis::slow_down, &Nemesis::hang_disk, &Nemesis::fail_disk,
+          &Nemesis::lose_disk, &Nemesis::replace, &Nemesis::hand_over, &Nemesis::drain,
+          &Nemesis::checkpoint, &Nemesis::kill_client, &Nemesis::set_clock}) {
+      if (random_.chance(share)) faults_.insert(faults_.end(), random_.between(1, 3), fault);
+    }
+  }
+}
+
+void Nemesis::rage(Duration duration) {
+  raging_ = std::make_shared<bool>();
+  for (const Instant end = world_.now() + duration; world_.now() < end;) {
+    world_.run_for(random_.between(0us, longest_gap_));
+    const Fault fault = random_.element(faults_);
+    (this->*fault)(pick_victim());
+  }
+  raging_.reset();
+  world_.fabric().weather() = usual_weather_;
+  world_.fabric().weather().loss = std::min(usual_weather_.loss, 0.01);
+}
+
+void Nemesis::spare_a_majority() {
+  World::Places good = world_.all();
+  const size_t quorum = good.size() / 2 + 1;
+  std::erase_if(good, [this](ReplicaId id) { return world_.node(id).lost(); });
+  random_.shuffle(good);
+  good.resize(quorum);
+  world_.scheduler().trace(1, "only {} are healed", fmt::join(good, " "));
+  std::vector<Ip> connected;
+  for (size_t c = 0; c < world_.clients().size(); ++c) connected.push_back(Clients::ip(c));
+  for (const ReplicaId id : good) {
+    world_.revive(id);
+    connected.push_back(world_.node(id).ip());
+  }
+  for (const Ip from : connected) {
+    for (const Ip to : connected) world_.fabric().mend(from, to);
+  }
+}
+
+ReplicaId Nemesis::pick_victim() {
+  const auto any = static_cast<ReplicaId>(random_.below(world_.all().size()));
+  return random_.chance(0.35) ? world_.leader().value_or(any) : any;
+}
+
+void Nemesis::undo_later(Action undo) {
+  const Duration delay = random_.chance(0.2) ? random_.skewed(0us, longest_fault_)
+                                             : random_.between(0us, longest_fault_);
+  world_.scheduler().after(delay, [raging = std::weak_ptr(raging_), undo = std::move(undo)] {
+    if (!raging.expired()) undo();
+  });
+}
+
+void Nemesis::restart_later(ReplicaId id) {
+  undo_later([this, id] { world_.node(id).start(); });
+}
+
+void Nemesis::cut_for_a_while(const std::vector<std::pair<Ip, Ip>>& links) {
+  std::string listed;
+  for (const auto& [from, to] : links) {
+    world_.fabric().cut(from, to);
+    listed += fmt::format(" {}>{}", from, to);
+  }
+  world_.scheduler().trace(1, "cut{}", listed);
+  undo_later([this, links, listed] {
+    world_.scheduler().trace(1, "mend{}", listed);
+    for (const auto& [from, to] : links) world_.fabric().mend(from, to);
+  });
+}
+
+// The promises hold while a majority of the disks are good.
+bool Nemesis::may_lose(ReplicaId id) {
+  const World::Places others = world_.all_but({id});
+  const auto good =
+      std::ranges::count_if(others, [this](auto o) { return !world_.node(o).lost(); });
+  return static_cast<size_t>(good) > world_.all().size() / 2;
+}
+
+void Nemesis::crash(ReplicaId id) {
+  world_.node(id).kill();
+  restart_later(id);
+}
+
+void Nemesis::power_cut(ReplicaId id) {
+  world_.node(id).cut_power();
+  restart_later(id);
+}
+
+void Nemesis::blackout(ReplicaId /*id*/) {
+  if (random_.chance(0.5)) return;
+  for (const ReplicaId id : world_.all()) power_cut(id);
+}
+
+void Nemesis::pause(ReplicaId id) {
+  world_.node(id).pause();
+  undo_later([this, id] { world_.node(id).resume(); });
+}
+
+void Nemesis::split(ReplicaId id) {
+  const World::Places side{id, random_.chance(0.5) ? id : pick_victim()};
+  std::vector<std::pair<Ip, Ip>> links;
+  for (const ReplicaId inside : side) {
+    for (const ReplicaId outside : world_.all_but(side)) {
+      links.emplace_back(world_.node(inside).ip(), world_.node(outside).ip());
+      links.emplace_back(world_.node(outside).ip(), world_.node(inside).ip());
+    }
+  }
+  cut_for_a_while(links);
+}
+
+void Nemesis::cut_one_way(ReplicaId id) {
+  const bool deaf = random_.chance(0.5);
+  std::vector<std::pair<Ip, Ip>> links;
+  for (const ReplicaId other : world_.all_but({id})) {
+    links.emplace_back(world_.node(deaf ? other : id).ip(), world_.node(deaf ? id : other).ip());
+  }
+  cut_for_a_while(links);
+}
+
+void Nemesis::cut_some_links(ReplicaId /*id*/) {
+  std::vector<std::pair<Ip, Ip>> links;
+  for (size_t count = random_.between(1, 6); count > 0; --count) {
+    const Ip one = world_.node(pick_victim()).ip();
+    const Ip other = world_.node(pick_victim()).ip();
+    links.emplace_back(one, other);
+    if (random_.chance(0.5)) links.emplace_back(other, one);
+  }
+  cut_for_a_while(links);
+}
+
+void Nemesis::cut_clients(ReplicaId id) {
+  const bool deaf = random_.chance(0.5);
+  const bool everyone = random_.chance(0.7);
+  const Ip replica = world_.node(id).ip();
+  std::vector<std::pair<Ip, Ip>> links;
+  for (size_t c = 0; c < (everyone ? world_.clients().size() : 1); ++c) {
+    links.emplace_back(deaf ? Clients::ip(c) : replica, deaf ? replica : Clients::ip(c));
+  }
+  cut_for_a_while(links);
+}
+
+void Nemesis::storm(ReplicaId /*id*/) {
+  Weather& weather = world_.fabric().weather();
+  weather.loss = random_.one_of({0.05, 0.2, 0.5});
+  weather.jitter = random_.one_of<Duration>({100us, 5ms, 30ms});
+  weather.reorder = random_.one_of({0.0, 0.3});
+  weather.replay = random_.one_of({0.0, 0.1});
+  world_.scheduler().trace(1, "a storm, with loss {}", weather.loss);
+  undo_later([this] { world_.fabric().weather() = usual_weather_; });
+}
+
+void Nemesis::slow_down(ReplicaId id) {
+  const size_t which = random_.below(3);
+  world_.scheduler().trace(1, "r{} is slow in lane {}", id, which);
+  Paces& paces = world_.node(id).paces();
+  if (which == 0) paces.apply = {100us, 10ms};
+  if (which == 1) paces.log = {5ms, 100ms};
+  if (which == 2) paces.state = {5ms, 200ms};
+  undo_later([this, id] { world_.node(id).paces() = {}; });
+}
+
+void Nemesis::hang_disk(ReplicaId id) {
+  Paces& paces = world_.node(id).paces();
+  paces.log.hung = random_.chance(0.8);
+  paces.state.hung = !paces.log.hung || random_.chance(0.5);
+  world_.scheduler().trace(1, "r{} hangs: log {}, state {}", id, paces.log.hung, paces.state.hung);
+  undo_later([this, id] {
+    world_.scheduler().trace(1, "r{} no longer hangs", id);
+    world_.node(id).paces() = {};
+  });
+}
+
+void Nemesis::fail_disk(ReplicaId id) {
+  world_.scheduler().trace(1, "r{} has a failing disk", id);
+  Node& node = world_.node(id);
+  if (random_.chance(0.3)) {
+    node.disk().set_full(true);
+  } else {
+    node.disk().fail_after(random_.below(30));
+  }
+  // So that some failures strike during a start.
+  node.start();
+  undo_later([this, id] {
+    if (random_.chance(0.5)) world_.node(id).cut_power();
+    world_.revive(id);
+  });
+}
+
+void Nemesis::lose_disk(ReplicaId id) {
+  Node& node = world_.node(id);
+  if (!backups_.contains(id) || random_.chance(0.2)) backups_[id] = node.backup();
+  if (!may_lose(id)) return;
+  switch (random_.below(6)) {
+    case 0:
+    case 1:
+      node.wipe();
+      break;
+    case 2:
+      node.restore(backups_[id]);
+      break;
+    case 3:
+      node.flip_log_bit();
+      break;
+    case 4:
+      node.flip_mark_bit();
+      break;
+    default:
+      node.damage_checkpoint();
+  }
+  restart_later(id);
+}
+
+void Nemesis::replace(ReplicaId id) {
+  if (world_.replacing() || !may_lose(id)) return;
+  // Otherwise the old machine runs on, and must do no harm.
+  if (random_.chance(0.6)) world_.node(id).kill();
+  backups_.erase(id);
+  world_.replace(id);
+}
+
+void Nemesis::hand_over(ReplicaId id) {
+  const ReplicaId to = random_.chance(0.3) ? kNoReplica : id;
+  world_.scheduler().trace(1, "hand over to r{}", to);
+  world_.node(world_.leader().value_or(id)).tell([to](auto& replica) { replica.hand_over(to); });
+}
+
+void Nemesis::drain(ReplicaId id) {
+  world_.scheduler().trace(1, "r{} drains", id);
+  world_.node(id).tell([](auto& replica) { replica.drain(); });
+  world_.run_for(random_.between(0us, 100ms));
+  crash(id);
+}
+
+void Nemesis::checkpoint(ReplicaId id) {
+  world_.node(id).tell([](auto& replica) { replica.checkpoint([] {}); });
+}
+
+void Nemesis::kill_client(ReplicaId /*id*/) {
+  const size_t client = random_.below(world_.clients().size());
+  if (random_.chance(0.5)) return world_.clients().restart(client);
+  world_.clients().restart_mid_send(client);
+}
+
+void Nemesis::set_clock(ReplicaId /*id*/) {
+  // A quorum of two has no median.
+  if (world_.all().size() < 5) return;
+  const auto error = random_.one_of<Duration>({1h, -1h, 0h});
+  world_.scheduler().trace(1, "r{} has a clock {} ms off", wrong_clock_, milliseconds(error));
+  world_.node(wrong_clock_).set_clock_error(error);
+}
+
+}  // namespace tessera::sim

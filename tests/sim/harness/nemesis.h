@@ -1,0 +1,58 @@
+// Throws a seeded mix of faults at a world.
+#pragma once
+
+#include "sim/harness/world.h"
+
+namespace tessera::sim {
+
+class Nemesis {
+ public:
+  // Each run uses only some kinds of fault, which lets those go deeper.
+  explicit Nemesis(World& world);
+
+  // Strikes for this long. Faults still in force at the end stay so.
+  void rage(Duration duration);
+  // Heals a random majority of good disks, and its links to clients. The rest stay as they are.
+  void spare_a_majority();
+
+ private:
+  using Fault = void (Nemesis::*)(ReplicaId);
+
+  ReplicaId pick_victim();
+  void undo_later(Action undo);
+  void restart_later(ReplicaId id);
+  void cut_for_a_while(const std::vector<std::pair<Ip, Ip>>& links);
+  [[nodiscard]] bool may_lose(ReplicaId id);
+
+  void crash(ReplicaId id);
+  void power_cut(ReplicaId id);
+  void blackout(ReplicaId id);
+  void pause(ReplicaId id);
+  void split(ReplicaId id);
+  void cut_one_way(ReplicaId id);
+  void cut_some_links(ReplicaId id);
+  void cut_clients(ReplicaId id);
+  void storm(ReplicaId id);
+  void slow_down(ReplicaId id);
+  void hang_disk(ReplicaId id);
+  void fail_disk(ReplicaId id);
+  void lose_disk(ReplicaId id);
+  void replace(ReplicaId id);
+  void hand_over(ReplicaId id);
+  void drain(ReplicaId id);
+  void checkpoint(ReplicaId id);
+  void kill_client(ReplicaId id);
+  void set_clock(ReplicaId id);
+
+  World& world_;
+  Random& random_;
+  Weather usual_weather_;
+  std::vector<Fault> faults_;
+  Duration longest_gap_;
+  Duration longest_fault_;
+  ReplicaId wrong_clock_;
+  std::map<ReplicaId, Node::Backup> backups_;
+  std::shared_ptr<bool> raging_;
+};
+
+}  // namespace tessera::sim

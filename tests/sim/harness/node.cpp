@@ -1,0 +1,276 @@
+#include "sim/harness/node.h"
+
+#include "sim/harness/violation.h"
+#include "sim/harness/watched_log.h"
+#include "tessera/base/codec.h"
+#include "tessera/base/hooks.h"
+#include "tessera/storage/data_directory.h"
+
+namespace tessera::sim {
+namespace {
+
+constexpr const char* kDataFolder = "/data";
+constexpr const char* kMarksFolder = "/marks";
+// What a paused process finds in its sockets when it wakes.
+constexpr size_t kSocketDatagrams = 300;
+constexpr std::array kRoleNames = {"learner", "follower", "candidate", "leader"};
+
+storage::Owner owner_of(ReplicaId id) { return {{1, 1}, 0, id}; }
+
+// What a start finds on a disk that can be trusted.
+struct Found {
+  std::unique_ptr<storage::DataDirectory> directory;
+  std::shared_ptr<storage::LogParts> log;
+  replica::Recovery recovery;
+  std::unique_ptr<StateMachine> state;
+};
+
+}  // namespace
+
+// One run of `tessera serve`.
+class Node::Server final : private Observer {
+ public:
+  Server(Node& node, Found found)
+      : node_(node),
+        around_(node.surroundings_),
+        life_{node.id_, node.incarnation_},
+        run_(around_.scheduler.random().uid()),
+        directory_(std::move(found.directory)),
+        process(
+            around_.scheduler, [this] { begin_turn(); }, [this] { return end_turn(); }),
+        socket_(around_.fabric, node.address(), run_,
+                [this](const PacketPtr& packet) { receive(packet); }),
+        log(std::move(found.log), around_.scheduler, process, node.paces_.log, around_.oracle,
+            life_,
+            {[this](WriteId write) { process.post([this, write] { replica.on_synced(write); }); },
+             [this](std::string_view error) { exit(error, false); }}),
+        machine(around_.scheduler, process, node.paces_, around_.oracle, life_, node.state_,
+                std::move(found.state)),
+        replica({node.id_, node.incarnation_, node.address(), run_}, around_.settings,
+                {socket_, log, machine, machine, *this}, std::move(found.recovery),
+                around_.scheduler.now()) {
+    socket_.watch([this](const Packet& packet) { around_.oracle.sent(life_, packet); });
+  }
+  ~Server() override { machine.drop_jobs(); }
+
+  [[nodiscard]] bool exiting() const { return exiting_ != nullptr; }
+
+ private:
+  void begin_turn() {
+    const Instant now = around_.scheduler.now();
+    replica.set_time(now, true_time(now + node_.clock_error_));
+  }
+
+  Instant end_turn() {
+    const Instant next = replica.poll();
+    log.flush();
+    return next;
+  }
+
+  void receive(const PacketPtr& packet) {
+    if (process.paused() && process.backlog() >= kSocketDatagrams) return;
+    process.post([this, packet] { replica.on_datagram(packet->datagram()); });
+  }
+
+  // The process cannot destroy itself in mid-call, so it freezes until the next action.
+  void exit(std::string_view reason, bool rejoin) {
+    if (exiting()) return;
+    around_.scheduler.trace(1, "r{} exits: {}", life_.id, reason);
+    process.pause();
+    exiting_ = std::make_shared<std::string>(reason);
+    around_.scheduler.after(0us, [&node = node_, rejoin, weak = std::weak_ptr(exiting_)] {
+      const std::shared_ptr<std::string> why = weak.lock();
+      if (!why) return;
+      node.kill();
+      if (rejoin) node.boot(*why);
+    });
+  }
+
+  void role_changed(Role role, Term term, std::string_view reason) override {
+    around_.scheduler.trace(1, "r{} {} in term {}: {}", life_.id,
+                            kRoleNames.at(static_cast<size_t>(role)), static_cast<uint64_t>(term),
+                            reason);
+    around_.oracle.role_changed(life_, role, term);
+  }
+
+  void note(std::string_view event) override {
+    around_.scheduler.trace(1, "r{} {}", life_.id, event);
+  }
+
+  void must_rejoin(std::string_view reason) override {
+    require(node_.lost_, "rejoin: replica {} has a good disk, but is told: {}", life_.id, reason);
+    exit(reason, true);
+  }
+
+  Node& node_;
+  Surroundings around_;
+  Life life_;
+  Run run_;
+  std::unique_ptr<storage::DataDirectory> directory_;
+  std::shared_ptr<std::string> exiting_;
+
+ public:
+  Process process;
+
+ private:
+  Socket socket_;
+
+ public:
+  WatchedLog log;
+  FakeMachine machine;
+  replica::Replica replica;
+};
+
+Node::Node(Surroundings surroundings, ReplicaId id, std::vector<Address> addresses)
+    : surroundings_(surroundings),
+      id_(id),
+      addresses_(std::move(addresses)),
+      disk_(surroundings.scheduler.random().next(), 512) {}
+
+Node::~Node() = default;
+
+void Node::found() {
+  storage::found(disk_, kDataFolder, owner_of(id_));
+  lost_ = false;
+}
+
+void Node::start() {
+  if (!up()) boot({});
+}
+
+void Node::boot(std::string rejoin_reason) {
+  Scheduler& scheduler = surroundings_.scheduler;
+  scheduler.trace(1, "r{} starts on machine {}", id_, ip());
+  try {
+    auto directory = std::make_unique<storage::DataDirectory>(
+        disk_, storage::DirectoryOptions{kDataFolder, kMarksFolder, owner_of(id_),
+                                         surroundings_.settings.log_bytes,
+                                         [&scheduler] { return scheduler.random().next(); }});
+    for (;;) {
+      if (!rejoin_reason.empty()) directory->rejoin(std::exchange(rejoin_reason, {}));
+      if (directory->incarnation() != incarnation_) {
+        require(lost_ || directory->rejoin_reason().empty(),
+                "rejoin: replica {} gives up a good disk: {}", id_, directory->rejoin_reason());
+        scheduler.trace(1, "r{} begins a life: {}", id_, directory->rejoin_reason());
+        incarnation_ = directory->incarnation();
+        state_ = std::make_shared<store::MemoryBackend>();
+      }
+      try {
+        state_->discard_staged();
+        const std::optional<Bytes> meta = state_->meta();
+        replica::Recovery recovery(
+            meta ? decode<CheckpointMeta>(*meta).value()
+                 : CheckpointMeta{.membership = founding_membership(addresses_)});
+        const Life life{id_, incarnation_};
+        Oracle& oracle = surroundings_.oracle;
+        storage::OpenedLog log =
+            directory->open_log([&](RecordKind kind, Index index, ByteView record) {
+              oracle.synced(life, oracle.logged(life, kind, index, record));
+              return recovery.add(kind, index, record);
+            });
+        if (log.parts && recovery.finish()) {
+          server_ = std::make_unique<Server>(
+              *this, Found{std::move(directory), std::move(log.parts), std::move(recovery),
+                           surroundings_.workload.open(state_)});
+          return;
+        }
+        rejoin_reason = log.parts ? "entries are missing" : log.problem;
+      } catch (const store::Damaged& damage) {
+        rejoin_reason = damage.what();
+      }
+    }
+  } catch (const storage::DiskError& error) {
+    scheduler.trace(1, "r{} cannot start: {}", id_, error.what());
+  }
+}
+
+void Node::kill() {
+  if (up()) surroundings_.scheduler.trace(1, "r{} is killed", id_);
+  server_.reset();
+}
+
+void Node::cut_power() {
+  surroundings_.scheduler.trace(1, "r{} loses power", id_);
+  server_.reset();
+  disk_.power_cut();
+}
+
+void Node::pause() {
+  if (!running()) return;
+  surroundings_.scheduler.trace(1, "r{} is paused", id_);
+  server_->process.pause();
+}
+
+void Node::resume() {
+  if (!up() || running() || server_->exiting()) return;
+  surroundings_.scheduler.trace(1, "r{} is resumed", id_);
+  server_->process.resume();
+}
+
+void Node::harm(std::string_view how) {
+  kill();
+  surroundings_.scheduler.trace(1, "r{} {}", id_, how);
+  lost_ = true;
+}
+
+void Node::wipe() {
+  harm("is wiped");
+  disk_.restore(kDataFolder, {});
+}
+
+void Node::restore(const Backup& backup) {
+  harm("gets an old disk");
+  disk_.restore(kDataFolder, backup.log);
+  state_ = backup.state->clone();
+  incarnation_ = backup.incarnation;
+}
+
+void Node::restore_with_mark(const Backup& backup, const storage::FakeDisk::Image& mark) {
+  restore(backup);
+  disk_.restore(kMarksFolder, mark);
+}
+
+void Node::flip_log_bit() {
+  harm("has a bit flipped in its log");
+  disk_.flip_random_bit(kDataFolder);
+}
+
+void Node::flip_mark_bit() {
+  harm("has a bit flipped in its mark");
+  disk_.flip_random_bit(kMarksFolder);
+}
+
+void Node::damage_checkpoint() {
+  harm("has its checkpoint damaged");
+  state_->damage();
+}
+
+Node::Backup Node::backup() const {
+  return {disk_.copy(kDataFolder), state_->clone(), incarnation_};
+}
+
+storage::FakeDisk::Image Node::mark() const { return disk_.copy(kMarksFolder); }
+
+void Node::tell(std::function<void(replica::Replica&)> command) {
+  if (!up()) return;
+  server_->process.post(
+      [server = server_.get(), command = std::move(command)] { command(server->replica); });
+}
+
+bool Node::running() const { return up() && !server_->process.paused(); }
+
+bool Node::lost() {
+  if (lost_ && running()) {
+    const replica::Report now = report();
+    lost_ = !now.ready || now.commit < now.membership.since || now.synced < now.membership.since;
+  }
+  return lost_;
+}
+
+replica::Report Node::report() const { return up() ? replica().report() : replica::Report{}; }
+bool Node::leads() const { return up() && replica().leads(); }
+const replica::Replica& Node::replica() const { return server_->replica; }
+FakeMachine& Node::machine() { return server_->machine; }
+uint64_t Node::unsynced_bytes() const { return server_->log.usage().unsynced_bytes; }
+
+}  // namespace tessera::sim

@@ -1,0 +1,96 @@
+// One machine that runs a replica: its disk, clock and speed outlive the runs of its process.
+#pragma once
+
+#include "sim/harness/fabric.h"
+#include "sim/harness/fake_machine.h"
+#include "tessera/replica/replica.h"
+#include "tessera/storage/fake_disk.h"
+#include "tessera/store/memory_backend.h"
+
+namespace tessera::sim {
+
+// What all machines of a run share.
+struct Surroundings {
+  Scheduler& scheduler;
+  Fabric& fabric;
+  Oracle& oracle;
+  Workload& workload;
+  const Settings& settings;
+};
+
+class Node {
+ public:
+  // A data directory at one moment, without its mark.
+  struct Backup {
+    storage::FakeDisk::Image log;
+    std::shared_ptr<store::MemoryBackend> state;
+    Incarnation incarnation = Incarnation::kNone;
+  };
+
+  // It starts with an empty disk, stopped. `addresses` is its configuration.
+  Node(Surroundings surroundings, ReplicaId id, std::vector<Address> addresses);
+  ~Node();
+
+  // Makes it a founder, as `tessera init` does.
+  void found();
+  // Each does nothing if the node is not in a state for it. A failing disk makes a start fail.
+  void start();
+  void kill();
+  void cut_power();
+  void pause();
+  void resume();
+
+  // These kill it first.
+  void wipe();
+  void restore(const Backup& backup);
+  void flip_log_bit();
+  void flip_mark_bit();
+  void damage_checkpoint();
+  // The whole machine is rolled back, so nothing on it can tell.
+  void restore_with_mark(const Backup& backup, const storage::FakeDisk::Image& mark);
+
+  [[nodiscard]] Backup backup() const;
+  [[nodiscard]] storage::FakeDisk::Image mark() const;
+  storage::FakeDisk& disk() { return disk_; }
+  Paces& paces() { return paces_; }
+  void set_clock_error(Duration error) { clock_error_ = error; }
+
+  // Runs `command` in the replica's next turn, if it has one.
+  void tell(std::function<void(replica::Replica&)> command);
+
+  [[nodiscard]] ReplicaId id() const { return id_; }
+  [[nodiscard]] Address address() const { return addresses_[id_]; }
+  [[nodiscard]] Ip ip() const { return address().ip; }
+  [[nodiscard]] Incarnation incarnation() const { return incarnation_; }
+  [[nodiscard]] bool up() const { return server_ != nullptr; }
+  [[nodiscard]] bool running() const;
+  // Its disk was harmed, and it has not been a ready voter since.
+  [[nodiscard]] bool lost();
+  // Empty of all news while it is down.
+  [[nodiscard]] replica::Report report() const;
+  [[nodiscard]] bool leads() const;
+  // These need it up.
+  [[nodiscard]] const replica::Replica& replica() const;
+  [[nodiscard]] FakeMachine& machine();
+  [[nodiscard]] uint64_t unsynced_bytes() const;
+
+ private:
+  class Server;
+
+  void harm(std::string_view how);
+  void boot(std::string rejoin_reason);
+
+  Surroundings surroundings_;
+  ReplicaId id_;
+  std::vector<Address> addresses_;
+  storage::FakeDisk disk_;
+  std::shared_ptr<store::MemoryBackend> state_ = std::make_shared<store::MemoryBackend>();
+  // The life that `state_` belongs to. The state is not on `disk_`, so a rejoin cannot move it.
+  Incarnation incarnation_ = Incarnation::kNone;
+  Paces paces_;
+  Duration clock_error_{};
+  bool lost_ = true;
+  std::unique_ptr<Server> server_;
+};
+
+}  // namespace tessera::sim

@@ -1,0 +1,153 @@
+#include "sim/harness/oracle.h"
+
+#include <bit>
+
+#include "sim/harness/violation.h"
+#include "tessera/base/codec.h"
+
+namespace tessera::sim {
+namespace {
+// Far more than honest clocks differ by, and far less than a hold lasts.
+constexpr UnixMs kLogTimeSlackMs = 5000;
+
+Index index_of(Position position) { return Index{position >> 16}; }
+}  // namespace
+
+Oracle::Receipt Oracle::logged(Life life, RecordKind kind, Index index, ByteView record) {
+  if (kind != RecordKind::kEntry && kind != RecordKind::kPayload) return {};
+  const RecordContents& contents = records_.inspect(kind, record);
+
+  Slot& slot = slots_[index];
+  if (kind == RecordKind::kPayload) return {index, slot.newest_logged[life], contents.payloads};
+  slot.newest_logged[life] = contents.term;
+  slot.versions.try_emplace(contents.term, Version{scheduler_.now()});
+  for (size_t id = 0; id < contents.members.size(); ++id) {
+    admitted_.insert({static_cast<ReplicaId>(id), contents.members[id].incarnation});
+  }
+  return {index, contents.term, contents.payloads, true};
+}
+
+void Oracle::synced(Life life, const Receipt& receipt) {
+  if (receipt.term == Term{}) return;
+  const Instant now = scheduler_.now();
+  Copy& copy = slots_[receipt.index].versions[receipt.term].copies[life];
+  if (receipt.entry) copy.synced = std::min(copy.synced, now);
+  for (const Digest payload : receipt.payloads) copy.payloads_synced.emplace(payload, now);
+}
+
+void Oracle::checkpointed(Life life, Index index) {
+  require(index <= applied_, "durability: a checkpoint at {} is past all that was applied",
+          number(index));
+  checkpoints_[life].emplace(index, scheduler_.now());
+}
+
+void Oracle::trimmed(Life life, Index through) {
+  require(through == Index{} || checkpoints_[life].lower_bound(through) != checkpoints_[life].end(),
+          "durability: replica {} trims through {}, past its checkpoint", life.id, number(through));
+}
+
+bool Oracle::admitted(Life life) const {
+  return life.incarnation == Incarnation::kFounder || admitted_.contains(life);
+}
+
+void Oracle::sent(Life life, const Packet& packet) const {
+  if (admitted(life)) return;
+  require(!is<wire::Vote>(packet), "learner: replica {} votes before it is admitted", life.id);
+  require(!carries_answers(packet), "learner: replica {} answers before it is admitted", life.id);
+}
+
+void Oracle::role_changed(Life life, Role role, Term term) {
+  require(role == Role::kLearner || admitted(life),
+          "learner: replica {} takes a voter's role before it is admitted", life.id);
+  if (role != Role::kLeader) return;
+  require(leaders_.emplace(term, life).second, "one leader: term {} has a second",
+          static_cast<uint64_t>(term));
+}
+
+void Oracle::applied_entry(Life life, Index index, UnixMs time) {
+  Slot& slot = slots_[index];
+  const auto logged = slot.newest_logged.find(life);
+  require(logged != slot.newest_logged.end(), "agreement: replica {} applies {} without logging it",
+          life.id, number(index));
+  if (slot.committed) {
+    require(*slot.committed == logged->second && slot.time == time,
+            "agreement: replica {} applies another entry at {}", life.id, number(index));
+    return;
+  }
+  require(index == applied_ + 1, "agreement: replica {} skips to {}", life.id, number(index));
+  applied_ = index;
+  slot.committed = logged->second;
+  slot.time = time;
+  check_log_time(index, slot);
+}
+
+void Oracle::check_log_time(Index index, const Slot& slot) const {
+  require(number(index) == 1 || slots_.at(index - 1).time <= slot.time,
+          "log time: it runs backwards at {}", number(index));
+  const UnixMs truth = true_time(slot.versions.at(*slot.committed).created);
+  require(slot.time <= truth + kLogTimeSlackMs, "log time: entry {} is {} ms ahead", number(index),
+          slot.time - truth);
+}
+
+void Oracle::applied_write(const Request& request, Stamp stamp, const Answer& answer) {
+  const Index index = index_of(stamp.position);
+  const Digest outcome = digest_of(encode(request.scope, request.id, request.payload_digest,
+                                          digest_of(request.command), answer.stamp, answer.result));
+  const auto [first, is_first] = outcomes_.emplace(stamp.position, outcome);
+  require(first->second == outcome, "agreement: replicas differ on a write in entry {}",
+          number(index));
+  if (!is_first) return;
+  orderings_[{request.scope, request.id, request.payload_digest}].push_back(index);
+  const Slot& slot = slots_.at(index);
+  const UnixMs truth = true_time(slot.versions.at(*slot.committed).created);
+  require(slot.time + kLogTimeSlackMs >= truth, "log time: entry {} is {} ms behind", number(index),
+          truth - slot.time);
+}
+
+void Oracle::reached_state(Index index, Digest state) {
+  std::optional<Digest>& first = slots_[index].state;
+  require(first.value_or(state) == state, "agreement: states differ at {}", number(index));
+  first = state;
+}
+
+// The places that by `when` had the entry and the payload in their log, or behind a checkpoint.
+size_t Oracle::holders(Index index, Digest payload, Instant when) const {
+  const Slot& slot = slots_.at(index);
+  ReplicaSet places = 0;
+  for (const auto& [life, copy] : slot.versions.at(*slot.committed).copies) {
+    const auto found = copy.payloads_synced.find(payload);
+    const bool has_payload =
+        payload == Digest{} || (found != copy.payloads_synced.end() && found->second <= when);
+    if (copy.synced <= when && has_payload) places |= only(life.id);
+  }
+  for (const auto& [life, checkpoints] : checkpoints_) {
+    const auto first = checkpoints.lower_bound(index);
+    if (first != checkpoints.end() && first->second <= when) places |= only(life.id);
+  }
+  return std::popcount(places);
+}
+
+// An answer must rest on an entry that was made after its call began, and is durable. That puts
+// the log's order in step with real time, and is something that no minority can bring about.
+void Oracle::answered(const Attempt& attempt, Instant replied) {
+  const Operation& operation = *attempt.operation;
+  const Index stamped = index_of(attempt.stamp.position);
+  require(stamped <= applied_ && slots_[stamped].time == attempt.stamp.time,
+          "linearizable: an answer's stamp names no committed entry ({})", number(stamped));
+  const std::vector<Index> candidates =
+      operation.writes() ? orderings_[{operation.scope, operation.id, operation.payload_digest}]
+                         : std::vector{stamped};
+  std::optional<size_t> most;
+  for (const Index index : candidates) {
+    const Slot& slot = slots_.at(index);
+    if (!slot.committed || slot.versions.at(*slot.committed).created < attempt.started) continue;
+    const Digest payload = operation.writes() ? operation.payload_digest : Digest{};
+    most = std::max(most.value_or(0), holders(index, payload, replied));
+  }
+  require(most.has_value(), "linearizable: the answer from entry {} is older than its call",
+          number(stamped));
+  require(*most >= quorum_, "durability: the answer from entry {} left with {} synced copies",
+          number(stamped), *most);
+}
+
+}  // namespace tessera::sim

@@ -1,0 +1,88 @@
+// Watches every replica and client from outside, and checks the promises as the run goes.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "sim/harness/records.h"
+#include "sim/harness/scheduler.h"
+#include "sim/harness/workload.h"
+#include "tessera/ports/observer.h"
+
+namespace tessera::sim {
+
+// One life of one replica's disk.
+struct Life {
+  ReplicaId id = 0;
+  Incarnation incarnation = Incarnation::kNone;
+  auto operator<=>(const Life&) const = default;
+};
+
+// Every call may throw Violation.
+class Oracle {
+ public:
+  // What a record adds to a disk, once it is synced.
+  struct Receipt {
+    Index index{};
+    Term term{};
+    std::vector<Digest> payloads;
+    bool entry = false;
+  };
+
+  Oracle(Scheduler& scheduler, size_t replicas)
+      : scheduler_(scheduler), quorum_(replicas / 2 + 1) {}
+
+  // A record that a replica appends, or finds on its disk at start.
+  Receipt logged(Life life, RecordKind kind, Index index, ByteView record);
+  void synced(Life life, const Receipt& receipt);
+  void checkpointed(Life life, Index index);
+  void trimmed(Life life, Index through);
+
+  void sent(Life life, const Packet& packet) const;
+  void role_changed(Life life, Role role, Term term);
+
+  void applied_entry(Life life, Index index, UnixMs time);
+  void applied_write(const Request& request, Stamp stamp, const Answer& answer);
+  void reached_state(Index index, Digest state);
+
+  // The last datagram of the answer left its replica at `replied`.
+  void answered(const Attempt& attempt, Instant replied);
+
+  [[nodiscard]] Index applied() const { return applied_; }
+
+ private:
+  struct Copy {
+    Instant synced = kNever;
+    std::map<Digest, Instant> payloads_synced;
+  };
+  // The entry that one term put at an index.
+  struct Version {
+    Instant created;
+    std::map<Life, Copy> copies;
+  };
+  struct Slot {
+    std::map<Term, Version> versions;
+    std::map<Life, Term> newest_logged;
+    std::optional<Term> committed;
+    UnixMs time = 0;
+    std::optional<Digest> state;
+  };
+  using WriteKey = std::tuple<uint64_t, RequestId, Digest>;
+
+  [[nodiscard]] bool admitted(Life life) const;
+  void check_log_time(Index index, const Slot& slot) const;
+  [[nodiscard]] size_t holders(Index index, Digest payload, Instant when) const;
+
+  Scheduler& scheduler_;
+  size_t quorum_;
+  std::map<Index, Slot> slots_;
+  std::map<Life, std::map<Index, Instant>> checkpoints_;
+  std::set<Life> admitted_;
+  std::map<Term, Life> leaders_;
+  std::map<Position, Digest> outcomes_;
+  std::map<WriteKey, std::vector<Index>> orderings_;
+  RecordReader records_;
+  Index applied_{};
+};
+
+}  // namespace tessera::sim

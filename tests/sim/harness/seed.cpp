@@ -1,0 +1,111 @@
+#include "sim/harness/seed.h"
+
+#include "sim/harness/nemesis.h"
+#include "sim/harness/tally.h"
+#include "sim/harness/tickets.h"
+#include "sim/harness/violation.h"
+#include "tessera/wire/limits.h"
+
+namespace tessera::sim {
+namespace {
+
+// Mostly tiny, so that a few hundred calls bring trimming, catch-up and snapshots.
+Settings draw_settings(Random& random) {
+  Settings settings;
+  settings.max_datagram_bytes =
+      random.one_of<size_t>({kMinDatagramBytes, 1472, 1472, 8972, kMaxDatagramBytes});
+  settings.copies = random.one_of({Copies::kAuto, Copies::kAll, Copies::kMajority});
+  settings.spread = random.chance(0.1) ? Spread::kLeader : Spread::kMulticast;
+  settings.entry_gap = random.one_of<Duration>({0us, 300us, 2ms});
+  settings.reply_queue_bound = random.one_of<size_t>({2, 16, 64});
+  settings.thin_above_bytes_per_s = random.one_of({20 * kKiB, 200 * kKiB, 120 * kMiB});
+  settings.pool_bytes = random.one_of({512 * kKiB, 2 * kMiB, 256 * kMiB});
+  settings.retained_bytes = random.one_of({8 * kKiB, 64 * kKiB, 512 * kKiB, 256 * kMiB});
+  settings.log_bytes = random.one_of({64 * kKiB, 128 * kKiB, 512 * kKiB});
+  settings.receive_slots = random.one_of<size_t>({2, 8, 8});
+  settings.transfer_chunk_bytes = random.one_of({2 * kKiB, 16 * kKiB, 256 * kKiB});
+  settings.catch_up_entries = random.one_of<size_t>({8, 32, 512});
+  return settings;
+}
+
+Weather draw_weather(Random& random) {
+  Weather weather;
+  weather.delay = random.one_of<Duration>({30us, 500us, 1500us, 4ms});
+  weather.jitter = random.skewed(0us, weather.delay);
+  weather.loss = random.one_of({0.0, 0.01, 0.01, 0.05, 0.1});
+  weather.burst = random.one_of<size_t>({1, 1, 8});
+  weather.duplicate = random.one_of({0.0, 0.02});
+  weather.reorder = random.one_of({0.0, 0.02, 0.2});
+  weather.replay = random.one_of({0.0, 0.002, 0.02});
+  return weather;
+}
+
+LoadShape draw_load(Random& random) {
+  LoadShape load;
+  load.calls_per_s = random.one_of({20, 100, 200, 500});
+  load.largest_burst = random.one_of<size_t>({1, 8, 60});
+  load.most_payload_bytes = random.one_of({size_t{64}, kKiB, 4 * kKiB, kMaxPayloadBytes});
+  load.least_payload_bytes = random.one_of({size_t{0}, load.most_payload_bytes / 16});
+  load.old_id = random.one_of({0.0, 0.05, 0.2});
+  load.twin = random.one_of({0.0, 0.03});
+  load.patience = random.one_of<Duration>({100ms, 1s, 1h});
+  load.most_open = 200;
+  return load;
+}
+
+std::unique_ptr<Workload> draw_workload(Random& random) {
+  if (random.chance(0.4)) return std::make_unique<Tickets>(random.one_of({200ms, 2000ms}));
+  return std::make_unique<Tally>(random.one_of({kKiB, 20 * kKiB, 150 * kKiB}));
+}
+
+void trace_plan(World& world, const LoadShape& load) {
+  const Settings& s = world.settings();
+  const Weather& w = world.fabric().weather();
+  world.scheduler().trace(
+      1,
+      "datagram {} copies {} spread {} reply bound {} pool {} retained {} log {} slots {} chunk {} "
+      "catch-up {}; delay {} us, loss {} in bursts of {}; {} calls/s of up to {} bytes",
+      s.max_datagram_bytes, static_cast<int>(s.copies), static_cast<int>(s.spread),
+      s.reply_queue_bound, s.pool_bytes, s.retained_bytes, s.log_bytes, s.receive_slots,
+      s.transfer_chunk_bytes, s.catch_up_entries, w.delay.count(), w.loss, w.burst,
+      load.calls_per_s, load.most_payload_bytes);
+}
+
+void play(World& world, Random& random) {
+  world.fabric().weather() = draw_weather(random);
+  for (const ReplicaId id : world.all()) {
+    world.node(id).set_clock_error(random.between(0ms, 40ms) - 20ms);
+  }
+  const LoadShape load = draw_load(random);
+  trace_plan(world, load);
+  world.clients().set_load(load);
+  world.run_for(random.between(0ms, 700ms));
+
+  Nemesis nemesis(world);
+  nemesis.rage(random.between(1s, 4s));
+  world.clients().set_load({});
+  if (random.chance(0.5)) {
+    nemesis.spare_a_majority();
+  } else {
+    world.heal();
+  }
+  world.expect_progress();
+  world.settle();
+}
+
+}  // namespace
+
+Outcome run_seed(uint64_t seed, int verbosity) {
+  Random random(seed);
+  const Setup setup{random.next(), random.one_of<size_t>({3, 5, 5, 5, 5, 5}), random.between(1, 4),
+                    draw_settings(random), verbosity};
+  try {
+    World world(setup, draw_workload(random));
+    play(world, random);
+    return {std::nullopt, world.clients().history().size(), world.fabric().fingerprint()};
+  } catch (const std::exception& error) {
+    return {error.what()};
+  }
+}
+
+}  // namespace tessera::sim

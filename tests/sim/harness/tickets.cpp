@@ -1,0 +1,124 @@
+#include "sim/harness/tickets.h"
+
+#include "sim/harness/violation.h"
+#include "tessera/api/result.h"
+#include "tessera/base/codec.h"
+#include "tessera/check/checker.h"
+#include "tessera/service/ticket_service.h"
+
+namespace tessera::sim {
+namespace {
+
+constexpr uint32_t kSections = 2;
+constexpr uint32_t kRows = 6;
+constexpr uint32_t kSeatsPerRow = 12;
+constexpr uint32_t kSeats = kSections * kRows * kSeatsPerRow;
+static_assert(kSeats == Tickets::kSpareSeat);
+constexpr uint32_t kBuyers = 60;
+
+class TicketMachine final : public StateMachine {
+ public:
+  explicit TicketMachine(std::shared_ptr<store::Backend> backend)
+      : service_(std::move(backend), 0, bytes_of("the simulator's secret")) {}
+
+  void begin_entry(Index index, UnixMs time) override { service_.begin_entry(index, time); }
+  void write(const Request& request, Stamp stamp, AnswerSink& sink) override {
+    service_.write(request, stamp, sink);
+  }
+  void read(const Request& request, Stamp stamp, AnswerSink& sink) override {
+    service_.read(request, stamp, sink);
+  }
+  store::CheckpointJob freeze(Bytes meta) override { return service_.freeze(std::move(meta)); }
+  bool install(const Snapshot& snapshot) override { return service_.install(snapshot); }
+  Digest state_digest() override { return service_.state_digest(); }
+
+ private:
+  service::TicketService service_;
+};
+
+}  // namespace
+
+Operation Tickets::operation(const api::Command& command) {
+  return {.kind = api::kind_of(command),
+          .scope = kEvent,
+          .command = encode(command),
+          .needs_operator = api::is_operator_only(command)};
+}
+
+Operation Tickets::creation(Duration hold_time) {
+  api::Manifest manifest = api::grid_manifest(kSections + 1, kRows, kSeatsPerRow, 30);
+  manifest.terms = {.max_per_buyer = 8, .hold_ms = static_cast<uint64_t>(hold_time / 1ms)};
+  return operation(api::CreateEvent{api::pack(manifest)});
+}
+
+std::unique_ptr<StateMachine> Tickets::open(std::shared_ptr<store::Backend> backend) {
+  return std::make_unique<TicketMachine>(std::move(backend));
+}
+
+Operation Tickets::next(Random& random) { return operation(next_command(random)); }
+
+api::Command Tickets::next_command(Random& random) {
+  const api::BuyerId buyer = random.between(1, kBuyers);
+  const auto party = static_cast<uint16_t>(random.between(1, 3));
+  const api::SeatRuns seats{{static_cast<api::SeatNumber>(random.below(kSeats - party)), party}};
+  const api::HoldId hold = holds_[holds_.size() - random.skewed(1, holds_.size())];
+  const auto order = static_cast<api::OrderId>(random.between(1, orders_));
+  switch (random.below(16)) {
+    case 0:
+    case 1:
+    case 2:
+      return api::HoldSeats{buyer, seats};
+    case 3:
+    case 4:
+      return api::HoldBest{.buyer = buyer,
+                           .count = party,
+                           .section = static_cast<uint16_t>(random.below(kSections))};
+    case 5:
+      return api::HoldStanding{buyer, {0, party}};
+    case 6:
+      return api::Extend{hold, random.between(1, 500)};
+    case 7:
+      return api::Release{hold};
+    case 8:
+    case 9:
+      return api::Purchase{hold, std::to_string(random.below(1000))};
+    case 10:
+      return api::Refund{order};
+    case 11:
+      return api::ReadAvailability{};
+    case 12:
+      return api::ReadSeatMap{};
+    case 13:
+      return api::ReadHold{hold};
+    case 14:
+      return api::ReadBuyer{buyer};
+    default:
+      return api::ReadOrder{order};
+  }
+}
+
+void Tickets::learn(const Attempt& answered) {
+  const std::optional<api::Result> result = decode<api::Result>(answered.result);
+  require(result.has_value(), "model: a result does not decode");
+  if (const auto* held = std::get_if<api::Held>(&*result)) holds_.push_back(held->hold);
+  if (const auto* bought = std::get_if<api::Purchased>(&*result)) {
+    orders_ = std::max(orders_, bought->order);
+  }
+}
+
+void Tickets::verify(const History& history) const {
+  check::Spool spool;
+  check::Recorder recorder(spool);
+  for (const Attempt& attempt : history) {
+    const Operation& operation = *attempt.operation;
+    recorder.record({operation.scope, operation.writes(), operation.id, operation.command,
+                     operation.payload_digest, attempt.started, attempt.ended,
+                     attempt.answered() ? check::Fate::kAnswered : check::Fate::kUnknown,
+                     attempt.stamp, attempt.result});
+  }
+  recorder.flush();
+  const check::Verdict verdict = check::check(spool, 1);
+  require(verdict.ok(), "model: {}", fmt::join(verdict.examples, "\n  "));
+}
+
+}  // namespace tessera::sim

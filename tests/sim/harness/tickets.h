@@ -1,0 +1,35 @@
+// The production service under a small, crowded on-sale, verified by the benchmark's checker.
+#pragma once
+
+#include "sim/harness/workload.h"
+#include "tessera/api/command.h"
+
+namespace tessera::sim {
+
+class Tickets final : public Workload {
+ public:
+  static constexpr api::EventId kEvent = api::event_id(1, 0);
+  // The first of a row that next() never asks for.
+  static constexpr api::SeatNumber kSpareSeat = 144;
+
+  explicit Tickets(Duration hold_time) : hold_time_(hold_time) {}
+
+  // An operation on kEvent, without an ID or a payload.
+  static Operation operation(const api::Command& command);
+  static Operation creation(Duration hold_time);
+
+  std::unique_ptr<StateMachine> open(std::shared_ptr<store::Backend> backend) override;
+  [[nodiscard]] std::optional<Operation> opening() const override { return creation(hold_time_); }
+  Operation next(Random& random) override;
+  void learn(const Attempt& answered) override;
+  void verify(const History& history) const override;
+
+ private:
+  api::Command next_command(Random& random);
+
+  Duration hold_time_;
+  std::vector<api::HoldId> holds_{{1}};
+  api::OrderId orders_ = 1;
+};
+
+}  // namespace tessera::sim

@@ -1,0 +1,69 @@
+#include "sim/harness/watched_log.h"
+
+#include "tessera/storage/disk.h"
+
+namespace tessera::sim {
+
+WatchedLog::WatchedLog(std::shared_ptr<storage::LogParts> parts, Scheduler& scheduler,
+                       Process& process, const Pace& pace, Oracle& oracle, Life life,
+                       Callbacks callbacks)
+    : log_(std::move(parts)),
+      scheduler_(scheduler),
+      oracle_(oracle),
+      life_(life),
+      callbacks_(std::move(callbacks)),
+      writer_(scheduler, process, pace),
+      marker_(scheduler, process, pace) {}
+
+WriteId WatchedLog::append(RecordKind kind, Index index, std::span<const ByteView> parts) {
+  Bytes record;
+  for (const ByteView part : parts) tessera::append(record, part);
+  const WriteId write = log_.append(kind, index, parts);
+  unsynced_.emplace_back(write, oracle_.logged(life_, kind, index, record));
+  scheduler_.trace(2, "r{} write {}: kind {} at {}, term {}, {} bytes", life_.id, write,
+                   static_cast<int>(kind), number(index),
+                   static_cast<uint64_t>(unsynced_.back().second.term), record.size());
+  dirty_ = true;
+  return write;
+}
+
+void WatchedLog::trim(Index through) {
+  oracle_.trimmed(life_, through);
+  log_.trim(through);
+  dirty_ = dirty_ || !log_.idle();
+}
+
+void WatchedLog::flush() {
+  if (!dirty_ || !writer_.idle()) return;
+  on_lane(writer_, [this] {
+    dirty_ = false;
+    log_.write();
+  });
+  on_lane(writer_, [this] {
+    log_.sync();
+    if (marker_.idle()) on_lane(marker_, [this] { mark(); });
+    flush();
+  });
+}
+
+void WatchedLog::on_lane(Lane& lane, Action stage) {
+  lane.push([this, stage = std::move(stage)] {
+    try {
+      stage();
+    } catch (const storage::DiskError& error) {
+      callbacks_.failed(error.what());
+    }
+  });
+}
+
+void WatchedLog::mark() {
+  const std::optional<WriteId> durable = log_.mark();
+  if (!durable) return;
+  scheduler_.trace(2, "r{} synced {}", life_.id, *durable);
+  for (; !unsynced_.empty() && unsynced_.front().first <= *durable; unsynced_.pop_front()) {
+    oracle_.synced(life_, unsynced_.front().second);
+  }
+  callbacks_.synced(*durable);
+}
+
+}  // namespace tessera::sim

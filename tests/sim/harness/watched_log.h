@@ -1,0 +1,42 @@
+#pragma once
+
+#include "sim/harness/lane.h"
+#include "sim/harness/oracle.h"
+#include "tessera/storage/stepped_log.h"
+
+namespace tessera::sim {
+
+// The production log, with its writer and marker run as lanes, and the oracle told of each record.
+class WatchedLog final : public Log {
+ public:
+  struct Callbacks {
+    std::function<void(WriteId)> synced;
+    std::function<void(std::string_view error)> failed;
+  };
+
+  WatchedLog(std::shared_ptr<storage::LogParts> parts, Scheduler& scheduler, Process& process,
+             const Pace& pace, Oracle& oracle, Life life, Callbacks callbacks);
+
+  WriteId append(RecordKind kind, Index index, std::span<const ByteView> parts) override;
+  void trim(Index through) override;
+  [[nodiscard]] LogUsage usage() const override { return log_.usage(); }
+
+  // Call after each poll.
+  void flush();
+
+ private:
+  void on_lane(Lane& lane, Action stage);
+  void mark();
+
+  storage::SteppedLog log_;
+  Scheduler& scheduler_;
+  Oracle& oracle_;
+  Life life_;
+  Callbacks callbacks_;
+  Lane writer_;
+  Lane marker_;
+  std::deque<std::pair<WriteId, Oracle::Receipt>> unsynced_;
+  bool dirty_ = false;
+};
+
+}  // namespace tessera::sim

@@ -1,0 +1,96 @@
+// tessera-sim: runs a range of seeds, or replays one with a trace. See docs/simulator.md.
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <csignal>
+#include <mutex>
+#include <thread>
+
+#include "sim/harness/hooks.h"
+#include "sim/harness/seed.h"
+
+namespace tessera::sim {
+namespace {
+
+struct Options {
+  uint64_t first = 1;
+  uint64_t count = 1;
+  unsigned threads = 1;
+  uint64_t most_failures = 20;
+  int verbosity = 0;
+  bool marks = false;
+  std::string bug;
+};
+
+struct Totals {
+  std::atomic<uint64_t> taken = 0;
+  std::mutex mutex;
+  uint64_t seeds = 0;
+  uint64_t failures = 0;
+  uint64_t calls = 0;
+  Marks seeds_by_mark;
+};
+
+// Made ready beforehand, because a signal handler may not format.
+thread_local std::string last_words;
+
+void name_the_seed(int signal) {
+  [[maybe_unused]] const ssize_t written = write(2, last_words.data(), last_words.size());
+  std::signal(signal, SIG_DFL);
+  std::raise(signal);
+}
+
+void work(const Options& options, Totals& totals) {
+  const PlantedBug bug(options.bug);
+  for (uint64_t offset = totals.taken++; offset < options.count; offset = totals.taken++) {
+    const uint64_t seed = options.first + offset;
+    last_words = fmt::format("seed {}: crashed\n", seed);
+    reached_marks().clear();
+    const Outcome outcome = run_seed(seed, options.verbosity);
+
+    const std::lock_guard lock(totals.mutex);
+    ++totals.seeds;
+    totals.calls += outcome.calls;
+    for (const auto& [mark, count] : reached_marks()) ++totals.seeds_by_mark[mark];
+    if (outcome.violation) {
+      ++totals.failures;
+      fmt::print("seed {}: {}\n", seed, *outcome.violation);
+      std::fflush(stdout);
+    }
+    if (totals.failures >= options.most_failures) return;
+  }
+}
+
+int run(const Options& options) {
+  for (const int signal : {SIGABRT, SIGSEGV, SIGFPE}) std::signal(signal, name_the_seed);
+  Totals totals;
+  {
+    std::vector<std::jthread> threads(options.threads);
+    for (auto& thread : threads) thread = std::jthread([&] { work(options, totals); });
+  }
+  if (options.marks) {
+    for (const auto& [mark, seeds] : totals.seeds_by_mark) fmt::print("{:8} {}\n", seeds, mark);
+  }
+  fmt::print("{} seeds, {} failed, {} calls checked\n", totals.seeds, totals.failures,
+             totals.calls);
+  return totals.failures == 0 ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace tessera::sim
+
+int main(int argc, char** argv) {
+  tessera::sim::Options options;
+  CLI::App app("Runs Tessera's protocol under seeded faults, and checks its promises");
+  app.add_option("--seed", options.first, "The first seed");
+  app.add_option("--count", options.count, "How many seeds");
+  app.add_option("--threads", options.threads, "How many at once")->check(CLI::Range(1, 1024));
+  app.add_option("--most-failures", options.most_failures, "Stop after this many");
+  app.add_option("--trace", options.verbosity, "1: faults and roles, 2: calls and disks, 3: all");
+  app.add_flag("--marks", options.marks, "Print how many seeds reached each mark");
+  app.add_option("--plant", options.bug, "Plant this bug");
+  CLI11_PARSE(app, argc, argv);
+  return tessera::sim::run(options);
+}
