@@ -20,6 +20,8 @@ constexpr Duration kMailInterval = 50ms;
 
 // Leaves a thread idle most of the time, even with small datagrams.
 constexpr double kRatePerThread = 60'000;
+// Each wait costs time for every socket that the thread has.
+constexpr double kClientsPerThread = 64;
 constexpr size_t kRecordBytesPerCall = 64;
 // Payloads in flight and buyers thinking, for each request a second.
 constexpr double kWorkingBytesPerRate = 512;
@@ -46,7 +48,8 @@ std::vector<Part> divide_load(const Plan& plan, unsigned cores) {
       plan.rate_per_s *
       std::ranges::max(workload.traffic.shape, {}, &workload::Pair::second).second;
 
-  const auto needed = static_cast<size_t>(std::ceil(peak_rate * sum_of(mine) / kRatePerThread));
+  const auto needed = static_cast<size_t>(std::ceil(
+      std::max(peak_rate * sum_of(mine) / kRatePerThread, mine.size() / kClientsPerThread)));
   const size_t threads = plan.threads > 0 ? std::min<size_t>(plan.threads, mine.size())
                                           : std::min({needed, mine.size() / 2, size_t{cores} / 2});
   std::vector<Part> parts(std::max<size_t>(threads, 1));
