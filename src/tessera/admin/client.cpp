@@ -13,7 +13,6 @@
 namespace tessera::admin {
 namespace {
 
-constexpr Duration kResendAfter = 50ms;
 constexpr Duration kLeaderPollGap = 10ms;
 
 std::optional<ReplicaId> agreed_leader(const std::vector<std::optional<Status>>& statuses) {
@@ -52,18 +51,17 @@ struct Client::Parts {
   }
 
   // Runs until all have answered, the answers are enough, or it is too late.
-  std::vector<Exchange> run(const std::vector<Target>& targets, const Request& request,
-                            Instant deadline, Enough enough) {
-    const uint64_t first = std::exchange(next_call, next_call + targets.size());
+  std::vector<Exchange> run(const std::vector<Call>& wanted, Instant deadline, Enough enough) {
+    const uint64_t first = std::exchange(next_call, next_call + wanted.size());
     std::vector<Exchange> calls;
-    calls.reserve(targets.size());
-    for (const Target target : targets) {
+    calls.reserve(wanted.size());
+    for (const auto& [target, request] : wanted) {
       calls.emplace_back(first + calls.size(), target.replica, request);
     }
     const auto ask = [&](size_t i) {
-      const Address to = control_of(address_of(targets[i]));
+      const Address to = control_of(address_of(wanted[i].target));
       if (calls[i].answer()) return;
-      endpoint.send(targets[i].group, {&to, 1}, KeyKind::kOperator, calls[i].ask(), {});
+      endpoint.send(wanted[i].target.group, {&to, 1}, KeyKind::kOperator, calls[i].ask(), {});
     };
     const auto is_ours = [&](const auto& in) {
       return in && in->caller == endpoint.run() && in->call - first < calls.size();
@@ -103,12 +101,19 @@ Client::Client(config::Cluster cluster, const config::Keys& keys) {
 
 Client::~Client() = default;
 
-std::vector<Answered<Bytes>> Client::exchange(const std::vector<Target>& targets,
-                                              const Request& request, Duration timeout) {
+std::vector<Client::Call> Client::to_all(const std::vector<Target>& targets,
+                                         const Request& request) {
+  std::vector<Call> calls;
+  calls.reserve(targets.size());
+  for (const Target target : targets) calls.push_back({target, request});
+  return calls;
+}
+
+std::vector<Answered<Bytes>> Client::exchange(const std::vector<Call>& calls, Duration timeout) {
   std::vector<Answered<Bytes>> answers;
   const auto never = [](const std::vector<Exchange>& /*calls*/) { return false; };
-  for (const Exchange& call : parts_->run(targets, request, net::now() + timeout, never)) {
-    const Address address = parts_->address_of(targets[answers.size()]);
+  for (const Exchange& call : parts_->run(calls, net::now() + timeout, never)) {
+    const Address address = parts_->address_of(calls[answers.size()].target);
     answers.push_back(call.answer().value_or(
         Answered<Bytes>{.error = "no answer from " + config::to_string(address)}));
   }
@@ -123,7 +128,7 @@ std::optional<Target> Client::find_leader(GroupId group, Duration timeout) {
   // Each round takes longer than the last, until one covers the round trip.
   for (Duration round = kResendAfter; net::now() < deadline; round += kResendAfter) {
     const Instant end = std::min(deadline, net::now() + round);
-    const auto calls = parts_->run(targets(group), GetStatus{}, end, agreed);
+    const auto calls = parts_->run(to_all(targets(group), GetStatus{}), end, agreed);
     if (const auto leader = agreed_leader(statuses_in(calls))) return Target{group, *leader};
     std::this_thread::sleep_for(kLeaderPollGap);
   }

@@ -21,6 +21,7 @@ struct Target {
 class Client {
  public:
   static constexpr Duration kDefaultTimeout = 1s;
+  static constexpr Duration kResendAfter = 50ms;
 
   Client(config::Cluster cluster, const config::Keys& keys);
   ~Client();
@@ -36,13 +37,17 @@ class Client {
   std::vector<Answered<typename R::Answer>> call_all(const std::vector<Target>& targets,
                                                      const R& request,
                                                      Duration timeout = kDefaultTimeout) {
-    std::vector<Answered<typename R::Answer>> answers;
-    for (Answered<Bytes>& raw : exchange(targets, request, timeout)) {
-      auto& answer = answers.emplace_back();
-      if (raw.value) answer.value = decode<typename R::Answer>(*raw.value);
-      if (!answer.value) answer.error = raw.value ? "malformed answer" : std::move(raw.error);
-    }
-    return answers;
+    return decoded<typename R::Answer>(exchange(to_all(targets, request), timeout));
+  }
+
+  // Sends one target all the requests at once, and answers in their order.
+  template <class R>
+  std::vector<Answered<typename R::Answer>> call_each(Target target, const std::vector<R>& requests,
+                                                      Duration timeout = kDefaultTimeout) {
+    std::vector<Call> calls;
+    calls.reserve(requests.size());
+    for (const R& request : requests) calls.push_back({target, request});
+    return decoded<typename R::Answer>(exchange(calls, timeout));
   }
 
   // Waits until a replica leads the group, and a majority names it as the leader of its term.
@@ -53,8 +58,24 @@ class Client {
   [[nodiscard]] const config::Cluster& cluster() const;
 
  private:
-  std::vector<Answered<Bytes>> exchange(const std::vector<Target>& targets, const Request& request,
-                                        Duration timeout);
+  struct Call {
+    Target target;
+    Request request;
+  };
+
+  static std::vector<Call> to_all(const std::vector<Target>& targets, const Request& request);
+  std::vector<Answered<Bytes>> exchange(const std::vector<Call>& calls, Duration timeout);
+
+  template <class T>
+  static std::vector<Answered<T>> decoded(std::vector<Answered<Bytes>> raw_answers) {
+    std::vector<Answered<T>> answers;
+    for (Answered<Bytes>& raw : raw_answers) {
+      auto& answer = answers.emplace_back();
+      if (raw.value) answer.value = decode<T>(*raw.value);
+      if (!answer.value) answer.error = raw.value ? "malformed answer" : std::move(raw.error);
+    }
+    return answers;
+  }
 
   struct Parts;
   std::unique_ptr<Parts> parts_;

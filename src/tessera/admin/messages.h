@@ -100,7 +100,34 @@ struct Faults {
 constexpr Faults kIsolated{
     .deaf_to = 0xff, .mute_to = 0xff, .deaf_to_clients = true, .mute_to_clients = true};
 
+struct OpenedBackup {
+  uint64_t id = 0;
+  uint64_t listing_bytes = 0;
+  std::array<uint8_t, 32> service_key{};  // A restored cluster needs it to honour hold IDs.
+};
+
+// Freezes the newest durable checkpoint, until CloseBackup or a long silence.
+struct OpenBackup {
+  using Answer = OpenedBackup;
+};
+
+struct ReadBackup {
+  using Answer = Bytes;
+  static constexpr uint32_t kMaxBytes = 60 * kKiB;
+  uint64_t id = 0;
+  // Its place in the listing. Absent: the listing itself, an encoded Snapshot.
+  std::optional<uint32_t> file;
+  uint64_t offset = 0;
+  uint32_t size = 0;
+};
+
+struct CloseBackup {
+  using Answer = Done;
+  uint64_t id = 0;
+};
+
 // A new request goes on the end, and gets a handler in server/operator_desk.h.
-using Request = std::variant<GetStatus, GetDigest, HandOver, Replace, Checkpoint, Faults>;
+using Request = std::variant<GetStatus, GetDigest, HandOver, Replace, Checkpoint, Faults,
+                             OpenBackup, ReadBackup, CloseBackup>;
 
 }  // namespace tessera::admin

@@ -20,8 +20,9 @@ void Responder::on_datagram(const Datagram& datagram, Instant now) {
   if (!ask || ask->to != id_) return;
   const CallName name{datagram.run, ask->call};
 
-  if (std::holds_alternative<GetStatus>(ask->request)) {
-    // It is cheap and changes nothing, so a replay does no harm.
+  if (std::holds_alternative<GetStatus>(ask->request) ||
+      std::holds_alternative<ReadBackup>(ask->request)) {
+    // These are cheap and change nothing, so a replay does no harm.
     handler_(ask->request, [this, name, to = datagram.from](const Answered<Bytes>& answer) {
       send_answer(name, to, encode_bounded(answer));
     });

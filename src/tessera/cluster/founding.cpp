@@ -23,14 +23,14 @@ void found_replicas(const fs::path& cluster_file, const config::Cluster& cluster
 }  // namespace
 
 config::Cluster found_cluster(const fs::path& cluster_file, std::vector<config::Group> groups,
-                              const Settings& settings) {
+                              const Settings& settings, const config::Keys& keys) {
   config::Cluster cluster{config::random_uid(), std::move(groups), settings};
   config::validate(cluster);
   const fs::path key_folder = config::default_key_folder(cluster_file);
   for (const fs::path& path : {cluster_file, key_folder}) {
     if (fs::exists(path)) throw config::Error(path.string() + " exists, and is never overwritten");
   }
-  config::save_keys(config::generate_keys(), key_folder);
+  config::save_keys(keys, key_folder);
   for (size_t group = 0; group < cluster.groups.size(); ++group) {
     found_replicas(cluster_file, cluster, group);
   }

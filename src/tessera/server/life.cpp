@@ -65,6 +65,7 @@ void Life::run() {
     if (now >= stop_by || (stop_by != kNever && replica_.drained())) return;
     if (now >= publish_at) {
       publish_status();
+      desk_.tidy(now);
       publish_at = now + kStatusPeriod;
     }
     mailbox_.wait(inputs, std::min({due, publish_at, stop_by}));

@@ -39,6 +39,7 @@ OperatorDesk::OperatorDesk(const Host& host, Link& link, ThreadedMachine& machin
       link_(link),
       machine_(machine),
       replica_(replica),
+      backups_(machine, host.options.keys.service.value_or(config::Secret{})),
       responder_(host.options.replica, link.run(), link,
                  std::bind_front(&OperatorDesk::dispatch, this)) {}
 
@@ -109,6 +110,23 @@ void OperatorDesk::handle(const admin::Faults& faults, const Respond<admin::Faul
   host_.disk.set_sync_delay(faults.disk_hung ? kHungSync : faults.sync_delay_ms * 1ms);
   host_.disk.set_full(faults.disk_full);
   clock_offset_ms_ = faults.clock_offset_ms;
+  respond({.value = admin::Done{}});
+}
+
+void OperatorDesk::handle(const admin::OpenBackup& /*request*/,
+                          const Respond<admin::OpenBackup>& respond) {
+  spdlog::info("an operator takes a backup");
+  backups_.open(net::now(), respond);
+}
+
+void OperatorDesk::handle(const admin::ReadBackup& request,
+                          const Respond<admin::ReadBackup>& respond) {
+  backups_.read(request, net::now(), respond);
+}
+
+void OperatorDesk::handle(const admin::CloseBackup& request,
+                          const Respond<admin::CloseBackup>& respond) {
+  backups_.close(request.id);
   respond({.value = admin::Done{}});
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tessera/admin/responder.h"
+#include "tessera/server/backup_source.h"
 #include "tessera/server/host.h"
 #include "tessera/server/link.h"
 #include "tessera/server/threaded_machine.h"
@@ -13,6 +14,8 @@ class OperatorDesk {
   OperatorDesk(const Host& host, Link& link, ThreadedMachine& machine, replica::Replica& replica);
 
   void on_datagram(const Datagram& datagram, Instant now) { responder_.on_datagram(datagram, now); }
+  // Call a few times a second.
+  void tidy(Instant now) { backups_.close_idle(now); }
 
   [[nodiscard]] admin::Status status() const;
   // With the injected offset.
@@ -29,11 +32,15 @@ class OperatorDesk {
   void handle(const admin::Replace& request, const Respond<admin::Replace>& respond);
   void handle(const admin::Checkpoint& request, const Respond<admin::Checkpoint>& respond);
   void handle(const admin::Faults& faults, const Respond<admin::Faults>& respond);
+  void handle(const admin::OpenBackup& request, const Respond<admin::OpenBackup>& respond);
+  void handle(const admin::ReadBackup& request, const Respond<admin::ReadBackup>& respond);
+  void handle(const admin::CloseBackup& request, const Respond<admin::CloseBackup>& respond);
 
   const Host& host_;
   Link& link_;
   ThreadedMachine& machine_;
   replica::Replica& replica_;
+  BackupSource backups_;
   admin::Responder responder_;
   int64_t clock_offset_ms_ = 0;
 };

@@ -37,7 +37,7 @@ std::optional<Unwrapped> unwrap(Magic magic, ByteView bytes) {
   if (!envelope || envelope->checksum != checksum_of(bytes, envelope->size)) return std::nullopt;
   if (envelope->version > kFormatVersion) {
     throw Refusal(fmt::format(
-        "the replica's files are in format {}, and this release reads up to format {}: upgrade it",
+        "these files are in format {}, and this release reads up to format {}: upgrade it",
         envelope->version, kFormatVersion));
   }
   return Unwrapped{envelope->checksum, envelope->size,

@@ -12,8 +12,13 @@ namespace tessera::storage {
 
 constexpr uint32_t kFormatVersion = 1;
 
-// In a file they read TIDN, TMRK and TFRM.
-enum class Magic : uint32_t { kIdentity = 0x4e444954, kMark = 0x4b524d54, kFrame = 0x4d524654 };
+// In a file they read TIDN, TMRK, TFRM and TBAK.
+enum class Magic : uint32_t {
+  kIdentity = 0x4e444954,
+  kMark = 0x4b524d54,
+  kFrame = 0x4d524654,
+  kBackup = 0x4b414254
+};
 
 struct Envelope {
   using RawEncoding = void;

@@ -1,0 +1,1 @@
+tessera_module(audit USES api config json PRIVATE_LIBS absl::strings fmt::fmt)

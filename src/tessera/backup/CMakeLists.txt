@@ -1,0 +1,1 @@
+tessera_module(backup USES admin client cluster rocks service storage PRIVATE_LIBS fmt::fmt)

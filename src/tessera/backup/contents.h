@@ -1,0 +1,40 @@
+// A backup is a folder: each group's checkpoint files in gN/, and a `contents` file that lists
+// them.
+#pragma once
+
+#include <filesystem>
+
+#include "tessera/config/keys.h"
+#include "tessera/ports/service.h"
+#include "tessera/wire/membership.h"
+
+namespace tessera::backup {
+
+using Path = std::filesystem::path;
+
+struct SavedGroup {
+  Snapshot snapshot;
+  std::vector<Digest> digests;   // One for each of the snapshot's files.
+  config::Secret service_key{};  // Hold IDs depend on it.
+};
+
+struct Contents {
+  Uid cluster;
+  std::vector<SavedGroup> groups;
+};
+
+// Everything here throws std::runtime_error.
+
+Contents read_contents(const Path& folder);
+void write_contents(const Path& folder, const Contents& contents);
+
+Path group_folder(const Path& folder, GroupId group);
+// Throws unless the name stays within the group's folder.
+Path path_of(const Path& folder, GroupId group, const SnapshotFile& file);
+CheckpointMeta checkpoint_of(const Snapshot& snapshot);
+
+// Reads a file of the stated size, hands `take` each piece, and returns its digest.
+Digest scan_file(const Path& path, uint64_t size,
+                 const std::function<void(uint64_t offset, ByteView bytes)>& take = {});
+
+}  // namespace tessera::backup

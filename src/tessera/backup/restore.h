@@ -1,0 +1,18 @@
+// What can be done with a backup without its cluster. All of it throws std::runtime_error.
+#pragma once
+
+#include "tessera/backup/contents.h"
+#include "tessera/config/cluster.h"
+
+namespace tessera::backup {
+
+// Checks every file's digest, then loads each group's state as a replica would, in a temporary copy
+// under `scratch`.
+void verify(const Path& folder, const Contents& contents, const Path& scratch);
+
+// Writes a new cluster's folder as `tessera init` would, with founders that hold the backup's
+// state. The cluster has a new ID and new keys, but for the one behind hold IDs.
+config::Cluster restore(const Path& folder, const Contents& contents, const Path& cluster_folder,
+                        std::vector<config::Group> groups, const Settings& settings);
+
+}  // namespace tessera::backup

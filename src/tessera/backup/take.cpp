@@ -1,0 +1,168 @@
+#include "tessera/backup/take.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "tessera/admin/client.h"
+#include "tessera/backup/draft_folder.h"
+#include "tessera/backup/restore.h"
+#include "tessera/client/client.h"
+#include "tessera/net/poll.h"
+#include "tessera/rocks/files.h"
+
+namespace tessera::backup {
+namespace {
+
+constexpr Duration kCheckpointTimeout = 30s;
+constexpr Duration kReadTimeout = 5s;
+// A replica seals answers on the thread that also replicates, so bursts must stay short.
+constexpr size_t kMaxReadsInFlight = 8;
+
+// This replica will not do, but another may.
+class SourceFailed : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+template <class T>
+T value_of(admin::Answered<T> answer) {
+  if (!answer.value) throw SourceFailed(answer.error);
+  return std::move(*answer.value);
+}
+
+// One replica's frozen checkpoint.
+class Source {
+ public:
+  Source(admin::Client& admin, admin::Target target)
+      : admin_(admin),
+        target_(target),
+        opened_(value_of(admin.call(target, admin::OpenBackup{}, kCheckpointTimeout))) {}
+  ~Source() { admin_.call(target_, admin::CloseBackup{opened_.id}); }
+
+  [[nodiscard]] const config::Secret& service_key() const { return opened_.service_key; }
+
+  Snapshot listing() {
+    Bytes bytes;
+    read(std::nullopt, opened_.listing_bytes,
+         [&](uint64_t, ByteView piece) { append(bytes, piece); });
+    auto snapshot = decode<Snapshot>(bytes);
+    if (!snapshot) throw SourceFailed("its list of files is malformed");
+    return std::move(*snapshot);
+  }
+
+  void read(std::optional<uint32_t> file, uint64_t size,
+            const std::function<void(uint64_t offset, ByteView piece)>& take) {
+    for (uint64_t offset = 0; offset < size;) {
+      std::vector<admin::ReadBackup> reads;
+      for (; offset < size && reads.size() < window_; offset += reads.back().size) {
+        const auto piece = std::min<uint64_t>(admin::ReadBackup::kMaxBytes, size - offset);
+        reads.push_back({opened_.id, file, offset, static_cast<uint32_t>(piece)});
+      }
+      const Instant asked = net::now();
+      auto answers = admin_.call_each(target_, reads, kReadTimeout);
+      // A resend means that a queue overflowed on the way.
+      const bool resent = net::now() - asked >= admin::Client::kResendAfter;
+      window_ = std::clamp<size_t>(resent ? window_ / 2 : window_ + 1, 1, kMaxReadsInFlight);
+      for (size_t i = 0; i < reads.size(); ++i)
+        take(reads[i].offset, value_of(std::move(answers[i])));
+    }
+  }
+
+ private:
+  admin::Client& admin_;
+  admin::Target target_;
+  admin::OpenedBackup opened_;
+  size_t window_ = 1;
+};
+
+// A read is ordered after everything that was confirmed before it, whatever it finds. No replica's
+// own word would do, since it may be cut off without knowing.
+Index confirmed_index(client::Client& client, GroupId group) {
+  const client::Reply reply = client.call({api::event_id(1, group), api::ReadOrder{}});
+  if (reply.cause != client::Cause::kAnswered) {
+    throw std::runtime_error(fmt::format("group {} does not answer ({}), so it cannot be backed up",
+                                         group, name_of(reply.cause)));
+  }
+  return Index{reply.stamp.position >> 16};
+}
+
+// Followers first, to spare the leader.
+std::vector<admin::Target> ready_replicas(admin::Client& admin, GroupId group) {
+  const std::vector<admin::Target> all = admin.targets(group);
+  const auto statuses = admin.call_all(all, admin::GetStatus{});
+  std::vector<admin::Target> ready;
+  for (size_t i = 0; i < all.size(); ++i) {
+    const auto& status = statuses[i].value;
+    if (!status || !status->report.ready) continue;
+    ready.insert(status->report.role == Role::kLeader ? ready.end() : ready.begin(), all[i]);
+  }
+  return ready;
+}
+
+void checkpoint_through(admin::Client& admin, admin::Target target, Index needed) {
+  const Instant deadline = net::now() + kReadTimeout;
+  while (value_of(admin.call(target, admin::GetStatus{})).report.commit < needed) {
+    if (net::now() > deadline) throw SourceFailed("it has fallen behind");
+    std::this_thread::sleep_for(10ms);
+  }
+  value_of(admin.call(target, admin::Checkpoint{}, kCheckpointTimeout));
+}
+
+SavedGroup copy_replica(admin::Client& admin, admin::Target target, Index needed,
+                        const Path& folder) {
+  checkpoint_through(admin, target, needed);
+  Source source(admin, target);
+  SavedGroup saved{.snapshot = source.listing(), .service_key = source.service_key()};
+  if (saved.snapshot.meta.empty() || checkpoint_of(saved.snapshot).index < needed) {
+    throw SourceFailed("its checkpoint is too old");
+  }
+  std::filesystem::remove_all(group_folder(folder, target.group));
+  std::filesystem::create_directory(group_folder(folder, target.group));
+  for (const SnapshotFile& file : saved.snapshot.files) {
+    const Path path = path_of(folder, target.group, file);
+    store::write_at(path, 0, {});
+    source.read(saved.digests.size(), file.size,
+                [&](uint64_t offset, ByteView piece) { store::write_at(path, offset, piece); });
+    store::sync_path(path);
+    saved.digests.push_back(scan_file(path, file.size));
+  }
+  store::sync_path(group_folder(folder, target.group));
+  return saved;
+}
+
+SavedGroup copy_group(client::Client& client, admin::Client& admin, GroupId group,
+                      const Path& folder, const std::function<void(const std::string&)>& warn) {
+  const Index needed = confirmed_index(client, group);
+  for (const admin::Target target : ready_replicas(admin, group)) {
+    try {
+      return copy_replica(admin, target, needed, folder);
+    } catch (const SourceFailed& failure) {
+      warn(
+          fmt::format("skipped replica {} of group {}: {}", target.replica, group, failure.what()));
+    }
+  }
+  throw std::runtime_error(fmt::format("no replica of group {} could be copied", group));
+}
+
+}  // namespace
+
+Contents take(const client::Options& options, const Path& folder,
+              const std::function<void(const std::string&)>& warn) {
+  DraftFolder draft(folder);
+  client::Client client(options);
+  admin::Client admin(options.cluster, options.keys);
+  Contents contents{options.cluster.id, std::vector<SavedGroup>(options.cluster.groups.size())};
+  // The catalogue's group goes last. It then knows every event in the others' copies, so a restored
+  // cluster never gives out an event's ID again.
+  for (size_t group = contents.groups.size(); group-- > 0;) {
+    contents.groups[group] = copy_group(client, admin, group, draft.path(), warn);
+  }
+  verify(draft.path(), contents, draft.path());
+  write_contents(draft.path(), contents);
+  draft.publish();
+  return contents;
+}
+
+}  // namespace tessera::backup
