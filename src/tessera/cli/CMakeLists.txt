@@ -2,8 +2,12 @@ find_package(CLI11 REQUIRED)
 
 tessera_module(cli
   USES
+    cluster
     config
+    json
+    server
   LIBS
+    absl::strings
     CLI11::CLI11
     fmt::fmt)
 

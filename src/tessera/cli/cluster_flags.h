@@ -4,12 +4,15 @@
 
 #include "tessera/config/cluster.h"
 #include "tessera/config/keys.h"
+#include "tessera/config/layout.h"
 
 namespace tessera::cli {
 
+constexpr const char* kDefaultFolder = "tessera-cluster";
+
 // The flags by which a subcommand finds its cluster: --config and --keys.
 struct ClusterFlags {
-  std::string file = "tessera-cluster/cluster.toml";
+  std::string file = config::cluster_file_in(kDefaultFolder);
   std::string keys;
 
   void add_to(CLI::App& command) {

@@ -5,4 +5,12 @@
 
 #include <CLI/CLI.hpp>
 
-namespace tessera::cli {}  // namespace tessera::cli
+namespace tessera::cli {
+
+void add_cluster_commands(CLI::App& app);
+void add_founding_commands(CLI::App& app);
+void add_serve(CLI::App& app);
+void add_status(CLI::App& app);
+void add_membership_commands(CLI::App& app);
+
+}  // namespace tessera::cli

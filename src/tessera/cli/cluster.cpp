@@ -1,0 +1,74 @@
+// tessera cluster up, tessera cluster down
+#include <fmt/format.h>
+
+#include "tessera/cli/cluster_flags.h"
+#include "tessera/cli/commands.h"
+#include "tessera/cli/founding_flags.h"
+#include "tessera/cluster/detached.h"
+#include "tessera/cluster/founding.h"
+#include "tessera/cluster/ports.h"
+#include "tessera/config/layout.h"
+
+namespace tessera::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Every replica lays out its whole log at start, and here they all share one disk.
+constexpr size_t kLocalLogBytes = 64 * kMiB;
+
+struct UpFlags {
+  std::string folder = kDefaultFolder;
+  FoundingFlags founding;
+  bool allow_faults = false;
+};
+
+void up(const UpFlags& flags, bool describes_cluster) {
+  const fs::path file = config::cluster_file_in(flags.folder);
+  cluster::PortLeases ports;
+  if (!fs::exists(file)) {
+    cluster::found_cluster(file, ports.lease_groups(flags.founding.groups, flags.founding.replicas),
+                           flags.founding.applied_to({.log_bytes = kLocalLogBytes}));
+  } else if (describes_cluster) {
+    throw std::runtime_error(fmt::format(
+        "{} exists; --groups, --replicas and --set are for a new cluster only", file.string()));
+  }
+  const cluster::DetachedCluster processes(flags.folder);
+  try {
+    processes.start_replicas(flags.allow_faults);
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format("{}\nTo stop those that started: tessera cluster down {}",
+                                         error.what(), flags.folder));
+  }
+  fmt::print("The cluster in {} is ready.\n", flags.folder);
+}
+
+void down(const std::string& folder) {
+  if (!fs::exists(config::cluster_file_in(folder))) {
+    throw std::runtime_error("there is no cluster in " + folder);
+  }
+  fmt::print("Stopped {} processes. The data stays in {}.\n",
+             cluster::DetachedCluster(folder).stop_all(), folder);
+}
+
+}  // namespace
+
+void add_cluster_commands(CLI::App& app) {
+  const auto flags = std::make_shared<UpFlags>();
+  CLI::App& command = *app.add_subcommand("cluster", "Run a whole cluster on this machine");
+  command.require_subcommand(1);
+
+  CLI::App& start = *command.add_subcommand("up", "Found it if need be, and start its processes");
+  start.add_option("folder", flags->folder, "Its folder")->capture_default_str();
+  flags->founding.add_to(start);
+  start.add_flag("--allow-faults", flags->allow_faults, "For tests: accept injected faults");
+  start.callback([flags, &start] {
+    up(*flags, start.count("--groups") + start.count("--replicas") + start.count("--set") > 0);
+  });
+
+  CLI::App& stop = *command.add_subcommand("down", "Stop its processes, and keep its data");
+  stop.add_option("folder", flags->folder, "Its folder")->capture_default_str();
+  stop.callback([flags] { down(flags->folder); });
+}
+
+}  // namespace tessera::cli

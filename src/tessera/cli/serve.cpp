@@ -1,0 +1,87 @@
+// tessera serve
+#include <fmt/format.h>
+
+#include "tessera/cli/cluster_flags.h"
+#include "tessera/cli/commands.h"
+#include "tessera/config/address.h"
+#include "tessera/config/layout.h"
+#include "tessera/server/server.h"
+
+namespace tessera::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct ServeFlags {
+  ClusterFlags cluster;
+  size_t group = 0;
+  size_t replica = 0;
+  std::string data;
+  std::string marks;
+  std::string listen;
+  std::string http = "127.0.0.1";
+  bool allow_faults = false;
+  bool hold_unsynced_writes = false;
+};
+
+Address with_default_port(const std::string& text, uint16_t port) {
+  const bool has_port = text.find(':') != std::string::npos;
+  return config::parse_address(has_port ? text : fmt::format("{}:{}", text, port));
+}
+
+// Absolute, and without a trailing slash, so that it has a parent.
+fs::path folder_path(const fs::path& path) {
+  return (fs::absolute(path) / "").lexically_normal().parent_path();
+}
+
+server::Options options_from(const ServeFlags& flags) {
+  server::Options options{
+      .cluster = config::load_cluster(flags.cluster.file),
+      .keys = config::load_keys(flags.cluster.key_folder(), config::Holder::kReplica),
+      .allow_faults = flags.allow_faults,
+      .hold_unsynced_writes = flags.hold_unsynced_writes};
+  config::address_of(options.cluster, flags.group, flags.replica);
+  options.group = flags.group;
+  options.replica = flags.replica;
+  options.data_folder =
+      folder_path(flags.data.empty() ? config::default_data_folder(flags.cluster.file,
+                                                                   options.group, options.replica)
+                                     : fs::path(flags.data));
+  options.marks_folder =
+      flags.marks.empty() ? options.data_folder.parent_path() / "marks" : folder_path(flags.marks);
+  if (!options.marks_folder.lexically_relative(options.data_folder).string().starts_with("..")) {
+    throw std::runtime_error("--marks must be outside the data directory");
+  }
+  options.listen = flags.listen.empty() ? options.address()
+                                        : with_default_port(flags.listen, options.address().port);
+  if (flags.http != "off") {
+    options.http = with_default_port(flags.http, config::http_port_of(options.listen));
+  }
+  return options;
+}
+
+}  // namespace
+
+void add_serve(CLI::App& app) {
+  const auto flags = std::make_shared<ServeFlags>();
+  CLI::App& command = *app.add_subcommand("serve", "Run one replica");
+  flags->cluster.add_to(command);
+  command.add_option("-g,--group", flags->group, "Its group, from 0")->required();
+  command.add_option("-r,--replica", flags->replica, "Its place in the group, from 0")->required();
+  command.add_option("--data", flags->data,
+                     "Its data directory (default: gG-rR, beside the cluster file)");
+  command.add_option(
+      "--marks", flags->marks,
+      "A folder that is never restored from a copy (default: marks, beside the data)");
+  command.add_option("--listen", flags->listen,
+                     "HOST[:PORT] to bind (default: its address in the cluster file)");
+  command.add_option(
+      "--http", flags->http,
+      "HOST[:PORT] for metrics and health, or off (default: 127.0.0.1, its port + 2)");
+  command.add_flag("--allow-faults", flags->allow_faults, "For tests: accept injected faults");
+  command.add_flag("--hold-unsynced-writes", flags->hold_unsynced_writes,
+                   "For tests: make a kill lose what a power cut could");
+  command.callback([flags] { server::serve(options_from(*flags)); });
+}
+
+}  // namespace tessera::cli
