@@ -164,6 +164,31 @@ TEST_F(ResultsTest, TheDigestFollowsNewOutcomesOnly) {
   EXPECT_NE(results_->digest(), one);
 }
 
+TEST(Roster, KnowsAllThatItWasToldAndFewOthers) {
+  Roster roster(kMiB);
+  constexpr uint64_t kCallers = 100'000;
+  for (uint64_t i = 0; i < kCallers; ++i) roster.add(1, fingerprint_of({i, 0}, true));
+  uint64_t false_hits = 0;
+  for (uint64_t i = 0; i < kCallers; ++i) {
+    ASSERT_TRUE(roster.may_know(1, fingerprint_of({i, 0}, true)));
+    false_hits += roster.may_know(1, fingerprint_of({i, 1}, true)) ? 1 : 0;
+  }
+  EXPECT_LT(false_hits, kCallers / 50);
+  roster.drop_event(1);
+  EXPECT_EQ(roster.bytes(), 0);
+}
+
+TEST(Roster, StaysBoundedWithoutForgettingAnyone) {
+  Roster roster(4 * kKiB);
+  for (uint64_t i = 0; i < 50'000; ++i) roster.add(i / 1000, fingerprint_of({i, 0}, true));
+  EXPECT_LT(roster.bytes(), 16 * kKiB);
+  roster.drop_event(0);
+  roster.add(49, 0);
+  for (uint64_t i = 1000; i < 50'000; ++i) {
+    ASSERT_TRUE(roster.may_know(i / 1000, fingerprint_of({i, 0}, true)));
+  }
+}
+
 TEST(Seen, AHugeCounterIsOneGap) {
   Seen seen;
   seen.add(UINT64_MAX);

@@ -29,10 +29,9 @@ void Clients::sweep(uint32_t now_s, const Journal& even, const Journal& odd) {
     passed += event->second.size();
     const bool crowded = size_ > limits_.max_resident;
     size_ -= absl::erase_if(event->second, [&](const auto& entry) {
-      const auto& [id, client] = entry;
-      if (!crowded && now_s - client.last_used_s < limits_.idle_s) return false;
-      const Caller caller{event->first, {id.first, id.second}};
-      return !even.has(caller, client.hints[0]) && !odd.has(caller, client.hints[1]);
+      const Client& client = entry.second;
+      return (crowded || now_s - client.last_used_s >= limits_.idle_s) &&
+             !even.has(client.hints[0]) && !odd.has(client.hints[1]);
     });
     if (event->second.empty()) events_.erase(event);
   }

@@ -16,6 +16,8 @@ struct ClientLimits {
   uint32_t idle_s = 120;
   // About 200 MB. Past it clients go as soon as a checkpoint has their results.
   size_t max_resident = 2'000'000;
+  // For the roster. Some 100 million callers fit.
+  size_t roster_bytes = 256 * kMiB;
 };
 
 // The clients that are in memory, by event. It is only a cache: replicas need not agree on it.

@@ -9,6 +9,8 @@ namespace {
 // busy one's room is not handed to each of them in turn.
 constexpr size_t kMaxSpareRecords = 256;
 
+constexpr size_t kMaxUnfiled = 128;
+
 auto first_at_least(const Journal::Series& series, uint64_t counter) {
   return std::partition_point(series.records.begin(), series.records.end(),
                               [&](const auto* record) { return record->counter < counter; });
@@ -29,18 +31,29 @@ Journal::Hint Journal::start_series(const Caller& caller, uint64_t highest) {
   series.highest_before = highest;
   series.records.resize(0);
   if (series.records.capacity() > kMaxSpareRecords) series.records.shrink_to_fit();
-  return static_cast<Hint>(series_count_++);
+  return {generation_, static_cast<uint32_t>(series_count_++)};
 }
 
 void Journal::add(const Caller& caller, Hint& hint, uint64_t highest, uint64_t counter,
                   const Outcome& outcome) {
-  if (!has(caller, hint)) hint = start_series(caller, highest);
-  Series& series = series_[hint];
-  if (counter > highest) {
-    series.records.push_back(keep(counter, outcome));
-  } else {
-    series.records.insert(first_at_least(series, counter), keep(counter, outcome));
+  if (!has(hint)) hint = start_series(caller, highest);
+  unfiled_.push_back({keep(counter, outcome), hint.series, counter > highest});
+  if (unfiled_.size() == kMaxUnfiled) settle();
+}
+
+void Journal::settle() {
+  if (unfiled_.empty()) return;
+  for (const Unfiled& next : unfiled_) __builtin_prefetch(&series_[next.series].records);
+  for (const Unfiled& next : unfiled_) __builtin_prefetch(series_[next.series].records.end(), 1);
+  for (const auto& [record, number, is_highest] : unfiled_) {
+    Series& series = series_[number];
+    if (is_highest) {
+      series.records.push_back(record);
+    } else {
+      series.records.insert(first_at_least(series, record->counter), record);
+    }
   }
+  unfiled_.clear();
 }
 
 void Journal::add_key(const Caller& key, const Outcome& outcome) { keys_[key] = keep(0, outcome); }
@@ -48,14 +61,16 @@ void Journal::add_key(const Caller& key, const Outcome& outcome) { keys_[key] = 
 void Journal::clear() {
   arena_.clear();
   series_count_ = 0;
+  ++generation_;
   const size_t keys = keys_.size();
   keys_.clear();
   keys_.reserve(keys);
 }
 
-const Journal::Record* Journal::find(const Caller& caller, Hint hint, uint64_t counter) const {
-  if (!has(caller, hint)) return nullptr;
-  const Series& series = series_[hint];
+const Journal::Record* Journal::find(Hint hint, uint64_t counter) {
+  if (!has(hint)) return nullptr;
+  settle();
+  const Series& series = series_[hint.series];
   const auto* const found = first_at_least(series, counter);
   return found != series.records.end() && (*found)->counter == counter ? *found : nullptr;
 }

@@ -44,8 +44,11 @@ class Journal {
     absl::InlinedVector<const Record*, 3> records;  // By counter.
   };
 
-  // Where a caller's series was last found. A stale one is harmless, so clear need not tell anyone.
-  using Hint = uint32_t;
+  // Where a caller's series is. It lapses at a clear, so clear need not tell anyone.
+  struct Hint {
+    uint32_t generation = 0;
+    uint32_t series = 0;
+  };
 
   explicit Journal(std::shared_ptr<store::ChunkPool> pool) : arena_(std::move(pool)) {}
 
@@ -53,14 +56,14 @@ class Journal {
   void add(const Caller& caller, Hint& hint, uint64_t highest, uint64_t counter,
            const Outcome& outcome);
   void add_key(const Caller& key, const Outcome& outcome);
+  // Files the latest records in their series. Call it before another thread reads.
+  void settle();
   // Keeps its memory for the next use.
   void clear();
 
-  [[nodiscard]] bool has(const Caller& caller, Hint hint) const {
-    return hint < series_count_ && series_[hint].caller == caller;
-  }
+  [[nodiscard]] bool has(Hint hint) const { return hint.generation == generation_; }
   // Both give null if there is none.
-  [[nodiscard]] const Record* find(const Caller& caller, Hint hint, uint64_t counter) const;
+  [[nodiscard]] const Record* find(Hint hint, uint64_t counter);
   [[nodiscard]] const Record* find_key(const Caller& key) const;
 
   [[nodiscard]] size_t series_count() const { return series_count_; }
@@ -68,12 +71,21 @@ class Journal {
   [[nodiscard]] const auto& keys() const { return keys_; }
 
  private:
+  struct Unfiled {
+    const Record* record;
+    uint32_t series;
+    bool is_highest;
+  };
+
   const Record* keep(uint64_t counter, const Outcome& outcome);
   Hint start_series(const Caller& caller, uint64_t highest);
 
   store::Arena arena_;
   std::deque<Series> series_;  // Those past series_count_ are spares.
   size_t series_count_ = 0;
+  uint32_t generation_ = 1;
+  // Filing a record takes two cache misses. Filing many at once overlaps them.
+  std::vector<Unfiled> unfiled_;
   absl::flat_hash_map<Caller, const Record*> keys_;
 };
 

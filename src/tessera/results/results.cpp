@@ -32,7 +32,9 @@ Results::Results(store::Store& store, Bytes id_reused, ClientLimits limits)
     : store_(store),
       id_reused_(std::move(id_reused)),
       clients_(limits),
+      roster_(limits.roster_bytes),
       digest_(load_digest(*store.durable_view())) {
+  load_roster(*store.durable_view(), roster_);
   const auto pool = std::make_shared<store::ChunkPool>();
   for (auto& journal : journals_) journal = std::make_shared<Journal>(pool);
 }
@@ -66,14 +68,31 @@ void Results::apply(const Request& request, Stamp stamp, AnswerSink& sink,
   send(outcome, sink);
 }
 
+void Results::forget_event(uint64_t event) {
+  clients_.drop_event(event);
+  roster_.drop_event(event);
+  unlist_event(event, store_);
+}
+
+bool Results::may_be_known(const Caller& caller, bool free_form) {
+  const uint64_t fingerprint = fingerprint_of(caller.client, free_form);
+  if (roster_.may_know(caller.event, fingerprint)) return true;
+  roster_.add(caller.event, fingerprint);
+  return false;
+}
+
 Client& Results::client_of(const Caller& caller) {
   Client* client = clients_.find(caller);
-  if (client == nullptr) client = &clients_.add(caller, load_seen(*store_.durable_view(), caller));
+  if (client == nullptr) {
+    const bool saved = may_be_known(caller, /*free_form=*/false);
+    client = &clients_.add(caller, saved ? load_seen(*store_.durable_view(), caller) : Seen());
+  }
   client->last_used_s = now_s_;
   return *client;
 }
 
 bool Results::answer_key(const Caller& key, const Repeat& repeat, AnswerSink& sink) {
+  if (!may_be_known(key, /*free_form=*/true)) return false;
   for (const auto& journal : journals_) {
     if (const auto* record = journal->find_key(key)) {
       return send(repeat.outcome_after(record->outcome()), sink);
@@ -88,7 +107,7 @@ bool Results::answer_counter(const Caller& caller, const Client& client, uint64_
   const Seen::Verdict verdict = client.seen.check(counter);
   if (verdict == Seen::Verdict::kNew) return false;
   for (size_t i = 0; i < journals_.size(); ++i) {
-    if (const auto* record = journals_[i]->find(caller, client.hints[i], counter)) {
+    if (const auto* record = journals_[i]->find(client.hints[i], counter)) {
       return send(repeat.outcome_after(record->outcome()), sink);
     }
   }
@@ -117,6 +136,7 @@ void Results::add_to_digest(const Request& request, const Outcome& outcome) {
 }
 
 std::function<void(store::Batch&)> Results::freeze() {
+  journals_[open_]->settle();
   const std::shared_ptr<const Journal> frozen = journals_[open_];
   open_ ^= 1;
   journals_[open_]->clear();

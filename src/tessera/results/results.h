@@ -5,6 +5,7 @@
 
 #include "tessera/ports/service.h"
 #include "tessera/results/clients.h"
+#include "tessera/results/roster.h"
 #include "tessera/store/store.h"
 
 namespace tessera::results {
@@ -19,8 +20,8 @@ class Results {
   // For a new ID, calls `execute` and keeps its result. Otherwise answers as the first time.
   void apply(const Request& request, Stamp stamp, AnswerSink& sink,
              absl::FunctionRef<ByteView()> execute);
-  // Frees what memory holds of an event that the store has dropped, and that gets no more calls.
-  void forget_event(uint64_t event) { clients_.drop_event(event); }
+  // Lets go of an event that the store has dropped, and that gets no more calls.
+  void forget_event(uint64_t event);
 
   // Returns the `finish` for a Store::freeze that follows at once.
   [[nodiscard]] std::function<void(store::Batch&)> freeze();
@@ -33,6 +34,8 @@ class Results {
   struct Repeat;
 
   Client& client_of(const Caller& caller);
+  // Enters the caller in the roster. False means that it is certainly new.
+  bool may_be_known(const Caller& caller, bool free_form);
   // Each returns false if the ID is new, and otherwise answers.
   bool answer_key(const Caller& key, const Repeat& repeat, AnswerSink& sink);
   bool answer_counter(const Caller& caller, const Client& client, uint64_t counter,
@@ -42,6 +45,7 @@ class Results {
   store::Store& store_;
   Bytes id_reused_;
   Clients clients_;
+  Roster roster_;
   // They take turns. The frozen one is cleared at the next freeze, when the store surely has it.
   std::array<std::shared_ptr<Journal>, 2> journals_;
   size_t open_ = 0;

@@ -17,6 +17,10 @@ constexpr store::Table kClients = 129;
 constexpr store::Table kPages = 130;
 // Free-form key -> a page of one.
 constexpr store::Table kKeys = 131;
+// Position, fingerprint (of any one of them) -> the fingerprints of one checkpoint's newcomers.
+constexpr store::Table kNewcomers = 132;
+// Global: event -> nothing, for each event with newcomers.
+constexpr store::Table kEvents = 133;
 
 // One read of an old result fetches and walks about this much.
 constexpr size_t kPageBytes = 4 * kKiB;
@@ -26,12 +30,17 @@ Key key_of(store::Table table, const Caller& caller) {
 }
 
 template <class T>
+T decode_saved(ByteView bytes) {
+  auto value = decode<T>(bytes);
+  if (!value) throw store::Damaged("a record about results is malformed");
+  return std::move(*value);
+}
+
+template <class T>
 std::optional<T> load(const store::View& view, const Key& key) {
   const auto bytes = view.get(key);
   if (!bytes) return std::nullopt;
-  auto value = decode<T>(*bytes);
-  if (!value) throw store::Damaged("a record about results is malformed");
-  return value;
+  return decode_saved<T>(*bytes);
 }
 
 // Visits the counters and outcomes of the last page that starts at or below `counter`, until told
@@ -81,23 +90,76 @@ void save_pages(const Journal::Series& series, PageWriter& page, store::Batch& b
   }
 }
 
-}  // namespace
+// Collects fingerprints, which must come grouped by event.
+class Newcomers {
+ public:
+  explicit Newcomers(store::Batch& batch) : batch_(batch) {}
 
-void save(const Journal& journal, const store::View& before, store::Batch& batch) {
-  PageWriter page;
-  for (size_t i = 0; i < journal.series_count(); ++i) {
-    save_gaps(journal.series(i), before, batch);
-    save_pages(journal.series(i), page, batch);
+  void add(const Caller& caller, const Journal::Record& record) {
+    if (caller.event != event_) flush();
+    event_ = caller.event;
+    position_ = record.stamp.position;
+    fingerprints_.push_back({fingerprint_of(caller.client, record.counter == 0)});
   }
-  // In order, which is both repeatable and the cheapest for the backend.
-  std::vector<std::pair<Caller, const Journal::Record*>> keys(journal.keys().begin(),
-                                                              journal.keys().end());
-  std::sort(keys.begin(), keys.end());
-  for (const auto& [key, record] : keys) {
+
+  void flush() {
+    if (fingerprints_.empty()) return;
+    batch_.put(Key::of_event(event_, kNewcomers).add(position_).add(fingerprints_.back().value),
+               encode(fingerprints_));
+    batch_.put(Key::global(kEvents).add(event_), {});
+    fingerprints_.clear();
+  }
+
+ private:
+  store::Batch& batch_;
+  uint64_t event_ = 0;
+  Position position_ = 0;
+  std::vector<Digest> fingerprints_;
+};
+
+// Both of these write in key order, which is repeatable, and the cheapest for the backend.
+
+void save_series(const Journal& journal, const store::View& before, store::Batch& batch) {
+  std::vector<std::pair<Caller, const Journal::Series*>> sorted;
+  sorted.reserve(journal.series_count());
+  for (size_t i = 0; i < journal.series_count(); ++i) {
+    sorted.emplace_back(journal.series(i).caller, &journal.series(i));
+  }
+  std::sort(sorted.begin(), sorted.end());
+  Newcomers newcomers(batch);
+  for (const auto& [caller, series] : sorted) {
+    if (series->highest_before == 0) newcomers.add(caller, *series->records.front());
+    save_gaps(*series, before, batch);
+  }
+  newcomers.flush();
+  PageWriter page;
+  for (const auto& [caller, series] : sorted) save_pages(*series, page, batch);
+}
+
+void save_keys(const Journal& journal, store::Batch& batch) {
+  std::vector<std::pair<Caller, const Journal::Record*>> sorted(journal.keys().begin(),
+                                                                journal.keys().end());
+  std::sort(sorted.begin(), sorted.end());
+  Newcomers newcomers(batch);
+  PageWriter page;
+  for (const auto& [key, record] : sorted) {
+    newcomers.add(key, *record);
     page.clear();
     page.add(record->outcome());
     batch.put(key_of(kKeys, key), page.bytes());
   }
+  newcomers.flush();
+}
+
+}  // namespace
+
+void save(const Journal& journal, const store::View& before, store::Batch& batch) {
+  save_series(journal, before, batch);
+  save_keys(journal, batch);
+}
+
+void unlist_event(uint64_t event, store::Store& store) {
+  store.erase(Key::global(kEvents).add(event));
 }
 
 void save_digest(Digest digest, store::Batch& batch) {
@@ -128,6 +190,19 @@ Seen load_seen(const store::View& view, const Caller& caller) {
   });
   if (highest == 0) throw store::Damaged("a client's results are missing");
   return {highest, std::move(*gaps)};
+}
+
+void load_roster(const store::View& view, Roster& roster) {
+  view.scan(Key::global(kEvents), {}, [&](ByteView suffix, ByteView /*nothing*/) {
+    const uint64_t event = store::number_in(suffix);
+    view.scan(Key::of_event(event, kNewcomers), {}, [&](ByteView /*name*/, ByteView list) {
+      for (const Digest fingerprint : decode_saved<std::vector<Digest>>(list)) {
+        roster.add(event, fingerprint.value);
+      }
+      return true;
+    });
+    return true;
+  });
 }
 
 Digest load_digest(const store::View& view) {

@@ -3,6 +3,7 @@
 
 #include "tessera/ports/service.h"
 #include "tessera/results/journal.h"
+#include "tessera/results/roster.h"
 #include "tessera/results/seen.h"
 #include "tessera/store/batch.h"
 #include "tessera/store/store.h"
@@ -17,11 +18,14 @@ struct SavedOutcome {
 // Adds the journal to `batch`. `before` holds all earlier journals.
 void save(const Journal& journal, const store::View& before, store::Batch& batch);
 void save_digest(Digest digest, store::Batch& batch);
+// Erases the one key that Store::drop_event leaves.
+void unlist_event(uint64_t event, store::Store& store);
 
-// Counter 0 finds a free-form key. The store's filters turn away an unknown key or caller.
+// Counter 0 finds a free-form key.
 std::optional<SavedOutcome> load_outcome(const store::View& view, const Caller& caller,
                                          uint64_t counter);
 Seen load_seen(const store::View& view, const Caller& caller);
+void load_roster(const store::View& view, Roster& roster);
 Digest load_digest(const store::View& view);
 
 }  // namespace tessera::results

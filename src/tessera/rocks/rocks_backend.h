@@ -8,7 +8,7 @@ namespace tessera::store {
 
 struct RocksOptions {
   // Filled as it is used, so an idle replica pays nothing for it.
-  size_t cache_bytes = 128 * kMiB;
+  size_t cache_bytes = 64 * kMiB;
   // Reads every file and checks its checksum at open. Otherwise damage shows when it is read.
   bool verify_at_open = true;
   // For power-cut tests: file contents stay in the process until synced, so kill -9 loses them.

@@ -33,10 +33,8 @@ rocksdb::BlockBasedTableOptions table_options(size_t cache_bytes) {
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = rocksdb::NewLRUCache(cache_bytes, /*num_shard_bits=*/2,
                                            /*strict_capacity_limit=*/false,
-                                           /*high_pri_pool_ratio=*/0.9);
-  // A new free-form key asks every sorted run's filter, and a false hit is a read on the apply
-  // thread. This gives about one in 700.
-  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(/*bits_per_key=*/14));
+                                           /*high_pri_pool_ratio=*/0.8);
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(/*bits_per_key=*/10));
   table.optimize_filters_for_memory = true;
   table.partition_filters = true;
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;

@@ -40,6 +40,7 @@ struct Meter {
     ++count;
   }
   void print(std::string_view name, uint64_t requests) const {
+    if (count == 0) return;
     fmt::print("{:<10} {:6.3f} us a request; {} calls, mean {:.3f} ms, worst {:.1f} ms\n", name,
                1e6 * total_s / requests, count, 1e3 * total_s / count, 1e3 * worst_s);
   }
@@ -142,10 +143,16 @@ void run(uint64_t requests, uint64_t clients, uint64_t events) {
   // Log time runs as it would at this rate, with a checkpoint each second.
   const uint64_t rate = clients != 0 ? 700'000 : 100'000;
   const store::TempDirectory temp;
-  TicketService service(store::open_rocks_backend(temp / "state"), 0, bytes_of("secret"));
+  std::unique_ptr<TicketService> service;
+  const auto start = [&] {
+    service = std::make_unique<TicketService>(store::open_rocks_backend(temp / "state"), 0,
+                                              bytes_of("secret"));
+  };
+  start();
   Traffic traffic(clients, events);
   std::vector<store::LastAnswer> sinks(kEntryRequests);
-  for (uint64_t i = 1; i <= events; ++i) service.write(traffic.creation(i).request(), {}, sinks[0]);
+  for (uint64_t i = 1; i <= events; ++i)
+    service->write(traffic.creation(i).request(), {}, sinks[0]);
   print_footprint(temp / "state");
 
   Meter apply, late, freeze, job;
@@ -158,9 +165,9 @@ void run(uint64_t requests, uint64_t clients, uint64_t events) {
     calls.clear();
     while (calls.size() < kEntryRequests) calls.push_back(traffic.next(now));
     apply.time([&] {
-      service.begin_entry(++index, now);
+      service->begin_entry(++index, now);
       for (size_t i = 0; i < kEntryRequests; ++i) {
-        service.write(calls[i].request(), {position_of(index, i), now}, sinks[i]);
+        service->write(calls[i].request(), {position_of(index, i), now}, sinks[i]);
       }
     });
     if (!first) first.emplace(calls[0], sinks[0].get());
@@ -171,12 +178,10 @@ void run(uint64_t requests, uint64_t clients, uint64_t events) {
     if (done % rate < rate - kEntryRequests) continue;
     if (pending.valid()) pending.get();
     store::CheckpointJob frozen;
-    freeze.time([&] { frozen = service.freeze(encode(index)); });
+    freeze.time([&] { frozen = service->freeze(encode(index)); });
     pending = std::async(std::launch::async, [&job, frozen] { job.time(frozen); });
   }
   if (pending.valid()) pending.get();
-  service.write(first->first.request(), {}, sinks[0]);
-  TESSERA_CHECK(encode(sinks[0].get()) == encode(first->second));
 
   apply.print("apply", requests);
   freeze.print("freeze", requests);
@@ -186,6 +191,16 @@ void run(uint64_t requests, uint64_t clients, uint64_t events) {
   fmt::print("flush and compaction {:.3f} us a request; {} holds granted, {} purchases\n",
              1e6 * (others_s - job.total_s) / requests, traffic.granted, traffic.purchases);
   print_footprint(temp / "state");
+
+  service->freeze(encode(index))();
+  pending = {};
+  sinks.assign(1, {});
+  service = nullptr;
+  Meter restart;
+  restart.time(start);
+  restart.print("restart", requests);
+  service->write(first->first.request(), {}, sinks[0]);
+  TESSERA_CHECK(encode(sinks[0].get()) == encode(first->second));
 }
 
 }  // namespace
