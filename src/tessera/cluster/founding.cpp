@@ -3,6 +3,7 @@
 #include "tessera/config/error.h"
 #include "tessera/config/keys.h"
 #include "tessera/config/layout.h"
+#include "tessera/config/tokens.h"
 #include "tessera/storage/data_directory.h"
 #include "tessera/storage/real_disk.h"
 
@@ -31,6 +32,7 @@ config::Cluster found_cluster(const fs::path& cluster_file, std::vector<config::
     if (fs::exists(path)) throw config::Error(path.string() + " exists, and is never overwritten");
   }
   config::save_keys(keys, key_folder);
+  config::create_tokens(key_folder);
   for (size_t group = 0; group < cluster.groups.size(); ++group) {
     found_replicas(cluster_file, cluster, group);
   }

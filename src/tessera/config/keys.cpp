@@ -34,10 +34,7 @@ T random_value() {
 }
 
 Secret load_secret(const fs::path& file) {
-  std::string text = read_text(file);
-  if ((fs::status(file).permissions() & fs::perms::others_all) != fs::perms::none) {
-    throw Error(fmt::format("{0} is open to all users; run: chmod 600 {0}", file.string()));
-  }
+  std::string text = read_secret_text(file);
   absl::StripAsciiWhitespace(&text);
   Secret secret{};
   if (!from_hex(text, secret)) throw Error(file.string() + " must hold 64 hexadecimal digits");

@@ -42,6 +42,15 @@ std::string read_text(const std::filesystem::path& file) {
   return text;
 }
 
+std::string read_secret_text(const std::filesystem::path& file) {
+  using std::filesystem::perms;
+  std::string text = read_text(file);
+  if ((std::filesystem::status(file).permissions() & perms::others_all) != perms::none) {
+    throw Error(fmt::format("{0} is open to all users; run: chmod 600 {0}", file.string()));
+  }
+  return text;
+}
+
 void create_text(const std::filesystem::path& file, std::string_view text, mode_t mode) {
   const int fd = open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
   if (fd < 0) fail("create", file);

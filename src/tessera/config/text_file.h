@@ -9,6 +9,8 @@
 namespace tessera::config {
 
 std::string read_text(const std::filesystem::path& file);
+// Also fails if other users may read the file.
+std::string read_secret_text(const std::filesystem::path& file);
 // Both are durable on return.
 void create_text(const std::filesystem::path& file, std::string_view text, mode_t mode);
 void replace_text(const std::filesystem::path& file, std::string_view text);

@@ -212,8 +212,11 @@ class Connection final : public Exchange,
   // Returns whether to go straight on to the body.
   bool accept_head() {
     read_head();
-    auto verdict = is_ambiguous(*parser_) ? site_.handler->describe(Fault::kMalformed)
-                                          : site_.handler->admit(request_);
+    if (is_ambiguous(*parser_)) {
+      refuse(Fault::kMalformed);
+      return false;
+    }
+    auto verdict = site_.handler->admit(request_);
     const uint64_t declared = parser_->content_length().value_or(0);
     if (const auto* limit = std::get_if<size_t>(&verdict); limit != nullptr && declared > *limit) {
       verdict = site_.handler->describe(Fault::kBodyTooLarge);

@@ -97,6 +97,10 @@ struct Server::Parts {
   void listen() {
     try {
       const asio::ip::tcp::endpoint wanted(asio::ip::make_address(options.address), options.port);
+      if (!wanted.address().is_loopback() && !uses_tls() && !options.allow_plain_http) {
+        throw std::runtime_error(fmt::format(
+            "{} is not loopback, so it needs TLS, or plain HTTP must be allowed", options.address));
+      }
       acceptor.emplace(workers.front()->loop().context(), wanted);
       endpoint = acceptor->local_endpoint();
     } catch (const boost::system::system_error& error) {

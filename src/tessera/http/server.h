@@ -23,6 +23,7 @@ struct ServerOptions {
   size_t threads = 1;
   std::string certificate_file;  // PEM. With `key_file`, turns TLS on.
   std::string key_file;
+  bool allow_plain_http = false;  // Otherwise only loopback may go without TLS.
   Limits limits;
 };
 

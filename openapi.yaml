@@ -1,0 +1,924 @@
+openapi: 3.1.0
+info:
+  title: Tessera
+  version: "1"
+  description: |
+    A replicated ticket inventory. Every write is all or nothing, and is durable once answered.
+
+    Send an `Idempotency-Key` with each write. A retry with the same key, through any gateway,
+    takes effect at most once and gets the original answer. An error's `outcome` is `not_done`
+    or `unknown`; after `unknown`, or no answer at all, retry with the same key.
+
+    Money is in minor units. IDs are strings. Unknown fields and nulls in requests are errors.
+servers:
+  - url: http://127.0.0.1:8080
+security:
+  - sale: []
+  - operator: []
+tags:
+  - {name: sale, description: Holding and buying}
+  - {name: reads, description: Linearizable reads}
+  - {name: operator, description: These need an operator token}
+
+paths:
+  /v1/events/{event}/holds:
+    parameters: [$ref: "#/components/parameters/Event"]
+    post:
+      operationId: createHold
+      tags: [sale]
+      summary: Hold named seats, the best available, or standing places
+      description: Give `seats` or `best`, either with `standing` if wanted, or `standing` alone.
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [buyer]
+              additionalProperties: false
+              properties:
+                buyer: {$ref: "#/components/schemas/Decimal"}
+                seats: {$ref: "#/components/schemas/SeatLabels"}
+                best:
+                  type: object
+                  required: [count]
+                  additionalProperties: false
+                  properties:
+                    count: {type: integer, minimum: 1, maximum: 62}
+                    section: {type: string}
+                    tier: {type: string}
+                    allow_split: {type: boolean, default: false}
+                standing: {$ref: "#/components/schemas/StandingCount"}
+                payload: {$ref: "#/components/schemas/Payload"}
+                payload_base64: {$ref: "#/components/schemas/PayloadBase64"}
+      responses:
+        "201":
+          description: Held, at frozen prices
+          content: {application/json: {schema: {$ref: "#/components/schemas/Held"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/holds/{hold}:
+    parameters: [$ref: "#/components/parameters/Event", $ref: "#/components/parameters/Hold"]
+    get:
+      operationId: getHold
+      tags: [reads]
+      summary: Read a hold
+      responses:
+        "200":
+          description: The hold while it is live, or the order that it became
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - allOf: [$ref: "#/components/schemas/Answer", $ref: "#/components/schemas/Hold"]
+                  - $ref: "#/components/schemas/Purchased"
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/holds/{hold}/extend:
+    parameters: [$ref: "#/components/parameters/Event", $ref: "#/components/parameters/Hold"]
+    post:
+      operationId: extendHold
+      tags: [sale]
+      summary: Move a live hold's deadline
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [for_ms]
+              additionalProperties: false
+              properties:
+                for_ms:
+                  type: integer
+                  description: From now. The event's `max_hold_ms` caps the deadline.
+                payload: {$ref: "#/components/schemas/Payload"}
+                payload_base64: {$ref: "#/components/schemas/PayloadBase64"}
+      responses:
+        "200":
+          description: The new deadline
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Answer"]
+                required: [expires_at]
+                properties:
+                  expires_at: {$ref: "#/components/schemas/Time"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/holds/{hold}/release:
+    parameters: [$ref: "#/components/parameters/Event", $ref: "#/components/parameters/Hold"]
+    post:
+      operationId: releaseHold
+      tags: [sale]
+      summary: Release a hold, whole or in part
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody: {$ref: "#/components/requestBodies/Part"}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/holds/{hold}/purchase:
+    parameters: [$ref: "#/components/parameters/Event", $ref: "#/components/parameters/Hold"]
+    post:
+      operationId: purchaseHold
+      tags: [sale]
+      summary: Buy the held places
+      description: A second purchase of the hold, under any key, learns the same order.
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                reference:
+                  type: string
+                  maxLength: 128
+                  description: Your own name for the order, unique in the event
+                payload: {$ref: "#/components/schemas/Payload"}
+                payload_base64: {$ref: "#/components/schemas/PayloadBase64"}
+      responses:
+        "201":
+          description: Sold
+          content: {application/json: {schema: {$ref: "#/components/schemas/Purchased"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/orders/{order}/refund:
+    parameters: [$ref: "#/components/parameters/Event", $ref: "#/components/parameters/Order"]
+    post:
+      operationId: refundOrder
+      tags: [sale]
+      summary: Refund an order, whole or in part
+      description: >
+        A repeat frees nothing more. So `standing.count` is the total to have been refunded,
+        earlier refunds included.
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody: {$ref: "#/components/requestBodies/Part"}
+      responses:
+        "200":
+          description: What this request freed
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Answer"]
+                required: [places, amount]
+                properties:
+                  places: {type: integer}
+                  amount: {$ref: "#/components/schemas/Money"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/orders/{order}:
+    parameters: [$ref: "#/components/parameters/Event", $ref: "#/components/parameters/Order"]
+    get:
+      operationId: getOrder
+      tags: [reads]
+      summary: Read an order
+      responses:
+        "200": {$ref: "#/components/responses/Order"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/references/{reference}:
+    parameters:
+      - $ref: "#/components/parameters/Event"
+      - {name: reference, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: findOrder
+      tags: [reads]
+      summary: Read an order by your own reference
+      responses:
+        "200": {$ref: "#/components/responses/Order"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/buyers/{buyer}:
+    parameters:
+      - $ref: "#/components/parameters/Event"
+      - {name: buyer, in: path, required: true, schema: {$ref: "#/components/schemas/Decimal"}}
+    get:
+      operationId: getBuyer
+      tags: [reads]
+      summary: Read a buyer's holds and orders
+      responses:
+        "200":
+          description: The newest 1,000 of each, newest first
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Answer"]
+                required: [places, holds, orders]
+                properties:
+                  places: {type: integer, description: What counts against the limit per buyer}
+                  holds: {type: array, items: {$ref: "#/components/schemas/Hold"}}
+                  orders: {type: array, items: {$ref: "#/components/schemas/OrderId"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}:
+    parameters: [$ref: "#/components/parameters/Event"]
+    get:
+      operationId: getAvailability
+      tags: [reads]
+      summary: Read the state of the sale, and totals by section, tier and pool
+      responses:
+        "200":
+          description: Standing places count in `total`, `tiers` and `pools`
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Answer"]
+                required: [sale, terms, total, sections, tiers, pools]
+                properties:
+                  sale: {type: string, enum: [open, not_open, closed, paused]}
+                  terms: {$ref: "#/components/schemas/Terms"}
+                  total: {$ref: "#/components/schemas/Counts"}
+                  sections: {$ref: "#/components/schemas/NamedCounts"}
+                  tiers: {$ref: "#/components/schemas/NamedCounts"}
+                  pools: {$ref: "#/components/schemas/NamedCounts"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/manifest:
+    parameters: [$ref: "#/components/parameters/Event"]
+    get:
+      operationId: getManifest
+      tags: [reads]
+      summary: Read the event's seats, prices and terms
+      responses:
+        "200":
+          description: It never changes, so read it once
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Answer"]
+                required: [manifest]
+                properties:
+                  manifest: {$ref: "#/components/schemas/Manifest"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/seat-map:
+    parameters: [$ref: "#/components/parameters/Event"]
+    get:
+      operationId: getSeatMap
+      tags: [reads]
+      summary: Read the state of every seat
+      responses:
+        "200":
+          description: The changes after `cursor` are exactly what the map lacks
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Answer"]
+                required: [cursor, states, pools]
+                properties:
+                  cursor: {$ref: "#/components/schemas/Decimal"}
+                  states:
+                    type: string
+                    pattern: "^[fhsb]*$"
+                    description: One letter a seat, in manifest order. Free, held, sold, blocked.
+                  pools: {$ref: "#/components/schemas/NamedCounts"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/changes:
+    parameters: [$ref: "#/components/parameters/Event"]
+    get:
+      operationId: listChanges
+      tags: [reads]
+      summary: Read changes, oldest first
+      parameters:
+        - {name: after, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000}}
+      responses:
+        "200":
+          description: Pass `next` as `after` to go on
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Answer"]
+                required: [changes, next]
+                properties:
+                  changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+                  next: {$ref: "#/components/schemas/Decimal"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/changes/stream:
+    parameters: [$ref: "#/components/parameters/Event"]
+    get:
+      operationId: streamChanges
+      tags: [reads]
+      summary: Follow changes as server-sent events
+      description: It starts after `Last-Event-ID`, or else after `after`, or else now.
+      parameters:
+        - {name: after, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
+        - {name: Last-Event-ID, in: header, schema: {$ref: "#/components/schemas/Decimal"}}
+      responses:
+        "200":
+          description: >
+            Each message's `id` is a cursor and its `data` a Change. If the feed can't go on, the
+            last message has the type `problem`, and its `data` is a Problem.
+          content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events:
+    get:
+      operationId: listEvents
+      tags: [reads]
+      summary: List events, oldest first
+      parameters:
+        - {name: after, in: query, schema: {$ref: "#/components/schemas/EventId"}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000}}
+      responses:
+        "200":
+          description: Pass `next` as `after` to go on. An empty page is the end.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Answer"]
+                required: [events]
+                properties:
+                  events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+                  next: {$ref: "#/components/schemas/EventId"}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: createEvent
+      tags: [operator]
+      security: [operator: []]
+      summary: Create an event
+      description: The same name and manifest always give the same event.
+      parameters: [$ref: "#/components/parameters/Key", $ref: "#/components/parameters/DryRun"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, manifest]
+              additionalProperties: false
+              properties:
+                name: {type: string, minLength: 1, maxLength: 200}
+                manifest: {$ref: "#/components/schemas/Manifest"}
+                expected_demand: {type: integer, description: In any unit that all events share}
+                group: {type: integer, description: Without it the least loaded group is chosen}
+      responses:
+        "200": {$ref: "#/components/responses/DryRun"}
+        "201": {$ref: "#/components/responses/Created"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/imports:
+    post:
+      operationId: importEvent
+      tags: [operator]
+      security: [operator: []]
+      summary: Create an event from a venue's spreadsheet
+      description: >
+        The file has one line for each seat, or for each run of seats. A parameter
+        `price.TIER` sets the price of that tier, in minor units.
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/DryRun"
+        - {name: name, in: query, required: true, schema: {type: string}}
+        - {name: expected_demand, in: query, schema: {type: integer}}
+        - {name: group, in: query, schema: {type: integer}}
+        - {name: max_per_buyer, in: query, schema: {type: integer}}
+        - {name: hold_ms, in: query, schema: {type: integer}}
+        - {name: max_hold_ms, in: query, schema: {type: integer}}
+        - {name: opens_at, in: query, schema: {$ref: "#/components/schemas/Time"}}
+        - {name: closes_at, in: query, schema: {$ref: "#/components/schemas/Time"}}
+        - name: default_price
+          in: query
+          description: For places that the file gives no price
+          schema: {$ref: "#/components/schemas/Money"}
+        - name: decimals
+          in: query
+          description: The currency's, for the file's `price` column
+          schema: {type: integer, minimum: 0, maximum: 4, default: 2}
+      requestBody:
+        required: true
+        content: {text/csv: {schema: {type: string}}}
+      responses:
+        "200": {$ref: "#/components/responses/DryRun"}
+        "201": {$ref: "#/components/responses/Created"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/block:
+    parameters: [$ref: "#/components/parameters/Event"]
+    post:
+      operationId: blockSeats
+      tags: [operator]
+      security: [operator: []]
+      summary: Take free seats off sale
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [seats]
+              additionalProperties: false
+              properties:
+                seats: {$ref: "#/components/schemas/SeatLabels"}
+                reason: {type: string, maxLength: 200}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/unblock:
+    parameters: [$ref: "#/components/parameters/Event"]
+    post:
+      operationId: unblockSeats
+      tags: [operator]
+      security: [operator: []]
+      summary: Put blocked seats back on sale
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [seats]
+              additionalProperties: false
+              properties:
+                seats: {$ref: "#/components/schemas/SeatLabels"}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/blocks:
+    parameters: [$ref: "#/components/parameters/Event"]
+    get:
+      operationId: listBlocks
+      tags: [operator]
+      security: [operator: []]
+      summary: List blocked seats, with the reasons
+      parameters:
+        - {name: after, in: query, schema: {$ref: "#/components/schemas/Decimal"}}
+      responses:
+        "200":
+          description: Pass `next` as `after` to go on. An empty page is the end.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Answer"]
+                required: [blocks]
+                properties:
+                  blocks:
+                    type: array
+                    items:
+                      allOf: [$ref: "#/components/schemas/SeatRuns"]
+                      required: [reason]
+                      properties:
+                        reason: {type: string}
+                  next: {$ref: "#/components/schemas/Decimal"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/pause:
+    parameters: [$ref: "#/components/parameters/Event"]
+    post:
+      operationId: pauseSale
+      tags: [operator]
+      security: [operator: []]
+      summary: Stop new holds
+      parameters: [$ref: "#/components/parameters/Key"]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/resume:
+    parameters: [$ref: "#/components/parameters/Event"]
+    post:
+      operationId: resumeSale
+      tags: [operator]
+      security: [operator: []]
+      summary: Allow new holds again
+      parameters: [$ref: "#/components/parameters/Key"]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/archive:
+    parameters: [$ref: "#/components/parameters/Event"]
+    post:
+      operationId: archiveEvent
+      tags: [operator]
+      security: [operator: []]
+      summary: Delete the event's seats, orders and stored answers for good
+      description: Export the orders first. It is safe to repeat, and needs no key.
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/orders:
+    parameters: [$ref: "#/components/parameters/Event"]
+    get:
+      operationId: exportOrders
+      tags: [operator]
+      security: [operator: []]
+      summary: Export orders, oldest first
+      parameters:
+        - {name: after, in: query, schema: {$ref: "#/components/schemas/OrderId"}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 256}}
+        - {name: payloads, in: query, schema: {type: boolean, default: false}}
+      responses:
+        "200":
+          description: Pass `next` as `after` to go on. An empty page is the end.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Answer"]
+                required: [orders]
+                properties:
+                  orders: {type: array, items: {$ref: "#/components/schemas/Order"}}
+                  next: {$ref: "#/components/schemas/OrderId"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      tags: [operator]
+      security: [operator: []]
+      summary: Read each replica's role and counters
+      responses:
+        "200":
+          description: Not a read of the log, so it works without a majority
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [time, groups]
+                properties:
+                  time: {$ref: "#/components/schemas/Time"}
+                  groups:
+                    type: array
+                    items:
+                      type: object
+                      required: [group, leader, replicas]
+                      properties:
+                        group: {type: integer}
+                        leader: {type: [integer, "null"]}
+                        replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /healthz:
+    get:
+      operationId: getHealth
+      tags: [reads]
+      security: []
+      summary: Check that the gateway itself is alive
+      responses:
+        "200":
+          description: It says nothing about the cluster
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status]
+                properties:
+                  status: {type: string, enum: [ok]}
+        default: {$ref: "#/components/responses/Problem"}
+
+components:
+  securitySchemes:
+    sale: {type: http, scheme: bearer, description: A line of sale.token}
+    operator: {type: http, scheme: bearer, description: A line of operator.token}
+
+  parameters:
+    Event:
+      name: event
+      in: path
+      required: true
+      description: The event's name or ID
+      schema: {type: string}
+    Hold: {name: hold, in: path, required: true, schema: {$ref: "#/components/schemas/HoldId"}}
+    Order: {name: order, in: path, required: true, schema: {$ref: "#/components/schemas/OrderId"}}
+    Key:
+      name: Idempotency-Key
+      in: header
+      description: Unique within the event, and remembered until the event is archived
+      schema: {type: string, minLength: 1, maxLength: 255}
+    DryRun:
+      name: dry_run
+      in: query
+      description: Check the manifest and create nothing
+      schema: {type: boolean, default: false}
+
+  requestBodies:
+    Part:
+      description: Without `seats` and `standing`, all of it
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            properties:
+              seats: {$ref: "#/components/schemas/SeatLabels"}
+              standing: {$ref: "#/components/schemas/StandingCount"}
+              payload: {$ref: "#/components/schemas/Payload"}
+              payload_base64: {$ref: "#/components/schemas/PayloadBase64"}
+
+  responses:
+    Done:
+      description: Done
+      content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}
+    Order:
+      description: The order, with its payload
+      content:
+        application/json:
+          schema:
+            allOf: [$ref: "#/components/schemas/Answer", $ref: "#/components/schemas/Order"]
+    Created:
+      description: The event is ready to sell
+      content:
+        application/json:
+          schema:
+            allOf: [$ref: "#/components/schemas/Answer", $ref: "#/components/schemas/Event"]
+    DryRun:
+      description: A dry run found no errors
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [name, sections, seats, standing, tiers, ignored_columns]
+            properties:
+              name: {type: string}
+              sections: {type: integer}
+              seats: {type: integer}
+              standing: {type: integer}
+              tiers: {type: array, items: {$ref: "#/components/schemas/Tier"}}
+              ignored_columns: {type: array, items: {type: string}}
+    Problem:
+      description: An error, as in RFC 9457
+      headers:
+        Retry-After: {description: With 429 and 504, schema: {type: integer}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+
+  schemas:
+    Decimal: {type: string, pattern: "^[0-9]{1,20}$", description: A number below 2^64}
+    EventId: {type: string, pattern: "^evt_[0-9]+$"}
+    HoldId:
+      type: string
+      pattern: "^hold_[0-9a-f]{16}$"
+      description: It can't be guessed. Whoever has it can buy or release the hold.
+    OrderId: {type: string, pattern: "^ord_[0-9]+$"}
+    Time: {type: string, format: date-time}
+    Money: {type: integer, format: int64, minimum: 0, description: In minor units}
+    Payload:
+      type: string
+      description: Up to 16 KiB of your own text. A purchase's is kept with its order.
+    PayloadBase64: {type: string, contentEncoding: base64, description: The payload as any bytes}
+
+    Answer:
+      type: object
+      required: [position, time]
+      properties:
+        event: {$ref: "#/components/schemas/EventId"}
+        position:
+          $ref: "#/components/schemas/Decimal"
+          description: The request's place in the log. It orders all the requests of an event.
+        time:
+          $ref: "#/components/schemas/Time"
+          description: The log's time, by which holds expire
+
+    Problem:
+      type: object
+      required: [type, title, status, code, outcome]
+      properties:
+        type: {type: string, format: uri}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+        code:
+          type: string
+          enum: [invalid, forbidden, id_reused, unknown_event, event_archived, name_taken,
+                 event_exists, unknown_seat, not_open, closed, paused, conflict, sold_out,
+                 no_adjacent, over_limit, unknown_hold, expired, released, already_purchased,
+                 not_in_hold, reference_taken, unknown_order, not_in_order, cursor_too_old,
+                 invalid_manifest, unauthorized, no_such_path, wrong_method, malformed_http,
+                 head_too_large, body_too_large, too_slow, too_many_connections, overloaded,
+                 timed_out, internal_error]
+        outcome:
+          type: string
+          enum: [not_done, unknown]
+          description: After `unknown`, retry with the same key to find out
+        event: {$ref: "#/components/schemas/EventId"}
+        position: {$ref: "#/components/schemas/Decimal"}
+        time: {$ref: "#/components/schemas/Time"}
+        seats:
+          type: array
+          description: For `conflict`, every named seat that was not available
+          items: {$ref: "#/components/schemas/Seat"}
+        errors:
+          type: array
+          description: For `invalid_manifest`
+          items:
+            type: object
+            required: [message]
+            properties:
+              line: {type: integer}
+              message: {type: string}
+
+    SeatLabels:
+      type: array
+      items:
+        type: object
+        required: [section, row, seat]
+        additionalProperties: false
+        properties:
+          section: {type: string}
+          row: {type: string}
+          seat: {type: string}
+    StandingCount:
+      type: object
+      required: [pool, count]
+      additionalProperties: false
+      properties:
+        pool: {type: string}
+        count: {type: integer}
+    Seat:
+      type: object
+      required: [section, row, seat, tier, price]
+      properties:
+        section: {type: string}
+        row: {type: string}
+        seat: {type: string}
+        tier: {type: string}
+        price: {$ref: "#/components/schemas/Money"}
+    Standing:
+      type: object
+      required: [pool, count, tier, price]
+      properties:
+        pool: {type: string}
+        count: {type: integer}
+        tier: {type: string}
+        price: {$ref: "#/components/schemas/Money"}
+    Places:
+      type: object
+      required: [seats, total]
+      properties:
+        seats: {type: array, items: {$ref: "#/components/schemas/Seat"}}
+        standing: {$ref: "#/components/schemas/Standing"}
+        total: {$ref: "#/components/schemas/Money"}
+    SeatRuns:
+      type: object
+      required: [runs]
+      properties:
+        runs:
+          type: array
+          description: Places in the manifest's order, and so in a seat map's `states`, from 0
+          items:
+            type: object
+            required: [first, count]
+            properties:
+              first: {type: integer}
+              count: {type: integer}
+        seats:
+          type: array
+          description: The same seats by label, unless there are more than 256
+          items: {$ref: "#/components/schemas/Seat"}
+
+    Held:
+      allOf: [$ref: "#/components/schemas/Answer", $ref: "#/components/schemas/Places"]
+      required: [hold, expires_at]
+      properties:
+        hold: {$ref: "#/components/schemas/HoldId"}
+        expires_at: {$ref: "#/components/schemas/Time"}
+    Hold:
+      allOf: [$ref: "#/components/schemas/Places"]
+      required: [hold, buyer, expires_at]
+      properties:
+        hold: {$ref: "#/components/schemas/HoldId"}
+        buyer: {$ref: "#/components/schemas/Decimal"}
+        expires_at: {$ref: "#/components/schemas/Time"}
+    Purchased:
+      allOf: [$ref: "#/components/schemas/Answer"]
+      required: [order, total]
+      properties:
+        order: {$ref: "#/components/schemas/OrderId"}
+        total: {$ref: "#/components/schemas/Money"}
+    Order:
+      description: Its places and total are as sold. Refunds change only `refunded`.
+      allOf: [$ref: "#/components/schemas/Places"]
+      required: [order, buyer, reference, purchased_at, refunded]
+      properties:
+        order: {$ref: "#/components/schemas/OrderId"}
+        buyer: {$ref: "#/components/schemas/Decimal"}
+        reference: {type: string}
+        purchased_at: {$ref: "#/components/schemas/Time"}
+        refunded: {$ref: "#/components/schemas/Places"}
+        payload: {type: string, description: The purchase's payload if it is UTF-8}
+        payload_base64: {$ref: "#/components/schemas/PayloadBase64"}
+    Change:
+      description: It names no buyer and no hold ID
+      allOf: [$ref: "#/components/schemas/SeatRuns"]
+      required: [cursor, kind, time]
+      properties:
+        cursor: {$ref: "#/components/schemas/Decimal"}
+        kind:
+          type: string
+          enum: [held, extended, released, expired, sold, refunded, blocked, unblocked, paused,
+                 resumed]
+        time: {$ref: "#/components/schemas/Time"}
+        standing: {$ref: "#/components/schemas/Standing"}
+        hold_number:
+          $ref: "#/components/schemas/Decimal"
+          description: Ties together the changes of one hold
+        order: {$ref: "#/components/schemas/OrderId"}
+        expires_at: {$ref: "#/components/schemas/Time"}
+
+    Counts:
+      type: object
+      required: [free, held, sold, blocked]
+      properties:
+        free: {type: integer}
+        held: {type: integer}
+        sold: {type: integer}
+        blocked: {type: integer}
+    NamedCounts:
+      type: array
+      items:
+        allOf: [$ref: "#/components/schemas/Counts"]
+        required: [name]
+        properties:
+          name: {type: string}
+
+    Event:
+      type: object
+      required: [event, name, group, expected_demand, archived]
+      properties:
+        event: {$ref: "#/components/schemas/EventId"}
+        name: {type: string}
+        group: {type: integer}
+        expected_demand: {type: integer}
+        archived: {type: boolean}
+    Tier:
+      type: object
+      required: [name, price]
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        price: {$ref: "#/components/schemas/Money"}
+    Terms:
+      type: object
+      additionalProperties: false
+      properties:
+        max_per_buyer: {type: integer, default: 0, description: 0 is no limit}
+        hold_ms: {type: integer, default: 900000}
+        max_hold_ms:
+          type: integer
+          description: The cap on extensions, from a hold's creation. Twice `hold_ms` if absent.
+        opens_at: {$ref: "#/components/schemas/Time"}
+        closes_at: {$ref: "#/components/schemas/Time"}
+    Manifest:
+      type: object
+      required: [tiers]
+      additionalProperties: false
+      properties:
+        tiers: {type: array, items: {$ref: "#/components/schemas/Tier"}}
+        sections:
+          type: array
+          description: Best first
+          items:
+            type: object
+            required: [name, rows]
+            additionalProperties: false
+            properties:
+              name: {type: string}
+              rows:
+                type: array
+                description: >
+                  Best first. Each is an unbroken run of seats in physical order, so a row that an
+                  aisle or a change of tier divides is listed once for each part.
+                items:
+                  type: object
+                  required: [label, tier, seats]
+                  additionalProperties: false
+                  properties:
+                    label: {type: string}
+                    tier: {type: string}
+                    seats: {type: array, items: {type: string}}
+        pools:
+          type: array
+          items:
+            type: object
+            required: [name, tier, capacity]
+            additionalProperties: false
+            properties:
+              name: {type: string}
+              tier: {type: string}
+              capacity: {type: integer}
+        terms: {$ref: "#/components/schemas/Terms"}
+
+    Replica:
+      type: object
+      required: [replica, address, role]
+      properties:
+        replica: {type: integer}
+        address: {type: string}
+        role: {type: string, enum: [leader, follower, candidate, learner, down]}
+        ready: {type: boolean}
+        term: {type: integer}
+        applied: {type: integer}
+        run: {type: string, description: The counters start again when this changes}
+        requests: {type: integer, description: Requests applied}
+        replies: {type: integer, description: Batches of requests answered}

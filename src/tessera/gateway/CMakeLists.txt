@@ -1,0 +1,18 @@
+find_package(Boost 1.81 REQUIRED COMPONENTS url GLOBAL)
+
+tessera_module(gateway
+  USES admin api client config http json manifest
+  PRIVATE_LIBS Boost::url OpenSSL::Crypto absl::strings fmt::fmt)
+
+# The page and the OpenAPI file are part of the program.
+set(assets page/index.html page/style.css page/app.js page/api.js page/seat_map.js
+           page/basket.js page/cluster.js page/icon.svg ${PROJECT_SOURCE_DIR}/openapi.yaml)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${assets})
+set(entries "")
+foreach(asset IN LISTS assets)
+  cmake_path(GET asset FILENAME name)
+  file(READ ${asset} text)
+  string(APPEND entries "Asset{\"${name}\", R\"asset(${text})asset\"sv},\n")
+endforeach()
+file(CONFIGURE OUTPUT assets.inc CONTENT "@entries@" @ONLY)
+target_include_directories(tessera_gateway PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

@@ -1,0 +1,78 @@
+// One API request on its way through the gateway.
+#pragma once
+
+#include "tessera/gateway/events.h"
+#include "tessera/gateway/problems.h"
+#include "tessera/gateway/tokens.h"
+
+namespace tessera::gateway {
+
+// A sale's request: a whole payload in base64, or the labels of a whole hold.
+constexpr size_t kMaxSaleBodyBytes = 128 * kKiB;
+// A manifest, or a block, of 250,000 seats.
+constexpr size_t kMaxOperatorBodyBytes = 64 * kMiB;
+constexpr size_t kMaxKeyBytes = 255;
+
+struct Call;
+class ClusterView;
+class Feeds;
+using SharedCall = std::shared_ptr<Call>;
+
+// What the calls of one I/O thread share.
+struct Services {
+  http::Loop& loop;
+  Backend& sale;
+  Backend* operators;  // Null, like `cluster`, in a gateway without operator tokens.
+  ClusterView* cluster;
+  EventFinder& events;
+  Feeds& feeds;
+};
+
+// What a command is built from.
+struct Input {
+  json::Fields& fields;  // A write's body, or a read's query.
+  std::string_view item;
+  const api::SeatIndex& index;
+};
+
+struct Route {
+  std::string_view method;
+  std::string_view path;  // As in the OpenAPI file.
+  Role role = Role::kOperator;
+  void (*serve)(const SharedCall&) = nullptr;
+  api::Command (*build)(Input) = nullptr;  // For serve_command. It throws json::Error.
+  unsigned success = 200;
+};
+
+struct Call {
+  const Services& services;
+  const Route& route;
+  std::shared_ptr<http::Exchange> exchange;
+  std::string reference;  // The path's {event}.
+  std::string item;       // The path's other parameter.
+  json::Value query;
+  std::optional<RequestId> key;  // Set for a write with an Idempotency-Key.
+  SharedEvent event;             // Set by with_event.
+
+  [[nodiscard]] bool is_write() const { return route.method != "GET"; }
+  [[nodiscard]] json::Fields query_fields() const {
+    return json::Fields(query, json::Fields::Source::kQuery);
+  }
+};
+
+// Each step below either goes on to `then`, or answers the call with a problem.
+
+// Runs `work`, in the background if it is `heavy`. It may throw json::Error.
+void attempt(const SharedCall& call, bool heavy, std::function<void()> work,
+             std::function<void()> then);
+void with_event(const SharedCall& call, std::function<void()> then);
+
+// Answers with the reply's result, or with what went wrong.
+void answer(const SharedCall& call, client::Reply&& reply);
+// For a failed read that was to prepare the call.
+void answer_unsent(const SharedCall& call, client::Reply reply);
+
+// Finds the event, builds the route's command, submits it and answers.
+void serve_command(const SharedCall& call);
+
+}  // namespace tessera::gateway

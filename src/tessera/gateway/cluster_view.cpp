@@ -1,0 +1,73 @@
+#include "tessera/gateway/cluster_view.h"
+
+#include <fmt/core.h>
+
+#include "tessera/admin/names.h"
+#include "tessera/json/build.h"
+
+namespace tessera::gateway {
+namespace {
+
+void write_status(json::Object& out, const admin::Status& status) {
+  const replica::Report& report = status.report;
+  out["role"] = admin::name_of(report.role);
+  out["ready"] = report.ready;
+  out["term"] = static_cast<uint64_t>(report.term);
+  out["applied"] = number(report.applied);
+  out["run"] = fmt::format("{:016x}{:016x}", status.run.high, status.run.low);
+  out["requests"] = report.counters.requests_applied;
+  out["replies"] = report.counters.replies;
+}
+
+// `statuses` starts with this group's, and loses them.
+void write_group(json::Object& out, const config::Group& group,
+                 std::span<const admin::Answered<admin::Status>>& statuses) {
+  size_t id = 0;
+  Term newest{};
+  json::Value leader;
+  json::put_objects(out, "replicas", group.names, [&](json::Object& item, const std::string& name) {
+    const auto& status = statuses[id].value;
+    item["replica"] = id;
+    item["address"] = name;
+    item["role"] = "down";
+    if (status) write_status(item, *status);
+    // One that was cut off may still believe that it leads.
+    if (status && status->report.role == tessera::Role::kLeader && status->report.term > newest) {
+      newest = status->report.term;
+      leader = id;
+    }
+    ++id;
+  });
+  out["leader"] = leader;
+  statuses = statuses.subspan(id);
+}
+
+}  // namespace
+
+http::Response ClusterView::describe() {
+  const std::lock_guard lock(mutex_);
+  if (http::now() < good_until_) return latest_;
+  json::Object body = json::make_object();
+  const auto wall_clock = std::chrono::system_clock::now().time_since_epoch();
+  body["time"] = json::time_text(wall_clock / 1ms);
+  const auto answers = admin_.call_all(admin_.all_targets(), admin::GetStatus{}, kTimeout);
+  std::span statuses(answers);
+  size_t id = 0;
+  json::put_objects(body, "groups", admin_.cluster().groups,
+                    [&](json::Object& item, const config::Group& group) {
+                      item["group"] = id++;
+                      write_group(item, group, statuses);
+                    });
+  latest_ = json_response(200, body);
+  good_until_ = http::now() + kMaxAge;
+  return latest_;
+}
+
+void serve_cluster(const SharedCall& call) {
+  auto response = std::make_shared<http::Response>();
+  attempt(
+      call, true, [call, response] { *response = call->services.cluster->describe(); },
+      [call, response] { call->exchange->respond(std::move(*response)); });
+}
+
+}  // namespace tessera::gateway

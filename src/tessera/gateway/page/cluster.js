@@ -1,0 +1,49 @@
+// Each group's leader, rate and reply shares, from the growth of the replicas' counters.
+import {count, element, get, sleep} from './api.js';
+
+const kPollMs = 1000;
+
+// A replica that restarted counts from 0 again.
+const growth = (now, before, counter) => now.run && now.run === before?.run ? now[counter] - before[counter] : 0;
+
+function replicaRow(replica, share) {
+  const bar = element('div', 'bar');
+  bar.style.width = `${share * 100}%`;
+  const row = element('div', `replica ${replica.role}`, element('span', '', `${replica.replica} ${replica.role}`),
+                      element('div', 'track', bar), element('b', '', `${Math.round(share * 100)}%`));
+  row.title = replica.address;
+  return row;
+}
+
+function groupCard(group, before, seconds) {
+  const grown = (counter) => group.replicas.map((replica, id) => growth(replica, before?.replicas[id], counter));
+  const rate = seconds > 0 ? Math.max(...grown('requests')) / seconds : 0;
+  // A quiet group shows its shares since the start.
+  const replies = rate >= 100 ? grown('replies') : group.replicas.map((replica) => replica.replies ?? 0);
+  const total = replies.reduce((sum, part) => sum + part) || 1;
+  const leader = group.leader === null ? element('span', 'bad', 'no leader')
+                                       : element('span', '', `leader ${group.leader}`);
+  const card = element('div', 'card group',
+                       element('h3', '', `Group ${group.group}`, leader),
+                       element('p', 'rate', count(rate), element('small', '', ' requests/s')),
+                       ...group.replicas.map((replica, id) => replicaRow(replica, replies[id] / total)));
+  return {card, rate};
+}
+
+export async function watchCluster(groups, note) {
+  for (let before = null; ; await sleep(kPollMs)) {
+    try {
+      const now = await get('cluster');
+      const seconds = (Date.parse(now.time) - Date.parse(before?.time)) / 1000;
+      const cards = now.groups.map((group, id) => groupCard(group, before?.groups[id], seconds));
+      groups.replaceChildren(...cards.map(({card}) => card));
+      const rate = cards.reduce((sum, card) => sum + card.rate, 0);
+      note.textContent = `${count(rate)} requests/s. Bars show each replica's share of replies.`;
+      before = now;
+    } catch (error) {
+      const forbidden = error.body?.status === 403;
+      note.textContent = forbidden ? 'Sign in with an operator token to see it.' : error.message;
+      if (forbidden) return;
+    }
+  }
+}
