@@ -9,6 +9,8 @@ export class Problem extends Error {
   }
 }
 
+/** @type {(id: string) => any} */
+export const $ = (id) => document.getElementById(id);
 export const sleep = (ms) => new Promise((done) => setTimeout(done, ms));
 export const count = (number) => Math.round(number).toLocaleString('en');
 // Prices are in minor units, and a manifest names no currency.

@@ -1,5 +1,5 @@
 // Signs in, and keeps the chosen event's map, totals and activity live.
-import {changes, count, element, get, money, sleep} from './api.js';
+import {$, changes, count, element, get, money, sleep} from './api.js';
 import {Basket, seatName} from './basket.js';
 import {watchCluster} from './cluster.js';
 import {SeatMap} from './seat_map.js';
@@ -12,7 +12,6 @@ const kMaxLagMs = 3000;
 const kStateAfter = {held: 'held', sold: 'sold', blocked: 'blocked',
                      released: 'free', expired: 'free', refunded: 'free', unblocked: 'free'};
 
-const $ = (id) => document.getElementById(id);
 const map = new SeatMap($('map'), {onPick: (seat) => basket.toggle(seat), onHover: showTip});
 const basket = new Basket(map);
 let watching = new AbortController();

@@ -1,7 +1,5 @@
 // Picking, holding and buying.
-import {element, money, post, randomId} from './api.js';
-
-const $ = (id) => document.getElementById(id);
+import {$, element, money, post, randomId} from './api.js';
 
 export const seatName = ({section, row, seat}) => `${section}, row ${row}, seat ${seat}`;
 
@@ -64,7 +62,7 @@ export class Basket {
 
   async #call(suffix, body, then) {
     const path = this.path;
-    const buttons = document.querySelectorAll('.controls button');
+    const buttons = ['hold', 'hold-best', 'buy', 'release'].map($);
     for (const button of buttons) button.disabled = true;
     try {
       const answer = await post(`${path}/${suffix}`, body);
