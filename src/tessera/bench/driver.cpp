@@ -3,7 +3,6 @@
 #include <ctime>
 
 #include "tessera/bench/flights.h"
-#include "tessera/bench/warm_heap.h"
 #include "tessera/workload/arrivals.h"
 
 namespace tessera::bench {
@@ -28,6 +27,14 @@ constexpr double kWorkingBytesPerRate = 512;
 
 double sum_of(const std::vector<double>& shares) {
   return std::accumulate(shares.begin(), shares.end(), 0.0);
+}
+
+// The first touch of a page can take a virtual machine longer than a whole request. The program
+// keeps freed memory with the thread's allocator, so touching it now spares the load that.
+void warm_heap(size_t bytes) {
+  constexpr size_t kBlockBytes = 64 * kKiB;
+  std::vector<Bytes> blocks(bytes / kBlockBytes);
+  for (Bytes& block : blocks) block.assign(kBlockBytes, 1);
 }
 
 uint64_t thread_cpu_us() {
@@ -78,7 +85,6 @@ class Driver::Loop {
        check::Spool& spool, Mailbox& mailbox)
       : plan_(plan),
         mailbox_(mailbox),
-        heap_(part.warm_bytes),
         random_(plan.workload.seed, part.stream),
         arrivals_(plan.workload, plan.rate_per_s * sum_of(part.client_shares), fork_random()),
         recorder_(spool),
@@ -193,7 +199,6 @@ class Driver::Loop {
 
   const Plan& plan_;
   Mailbox& mailbox_;
-  WarmHeap heap_;
   workload::Random random_;
   workload::Arrivals arrivals_;
   Lineup lineup_;
@@ -214,6 +219,7 @@ Driver::Driver(const Plan& plan, const workload::Popularity& popularity, Part pa
                check::Spool& spool) {
   thread_ = std::async(std::launch::async, [&, part = std::move(part)] {
     try {
+      warm_heap(part.warm_bytes);
       return Loop(plan, popularity, part, spool, mailbox_).run();
     } catch (...) {
       const std::lock_guard lock(mailbox_.mutex);

@@ -2,10 +2,12 @@ find_package(CLI11 REQUIRED)
 
 tessera_module(cli
   USES
+    bench
     cluster
     config
     json
     server
+    workload
   LIBS
     absl::strings
     CLI11::CLI11

@@ -32,6 +32,7 @@ int main(int argc, char** argv) {
   add_founding_commands(app);
   add_serve(app);
   add_status(app);
+  add_bench_commands(app);
   add_membership_commands(app);
 
   try {

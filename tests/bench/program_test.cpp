@@ -1,0 +1,150 @@
+// Runs the real program on real clusters. The rates are low, and no test asserts a speed.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+#include <sys/wait.h>
+
+#include <boost/json.hpp>
+#include <fstream>
+#include <future>
+
+#include "tessera/bench/testbed.h"
+#include "tessera/cluster/ports.h"
+
+namespace tessera::bench {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kSmall = WORKLOADS
+    "/one-show.toml --rate 1500 --set clients=4 --set inventory.events=4 "
+    "--set inventory.sections=2 --set inventory.rows=4 --set inventory.standing=20 "
+    "--set after_hold.purchase=1 --set 'after_hold.think_ms=[1,200]' ";
+
+struct Ran {
+  int code = -1;
+  std::string output;
+};
+
+Ran shell(const std::string& command) {
+  FILE* pipe = popen((command + " 2>&1").c_str(), "r");
+  Ran ran;
+  for (int letter = 0; (letter = std::fgetc(pipe)) != EOF;) ran.output += static_cast<char>(letter);
+  ran.code = WEXITSTATUS(pclose(pipe));
+  return ran;
+}
+
+class Program : public testing::Test {
+ protected:
+  Program() { fs::create_directories(folder_ / "work"); }
+  ~Program() override { fs::remove_all(folder_); }
+
+  [[nodiscard]] std::string command(const std::string& arguments) const {
+    return fmt::format("{} {} --dir {}/work --report {}/report.json", TESSERA_PROGRAM, arguments,
+                       folder_.string(), folder_.string());
+  }
+  [[nodiscard]] Ran bench(const std::string& arguments) const {
+    return shell(command(fmt::format("bench {} {}", kSmall, arguments)));
+  }
+  [[nodiscard]] boost::json::value report() const {
+    std::ifstream file(folder_ / "report.json");
+    return boost::json::parse(std::string(std::istreambuf_iterator<char>(file), {}));
+  }
+  [[nodiscard]] double number(std::string_view pointer) const {
+    return report().at_pointer(pointer).to_number<double>();
+  }
+  [[nodiscard]] bool cleaned_up() const { return fs::is_empty(folder_ / "work"); }
+
+  const fs::path folder_ = fs::absolute(fmt::format("bench-test-{:x}", config::random_uid().low));
+};
+
+TEST_F(Program, RunsEveryTrafficKeyAndReportsEveryField) {
+  const Ran ran = bench(
+      "--groups 2 --setting log_bytes=16777216 --set duration_s=3.5 --set inventory.copies=2 "
+      "--set inventory.replace_at_sold=0.3 --set traffic.payload_kind=json "
+      "--set 'traffic.rerank_at_s=[1]' --set traffic.retry_after_ms=2 --set traffic.retry_max=1 "
+      "--set traffic.repeat_share=0.1 --set traffic.repeat_altered_share=0.5 "
+      "--set traffic.client_lifetime_s=0.5 --set traffic.client_zipf=1 --set network.loss_burst=3 "
+      "--set network.shared_loss=0.01 --set network.duplicate=0.01 "
+      "--set network.max_datagram_bytes=1472");
+  ASSERT_EQ(ran.code, 0) << ran.output;
+  EXPECT_TRUE(cleaned_up());
+  EXPECT_NEAR(number("/offered"), 5250, 400);
+  EXPECT_GT(number("/check/checked"), number("/answered"));
+  EXPECT_EQ(number("/check/replicas_compared"), 10);
+  EXPECT_EQ(number("/datagram_bytes"), 1472);
+  for (const char* field :
+       {"/answered_per_s", "/latency_ms/p50", "/outcomes/purchased", "/outcomes/id_reused",
+        "/state_changing_share", "/events_replaced", "/retries", "/clients_replaced",
+        "/payload_copies", "/leader_share/bytes_sent", "/check/orders_read_back",
+        "/replicas/9/cpu_s", "/replicas/9/peak_memory_bytes", "/replicas/9/bytes_in",
+        "/groups/1/series/1/offered"}) {
+    EXPECT_GT(number(field), 0) << field;
+  }
+}
+
+TEST_F(Program, StrikesWithEveryActionAndStillPasses) {
+  const Ran ran =
+      bench(R"(--groups 1 --setting log_bytes=16777216 --set duration_s=12 --set 'fault=[
+      {at_s=0.5, for_s=0.5, action="slow_disk", target="leader", sync_delay_ms=30},
+      {at_s=1, for_s=0.5, action="lossy", target="follower", group=0, loss=0.3},
+      {at_s=2, for_s=0.8, action="kill", target="leader"},
+      {at_s=4, for_s=0.5, action="pause", target="follower", group="all"},
+      {at_s=5, for_s=0.8, action="isolate", target="leader"},
+      {at_s=7, for_s=0.2, action="restart_group"},
+      {at_s=9, action="wipe", target="follower"}]')");
+  ASSERT_EQ(ran.code, 0) << ran.output;
+  EXPECT_NE(ran.output.find("7 of 7 struck"), std::string::npos) << ran.output;
+  EXPECT_GE(number("/elections"), 3);
+  EXPECT_GE(number("/longest_silence_ms"), 200);
+  EXPECT_EQ(number("/check/replicas_compared"), 5);
+}
+
+TEST_F(Program, SharesMergeAndOneClusterTakesSeveralRuns) {
+  cluster::LocalOptions options{.folder = folder_ / "cluster", .program = TESSERA_PROGRAM};
+  options.settings.log_bytes = 16 * kMiB;
+  Testbed testbed(options);
+  const std::string config =
+      testbed.with([](const cluster::LocalCluster& cluster) { return cluster.config_file(); });
+  cluster::PortLeases ports;
+  const uint16_t port = ports.lease_group(3).replicas.front().port;
+  const auto share = [&](int rank) {
+    return bench(fmt::format(
+        "--config {} --share {}/2 --port {} --set duration_s=2 --set inventory.replace_at_sold=0.3",
+        config, rank, port));
+  };
+  for (int run = 0; run < 2; ++run) {
+    std::future<Ran> second = std::async(std::launch::async, share, 1);
+    const Ran first = share(0);
+    ASSERT_EQ(first.code, 0) << first.output;
+    ASSERT_EQ(second.get().code, 0);
+    EXPECT_NEAR(number("/offered"), 3000, 300);
+    EXPECT_GT(number("/check/checked"), number("/answered"));
+    EXPECT_GT(number("/events_replaced"), 0);
+  }
+}
+
+TEST_F(Program, AnInterruptLeavesNothingBehind) {
+  const Ran ran = shell("timeout --preserve-status -s INT 3 " + command("demo --groups 1"));
+  EXPECT_EQ(ran.code, 128 + SIGINT) << ran.output;
+  EXPECT_TRUE(cleaned_up());
+}
+
+TEST_F(Program, RejectsBadInputBeforeStartingAnything) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"--groups 1 --set traffic.speed=1", "traffic.speed is an unknown key"},
+      {"--groups 1 --setting warp=9", "warp"},
+      {"--groups 0", "--groups"},
+      {"", "give --groups"},
+      {"--config none.toml --share 2/2", "below N"},
+      {R"(--groups 1 --set 'fault=[{at_s=1, action="restart_group", group=1}]')", "names group 1"},
+  };
+  for (const auto& [arguments, expected] : cases) {
+    const Ran ran = bench(arguments);
+    EXPECT_NE(ran.code, 0);
+    EXPECT_NE(ran.output.find(expected), std::string::npos) << ran.output;
+  }
+  EXPECT_TRUE(cleaned_up());
+}
+
+}  // namespace
+}  // namespace tessera::bench
