@@ -13,6 +13,9 @@
 namespace tessera::server {
 namespace {
 
+// Keeps a disk that damages every fresh start from making the process spin.
+constexpr Duration kRejoinPause = 100ms;
+
 void start_logging(const Options& options) {
   spdlog::set_default_logger(
       spdlog::stderr_logger_mt(config::replica_name(options.group, options.replica)));
@@ -64,6 +67,9 @@ void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
     if (!reason) return;
     board.clear();
     directory.rejoin(std::move(*reason));
+    pollfd stop{.fd = stop_fd, .events = POLLIN};
+    net::wait({&stop, 1}, net::now() + kRejoinPause);
+    if (stop.revents != 0) return;
   }
 }
 
