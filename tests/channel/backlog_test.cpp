@@ -1,0 +1,52 @@
+#include "tessera/channel/backlog.h"
+
+#include <gtest/gtest.h>
+
+namespace tessera::channel {
+namespace {
+
+class BacklogTest : public testing::Test {
+ protected:
+  void push(uint64_t scope, bool urgent, Instant deadline = kNever) {
+    const auto done = [this, scope](const Completion& end) {
+      ended.emplace_back(scope, end.ending);
+    };
+    backlog.push({{.scope = scope, .urgent = urgent, .deadline = deadline, .done = done}}, now);
+    backlog.end_shed();
+  }
+
+  Backlog backlog;
+  Instant now{1s};
+  std::vector<std::pair<uint64_t, Ending>> ended;
+};
+
+TEST_F(BacklogTest, ShedsHoldsButNotPurchasesPastCapacity) {
+  push(1, false);
+  backlog.on_answer(1ms, now += 300ms);
+  push(2, false);
+  push(3, true);
+  EXPECT_EQ(ended, (decltype(ended){{2, Ending::kShed}}));
+  EXPECT_EQ(backlog.pop().scope, 3);
+  EXPECT_EQ(backlog.pop().scope, 1);
+}
+
+TEST_F(BacklogTest, ShedsNothingDuringOrJustAfterAFailover) {
+  backlog.on_answer(1ms, now);
+  push(1, false);
+  now += 400ms;
+  push(2, false);
+  backlog.on_answer(400ms, now);
+  push(3, false);
+  EXPECT_TRUE(ended.empty());
+}
+
+TEST_F(BacklogTest, EndsOnlyTheCallsThatAreDue) {
+  push(1, false, now + 5ms);
+  push(2, false, now + 1ms);
+  EXPECT_EQ(backlog.end_due(now + 2ms, Ending::kTimedOut), now + 5ms);
+  EXPECT_EQ(ended, (decltype(ended){{2, Ending::kTimedOut}}));
+  EXPECT_EQ(backlog.size(), 1);
+}
+
+}  // namespace
+}  // namespace tessera::channel

@@ -1,0 +1,67 @@
+#include "protocol/bench_top.h"
+
+namespace tessera {
+namespace {
+
+using Pool = BenchTop;
+using Repair = BenchTop;
+
+TEST_F(Pool, KeepsTwoBodiesOfOneIdApart) {
+  const MadeBody one = make_body(1, "one");
+  const MadeBody two = make_body(1, "two");
+  deliver(one);
+  EXPECT_FALSE(pool.name(two.ref, Index{1})->content.has_core());
+  EXPECT_EQ(pool.next_to_order()->ref.key, one.ref.key);
+}
+
+TEST_F(Pool, DropsBytesThatDoNotMatchTheirDigest) {
+  MadeBody body = make_body(1);
+  body.bytes[3] ^= 1;
+  deliver(body);
+  EXPECT_EQ(pool.next_to_order(), nullptr);
+  EXPECT_EQ(context.counters.malformed, 1);
+}
+
+TEST_F(Pool, ShedsWhenFullAndForgetsOnlyUnnamedBodies) {
+  context.settings.pool_bytes = 4 * kKiB;
+  for (uint64_t sequence = 1; sequence <= 50; ++sequence) deliver(make_body(sequence));
+  EXPECT_GT(context.counters.bodies_shed, 30);
+  const bodies::BodyPtr named = pool.name(make_body(1).ref, Index{1});
+  context.now += 1min;
+  pool.poll();
+  EXPECT_EQ(pool.unordered_bytes(), 0);
+  EXPECT_EQ(pool.find(named->ref.key), named);
+  pool.unname(named);
+  EXPECT_EQ(pool.next_to_order(), named);
+}
+
+TEST_F(Repair, AsksEachPeerOnceBeforeTheClient) {
+  context.leader = 2;
+  hear_everyone();
+  deliver(make_body(1));
+  deliver(make_body(3));
+  std::vector<ReplicaId> asked;
+  for (repair.poll(); sent_to_clients == 0; repair.poll()) {
+    const auto asks = take_sent<wire::RepairAsk>();
+    ASSERT_EQ(asks.size(), 1);
+    const auto& [peer, ask] = asks[0];
+    EXPECT_EQ(ask.wants.at(0).key.id.sequence, 2);
+    asked.push_back(peer);
+    repair.on_lack(peer, {ask.asked_us, {ask.wants[0].key}});
+  }
+  std::ranges::sort(asked);
+  EXPECT_EQ(asked, (std::vector<ReplicaId>{1, 2, 3, 4}));
+}
+
+TEST_F(Repair, WaitsForABodyThatMayStillBeOnItsWay) {
+  hear_everyone();
+  intake.on_named(pool.name(make_body(1).ref, Index{1}));
+  repair.poll();
+  EXPECT_TRUE(take_sent<wire::RepairAsk>().empty());
+  context.now = context.next_turn;
+  repair.poll();
+  EXPECT_EQ(take_sent<wire::RepairAsk>().size(), 1);
+}
+
+}  // namespace
+}  // namespace tessera

@@ -1,0 +1,88 @@
+#include "protocol/bench_top.h"
+
+namespace tessera {
+namespace {
+
+class Consensus : public BenchTop {
+ protected:
+  void receive(uint64_t term, wire::Append append) {
+    node.observe_term(Term{term});
+    ASSERT_TRUE(node.on_append(header(1, term), std::move(append)));
+    node.follower()->append_ready();
+  }
+  void sync() { log.on_synced(writes); }
+  void acknowledge(std::initializer_list<ReplicaId> by, uint64_t index) {
+    for (const ReplicaId id : by) hear(id, {.matched = Index{index}});
+    node.advance_commit();
+  }
+
+  consensus::Node node{{context, roster, post, log, [](const auto&) {}}, {}};
+};
+
+TEST_F(Consensus, AcknowledgesOnlyWhatIsPresentAndSynced) {
+  const MadeBody body = make_body(1);
+  receive(1, {.entries = {{Term{1}, 0, 1, {body.ref}}, {Term{1}}}});
+  sync();
+  EXPECT_EQ(node.acknowledged(), Index{0});
+  deliver(body);
+  node.follower()->append_ready();
+  EXPECT_EQ(node.acknowledged(), Index{0});
+  sync();
+  EXPECT_EQ(node.acknowledged(), Index{2});
+}
+
+TEST_F(Consensus, ASyncOfOverwrittenEntriesProvesNothing) {
+  receive(1, {.entries = {{Term{1}}, {Term{1}}}});
+  node.observe_term(Term{2});
+  const WriteId before_overwrite = writes;
+  receive(2, {.entries = {{Term{2}}}});
+  log.on_synced(before_overwrite);
+  EXPECT_EQ(node.acknowledged(), Index{0});
+  EXPECT_EQ(log.last(), Index{1});
+}
+
+TEST_F(Consensus, CountsACommitOnlyForAnEntryOfTheCurrentTerm) {
+  receive(3, {.entries = {{Term{2}}, {Term{3}}}});
+  acknowledge({1, 2, 3}, 1);
+  EXPECT_EQ(context.commit, Index{0});
+  acknowledge({1, 2}, 2);
+  EXPECT_EQ(context.commit, Index{0});
+  acknowledge({3}, 2);
+  EXPECT_EQ(context.commit, Index{2});
+}
+
+TEST_F(Consensus, VotesOnceATermAndOnlyAfterTheSync) {
+  node.observe_term(Term{1});
+  node.on_vote_ask(header(1, 1), {.voter = Incarnation::kFounder});
+  node.on_vote_ask(header(2, 1), {.voter = Incarnation::kFounder});
+  node.poll();
+  EXPECT_TRUE(take_sent<wire::Vote>().empty());
+  sync();
+  node.poll();
+  const auto votes = take_sent<wire::Vote>();
+  ASSERT_EQ(votes.size(), 1);
+  EXPECT_EQ(votes[0].first, 1);
+}
+
+TEST_F(Consensus, ANewIncarnationDoesNotVoteForItsPredecessor) {
+  context.incarnation = Incarnation{77};
+  node.on_vote_ask(header(1, 0), {.trial = true, .voter = Incarnation::kFounder});
+  EXPECT_TRUE(take_sent<wire::Vote>().empty());
+}
+
+TEST_F(Consensus, NoticesThatItsDiskLostAnAcknowledgement) {
+  node.observe_term(Term{1});
+  EXPECT_FALSE(node.on_append(header(1, 1),
+                              {.incarnation = Incarnation::kFounder, .acknowledged = Index{4}}));
+}
+
+TEST_F(Consensus, OneWrongClockDoesNotMoveLogTime) {
+  hear(0, {.clock = 3'601'000});
+  hear(1, {.clock = 1'000});
+  EXPECT_EQ(roster.median_clock(), std::nullopt);
+  hear(2, {.clock = 1'002});
+  EXPECT_EQ(roster.median_clock(), 1'002);
+}
+
+}  // namespace
+}  // namespace tessera

@@ -1,0 +1,53 @@
+#include "tessera/transfers/slots.h"
+
+#include "protocol/bench_top.h"
+
+namespace tessera {
+namespace {
+
+class Slots : public BenchTop {
+ protected:
+  Slots() {
+    hear(1, {}, kFirstRun);
+    while (slots.has_free()) slots.fetch(1, wire::EntriesChunk{Index{1}, 1});
+    asks = take_sent<wire::ChunkAsk>();
+  }
+  void complete(size_t slot, tessera::Run run) {
+    slots.on_piece(1, run, {asks.at(slot).second.transfer, 1, 0, 1}, bytes_of("x"));
+  }
+
+  static constexpr tessera::Run kFirstRun{1, 1};
+  transfers::Slots slots{context, roster, post};
+  std::vector<std::pair<ReplicaId, wire::ChunkAsk>> asks;
+};
+
+TEST_F(Slots, GiveChunksInTheOrderAsked) {
+  complete(1, kFirstRun);
+  EXPECT_FALSE(slots.take());
+  complete(0, kFirstRun);
+  EXPECT_TRUE(slots.take() && slots.take());
+  EXPECT_EQ(slots.used(), 6);
+}
+
+TEST_F(Slots, AreFreedAtOnceByANewTerm) {
+  context.term = next(context.term);
+  EXPECT_TRUE(slots.poll());
+  complete(0, kFirstRun);
+  EXPECT_FALSE(slots.take());
+  EXPECT_EQ(context.counters.slots_fenced, 8);
+}
+
+TEST_F(Slots, AreFreedAtOnceByARestartedSender) {
+  hear(1, {}, {2, 2});
+  EXPECT_TRUE(slots.poll());
+  EXPECT_EQ(slots.used(), 0);
+}
+
+TEST_F(Slots, AreFreedBySilence) {
+  const Instant start = context.now;
+  while (!slots.poll()) context.now += 10ms;
+  EXPECT_EQ(context.now - start, 400ms);
+}
+
+}  // namespace
+}  // namespace tessera

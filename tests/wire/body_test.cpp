@@ -1,0 +1,49 @@
+#include "tessera/wire/body.h"
+
+#include <gtest/gtest.h>
+
+namespace tessera::wire {
+namespace {
+
+constexpr Uid kClient{1, 2};
+
+TEST(Body, KeepsOnlyPurchasePayloadsInTheCore) {
+  BodyBuilder builder(kClient);
+  builder.add(RequestKind::kWrite, 7, {kClient, 1}, bytes_of("hold"), bytes_of("spare"));
+  builder.add(RequestKind::kKeptPayload, 8, {{3, 4}, 0}, bytes_of("buy"), bytes_of("kept"));
+  const BuiltBody body = builder.finish();
+  EXPECT_EQ(text_of(ByteView(body.bytes).subspan(body.core_size)), "spare");
+
+  CoreReader reader(ByteView(body.bytes).first(body.core_size), false);
+  Request request;
+  ASSERT_TRUE(reader.next(request));
+  EXPECT_EQ(request.id, (RequestId{kClient, 1}));
+  EXPECT_EQ(request.payload_digest, digest_of(bytes_of("spare")));
+  EXPECT_TRUE(request.payload.empty());
+  ASSERT_TRUE(reader.next(request));
+  EXPECT_EQ(request.id, (RequestId{{3, 4}, 0}));
+  EXPECT_EQ(text_of(request.payload), "kept");
+  EXPECT_FALSE(reader.next(request));
+}
+
+TEST(Body, CompressesAnExtraThatShrinks) {
+  const Bytes payload(kMaxPayloadBytes, 'a');
+  BodyBuilder builder(kClient);
+  builder.add(RequestKind::kWrite, 7, {kClient, 1}, {}, payload);
+  const BuiltBody body = builder.finish();
+  EXPECT_LT(body.bytes.size(), 200);
+  const CoreReader reader(ByteView(body.bytes).first(body.core_size), false);
+  EXPECT_EQ(unpack_extra(reader.header(), ByteView(body.bytes).subspan(body.core_size)), payload);
+}
+
+TEST(Keepers, RotateEvenlyOverTheHealthy) {
+  std::array<int, 5> kept{};
+  for (uint64_t sequence = 1; sequence <= 400; ++sequence) {
+    const ReplicaSet keepers = rotating_keepers({kClient, sequence}, 0b11011, 3);
+    for (ReplicaId id = 0; id < 5; ++id) kept[id] += contains(keepers, id) ? 1 : 0;
+  }
+  EXPECT_EQ(kept, (std::array{300, 300, 0, 300, 300}));
+}
+
+}  // namespace
+}  // namespace tessera::wire

@@ -1,0 +1,59 @@
+#include "tessera/base/codec.h"
+
+#include <gtest/gtest.h>
+
+#include "tessera/wire/peer_messages.h"
+
+namespace tessera {
+namespace {
+
+struct Sample {
+  int64_t balance = 0;
+  uint16_t small = 0;
+  std::string name;
+  std::vector<uint32_t> list;
+  std::optional<Digest> digest;
+  std::variant<bool, std::string> either;
+  bool operator==(const Sample&) const = default;
+};
+
+Sample sample() { return {-3, 300, "ab", {1, 128}, Digest{7}, std::string("x")}; }
+
+TEST(Codec, WritesTheDocumentedBytes) {
+  EXPECT_EQ(encode(sample()),
+            (Bytes{5, 0xac, 2, 2, 'a', 'b', 2, 1, 0x80, 1, 1, 7, 0, 0, 0, 0, 0, 0, 0, 1, 1, 'x'}));
+  EXPECT_EQ(decode<Sample>(encode(sample())), sample());
+}
+
+TEST(Codec, RejectsEveryTruncationAndTrailingBytes) {
+  Bytes bytes = encode(sample());
+  for (size_t size = 0; size < bytes.size(); ++size) {
+    EXPECT_FALSE(decode<Sample>(ByteView(bytes).first(size))) << size;
+  }
+  bytes.push_back(0);
+  EXPECT_FALSE(decode<Sample>(bytes));
+}
+
+TEST(Codec, RejectsValuesThatDoNotFit) {
+  EXPECT_FALSE(decode<uint16_t>(encode(uint32_t{65536})));
+  EXPECT_FALSE(decode<bool>(Bytes{2}));
+  EXPECT_FALSE((decode<std::variant<bool, uint8_t>>(Bytes{2, 0})));
+  EXPECT_FALSE(decode<std::vector<uint64_t>>(encode(uint64_t{1} << 60)));
+  EXPECT_FALSE(decode<uint64_t>(Bytes(11, 0xff)));
+}
+
+TEST(Codec, TheFullestStatusFitsTheSmallestDatagram) {
+  constexpr Index kFar{uint64_t{1} << 48};
+  constexpr Term kLate{uint64_t{1} << 32};
+  wire::Status status{.serial = number(kFar), .clock = number(kFar)};
+  status.members_since = status.base = status.received = status.matched = status.commit = kFar;
+  status.replied = status.resend_from = status.keep_after = kFar;
+  status.probes_against.fill(UINT32_MAX);
+  status.logged.assign(wire::Status::kMaxLogged, {kFar, kLate, UINT64_MAX});
+  status.wanted.assign(wire::Status::kMaxWanted, {kFar, kLate, UINT64_MAX});
+  status.offers.assign(wire::Status::kMaxOffers, {{{}, UINT64_MAX}, {}});
+  EXPECT_LE(encode(status).size() + wire::kMaxPeerHeaderBytes + kSealBytes, kMinDatagramBytes);
+}
+
+}  // namespace
+}  // namespace tessera
