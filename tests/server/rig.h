@@ -100,8 +100,9 @@ class Sale : public testing::Test {
   }
 
   // From a new client: every order reads back, and every ID gives its original answer.
-  void expect_nothing_lost() {
-    client::Client other(client::load_options(cluster_.config_file()));
+  void expect_nothing_lost() { expect_nothing_lost(cluster_.config_file()); }
+  void expect_nothing_lost(const std::filesystem::path& cluster_file) {
+    client::Client other(client::load_options(cluster_file));
     for (const auto& [request, reply] : bought_) {
       const api::ReadOrder read{result_of<api::Purchased>(reply).order};
       ASSERT_EQ(result_of<api::Order>(other.call({event_, read})).payload, request.payload);

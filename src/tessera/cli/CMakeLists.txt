@@ -2,6 +2,8 @@ find_package(CLI11 REQUIRED)
 
 tessera_module(cli
   USES
+    audit
+    backup
     bench
     cluster
     config

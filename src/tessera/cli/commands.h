@@ -7,6 +7,7 @@
 
 namespace tessera::cli {
 
+void add_backup_commands(CLI::App& app);
 void add_cluster_commands(CLI::App& app);
 void add_founding_commands(CLI::App& app);
 void add_serve(CLI::App& app);

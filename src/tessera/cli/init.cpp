@@ -1,12 +1,12 @@
 // tessera init, tessera add-group
+#include "tessera/cli/init.h"
+
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "tessera/cli/cluster_flags.h"
 #include "tessera/cli/commands.h"
-#include "tessera/cli/founding_flags.h"
 #include "tessera/cluster/founding.h"
-#include "tessera/cluster/ports.h"
 #include "tessera/config/layout.h"
 
 namespace tessera::cli {
@@ -18,34 +18,11 @@ config::Group parse_group(const std::string& list) {
   return config::resolve_group(absl::StrSplit(list, ','));
 }
 
-void print_founders(const std::filesystem::path& file, const config::Cluster& cluster,
-                    size_t first_group) {
-  for (size_t group = first_group; group < cluster.groups.size(); ++group) {
-    const std::vector<std::string>& names = cluster.groups[group].names;
-    for (size_t id = 0; id < names.size(); ++id) {
-      fmt::print("  {:<22} {}   tessera serve -c {} -g {} -r {}\n", names[id],
-                 config::default_data_folder(file, group, id).string(), file.string(), group, id);
-    }
-  }
-  fmt::print(
-      "Each replica's host needs the cluster file, the keys and its own directory.\n"
-      "Move those directories, and keep no copy: each may be started from once only.\n");
-}
-
-struct InitFlags {
-  std::string folder = kDefaultFolder;
-  std::vector<std::string> group_lists;
-  FoundingFlags founding;
-};
-
 void init(const InitFlags& flags) {
   cluster::PortLeases ports;
-  std::vector<config::Group> groups;
-  std::ranges::transform(flags.group_lists, std::back_inserter(groups), parse_group);
-  if (groups.empty()) groups = ports.lease_groups(flags.founding.groups, flags.founding.replicas);
   const std::filesystem::path file = config::cluster_file_in(flags.folder);
   const config::Cluster founded =
-      cluster::found_cluster(file, groups, flags.founding.applied_to({}));
+      cluster::found_cluster(file, flags.groups(ports), flags.founding.applied_to({}));
   fmt::print("Founded {}, with keys in {}.\n", file.string(),
              config::default_key_folder(file).string());
   print_founders(file, founded, 0);
@@ -70,15 +47,40 @@ void add_group(const AddGroupFlags& flags) {
 
 }  // namespace
 
+void print_founders(const std::filesystem::path& file, const config::Cluster& cluster,
+                    size_t first_group) {
+  for (size_t group = first_group; group < cluster.groups.size(); ++group) {
+    const std::vector<std::string>& names = cluster.groups[group].names;
+    for (size_t id = 0; id < names.size(); ++id) {
+      fmt::print("  {:<22} {}   tessera serve -c {} -g {} -r {}\n", names[id],
+                 config::default_data_folder(file, group, id).string(), file.string(), group, id);
+    }
+  }
+  fmt::print(
+      "Each replica's host needs the cluster file, the keys and its own directory.\n"
+      "Move those directories, and keep no copy: each may be started from once only.\n");
+}
+
+void InitFlags::add_to(CLI::App& command) {
+  command.add_option("folder", folder, "Where to write the new cluster")->capture_default_str();
+  founding.add_to(command);
+  command.add_option("--group", group_lists, kGroupHelp)
+      ->allow_extra_args(false)
+      ->excludes("--groups", "--replicas");
+}
+
+std::vector<config::Group> InitFlags::groups(cluster::PortLeases& ports) const {
+  if (group_lists.empty()) return ports.lease_groups(founding.groups, founding.replicas);
+  std::vector<config::Group> listed;
+  std::ranges::transform(group_lists, std::back_inserter(listed), parse_group);
+  return listed;
+}
+
 void add_founding_commands(CLI::App& app) {
   const auto flags = std::make_shared<InitFlags>();
   CLI::App& command =
       *app.add_subcommand("init", "Write a new cluster's file, keys and first data directories");
-  command.add_option("folder", flags->folder, "Where to write them")->capture_default_str();
-  flags->founding.add_to(command);
-  command.add_option("--group", flags->group_lists, kGroupHelp)
-      ->allow_extra_args(false)
-      ->excludes("--groups", "--replicas");
+  flags->add_to(command);
   command.callback([flags] { init(*flags); });
 
   const auto adding = std::make_shared<AddGroupFlags>();

@@ -34,6 +34,7 @@ int main(int argc, char** argv) {
   add_status(app);
   add_bench_commands(app);
   add_membership_commands(app);
+  add_backup_commands(app);
 
   try {
     app.parse(argc, argv);

@@ -1,0 +1,24 @@
+// What `init` and `restore` share.
+#pragma once
+
+#include "tessera/cli/cluster_flags.h"
+#include "tessera/cli/founding_flags.h"
+#include "tessera/cluster/ports.h"
+
+namespace tessera::cli {
+
+struct InitFlags {
+  std::string folder = kDefaultFolder;
+  std::vector<std::string> group_lists;
+  FoundingFlags founding;
+
+  void add_to(CLI::App& command);
+  // Those that were listed, or else groups on free loopback ports.
+  [[nodiscard]] std::vector<config::Group> groups(cluster::PortLeases& ports) const;
+};
+
+// Tells the operator what to do with the directories of the groups from `first_group` on.
+void print_founders(const std::filesystem::path& file, const config::Cluster& cluster,
+                    size_t first_group);
+
+}  // namespace tessera::cli
