@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(tessera VERSION 0.1.0 LANGUAGES C CXX)
+project(tessera VERSION 0.1.0 DESCRIPTION "A replicated ticket inventory" LANGUAGES C CXX)
 
 option(TESSERA_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
 set(TESSERA_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,undefined")
@@ -8,8 +8,19 @@ include(cmake/Toolchain.cmake)
 include(cmake/Dependencies.cmake)
 include(cmake/Modules.cmake)
 
-tessera_add_folders(src/tessera)
+# A project that embeds this one gets only the client library, and needs only its dependencies.
+if(PROJECT_IS_TOP_LEVEL)
+  tessera_add_folders(src/tessera)
+endif()
+tessera_modules_beneath(client client_modules)
+add_library(tessera::client ALIAS tessera_client)
+if(NOT PROJECT_IS_TOP_LEVEL)
+  return()
+endif()
+
 include(cmake/Layers.cmake)
+include(cmake/Install.cmake)
+include(cmake/Package.cmake)
 if(TESSERA_BUILD_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

@@ -1,0 +1,26 @@
+# cmake --install: the program, the client library, the manual and the systemd units.
+include(GNUInstallDirs)
+include(CMakePackageConfigHelpers)
+
+install(TARGETS tessera COMPONENT program)
+install(DIRECTORY docs/ TYPE DOC COMPONENT program)
+install(FILES openapi.yaml DESTINATION ${CMAKE_INSTALL_DATADIR}/tessera COMPONENT program)
+install(DIRECTORY examples workloads DESTINATION ${CMAKE_INSTALL_DATADIR}/tessera
+        USE_SOURCE_PERMISSIONS COMPONENT program)
+install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system COMPONENT program)
+install(FILES packaging/60-tessera.conf DESTINATION lib/sysctl.d COMPONENT program)
+
+foreach(module client ${client_modules})
+  install(TARGETS tessera_${module} EXPORT tessera COMPONENT library
+          INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+  install(DIRECTORY src/tessera/${module} DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/tessera
+          COMPONENT library FILES_MATCHING PATTERN *.h)
+endforeach()
+
+set(config_folder ${CMAKE_INSTALL_LIBDIR}/cmake/tessera)
+install(EXPORT tessera NAMESPACE tessera:: FILE Targets.cmake DESTINATION ${config_folder}
+        COMPONENT library)
+write_basic_package_version_file(tessera-config-version.cmake COMPATIBILITY SameMinorVersion)
+install(FILES cmake/tessera-config.cmake cmake/Dependencies.cmake
+              ${PROJECT_BINARY_DIR}/tessera-config-version.cmake
+        DESTINATION ${config_folder} COMPONENT library)
