@@ -7,6 +7,7 @@ tessera_module(cli
     bench
     cluster
     config
+    gateway
     json
     server
     workload

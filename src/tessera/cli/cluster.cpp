@@ -8,6 +8,7 @@
 #include "tessera/cluster/founding.h"
 #include "tessera/cluster/ports.h"
 #include "tessera/config/layout.h"
+#include "tessera/gateway/gateway.h"
 
 namespace tessera::cli {
 namespace {
@@ -21,6 +22,7 @@ struct UpFlags {
   std::string folder = kDefaultFolder;
   FoundingFlags founding;
   bool allow_faults = false;
+  std::vector<uint16_t> gateway_ports{gateway::kDefaultPort, 0};
 };
 
 void up(const UpFlags& flags, bool describes_cluster) {
@@ -34,13 +36,17 @@ void up(const UpFlags& flags, bool describes_cluster) {
         "{} exists; --groups, --replicas and --set are for a new cluster only", file.string()));
   }
   const cluster::DetachedCluster processes(flags.folder);
+  std::string url;
   try {
     processes.start_replicas(flags.allow_faults);
+    url = processes.start_gateway(flags.gateway_ports);
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("{}\nTo stop those that started: tessera cluster down {}",
                                          error.what(), flags.folder));
   }
   fmt::print("The cluster in {} is ready.\n", flags.folder);
+  fmt::print("Its gateway and seat map are at {}, with tokens in {}.\n", url,
+             (config::default_key_folder(file) / "*.token").string());
 }
 
 void down(const std::string& folder) {
@@ -62,6 +68,9 @@ void add_cluster_commands(CLI::App& app) {
   start.add_option("folder", flags->folder, "Its folder")->capture_default_str();
   flags->founding.add_to(start);
   start.add_flag("--allow-faults", flags->allow_faults, "For tests: accept injected faults");
+  start.add_option("--gateway-port", flags->gateway_ports, "Default: 8080 if it is free, else any")
+      ->expected(1)
+      ->allow_extra_args(false);
   start.callback([flags, &start] {
     up(*flags, start.count("--groups") + start.count("--replicas") + start.count("--set") > 0);
   });

@@ -14,5 +14,6 @@ void add_serve(CLI::App& app);
 void add_status(CLI::App& app);
 void add_bench_commands(CLI::App& app);
 void add_membership_commands(CLI::App& app);
+void add_gateway_command(CLI::App& app);
 
 }  // namespace tessera::cli

@@ -5,6 +5,7 @@
 
 #include "tessera/cluster/replicas.h"
 #include "tessera/config/layout.h"
+#include "tessera/config/text_file.h"
 #include "tessera/net/poll.h"
 
 namespace tessera::cluster {
@@ -48,6 +49,27 @@ void DetachedCluster::start_replicas(bool allow_faults) const {
   }
   wait_until_ready(admin, folder_, admin.all_targets(), kStartTimeout,
                    [&](admin::Target target) { return daemon_of(target).running(); });
+}
+
+std::string DetachedCluster::start_gateway(const std::vector<uint16_t>& ports) const {
+  const Daemon gateway = daemon("gateway");
+  const fs::path url_file = fs::absolute(folder_ / "gateway.url");
+  const fs::path log = log_file_in(folder_, "gateway");
+  for (const uint16_t port : ports) {
+    if (!gateway.running()) {
+      fs::remove(url_file);
+      gateway.start({.arguments = {"gateway", "-c", fs::absolute(config::cluster_file_in(folder_)),
+                                   "--port", std::to_string(port), "--url-file", url_file},
+                     .log = log});
+    }
+    for (const Instant deadline = net::now() + kStartTimeout;
+         gateway.running() && net::now() < deadline; std::this_thread::sleep_for(10ms)) {
+      if (!fs::exists(url_file)) continue;
+      const std::string line = config::read_text(url_file);
+      return line.substr(0, line.find('\n'));
+    }
+  }
+  throw std::runtime_error("the gateway did not start:\n" + end_of_log(log));
 }
 
 size_t DetachedCluster::stop_all() const {

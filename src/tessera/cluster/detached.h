@@ -13,6 +13,9 @@ class DetachedCluster {
   // Starts those replicas of the folder's cluster that are not running, and waits until all are
   // ready.
   void start_replicas(bool allow_faults) const;
+  // Starts a gateway on the first of `ports` that works, unless one is running. Returns its URL,
+  // which is also in the folder's gateway.url.
+  [[nodiscard]] std::string start_gateway(const std::vector<uint16_t>& ports) const;
   // The process that goes by this name. stop_all stops it too.
   [[nodiscard]] Daemon daemon(const std::string& name) const;
   // Returns how many were running.

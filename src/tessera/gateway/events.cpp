@@ -36,7 +36,9 @@ SharedEvent EventCache::insert(const std::string& reference, SharedEvent event) 
 }
 
 void EventFinder::find_id(const std::string& reference, FoundId found) {
-  if (const auto id = json::parse_event(reference)) return found(id, {});
+  // The catalogue's scope is no event, so its ID is looked up as a name, in vain.
+  const auto id = json::parse_event(reference);
+  if (id && *id != api::kCatalogue) return found(id, {});
   backend_.submit({.command = api::FindEvent{reference}},
                   [found = std::move(found)](client::Reply&& reply) {
                     const auto* entry = reply.get<api::EventEntry>();

@@ -179,13 +179,13 @@ class Connection final : public Exchange,
       const size_t used = input_.size() > 0 ? parser_->put(input_.data(), error) : 0;
       input_.consume(used);
       if (!had_head) head_bytes_ += used;
-      if (error == beast::http::error::need_more) {
-        // Beast puts no bound of its own on a chunk's header or on trailers.
-        if (input_.size() > kMaxHeadBytes) return refuse(Fault::kHeadTooLarge);
-        return read(parser_->get().body().size() > kReadBytes ? kBodyReadBytes : kReadBytes);
-      }
+      // Beast's own limit covers one call to put, and neither a chunk's header nor trailers.
       if (error == beast::http::error::header_limit || head_bytes_ > kMaxHeadBytes) {
         return refuse(Fault::kHeadTooLarge);
+      }
+      if (error == beast::http::error::need_more) {
+        if (input_.size() > kMaxHeadBytes) return refuse(Fault::kHeadTooLarge);
+        return read(parser_->get().body().size() > kReadBytes ? kBodyReadBytes : kReadBytes);
       }
       if (error == beast::http::error::body_limit) return refuse(Fault::kBodyTooLarge);
       if (error) return refuse(Fault::kMalformed);

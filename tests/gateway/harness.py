@@ -1,0 +1,171 @@
+"""A real cluster on loopback, its gateways, and a caller that holds them to openapi.yaml."""
+
+import http.client
+import json
+import os
+import signal
+import ssl
+import subprocess
+import tempfile
+import time
+import unittest
+import uuid
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+import contract
+
+BIN = Path(os.environ.get("TESSERA_BIN", contract.ROOT / "build/bin"))
+# Generous, because sanitized builds on a busy machine run these too.
+PATIENCE_S = 60
+
+
+def tessera(*arguments: Any, check: bool = True) -> "subprocess.CompletedProcess[str]":
+    command = [str(part) for part in (BIN / "tessera", *arguments)]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=300)
+    assert not check or done.returncode == 0, done.stdout + done.stderr
+    return done
+
+
+def eventually(condition: Callable[[], Any]) -> Any:
+    deadline = time.monotonic() + PATIENCE_S
+    while not (result := condition()):
+        assert time.monotonic() < deadline, "the condition never came true"
+        time.sleep(0.05)
+    return result
+
+
+def seats(*numbers: int, row: str = "A", section: str = "Stalls") -> list[dict[str, str]]:
+    return [{"section": section, "row": row, "seat": str(number)} for number in numbers]
+
+
+def small_manifest(**terms: Any) -> dict[str, Any]:
+    row = [str(number) for number in range(1, 11)]
+    rows = [{"label": label, "tier": "full", "seats": row} for label in "AB"]
+    return {
+        "tiers": [{"name": "full", "price": 5000}, {"name": "cheap", "price": 2000}],
+        "sections": [{"name": "Stalls", "rows": rows}],
+        "pools": [{"name": "Floor", "tier": "cheap", "capacity": 1000}],
+        "terms": terms,
+    }
+
+
+@dataclass
+class Answer:
+    status: int
+    headers: http.client.HTTPMessage
+    text: bytes
+    body: Any
+
+    def __getitem__(self, field: str) -> Any:
+        assert field in self.body, self.text
+        return self.body[field]
+
+    @property
+    def problem(self) -> tuple[int, str, str]:
+        return self.status, self["code"], self["outcome"]
+
+
+@dataclass
+class Caller:
+    url: str
+    token: str | None
+    tls: ssl.SSLContext | None = None
+
+    def connect(self) -> http.client.HTTPConnection:
+        host = urlsplit(self.url).netloc
+        if self.tls:
+            return http.client.HTTPSConnection(host, timeout=PATIENCE_S, context=self.tls)
+        return http.client.HTTPConnection(host, timeout=PATIENCE_S)
+
+    def headers(self) -> dict[str, str]:
+        return {"Authorization": f"Bearer {self.token}"} if self.token else {}
+
+    def call(self, method: str, path: str, body: Any = None, key: str | None = None) -> Answer:
+        headers = self.headers() | ({} if key is None else {"Idempotency-Key": key})
+        sent = json.dumps(body) if isinstance(body, dict) else body
+        with closing(self.connect()) as connection:
+            connection.request(method, path, sent, headers)
+            response = connection.getresponse()
+            text = response.read()
+        got = json.loads(text)
+        contract.check(method, path, body, response.status, response.headers["Content-Type"], got)
+        return Answer(response.status, response.headers, text, got)
+
+    def get(self, path: str) -> Answer:
+        return self.call("GET", path)
+
+    def post(self, path: str, body: Any = None, key: str | None = None) -> Answer:
+        return self.call("POST", path, body, key)
+
+    @contextmanager
+    def stream(self, path: str, last_id: str | None = None) -> Iterator[Iterator[dict[str, Any]]]:
+        """Yields the server-sent messages that have data."""
+        with closing(self.connect()) as connection:
+            resume = {} if last_id is None else {"Last-Event-ID": last_id}
+            connection.request("GET", path, headers=self.headers() | resume)
+            with connection.getresponse() as response:
+                assert response.headers["Content-Type"] == "text/event-stream", response.read()
+                contract.succeeded.add(("streamChanges", str(response.status)))
+                yield read_messages(response)
+
+
+def read_messages(response: http.client.HTTPResponse) -> Iterator[dict[str, Any]]:
+    message: dict[str, Any] = {}
+    for line in response:
+        if line != b"\n":
+            name, _, value = line.decode().rstrip("\n").partition(": ")
+            message[name] = json.loads(value) if name == "data" else value
+            continue
+        if "data" in message:
+            schema = "Problem" if "event" in message else "Change"
+            contract.validate(message["data"], {"$ref": f"#/components/schemas/{schema}"})
+            yield message
+        message = {}
+
+
+class ClusterTest(unittest.TestCase):
+    """One `tessera cluster up` for all the tests of a class."""
+
+    shape = ["--groups", "1", "--replicas", "3"]
+    folder: Path
+    sale: Caller
+    operator: Caller
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        # Not /tmp, which may be a file system without direct writes.
+        scratch = cls.enterClassContext(tempfile.TemporaryDirectory(dir=BIN.parent))
+        cls.folder = Path(scratch) / "cluster"
+        cls.addClassCleanup(tessera, "cluster", "down", cls.folder)
+        tessera("cluster", "up", cls.folder, "--gateway-port", 0, *cls.shape)
+        url = (cls.folder / "gateway.url").read_text().strip()
+        cls.sale = Caller(url, (cls.folder / "keys/sale.token").read_text().strip())
+        cls.operator = Caller(url, (cls.folder / "keys/operator.token").read_text().strip())
+
+    def create(self, manifest: Any = None, **more: Any) -> str:
+        """Returns the new event's path."""
+        body = {"name": str(uuid.uuid4()), "manifest": manifest or small_manifest(), **more}
+        return f"/v1/events/{self.operator.post('/v1/events', body)['event']}"
+
+    def gateway_command(self, *flags: Any) -> list[Any]:
+        return ["gateway", "-c", self.folder / "cluster.toml", "--threads", 2, *flags]
+
+    @contextmanager
+    def gateway(self, *flags: Any) -> Iterator[tuple[Caller, "subprocess.Popen[str]"]]:
+        """Another gateway. It must stop cleanly, unless the test has killed it."""
+        command = [BIN / "tessera", *self.gateway_command("--port", 0, *flags)]
+        with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True) as child:
+            assert child.stdout
+            try:
+                yield Caller(child.stdout.readline().split()[-1], self.sale.token), child
+            finally:
+                child.terminate()
+        self.assertIn(child.returncode, (0, -signal.SIGKILL))
+
+    def signal_replica(self, group: int, replica: int, number: int) -> None:
+        os.kill(int((self.folder / f"run/g{group}-r{replica}.pid").read_text().split()[0]), number)
