@@ -7,6 +7,8 @@ namespace {
 
 // Long enough for a failover. After that the client's probe gets the body sent again.
 constexpr Duration kUnorderedLife = 3s;
+// In a full pool, parts of bodies that nobody will finish must not keep whole ones out.
+constexpr Duration kCrowdedPartLife = 300ms;
 
 size_t charge(const Body& body) { return sizeof(Body) + body.ref.shape.size(); }
 
@@ -161,7 +163,8 @@ void Pool::poll() {
   for (; !by_age_.empty(); by_age_.pop_front()) {
     auto& [since, body] = by_age_.front();
     if (body->names > 0 || !body->pooled || since != body->first_seen) continue;
-    if (!context_.due(since + kUnorderedLife)) break;
+    const bool crowding = !body->queued && !has_room(false);
+    if (!context_.due(since + (crowding ? kCrowdedPartLife : kUnorderedLife))) break;
     erase(*body);
   }
   next_to_order();

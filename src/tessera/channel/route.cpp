@@ -47,10 +47,17 @@ ReplicaSet Route::keepers(uint64_t sequence, bool pressed) const {
 }
 
 ReplicaId Route::next_to_probe() {
+  // Only the leader can ask for a body again, so it gets every other probe.
+  probed_leader_ =
+      !probed_leader_ && settings_.spread == Spread::kLeader && feedback_.leader < replicas_.size();
+  return probed_leader_ ? feedback_.leader : next_in_turn();
+}
+
+ReplicaId Route::next_in_turn() {
   const auto id = static_cast<ReplicaId>(++probe_turn_ % replicas_.size());
   // Every other round skips nobody, in case what was last heard is out of date.
   const bool choosy = probe_turn_ / replicas_.size() % 2 == 0;
-  return choosy && !contains(feedback_.healthy, id) ? next_to_probe() : id;
+  return choosy && !contains(feedback_.healthy, id) ? next_in_turn() : id;
 }
 
 size_t Route::room() const {

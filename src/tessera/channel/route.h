@@ -30,6 +30,7 @@ class Route {
  private:
   size_t send(ReplicaSet to, const wire::ToReplica& message, ByteView bytes);
   [[nodiscard]] size_t room() const;
+  ReplicaId next_in_turn();
 
   Identity identity_;
   const Settings& settings_;
@@ -42,6 +43,7 @@ class Route {
   Index members_since_{};
   Instant members_asked_ = Instant::min();
   uint64_t probe_turn_;
+  bool probed_leader_ = false;
 };
 
 }  // namespace tessera::channel

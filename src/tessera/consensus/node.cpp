@@ -68,10 +68,13 @@ bool Node::on_append(const wire::PeerHeader& from, wire::Append append) {
     return false;
   }
   if (follower() == nullptr) become<Follower>("another candidate won", parts_);
-  context.leader = last_leader_ = from.from;
-  leader_heard_ = context.now;
-  trial_votes_ = 0;
-  restart_timer();
+  // An append may be a late copy, from a leader long gone. Only statuses are numbered.
+  if (parts_.roster.may_lead(from.from)) {
+    context.leader = last_leader_ = from.from;
+    leader_heard_ = context.now;
+    trial_votes_ = 0;
+    restart_timer();
+  }
   follower()->on_append(std::move(append));
   return true;
 }
@@ -86,7 +89,9 @@ void Node::on_vote_ask(const wire::PeerHeader& from, const wire::VoteAsk& ask) {
   if (ask.trial) {
     const bool led = leader() != nullptr ||
                      leader_heard_ > context.now - context.settings.election_timeout * 3 / 4;
-    if (!led) parts_.post.to_address(from.address, wire::Vote{true, from.term});
+    // With a hung disk it could not follow this with a vote, and would only prop up a loser.
+    if (!led && log.vote_synced())
+      parts_.post.to_address(from.address, wire::Vote{true, from.term});
     return;
   }
   if (voted_for_ != kNoReplica && voted_for_ != from.from) return;
@@ -148,8 +153,12 @@ void Node::ask_for_votes(bool trial) {
 
 void Node::poll_election() {
   peers::Context& context = parts_.context;
-  // Nothing is promised, and no timer runs out, while the vote is on its way to the disk.
-  if (!parts_.log.vote_synced()) return restart_timer();
+  // Nothing is promised while the vote is on its way to the disk. A mere new term leaves the timer
+  // running, or a candidate that cannot win would keep one that can from standing.
+  if (!parts_.log.vote_synced()) {
+    if (voted_for_ != kNoReplica) restart_timer();
+    return;
+  }
   if (vote_to_send_) {
     parts_.post.to_address(*std::exchange(vote_to_send_, {}), wire::Vote{false, context.term});
   }

@@ -17,10 +17,31 @@ bool Roster::replaced(const Peer& peer) const {
          peer.status.members_since <= members.since && peer.header.from != context_.leader;
 }
 
+bool Roster::outdated(const wire::PeerHeader& header, Run run, const wire::Status& status) const {
+  const Peer& peer = peers_[header.from];
+  if (run == peer.run) return status.serial <= peer.status.serial;
+  for (const auto& [earlier, serial] : peer.earlier_runs) {
+    if (run == earlier && status.serial <= serial) return true;
+  }
+  // A replaced machine that runs on must not take turns with its successor.
+  return alive(header.from) && header.address != peer.header.address &&
+         status.members_since <= peer.status.members_since;
+}
+
+bool Roster::may_lead(ReplicaId id) const {
+  const Peer& peer = peers_[id];
+  return peer.header.term < context_.term ||
+         (peer.status.leader == id && heard_within(id, context_.settings.election_timeout));
+}
+
 bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& status) {
   Peer& peer = peers_[header.from];
-  if (run == peer.run && status.serial < peer.status.serial) return false;
+  if (header.from != context_.id && outdated(header, run, status)) return false;
   Peer next = peer;
+  if (run != peer.run) {
+    std::shift_right(next.earlier_runs.begin(), next.earlier_runs.end(), 1);
+    next.earlier_runs.front() = {peer.run, peer.status.serial};
+  }
   next.heard = context_.now;
   next.run = run;
   next.header = header;

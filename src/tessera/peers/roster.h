@@ -9,6 +9,8 @@ namespace tessera::peers {
 struct Peer {
   Instant heard = Instant::min();
   Run run;
+  // The runs before this one, newest first, with the last serial heard from each.
+  std::array<std::pair<Run, uint64_t>, 3> earlier_runs;
   wire::PeerHeader header;
   wire::Status status;  // Without its lists.
 
@@ -40,6 +42,8 @@ class Roster {
   [[nodiscard]] bool votes(ReplicaId id) const {
     return context_.membership.votes(id, peers_[id].header.incarnation);
   }
+  // Whether it has lately said that it leads, or has yet to say anything in this term.
+  [[nodiscard]] bool may_lead(ReplicaId id) const;
   // What it has acknowledged in the current term.
   [[nodiscard]] Index matched(ReplicaId id) const {
     return peers_[id].header.term == context_.term ? peers_[id].status.matched : Index{};
@@ -53,6 +57,8 @@ class Roster {
 
  private:
   [[nodiscard]] bool replaced(const Peer& peer) const;
+  [[nodiscard]] bool outdated(const wire::PeerHeader& header, Run run,
+                              const wire::Status& status) const;
 
   Context& context_;
   std::array<Peer, kMaxReplicas> peers_;

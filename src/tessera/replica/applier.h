@@ -21,7 +21,7 @@ class Applier {
   [[nodiscard]] const Membership& membership() const { return dispatched_.membership; }
   // Where a job submitted now will find the service. Empty during an install.
   [[nodiscard]] std::optional<Stamp> state_stamp() const;
-  // Whether the log should take more entries and payloads.
+  // Whether the log should take more entries.
   [[nodiscard]] bool log_has_room() const;
 
  private:

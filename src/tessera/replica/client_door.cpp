@@ -47,7 +47,8 @@ bool ClientDoor::answer_probe(const wire::BodyId& id, const wire::Origin& origin
     return false;
   }
   const bool takes_bodies = context.settings.spread == Spread::kMulticast || context.leads();
-  if ((body && body->queued) || !takes_bodies || !pool.has_room(false)) return true;
+  const bool has_room = (body && body->known()) || pool.has_room(false);
+  if ((body && body->queued) || !takes_bodies || !has_room) return true;
   TESSERA_MARK("probe finds a body missing");
   wire::BodyMissing missing{id.sequence, {wire::kEverything}};
   if (body && body->known()) {

@@ -221,7 +221,7 @@ Instant Replica::poll() {
   parts.catch_up.poll(parts.applier.log_has_room());
   parts.applier.poll();
   parts.duty.poll();
-  parts.keeping.poll(parts.applier.log_has_room());
+  parts.keeping.poll();
   parts.repair.poll();
   parts.pool.poll();
   parts.intake.poll();

@@ -85,10 +85,11 @@ void Keeping::write_arrived(Task& task) {
   if (written.bodies != 0) unsynced_.emplace_back(write, written);
 }
 
-void Keeping::poll(bool room) {
+void Keeping::poll() {
   std::erase_if(tasks_, [&](Task& task) {
     // An extra follows its entry into the log, so that a synced copy is of the whole request.
-    if (room && log_.has(task.entry->index, task.entry->term)) write_arrived(task);
+    // It waits for no room: new entries would take all that came free, and none would be answered.
+    if (log_.has(task.entry->index, task.entry->term)) write_arrived(task);
     if (task.bodies == 0) return true;
     if (!context_.due(task.deadline)) return false;
     const auto copies = copies_.find({task.entry->index, task.entry->term});

@@ -19,8 +19,8 @@ class Keeping {
   void on_wanted(const consensus::EntryPtr& entry, uint64_t bodies);
   void on_logged(ReplicaId by, const wire::EntryBodies& logged);
   void on_synced(WriteId write);
-  // Writes the extras that have arrived, if the log has room.
-  void poll(bool room);
+  // Writes the extras that have arrived.
+  void poll();
 
   // The bodies of the entry whose extras are synced by a majority, or empty.
   [[nodiscard]] uint64_t safe(const consensus::HeldEntry& entry) const;
