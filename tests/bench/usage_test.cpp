@@ -40,6 +40,10 @@ TEST(PayloadCopies, WeighsGroupsByTheirPayloads) {
     replicas.push_back({{1, id}, {.payloads_ordered = 100, .payloads_logged = 100}});
   }
   EXPECT_DOUBLE_EQ(payload_copies(replicas).value_or(0), 3.5);
+
+  replicas[0].restarts = 1;
+  replicas[0].counters.payloads_ordered += 200;  // It applied its log again.
+  EXPECT_DOUBLE_EQ(payload_copies(replicas).value_or(0), 3.5);
 }
 
 TEST(FitSettings, KeepsTheDefaultsUntilTheMachineIsShort) {

@@ -18,7 +18,7 @@ constexpr size_t kMaxSettling = 1024;
 constexpr Duration kMailInterval = 50ms;
 
 // Leaves a thread idle most of the time, even with small datagrams.
-constexpr double kRatePerThread = 60'000;
+constexpr double kRatePerThread = 25'000;
 // Each wait costs time for every socket that the thread has.
 constexpr double kClientsPerThread = 64;
 constexpr size_t kRecordBytesPerCall = 64;

@@ -14,6 +14,13 @@ client::Options options_with_loss(const Plan& plan) {
   return options;
 }
 
+// Only a purchase's payload is ever read back. Of the others the check needs to know just whether
+// two are equal, and their seeds say that without another pass over the bytes.
+Digest payload_mark(const Request& request, ByteView payload) {
+  if (payload.empty()) return {};
+  return request.op == Op::kPurchase ? digest_of(payload) : Digest{request.payload_seed};
+}
+
 }  // namespace
 
 Flights::Flights(const Plan& plan, const std::vector<double>& client_shares, Links links,
@@ -71,7 +78,7 @@ void Flights::send(FlightId id, uint16_t client, Instant now, Duration timeout) 
                        .payload = Bytes(request.payload_bytes),
                        .timeout = timeout};
   workload::fill_payload(traffic_.payload_kind, request.payload_seed, call.payload);
-  if (request.writes() && !call.payload.empty()) flight.payload = digest_of(call.payload);
+  flight.payload = payload_mark(request, call.payload);
   if (request.has_id()) call.id = request.id;
   // Sixteen bytes of captures fit inside a std::function. Rounding the time down is safe.
   const auto after_us =

@@ -57,14 +57,20 @@ std::vector<ReplicaUsage> UsageBook::usage() const {
 }
 
 std::optional<double> payload_copies(const std::vector<ReplicaUsage>& replicas) {
-  std::map<GroupId, double> sizes;
-  for (const ReplicaUsage& replica : replicas) ++sizes[replica.target.group];
+  // Each replica of a group counts the same payloads as ordered, but one that restarts counts some
+  // twice, and one that takes a snapshot skips some. So go by the one that was disturbed least.
+  const auto trust = [](const ReplicaUsage& replica) {
+    return std::pair(-static_cast<int64_t>(replica.restarts), replica.counters.payloads_ordered);
+  };
+  std::map<GroupId, const ReplicaUsage*> witnesses;
   double logged = 0;
-  double ordered = 0;  // Each replica of a group counts the same payloads.
   for (const ReplicaUsage& replica : replicas) {
     logged += replica.counters.payloads_logged;
-    ordered += replica.counters.payloads_ordered / sizes[replica.target.group];
+    const ReplicaUsage*& witness = witnesses[replica.target.group];
+    if (witness == nullptr || trust(replica) > trust(*witness)) witness = &replica;
   }
+  double ordered = 0;
+  for (const auto& [group, witness] : witnesses) ordered += witness->counters.payloads_ordered;
   if (ordered == 0) return std::nullopt;
   return logged / ordered;
 }

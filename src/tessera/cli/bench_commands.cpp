@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <fstream>
+#include <thread>
 
 #include "tessera/bench/report.h"
 #include "tessera/bench/run.h"
@@ -20,6 +21,7 @@ constexpr size_t kMaxLocalGroups = 200;
 // The demo stays within a small laptop's means, whatever it runs on.
 constexpr uint64_t kDemoDiskBytes = 1024 * kMiB;
 constexpr uint64_t kDemoMemoryBytes = 2048 * kMiB;
+constexpr double kDemoRatePerCore = 600;
 
 struct Flags {
   std::string file;
@@ -214,7 +216,8 @@ void add_bench(CLI::App& app) {
 void add_demo(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("demo", "Run a flash sale on 25 local replicas, and kill a leader");
-  const auto flags = std::make_shared<Flags>(Flags{.rate = 4000, .progress = true, .groups = 5});
+  const auto flags = std::make_shared<Flags>(Flags{.progress = true, .groups = 5});
+  flags->rate = kDemoRatePerCore * std::clamp(std::thread::hardware_concurrency(), 1U, 20U);
   flags->disk_bytes = kDemoDiskBytes;
   flags->memory_bytes = std::min(flags->memory_bytes, kDemoMemoryBytes);
   add_common_flags(command, *flags);
