@@ -51,6 +51,16 @@ void Backlog::on_answer(Duration silence, Instant now) {
   outage_forgotten_ = now + std::min<Duration>(8 * silence, 5s);
 }
 
+void Backlog::shed_hopeless(Instant now, Duration needed) {
+  if (answered_ < now - kOutage) return;
+  for (; !ordinary_.empty(); ordinary_.pop_front()) {
+    OpenCall& call = ordinary_.front();
+    if (call.deadline > now + needed || call.queued > now - needed) return;
+    bytes_ -= call.bytes();
+    shed_.push_back(std::move(call));
+  }
+}
+
 bool Backlog::end_shed() {
   if (shed_.empty()) return false;
   for (OpenCall& call : std::exchange(shed_, {})) call.end(Ending::kShed);

@@ -211,7 +211,11 @@ void Channel::Parts::nudge(Instant now) {
   wire::Probe probe;
   const auto send_probe = [&] {
     ++traffic.probes;
-    route.send_extra(route.next_to_probe(), std::exchange(probe, {}));
+    ReplicaSet just_asked = 0;
+    for (const uint64_t sequence : probe.sequences) just_asked |= only(flights[sequence].probed);
+    const ReplicaId to = route.next_to_probe(just_asked);
+    for (const uint64_t sequence : probe.sequences) flights[sequence].probed = to;
+    route.send_extra(to, std::exchange(probe, {}));
   };
   const bool any_due = std::ranges::any_of(
       flights, [&](const auto& entry) { return entry.second.nudge_due <= now; });
@@ -274,6 +278,7 @@ Instant Channel::poll(Instant now) {
   Parts& parts = *parts_;
   if (now >= parts.next_deadline) parts.end_due(now, Ending::kTimedOut);
   if (now >= parts.next_nudge) parts.nudge(now);
+  parts.backlog.shed_hopeless(now, 2 * parts.window.round_trip());
   // A callback may have been shed in turn.
   const Instant shed_again = parts.backlog.end_shed() ? now + 1ms : kNever;
   const Instant next_body = parts.send_bodies(now);

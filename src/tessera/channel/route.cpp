@@ -46,11 +46,16 @@ ReplicaSet Route::keepers(uint64_t sequence, bool pressed) const {
   return wire::rotating_keepers({identity_.run, sequence}, healthy, quorum);
 }
 
-ReplicaId Route::next_to_probe() {
+ReplicaId Route::next_to_probe(ReplicaSet just_asked) {
   // Only the leader can ask for a body again, so it gets every other probe.
   probed_leader_ =
       !probed_leader_ && settings_.spread == Spread::kLeader && feedback_.leader < replicas_.size();
-  return probed_leader_ ? feedback_.leader : next_in_turn();
+  if (probed_leader_) return feedback_.leader;
+  ReplicaId id = next_in_turn();
+  for (size_t tries = 1; tries < replicas_.size() && contains(just_asked, id); ++tries) {
+    id = next_in_turn();
+  }
+  return id;
 }
 
 ReplicaId Route::next_in_turn() {

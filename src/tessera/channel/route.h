@@ -18,7 +18,7 @@ class Route {
   // Who should log this body's extra.
   [[nodiscard]] ReplicaSet keepers(uint64_t sequence, bool pressed) const;
   // A different replica each time, healthy ones more often.
-  ReplicaId next_to_probe();
+  ReplicaId next_to_probe(ReplicaSet just_asked);
   [[nodiscard]] ReplicaSet everyone() const { return first_replicas(replicas_.size()); }
 
   // Sends the core to everyone and the extra to its keepers, sealing each datagram once.
