@@ -1,0 +1,135 @@
+// `tessera event`: what an operator does with an event.
+#include "tessera/cli/commands.h"
+#include "tessera/cli/event_create.h"
+#include "tessera/cli/sale_input.h"
+#include "tessera/cli/sale_output.h"
+#include "tessera/cli/sale_session.h"
+#include "tessera/json/commands.h"
+#include "tessera/json/manifest.h"
+
+namespace tessera::cli {
+namespace {
+
+using Kind = SaleSession::Kind;
+
+// Joins the lists that the pages have under `name`. `read` gives the next page, or an empty one.
+void print_pages(SaleSession& session, std::string_view name,
+                 const std::function<client::Reply()>& read) {
+  json::Array all;
+  while (true) {
+    const json::Object page = session.to_json(read());
+    const json::Array& items = page.at(name).as_array();
+    if (items.empty()) break;
+    all.insert(all.end(), items.begin(), items.end());
+  }
+  session.print(json::Object{{name, all}});
+}
+
+void list_events(SaleSession& session) {
+  api::EventId after = 0;
+  print_pages(session, "events", [&] {
+    client::Reply reply = session.call(api::ListEvents{after});
+    for (const api::EventEntry& entry : reply.get<api::EventPage>()->events) after = entry.event;
+    return reply;
+  });
+}
+
+void list_blocks(SaleSession& session) {
+  api::SeatNumber from = 0;
+  print_pages(session, "blocks", [&] {
+    client::Reply reply = session.call(api::ReadBlocks{from});
+    for (const api::BlockedRun& run : reply.get<api::BlockPage>()->runs)
+      from = run.seats.first + run.seats.count;
+    return reply;
+  });
+}
+
+void show_manifest(SaleSession& session) {
+  const api::Manifest& manifest = session.index().manifest();
+  json::Object out{{"event", json::event_text(session.event())}};
+  if (session.wants_json()) {
+    json::write_manifest(out["manifest"].emplace_object(), manifest);
+  } else {
+    json::write_summary(out, manifest);
+    json::write_terms(out, manifest.terms);
+    out["rows"] = rows_of(manifest);
+  }
+  session.print(out);
+}
+
+// A page at a time, so that any number of orders fits in memory.
+void export_orders(SaleSession& session) {
+  const api::SeatIndex& index = session.index();
+  if (!session.wants_json()) write_output(order_csv_header());
+  for (api::OrderId after = 0;;) {
+    const client::Reply reply =
+        session.call(api::ExportOrders{.after = after, .with_payloads = session.wants_json()});
+    const std::vector<api::Order>& orders = reply.get<api::OrderPage>()->orders;
+    if (orders.empty()) return;
+    after = orders.back().id;
+    if (session.wants_json()) {
+      const json::Object page = session.to_json(reply);
+      for (const json::Value& order : page.at("orders").as_array())
+        session.print(order.as_object());
+    } else {
+      for (const api::Order& order : orders) write_output(order_csv(order, index));
+    }
+  }
+}
+
+void archive(SaleSession& session) {
+  session.print(
+      session.require_done(session.client().archive_event(session.event(), session.timeout())));
+}
+
+api::SeatRuns seats_of(SaleSession& session, PlaceFlags places) {
+  places.spell_out(session.index().manifest());
+  const json::Value value = places.to_json();
+  json::Fields fields(value);
+  return json::read_seats(fields, session.index());
+}
+
+void add_blocking(CLI::App& event) {
+  constexpr const char* kSeatsHelp = "Seats; without any, the whole row or section";
+  const auto places = std::make_shared<PlaceFlags>();
+  const auto reason = std::make_shared<std::string>();
+  CLI::App& block = SaleSession::add(event, "block", "Take free seats off sale", Kind::kKeyed,
+                                     KeyKind::kOperator, [=](SaleSession& session) {
+                                       session.run(api::Block{seats_of(session, *places), *reason});
+                                     });
+  places->add_seats_to(block, kSeatsHelp);
+  block.add_option("--reason", *reason, "Why")->required();
+
+  CLI::App& unblock = SaleSession::add(
+      event, "unblock", "Put blocked seats back on sale", Kind::kKeyed, KeyKind::kOperator,
+      [=](SaleSession& session) { session.run(api::Unblock{seats_of(session, *places)}); });
+  places->add_seats_to(unblock, kSeatsHelp);
+
+  SaleSession::add(event, "blocks", "List blocked seats", Kind::kPlain, KeyKind::kOperator,
+                   list_blocks);
+}
+
+}  // namespace
+
+void add_event_commands(CLI::App& app) {
+  CLI::App& event = *app.add_subcommand("event", "Create and manage events")->require_subcommand(1);
+  event.group("Selling");
+  add_event_create(event);
+  SaleSession::add(event, "list", "List the events", Kind::kCatalogue, KeyKind::kSale, list_events);
+  SaleSession::add(event, "show", "Show the seats, prices and terms", Kind::kPlain, KeyKind::kSale,
+                   show_manifest);
+  SaleSession::add(event, "pause", "Stop new holds", Kind::kKeyed, KeyKind::kOperator,
+                   [](SaleSession& session) { session.run(api::Pause{}); });
+  SaleSession::add(event, "resume", "Allow new holds again", Kind::kKeyed, KeyKind::kOperator,
+                   [](SaleSession& session) { session.run(api::Resume{}); });
+  add_blocking(event);
+  SaleSession::add(event, "export", "Print all orders as CSV, or with --json one on each line",
+                   Kind::kPlain, KeyKind::kOperator, export_orders);
+  SaleSession::add(event, "archive", "Delete the event's holds and orders for good; export first",
+                   Kind::kPlain, KeyKind::kOperator, archive)
+      .add_flag("--yes")
+      ->description("Confirms the deletion")
+      ->required();
+}
+
+}  // namespace tessera::cli

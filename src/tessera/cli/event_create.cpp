@@ -1,0 +1,138 @@
+#include "tessera/cli/event_create.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include "tessera/cli/sale_input.h"
+#include "tessera/cli/sale_output.h"
+#include "tessera/cli/sale_session.h"
+#include "tessera/json/manifest.h"
+#include "tessera/manifest/cells.h"
+
+namespace tessera::cli {
+namespace {
+
+struct Flags {
+  std::string name;
+  std::string csv;
+  std::string grid;
+  uint32_t standing = 0;
+  std::vector<std::string> prices;
+  unsigned decimals = 2;
+  uint32_t max_per_buyer = 0;
+  Duration hold_time = std::chrono::milliseconds(api::Terms{}.hold_ms);
+  Duration max_hold_time{};
+  std::optional<std::string> opens_at;
+  std::optional<std::string> closes_at;
+  uint64_t expected_demand = 0;
+  std::optional<GroupId> group;
+  bool dry_run = false;
+  bool list_seats = false;
+};
+
+manifest::ImportOptions options_of(const Flags& flags) {
+  manifest::ImportOptions options{
+      .terms = {flags.max_per_buyer, to_ms(flags.hold_time), to_ms(flags.max_hold_time),
+                flags.opens_at ? json::parse_time(*flags.opens_at, "--opens-at") : 0,
+                flags.closes_at ? json::parse_time(*flags.closes_at, "--closes-at") : 0},
+      .decimals = flags.decimals};
+  for (const std::string& text : flags.prices) {
+    const size_t equals = text.rfind('=');
+    const api::Money price = manifest::parse_price(text.substr(equals + 1), flags.decimals);
+    if (equals == std::string::npos) {
+      options.default_price = price;
+    } else {
+      options.prices[text.substr(0, equals)] = price;
+    }
+  }
+  return options;
+}
+
+manifest::Import grid_of(const Flags& flags, const manifest::ImportOptions& options) {
+  const std::vector<std::string> parts = absl::StrSplit(flags.grid, 'x');
+  if (parts.size() != 3) throw json::Error("--grid takes SECTIONSxROWSxSEATS, such as 4x20x25");
+  if (!options.prices.empty()) throw json::Error("a grid has one price: give it without a tier");
+  const uint64_t sections = manifest::parse_count("number of sections", parts[0], api::kMaxSeats);
+  const uint64_t rows = manifest::parse_count("number of rows", parts[1], api::kMaxSeats);
+  const uint64_t seats = manifest::parse_count("number of seats", parts[2], api::kMaxSeats);
+  if (sections * rows * seats > api::kMaxSeats) {
+    throw json::Error(fmt::format("an event has at most {} seats", api::kMaxSeats));
+  }
+  manifest::Import import{api::grid_manifest(sections, rows, seats, flags.standing)};
+  import.manifest.terms = options.terms;
+  if (options.default_price) import.manifest.tiers.at(0).price = *options.default_price;
+  for (std::string& message : api::validate(import.manifest))
+    import.problems.push_back({0, std::move(message)});
+  return import;
+}
+
+manifest::Import import_of(const Flags& flags) {
+  try {
+    const manifest::ImportOptions options = options_of(flags);
+    if (!flags.grid.empty()) return grid_of(flags, options);
+    if (flags.csv.empty()) throw json::Error("give --csv or --grid");
+    return manifest::import_csv(read_input(flags.csv, manifest::kMaxCsvBytes), options);
+  } catch (const manifest::BadLine& bad) {
+    throw json::Error(bad.what());
+  }
+}
+
+void create(SaleSession& session, const Flags& flags) {
+  if (json::parse_event(flags.name)) throw json::Error("an event's name must not look like an ID");
+  const manifest::Import import = import_of(flags);
+  if (!import.problems.empty()) {
+    json::Array errors;
+    for (const auto& [line, message] : import.problems) {
+      errors.push_back(json::Object{{"line", line}, {"message", json::utf8_only(message)}});
+    }
+    session.refuse(api::Status::kInvalid, "the manifest has errors", {{"errors", errors}});
+  }
+
+  json::Object out;
+  if (!flags.dry_run) {
+    out = session.to_json(session.require_done(session.client().create_event(
+        {flags.name, import.manifest, flags.expected_demand, flags.group, session.timeout()})));
+  }
+  json::write_summary(out, import.manifest);
+  if (!import.ignored_columns.empty()) {
+    out["ignored_columns"] =
+        json::Array(import.ignored_columns.begin(), import.ignored_columns.end());
+  }
+  if (flags.list_seats) out["rows"] = rows_of(import.manifest);
+  session.print(out);
+}
+
+}  // namespace
+
+void add_event_create(CLI::App& event) {
+  const auto flags = std::make_shared<Flags>();
+  CLI::App& command = SaleSession::add(event, "create", "Create an event; safe to repeat",
+                                       SaleSession::Kind::kCatalogue, KeyKind::kOperator,
+                                       [flags](SaleSession& session) { create(session, *flags); });
+  command.add_option("name", flags->name, "The event's name")->required();
+  auto* csv =
+      command.add_option("--csv", flags->csv, "A venue's spreadsheet, or - for standard input");
+  auto* grid = command.add_option("--grid", flags->grid, "A plain venue: SECTIONSxROWSxSEATS")
+                   ->excludes(csv);
+  command.add_option("--standing", flags->standing, "Standing places beside the grid")->needs(grid);
+  command
+      .add_option("--price", flags->prices, "TIER=49.50, or 49.50 for places that have no price")
+      ->allow_extra_args(false);
+  command.add_option("--decimals", flags->decimals, "The currency's")
+      ->capture_default_str()
+      ->check(CLI::Range(manifest::kMaxDecimals));
+  command.add_option("--max-per-buyer", flags->max_per_buyer,
+                     "Held and sold places (default: no limit)");
+  add_duration(command, "--hold-time", flags->hold_time, "How long a hold lasts");
+  add_duration(command, "--max-hold-time", flags->max_hold_time,
+               "With extensions (default: twice that)");
+  command.add_option("--opens-at", flags->opens_at, "Such as 2031-05-01T10:00:00+02:00");
+  command.add_option("--closes-at", flags->closes_at, "In the same form");
+  command.add_option("--expected-demand", flags->expected_demand,
+                     "Decides its group; any unit that all events share");
+  command.add_option("--group", flags->group, "Put it in this group");
+  command.add_flag("--dry-run", flags->dry_run, "Only check the venue; needs no cluster");
+  command.add_flag("--list-seats", flags->list_seats, "Also print every row's seats");
+}
+
+}  // namespace tessera::cli

@@ -1,0 +1,10 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace tessera::cli {
+
+// Adds `create` under `tessera event`.
+void add_event_create(CLI::App& event);
+
+}  // namespace tessera::cli
