@@ -93,6 +93,16 @@ TEST(Import, StandingPlacesBecomePools) {
   EXPECT_SAYS("section,standing\nFloor,5\nFloor,6\n", "line 3: \"Floor\" already has");
 }
 
+TEST(Import, ATotalIsNotSoldAsAPool) {
+  EXPECT_SAYS("section,standing\nFloor,5\nGrand Total,5\n", "line 3: this looks like a total");
+}
+
+TEST(Import, NamesThatLookAlikeAreRefused) {
+  for (const std::string other : {"CAFÉ", "Cafe\u0301", "Café.", "\uFF23afé"}) {
+    EXPECT_SAYS("section,row,seat\nCafé,A,1\n" + other + ",A,2\n", "from \"Café\" on line 2");
+  }
+}
+
 TEST(Import, PricesAreExactOrRefused) {
   for (const auto& [cell, minor] :
        std::to_array<std::pair<const char*, api::Money>>({{"0", 0},
@@ -127,7 +137,7 @@ TEST(Import, ListsEveryErrorWithItsLine) {
             "line 6: section \"S\", row \"A\", seat \"1\" is already on line 3\n"
             "line 7: the section is empty\n"
             "line 8: the tier \"Gold\" has another price on line 3\n"
-            "line 9: the section \"s\" differs only in letter case from \"S\" on line 3\n"
+            "line 9: the section \"s\" differs only in letter case or form from \"S\" on line 3\n"
             "line 10: \"x\" is past the header's last column; quote cells that contain \",\"\n"
             "line 11: the line has no seat, first seat or number of standing places\n"
             "line 12: a quotation mark is never closed\n");

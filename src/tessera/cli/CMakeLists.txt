@@ -11,8 +11,11 @@ tessera_module(cli
     json
     server
     workload
+    client
+    manifest
   LIBS
     absl::strings
+    absl::time
     CLI11::CLI11
     fmt::fmt)
 

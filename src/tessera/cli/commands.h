@@ -15,5 +15,7 @@ void add_status(CLI::App& app);
 void add_bench_commands(CLI::App& app);
 void add_membership_commands(CLI::App& app);
 void add_gateway_command(CLI::App& app);
+void add_event_commands(CLI::App& app);
+void add_sale_commands(CLI::App& app);
 
 }  // namespace tessera::cli

@@ -36,6 +36,8 @@ int main(int argc, char** argv) {
   add_bench_commands(app);
   add_membership_commands(app);
   add_backup_commands(app);
+  add_event_commands(app);
+  add_sale_commands(app);
 
   try {
     app.parse(argc, argv);

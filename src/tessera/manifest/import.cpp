@@ -3,9 +3,12 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
+#include <unicode/bytestream.h>
+#include <unicode/normalizer2.h>
 
 #include <algorithm>
 
+#include "tessera/base/check.h"
 #include "tessera/manifest/cells.h"
 
 namespace tessera::manifest {
@@ -24,8 +27,29 @@ std::string_view label(std::string_view what, std::string_view cell) {
   return cell;
 }
 
-// Things by name, in order of first appearance. Names that differ only in case are nearly always
-// one name typed twice, and would silently split a row or a section, so they are refused.
+// Equal for names that differ only in letter case, in Unicode form or by a final full stop.
+std::string likeness(std::string_view name) {
+  std::string folded;
+  icu::StringByteSink<std::string> sink(&folded);
+  UErrorCode error = U_ZERO_ERROR;
+  const icu::Normalizer2* normalizer = icu::Normalizer2::getNFKCCasefoldInstance(error);
+  TESSERA_CHECK(normalizer != nullptr);
+  normalizer->normalizeUTF8(0, name, sink, nullptr, error);
+  if (folded.ends_with('.')) folded.pop_back();
+  return folded;
+}
+
+// A spreadsheet's sum must not go on sale as one more section.
+bool is_total(std::string_view section) {
+  constexpr std::array<std::string_view, 5> kNames = {"total", "total:", "totals", "subtotal",
+                                                      "sum"};
+  const std::string name = likeness(section);
+  return std::ranges::count(kNames, name) > 0 || name.ends_with(" total") ||
+         name.starts_with("total ");
+}
+
+// Things by name, in order of first appearance. Names that look alike are nearly always one name
+// typed twice, and would silently split a row or a section, so they are refused.
 template <class T>
 class Named {
  public:
@@ -37,13 +61,12 @@ class Named {
 
   size_t find_or_add(std::string_view what, std::string_view name, size_t line) {
     if (recent_ < items_.size() && items_[recent_].name == name) return recent_;
-    const auto [found, added] =
-        by_name_.try_emplace(absl::AsciiStrToLower(std::string(label(what, name))), items_.size());
+    const auto [found, added] = by_name_.try_emplace(likeness(label(what, name)), items_.size());
     if (added) items_.push_back({std::string(name), line});
     recent_ = found->second;
     if (const Item& item = items_[recent_]; item.name != name) {
-      throw BadLine(fmt::format("the {} {} differs only in letter case from {} on line {}", what,
-                                quoted(name), quoted(item.name), item.line));
+      throw BadLine(fmt::format("the {} {} differs only in letter case or form from {} on line {}",
+                                what, quoted(name), quoted(item.name), item.line));
     }
     return recent_;
   }
@@ -134,6 +157,7 @@ class Draft {
   }
 
   void add_pool(const Line& line) {
+    if (is_total(line[Column::kSection])) throw BadLine("this looks like a total; delete the line");
     const uint32_t capacity =
         parse_count("number of standing places", line[Column::kStanding], api::kMaxStanding);
     auto& pool = pools_.items()[pools_.find_or_add("section", line[Column::kSection], line.number)];
