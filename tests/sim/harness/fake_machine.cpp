@@ -39,6 +39,7 @@ FakeMachine::FakeMachine(Scheduler& scheduler, Process& process, const Paces& pa
                          std::unique_ptr<StateMachine> state)
     : scheduler_(scheduler),
       process_(process),
+      paces_(paces),
       oracle_(oracle),
       life_(life),
       backend_(std::move(backend)),
@@ -57,8 +58,10 @@ void FakeMachine::submit(std::unique_ptr<Job> job) {
     jobs_.erase(held);
     finished->finish();
   };
-  apply_.push([this, held, finish] {
-    if (!(*held)->run(*this)) return process_.post(finish);
+  const auto fetches = std::make_shared<bool>();
+  apply_.push([this, held, fetches] { *fetches = (*held)->run(*this); });
+  apply_.push([this, held, fetches, finish] {
+    if (!*fetches) return process_.post(finish);
     scheduler_.random().element(fetchers_).push([this, held, finish] {
       (*held)->fetch();
       process_.post(finish);
@@ -158,12 +161,14 @@ void FakeMachine::begin_entry(Index index, UnixMs time) {
 }
 
 void FakeMachine::write(const Request& request, Stamp stamp, AnswerSink& sink) {
+  apply_.stall(paces_.per_request);
   CopyingSink copying(sink);
   state_->write(request, stamp, copying);
   oracle_.applied_write(request, stamp, copying.copy);
 }
 
 void FakeMachine::read(const Request& request, Stamp stamp, AnswerSink& sink) {
+  apply_.stall(paces_.per_request);
   state_->read(request, stamp, sink);
 }
 

@@ -10,6 +10,7 @@ namespace tessera::sim {
 
 struct Paces {
   Pace apply{5us, 200us};
+  Duration per_request{};  // On top of `apply`. It sets the group's capacity.
   Pace log{50us, 1ms};
   Pace state{100us, 5ms};  // Checkpoints, snapshot files and late answers.
 };
@@ -45,6 +46,7 @@ class FakeMachine final : public Machine, public Snapshots, private Service {
 
   Scheduler& scheduler_;
   Process& process_;
+  const Paces& paces_;
   Oracle& oracle_;
   Life life_;
   std::shared_ptr<store::Backend> backend_;

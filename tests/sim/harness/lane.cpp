@@ -1,5 +1,7 @@
 #include "sim/harness/lane.h"
 
+#include <utility>
+
 namespace tessera::sim {
 namespace {
 constexpr Duration kHungRecheck = 10ms;
@@ -19,7 +21,7 @@ void Lane::schedule() {
   scheduled_ = true;
   const Duration delay =
       pace_.hung ? kHungRecheck : scheduler_.random().skewed(pace_.least, pace_.most);
-  process_.after(delay, [this] {
+  process_.after(delay + std::exchange(stall_, 0us), [this] {
     if (!pace_.hung && !queue_.empty()) step();
     scheduled_ = false;
     schedule();

@@ -18,6 +18,8 @@ class Lane {
       : scheduler_(scheduler), process_(process), pace_(pace) {}
 
   void push(Action work);
+  // Makes the next piece take this much longer.
+  void stall(Duration delay) { stall_ += delay; }
   // Does all that is queued, now.
   void drain();
   [[nodiscard]] bool idle() const { return queue_.empty(); }
@@ -30,6 +32,7 @@ class Lane {
   Process& process_;
   const Pace& pace_;
   std::deque<Action> queue_;
+  Duration stall_{};
   bool scheduled_ = false;
 };
 

@@ -62,7 +62,7 @@ api::Command Tickets::next_command(Random& random) {
   const auto party = static_cast<uint16_t>(random.between(1, 3));
   const api::SeatRuns seats{{static_cast<api::SeatNumber>(random.below(kSeats - party)), party}};
   const api::HoldId hold = holds_[holds_.size() - random.skewed(1, holds_.size())];
-  const auto order = static_cast<api::OrderId>(random.between(1, orders_));
+  const api::OrderId order = random.element(orders_);
   switch (random.below(16)) {
     case 0:
     case 1:
@@ -100,9 +100,15 @@ api::Command Tickets::next_command(Random& random) {
 void Tickets::learn(const Attempt& answered) {
   const std::optional<api::Result> result = decode<api::Result>(answered.result);
   require(result.has_value(), "model: a result does not decode");
-  if (const auto* held = std::get_if<api::Held>(&*result)) holds_.push_back(held->hold);
-  if (const auto* bought = std::get_if<api::Purchased>(&*result)) {
-    orders_ = std::max(orders_, bought->order);
+  if (const auto* held = std::get_if<api::Held>(&*result)) {
+    const api::SeatRuns& seats = held->places.seats;
+    if (seats.empty() || seats.front().first < kSpareSeat) holds_.push_back(held->hold);
+  }
+  const auto command = decode<api::Command>(answered.operation->command).value();
+  const auto* purchase = std::get_if<api::Purchase>(&command);
+  const auto* bought = std::get_if<api::Purchased>(&*result);
+  if (purchase != nullptr && bought != nullptr && std::ranges::count(holds_, purchase->hold) > 0) {
+    orders_.push_back(bought->order);
   }
 }
 

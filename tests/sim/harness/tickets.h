@@ -28,8 +28,9 @@ class Tickets final : public Workload {
   api::Command next_command(Random& random);
 
   Duration hold_time_;
+  // Only its own, so that it leaves alone what a script buys.
   std::vector<api::HoldId> holds_{{1}};
-  api::OrderId orders_ = 1;
+  std::vector<api::OrderId> orders_{0};
 };
 
 }  // namespace tessera::sim

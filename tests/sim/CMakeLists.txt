@@ -1,0 +1,12 @@
+file(GLOB harness CONFIGURE_DEPENDS harness/*.cpp)
+add_library(tessera_sim STATIC ${harness})
+target_include_directories(tessera_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(tessera_sim PUBLIC tessera_hooked_replica tessera_hooked_channel
+  tessera_hooked_service tessera_hooked_storage tessera_hooked_check fmt::fmt)
+
+find_package(CLI11 REQUIRED)
+add_executable(tessera-sim runner/main.cpp)
+target_link_libraries(tessera-sim PRIVATE tessera_sim CLI11::CLI11)
+
+tessera_test(sim USES sim)
+target_compile_definitions(sim_test PRIVATE TESSERA_SOURCE_DIR="${PROJECT_SOURCE_DIR}")

@@ -1,0 +1,92 @@
+// The seeds that every build runs, and proof that they can fail.
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <fstream>
+#include <regex>
+#include <set>
+#include <sstream>
+
+#include "sim/harness/hooks.h"
+#include "sim/harness/seed.h"
+
+namespace tessera::sim {
+namespace {
+
+constexpr uint64_t kFixedSeeds = 300;
+
+// The first group of each match, in any line of the file.
+std::set<std::string> matches(const std::filesystem::path& file, const std::regex& pattern) {
+  std::set<std::string> found;
+  std::ifstream in(file);
+  std::smatch match;
+  for (std::string line; std::getline(in, line);) {
+    if (std::regex_search(line, match, pattern)) found.insert(match[1]);
+  }
+  return found;
+}
+
+std::set<std::string> marks_in_the_source() {
+  const std::regex mark(R"re(TESSERA_MARK\("([^"]+)"\))re");
+  std::set<std::string> marks;
+  for (const auto& file :
+       std::filesystem::recursive_directory_iterator(TESSERA_SOURCE_DIR "/src")) {
+    if (file.path().extension() == ".cpp") marks.merge(matches(file, mark));
+  }
+  return marks;
+}
+
+void expect_pass(uint64_t seed) {
+  const Outcome outcome = run_seed(seed);
+  EXPECT_FALSE(outcome.violation) << "seed " << seed << ": " << outcome.violation.value_or("");
+}
+
+TEST(Seeds, TheFixedSetPassesAndReachesEveryMark) {
+  reached_marks().clear();
+  for (uint64_t seed = 1; seed <= kFixedSeeds; ++seed) expect_pass(seed);
+  const std::set<std::string> marks = marks_in_the_source();
+  ASSERT_FALSE(marks.empty());
+  // Too rare for a random run. A script asserts each.
+  std::set<std::string> scripted;
+  for (const auto& file : std::filesystem::directory_iterator(TESSERA_SOURCE_DIR "/tests/sim")) {
+    if (file.path().extension() != ".cpp") continue;
+    scripted.merge(matches(file, std::regex(R"re(EXPECT_TRUE\(reached\("([^"]+)")re")));
+  }
+  for (const std::string& mark : marks) {
+    EXPECT_TRUE(reached_marks().contains(mark) || scripted.contains(mark)) << mark;
+  }
+}
+
+TEST(Seeds, ThoseThatOnceFailedPass) {
+  std::ifstream list(TESSERA_SOURCE_DIR "/tests/sim/failed_seeds.txt");
+  ASSERT_TRUE(list.is_open());
+  for (std::string line; std::getline(list, line);) {
+    std::istringstream seeds(line);  // A comment does not start with a number.
+    for (uint64_t seed = 0; seeds >> seed;) expect_pass(seed);
+  }
+}
+
+TEST(Seeds, ASeedAlwaysGivesTheSameRun) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    EXPECT_EQ(run_seed(seed).fingerprint, run_seed(seed).fingerprint) << "seed " << seed;
+  }
+}
+
+// A fixed seed must fail the check that is meant for this bug.
+void expect_caught(const std::string& name, std::string_view check) {
+  const PlantedBug bug(name);
+  for (uint64_t seed = 1; seed <= kFixedSeeds; ++seed) {
+    if (run_seed(seed).violation.value_or("").starts_with(check)) return;
+  }
+  ADD_FAILURE() << name << " passes the check on " << check;
+}
+
+TEST(PlantedBugs, ReplyBeforeSync) { expect_caught("reply_before_sync", "durability"); }
+TEST(PlantedBugs, AckWithoutBody) { expect_caught("ack_without_body", "durability"); }
+// transfer_test.cpp plants no_transfer_fencing.
+TEST(PlantedBugs, NoDuplicateCheck) { expect_caught("no_duplicate_check", "model"); }
+TEST(PlantedBugs, LocalRead) { expect_caught("local_read", "linearizable"); }
+TEST(PlantedBugs, WipedReplicaVotes) { expect_caught("wiped_replica_votes", "learner"); }
+
+}  // namespace
+}  // namespace tessera::sim

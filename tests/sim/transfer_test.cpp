@@ -1,0 +1,127 @@
+// Catch-up and snapshots, with sources that die.
+#include "sim/harness/violation.h"
+#include "sim/scenario.h"
+
+namespace tessera::sim {
+namespace {
+
+class Transfers : public Scenario {
+ protected:
+  static constexpr size_t kSlots = 8;
+
+  void start_under_load() {
+    setup.settings.catch_up_entries = 32;
+    start();
+    load(1000);
+  }
+
+  // B falls behind, hears of no source but this one, and gets none of its pieces.
+  void fill_slots_from(ReplicaId source) {
+    world->isolate(b);
+    wait(300ms);
+    world->fabric().mend_all();
+    world->fabric().set_filter([from = node(source).ip(), receiver = node(b).ip()](
+                                   const Packet& packet, Address to) {
+      return to.ip == receiver &&
+             (is<wire::ChunkPiece>(packet) || (is<wire::Status>(packet) && packet.from.ip != from));
+    });
+    until("full slots",
+          [&] { return report(b).slot_sources == std::vector<ReplicaId>(kSlots, source); });
+  }
+
+  // `downtime` decides whether B first hears of a new term or of a new run.
+  void kill_source_with_full_slots(ReplicaId source, Duration downtime) {
+    fill_slots_from(source);
+    world->fabric().set_filter(
+        [](const Packet& packet, Address /*to*/) { return is<wire::ChunkPiece>(packet); });
+    const replica::Report before = report(b);
+    const auto freed = [&] {
+      const Counters now = report(b).counters;
+      return now.slots_fenced + now.slots_timed_out >=
+             before.counters.slots_fenced + before.counters.slots_timed_out + kSlots;
+    };
+    node(source).kill();
+    world->scheduler().after(downtime, [this, source] { node(source).start(); });
+    until(
+        "a new term or run",
+        [&] { return freed() || report(b).term > before.term || node(source).up(); }, 2s);
+    until("the freeing of old slots", freed, 200ms);
+    world->fabric().set_filter({});
+    until(
+        "catching up", [&] { return report(b).ready; }, 2s);
+    await_all_ready();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Transfers, testing::Range<uint64_t>(1, 4));
+
+TEST_P(Transfers, TheLeaderIsRestartedTwentyTimesWithAllSlotsItsOwn) {
+  start_under_load();
+  for (int round = 0; round < 20; ++round) {
+    if (world->leader() == b) steer_to(c);
+    kill_source_with_full_slots(leader_among(world->all()), round % 2 == 0 ? 20ms : 600ms);
+  }
+  EXPECT_TRUE(reached("slot fenced by a new term"));
+  EXPECT_LT(report(b).counters.longest_transfer_stall_us, 2'000'000);
+}
+
+TEST_P(Transfers, AFollowerIsRestartedTwentyTimesWithAllSlotsItsOwn) {
+  start_under_load();
+  for (int round = 0; round < 20; ++round) {
+    kill_source_with_full_slots(c, round % 2 == 0 ? 20ms : 600ms);
+  }
+  EXPECT_TRUE(reached("slot fenced by a restarted sender"));
+  EXPECT_TRUE(reached("slot timed out"));
+  EXPECT_LT(report(b).counters.longest_transfer_stall_us, 2'000'000);
+}
+
+TEST_P(Transfers, WithoutFencingTheSameScriptFails) {
+  const PlantedBug bug("no_transfer_fencing");
+  start_under_load();
+  EXPECT_THROW(kill_source_with_full_slots(a, 20ms), Violation);
+  world.reset();
+}
+
+TEST_P(Transfers, CatchUpReplacesAnOldLeadersUncommittedTail) {
+  start_under_load();
+  world->partition({a}, {b, c, d, e});
+  wait(1500ms);
+  ASSERT_GT(report(a).last, report(a).commit);
+  // Without appends, only the transfer can show that the tail is stale.
+  world->fabric().set_filter([old_leader = node(a).ip()](const Packet& packet, Address to) {
+    return to.ip == old_leader && is<wire::Append>(packet);
+  });
+  const Index goal = report(b).commit;
+  world->fabric().mend_all();
+  until("catching up", [&] { return report(a).commit >= goal; });
+  EXPECT_TRUE(reached("catch-up found a stale tail"));
+}
+
+TEST_P(Transfers, AFollowerStarvedOfBodiesBoundsItsWindowAndRecovers) {
+  setup.settings.catch_up_entries = 100'000;
+  start();
+  load(3000);
+  world->fabric().set_filter([starved = node(b).ip()](const Packet& packet, Address to) {
+    return to.ip == starved && carries_body(packet);
+  });
+  wait(1s);
+  EXPECT_TRUE(reached("window full"));
+}
+
+TEST_P(Transfers, AFollowerTrimmedPastComesBackUnderLoadAndThenCounts) {
+  setup.settings.log_bytes = 512 * kKiB;
+  setup.settings.retained_bytes = 128 * kKiB;
+  start();
+  load(2000);
+  buy_the_seats();
+  node(b).pause();
+  wait(1s);
+  for (const ReplicaId id : {a, c, d, e}) ASSERT_GT(report(id).first, report(b).last + 500);
+  node(b).resume();
+  until("a snapshot", [&] { return report(b).counters.snapshots_installed > 0; });
+  await_all_ready();
+  for (const ReplicaId id : {a, c}) node(id).kill();
+  EXPECT_EQ(status_of(hold_the_seats()), api::Status::kConflict);
+}
+
+}  // namespace
+}  // namespace tessera::sim
