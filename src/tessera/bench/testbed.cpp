@@ -39,6 +39,7 @@ void fit_settings(Settings& settings, size_t replicas, uint64_t free_disk_bytes,
                   uint64_t memory_bytes) {
   lower(settings.log_bytes, std::min(free_disk_bytes / 2, kMaxAllLogBytes) / replicas);
   lower(settings.retained_bytes, memory_bytes / 8 / replicas);
+  if (settings.warm_bytes > memory_bytes / 3 / replicas) settings.warm_bytes = 0;
   lower(settings.pool_bytes, memory_bytes / 4 / replicas);
 }
 

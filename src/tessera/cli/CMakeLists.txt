@@ -19,6 +19,12 @@ tessera_module(cli
     CLI11::CLI11
     fmt::fmt)
 
+if(NOT TESSERA_SANITIZE)
+  find_package(mimalloc REQUIRED)
+  target_link_libraries(tessera_cli PRIVATE mimalloc)
+  target_compile_definitions(tessera_cli PRIVATE TESSERA_MIMALLOC)
+endif()
+
 add_executable(tessera main.cpp)
 target_link_libraries(tessera PRIVATE tessera_cli)
 target_compile_definitions(tessera PRIVATE TESSERA_VERSION="${PROJECT_VERSION}")

@@ -1,28 +1,12 @@
-#include <malloc.h>
-
 #include <csignal>
 #include <iostream>
 
 #include "tessera/cli/commands.h"
 #include "tessera/cluster/process.h"
 
-namespace {
-
-// The first touch of a page is slow, above all in a virtual machine. So freed memory stays in the
-// process to be used again, instead of going back to the kernel.
-void keep_freed_memory() {
-  constexpr int kMiB = 1 << 20;
-  mallopt(M_MMAP_THRESHOLD, 32 * kMiB);  // The most that glibc allows.
-  mallopt(M_TRIM_THRESHOLD, 1024 * kMiB);
-  mallopt(M_TOP_PAD, 64 * kMiB);  // A thread's whole heap, so that an empty one is not unmapped.
-}
-
-}  // namespace
-
 int main(int argc, char** argv) {
   using namespace tessera::cli;
   tessera::cluster::die_with_parent();
-  keep_freed_memory();
   std::signal(SIGPIPE, SIG_IGN);
 
   CLI::App app("Tessera: a replicated ticket inventory", "tessera");

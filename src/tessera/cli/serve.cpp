@@ -3,6 +3,7 @@
 
 #include "tessera/cli/cluster_flags.h"
 #include "tessera/cli/commands.h"
+#include "tessera/cli/heap.h"
 #include "tessera/config/address.h"
 #include "tessera/config/layout.h"
 #include "tessera/server/server.h"
@@ -81,7 +82,11 @@ void add_serve(CLI::App& app) {
   command.add_flag("--allow-faults", flags->allow_faults, "For tests: accept injected faults");
   command.add_flag("--hold-unsynced-writes", flags->hold_unsynced_writes,
                    "For tests: make a kill lose what a power cut could");
-  command.callback([flags] { server::serve(options_from(*flags)); });
+  command.callback([flags] {
+    const server::Options options = options_from(*flags);
+    warm_heap(options.cluster.settings.warm_bytes);
+    server::serve(options);
+  });
 }
 
 }  // namespace tessera::cli

@@ -67,6 +67,7 @@ const std::vector<Field>& fields() {
       number("thin_above_bytes_per_s", &S::thin_above_bytes_per_s, 0, kTiB),
       number("pool_bytes", &S::pool_bytes, 16 * kMiB, kTiB),
       number("retained_bytes", &S::retained_bytes, kMiB, kTiB),
+      number("warm_bytes", &S::warm_bytes, 0, kTiB),
       number("log_bytes", &S::log_bytes, 16 * kMiB, kTiB),
       number("receive_slots", &S::receive_slots, 1, 256),
       number("transfer_chunk_bytes", &S::transfer_chunk_bytes, 4 * kKiB, 4 * kMiB),

@@ -1,0 +1,50 @@
+#include "tessera/cli/heap.h"
+
+#ifdef TESSERA_MIMALLOC
+
+#include <mimalloc.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <memory>
+#include <thread>
+
+#include "tessera/base/bytes.h"
+
+namespace tessera::cli {
+
+void warm_heap(size_t warm_bytes) {
+  constexpr size_t kAlignment = 64 * kMiB;  // A multiple of the allocator's segments.
+  constexpr size_t kStep = 2 * kMiB;        // Short steps leave the address space's lock free.
+  if (warm_bytes == 0) return;
+  size_t room = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) + kAlignment;
+  void* start = mmap(nullptr, room, PROT_READ | PROT_WRITE,
+                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (start == MAP_FAILED) return;
+  std::align(kAlignment, 1, start, room);
+  room -= room % kAlignment;
+  madvise(start, room, MADV_HUGEPAGE);
+  mi_manage_os_memory(start, room, /*is_committed=*/true, /*is_large=*/false, /*is_zero=*/true, -1);
+
+  // The thread must not take signals that the program waits for, so it is born with all blocked.
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  std::thread([start, end = std::min(warm_bytes, room / 4)] {
+    for (size_t at = 0; at < end; at += kStep) {
+      madvise(static_cast<char*>(start) + at, kStep, MADV_POPULATE_WRITE);
+    }
+  }).detach();
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
+
+}  // namespace tessera::cli
+
+#else
+
+// Sanitizers bring their own allocator.
+void tessera::cli::warm_heap(size_t /*warm_bytes*/) {}
+
+#endif
