@@ -8,6 +8,7 @@
 #include <future>
 
 #include "tessera/bench/testbed.h"
+#include "tessera/client/client.h"
 #include "tessera/cluster/ports.h"
 
 namespace tessera::bench {
@@ -36,7 +37,10 @@ Ran shell(const std::string& command) {
 class Program : public testing::Test {
  protected:
   Program() { fs::create_directories(folder_ / "work"); }
-  ~Program() override { fs::remove_all(folder_); }
+  ~Program() override {
+    testbed_.reset();
+    fs::remove_all(folder_);
+  }
 
   [[nodiscard]] std::string command(const std::string& arguments) const {
     return fmt::format("{} {} --dir {}/work --report {}/report.json", TESSERA_PROGRAM, arguments,
@@ -52,9 +56,17 @@ class Program : public testing::Test {
   [[nodiscard]] double number(std::string_view pointer) const {
     return report().at_pointer(pointer).to_number<double>();
   }
+  // Starts a cluster that outlasts a run, and returns its cluster file.
+  std::string start_cluster() {
+    cluster::LocalOptions options{.folder = folder_ / "cluster", .program = TESSERA_PROGRAM};
+    options.settings.log_bytes = 16 * kMiB;
+    return testbed_.emplace(options).with(
+        [](const cluster::LocalCluster& cluster) { return cluster.config_file(); });
+  }
   [[nodiscard]] bool cleaned_up() const { return fs::is_empty(folder_ / "work"); }
 
   const fs::path folder_ = fs::absolute(fmt::format("bench-test-{:x}", config::random_uid().low));
+  std::optional<Testbed> testbed_;
 };
 
 TEST_F(Program, RunsEveryTrafficKeyAndReportsEveryField) {
@@ -100,11 +112,7 @@ TEST_F(Program, StrikesWithEveryActionAndStillPasses) {
 }
 
 TEST_F(Program, SharesMergeAndOneClusterTakesSeveralRuns) {
-  cluster::LocalOptions options{.folder = folder_ / "cluster", .program = TESSERA_PROGRAM};
-  options.settings.log_bytes = 16 * kMiB;
-  Testbed testbed(options);
-  const std::string config =
-      testbed.with([](const cluster::LocalCluster& cluster) { return cluster.config_file(); });
+  const std::string config = start_cluster();
   cluster::PortLeases ports;
   const uint16_t port = ports.lease_group(3).replicas.front().port;
   const auto share = [&](int rank) {
@@ -121,6 +129,20 @@ TEST_F(Program, SharesMergeAndOneClusterTakesSeveralRuns) {
     EXPECT_GT(number("/check/checked"), number("/answered"));
     EXPECT_GT(number("/events_replaced"), 0);
   }
+}
+
+TEST_F(Program, AnswersThatTheRecordCannotExplainFailTheRun) {
+  const std::string config = start_cluster();
+  std::future<Ran> running = std::async(
+      std::launch::async, [&] { return bench("--set duration_s=2 --config " + config); });
+  client::Client stranger(client::load_options(config));
+  for (api::BuyerId buyer = 1; running.wait_for(10ms) != std::future_status::ready; ++buyer) {
+    stranger.call({.event = api::event_id(1, 0), .command = api::HoldBest{buyer, 1}});
+  }
+  const Ran ran = running.get();
+  EXPECT_EQ(ran.code, 1);
+  EXPECT_NE(ran.output.find("FAILED"), std::string::npos) << ran.output;
+  EXPECT_EQ(report().at_pointer("/check/ok"), false);
 }
 
 TEST_F(Program, AnInterruptLeavesNothingBehind) {

@@ -21,8 +21,12 @@ Programme::Programme(const Plan& plan, const workload::Popularity& popularity, S
 void Programme::create(uint32_t slot, Duration at) {
   const uint32_t generation = generations_[slot]++;
   const std::optional<double> forecast = popularity_.forecast_share(slot, generation, at);
+  // The outgoing event's demand still counts, so the catalogue would put its successor on top of
+  // another group's full load.
+  std::optional<GroupId> group;
+  if (generation > 0) group = api::group_of(lineup_[slot]);
   steward_.create(fmt::format("{}-{}-{}", name_prefix_, slot, generation),
-                  forecast ? 1 + static_cast<uint64_t>(*forecast * kWholeDemand) : 0,
+                  forecast ? 1 + static_cast<uint64_t>(*forecast * kWholeDemand) : 0, group,
                   [this, slot](api::EventId event) {
                     created_.push_back({slot, event});
                   });

@@ -42,11 +42,12 @@ Steward::Steward(const Plan& plan, check::Spool& spool)
 
 size_t Steward::datagram_bytes() const { return client_.datagram_bytes(0); }
 
-void Steward::create(std::string name, uint64_t expected_demand,
+void Steward::create(std::string name, uint64_t expected_demand, std::optional<GroupId> group,
                      std::function<void(api::EventId)> done) {
   api::ReserveEvent reserve{.name = std::move(name),
                             .manifest = manifest_digest_,
                             .expected_demand = expected_demand,
+                            .group = group,
                             .group_count = static_cast<GroupId>(plan_.cluster.groups.size())};
   ready_.push_back({api::kCatalogue, std::move(reserve),
                     [this, done = std::move(done)](const api::Result& reserved) {

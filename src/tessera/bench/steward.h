@@ -16,7 +16,8 @@ class Steward {
   Steward(const Plan& plan, check::Spool& spool);
 
   // Names are reserved in the order of the calls.
-  void create(std::string name, uint64_t expected_demand, std::function<void(api::EventId)> done);
+  void create(std::string name, uint64_t expected_demand, std::optional<GroupId> group,
+              std::function<void(api::EventId)> done);
   // Puts all the event's orders, with their payloads, in the record.
   void read_back(api::EventId event, bool then_archive);
 
