@@ -11,10 +11,11 @@ using api::Status;
 constexpr uint64_t kEvents = 2;
 
 // Runs one history against the model, a replica that saves and restarts at random, and a replica
-// that never saves and sees no reads.
+// that never saves, looks ahead or sees a read.
 class Trial {
  public:
   explicit Trial(uint64_t seed) : random_(seed) {
+    steady_.looks_ahead = false;
     for (uint64_t i = 0; i < kEvents; ++i) {
       const api::Manifest& manifest = shoppers_.emplace_back(seed * kEvents + i, kStart).manifest();
       models_.emplace_back(manifest, kStart);

@@ -62,6 +62,7 @@ class Rig {
   Capture start(const Request& request) {
     Capture capture;
     const Stamp stamp{++position_, now_};
+    if (looks_ahead) inventory_->expect({&request, 1});
     if (request.kind == RequestKind::kRead) {
       inventory_->read(request, stamp, capture);
     } else {
@@ -110,6 +111,8 @@ class Rig {
     return get<api::Purchased>(api::Purchase{held.hold, std::move(reference)}, kEvent, payload);
   }
   api::Counts total() { return get<api::Availability>(api::ReadAvailability{}).total; }
+
+  bool looks_ahead = true;
 
  private:
   void open() {

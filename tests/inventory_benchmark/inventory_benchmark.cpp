@@ -1,24 +1,32 @@
 // What the inventory costs the apply thread. A sale is first recorded in simulated time, and then
 // replayed against a fresh inventory, so that the timing holds no load generator.
 #include <benchmark/benchmark.h>
+#include <unistd.h>
 
+#include <boost/chrono/thread_clock.hpp>
 #include <cmath>
+#include <map>
 #include <random>
+#include <thread>
 
 #include "tessera/api/command.h"
 #include "tessera/api/result.h"
 #include "tessera/base/codec.h"
 #include "tessera/inventory/inventory.h"
+#include "tessera/rocks/rocks_backend.h"
 #include "tessera/store/memory_backend.h"
 
 namespace tessera::inventory {
 namespace {
 
-using Clock = std::chrono::steady_clock;
+// CPU time, so that a busy machine disturbs it less.
+using Clock = boost::chrono::thread_clock;
 
 constexpr UnixMs kStart = 1'800'000'000'000;
 constexpr size_t kRequestsPerMs = 500;
-constexpr size_t kSaleMs = 20'000;
+constexpr size_t kBatchRequests = 25;
+constexpr size_t kPayloadBytes = 1000;
+constexpr size_t kSaleMs = 15'000;
 constexpr size_t kCheckpointMs = 1000;
 constexpr uint32_t kSections = 50;
 constexpr uint32_t kSectionSeats = 1000;
@@ -43,25 +51,30 @@ struct Trace {
 };
 
 double ms_since(Clock::time_point start) {
-  return std::chrono::duration<double, std::milli>(Clock::now() - start).count();
+  return boost::chrono::duration<double, boost::milli>(Clock::now() - start).count();
 }
 
 class Replica {
  public:
-  explicit Replica(size_t events) {
+  Replica(size_t events, std::shared_ptr<store::Backend> disk, size_t payload_bytes)
+      : backend(std::move(disk)), payload_(payload_bytes) {
     api::Manifest manifest = api::grid_manifest(kSections, 40, 25);
     manifest.terms = {.max_per_buyer = 8, .hold_ms = 5000};
     const Bytes create = encode(api::Command{api::CreateEvent{pack(manifest)}});
     for (size_t i = 1; i <= events; ++i) {
-      write({api::event_id(i, 0), 0, RequestKind::kWrite}, create, kStart);
+      write(request_of({api::event_id(i, 0), 0, RequestKind::kWrite}, create), kStart);
     }
     freeze()();
   }
 
-  ByteView write(const Call& call, ByteView command, UnixMs now) {
+  [[nodiscard]] Request request_of(const Call& call, ByteView command) const {
     Request request{.kind = call.kind, .from_operator = true, .scope = call.event};
     request.command = command;
     if (call.kind == RequestKind::kKeptPayload) request.payload = payload_;
+    return request;
+  }
+
+  ByteView write(const Request& request, UnixMs now) {
     result_.clear();
     inventory.write(request, {0, now}, result_);
     return result_;
@@ -72,12 +85,12 @@ class Replica {
     return store.freeze({1});
   }
 
-  std::shared_ptr<store::MemoryBackend> backend = std::make_shared<store::MemoryBackend>();
+  std::shared_ptr<store::MemoryBackend> backend;
   store::Store store{backend};
   Inventory inventory{store, 0, bytes_of("secret")};
 
  private:
-  Bytes payload_ = Bytes(1000);
+  Bytes payload_;
   Bytes result_;
 };
 
@@ -139,7 +152,7 @@ class Crowd {
 
 Trace record(const Mix& mix) {
   Trace trace;
-  Replica replica(mix.events);
+  Replica replica(mix.events, std::make_shared<store::MemoryBackend>(), 0);
   Crowd crowd(mix);
   for (size_t ms = 0; ms < kSaleMs; ++ms) {
     replica.inventory.advance(kStart + ms);
@@ -148,9 +161,9 @@ Trace record(const Mix& mix) {
       const Bytes bytes = encode(command);
       append(trace.commands, bytes);
       trace.calls.push_back({event, static_cast<uint32_t>(bytes.size()), kind_of(command)});
+      const Request request = replica.request_of(trace.calls.back(), bytes);
       const api::Result result =
-          decode<api::Result>(replica.write(trace.calls.back(), bytes, kStart + ms))
-              .value_or(api::Status::kInvalid);
+          decode<api::Result>(replica.write(request, kStart + ms)).value_or(api::Status::kInvalid);
       trace.granted += status_of(result) == api::Status::kOk;
       crowd.react(ms, event, result);
     }
@@ -162,20 +175,25 @@ Trace record(const Mix& mix) {
 [[gnu::noinline]] void replay(benchmark::State& state, const Trace& trace, Replica& replica) {
   std::vector<double> entries_ms;
   std::vector<double> freezes_ms;
+  std::vector<Request> batch;
   ByteView commands = trace.commands;
   for (size_t ms = 0; ms < kSaleMs; ++ms) {
     Clock::time_point start = Clock::now();
     replica.inventory.advance(kStart + ms);
     for (const Call& call : std::span(trace.calls).subspan(ms * kRequestsPerMs, kRequestsPerMs)) {
-      replica.write(call, commands.first(call.size), kStart + ms);
+      batch.push_back(replica.request_of(call, commands.first(call.size)));
       commands = commands.subspan(call.size);
+      if (batch.size() < kBatchRequests) continue;
+      if (state.range(0) != 0) replica.inventory.expect(batch);
+      for (const Request& request : batch) replica.write(request, kStart + ms);
+      batch.clear();
     }
     entries_ms.push_back(ms_since(start));
     if ((ms + 1) % kCheckpointMs != 0) continue;
     start = Clock::now();
     const store::CheckpointJob job = replica.freeze();
     freezes_ms.push_back(ms_since(start));
-    job();  // Another thread's work in a server.
+    std::thread(job).join();  // As in a server, where it has its own heap.
   }
   double total_ms = 0;
   for (std::vector<double>* times : {&entries_ms, &freezes_ms}) {
@@ -192,9 +210,13 @@ Trace record(const Mix& mix) {
 }
 
 void sale(benchmark::State& state, Mix mix) {
-  const Trace trace = record(mix);
+  static std::map<size_t, Trace> traces;  // By number of events.
+  Trace& trace = traces[mix.events];
+  if (trace.calls.empty()) trace = record(mix);
+  const auto folder =
+      std::filesystem::temp_directory_path() / ("tessera-inventory-" + std::to_string(getpid()));
   while (state.KeepRunning()) {
-    Replica replica(mix.events);
+    Replica replica(mix.events, store::open_rocks_backend(folder), kPayloadBytes);
     replay(state, trace, replica);
     const Clock::time_point start = Clock::now();
     store::Store store(replica.backend);
@@ -202,9 +224,11 @@ void sale(benchmark::State& state, Mix mix) {
     state.counters["restart_ms"] = ms_since(start);
     if (restarted.digest() != replica.inventory.digest()) state.SkipWithError("reloaded wrongly");
   }
+  std::filesystem::remove_all(folder);
 }
 
 void once(benchmark::internal::Benchmark* benchmark) {
+  benchmark->ArgName("lookahead")->Arg(0)->Arg(1);
   benchmark->Iterations(1)->UseManualTime()->Unit(benchmark::kMillisecond);
 }
 

@@ -41,14 +41,19 @@ Digest Event::digest() const {
   return digest_of(bytes);
 }
 
-std::optional<UnixMs> Event::expire(UnixMs now) {
-  const Holds& holds = state_.holds();
-  for (Slot slot = holds.next_due(); slot != kNoSlot; slot = holds.next_due()) {
-    const Hold& hold = holds[slot];
-    if (hold.deadline > now) return std::min(hold.deadline, now + state_.layout().terms.hold_ms);
-    commit(hold.deadline, record::Expired{hold.number, hold.places});
-  }
-  return std::nullopt;
+bool Event::expire_one(UnixMs now) {
+  const Slot slot = state_.holds().next_due();
+  if (slot == kNoSlot) return false;
+  const Hold& hold = state_.holds()[slot];
+  if (hold.deadline > now) return false;
+  commit(hold.deadline, record::Expired{hold.number, hold.places});
+  return true;
+}
+
+std::optional<UnixMs> Event::next_expiry(UnixMs now) const {
+  const Slot slot = state_.holds().next_due();
+  if (slot == kNoSlot) return std::nullopt;
+  return std::min(state_.holds()[slot].deadline, now + state_.layout().terms.hold_ms);
 }
 
 void Event::consider_image() {

@@ -29,9 +29,11 @@ class Event {
   }
   void flush() { journal_.flush(); }
 
-  // Expires the holds that are due. Returns when to call again, which no later hold or extension
-  // can bring forward, or nothing if no hold is live.
-  std::optional<UnixMs> expire(UnixMs now);
+  // Expires the hold that is due first. False if none is due.
+  bool expire_one(UnixMs now);
+  // No hold falls due before this, even one that is made or extended later. Nothing if none is
+  // live.
+  [[nodiscard]] std::optional<UnixMs> next_expiry(UnixMs now) const;
 
  private:
   void consider_image();

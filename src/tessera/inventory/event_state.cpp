@@ -1,5 +1,6 @@
 #include "tessera/inventory/event_state.h"
 
+#include "tessera/base/check.h"
 #include "tessera/inventory/runs.h"
 #include "tessera/inventory/tables.h"
 
@@ -60,7 +61,6 @@ void EventState::end_hold(Slot slot, Fate fate, Buyer& buyer) {
 
 void EventState::free_hold(Slot slot, Fate fate) {
   const Hold& hold = holds_[slot];
-  buyers_.prefetch(hold.buyer);
   stock_.move(hold.places, SeatState::kHeld, SeatState::kFree);
   const auto owner = buyers_.find(hold.buyer);
   Buyer& buyer = owner->second;

@@ -32,7 +32,7 @@ class EventState {
   [[nodiscard]] bool paused() const { return paused_; }
   [[nodiscard]] api::SaleState sale_at(UnixMs time) const;
   [[nodiscard]] Buyer buyer(api::BuyerId id) const;
-  void prefetch_buyer(api::BuyerId id) const { buyers_.prefetch(id); }
+  void prefetch_buyer(api::BuyerId id) const { prefetch_key(buyers_, id); }
 
   void apply(UnixMs time, const record::Held& held);
   void apply(UnixMs time, const record::Extended& extended);

@@ -2,11 +2,16 @@
 
 #include <bit>
 
+#include "tessera/inventory/prefetch.h"
+
 namespace tessera::inventory {
 namespace {
 
 constexpr uint64_t length_bit(uint32_t length) { return uint64_t{1} << (length - 1); }
 constexpr uint64_t at_least(uint32_t length) { return ~uint64_t{0} << (length - 1); }
+constexpr uint64_t stranding_none(uint32_t party) {
+  return length_bit(party) | at_least(party + 2);
+}
 static_assert(api::kMaxParty + 2 <= kStripSeats);
 
 }  // namespace
@@ -86,8 +91,7 @@ std::optional<uint32_t> FreeSeats::next_strip(Range& range, uint64_t lengths) co
 
 std::optional<api::SeatNumber> FreeSeats::best(uint32_t count, Filter filter) const {
   Range range = range_of(filter);
-  const uint64_t strands_none = length_bit(count) | at_least(count + 2);
-  for (const uint64_t lengths : {strands_none, length_bit(count + 1)}) {
+  for (const uint64_t lengths : {stranding_none(count), length_bit(count + 1)}) {
     const std::optional<uint32_t> strip = next_strip(range, lengths);
     if (!strip) continue;
     api::SeatNumber first = 0;
@@ -114,6 +118,22 @@ api::SeatRuns FreeSeats::lowest(uint32_t count, Filter filter) const {
     });
   }
   return seats;
+}
+
+MaskTree::Descent FreeSeats::start_search(uint32_t count) const {
+  return in_order_.start(stranding_none(count));
+}
+
+std::optional<api::SeatNumber> FreeSeats::step_search(MaskTree::Descent& search) const {
+  const std::optional<uint32_t> strip = in_order_.step(search);
+  if (!strip) return std::nullopt;
+  return layout_.strips[*strip].first;
+}
+
+void FreeSeats::prefetch_flip(uint32_t strip) const {
+  prefetch(&free_[strip]);
+  in_order_.prefetch_set(strip);
+  if (by_tier_) by_tier_->prefetch_set(layout_.strips[strip].tier_rank);
 }
 
 }  // namespace tessera::inventory

@@ -28,6 +28,11 @@ class FreeSeats {
   // The lowest-numbered free seats: `count` of them, or all if there are fewer.
   [[nodiscard]] api::SeatRuns lowest(uint32_t count, Filter filter) const;
 
+  // For Lookahead: the search of best() without a filter. It ends with a seat near the best.
+  [[nodiscard]] MaskTree::Descent start_search(uint32_t count) const;
+  std::optional<api::SeatNumber> step_search(MaskTree::Descent& search) const;
+  void prefetch_flip(uint32_t strip) const;
+
  private:
   // The strips that pass a filter, as places in one of the trees.
   struct Range {

@@ -3,7 +3,6 @@
 #include <openssl/evp.h>
 #include <openssl/sha.h>
 
-#include <array>
 #include <bit>
 
 #include "tessera/base/check.h"
@@ -40,11 +39,14 @@ api::HoldId HoldCipher::id_of(api::EventId event, uint64_t number) const {
 }
 
 uint64_t HoldCipher::number_of(api::EventId event, api::HoldId id) const {
+  Deciphered& recent = recent_[id.value % recent_.size()];
+  if (recent.id == id && recent.event == event) return recent.number;
   uint64_t number = id.value;
   for (uint64_t round = kRounds; round-- > 0;) {
     number = std::rotr(number, kHalfBits);
     number ^= mix(event, round, number);
   }
+  recent = {event, id, number};
   return number;
 }
 

@@ -2,6 +2,7 @@
 
 #include <openssl/types.h>
 
+#include <array>
 #include <memory>
 
 #include "tessera/api/types.h"
@@ -21,9 +22,17 @@ class HoldCipher {
   [[nodiscard]] uint64_t number_of(api::EventId event, api::HoldId id) const;
 
  private:
+  struct Deciphered {
+    api::EventId event = api::kCatalogue;
+    api::HoldId id;
+    uint64_t number = 0;
+  };
+
   [[nodiscard]] uint64_t mix(api::EventId event, uint64_t round, uint32_t half) const;
 
   std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> aes_;
+  // Each ID is deciphered twice in quick succession: to look ahead, and to apply.
+  mutable std::array<Deciphered, 128> recent_;
 };
 
 }  // namespace tessera::inventory

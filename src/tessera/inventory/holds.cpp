@@ -29,26 +29,32 @@ Slot Holds::next_due() const {
 }
 
 Slot Holds::add(HoldNumber number, UnixMs deadline) {
-  if (first_free_ == kNoSlot) {
-    const Slot start = chunks_.size() * kChunkHolds;
-    chunks_.push_back(std::make_unique<std::array<Hold, kChunkHolds>>());
-    for (Slot slot = start + kChunkHolds; slot-- > start;) {
-      (*this)[slot].older = std::exchange(first_free_, slot);
-    }
-  }
-  const Slot slot = first_free_;
-  Hold& hold = (*this)[slot];
+  const Slot slot = first_free_ == kNoSlot ? slots_.size() : first_free_;
+  Hold& hold = first_free_ == kNoSlot ? slots_.push_back({}) : slots_[slot];
   first_free_ = hold.older;
   hold.number = number;
   hold.deadline = deadline;
   ++live_;
 
   if (queue_.empty()) queue_start_ = number;
-  while (queue_start_ + queue_.size() < number) queue_.push_back(kNoSlot);
+  const size_t place = number - queue_start_;
+  if (place >= queue_.capacity()) queue_.set_capacity(2 * place + 1);
+  while (queue_.size() < place) queue_.push_back(kNoSlot);
   queue_.push_back(slot);
   issued_ = std::max(issued_, number);
   if (fates_.size() <= number / 4) fates_.push_back(0);
   return slot;
+}
+
+void Holds::prefetch_add() const {
+  prefetch(first_free_ == kNoSlot ? slots_.end_address() : &slots_[first_free_]);
+  if (!queue_.empty()) prefetch(&queue_.back());
+}
+
+void Holds::prefetch_find(HoldNumber number) const {
+  if (number - queue_start_ >= queue_.size()) return;
+  prefetch(&queue_[number - queue_start_]);
+  prefetch(&fates_[number / 4]);
 }
 
 bool Holds::leave_queue(HoldNumber number) {

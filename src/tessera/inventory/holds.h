@@ -3,11 +3,12 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
-#include <memory>
+#include <boost/circular_buffer.hpp>
 
 #include "tessera/api/types.h"
 #include "tessera/base/bytes.h"
+#include "tessera/inventory/prefetch.h"
+#include "tessera/inventory/stable_vector.h"
 
 namespace tessera::inventory {
 
@@ -17,7 +18,7 @@ using HoldNumber = uint64_t;
 using Slot = uint32_t;
 constexpr Slot kNoSlot = UINT32_MAX;
 
-struct alignas(64) Hold {
+struct alignas(kCacheLineBytes) Hold {
   HoldNumber number = 0;
   api::BuyerId buyer = 0;
   UnixMs deadline = 0;
@@ -43,10 +44,8 @@ class Holds {
   [[nodiscard]] size_t live() const { return live_; }
   [[nodiscard]] ByteView fates() const { return fates_; }
 
-  Hold& operator[](Slot slot) { return (*chunks_[slot / kChunkHolds])[slot % kChunkHolds]; }
-  const Hold& operator[](Slot slot) const {
-    return (*chunks_[slot / kChunkHolds])[slot % kChunkHolds];
-  }
+  Hold& operator[](Slot slot) { return slots_[slot]; }
+  const Hold& operator[](Slot slot) const { return slots_[slot]; }
 
   // kNoSlot unless the hold is live.
   [[nodiscard]] Slot find(HoldNumber number) const;
@@ -62,18 +61,24 @@ class Holds {
   void extend(Slot slot, UnixMs deadline);
   void end(Slot slot, Fate fate);
 
+  // For Lookahead.
+  [[nodiscard]] HoldNumber oldest_queued() const { return queue_start_; }
+  void prefetch_add() const;
+  void prefetch_find(HoldNumber number) const;
+
   // In an order that is the same on every replica.
   template <class Visit>
   void for_each(Visit visit) const {
-    for (const Slot slot : queue_) {
-      if (slot != kNoSlot) visit((*this)[slot]);
+    constexpr size_t kPrefetchDistance = 32;
+    for (size_t at = 0; at < queue_.size(); ++at) {
+      const Slot ahead = queue_[std::min(at + kPrefetchDistance, queue_.size() - 1)];
+      if (ahead != kNoSlot) prefetch(&slots_[ahead]);
+      if (queue_[at] != kNoSlot) visit(slots_[queue_[at]]);
     }
     for (const auto& [deadline, number] : extended_due_) visit((*this)[find(number)]);
   }
 
  private:
-  // Small, so that growing never pauses and a quiet event costs little.
-  static constexpr size_t kChunkHolds = 64;
   struct Extension {
     Slot slot;
     UnixMs first_deadline;
@@ -85,9 +90,9 @@ class Holds {
   HoldNumber issued_ = 0;
   size_t live_ = 0;
   Slot first_free_ = kNoSlot;
-  std::vector<std::unique_ptr<std::array<Hold, kChunkHolds>>> chunks_;
+  StableVector<Hold> slots_;
   // By number, from queue_start_. kNoSlot marks a gap, and is never at the front.
-  std::deque<Slot> queue_;
+  boost::circular_buffer<Slot> queue_;
   HoldNumber queue_start_ = 0;
   Bytes fates_;
   absl::flat_hash_map<HoldNumber, Extension> extended_;

@@ -5,6 +5,7 @@
 #include <queue>
 
 #include "tessera/inventory/catalogue.h"
+#include "tessera/inventory/lookahead.h"
 #include "tessera/inventory/reads.h"
 #include "tessera/inventory/writes.h"
 
@@ -13,6 +14,11 @@ namespace tessera::inventory {
 using api::EventId;
 using api::Result;
 using api::Status;
+
+// Enough cache misses to keep the memory busy, and few enough lines to stay in the cache.
+constexpr size_t kEventsExpiredTogether = 32;
+// A longer command is not one of the common ones, and not worth decoding twice.
+constexpr size_t kMaxLookaheadBytes = 160;
 
 // Routes each request to its event, and keeps track of which events have work to do.
 class Inventory::Impl {
@@ -34,13 +40,30 @@ class Inventory::Impl {
   }
 
   void advance(UnixMs now) {
-    while (!alarms_.empty() && alarms_.top().first <= now) {
-      Tracked* tracked = find(alarms_.top().second);
-      alarms_.pop();
-      if (tracked == nullptr) continue;
-      tracked->has_alarm = false;
-      tend(*tracked, now);
+    // Each round expires one hold in each of several events, so that their cache misses overlap.
+    while (gather_due(now)) {
+      for (const Tracked* tracked : due_) lookahead_.add_expiry(tracked->event);
+      lookahead_.run();
+      std::erase_if(due_, [&](Tracked* tracked) {
+        if (tracked->event.expire_one(now)) return false;
+        tracked->has_alarm = false;
+        tend(*tracked, now);
+        return true;
+      });
     }
+  }
+
+  void expect(std::span<const Request> requests) {
+    api::Command command;
+    for (const Request& request : requests) {
+      if (request.kind == RequestKind::kRead || request.command.size() > kMaxLookaheadBytes)
+        continue;
+      const Tracked* tracked = find(request.scope);
+      if (tracked != nullptr && parse(request, command)) {
+        lookahead_.add(tracked->event, request.scope, command);
+      };
+    }
+    lookahead_.run();
   }
 
   void write(const Request& request, UnixMs now, Bytes& result) {
@@ -160,11 +183,20 @@ class Inventory::Impl {
     return result;
   }
 
-  // Expires what is due unless an alarm says that nothing is, and notes what is left to do.
+  // Tops up due_ with events whose alarms have rung. False if it stays empty.
+  bool gather_due(UnixMs now) {
+    while (due_.size() < kEventsExpiredTogether && !alarms_.empty() && alarms_.top().first <= now) {
+      if (Tracked* tracked = find(alarms_.top().second)) due_.push_back(tracked);
+      alarms_.pop();
+    }
+    return !due_.empty();
+  }
+
+  // Notes the work that a change may have left: an expiry to wait for, and a page to save.
   void tend(Tracked& tracked, UnixMs now) {
     Event& event = tracked.event;
     if (!tracked.has_alarm) {
-      if (const std::optional<UnixMs> next = event.expire(now)) set_alarm(tracked, *next);
+      if (const std::optional<UnixMs> next = event.next_expiry(now)) set_alarm(tracked, *next);
     }
     if (!tracked.unsaved && !event.journal().flushed()) {
       tracked.unsaved = true;
@@ -223,6 +255,7 @@ class Inventory::Impl {
   store::Store& store_;
   GroupId group_;
   HoldCipher cipher_;
+  Lookahead lookahead_{cipher_};
   Catalogue catalogue_;
   Layouts layouts_;
   absl::flat_hash_map<EventId, std::unique_ptr<Tracked>> events_;
@@ -230,6 +263,7 @@ class Inventory::Impl {
   // Both may still name events that have been archived since.
   std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
   std::vector<EventId> unsaved_;
+  std::vector<Tracked*> due_;  // Only during advance.
   Bytes read_buffer_;
 };
 
@@ -238,6 +272,7 @@ Inventory::Inventory(store::Store& store, GroupId group, ByteView secret)
 Inventory::~Inventory() = default;
 
 void Inventory::advance(UnixMs time) { impl_->advance(time); }
+void Inventory::expect(std::span<const Request> requests) { impl_->expect(requests); }
 void Inventory::write(const Request& request, Stamp stamp, Bytes& result) {
   impl_->write(request, stamp.time, result);
 }

@@ -22,6 +22,9 @@ class Inventory {
   // Expires the holds that are due. Comes before each entry's requests, whose stamps have this
   // time. Time never runs backwards.
   void advance(UnixMs time);
+  // Optional, and changes nothing: these requests come next. In a large sale, announcing 16 to 64
+  // at a time lets their cache misses overlap.
+  void expect(std::span<const Request> requests);
   // Appends an encoded api::Result to `result`. Archiving calls Store::drop_event.
   void write(const Request& request, Stamp stamp, Bytes& result);
   // Changes nothing that another replica would have to know.

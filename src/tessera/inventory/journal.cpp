@@ -57,10 +57,11 @@ void Journal::flush() {
 
 void Journal::cut(Writer& index) {
   flush();
-  while (!page_ends_.empty() && page_ends_.front() + api::kFeedRetention <= cursor_) {
-    store_.erase(pages_of(event_).add(page_ends_.front()));
-    page_ends_.pop_front();
+  auto kept = page_ends_.begin();
+  for (; kept != page_ends_.end() && *kept + api::kFeedRetention <= cursor_; ++kept) {
+    store_.erase(pages_of(event_).add(*kept));
   }
+  page_ends_.erase(page_ends_.begin(), kept);
   index.put(cursor_, page_ends_);
 }
 

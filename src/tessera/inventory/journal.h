@@ -1,7 +1,6 @@
 #pragma once
 
-#include <deque>
-
+#include "tessera/inventory/prefetch.h"
 #include "tessera/inventory/record.h"
 #include "tessera/inventory/tables.h"
 #include "tessera/inventory/tagged.h"
@@ -46,6 +45,7 @@ class Journal {
     if (page_.size() >= kPageBytes) flush();
   }
   void flush();
+  void prefetch_append() const { prefetch(page_.data() + page_.size()); }
 
   // Flushes, erases the pages that the feed no longer promises, and writes the list of the others.
   // The caller must store that with an image of the state at this cursor.
@@ -65,7 +65,7 @@ class Journal {
   Bytes page_;
   store::Store& store_;
   api::EventId event_;
-  std::deque<api::Cursor> page_ends_;
+  std::vector<api::Cursor> page_ends_;
 };
 
 }  // namespace tessera::inventory

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "tessera/inventory/prefetch.h"
+
 namespace tessera::inventory {
 
 MaskTree::MaskTree(uint32_t size) {
@@ -50,6 +52,23 @@ uint32_t MaskTree::find(uint32_t begin, uint32_t end, uint64_t wanted) const {
   uint32_t at = node * kFanOut + std::countr_zero(found);
   while (level-- > 0) at = at * kFanOut + std::countr_zero(matches(level, at, wanted));
   return std::min(at, end);
+}
+
+MaskTree::Descent MaskTree::start(uint64_t wanted) const {
+  prefetch(nodes_.data() + level_starts_.back());
+  return {root_ & wanted, static_cast<uint32_t>(level_starts_.size() - 1)};
+}
+
+std::optional<uint32_t> MaskTree::step(Descent& descent) const {
+  const uint32_t found = matches(descent.level, descent.node, descent.wanted);
+  descent.node = descent.node * kFanOut + std::countr_zero(found);
+  if (descent.level == 0) return descent.node;
+  prefetch(&nodes_[level_starts_[--descent.level] + descent.node]);
+  return std::nullopt;
+}
+
+void MaskTree::prefetch_set(uint32_t at) const {
+  for (const uint32_t start : level_starts_) prefetch(&nodes_[start + (at /= kFanOut)]);
 }
 
 }  // namespace tessera::inventory

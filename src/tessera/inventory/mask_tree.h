@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 namespace tessera::inventory {
@@ -18,6 +19,17 @@ class MaskTree {
   void set(uint32_t at, uint64_t mask);
   // The first place in [begin, end) whose mask shares a bit with `wanted`, or `end`.
   [[nodiscard]] uint32_t find(uint32_t begin, uint32_t end, uint64_t wanted) const;
+
+  // A search of the whole array that takes one level at a time, and prefetches the next.
+  struct Descent {
+    uint64_t wanted = 0;  // 0 once there is nothing to find.
+    uint32_t level = 0;
+    uint32_t node = 0;
+  };
+  [[nodiscard]] Descent start(uint64_t wanted) const;
+  // Gives the place on reaching it.
+  std::optional<uint32_t> step(Descent& descent) const;
+  void prefetch_set(uint32_t at) const;
 
  private:
   static constexpr uint32_t kFanOut = 8;

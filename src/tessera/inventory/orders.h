@@ -1,8 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <string>
 
-#include "tessera/base/check.h"
 #include "tessera/base/digest.h"
 #include "tessera/inventory/holds.h"
 
@@ -24,7 +25,7 @@ struct Order {
 // An event's orders. The look-ups give 0 for none.
 class Orders {
  public:
-  Orders() = default;
+  Orders();
   // A copy's index would point into the original.
   Orders(const Orders&) = delete;
   Orders& operator=(const Orders&) = delete;
@@ -35,29 +36,37 @@ class Orders {
   Order& operator[](api::OrderId id) { return orders_[id - 1]; }
   const Order& operator[](api::OrderId id) const { return orders_[id - 1]; }
 
-  [[nodiscard]] api::OrderId of_hold(HoldNumber hold) const { return look_up(by_hold_, hold); }
-  [[nodiscard]] api::OrderId of_reference(std::string_view reference) const {
-    return look_up(by_reference_, reference);
-  }
+  [[nodiscard]] api::OrderId of_hold(HoldNumber hold) const;
+  [[nodiscard]] api::OrderId of_reference(std::string_view reference) const;
+  api::OrderId add(Order order);
 
-  api::OrderId add(Order order) {
-    TESSERA_CHECK(count() < UINT32_MAX);
-    const Order& added = orders_.emplace_back(std::move(order));
-    by_hold_.emplace(added.hold, count());
-    if (!added.reference.empty()) by_reference_.emplace(added.reference, count());
-    return count();
-  }
+  static uint32_t hash_of(std::string_view reference);
+  void prefetch_add(HoldNumber hold, uint32_t reference_hash) const;
 
  private:
-  template <class Map, class Key>
-  static api::OrderId look_up(const Map& map, Key key) {
-    const auto found = map.find(key);
-    return found == map.end() ? 0 : found->second;
-  }
+  // The index of references keeps their hashes, so that it can grow without visiting each order.
+  struct Indexed {
+    uint32_t hash = 0;
+    api::OrderId order = 0;
+  };
+  struct Sought {
+    uint32_t hash;
+    std::string_view reference;
+  };
+  // Both the hash and the equality.
+  struct Match {
+    using is_transparent = void;
+    size_t operator()(const auto& key) const { return absl::Hash<uint32_t>()(key.hash); }
+    bool operator()(Indexed a, Indexed b) const { return a.order == b.order; }
+    bool operator()(Indexed a, Sought b) const {
+      return a.hash == b.hash && (*orders)[a.order - 1].reference == b.reference;
+    }
+    const StableVector<Order>* orders;
+  };
 
-  std::deque<Order> orders_;  // Never moves an order.
+  StableVector<Order> orders_;
   absl::flat_hash_map<HoldNumber, api::OrderId> by_hold_;
-  absl::flat_hash_map<std::string_view, api::OrderId> by_reference_;
+  absl::flat_hash_set<Indexed, Match, Match> by_reference_;
 };
 
 }  // namespace tessera::inventory

@@ -1,6 +1,7 @@
 #include "tessera/inventory/stock.h"
 
 #include "tessera/base/check.h"
+#include "tessera/inventory/prefetch.h"
 
 namespace tessera::inventory {
 namespace {
@@ -54,6 +55,16 @@ api::SeatRuns Stock::not_in(SeatState state, const api::SeatRuns& seats) const {
     }
   }
   return others;
+}
+
+void Stock::prefetch_seat(api::SeatNumber seat) const {
+  // At worst a neighbour of the seat's strip, which nearly always shares its cache lines.
+  const uint32_t strip = layout_.strip_near[seat / kStripSeats];
+  const Strip& shape = layout_.strips[strip];
+  prefetch(&states_[seat / 4]);
+  prefetch(&totals_.sections[shape.section]);
+  prefetch(&totals_.tiers[shape.tier]);
+  free_.prefetch_flip(strip);
 }
 
 }  // namespace tessera::inventory

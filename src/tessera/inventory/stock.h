@@ -21,6 +21,9 @@ class Stock {
   // As in api::SeatMap.
   [[nodiscard]] ByteView states() const { return states_; }
 
+  // What moving a known seat would touch.
+  void prefetch_seat(api::SeatNumber seat) const;
+
  private:
   [[nodiscard]] api::SeatState state_of(api::SeatNumber seat) const {
     return static_cast<api::SeatState>(states_[seat / 4] >> (seat % 4 * 2) & 3);

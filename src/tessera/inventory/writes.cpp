@@ -1,5 +1,6 @@
 #include "tessera/inventory/writes.h"
 
+#include "tessera/base/check.h"
 #include "tessera/inventory/runs.h"
 
 namespace tessera::inventory {
@@ -61,7 +62,6 @@ Result Write::run(api::HoldBest& command) {
   const FreeSeats& free = state_.stock().free_seats();
   if (free.count() < count) return Status::kSoldOut;
 
-  state_.prefetch_buyer(command.buyer);
   const FreeSeats::Filter filter{command.section, command.tier};
   if (const std::optional<api::SeatNumber> first = free.best(count, filter)) {
     places.seats.push_back({*first, count});
@@ -82,16 +82,15 @@ Result Write::grant(api::BuyerId buyer, api::Places& places) {
   if (standing.count > 0 && state_.stock().totals().pools[standing.pool].free < standing.count) {
     return Status::kSoldOut;
   }
-  // Enciphered before the limit is known, to give the buyer's entry time to arrive from memory.
-  const HoldNumber number = state_.holds().issued() + 1;
-  const api::HoldId id = cipher_.id_of(event_.id(), number);
   const uint32_t limit = layout.terms.max_per_buyer;
   if (limit != 0 && state_.buyer(buyer).places + count_of(places) > limit) {
     return Status::kOverLimit;
   }
+  const HoldNumber number = state_.holds().issued() + 1;
   event_.commit(now_, record::Held{number, buyer, places});
   const api::Money total = layout.price_of(places);
-  return api::Held{id, std::move(places), total, layout.terms.hold_ms};
+  return api::Held{cipher_.id_of(event_.id(), number), std::move(places), total,
+                   layout.terms.hold_ms};
 }
 
 Result Write::run(api::Extend& command) {

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <vector>
+
+namespace tessera::inventory {
+
+// A vector that never moves an item, so that growing never pauses. Its chunks double in size. That
+// keeps their list short enough to stay in cache, which a std::deque's is not.
+template <class T>
+class StableVector {
+ public:
+  [[nodiscard]] uint32_t size() const { return size_; }
+
+  T& operator[](uint32_t at) { return chunks_[chunk_of(at)][offset_of(at)]; }
+  const T& operator[](uint32_t at) const { return chunks_[chunk_of(at)][offset_of(at)]; }
+
+  T& push_back(T item) {
+    if (offset_of(size_) == 0) chunks_.emplace_back().reserve(size_ + kFirstChunk);
+    ++size_;
+    return chunks_.back().emplace_back(std::move(item));
+  }
+
+  // Where the next item goes, unless that starts a chunk. Only for prefetching.
+  [[nodiscard]] const T* end_address() const {
+    return chunks_.empty() ? nullptr : chunks_.back().data() + chunks_.back().size();
+  }
+
+ private:
+  static constexpr uint64_t kFirstChunk = 16;
+  static size_t chunk_of(uint32_t at) { return std::bit_width(at / kFirstChunk + 1) - 1; }
+  static size_t offset_of(uint32_t at) { return at + kFirstChunk - (kFirstChunk << chunk_of(at)); }
+
+  uint32_t size_ = 0;
+  std::vector<std::vector<T>> chunks_;
+};
+
+}  // namespace tessera::inventory
