@@ -85,7 +85,7 @@ class Replica {
     return store.freeze({1});
   }
 
-  std::shared_ptr<store::MemoryBackend> backend;
+  std::shared_ptr<store::Backend> backend;
   store::Store store{backend};
   Inventory inventory{store, 0, bytes_of("secret")};
 
