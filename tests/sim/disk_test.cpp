@@ -171,6 +171,16 @@ TEST_P(Disks, OnlyTheLeadersDiskHangs) {
   EXPECT_LT(waits_since(began).back(), 3s);
 }
 
+TEST_P(Disks, OnlyTheLeadersCheckpointHangs) {
+  setup.settings.log_bytes = 512 * kKiB;
+  start();
+  load(2000);
+  node(a).paces().state.hung = true;
+  leader_among({b, c, d, e});
+  EXPECT_TRUE(reached("leader's log is full"));
+  world->expect_progress();
+}
+
 TEST_P(Disks, AFullDiskStopsItsReplicaAndNothingElse) {
   start();
   load(1000);

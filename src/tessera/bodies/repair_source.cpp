@@ -10,7 +10,9 @@ constexpr size_t kMaxKeyBytes = 34;
 
 void send_ranges(peers::Post& post, const Body& body, ReplicaSet to, const wire::Ranges& ranges,
                  int64_t asked_us, size_t budget_bytes) {
-  const auto& [key, origin, shape] = body.ref;
+  const wire::BodyKey& key = body.ref.key;
+  const wire::Origin& origin = body.ref.origin;
+  const wire::BodyShape& shape = body.ref.shape;
   wire::RepairPiece message{
       key.id.run,
       asked_us,

@@ -41,9 +41,22 @@ void Sequencer::check_hearing(consensus::Leader& leader) {
   ordered_ = second_hand_ = 0;
 }
 
+// A checkpoint that never ends fills the log, while the log's own syncs look well.
+void Sequencer::check_room(consensus::Leader& leader, bool room) {
+  if (room) had_room_ = context_.now;
+  if (context_.now < had_room_ + 2 * context_.settings.election_timeout) return;
+  had_room_ = context_.now;
+  if (!leader.hand_over(kNoReplica)) return;
+  TESSERA_MARK("leader's log is full");
+  context_.observer.note("handing over leadership: the log stays full");
+}
+
 void Sequencer::poll(consensus::Leader& leader, const std::function<bool()>& room) {
   check_hearing(leader);
+  check_room(leader, !pool_.next_to_order() || room());
   if (!leader.takes_entries() || !pool_.next_to_order() || !context_.due(next_cut_)) return;
+  // Until a quorum's clocks are heard, an entry would get an old time, and revive expired holds.
+  if (!roster_.median_clock()) return;
   while (pool_.next_to_order() && room()) {
     const ReplicaId replier = repliers_.choose();
     if (replier == kNoReplica) return TESSERA_MARK("all reply queues full");

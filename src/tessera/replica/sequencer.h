@@ -12,10 +12,12 @@ class Sequencer {
   Sequencer(peers::Context& context, const peers::Roster& roster, peers::Post& post,
             bodies::Pool& pool)
       : context_(context),
+        roster_(roster),
         post_(post),
         pool_(pool),
         repliers_(context, roster),
         term_(context.term),
+        had_room_(context.now),
         period_began_(context.now) {}
 
   [[nodiscard]] Term term() const { return term_; }
@@ -25,13 +27,16 @@ class Sequencer {
  private:
   void cut_entry(consensus::Leader& leader, ReplicaId replier);
   void check_hearing(consensus::Leader& leader);
+  void check_room(consensus::Leader& leader, bool room);
 
   peers::Context& context_;
+  const peers::Roster& roster_;
   peers::Post& post_;
   bodies::Pool& pool_;
   replies::ReplierChoice repliers_;
   Term term_;
   Instant next_cut_;
+  Instant had_room_;
 
   // The bodies ordered in this period, and those of them that came only through followers.
   Instant period_began_;

@@ -5,7 +5,8 @@
 namespace tessera::transfers {
 namespace {
 
-constexpr Duration kShunTime = 1s;
+// Longer than it takes to time out on every other peer, or two bad ones would take turns.
+constexpr Duration kShunTime = 5s;
 constexpr uint32_t kMaxEntriesPerChunk = 4096;
 
 }  // namespace
@@ -101,18 +102,25 @@ void CatchUp::fetch_entries(consensus::Follower& follower, bool room) {
     if (!fetched) break;
     take_entries(follower, std::get<wire::EntriesChunk>(fetched->chunk), fetched->bytes);
   }
+  const auto snapshot_source = [&] {
+    return pick_source(
+        [&](const wire::Status& peer) { return peer.base >= next_ && !peer.catching_up; });
+  };
+  const auto trusted = [&](ReplicaId id) {
+    return id != kNoReplica && shunned_until_[id] <= context_.now;
+  };
   while (slots_.has_free()) {
     const ReplicaId source = pick_source(
         [&](const wire::Status& peer) { return peer.base < next_ && peer.commit >= next_; });
-    if (source == kNoReplica) break;
+    // The peers that still hold the entries may be heard and yet be out of reach.
+    if (source == kNoReplica || (!trusted(source) && trusted(snapshot_source()))) break;
     const auto count = static_cast<uint32_t>(
         std::min<uint64_t>(entries_per_chunk_, lead(roster_[source].status.commit + 1, next_)));
     slots_.fetch(source, wire::EntriesChunk{next_, count});
     next_ = next_ + count;
   }
   if (slots_.used() > 0) return;
-  const ReplicaId source = pick_source(
-      [&](const wire::Status& peer) { return peer.base >= next_ && !peer.catching_up; });
+  const ReplicaId source = snapshot_source();
   if (source == kNoReplica) return;
   context_.observer.note("fetching a snapshot");
   snapshot_.emplace(context_, roster_, slots_, snapshots_, source);
