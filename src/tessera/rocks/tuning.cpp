@@ -1,11 +1,11 @@
 #include "tessera/rocks/tuning.h"
 
 #include <rocksdb/cache.h>
-#include <rocksdb/file_checksum.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
 #include <rocksdb/table.h>
 
+#include "tessera/rocks/checksums.h"
 #include "tessera/rocks/held_writes.h"
 
 namespace tessera::store {
@@ -50,6 +50,8 @@ void spare_the_disk(rocksdb::Options& options) {
   options.level0_file_num_compaction_trigger = 8;
   options.compaction_options_universal.size_ratio = 20;
   options.compaction_options_universal.min_merge_width = 4;
+  // Only a compaction of everything finds that an archived event is garbage.
+  options.compaction_options_universal.max_size_amplification_percent = 100;
   // A stalled checkpoint would stall the log, so slower reads are the lesser harm.
   options.level0_slowdown_writes_trigger = 200;
   options.level0_stop_writes_trigger = 400;
@@ -88,7 +90,7 @@ Tuning::Tuning(const RocksOptions& choices) {
   options_.max_open_files = 512;
   options_.max_file_opening_threads = 1;
 
-  options_.file_checksum_gen_factory = rocksdb::GetFileChecksumGenCrc32cFactory();
+  options_.file_checksum_gen_factory = xxh3_file_checksums();
   options_.max_bgerror_resume_count = 0;
   options_.listeners.push_back(std::make_shared<NoRecovery>());
   options_.info_log = std::make_shared<SilentLogger>();

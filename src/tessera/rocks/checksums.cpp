@@ -1,0 +1,42 @@
+#include "tessera/rocks/checksums.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+namespace tessera::store {
+namespace {
+
+// Stored beside each checksum.
+constexpr const char* kName = "XXH3";
+
+class Generator final : public rocksdb::FileChecksumGenerator {
+ public:
+  Generator() { XXH3_64bits_reset(&state_); }
+
+  void Update(const char* data, size_t size) override { XXH3_64bits_update(&state_, data, size); }
+  void Finalize() override {}
+  [[nodiscard]] std::string GetChecksum() const override {
+    return std::to_string(XXH3_64bits_digest(&state_));
+  }
+  [[nodiscard]] const char* Name() const override { return kName; }
+
+ private:
+  XXH3_state_t state_{};
+};
+
+class Factory final : public rocksdb::FileChecksumGenFactory {
+ public:
+  std::unique_ptr<rocksdb::FileChecksumGenerator> CreateFileChecksumGenerator(
+      const rocksdb::FileChecksumGenContext& /*context*/) override {
+    return std::make_unique<Generator>();
+  }
+  [[nodiscard]] const char* Name() const override { return kName; }
+};
+
+}  // namespace
+
+std::shared_ptr<rocksdb::FileChecksumGenFactory> xxh3_file_checksums() {
+  return std::make_shared<Factory>();
+}
+
+}  // namespace tessera::store

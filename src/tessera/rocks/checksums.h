@@ -1,0 +1,11 @@
+#pragma once
+
+#include <rocksdb/file_checksum.h>
+
+namespace tessera::store {
+
+// Whole-file checksums for RocksDB to keep in its manifest. Its own CRC is several times slower in
+// a portable build, and every byte is summed when it is written and again at each start.
+std::shared_ptr<rocksdb::FileChecksumGenFactory> xxh3_file_checksums();
+
+}  // namespace tessera::store
