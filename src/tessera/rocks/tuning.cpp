@@ -50,8 +50,6 @@ void spare_the_disk(rocksdb::Options& options) {
   options.level0_file_num_compaction_trigger = 8;
   options.compaction_options_universal.size_ratio = 20;
   options.compaction_options_universal.min_merge_width = 4;
-  // Only a compaction of everything finds that an archived event is garbage.
-  options.compaction_options_universal.max_size_amplification_percent = 100;
   // A stalled checkpoint would stall the log, so slower reads are the lesser harm.
   options.level0_slowdown_writes_trigger = 200;
   options.level0_stop_writes_trigger = 400;

@@ -1,0 +1,52 @@
+# Keeping every result without slowing apply
+
+All figures are processor time from `service_speed`, on a 32-core EPYC VM that was running other
+builds (load 7 to 12 unless stated), one run each. The same binary moved by a third with that load.
+They include the inventory, and about 44% of the requests are granted holds.
+
+## New free-form keys
+
+A new key must be proved new. The first design asked RocksDB, and trusted its Bloom filters to make
+that cheap (commit 1acab84). My guess was 1 to 3 us a look-up. It was about 8: each sorted run costs
+a cache look-up and a search of its filter's index, and Debian's build has its test hooks on.
+
+| 5 million keys, 80 events | Apply, us a request |
+|---|---|
+| RocksDB's partitioned filters, 14 bits a key (1acab84) | 10.4 |
+| Our own filters in front, 16 bits a key (e9bc75e) | 2.6 |
+
+The first missed 100,000 a second before the state had even grown. Ours cost 8 bytes a key on disk,
+so that a start can refill them without scanning the keys. With 50 million keys, at a load that
+reached 77: apply 4.1 us, checkpoint 1.1, flush and compaction 3.5; peak memory 829 MiB, which
+includes 15 million holds and 1.5 million orders; restart 5.9 s; the first key kept its result.
+
+## Counted IDs
+
+Outcomes are appended to one journal for each checkpoint, with an index for each client. Pages are
+packed on the checkpoint's thread. Filing each record at once was the top line of the profile, all
+cache misses, so records are now filed 128 at a time with prefetches.
+
+| 7 million requests, 50 clients, 80 events, run side by side | Apply, us a request |
+|---|---|
+| Filed at once (1acab84) | 1.71 |
+| Filed in batches (e9bc75e) | 1.49 |
+| The same, with `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 1.22 |
+
+A later run without huge pages gave 1.39. By its profile about 0.26 us of that is the results
+layer, against an aim of 0.2.
+
+## Many clients times many events
+
+A client that makes one request in an event for each checkpoint costs one RocksDB key a request.
+Writing in key order cut the checkpoint's share about in half.
+
+| Clients x events | Checkpoint at 1acab84 | Checkpoint now | Apply now | Freeze now, ms |
+|---|---|---|---|---|
+| 50 x 80 | 0.31 | 0.39 | 1.9 | 0.09 |
+| 1,000 x 80 | 0.89 | 0.60 | 2.1 | 0.07 |
+| 50 x 10,000 | 3.1 | 1.5 | 4.1 | 6 |
+| 1,000 x 10,000 | 7.2 | 3.3 | 10.5 | 7 |
+
+The "now" columns were taken at a load of 55. The last two rows miss 700,000 a second by far. At
+50 x 10,000 the profile is cache misses, spread over the client table and the inventory. The last
+row was not profiled; it probably passes the 2 million resident clients, and reloads them.
