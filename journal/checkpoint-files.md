@@ -22,3 +22,9 @@ RocksDB's CRC32C (commit e9bc75e) opening 941 MiB from the page cache took 991 m
 **A wrong guess.** A failing disk took a second to stop the process, and I blamed RocksDB's recovery
 from a full disk. Turning that off changed nothing; the pause fits the sleep that follows a failed
 flush. Recovery stays off, because a failure must be final.
+
+**Direct writes.** They are on because the first touch of memory, page cache included, is slow on
+small replica VMs. On the 32-core VM they gained little and cost something: run side by side at a
+load of 53, flush and compaction took 0.26 us a request against 0.28, and fetching an old result took
+97 us of processor time against 58, plus a wait for the disk. `RocksOptions::direct_writes` turns
+them off.

@@ -76,13 +76,17 @@ void save_gaps(const Journal::Series& series, const store::View& before, store::
 
 void save_pages(const Journal::Series& series, PageWriter& page, store::Batch& batch) {
   // Far enough ahead to hide a cache miss: a series is scattered over the journal.
-  constexpr size_t kPrefetchRecords = 8;
+  constexpr size_t kPrefetchRecords = 16;
   const auto& records = series.records;
+  size_t prefetched = 0;
   for (size_t i = 0; i < records.size();) {
     const uint64_t first = records[i]->counter;
     page.clear();
     do {
-      __builtin_prefetch(records[std::min(i + kPrefetchRecords, records.size() - 1)]);
+      for (; prefetched < std::min(i + kPrefetchRecords, records.size()); ++prefetched) {
+        __builtin_prefetch(records[prefetched]);
+        __builtin_prefetch(records[prefetched] + 1);  // Its result.
+      }
       page.add(records[i++]->outcome());
     } while (i < records.size() && records[i]->counter == records[i - 1]->counter + 1 &&
              page.bytes().size() < kPageBytes);

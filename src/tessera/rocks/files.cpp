@@ -52,6 +52,11 @@ bool is_data_file(std::string_view name) {
 
 bool is_manifest(std::string_view name) { return is_numbered(name, "MANIFEST-", ""); }
 
+bool takes_direct_writes(const std::filesystem::path& directory) {
+  const int file = ::open(directory.c_str(), O_TMPFILE | O_WRONLY | O_DIRECT | O_CLOEXEC, 0600);
+  return file >= 0 && ::close(file) == 0;
+}
+
 Bytes read_at(const std::filesystem::path& file, uint64_t offset, uint32_t size) {
   const OpenFile in(file, O_RDONLY);
   Bytes bytes(size);

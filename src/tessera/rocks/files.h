@@ -11,6 +11,9 @@ namespace tessera::store {
 bool is_data_file(std::string_view name);
 bool is_manifest(std::string_view name);
 
+// False on a tmpfs before Linux 6.6, for one.
+bool takes_direct_writes(const std::filesystem::path& directory);
+
 Bytes read_at(const std::filesystem::path& file, uint64_t offset, uint32_t size);
 // Creates the file if need be, and starts writing the bytes to the disk without waiting.
 void write_at(const std::filesystem::path& file, uint64_t offset, ByteView bytes);

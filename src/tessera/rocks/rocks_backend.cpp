@@ -47,8 +47,9 @@ std::set<uint64_t> generations_in(const fs::path& directory) {
 class RocksBackend final : public Backend {
  public:
   RocksBackend(const fs::path& directory, const RocksOptions& options)
-      : directory_(fs::absolute(directory)), tuning_(std::make_shared<Tuning>(options)) {
+      : directory_(fs::absolute(directory)) {
     if (fs::create_directories(directory_)) sync_path(directory_ / "..");
+    tuning_ = std::make_shared<Tuning>(directory_, options);
     const std::set<uint64_t> generations = generations_in(directory_);
     if (generations.empty()) {
       fs::remove_all(staged());
@@ -170,7 +171,7 @@ class RocksBackend final : public Backend {
   }
 
   const fs::path directory_;
-  const std::shared_ptr<const Tuning> tuning_;
+  std::shared_ptr<const Tuning> tuning_;
 
   std::mutex staged_mutex_;
 

@@ -11,6 +11,9 @@ struct RocksOptions {
   size_t cache_bytes = 64 * kMiB;
   // Reads every file and checks its checksum at open. Otherwise damage shows when it is read.
   bool verify_at_open = true;
+  // Keeps flushes and compactions out of the page cache, where the file system allows. It spares
+  // the first touch of that memory, but an old result's first read then waits for the disk.
+  bool direct_writes = true;
   // For power-cut tests: file contents stay in the process until synced, so kill -9 loses them.
   bool hold_unsynced_writes = false;
 };

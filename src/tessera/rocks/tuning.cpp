@@ -6,6 +6,7 @@
 #include <rocksdb/table.h>
 
 #include "tessera/rocks/checksums.h"
+#include "tessera/rocks/files.h"
 #include "tessera/rocks/held_writes.h"
 
 namespace tessera::store {
@@ -64,13 +65,15 @@ void spare_the_disk(rocksdb::Options& options) {
 
 }  // namespace
 
-Tuning::Tuning(const RocksOptions& choices) {
+Tuning::Tuning(const std::filesystem::path& directory, const RocksOptions& choices) {
   if (choices.hold_unsynced_writes) {
     env_ = rocksdb::NewCompositeEnv(file_system_holding_writes());
     options_.env = env_.get();
   }
   options_.table_factory.reset(NewBlockBasedTableFactory(table_options(choices.cache_bytes)));
   spare_the_disk(options_);
+  options_.use_direct_io_for_flush_and_compaction =
+      choices.direct_writes && !choices.hold_unsynced_writes && takes_direct_writes(directory);
 
   // Each checkpoint is one write by one thread, flushed at once.
   options_.write_buffer_size = 1024 * kMiB;
@@ -80,8 +83,11 @@ Tuning::Tuning(const RocksOptions& choices) {
 
   // One flush and two compactions, so that a long one does not leave small files to pile up.
   options_.max_background_jobs = 3;
-  options_.env->LowerThreadPoolCPUPriority(rocksdb::Env::LOW, rocksdb::CpuPriority::kLow)
-      .PermitUncheckedError();
+  // Their bursts must not take a core from the threads that answer requests.
+  for (const auto pool : {rocksdb::Env::HIGH, rocksdb::Env::LOW}) {
+    options_.env->LowerThreadPoolCPUPriority(pool, rocksdb::CpuPriority::kLow)
+        .PermitUncheckedError();
+  }
   // The apply thread may drop a file's last reference, and must not wait for its deletion.
   options_.avoid_unnecessary_blocking_io = true;
   // Half of the usual limit for a process.

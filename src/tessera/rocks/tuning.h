@@ -10,7 +10,8 @@ namespace tessera::store {
 // RocksDB's options, and what they point to. One backend's databases share them, cache included.
 class Tuning {
  public:
-  explicit Tuning(const RocksOptions& choices);
+  // For databases within `directory`, which exists.
+  Tuning(const std::filesystem::path& directory, const RocksOptions& choices);
   [[nodiscard]] const rocksdb::Options& options() const { return options_; }
 
  private:
