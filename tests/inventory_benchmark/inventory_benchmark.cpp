@@ -1,5 +1,5 @@
-// What the inventory costs the apply thread. A sale is first recorded in simulated time, and then
-// replayed against a fresh inventory, so that the timing holds no load generator.
+// What the inventory and stored results cost the apply thread. A sale is recorded in simulated
+// time, then replayed against a fresh service, so that the timing holds no load generator.
 #include <benchmark/benchmark.h>
 #include <unistd.h>
 
@@ -12,8 +12,10 @@
 #include "tessera/api/command.h"
 #include "tessera/api/result.h"
 #include "tessera/base/codec.h"
-#include "tessera/inventory/inventory.h"
+#include "tessera/base/prefetch.h"
+#include "tessera/cli/heap.h"
 #include "tessera/rocks/rocks_backend.h"
+#include "tessera/service/ticket_service.h"
 #include "tessera/store/memory_backend.h"
 
 namespace tessera::inventory {
@@ -24,7 +26,10 @@ using Clock = boost::chrono::thread_clock;
 
 constexpr UnixMs kStart = 1'800'000'000'000;
 constexpr size_t kRequestsPerMs = 500;
+constexpr size_t kEntryRequests = 100;
 constexpr size_t kBatchRequests = 25;
+constexpr size_t kClients = 50;
+constexpr size_t kWarmHeapBytes = 2048 * kMiB;
 constexpr size_t kPayloadBytes = 1000;
 constexpr size_t kSaleMs = 15'000;
 constexpr size_t kCheckpointMs = 1000;
@@ -42,6 +47,8 @@ struct Call {
   api::EventId event;
   uint32_t size;
   RequestKind kind;
+  uint8_t client;
+  uint32_t counter;
 };
 
 struct Trace {
@@ -54,45 +61,55 @@ double ms_since(Clock::time_point start) {
   return boost::chrono::duration<double, boost::milli>(Clock::now() - start).count();
 }
 
-class Replica {
+class Replica final : AnswerSink {
  public:
-  Replica(size_t events, std::shared_ptr<store::Backend> disk, size_t payload_bytes)
-      : backend(std::move(disk)), payload_(payload_bytes) {
+  Replica(size_t events, std::shared_ptr<store::Backend> backend, size_t payload_bytes)
+      : service(std::move(backend), 0, bytes_of("secret")), payload_(payload_bytes) {
     api::Manifest manifest = api::grid_manifest(kSections, 40, 25);
     manifest.terms = {.max_per_buyer = 8, .hold_ms = 5000};
     const Bytes create = encode(api::Command{api::CreateEvent{pack(manifest)}});
     for (size_t i = 1; i <= events; ++i) {
-      write(request_of({api::event_id(i, 0), 0, RequestKind::kWrite}, create), kStart);
+      Request request =
+          request_of({api::event_id(i, 0), 0, RequestKind::kWrite, kClients, 1}, create);
+      request.from_operator = true;
+      write(request, kStart);
     }
-    freeze()();
+    service.freeze({1})();
   }
 
   [[nodiscard]] Request request_of(const Call& call, ByteView command) const {
-    Request request{.kind = call.kind, .from_operator = true, .scope = call.event};
+    Request request{.kind = call.kind, .scope = call.event, .id = {{1, call.client}, call.counter}};
     request.command = command;
     if (call.kind == RequestKind::kKeptPayload) request.payload = payload_;
     return request;
   }
 
   ByteView write(const Request& request, UnixMs now) {
-    result_.clear();
-    inventory.write(request, {0, now}, result_);
+    service.write(request, {++position_, now}, *this);
     return result_;
   }
 
-  store::CheckpointJob freeze() {
-    inventory.save();
-    return store.freeze({1});
-  }
-
-  std::shared_ptr<store::Backend> backend;
-  store::Store store{backend};
-  Inventory inventory{store, 0, bytes_of("secret")};
+  service::TicketService service;
 
  private:
+  void answer(Stamp /*stamp*/, ByteView result) override {
+    result_.assign(result.begin(), result.end());
+  }
+  void defer(LateAnswer late) override { result_ = late().result; }
+
   Bytes payload_;
   Bytes result_;
+  Position position_ = 0;
 };
+
+// Stands for the network's copies, which in a server push the inventory out of the cache.
+void pollute_cache(size_t bytes) {
+  static Bytes junk(64 * kMiB);
+  static size_t at = 0;
+  for (size_t done = 0; done < bytes; done += kCacheLineBytes) {
+    ++junk[at = (at + kCacheLineBytes) % junk.size()];
+  }
+}
 
 std::discrete_distribution<uint32_t> zipf(size_t count, double exponent) {
   std::vector<double> weights;
@@ -154,13 +171,16 @@ Trace record(const Mix& mix) {
   Trace trace;
   Replica replica(mix.events, std::make_shared<store::MemoryBackend>(), 0);
   Crowd crowd(mix);
+  std::map<std::pair<api::EventId, uint8_t>, uint32_t> counters;
   for (size_t ms = 0; ms < kSaleMs; ++ms) {
-    replica.inventory.advance(kStart + ms);
+    replica.service.begin_entry({}, kStart + ms);
     for (size_t i = 0; i < kRequestsPerMs; ++i) {
       const auto [event, command] = crowd.next(ms);
       const Bytes bytes = encode(command);
       append(trace.commands, bytes);
-      trace.calls.push_back({event, static_cast<uint32_t>(bytes.size()), kind_of(command)});
+      const uint8_t client = trace.calls.size() / kBatchRequests % kClients;
+      trace.calls.push_back({event, static_cast<uint32_t>(bytes.size()), kind_of(command), client,
+                             ++counters[{event, client}]});
       const Request request = replica.request_of(trace.calls.back(), bytes);
       const api::Result result =
           decode<api::Result>(replica.write(request, kStart + ms)).value_or(api::Status::kInvalid);
@@ -177,21 +197,23 @@ Trace record(const Mix& mix) {
   std::vector<double> freezes_ms;
   std::vector<Request> batch;
   ByteView commands = trace.commands;
-  for (size_t ms = 0; ms < kSaleMs; ++ms) {
+  for (size_t done = 0; done < trace.calls.size(); done += kEntryRequests) {
+    const size_t ms = done / kRequestsPerMs;
+    pollute_cache(kEntryRequests * kPayloadBytes);
     Clock::time_point start = Clock::now();
-    replica.inventory.advance(kStart + ms);
-    for (const Call& call : std::span(trace.calls).subspan(ms * kRequestsPerMs, kRequestsPerMs)) {
+    replica.service.begin_entry({}, kStart + ms);
+    for (const Call& call : std::span(trace.calls).subspan(done, kEntryRequests)) {
       batch.push_back(replica.request_of(call, commands.first(call.size)));
       commands = commands.subspan(call.size);
       if (batch.size() < kBatchRequests) continue;
-      if (state.range(0) != 0) replica.inventory.expect(batch);
+      if (state.range(0) != 0) replica.service.expect(batch);
       for (const Request& request : batch) replica.write(request, kStart + ms);
       batch.clear();
     }
     entries_ms.push_back(ms_since(start));
-    if ((ms + 1) % kCheckpointMs != 0) continue;
+    if ((done + kEntryRequests) % (kCheckpointMs * kRequestsPerMs) != 0) continue;
     start = Clock::now();
-    const store::CheckpointJob job = replica.freeze();
+    const store::CheckpointJob job = replica.service.freeze({1});
     freezes_ms.push_back(ms_since(start));
     std::thread(job).join();  // As in a server, where it has its own heap.
   }
@@ -216,13 +238,15 @@ void sale(benchmark::State& state, Mix mix) {
   const auto folder =
       std::filesystem::temp_directory_path() / ("tessera-inventory-" + std::to_string(getpid()));
   while (state.KeepRunning()) {
-    Replica replica(mix.events, store::open_rocks_backend(folder), kPayloadBytes);
+    const auto backend = store::open_rocks_backend(folder);
+    Replica replica(mix.events, backend, kPayloadBytes);
     replay(state, trace, replica);
     const Clock::time_point start = Clock::now();
-    store::Store store(replica.backend);
-    const Inventory restarted(store, 0, bytes_of("secret"));
+    service::TicketService restarted(backend, 0, bytes_of("secret"));
     state.counters["restart_ms"] = ms_since(start);
-    if (restarted.digest() != replica.inventory.digest()) state.SkipWithError("reloaded wrongly");
+    if (restarted.state_digest() != replica.service.state_digest()) {
+      state.SkipWithError("reloaded wrongly");
+    }
   }
   std::filesystem::remove_all(folder);
 }
@@ -239,3 +263,9 @@ BENCHMARK_CAPTURE(sale, many_events, Mix{10'000, 0.8, 0.3, 0.1})->Apply(once);
 
 }  // namespace
 }  // namespace tessera::inventory
+
+int main(int argc, char** argv) {
+  tessera::cli::warm_heap(tessera::inventory::kWarmHeapBytes);  // As a server does.
+  benchmark::Initialize(&argc, argv);
+  benchmark::RunSpecifiedBenchmarks();
+}

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "tessera/inventory/prefetch.h"
+#include "tessera/base/prefetch.h"
 
 namespace tessera::inventory {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "tessera/api/types.h"
 #include "tessera/base/bytes.h"
-#include "tessera/inventory/prefetch.h"
+#include "tessera/base/prefetch.h"
 #include "tessera/inventory/stable_vector.h"
 
 namespace tessera::inventory {

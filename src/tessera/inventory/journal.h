@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tessera/inventory/prefetch.h"
+#include "tessera/base/prefetch.h"
 #include "tessera/inventory/record.h"
 #include "tessera/inventory/tables.h"
 #include "tessera/inventory/tagged.h"

@@ -1,6 +1,6 @@
 #include "tessera/inventory/lookahead.h"
 
-#include "tessera/inventory/prefetch.h"
+#include "tessera/base/prefetch.h"
 
 namespace tessera::inventory {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "tessera/inventory/prefetch.h"
+#include "tessera/base/prefetch.h"
 
 namespace tessera::inventory {
 

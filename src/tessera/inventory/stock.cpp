@@ -1,7 +1,7 @@
 #include "tessera/inventory/stock.h"
 
 #include "tessera/base/check.h"
-#include "tessera/inventory/prefetch.h"
+#include "tessera/base/prefetch.h"
 
 namespace tessera::inventory {
 namespace {

@@ -33,6 +33,8 @@ class Service {
 
   // Comes before each entry's requests. Time never runs backwards.
   virtual void begin_entry(Index index, UnixMs time) = 0;
+  // A hint that changes nothing: these requests come next, so their cache misses can overlap.
+  virtual void expect(std::span<const Request> /*requests*/) {}
   // A repeated ID is answered with its original stamp and result.
   virtual void write(const Request& request, Stamp stamp, AnswerSink& sink) = 0;
   // Runs on one replica only, so it leaves no trace in the replicated state.

@@ -1,5 +1,7 @@
 #include "tessera/replies/answers.h"
 
+#include "tessera/base/prefetch.h"
+
 namespace tessera::replies {
 namespace {
 
@@ -27,6 +29,47 @@ void run_read(Service& service, const Request& request, uint16_t number, Stamp s
   service.read(request, stamp, collector);
 }
 
+// Runs an entry's requests in order, a few at a time so that the service can look ahead.
+class Batcher {
+ public:
+  Batcher(Service& service, const consensus::HeldEntry& entry, AppliedEntry& applied)
+      : service_(service), entry_(entry), applied_(applied) {}
+
+  void add_body(wire::CoreReader& reader, BodyAnswers& answers) {
+    for (uint16_t number = 0; reader.next(requests_[count_]); ++number) {
+      origins_[count_] = {&answers, number};
+      if (++count_ == kBatchRequests) run();
+    }
+  }
+
+  void run() {
+    service_.expect(std::span(requests_).first(count_));
+    for (size_t i = 0; i < count_; ++i) {
+      const auto [answers, number] = origins_[i];
+      const Stamp stamp{position_of(entry_.index, applied_.requests++), entry_.time};
+      if (requests_[i].kind == RequestKind::kRead) {
+        answers->has_reads = true;
+        if (answers->reads) run_read(service_, requests_[i], number, stamp, *answers->reads);
+      } else {
+        Collector collector(answers->writes, number);
+        service_.write(requests_[i], stamp, collector);
+      }
+    }
+    count_ = 0;
+  }
+
+ private:
+  // Enough cache misses to keep the memory busy, and few enough lines to stay in the cache.
+  static constexpr size_t kBatchRequests = 32;
+
+  Service& service_;
+  const consensus::HeldEntry& entry_;
+  AppliedEntry& applied_;
+  std::array<Request, kBatchRequests> requests_;
+  std::array<std::pair<BodyAnswers*, uint16_t>, kBatchRequests> origins_;
+  size_t count_ = 0;
+};
+
 }  // namespace
 
 void Answers::fetch() {
@@ -40,24 +83,21 @@ void Answers::fetch() {
 AppliedEntry apply_entry(Service& service, consensus::EntryPtr entry, bool run_reads) {
   constexpr size_t kUsualAnswerBytes = 40;
   AppliedEntry applied{.bodies = std::vector<BodyAnswers>(entry->held.size())};
+  for (const auto& body : entry->held) {
+    // Another core wrote it. Past its start, the processor sees the pattern by itself.
+    const ByteView core = body->content.core();
+    prefetch(core.data(), std::min(core.size(), kKiB));
+  }
   service.begin_entry(entry->index, entry->time);
+  Batcher batcher(service, *entry, applied);
   for (size_t i = 0; i < entry->held.size(); ++i) {
     BodyAnswers& answers = applied.bodies[i];
     wire::CoreReader reader(entry->held[i]->content.core(), entry->bodies[i].origin.from_operator);
     answers.writes.parcel.reserve(reader.header().requests * kUsualAnswerBytes);
     if (run_reads) answers.reads.emplace();
-    Request request;
-    for (uint16_t number = 0; reader.next(request); ++number) {
-      const Stamp stamp{position_of(entry->index, applied.requests++), entry->time};
-      if (request.kind == RequestKind::kRead) {
-        answers.has_reads = true;
-        if (run_reads) run_read(service, request, number, stamp, *answers.reads);
-      } else {
-        Collector collector(answers.writes, number);
-        service.write(request, stamp, collector);
-      }
-    }
+    batcher.add_body(reader, answers);
   }
+  batcher.run();
   applied.entry = std::move(entry);
   return applied;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tessera/base/prefetch.h"
 #include "tessera/results/journal.h"
 #include "tessera/results/seen.h"
 
@@ -31,6 +32,10 @@ class Clients {
     if (event == events_.end()) return nullptr;
     const auto client = event->second.find(id_of(caller));
     return client != event->second.end() ? &client->second : nullptr;
+  }
+  void prefetch(const Caller& caller) const {
+    const auto event = events_.find(caller.event);
+    if (event != events_.end()) prefetch_key(event->second, id_of(caller));
   }
   Client& add(const Caller& caller, Seen seen);
   void drop_event(uint64_t event);

@@ -44,6 +44,12 @@ void Results::begin_entry(UnixMs time) {
   clients_.sweep(now_s_, *journals_[0], *journals_[1]);
 }
 
+void Results::expect(std::span<const Request> requests) const {
+  for (const Request& request : requests) {
+    if (request.id.counter != 0) clients_.prefetch({request.scope, request.id.client});
+  }
+}
+
 void Results::apply(const Request& request, Stamp stamp, AnswerSink& sink,
                     absl::FunctionRef<ByteView()> execute) {
   const Caller caller{request.scope, request.id.client};

@@ -17,6 +17,8 @@ class Results {
   Results(store::Store& store, Bytes id_reused, ClientLimits limits = {});
 
   void begin_entry(UnixMs time);
+  // As Service::expect.
+  void expect(std::span<const Request> requests) const;
   // For a new ID, calls `execute` and keeps its result. Otherwise answers as the first time.
   void apply(const Request& request, Stamp stamp, AnswerSink& sink,
              absl::FunctionRef<ByteView()> execute);

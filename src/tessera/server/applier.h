@@ -20,6 +20,7 @@ class Applier final : public Service {
       : service_(std::move(service)), applied_(applied) {}
 
   void begin_entry(Index index, UnixMs time) override;
+  void expect(std::span<const Request> requests) override { service_->expect(requests); }
   void write(const Request& request, Stamp stamp, AnswerSink& sink) override {
     service_->write(request, stamp, sink);
   }

@@ -34,6 +34,11 @@ void TicketService::begin_entry(Index /*index*/, UnixMs time) {
   parts_->results.begin_entry(time);
 }
 
+void TicketService::expect(std::span<const Request> requests) {
+  parts_->results.expect(requests);
+  parts_->inventory.expect(requests);
+}
+
 void TicketService::write(const Request& request, Stamp stamp, AnswerSink& sink) {
   Parts& parts = *parts_;
   parts.result.clear();

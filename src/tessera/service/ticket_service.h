@@ -27,6 +27,7 @@ class TicketService final : public Service {
   ~TicketService() override;
 
   void begin_entry(Index index, UnixMs time) override;
+  void expect(std::span<const Request> requests) override;
   void write(const Request& request, Stamp stamp, AnswerSink& sink) override;
   void read(const Request& request, Stamp stamp, AnswerSink& sink) override;
 

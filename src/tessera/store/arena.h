@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "tessera/base/bytes.h"
+#include "tessera/base/prefetch.h"
 
 namespace tessera::store {
 
@@ -39,12 +40,16 @@ class Arena {
     if (size > free_.size()) return allocate_elsewhere(size);
     uint8_t* const piece = free_.data();
     free_ = free_.subspan(size);
+    // A recycled chunk left the cache long ago.
+    if (free_.size() > kPrefetchBytes) prefetch(&free_[kPrefetchBytes]);
     return piece;
   }
 
   void clear();
 
  private:
+  static constexpr size_t kPrefetchBytes = 4 * kCacheLineBytes;
+
   uint8_t* allocate_elsewhere(size_t size);
 
   std::shared_ptr<ChunkPool> pool_;

@@ -2,7 +2,7 @@
 
 #include <cstddef>
 
-namespace tessera::inventory {
+namespace tessera {
 
 constexpr size_t kCacheLineBytes = 64;
 
@@ -26,4 +26,4 @@ inline void prefetch(const void* address, size_t bytes) {
   }
 }
 
-}  // namespace tessera::inventory
+}  // namespace tessera
