@@ -9,3 +9,8 @@ read's index. Any replica will then do, and it prefers a follower. The test cuts
 arithmetic, 60 KiB answers would stop at 25 MB/s and hold 250 MB on the replica. A TCP side channel
 would need its own port and keys, and was not built. Reads of a frozen file change nothing, so they
 skip that memory, as status calls do, and up to eight are in flight.
+
+**Measured**, once, on loopback, on a 32-core VM with a load average of 45 from other work. For one group
+with 118,161 orders (160 MB): `backup` took 2.2 s with its verification, `verify-backup` 1.0 s, and
+`restore` into five replicas 4.3 s. Across a real network the window should cap a backup at 480 KiB a
+round trip; that was not measured.
