@@ -27,15 +27,10 @@ api::SaleState EventState::sale_at(UnixMs time) const {
   return paused_ ? api::SaleState::kPaused : api::SaleState::kOpen;
 }
 
-Buyer EventState::buyer(api::BuyerId id) const {
-  const auto found = buyers_.find(id);
-  return found == buyers_.end() ? Buyer{} : found->second;
-}
-
 Slot EventState::add_hold(const record::Held& held, UnixMs deadline) {
   stock_.move(held.places, SeatState::kFree, SeatState::kHeld);
   const Slot slot = holds_.add(held.hold, deadline);
-  Buyer& buyer = buyers_[held.buyer];
+  Buyer& buyer = buyers_.enter(held.buyer);
   buyer.places += count_of(held.places);
   Hold& hold = holds_[slot];
   hold.buyer = held.buyer;
@@ -62,11 +57,10 @@ void EventState::end_hold(Slot slot, Fate fate, Buyer& buyer) {
 void EventState::free_hold(Slot slot, Fate fate) {
   const Hold& hold = holds_[slot];
   stock_.move(hold.places, SeatState::kHeld, SeatState::kFree);
-  const auto owner = buyers_.find(hold.buyer);
-  Buyer& buyer = owner->second;
+  Buyer& buyer = buyers_.at(hold.buyer);
   buyer.places -= count_of(hold.places);
   end_hold(slot, fate, buyer);
-  if (buyer.newest_hold == kNoSlot && buyer.newest_order == 0) buyers_.erase(owner);
+  if (buyer.has_nothing()) buyers_.remove(buyer);
 }
 
 void EventState::apply(UnixMs time, const record::Held& held) {
@@ -82,7 +76,7 @@ void EventState::apply(UnixMs /*time*/, const record::Released& released) {
   Hold& hold = holds_[slot];
   if (released.places == hold.places) return free_hold(slot, Fate::kReleased);
   stock_.move(released.places, SeatState::kHeld, SeatState::kFree);
-  buyers_[hold.buyer].places -= count_of(released.places);
+  buyers_.at(hold.buyer).places -= count_of(released.places);
   hold.places = without(hold.places, released.places);
 }
 
@@ -94,7 +88,7 @@ void EventState::apply(UnixMs time, const record::Sold& sold) {
   const Slot slot = live_slot(sold.hold);
   const api::BuyerId owner = holds_[slot].buyer;
   stock_.move(sold.places, SeatState::kHeld, SeatState::kSold);
-  Buyer& buyer = buyers_[owner];
+  Buyer& buyer = buyers_.at(owner);
   buyer.newest_order = orders_.add({.hold = sold.hold,
                                     .buyer = owner,
                                     .time = time,
@@ -110,7 +104,7 @@ void EventState::apply(UnixMs time, const record::Sold& sold) {
 void EventState::apply(UnixMs /*time*/, const record::Refunded& refunded) {
   Order& order = orders_[refunded.order];
   stock_.move(refunded.places, SeatState::kSold, SeatState::kFree);
-  buyers_[order.buyer].places -= count_of(refunded.places);
+  buyers_.at(order.buyer).places -= count_of(refunded.places);
   order.refunded = joined(std::move(order.refunded), refunded.places);
 }
 
@@ -165,7 +159,7 @@ void EventState::read_image(Reader& image) {
   for (Order& order : orders) {
     const api::Places kept = without(order.places, order.refunded);
     stock_.move(kept, SeatState::kFree, SeatState::kSold);
-    Buyer& buyer = buyers_[order.buyer];
+    Buyer& buyer = buyers_.enter(order.buyer);
     buyer.places += count_of(kept);
     buyer.newest_order = orders_.add(std::move(order));
   }

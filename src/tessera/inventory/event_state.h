@@ -3,18 +3,12 @@
 #include <absl/container/btree_map.h>
 
 #include "tessera/base/codec.h"
+#include "tessera/inventory/buyers.h"
 #include "tessera/inventory/orders.h"
 #include "tessera/inventory/record.h"
 #include "tessera/inventory/stock.h"
 
 namespace tessera::inventory {
-
-// Exists while it has a hold or an order.
-struct Buyer {
-  uint32_t places = 0;
-  Slot newest_hold = kNoSlot;
-  api::OrderId newest_order = 0;
-};
 
 // One event's state in memory. Only records change it, so a replay cannot differ from the sale.
 class EventState {
@@ -31,8 +25,7 @@ class EventState {
   [[nodiscard]] const Blocks& blocks() const { return blocks_; }
   [[nodiscard]] bool paused() const { return paused_; }
   [[nodiscard]] api::SaleState sale_at(UnixMs time) const;
-  [[nodiscard]] Buyer buyer(api::BuyerId id) const;
-  void prefetch_buyer(api::BuyerId id) const { prefetch_key(buyers_, id); }
+  [[nodiscard]] const Buyers& buyers() const { return buyers_; }
 
   void apply(UnixMs time, const record::Held& held);
   void apply(UnixMs time, const record::Extended& extended);
@@ -61,7 +54,7 @@ class EventState {
   bool paused_ = false;
   std::shared_ptr<const Layout> layout_;
   Stock stock_;
-  absl::flat_hash_map<api::BuyerId, Buyer> buyers_;
+  Buyers buyers_;
   Holds holds_;
   Orders orders_;
   Blocks blocks_;

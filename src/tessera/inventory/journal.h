@@ -45,7 +45,7 @@ class Journal {
     if (page_.size() >= kPageBytes) flush();
   }
   void flush();
-  void prefetch_append() const { prefetch(page_.data() + page_.size()); }
+  void prefetch_append() const { prefetch(page_.data() + page_.size(), 2 * kCacheLineBytes); }
 
   // Flushes, erases the pages that the feed no longer promises, and writes the list of the others.
   // The caller must store that with an image of the state at this cursor.

@@ -33,7 +33,7 @@ void Lookahead::start(Opening& opening) {
     state.stock().prefetch_seat(*opening.seat);
   }
   if (opening.party > 0) opening.search = state.stock().free_seats().start_search(opening.party);
-  state.prefetch_buyer(opening.buyer);
+  state.buyers().prefetch_place(opening.buyer);
   state.holds().prefetch_add();
   opening.event->journal().prefetch_append();
 }
@@ -56,7 +56,10 @@ void Lookahead::finish(const Closing& closing) {
   if (closing.slot == kNoSlot) return;
   const EventState& state = closing.event->state();
   const Hold& hold = state.holds()[closing.slot];
-  state.prefetch_buyer(hold.buyer);
+  state.buyers().prefetch_place(hold.buyer);
+  for (const Slot neighbour : {hold.older, hold.newer}) {
+    if (neighbour != kNoSlot) prefetch(&state.holds()[neighbour]);
+  }
   if (!hold.places.seats.empty()) state.stock().prefetch_seat(hold.places.seats[0].first);
 }
 

@@ -110,7 +110,7 @@ void Read::run(const api::FindOrder& command) const {
 }
 
 void Read::run(const api::ReadBuyer& command) const {
-  const Buyer buyer = state_.buyer(command.buyer);
+  const Buyer& buyer = state_.buyers().get(command.buyer);
   api::BuyerInfo info{buyer.places};
   for (Slot slot = buyer.newest_hold; slot != kNoSlot && info.holds.size() < api::kMaxItemsPerPage;
        slot = state_.holds()[slot].older) {

@@ -83,7 +83,7 @@ Result Write::grant(api::BuyerId buyer, api::Places& places) {
     return Status::kSoldOut;
   }
   const uint32_t limit = layout.terms.max_per_buyer;
-  if (limit != 0 && state_.buyer(buyer).places + count_of(places) > limit) {
+  if (limit != 0 && state_.buyers().get(buyer).places + count_of(places) > limit) {
     return Status::kOverLimit;
   }
   const HoldNumber number = state_.holds().issued() + 1;
