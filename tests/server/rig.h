@@ -144,10 +144,11 @@ class Sale : public testing::Test {
   }
 
   Scratch scratch_;
-  cluster::LocalCluster cluster_{{.folder = scratch_ / "cluster",
-                                  .program = TESSERA_PROGRAM,
-                                  .settings = {.retained_bytes = kMiB, .log_bytes = 16 * kMiB},
-                                  .power_cuts = true}};
+  cluster::LocalCluster cluster_{
+      {.folder = scratch_ / "cluster",
+       .program = TESSERA_PROGRAM,
+       .settings = {.retained_bytes = kMiB, .warm_bytes = 0, .log_bytes = 16 * kMiB},
+       .power_cuts = true}};
   client::Client web_{client::load_options(cluster_.config_file())};
   api::EventId event_ = 0;
   std::vector<Bought> bought_;

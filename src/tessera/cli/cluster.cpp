@@ -15,8 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Every replica lays out its whole log at start, and here they all share one disk.
-constexpr size_t kLocalLogBytes = 64 * kMiB;
+// A replica lays out its log and warms its memory at start, and here they all share one machine.
+constexpr Settings kLocalSettings{.warm_bytes = 0, .log_bytes = 64 * kMiB};
 
 struct UpFlags {
   std::string folder = kDefaultFolder;
@@ -30,7 +30,7 @@ void up(const UpFlags& flags, bool describes_cluster) {
   cluster::PortLeases ports;
   if (!fs::exists(file)) {
     cluster::found_cluster(file, ports.lease_groups(flags.founding.groups, flags.founding.replicas),
-                           flags.founding.applied_to({.log_bytes = kLocalLogBytes}));
+                           flags.founding.applied_to(kLocalSettings));
   } else if (describes_cluster) {
     throw std::runtime_error(fmt::format(
         "{} exists; --groups, --replicas and --set are for a new cluster only", file.string()));
