@@ -66,39 +66,8 @@ class Inventory::Impl {
     lookahead_.run();
   }
 
-  void write(const Request& request, UnixMs now, Bytes& result) {
-    api::Command command;
-    if (!parse(request, command)) return put_as<Result>(result, unreadable(request));
-    const auto run = [&]<class T>(T& parsed) -> Result {
-      if constexpr (api::ReadCommand<T>) {
-        return unreadable(request);
-      } else {
-        const Status status = admit<T>(request);
-        return status == Status::kOk ? apply(parsed, request, now) : status;
-      }
-    };
-    Writer(result).put(std::visit(run, command));
-  }
-
-  void read(const Request& request, Stamp stamp, AnswerSink& sink) {
-    const Reply reply{stamp, sink, read_buffer_};
-    api::Command command;
-    if (!parse(request, command)) return reply.now(unreadable(request));
-    const auto run = [&]<class T>(const T& parsed) {
-      if constexpr (!api::ReadCommand<T>) {
-        reply.now(unreadable(request));
-      } else if (const Status status = admit<T>(request); status != Status::kOk) {
-        reply.now(status);
-      } else if constexpr (api::CatalogueCommand<T>) {
-        reply.now(catalogue_.run(parsed));
-      } else if (const Tracked* tracked = find(request.scope)) {
-        Read(tracked->event, cipher_, reply).run(parsed);
-      } else {
-        reply.now(Status::kUnknownEvent);
-      }
-    };
-    std::visit(run, command);
-  }
+  void write(const Request& request, UnixMs now, Bytes& result);
+  void read(const Request& request, Stamp stamp, AnswerSink& sink);
 
   void save() {
     for (const EventId id : unsaved_) {
@@ -266,6 +235,40 @@ class Inventory::Impl {
   std::vector<Tracked*> due_;  // Only during advance.
   Bytes read_buffer_;
 };
+
+void Inventory::Impl::write(const Request& request, UnixMs now, Bytes& result) {
+  api::Command command;
+  if (!parse(request, command)) return Writer(result).put(Result{unreadable(request)});
+  const auto run = [&]<class T>(T& parsed) -> Result {
+    if constexpr (api::ReadCommand<T>) {
+      return unreadable(request);
+    } else {
+      const Status status = admit<T>(request);
+      return status == Status::kOk ? apply(parsed, request, now) : status;
+    }
+  };
+  Writer(result).put(std::visit(run, command));
+}
+
+void Inventory::Impl::read(const Request& request, Stamp stamp, AnswerSink& sink) {
+  const Reply reply{stamp, sink, read_buffer_};
+  api::Command command;
+  if (!parse(request, command)) return reply.now(unreadable(request));
+  const auto run = [&]<class T>(const T& parsed) {
+    if constexpr (!api::ReadCommand<T>) {
+      reply.now(unreadable(request));
+    } else if (const Status status = admit<T>(request); status != Status::kOk) {
+      reply.now(status);
+    } else if constexpr (api::CatalogueCommand<T>) {
+      reply.now(catalogue_.run(parsed));
+    } else if (const Tracked* tracked = find(request.scope)) {
+      Read(tracked->event, cipher_, reply).run(parsed);
+    } else {
+      reply.now(Status::kUnknownEvent);
+    }
+  };
+  std::visit(run, command);
+}
 
 Inventory::Inventory(store::Store& store, GroupId group, ByteView secret)
     : impl_(std::make_unique<Impl>(store, group, secret)) {}

@@ -20,7 +20,7 @@ struct Reply {
     if constexpr (std::same_as<T, api::Result>) {
       Writer(buffer).put(result);
     } else {
-      put_as<api::Result>(buffer, result);
+      Writer(buffer).put(kTagOf<api::Result, T>, result);
     }
     sink.answer(stamp, buffer);
   }

@@ -62,6 +62,7 @@ void Stock::prefetch_seat(api::SeatNumber seat) const {
   const uint32_t strip = layout_.strip_near[seat / kStripSeats];
   const Strip& shape = layout_.strips[strip];
   prefetch(&states_[seat / 4]);
+  prefetch(&shape + 1);  // Where the seat is, if not in this strip.
   prefetch(&totals_.sections[shape.section]);
   prefetch(&totals_.tiers[shape.tier]);
   free_.prefetch_flip(strip);

@@ -1,17 +1,13 @@
 #pragma once
 
 #include <boost/mp11/algorithm.hpp>
-
-#include "tessera/base/codec.h"
+#include <cstdint>
 
 namespace tessera::inventory {
 
-// Appends the encoding of Variant{value}, without the copy that building one would take.
+// This tag followed by a T encodes as Variant{T} does, without the copy that building one takes.
 template <class Variant, class T>
-void put_as(Bytes& out, const T& value) {
-  constexpr size_t kTag = boost::mp11::mp_find<Variant, T>::value;
-  static_assert(kTag < std::variant_size_v<Variant>);
-  Writer(out).put(static_cast<uint8_t>(kTag), value);
-}
+requires boost::mp11::mp_contains<Variant, T>::value constexpr uint8_t kTagOf =
+    boost::mp11::mp_find<Variant, T>::value;
 
 }  // namespace tessera::inventory

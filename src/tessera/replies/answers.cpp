@@ -46,6 +46,8 @@ class Batcher {
     service_.expect(std::span(requests_).first(count_));
     for (size_t i = 0; i < count_; ++i) {
       const auto [answers, number] = origins_[i];
+      const Bytes& parcel = answers->writes.parcel;
+      prefetch(parcel.data() + std::min(parcel.size() + 2 * kCacheLineBytes, parcel.capacity()));
       const Stamp stamp{position_of(entry_.index, applied_.requests++), entry_.time};
       if (requests_[i].kind == RequestKind::kRead) {
         answers->has_reads = true;

@@ -12,7 +12,16 @@ constexpr size_t kMaxSpareRecords = 256;
 constexpr size_t kMaxUnfiled = 128;
 
 auto first_at_least(const Journal::Series& series, uint64_t counter) {
-  return std::partition_point(series.records.begin(), series.records.end(),
+  const auto& records = series.records;
+  if (records.empty() || counter > records.back()->counter) return records.end();
+  if (counter <= records.front()->counter) return records.begin();
+  // Counters are distinct and nearly dense, so the two ends leave few records to visit, and each
+  // visit is a cache miss.
+  const size_t at_most_after =
+      std::min<uint64_t>(records.back()->counter - counter, records.size() - 1) + 1;
+  const size_t at_most_before =
+      std::min<uint64_t>(counter - records.front()->counter, records.size());
+  return std::partition_point(records.end() - at_most_after, records.begin() + at_most_before,
                               [&](const auto* record) { return record->counter < counter; });
 }
 
