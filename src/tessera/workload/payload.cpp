@@ -66,12 +66,20 @@ class Piece {
 
   template <size_t N>
   Piece& one_of(const std::array<std::string_view, N>& choices) {
-    for (const char letter : choices[random_.below(N)]) buffer_[size_++] = letter;
-    return *this;
+    return text(choices[random_.below(N)]);
   }
 
   Piece& word() {
-    for (uint64_t count = 2 + random_.below(2); count > 0; --count) one_of(kSyllables);
+    // Two or three syllables, with no branch to mispredict. Each has two letters and a terminator,
+    // or three letters.
+    uint64_t bits = random_.next();
+    const std::array<uint64_t, 3> used = {1, 1, bits >> 63};
+    for (const uint64_t use : used) {
+      const std::string_view syllable = kSyllables[(bits & 0xffff) * kSyllables.size() >> 16];
+      std::memcpy(&buffer_[size_], syllable.data(), 3);
+      size_ += use * syllable.size();
+      bits >>= 16;
+    }
     return *this;
   }
 
