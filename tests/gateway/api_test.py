@@ -8,7 +8,7 @@ from itertools import islice
 from urllib.parse import quote
 
 import contract
-from harness import ClusterTest, eventually, seats, small_manifest
+from harness import ClusterTest, eventually, seats, small_manifest, tessera
 
 
 class Operations(ClusterTest):
@@ -207,6 +207,17 @@ class Operations(ClusterTest):
         last = seats(49, row="49", section="S99")
         self.sale.post("/v1/events/big/holds", {"buyer": "1", "seats": last})
         self.assertEqual(self.sale.get("/v1/events/big/seat-map")["states"], "f" * 249_999 + "h")
+
+
+class Growth(ClusterTest):
+    def test_a_group_is_added_under_a_running_gateway(self) -> None:
+        body = {"name": "before", "manifest": small_manifest()}
+        first = self.operator.post("/v1/events", body, "k")
+        tessera("add-group", "-c", self.folder / "cluster.toml")
+        tessera("cluster", "up", self.folder)
+        self.assertEqual(self.operator.post("/v1/events", body, "k").text, first.text)
+        self.assertEqual(self.sale.get(self.create(group=1)).status, 200)
+        self.assertEqual(len(self.operator.get("/v1/cluster")["groups"]), 2)
 
 
 if __name__ == "__main__":

@@ -124,28 +124,38 @@ void EmbeddedClient::create_event(NewEvent event, Callback done) {
         rejection(api::Status::kInvalid, fmt::format("{}", fmt::join(problems, "\n"))));
     return;
   }
-  Request reserve{.command = api::ReserveEvent{.name = std::move(event.name),
-                                               .manifest = api::manifest_digest(event.manifest),
-                                               .expected_demand = event.expected_demand,
-                                               .group = event.group,
-                                               .group_count = parts_->routes.group_count()},
-                  .id = event.id,
-                  .timeout = event.timeout};
-  Request create{.command = api::CreateEvent{api::pack(event.manifest)}, .timeout = event.timeout};
-  submit(std::move(reserve),
-         [this, create = std::move(create), done = std::move(done)](Reply&& reserved) mutable {
-           reserved.encoded = {};
-           const auto* entry = reserved.get<api::EventEntry>();
-           if (entry == nullptr) return done(std::move(reserved));
-           create.event = entry->event;
-           submit(std::move(create), [reserved = std::move(reserved),
-                                      done = std::move(done)](Reply&& created) mutable {
-             // The name is reserved by now, so only a refusal is "not done".
-             if (created.cause != Cause::kAnswered) created.outcome = Outcome::kUnknown;
-             created.id = reserved.id;
-             done(std::move(created.outcome == Outcome::kDone ? reserved : created));
-           });
-         });
+  create_event(pack_event(std::move(event)), std::move(done));
+}
+
+// The number of groups is part of a reservation's content, and may have grown since the first try.
+void EmbeddedClient::reserve_event(Request reserve, Callback done) {
+  submit(reserve, [this, reserve, done = std::move(done)](Reply&& reply) mutable {
+    const auto* status = reply.get<api::Status>();
+    auto& command = std::get<api::ReserveEvent>(reserve.command);
+    const bool reused = status != nullptr && *status == api::Status::kIdReused;
+    if (!reused || --command.group_count == 0) return done(std::move(reply));
+    reserve_event(std::move(reserve), std::move(done));
+  });
+}
+
+void EmbeddedClient::create_event(PackedEvent event, Callback done) {
+  event.reserve.group_count = parts_->routes.group_count();
+  Request create{.command = std::move(event.create), .timeout = event.timeout};
+  reserve_event(
+      {.command = std::move(event.reserve), .id = event.id, .timeout = event.timeout},
+      [this, create = std::move(create), done = std::move(done)](Reply&& reserved) mutable {
+        reserved.encoded = {};
+        const auto* entry = reserved.get<api::EventEntry>();
+        if (entry == nullptr) return done(std::move(reserved));
+        create.event = entry->event;
+        submit(std::move(create),
+               [reserved = std::move(reserved), done = std::move(done)](Reply&& created) mutable {
+                 // The name is reserved by now, so only a refusal is "not done".
+                 if (created.cause != Cause::kAnswered) created.outcome = Outcome::kUnknown;
+                 created.id = reserved.id;
+                 done(std::move(created.outcome == Outcome::kDone ? reserved : created));
+               });
+      });
 }
 
 void EmbeddedClient::archive_event(api::EventId event, Callback done, Duration timeout) {

@@ -28,6 +28,7 @@ class EmbeddedClient {
   RequestId submit(Request request, Callback done);
   // Reserves the name and a group, then creates the event there. Gives EventEntry.
   void create_event(NewEvent event, Callback done);
+  void create_event(PackedEvent event, Callback done);
   // Archives the event, then retires it from the catalogue. Safe to repeat. Gives Status::kOk.
   void archive_event(api::EventId event, Callback done, Duration timeout = kDefaultTimeout);
 
@@ -47,6 +48,8 @@ class EmbeddedClient {
   [[nodiscard]] size_t datagram_bytes(GroupId group) const;
 
  private:
+  void reserve_event(Request reserve, Callback done);
+
   struct Parts;
   std::unique_ptr<Parts> parts_;
 };

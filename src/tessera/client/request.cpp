@@ -16,6 +16,16 @@ RequestId id_from_key(std::string_view key) {
   return {.client = hash[0], .counter = 0};
 }
 
+PackedEvent pack_event(NewEvent event) {
+  return {.reserve = {.name = std::move(event.name),
+                      .manifest = api::manifest_digest(event.manifest),
+                      .expected_demand = event.expected_demand,
+                      .group = event.group},
+          .create = {api::pack(event.manifest)},
+          .timeout = event.timeout,
+          .id = event.id};
+}
+
 std::string_view name_of(Outcome outcome) {
   constexpr std::array kNames{"done", "not_done", "unknown"};
   return kNames.at(static_cast<size_t>(outcome));

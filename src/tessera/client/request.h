@@ -33,6 +33,16 @@ struct NewEvent {
   std::optional<RequestId> id;
 };
 
+// Packing a large manifest takes tens of milliseconds, which a busy loop can spend elsewhere.
+struct PackedEvent {
+  api::ReserveEvent reserve;
+  api::CreateEvent create;
+  Duration timeout = kDefaultTimeout;
+  std::optional<RequestId> id;
+};
+// The manifest must have passed api::validate.
+PackedEvent pack_event(NewEvent event);
+
 enum class Outcome : uint8_t {
   kDone,
   kNotDone,  // Certainly not: it was refused, or its ID never left this process.

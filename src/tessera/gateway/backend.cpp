@@ -16,7 +16,7 @@ void Backend::submit(client::Request request, client::Callback done) {
   poll_soon();
 }
 
-void Backend::create_event(client::NewEvent event, client::Callback done) {
+void Backend::create_event(client::PackedEvent event, client::Callback done) {
   event.timeout = timeout_;
   client_.create_event(std::move(event), std::move(done));
   poll_soon();

@@ -11,7 +11,7 @@ class Backend {
   Backend(http::Loop& loop, client::Options options, Duration timeout);
 
   void submit(client::Request request, client::Callback done);
-  void create_event(client::NewEvent event, client::Callback done);
+  void create_event(client::PackedEvent event, client::Callback done);
   void archive_event(api::EventId event, client::Callback done);
 
  private:

@@ -95,15 +95,25 @@ http::Response summarize(const Draft& draft) {
   return json_response(200, body);
 }
 
+// An event to create, or the final answer.
+using Prepared = std::variant<client::PackedEvent, http::Response>;
+
+Prepared prepare(Draft draft, std::optional<RequestId> key) {
+  if (!draft.problems.empty()) return refuse(draft);
+  if (draft.dry_run) return summarize(draft);
+  draft.event.id = key;
+  return client::pack_event(std::move(draft.event));
+}
+
 void serve_draft(const SharedCall& call, Draft (*read)(const Call&)) {
-  auto draft = std::make_shared<Draft>();
+  auto prepared = std::make_shared<Prepared>();
   attempt(
-      call, true, [call, draft, read] { *draft = read(*call); },
-      [call, draft] {
-        if (!draft->problems.empty()) return call->exchange->respond(refuse(*draft));
-        if (draft->dry_run) return call->exchange->respond(summarize(*draft));
-        draft->event.id = call->key;
-        call->services.operators->create_event(std::move(draft->event), answering(call));
+      call, true, [call, prepared, read] { *prepared = prepare(read(*call), call->key); },
+      [call, prepared] {
+        if (auto* event = std::get_if<client::PackedEvent>(prepared.get())) {
+          return call->services.operators->create_event(std::move(*event), answering(call));
+        }
+        call->exchange->respond(std::get<http::Response>(std::move(*prepared)));
       });
 }
 

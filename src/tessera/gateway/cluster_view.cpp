@@ -44,16 +44,30 @@ void write_group(json::Object& out, const config::Group& group,
 
 }  // namespace
 
+ClusterView::ClusterView(const client::Options& options)
+    : options_(options), admin_(std::make_unique<admin::Client>(options.cluster, options.keys)) {}
+
+// Groups are added, and machines replaced, while the gateway runs.
+void ClusterView::reread_cluster_file() {
+  std::error_code missing;
+  const auto written_at = std::filesystem::last_write_time(options_.cluster_file, missing);
+  if (missing || written_at == file_written_at_) return;
+  admin_ =
+      std::make_unique<admin::Client>(config::load_cluster(options_.cluster_file), options_.keys);
+  file_written_at_ = written_at;
+}
+
 http::Response ClusterView::describe() {
   const std::lock_guard lock(mutex_);
   if (http::now() < good_until_) return latest_;
+  reread_cluster_file();
   json::Object body = json::make_object();
   const auto wall_clock = std::chrono::system_clock::now().time_since_epoch();
   body["time"] = json::time_text(wall_clock / 1ms);
-  const auto answers = admin_.call_all(admin_.all_targets(), admin::GetStatus{}, kTimeout);
+  const auto answers = admin_->call_all(admin_->all_targets(), admin::GetStatus{}, kTimeout);
   std::span statuses(answers);
   size_t id = 0;
-  json::put_objects(body, "groups", admin_.cluster().groups,
+  json::put_objects(body, "groups", admin_->cluster().groups,
                     [&](json::Object& item, const config::Group& group) {
                       item["group"] = id++;
                       write_group(item, group, statuses);

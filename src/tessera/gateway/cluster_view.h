@@ -15,14 +15,18 @@ class ClusterView {
   // A replica that takes longer is shown as down.
   static constexpr Duration kTimeout = 250ms;
 
-  explicit ClusterView(const client::Options& options) : admin_(options.cluster, options.keys) {}
+  explicit ClusterView(const client::Options& options);
 
   // Blocks for up to kTimeout.
   http::Response describe();
 
  private:
+  void reread_cluster_file();
+
+  const client::Options& options_;
   std::mutex mutex_;
-  admin::Client admin_;
+  std::unique_ptr<admin::Client> admin_;
+  std::filesystem::file_time_type file_written_at_;
   http::Response latest_;
   Instant good_until_{};
 };

@@ -21,7 +21,7 @@ using boost::system::error_code;
 // Past the limit, this many more peers at a time are told so. The rest wait in the kernel.
 constexpr size_t kSurplusConnections = 64;
 constexpr Duration kAcceptPause = 20ms;
-constexpr size_t kBackgroundThreads = 2;
+constexpr size_t kBackgroundThreads = 4;
 
 // Most systems start a process with room for only 1,024 descriptors.
 void raise_descriptor_limit() {

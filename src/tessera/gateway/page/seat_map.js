@@ -79,7 +79,7 @@ export class SeatMap {
     this.canvas.height = clientHeight * devicePixelRatio;
     const scaleAt = (limit) => {
       const {width, height} = shelve(this.#sections, limit);
-      return Math.min(clientWidth / (width + 4), clientHeight / (height + 2), kMaxScale * 0.7);
+      return Math.min(0.97 * clientWidth / (width + 3), 0.95 * clientHeight / (height + 1), kMaxScale * 0.7);
     };
     const limits = Array.from({length: 70}, (_, step) => 8 * 1.1 ** step);
     const best = limits.reduce((one, other) => scaleAt(other) > scaleAt(one) ? other : one);
@@ -206,7 +206,7 @@ export class SeatMap {
         // Too small to tell apart, so equal neighbours are one stroke.
         const start = place;
         while (place + 1 < run.seats.length && this.#colourOf(run.first + place + 1) === colour) place++;
-        context.fillRect(x, top, (place - start + 1) * scale, scale < 2.5 ? scale : scale * 0.8);
+        context.fillRect(x, Math.floor(top), (place - start + 1) * scale, Math.ceil(scale));
       }
     }
   }

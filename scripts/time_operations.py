@@ -1,0 +1,128 @@
+#!/usr/bin/env python3
+"""Times every operation, small and large, through a gateway and through the command line.
+
+Usage: time_operations.py TESSERA_PROGRAM FOLDER_OF_A_RUNNING_LOCAL_CLUSTER
+Prints a Markdown table of medians, in milliseconds. The command line's include starting it.
+"""
+
+import http.client
+import json
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+import uuid
+from collections import defaultdict
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+ROUNDS = 7
+# Sections, rows, seats in a row; then the seats of a hold, and its payload's bytes.
+SIZES = {"small": (2, 10, 10, 2, 100), "large": (20, 48, 260, 256, 16384)}
+
+
+class Timer:
+    def __init__(self, program: str, folder: Path) -> None:
+        self.program = program
+        self.config = str(folder / "cluster.toml")
+        self.gateway = http.client.HTTPConnection(
+            urlsplit((folder / "gateway.url").read_text().strip()).netloc)
+        self.token = (folder / "keys/operator.token").read_text().split()[0]
+        self.samples: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
+        self.column = ""
+
+    def run(self, name: str, path: str, body: Any, *arguments: str) -> Any:
+        """Does one operation in the way that `column` names. A body of None makes it a read."""
+        sent = json.dumps(body) if isinstance(body, dict) else body
+        started = time.perf_counter()
+        if self.column.startswith("gateway"):
+            self.gateway.request("GET" if body is None else "POST", f"/v1/{path}", sent,
+                                 {"Authorization": f"Bearer {self.token}"})
+            response = self.gateway.getresponse()
+            text = response.read()
+            assert response.status < 300, text
+        else:
+            text = subprocess.check_output([self.program, *arguments, "--json", "-c", self.config])
+        self.samples[name][self.column].append(1000 * (time.perf_counter() - started))
+        return json.loads(text.splitlines()[0]) if name in ("hold", "purchase") else None
+
+
+def labels(section: int, rows: range, seats: range) -> list[dict[str, str]]:
+    return [{"section": f"S{section}", "row": str(row), "seat": str(seat)}
+            for row in rows for seat in seats]
+
+
+def sell(timer: Timer, name: str, party: int, payload: str) -> None:
+    event, run = f"events/{name}", timer.run
+    seats = ["--seats", "S0", "0", *map(str, range(party))]
+    wanted = {"buyer": "1", "seats": labels(0, range(1), range(party))}
+    for last in (False, True):
+        hold = run("hold", f"{event}/holds", wanted, "hold", name, "--buyer", "1", *seats)["hold"]
+        if not last:
+            run("release", f"{event}/holds/{hold}/release", {}, "release", name, hold)
+    count = min(party, 62)
+    run("hold best", f"{event}/holds", {"buyer": "1", "best": {"count": count}},
+        "hold", name, "--buyer", "1", "--best", str(count))
+    run("hold standing", f"{event}/holds",
+        {"buyer": "1", "standing": {"pool": "Floor", "count": party}},
+        "hold", name, "--buyer", "1", "--standing", "Floor", str(party))
+    run("extend", f"{event}/holds/{hold}/extend", {"for_ms": 1200000},
+        "extend", name, hold, "--for", "20m")
+    run("read hold", f"{event}/holds/{hold}", None, "show-hold", name, hold)
+    order = run("purchase", f"{event}/holds/{hold}/purchase",
+                {"reference": "r", "payload": payload},
+                "buy", name, hold, "--reference", "r", "--payload", payload)["order"]
+    run("read order", f"{event}/orders/{order}", None, "order", name, order)
+    run("find order", f"{event}/references/r", None, "order", name, "--reference", "r")
+    run("read buyer", f"{event}/buyers/1", None, "buyer", name, "1")
+    run("export", f"{event}/orders?payloads=true", None, "event", "export", name)
+    run("refund", f"{event}/orders/{order}/refund", {}, "refund", name, order)
+
+
+def life_of_an_event(timer: Timer, size: str, sheet: Path) -> None:
+    sections, rows, seats, party, payload_bytes = SIZES[size]
+    name, run = str(uuid.uuid4()), timer.run
+    event = f"events/{name}"
+    run("import", f"imports?name={name}", sheet.read_bytes(),
+        "event", "create", name, "--csv", str(sheet))
+    run("first use", event, None, "availability", name)
+    sell(timer, name, party, "x" * payload_bytes)
+    run("availability", event, None, "availability", name)
+    run("seat map", f"{event}/seat-map", None, "map", name)
+    run("manifest", f"{event}/manifest", None, "event", "show", name)
+    run("changes", f"{event}/changes", None, "changes", name)
+    section = {"seats": labels(sections - 1, range(rows), range(seats))}
+    chosen = (name, "--seats", f"S{sections - 1}")
+    run("block", f"{event}/block", section, "event", "block", *chosen, "--reason", "r")
+    run("list blocks", f"{event}/blocks", None, "event", "blocks", name)
+    run("unblock", f"{event}/unblock", section, "event", "unblock", *chosen)
+    for verb in ("pause", "resume"):
+        run(verb, f"{event}/{verb}", {}, "event", verb, name)
+    run("list events", "events", None, "event", "list")
+    run("archive", f"{event}/archive", {}, "event", "archive", name, "--yes")
+
+
+def main() -> None:
+    timer = Timer(sys.argv[1], Path(sys.argv[2]))
+    columns = []
+    for size, (sections, rows, seats, _, _) in SIZES.items():
+        with tempfile.NamedTemporaryFile("w", suffix=".csv") as sheet:
+            sheet.write("section,row,seat,standing,price\nFloor,,,1000,20\n")
+            sheet.writelines(f"S{section},{row},{seat},,50\n" for section in range(sections)
+                             for row in range(rows) for seat in range(seats))
+            sheet.flush()
+            for way in ("gateway", "command line"):
+                timer.column = f"{way}, {size}"
+                columns.append(timer.column)
+                for _ in range(ROUNDS):
+                    life_of_an_event(timer, size, Path(sheet.name))
+    print("| Operation |", " | ".join(columns), "|\n|---|" + "---|" * len(columns))
+    for name, samples in timer.samples.items():
+        medians = (f"{statistics.median(samples[column]):.1f}" for column in columns)
+        print(f"| {name} |", " | ".join(medians), "|")
+
+
+if __name__ == "__main__":
+    main()
