@@ -1,7 +1,6 @@
 #include "tessera/api/seat_index.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "tessera/base/check.h"
 
@@ -18,18 +17,34 @@ std::optional<uint16_t> find_name(const std::vector<Item>& items, std::string_vi
 
 }  // namespace
 
+// Sorts the rows, then the seats within each row label: far fewer comparisons than one sort of all
+// the seats, which every command line would wait for.
 SeatIndex::SeatIndex(Manifest manifest) : manifest_(std::move(manifest)) {
-  std::vector<SeatLabel> labels;
+  SeatNumber count = 0;
   for (const Section& section : manifest_.sections) {
     for (const Row& row : section.rows) {
-      rows_.push_back({static_cast<SeatNumber>(labels.size()), &section, &row});
-      for (const std::string& seat : row.seats) labels.push_back({section.name, row.label, seat});
+      rows_.push_back({count, &section, &row});
+      count += row.seats.size();
     }
   }
-  by_label_.resize(labels.size());
-  std::iota(by_label_.begin(), by_label_.end(), 0);
-  std::sort(by_label_.begin(), by_label_.end(),
-            [&](SeatNumber a, SeatNumber b) { return labels[a] < labels[b]; });
+  const auto name_of = [](const RowStart& start) {
+    return SeatLabel{start.section->name, start.row->label, {}};
+  };
+  std::vector<RowStart> sorted = rows_;
+  std::ranges::sort(sorted, {}, name_of);
+
+  by_label_.reserve(count);
+  std::vector<std::pair<std::string_view, SeatNumber>> seats;
+  for (size_t i = 0; i < sorted.size(); ++i) {
+    SeatNumber number = sorted[i].first;
+    for (const std::string& seat : sorted[i].row->seats) seats.emplace_back(seat, number++);
+    if (i + 1 < sorted.size() && name_of(sorted[i + 1]) == name_of(sorted[i])) continue;
+    // Labels mostly ascend already, in a few stretches, which suits a merge sort.
+    std::stable_sort(seats.begin(), seats.end(),
+                     [](const auto& one, const auto& other) { return one.first < other.first; });
+    for (const auto& seat : seats) by_label_.push_back(seat.second);
+    seats.clear();
+  }
 }
 
 std::optional<SeatNumber> SeatIndex::find(const SeatLabel& label) const {
