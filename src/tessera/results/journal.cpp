@@ -13,16 +13,15 @@ constexpr size_t kMaxUnfiled = 128;
 
 auto first_at_least(const Journal::Series& series, uint64_t counter) {
   const auto& records = series.records;
-  if (records.empty() || counter > records.back()->counter) return records.end();
-  if (counter <= records.front()->counter) return records.begin();
-  // Counters are distinct and nearly dense, so the two ends leave few records to visit, and each
-  // visit is a cache miss.
+  if (records.empty() || counter > records.back().counter) return records.end();
+  if (counter <= records.front().counter) return records.begin();
+  // Counters are distinct and nearly dense, so the two ends leave little to search.
   const size_t at_most_after =
-      std::min<uint64_t>(records.back()->counter - counter, records.size() - 1) + 1;
+      std::min<uint64_t>(records.back().counter - counter, records.size() - 1) + 1;
   const size_t at_most_before =
-      std::min<uint64_t>(counter - records.front()->counter, records.size());
+      std::min<uint64_t>(counter - records.front().counter, records.size());
   return std::partition_point(records.end() - at_most_after, records.begin() + at_most_before,
-                              [&](const auto* record) { return record->counter < counter; });
+                              [&](const auto& filed) { return filed.counter < counter; });
 }
 
 }  // namespace
@@ -57,9 +56,9 @@ void Journal::settle() {
   for (const auto& [record, number, is_highest] : unfiled_) {
     Series& series = series_[number];
     if (is_highest) {
-      series.records.push_back(record);
+      series.records.push_back({record->counter, record});
     } else {
-      series.records.insert(first_at_least(series, record->counter), record);
+      series.records.insert(first_at_least(series, record->counter), {record->counter, record});
     }
   }
   unfiled_.clear();
@@ -81,7 +80,7 @@ const Journal::Record* Journal::find(Hint hint, uint64_t counter) {
   settle();
   const Series& series = series_[hint.series];
   const auto* const found = first_at_least(series, counter);
-  return found != series.records.end() && (*found)->counter == counter ? *found : nullptr;
+  return found != series.records.end() && found->counter == counter ? found->record : nullptr;
 }
 
 const Journal::Record* Journal::find_key(const Caller& key) const {

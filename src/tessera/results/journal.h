@@ -37,11 +37,17 @@ class Journal {
     }
   };
 
+  // The counter is repeated here, since a search that visited records would miss the cache at each.
+  struct Filed {
+    uint64_t counter;
+    const Record* record;
+  };
+
   // One caller's records.
   struct Series {
     Caller caller;
-    uint64_t highest_before = 0;                    // Its highest counter in earlier journals.
-    absl::InlinedVector<const Record*, 3> records;  // By counter.
+    uint64_t highest_before = 0;            // Its highest counter in earlier journals.
+    absl::InlinedVector<Filed, 2> records;  // By counter.
   };
 
   // Where a caller's series is. It lapses at a clear, so clear need not tell anyone.

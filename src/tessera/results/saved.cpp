@@ -65,12 +65,12 @@ SavedOutcome own(const Outcome& outcome) {
 void save_gaps(const Journal::Series& series, const store::View& before, store::Batch& batch) {
   const bool known = series.highest_before != 0;
   const bool in_turn =
-      series.records.front()->counter > series.highest_before &&
-      series.records.back()->counter - series.highest_before == series.records.size();
+      series.records.front().counter > series.highest_before &&
+      series.records.back().counter - series.highest_before == series.records.size();
   if (known && in_turn) return;
   const Key key = key_of(kClients, series.caller);
   Seen seen(series.highest_before, known ? load<Gaps>(before, key).value_or(Gaps()) : Gaps());
-  for (const Journal::Record* record : series.records) seen.add(record->counter);
+  for (const Journal::Filed& filed : series.records) seen.add(filed.counter);
   batch.put(key, encode(seen.gaps()));
 }
 
@@ -80,15 +80,15 @@ void save_pages(const Journal::Series& series, PageWriter& page, store::Batch& b
   const auto& records = series.records;
   size_t prefetched = 0;
   for (size_t i = 0; i < records.size();) {
-    const uint64_t first = records[i]->counter;
+    const uint64_t first = records[i].counter;
     page.clear();
     do {
       for (; prefetched < std::min(i + kPrefetchRecords, records.size()); ++prefetched) {
-        __builtin_prefetch(records[prefetched]);
-        __builtin_prefetch(records[prefetched] + 1);  // Its result.
+        __builtin_prefetch(records[prefetched].record);
+        __builtin_prefetch(records[prefetched].record + 1);  // Its result.
       }
-      page.add(records[i++]->outcome());
-    } while (i < records.size() && records[i]->counter == records[i - 1]->counter + 1 &&
+      page.add(records[i++].record->outcome());
+    } while (i < records.size() && records[i].counter == records[i - 1].counter + 1 &&
              page.bytes().size() < kPageBytes);
     batch.put(key_of(kPages, series.caller).add(~first), page.bytes());
   }
@@ -132,7 +132,7 @@ void save_series(const Journal& journal, const store::View& before, store::Batch
   std::sort(sorted.begin(), sorted.end());
   Newcomers newcomers(batch);
   for (const auto& [caller, series] : sorted) {
-    if (series->highest_before == 0) newcomers.add(caller, *series->records.front());
+    if (series->highest_before == 0) newcomers.add(caller, *series->records.front().record);
     save_gaps(*series, before, batch);
   }
   newcomers.flush();

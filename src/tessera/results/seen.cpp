@@ -9,7 +9,9 @@ namespace {
 
 // The range that holds `counter`, or the end.
 auto find_gap(std::vector<Gaps::Range>& ranges, uint64_t counter) {
-  const auto gap = std::partition_point(ranges.begin(), ranges.end(),
+  // Most late requests are only just late, and old gaps are out of the cache.
+  const bool newest = !ranges.empty() && ranges.back().first <= counter;
+  const auto gap = std::partition_point(newest ? ranges.end() - 1 : ranges.begin(), ranges.end(),
                                         [&](const auto& range) { return range.last < counter; });
   return gap != ranges.end() && gap->first <= counter ? gap : ranges.end();
 }
