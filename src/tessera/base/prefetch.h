@@ -21,6 +21,7 @@ template <class Table, class Key>
 }
 
 inline void prefetch(const void* address, size_t bytes) {
+  if (address == nullptr) return;
   for (size_t at = 0; at < bytes; at += kCacheLineBytes) {
     prefetch(static_cast<const char*>(address) + at);
   }
