@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kStandbyDelay = 20ms;
 // How long a healthy keeper gets before a spare fetches the payload too. It covers one repair.
 constexpr Duration kKeeperPatience = 15ms;
+// After this, a reply that still waits for copies no longer holds up this replier's queue. A few
+// bodies that their clients have given up on would otherwise stop all ordering until they expire.
+constexpr Duration kCreditPatience = 50ms;
 // Extras stay for repair at least this long after apply, and until they have a majority.
 constexpr Duration kExtraLife = 100ms;
 // Answers stay for probes. After that the client sends the requests again.
@@ -156,7 +159,9 @@ void Duty::poll() {
 }
 
 Index Duty::replied(Index applied) const {
-  const auto first = std::ranges::find(debts_, Cause::kAssigned, &Debt::cause);
+  const auto first = std::ranges::find_if(debts_, [&](const Debt& debt) {
+    return debt.cause == Cause::kAssigned && context_.now < debt.since + kCreditPatience;
+  });
   return first == debts_.end() ? applied : first->recent->entry->index - 1;
 }
 

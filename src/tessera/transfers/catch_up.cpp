@@ -12,6 +12,12 @@ constexpr uint32_t kMaxEntriesPerChunk = 4096;
 }  // namespace
 
 Index CatchUp::best_commit() const {
+  // Chasing a peer that is further on, but out of reach, would keep a new leader from its quorum.
+  const ReplicaId leader = context_.leader;
+  if (leader < context_.size() && roster_.alive(leader) &&
+      roster_[leader].status.leader == leader) {
+    return roster_[leader].status.commit;
+  }
   Index best{};
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     if (id != context_.id && roster_.heard_within(id, context_.settings.election_timeout * 2)) {

@@ -28,7 +28,7 @@ struct Weather {
   Duration delay = 500us;   // One way.
   Duration jitter = 100us;  // Keeps each link in order.
   double loss = 0;
-  size_t burst = 1;  // A loss takes this many datagrams in a row; `loss` stays the total share.
+  size_t burst = 1;  // A loss takes up to this many datagrams in a row, within 50 ms.
   bool only_multicast_is_lost = false;
   double duplicate = 0;
   double reorder = 0;  // Held back by up to ten delays.
@@ -64,6 +64,7 @@ class Fabric {
   struct Link {
     Instant last_arrival;
     size_t burst_left = 0;
+    Instant burst_ends;
   };
 
   bool loses(Link& link, const Packet& packet);
