@@ -7,6 +7,11 @@
 namespace tessera::bench {
 namespace {
 
+// A burst of retries must not make the arrivals late.
+constexpr size_t kMaxRetriesPerTurn = 1024;
+// By the time that its timer is due, a flight has left the cache.
+constexpr size_t kPrefetchAhead = 8;
+
 client::Options options_with_loss(const Plan& plan) {
   const workload::Network& network = plan.workload.network;
   client::Options options = plan.client_options(KeyKind::kSale);
@@ -118,7 +123,11 @@ void Flights::plan_retry(FlightId id, Instant now) {
 }
 
 void Flights::send_retries(Instant now) {
-  while (!retry_timers_.empty() && retry_timers_.front().time <= now) {
+  for (size_t i = 0; i < kMaxRetriesPerTurn; ++i) {
+    if (retry_timers_.empty() || retry_timers_.front().time > now) return;
+    if (retry_timers_.size() > kPrefetchAhead) {
+      __builtin_prefetch(&flights_[retry_timers_[kPrefetchAhead].flight].holders);
+    }
     const FlightId id = retry_timers_.front().flight;
     retry_timers_.pop_front();
     if (Flight& flight = flights_[id]; !flight.answered) {
