@@ -34,3 +34,6 @@ average 10 to 90), so read them as upper bounds on cost.
 At 800,000 requests/s with two impatient retries each, half of them shed, eight threads used 6.35
 cores and ran 391 ms behind at the p99. The profile is cache misses in the allocator and on the
 flights, since a retry comes 100 ms after its request. It has not been repeated on a quiet machine.
+
+The demo still filled two contended cores at 1,200 requests/s (1.73 for the replicas), because
+nothing is batched at that rate. It now offers 400 a core, which has not been timed.

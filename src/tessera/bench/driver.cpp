@@ -30,7 +30,7 @@ double sum_of(const std::vector<double>& shares) {
 }
 
 // The first touch of a page can take a virtual machine longer than a whole request. The program
-// keeps freed memory with the thread's allocator, so touching it now spares the load that.
+// keeps freed memory, so touching it now spares the load that.
 void warm_heap(size_t bytes) {
   constexpr size_t kBlockBytes = 64 * kKiB;
   std::vector<Bytes> blocks(bytes / kBlockBytes);

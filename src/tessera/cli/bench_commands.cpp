@@ -2,11 +2,12 @@
 #include <fmt/format.h>
 
 #include <fstream>
-#include <thread>
 
+#include "tessera/base/cores.h"
 #include "tessera/bench/report.h"
 #include "tessera/bench/run.h"
 #include "tessera/cli/commands.h"
+#include "tessera/cli/heap.h"
 #include "tessera/client/embedded_client.h"
 #include "tessera/config/settings.h"
 #include "tessera/workload/built_in.h"
@@ -21,7 +22,7 @@ constexpr size_t kMaxLocalGroups = 200;
 // The demo stays within a small laptop's means, whatever it runs on.
 constexpr uint64_t kDemoDiskBytes = 1024 * kMiB;
 constexpr uint64_t kDemoMemoryBytes = 2048 * kMiB;
-constexpr double kDemoRatePerCore = 600;
+constexpr double kDemoRatePerCore = 400;
 
 struct Flags {
   std::string file;
@@ -162,6 +163,7 @@ void write_report(const std::string& file, std::string_view text, std::ios::open
 }
 
 void run_and_report(const Flags& flags, bench::Plan plan, bool show_reply_shares = false) {
+  warm_heap(kMiB);  // So that what each thread of the load then touches stays in the process.
   const bool first = plan.share.rank == 0;
   if (first) write_report(flags.report, "", std::ios::app);  // Fail before the run, not after.
   const bench::Results results =
@@ -217,7 +219,7 @@ void add_demo(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("demo", "Run a flash sale on 25 local replicas, and kill a leader");
   const auto flags = std::make_shared<Flags>(Flags{.progress = true, .groups = 5});
-  flags->rate = kDemoRatePerCore * std::clamp(std::thread::hardware_concurrency(), 1U, 20U);
+  flags->rate = kDemoRatePerCore * std::min(usable_cores(), 20U);
   flags->disk_bytes = kDemoDiskBytes;
   flags->memory_bytes = std::min(flags->memory_bytes, kDemoMemoryBytes);
   add_common_flags(command, *flags);
