@@ -39,7 +39,9 @@ void fit_settings(Settings& settings, size_t replicas, uint64_t free_disk_bytes,
                   uint64_t memory_bytes) {
   lower(settings.log_bytes, std::min(free_disk_bytes / 2, kMaxAllLogBytes) / replicas);
   lower(settings.retained_bytes, memory_bytes / 8 / replicas);
-  if (settings.warm_bytes > memory_bytes / 3 / replicas) settings.warm_bytes = 0;
+  // A little would only waste huge pages.
+  const size_t warm_bytes = std::min<size_t>(Settings{}.warm_bytes, memory_bytes / 6 / replicas);
+  settings.warm_bytes = warm_bytes < 512 * kMiB ? 0 : warm_bytes;
   lower(settings.pool_bytes, memory_bytes / 4 / replicas);
 }
 

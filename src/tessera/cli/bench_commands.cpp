@@ -162,10 +162,20 @@ void write_report(const std::string& file, std::string_view text, std::ios::open
   }
 }
 
+// What this share's queues and record will take, roughly.
+size_t generator_bytes(const Flags& flags, const bench::Plan& plan) {
+  constexpr double kBytesPerRequest = 100;
+  constexpr double kQueueSeconds = 30;
+  const double seconds = workload::seconds_of(plan.workload.duration);
+  return static_cast<size_t>(flags.rate / plan.share.count * (seconds + kQueueSeconds) *
+                             kBytesPerRequest);
+}
+
 void run_and_report(const Flags& flags, bench::Plan plan, bool show_reply_shares = false) {
   warm_heap(kMiB);  // So that what each thread of the load then touches stays in the process.
   const bool first = plan.share.rank == 0;
   if (first) write_report(flags.report, "", std::ios::app);  // Fail before the run, not after.
+  warm_heap(generator_bytes(flags, plan)).join();
   const bench::Results results =
       flags.groups > 0 ? run_on_fresh_cluster(flags, plan) : run_on_running_cluster(flags, plan);
   const bool passed = results.problems.empty();

@@ -8,20 +8,19 @@
 
 #include <csignal>
 #include <memory>
-#include <thread>
 
 #include "tessera/base/bytes.h"
 
 namespace tessera::cli {
 
-void warm_heap(size_t warm_bytes) {
+std::thread warm_heap(size_t warm_bytes) {
   constexpr size_t kAlignment = 64 * kMiB;  // A multiple of the allocator's segments.
   constexpr size_t kStep = 2 * kMiB;        // Short steps leave the address space's lock free.
-  if (warm_bytes == 0) return;
+  if (warm_bytes == 0) return std::thread([] {});
   size_t room = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) + kAlignment;
   void* start = mmap(nullptr, room, PROT_READ | PROT_WRITE,
                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (start == MAP_FAILED) return;
+  if (start == MAP_FAILED) return warm_heap(0);
   std::align(kAlignment, 1, start, room);
   room -= room % kAlignment;
   madvise(start, room, MADV_HUGEPAGE);
@@ -32,12 +31,13 @@ void warm_heap(size_t warm_bytes) {
   sigset_t before;
   sigfillset(&all);
   pthread_sigmask(SIG_SETMASK, &all, &before);
-  std::thread([start, end = std::min(warm_bytes, room / 4)] {
+  std::thread toucher([start, end = std::min(warm_bytes, room / 4)] {
     for (size_t at = 0; at < end; at += kStep) {
       madvise(static_cast<char*>(start) + at, kStep, MADV_POPULATE_WRITE);
     }
-  }).detach();
+  });
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return toucher;
 }
 
 }  // namespace tessera::cli
@@ -45,6 +45,8 @@ void warm_heap(size_t warm_bytes) {
 #else
 
 // Sanitizers bring their own allocator.
-void tessera::cli::warm_heap(size_t /*warm_bytes*/) {}
+std::thread tessera::cli::warm_heap(size_t /*warm_bytes*/) {
+  return std::thread([] {});
+}
 
 #endif

@@ -84,7 +84,7 @@ void add_serve(CLI::App& app) {
                    "For tests: make a kill lose what a power cut could");
   command.callback([flags] {
     const server::Options options = options_from(*flags);
-    warm_heap(options.cluster.settings.warm_bytes);
+    warm_heap(options.cluster.settings.warm_bytes).detach();
     server::serve(options);
   });
 }

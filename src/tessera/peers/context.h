@@ -33,7 +33,7 @@ struct Context {
   bool catching_up = false;  // Written by transfers alone.
   bool draining = false;
 
-  [[nodiscard]] size_t size() const { return membership.size(); }
+  [[nodiscard]] ReplicaId size() const { return static_cast<ReplicaId>(membership.size()); }
   [[nodiscard]] bool leads() const { return leader == id; }
   [[nodiscard]] bool votes() const { return membership.votes(id, incarnation); }
   [[nodiscard]] ReplicaSet everyone() const { return first_replicas(size()); }

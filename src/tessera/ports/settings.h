@@ -42,7 +42,8 @@ struct Settings {
   // Applied entries stay in memory up to this, for replicas that fell behind.
   size_t retained_bytes = 256 * kMiB;
   // Memory that a replica touches at start, so that a sale doesn't wait for first touches.
-  size_t warm_bytes = 1280 * kMiB;
+  // Clusters on one machine are founded with none.
+  size_t warm_bytes = 1792 * kMiB;
   // The log on disk. A checkpoint starts when half is used.
   size_t log_bytes = 1024 * kMiB;
 

@@ -22,6 +22,7 @@ wire::Status Herald::status() const {
           .received = follower != nullptr ? follower->received() : Index{},
           .matched = from_.node.acknowledged(),
           .commit = context_.commit,
+          .applied = from_.applier.applied(),
           .replied = from_.duty.replied(from_.applier.applied()),
           .keep_after = from_.catch_up.keep_after(),
           .probes_against = from_.duty.probes_against()};

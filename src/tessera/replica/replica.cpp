@@ -220,7 +220,7 @@ Instant Replica::poll() {
   parts.node.poll();
   parts.catch_up.poll(parts.applier.log_has_room());
   parts.applier.poll();
-  parts.duty.poll();
+  parts.duty.poll(parts.repair.round_trip());
   parts.keeping.poll();
   parts.repair.poll();
   parts.pool.poll();

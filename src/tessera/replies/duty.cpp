@@ -5,8 +5,11 @@
 namespace tessera::replies {
 namespace {
 
+// A standby waits a round trip and this for the replier's word. A needless reply costs one small
+// datagram, so it also covers a replier that is merely late.
+constexpr Duration kStandbyMargin = 3ms;
 // Shorter than a client's wait before it probes.
-constexpr Duration kStandbyDelay = 20ms;
+constexpr Duration kMaxStandbyDelay = 20ms;
 // How long a healthy keeper gets before a spare fetches the payload too. It covers one repair.
 constexpr Duration kKeeperPatience = 15ms;
 // After this, a reply that still waits for copies no longer holds up this replier's queue. A few
@@ -101,7 +104,8 @@ ReplicaId Duty::standby_for(ReplicaId replier) const {
   return context_.leader;
 }
 
-void Duty::stand_by() {
+void Duty::stand_by(Duration round_trip) {
+  const Duration delay = std::min(round_trip + kStandbyMargin, kMaxStandbyDelay);
   for (; watched_ < recent_.size(); ++watched_) {
     const std::shared_ptr<Recent>& recent = recent_[watched_];
     const consensus::HeldEntry& entry = *recent->entry;
@@ -109,7 +113,7 @@ void Duty::stand_by() {
         roster_[entry.replier].status.replied >= entry.index) {
       continue;
     }
-    if (!context_.due(recent->applied + kStandbyDelay)) return;
+    if (!context_.due(recent->applied + delay)) return;
     if (standby_for(entry.replier) != context_.id || context_.settings.spread == Spread::kLeader) {
       continue;
     }
@@ -147,8 +151,8 @@ void Duty::forget_old() {
   }
 }
 
-void Duty::poll() {
-  stand_by();
+void Duty::poll(Duration round_trip) {
+  stand_by(round_trip);
   std::erase_if(debts_, [&](Debt& debt) {
     const bool settled = pay(debt);
     changed_ |= settled;

@@ -18,7 +18,7 @@ class Duty {
   void on_applied(AppliedEntry applied);
   // For a body of an applied entry. False if its answers are no longer here.
   [[nodiscard]] bool on_probe(const bodies::Body& body);
-  void poll();
+  void poll(Duration round_trip);
 
   // Given the last applied index, the index up to which this replica owes nothing.
   [[nodiscard]] Index replied(Index applied) const;
@@ -50,7 +50,7 @@ class Duty {
   // Returns whether the debt is settled.
   bool pay(Debt& debt);
   void count_reply(Cause cause);
-  void stand_by();
+  void stand_by(Duration round_trip);
   [[nodiscard]] ReplicaId standby_for(ReplicaId replier) const;
   void drop_extras();
   void forget_old();

@@ -9,6 +9,8 @@ constexpr Duration kReviewPeriod = 20ms;
 // A replier whose replies keep being probed for reaches its peers but not the clients.
 constexpr int32_t kProbesToBench = 4;
 constexpr Duration kBenchTime = 5s;
+// In entries: about the round trip by which news of a follower's apply trails the leader's own.
+constexpr uint64_t kBacklogSlack = 12;
 
 }  // namespace
 
@@ -28,18 +30,43 @@ uint32_t ReplierChoice::probes_against(ReplicaId id) const {
 void ReplierChoice::review() {
   if (context_.now < review_due_) return;
   review_due_ = context_.now + kReviewPeriod;
+  // Negative when a witness has restarted.
+  absl::InlinedVector<int32_t, kMaxReplicas> probes;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    probes.push_back(static_cast<int32_t>(probes_against(id) - repliers_[id].probes));
+  }
+  // A client that stalls probes for every replier's answers alike.
+  auto sorted = probes;
+  std::ranges::sort(sorted);
+  const int32_t usual = sorted[sorted.size() / 2];
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     Replier& replier = repliers_[id];
-    // Negative when a witness has restarted.
-    const auto probes = static_cast<int32_t>(probes_against(id) - replier.probes);
-    if (probes >= 0 && probes < kProbesToBench && replier.bodies < 4 * kProbesToBench) continue;
-    if (probes >= kProbesToBench && 2 * static_cast<size_t>(probes) >= replier.bodies) {
+    if (probes[id] >= 0 && probes[id] < kProbesToBench && replier.bodies < 4 * kProbesToBench) {
+      continue;
+    }
+    if (probes[id] >= kProbesToBench + 2 * std::max(usual, 0) &&
+        2 * static_cast<size_t>(probes[id]) >= replier.bodies) {
       TESSERA_MARK("replier benched");
       replier.benched_until = context_.now + kBenchTime;
     }
     replier.probes = probes_against(id);
     replier.bodies = 0;
   }
+}
+
+// Queue length alone would still give a replica that is far behind one entry in a few.
+ReplicaSet ReplierChoice::prompt(ReplicaSet choices) const {
+  const auto backlog = [&](ReplicaId id) {
+    return lead(context_.commit, roster_[id].status.applied);
+  };
+  uint64_t least = UINT64_MAX;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (contains(choices, id)) least = std::min(least, backlog(id));
+  }
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (contains(choices, id) && backlog(id) - least > kBacklogSlack) choices &= ~only(id);
+  }
+  return choices;
 }
 
 ReplicaSet ReplierChoice::eligible() const {
@@ -54,7 +81,7 @@ ReplicaSet ReplierChoice::eligible() const {
 
 ReplicaId ReplierChoice::choose() {
   review();
-  const ReplicaSet choices = eligible();
+  const ReplicaSet choices = prompt(eligible());
   ReplicaId best = kNoReplica;
   size_t shortest = context_.settings.reply_queue_bound;
   if (context_.settings.spread == Spread::kLeader) shortest *= context_.size();

@@ -26,6 +26,7 @@ class ReplierChoice {
   [[nodiscard]] uint32_t probes_against(ReplicaId id) const;
   void review();
   [[nodiscard]] ReplicaSet eligible() const;
+  [[nodiscard]] ReplicaSet prompt(ReplicaSet choices) const;
 
   peers::Context& context_;
   const peers::Roster& roster_;

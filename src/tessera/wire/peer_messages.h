@@ -57,6 +57,7 @@ struct Status {
   Index received{};  // Matched with this term's leader, perhaps still waiting for bodies.
   Index matched{};   // Matched with this term's leader, and synced with their bodies.
   Index commit{};
+  Index applied{};
   Index replied{};      // It owes no reply up to here.
   Index resend_from{};  // Asks the leader to go back. Zero if not.
   Index keep_after{};   // While catching up: asks peers to keep the entries after this one.
