@@ -29,7 +29,7 @@ TEST_F(Replies, AnExtraIsSafeWithThreeSyncedCopiesOfThatVeryEntry) {
   const consensus::EntryPtr entry = log.hold({Term{2}, 0, 0, {body.ref}}, Index{1}, true);
   log.append(entry);
   keeping.on_named(entry);
-  keeping.poll(true);
+  keeping.poll();
   keeping.on_logged(1, {Index{1}, Term{2}, 1});
   keeping.on_logged(2, {Index{1}, Term{2}, 1});
   keeping.on_logged(3, {Index{1}, Term{1}, 1});
