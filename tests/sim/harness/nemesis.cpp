@@ -8,7 +8,8 @@ Nemesis::Nemesis(World& world)
       usual_weather_(world.fabric().weather()),
       longest_gap_(random_.one_of({60ms, 200ms, 600ms})),
       longest_fault_(random_.one_of({100ms, 600ms, 600ms, 2000ms})),
-      wrong_clock_(random_.below(world.all().size())) {
+      wrong_clock_(random_.below(world.all().size())),
+      ambushes_left_(random_.one_of({0, 8, 40})) {
   const double share = random_.one_of({0.2, 0.5, 1.0});
   while (faults_.empty()) {
     for (const Fault fault :
@@ -24,6 +25,9 @@ Nemesis::Nemesis(World& world)
 
 void Nemesis::rage(Duration duration) {
   raging_ = std::make_shared<bool>();
+  world_.oracle().watch_turning_points([this, raging = std::weak_ptr(raging_)](ReplicaId id) {
+    if (!raging.expired()) ambush(id);
+  });
   for (const Instant end = world_.now() + duration; world_.now() < end;) {
     world_.run_for(random_.between(0us, longest_gap_));
     const Fault fault = random_.element(faults_);
@@ -50,6 +54,19 @@ void Nemesis::spare_a_majority() {
   for (const Ip from : connected) {
     for (const Ip to : connected) world_.fabric().mend(from, to);
   }
+}
+
+// Faults at random times seldom land in the few milliseconds after a vote or a change of members.
+void Nemesis::ambush(ReplicaId id) {
+  if (ambushes_left_ == 0 || !random_.chance(world_.node(id).leads() ? 0.5 : 0.1)) return;
+  --ambushes_left_;
+  const Fault fault =
+      random_.one_of({&Nemesis::power_cut, &Nemesis::power_cut, &Nemesis::pause, &Nemesis::split,
+                      &Nemesis::cut_one_way, &Nemesis::hang_disk, &Nemesis::lose_disk});
+  world_.scheduler().after(random_.skewed(0us, 20ms),
+                           [this, id, fault, raging = std::weak_ptr(raging_)] {
+                             if (!raging.expired()) (this->*fault)(id);
+                           });
 }
 
 ReplicaId Nemesis::pick_victim() {

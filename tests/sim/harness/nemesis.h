@@ -19,6 +19,7 @@ class Nemesis {
   using Fault = void (Nemesis::*)(ReplicaId);
 
   ReplicaId pick_victim();
+  void ambush(ReplicaId id);
   void undo_later(Action undo);
   void restart_later(ReplicaId id);
   void cut_for_a_while(const std::vector<std::pair<Ip, Ip>>& links);
@@ -51,6 +52,7 @@ class Nemesis {
   Duration longest_gap_;
   Duration longest_fault_;
   ReplicaId wrong_clock_;
+  uint64_t ambushes_left_;
   std::map<ReplicaId, Node::Backup> backups_;
   std::shared_ptr<bool> raging_;
 };

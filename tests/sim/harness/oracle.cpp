@@ -21,6 +21,7 @@ Oracle::Receipt Oracle::logged(Life life, RecordKind kind, Index index, ByteView
   if (kind == RecordKind::kPayload) return {index, slot.newest_logged[life], contents.payloads};
   slot.newest_logged[life] = contents.term;
   slot.versions.try_emplace(contents.term, Version{scheduler_.now()});
+  if (!contents.members.empty()) watcher_(life.id);
   for (size_t id = 0; id < contents.members.size(); ++id) {
     admitted_.insert({static_cast<ReplicaId>(id), contents.members[id].incarnation});
   }
@@ -39,6 +40,7 @@ void Oracle::checkpointed(Life life, Index index) {
   require(index <= applied_, "durability: a checkpoint at {} is past all that was applied",
           number(index));
   checkpoints_[life].emplace(index, scheduler_.now());
+  watcher_(life.id);
 }
 
 void Oracle::trimmed(Life life, Index through) {
@@ -59,6 +61,7 @@ void Oracle::sent(Life life, const Packet& packet) const {
 void Oracle::role_changed(Life life, Role role, Term term) {
   require(role == Role::kLearner || admitted(life),
           "learner: replica {} takes a voter's role before it is admitted", life.id);
+  watcher_(life.id);
   if (role != Role::kLeader) return;
   require(leaders_.emplace(term, life).second, "one leader: term {} has a second",
           static_cast<uint64_t>(term));

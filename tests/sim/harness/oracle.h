@@ -48,6 +48,12 @@ class Oracle {
   // The last datagram of the answer left its replica at `replied`.
   void answered(const Attempt& attempt, Instant replied);
 
+  // `watcher` hears of each change of term or role, change of members and checkpoint, as it
+  // happens.
+  void watch_turning_points(std::function<void(ReplicaId)> watcher) {
+    watcher_ = std::move(watcher);
+  }
+
   [[nodiscard]] Index applied() const { return applied_; }
 
  private:
@@ -82,6 +88,7 @@ class Oracle {
   std::map<Position, Digest> outcomes_;
   std::map<WriteKey, std::vector<Index>> orderings_;
   RecordReader records_;
+  std::function<void(ReplicaId)> watcher_ = [](ReplicaId /*id*/) {};
   Index applied_{};
 };
 

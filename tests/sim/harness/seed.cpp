@@ -16,6 +16,10 @@ Settings draw_settings(Random& random) {
       random.one_of<size_t>({kMinDatagramBytes, 1472, 1472, 8972, kMaxDatagramBytes});
   settings.copies = random.one_of({Copies::kAuto, Copies::kAll, Copies::kMajority});
   settings.spread = random.chance(0.1) ? Spread::kLeader : Spread::kMulticast;
+  if (random.chance(0.3)) {  // More terms in the same time.
+    settings.heartbeat = 10ms;
+    settings.election_timeout = 100ms;
+  }
   settings.entry_gap = random.one_of<Duration>({0us, 300us, 2ms});
   settings.reply_queue_bound = random.one_of<size_t>({2, 16, 64});
   settings.thin_above_bytes_per_s = random.one_of({20 * kKiB, 200 * kKiB, 120 * kMiB});

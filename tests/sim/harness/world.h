@@ -54,6 +54,7 @@ class World {
 
   Node& node(ReplicaId id) { return *nodes_[id]; }
   Clients& clients() { return clients_; }
+  Oracle& oracle() { return oracle_; }
   Fabric& fabric() { return fabric_; }
   Scheduler& scheduler() { return scheduler_; }
   Random& random() { return scheduler_.random(); }
