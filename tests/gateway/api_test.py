@@ -2,6 +2,7 @@
 
 import base64
 import re
+import shutil
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
@@ -213,10 +214,14 @@ class Growth(ClusterTest):
     def test_a_group_is_added_under_a_running_gateway(self) -> None:
         body = {"name": "before", "manifest": small_manifest()}
         first = self.operator.post("/v1/events", body, "k")
+        old_file = shutil.copy(self.folder / "cluster.toml", self.folder / "old.toml")
         tessera("add-group", "-c", self.folder / "cluster.toml")
         tessera("cluster", "up", self.folder)
         self.assertEqual(self.operator.post("/v1/events", body, "k").text, first.text)
-        self.assertEqual(self.sale.get(self.create(group=1)).status, 200)
+        hold = (f"{self.create(group=1)}/holds", {"buyer": "1", "seats": seats(1)}, "k")
+        self.assertEqual(self.sale.post(*hold).status, 201)
+        with self.gateway(config=old_file) as (behind, _):
+            self.assertEqual(behind.post(*hold).problem, (404, "unknown_event", "unknown"))
         self.assertEqual(len(self.operator.get("/v1/cluster")["groups"]), 2)
 
 

@@ -1,15 +1,20 @@
 """What callers get while replicas and gateways fail."""
 
+import json
+import resource
+import selectors
 import signal
 import threading
 import unittest
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from http.client import HTTPException
 from itertools import count, islice
 
-from harness import Answer, Caller, ClusterTest, eventually, seats, small_manifest, tessera
+from harness import (PATIENCE_S, Answer, Caller, ClusterTest, eventually, seats, small_manifest,
+                     tessera)
 
 ONE_PLACE = {"buyer": "1", "standing": {"pool": "Floor", "count": 1}}
 
@@ -63,6 +68,30 @@ class Faults(ClusterTest):
             self.assertEqual(settle([cold], holds, "first").text, first.text)
             self.assertEqual(settle([cold], holds, "second").status, 201)
         self.assertEqual(self.sale.get(event)["total"]["held"], 2)
+
+    def test_overload_is_shed_with_429(self) -> None:
+        manifest = small_manifest()
+        manifest["pools"][0]["capacity"] = 1_000_000
+        event = self.create(manifest, group=1)
+        # A thread queues 64 MiB for a group that is silent.
+        body, crowd = ONE_PLACE | {"payload": "x" * 16384}, 4500
+        most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+        with self.gateway("--call-timeout-ms", 60_000, threads=1) as (caller, _):
+            settle([caller], f"{event}/holds", "warm")
+            with ExitStack() as stack, selectors.DefaultSelector() as answered:
+                peers = [stack.enter_context(closing(caller.connect())) for _ in range(crowd)]
+                with self.without_majority(1):
+                    for peer in peers:
+                        peer.request("POST", f"{event}/holds", json.dumps(body), caller.headers())
+                        answered.register(peer.sock, selectors.EVENT_READ)
+                    self.assertTrue(answered.select(PATIENCE_S))
+                    shed = caller.post(f"{event}/holds", body, "key")
+                statuses = Counter(peer.getresponse().status for peer in peers)
+        self.assertEqual(shed.problem, (429, "overloaded", "unknown"))
+        self.assertEqual(shed.headers["Retry-After"], "1")
+        self.assertEqual(set(statuses), {201, 429})
+        self.assertEqual(self.sale.get(event)["total"]["held"], 1 + statuses[201])
 
     def test_a_stopping_gateway_answers_what_it_has_taken(self) -> None:
         holds = f"{self.create(group=1)}/holds"

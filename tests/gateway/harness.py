@@ -152,13 +152,14 @@ class ClusterTest(unittest.TestCase):
         body = {"name": str(uuid.uuid4()), "manifest": manifest or small_manifest(), **more}
         return f"/v1/events/{self.operator.post('/v1/events', body)['event']}"
 
-    def gateway_command(self, *flags: Any) -> list[Any]:
-        return ["gateway", "-c", self.folder / "cluster.toml", "--threads", 2, *flags]
+    def gateway_command(self, *flags: Any, config: Any = None, threads: int = 2) -> list[Any]:
+        config = config or self.folder / "cluster.toml"
+        return ["gateway", "-c", config, "--threads", threads, *flags]
 
     @contextmanager
-    def gateway(self, *flags: Any) -> Iterator[tuple[Caller, "subprocess.Popen[str]"]]:
+    def gateway(self, *flags: Any, **more: Any) -> Iterator[tuple[Caller, "subprocess.Popen[str]"]]:
         """Another gateway. It must stop cleanly, unless the test has killed it."""
-        command = [BIN / "tessera", *self.gateway_command("--port", 0, *flags)]
+        command = [BIN / "tessera", *self.gateway_command("--port", 0, *flags, **more)]
         with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True) as child:
             assert child.stdout
             try:

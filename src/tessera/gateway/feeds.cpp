@@ -100,7 +100,7 @@ Feeds::Delivery Feeds::render(const Audience& audience, const client::Reply& rep
   return delivery;
 }
 
-void Feeds::on_reply(std::shared_ptr<Audience> audience, client::Reply reply) {
+void Feeds::on_reply(const std::shared_ptr<Audience>& audience, client::Reply reply) {
   if (!reply.result || !json::is_large(*reply.result)) {
     return deliver(*audience, render(*audience, reply));
   }

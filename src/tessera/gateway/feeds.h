@@ -43,7 +43,7 @@ class Feeds {
   static Delivery render(const Audience& audience, const client::Reply& reply);
   void wait(Viewer viewer, const SharedEvent& event, api::Cursor cursor, bool at_once);
   void read_due();
-  void on_reply(std::shared_ptr<Audience> audience, client::Reply reply);
+  void on_reply(const std::shared_ptr<Audience>& audience, client::Reply reply);
   void deliver(const Audience& audience, const Delivery& delivery);
 
   http::Loop& loop_;

@@ -54,9 +54,12 @@ Problem problem_of(const client::Reply& reply, bool keyed) {
   if (reply.result) {
     const api::Status status = api::status_of(*reply.result);
     Problem problem = problem_of(status, reply.detail);
-    // Archiving drops the stored results, so nobody can say how an earlier try ended.
-    problem.unknown = reply.outcome == client::Outcome::kUnknown ||
-                      (keyed && status == api::Status::kEventArchived);
+    // Archiving drops the stored results, so nobody can say how an earlier try ended. And a group
+    // that this gateway's cluster file lacks may be in another's.
+    const bool blind =
+        status == api::Status::kEventArchived ||
+        (status == api::Status::kUnknownEvent && reply.cause == client::Cause::kRejected);
+    problem.unknown = reply.outcome == client::Outcome::kUnknown || (keyed && blind);
     return problem;
   }
   // Even if this try was never sent, another gateway may have sent the same key.
