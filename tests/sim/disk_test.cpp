@@ -4,7 +4,8 @@
 namespace tessera::sim {
 namespace {
 
-TESSERA_SCENARIOS(Disks);
+using Disks = Scenario;
+INSTANTIATE_TEST_SUITE_P(Seeds, Disks, kScriptSeeds);
 
 TEST_P(Disks, PowerCutOnAllFiveAndOnlyThreeComeBack) {
   start();
@@ -51,7 +52,7 @@ class LoneWitness : public Scenario {
 
   Node::Backup earlier;
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, LoneWitness, testing::Range<uint64_t>(1, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, LoneWitness, kScriptSeeds);
 
 TEST_P(LoneWitness, AfterAPowerCutItStillKnows) {
   commit_without_a_and_b();

@@ -4,7 +4,8 @@
 namespace tessera::sim {
 namespace {
 
-TESSERA_SCENARIOS(Loss);
+using Loss = Scenario;
+INSTANTIATE_TEST_SUITE_P(Seeds, Loss, kScriptSeeds);
 
 constexpr double kFullLoad = 10'000;
 

@@ -4,7 +4,8 @@
 namespace tessera::sim {
 namespace {
 
-TESSERA_SCENARIOS(Partitions);
+using Partitions = Scenario;
+INSTANTIATE_TEST_SUITE_P(Seeds, Partitions, kScriptSeeds);
 
 TEST_P(Partitions, RequestsResumeAfterTheLeaderIsKilled) {
   start();

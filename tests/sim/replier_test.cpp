@@ -46,7 +46,7 @@ class Replier : public Scenario {
     EXPECT_LT((after.extra_bytes - before.extra_bytes) * 100, after.bytes - before.bytes);
   }
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, Replier, testing::Range<uint64_t>(1, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, Replier, kScriptSeeds);
 
 TEST_P(Replier, IsKilled) {
   strike([&] { node(b).kill(); });

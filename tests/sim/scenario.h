@@ -58,8 +58,7 @@ inline Duration percentile(const std::vector<Duration>& ascending, double percen
       static_cast<size_t>(static_cast<double>(ascending.size() - 1) * percent / 100));
 }
 
-#define TESSERA_SCENARIOS(suite) \
-  using suite = Scenario;        \
-  INSTANTIATE_TEST_SUITE_P(Seeds, suite, testing::Range<uint64_t>(1, 4))
+// The seeds that each script runs on.
+inline const auto kScriptSeeds = testing::Range<uint64_t>(1, 4);
 
 }  // namespace tessera::sim

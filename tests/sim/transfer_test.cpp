@@ -32,13 +32,15 @@ class Transfers : public Scenario {
   // `downtime` decides whether B first hears of a new term or of a new run.
   void kill_source_with_full_slots(ReplicaId source, Duration downtime) {
     fill_slots_from(source);
-    world->fabric().set_filter(
-        [](const Packet& packet, Address /*to*/) { return is<wire::ChunkPiece>(packet); });
+    // No old transfer can finish, so a new one shows that the full slots were freed.
+    const uint64_t last_old = newest_transfer_;
+    world->fabric().set_filter([this](const Packet& packet, Address /*to*/) {
+      note_transfer(packet);
+      return is<wire::ChunkPiece>(packet);
+    });
     const replica::Report before = report(b);
     const auto freed = [&] {
-      const Counters now = report(b).counters;
-      return now.slots_fenced + now.slots_timed_out >=
-             before.counters.slots_fenced + before.counters.slots_timed_out + kSlots;
+      return newest_transfer_ > last_old || report(b).slot_sources.empty();
     };
     node(source).kill();
     world->scheduler().after(downtime, [this, source] { node(source).start(); });
@@ -51,8 +53,17 @@ class Transfers : public Scenario {
         "catching up", [&] { return report(b).ready; }, 2s);
     await_all_ready();
   }
+
+ private:
+  void note_transfer(const Packet& packet) {
+    if (packet.from.ip != node(b).ip() || !is<wire::ChunkAsk>(packet)) return;
+    const uint64_t transfer = std::get<wire::ChunkAsk>(*peer_message(packet)).transfer;
+    newest_transfer_ = std::max(newest_transfer_, transfer);
+  }
+
+  uint64_t newest_transfer_ = 0;
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, Transfers, testing::Range<uint64_t>(1, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, Transfers, kScriptSeeds);
 
 TEST_P(Transfers, TheLeaderIsRestartedTwentyTimesWithAllSlotsItsOwn) {
   start_under_load();

@@ -17,6 +17,9 @@ constexpr Duration kLongestBatchGap = 5ms;
 // Longer than a standby's delay, so that a dead replier costs the client nothing.
 constexpr Duration kFirstNudge = 35ms;
 constexpr Duration kLongestNudgeGap = 200ms;
+// A body's first probes go to replicas that are being heard. Later ones go to all, since those
+// that are heard may be a minority.
+constexpr int kChoosyProbes = 3;
 constexpr int kMaxIdleParcelAsks = 3;
 constexpr Duration kDeadlineGrain = 5ms;
 // The retry budget: a tenth of the bytes first sent, plus a trickle, saved up to a limit.
@@ -211,9 +214,12 @@ void Channel::Parts::nudge(Instant now) {
   wire::Probe probe;
   const auto send_probe = [&] {
     ++traffic.probes;
-    ReplicaSet just_asked = 0;
-    for (const uint64_t sequence : probe.sequences) just_asked |= only(flights[sequence].probed);
-    const ReplicaId to = route.next_to_probe(just_asked);
+    ReplicaSet avoided = 0;
+    for (const uint64_t sequence : probe.sequences) avoided |= only(flights[sequence].probed);
+    if (flights[probe.sequences.front()].nudges <= kChoosyProbes) {
+      avoided |= route.silent_since(now - kFirstNudge);
+    }
+    const ReplicaId to = route.next_to_probe(avoided);
     for (const uint64_t sequence : probe.sequences) flights[sequence].probed = to;
     route.send_extra(to, std::exchange(probe, {}));
   };

@@ -22,6 +22,7 @@ Route::Route(const Identity& identity, const Settings& settings, std::vector<Add
 bool Route::hear(const wire::Feedback& feedback, Instant now) {
   if (feedback.from >= replicas_.size()) return false;
   feedback_ = feedback;
+  heard_[feedback.from] = now;
   if (feedback.members_since > members_since_ && members_asked_ < now - 100ms) {
     members_asked_ = now;
     // The sender may be the very replica that moved, so all are asked.
@@ -46,13 +47,21 @@ ReplicaSet Route::keepers(uint64_t sequence, bool pressed) const {
   return wire::rotating_keepers({identity_.run, sequence}, healthy, quorum);
 }
 
-ReplicaId Route::next_to_probe(ReplicaSet just_asked) {
+ReplicaSet Route::silent_since(Instant since) const {
+  ReplicaSet silent = 0;
+  for (size_t id = 0; id < replicas_.size(); ++id) {
+    if (heard_[id] < since) silent |= only(id);
+  }
+  return silent;
+}
+
+ReplicaId Route::next_to_probe(ReplicaSet avoided) {
   // Only the leader can ask for a body again, so it gets every other probe.
   probed_leader_ =
       !probed_leader_ && settings_.spread == Spread::kLeader && feedback_.leader < replicas_.size();
   if (probed_leader_) return feedback_.leader;
   ReplicaId id = next_in_turn();
-  for (size_t tries = 1; tries < replicas_.size() && contains(just_asked, id); ++tries) {
+  for (size_t tries = 1; tries < replicas_.size() && contains(avoided, id); ++tries) {
     id = next_in_turn();
   }
   return id;

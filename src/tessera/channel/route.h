@@ -18,7 +18,8 @@ class Route {
   // Who should log this body's extra.
   [[nodiscard]] ReplicaSet keepers(uint64_t sequence, bool pressed) const;
   // A different replica each time, healthy ones more often.
-  ReplicaId next_to_probe(ReplicaSet just_asked);
+  ReplicaId next_to_probe(ReplicaSet avoided);
+  [[nodiscard]] ReplicaSet silent_since(Instant since) const;
   [[nodiscard]] ReplicaSet everyone() const { return first_replicas(replicas_.size()); }
 
   // Sends the core to everyone and the extra to its keepers, sealing each datagram once.
@@ -40,6 +41,7 @@ class Route {
   Bytes head_;
 
   wire::Feedback feedback_;
+  std::array<Instant, kMaxReplicas> heard_{};
   Index members_since_{};
   Instant members_asked_ = Instant::min();
   uint64_t probe_turn_;
