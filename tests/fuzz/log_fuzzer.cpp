@@ -1,0 +1,98 @@
+// Log recovery. The input writes records through the production log, then damages its files. A
+// start must give back exactly those records or refuse the disk, and Recovery must survive any.
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "sim/harness/violation.h"
+#include "tessera/base/codec.h"
+#include "tessera/replica/recovery.h"
+#include "tessera/storage/data_directory.h"
+#include "tessera/storage/fake_disk.h"
+#include "tessera/storage/stepped_log.h"
+
+namespace tessera::sim {
+namespace {
+
+using Record = std::tuple<RecordKind, Index, Bytes>;
+
+storage::DirectoryOptions options() {
+  return {"/data", "/marks", {}, 8 * kKiB, [count = uint64_t{100}]() mutable { return ++count; }};
+}
+
+std::vector<Record> write_records(storage::FakeDisk& disk, FuzzedDataProvider& input) {
+  storage::found(disk, "/data", {});
+  storage::DataDirectory directory(disk, options());
+  storage::SteppedLog log(directory.open_log([](auto...) { return true; }).parts);
+  std::vector<Record> records;
+  do {
+    const auto& [kind, index, bytes] =
+        records.emplace_back(static_cast<RecordKind>(input.ConsumeIntegralInRange(1, 4)),
+                             Index{input.ConsumeIntegralInRange<uint64_t>(0, 7)},
+                             copy_of(bytes_of(input.ConsumeRandomLengthString())));
+    const ByteView part = bytes;
+    log.append(kind, index, {&part, 1});
+    if (input.ConsumeBool()) log.write();
+  } while (input.ConsumeBool());
+  log.write();
+  log.sync();
+  log.mark();
+  return records;
+}
+
+// Returns whether anything changed.
+bool damage(storage::FakeDisk& disk, const storage::Path& folder, FuzzedDataProvider& input) {
+  storage::FakeDisk::Image image = disk.copy(folder);
+  const auto pick = [&](size_t most) { return input.ConsumeIntegralInRange<size_t>(0, most); };
+  while (!image.empty() && input.ConsumeBool()) {
+    const auto victim = std::next(image.begin(), pick(image.size() - 1));
+    if (!victim->second) continue;
+    Bytes& bytes = *victim->second;
+    const size_t at = pick(bytes.size());
+    const size_t how = pick(3);
+    if (how == 0) {
+      image.erase(victim);
+    } else if (how == 1) {
+      bytes.resize(at);
+    } else if (how == 2) {
+      bytes = std::next(image.begin(), pick(image.size() - 1))->second.value_or(Bytes{});
+    } else {
+      std::ranges::copy(input.ConsumeRandomLengthString(bytes.size() - at), bytes.begin() + at);
+    }
+  }
+  const bool changed = image != disk.copy(folder);
+  disk.restore(folder, image);
+  return changed;
+}
+
+void fuzz(FuzzedDataProvider& input) {
+  storage::FakeDisk disk(1);
+  const std::vector<Record> written = write_records(disk, input);
+  const bool log_damaged = damage(disk, "/data", input);
+  // Both at once can look like a torn write, which docs/storage.md admits.
+  const bool undetectable = damage(disk, "/marks", input) && log_damaged;
+  try {
+    storage::DataDirectory directory(disk, options());
+    replica::Recovery recovery({.membership = founding_membership(std::vector<Address>(3))});
+    bool makes_sense = true;
+    std::vector<Record> found;
+    const storage::OpenedLog log =
+        directory.open_log([&](RecordKind kind, Index index, ByteView record) {
+          found.emplace_back(kind, index, copy_of(record));
+          makes_sense = makes_sense && recovery.add(kind, index, record);
+          return true;
+        });
+    if (makes_sense) std::ignore = recovery.finish();
+    const bool trusted = log.parts && directory.incarnation() == Incarnation::kFounder;
+    require(!trusted || undetectable || found == written, "a damaged log is trusted");
+  } catch (const storage::Refusal&) {
+    // Damage that looks like a newer format.
+  }
+}
+
+}  // namespace
+}  // namespace tessera::sim
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  FuzzedDataProvider input(data, size);
+  tessera::sim::fuzz(input);
+  return 0;
+}
