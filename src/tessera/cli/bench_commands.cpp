@@ -172,7 +172,6 @@ size_t generator_bytes(const Flags& flags, const bench::Plan& plan) {
 }
 
 void run_and_report(const Flags& flags, bench::Plan plan, bool show_reply_shares = false) {
-  warm_heap(kMiB);  // So that what each thread of the load then touches stays in the process.
   const bool first = plan.share.rank == 0;
   if (first) write_report(flags.report, "", std::ios::app);  // Fail before the run, not after.
   warm_heap(generator_bytes(flags, plan)).join();
