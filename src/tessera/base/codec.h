@@ -10,7 +10,6 @@
 //   other aggregates            their fields, in order
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <bit>
 #include <boost/pfr/core.hpp>
@@ -18,7 +17,6 @@
 #include <optional>
 #include <string>
 #include <type_traits>
-#include <utility>
 #include <variant>
 
 #include "tessera/base/bytes.h"
@@ -61,41 +59,16 @@ class Writer {
   template <class... T>
   void put(const T&... values) {
     (put_one(values), ...);
-    flush();
   }
 
  private:
-  static constexpr size_t kMaxVarintBytes = 10;
-
-  void flush() { append(out_, {staged_.data(), std::exchange(staged_size_, 0)}); }
-
-  // Where the next bytes go, with room for at least this many.
-  uint8_t* room_for(size_t size) {
-    if (staged_size_ + size > staged_.size()) flush();
-    return staged_.data() + staged_size_;
-  }
-
-  void put_byte(uint8_t byte) {
-    *room_for(1) = byte;
-    ++staged_size_;
-  }
-
   void put_varint(uint64_t value) {
-    uint8_t* at = room_for(kMaxVarintBytes);
-    for (; value >= 0x80; value >>= 7) *at++ = static_cast<uint8_t>(value | 0x80);
-    *at++ = static_cast<uint8_t>(value);
-    staged_size_ = at - staged_.data();
+    for (; value >= 0x80; value >>= 7) out_.push_back(static_cast<uint8_t>(value | 0x80));
+    out_.push_back(static_cast<uint8_t>(value));
   }
 
   void put_raw(const void* data, size_t size) {
-    const ByteView bytes(static_cast<const uint8_t*>(data), size);
-    if (size > staged_.size()) {
-      flush();
-      append(out_, bytes);
-    } else {
-      std::copy(bytes.begin(), bytes.end(), room_for(size));
-      staged_size_ += size;
-    }
+    append(out_, {static_cast<const uint8_t*>(data), size});
   }
 
   template <class T>
@@ -103,7 +76,7 @@ class Writer {
     if constexpr (std::is_enum_v<T>) {
       put_one(static_cast<std::underlying_type_t<T>>(value));
     } else if constexpr (std::is_integral_v<T> && sizeof(T) == 1) {
-      put_byte(static_cast<uint8_t>(value));
+      out_.push_back(static_cast<uint8_t>(value));
     } else if constexpr (std::is_unsigned_v<T>) {
       put_varint(value);
     } else if constexpr (std::is_integral_v<T>) {
@@ -128,10 +101,6 @@ class Writer {
   }
 
   Bytes& out_;
-  // Bytes gather here during a put. Pushed one by one into a buffer that is not in the cache, they
-  // would fill the processor's store queue and stall it.
-  std::array<uint8_t, 128> staged_;
-  size_t staged_size_ = 0;
 };
 
 // Reads values from untrusted bytes. After a failure it stays failed. Views point into the input.
