@@ -29,7 +29,9 @@ class StableVector {
 
  private:
   static constexpr uint64_t kFirstChunk = 16;
-  static size_t chunk_of(uint32_t at) { return std::bit_width(at / kFirstChunk + 1) - 1; }
+  static size_t chunk_of(uint32_t at) {
+    return std::bit_width((at + kFirstChunk) / (2 * kFirstChunk));
+  }
   static size_t offset_of(uint32_t at) { return at + kFirstChunk - (kFirstChunk << chunk_of(at)); }
 
   uint32_t size_ = 0;
