@@ -126,6 +126,7 @@ class Driver::Loop {
     while (!abandoned_ && (next_arrival != kNever || flights_.offered_open() > 0)) {
       const Instant now = net::now();
       if (now >= next_mail_) exchange_mail(now);
+      if (plan_.end_load.stop_requested()) next_arrival = kNever;
       if (next_arrival <= now) next_step = now + kStep;
       for (size_t i = 0; i < kMaxOffersPerTurn && next_arrival <= now; ++i) {
         tally_.lag.add(now - next_arrival);

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
+#include <stop_token>
 
 #include "tessera/check/exchange.h"
 #include "tessera/client/options.h"
@@ -24,6 +26,10 @@ struct Plan {
   // Holds a fault back until its group could spare the victim.
   bool spare_a_majority = false;
   bool show_progress = false;
+  // For a caller that strikes by itself. The first is told when the load will start, and the second
+  // ends the load before the workload's duration.
+  std::function<void(Instant)> on_start;
+  std::stop_token end_load;
 
   [[nodiscard]] client::Options client_options(KeyKind role) const {
     return {.cluster = cluster, .keys = keys, .role = role};

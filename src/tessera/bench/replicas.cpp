@@ -99,8 +99,9 @@ void watch_usage(const Plan& plan, Instant start, UsageBook& book, const std::st
   };
   if (!sleep_until(start - kSampleMargin, stop)) return;
   sample(&UsageBook::set_baseline, admin::Client::kDefaultTimeout);
-  const Instant last = start + plan.workload.duration + kSampleMargin;
+  Instant last = start + plan.workload.duration + kSampleMargin;
   for (Instant next = start; next < last;) {
+    if (plan.end_load.stop_requested()) last = net::now();
     next = std::min(net::now() + kSampleInterval, last);
     if (!sleep_until(next, stop)) return;
     sample(&UsageBook::add, next == last ? admin::Client::kDefaultTimeout : kSampleMargin);

@@ -113,6 +113,7 @@ class Share {
     const int64_t start_us = broadcast(exchange_, (net::now() + delay).time_since_epoch().count());
     start_ = Instant(Duration(start_us)) - to_first_clock;
     for (Driver& driver : drivers_) driver.start(start_);
+    if (plan_.on_start) plan_.on_start(start_);
   }
 
   // Runs until every share has offered its load and settled what it left unknown.
