@@ -1,0 +1,194 @@
+// Power cuts, and disks that are empty, old, damaged, slow, stuck or full.
+#include <fstream>
+
+#include "faults/rig.h"
+
+namespace tessera::faults {
+namespace {
+
+namespace fs = std::filesystem;
+
+class Disks : public Rig {
+ protected:
+  // Flips a bit in each of B's files in that folder that has the extension and is long enough.
+  size_t flip_bits(const char* folder, const std::optional<fs::path>& extension, size_t offset) {
+    size_t flipped = 0;
+    for (const auto& entry :
+         fs::recursive_directory_iterator(cluster->data_folder({0, b}) / folder)) {
+      if (!entry.is_regular_file() || entry.file_size() <= offset) continue;
+      if (extension && entry.path().extension() != *extension) continue;
+      std::fstream file(entry.path(), std::ios::in | std::ios::out | std::ios::binary);
+      const int byte = file.seekg(static_cast<std::streamoff>(offset)).get();
+      file.seekp(static_cast<std::streamoff>(offset)).put(static_cast<char>(byte ^ 1));
+      ++flipped;
+    }
+    return flipped;
+  }
+
+  void expect_b_to_rejoin_before_it_leads() {
+    restart({b});
+    EXPECT_EQ(status(b).host.rejoins, 1);
+    steer_to(b);
+    EXPECT_EQ(report(b).role, Role::kLeader);
+    expect_the_seats_sold();
+  }
+};
+
+TEST_F(Disks, PowerCutOnAllFiveAndOnlyThreeComeBack) {
+  start();
+  buy_the_seats();
+  without_a_majority([&] {
+    inject(all, {.sync_delay_ms = 1000});
+    until("unsynced writes", [&] {
+      const replica::Report now = report(c);
+      return now.last > now.synced;
+    });
+    power_cut(all);
+    restart({c, d, e});
+  });
+  expect_the_seats_sold();
+  for (const ReplicaId id : {c, d, e}) EXPECT_EQ(status(id).host.rejoins, 0);
+}
+
+TEST_F(Disks, ABitFlippedMidLog) {
+  start();
+  buy_the_seats();
+  cluster->stop({0, b});
+  ASSERT_GT(flip_bits("segments", {}, 40 * kKiB + 30), 0);
+  expect_b_to_rejoin_before_it_leads();
+}
+
+TEST_F(Disks, ABitFlippedInACheckpoint) {
+  start();
+  buy_the_seats();
+  value_of(admin->call({0, b}, admin::Checkpoint{}, 30s).value);
+  cluster->stop({0, b});
+  ASSERT_GT(flip_bits("state", ".sst", 100), 0);
+  expect_b_to_rejoin_before_it_leads();
+}
+
+// tests/rocks and tests/storage strike at each step by count. Here it is by the clock.
+TEST_F(Disks, PowerCutsAllThroughCheckpointAndTrim) {
+  start();
+  const Instant began = net::now();
+  value_of(admin->call({0, b}, admin::Checkpoint{}, 30s).value);
+  const Duration whole = net::now() - began;
+  constexpr int kSteps = 10;
+  int cut_short = 0;
+  for (int step = 0; step <= kSteps + 2; ++step) {
+    const bool done =
+        admin->call({0, b}, admin::Checkpoint{}, 1ms + whole * step / kSteps).value.has_value();
+    power_cut({b});
+    cut_short += done ? 0 : 1;
+    restart({b});
+    EXPECT_EQ(status(b).host.rejoins, 0);
+    await_ready({b});
+  }
+  EXPECT_GT(cut_short, 0);
+}
+
+TEST_F(Disks, ASlowFollowersTailIsOverwrittenAndThenItLosesPower) {
+  start();
+  inject({c, d, e}, {.deaf_to = set_of({a, b})});
+  inject({b}, {.deaf_to = set_of({c, d, e}), .sync_delay_ms = 700});
+  inject({a}, {.deaf_to = set_of({c, d, e})});
+  const ReplicaId leader = await_leader_among({c, d, e});
+  const replica::Report stale = report(b);
+  ASSERT_GT(stale.last, stale.commit);
+  buy_the_seats();
+
+  inject({b}, {.deaf_to = only(a), .sync_delay_ms = 700});
+  inject({c, d, e}, {.deaf_to = only(a)});
+  until("a new tail that is not synced", [&] {
+    const replica::Report now = report(b);
+    return now.term > stale.term && now.last > stale.last && now.last > now.synced;
+  });
+  power_cut({b});
+  restart({b});
+  await_ready({b});
+  power_cut({a, leader});
+  expect_the_seats_sold();
+}
+
+TEST_F(Disks, OnlyTheLeadersDiskHangs) {
+  start();
+  inject({a}, {.disk_hung = true});
+  const Index bought = buy_the_seats();
+  await_leader_among({b, c, d, e});
+  EXPECT_LT(report(a).synced, bought);
+  expect_the_seats_sold();
+}
+
+TEST_F(Disks, TheLeadersDiskFillsUp) {
+  start();
+  inject({a}, {.disk_full = true});
+  until("it to stop", [&] { return !cluster->running({0, a}); });
+  EXPECT_TRUE(mentions(config::read_text(cluster->log_file({0, a})), "the disk is full"));
+  buy_the_seats();
+}
+
+// Of A, B and C, only C has seen the seats sold.
+class LoneWitness : public Rig {
+ protected:
+  void sell_on_c_d_and_e() {
+    inject({a, b}, admin::kIsolated);  // Or their sockets would keep what comes during the pause.
+    pause({a, b});
+    bought_ = buy_the_seats();
+  }
+
+  void swap_majorities(const std::function<void()>& while_c_is_down) {
+    power_cut({c});
+    inject({d, e}, admin::kIsolated);
+    pause({d, e});
+    while_c_is_down();
+    resume({a, b});
+    for (const ReplicaId id : {a, b}) ASSERT_LT(report(id).last, bought_);
+    restart({c});
+    heal({a, b});
+  }
+
+  void expect_no_answer_until_d_and_e_are_back(const std::function<void()>& while_c_is_down) {
+    without_a_majority([&] {
+      swap_majorities(while_c_is_down);
+      EXPECT_EQ(status(c).host.rejoins, 1);
+      EXPECT_EQ(call({event, api::ReadAvailability{}}, 1500ms).cause, client::Cause::kTimedOut);
+      for (const ReplicaId id : {a, b, c}) EXPECT_NE(report(id).role, Role::kLeader);
+      resume({d, e});
+      heal({d, e});
+    });
+    expect_the_seats_sold();
+  }
+
+ private:
+  Index bought_{};
+};
+
+TEST_F(LoneWitness, AfterAPowerCutItStillKnows) {
+  start();
+  sell_on_c_d_and_e();
+  without_a_majority([&] { swap_majorities([] {}); });
+  expect_the_seats_sold();
+}
+
+TEST_F(LoneWitness, WithAnEmptyDiskItDoesNotVote) {
+  start();
+  sell_on_c_d_and_e();
+  expect_no_answer_until_d_and_e_are_back([&] { cluster->wipe({0, c}); });
+}
+
+TEST_F(LoneWitness, WithAnEarlierCopyOfItsDiskItDoesNotVote) {
+  start();
+  const fs::path folder = cluster->data_folder({0, c});
+  cluster->stop({0, c});
+  fs::copy(folder, scratch / "copy", fs::copy_options::recursive);
+  restart({c});
+  await_ready(all);
+  sell_on_c_d_and_e();
+  expect_no_answer_until_d_and_e_are_back([&] {
+    fs::remove_all(folder);
+    fs::rename(scratch / "copy", folder);
+  });
+}
+
+}  // namespace
+}  // namespace tessera::faults
