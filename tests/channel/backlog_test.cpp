@@ -40,6 +40,14 @@ TEST_F(BacklogTest, ShedsNothingDuringOrJustAfterAFailover) {
   EXPECT_TRUE(ended.empty());
 }
 
+TEST_F(BacklogTest, ShedsWhenASlowGroupAnswersInBursts) {
+  push(1, false);
+  for (int burst = 0; burst < 5; ++burst) backlog.on_answer(200ms, now += 200ms);
+  now += 150ms;
+  push(2, false);
+  EXPECT_EQ(ended, (decltype(ended){{2, Ending::kShed}}));
+}
+
 TEST_F(BacklogTest, EndsOnlyTheCallsThatAreDue) {
   push(1, false, now + 5ms);
   push(2, false, now + 1ms);

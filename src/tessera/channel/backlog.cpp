@@ -15,8 +15,9 @@ constexpr Duration kOutage = 100ms;
 
 bool Backlog::should_shed(const OpenCall& call, Instant now) const {
   if (bytes_ > (call.urgent ? 2 : 1) * kMaxBytes) return true;
-  if (call.urgent || ordinary_.empty() || answered_ < now - kOutage) return false;
-  return now - ordinary_.front().queued > kShedAge + (now < outage_forgotten_ ? outage_ : 0us);
+  const Duration grace = now < outage_forgotten_ ? outage_ : 0us;
+  if (call.urgent || ordinary_.empty() || answered_ < now - kOutage - grace) return false;
+  return now - ordinary_.front().queued > kShedAge + grace;
 }
 
 void Backlog::push(OpenCall call, Instant now) {
@@ -47,7 +48,9 @@ OpenCall Backlog::pop() {
 void Backlog::on_answer(Duration silence, Instant now) {
   answered_ = now;
   if (silence < kOutage) return;
-  outage_ = silence + (now < outage_forgotten_ ? outage_ : 0us);
+  // Only two add up. A slow group answers in bursts, whose gaps would excuse any queue.
+  const Duration earlier = now < outage_forgotten_ ? outage_ : 0us;
+  outage_ = std::max(earlier, silence + std::min(earlier, silence));
   outage_forgotten_ = now + std::min<Duration>(8 * silence, 5s);
 }
 
