@@ -12,6 +12,7 @@ class Replier : public Rig {
   // may owe. Then all five queues are full. False if a replica was too slow to be given any.
   bool fill_the_queues() {
     cast();
+    held_up_ = net::now();
     inject({c, d, e}, {.disk_hung = true});
     Index last{};
     for (const Instant give_up = net::now() + 500ms; net::now() < give_up; wait(10ms)) {
@@ -33,6 +34,7 @@ class Replier : public Rig {
     const uint64_t before = total(way, {a, c, d, e});
     fault();
     heal({c, d, e});
+    print_figure("part of the longest wait spent holding up the commit", net::now() - held_up_);
     wait(1s);
     return total(way, {a, c, d, e}) - before;
   }
@@ -44,6 +46,9 @@ class Replier : public Rig {
     print_figure("the run's extra client traffic, % of one second's",
                  100 * tally.traffic.extra_bytes / bytes_per_s);
   }
+
+ private:
+  Instant held_up_;
 };
 
 TEST_F(Replier, IsKilled) {
