@@ -129,7 +129,7 @@ void CatchUp::fetch_entries(consensus::Follower& follower, bool room) {
   const ReplicaId source = snapshot_source();
   if (source == kNoReplica) return;
   context_.observer.note("fetching a snapshot");
-  snapshot_.emplace(context_, roster_, slots_, snapshots_, source);
+  snapshot_.emplace(context_, roster_, slots_, snapshots_, source, !trusted(source));
 }
 
 void CatchUp::fetch_snapshot() {

@@ -18,20 +18,21 @@ bool plain_name(const SnapshotFile& file) {
 }  // namespace
 
 SnapshotFetch::SnapshotFetch(peers::Context& context, const peers::Roster& roster, Slots& slots,
-                             Snapshots& snapshots, ReplicaId source)
+                             Snapshots& snapshots, ReplicaId source, bool last_resort)
     : context_(context),
       roster_(roster),
       slots_(slots),
       snapshots_(snapshots),
       source_(source),
       source_run_(roster[source].run),
-      round_(context.random()) {
+      round_(context.random()),
+      on_trial_(!last_resort) {
   snapshots_.discard_staged();
 }
 
 bool SnapshotFetch::viable() const {
   return roster_[source_].run == source_run_ && roster_.heard_within(source_, kSourcePatience) &&
-         !roster_[source_].status.catching_up && failures_ < kMaxFailures;
+         !roster_[source_].status.catching_up && failures_ < (on_trial_ ? 1 : kMaxFailures);
 }
 
 std::optional<Index> SnapshotFetch::index() const {
@@ -60,6 +61,7 @@ void SnapshotFetch::take_listing(ByteView bytes) {
     if (!file.immutable) staged_.erase(file.name);
     if (file.size == 0) snapshots_.stage(file.name, 0, {}, [] {});
   }
+  on_trial_ = false;
   snapshot_ = std::move(snapshot);
   meta_ = std::move(*meta);
 }

@@ -12,7 +12,7 @@ namespace tessera::transfers {
 class SnapshotFetch {
  public:
   SnapshotFetch(peers::Context& context, const peers::Roster& roster, Slots& slots,
-                Snapshots& snapshots, ReplicaId source);
+                Snapshots& snapshots, ReplicaId source, bool last_resort);
 
   [[nodiscard]] ReplicaId source() const { return source_; }
   // False once the source has restarted, or has given nothing for long.
@@ -45,6 +45,8 @@ class SnapshotFetch {
   uint32_t next_file_ = 0;
   uint64_t next_offset_ = 0;
   Instant next_ask_;
+  // Until its first listing, a source that may be out of reach gets one try, if others are left.
+  bool on_trial_;
   int failures_ = 0;  // Since the last chunk.
   // Chunks on their way to the disk. Shared, because completions may outlive this object.
   std::shared_ptr<size_t> staging_ = std::make_shared<size_t>(0);
