@@ -7,7 +7,8 @@ namespace {
 
 // Long enough for a failover. After that the client's probe gets the body sent again.
 constexpr Duration kUnorderedLife = 3s;
-// In a full pool, parts of bodies that nobody will finish must not keep whole ones out.
+// In a pool that is filling up, parts of bodies that nobody will finish must not keep whole ones
+// out.
 constexpr Duration kCrowdedPartLife = 300ms;
 
 size_t charge(const Body& body) { return sizeof(Body) + body.ref.shape.size(); }
@@ -163,7 +164,7 @@ void Pool::poll() {
   for (; !by_age_.empty(); by_age_.pop_front()) {
     auto& [since, body] = by_age_.front();
     if (body->names > 0 || !body->pooled || since != body->first_seen) continue;
-    const bool crowding = !body->queued && !has_room(false);
+    const bool crowding = !body->queued && unordered_bytes_ > context_.settings.pool_bytes / 4;
     if (!context_.due(since + (crowding ? kCrowdedPartLife : kUnorderedLife))) break;
     erase(*body);
   }
