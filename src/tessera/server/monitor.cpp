@@ -90,6 +90,7 @@ std::unique_ptr<http::Server> start_monitor(const Options& options, const Status
   return std::make_unique<http::Server>(
       http::ServerOptions{.address = config::ip_to_string(options.http->ip),
                           .port = options.http->port,
+                          .allow_plain_http = true,  // It holds no secret, and changes nothing.
                           .limits = {.max_connections = kMaxConnections}},
       [&](http::Loop& /*loop*/) { return std::make_unique<Monitor>(options, board); });
 }
