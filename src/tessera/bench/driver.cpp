@@ -21,20 +21,9 @@ constexpr Duration kMailInterval = 50ms;
 constexpr double kRatePerThread = 25'000;
 // Each wait costs time for every socket that the thread has.
 constexpr double kClientsPerThread = 64;
-constexpr size_t kRecordBytesPerCall = 64;
-// Payloads in flight and buyers thinking, for each request a second.
-constexpr double kWorkingBytesPerRate = 512;
 
 double sum_of(const std::vector<double>& shares) {
   return std::accumulate(shares.begin(), shares.end(), 0.0);
-}
-
-// The first touch of a page can take a virtual machine longer than a whole request. The program
-// keeps freed memory, so touching it now spares the load that.
-void warm_heap(size_t bytes) {
-  constexpr size_t kBlockBytes = 64 * kKiB;
-  std::vector<Bytes> blocks(bytes / kBlockBytes);
-  for (Bytes& block : blocks) block.assign(kBlockBytes, 1);
 }
 
 uint64_t thread_cpu_us() {
@@ -67,14 +56,8 @@ std::vector<Part> divide_load(const Plan& plan, unsigned cores) {
     loads[lightest] += share;
   }
 
-  const double calls =
-      workload::Arrivals(workload, plan.rate_per_s * sum_of(mine), workload::Random(0)).expected();
-  const double warm_bytes = std::min<double>(
-      calls * kRecordBytesPerCall + peak_rate * sum_of(mine) * kWorkingBytesPerRate,
-      plan.spool.memory_bytes);
   for (size_t i = 0; i < parts.size(); ++i) {
     parts[i].stream = i * plan.share.count + plan.share.rank + 1;
-    parts[i].warm_bytes = static_cast<size_t>(warm_bytes * loads[i] / sum_of(mine));
   }
   return parts;
 }
@@ -220,7 +203,6 @@ Driver::Driver(const Plan& plan, const workload::Popularity& popularity, Part pa
                check::Spool& spool) {
   thread_ = std::async(std::launch::async, [&, part = std::move(part)] {
     try {
-      warm_heap(part.warm_bytes);
       return Loop(plan, popularity, part, spool, mailbox_).run();
     } catch (...) {
       const std::lock_guard lock(mailbox_.mutex);

@@ -15,7 +15,6 @@ namespace tessera::bench {
 struct Part {
   uint32_t stream = 0;                // Differs between all the threads of a run.
   std::vector<double> client_shares;  // Of the whole rate.
-  size_t warm_bytes = 0;
 };
 
 // Deals this process's clients out to threads, so that the threads carry similar loads.
