@@ -1,6 +1,7 @@
 #include "tessera/replies/replier_choice.h"
 
 #include "tessera/base/hooks.h"
+#include "tessera/base/trial.h"
 
 namespace tessera::replies {
 namespace {
@@ -81,7 +82,8 @@ ReplicaSet ReplierChoice::eligible() const {
 
 ReplicaId ReplierChoice::choose() {
   review();
-  const ReplicaSet choices = prompt(eligible());
+  if (on_trial("round_robin")) return (last_ + 1) % context_.size();
+  const ReplicaSet choices = on_trial("plain_jbsq") ? eligible() : prompt(eligible());
   ReplicaId best = kNoReplica;
   size_t shortest = context_.settings.reply_queue_bound;
   if (context_.settings.spread == Spread::kLeader) shortest *= context_.size();
