@@ -3,7 +3,6 @@
 #include <bit>
 
 #include "tessera/base/hooks.h"
-#include "tessera/base/trial.h"
 
 namespace tessera::bodies {
 namespace {
@@ -65,7 +64,6 @@ void Repair::count_named() {
 // The peers worth asking now: the best kind that has an untried one left.
 ReplicaSet Repair::sources(const Body& body) const {
   if (context_.settings.spread == Spread::kLeader && body.names == 0) return 0;
-  if (on_trial("repair_from_sender") && body.search.tries < 4) return 0;
   ReplicaSet open = 0;
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     if (roster_.alive(id) && !roster_[id].status.catching_up) open |= only(id);

@@ -4,7 +4,6 @@
 #include <random>
 
 #include "tessera/base/hooks.h"
-#include "tessera/base/trial.h"
 #include "tessera/channel/flight.h"
 #include "tessera/channel/route.h"
 #include "tessera/channel/window.h"
@@ -121,11 +120,8 @@ Instant Channel::Parts::send_bodies(Instant now) {
       window.on_blocked();
       break;
     }
-    const Duration gap =
-        on_trial("fixed_batch_delay")
-            ? 1ms
-            : std::min<Duration>(window.round_trip() * settings.batch_percent_of_round_trip / 100,
-                                 kLongestBatchGap);
+    const Duration gap = std::min<Duration>(
+        window.round_trip() * settings.batch_percent_of_round_trip / 100, kLongestBatchGap);
     if (!flights.empty() && backlog.bytes() < kBodyBytes && now < last_sent + gap) {
       return last_sent + gap;
     }

@@ -1,7 +1,6 @@
 #include "tessera/replies/duty.h"
 
 #include "tessera/base/hooks.h"
-#include "tessera/base/trial.h"
 
 namespace tessera::replies {
 namespace {
@@ -106,9 +105,7 @@ ReplicaId Duty::standby_for(ReplicaId replier) const {
 }
 
 void Duty::stand_by(Duration round_trip) {
-  const Duration delay = on_trial("plain_jbsq") || on_trial("round_robin")
-                             ? kMaxStandbyDelay
-                             : std::min(round_trip + kStandbyMargin, kMaxStandbyDelay);
+  const Duration delay = std::min(round_trip + kStandbyMargin, kMaxStandbyDelay);
   for (; watched_ < recent_.size(); ++watched_) {
     const std::shared_ptr<Recent>& recent = recent_[watched_];
     const consensus::HeldEntry& entry = *recent->entry;

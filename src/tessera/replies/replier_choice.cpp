@@ -1,7 +1,6 @@
 #include "tessera/replies/replier_choice.h"
 
 #include "tessera/base/hooks.h"
-#include "tessera/base/trial.h"
 
 namespace tessera::replies {
 namespace {
@@ -82,8 +81,7 @@ ReplicaSet ReplierChoice::eligible() const {
 
 ReplicaId ReplierChoice::choose() {
   review();
-  if (on_trial("round_robin")) return (last_ + 1) % context_.size();
-  const ReplicaSet choices = on_trial("plain_jbsq") ? eligible() : prompt(eligible());
+  const ReplicaSet choices = prompt(eligible());
   ReplicaId best = kNoReplica;
   size_t shortest = context_.settings.reply_queue_bound;
   if (context_.settings.spread == Spread::kLeader) shortest *= context_.size();

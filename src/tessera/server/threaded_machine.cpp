@@ -2,8 +2,6 @@
 
 #include <future>
 
-#include "tessera/base/trial.h"
-
 namespace tessera::server {
 
 ThreadedMachine::ThreadedMachine(std::shared_ptr<store::Backend> backend, Applier applier,
@@ -25,13 +23,8 @@ void ThreadedMachine::stop() {
   jobs_.clear();
 }
 
-void ThreadedMachine::on_apply_thread(Worker::Task task) {
-  if (on_trial("inline_apply")) return task();
-  apply_.post(std::move(task));
-}
-
 void ThreadedMachine::submit(std::unique_ptr<Job> job) {
-  on_apply_thread([this, job = jobs_.insert(jobs_.end(), std::move(job))] {
+  apply_.post([this, job = jobs_.insert(jobs_.end(), std::move(job))] {
     if ((*job)->run(applier_)) {
       fetch_.post([this, job] {
         (*job)->fetch();
@@ -52,7 +45,7 @@ void ThreadedMachine::finish_at_home(Jobs::iterator job) {
 }
 
 void ThreadedMachine::checkpoint(Bytes meta, std::function<void()> durable) {
-  on_apply_thread([this, meta = std::move(meta), durable = std::move(durable)]() mutable {
+  apply_.post([this, meta = std::move(meta), durable = std::move(durable)]() mutable {
     checkpoint_.post(
         [this, save = applier_.freeze(std::move(meta)), durable = std::move(durable)]() mutable {
           save();
@@ -62,7 +55,7 @@ void ThreadedMachine::checkpoint(Bytes meta, std::function<void()> durable) {
 }
 
 void ThreadedMachine::digest_at(Index index, Applier::DigestTaken taken) {
-  on_apply_thread([this, index, taken = std::move(taken)] {
+  apply_.post([this, index, taken = std::move(taken)] {
     applier_.digest_at(index, [this, taken](const admin::Answered<admin::StateDigest>& digest) {
       home_.post([taken, digest] { taken(digest); });
     });

@@ -36,7 +36,6 @@ class ThreadedMachine final : public Machine, public Snapshots {
  private:
   using Jobs = std::list<std::unique_ptr<Job>>;
 
-  void on_apply_thread(Worker::Task task);
   void finish_at_home(Jobs::iterator job);
 
   net::Mailbox& home_;
