@@ -31,8 +31,8 @@ characters, which can compress by a quarter. wrk is a closed loop. Every answer 
 The scheduler groups processes by session, so `nice` probably did little. A bare 64 KiB write and
 sync took 2.3 ms at the median and 9.8 ms at the p99 in the same minutes.
 
-In earlier runs with the same wrk script the gateway used 45 to 65 us of CPU a request at 25,000 to
-48,000 a second, and 330 MB of memory. That would be 4.5 to 6.5 of its 8 cores at the target. Its
+In earlier runs with the same wrk script the gateway used 48 to 54 us of CPU a request at 27,000 to
+48,000 a second, and 330 MB of memory. That would be about 5 of its 8 cores at the target. Its
 profile was flat: kernel 49%, our code with Beast and Asio 23%, libc 12%, zstd 5%, Boost.JSON 5%,
 OpenSSL 3%, Boost.URL 2%. So parsing was left alone. Four threads in place of eight were slower
 (32,234 against 37,692 a second, 1,024 connections, load 58).
