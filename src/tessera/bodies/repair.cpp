@@ -18,6 +18,11 @@ constexpr size_t kMaxWantBytes = 34 + 1 + 10 * wire::kMaxRangesAsked;
 constexpr Duration kMinGrace = 100us;
 constexpr Duration kMaxGrace = 30ms;
 constexpr Duration kMaxRoundTrip = 50ms;
+// A peer that leaves its requests unanswered for the first of these is passed over until the
+// second.
+constexpr Duration kDeafAfter = 50ms;
+constexpr Duration kDeafUntil = 500ms;
+constexpr size_t kDeafRequests = 4;  // Fewer may just have been lost.
 
 }  // namespace
 
@@ -61,12 +66,19 @@ void Repair::count_named() {
   if (++named_ % 100 == 0) grace_ = std::max(grace_ - grace_ / 16, kMinGrace);
 }
 
+// A peer can be heard and yet hear nothing, and each request to it would cost a timeout.
+bool Repair::deaf(ReplicaId peer) const {
+  if (!awaited_since_[peer] || unanswered_[peer] < kDeafRequests) return false;
+  const Duration silence = context_.now - *awaited_since_[peer];
+  return silence > kDeafAfter && silence < kDeafUntil;
+}
+
 // The peers worth asking now: the best kind that has an untried one left.
 ReplicaSet Repair::sources(const Body& body) const {
   if (context_.settings.spread == Spread::kLeader && body.names == 0) return 0;
   ReplicaSet open = 0;
   for (ReplicaId id = 0; id < context_.size(); ++id) {
-    if (roster_.alive(id) && !roster_[id].status.catching_up) open |= only(id);
+    if (roster_.alive(id) && !roster_[id].status.catching_up && !deaf(id)) open |= only(id);
   }
   open &= context_.others() & ~body.search.tried;
 
@@ -121,6 +133,11 @@ void Repair::ask_client(Body& body) {
 
 void Repair::flush(ReplicaId peer) {
   if (asks_[peer].wants.empty()) return;
+  if (!awaited_since_[peer] || context_.now >= *awaited_since_[peer] + kDeafUntil) {
+    awaited_since_[peer] = context_.now;
+    unanswered_[peer] = 0;
+  }
+  ++unanswered_[peer];
   asks_[peer].asked_us = context_.now.time_since_epoch().count() | 1;
   post_.to_peers(only(peer), std::exchange(asks_[peer], {}));
 }
@@ -160,6 +177,7 @@ void Repair::answered(Body& body, ReplicaId from) {
 }
 
 void Repair::on_piece(ReplicaId from, const wire::RepairPiece& message, ByteView bytes) {
+  awaited_since_[from].reset();
   const wire::BodyPiece& piece = message.piece;
   const wire::BodyRef ref{{{message.run, piece.sequence}, piece.digest},
                           {{message.ip, message.port}, message.from_operator != 0},
@@ -178,6 +196,7 @@ void Repair::on_piece(ReplicaId from, const wire::RepairPiece& message, ByteView
 }
 
 void Repair::on_lack(ReplicaId from, const wire::RepairLack& lack) {
+  awaited_since_[from].reset();
   time_round_trip(lack.asked_us);
   for (const wire::BodyKey& key : lack.keys) {
     TESSERA_MARK("repair source lacks it too");

@@ -33,6 +33,7 @@ class Repair {
   [[nodiscard]] bool wants_extra(const Body& body) const;
   [[nodiscard]] bool satisfied(const Body& body) const;
   [[nodiscard]] wire::Ranges missing(const Body& body) const;
+  [[nodiscard]] bool deaf(ReplicaId peer) const;
   [[nodiscard]] ReplicaSet sources(const Body& body) const;
   void ask(Body& body, Load& load, size_t budget);
   void ask_client(Body& body);
@@ -49,6 +50,9 @@ class Repair {
   std::vector<BodyPtr> listed_;
   Instant next_due_ = kNever;
   std::array<wire::RepairAsk, kMaxReplicas> asks_;
+  // When each peer was first asked since its last answer.
+  std::array<std::optional<Instant>, kMaxReplicas> awaited_since_;
+  std::array<size_t, kMaxReplicas> unanswered_{};
   Duration round_trip_ = 1ms;
   // How long to wait on suspicion. It settles where one body in a hundred is asked for needlessly.
   Duration grace_ = 1ms;

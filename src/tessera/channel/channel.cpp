@@ -218,6 +218,8 @@ void Channel::Parts::nudge(Instant now) {
     for (const uint64_t sequence : probe.sequences) avoided |= only(flights[sequence].probed);
     if (flights[probe.sequences.front()].nudges <= kChoosyProbes) {
       avoided |= route.silent_since(now - kFirstNudge);
+    } else {
+      route.doubt_members(now);
     }
     const ReplicaId to = route.next_to_probe(avoided);
     for (const uint64_t sequence : probe.sequences) flights[sequence].probed = to;

@@ -7,6 +7,7 @@ namespace {
 
 // One request's share of a large body. More would overrun the replica's socket.
 constexpr size_t kResendBytes = 128 * kKiB;
+constexpr Duration kMembersAskGap = 100ms;
 
 }  // namespace
 
@@ -14,6 +15,7 @@ Route::Route(const Identity& identity, const Settings& settings, std::vector<Add
              Network& network, Traffic& traffic)
     : identity_(identity),
       settings_(settings),
+      configured_(replicas),
       replicas_(std::move(replicas)),
       network_(network),
       traffic_(traffic),
@@ -23,7 +25,7 @@ bool Route::hear(const wire::Feedback& feedback, Instant now) {
   if (feedback.from >= replicas_.size()) return false;
   feedback_ = feedback;
   heard_[feedback.from] = now;
-  if (feedback.members_since > members_since_ && members_asked_ < now - 100ms) {
+  if (feedback.members_since > members_since_ && members_asked_ < now - kMembersAskGap) {
     members_asked_ = now;
     // The sender may be the very replica that moved, so all are asked.
     send(everyone(), wire::MembersAsk{}, {});
@@ -35,6 +37,12 @@ void Route::on_members(const Membership& membership) {
   if (membership.since <= members_since_ || membership.size() != replicas_.size()) return;
   members_since_ = membership.since;
   std::ranges::transform(membership.members, replicas_.begin(), &Member::address);
+}
+
+void Route::doubt_members(Instant now) {
+  if (configured_ == replicas_ || members_asked_ >= now - kMembersAskGap) return;
+  members_asked_ = now;
+  network_.send(configured_, identity_.key, encode(wire::ToReplica(wire::MembersAsk{})), {});
 }
 
 ReplicaSet Route::keepers(uint64_t sequence, bool pressed) const {

@@ -14,6 +14,9 @@ class Route {
   // False if it names no replica of this group.
   [[nodiscard]] bool hear(const wire::Feedback& feedback, Instant now);
   void on_members(const Membership& membership);
+  // The members may have come from a machine that was out of date, so this asks the configured
+  // addresses that they displaced.
+  void doubt_members(Instant now);
 
   // Who should log this body's extra.
   [[nodiscard]] ReplicaSet keepers(uint64_t sequence, bool pressed) const;
@@ -35,6 +38,7 @@ class Route {
 
   Identity identity_;
   const Settings& settings_;
+  std::vector<Address> configured_;
   std::vector<Address> replicas_;
   Network& network_;
   Traffic& traffic_;
