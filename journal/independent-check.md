@@ -1,0 +1,93 @@
+# An independent check
+
+Done by a model that wrote none of the code. It worked from the design, the manual, the OpenAPI file
+and the client's public headers, and read other source only to diagnose finding 2. It does not use
+Tessera's checker, simulator or fault hooks, except `--hold-unsynced-writes`. The harness is kept
+outside the repository.
+
+## What is promised, and how it was checked
+
+| Promise | Check |
+|---|---|
+| 1. An answer is synced in a majority's logs, payload included | After a power cut, `dump-log` of all five: each single-try write answered in the last second, and not yet trimmed, is whole in three |
+| 1. It outlives minority crashes, power cuts and trims; orders keep their payloads | Every order, seat map and feed is read back at the end |
+| 2. Operations are linearizable; no seat is sold twice | Porcupine, one history for each event, without log positions |
+| 3. A retry, from any client or gateway, gives the first result and stamp, refusals included | All answers to an ID are compared, HTTP ones byte for byte |
+| 3. Other content gives `id_reused` (422) and changes nothing; the order of seats is not content | One content wins for each ID, also when two race |
+| 4. Answers resume within 3 s while a majority is connected | The longest silence, counted from the start of a majority's processes |
+| 4. A minority answers no write, read or old ID | No try that began after the cut is answered before the healing |
+| 5. No follower stalls 2 s after a leader restarts | Progress in `/metrics`, with a follower behind; also the replicas' own counter |
+| 6. An empty, old or damaged disk does not vote | It and two replicas that missed commits answer nothing, and it reports a rejoin |
+| Done, not done and unknown are told apart | Every unknown write is settled; a "not done" one has no effect |
+| Positions order an event's requests; log time never runs backwards | A replay by position gives every answer, and agrees with real time |
+| The rules of holds, best seats, limits, extension, release, expiry, purchase, references and refunds; counts add up; the feed has every change | A model written from `docs/inventory.md` |
+| SIGTERM exits with 0; hand-over and replacement work while selling | Done under the same load |
+| Backups keep orders and results; the package needs no root | The new user's trial below |
+
+Promised but **not checked here**: rates and latencies, the 100 ms of a rolling restart, the 250 ms
+of a standby's reply, eight full receive slots, overload, wrong clocks, full disks, adding a group,
+faults with several groups, standing places, blocks, pauses, sale windows, archiving, odd manifests,
+TLS, roles, HTTP limits, sealing, bounds on memory and disk, and the systemd units.
+
+## Method
+
+Five `tessera serve` processes, two gateways, the recorder and `tessera bench` (8,000 requests/s,
+1% loss) each run in a network namespace, behind a router that makes the partitions. The log is
+64 MiB, so trims and snapshots are frequent. All share six cores of a machine whose load average
+was 60 to 130, and one disk.
+
+The recorder has 24 callers, six to an event of twelve seats, using three library clients and both
+gateways. An event gets 100 operations. A third of the events have holds of 40 to 220 ms; only for
+those does Porcupine's model see log time.
+
+A seed sets the MTU, `copies`, the victims and the order of 24 faults: kills of the leader, of two
+replicas and of the gateways; a paused leader; power cuts of all five, once with three returning;
+minority, one-way and partial partitions; a leader deaf to clients and a mute replier; a lone witness
+returning with an intact, empty, old or bit-flipped disk; flipped bits in a log and a checkpoint,
+then a hand-over to that replica; replacement; hand-overs; rolling SIGTERM; a leader restart while a
+follower catches up. A power cut is `kill -9` with unsynced writes held in the process.
+
+**The check can fail.** Each run also doctors its record eight ways, and all were caught: a lost
+order, a changed payload, a stale read and a seat sold twice (by Porcupine), a retry run again, other
+content accepted, a minority's answer and 4 s of silence. Rolling back all five machines, marks too,
+made 110 real histories fail Porcupine.
+
+## Runs
+
+| Seed | Commit | Copies, MTU | Histories | Operations | Orders | Longest silence with a majority | Verdict |
+|---|---|---|---|---|---|---|---|
+| 1 | 4771378 or just after | auto, 1500 | 817 | 85,867 | 4,502 | 0.80 s | Pass, before the log audit existed |
+| 2, 3 | f096c07 | | | | | | Failed before any fault: finding 2 |
+| 2 | f096c07 + | all, 9000 | 1,061 | 112,033 | 5,864 | 1.48 s | Pass |
+| 3 | f096c07 + | majority, 1500 | 1,169 | 123,348 | 6,506 | 1.14 s | Pass |
+| 4 | f096c07 + | auto, 9000 | 1,325 | 139,850 | 7,414 | 1.38 s | Pass |
+| 6 | f096c07 + | majority, 9000 | 791 | 83,178 | 4,337 | **17.82 s** | **Fail: finding 1** |
+| 9 | 913d933 | majority, 1500 | 1,308 | 138,178 | 7,412 | under 1 s | Pass |
+
+"+" is with the line of finding 2 removed. No run had a wrong, lost or repeated answer. One bit
+flipped at random in a log segment (seed 9) caused no rejoin; whether it lay in a live record is not
+known. In seed 3 one old-disk replica started too late to be tested, so the harness now waits for it.
+
+## Findings
+
+1. **Open: a stalling disk breaks the 3 s.** In seed 6 the shared disk slowed until winning an
+   election took 0.3 to 1.4 s. The group went through terms 13 to 20 and answered nothing for 17.8 s:
+   timers fired during elections, and new leaders gave up with "the log stays full" or "nothing
+   commits". The same run took 5.6 s after a power cut, 4 s of it start-up. The disk was not measured
+   apart; the harness now does that. Adding 600 ms to every sync gave an election and 6.6 s of silence
+   at f096c07, and none and 1.8 s at 913d933, one run each. No fix was aimed at it in between.
+2. Fixed: `tessera bench` aborted at once, on a thread that was never joined (35dc768).
+3. Fixed in f4f60a7: `serve --http` refused every address but loopback.
+4. Eased: with 150 ms added to three replicas' syncs, answers fell from 8,000 a second to 0 until the
+   healing. At 913d933 they fall to 376 to 990, and the rest are mostly shed.
+5. Fixed in the manual: where the package keeps `examples`, and that commands need pointing at a
+   restored cluster. Still open: the installed manual's links to `../examples` and `../openapi.yaml`
+   lead nowhere.
+
+## As a new user
+
+With the packages of f096c07 unpacked outside the checkout, as the user `nobody`, from the manual
+alone: imported the venue, sold a seat with curl, got the same bytes through a second gateway and 422
+for other content, watched a hold appear on the map in Chromium, backed up, verified, restored, found
+the order, and got the purchase's first answer from the new cluster. The shell, Python and C++
+(`find_package`) examples ran. Only finding 5 got in the way.
