@@ -22,7 +22,7 @@ class Replier : public Rig {
       }
     }
     heal(all);
-    wait(300ms);
+    wait(5500ms);  // The leader may have benched repliers for the delay.
     return false;
   }
 
@@ -30,7 +30,8 @@ class Replier : public Rig {
   uint64_t strike(const std::function<void()>& fault, uint64_t Counters::*way) {
     setup.settings.reply_queue_bound = kOwed;
     start();
-    until("full reply queues", [&] { return fill_the_queues(); });
+    until(
+        "full reply queues", [&] { return fill_the_queues(); }, 120s);
     const uint64_t before = total(way, {a, c, d, e});
     fault();
     heal({c, d, e});
