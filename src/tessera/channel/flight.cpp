@@ -24,6 +24,7 @@ Flight::Parcel* Flight::take(ReplicaId from, const wire::ParcelPiece& parcel, By
     answer(bytes);
     return nullptr;
   }
+  if (std::ranges::count(finished, parcel.digest) > 0) return nullptr;
   auto found = std::ranges::find(parcels, parcel.digest, &Parcel::digest);
   if (found == parcels.end()) {
     if (parcels.size() == kMaxParcels) parcels.erase(parcels.begin());
@@ -34,7 +35,11 @@ Flight::Parcel* Flight::take(ReplicaId from, const wire::ParcelPiece& parcel, By
   if (found->assembly.add(parcel.total, parcel.offset, bytes) && !found->assembly.complete()) {
     return &*found;
   }
-  if (found->assembly.complete()) answer(found->assembly.bytes());
+  if (found->assembly.complete()) {
+    if (finished.size() == kMaxParcels) finished.erase(finished.begin());
+    finished.push_back(parcel.digest);
+    answer(found->assembly.bytes());
+  }
   parcels.erase(found);
   return nullptr;
 }

@@ -28,6 +28,8 @@ struct Flight {
   bool answered_in_part = false;
   bool resent = false;
   std::vector<Parcel> parcels;
+  // The latest that came whole. A late piece of one must not have all the rest asked for again.
+  std::vector<Digest> finished;
 
   // Takes a piece of a parcel, and ends the calls that a whole one answers. Returns the parcel if
   // it is still incomplete.

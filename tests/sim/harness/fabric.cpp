@@ -11,6 +11,14 @@ void Fabric::send(const PacketPtr& packet, std::span<const Address> to) {
   require(packet->message.size() + kSealBytes <= max_datagram_bytes_,
           "datagram size: {} is over the limit of {}", packet->message.size() + kSealBytes,
           max_datagram_bytes_);
+  // Many times what any load here needs, so only datagrams that breed get there.
+  constexpr uint64_t kMostPerPeriod = 100'000;
+  if (scheduler_.now() >= period_ends_) {
+    period_ends_ = scheduler_.now() + 100ms;
+    sent_in_period_ = 0;
+  }
+  require(++sent_in_period_ <= kMostPerPeriod, "storm: over {} datagrams in 100 ms",
+          kMostPerPeriod);
   fingerprint_ = digest_of(packet->message, fingerprint_ + (packet->sent - kStart).count()).value;
   for (const Address address : to) carry(packet, address);
 }

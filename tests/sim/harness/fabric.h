@@ -78,6 +78,8 @@ class Fabric {
   std::map<Ip, Receiver> receivers_;
   std::set<std::pair<Ip, Ip>> cuts_;
   std::map<std::pair<Ip, Address>, Link> links_;
+  Instant period_ends_;
+  uint64_t sent_in_period_ = 0;
   uint64_t lost_ = 0;
   uint64_t fingerprint_ = 0;
 };
