@@ -265,7 +265,7 @@ BENCHMARK_CAPTURE(sale, many_events, Mix{10'000, 0.8, 0.3, 0.1})->Apply(once);
 }  // namespace tessera::inventory
 
 int main(int argc, char** argv) {
-  tessera::cli::warm_heap(tessera::inventory::kWarmHeapBytes);  // As a server does.
+  tessera::cli::warm_heap(tessera::inventory::kWarmHeapBytes).join();  // As a server does.
   benchmark::Initialize(&argc, argv);
   benchmark::RunSpecifiedBenchmarks();
 }

@@ -48,7 +48,8 @@ class Snapshots {
 
   // These three take effect in the order of the calls. A restart discards what was staged.
   virtual void discard_staged() = 0;
-  virtual void stage(std::string file, uint64_t offset, Bytes bytes, std::function<void()> done) = 0;
+  virtual void stage(std::string file, uint64_t offset, Bytes bytes,
+                     std::function<void()> done) = 0;
   // Cuts the staged files to their listed sizes, ignores unlisted ones, and replaces the service's
   // state with them, atomically and durably. Reports false, with the old state intact, if they are
   // damaged. Either way nothing stays staged.
