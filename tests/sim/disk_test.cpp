@@ -172,6 +172,30 @@ TEST_P(Disks, OnlyTheLeadersDiskHangs) {
   EXPECT_LT(waits_since(began).back(), 3s);
 }
 
+TEST_P(Disks, SlowSyncsEverywhereCauseNoElection) {
+  start();
+  load(200);
+  const Term term = report(a).term;
+  for (const ReplicaId id : {a, b, c, d, e}) node(id).paces().log = {900ms, 900ms};
+  wait(8s);
+  EXPECT_EQ(report(a).term, term);
+  for (const ReplicaId id : {a, b, c, d, e}) node(id).paces().log = Paces{}.log;
+  wait(2s);
+}
+
+TEST_P(Disks, AnElectionOnSlowDisksIsNotCutShort) {
+  start();
+  load(200);
+  const Term term = report(a).term;
+  for (const ReplicaId id : {b, c, d, e}) node(id).paces().log = {100ms, 400ms};
+  node(a).kill();
+  until(
+      "a leader", [&] { return report(b).term > term && report(b).leader != kNoReplica; }, 10s);
+  EXPECT_LE(report(b).term, next(next(term)));
+  for (const ReplicaId id : {b, c, d, e}) node(id).paces().log = Paces{}.log;
+  wait(1s);
+}
+
 TEST_P(Disks, OnlyTheLeadersCheckpointHangs) {
   setup.settings.log_bytes = 512 * kKiB;
   start();

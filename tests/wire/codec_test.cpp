@@ -47,7 +47,7 @@ TEST(Codec, TheFullestStatusFitsTheSmallestDatagram) {
   constexpr Term kLate{uint64_t{1} << 32};
   wire::Status status{.serial = number(kFar), .clock = number(kFar)};
   status.members_since = status.base = status.received = status.matched = status.commit = kFar;
-  status.applied = status.replied = status.resend_from = status.keep_after = kFar;
+  status.appended = status.applied = status.replied = status.resend_from = status.keep_after = kFar;
   status.probes_against.fill(UINT32_MAX);
   status.logged.assign(wire::Status::kMaxLogged, {kFar, kLate, UINT64_MAX});
   status.wanted.assign(wire::Status::kMaxWanted, {kFar, kLate, UINT64_MAX});

@@ -74,7 +74,8 @@ ReplicaId Leader::best_heir() const {
   const peers::Roster& roster = parts_.roster;
   ReplicaId best = kNoReplica;
   for (ReplicaId id = 0; id < parts_.context.size(); ++id) {
-    if (id == parts_.context.id || !contains(roster.healthy(), id)) continue;
+    if (id == parts_.context.id || !contains(roster.healthy(), id) || roster[id].status.log_full)
+      continue;
     if (best == kNoReplica || roster.matched(id) > roster.matched(best)) best = id;
   }
   return best;
@@ -105,6 +106,20 @@ void Leader::poll_hand_over() {
   }
 }
 
+// Whether every voter within reach has the next entry in its log. Then another leader would
+// do no better, and an election would need those same disks.
+bool Leader::waits_for_disks() const {
+  const peers::Context& context = parts_.context;
+  for (ReplicaId id = 0; id < context.size(); ++id) {
+    const peers::Peer& peer = parts_.roster[id];
+    if (parts_.roster.alive(id) && parts_.roster.votes(id) &&
+        (peer.header.term != context.term || peer.status.appended <= context.commit)) {
+      return false;
+    }
+  }
+  return true;
+}
+
 const char* Leader::reason_to_step_down() {
   const peers::Context& context = parts_.context;
   const Duration timeout = context.settings.election_timeout;
@@ -118,7 +133,7 @@ const char* Leader::reason_to_step_down() {
     TESSERA_MARK("leader lost its quorum");
     return "it lost touch with a quorum";
   }
-  if (context.commit != last_commit_ || context.commit == parts_.log.last()) {
+  if (context.commit != last_commit_ || context.commit == parts_.log.last() || waits_for_disks()) {
     last_commit_ = context.commit;
     last_progress_ = context.now;
   }

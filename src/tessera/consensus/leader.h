@@ -27,6 +27,7 @@ class Leader {
   void admit_learners();
   [[nodiscard]] ReplicaId best_heir() const;
   void poll_hand_over();
+  [[nodiscard]] bool waits_for_disks() const;
   [[nodiscard]] const char* reason_to_step_down();
 
   Parts& parts_;

@@ -40,6 +40,7 @@ void Node::set_vote(Term term, ReplicaId voted_for) {
   voted_for_ = voted_for;
   vote_to_send_.reset();
   parts_.log.save_vote({term, voted_for});
+  vote_written_ = vote_written_.value_or(parts_.context.now);
 }
 
 // Replicas time out in turn, starting after the last leader, so that votes are seldom split.
@@ -159,6 +160,11 @@ void Node::poll_election() {
     if (voted_for_ != kNoReplica) restart_timer();
     return;
   }
+  // The other disks may be as slow as this one was, and an election takes two syncs in a row.
+  if (const std::optional<Instant> written = std::exchange(vote_written_, {})) {
+    disks_due_ =
+        context.now + std::min(2 * (context.now - *written), 4 * context.settings.election_timeout);
+  }
   if (vote_to_send_) {
     parts_.post.to_address(*std::exchange(vote_to_send_, {}), wire::Vote{false, context.term});
   }
@@ -166,7 +172,7 @@ void Node::poll_election() {
     *candidate = {only(context.id), true};
     ask_for_votes(false);
     restart_timer();
-  } else if (context.due(election_due_)) {
+  } else if (context.due(std::max(election_due_, disks_due_))) {
     context.leader = kNoReplica;
     const Duration retry = context.settings.election_timeout / 4;
     election_due_ = context.now + retry + context.random_up_to(retry);

@@ -30,7 +30,9 @@ class Node {
   void advance_commit();
   void poll();
 
-  // What this replica may acknowledge: matched with this term's leader, and durable.
+  // The log is known to equal this term's leader's up to here.
+  [[nodiscard]] Index matched() const;
+  // What this replica may acknowledge: the durable part of that.
   [[nodiscard]] Index acknowledged() const;
   [[nodiscard]] Role role() const;
   Leader* leader() { return std::get_if<Leader>(&role_); }
@@ -47,18 +49,19 @@ class Node {
   void count_votes();
   void poll_election();
   [[nodiscard]] bool may_stand() const;
-  [[nodiscard]] Index matched() const;
 
   Parts parts_;
   std::variant<Candidate, Follower, Leader> role_;
   Role announced_ = Role::kCandidate;
   ReplicaId voted_for_;
   std::optional<Address> vote_to_send_;  // Waits for the disk, and dies with the term.
+  std::optional<Instant> vote_written_;  // While it is on its way there.
   ReplicaSet trial_votes_ = 0;           // Empty unless a pre-vote is under way.
 
   Instant leader_heard_ = Instant::min();
   ReplicaId last_leader_ = kNoReplica;
   Instant election_due_;
+  Instant disks_due_;  // No new election starts before this.
 };
 
 }  // namespace tessera::consensus

@@ -53,8 +53,10 @@ struct Status {
   ReplicaId leader = kNoReplica;  // The one it hears.
   bool catching_up = false;
   bool draining = false;
+  bool log_full = false;
   Index base{};      // It holds the entries after this one.
   Index received{};  // Matched with this term's leader, perhaps still waiting for bodies.
+  Index appended{};  // Matched with this term's leader, with their bodies.
   Index matched{};   // Matched with this term's leader, and synced with their bodies.
   Index commit{};
   Index applied{};
