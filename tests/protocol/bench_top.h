@@ -40,7 +40,8 @@ class BenchTop : public testing::Test, Observer, Network, public Log {
         body.bytes);
   }
 
-  void hear(ReplicaId id, const wire::Status& status = {}, tessera::Run run = {}) {
+  void hear(ReplicaId id, wire::Status status = {}, tessera::Run run = {}) {
+    status.serial = roster[id].status.serial + 1;
     roster.hear(header(id, static_cast<uint64_t>(context.term)), run, status);
     roster.poll();
   }
