@@ -89,7 +89,10 @@ class BenchTop : public testing::Test, Observer, Network, public Log {
     wire::PeerHeader from;
     wire::PeerMessage message;
     ASSERT_TRUE(Reader(head).get(from, message));
-    for (const Address address : to) sent_.emplace_back(address.port / 10 - 1, message);
+    for (const Address address : to) {
+      sent_.emplace_back(address.port / 10 - 1, message);
+      EXPECT_TRUE(contains(from.to, sent_.back().first));
+    }
   }
 
   std::vector<std::pair<ReplicaId, wire::PeerMessage>> sent_;

@@ -92,7 +92,7 @@ void Node::on_vote_ask(const wire::PeerHeader& from, const wire::VoteAsk& ask) {
                      leader_heard_ > context.now - context.settings.election_timeout * 3 / 4;
     // With a hung disk it could not follow this with a vote, and would only prop up a loser.
     if (!led && log.vote_synced())
-      parts_.post.to_address(from.address, wire::Vote{true, from.term});
+      parts_.post.to_address(from.from, from.address, wire::Vote{true, from.term});
     return;
   }
   if (voted_for_ != kNoReplica && voted_for_ != from.from) return;
@@ -166,7 +166,8 @@ void Node::poll_election() {
         context.now + std::min(2 * (context.now - *written), 4 * context.settings.election_timeout);
   }
   if (vote_to_send_) {
-    parts_.post.to_address(*std::exchange(vote_to_send_, {}), wire::Vote{false, context.term});
+    parts_.post.to_address(voted_for_, *std::exchange(vote_to_send_, {}),
+                           wire::Vote{false, context.term});
   }
   if (auto* candidate = std::get_if<Candidate>(&role_); candidate != nullptr && !candidate->asked) {
     *candidate = {only(context.id), true};

@@ -8,18 +8,19 @@ void Post::to_peers(ReplicaSet to, const wire::PeerMessage& message, ByteView by
     if (!contains(to, id)) continue;
     addresses.push_back(bytes.empty() ? control_of(roster_.address(id)) : roster_.address(id));
   }
-  if (!addresses.empty()) send(addresses, message, bytes);
+  if (!addresses.empty()) send(to, addresses, message, bytes);
 }
 
-void Post::to_address(Address to, const wire::PeerMessage& message) {
-  const Address control = control_of(to);
-  send({&control, 1}, message, {});
+void Post::to_address(ReplicaId to, Address address, const wire::PeerMessage& message) {
+  const Address control = control_of(address);
+  send(only(to), {&control, 1}, message, {});
 }
 
-void Post::send(std::span<const Address> to, const wire::PeerMessage& message, ByteView bytes) {
+void Post::send(ReplicaSet to, std::span<const Address> addresses, const wire::PeerMessage& message,
+                ByteView bytes) {
   head_.clear();
-  Writer(head_).put(header(), message);
-  network_.send(to, KeyKind::kReplica, head_, bytes);
+  Writer(head_).put(header(to), message);
+  network_.send(addresses, KeyKind::kReplica, head_, bytes);
 }
 
 void Post::to_client(const wire::Origin& origin, Run run, wire::ClientNews news, ByteView bytes) {

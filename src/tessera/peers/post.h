@@ -14,7 +14,7 @@ class Post {
   // A message with `bytes` goes to the data socket, and any other to the control socket.
   void to_peers(ReplicaSet to, const wire::PeerMessage& message, ByteView bytes = {});
   // For an answer to a sender that the members here may not show yet.
-  void to_address(Address to, const wire::PeerMessage& message);
+  void to_address(ReplicaId to, Address address, const wire::PeerMessage& message);
   void to_client(const wire::Origin& origin, Run run, wire::ClientNews news, ByteView bytes = {});
 
   // How much fits in one datagram to a peer, or after a parcel piece's head.
@@ -25,8 +25,8 @@ class Post {
     return context_.settings.max_datagram_bytes - kSealBytes - wire::kMaxParcelHeadBytes;
   }
 
-  [[nodiscard]] wire::PeerHeader header() const {
-    return {context_.id, context_.incarnation, context_.address, context_.term};
+  [[nodiscard]] wire::PeerHeader header(ReplicaSet to = 0) const {
+    return {context_.id, context_.incarnation, context_.address, context_.term, to};
   }
 
   // What clients are told along with everything else.
@@ -34,7 +34,8 @@ class Post {
   void set_members_since(Index since) { members_since_ = since; }
 
  private:
-  void send(std::span<const Address> to, const wire::PeerMessage& message, ByteView bytes);
+  void send(ReplicaSet to, std::span<const Address> addresses, const wire::PeerMessage& message,
+            ByteView bytes);
 
   Context& context_;
   const Roster& roster_;

@@ -165,6 +165,7 @@ bool Replica::Parts::on_peer_datagram(const Datagram& datagram) {
   wire::PeerMessage message;
   Reader reader(datagram.message);
   if (!reader.get(header, message) || !contains(context.others(), header.from)) return false;
+  if (!contains(header.to, context.id)) return false;
   node.observe_term(header.term);
   const From from{header, datagram.run, reader.rest()};
   return std::visit([&](auto& held) { return handle(from, held); }, message);

@@ -142,8 +142,11 @@ struct PeerHeader {
   Incarnation incarnation = Incarnation::kNone;
   Address address;
   Term term{};
+  // The seal does not name its receivers. Without this, a vote that reached the wrong replica
+  // would count there.
+  ReplicaSet to = 0;
 };
-constexpr size_t kMaxPeerHeaderBytes = 1 + 10 + 8 + 10 + 1;
+constexpr size_t kMaxPeerHeaderBytes = 1 + 10 + 8 + 10 + 1 + 1;
 
 using PeerMessage = std::variant<Append, VoteAsk, Vote, TakeOver, Status, RepairAsk, RepairPiece,
                                  RepairLack, ChunkAsk, ChunkPiece, ChunkRefusal>;
