@@ -26,6 +26,12 @@ class SilentGroup : public testing::Test {
                    .keys = config::generate_keys()};
 };
 
+TEST(Judge, ArchivedIsUnknownIfAnEarlierCopyMayHaveWon) {
+  const Bytes archived = encode(api::Result{api::Status::kEventArchived});
+  EXPECT_EQ(judge({.result = archived}, {}, true).outcome, Outcome::kNotDone);
+  EXPECT_EQ(judge({.result = archived, .repeated = true}, {}, true).outcome, Outcome::kUnknown);
+}
+
 TEST_F(SilentGroup, ATimeoutIsUnknownAndNamesTheIdToRetry) {
   options_.uid = Uid{1, 2};
   const Reply reply = Client(options_).call(hold());

@@ -18,7 +18,8 @@ struct Completion {
   Ending ending = Ending::kAnswered;
   bool sent = false;  // Whether this call ever left the process.
   Stamp stamp;
-  ByteView result;  // Lasts for the callback.
+  ByteView result;        // Lasts for the callback.
+  bool repeated = false;  // It is a write that was sent again, so this may answer a later copy.
 };
 
 // Within kMaxCommandBytes and kMaxPayloadBytes.

@@ -19,10 +19,11 @@ Cause cause_of(channel::Ending ending) {
   return Cause::kClosed;
 }
 
-Outcome outcome_of(api::Status status, bool fresh) {
+Outcome outcome_of(api::Status status, bool first_try) {
   if (status == api::Status::kOk) return Outcome::kDone;
   // Archiving drops the stored results, and with them the answer to an earlier try.
-  return status == api::Status::kEventArchived && !fresh ? Outcome::kUnknown : Outcome::kNotDone;
+  return status == api::Status::kEventArchived && !first_try ? Outcome::kUnknown
+                                                             : Outcome::kNotDone;
 }
 
 }  // namespace
@@ -33,7 +34,8 @@ Reply judge(const channel::Completion& completion, RequestId id, bool fresh) {
     reply.stamp = completion.stamp;
     reply.encoded = completion.result;
     reply.result = decode<api::Result>(completion.result);
-    if (reply.result) reply.outcome = outcome_of(api::status_of(*reply.result), fresh);
+    const bool first_try = fresh && !completion.repeated;
+    if (reply.result) reply.outcome = outcome_of(api::status_of(*reply.result), first_try);
   } else if (fresh && !completion.sent) {
     reply.outcome = Outcome::kNotDone;
   }
