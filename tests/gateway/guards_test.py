@@ -105,6 +105,16 @@ class Guards(ClusterTest):
         for key in ("", "k" * 256):
             self.assertIn("Idempotency-Key", self.sale.post(holds, wanted, key)["detail"])
 
+    def test_a_trailer_too_long_for_the_parser_is_refused(self) -> None:
+        # Its start waits in the buffer, and the rest then comes in one large read.
+        with connect(self.sale) as peer:
+            for piece in (self.head + b"Transfer-Encoding: chunked\r\n\r\n2000\r\n" + b" " * 8192,
+                          b"\r\n0\r\nX: " + b"x" * 8000,
+                          b"x" * 57600 + b"\r\n\r\n"):
+                peer.sendall(piece)
+                time.sleep(0.2)
+            self.assertEqual(refusal(read_to_end(peer))[0], 431)
+
     def test_malformed_requests(self) -> None:
         for request in [
             b"\x16\x03\x01 not HTTP\r\n\r\n",

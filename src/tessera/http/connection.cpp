@@ -16,7 +16,9 @@ using boost::system::error_code;
 using Parser = beast::http::request_parser<beast::http::string_body>;
 
 constexpr size_t kReadBytes = 4 * kKiB;
-constexpr size_t kBodyReadBytes = 64 * kKiB;
+// Beast throws on a field of 64 KiB, and puts no limit on trailers, so it never gets that much.
+constexpr size_t kBodyReadBytes = 48 * kKiB;
+static_assert(kMaxHeadBytes + kBodyReadBytes < UINT16_MAX - 2);
 // An output buffer that grew past this is not kept for the next answer.
 constexpr size_t kKeptOutputBytes = 16 * kKiB;
 // Closing with input unread resets the connection, which can destroy a refusal on its way.
