@@ -33,7 +33,10 @@ void Sequencer::cut_entry(consensus::Leader& leader, ReplicaId replier) {
 
 void Sequencer::check_hearing(consensus::Leader& leader) {
   if (context_.now < period_began_ + kHearingPeriod || ordered_ < kBodiesToJudgeHearing) return;
-  if (4 * second_hand_ > 3 * ordered_ && leader.hand_over(kNoReplica)) {
+  // A full pool turns away what it hears, and the next leader's would too.
+  const uint64_t shed = context_.counters.bodies_shed;
+  const bool crowded = std::exchange(shed_before_, shed) != shed;
+  if (!crowded && 4 * second_hand_ > 3 * ordered_ && leader.hand_over(kNoReplica)) {
     TESSERA_MARK("leader is deaf to clients");
     context_.observer.note("handing over leadership: clients are not heard");
   }

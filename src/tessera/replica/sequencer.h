@@ -42,6 +42,7 @@ class Sequencer {
   Instant period_began_;
   size_t ordered_ = 0;
   size_t second_hand_ = 0;
+  uint64_t shed_before_ = 0;
 };
 
 }  // namespace tessera::replica

@@ -155,8 +155,16 @@ void World::expect_progress() {
   for (size_t client = 0; client < clients_.size(); ++client) {
     calls.push_back(&clients_.call(client, clients_.make(client, RequestKind::kWrite)));
   }
-  run_until("an answer for each client", kResumeLimit,
-            [&] { return std::ranges::all_of(calls, &Attempt::answered); });
+  run_until("an answer for each client", kResumeLimit, [&] {
+    // A client with a backlog from the outage may shed the call, and its caller then tries again.
+    for (size_t client = 0; client < calls.size(); ++client) {
+      const Attempt& call = *calls[client];
+      if (call.ending == channel::Ending::kShed && now() >= call.ended + 50ms) {
+        calls[client] = &clients_.call(client, *call.operation);
+      }
+    }
+    return std::ranges::all_of(calls, &Attempt::answered);
+  });
 }
 
 bool World::converged() {
