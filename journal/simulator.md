@@ -68,3 +68,14 @@ with the same symptom were grouped from their final state, and not all were trac
 |---|---|---|---|---|
 | f096c07 | 100,001 to 200,000 | 90,702,644 | 0 | 6 |
 | 73789db | 100,001 to 120,000, then stopped by the storm at 124039 | 18,212,872 | 0 | 3 |
+| efc5869 | 100,001 to 200,000 | 90,738,396 | 0 | 7 |
+
+Of the last seven, four pass at d82501c. In 108052 and 132808 the check's own call was shed and
+never retried; it is now retried within the same 3 s. That commit also stops a leader with a full
+pool from taking itself for deaf, which 132645 showed. 176610 and 194400 were not traced.
+
+Three still miss the 3 s, and their causes are not fully understood: 110871 and 132645 with a
+512 KiB pool, and 159104 with 2 KiB chunks. Both settings are far below the defaults.
+
+Fuzzing: 51,579 command runs and 114,017 log runs in 4 minutes each, and 11,588 datagram runs in
+three jobs of 5 minutes, which is shallow.
