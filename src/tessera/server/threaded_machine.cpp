@@ -4,11 +4,11 @@
 
 namespace tessera::server {
 
-ThreadedMachine::ThreadedMachine(std::shared_ptr<store::Backend> backend, Applier applier,
+ThreadedMachine::ThreadedMachine(std::shared_ptr<store::Backend> backend, DigestingService service,
                                  net::Mailbox& home)
     : home_(home),
       backend_(std::move(backend)),
-      applier_(std::move(applier)),
+      service_(std::move(service)),
       apply_("apply", home),
       fetch_("fetch", home),
       checkpoint_("checkpoint", home),
@@ -25,7 +25,7 @@ void ThreadedMachine::stop() {
 
 void ThreadedMachine::submit(std::unique_ptr<Job> job) {
   apply_.post([this, job = jobs_.insert(jobs_.end(), std::move(job))] {
-    if ((*job)->run(applier_)) {
+    if ((*job)->run(service_)) {
       fetch_.post([this, job] {
         (*job)->fetch();
         finish_at_home(job);
@@ -33,7 +33,7 @@ void ThreadedMachine::submit(std::unique_ptr<Job> job) {
     } else {
       finish_at_home(job);
     }
-    applier_.take_due_digests();
+    service_.take_due_digests();
   });
 }
 
@@ -47,16 +47,16 @@ void ThreadedMachine::finish_at_home(Jobs::iterator job) {
 void ThreadedMachine::checkpoint(Bytes meta, std::function<void()> durable) {
   apply_.post([this, meta = std::move(meta), durable = std::move(durable)]() mutable {
     checkpoint_.post(
-        [this, save = applier_.freeze(std::move(meta)), durable = std::move(durable)]() mutable {
+        [this, save = service_.freeze(std::move(meta)), durable = std::move(durable)]() mutable {
           save();
           home_.post(std::move(durable));
         });
   });
 }
 
-void ThreadedMachine::digest_at(Index index, Applier::DigestTaken taken) {
+void ThreadedMachine::digest_at(Index index, DigestingService::DigestTaken taken) {
   apply_.post([this, index, taken = std::move(taken)] {
-    applier_.digest_at(index, [this, taken](const admin::Answered<admin::StateDigest>& digest) {
+    service_.digest_at(index, [this, taken](const admin::Answered<admin::StateDigest>& digest) {
       home_.post([taken, digest] { taken(digest); });
     });
   });
@@ -111,7 +111,7 @@ void ThreadedMachine::install(Snapshot snapshot, std::function<void(bool)> done)
   apply_.post([this, all_staged = std::move(all_staged), installed = std::move(installed),
                snapshot = std::move(snapshot), done = std::move(done)]() mutable {
     all_staged.get();
-    const bool intact = applier_.install(snapshot);
+    const bool intact = service_.install(snapshot);
     home_.post([done = std::move(done), intact] { done(intact); });
     installed.set_value();
   });

@@ -3,7 +3,7 @@
 #include <list>
 
 #include "tessera/ports/machine.h"
-#include "tessera/server/applier.h"
+#include "tessera/server/digesting_service.h"
 #include "tessera/server/worker.h"
 
 namespace tessera::server {
@@ -12,7 +12,8 @@ namespace tessera::server {
 // completions and errors come back to it through `home`.
 class ThreadedMachine final : public Machine, public Snapshots {
  public:
-  ThreadedMachine(std::shared_ptr<store::Backend> backend, Applier applier, net::Mailbox& home);
+  ThreadedMachine(std::shared_ptr<store::Backend> backend, DigestingService service,
+                  net::Mailbox& home);
   ~ThreadedMachine() override { stop(); }
 
   void submit(std::unique_ptr<Job> job) override;
@@ -26,7 +27,7 @@ class ThreadedMachine final : public Machine, public Snapshots {
   void stage(std::string file, uint64_t offset, Bytes bytes, std::function<void()> done) override;
   void install(Snapshot snapshot, std::function<void(bool)> done) override;
 
-  void digest_at(Index index, Applier::DigestTaken taken);
+  void digest_at(Index index, DigestingService::DigestTaken taken);
   // For disk work that nothing waits for.
   void in_background(Worker::Task task) { files_.post(std::move(task)); }
 
@@ -41,7 +42,7 @@ class ThreadedMachine final : public Machine, public Snapshots {
   net::Mailbox& home_;
   std::shared_ptr<store::Backend> backend_;
   Jobs jobs_;  // Owned here, so that even at a stop they are destroyed on the replica's thread.
-  Applier applier_;                                                   // Belongs to `apply_`.
+  DigestingService service_;                                          // Belongs to `apply_`.
   std::map<uint64_t, std::shared_ptr<const store::Export>> exports_;  // Belongs to `files_`.
   Worker apply_;
   Worker fetch_;       // Answers that need the disk.

@@ -1,23 +1,23 @@
-#include "tessera/server/applier.h"
+#include "tessera/server/digesting_service.h"
 
 #include "tessera/server/recover.h"
 
 namespace tessera::server {
 
-void Applier::begin_entry(Index index, UnixMs time) {
+void DigestingService::begin_entry(Index index, UnixMs time) {
   take_due_digests();
   applied_ = index;
   service_->begin_entry(index, time);
 }
 
-bool Applier::install(const Snapshot& snapshot) {
+bool DigestingService::install(const Snapshot& snapshot) {
   if (!service_->install(snapshot)) return false;
   applied_ = decode_meta(snapshot.meta).index;
   take_due_digests();
   return true;
 }
 
-void Applier::digest_at(Index index, DigestTaken taken) {
+void DigestingService::digest_at(Index index, DigestTaken taken) {
   if (index > applied_ && waiting_.size() >= kMaxWaitingDigests) {
     return taken({.error = "too many digests are waiting"});
   }
@@ -25,7 +25,7 @@ void Applier::digest_at(Index index, DigestTaken taken) {
   take_due_digests();
 }
 
-void Applier::take_due_digests() {
+void DigestingService::take_due_digests() {
   while (!waiting_.empty() && waiting_.begin()->first <= applied_) {
     const auto due = waiting_.extract(waiting_.begin());
     if (due.key() == applied_) {

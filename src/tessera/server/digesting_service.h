@@ -9,14 +9,14 @@ namespace tessera::server {
 
 // The service as the apply thread sees it. It follows the applied index, so that it can take a
 // digest of the state right after a chosen entry.
-class Applier final : public Service {
+class DigestingService final : public Service {
  public:
   using DigestTaken = std::function<void(admin::Answered<admin::StateDigest>)>;
 
   // More than this are refused.
   static constexpr size_t kMaxWaitingDigests = 64;
 
-  Applier(std::unique_ptr<service::TicketService> service, Index applied)
+  DigestingService(std::unique_ptr<service::TicketService> service, Index applied)
       : service_(std::move(service)), applied_(applied) {}
 
   void begin_entry(Index index, UnixMs time) override;
