@@ -13,3 +13,13 @@ add_custom_target(check_layers ALL
   COMMAND ${CMAKE_COMMAND} -DRULES=${PROJECT_BINARY_DIR}/layers.cmake
           -DSOURCES=${PROJECT_SOURCE_DIR}/src/tessera -P ${CMAKE_CURRENT_LIST_DIR}/CheckLayers.cmake
   COMMENT "Checking that modules include only what they link")
+
+# What the simulator runs must not reach the operating system.
+block()
+  foreach(module replica channel service)
+    tessera_modules_beneath(${module} beneath)
+    if("os" IN_LIST beneath)
+      message(FATAL_ERROR "The module ${module} must not use os")
+    endif()
+  endforeach()
+endblock()

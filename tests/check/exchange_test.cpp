@@ -61,9 +61,9 @@ TEST(Exchange, SharesBlobs) {
   on_each([](Exchange& exchange) {
     const Bytes mine(exchange.rank() * kMiB, exchange.rank());
     EXPECT_EQ(exchange.broadcast(Bytes{static_cast<uint8_t>(exchange.rank() + 9)}), Bytes{9});
-    EXPECT_EQ(exchange.gather(mine).size(), exchange.rank() == 0 ? kCount : 0);
-    const std::vector<Bytes> all = exchange.all_gather(mine);
-    for (uint32_t rank = 0; rank < kCount; ++rank)
+    const std::vector<Bytes> all = exchange.gather(mine);
+    EXPECT_EQ(all.size(), exchange.rank() == 0 ? kCount : 0);
+    for (uint32_t rank = 0; rank < all.size(); ++rank)
       EXPECT_EQ(all.at(rank), Bytes(rank * kMiB, rank));
   });
 }

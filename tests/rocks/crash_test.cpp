@@ -5,6 +5,7 @@
 #include <future>
 #include <set>
 
+#include "config/scratch.h"
 #include "rocks/rounds.h"
 #include "tessera/rocks/held_writes.h"
 #include "tessera/rocks/rocks_backend.h"
@@ -17,7 +18,7 @@ constexpr int kNotStruck = -1;
 // Runs the victim, and returns the round that it left behind.
 int strike(const std::string& fault, int step) {
   SCOPED_TRACE("step " + std::to_string(step));
-  const TempDirectory temp;
+  const Scratch temp;
   commit_round(open_rocks_backend(temp / "source"), kInstalledRound);
   std::ostringstream command;
   command << "exec " << std::quoted(VICTIM_PATH) << ' ' << temp / "state" << ' ' << temp / "source"
@@ -51,7 +52,7 @@ TEST(Crash, AKillAtAnyStepLeavesAWholeCheckpoint) { strike_at_every_step("kill")
 TEST(Crash, ADiskThatFailsAtAnyStepIsReportedAndLosesNothing) { strike_at_every_step("fail"); }
 
 TEST(Crash, HeldWritesReachTheFileOnlyAtASync) {
-  const TempDirectory temp;
+  const Scratch temp;
   std::unique_ptr<rocksdb::FSWritableFile> file;
   ASSERT_TRUE(file_system_holding_writes()->NewWritableFile(temp / "f", {}, &file, nullptr).ok());
   ASSERT_TRUE(file->Append("abc", {}, nullptr).ok() && file->Flush({}, nullptr).ok());

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 #include <rocksdb/db.h>
 
+#include "config/scratch.h"
 #include "rocks/rounds.h"
 #include "tessera/rocks/files.h"
 #include "tessera/rocks/rocks_backend.h"
@@ -42,7 +43,7 @@ class Damage : public testing::Test {
     write_at(file, offset, Bytes(1, read_at(file, offset, 1)[0] ^ 1));
   }
 
-  TempDirectory temp_;
+  Scratch temp_;
   uint64_t first_manifest_bytes_ = 0;
 };
 

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "config/scratch.h"
 #include "store/helpers.h"
 #include "tessera/rocks/rocks_backend.h"
 
@@ -16,7 +17,7 @@ uint64_t live_file_bytes(Backend& backend) {
 TEST(Space, DroppedEventsLeaveTheDiskThoughAnotherSharesTheirFiles) {
   constexpr uint64_t kLasting = 0;
   constexpr uint64_t kMaxRounds = 200;
-  const TempDirectory temp;
+  const Scratch temp;
   const auto backend = open_rocks_backend(temp / "state");
   Store store(backend);
   const Bytes small(kLargeValueBytes, 1);

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "config/scratch.h"
 #include "tessera/cluster/local.h"
 #include "tessera/json/fields.h"
 
@@ -22,12 +23,7 @@ struct Ran {
 // Commands run in a scratch folder that holds the sample venue.
 class Offline : public testing::Test {
  protected:
-  Offline() {
-    std::string name = std::filesystem::temp_directory_path() / "tessera-cli-XXXXXX";
-    folder_ = ::mkdtemp(name.data());
-    std::filesystem::copy(TESSERA_EXAMPLES "/venue.csv", folder_);
-  }
-  ~Offline() override { std::filesystem::remove_all(folder_); }
+  Offline() { std::filesystem::copy(TESSERA_EXAMPLES "/venue.csv", folder_); }
 
   void write(const std::string& file, const std::string& text) {
     std::ofstream(folder_ / file) << text;
@@ -53,7 +49,8 @@ class Offline : public testing::Test {
   }
   std::string refusal(const std::string& arguments) { return field("code", arguments, 2); }
 
-  std::filesystem::path folder_;
+  Scratch scratch_;
+  std::filesystem::path folder_ = scratch_.path();
   std::string config_ = "none.toml";
 };
 

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "config/scratch.h"
 #include "service/requests.h"
 #include "store/helpers.h"
 #include "tessera/rocks/rocks_backend.h"
@@ -124,7 +125,7 @@ Call next_call(std::mt19937_64& random, const std::vector<Call>& log, const Answ
 }
 
 TEST(TicketService, CheckpointsRestartsAndInstallsChangeNoAnswerAndNoDigest) {
-  const store::TempDirectory temp;
+  const Scratch temp;
   Node plain;
   Node restarting(store::open_rocks_backend(temp / "a"));
   Node installing(store::open_rocks_backend(temp / "b"));

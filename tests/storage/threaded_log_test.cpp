@@ -3,6 +3,7 @@
 
 #include <cstdlib>
 
+#include "config/scratch.h"
 #include "storage/rig.h"
 #include "tessera/storage/real_disk.h"
 
@@ -12,9 +13,6 @@ namespace {
 class OnRealDisk : public testing::TestWithParam<RealDisk::Writes> {
  protected:
   void SetUp() override {
-    std::string name = testing::TempDir() + "tessera-storage-XXXXXX";
-    ASSERT_NE(mkdtemp(name.data()), nullptr);
-    root_ = name;
     found(disk_, root_ / "data", kOwner);
     start();
   }
@@ -22,7 +20,6 @@ class OnRealDisk : public testing::TestWithParam<RealDisk::Writes> {
   void TearDown() override {
     disk_.set_sync_delay(0us);
     log_.reset();
-    disk_.remove(root_);
   }
 
   Records start() {
@@ -56,7 +53,8 @@ class OnRealDisk : public testing::TestWithParam<RealDisk::Writes> {
   }
 
   RealDisk disk_{GetParam()};
-  Path root_;
+  Scratch scratch_;
+  Path root_ = scratch_.path();
   std::mt19937_64 random_{1};
   std::mutex mutex_;
   std::condition_variable told_;

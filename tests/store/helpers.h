@@ -1,33 +1,12 @@
 // Shared by the tests of the store, its backends and what is built on them.
 #pragma once
 
-#include <cstdlib>
-#include <filesystem>
 #include <map>
 
 #include "tessera/base/check.h"
 #include "tessera/store/backend.h"
 
 namespace tessera::store {
-
-class TempDirectory {
- public:
-  TempDirectory() {
-    std::string name = std::filesystem::temp_directory_path() / "tessera-XXXXXX";
-    TESSERA_CHECK(mkdtemp(name.data()) != nullptr);
-    path_ = name;
-  }
-  TempDirectory(const TempDirectory&) = delete;
-  TempDirectory& operator=(const TempDirectory&) = delete;
-  ~TempDirectory() { std::filesystem::remove_all(path_); }
-
-  [[nodiscard]] std::filesystem::path operator/(const std::string& name) const {
-    return path_ / name;
-  }
-
- private:
-  std::filesystem::path path_;
-};
 
 // Stages the newest checkpoint of `from` in `to`, last piece first.
 inline Snapshot stage_copy(Backend& from, Backend& to) {

@@ -4,6 +4,7 @@
 #include <future>
 #include <random>
 
+#include "config/scratch.h"
 #include "store/helpers.h"
 #include "tessera/base/codec.h"
 #include "tessera/rocks/rocks_backend.h"
@@ -74,7 +75,7 @@ class StoreTest : public testing::TestWithParam<std::string> {
     return model;
   }
 
-  TempDirectory temp_;
+  Scratch temp_;
   std::mt19937_64 random_{1};
 };
 

@@ -54,7 +54,7 @@ Comparison compare_group(const Plan& plan, GroupId group, bool all_must_answer) 
   std::string obstacle;
   for (uint64_t ahead = 4; net::now() < give_up; sleep_until(net::now() + kPause, {})) {
     const Survey found = survey(admin, group);
-    if (found.up.size() < (all_must_answer ? size : size / 2 + 1) || !found.level) {
+    if (found.up.size() < (all_must_answer ? size : majority_of(size)) || !found.level) {
       obstacle = fmt::format("{} of {} are up{}", found.up.size(), size,
                              found.level ? "" : ", and not all of those are ready");
       continue;

@@ -4,12 +4,12 @@
 #include <sys/resource.h>
 
 #include "tessera/base/codec.h"
-#include "tessera/base/cores.h"
 #include "tessera/bench/driver.h"
 #include "tessera/bench/programme.h"
 #include "tessera/bench/replicas.h"
 #include "tessera/check/checker.h"
 #include "tessera/net/poll.h"
+#include "tessera/os/cores.h"
 
 namespace tessera::bench {
 namespace {
@@ -91,7 +91,7 @@ class Share {
   }
 
   void prepare() {
-    for (Part& part : divide_load(plan_, usable_cores())) {
+    for (Part& part : divide_load(plan_, os::usable_cores())) {
       drivers_.emplace_back(plan_, popularity_, std::move(part), spool_);
     }
     follow(broadcast(exchange_, programme_ ? programme_->open() : Bulletin{}));

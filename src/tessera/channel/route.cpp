@@ -49,7 +49,7 @@ ReplicaSet Route::keepers(uint64_t sequence, bool pressed) const {
   const bool thin = settings_.copies == Copies::kMajority ||
                     (settings_.copies == Copies::kAuto && (pressed || feedback_.pressure));
   const ReplicaSet healthy = feedback_.healthy & everyone();
-  const size_t quorum = replicas_.size() / 2 + 1;
+  const size_t quorum = majority_of(replicas_.size());
   if (!thin || settings_.spread == Spread::kLeader) return everyone();
   if (static_cast<size_t>(std::popcount(healthy)) < quorum) return everyone();
   return wire::rotating_keepers({identity_.run, sequence}, healthy, quorum);

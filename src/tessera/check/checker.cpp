@@ -1,21 +1,15 @@
 #include "tessera/check/checker.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <atomic>
 
 #include "tessera/check/link.h"
 #include "tessera/check/parallel.h"
 #include "tessera/check/replay.h"
+#include "tessera/os/cores.h"
 
 namespace tessera::check {
 namespace {
-
-unsigned usable_cores() {
-  cpu_set_t cores;
-  return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
 
 // Hands a spool's keys to threads, largest first, so that the longest job starts at once.
 class Keys {
@@ -53,7 +47,7 @@ Findings merged(const std::vector<Findings>& parts) {
 }  // namespace
 
 Verdict check(Spool& spool, Exchange& exchange, unsigned threads) {
-  std::vector<Findings> findings(threads == 0 ? usable_cores() : threads);
+  std::vector<Findings> findings(threads == 0 ? os::usable_cores() : threads);
   exchange.measure_clocks();
 
   Spool marks(spool.options());

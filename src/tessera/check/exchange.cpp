@@ -7,6 +7,8 @@
 
 #include "tessera/check/link.h"
 #include "tessera/check/parallel.h"
+#include "tessera/os/clock.h"
+#include "tessera/os/resolve.h"
 
 namespace tessera::check {
 namespace {
@@ -52,7 +54,7 @@ void admit(const Link& listener, const Hello& mine, Instant deadline,
   }
 }
 
-int64_t clock_us(Duration shift) { return (steady_now() + shift).time_since_epoch().count(); }
+int64_t clock_us(Duration shift) { return (os::now() + shift).time_since_epoch().count(); }
 
 // The peer read its clock between our send and our receive, whatever the path's asymmetry. The
 // extra microsecond covers rounding.
@@ -108,7 +110,7 @@ Exchange::~Exchange() = default;
 // Everyone connects to rank 0, learns the others' addresses from it, then connects to lower ranks.
 void Exchange::join(const ExchangeOptions& options) {
   constexpr uint32_t kLoopback = 0x7f000001;
-  const Instant deadline = steady_now() + options.join_timeout;
+  const Instant deadline = os::now() + options.join_timeout;
   const Hello hello{.rank = rank_, .count = count(), .plan = options.plan};
   const auto port_of = [&](uint32_t rank) { return static_cast<uint16_t>(options.port + rank); };
   const auto greet = [&](uint32_t rank, uint32_t ip) {
@@ -116,7 +118,7 @@ void Exchange::join(const ExchangeOptions& options) {
     links_[rank]->send(encode(hello));
   };
 
-  const uint32_t first_ip = resolve(options.first_host);
+  const uint32_t first_ip = os::resolve(options.first_host);
   const auto listener = Link::listen({first_ip == kLoopback ? kLoopback : 0, port_of(rank_)});
   if (rank_ == 0) {
     admit(*listener, hello, deadline, links_);
@@ -155,10 +157,6 @@ std::vector<Bytes> Exchange::gather(ByteView blob) {
   std::vector<Bytes> blobs{copy_of(blob)};
   for (uint32_t rank = 1; rank < count(); ++rank) blobs.push_back(links_[rank]->receive());
   return blobs;
-}
-
-std::vector<Bytes> Exchange::all_gather(ByteView blob) {
-  return understand<std::vector<Bytes>>(broadcast(encode(gather(blob))));
 }
 
 ClockOffset Exchange::measure_clocks() {

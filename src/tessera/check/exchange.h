@@ -46,8 +46,6 @@ class Exchange {
   Bytes broadcast(ByteView blob);
   // Rank 0 gets everyone's blob, by rank. The others get nothing.
   std::vector<Bytes> gather(ByteView blob);
-  // Everyone gets everyone's blob, by rank.
-  std::vector<Bytes> all_gather(ByteView blob);
 
   // Call it just before the load; check() calls it again afterwards. Returns this process's
   // offset as measured now.

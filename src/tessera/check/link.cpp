@@ -2,7 +2,6 @@
 
 #include <arpa/inet.h>
 #include <fmt/core.h>
-#include <netdb.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <unistd.h>
@@ -10,6 +9,8 @@
 #include <algorithm>
 #include <system_error>
 #include <thread>
+
+#include "tessera/os/clock.h"
 
 namespace tessera::check {
 namespace {
@@ -25,21 +26,6 @@ sockaddr_in to_socket_address(Address address) {
 int open_socket() { return ::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0); }
 
 }  // namespace
-
-Instant steady_now() {
-  return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
-}
-
-uint32_t resolve(const std::string& host) {
-  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (const int error = ::getaddrinfo(host.c_str(), nullptr, &hints, &found); error != 0) {
-    throw std::runtime_error(fmt::format("cannot resolve {}: {}", host, ::gai_strerror(error)));
-  }
-  const uint32_t ip = ntohl(reinterpret_cast<sockaddr_in*>(found->ai_addr)->sin_addr.s_addr);
-  ::freeaddrinfo(found);
-  return ip;
-}
 
 Link::Link(int socket) : socket_(socket) {
   if (socket_ < 0) fail("opening a socket");
@@ -72,7 +58,7 @@ std::unique_ptr<Link> Link::connect(Address address, Instant deadline) {
       }
     }
     if (error == 0) return link;
-    if (steady_now() >= deadline) {
+    if (os::now() >= deadline) {
       fail(fmt::format("joining the bench process on port {}", address.port), error);
     }
     std::this_thread::sleep_for(50ms);
@@ -122,7 +108,7 @@ void Link::abort() const { ::shutdown(socket_, SHUT_RDWR); }
 bool Link::wait(short events, Instant deadline) const {
   pollfd watched{.fd = socket_, .events = events};
   while (true) {
-    const Duration left = std::clamp<Duration>(deadline - steady_now(), 0us, 1h);
+    const Duration left = std::clamp<Duration>(deadline - os::now(), 0us, 1h);
     const auto left_ms = std::chrono::ceil<std::chrono::milliseconds>(left).count();
     if (::poll(&watched, 1, static_cast<int>(left_ms)) > 0) return true;
     if (left == 0us) return false;

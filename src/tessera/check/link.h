@@ -10,9 +10,6 @@
 
 namespace tessera::check {
 
-Instant steady_now();
-uint32_t resolve(const std::string& host);
-
 // One thread may send while another receives.
 class Link {
  public:

@@ -3,13 +3,13 @@
 
 #include <fstream>
 
-#include "tessera/base/cores.h"
 #include "tessera/bench/report.h"
 #include "tessera/bench/run.h"
 #include "tessera/cli/commands.h"
 #include "tessera/cli/heap.h"
 #include "tessera/client/embedded_client.h"
 #include "tessera/config/settings.h"
+#include "tessera/os/cores.h"
 #include "tessera/workload/built_in.h"
 #include "tessera/workload/chaos.h"
 #include "tessera/workload/parse.h"
@@ -228,7 +228,7 @@ void add_demo(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("demo", "Run a flash sale on 25 local replicas, and kill a leader");
   const auto flags = std::make_shared<Flags>(Flags{.progress = true, .groups = 5});
-  flags->rate = kDemoRatePerCore * std::min(usable_cores(), 20U);
+  flags->rate = kDemoRatePerCore * std::min(os::usable_cores(), 20U);
   flags->disk_bytes = kDemoDiskBytes;
   flags->memory_bytes = std::min(flags->memory_bytes, kDemoMemoryBytes);
   add_common_flags(command, *flags);

@@ -1,14 +1,13 @@
 #include "tessera/gateway/gateway.h"
 
 #include <fmt/core.h>
-#include <sched.h>
-
-#include <csignal>
 
 #include "tessera/cli/cluster_flags.h"
 #include "tessera/cli/commands.h"
 #include "tessera/config/text_file.h"
 #include "tessera/config/tokens.h"
+#include "tessera/os/cores.h"
+#include "tessera/os/signals.h"
 
 namespace tessera::cli {
 namespace {
@@ -16,11 +15,7 @@ namespace {
 // More threads make smaller bodies, and so more work for the replicas.
 constexpr size_t kMaxDefaultThreads = 8;
 
-size_t default_threads() {
-  cpu_set_t usable;
-  if (sched_getaffinity(0, sizeof usable, &usable) != 0) return 1;
-  return std::min<size_t>(CPU_COUNT(&usable), kMaxDefaultThreads);
-}
+size_t default_threads() { return std::min<size_t>(os::usable_cores(), kMaxDefaultThreads); }
 
 struct GatewayFlags {
   ClusterFlags cluster;
@@ -39,12 +34,7 @@ void add_duration(CLI::App& command, const std::string& name, Duration& value,
 }
 
 void run(GatewayFlags& flags) {
-  // Before any thread starts, so that they all inherit it.
-  sigset_t stops;
-  sigemptyset(&stops);
-  sigaddset(&stops, SIGINT);
-  sigaddset(&stops, SIGTERM);
-  pthread_sigmask(SIG_BLOCK, &stops, nullptr);
+  const sigset_t stops = os::block_stop_signals();
 
   const std::filesystem::path keys = flags.cluster.key_folder();
   gateway::Options& options = flags.options;

@@ -1,2 +1,2 @@
 find_package(tomlplusplus REQUIRED)
-tessera_module(config USES ports PRIVATE_LIBS tomlplusplus::tomlplusplus OpenSSL::Crypto fmt::fmt absl::strings)
+tessera_module(config USES os ports PRIVATE_LIBS tomlplusplus::tomlplusplus OpenSSL::Crypto fmt::fmt absl::strings)

@@ -2,10 +2,9 @@
 
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
-#include <netdb.h>
-#include <netinet/in.h>
 
 #include "tessera/config/error.h"
+#include "tessera/os/resolve.h"
 
 namespace tessera::config {
 
@@ -18,15 +17,11 @@ Address parse_address(std::string_view text) {
       port > kHighestPort) {
     throw Error(fmt::format("'{}' is not HOST:PORT with a port from 1 to {}", text, kHighestPort));
   }
-  const std::string host(text.substr(0, colon));
-  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
-  addrinfo* found = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &found); error != 0) {
-    throw Error(fmt::format("no IPv4 address for '{}': {}", host, gai_strerror(error)));
+  try {
+    return {os::resolve(std::string(text.substr(0, colon))), static_cast<uint16_t>(port)};
+  } catch (const std::runtime_error& error) {
+    throw Error(error.what());
   }
-  const uint32_t ip = ntohl(reinterpret_cast<const sockaddr_in*>(found->ai_addr)->sin_addr.s_addr);
-  freeaddrinfo(found);
-  return {ip, static_cast<uint16_t>(port)};
 }
 
 std::string ip_to_string(uint32_t ip) {

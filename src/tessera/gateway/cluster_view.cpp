@@ -4,6 +4,7 @@
 
 #include "tessera/admin/names.h"
 #include "tessera/json/build.h"
+#include "tessera/os/clock.h"
 
 namespace tessera::gateway {
 namespace {
@@ -59,11 +60,10 @@ void ClusterView::reread_cluster_file() {
 
 http::Response ClusterView::describe() {
   const std::lock_guard lock(mutex_);
-  if (http::now() < good_until_) return latest_;
+  if (os::now() < good_until_) return latest_;
   reread_cluster_file();
   json::Object body = json::make_object();
-  const auto wall_clock = std::chrono::system_clock::now().time_since_epoch();
-  body["time"] = json::time_text(wall_clock / 1ms);
+  body["time"] = json::time_text(os::wall_clock());
   const auto answers = admin_->call_all(admin_->all_targets(), admin::GetStatus{}, kTimeout);
   std::span statuses(answers);
   size_t id = 0;
@@ -73,7 +73,7 @@ http::Response ClusterView::describe() {
                       write_group(item, group, statuses);
                     });
   latest_ = json_response(200, body);
-  good_until_ = http::now() + kMaxAge;
+  good_until_ = os::now() + kMaxAge;
   return latest_;
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "tessera/os/clock.h"
+
 namespace tessera::gateway {
 namespace {
 
@@ -50,12 +52,12 @@ void Feeds::open(const SharedCall& call, api::Cursor after) {
                                   {"X-Content-Type-Options", "nosniff"},
                                   {"X-Accel-Buffering", "no"}}};
   call->exchange->open_stream(std::move(head), [this, call, after] {
-    wait({call->exchange, http::now()}, call->event, after, true);
+    wait({call->exchange, os::now()}, call->event, after, true);
   });
 }
 
 void Feeds::wait(Viewer viewer, const SharedEvent& event, api::Cursor cursor, bool at_once) {
-  const Instant now = http::now();
+  const Instant now = os::now();
   // On a common beat, so that audiences merge.
   const Instant beat = now + kPollInterval - now.time_since_epoch() % kPollInterval;
   Audience& audience = waiting_[{event->id, cursor}];
@@ -67,7 +69,7 @@ void Feeds::wait(Viewer viewer, const SharedEvent& event, api::Cursor cursor, bo
 }
 
 void Feeds::read_due() {
-  const Instant now = http::now();
+  const Instant now = os::now();
   for (auto place = waiting_.begin(); place != waiting_.end();) {
     if (place->second.due > now) {
       alarm_->ring_by((place++)->second.due);
@@ -111,7 +113,7 @@ void Feeds::on_reply(const std::shared_ptr<Audience>& audience, client::Reply re
 }
 
 void Feeds::deliver(const Audience& audience, const Delivery& delivery) {
-  const Instant now = http::now();
+  const Instant now = os::now();
   for (const Viewer& viewer : audience.viewers) {
     if (delivery.text.empty() && now < viewer.last_write + kHeartbeatInterval) {
       wait(viewer, audience.event, delivery.next, false);

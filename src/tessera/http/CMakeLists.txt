@@ -1,1 +1,1 @@
-tessera_module(http USES base PRIVATE_LIBS OpenSSL::SSL Threads::Threads fmt::fmt)
+tessera_module(http USES os PRIVATE_LIBS OpenSSL::SSL Threads::Threads fmt::fmt)

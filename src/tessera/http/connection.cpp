@@ -7,6 +7,8 @@
 #include <boost/beast/http/serializer.hpp>
 #include <boost/beast/http/string_body.hpp>
 
+#include "tessera/os/clock.h"
+
 namespace tessera::http {
 namespace {
 
@@ -125,12 +127,12 @@ class Connection final : public Exchange,
 
   void enter(State state, std::optional<Duration> limit) {
     state_ = state;
-    deadline_ = limit ? now() + *limit : kNever;
+    deadline_ = limit ? os::now() + *limit : kNever;
     alarm_->ring_by(deadline_);
   }
 
   void on_alarm() {
-    if (now() < deadline_) return alarm_->ring_by(deadline_);
+    if (os::now() < deadline_) return alarm_->ring_by(deadline_);
     if (state_ != State::kReading) return close();
     refuse(site_.handler->describe(Fault::kTooSlow));
   }

@@ -56,8 +56,6 @@ void keep_watching(std::shared_ptr<Watch> watch) {
 
 }  // namespace
 
-Instant now() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
-
 void EventLoop::post(std::function<void()> task) { asio::post(context_, std::move(task)); }
 
 std::unique_ptr<Alarm> EventLoop::make_alarm(std::function<void()> ring) {

@@ -48,8 +48,6 @@ class Loop {
   virtual void offload(std::function<void()> work, std::function<void()> then) = 0;
 };
 
-Instant now();
-
 // Each I/O thread has its own.
 class Handler {
  public:

@@ -11,6 +11,7 @@
 
 #include "tessera/http/connection.h"
 #include "tessera/http/event_loop.h"
+#include "tessera/os/clock.h"
 
 namespace tessera::http {
 namespace {
@@ -113,11 +114,11 @@ struct Server::Parts {
   void accept() {
     if (!acceptor->is_open()) return;
     if (open >= options.limits.max_connections + kSurplusConnections) {
-      return pause->ring_by(now() + kAcceptPause);
+      return pause->ring_by(os::now() + kAcceptPause);
     }
     Worker& worker = *workers[accepted++ % workers.size()];
     acceptor->async_accept(worker.loop().context(), [this, &worker](error_code error, Socket peer) {
-      if (error || !acceptor->is_open()) return pause->ring_by(now() + kAcceptPause);
+      if (error || !acceptor->is_open()) return pause->ring_by(os::now() + kAcceptPause);
       peer.set_option(asio::ip::tcp::no_delay(true), error);
       const bool surplus = ++open > options.limits.max_connections;
       asio::post(worker.loop().context(),

@@ -2,24 +2,10 @@
 
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <system_error>
 
 namespace tessera::net {
-
-Instant now() { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
-
-UnixMs wall_clock() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
-
-Descriptor::Descriptor(int fd, const char* what) : fd_(fd) {
-  if (fd < 0) throw std::system_error(errno, std::generic_category(), what);
-}
-
-Descriptor::~Descriptor() {
-  if (fd_ >= 0) close(fd_);
-}
 
 void wait(std::span<pollfd> descriptors, Instant until) {
   const Instant start = now();

@@ -4,33 +4,15 @@
 #include <poll.h>
 
 #include <span>
-#include <utility>
 
-#include "tessera/base/time.h"
+#include "tessera/os/clock.h"
+#include "tessera/os/descriptor.h"
 
 namespace tessera::net {
 
-Instant now();
-UnixMs wall_clock();
-
-// Owns a file descriptor.
-class Descriptor {
- public:
-  Descriptor() = default;
-  // Takes the result of the system call `what`, and throws std::system_error if it failed.
-  Descriptor(int fd, const char* what);
-  Descriptor(Descriptor&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
-  Descriptor& operator=(Descriptor&& other) noexcept {
-    std::swap(fd_, other.fd_);
-    return *this;
-  }
-  ~Descriptor();
-
-  [[nodiscard]] int get() const { return fd_; }
-
- private:
-  int fd_ = -1;
-};
+using os::Descriptor;
+using os::now;
+using os::wall_clock;
 
 // Sleeps until one of the descriptors is ready, or until `until`, to the microsecond.
 void wait(std::span<pollfd> descriptors, Instant until);

@@ -5,6 +5,7 @@
 
 #include <system_error>
 
+#include "tessera/os/descriptor.h"
 #include "tessera/store/error.h"
 
 namespace tessera::store {
@@ -12,16 +13,14 @@ namespace {
 
 class OpenFile {
  public:
-  OpenFile(const std::filesystem::path& path, int flags)
-      : path_(path), descriptor_(::open(path.c_str(), flags | O_CLOEXEC, 0600)) {
-    if (descriptor_ < 0 && errno == ENOENT) throw Damaged(path_.string() + " is missing");
-    checked(descriptor_);
+  OpenFile(const std::filesystem::path& path, int flags) : path_(path) {
+    const int opened = ::open(path.c_str(), flags | O_CLOEXEC, 0600);
+    if (opened < 0 && errno == ENOENT) throw Damaged(path_.string() + " is missing");
+    checked(opened);
+    descriptor_ = {opened, "open"};
   }
-  OpenFile(const OpenFile&) = delete;
-  OpenFile& operator=(const OpenFile&) = delete;
-  ~OpenFile() { ::close(descriptor_); }
 
-  [[nodiscard]] int descriptor() const { return descriptor_; }
+  [[nodiscard]] int descriptor() const { return descriptor_.get(); }
 
   // Passes on the result of a system call that did not fail.
   size_t checked(ssize_t result) const {
@@ -32,7 +31,7 @@ class OpenFile {
 
  private:
   std::filesystem::path path_;
-  int descriptor_;
+  os::Descriptor descriptor_;
 };
 
 bool is_numbered(std::string_view name, std::string_view before, std::string_view after) {

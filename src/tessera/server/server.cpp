@@ -8,6 +8,7 @@
 
 #include "tessera/config/address.h"
 #include "tessera/config/layout.h"
+#include "tessera/os/signals.h"
 #include "tessera/server/life.h"
 
 namespace tessera::server {
@@ -22,13 +23,9 @@ void start_logging(const Options& options) {
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
 }
 
-// Threads inherit the mask, so from here on these signals only make the descriptor readable.
+// From here on these signals only make the descriptor readable.
 net::Descriptor catch_stop_signals() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGTERM);
-  sigaddset(&signals, SIGINT);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  const sigset_t signals = os::block_stop_signals();
   return {signalfd(-1, &signals, SFD_CLOEXEC), "signalfd"};
 }
 

@@ -1,1 +1,1 @@
-tessera_module(storage USES ports PRIVATE_LIBS fmt::fmt Threads::Threads)
+tessera_module(storage USES os ports PRIVATE_LIBS fmt::fmt Threads::Threads)

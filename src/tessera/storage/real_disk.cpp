@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "tessera/os/descriptor.h"
 #include "tessera/storage/aligned_buffer.h"
 
 namespace tessera::storage {
@@ -29,18 +30,14 @@ auto checked(const char* action, const Path& path, Call call) {
   }
 }
 
-class Descriptor final : public Lock {
- public:
-  Descriptor(const Path& path, int flags)
-      : fd_(checked("open", path, [&] { return ::open(path.c_str(), flags | O_CLOEXEC, 0600); })) {}
-  ~Descriptor() override { ::close(fd_); }
-  Descriptor(const Descriptor&) = delete;
-  Descriptor& operator=(const Descriptor&) = delete;
+os::Descriptor open_path(const Path& path, int flags) {
+  return {checked("open", path, [&] { return ::open(path.c_str(), flags | O_CLOEXEC, 0600); }),
+          "open"};
+}
 
-  [[nodiscard]] int get() const { return fd_; }
-
- private:
-  int fd_;
+struct FolderLock final : Lock {
+  explicit FolderLock(os::Descriptor locked) : folder(std::move(locked)) {}
+  os::Descriptor folder;
 };
 
 }  // namespace
@@ -48,7 +45,7 @@ class Descriptor final : public Lock {
 class RealDisk::RealFile final : public File {
  public:
   RealFile(RealDisk& disk, Path path, int flags)
-      : disk_(disk), path_(std::move(path)), fd_(path_, O_RDWR | flags) {
+      : disk_(disk), path_(std::move(path)), fd_(open_path(path_, O_RDWR | flags)) {
     // A file system without direct writes, such as tmpfs, refuses this. Syncs still do their job.
     ::fcntl(fd_.get(), F_SETFL, O_DIRECT);
   }
@@ -109,7 +106,7 @@ class RealDisk::RealFile final : public File {
 
   RealDisk& disk_;
   Path path_;
-  Descriptor fd_;
+  os::Descriptor fd_;
   std::vector<Held> held_;  // Those past held_count_ only keep their buffers for reuse.
   size_t held_count_ = 0;
 };
@@ -139,8 +136,8 @@ std::unique_ptr<File> RealDisk::create(const Path& file) {
 }
 
 std::unique_ptr<Lock> RealDisk::lock(const Path& folder) {
-  auto fd = std::make_unique<Descriptor>(folder, O_RDONLY | O_DIRECTORY);
-  if (::flock(fd->get(), LOCK_EX | LOCK_NB) == 0) return fd;
+  os::Descriptor fd = open_path(folder, O_RDONLY | O_DIRECTORY);
+  if (::flock(fd.get(), LOCK_EX | LOCK_NB) == 0) return std::make_unique<FolderLock>(std::move(fd));
   if (errno != EWOULDBLOCK) fail("lock", folder, {errno, std::generic_category()});
   return nullptr;
 }
@@ -182,7 +179,7 @@ void RealDisk::remove(const Path& path) {
 }
 
 void RealDisk::sync_folder(const Path& folder) {
-  const Descriptor fd(folder, O_RDONLY | O_DIRECTORY);
+  const os::Descriptor fd = open_path(folder, O_RDONLY | O_DIRECTORY);
   checked("sync", folder, [&] { return ::fsync(fd.get()); });
 }
 

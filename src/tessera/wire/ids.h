@@ -42,6 +42,7 @@ constexpr ReplicaId kNoReplica = 0xff;
 using ReplicaSet = uint8_t;
 constexpr ReplicaSet only(ReplicaId id) { return id < 8 ? static_cast<ReplicaSet>(1U << id) : 0; }
 constexpr bool contains(ReplicaSet set, ReplicaId id) { return (set & only(id)) != 0; }
+constexpr size_t majority_of(size_t replicas) { return replicas / 2 + 1; }
 constexpr ReplicaSet first_replicas(size_t count) { return (1U << count) - 1; }
 
 // One life of a data directory. A replica that rejoins draws a new, random one.

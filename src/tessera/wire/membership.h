@@ -18,7 +18,7 @@ struct Membership {
   std::vector<Member> members;
 
   [[nodiscard]] size_t size() const { return members.size(); }
-  [[nodiscard]] size_t quorum() const { return members.size() / 2 + 1; }
+  [[nodiscard]] size_t quorum() const { return majority_of(size()); }
   [[nodiscard]] bool votes(ReplicaId id, Incarnation incarnation) const {
     return id < size() && incarnation != Incarnation::kNone &&
            members[id].incarnation == incarnation;

@@ -9,6 +9,7 @@
 #include <future>
 #include <random>
 
+#include "config/scratch.h"
 #include "service/requests.h"
 #include "store/helpers.h"
 #include "tessera/rocks/rocks_backend.h"
@@ -142,7 +143,7 @@ void print_footprint(const std::filesystem::path& directory) {
 void run(uint64_t requests, uint64_t clients, uint64_t events) {
   // Log time runs as it would at this rate, with a checkpoint each second.
   const uint64_t rate = clients != 0 ? 700'000 : 100'000;
-  const store::TempDirectory temp;
+  const Scratch temp;
   std::unique_ptr<TicketService> service;
   const auto start = [&] {
     service = std::make_unique<TicketService>(store::open_rocks_backend(temp / "state"), 0,

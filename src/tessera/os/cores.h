@@ -2,7 +2,7 @@
 
 #include <sched.h>
 
-namespace tessera {
+namespace tessera::os {
 
 // Unlike std::thread::hardware_concurrency, it heeds taskset and a container's CPU set.
 inline unsigned usable_cores() {
@@ -10,4 +10,4 @@ inline unsigned usable_cores() {
   return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
-}  // namespace tessera
+}  // namespace tessera::os

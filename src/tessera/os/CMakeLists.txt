@@ -1,0 +1,1 @@
+tessera_module(os USES base)
