@@ -14,7 +14,7 @@ class Job {
   virtual ~Job() = default;
   // On the apply thread. Returns whether fetch() has anything to do.
   virtual bool run(Service& service) = 0;
-  // On a thread that may wait for the disk.
+  // On a thread that may wait for the disk, perhaps beside other jobs' fetches.
   virtual void fetch() = 0;
   // On the replica's thread, which also destroys the job.
   virtual void finish() = 0;

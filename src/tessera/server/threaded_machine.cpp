@@ -3,6 +3,12 @@
 #include <future>
 
 namespace tessera::server {
+namespace {
+
+// A read waits milliseconds behind the log's writes, and repeats bring a thousand a second.
+constexpr size_t kFetchThreads = 8;
+
+}  // namespace
 
 ThreadedMachine::ThreadedMachine(std::shared_ptr<store::Backend> backend, DigestingService service,
                                  net::Mailbox& home)
@@ -10,7 +16,7 @@ ThreadedMachine::ThreadedMachine(std::shared_ptr<store::Backend> backend, Digest
       backend_(std::move(backend)),
       service_(std::move(service)),
       apply_("apply", home),
-      fetch_("fetch", home),
+      fetch_("fetch", home, kFetchThreads),
       checkpoint_("checkpoint", home),
       files_("snapshot", home) {}
 

@@ -8,7 +8,7 @@
 
 namespace tessera::server {
 
-// Runs a replica's slow work on four threads. All calls are made on the replica's thread, and
+// Runs a replica's slow work on other threads. All calls are made on the replica's thread, and
 // completions and errors come back to it through `home`.
 class ThreadedMachine final : public Machine, public Snapshots {
  public:

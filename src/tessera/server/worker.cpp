@@ -4,15 +4,18 @@
 
 namespace tessera::server {
 
-Worker::Worker(const char* name, net::Mailbox& home)
-    : thread_([this, name, &home] {
-        pthread_setname_np(pthread_self(), name);
-        try {
-          run();
-        } catch (...) {
-          home.post([error = std::current_exception()] { std::rethrow_exception(error); });
-        }
-      }) {}
+Worker::Worker(const char* name, net::Mailbox& home, size_t threads) {
+  while (threads_.size() < threads) {
+    threads_.emplace_back([this, name, &home] {
+      pthread_setname_np(pthread_self(), name);
+      try {
+        run();
+      } catch (...) {
+        home.post([error = std::current_exception()] { std::rethrow_exception(error); });
+      }
+    });
+  }
+}
 
 Worker::~Worker() {
   stop();
@@ -35,11 +38,12 @@ void Worker::stop() {
     stopped_ = true;
     dropped.swap(tasks_);
   }
-  changed_.notify_one();
+  changed_.notify_all();
 }
 
 void Worker::join() {
-  if (thread_.joinable()) thread_.join();
+  for (std::thread& thread : threads_) thread.join();
+  threads_.clear();
 }
 
 Worker::Task Worker::take() {

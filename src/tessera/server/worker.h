@@ -3,23 +3,24 @@
 #include <condition_variable>
 #include <deque>
 #include <thread>
+#include <vector>
 
 #include "tessera/net/mailbox.h"
 
 namespace tessera::server {
 
-// A thread that runs tasks in order. Its queue is bounded by what the replica lets be outstanding.
-// If a task throws, the worker runs no other, and the exception is thrown again from `home`.
+// Threads that start tasks in order. The queue is bounded by what the replica lets be outstanding.
+// If a task throws, its thread runs no other, and the exception is thrown again from `home`.
 class Worker {
  public:
   using Task = net::Mailbox::Task;
 
-  Worker(const char* name, net::Mailbox& home);
+  Worker(const char* name, net::Mailbox& home, size_t threads = 1);
   ~Worker();
 
   // After a stop it drops the task.
   void post(Task task);
-  // Drops the queue, and lets the task in hand finish.
+  // Drops the queue, and lets the tasks in hand finish.
   void stop();
   // Waits for that.
   void join();
@@ -32,7 +33,7 @@ class Worker {
   std::condition_variable changed_;
   std::deque<Task> tasks_;
   bool stopped_ = false;
-  std::thread thread_;
+  std::vector<std::thread> threads_;
 };
 
 }  // namespace tessera::server
