@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <csignal>
 #include <thread>
@@ -16,6 +17,7 @@ constexpr std::array kStopSignals = {SIGINT, SIGTERM, SIGHUP};
 constexpr uint64_t kLeastBudgetBytes = 16 * kMiB;
 // Laying out more log than this would take longer than most runs.
 constexpr uint64_t kMaxAllLogBytes = 25 * 1024 * kMiB;
+constexpr Duration kLongestWarming = 20s;
 
 std::atomic<int> caught_signal = 0;
 
@@ -27,6 +29,18 @@ const net::Wakeup& signal_wakeup() {
 void on_signal(int signal) {
   caught_signal = signal;
   signal_wakeup().signal();
+}
+
+// Replicas serve while they still touch their memory, but a sale would not open on them so soon.
+void wait_until_warm(admin::Client& admin, size_t warm_bytes) {
+  const auto warm = [&](const admin::Answered<admin::Status>& status) {
+    return status.value && status.value->host.peak_memory_bytes >= warm_bytes;
+  };
+  const Instant give_up = net::now() + kLongestWarming;
+  while (warm_bytes > 0 && net::now() < give_up &&
+         !std::ranges::all_of(admin.call_all(admin.all_targets(), admin::GetStatus{}), warm)) {
+    std::this_thread::sleep_for(100ms);
+  }
 }
 
 void lower(size_t& budget, uint64_t room_bytes) {
@@ -83,6 +97,7 @@ Testbed::Testbed(const cluster::LocalOptions& options)
   const std::lock_guard lock(mutex_);
   auto cluster = std::make_unique<cluster::LocalCluster>(options);
   cluster->wait_ready();
+  wait_until_warm(cluster->admin(), options.settings.warm_bytes);
   cluster_ = std::move(cluster);
 }
 
