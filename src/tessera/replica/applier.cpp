@@ -118,9 +118,11 @@ bool Applier::checkpoint_due() const {
   if (checkpointing_ || installing_ || dispatched_.index <= checkpointed_) return false;
   const uint64_t used = disk_.usage().used_bytes;
   const uint64_t budget = context_.settings.log_bytes;
-  return (used >= budget / 2 && used >= used_after_trim_ + budget / 8) ||
+  // Each replica keeps its own rhythm, so that a majority seldom writes checkpoints at once.
+  const auto own = [this](uint64_t period) { return period - period / 16 * context_.id; };
+  return (used >= own(budget / 2) && used >= used_after_trim_ + budget / 8) ||
          used >= nearly_all(budget) ||
-         context_.counters.requests_applied >= requests_at_checkpoint_ + kCheckpointRequests ||
+         context_.counters.requests_applied >= requests_at_checkpoint_ + own(kCheckpointRequests) ||
          !waiting_for_checkpoint_.empty() || context_.now >= checkpoint_began_ + kCheckpointPeriod;
 }
 
