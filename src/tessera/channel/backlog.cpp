@@ -9,6 +9,10 @@ namespace {
 constexpr size_t kMaxBytes = 64 * kMiB;
 // While the group answers, a queue this old means that it is past capacity.
 constexpr Duration kShedAge = 200ms;
+// From then on the queue is kept this short. A long one makes impatient callers send everything
+// again, which keeps the group past capacity after the rush has ended.
+constexpr Duration kOverloadedShedAge = 10ms;
+constexpr Duration kOverloadLasts = 100ms;  // After the last call that was shed.
 constexpr Duration kOutage = 100ms;
 
 }  // namespace
@@ -17,12 +21,16 @@ bool Backlog::should_shed(const OpenCall& call, Instant now) const {
   if (bytes_ > (call.urgent ? 2 : 1) * kMaxBytes) return true;
   const Duration grace = now < outage_forgotten_ ? outage_ : 0us;
   if (call.urgent || ordinary_.empty() || answered_ < now - kOutage - grace) return false;
-  return now - ordinary_.front().queued > kShedAge + grace;
+  const Duration limit = now < overloaded_until_ ? kOverloadedShedAge : kShedAge + grace;
+  return now - ordinary_.front().queued > limit;
 }
 
 void Backlog::push(OpenCall call, Instant now) {
   call.queued = now;
-  if (should_shed(call, now)) return shed_.push_back(std::move(call));
+  if (should_shed(call, now)) {
+    overloaded_until_ = now + kOverloadLasts;
+    return shed_.push_back(std::move(call));
+  }
   bytes_ += call.bytes();
   (call.urgent ? urgent_ : ordinary_).push_back(std::move(call));
 }

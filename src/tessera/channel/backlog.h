@@ -54,6 +54,7 @@ class Backlog {
   size_t bytes_ = 0;
 
   Instant answered_ = Instant::min();
+  Instant overloaded_until_ = Instant::min();
   // After an outage the queue may be as old as the outage was long, while it drains.
   Duration outage_{};
   Instant outage_forgotten_ = Instant::min();
