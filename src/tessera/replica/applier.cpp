@@ -105,10 +105,12 @@ void Applier::on_applied(std::vector<replies::AppliedEntry> entries) {
 
 void Applier::measure_pressure() {
   const Duration elapsed = context_.now - period_began_;
-  if (elapsed < kPressurePeriod) return;
-  const uint64_t bytes_per_s = period_bytes_ * 1000 / (elapsed / 1ms);
+  const uint64_t bytes_per_s = period_bytes_ * 1000 / (std::max(elapsed, kPressurePeriod) / 1ms);
   const uint64_t threshold = context_.settings.thin_above_bytes_per_s;
-  pressure_ = bytes_per_s > (pressure_ ? threshold * 3 / 4 : threshold);
+  const bool above = bytes_per_s > (pressure_ ? threshold * 3 / 4 : threshold);
+  // A rush that brings a whole period's bytes early doesn't wait for the period's end.
+  if (elapsed < kPressurePeriod && !above) return;
+  pressure_ = above;
   post_.set_pressure(pressure_);
   period_bytes_ = 0;
   period_began_ = context_.now;
