@@ -30,6 +30,19 @@ TEST_F(BacklogTest, ShedsHoldsButNotPurchasesPastCapacity) {
   EXPECT_EQ(backlog.pop().scope, 1);
 }
 
+TEST_F(BacklogTest, KeepsTheQueueShortUntilAnOverloadHasPassed) {
+  push(1, false);
+  backlog.on_answer(1ms, now += 300ms);
+  push(2, false);
+  backlog.pop();
+  push(3, false);
+  backlog.on_answer(1ms, now += 20ms);
+  push(4, false);
+  backlog.on_answer(1ms, now += 150ms);
+  push(5, false);
+  EXPECT_EQ(ended, (decltype(ended){{2, Ending::kShed}, {4, Ending::kShed}}));
+}
+
 TEST_F(BacklogTest, ShedsNothingDuringOrJustAfterAFailover) {
   backlog.on_answer(1ms, now);
   push(1, false);
