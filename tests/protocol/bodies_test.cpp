@@ -35,6 +35,39 @@ TEST_F(Pool, ShedsWhenFullAndForgetsOnlyUnnamedBodies) {
   EXPECT_EQ(pool.next_to_order(), named);
 }
 
+TEST_F(Pool, TakesNoLateCopyOfAForgottenBody) {
+  const MadeBody body = make_body(1);
+  deliver(body);
+  context.now += 1min;
+  pool.poll();
+  deliver(body);
+  const auto& [key, origin, shape] = body.ref;
+  repair.on_piece(1,
+                  {.run = key.id.run,
+                   .asked_us = 1,
+                   .piece = {key.id.sequence, key.digest, shape.core_size, shape.extra_size}},
+                  body.bytes);
+  EXPECT_EQ(pool.unordered_bytes(), 0);
+
+  pool.expect(key.id, origin);
+  deliver(body);
+  EXPECT_NE(pool.next_to_order(), nullptr);
+}
+
+TEST_F(Pool, WhenCrowdedDropsAPartThatCameAfterAWholeBody) {
+  context.settings.pool_bytes = 4 * kKiB;
+  const MadeBody whole = make_body(1);
+  MadeBody part = make_body(2, std::string(kKiB, 'x'));
+  part.bytes.resize(1);
+  deliver(whole);
+  deliver(part);
+  ASSERT_NE(pool.find(part.ref.key), nullptr);
+  context.now += 1s;
+  pool.poll();
+  EXPECT_EQ(pool.find(part.ref.key), nullptr);
+  EXPECT_NE(pool.find(whole.ref.key), nullptr);
+}
+
 TEST_F(Repair, AsksEachPeerOnceBeforeTheClient) {
   context.leader = 2;
   hear_everyone();

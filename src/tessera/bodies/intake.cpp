@@ -27,7 +27,10 @@ void Intake::on_piece(Run run, const wire::Origin& origin, const wire::BodyPiece
   Sender& sender = known != senders_.end()         ? known->second
                    : senders_.size() < kMaxSenders ? senders_[run]
                                                    : untracked;
+  const bool news = id.sequence > sender.highest;
   note_sequence(sender, id, origin);
+  // One late copy of a datagram would take the room of a whole body, which nobody will finish.
+  if (!news && !pool_.find({id, piece.digest})) return TESSERA_MARK("late piece of a body");
 
   const BodyPtr body = pool_.admit({{id, piece.digest}, origin, piece.shape()},
                                    (piece.flags & wire::BodyPiece::kUrgent) != 0);

@@ -160,13 +160,20 @@ std::vector<wire::BodyKey> Pool::unordered_for(Duration age, size_t limit) {
   return keys;
 }
 
+bool Pool::expire(const Arrival& arrival, Duration life) {
+  const auto& [since, body] = arrival;
+  if (body->names > 0 || !body->pooled || since != body->first_seen) return true;
+  if (!context_.due(since + life)) return false;
+  erase(*body);
+  return true;
+}
+
 void Pool::poll() {
-  for (; !by_age_.empty(); by_age_.pop_front()) {
-    auto& [since, body] = by_age_.front();
-    if (body->names > 0 || !body->pooled || since != body->first_seen) continue;
-    const bool crowding = !body->queued && unordered_bytes_ > context_.settings.pool_bytes / 4;
-    if (!context_.due(since + (crowding ? kCrowdedPartLife : kUnorderedLife))) break;
-    erase(*body);
+  for (; !by_age_.empty() && expire(by_age_.front(), kUnorderedLife); by_age_.pop_front()) {
+    swept_ -= swept_ > 0 ? 1 : 0;
+  }
+  for (; swept_ < by_age_.size() && unordered_bytes_ > context_.settings.pool_bytes / 4; ++swept_) {
+    if (!by_age_[swept_].second->queued && !expire(by_age_[swept_], kCrowdedPartLife)) break;
   }
   next_to_order();
 }

@@ -43,17 +43,21 @@ class Pool {
 
  private:
   using Map = absl::btree_map<wire::BodyKey, BodyPtr>;
+  using Arrival = std::pair<Instant, BodyPtr>;
 
   BodyPtr create(const wire::BodyRef& ref);
   void reshape(Body& body, const wire::BodyRef& ref);
   void queue_if_orderable(const BodyPtr& body);
   void erase(Body& body);
+  // Erases the body if it has been unordered for `life`. False if that time is still to come.
+  bool expire(const Arrival& arrival, Duration life);
 
   peers::Context& context_;
   Map bodies_;
   BodyPtr latest_;  // Most datagrams belong to the same body as the one before.
   std::deque<BodyPtr> to_order_;
-  std::deque<std::pair<Instant, BodyPtr>> by_age_;
+  std::deque<Arrival> by_age_;
+  size_t swept_ = 0;  // This many of the oldest hold no incomplete body.
   size_t unordered_bytes_ = 0;
   size_t offer_turn_ = 0;
 };

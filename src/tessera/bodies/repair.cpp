@@ -182,6 +182,8 @@ void Repair::on_piece(ReplicaId from, const wire::RepairPiece& message, ByteView
   const wire::BodyRef ref{{{message.run, piece.sequence}, piece.digest},
                           {{message.ip, message.port}, message.from_operator != 0},
                           piece.shape()};
+  // A late answer must not bring back a body that has left the pool.
+  if (message.asked_us != 0 && !pool_.find(ref.key)) return;
   const BodyPtr body = pool_.admit(ref, true);
   if (!body) return;
   pool_.fill(body, piece.offset, bytes);

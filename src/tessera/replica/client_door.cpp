@@ -50,6 +50,7 @@ bool ClientDoor::answer_probe(const wire::BodyId& id, const wire::Origin& origin
   const bool has_room = (body && body->known()) || pool.has_room(false);
   if ((body && body->queued) || !takes_bodies || !has_room) return true;
   TESSERA_MARK("probe finds a body missing");
+  pool.expect(id, origin);  // Or its pieces would be taken for late copies.
   wire::BodyMissing missing{id.sequence, {wire::kEverything}};
   if (body && body->known()) {
     missing.ranges = body->content.coverage().missing({0, body->ref.shape.size()});

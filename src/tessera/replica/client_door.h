@@ -10,7 +10,7 @@ namespace tessera::replica {
 struct ClientDoor {
   peers::Context& context;
   peers::Post& post;
-  const bodies::Pool& pool;
+  bodies::Pool& pool;
   bodies::Intake& intake;
   replies::Duty& duty;
   replies::Courier& courier;
