@@ -92,6 +92,22 @@ TEST_P(Transfers, WithoutFencingTheSameScriptFails) {
   world.reset();
 }
 
+TEST_P(Transfers, WhenEverySourceHasFailedTheLeaderGetsAnotherTurn) {
+  start_under_load();
+  world->isolate(b);
+  wait(300ms);
+  world->fabric().mend_all();
+  world->fabric().set_filter(
+      [](const Packet& packet, Address /*to*/) { return is<wire::ChunkAsk>(packet); });
+  wait(2500ms);
+  ASSERT_TRUE(report(b).catching_up);
+  world->fabric().set_filter([leader = node(a).ip()](const Packet& packet, Address to) {
+    return is<wire::ChunkAsk>(packet) && to.ip != leader;
+  });
+  const Index goal = report(a).commit;
+  until("catching up", [&] { return report(b).commit >= goal; });
+}
+
 TEST_P(Transfers, CatchUpReplacesAnOldLeadersUncommittedTail) {
   start_under_load();
   world->partition({a}, {b, c, d, e});

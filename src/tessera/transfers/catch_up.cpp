@@ -60,13 +60,12 @@ void CatchUp::decide(consensus::Follower& follower) {
 template <class Able>
 ReplicaId CatchUp::pick_source(Able able) {
   ReplicaId best = kNoReplica;
-  int best_rank = 0;
+  std::pair<Instant, bool> best_rank;
   for (size_t step = 1; step <= context_.size(); ++step) {
     const auto id = static_cast<ReplicaId>((last_source_ + step) % context_.size());
     if (id == context_.id || !roster_.alive(id) || !able(roster_[id].status)) continue;
-    const int rank =
-        1 + (id != context_.leader ? 1 : 0) + (shunned_until_[id] <= context_.now ? 2 : 0);
-    if (rank > best_rank) {
+    const std::pair rank(std::max(shunned_until_[id], context_.now), id == context_.leader);
+    if (best == kNoReplica || rank < best_rank) {
       best = id;
       best_rank = rank;
     }

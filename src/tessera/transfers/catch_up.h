@@ -39,7 +39,8 @@ class CatchUp {
   void decide(consensus::Follower& follower);
   void take_entries(consensus::Follower& follower, const wire::EntriesChunk& chunk, ByteView bytes);
   void restart_at(Index next);
-  // Followers come before the leader, and a source that has just failed comes last.
+  // Followers come before the leader. Sources that have lately failed come last, in the order in
+  // which they failed, so that each gets another turn.
   template <class Able>
   [[nodiscard]] ReplicaId pick_source(Able able);
   void fetch_entries(consensus::Follower& follower, bool room);
