@@ -172,6 +172,15 @@ TEST_P(Disks, OnlyTheLeadersDiskHangs) {
   EXPECT_LT(waits_since(began).back(), 3s);
 }
 
+TEST_P(Disks, ALeaderWhoseOnlyQuorumNeedsItsHungDiskStepsDown) {
+  start();
+  load(200);
+  world->partition({a}, {d, e});
+  node(a).paces().log.hung = true;
+  world->expect_progress();
+  EXPECT_FALSE(node(a).leads());
+}
+
 TEST_P(Disks, SlowSyncsEverywhereCauseNoElection) {
   start();
   load(200);

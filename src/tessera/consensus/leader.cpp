@@ -106,18 +106,18 @@ void Leader::poll_hand_over() {
   }
 }
 
-// Whether every voter within reach has the next entry in its log. Then another leader would
-// do no better, and an election would need those same disks.
+// Whether every voter within reach has the next entry in its log, and any quorum needs one that has
+// yet to sync it. Then another leader would do no better, and an election would need those disks.
 bool Leader::waits_for_disks() const {
   const peers::Context& context = parts_.context;
+  size_t syncing = 0;
   for (ReplicaId id = 0; id < context.size(); ++id) {
     const peers::Peer& peer = parts_.roster[id];
-    if (parts_.roster.alive(id) && parts_.roster.votes(id) &&
-        (peer.header.term != context.term || peer.status.appended <= context.commit)) {
-      return false;
-    }
+    if (!parts_.roster.alive(id) || !parts_.roster.votes(id)) continue;
+    if (peer.header.term != context.term || peer.status.appended <= context.commit) return false;
+    if (peer.status.matched <= context.commit) ++syncing;
   }
-  return true;
+  return context.size() - syncing < context.membership.quorum();
 }
 
 const char* Leader::reason_to_step_down() {
