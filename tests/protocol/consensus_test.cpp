@@ -76,6 +76,13 @@ TEST_F(Consensus, NoticesThatItsDiskLostAnAcknowledgement) {
                               {.incarnation = Incarnation::kFounder, .acknowledged = Index{4}}));
 }
 
+TEST_F(Consensus, ACopyOfAStatusIsNoSignOfLife) {
+  hear(1);
+  context.now += 1s;
+  EXPECT_FALSE(roster.hear(header(1, 0), {}, roster[1].status));
+  EXPECT_FALSE(roster.alive(1));
+}
+
 TEST_F(Consensus, OneWrongClockDoesNotMoveLogTime) {
   hear(0, {.clock = 3'601'000});
   hear(1, {.clock = 1'000});
