@@ -20,8 +20,9 @@ class Transfers : public Scenario {
     world->isolate(b);
     wait(300ms);
     world->fabric().mend_all();
-    world->fabric().set_filter([from = node(source).ip(), receiver = node(b).ip()](
+    world->fabric().set_filter([this, from = node(source).ip(), receiver = node(b).ip()](
                                    const Packet& packet, Address to) {
+      note_transfer(packet);
       return to.ip == receiver &&
              (is<wire::ChunkPiece>(packet) || (is<wire::Status>(packet) && packet.from.ip != from));
     });
@@ -88,7 +89,13 @@ TEST_P(Transfers, AFollowerIsRestartedTwentyTimesWithAllSlotsItsOwn) {
 TEST_P(Transfers, WithoutFencingTheSameScriptFails) {
   const PlantedBug bug("no_transfer_fencing");
   start_under_load();
-  EXPECT_THROW(kill_source_with_full_slots(a, 20ms), Violation);
+  std::string violation;
+  try {
+    kill_source_with_full_slots(a, 20ms);
+  } catch (const Violation& error) {
+    violation = error.what();
+  }
+  EXPECT_TRUE(violation.starts_with("progress: the freeing of old slots")) << violation;
   world.reset();
 }
 
