@@ -78,8 +78,10 @@ TEST_P(Partitions, ALeaderThatSendsButCannotHearStepsDown) {
   start();
   load(1000);
   for (const ReplicaId id : {b, c, d, e}) world->fabric().cut(node(id).ip(), node(a).ip());
+  const Instant struck = world->now();
   until("stepping down", [&] { return !node(a).leads(); });
   world->expect_progress();
+  EXPECT_LE(world->now() - struck, 3s);
 }
 
 TEST_P(Partitions, AFollowerThatCannotHearDisturbsNobody) {
@@ -104,6 +106,19 @@ TEST_P(Partitions, TwoSidesJoinedByOneReplicaGoOn) {
   wait(1s);
   world->expect_progress();
   EXPECT_FALSE(node(a).leads());
+}
+
+TEST_P(Partitions, RunningClientsFollowTheGroupToFiveNewMachines) {
+  start();
+  load(200);
+  for (const ReplicaId id : {a, b, c, d, e}) {
+    node(id).kill();
+    world->replace(id);
+    world->expect_progress();
+    await_all_ready();
+    until("the end of the replacement", [&] { return !world->replacing(); });
+  }
+  world->expect_progress();
 }
 
 TEST_P(Partitions, ALeadersWrongClockNeitherExpiresHoldsNorStopsTime) {

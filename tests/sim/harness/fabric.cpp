@@ -28,10 +28,10 @@ bool Fabric::loses(Link& link, const Packet& packet) {
   if (weather_.only_multicast_is_lost && !from_client) return false;
   if (scheduler_.random().chance(weather_.loss / static_cast<double>(weather_.burst))) {
     link.burst_left = weather_.burst;
-    // On a quiet link a burst would otherwise be a partition of many seconds.
-    link.burst_ends = scheduler_.now() + 50ms;
+    link.burst_began = scheduler_.now();
   }
-  if (link.burst_left == 0 || scheduler_.now() > link.burst_ends) return false;
+  if (link.burst_left == 0 || scheduler_.now() > link.burst_began + weather_.longest_burst)
+    return false;
   --link.burst_left;
   return true;
 }

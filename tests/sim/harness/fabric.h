@@ -28,7 +28,8 @@ struct Weather {
   Duration delay = 500us;   // One way.
   Duration jitter = 100us;  // Keeps each link in order.
   double loss = 0;
-  size_t burst = 1;  // A loss takes up to this many datagrams in a row, within 50 ms.
+  size_t burst = 1;  // A loss takes up to this many datagrams in a row.
+  Duration longest_burst = 1h;
   bool only_multicast_is_lost = false;
   double duplicate = 0;
   double reorder = 0;  // Held back by up to ten delays.
@@ -50,6 +51,10 @@ class Fabric {
   // Loses what `from` sends to `to`. The other direction is not affected.
   void cut(Ip from, Ip to) { cuts_.emplace(from, to); }
   void mend(Ip from, Ip to) { cuts_.erase({from, to}); }
+  void mend_all_of(Ip machine) {
+    std::erase_if(cuts_,
+                  [=](auto link) { return link.first == machine || link.second == machine; });
+  }
   void mend_all() { cuts_.clear(); }
 
   void send(const PacketPtr& packet, std::span<const Address> to);
@@ -64,7 +69,7 @@ class Fabric {
   struct Link {
     Instant last_arrival;
     size_t burst_left = 0;
-    Instant burst_ends;
+    Instant burst_began;
   };
 
   bool loses(Link& link, const Packet& packet);

@@ -36,6 +36,8 @@ void Nemesis::rage(Duration duration) {
   raging_.reset();
   world_.fabric().weather() = usual_weather_;
   world_.fabric().weather().loss = std::min(usual_weather_.loss, 0.01);
+  // On a quiet link a burst would otherwise be a partition of many seconds.
+  world_.fabric().weather().longest_burst = 50ms;
 }
 
 void Nemesis::spare_a_majority() {
@@ -54,6 +56,9 @@ void Nemesis::spare_a_majority() {
   for (const Ip from : connected) {
     for (const Ip to : connected) world_.fabric().mend(from, to);
   }
+  // The benchmarks' control has no way round a leader that is cut off from a client.
+  if (world_.settings().spread != Spread::kLeader) return;
+  for (size_t c = 0; c < world_.clients().size(); ++c) world_.fabric().mend_all_of(Clients::ip(c));
 }
 
 // Faults at random times seldom land in the few milliseconds after a vote or a change of members.
@@ -247,6 +252,9 @@ void Nemesis::replace(ReplicaId id) {
   if (random_.chance(0.6)) world_.node(id).kill();
   backups_.erase(id);
   world_.replace(id);
+  // A client finds new machines through old ones, so its list must reach into every majority.
+  if (++replacements_ % (world_.all().size() / 2 + 1) != 0) return;
+  for (size_t c = 0; c < world_.clients().size(); ++c) world_.clients().restart(c);
 }
 
 void Nemesis::hand_over(ReplicaId id) {

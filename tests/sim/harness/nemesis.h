@@ -53,6 +53,7 @@ class Nemesis {
   Duration longest_fault_;
   ReplicaId wrong_clock_;
   uint64_t ambushes_left_;
+  size_t replacements_ = 0;
   std::map<ReplicaId, Node::Backup> backups_;
   std::shared_ptr<bool> raging_;
 };

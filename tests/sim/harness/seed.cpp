@@ -88,8 +88,7 @@ void play(World& world, Random& random) {
   Nemesis nemesis(world);
   nemesis.rage(random.between(1s, 4s));
   world.clients().set_load({});
-  // The benchmarks' control has no way round a leader that is cut off from a client.
-  if (random.chance(0.5) && world.settings().spread == Spread::kMulticast) {
+  if (random.chance(0.5)) {
     nemesis.spare_a_majority();
   } else {
     world.heal();

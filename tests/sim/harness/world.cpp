@@ -117,9 +117,6 @@ void World::replace(ReplicaId id) {
   node(id).start();
   clients_.configure(id, addresses_[id]);
   moving_ = id;
-  // A client finds new machines through old ones, so its list must reach into every majority.
-  if (replaced_.size() % (nodes_.size() / 2 + 1) != 0) return;
-  for (size_t client = 0; client < clients_.size(); ++client) clients_.restart(client);
 }
 
 void World::push_replacement() {
