@@ -2,7 +2,7 @@
 BUILD ?= build
 JOBS ?= $(shell scripts/job-count)
 # Tests start clusters of their own, so fewer of them run at once.
-TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
 CMAKE_FLAGS ?=
 CTEST_FLAGS ?=
 PREFIX ?= /usr/local

@@ -19,3 +19,9 @@ if(TESSERA_SANITIZE)
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
   add_link_options(-fsanitize=${TESSERA_SANITIZE})
 endif()
+if(TESSERA_SANITIZE MATCHES address)
+  # Catches an index past a container's size but within its memory.
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)
+  # As two shared libraries, GCC's runtimes ignore log_path for undefined behaviour.
+  add_link_options("$<$<CXX_COMPILER_ID:GNU>:-static-libasan;-static-libubsan>")
+endif()

@@ -8,4 +8,5 @@ foreach(case layers find_package fetch_content debian)
                                           ${PROJECT_SOURCE_DIR} ${PROJECT_BINARY_DIR})
   set_tests_properties(packaging.${case} PROPERTIES TIMEOUT 1200)
 endforeach()
-set_tests_properties(packaging.fetch_content PROPERTIES PROCESSORS 2)
+# It compiles on every core.
+set_tests_properties(packaging.fetch_content PROPERTIES RUN_SERIAL ON)
