@@ -18,11 +18,9 @@ storage::DirectoryOptions options() {
   return {"/data", "/marks", {}, 8 * kKiB, [count = uint64_t{100}]() mutable { return ++count; }};
 }
 
-std::vector<Record> write_records(storage::FakeDisk& disk, FuzzedDataProvider& input) {
-  storage::found(disk, "/data", {});
-  storage::DataDirectory directory(disk, options());
-  storage::SteppedLog log(directory.open_log([](auto...) { return true; }).parts);
-  std::vector<Record> records;
+// Ends with one sync and one move of the mark.
+void write_group(storage::SteppedLog& log, std::vector<Record>& records,
+                 FuzzedDataProvider& input) {
   do {
     const auto& [kind, index, bytes] =
         records.emplace_back(static_cast<RecordKind>(input.ConsumeIntegralInRange(1, 4)),
@@ -35,7 +33,23 @@ std::vector<Record> write_records(storage::FakeDisk& disk, FuzzedDataProvider& i
   log.write();
   log.sync();
   log.mark();
-  return records;
+}
+
+struct Written {
+  std::vector<Record> records;
+  size_t before_last_sync = 0;
+};
+
+Written write_records(storage::FakeDisk& disk, FuzzedDataProvider& input) {
+  storage::found(disk, "/data", {});
+  storage::DataDirectory directory(disk, options());
+  storage::SteppedLog log(directory.open_log([](auto...) { return true; }).parts);
+  Written written;
+  do {
+    written.before_last_sync = written.records.size();
+    write_group(log, written.records, input);
+  } while (input.ConsumeBool());
+  return written;
 }
 
 // Returns whether anything changed.
@@ -65,10 +79,11 @@ bool damage(storage::FakeDisk& disk, const storage::Path& folder, FuzzedDataProv
 
 void fuzz(FuzzedDataProvider& input) {
   storage::FakeDisk disk(1);
-  const std::vector<Record> written = write_records(disk, input);
+  const auto [written, before_last_sync] = write_records(disk, input);
   const bool log_damaged = damage(disk, "/data", input);
-  // Both at once can look like a torn write, which docs/storage.md admits.
-  const bool undetectable = damage(disk, "/marks", input) && log_damaged;
+  // Both at once can look like a torn write of the last sync, but of nothing earlier.
+  const bool looks_torn = damage(disk, "/marks", input) && log_damaged;
+  const size_t least = looks_torn ? before_last_sync : written.size();
   try {
     storage::DataDirectory directory(disk, options());
     replica::Recovery recovery({.membership = founding_membership(std::vector<Address>(3))});
@@ -82,7 +97,8 @@ void fuzz(FuzzedDataProvider& input) {
         });
     if (makes_sense) std::ignore = recovery.finish();
     const bool trusted = log.parts && directory.incarnation() == Incarnation::kFounder;
-    require(!trusted || undetectable || found == written, "a damaged log is trusted");
+    const bool is_prefix = std::ranges::mismatch(found, written).in1 == found.end();
+    require(!trusted || (is_prefix && found.size() >= least), "a damaged log is trusted");
   } catch (const storage::Refusal&) {
     // Damage that looks like a newer format.
   }
