@@ -42,10 +42,16 @@ Seeds of the first 200 that fail with each planted bug: `local_read` 200, `ack_w
 | 105040 | Each repair sent to a deaf peer cost a timeout | It is passed over for a while | 5305ce7 |
 | 110919 | A client took an outdated machine's members for the truth | It asks its configured addresses again | 5305ce7 |
 | 124039 | Late pieces of a finished reply had all of it sent again, and duplicates multiplied that | A flight remembers finished parcels | efc5869 |
+| 110871, 132645, 106420 | Each late copy of one datagram took the room of a whole body, which nobody would finish. A whole body at the head of the queue also kept such parts for 3 s, not 300 ms | A piece starts a body only if it is new or expected; the sweep passes whole bodies | f9b7c66 |
+| 159104 | With every catch-up source shunned, a follower that was heard but out of reach always came before the leader | Shunned sources take turns, oldest failure first | 880f5e8 |
+| 108148, 137070, 142988, 149594 | A leader with a hung log, cut off from some voters, waited for its own disk for ever. It came with f00b9f0 | It waits only if every quorum needs a disk that is still syncing | e1b5053 |
 | Command fuzzer | A prefetch did arithmetic on a null pointer | It returns early | 72d12f5 |
 
 A fix changes what a seed does, so a listed seed that passes afterwards is weak proof alone. Seeds
-with the same symptom were grouped from their final state, and not all were traced.
+with the same symptom were grouped from their final state, and not all were traced. For example,
+110871, 132645 and 159104 all passed at 8f04f1c with their bugs still there. So they were traced at
+e8521f3, and the last three fixes each have a direct test that fails at 8f04f1c. Blaming the tiny
+chunks for 159104 was a wrong guess: its bug needs no special setting.
 
 ## Where the tests were wrong
 
@@ -62,6 +68,33 @@ with the same symptom were grouped from their final state, and not all were trac
 - Preloading mimalloc 2.0 for speed failed every seed: it misaligns blocks of 512 and 1,024 bytes
   asked for at 512. No block aligned at 4,096, which the real disk uses, was wrong.
 
+## An independent check of the changed tests
+
+By an engineer who wrote neither the tests nor the changes. The stricter forms all pass, and none
+needed a change to the system.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| The progress check retries a shed call (d82501c) | Yes. Shedding is a stated outcome, and the caller must retry | Yes. The 3 s still count from healing, and the retry keeps its ID |
+| Bursts end after 50 ms (08f0cd9) | Yes, after healing: a link that is down for seconds is not connected | **No.** It also thinned the loss during the faults and in the 5% script. The cap now starts at healing (31904e7) |
+| Clients restart once a majority is replaced | Yes. A client that knows no live machine can find none, and the manual says so | **No.** It hid whether running clients learn addresses. A script now replaces all five under the same clients (31904e7) |
+| `Spread::kLeader` gets full healing only | Yes, for a leader cut off from a client | **No.** It excused every other lasting fault too. It now gets a healed majority, with only its clients' links all mended (31904e7) |
+| Overload script | Yes, going by the note above: a slow disk is no limit on capacity | Yes. It proves refusals, and wants 75% of capacity in the fourth second |
+| Slot script (fe321e7) | Yes. The counters miss a refusal | **No.** It did not see the old transfers' first asks, so a repeated ask passed for a freed slot, and the 200 ms held even with fencing off. Now the planted bug must fail that very limit (158a3c0) |
+| Replier script | Unknown | Yes. It proves 16 replies owed, and asserts 250 ms and 1% |
+| One-way leader script | Unknown | **No.** It allowed 3 s to step down and 3 s more to answer. It now allows 3 s in all (31904e7) |
+| The log fuzzer excuses damage to both log and mark | Yes. That can look like a torn write | **No.** It excused any contents at all. Only the last sync may now be missing (1350da8); 76,189 runs in 2 minutes pass |
+| The real replier tests retry their set-up for longer (4b5bfd9) | Yes. A retry after 300 ms met repliers benched for 5 s | Yes. No assertion changed, and failed set-ups count toward the waits |
+| The protocol tests number their statuses (b9e6618) | Yes. A replica never sends one number twice | Yes. A new test shows that a repeated number is ignored (9b1872a) |
+
+The client restart, the `kLeader` and fuzzer exemptions, and the overload, replier and one-way scripts
+were changed before their first commit, so only their present form could be read. The four scripts
+also pass on 30 seeds each, not only on the three that CI runs.
+
+The real replier tests assert 3 s, and only print the longest wait and the extra traffic. The 250 ms
+and the 1% are asserted in the simulator alone. In one run the longest waits were 89 ms (paused),
+152 ms (mute) and 514 ms (killed); that last run includes a failed set-up, which stops commits for 500 ms.
+
 ## Long runs
 
 | Commit | Seeds | Calls checked | Safety failures | Over 3 s after healing |
@@ -69,13 +102,13 @@ with the same symptom were grouped from their final state, and not all were trac
 | f096c07 | 100,001 to 200,000 | 90,702,644 | 0 | 6 |
 | 73789db | 100,001 to 120,000, then stopped by the storm at 124039 | 18,212,872 | 0 | 3 |
 | efc5869 | 100,001 to 200,000 | 90,738,396 | 0 | 7 |
+| 8f04f1c | From 100,001, stopped past 149,594 to run the fixes | Not counted | 0 | 5 |
+| 31904e7 | 100,001 to 200,000 | 91,054,198 | 0 | 0 |
 
-Of the last seven, four pass at d82501c. In 108052 and 132808 the check's own call was shed and
+Of the seven at efc5869, four pass at d82501c. In 108052 and 132808 the check's own call was shed and
 never retried; it is now retried within the same 3 s. That commit also stops a leader with a full
 pool from taking itself for deaf, which 132645 showed. 176610 and 194400 were not traced.
-
-Three still miss the 3 s, and their causes are not fully understood: 110871 and 132645 with a
-512 KiB pool, and 159104 with 2 KiB chunks. Both settings are far below the defaults.
+The other three, and the five at 8f04f1c, are in the table of bugs.
 
 Fuzzing: 51,579 command runs and 114,017 log runs in 4 minutes each, and 11,588 datagram runs in
 three jobs of 5 minutes, which is shallow.
