@@ -68,6 +68,15 @@ TEST_F(Pool, WhenCrowdedDropsAPartThatCameAfterAWholeBody) {
   EXPECT_NE(pool.find(whole.ref.key), nullptr);
 }
 
+TEST_F(Pool, AfterALongOutageOrdersFromBothEnds) {
+  for (uint64_t sequence = 1; sequence <= 3; ++sequence) deliver(make_body(sequence));
+  context.now += 2s;
+  for (uint64_t sequence = 4; sequence <= 8; ++sequence) deliver(make_body(sequence));
+  std::vector<uint64_t> order;
+  while (const auto body = pool.take_to_order()) order.push_back(body->ref.key.id.sequence);
+  EXPECT_EQ(order, (std::vector<uint64_t>{8, 1, 7, 2, 6, 3, 4, 5}));
+}
+
 TEST_F(Repair, AsksEachPeerOnceBeforeTheClient) {
   context.leader = 2;
   hear_everyone();

@@ -10,6 +10,8 @@ constexpr Duration kUnorderedLife = 3s;
 // In a pool that is filling up, parts of bodies that nobody will finish must not keep whole ones
 // out.
 constexpr Duration kCrowdedPartLife = 300ms;
+// Longer than a failover. A queue this old is likely full of bodies that their clients gave up on.
+constexpr Duration kStaleQueue = 1s;
 
 size_t charge(const Body& body) { return sizeof(Body) + body.ref.shape.size(); }
 
@@ -135,8 +137,18 @@ BodyPtr Pool::next_to_order() {
 BodyPtr Pool::take_to_order() {
   BodyPtr body = next_to_order();
   if (!body) return nullptr;
-  body->queued = false;
-  to_order_.pop_front();
+  newest_turn_ = !newest_turn_ && body->first_seen + kStaleQueue < context_.now;
+  if (newest_turn_) {
+    TESSERA_MARK("newest body ordered first");
+    do {
+      body = std::move(to_order_.back());
+      to_order_.pop_back();
+      body->queued = false;
+    } while (body->names > 0 || !body->pooled);
+  } else {
+    body->queued = false;
+    to_order_.pop_front();
+  }
   return body;
 }
 

@@ -30,7 +30,8 @@ class Pool {
 
   // The oldest whole body that no entry names, or null.
   BodyPtr next_to_order();
-  // The same, for a caller that names it at once.
+  // The same, for a caller that names it at once. After a long outage every other call takes the
+  // newest instead, so that live calls don't wait behind all the abandoned ones.
   BodyPtr take_to_order();
   // Up to `limit` such bodies that have waited `age`, taking turns from call to call.
   std::vector<wire::BodyKey> unordered_for(Duration age, size_t limit);
@@ -60,6 +61,7 @@ class Pool {
   size_t swept_ = 0;  // This many of the oldest hold no incomplete body.
   size_t unordered_bytes_ = 0;
   size_t offer_turn_ = 0;
+  bool newest_turn_ = false;
 };
 
 }  // namespace tessera::bodies
