@@ -45,12 +45,13 @@ Seeds of the first 200 that fail with each planted bug: `local_read` 200, `ack_w
 | 110871, 132645, 106420 | Each late copy of one datagram took the room of a whole body, which nobody would finish. A whole body at the head of the queue also kept such parts for 3 s, not 300 ms | A piece starts a body only if it is new or expected; the sweep passes whole bodies | f9b7c66 |
 | 159104 | With every catch-up source shunned, a follower that was heard but out of reach always came before the leader | Shunned sources take turns, oldest failure first | 880f5e8 |
 | 108148, 137070, 142988, 149594 | A leader with a hung log, cut off from some voters, waited for its own disk for ever. It came with f00b9f0 | It waits only if every quorum needs a disk that is still syncing | e1b5053 |
+| 237143 | Impatient and dying clients left thousands of bodies during an outage, and the leader ordered them all before the live ones | Past 1 s it orders from both ends: the same story now takes 1.25 s | c3cc5a6 |
 | Command fuzzer | A prefetch did arithmetic on a null pointer | It returns early | 72d12f5 |
 
 A fix changes what a seed does, so a listed seed that passes afterwards is weak proof alone. Seeds
 with the same symptom were grouped from their final state, and not all were traced. For example,
 110871, 132645 and 159104 all passed at 8f04f1c with their bugs still there. So they were traced at
-e8521f3, and the last three fixes each have a direct test that fails at 8f04f1c. Blaming the tiny
+e8521f3, and f9b7c66, 880f5e8 and e1b5053 each have a test that fails at 8f04f1c. Blaming the tiny
 chunks for 159104 was a wrong guess: its bug needs no special setting.
 
 ## Where the tests were wrong
@@ -104,6 +105,8 @@ and the 1% are asserted in the simulator alone. In one run the longest waits wer
 | efc5869 | 100,001 to 200,000 | 90,738,396 | 0 | 7 |
 | 8f04f1c | From 100,001, stopped past 149,594 to run the fixes | Not counted | 0 | 5 |
 | 31904e7 | 100,001 to 200,000 | 91,054,198 | 0 | 0 |
+| 31904e7 | From 200,001, stopped past 237,143 to run its fix | Not counted | 0 | 1 |
+| c3cc5a6 | 100,001 to 200,000 | 90,965,973 | 0 | 0 |
 
 Of the seven at efc5869, four pass at d82501c. In 108052 and 132808 the check's own call was shed and
 never retried; it is now retried within the same 3 s. That commit also stops a leader with a full
