@@ -107,6 +107,7 @@ and the 1% are asserted in the simulator alone. In one run the longest waits wer
 | 31904e7 | 100,001 to 200,000 | 91,054,198 | 0 | 0 |
 | 31904e7 | From 200,001, stopped past 237,143 to run its fix | Not counted | 0 | 1 |
 | c3cc5a6 | 100,001 to 200,000 | 90,965,973 | 0 | 0 |
+| c3cc5a6 | 200,001 to 280,000 | 72,026,672 | 0 | 0 |
 
 Of the seven at efc5869, four pass at d82501c. In 108052 and 132808 the check's own call was shed and
 never retried; it is now retried within the same 3 s. That commit also stops a leader with a full
