@@ -70,7 +70,7 @@ known. In seed 3 one old-disk replica started too late to be tested, so the harn
 
 ## Findings
 
-1. **Open: a stalling disk breaks the 3 s.** In seed 6 the shared disk slowed until winning an
+1. **Eased, still open: a stalling disk breaks the 3 s** (see the final check). In seed 6 the shared disk slowed until winning an
    election took 0.3 to 1.4 s. The group went through terms 13 to 20 and answered nothing for 17.8 s:
    timers fired during elections, and new leaders gave up with "the log stays full" or "nothing
    commits". The same run took 5.6 s after a power cut, 4 s of it start-up. The disk was not measured
@@ -91,3 +91,50 @@ alone: imported the venue, sold a seat with curl, got the same bytes through a s
 for other content, watched a hold appear on the map in Chromium, backed up, verified, restored, found
 the order, and got the purchase's first answer from the new cluster. The shell, Python and C++
 (`find_package`) examples ran. Only finding 5 got in the way.
+
+## The final check
+
+Done by a second model that also wrote none of the code, with the same harness, checks and limits.
+Only its link line changed, for the new `os` library. The machine's load average was 2 to 44.
+**Separate machines were unavailable, so no real power cut was tested**: only `kill -9` with unsynced
+writes dropped, which cannot show that a disk honours a sync.
+
+The list above still matches the design's six promises and `docs/guarantees.md`. The 3 s is checked
+more strictly than the manual states it, since start-up counts. Also promised, and not checked here:
+a write that is sent again and meets an archive is unknown, and a replica drops a message meant for
+another.
+
+| Seed | Commit | Copies, MTU | Histories | Operations | Orders | Longest silence with a majority | Verdict |
+|---|---|---|---|---|---|---|---|
+| 6 | b6a55d9 | majority, 9000 | 1,976 | 208,754 | 11,230 | 0.70 s | Pass |
+| 13 | b6a55d9 | auto, 1500 | 2,130 | 225,285 | 12,027 | 0.66 s | Pass |
+| 14 | b6a55d9 | all, 9000 | 2,002 | 211,678 | 11,423 | 0.91 s | Pass |
+| 15 | 54b8a62 | majority, 1500 | 1,906 | 201,230 | 10,723 | 0.70 s | Pass |
+| 16, only a 40 s outage of all five | 54b8a62 | auto, 9000 | 208 | 21,818 | 1,116 | 0.55 s | Pass |
+| 6 | f33a096 | majority, 9000 | 2,274 | 240,357 | 12,779 | 0.72 s | Pass |
+| 22 | f33a096 | auto, 9000 | 1,955 | 206,486 | 11,088 | 0.68 s | Pass |
+| 23 | f33a096 | all, 1500 | 2,337 | 247,039 | 13,066 | 0.71 s | Pass |
+
+f33a096 has the last protocol fix, c3cc5a6. No probe of the disk took over 0.25 s in these runs, so
+seed 6 passing says nothing about finding 1. A further test therefore made every sync of every
+process 150 to 350 ms slower, through partitions, paused leaders and a leader kill. It ran once on
+each commit, with seed 6:
+
+| Commit | Histories, all linearizable | Longest silences with a majority | Verdict |
+|---|---|---|---|
+| 913d933, before the fix in f00b9f0 | 100 | 6.99, 3.68, 3.32 s | Fail |
+| b6a55d9 | 211 | 2.51, 2.23, 2.14 s | Pass |
+| f33a096 | 232 | **3.71, 3.01**, 2.79 s | **Fail** |
+
+**So promise 4 is still missed on disks this slow**, though no answer was wrong, lost or repeated.
+The two misses followed a partial partition and a leader kill. Each had a single election, so the
+repeated elections are gone. Winning took 1.26 and 1.46 s, and the first answer came 1.5 to 1.8 s
+later. That fits a chain of syncs, log then mark, for the votes, the no-op and the request; the
+syncs were not traced. The partition came in two steps a second apart, and its silence counts from
+between them. After the kill the new leader also twice began a hand-over ("the disk is stuck"),
+though all disks were equally slow. The difference from b6a55d9 may be chance: one run each cannot
+tell. The limits in `docs/guarantees.md` named no disk speed at f33a096.
+
+On the 913d933 record the first doctored copy was not reported as caught, and the doctoring was
+stopped by a 170 s limit, probably because Porcupine timed out. Its verdict comes from checking the
+same record without that step. In every other run all eight forgeries were caught.
