@@ -32,7 +32,13 @@ Much of the processor time is waking threads: a replica takes 0.44 cores at 1,00
   requests: 78 ms at 28,000 large requests/s, and 16 ms at 800,000 tiny ones. The cause is unknown.
 - A killed leader that restarts disturbs the next two or three seconds. I suspect its reading of the log
   and state from the shared disk, and its warming, but have no profile.
-- The long runs, the follower faults and the runs with many groups fell in a spell when the host withheld
+- The first long runs, follower faults and runs with many groups fell in a spell when the host withheld
   the cores (519 s in one 137 s run, against 1 to 5 s when quiet) and the floor itself failed at
-  340 MB/s. That does not prove that they would pass. They need repeating.
+  340 MB/s. All but the 40 groups were repeated, at 8473d4b and 2dc8352, and the docs have those figures.
+- Two of the repeats stalled for 5 and 12 s, both about 40 s into the run: five groups at 200,000/s,
+  and one group at 400,000/s. Two other minutes did not. A large compaction on all replicas at once
+  would fit, and so would the host. It was not profiled, and is the first thing to look at.
+- In turn with the three minutes at 8473d4b (p99 infinite, 24.6, 15.6 ms), 107f3af gave infinite, 85.8
+  and 16.9 ms. The host's noise is larger than the difference.
+- With `json` payloads at 600,000/s the generator fell behind, so there is no figure for them.
 - Not measured: whole seat maps, the highest rate without loss, and cutting an idle replica's 1.2%.

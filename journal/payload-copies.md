@@ -11,7 +11,7 @@ an extra then holds up only its own body, and catch-up moves an eighth of the by
 **What three copies cost.** The reply waits for the slowest of three, not the third of five.
 Simulated at 107f3af (3 ms round trip, 1% loss, three seeds), the p99 is 12.2 to 12.3 ms against 10.8
 to 11.8. So the default keeps five until there is pressure. Throughput on one machine is in
-[the figures](../docs/performance-one-machine.md).
+[the figures](../docs/performance.md).
 
 **A safety bug.** I first wrote an extra as soon as its entry was named, so that a keeper whose log
 waited for a repair could still report it. The simulator showed in 27 of its first 32 seeds that the
