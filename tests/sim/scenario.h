@@ -58,7 +58,15 @@ inline Duration percentile(const std::vector<Duration>& ascending, double percen
       static_cast<size_t>(static_cast<double>(ascending.size() - 1) * percent / 100));
 }
 
-// The seeds that each script runs on.
-inline const auto kScriptSeeds = testing::Range<uint64_t>(1, 4);
+// The seeds that a script runs on: 1 to `count`, and those that once failed. For a sweep,
+// TESSERA_SIM_SEEDS gives a larger count.
+inline auto script_seeds(uint64_t count, std::set<uint64_t> seeds = {}) {
+  if (const char* more = std::getenv("TESSERA_SIM_SEEDS")) {
+    count = std::max<uint64_t>(count, std::stoull(more));
+  }
+  for (uint64_t seed = 1; seed <= count; ++seed) seeds.insert(seed);
+  return testing::ValuesIn(seeds);
+}
+inline const auto kScriptSeeds = script_seeds(3);
 
 }  // namespace tessera::sim
