@@ -34,5 +34,35 @@ TEST(Window, ShrinksUnderAStandingQueueAndGrowsBackWhenItBlocks) {
   EXPECT_GT(window.bytes(), before);
 }
 
+TEST(Window, TakesASteadyDelayForSlowSyncsWhileNoCallWaits) {
+  Window window;
+  Instant now;
+  const size_t before = window.bytes();
+  for (int second = 0; second < 10; ++second) {
+    answer_for_a_second(window, now, [&](int i) {
+      window.on_drained();
+      return second + i == 0 ? 3ms : 60ms + i % 20 * 1ms;
+    });
+  }
+  EXPECT_GT(window.bytes(), before * 3 / 4);
+}
+
+TEST(Window, ShrinksUnderAGrowingDelayThoughNoCallWaitsAndThenRecovers) {
+  Window window;
+  Instant now;
+  const size_t before = window.bytes();
+  answer_for_a_second(window, now, [&](int i) {
+    window.on_drained();
+    return 3ms + i * 500us;
+  });
+  EXPECT_LT(window.bytes(), before / 4);
+  answer_for_a_second(window, now, [&](int) {
+    window.on_drained();
+    return 3ms;
+  });
+  EXPECT_GE(window.bytes(), before);
+  EXPECT_LE(window.bytes(), before * 9 / 8);
+}
+
 }  // namespace
 }  // namespace tessera::channel

@@ -26,6 +26,8 @@ constexpr Duration kLongestGapFarBehind = 50ms;
 constexpr size_t kPressedBatchPercent = 160;
 // Longer than a standby's delay, so that a dead replier costs the client nothing.
 constexpr Duration kFirstNudge = 35ms;
+// A probe is answered at once. So a body that later ones have overtaken is soon asked for again.
+constexpr Duration kNextNudge = 10ms;
 constexpr Duration kLongestNudgeGap = 200ms;
 // A shorter gap between answers may be just a slow sync.
 constexpr Duration kStall = 100ms;
@@ -63,6 +65,7 @@ struct Channel::Parts {
   Flights::iterator retire(Flights::iterator flight);
   void count_resent(Flight& flight);
   void book_nudge(Flight& flight, Instant now);
+  void hasten_nudge(Flight& flight, Instant now);
   void end_back_off(Instant now);
   bool ask_for_parcels(uint64_t sequence, Flight& flight);
   void nudge(Instant now);
@@ -82,6 +85,7 @@ struct Channel::Parts {
   size_t flight_bytes = 0;
   uint64_t last_sequence = 0;
   uint64_t newest_answered = 0;
+  Duration newest_wait{};  // How long that body took. An older one may have needed a probe.
   Instant last_sent;
   Instant waiting_since;  // The last answer, or the send that ended an idle time.
   Instant next_nudge = kNever;
@@ -123,6 +127,7 @@ void Channel::Parts::send_body(Instant now) {
 
   flight.open_calls = flight.calls.size();
   flight.sent = last_sent = now;
+  flight.nudges = again ? 1 : 0;  // Its calls have waited for a standby once already.
   book_nudge(flight, now);
   flight_bytes += flight.window_bytes;
   allowance.on_sent(flight.window_bytes, now);
@@ -158,7 +163,9 @@ Instant Channel::Parts::send_bodies(Instant now) {
     }
     send_body(now);
   }
-  if (backlog.front() == nullptr) allowance.on_drained(now);
+  if (backlog.front() != nullptr) return kNever;
+  allowance.on_drained(now);
+  if (!route.crowded(now)) window.on_drained();
   return kNever;
 }
 
@@ -189,9 +196,13 @@ void Channel::Parts::on_parcel(ReplicaId from, const wire::ParcelPiece& piece, B
     allowance.on_answer(flight.window_bytes, window.round_trip(), now);
     window.on_answer(now - flight.sent, now);
   }
-  newest_answered = std::max(newest_answered, piece.sequence);
   const Duration silence = now - std::exchange(waiting_since, now);
   backlog.on_answer(silence, now);
+  if (piece.sequence > newest_answered) {
+    newest_wait = now - flight.sent;
+    auto overtaken = flights.upper_bound(std::exchange(newest_answered, piece.sequence));
+    for (; overtaken != found; ++overtaken) hasten_nudge(overtaken->second, now);
+  }
   if (silence > kStall) end_back_off(now);
   const Flight::Parcel* unfinished = flight.take(from, piece, bytes);
   if (flight.open_calls == 0) {
@@ -231,14 +242,23 @@ void Channel::Parts::on_news(ReplicaId from, const wire::ClientNews& news, ByteV
 
 void Channel::Parts::book_nudge(Flight& flight, Instant now) {
   // A probe waits for no commit, so a recent stall is no reason to give it longer.
-  const Duration queueing = flight.nudges > 0 ? 0us : kNudgeQueueing;
-  const Duration round_trip = std::min(
-      {window.round_trip(), window.latest_round_trip(), window.least_round_trip() + queueing});
+  const Duration queueing = flight.nudges > 0 && !flight.answered_in_part ? 0us : kNudgeQueueing;
+  const Duration round_trip =
+      std::min({window.round_trip(), newest_wait, window.least_round_trip() + queueing});
   // Backing off is for outages. While other answers come, this one was most likely lost.
-  const int steps = std::min(flight.nudges / (now < waiting_since + kFirstNudge ? 4 : 1), 16);
-  const Duration gap = std::min((kFirstNudge + 2 * round_trip) * (2 + steps) / 2, kLongestNudgeGap);
+  const bool answers_come = now < waiting_since + kFirstNudge;
+  const bool lost = answers_come && flight.nudges > 0 && flight.piece.sequence < newest_answered;
+  const int steps = std::min(flight.nudges / (answers_come ? 4 : 1), 16);
+  const Duration base = (lost ? kNextNudge : kFirstNudge) + 2 * round_trip;
+  const Duration gap = std::min(base * (2 + steps) / 2, kLongestNudgeGap);
   flight.nudge_due = now + gap + Duration(random() % (gap.count() / 4));
   next_nudge = std::min(next_nudge, flight.nudge_due);
+}
+
+void Channel::Parts::hasten_nudge(Flight& flight, Instant now) {
+  const Instant booked = flight.nudge_due;
+  book_nudge(flight, now);
+  flight.nudge_due = std::min(flight.nudge_due, booked);
 }
 
 // The probes that a stall drew say nothing of how soon the next one will be answered.
@@ -246,9 +266,7 @@ void Channel::Parts::end_back_off(Instant now) {
   for (auto& [sequence, flight] : flights) {
     if (flight.nudges <= 1) continue;
     flight.nudges = 1;
-    const Instant booked = flight.nudge_due;
-    book_nudge(flight, now);
-    flight.nudge_due = std::min(flight.nudge_due, booked);
+    hasten_nudge(flight, now);
   }
 }
 

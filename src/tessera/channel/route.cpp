@@ -86,6 +86,8 @@ ReplicaId Route::next_to_probe(ReplicaSet avoided) {
   probed_leader_ =
       !probed_leader_ && settings_.spread == Spread::kLeader && feedback_.leader < replicas_.size();
   if (probed_leader_) return feedback_.leader;
+  // A whole turn would end at the same replica each time.
+  if ((everyone() & ~avoided) == 0) avoided = 0;
   ReplicaId id = next_in_turn();
   for (size_t tries = 1; tries < replicas_.size() && contains(avoided, id); ++tries) {
     id = next_in_turn();

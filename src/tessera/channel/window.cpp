@@ -23,7 +23,6 @@ constexpr Duration kLongestSample = 100ms;
 void Window::on_answer(Duration wait, Instant now) {
   const Duration sample = std::min(wait, kLongestSample);
   round_trip_ += round_trip_ == 0us ? sample : (sample - round_trip_) / 8;
-  latest_ = sample;
   quickest_ = std::min(quickest_, wait);
   if (now >= epoch_ends_) {
     base_ = std::exchange(next_base_, Duration::max());
@@ -38,12 +37,17 @@ void Window::end_round(Instant now) {
   const Duration queueing = std::exchange(quickest_, Duration::max()) - base_;
   slow_rounds_ = queueing > kPressed ? slow_rounds_ + 1 : 0;
   if (slow_rounds_ >= kPressedRounds) pressed_until_ = now + kPressureLasts;
-  if (queueing > kCongested && slow_rounds_ > 1) {
+  const bool free = drained_ && !blocked_;
+  if (queueing <= kCongested || slow_rounds_ == 1) {
+    tolerated_ -= tolerated_ / 8;
+    const bool grows = blocked_ || (free && bytes_ < kUsualBytes);
+    if (grows) bytes_ = std::min(kMaxBytes, bytes_ + bytes_ / 8);
+  } else if (!free || queueing > tolerated_) {
+    // The slower the syncs, the more they vary.
+    tolerated_ = std::max(tolerated_, queueing + std::max(kCongested, queueing / 4));
     bytes_ = std::max(kMinBytes, bytes_ - bytes_ / 5);
-  } else if (blocked_) {
-    bytes_ = std::min(kMaxBytes, bytes_ + bytes_ / 8);
   }
-  blocked_ = false;
+  blocked_ = drained_ = false;
   round_ends_ = now + std::max<Duration>(round_trip_, 5ms);
 }
 

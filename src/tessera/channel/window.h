@@ -8,16 +8,18 @@
 namespace tessera::channel {
 
 // How many bytes may be unanswered. It follows delay, since loss here is random and says nothing
-// of congestion. It looks at each round trip's quickest answer, which only a standing queue slows.
+// of congestion. It looks at each round trip's quickest answer, which only a standing queue or slow
+// syncs can slow. While nothing holds calls back a queue would grow, so a steady delay is none.
 class Window {
  public:
   void on_answer(Duration wait, Instant now);
   // The window held a body back.
   void on_blocked() { blocked_ = true; }
+  // No call is left waiting to be sent, and no replica says that it is crowded.
+  void on_drained() { drained_ = true; }
 
   [[nodiscard]] size_t bytes() const { return bytes_; }
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
-  [[nodiscard]] Duration latest_round_trip() const { return latest_; }
   // The round trip without queues or stalls.
   [[nodiscard]] Duration least_round_trip() const { return std::min(base_, round_trip_); }
   // Whether a queue has stood lately, so that fewer copies would help.
@@ -26,10 +28,13 @@ class Window {
  private:
   void end_round(Instant now);
 
-  size_t bytes_ = kMiB;
+  static constexpr size_t kUsualBytes = kMiB;
+
+  size_t bytes_ = kUsualBytes;
   Duration round_trip_{};
-  Duration latest_{};
   bool blocked_ = false;
+  bool drained_ = false;
+  Duration tolerated_{};  // More queueing than this shows that the delay grows.
 
   Instant round_ends_;
   Duration quickest_ = Duration::max();
