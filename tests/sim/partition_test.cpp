@@ -198,15 +198,18 @@ TEST_P(Partitions, DatagramsReplayedSecondsLaterChangeNothing) {
 }
 
 // Only the leader hears of three copies of a payload, and no client hears the leader.
-TEST_P(Partitions, AMuteLeaderBetweenTwoFollowersGivesWay) {
+TEST_P(Partitions, AMuteLeaderBetweenTwoFollowersStopsNoAnswers) {
   start();
+  const Term term = report(a).term;
   load(300);
   world->cut_to_clients(a);
   world->partition({a}, {d, e});
   world->partition({b}, {c});
   wait(100ms);
   world->expect_progress();
-  EXPECT_TRUE(reached("leader is mute"));
+  EXPECT_TRUE(reached("copies vouched for"));
+  for (int round = 0; round < 10; ++round) world->expect_progress();
+  EXPECT_EQ(report(a).term, term);
 }
 
 }  // namespace

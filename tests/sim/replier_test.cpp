@@ -53,7 +53,7 @@ class Replier : public Scenario {
  private:
   std::set<Index> given_;
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, Replier, kScriptSeeds);
+INSTANTIATE_TEST_SUITE_P(Seeds, Replier, script_seeds(3, {123}));
 
 TEST_P(Replier, IsKilled) {
   strike([&] { node(b).kill(); });
@@ -74,10 +74,31 @@ TEST_P(Replier, ReachesItsPeersButNoClient) {
   EXPECT_GT(total(&Counters::probe_replies), 0);
 }
 
+// Probes and statuses pile up in a stall, and are then read in any order.
+TEST_P(Replier, IsNotBenchedForAStallOfTheWholeMachine) {
+  setup.settings.copies = Copies::kMajority;
+  start();
+  world->fabric().weather().loss = 0.01;
+  load(5000);
+  Random& random = world->random();
+  for (int stall = 0; stall < 6; ++stall) {
+    wait(300ms);
+    const Duration length = random.between(40ms, 120ms);
+    for (const ReplicaId id : world->all()) {
+      world->scheduler().after(random.between(0ms, 10ms), [this, id] { node(id).pause(); });
+      world->scheduler().after(length + random.between(0ms, 60ms),
+                               [this, id] { node(id).resume(); });
+    }
+  }
+  wait(400ms);
+  ASSERT_GT(total(&Counters::probe_replies), 0);
+  EXPECT_FALSE(reached("replier benched"));
+}
+
 // The stall that fills the queues stretches each client's idea of a round trip. That must not delay
 // a second probe, when the first was lost or went to B. It takes bad luck, so more seeds are run.
 using ReplierAfterAStall = Replier;
-INSTANTIATE_TEST_SUITE_P(Seeds, ReplierAfterAStall, testing::Range<uint64_t>(1, 31));
+INSTANTIATE_TEST_SUITE_P(Seeds, ReplierAfterAStall, script_seeds(30, {578}));
 
 TEST_P(ReplierAfterAStall, ReachesNoClientUnderLoss) {
   setup.settings.reply_queue_bound = kOwed;

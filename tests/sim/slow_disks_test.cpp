@@ -27,7 +27,8 @@ class SlowDisks : public Scenario {
     EXPECT_EQ(report(b).term, next(term));
   }
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, SlowDisks, testing::Range<uint64_t>(1, 11));
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowDisks,
+                         script_seeds(10, {41, 58, 67, 187, 217, 230, 249, 280, 298, 415}));
 
 TEST_P(SlowDisks, TheLeaderIsKilledWithSyncsOf150To350Ms) {
   start_with_syncs_of(150ms, 350ms);
@@ -67,6 +68,17 @@ TEST_P(SlowDisks, ALeaderWhoseDiskHangsStopsNoAnswers) {
   node(a).paces().log.hung = true;
   for (int round = 0; round < 5; ++round) world->expect_progress();
   EXPECT_GT(node(a).unsynced_bytes(), 0);
+}
+
+// By then a client's window has had time to shrink, and has yet to forget the quick answers.
+TEST_P(SlowDisks, ALeadersDiskHangsAfterALongSpellAndNoCallIsShed) {
+  const Instant began = kStart + 1s;
+  start_with_syncs_of(150ms, 350ms);
+  wait(15s);
+  node(a).paces().log.hung = true;
+  wait(8s);
+  ASSERT_FALSE(node(a).leads());
+  EXPECT_LE(waits_since(began).back(), 3s);
 }
 
 }  // namespace

@@ -32,6 +32,12 @@ bool Roster::outdated(const wire::PeerHeader& header, Run run, const wire::Statu
          status.members_since <= peer.status.members_since;
 }
 
+bool Roster::quorum_alive() const {
+  size_t count = 0;
+  for (ReplicaId id = 0; id < context_.size(); ++id) count += alive(id) ? 1 : 0;
+  return count >= context_.membership.quorum();
+}
+
 bool Roster::may_lead(ReplicaId id) const {
   const Peer& peer = peers_[id];
   return peer.header.term < context_.term ||
@@ -57,17 +63,21 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
 }
 
 void Roster::poll() {
-  healthy_ = 0;
+  healthy_ = failing_ = 0;
   ReplicaSet rested = 0;
-  // A new term starts every acknowledgement afresh, which is no sign of slowness.
-  const bool new_term = std::exchange(polled_term_, context_.term) != context_.term;
+  // Long enough to show that a heartbeat is missing.
+  const Duration silence = context_.settings.heartbeat * 8 / 5;
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     Peer& peer = peers_[id];
-    if (matched(id) >= peer.goal || new_term) {
+    peer.reached = std::max(peer.reached, std::min(matched(id), context_.commit));
+    if (peer.reached >= peer.goal) {
       peer.goal = context_.commit;
       peer.goal_set = context_.now;
     }
     if (lag(id) > kSlowLag) peer.slow_until = context_.now + kSlowRest;
+    if (!heard_within(id, silence) || lag(id) > context_.settings.election_timeout || !votes(id)) {
+      failing_ |= only(id);
+    }
     if (alive(id) && votes(id) && !peer.status.catching_up && !peer.status.draining) {
       (peer.slow_until < context_.now ? healthy_ : rested) |= only(id);
     }
@@ -109,7 +119,8 @@ Index Roster::matched_by_quorum() const {
 }
 
 Duration Roster::lag(ReplicaId id) const {
-  return matched(id) >= peers_[id].goal ? 0us : context_.now - peers_[id].goal_set;
+  const Peer& peer = peers_[id];
+  return std::max(peer.reached, matched(id)) >= peer.goal ? 0us : context_.now - peer.goal_set;
 }
 
 Address Roster::address(ReplicaId id) const {

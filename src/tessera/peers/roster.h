@@ -14,7 +14,9 @@ struct Peer {
   wire::PeerHeader header;
   wire::Status status;  // Without its lists.
 
-  // It keeps up if it syncs `goal`, the commit at `goal_set`, soon after.
+  // The last committed entry that it has synced. Unlike an acknowledgement, this outlives a term.
+  Index reached{};
+  // It keeps up if it reaches `goal`, the commit at `goal_set`, soon after.
   Index goal{};
   Instant goal_set;
   Instant slow_until = Instant::min();
@@ -27,7 +29,7 @@ class Roster {
 
   // False for a report that is out of date, or comes from a machine that has been replaced.
   bool hear(const wire::PeerHeader& header, Run run, const wire::Status& status);
-  // Works out healthy() anew.
+  // Works out healthy() and failing() anew.
   void poll();
 
   [[nodiscard]] const Peer& operator[](ReplicaId id) const { return peers_[id]; }
@@ -39,6 +41,7 @@ class Roster {
   [[nodiscard]] bool alive(ReplicaId id) const {
     return heard_within(id, 3 * context_.settings.heartbeat);
   }
+  [[nodiscard]] bool quorum_alive() const;
   [[nodiscard]] bool votes(ReplicaId id) const {
     return context_.membership.votes(id, peers_[id].header.incarnation);
   }
@@ -57,6 +60,8 @@ class Roster {
   [[nodiscard]] Duration lag(ReplicaId id) const;
   // The voters that are alive, keep up, and can take duties.
   [[nodiscard]] ReplicaSet healthy() const { return healthy_; }
+  // Those that no reply should wait for: silent, an election timeout behind, or without a vote.
+  [[nodiscard]] ReplicaSet failing() const { return failing_; }
   // The same as wire::Feedback gives it. It lacks this replica now and then, if that wants fewer
   // payloads.
   [[nodiscard]] ReplicaSet willing() const;
@@ -74,7 +79,7 @@ class Roster {
   Crowding crowding_;
   std::array<Peer, kMaxReplicas> peers_;
   ReplicaSet healthy_ = 0;
-  Term polled_term_{};
+  ReplicaSet failing_ = 0;
 };
 
 }  // namespace tessera::peers

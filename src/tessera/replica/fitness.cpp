@@ -48,19 +48,6 @@ void Fitness::check_hearing(consensus::Leader& leader) {
   }
 }
 
-// In a bare quorum, the leader may be the only one that hears of all three copies of a payload.
-void Fitness::check_voice(consensus::Leader& leader, bool heard) {
-  if (heard || context_.now < voice_checked_ + kReviewPeriod) return;
-  voice_checked_ = context_.now;
-  size_t in_touch = 0;
-  for (ReplicaId id = 0; id < context_.size(); ++id) {
-    if (roster_.follows(id, context_.settings.election_timeout)) ++in_touch;
-  }
-  if (in_touch > context_.membership.quorum() || !leader.hand_over(kNoReplica)) return;
-  TESSERA_MARK("leader is mute");
-  context_.observer.note("handing over leadership: clients do not get its replies");
-}
-
 // Every request passes through the leader, so it should not be the slowest machine. Clients show
 // which that is, by the payloads that they spare it.
 void Fitness::check_crowding(consensus::Leader& leader) {
@@ -85,9 +72,8 @@ void Fitness::check_room(consensus::Leader& leader, bool room) {
   context_.observer.note("handing over leadership: the log stays full");
 }
 
-void Fitness::poll(consensus::Leader& leader, bool room, bool heard) {
+void Fitness::poll(consensus::Leader& leader, bool room) {
   review_period(leader);
-  check_voice(leader, heard);
   check_room(leader, room);
 }
 

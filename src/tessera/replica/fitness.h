@@ -13,14 +13,12 @@ class Fitness {
   Fitness(peers::Context& context, const peers::Roster& roster, bool heir);
 
   void on_ordered(const bodies::Body& body);
-  // `room` is false while bodies wait for room in the log, and `heard` while clients seem not to
-  // get this replica's replies.
-  void poll(consensus::Leader& leader, bool room, bool heard);
+  // `room` is false while bodies wait for room in the log.
+  void poll(consensus::Leader& leader, bool room);
 
  private:
   void review_period(consensus::Leader& leader);
   void check_hearing(consensus::Leader& leader);
-  void check_voice(consensus::Leader& leader, bool heard);
   void check_crowding(consensus::Leader& leader);
   void check_room(consensus::Leader& leader, bool room);
 
@@ -28,7 +26,6 @@ class Fitness {
   const peers::Roster& roster_;
   Instant stays_until_;  // However crowded it is.
   Instant had_room_;
-  Instant voice_checked_;
 
   // The bodies ordered in this period, and those of them that came only through followers.
   Instant period_began_;

@@ -138,6 +138,9 @@ bool Replica::Parts::handle(const From& from, wire::Status& status) {
   for (const auto& [index, term, bodies] : wanted) {
     if (index > log.base() && log.has(index, term) && !context.catching_up) {
       keeping.on_wanted(log.at(index), bodies);
+      if (const uint64_t safe = keeping.wanted_in_vain(*log.at(index), bodies)) {
+        post.to_peers(only(from.from), wire::Copied{{index, term, safe}});
+      }
     }
   }
   if (consensus::Leader* leader = node.leader(); leader != nullptr && newest) {
@@ -161,6 +164,8 @@ bool Replica::Parts::handle(const From& from, Message& message) {
     node.on_vote(from, message);
   } else if constexpr (std::same_as<Message, wire::TakeOver>) {
     node.on_take_over(from);
+  } else if constexpr (std::same_as<Message, wire::Copied>) {
+    if (context.membership.votes(from.from, from.incarnation)) keeping.on_copied(message.extras);
   } else if constexpr (std::same_as<Message, wire::RepairAsk>) {
     bodies::serve_repair(context, post, pool, from.from, message);
   } else if constexpr (std::same_as<Message, wire::RepairLack>) {

@@ -32,10 +32,12 @@ void Sequencer::cut_entry(consensus::Leader& leader, ReplicaId replier) {
 }
 
 void Sequencer::poll(consensus::Leader& leader, const std::function<bool()>& room) {
-  fitness_.poll(leader, !pool_.next_to_order() || room(), !repliers_.benched(context_.id));
+  fitness_.poll(leader, !pool_.next_to_order() || room());
   if (!leader.takes_entries() || !pool_.next_to_order() || !context_.due(next_cut_)) return;
   // Until a quorum's clocks are heard, an entry would get an old time, and revive expired holds.
   if (!roster_.median_clock()) return;
+  // The next leader would have to sync these entries before it could even ask for votes.
+  if (!roster_.quorum_alive()) return;
   while (pool_.next_to_order() && room()) {
     const ReplicaId replier = repliers_.choose();
     if (replier == kNoReplica) return TESSERA_MARK("all reply queues full");

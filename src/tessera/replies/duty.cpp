@@ -96,7 +96,7 @@ bool Duty::pay(Debt& debt) {
     return true;
   }
   if (context_.due(debt.next_want) ||
-      (!debt.wanted && keeping_.keeper_failed(*entry, debt.bodies))) {
+      (!debt.wanted && (keeping_.orphans(*entry) & debt.bodies) != 0)) {
     debt.wanted = true;
     debt.next_want = context_.now + kKeeperPatience + (context_.now - debt.since) / 4;
     context_.wake_at(debt.next_want);

@@ -11,8 +11,6 @@ constexpr size_t kMaxEntriesTracked = 65536;
 // it further. So a spare fetches at most this part of the group's payloads, and saves up a little.
 constexpr int64_t kSpareShare = 64;
 constexpr int64_t kMaxSpareBytes = 2 * kMiB;
-// A keeper that has said nothing for this long is not merely late, and costs no budget.
-constexpr Duration kKeeperSilence = 40ms;
 // After the first of these a spare steps in whatever it costs, and after the second all do.
 constexpr Duration kLongWait = 120ms;
 constexpr Duration kLastResort = 250ms;
@@ -51,15 +49,8 @@ void Keeping::on_named(const consensus::EntryPtr& entry) {
 }
 
 bool Keeping::first_spare(const wire::BodyRef& body) const {
-  const ReplicaSet spares = roster_.healthy() & ~body.shape.keepers;
+  const ReplicaSet spares = roster_.healthy() & ~roster_.failing() & ~body.shape.keepers;
   return spares != 0 && contains(wire::rotating_keepers(body.key.id, spares, 1), context_.id);
-}
-
-bool Keeping::keeper_silent(const wire::BodyRef& body) const {
-  for (ReplicaId id = 0; id < context_.size(); ++id) {
-    if (contains(body.shape.keepers, id) && !roster_.heard_within(id, kKeeperSilence)) return true;
-  }
-  return false;
 }
 
 void Keeping::on_wanted(const consensus::EntryPtr& entry, uint64_t bodies) {
@@ -69,12 +60,13 @@ void Keeping::on_wanted(const consensus::EntryPtr& entry, uint64_t bodies) {
   }
   copies.first_wanted = std::min(copies.first_wanted, context_.now);
   const bool everyone = context_.now >= copies.first_wanted + kLastResort;
+  const uint64_t orphaned = orphans(*entry);
   uint64_t mine = 0;
   for_each_body(bodies & all_bodies(entry->bodies.size()) & ~copies.undertaken, [&](size_t i) {
     const wire::BodyRef& body = entry->bodies[i];
     if (body.shape.extra_size == 0) return;
     if (everyone || contains(body.shape.keepers, context_.id) ||
-        (first_spare(body) && keeper_silent(body))) {
+        (first_spare(body) && (orphaned & bit(i)) != 0)) {
       mine |= bit(i);
     } else if (first_spare(body) &&
                (spare_bytes_ >= 0 || context_.now >= copies.first_wanted + kLongWait)) {
@@ -88,6 +80,17 @@ void Keeping::on_wanted(const consensus::EntryPtr& entry, uint64_t bodies) {
     ++context_.counters.keepers_replaced;
     repair_.lost(entry->held[i]);
   });
+}
+
+uint64_t Keeping::wanted_in_vain(const consensus::HeldEntry& entry, uint64_t bodies) const {
+  return copies_of(entry).first_wanted <= context_.now - kLongWait ? bodies & safe(entry) : 0;
+}
+
+void Keeping::on_copied(const wire::EntryBodies& copied) {
+  const auto copies = copies_.find({copied.index, copied.term});
+  if (copies == copies_.end()) return;
+  TESSERA_MARK("copies vouched for");
+  copies->second.vouched |= copied.bodies;
 }
 
 void Keeping::write_arrived(Task& task) {
@@ -134,30 +137,34 @@ void Keeping::on_logged(ReplicaId by, const wire::EntryBodies& logged) {
   copies_[{logged.index, logged.term}].synced[by] |= logged.bodies;
 }
 
-uint64_t Keeping::safe(const consensus::HeldEntry& entry) const {
+uint64_t Keeping::covered(const consensus::HeldEntry& entry, const ByReplica& copies) const {
   // at_least[n] holds the bodies with n copies or more.
   std::array<uint64_t, kMaxReplicas + 1> at_least{~uint64_t{0}};
   const size_t quorum = context_.membership.quorum();
-  for (const uint64_t synced : copies_of(entry).synced) {
-    for (size_t n = quorum; n > 0; --n) at_least[n] |= at_least[n - 1] & synced;
+  for (const uint64_t held : copies) {
+    for (size_t n = quorum; n > 0; --n) at_least[n] |= at_least[n - 1] & held;
   }
-  uint64_t bodies = at_least[quorum];
+  uint64_t bodies = at_least[quorum] | copies_of(entry).vouched;
   for (size_t i = 0; i < entry.bodies.size(); ++i) {
     if (entry.bodies[i].shape.extra_size == 0) bodies |= bit(i);
   }
   return bodies;
 }
 
-bool Keeping::keeper_failed(const consensus::HeldEntry& entry, uint64_t bodies) const {
-  bool failed = false;
-  for_each_body(bodies, [&](size_t i) {
-    ReplicaSet hopes = entry.bodies[i].shape.keepers & roster_.healthy();
+uint64_t Keeping::safe(const consensus::HeldEntry& entry) const {
+  return covered(entry, copies_of(entry).synced);
+}
+
+uint64_t Keeping::orphans(const consensus::HeldEntry& entry) const {
+  if (roster_.failing() == 0) return 0;
+  ByReplica hopes = copies_of(entry).synced;
+  for (size_t i = 0; i < entry.bodies.size(); ++i) {
+    const ReplicaSet sound = entry.bodies[i].shape.keepers & ~roster_.failing();
     for (ReplicaId id = 0; id < context_.size(); ++id) {
-      if ((copies_of(entry).synced[id] & bit(i)) != 0) hopes |= only(id);
+      if (contains(sound, id)) hopes[id] |= bit(i);
     }
-    failed |= static_cast<size_t>(std::popcount(hopes)) < context_.membership.quorum();
-  });
-  return failed;
+  }
+  return all_bodies(entry.bodies.size()) & ~covered(entry, hopes);
 }
 
 void Keeping::forget_through(Index index) {

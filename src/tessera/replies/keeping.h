@@ -19,6 +19,11 @@ class Keeping {
   void on_named(const consensus::EntryPtr& entry);
   // A replier waits for more copies of these. Says again what is here, and steps in for a keeper.
   void on_wanted(const consensus::EntryPtr& entry, uint64_t bodies);
+  // Those of the bodies that have been wanted for long, although they are safe. Their replier
+  // cannot hear all of the keepers, and must be told.
+  [[nodiscard]] uint64_t wanted_in_vain(const consensus::HeldEntry& entry, uint64_t bodies) const;
+  // A peer says that these are safe.
+  void on_copied(const wire::EntryBodies& copied);
   void on_logged(ReplicaId by, const wire::EntryBodies& logged);
   void on_synced(WriteId write);
   // Writes the extras that have arrived.
@@ -26,16 +31,18 @@ class Keeping {
 
   // The bodies of the entry whose extras are synced by a majority, or empty.
   [[nodiscard]] uint64_t safe(const consensus::HeldEntry& entry) const;
-  // Whether a keeper that has not synced one of these bodies is slow or dead.
-  [[nodiscard]] bool keeper_failed(const consensus::HeldEntry& entry, uint64_t bodies) const;
+  // The bodies that cannot get a majority of copies without a failing keeper.
+  [[nodiscard]] uint64_t orphans(const consensus::HeldEntry& entry) const;
   void forget_through(Index index);
 
   [[nodiscard]] bool has_news() const { return !news_.empty(); }
   std::vector<wire::EntryBodies> take_news(size_t limit);
 
  private:
+  using ByReplica = std::array<uint64_t, kMaxReplicas>;  // A set of bodies for each.
   struct Copies {
-    std::array<uint64_t, kMaxReplicas> synced{};
+    ByReplica synced{};
+    uint64_t vouched = 0;     // Safe, on the word of a peer.
     uint64_t undertaken = 0;  // By this replica: being fetched, written or synced.
     Instant first_wanted = kNever;
   };
@@ -47,7 +54,8 @@ class Keeping {
 
   void undertake(const consensus::EntryPtr& entry, uint64_t bodies);
   [[nodiscard]] bool first_spare(const wire::BodyRef& body) const;
-  [[nodiscard]] bool keeper_silent(const wire::BodyRef& body) const;
+  // The bodies that have a majority of these copies, are vouched for, or have no extra.
+  [[nodiscard]] uint64_t covered(const consensus::HeldEntry& entry, const ByReplica& copies) const;
   void write_arrived(Task& task);
   [[nodiscard]] const Copies& copies_of(const consensus::HeldEntry& entry) const;
 

@@ -5,9 +5,11 @@
 namespace tessera::replies {
 namespace {
 
-constexpr Duration kReviewPeriod = 20ms;
+constexpr Duration kReviewPeriod = 50ms;
 // A replier whose replies keep being probed for reaches its peers but not the clients.
-constexpr int32_t kProbesToBench = 4;
+constexpr int32_t kProbesForAStrike = 4;
+// A stall brings one burst of probes, for replies that have arrived meanwhile.
+constexpr int kStrikesToBench = 3;
 constexpr Duration kBenchTime = 5s;
 // In entries: about the round trip by which news of a follower's apply trails the leader's own.
 constexpr uint64_t kBacklogSlack = 12;
@@ -41,12 +43,16 @@ void ReplierChoice::review() {
   const int32_t usual = sorted[sorted.size() / 2];
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     Replier& replier = repliers_[id];
-    if (probes[id] >= 0 && probes[id] < kProbesToBench && replier.bodies < 4 * kProbesToBench) {
+    if (probes[id] >= 0 && probes[id] < kProbesForAStrike &&
+        replier.bodies < 4 * kProbesForAStrike) {
       continue;
     }
-    if (probes[id] >= kProbesToBench + 2 * std::max(usual, 0) &&
-        2 * static_cast<size_t>(probes[id]) >= replier.bodies) {
+    if (probes[id] < kProbesForAStrike + 2 * std::max(usual, 0) ||
+        2 * static_cast<size_t>(probes[id]) < replier.bodies) {
+      replier.strikes = std::max(replier.strikes - 1, 0);
+    } else if (++replier.strikes >= kStrikesToBench) {
       TESSERA_MARK("replier benched");
+      replier.strikes = kStrikesToBench + 1;  // So that its next try is a short one.
       replier.benched_until = context_.now + kBenchTime;
     }
     replier.probes = probes_against(id);
@@ -73,7 +79,7 @@ ReplicaSet ReplierChoice::eligible() const {
   if (context_.settings.spread == Spread::kLeader) return only(context_.id);
   ReplicaSet trusted = roster_.healthy();
   for (ReplicaId id = 0; id < context_.size(); ++id) {
-    if (benched(id)) trusted &= ~only(id);
+    if (repliers_[id].benched_until > context_.now) trusted &= ~only(id);
   }
   if (trusted != 0) return trusted;
   return roster_.healthy() | only(context_.id);

@@ -14,16 +14,13 @@ class ReplierChoice {
   // kNoReplica while every queue is full.
   ReplicaId choose();
   void assign(ReplicaId replier, Index index, size_t bodies);
-  // Whether clients seem not to get its replies.
-  [[nodiscard]] bool benched(ReplicaId id) const {
-    return repliers_[id].benched_until > context_.now;
-  }
 
  private:
   struct Replier {
     std::deque<Index> queue;  // Entries given to it that it has not reported as answered.
     size_t bodies = 0;        // Given to it in this review period.
     uint32_t probes = 0;      // Counted against it when the period began.
+    int strikes = 0;          // Up for a period in which its bodies draw probes, else down.
     Instant benched_until = Instant::min();
   };
 

@@ -16,8 +16,6 @@ class Spare {
   void poll();
 
  private:
-  [[nodiscard]] uint64_t orphans(const consensus::HeldEntry& entry, ReplicaSet failing) const;
-
   peers::Context& context_;
   const peers::Roster& roster_;
   const consensus::RaftLog& log_;

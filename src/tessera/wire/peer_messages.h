@@ -69,6 +69,11 @@ struct Status {
   std::vector<BodyKey> offers;                          // Whole bodies that nobody has ordered.
 };
 
+// A majority has synced these extras. For a replier that cannot hear all of their keepers.
+struct Copied {
+  EntryBodies extras;
+};
+
 // Repair
 
 struct RepairWant {
@@ -149,6 +154,6 @@ struct PeerHeader {
 constexpr size_t kMaxPeerHeaderBytes = 1 + 10 + 8 + 10 + 1 + 1;
 
 using PeerMessage = std::variant<Append, VoteAsk, Vote, TakeOver, Status, RepairAsk, RepairPiece,
-                                 RepairLack, ChunkAsk, ChunkPiece, ChunkRefusal>;
+                                 RepairLack, ChunkAsk, ChunkPiece, ChunkRefusal, Copied>;
 
 }  // namespace tessera::wire
