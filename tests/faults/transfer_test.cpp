@@ -94,5 +94,36 @@ TEST_F(Transfers, AFollowerTrimmedPastComesBackAndThenCounts) {
   expect_the_seats_sold();
 }
 
+// One small slot and a lossy link make the snapshots slow.
+TEST_F(Transfers, TwoTrimmedPastCarryTheQuorumBeforeTheyHaveTheState) {
+  setup.settings.retained_bytes = kMiB;
+  setup.settings.log_bytes = 64 * kMiB;
+  setup.settings.receive_slots = 1;
+  setup.settings.transfer_chunk_bytes = 4 * kKiB;
+  start();
+  inject({d, e}, admin::kIsolated);
+  const Index bought = buy_the_seats();
+  for (const ReplicaId id : {a, b, c}) {
+    until("the log to be trimmed past D and E", [&] { return report(id).first > bought + 100; });
+  }
+  inject({d, e}, {.loss_ppm = 50'000});
+  power_cut({a});
+  const auto hollow = [&](ReplicaId id) { return report(id).hollow(); };
+  until(
+      "footholds", [&] { return hollow(d) && hollow(e); }, kResumeLimit);
+  const Index skipped_to = report(d).first;
+  power_cut({d});
+  restart({d});
+  inject({d}, {.loss_ppm = 50'000});
+  EXPECT_EQ(report(d).first, skipped_to);
+  expect_the_seats_sold();
+  ASSERT_TRUE(hollow(d) && hollow(e));
+
+  heal({d, e});
+  await_ready({b, c, d, e});
+  power_cut({b});
+  expect_the_seats_sold();
+}
+
 }  // namespace
 }  // namespace tessera::faults

@@ -8,7 +8,7 @@ class Consensus : public BenchTop {
   void receive(uint64_t term, wire::Append append) {
     node.observe_term(Term{term});
     ASSERT_TRUE(node.on_append(header(1, term), std::move(append)));
-    node.follower()->append_ready();
+    node.follower()->append_ready(UINT64_MAX);
   }
   void sync() { node.on_synced(writes); }
   void acknowledge(std::initializer_list<ReplicaId> by, uint64_t index) {
@@ -25,7 +25,7 @@ TEST_F(Consensus, AcknowledgesOnlyWhatIsPresentAndSynced) {
   sync();
   EXPECT_EQ(node.acknowledged(), Index{0});
   deliver(body);
-  node.follower()->append_ready();
+  node.follower()->append_ready(UINT64_MAX);
   EXPECT_EQ(node.acknowledged(), Index{0});
   sync();
   EXPECT_EQ(node.acknowledged(), Index{2});

@@ -64,6 +64,14 @@ TEST(Seeds, SomePassOnNarrowLinks) {
   }
 }
 
+TEST(Seeds, SomePassWithSlowSnapshots) {
+  reached_marks().clear();
+  for (uint64_t seed = 1; seed <= 60; ++seed) expect_pass(seed, {.slow_snapshots = 5s});
+  EXPECT_GT(reached_marks()["foothold taken"], 20);
+  for (const uint64_t seed : {112, 403, 550, 2393, 3357, 4294, 6612, 9060, 10921})
+    expect_pass(seed, {.slow_snapshots = 5s});
+}
+
 TEST(Seeds, ThoseThatOnceFailedPass) {
   std::ifstream list(TESSERA_SOURCE_DIR "/tests/sim/failed_seeds.txt");
   ASSERT_TRUE(list.is_open());

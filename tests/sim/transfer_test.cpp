@@ -215,13 +215,14 @@ TEST_P(Transfers, RestartedPeersSpareALaggingQuorumTheSnapshot) {
   for (const ReplicaId id : {d, e}) EXPECT_EQ(report(id).counters.snapshots_installed, 0);
 }
 
-// Nobody knows the tail to be committed, so it comes by repair, and nothing commits meanwhile.
+// The tail comes by repair, and nothing commits meanwhile.
 TEST_P(Transfers, ALeaderStaysWhileItsQuorumTakesInALongTail) {
+  setup.settings.catch_up_entries = 100'000;
   setup.settings.log_bytes = 64 * kMiB;
   start();
   load(1000);
   for (const ReplicaId id : {d, e}) world->isolate(id);
-  wait(3s);
+  wait(5s);
   for (const ReplicaId id : {a, b, c}) node(id).cut_power();
   wait(100ms);  // Or their last statuses would still arrive.
   load(0);

@@ -41,8 +41,9 @@ void Follower::on_append(wire::Append append) {
   }
 }
 
-void Follower::append_ready() {
-  for (; !window_.empty() && window_.front()->has_cores(); window_.pop_front()) {
+void Follower::append_ready(uint64_t room) {
+  for (; room > 0 && !window_.empty() && window_.front()->has_cores(); window_.pop_front()) {
+    room -= std::min(room, window_.front()->body_bytes());
     parts_.log.append(window_.front());
     matched_ = window_.front()->index;
   }

@@ -12,8 +12,9 @@ class Follower {
   ~Follower() { drop_window(); }
 
   void on_append(wire::Append append);
-  // Moves entries whose bodies have come from the window to the log.
-  void append_ready();
+  // Moves entries whose bodies have come from the window to the log, until those bodies fill
+  // `room`.
+  void append_ready(uint64_t room);
   // Takes the next entry of a transfer, which is committed.
   void adopt(wire::StoredEntry stored, Index index);
   void drop_window();

@@ -3,9 +3,19 @@
 #include "tessera/base/hooks.h"
 
 namespace tessera::consensus {
+namespace {
+
+// The part of the log's budget that may wait for a hollow replica.
+constexpr uint64_t kWaitingShare = 256;
+
+}  // namespace
 
 Leader::Leader(Parts& parts)
-    : parts_(parts), streams_(parts), elected_(parts.context.now), last_progress_(elected_) {
+    : parts_(parts),
+      streams_(parts),
+      elected_(parts.context.now),
+      last_progress_(elected_),
+      solid_overdue_(elected_ + parts.context.settings.election_timeout) {
   no_op_ = propose({});
 }
 
@@ -20,7 +30,18 @@ Index Leader::propose(wire::Entry entry) {
   return held->index;
 }
 
-// One change at a time, after the no-op, and only if a quorum is alive without this place.
+bool Leader::quorum_has_room() const {
+  const peers::Context& context = parts_.context;
+  if (context.solid == context.commit || context.now < solid_overdue_) return true;
+  uint64_t waiting = 0;
+  for (Index index = context.commit + 1; index <= parts_.log.last(); ++index) {
+    waiting += parts_.log.at(index)->body_bytes();
+  }
+  return waiting <= context.settings.log_bytes / kWaitingShare;
+}
+
+// One change at a time, after the no-op, and only if a quorum is alive without this place. The last
+// change must be solid, or filling the place would not restore a majority of whole copies.
 bool Leader::may_change(ReplicaId id) const {
   const peers::Context& context = parts_.context;
   size_t others = 0;
@@ -28,7 +49,7 @@ bool Leader::may_change(ReplicaId id) const {
     if (other != id && parts_.roster.alive(other) && parts_.roster.votes(other)) ++others;
   }
   return id != context.id && id < context.size() && takes_entries() &&
-         context.commit >= std::max(no_op_, context.membership.since) &&
+         context.solid >= std::max(no_op_, context.membership.since) &&
          others >= context.membership.quorum();
 }
 
@@ -61,7 +82,7 @@ void Leader::admit_learners() {
       goal = std::max(no_op_, context.commit);
     }
     const Index matched = parts_.roster.matched(id);
-    if (peer.status.catching_up || matched < goal ||
+    if (peer.status.lags() || matched < goal ||
         lead(context.commit, matched) > context.settings.catch_up_entries || !may_change(id)) {
       continue;
     }
@@ -76,7 +97,7 @@ ReplicaId Leader::best_heir() const {
   ReplicaId best = kNoReplica;
   for (ReplicaId id = 0; id < parts_.context.size(); ++id) {
     // One that is heard but cannot hear would be chosen again and again, and never take over.
-    if (id == parts_.context.id || !contains(roster.healthy(), id) || roster[id].status.log_full ||
+    if (id == parts_.context.id || !contains(roster.repliers(), id) || roster[id].status.log_full ||
         roster[id].status.leader != parts_.context.id) {
       continue;
     }
@@ -130,6 +151,23 @@ void Leader::time_commits() {
   timed_.reset();
 }
 
+// While whole replicas make a quorum, a voter that lags catches up in the cheaper, usual way.
+void Leader::offer_footholds() {
+  const peers::Context& context = parts_.context;
+  if (std::exchange(solid_seen_, context.solid) != context.solid ||
+      context.solid == parts_.log.last()) {
+    solid_overdue_ = context.now + context.settings.election_timeout;
+  }
+  if (context.now < std::max(solid_overdue_, foothold_due_) || context.solid < parts_.log.base())
+    return;
+  foothold_due_ = context.now + context.settings.heartbeat;
+  for (ReplicaId id = 0; id < context.size(); ++id) {
+    if (id != context.id && parts_.roster.votes(id) && parts_.roster[id].status.lags()) {
+      parts_.post.to_peers(only(id), wire::Foothold{parts_.log.point_at(context.solid)});
+    }
+  }
+}
+
 const char* Leader::reason_to_step_down() {
   const peers::Context& context = parts_.context;
   const Duration timeout = context.settings.election_timeout;
@@ -142,9 +180,11 @@ const char* Leader::reason_to_step_down() {
     return "it lost touch with a quorum";
   }
   // A quorum that is still taking in earlier terms' entries commits nothing, but is getting there.
-  const Index reached = std::max(context.commit, parts_.roster.matched_by_quorum());
-  if (reached > furthest_ || context.commit == parts_.log.last() || waits_for_disks()) {
+  const Index reached = parts_.roster.matched_by_quorum(context.everyone());
+  if (reached > furthest_ || context.commit > commit_seen_ || context.commit == parts_.log.last() ||
+      waits_for_disks()) {
     furthest_ = std::max(furthest_, reached);
+    commit_seen_ = context.commit;
     last_progress_ = context.now;
   }
   if (context.now > last_progress_ + 6 * timeout) return "nothing commits";
@@ -159,9 +199,11 @@ const char* Leader::reason_to_step_down() {
 }
 
 const char* Leader::poll() {
-  if (parts_.context.draining) hand_over(kNoReplica);
+  // A hollow replica leads only until a whole one has caught up from it.
+  if (parts_.context.draining || parts_.context.hollow) hand_over(kNoReplica);
   admit_learners();
   streams_.poll();
+  offer_footholds();
   poll_hand_over();
   time_commits();
   return reason_to_step_down();

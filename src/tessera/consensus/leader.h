@@ -12,6 +12,9 @@ class Leader {
 
   // False while it is handing over.
   [[nodiscard]] bool takes_entries() const { return heir_ == kNoReplica; }
+  // False while the quorum needs a hollow replica, whose log takes entries slowly, and enough are
+  // waiting for it. Bodies then wait in the pool, where new ones can pass those long given up.
+  [[nodiscard]] bool quorum_has_room() const;
   // Fills in the term and the time.
   Index propose(wire::Entry entry);
   bool replace(ReplicaId id, Address address);
@@ -29,6 +32,7 @@ class Leader {
   void poll_hand_over();
   [[nodiscard]] bool waits_for_disks() const;
   void time_commits();
+  void offer_footholds();
   [[nodiscard]] const char* reason_to_step_down();
 
   Parts& parts_;
@@ -43,7 +47,11 @@ class Leader {
   // What each learner must reach: the commit when it was first heard.
   std::array<std::pair<Incarnation, Index>, kMaxReplicas> learner_goals_{};
   Index furthest_{};
+  Index commit_seen_{};
   Instant last_progress_;
+  Index solid_seen_{};
+  Instant solid_overdue_;
+  Instant foothold_due_;
 
   // One entry at a time is timed from its proposal to its commit.
   std::optional<std::pair<Index, Instant>> timed_;

@@ -4,6 +4,12 @@
 #include "tessera/base/hooks.h"
 
 namespace tessera::consensus {
+namespace {
+
+// A restarted replica knows the commit as it was this long before its last entry.
+constexpr Duration kSolidPeriod = 100ms;
+
+}  // namespace
 
 bool HeldEntry::has_cores() const {
   return std::ranges::all_of(held, [](const auto& body) { return body->content.has_core(); });
@@ -14,6 +20,12 @@ size_t HeldEntry::memory_bytes() const {
   for (const wire::BodyRef& body : bodies) {
     bytes += 2 * sizeof body + sizeof(bodies::Body) + body.shape.core_size;
   }
+  return bytes;
+}
+
+uint64_t HeldEntry::body_bytes() const {
+  uint64_t bytes = 0;
+  for (const wire::BodyRef& body : bodies) bytes += body.shape.size();
   return bytes;
 }
 
@@ -29,6 +41,12 @@ RaftLog::RaftLog(peers::Context& context, bodies::Pool& pool, Log& disk,
       synced_(checkpoint.index) {
   context_.commit = checkpoint.index;
   publish_membership();
+}
+
+CheckpointMeta RaftLog::point_at(Index index) const {
+  const auto later = std::ranges::upper_bound(memberships_, index, {}, &Membership::since);
+  return {index, term_at(index), time_at(index),
+          later == memberships_.begin() ? *later : *std::prev(later)};
 }
 
 EntryPtr RaftLog::hold(wire::Entry entry, Index index, bool live) {
@@ -81,6 +99,8 @@ void RaftLog::push(const EntryPtr& entry) {
 }
 
 void RaftLog::append(const EntryPtr& entry) {
+  // It shares the entry's sync.
+  if (context_.now >= solid_due_) save_solid();
   push(entry);
   Bytes head;
   absl::InlinedVector<ByteView, kMaxBodiesPerEntry + 1> parts;
@@ -102,20 +122,47 @@ void RaftLog::load_covered(std::deque<EntryPtr> entries) {
   forget_oldest();
 }
 
+void RaftLog::load_vote(const wire::StoredVote& vote, Index solid) {
+  vote_ = vote;
+  solid_saved_ = std::min(solid, last());
+  context_.commit = std::max(context_.commit, solid_saved_);
+  raise_solid(solid_saved_);
+}
+
+WriteId RaftLog::begin_at(const CheckpointMeta& point, ByteView record) {
+  for (const EntryPtr& entry : entries_) {
+    // Or they would fill the pool, and be ordered again.
+    for (const bodies::BodyPtr& body : entry->held) body->committed = true;
+    release(*entry);
+  }
+  entries_.clear();
+  unsynced_.clear();
+  memory_bytes_ = 0;
+  base_ = point.index;
+  base_term_ = point.term;
+  base_time_ = point.time;
+  memberships_ = {point.membership};
+  publish_membership();
+  return disk_.append(RecordKind::kRestart, point.index, {&record, 1});
+}
+
 void RaftLog::restart(const CheckpointMeta& checkpoint, bool force) {
-  if (force || !has(checkpoint.index, checkpoint.term)) {
-    for (const EntryPtr& entry : entries_) release(*entry);
-    entries_.clear();
-    unsynced_.clear();
-    memory_bytes_ = 0;
-    synced_ = base_ = checkpoint.index;
-    base_term_ = checkpoint.term;
-    base_time_ = checkpoint.time;
-    memberships_ = {checkpoint.membership};
-    publish_membership();
-    disk_.append(RecordKind::kRestart, checkpoint.index, {});
+  if (force || !reaches(checkpoint)) {
+    begin_at(checkpoint, {});
+    synced_ = checkpoint.index;
   }
   context_.commit = std::max(context_.commit, checkpoint.index);
+  raise_solid({});
+}
+
+void RaftLog::skip_to(const CheckpointMeta& point) {
+  if (!reaches(point)) {
+    synced_ = std::min(synced_, context_.commit);
+    const WriteId write = begin_at(point, encode(point));
+    unsynced_.emplace_back(write, point.index);
+  }
+  context_.commit = std::max(context_.commit, point.index);
+  raise_solid(point.index);
 }
 
 void RaftLog::forget_oldest() {
@@ -132,10 +179,26 @@ void RaftLog::forget_oldest() {
 
 void RaftLog::publish_membership() { context_.membership = memberships_.back(); }
 
-void RaftLog::save_vote(const wire::StoredVote& vote) {
-  const Bytes record = encode(vote);
+void RaftLog::raise_solid(Index index) {
+  solid_known_ = std::max(solid_known_, index);
+  context_.solid = std::min(solid_known_, context_.commit);
+}
+
+void RaftLog::save_solid() {
+  if (context_.solid > solid_saved_) write_vote();
+}
+
+WriteId RaftLog::write_vote() {
+  solid_saved_ = context_.solid;
+  solid_due_ = context_.now + kSolidPeriod;
+  const Bytes record = encode(vote_);
   const ByteView part = record;
-  vote_write_ = disk_.append(RecordKind::kVote, Index{}, {&part, 1});
+  return disk_.append(RecordKind::kVote, solid_saved_, {&part, 1});
+}
+
+void RaftLog::save_vote(const wire::StoredVote& vote) {
+  vote_ = vote;
+  vote_write_ = write_vote();
 }
 
 void RaftLog::on_synced(WriteId write) {

@@ -16,6 +16,7 @@ struct HeldEntry : wire::Entry {
 
   [[nodiscard]] bool has_cores() const;
   [[nodiscard]] size_t memory_bytes() const;
+  [[nodiscard]] uint64_t body_bytes() const;  // Cores and extras.
 };
 using EntryPtr = std::shared_ptr<const HeldEntry>;
 
@@ -37,9 +38,12 @@ class RaftLog {
   [[nodiscard]] bool has(Index index, Term term) const {
     return index >= base_ && index <= last() && term_at(index) == term;
   }
-  [[nodiscard]] UnixMs last_time() const {
-    return entries_.empty() ? base_time_ : entries_.back()->time;
+  [[nodiscard]] UnixMs time_at(Index index) const {
+    return index == base_ ? base_time_ : at(index)->time;
   }
+  [[nodiscard]] UnixMs last_time() const { return time_at(last()); }
+  // What a log needs in order to go on from here. From base() to last().
+  [[nodiscard]] CheckpointMeta point_at(Index index) const;
   [[nodiscard]] size_t memory_bytes() const { return memory_bytes_; }
 
   // Pins an entry's bodies. The result goes to append or to release.
@@ -53,11 +57,23 @@ class RaftLog {
   void load(const EntryPtr& entry);
   // Gives an empty log the entries that end with its checkpoint's. The first becomes the base.
   void load_covered(std::deque<EntryPtr> entries);
+  // Takes the newest vote record, once the entries are loaded.
+  void load_vote(const wire::StoredVote& vote, Index solid);
   // Goes on from a durable checkpoint. Later entries stay if they follow it.
   void restart(const CheckpointMeta& checkpoint, bool force);
+  // Whether the log agrees with the committed one up to this point of it.
+  [[nodiscard]] bool reaches(const CheckpointMeta& point) const {
+    return point.index <= context_.commit || has(point.index, point.term);
+  }
+  // Goes on from a solid point. If it does not reach it, it leaves a hole behind.
+  void skip_to(const CheckpointMeta& point);
   // Drops the oldest entry, which a checkpoint covers, from memory.
   void forget_oldest();
 
+  // The commit is solid up to here, which may be past this replica's own.
+  void raise_solid(Index index);
+  // Records the solid commit, if it has moved.
+  void save_solid();
   void save_vote(const wire::StoredVote& vote);
   [[nodiscard]] bool vote_synced() const { return vote_write_ <= synced_write_; }
   void on_synced(WriteId write);
@@ -65,6 +81,8 @@ class RaftLog {
  private:
   void truncate_from(Index index);
   void push(const EntryPtr& entry);
+  WriteId begin_at(const CheckpointMeta& point, ByteView record);
+  WriteId write_vote();
   void publish_membership();
 
   peers::Context& context_;
@@ -80,6 +98,10 @@ class RaftLog {
 
   std::deque<std::pair<WriteId, Index>> unsynced_;
   Index synced_;
+  wire::StoredVote vote_;
+  Index solid_known_{};
+  Index solid_saved_{};
+  Instant solid_due_;
   WriteId vote_write_ = 0;
   WriteId synced_write_ = 0;
 };

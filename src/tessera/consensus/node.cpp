@@ -230,9 +230,12 @@ void Node::advance_commit() {
     // Whatever a peer knew to be committed by this term is in this term's leader's log.
     if (roster[id].header.term <= context.term) known = std::max(known, roster[id].status.commit);
   }
-  const Index counted = std::min(roster.matched_by_quorum(), matched());
+  const Index counted = std::min(roster.matched_by_quorum(context.everyone()), matched());
   if (counted > known && parts_.log.term_at(counted) == context.term) known = counted;
   context.commit = std::max(context.commit, std::min(known, matched()));
+  const ReplicaSet whole =
+      TESSERA_PLANTED("hollow_counts_as_whole") ? context.everyone() : roster.whole();
+  parts_.log.raise_solid(std::min(context.commit, roster.matched_by_quorum(whole)));
 }
 
 }  // namespace tessera::consensus

@@ -28,13 +28,17 @@ struct Context {
   Term term{};
   ReplicaId leader = kNoReplica;
   Index commit{};
+  // The part of the commit that a majority holds whole: in state and log, with no hole between.
+  Index solid{};
   Membership membership;  // The newest in the log, committed or not.
 
   bool catching_up = false;  // Written by transfers alone.
+  bool hollow = false;       // Its log starts past its state. Written by the applier alone.
   bool draining = false;
 
   [[nodiscard]] ReplicaId size() const { return static_cast<ReplicaId>(membership.size()); }
   [[nodiscard]] bool leads() const { return leader == id; }
+  [[nodiscard]] bool lags() const { return catching_up || hollow; }
   [[nodiscard]] bool votes() const { return membership.votes(id, incarnation); }
   [[nodiscard]] ReplicaSet everyone() const { return first_replicas(size()); }
   [[nodiscard]] ReplicaSet others() const { return everyone() & ~only(id); }

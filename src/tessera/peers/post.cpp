@@ -4,7 +4,8 @@ namespace tessera::peers {
 
 void Post::to_peers(ReplicaSet to, const wire::PeerMessage& message, ByteView bytes) {
   absl::InlinedVector<Address, kMaxReplicas> addresses;
-  const bool control = bytes.empty() || std::holds_alternative<wire::Append>(message);
+  const bool control = !std::holds_alternative<wire::RepairPiece>(message) &&
+                       !std::holds_alternative<wire::ChunkPiece>(message);
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     if (!contains(to, id)) continue;
     addresses.push_back(control ? control_of(roster_.address(id)) : roster_.address(id));

@@ -109,10 +109,18 @@ ReplicaSet Roster::willing() const {
          (crowding_.lasting() ? wire::Feedback::kCrowded : 0);
 }
 
-Index Roster::matched_by_quorum() const {
+ReplicaSet Roster::whole() const {
+  ReplicaSet whole = 0;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (!peers_[id].status.hollow()) whole |= only(id);
+  }
+  return whole;
+}
+
+Index Roster::matched_by_quorum(ReplicaSet among) const {
   std::array<Index, kMaxReplicas> acknowledgements{};
   for (ReplicaId id = 0; id < context_.size(); ++id) {
-    if (votes(id)) acknowledgements[id] = matched(id);
+    if (contains(among, id) && votes(id)) acknowledgements[id] = matched(id);
   }
   std::ranges::sort(acknowledgements, std::greater());
   return acknowledgements[context_.membership.quorum() - 1];

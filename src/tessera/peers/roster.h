@@ -55,15 +55,20 @@ class Roster {
   [[nodiscard]] Index matched(ReplicaId id) const {
     return peers_[id].header.term == context_.term ? peers_[id].status.matched : Index{};
   }
-  [[nodiscard]] Index matched_by_quorum() const;
+  // The most that a quorum of voters has acknowledged, counting only those in `among`.
+  [[nodiscard]] Index matched_by_quorum(ReplicaSet among) const;
+  // Those that were not hollow when last heard.
+  [[nodiscard]] ReplicaSet whole() const;
   // How long it has been short of something that is committed.
   [[nodiscard]] Duration lag(ReplicaId id) const;
   // The voters that are alive, keep up, and can take duties.
   [[nodiscard]] ReplicaSet healthy() const { return healthy_; }
+  // Those of them that have the state to answer from.
+  [[nodiscard]] ReplicaSet repliers() const { return healthy_ & whole(); }
   // Those that no reply should wait for: silent, an election timeout behind, or without a vote.
   [[nodiscard]] ReplicaSet failing() const { return failing_; }
-  // The same as wire::Feedback gives it. It lacks this replica now and then, if that wants fewer
-  // payloads.
+  // The healthy ones as wire::Feedback gives them. It lacks this replica now and then, if that
+  // wants fewer payloads.
   [[nodiscard]] ReplicaSet willing() const;
   // The median of the replicas' clocks, once a quorum has been heard.
   [[nodiscard]] std::optional<UnixMs> median_clock() const;

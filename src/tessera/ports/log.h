@@ -6,10 +6,10 @@
 namespace tessera {
 
 enum class RecordKind : uint8_t {
-  kVote = 1,     // Term and vote. The log keeps the newest one through every trim.
+  kVote = 1,     // Term and vote, at the solid commit. The newest one survives every trim.
   kEntry = 2,    // Replaces any earlier entry at this index or after it.
   kPayload = 3,  // The payloads of one body that the entry at this index names.
-  kRestart = 4,  // Voids all earlier entries: the log goes on from a checkpoint at this index.
+  kRestart = 4,  // Voids all earlier entries: the log goes on from this index.
 };
 
 // Counts a run's records from 1.

@@ -42,12 +42,13 @@ class Applier::Batch final : public Job {
 };
 
 Applier::Applier(peers::Context& context, const peers::Roster& roster, peers::Post& post,
-                 consensus::RaftLog& log, replies::Duty& duty, Log& disk, Machine& machine,
-                 Snapshots& snapshots, const CheckpointMeta& checkpoint)
+                 consensus::RaftLog& log, replies::Keeping& keeping, replies::Duty& duty, Log& disk,
+                 Machine& machine, Snapshots& snapshots, const CheckpointMeta& checkpoint)
     : context_(context),
       roster_(roster),
       post_(post),
       log_(log),
+      keeping_(keeping),
       duty_(duty),
       disk_(disk),
       machine_(machine),
@@ -55,25 +56,37 @@ Applier::Applier(peers::Context& context, const peers::Roster& roster, peers::Po
       dispatched_(checkpoint),
       applied_(checkpoint.index),
       checkpointed_(checkpoint.index),
-      trimmed_for_(log.base()),
-      checkpoint_began_(context.now) {}
+      trimmed_for_(std::min(log.base(), checkpoint.index)),
+      checkpoint_began_(context.now) {
+  notice_hole();
+}
+
+void Applier::notice_hole() {
+  context_.hollow = applied_ < log_.base();
+  if (context_.hollow && !hole_) hole_.emplace(context_, log_, keeping_, disk_);
+  if (context_.hollow || !hole_) return;
+  TESSERA_MARK("hole filled");
+  hole_->let_go_through(applied_);
+  hole_.reset();
+}
 
 std::optional<Stamp> Applier::state_stamp() const {
   if (installing_) return std::nullopt;
   return Stamp{position_of(dispatched_.index, kAfterEntry), dispatched_.time};
 }
 
-bool Applier::log_has_room() const {
+uint64_t Applier::log_room() const {
   const LogUsage usage = disk_.usage();
   const uint64_t budget = context_.settings.log_bytes;
+  if (usage.unsynced_bytes >= std::min(kMaxUnsyncedBytes, budget / 4)) return 0;
+  if (hole_) return std::max(hole_->log_allowance(), usage.used_bytes) - usage.used_bytes;
   // The budget gives way when no checkpoint could free anything.
-  return usage.unsynced_bytes < std::min(kMaxUnsyncedBytes, budget / 4) &&
-         (usage.used_bytes < nearly_all(budget) || checkpointed_ >= context_.commit);
+  return usage.used_bytes < nearly_all(budget) || checkpointed_ >= context_.commit ? UINT64_MAX : 0;
 }
 
 void Applier::dispatch() {
   // A checkpoint must never reach the disk before the term in which its entries committed.
-  if (installing_ || !log_.vote_synced()) return;
+  if (installing_ || hole_ || !log_.vote_synced()) return;
   while (batches_ < kMaxBatches && dispatched_.index < context_.commit) {
     auto batch = std::make_unique<Batch>(*this);
     for (size_t bytes = 0; bytes < kBatchBytes && dispatched_.index < context_.commit;) {
@@ -101,13 +114,23 @@ void Applier::on_applied(std::vector<replies::AppliedEntry> entries) {
   }
 }
 
+// A hollow replica can only use a snapshot that reaches its log.
+bool Applier::peer_needs_checkpoint() const {
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    const wire::Status& peer = roster_[id].status;
+    if (peer.hollow() && checkpointed_ < peer.base && peer.base <= dispatched_.index) return true;
+  }
+  return false;
+}
+
 bool Applier::checkpoint_due() const {
   if (checkpointing_ || installing_ || dispatched_.index <= checkpointed_) return false;
   const uint64_t used = disk_.usage().used_bytes;
   const uint64_t budget = context_.settings.log_bytes;
   // Each replica keeps its own rhythm, so that a majority seldom writes checkpoints at once.
   const auto own = [this](uint64_t period) { return period - period / 16 * context_.id; };
-  return (used >= own(budget / 2) && used >= used_after_trim_ + budget / 8) ||
+  return hole_ || peer_needs_checkpoint() ||
+         (used >= own(budget / 2) && used >= used_after_trim_ + budget / 8) ||
          used >= nearly_all(budget) ||
          context_.counters.requests_applied >= requests_at_checkpoint_ + own(kCheckpointRequests) ||
          !waiting_for_checkpoint_.empty() || context_.now >= checkpoint_began_ + kCheckpointPeriod;
@@ -122,6 +145,7 @@ void Applier::on_checkpoint(Index index) {
 // After a restart here, only the disk can spare a lagging peer a snapshot, and a quorum may need
 // it.
 bool Applier::peer_needs_old_log() const {
+  if (context_.solid < checkpointed_) return true;
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     const Index commit = roster_[id].status.commit;
     if (commit >= trimmed_for_ && commit < checkpointed_) return true;
@@ -135,6 +159,7 @@ void Applier::trim_log() {
     return TESSERA_MARK("log kept for a lagging peer");
   }
   trimmed_for_ = checkpointed_;
+  log_.save_solid();
   // The checkpoint's own entry stays, so that recovery can tell that the log follows on from it.
   disk_.trim(checkpointed_ - 1);
   used_after_trim_ = disk_.usage().used_bytes;
@@ -158,9 +183,17 @@ bool Applier::install(Snapshot snapshot, CheckpointMeta meta, std::function<void
           dispatched_ = meta;
           applied_ = meta.index;
           on_checkpoint(meta.index);
+          notice_hole();
         }
         done();
       });
+  return true;
+}
+
+bool Applier::skip_to(const CheckpointMeta& point) {
+  if (batches_ > 0 && !log_.reaches(point)) return false;
+  log_.skip_to(point);
+  notice_hole();
   return true;
 }
 
@@ -176,17 +209,23 @@ void Applier::forget_entries() {
       asked = std::min(asked, peer.keep_after);
     }
   }
-  while (log_.base() < std::min(checkpointed_, applied_) &&
-         log_.memory_bytes() > (log_.base() < asked ? budget : 3 * budget)) {
+  const auto limit = [&] {
+    // A foothold is of no use without the entries after it.
+    if (log_.base() >= context_.solid) return 3 * budget + Hole::most_log_bytes(context_.settings);
+    return log_.base() < asked ? budget : 3 * budget;
+  };
+  while (log_.base() < std::min(checkpointed_, applied_) && log_.memory_bytes() > limit()) {
     log_.forget_oldest();
   }
 }
 
 void Applier::poll() {
+  if (hole_) hole_->poll();
   dispatch();
   trim_log();
   if (checkpoint_due()) {
     checkpointing_ = true;
+    log_.save_solid();
     requests_at_checkpoint_ = context_.counters.requests_applied;
     checkpoint_began_ = context_.now;
     machine_.checkpoint(encode(dispatched_), [this, index = dispatched_.index] {

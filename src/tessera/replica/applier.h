@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tessera/replica/hole.h"
 #include "tessera/replies/duty.h"
 
 namespace tessera::replica {
@@ -8,12 +9,13 @@ namespace tessera::replica {
 class Applier {
  public:
   Applier(peers::Context& context, const peers::Roster& roster, peers::Post& post,
-          consensus::RaftLog& log, replies::Duty& duty, Log& disk, Machine& machine,
-          Snapshots& snapshots, const CheckpointMeta& checkpoint);
+          consensus::RaftLog& log, replies::Keeping& keeping, replies::Duty& duty, Log& disk,
+          Machine& machine, Snapshots& snapshots, const CheckpointMeta& checkpoint);
 
   void poll();
-  // See transfers::CatchUp::Install.
+  // For these two, see transfers::CatchUp::State.
   bool install(Snapshot snapshot, CheckpointMeta meta, std::function<void()> done);
+  bool skip_to(const CheckpointMeta& point);
   void when_checkpointed(std::function<void()> durable);
 
   [[nodiscard]] Index applied() const { return applied_; }
@@ -21,14 +23,17 @@ class Applier {
   [[nodiscard]] const Membership& membership() const { return dispatched_.membership; }
   // Where a job submitted now will find the service. Empty during an install.
   [[nodiscard]] std::optional<Stamp> state_stamp() const;
-  // Whether the log should take more entries.
-  [[nodiscard]] bool log_has_room() const;
+  // How many bytes of bodies the log should take in this turn.
+  [[nodiscard]] uint64_t log_room() const;
+  [[nodiscard]] bool log_has_room() const { return log_room() > 0; }
 
  private:
   class Batch;
 
+  void notice_hole();
   void dispatch();
   void on_applied(std::vector<replies::AppliedEntry> entries);
+  [[nodiscard]] bool peer_needs_checkpoint() const;
   [[nodiscard]] bool checkpoint_due() const;
   void on_checkpoint(Index index);
   [[nodiscard]] bool peer_needs_old_log() const;
@@ -39,6 +44,7 @@ class Applier {
   const peers::Roster& roster_;
   peers::Post& post_;
   consensus::RaftLog& log_;
+  replies::Keeping& keeping_;
   replies::Duty& duty_;
   Log& disk_;
   Machine& machine_;
@@ -54,6 +60,7 @@ class Applier {
   uint64_t used_after_trim_ = 0;
   bool checkpointing_ = false;
   bool installing_ = false;
+  std::optional<Hole> hole_;  // While the log starts past the state.
   std::vector<std::pair<Index, std::function<void()>>> waiting_for_checkpoint_;
 };
 

@@ -62,7 +62,7 @@ void Herald::send() {
     offered_ = context_.now;
     next.offers = from_.pool.unordered_for(offer_age(), wire::Status::kMaxOffers);
   }
-  post_.to_peers(context_.others(), std::move(next));
+  post_.to_peers(context_.others(), std::move(next), encode(context_.solid));
   sent_at_ = context_.now;
   due_ = context_.now + context_.settings.heartbeat;
 }

@@ -4,6 +4,7 @@ namespace tessera::replica {
 
 Recovery::Recovery(CheckpointMeta checkpoint)
     : checkpoint_(std::move(checkpoint)),
+      start_(checkpoint_),
       reaches_back_(checkpoint_.index == Index{}),
       follows_(reaches_back_) {}
 
@@ -12,9 +13,18 @@ bool Recovery::add(RecordKind kind, Index index, ByteView record) {
   if (kind == RecordKind::kVote) {
     const auto vote = decode<wire::StoredVote>(record);
     vote_ = vote.value_or(vote_);
+    solid_ = std::max(solid_, index);
     return vote.has_value();
   }
-  Term term = checkpoint_.term;
+  if (kind == RecordKind::kRestart && !record.empty()) {
+    const auto point = decode<CheckpointMeta>(record);
+    if (!point || point->index != index || point->membership.size() != start_.membership.size()) {
+      return false;
+    }
+    if (index > start_.index) start_ = *point;
+    solid_ = std::max(solid_, index);
+  }
+  Term term = start_.term;
   if (kind == RecordKind::kEntry) {
     ByteView rest = record;
     const auto stored = wire::take_stored_entry(rest);
@@ -25,13 +35,13 @@ bool Recovery::add(RecordKind kind, Index index, ByteView record) {
     return false;
   }
 
-  if (index <= checkpoint_.index) {
+  if (index <= start_.index) {
     add_covered(kind, index, record);
     entries_.clear();
     reaches_back_ = true;
-    follows_ = index == checkpoint_.index && term == checkpoint_.term;
+    follows_ = index == start_.index && term == start_.term;
     gap_ = false;
-  } else if (const uint64_t before = lead(index, checkpoint_.index) - 1;
+  } else if (const uint64_t before = lead(index, start_.index) - 1;
              kind == RecordKind::kRestart || !reaches_back_ || before > entries_.size()) {
     gap_ = true;
   } else {

@@ -20,10 +20,13 @@ class Recovery {
   [[nodiscard]] bool finish();
 
   [[nodiscard]] const CheckpointMeta& checkpoint() const { return checkpoint_; }
+  // Where the log goes on from: the checkpoint, or a later point if the replica is hollow.
+  [[nodiscard]] const CheckpointMeta& start() const { return start_; }
   [[nodiscard]] wire::StoredVote vote() const { return vote_; }
+  [[nodiscard]] Index solid() const { return solid_; }
   // False if the checkpoint got ahead of the log, which must then start again from it.
   [[nodiscard]] bool log_follows_checkpoint() const { return follows_; }
-  // The records of the entries after the checkpoint.
+  // The records of the entries after the start.
   std::deque<Bytes>& entries() { return entries_; }
   // Those of the entries that lead up to the checkpoint's own, which is the last. They are of use
   // only to a peer that has fallen behind.
@@ -33,7 +36,9 @@ class Recovery {
   void add_covered(RecordKind kind, Index index, ByteView record);
 
   CheckpointMeta checkpoint_;
+  CheckpointMeta start_;
   wire::StoredVote vote_;
+  Index solid_{};
   std::deque<Bytes> entries_;
   std::deque<Bytes> covered_;
   Index last_covered_{};

@@ -22,7 +22,7 @@ consensus::EntryPtr hold_record(consensus::RaftLog& log, ByteView record, Index 
 
 // Returns the recovered vote.
 wire::StoredVote load(consensus::RaftLog& log, Recovery& recovery) {
-  if (!recovery.log_follows_checkpoint()) log.restart(recovery.checkpoint(), true);
+  if (!recovery.log_follows_checkpoint()) log.restart(recovery.start(), true);
   std::deque<consensus::EntryPtr> covered;
   for (auto& records = recovery.covered(); !records.empty(); records.pop_front()) {
     covered.push_back(hold_record(log, records.front(), log.base() + 1 - records.size()));
@@ -31,6 +31,7 @@ wire::StoredVote load(consensus::RaftLog& log, Recovery& recovery) {
   for (auto& records = recovery.entries(); !records.empty(); records.pop_front()) {
     log.load(hold_record(log, records.front(), log.last() + 1));
   }
+  log.load_vote(recovery.vote(), recovery.solid());
   return recovery.vote();
 }
 
@@ -54,18 +55,19 @@ struct Replica::Parts {
         repair(context, roster, post, pool),
         intake(context, pool, repair),
         parities(pool),
-        log(context, pool, ports.log, recovery.checkpoint()),
+        log(context, pool, ports.log, recovery.start()),
         keeping(context, roster, repair, log, ports.log),
         spare(context, roster, log, keeping),
         node({context, roster, post, log, [this](const auto& entry) { on_named(entry); }},
              load(log, recovery)),
         courier(post, ports.machine, [this] { return applier.state_stamp(); }),
         duty(context, roster, post, keeping, courier),
-        applier(context, roster, post, log, duty, ports.log, ports.machine, ports.snapshots,
-                recovery.checkpoint()),
+        applier(context, roster, post, log, keeping, duty, ports.log, ports.machine,
+                ports.snapshots, recovery.checkpoint()),
         source(context, post, log, ports.snapshots),
         catch_up(context, roster, post, node, log, ports.snapshots,
-                 std::bind_front(&Applier::install, &applier)),
+                 {std::bind_front(&Applier::install, &applier),
+                  std::bind_front(&Applier::skip_to, &applier)}),
         door{context, post, pool, intake, duty, courier, applier, catch_up},
         herald(context, roster, post, identity.run,
                {log, node, pool, repair, keeping, duty, applier, catch_up}) {}
@@ -131,6 +133,7 @@ bool Replica::Parts::handle(const From& from, wire::Status& status) {
   const auto logged = std::exchange(status.logged, {});
   const auto wanted = std::exchange(status.wanted, {});
   const auto offers = std::exchange(status.offers, {});
+  if (Index solid{}; Reader(from.bytes).get(solid)) log.raise_solid(solid);
   const bool newest = roster.hear(from, from.run, status);
   if (context.membership.votes(from.from, from.incarnation)) {
     for (const wire::EntryBodies& bodies : logged) keeping.on_logged(from.from, bodies);
@@ -166,6 +169,8 @@ bool Replica::Parts::handle(const From& from, Message& message) {
     node.on_take_over(from);
   } else if constexpr (std::same_as<Message, wire::Copied>) {
     if (context.membership.votes(from.from, from.incarnation)) keeping.on_copied(message.extras);
+  } else if constexpr (std::same_as<Message, wire::Foothold>) {
+    return catch_up.on_foothold(from.from, from.term, message.point);
   } else if constexpr (std::same_as<Message, wire::RepairAsk>) {
     bodies::serve_repair(context, post, pool, from.from, message);
   } else if constexpr (std::same_as<Message, wire::RepairLack>) {
@@ -196,7 +201,7 @@ void Replica::Parts::order() {
   if (leader == nullptr) {
     sequencer.reset();
     consensus::Follower* follower = node.follower();
-    if (follower != nullptr && applier.log_has_room()) follower->append_ready();
+    if (follower != nullptr) follower->append_ready(applier.log_room());
     return;
   }
   if (!sequencer || sequencer->term() != context.term)
@@ -285,10 +290,10 @@ Report Replica::report() const {
   return {.role = parts.node.role(),
           .term = context.term,
           .leader = context.leader,
-          .ready = led && context.votes() && !context.catching_up && !context.draining &&
+          .ready = led && context.votes() && !context.lags() && !context.draining &&
                    parts.log.term_at(context.commit) == context.term &&
                    lead(commit, parts.applier.applied()) <= context.settings.catch_up_entries,
-          .catching_up = context.catching_up,
+          .catching_up = context.lags(),
           .first = parts.log.base() + 1,
           .last = parts.log.last(),
           .synced = parts.log.synced(),

@@ -45,6 +45,9 @@ struct Report {
   uint64_t replies_owed = 0;
   std::vector<ReplicaId> slot_sources;  // The sender of each receive slot in use.
   Counters counters;
+
+  // Its log starts past its state.
+  [[nodiscard]] bool hollow() const { return first > applied + 1; }
 };
 
 // One thread drives it. Each turn: set_time, then any events and completions, then poll.

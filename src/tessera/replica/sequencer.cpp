@@ -38,7 +38,7 @@ void Sequencer::poll(consensus::Leader& leader, const std::function<bool()>& roo
   if (!roster_.median_clock()) return;
   // The next leader would have to sync these entries before it could even ask for votes.
   if (!roster_.quorum_alive()) return;
-  while (pool_.next_to_order() && room()) {
+  while (pool_.next_to_order() && room() && leader.quorum_has_room()) {
     const ReplicaId replier = repliers_.choose();
     if (replier == kNoReplica) return TESSERA_MARK("all reply queues full");
     cut_entry(leader, replier);

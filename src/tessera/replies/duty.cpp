@@ -110,7 +110,7 @@ ReplicaId Duty::standby_for(ReplicaId replier) const {
   for (size_t step = 1; step < context_.size(); ++step) {
     const auto id = static_cast<ReplicaId>((replier + step) % context_.size());
     const bool replays = lead(context_.commit, roster_[id].status.applied) > kStandbyBacklog;
-    if (contains(roster_.healthy(), id) && !replays) return id;
+    if (contains(roster_.repliers(), id) && !replays) return id;
   }
   return context_.leader;
 }

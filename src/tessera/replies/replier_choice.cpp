@@ -77,12 +77,12 @@ ReplicaSet ReplierChoice::prompt(ReplicaSet choices) const {
 
 ReplicaSet ReplierChoice::eligible() const {
   if (context_.settings.spread == Spread::kLeader) return only(context_.id);
-  ReplicaSet trusted = roster_.healthy();
+  ReplicaSet trusted = roster_.repliers();
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     if (repliers_[id].benched_until > context_.now) trusted &= ~only(id);
   }
   if (trusted != 0) return trusted;
-  return roster_.healthy() | only(context_.id);
+  return roster_.repliers() | only(context_.id);
 }
 
 ReplicaId ReplierChoice::choose() {

@@ -8,6 +8,11 @@ namespace {
 // Longer than it takes to time out on every other peer, or two bad ones would take turns.
 constexpr Duration kShunTime = 5s;
 constexpr uint32_t kMaxEntriesPerChunk = 4096;
+// How long a leader waits for a replica that is fetching entries. A foothold would cost it a
+// snapshot.
+constexpr Duration kEntriesPatience = 750ms;
+// Spans an election.
+constexpr Duration kCallLasts = 1s;
 
 }  // namespace
 
@@ -39,20 +44,46 @@ void CatchUp::restart_at(Index next) {
   taken_ = next - 1;
 }
 
+bool CatchUp::on_foothold(ReplicaId leader, Term term, const CheckpointMeta& point) {
+  if (point.membership.size() != context_.size() || point.term > term) return false;
+  consensus::Follower* follower = node_.follower();
+  if (term != context_.term || follower == nullptr) return true;
+  if (context_.now > called_until_) called_since_ = context_.now;
+  called_until_ = context_.now + kCallLasts;
+  // Its window must be empty, and is while it catches up.
+  if (!context_.catching_up) return true;
+  const bool reached = log_.reaches(point);
+  const bool waited = context_.now >= called_since_ + kEntriesPatience;
+  if (!reached && !snapshot_ && !installing_ && !context_.hollow && !waited) return true;
+  if (!state_.skip_to(point)) return true;
+  if (!reached) {
+    TESSERA_MARK("foothold taken");
+    context_.observer.note("the group needs this replica, so it goes on ahead of its state");
+    if (!snapshot_) restart_at(point.index + 1);
+  } else if (snapshot_ && !context_.hollow) {
+    shunned_until_[leader] = {};  // It has the entries after the point.
+  }
+  return true;
+}
+
 void CatchUp::decide(consensus::Follower& follower) {
-  const Index have =
-      context_.catching_up ? std::max(taken_, context_.commit) : follower.plausible();
+  const Index have = context_.catching_up && !context_.hollow ? std::max(taken_, context_.commit)
+                                                              : follower.plausible();
   const uint64_t behind = lead(best_commit(), have);
   const bool out_of_reach = behind > 0 && context_.leader < context_.size() &&
                             roster_[context_.leader].status.base > have;
   const uint64_t limit = context_.settings.catch_up_entries;
-  far_behind_ = behind > 4 * limit;
-  const bool wanted = out_of_reach || behind > (context_.catching_up ? limit / 8 : limit);
+  // A hollow replica's slots are the snapshot's, so only the leader's appends can bring it level.
+  const bool called = context_.hollow && context_.now <= called_until_;
+  const bool wanted =
+      out_of_reach || (!called && behind > (context_.catching_up ? limit / 8 : limit));
+  far_behind_ = wanted && behind > 4 * limit;
   if (wanted == context_.catching_up) return;
   context_.catching_up = wanted;
+  follower.drop_window();
+  if (context_.hollow) return;
   context_.observer.note(wanted ? "catching up" : "caught up");
   if (wanted) TESSERA_MARK("catch-up started");
-  follower.drop_window();
   snapshot_.reset();
   restart_at(have + 1);
 }
@@ -101,24 +132,40 @@ void CatchUp::take_entries(consensus::Follower& follower, const wire::EntriesChu
   if (count != chunk.count) restart_at(taken_ + 1);
 }
 
+bool CatchUp::offers_entries(const wire::Status& peer) const {
+  return peer.base < next_ && peer.commit >= next_;
+}
+
+// Not from a peer that had just failed when the snapshot began, or a long one would never end.
+bool CatchUp::entries_turned_up() const {
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (id != context_.id && roster_.alive(id) && offers_entries(roster_[id].status) &&
+        shunned_until_[id] <= snapshot_->began()) {
+      return true;
+    }
+  }
+  return false;
+}
+
+ReplicaId CatchUp::snapshot_source() {
+  return pick_source([&](const wire::Status& peer) {
+    return !peer.lags() && (context_.hollow ? peer.applied >= log_.base() : peer.base >= next_);
+  });
+}
+
 void CatchUp::fetch_entries(consensus::Follower& follower, bool room) {
   while (room) {
     const auto fetched = slots_.take();
     if (!fetched) break;
     take_entries(follower, std::get<wire::EntriesChunk>(fetched->chunk), fetched->bytes);
   }
-  const auto snapshot_source = [&] {
-    return pick_source(
-        [&](const wire::Status& peer) { return peer.base >= next_ && !peer.catching_up; });
-  };
-  const auto trusted = [&](ReplicaId id) { return shunned_until_[id] <= context_.now; };
   const auto comes_before = [&](ReplicaId id, ReplicaId failed) {
     return id != kNoReplica && shunned_until_[id] < shunned_until_[failed];
   };
   bool entries_on_offer = false;
   while (slots_.has_free()) {
-    const ReplicaId source = pick_source(
-        [&](const wire::Status& peer) { return peer.base < next_ && peer.commit >= next_; });
+    const ReplicaId source =
+        pick_source([&](const wire::Status& peer) { return offers_entries(peer); });
     entries_on_offer = source != kNoReplica;
     // The peers that still hold the entries may be heard and yet be out of reach. So they take
     // turns with those that have a snapshot, even if those have failed too.
@@ -128,7 +175,10 @@ void CatchUp::fetch_entries(consensus::Follower& follower, bool room) {
     slots_.fetch(source, wire::EntriesChunk{next_, count});
     next_ = next_ + count;
   }
-  if (slots_.used() > 0) return;
+  if (slots_.used() == 0) begin_snapshot(entries_on_offer);
+}
+
+void CatchUp::begin_snapshot(bool entries_on_offer) {
   const ReplicaId source = snapshot_source();
   if (source == kNoReplica) return;
   context_.observer.note("fetching a snapshot");
@@ -137,16 +187,18 @@ void CatchUp::fetch_entries(consensus::Follower& follower, bool room) {
 }
 
 void CatchUp::fetch_snapshot() {
-  auto staged = snapshot_->poll();
+  auto staged =
+      context_.hollow ? snapshot_->poll(log_.base(), context_.commit) : snapshot_->poll({}, {});
   if (!staged) return;
   const Index index = staged->second.index;
   const auto installed = [this] {
     installing_.reset();
+    if (consensus::Follower* follower = node_.follower()) follower->drop_window();
     restart_at(context_.commit + 1);
   };
-  if (index > context_.commit) {
+  if (context_.hollow || index > context_.commit) {
     if (!log_.vote_synced() ||
-        !install_(std::move(staged->first), std::move(staged->second), installed)) {
+        !state_.install(std::move(staged->first), std::move(staged->second), installed)) {
       return;
     }
     installing_ = index;
@@ -157,9 +209,9 @@ void CatchUp::fetch_snapshot() {
 
 void CatchUp::poll(bool room) {
   consensus::Follower* follower = node_.follower();
-  if (follower == nullptr || installing_) return;
-  decide(*follower);
-  if (!context_.catching_up) return;
+  if (follower != nullptr && (!installing_ || context_.hollow)) decide(*follower);
+  // Only a follower catches up, but a hollow replica may also stand and lead.
+  if (installing_ || !context_.lags()) return;
 
   if (const auto failure = slots_.poll()) {
     restart_at(taken_ + 1);
@@ -172,7 +224,14 @@ void CatchUp::poll(bool room) {
     snapshot_.reset();
     restart_at(taken_ + 1);
   }
-  if (!snapshot_) fetch_entries(*follower, room);
+  next_ = std::max(next_, context_.commit + 1);
+  if (snapshot_ && !context_.hollow && entries_turned_up()) {
+    TESSERA_MARK("snapshot given up for entries");
+    snapshot_.reset();
+    restart_at(next_);
+  }
+  if (!snapshot_ && context_.hollow) begin_snapshot(false);
+  if (!snapshot_ && !context_.hollow && follower != nullptr) fetch_entries(*follower, room);
   if (snapshot_) fetch_snapshot();
 }
 

@@ -6,26 +6,32 @@
 namespace tessera::transfers {
 
 // Notices that this replica is far behind, and fetches committed entries, or a snapshot if no peer
-// has them. The receiver drives everything, so it takes no more than it can write.
+// has them. The receiver drives everything, so it takes no more than it can write. If the leader
+// cannot commit without this replica, it goes on from a foothold, and fetches a snapshot meanwhile.
 class CatchUp {
  public:
-  // Replaces the service's state with a staged snapshot and calls back, or returns false for "not
-  // now".
-  using Install = std::function<bool(Snapshot, CheckpointMeta, std::function<void()>)>;
+  // Each returns false for "not now".
+  struct State {
+    // Replaces the service's state with a staged snapshot, and calls back.
+    std::function<bool(Snapshot, CheckpointMeta, std::function<void()>)> install;
+    // See consensus::RaftLog::skip_to.
+    std::function<bool(const CheckpointMeta&)> skip_to;
+  };
 
   CatchUp(peers::Context& context, const peers::Roster& roster, peers::Post& post,
-          consensus::Node& node, const consensus::RaftLog& log, Snapshots& snapshots,
-          Install install)
+          consensus::Node& node, const consensus::RaftLog& log, Snapshots& snapshots, State state)
       : context_(context),
         roster_(roster),
         node_(node),
         log_(log),
         snapshots_(snapshots),
-        install_(std::move(install)),
+        state_(std::move(state)),
         slots_(context, roster, post) {}
 
   // `room` says whether the log can take more.
   void poll(bool room);
+  // False if the point makes no sense.
+  bool on_foothold(ReplicaId leader, Term term, const CheckpointMeta& point);
 
   Slots& slots() { return slots_; }
   [[nodiscard]] const Slots& slots() const { return slots_; }
@@ -44,6 +50,11 @@ class CatchUp {
   template <class Able>
   [[nodiscard]] ReplicaId pick_source(Able able);
   void fetch_entries(consensus::Follower& follower, bool room);
+  [[nodiscard]] bool offers_entries(const wire::Status& peer) const;
+  [[nodiscard]] bool entries_turned_up() const;
+  [[nodiscard]] ReplicaId snapshot_source();
+  [[nodiscard]] bool trusted(ReplicaId id) const { return shunned_until_[id] <= context_.now; }
+  void begin_snapshot(bool entries_on_offer);
   void fetch_snapshot();
 
   peers::Context& context_;
@@ -51,7 +62,7 @@ class CatchUp {
   consensus::Node& node_;
   const consensus::RaftLog& log_;
   Snapshots& snapshots_;
-  Install install_;
+  State state_;
   Slots slots_;
 
   Index taken_{};  // The log is taken to be right up to here.
@@ -60,6 +71,9 @@ class CatchUp {
   std::optional<SnapshotFetch> snapshot_;
   std::optional<Index> installing_;
   bool far_behind_ = false;
+  // The latest unbroken run of the leader's calls.
+  Instant called_since_;
+  Instant called_until_ = Instant::min();
   ReplicaId last_source_ = 0;
   std::array<Instant, kMaxReplicas> shunned_until_{};
 };

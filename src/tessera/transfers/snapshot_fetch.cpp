@@ -8,6 +8,8 @@ namespace {
 // Leaves the source's link and disk mostly to live traffic, and outruns the growth of the state.
 constexpr uint64_t kBytesPerMicrosecond = 200;
 constexpr Duration kSourcePatience = 1s;
+// A source that hears a hollow replica makes a checkpoint for it, which takes a moment.
+constexpr Duration kCheckpointWait = 100ms;
 constexpr int kMaxFailures = 4;
 
 bool plain_name(const SnapshotFile& file) {
@@ -25,6 +27,7 @@ SnapshotFetch::SnapshotFetch(peers::Context& context, const peers::Roster& roste
       snapshots_(snapshots),
       source_(source),
       source_run_(roster[source].run),
+      began_(context.now),
       round_(context.random()),
       on_trial_(!last_resort) {
   snapshots_.discard_staged();
@@ -32,7 +35,7 @@ SnapshotFetch::SnapshotFetch(peers::Context& context, const peers::Roster& roste
 
 bool SnapshotFetch::viable() const {
   return roster_[source_].run == source_run_ && roster_.heard_within(source_, kSourcePatience) &&
-         !roster_[source_].status.catching_up && failures_ < (on_trial_ ? 1 : kMaxFailures);
+         !roster_[source_].status.lags() && failures_ < (on_trial_ ? 1 : kMaxFailures);
 }
 
 std::optional<Index> SnapshotFetch::index() const {
@@ -99,7 +102,8 @@ bool SnapshotFetch::ask_for_files(const Snapshot& snapshot) {
   return true;
 }
 
-std::optional<std::pair<Snapshot, CheckpointMeta>> SnapshotFetch::poll() {
+std::optional<std::pair<Snapshot, CheckpointMeta>> SnapshotFetch::poll(Index log_from,
+                                                                       Index log_to) {
   while (auto fetched = slots_.take()) {
     if (const auto* chunk = std::get_if<wire::FileChunk>(&fetched->chunk)) {
       take_file_chunk(*chunk, std::move(fetched->bytes));
@@ -109,10 +113,16 @@ std::optional<std::pair<Snapshot, CheckpointMeta>> SnapshotFetch::poll() {
   }
   if (snapshot_) {
     if (!ask_for_files(*snapshot_) || slots_.used() + *staging_ > 0) return std::nullopt;
-    if (roster_[source_].status.base <= meta_.index) return std::pair(*snapshot_, meta_);
+    if (meta_.index < log_from) {
+      next_listing_ = context_.now + kCheckpointWait;
+      if (roster_[source_].status.applied < log_from) failures_ = kMaxFailures;
+    } else if (roster_[source_].status.base <= std::max(meta_.index, log_to)) {
+      return std::pair(*snapshot_, meta_);
+    }
     resume(true);
   }
-  if (slots_.used() == 0) slots_.fetch(source_, wire::ListingChunk{round_});
+  if (slots_.used() == 0 && context_.due(next_listing_))
+    slots_.fetch(source_, wire::ListingChunk{round_});
   return std::nullopt;
 }
 

@@ -15,6 +15,7 @@ class SnapshotFetch {
                 Snapshots& snapshots, ReplicaId source, bool last_resort);
 
   [[nodiscard]] ReplicaId source() const { return source_; }
+  [[nodiscard]] Instant began() const { return began_; }
   // False once the source has restarted, or has given nothing for long.
   [[nodiscard]] bool viable() const;
   // The index of the snapshot under way, once known.
@@ -23,7 +24,8 @@ class SnapshotFetch {
   // The slots were cleared. Goes on from what is staged.
   void resume(bool new_round);
   // Returns the snapshot once all of it is staged, and the source's log still follows on from it.
-  std::optional<std::pair<Snapshot, CheckpointMeta>> poll();
+  // A hollow replica gives the range that its own log covers, which the snapshot must reach.
+  std::optional<std::pair<Snapshot, CheckpointMeta>> poll(Index log_from, Index log_to);
 
  private:
   void take_listing(ByteView bytes);
@@ -37,6 +39,7 @@ class SnapshotFetch {
   Snapshots& snapshots_;
   ReplicaId source_;
   Run source_run_;
+  Instant began_;
 
   uint64_t round_;
   std::optional<Snapshot> snapshot_;
@@ -45,6 +48,7 @@ class SnapshotFetch {
   uint32_t next_file_ = 0;
   uint64_t next_offset_ = 0;
   Instant next_ask_;
+  Instant next_listing_;
   // Until its first listing, a source that may be out of reach gets one try, if others are left.
   bool on_trial_;
   int failures_ = 0;  // Since the last chunk.

@@ -33,6 +33,12 @@ struct Vote {
 
 struct TakeOver {};
 
+// The whole replicas make no quorum, so the leader calls on a voter that lags. A majority holds
+// everything up to this point whole, so the voter may go on from it and fetch the state later.
+struct Foothold {
+  CheckpointMeta point;
+};
+
 // Bit i is body i of the entry.
 struct EntryBodies {
   Index index{};
@@ -41,7 +47,8 @@ struct EntryBodies {
 };
 
 // Every replica tells all the others, after each sync and at each heartbeat. It serves as the
-// acknowledgement, so a replier sees a commit as soon as the leader does.
+// acknowledgement, so a replier sees a commit as soon as the leader does. The sender's solid commit
+// may follow it.
 struct Status {
   static constexpr size_t kMaxLogged = 24;
   static constexpr size_t kMaxWanted = 8;
@@ -67,6 +74,10 @@ struct Status {
   std::vector<EntryBodies> logged;                      // Extras that it has synced.
   std::vector<EntryBodies> wanted;                      // Extras that still lack a majority.
   std::vector<BodyKey> offers;                          // Whole bodies that nobody has ordered.
+
+  // Its log starts past its state, so it can acknowledge, keep and lead, but not apply or answer.
+  [[nodiscard]] bool hollow() const { return applied < base; }
+  [[nodiscard]] bool lags() const { return catching_up || hollow(); }
 };
 
 // A majority has synced these extras. For a replier that cannot hear all of their keepers.
@@ -154,6 +165,6 @@ struct PeerHeader {
 constexpr size_t kMaxPeerHeaderBytes = 1 + 10 + 8 + 10 + 1 + 1;
 
 using PeerMessage = std::variant<Append, VoteAsk, Vote, TakeOver, Status, RepairAsk, RepairPiece,
-                                 RepairLack, ChunkAsk, ChunkPiece, ChunkRefusal, Copied>;
+                                 RepairLack, ChunkAsk, ChunkPiece, ChunkRefusal, Copied, Foothold>;
 
 }  // namespace tessera::wire

@@ -36,7 +36,7 @@ Index checkpoint_index(const std::optional<Bytes>& meta) {
 
 FakeMachine::FakeMachine(Scheduler& scheduler, Process& process, const Paces& paces, Oracle& oracle,
                          Life life, std::shared_ptr<store::Backend> backend,
-                         std::unique_ptr<StateMachine> state)
+                         std::unique_ptr<StateMachine> state, Duration snapshot_time)
     : scheduler_(scheduler),
       process_(process),
       paces_(paces),
@@ -49,7 +49,8 @@ FakeMachine::FakeMachine(Scheduler& scheduler, Process& process, const Paces& pa
       outgoing_(scheduler, process, paces.state),
       staging_(scheduler, process, paces.state),
       fetchers_{Lane(scheduler, process, paces.state), Lane(scheduler, process, paces.state)},
-      applied_(checkpoint_index(backend_->meta())) {}
+      applied_(checkpoint_index(backend_->meta())),
+      snapshot_time_(snapshot_time) {}
 
 void FakeMachine::submit(std::unique_ptr<Job> job) {
   const auto held = jobs_.insert(jobs_.end(), std::move(job));
@@ -115,6 +116,7 @@ void FakeMachine::close(uint64_t id) {
 }
 
 void FakeMachine::discard_staged() {
+  staging_began_ = scheduler_.now();
   staging_.push([this] { backend_->discard_staged(); });
 }
 
@@ -123,7 +125,8 @@ void FakeMachine::stage(std::string file, uint64_t offset, Bytes bytes,
   staging_.push(
       [this, offset, file = std::move(file), bytes = std::move(bytes), done = std::move(done)] {
         backend_->stage(file, offset, bytes);
-        process_.post(done);
+        const Duration left = staging_began_ + snapshot_time_ - scheduler_.now();
+        left > 0us ? process_.after(left, done) : process_.post(done);
       });
 }
 

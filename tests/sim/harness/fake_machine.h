@@ -23,7 +23,8 @@ struct Paces {
 class FakeMachine final : public Machine, public Snapshots, private Service {
  public:
   FakeMachine(Scheduler& scheduler, Process& process, const Paces& paces, Oracle& oracle, Life life,
-              std::shared_ptr<store::Backend> backend, std::unique_ptr<StateMachine> state);
+              std::shared_ptr<store::Backend> backend, std::unique_ptr<StateMachine> state,
+              Duration snapshot_time);
 
   void submit(std::unique_ptr<Job> job) override;
   void checkpoint(Bytes meta, std::function<void()> durable) override;
@@ -62,6 +63,8 @@ class FakeMachine final : public Machine, public Snapshots, private Service {
   std::list<std::unique_ptr<Job>> jobs_;
   std::map<uint64_t, std::shared_ptr<const store::Export>> exports_;
   Index applied_{};
+  Duration snapshot_time_;
+  Instant staging_began_;
   bool checkpointing_ = false;
   bool installing_ = false;
 };

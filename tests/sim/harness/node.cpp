@@ -44,7 +44,7 @@ class Node::Server final : private Observer {
             {[this](WriteId write) { process.post([this, write] { replica.on_synced(write); }); },
              [this](std::string_view error) { exit(error, false); }}),
         machine(around_.scheduler, process, node.paces_, around_.oracle, life_, node.state_,
-                std::move(found.state)),
+                std::move(found.state), around_.snapshot_time),
         replica({node.id_, node.incarnation_, node.address(), run_}, around_.settings,
                 {socket_, log, machine, machine, *this}, std::move(found.recovery),
                 around_.scheduler.now()) {

@@ -16,6 +16,7 @@ struct Surroundings {
   Oracle& oracle;
   Workload& workload;
   const Settings& settings;
+  Duration snapshot_time;
 };
 
 class Node {

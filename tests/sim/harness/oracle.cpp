@@ -14,6 +14,8 @@ Index index_of(Position position) { return Index{position >> 16}; }
 }  // namespace
 
 Oracle::Receipt Oracle::logged(Life life, RecordKind kind, Index index, ByteView record) {
+  if (kind == RecordKind::kRestart && !record.empty())
+    skipped(life, decode<CheckpointMeta>(record).value());
   if (kind != RecordKind::kEntry && kind != RecordKind::kPayload) return {};
   const RecordContents& contents = records_.inspect(kind, record);
 
@@ -26,6 +28,30 @@ Oracle::Receipt Oracle::logged(Life life, RecordKind kind, Index index, ByteView
     admitted_.insert({static_cast<ReplicaId>(id), contents.members[id].incarnation});
   }
   return {index, contents.term, contents.payloads, true};
+}
+
+// What a replica skips must be with a majority that did not, or two lost disks could take it all.
+void Oracle::skipped(Life life, const CheckpointMeta& point) {
+  ReplicaSet places = 0;
+  for (const auto& [holder, copy] : slots_[point.index].versions[point.term].copies) {
+    if (copy.synced != kNever && checkpointed_to(holder) >= skipped_to_[holder])
+      places |= only(holder.id);
+  }
+  for (const auto& [holder, checkpoints] : checkpoints_) {
+    if (checkpointed_to(holder) >= point.index) places |= only(holder.id);
+  }
+  // If some of that majority have skipped further since, a later point's majority covers this one.
+  require(point.index <= furthest_skip_ || static_cast<size_t>(std::popcount(places)) >= quorum_,
+          "durability: replica {} skips to {}, which only {} hold whole", life.id,
+          number(point.index), std::popcount(places));
+  furthest_skip_ = std::max(furthest_skip_, point.index);
+  skipped_to_[life] = std::max(skipped_to_[life], point.index);
+}
+
+Index Oracle::checkpointed_to(Life life) const {
+  const auto found = checkpoints_.find(life);
+  return found == checkpoints_.end() || found->second.empty() ? Index{}
+                                                              : found->second.rbegin()->first;
 }
 
 void Oracle::synced(Life life, const Receipt& receipt) {

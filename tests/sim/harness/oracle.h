@@ -76,6 +76,8 @@ class Oracle {
   using WriteKey = std::tuple<uint64_t, RequestId, Digest>;
 
   [[nodiscard]] bool admitted(Life life) const;
+  void skipped(Life life, const CheckpointMeta& point);
+  [[nodiscard]] Index checkpointed_to(Life life) const;
   void check_log_time(Index index, const Slot& slot) const;
   [[nodiscard]] size_t holders(Index index, Digest payload, Instant when) const;
 
@@ -83,6 +85,8 @@ class Oracle {
   size_t quorum_;
   std::map<Index, Slot> slots_;
   std::map<Life, std::map<Index, Instant>> checkpoints_;
+  std::map<Life, Index> skipped_to_;
+  Index furthest_skip_{};
   std::set<Life> admitted_;
   std::map<Term, Life> leaders_;
   std::map<Position, Digest> outcomes_;

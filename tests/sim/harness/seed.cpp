@@ -86,7 +86,23 @@ void narrow_some_links(World& world, uint64_t seed) {
   }
 }
 
-void play(World& world, Random& random) {
+// One or two replicas at a time are cut off, while the others forget the entries that they miss.
+void strand_replicas(World& world, Random& random) {
+  for (size_t round = random.between(1, 5); round > 0; --round) {
+    for (size_t count = random.between(1, 2); count > 0; --count) {
+      world.isolate(static_cast<ReplicaId>(random.below(world.all().size())));
+    }
+    for (int step = 0; step < 4; ++step) {
+      world.run_for(random.between(100ms, 400ms));
+      for (const ReplicaId id : world.all()) {
+        world.node(id).tell([](replica::Replica& replica) { replica.checkpoint([] {}); });
+      }
+    }
+    world.fabric().mend_all();
+  }
+}
+
+void play(World& world, Random& random, bool stranding) {
   world.fabric().weather() = draw_weather(random);
   for (const ReplicaId id : world.all()) {
     world.node(id).set_clock_error(random.between(0ms, 40ms) - 20ms);
@@ -95,6 +111,7 @@ void play(World& world, Random& random) {
   trace_plan(world, load);
   world.clients().set_load(load);
   world.run_for(random.between(0ms, 700ms));
+  if (stranding) strand_replicas(world, random);
 
   Nemesis nemesis(world);
   nemesis.rage(random.between(1s, 4s));
@@ -113,13 +130,21 @@ void play(World& world, Random& random) {
 
 Outcome run_seed(uint64_t seed, int verbosity, const Hardship& hardship) {
   Random random(seed);
-  const Setup setup{random.next(), random.one_of<size_t>({3, 5, 5, 5, 5, 5}), random.between(1, 4),
-                    draw_settings(random), verbosity};
+  Setup setup{random.next(),
+              random.one_of<size_t>({3, 5, 5, 5, 5, 5}),
+              random.between(1, 4),
+              draw_settings(random),
+              verbosity,
+              hardship.slow_snapshots};
+  if (hardship.slow_snapshots > 0us) {
+    setup.settings.retained_bytes = 8 * kKiB;
+    setup.settings.log_bytes = 16 * kMiB;  // A hollow replica cannot trim.
+  }
   try {
     World world(setup, draw_workload(random));
     for (const ReplicaId id : world.all()) world.node(id).paces().most_sync = hardship.slow_syncs;
     if (hardship.narrow_links) narrow_some_links(world, seed);
-    play(world, random);
+    play(world, random, hardship.slow_snapshots > 0us);
     return {std::nullopt, world.clients().history().size(), world.fabric().fingerprint()};
   } catch (const std::exception& error) {
     return {error.what()};

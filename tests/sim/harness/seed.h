@@ -18,6 +18,7 @@ struct Outcome {
 struct Hardship {
   Duration slow_syncs{};  // Each sync takes up to this much longer.
   bool narrow_links = false;
+  Duration slow_snapshots{};  // Each takes this long, even after the healing, and many are needed.
 };
 
 // Draws settings, weather, load and faults from the seed, and checks all that happens.

@@ -26,6 +26,7 @@ std::vector<Address> first_addresses(size_t count) {
 
 World::World(const Setup& setup, std::unique_ptr<Workload> workload)
     : settings_(setup.settings),
+      snapshot_time_(setup.snapshot_time),
       workload_(std::move(workload)),
       scheduler_(setup.seed, setup.verbosity),
       fabric_(scheduler_, settings_.max_datagram_bytes),
@@ -44,7 +45,9 @@ World::World(const Setup& setup, std::unique_ptr<Workload> workload)
   }
 }
 
-Surroundings World::surroundings() { return {scheduler_, fabric_, oracle_, *workload_, settings_}; }
+Surroundings World::surroundings() {
+  return {scheduler_, fabric_, oracle_, *workload_, settings_, snapshot_time_};
+}
 
 void World::run_for(Duration duration) {
   const Instant end = now() + duration;

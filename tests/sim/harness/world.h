@@ -11,6 +11,7 @@ struct Setup {
   size_t clients = 3;
   Settings settings;
   int verbosity = 0;
+  Duration snapshot_time{};  // The least that one takes to fetch, as if the state were large.
 };
 
 class World {
@@ -68,6 +69,7 @@ class World {
   [[nodiscard]] bool converged();
 
   Settings settings_;
+  Duration snapshot_time_;
   std::unique_ptr<Workload> workload_;
   Scheduler scheduler_;
   Fabric fabric_;

@@ -22,6 +22,7 @@ struct Options {
   int verbosity = 0;
   unsigned slow_syncs_ms = 0;
   bool narrow_links = false;
+  unsigned slow_snapshots_ms = 0;
   bool marks = false;
   std::string bug;
 };
@@ -50,8 +51,9 @@ void work(const Options& options, Totals& totals) {
     const uint64_t seed = options.first + offset;
     last_words = fmt::format("seed {}: crashed\n", seed);
     reached_marks().clear();
-    const Outcome outcome =
-        run_seed(seed, options.verbosity, {options.slow_syncs_ms * 1ms, options.narrow_links});
+    const Outcome outcome = run_seed(
+        seed, options.verbosity,
+        {options.slow_syncs_ms * 1ms, options.narrow_links, options.slow_snapshots_ms * 1ms});
 
     const std::lock_guard lock(totals.mutex);
     ++totals.seeds;
@@ -94,6 +96,7 @@ int main(int argc, char** argv) {
   app.add_option("--trace", options.verbosity, "1: faults and roles, 2: calls and disks, 3: all");
   app.add_option("--slow-syncs", options.slow_syncs_ms, "Up to this many ms more for each sync");
   app.add_flag("--narrow-links", options.narrow_links, "Up to three replicas take in little");
+  app.add_option("--slow-snapshots", options.slow_snapshots_ms, "Each takes this many ms");
   app.add_flag("--marks", options.marks, "Print how many seeds reached each mark");
   app.add_option("--plant", options.bug, "Plant this bug");
   CLI11_PARSE(app, argc, argv);

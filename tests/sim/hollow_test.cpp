@@ -1,0 +1,184 @@
+// A majority that needs replicas whose snapshots take far longer than the 3 s of promise 4.
+#include "sim/harness/violation.h"
+#include "sim/scenario.h"
+
+namespace tessera::sim {
+namespace {
+
+class Hollow : public Scenario {
+ protected:
+  static constexpr Duration kSnapshotTime = 8s;
+
+  void start_under_load() {
+    setup.snapshot_time = kSnapshotTime;
+    setup.settings.retained_bytes = 8 * kKiB;
+    setup.settings.log_bytes = 16 * kMiB;
+    start();
+    load(300);
+  }
+
+  // Cuts these off until no other replica has the entries that they lack, in memory or on disk.
+  void strand(const World::Places& places) {
+    for (const ReplicaId id : places) world->isolate(id);
+    wait(1s);
+    for (const ReplicaId id : world->all_but(places)) {
+      node(id).tell([](replica::Replica& replica) { replica.checkpoint([] {}); });
+    }
+    wait(500ms);
+    for (const ReplicaId id : world->all_but(places)) {
+      if (hollow(id) || !node(id).up()) continue;
+      ASSERT_GT(report(id).first, report(places.front()).last + 50);
+    }
+  }
+
+  // D and E miss a sale, and return as the leader dies.
+  void make_d_and_e_hollow() {
+    world->isolate(d);
+    world->isolate(e);
+    buy_the_seats();
+    strand({d, e});
+    node(a).cut_power();
+    world->fabric().mend_all();
+    expect_the_seats_sold_within(1500ms);
+    ASSERT_TRUE(hollow(d) && hollow(e));
+  }
+
+  bool hollow(ReplicaId id) { return report(id).hollow(); }
+
+  void expect_the_seats_sold_within(Duration limit) {
+    const Attempt& hold = hold_the_seats();
+    EXPECT_EQ(status_of(hold), api::Status::kConflict);
+    EXPECT_LT(hold.wait(), limit);
+  }
+
+  // B misses entries that commit only thanks to hollow D, and cannot fetch them.
+  void strand_a_second_while_one_is_hollow() {
+    setup.settings.catch_up_entries = 32;
+    start_under_load();
+    buy_the_seats();
+    strand({d, e});
+    node(e).kill();
+    world->fabric().mend_all();
+    world->isolate(b);
+    wait(2s);
+    ASSERT_TRUE(hollow(d));
+    ASSERT_GT(report(d).commit, report(b).last + 100);
+    node(c).pause();
+    world->fabric().set_filter([from = node(b).ip()](const Packet& packet, Address /*to*/) {
+      return packet.from.ip == from && is<wire::ChunkAsk>(packet);
+    });
+    world->fabric().mend_all();
+    wait(2s);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Hollow, kScriptSeeds);
+
+TEST_P(Hollow, TwoReturnAsTheLeaderDiesAndAnswersGoOnThroughTheirSnapshots) {
+  start_under_load();
+  make_d_and_e_hollow();
+  const Instant resumed = world->now();
+  EXPECT_GT(until(
+                "the snapshots", [&] { return report(d).ready && report(e).ready; }, 20s),
+            5s);
+  EXPECT_LT(waits_since(resumed).back(), 500ms);
+  EXPECT_TRUE(reached("foothold taken"));
+  EXPECT_TRUE(reached("hole filled"));
+}
+
+TEST_P(Hollow, OneThatIsNotNeededStaysWhole) {
+  start_under_load();
+  strand({d, e});
+  world->fabric().mend_all();
+  until(
+      "the snapshots", [&] { return report(d).ready && report(e).ready; }, 20s);
+  EXPECT_FALSE(reached("foothold taken"));
+}
+
+TEST_P(Hollow, OneLeadsWhenTheOnlyWholeReplicaIsBehindIt) {
+  start_under_load();
+  make_d_and_e_hollow();
+  const ReplicaId leader = leader_among({b, c});
+  const ReplicaId other = leader == b ? c : b;
+  world->isolate(other);
+  wait(1s);
+  ASSERT_GT(report(d).commit, report(other).last + 50);
+  node(leader).cut_power();
+  world->fabric().mend_all();
+  const Attempt& hold = hold_the_seats();
+  EXPECT_TRUE(hollow(leader_among({d, e})));
+  EXPECT_EQ(status_of(hold), api::Status::kConflict);
+  EXPECT_LT(hold.wait(), 3s);
+  leader_among({other});
+}
+
+TEST_P(Hollow, WhatTheyAcknowledgedOutlivesAPowerCutOfAll) {
+  start_under_load();
+  strand({d, e});
+  node(a).cut_power();
+  world->fabric().mend_all();
+  until("footholds", [&] { return hollow(d) && hollow(e); });
+  world->isolate(c);
+  buy_the_seats();
+  for (const ReplicaId id : world->all()) node(id).cut_power();
+  wait(100ms);
+  world->fabric().mend_all();
+  for (const ReplicaId id : {c, d, e}) node(id).start();
+  ASSERT_TRUE(hollow(d) && hollow(e));
+  expect_the_seats_sold_within(3s);
+}
+
+TEST_P(Hollow, ALeaderThatHasJustRestartedCanOfferAFoothold) {
+  start_under_load();
+  world->clients().set_load({.calls_per_s = 1000,
+                             .least_payload_bytes = 8 * kKiB,
+                             .most_payload_bytes = 8 * kKiB,
+                             .most_open = 100});
+  world->isolate(d);
+  world->isolate(e);
+  buy_the_seats();
+  wait(4s);  // Until the logs are trimmed, lagging peers or not.
+  for (const ReplicaId id : world->all()) node(id).cut_power();
+  load(0);
+  wait(100ms);
+  world->fabric().mend_all();
+  for (const ReplicaId id : {c, d, e}) node(id).start();
+  ASSERT_GT(report(c).first, report(d).last + 50);
+  expect_the_seats_sold_within(3s);
+  EXPECT_TRUE(hollow(d) && hollow(e));
+}
+
+TEST_P(Hollow, AFullLogSlowsTheGroupAndNeverSilencesIt) {
+  start_under_load();
+  make_d_and_e_hollow();
+  world->clients().set_load({.calls_per_s = 1000,
+                             .least_payload_bytes = 8 * kKiB,
+                             .most_payload_bytes = 8 * kKiB,
+                             .most_open = 100});
+  node(c).kill();
+  wait(1500ms);
+  for (int step = 0; step < 8; ++step) {
+    const Counters before = report(b).counters;
+    wait(500ms);
+    ASSERT_TRUE(hollow(d) || hollow(e));
+    const uint64_t applied = report(b).counters.requests_applied - before.requests_applied;
+    EXPECT_GT(applied, 20);
+    EXPECT_LT(applied, 250);
+  }
+}
+
+TEST_P(Hollow, ASecondSkipsOnlyWhatAMajorityHoldsWhole) { strand_a_second_while_one_is_hollow(); }
+
+TEST_P(Hollow, CountingAHollowReplicaAsWholeIsCaught) {
+  const PlantedBug bug("hollow_counts_as_whole");
+  std::string violation;
+  try {
+    strand_a_second_while_one_is_hollow();
+  } catch (const Violation& error) {
+    violation = error.what();
+  }
+  EXPECT_TRUE(violation.starts_with("durability")) << violation;
+  world.reset();
+}
+
+}  // namespace
+}  // namespace tessera::sim
