@@ -32,6 +32,7 @@ std::vector<Figure> figures_of(const Status& status) {
       {"commit_index", "The last entry known to be committed", number(report.commit)},
       {"applied_index", "The last entry applied", number(report.applied)},
       {"checkpoint_index", "The entry of the newest checkpoint", number(report.checkpoint)},
+      {"hollow", "1 while it logs for the quorum ahead of its state", report.hollow() ? 1U : 0U},
       {"pool_bytes", "Memory in bodies that wait to be ordered", report.pool_bytes},
       {"replies_owed", "Replies that this replica has yet to send", report.replies_owed},
       {"slots_in_use", "Receive slots held by transfers", report.slot_sources.size()},
