@@ -26,9 +26,5 @@ Both new scripts in `tests/sim/transfer_test.cpp` fail on the code before it.
 **No stepping down while a voter catches up.** A leader that reaches only one good follower and one
 slow one would then keep its role from a replica that reaches a whole quorum.
 
-**Acknowledging before the state has come.** Two followers that were away for 60 s were past their
-peers' memory. When the leader died as they returned, the silence was the snapshot's 8.5 s. Only a
-follower that logs new entries while it still fetches the state would avoid that. Its log would have a
-hole, which must survive restarts, count in votes without letting it lead, and never be the only copy
-of the past. It would also fill its log within 4 s at full load, since it cannot checkpoint. This was
-not built, so the case is a stated limit of promise 4.
+That left the followers that were past their peers' memory too. [Hollow replicas](hollow-replicas.md)
+deal with those.

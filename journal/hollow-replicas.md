@@ -1,0 +1,68 @@
+# Logging ahead of the state
+
+## The problem
+
+Promise 4 says that a connected majority answers within 3 s. It did not if one of the three needed a
+snapshot, since a follower acknowledged nothing until it had one. The independent check measured
+silences of 3.3 to 16 s, and they grow with the state. No faster transfer can bound that.
+
+## The idea
+
+In this design a follower needs no state to be useful. It logs entries and keeps payloads, and any one
+replica with the state can do all the replying. So a voter that the quorum needs restarts its log at a
+recent committed point, and fetches the snapshot on the side. It is *hollow* meanwhile.
+
+## What makes it safe
+
+The first sketch let a follower skip to any committed point, such as its snapshot's. That can lose data:
+
+1. A, B and C commit up to 100. D skips there, and with A and B commits up to 200.
+2. C returns, and skips to 200. It drops its log, which was the third copy of entries up to 100.
+3. A and B lose their disks. Entries between C's checkpoint and 100 are gone, after only two failures.
+
+| Option | Why not, or why |
+|---|---|
+| Keep the old log beside the new one, and fill the hole from peers' entries | Two logs in memory and on disk, for a path that almost never runs |
+| No checkpoints while a hollow replica is needed, so that any checkpoint is a safe point | Deadlock: if the source dies, the other's checkpoint may be too old, and it may not make a newer one |
+| Mark hollow places in the membership | Changes the format of entries and checkpoints, and the marking entry itself needs the hollow votes |
+| **Skip only to the *solid* commit, which a majority of whole replicas acknowledged** | Chosen. One that lacks the point is not in that majority, so it drops nothing that counts. Any three replicas then include one that holds the point whole |
+
+The simulator's oracle checks this at each skip, and the planted bug `hollow_counts_as_whole` shows that it can fail.
+
+No format's version changed. A hollow status is one whose `applied` is below its `base`. The solid commit
+follows a status, where earlier releases ignore it, and is the index of a vote record, which was unused.
+
+## Other choices
+
+**A hollow replica may lead.** The first sketch forbade it. But after a second failure it may have the
+longest log of the three left, and refuse its vote to the only whole one. Letting it lead leaves
+Raft's elections untouched. It hands over as soon as the whole one has caught up.
+
+**The log is rationed by time.** A hollow replica cannot trim, and at 400 MB/s it would fill its budget in
+3 s and then stop the group after all. Rationing by the snapshot's progress would be smoother, but a new
+round of files takes the progress backwards, and an install has none to show. So the share of the room
+that may be used after t seconds is (t + 1) / (t + 7). It never runs out.
+
+**Only on demand.** A follower that is not needed stays whole. Taking live bodies would slow its snapshot.
+
+## What the simulator found
+
+`--slow-snapshots 5000` strands replicas and makes each snapshot take 5 s, so only a hollow quorum passes
+the 3 s check. Three seeds in four take a foothold.
+
+| Failing seeds | Cause | Fix |
+|---|---|---|
+| 20 of 277 | I had guessed that each replica could count the solid commit for itself. One that had learnt the commit from a peer, or had restarted, knew too little, and had already forgotten the entries after what it knew | Statuses carry it, it is logged before each checkpoint and trim, and entries after it are kept |
+| 14 of 1,500 | Mostly a hollow leader that went on leading. Also a whole replica that stayed with a snapshot though entries had turned up | Hand over; give the snapshot up |
+| 4 of 12,000 | A snapshot's source had fallen behind a second foothold, and its rounds never ended. A replica with a stale tail did not know that the peers' oldest entry was committed | Change source; offer footholds whenever the solid commit is stuck, not just the commit |
+| 2 of 12,000 | Entries committed at the rationed rate, but a new call waited behind 3 MB of ordered ones | The leader lets little wait uncommitted, so that the pool's newest-first rule applies |
+
+Two scripts found more. A follower appended its whole window at once, and the payloads that followed
+overdrew the ration by 0.6 s. And once restarts remembered the commit, a leader no longer saw a quorum's
+progress below the commit, and stepped down.
+
+## Left
+
+If the quorum needs a further replica after the peers have dropped the entries past the solid commit, it
+waits for a snapshot. That takes a restart of those peers with logs over three quarters full, or the loss
+of all of them but one that has just installed a snapshot.
