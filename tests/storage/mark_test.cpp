@@ -110,6 +110,54 @@ TEST(Marks, AMovedOneOutranksTheOldOneWhenThatIsRestored) {
   EXPECT_TRUE(mentions(directory.open_log(collect_into(seen)).problem, "its mark is at"));
 }
 
+// Its mark is synced with a copy of the fourth entry, which its log has yet to sync.
+struct MarkAhead : Rig {
+  MarkAhead() : Rig(1, 512) {
+    log_bytes = 256 * kKiB;
+    start();
+    records = commit(1, 3);
+    before = disk.copy("/data");
+    append(*log, records.emplace_back(entry(4)));
+    log->write();
+    EXPECT_EQ(log->mark(), std::nullopt);
+  }
+
+  Records records;
+  FakeDisk::Image before;
+};
+
+TEST(Marks, ACarriedRecordIsReportedOnlyOnceTheLogHasItToo) {
+  MarkAhead rig;
+  EXPECT_GT(rig.log->usage().unsynced_bytes, 0);
+  rig.log->sync();
+  EXPECT_FALSE(rig.log->mark_is_due());
+  EXPECT_EQ(rig.log->mark(), 4);
+}
+
+TEST(Marks, ACarriedRecordMovesWithTheMarkAndGoesBackIntoTheLog) {
+  MarkAhead rig;
+  rig.stop();
+  rig.disk.restore("/data", rig.before);
+  DirectoryOptions moving = rig.options();
+  moving.former_marks_folder = std::exchange(moving.marks_folder, "/machine/marks");
+  Records seen;
+  ASSERT_TRUE(DataDirectory(rig.disk, moving).open_log(collect_into(seen)).parts);
+  EXPECT_EQ(seen, rig.records);
+  rig.power_cut();
+  seen.clear();
+  inspect_log(rig.disk, "/data", std::nullopt, collect_into(seen));
+  EXPECT_EQ(seen, rig.records);
+}
+
+TEST(Marks, ACopyThatLacksMoreThanTheCarriedRecordRejoins) {
+  MarkAhead rig;
+  rig.settle();
+  rig.commit(5, 5);
+  rig.stop();
+  rig.disk.restore("/data", rig.before);
+  EXPECT_TRUE(mentions(rig.start(), "its mark is at write 5"));
+}
+
 TEST(Founders, AskTheGroupBeforeTheirFirstStartOnly) {
   Rig rig;
   int asked = 0;

@@ -11,6 +11,9 @@ class History {
  public:
   explicit History(Rig& rig) : rig_(rig) {}
 
+  // The newest record that the replica was told is durable.
+  [[nodiscard]] size_t durable() const { return durable_; }
+
   void act() {
     SteppedLog& log = *rig_.log;
     const uint64_t dice = rig_.random() % 20;
@@ -117,6 +120,60 @@ TEST(PowerCut, AgainAndAgainMixedWithKillsAlsoDuringRecovery) {
     }
   }
   EXPECT_GT(torn_tails, 50);
+}
+
+// With blocks this large, the mark carries most lone frames, and may reach the disk before them.
+constexpr size_t kRoomyBlock = 512;
+
+// Whether a stopped replica's log lacks a frame that its mark carries.
+bool needs_its_mark(Rig& rig) {
+  Records seen;
+  return inspect_log(rig.disk, "/data", "/marks", collect_into(seen)).lacking.has_value();
+}
+
+TEST(PowerCut, AgainAndAgainWhileTheMarkGoesAhead) {
+  size_t made_whole = 0;
+  for (uint64_t seed = 0; seed < 600; ++seed) {
+    Rig rig(seed, kRoomyBlock);
+    rig.log_bytes = (seed < 300 ? 32 : 256) * kKiB;
+    History history(rig);
+    for (int run = 0; run < 40; ++run) {
+      rig.disk.fail_after(rig.random() % (run % 2 == 0 ? 80 : 8));
+      run_until_failure(rig, history, 200);
+      ASSERT_FALSE(HasFailure()) << "seed " << seed << ", run " << run;
+      if (rig.random() % 3 == 0) continue;
+      rig.power_cut();
+      made_whole += needs_its_mark(rig);
+    }
+  }
+  EXPECT_GT(made_whole, 50);
+}
+
+// Promise 6: whichever old copy comes back, the replica rejoins or has all that it was told of.
+TEST(PowerCut, AnOldCopyIsExposedOrMadeWhole) {
+  size_t made_whole = 0;
+  size_t exposed = 0;
+  for (uint64_t seed = 0; seed < 3000; ++seed) {
+    Rig rig(seed, kRoomyBlock);
+    rig.log_bytes = 256 * kKiB;
+    History history(rig);
+    run_until_failure(rig, history, static_cast<int>(rig.random() % 100));
+    const FakeDisk::Image old_copy = rig.disk.copy("/data");
+    const size_t told_before = history.durable();
+    for (uint64_t actions = rig.random() % 16; actions > 0; --actions) history.act();
+    rig.power_cut();
+    rig.disk.restore("/data", old_copy);
+    const bool lacking = needs_its_mark(rig);
+    if (!rig.start().empty()) {
+      ++exposed;
+      continue;
+    }
+    made_whole += lacking && history.durable() > told_before;
+    history.check_recovery();
+    ASSERT_FALSE(HasFailure()) << "seed " << seed;
+  }
+  EXPECT_GT(made_whole, 50);
+  EXPECT_GT(exposed, 50);
 }
 
 TEST(PowerCut, AtEveryStepOfARejoinLeavesTheOldLifeWholeOrANewOneEmpty) {

@@ -46,14 +46,11 @@ FoundLog inspect_log(Disk& disk, const Path& folder, const std::optional<Path>& 
   }
   const auto lock = take_lock(disk, folder);
   if (identity->stage != Stage::kLive) return {};
-  LogEnd marked;
-  if (marks_folder) {
-    const auto mark =
-        Mark::open(disk, mark_file(*marks_folder, identity->owner), life_of(*identity));
-    if (!mark) throw Refusal(fmt::format("{} has no mark for this log", marks_folder->string()));
-    marked = mark->end();
-  }
-  return read_log(disk, folder / kSegments, life_of(*identity), marked, visit);
+  const Digest life = life_of(*identity);
+  if (!marks_folder) return read_log(disk, folder / kSegments, life, {}, visit);
+  const auto mark = Mark::open(disk, mark_file(*marks_folder, identity->owner), life);
+  if (!mark) throw Refusal(fmt::format("{} has no mark for this log", marks_folder->string()));
+  return read_log(disk, folder / kSegments, life, mark->end(), visit, mark->carried());
 }
 
 DataDirectory::DataDirectory(Disk& disk, DirectoryOptions options)
@@ -132,15 +129,16 @@ OpenedLog DataDirectory::open_log(const RecordVisitor& visit) {
   auto mark = Mark::open(disk_, mark_file(options_.marks_folder, identity_.owner), life);
   if (!mark) return {.problem = "the mark is missing or damaged"};
   if (!disk_.exists(folder)) return {.problem = "the log's segments are missing"};
-  const FoundLog found = read_log(disk_, folder, life, mark->end(), visit);
+  const FoundLog found = read_log(disk_, folder, life, mark->end(), visit, mark->carried());
   if (!found.problem.empty()) return {.problem = found.problem};
 
   // The replica may act on all that it found, so the mark must cover it.
   const Layout layout(options_.log_bytes, disk_.block_bytes());
   SegmentWriter writer(disk_, folder, layout, found, life, options_.random());
   mark->sync();
+  if (found.lacking) writer.restore(*found.lacking, mark->carried());
   mark->move_to(found.end);
-  for (const TornFrame& torn : found.torn) writer.erase(torn);
+  for (const FramePlace& torn : found.torn) writer.erase(torn);
   writer.lay_out();
   const Progress start = writer.written();
   return {.parts = std::make_shared<LogParts>(

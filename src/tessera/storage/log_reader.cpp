@@ -12,8 +12,8 @@ namespace {
 class LogReader {
  public:
   LogReader(Disk& disk, const Path& folder, Digest life, const LogEnd& mark,
-            const RecordVisitor& visit)
-      : disk_(disk), folder_(folder), life_(life), mark_(mark), visit_(visit) {}
+            const RecordVisitor& visit, ByteView carried)
+      : disk_(disk), folder_(folder), life_(life), mark_(mark), carried_(carried), visit_(visit) {}
 
   FoundLog read() && {
     for (FoundSegment& segment : find_live_segments()) {
@@ -70,8 +70,9 @@ class LogReader {
     const auto file = disk_.open(folder_ / segment.file);
     if (buffer_.size() < file->size()) buffer_ = AlignedBuffer(file->size(), disk_.block_bytes());
     const ByteView bytes = buffer_.span().first(file->read(0, buffer_.span()));
-    while (segment.used_bytes < bytes.size() && log_.problem.empty()) {
-      if (!read_frame(bytes.subspan(segment.used_bytes), segment)) break;
+    while (log_.problem.empty()) {
+      const ByteView rest = bytes.subspan(std::min<size_t>(segment.used_bytes, bytes.size()));
+      if (!read_frame(rest, segment) && !read_carried(segment)) break;
     }
     // A segment is synced before the next one begins, so a break between two is never a torn tail.
     if (segment.used_bytes == 0 && log_.problem.empty()) {
@@ -104,6 +105,15 @@ class LogReader {
     return true;
   }
 
+  // False unless the mark carries the log's next frame.
+  bool read_carried(FoundSegment& segment) {
+    const FramePlace place{segment.file, segment.used_bytes};
+    if (place.offset == 0 || !read_frame(carried_, segment)) return false;
+    std::erase(log_.torn, place);
+    log_.lacking = place;
+    return true;
+  }
+
   bool read_records(ByteView records, FoundSegment& segment) {
     for (Reader reader(records); !reader.done();) {
       RecordKind kind{};
@@ -133,6 +143,7 @@ class LogReader {
   const Path& folder_;
   Digest life_;
   const LogEnd& mark_;
+  ByteView carried_;
   const RecordVisitor& visit_;
   AlignedBuffer buffer_;
   FoundLog log_;
@@ -141,8 +152,8 @@ class LogReader {
 }  // namespace
 
 FoundLog read_log(Disk& disk, const Path& segments_folder, Digest life, const LogEnd& mark,
-                  const RecordVisitor& visit) {
-  return LogReader(disk, segments_folder, life, mark, visit).read();
+                  const RecordVisitor& visit, ByteView carried) {
+  return LogReader(disk, segments_folder, life, mark, visit, carried).read();
 }
 
 }  // namespace tessera::storage

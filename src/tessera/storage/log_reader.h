@@ -17,22 +17,26 @@ struct FoundSegment {
   Index highest{};
 };
 
-// A frame past the end of the log, with a header that would fit but a wrong checksum.
-struct TornFrame {
+struct FramePlace {
   std::string file;
   uint64_t offset = 0;
+  bool operator==(const FramePlace&) const = default;
 };
 
 struct FoundLog {
   std::string problem;  // Empty if the log can be trusted.
-  std::vector<TornFrame> torn;
+  // Frames past the end of the log, with a header that would fit but a wrong checksum.
+  std::vector<FramePlace> torn;
+  // Where the mark's copy of a frame was read instead of the log's own.
+  std::optional<FramePlace> lacking;
   std::vector<FoundSegment> segments;  // Oldest first.
   std::vector<std::string> spare_files;
   std::optional<Vote> vote;
   LogEnd end;
 };
 
+// `carried` is the frame at `mark`, or nothing.
 FoundLog read_log(Disk& disk, const Path& segments_folder, Digest life, const LogEnd& mark,
-                  const RecordVisitor& visit);
+                  const RecordVisitor& visit, ByteView carried = {});
 
 }  // namespace tessera::storage

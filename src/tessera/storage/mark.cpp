@@ -2,13 +2,14 @@
 
 #include <fmt/format.h>
 
+#include "tessera/base/check.h"
 #include "tessera/base/codec.h"
 #include "tessera/storage/files.h"
 
 namespace tessera::storage {
 namespace {
 
-// Room for the longest slot. It matters only where blocks are tiny.
+// Room for the longest slot. A carried frame follows, in the rest of the block.
 constexpr size_t kSlotBytes = 128;
 
 uint64_t offset_of(uint64_t count, size_t block_bytes) {
@@ -35,10 +36,20 @@ Path mark_file(const Path& marks_folder, const Owner& owner) {
 Mark::Mark(std::unique_ptr<File> file, size_t block_bytes, const Slot& slot)
     : file_(std::move(file)), block_bytes_(block_bytes), slot_(slot) {}
 
-void Mark::write(Disk& disk, const Path& file, const Slot& slot) {
+void Mark::write_slot(File& file, size_t block_bytes, const Slot& slot, ByteView carried) {
+  const Bytes contents = encode(slot);
+  const AlignedBuffer buffer(kSlotBytes, block_bytes);
+  std::ranges::fill(buffer.span(), 0);
+  std::ranges::copy(contents, buffer.span().begin() + sizeof(Envelope));
+  wrap_in_place(Magic::kMark, buffer.span(), sizeof(Envelope) + contents.size(), block_bytes);
+  std::ranges::copy(carried, buffer.span().begin() + kSlotBytes);
+  file.write(offset_of(slot.count, block_bytes), buffer.span());
+}
+
+void Mark::write(Disk& disk, const Path& file, const Slot& slot, ByteView carried) {
   const size_t block_bytes = disk.block_bytes();
   replace_file(disk, file, [&](File& out) {
-    write_wrapped(out, offset_of(slot.count, block_bytes), Magic::kMark, encode(slot), block_bytes);
+    write_slot(out, block_bytes, slot, carried);
     if (out.birth() == Birth{}) return;
     const auto write_birth = [&] {
       write_wrapped(out, offset_of_birth(block_bytes), Magic::kMark, encode(out.birth()),
@@ -51,7 +62,7 @@ void Mark::write(Disk& disk, const Path& file, const Slot& slot) {
   });
 }
 
-void Mark::reset(Disk& disk, const Path& file, Digest life) { write(disk, file, {life}); }
+void Mark::reset(Disk& disk, const Path& file, Digest life) { write(disk, file, {life}, {}); }
 
 std::optional<Mark> Mark::open(Disk& disk, const Path& file, Digest life) {
   if (!disk.exists(file)) return std::nullopt;
@@ -65,8 +76,30 @@ std::optional<Mark> Mark::open(Disk& disk, const Path& file, Digest life) {
     if (slot && (!newest || slot->count > newest->count)) newest = slot;
   }
   if (!newest || newest->life != life) return std::nullopt;
-  return Mark(std::move(in), block_bytes, *newest);
+  Mark mark(std::move(in), block_bytes, *newest);
+  mark.read_carried();
+  return mark;
 }
+
+// A torn write may leave part of a frame, or an older one. Nobody was told of that write.
+void Mark::read_carried() {
+  const AlignedBuffer buffer(kSlotBytes, block_bytes_);
+  const size_t size = file_->read(offset_of(slot_.count, block_bytes_), buffer.span());
+  const ByteView rest = buffer.span().first(size).subspan(std::min(size, kSlotBytes));
+  const auto frame = unwrap(Magic::kFrame, rest);
+  FrameHeader header;
+  if (frame && Reader(frame->contents).get(header) && header.previous == slot_.end.checksum) {
+    carried_ = copy_of(rest.first(frame->size));
+  }
+}
+
+LogEnd Mark::end() const {
+  Envelope envelope;
+  if (!Reader(carried_).get(envelope)) return slot_.end;
+  return {slot_.end.frame + 1, envelope.checksum, slot_.end.first_segment};
+}
+
+size_t Mark::room() const { return round_up(kSlotBytes, block_bytes_) - kSlotBytes; }
 
 Mark::Origin Mark::origin() const {
   const Birth birth = file_->birth();
@@ -78,11 +111,12 @@ Mark::Origin Mark::origin() const {
   return recorded && same_file(*recorded, birth) ? Origin::kOriginal : Origin::kCopy;
 }
 
-void Mark::move_to(const LogEnd& end) {
+void Mark::move_to(const LogEnd& synced, ByteView next) {
+  TESSERA_CHECK(next.size() <= room());
   ++slot_.count;
-  slot_.end = end;
-  write_wrapped(*file_, offset_of(slot_.count, block_bytes_), Magic::kMark, encode(slot_),
-                block_bytes_);
+  slot_.end = synced;
+  carried_.assign(next.begin(), next.end());
+  write_slot(*file_, block_bytes_, slot_, carried_);
   file_->sync();
 }
 

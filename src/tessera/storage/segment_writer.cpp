@@ -35,9 +35,17 @@ SegmentWriter::SegmentWriter(Disk& disk, Path folder, const Layout& layout, cons
   offset_ = found.segments.back().used_bytes;
 }
 
-void SegmentWriter::erase(const TornFrame& torn) {
+void SegmentWriter::erase(const FramePlace& torn) {
   const auto file = disk_.open(folder_ / torn.file);
   file->write(torn.offset, make_filler(1, layout_.block_bytes).span());
+  file->sync();
+}
+
+void SegmentWriter::restore(const FramePlace& place, ByteView frame) {
+  const AlignedBuffer blocks(frame.size(), layout_.block_bytes);
+  std::fill(std::ranges::copy(frame, blocks.span().begin()).out, blocks.span().end(), 0);
+  const auto file = disk_.open(folder_ / place.file);
+  file->write(place.offset, blocks.span());
   file->sync();
 }
 
@@ -62,8 +70,7 @@ void SegmentWriter::lay_out() {
   disk_.sync_folder(folder_);
 }
 
-void SegmentWriter::write(QueuedFrame& frame) {
-  if (live_.empty() || live_.back().segment != frame.segment) begin_segment(frame.segment);
+std::pair<ByteView, Progress> SegmentWriter::wrap(QueuedFrame& frame) const {
   const FrameHeader header{.life = life_,
                            .previous = written_.end.checksum,
                            .salt = salt_,
@@ -73,10 +80,25 @@ void SegmentWriter::write(QueuedFrame& frame) {
   std::memcpy(frame.buffer.span().data() + sizeof(Envelope), &header, sizeof header);
   const Wrapped wrapped =
       wrap_in_place(Magic::kFrame, frame.buffer.span(), frame.size, layout_.block_bytes);
-  file_->write(offset_, wrapped.blocks);
-  offset_ += wrapped.blocks.size();
+  return {wrapped.blocks, {{header.number, wrapped.checksum, frame.first_segment}, frame.tally}};
+}
+
+std::optional<MarkMove> SegmentWriter::move_carrying(QueuedFrame& frame, size_t room) const {
+  if (frame.size > room || unsynced_ || live_.empty() || live_.back().segment != frame.segment ||
+      frame.first_segment != written_.end.first_segment) {
+    return std::nullopt;
+  }
+  const auto [blocks, progress] = wrap(frame);
+  return MarkMove{progress, written_.end, copy_of(blocks.first(frame.size))};
+}
+
+void SegmentWriter::write(QueuedFrame& frame) {
+  if (live_.empty() || live_.back().segment != frame.segment) begin_segment(frame.segment);
+  const auto [blocks, progress] = wrap(frame);
+  file_->write(offset_, blocks);
+  offset_ += blocks.size();
   unsynced_ = true;
-  written_ = {{header.number, wrapped.checksum, frame.first_segment}, frame.tally};
+  written_ = progress;
 }
 
 Progress SegmentWriter::sync() {

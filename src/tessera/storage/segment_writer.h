@@ -12,6 +12,13 @@ struct Progress {
   Tally tally;
 };
 
+// One write of the mark.
+struct MarkMove {
+  Progress covered;
+  LogEnd synced;
+  Bytes next;  // The frame after `synced`, if it covers that too.
+};
+
 class SegmentWriter {
  public:
   // Goes on at the end of what was found, which it first makes durable.
@@ -19,11 +26,15 @@ class SegmentWriter {
                 uint64_t salt);
 
   // Otherwise a later torn write could supply the very blocks that it lacks, and bring it back.
-  void erase(const TornFrame& torn);
+  void erase(const FramePlace& torn);
+  // Durably puts the mark's copy of a frame in its place.
+  void restore(const FramePlace& place, ByteView frame);
   // Brings the files to the budget, writing each new one through so that later syncs have no
   // allocation to record. The mark must have caught up with what was found.
   void lay_out();
 
+  // For the frame that will be written next: a move that need not wait for it, if there is one.
+  std::optional<MarkMove> move_carrying(QueuedFrame& frame, size_t room) const;
   void write(QueuedFrame& frame);
   Progress sync();
   // Frees the segments before `first`, once the mark says that no recovery will look for them.
@@ -37,6 +48,8 @@ class SegmentWriter {
     SegmentNumber segment = 0;
   };
 
+  // Fills in the headers. Returns the blocks to write, and how far they take the log.
+  std::pair<ByteView, Progress> wrap(QueuedFrame& frame) const;
   void begin_segment(SegmentNumber segment);
   std::string unused_name();
   [[nodiscard]] size_t file_count() const { return live_.size() + spare_.size(); }

@@ -12,11 +12,12 @@ WriteId SteppedLog::append(RecordKind kind, Index index, std::span<const ByteVie
 
 void SteppedLog::trim(Index through) { parts_->queue.trim(through); }
 
-LogUsage SteppedLog::usage() const { return parts_->queue.usage(parts_->marked.tally); }
+LogUsage SteppedLog::usage() const { return parts_->queue.usage(parts_->durable().tally); }
 
 void SteppedLog::write() {
   std::vector<QueuedFrame> frames;
   for (parts_->queue.exchange(frames); !frames.empty(); parts_->queue.exchange(frames)) {
+    parts_->offer_to_mark(frames);
     for (QueuedFrame& frame : frames) parts_->writer.write(frame);
   }
 }
@@ -24,17 +25,21 @@ void SteppedLog::write() {
 void SteppedLog::sync() { parts_->synced = parts_->writer.sync(); }
 
 std::optional<WriteId> SteppedLog::mark() {
-  if (!parts_->mark_is_due()) return std::nullopt;
-  const WriteId reported = parts_->marked.tally.write;
-  parts_->mark.move_to(parts_->synced.end);
-  parts_->marked = parts_->synced;
-  parts_->writer.release_before(parts_->marked.end.first_segment);
-  if (parts_->marked.tally.write == reported) return std::nullopt;
-  return parts_->marked.tally.write;
+  if (parts_->mark_is_due()) {
+    const MarkMove move = parts_->take_move();
+    parts_->mark.move_to(move.synced, move.next);
+    parts_->marked = move.covered;
+    parts_->writer.release_before(parts_->marked.end.first_segment);
+  }
+  return parts_->take_news();
 }
 
+bool SteppedLog::mark_is_due() const { return parts_->mark_is_due(); }
+
 bool SteppedLog::idle() const {
-  return parts_->queue.empty() && parts_->marked.end.frame == parts_->writer.written().end.frame;
+  const Progress& durable = parts_->durable();
+  return parts_->queue.empty() && durable.end.frame == parts_->writer.written().end.frame &&
+         durable.tally.write == parts_->reported;
 }
 
 }  // namespace tessera::storage

@@ -6,8 +6,7 @@
 
 #include "tessera/storage/log_parts.h"
 
-// The mutex guards the queue, `synced` and `marked`. The writer and the mark each belong to one
-// thread, and are used without it.
+// The mutex guards all the parts but the writer and the mark, which each belong to one thread.
 namespace tessera::storage {
 
 ThreadedLog::ThreadedLog(std::shared_ptr<LogParts> parts, Callbacks callbacks)
@@ -34,7 +33,7 @@ void ThreadedLog::trim(Index through) {
 
 LogUsage ThreadedLog::usage() const {
   const std::lock_guard lock(mutex_);
-  return parts_->queue.usage(parts_->marked.tally);
+  return parts_->queue.usage(parts_->durable().tally);
 }
 
 void ThreadedLog::flush() {
@@ -57,6 +56,7 @@ void ThreadedLog::write_until_stopped() {
   std::vector<QueuedFrame> frames;
   SegmentNumber first_kept = 0;
   for (;;) {
+    bool mark_goes_along = false;
     {
       std::unique_lock lock(mutex_);
       writer_wake_.wait(lock, [&] {
@@ -66,16 +66,19 @@ void ThreadedLog::write_until_stopped() {
       if (stopped_) return;
       parts_->queue.exchange(frames);
       first_kept = parts_->marked.end.first_segment;
+      mark_goes_along = parts_->offer_to_mark(frames);
     }
+    if (mark_goes_along) marker_wake_.notify_one();
     parts_->writer.release_before(first_kept);
     if (frames.empty()) continue;
     for (QueuedFrame& frame : frames) parts_->writer.write(frame);
     const Progress synced = parts_->writer.sync();
-    {
-      const std::lock_guard lock(mutex_);
-      parts_->synced = synced;
-    }
-    marker_wake_.notify_one();
+    std::unique_lock lock(mutex_);
+    parts_->synced = synced;
+    const bool mark_is_due = parts_->mark_is_due();
+    lock.unlock();
+    if (mark_is_due) marker_wake_.notify_one();
+    report();
   }
 }
 
@@ -84,16 +87,23 @@ void ThreadedLog::mark_until_stopped() {
     std::unique_lock lock(mutex_);
     marker_wake_.wait(lock, [&] { return stopped_ || parts_->mark_is_due(); });
     if (stopped_) return;
-    const Progress now = parts_->synced;
+    const MarkMove move = parts_->take_move();
     lock.unlock();
-    parts_->mark.move_to(now.end);
+    parts_->mark.move_to(move.synced, move.next);
     lock.lock();
-    if (stopped_) return;
-    const Progress before = std::exchange(parts_->marked, now);
+    const Progress before = std::exchange(parts_->marked, move.covered);
     lock.unlock();
-    if (before.tally.write < now.tally.write) callbacks_.synced(now.tally.write);
-    if (before.end.first_segment < now.end.first_segment) writer_wake_.notify_one();
+    report();
+    if (before.end.first_segment < move.synced.first_segment) writer_wake_.notify_one();
   }
+}
+
+void ThreadedLog::report() {
+  const std::lock_guard in_order(report_mutex_);
+  std::unique_lock lock(mutex_);
+  const std::optional<WriteId> news = stopped_ ? std::nullopt : parts_->take_news();
+  lock.unlock();
+  if (news) callbacks_.synced(*news);
 }
 
 bool ThreadedLog::stop() {

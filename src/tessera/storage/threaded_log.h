@@ -39,11 +39,13 @@ class ThreadedLog final : public Log {
   void run(const char* name, void (ThreadedLog::*stage)());
   void write_until_stopped();
   void mark_until_stopped();
+  void report();
   // Returns whether it was running.
   bool stop();
 
   std::shared_ptr<LogParts> parts_;
   Callbacks callbacks_;
+  std::mutex report_mutex_;  // Either thread may finish last. Taken before the other.
   mutable std::mutex mutex_;
   std::condition_variable writer_wake_;
   std::condition_variable marker_wake_;
