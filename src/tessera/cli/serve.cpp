@@ -106,7 +106,7 @@ void add_serve(CLI::App& app) {
                    "For tests: make a kill lose what a power cut could");
   command.callback([flags] {
     const server::Options options = options_from(*flags);
-    warm_heap(options.cluster.settings.warm_bytes).detach();
+    const std::jthread warmer = warm_heap(options.cluster.settings.warm_bytes, Warming::kStayAhead);
     server::serve(options);
   });
 }

@@ -102,8 +102,8 @@ Instant Life::turn(bool data_ready, bool control_ready) {
 
   const Instant due = replica_.poll();
   if (rejoin_reason_) throw MustRejoin(*rejoin_reason_);
+  link_.flush(replica_.leads());  // First, since the followers' disks start later than this one.
   log_.flush();
-  link_.flush(replica_.leads());
   return due;
 }
 
