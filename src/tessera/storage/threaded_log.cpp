@@ -48,8 +48,12 @@ void ThreadedLog::run(const char* name, void (ThreadedLog::*stage)()) {
   try {
     (this->*stage)();
   } catch (const DiskError& error) {
-    if (stop()) callbacks_.failed(error.what());
+    const std::lock_guard lock(report_mutex_);
+    if (stop()) failure_ = error.what();
   }
+  // The other thread may have a write under way, so the last one to end tells of a failure.
+  const std::lock_guard lock(report_mutex_);
+  if (std::exchange(one_has_ended_, true) && failure_) callbacks_.failed(*failure_);
 }
 
 void ThreadedLog::write_until_stopped() {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 
@@ -45,7 +46,9 @@ class ThreadedLog final : public Log {
 
   std::shared_ptr<LogParts> parts_;
   Callbacks callbacks_;
-  std::mutex report_mutex_;  // Either thread may finish last. Taken before the other.
+  std::mutex report_mutex_;  // Keeps the callbacks in order, and guards the next two. Taken first.
+  std::optional<std::string> failure_;
+  bool one_has_ended_ = false;
   mutable std::mutex mutex_;
   std::condition_variable writer_wake_;
   std::condition_variable marker_wake_;
