@@ -130,14 +130,14 @@ TEST_F(Disks, TheLeaderIsKilledWhileEverySyncIsSlow) {
   start();
   for (int round = 0; round < 3; ++round) {
     client::Client web(client_options());
-    const auto hold_with_payload = [&] {
+    const auto hold_with_payload = [&](size_t bytes = 1000) {
       client::Request request = hold_of_the_seats(1);
-      request.payload.resize(1000);
+      request.payload.resize(bytes);
       return request;
     };
     inject(all, {.sync_delay_ms = kSyncDelay / 1ms});
     const Instant slowed = net::now();
-    web.call(hold_with_payload());
+    web.call(hold_with_payload(4000));  // Too large for a mark to carry, so the syncs take turns.
     ASSERT_GT(net::now() - slowed, 2 * kSyncDelay);
     wait(1s);
 
