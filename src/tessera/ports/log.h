@@ -21,7 +21,7 @@ struct LogUsage {
 };
 
 // The durable log: records only ever go on its end. No call blocks. The host reports progress
-// through Replica::on_synced, once the log and then the mark are both synced.
+// through Replica::on_synced, once the log and the mark are both synced.
 class Log {
  public:
   virtual ~Log() = default;
