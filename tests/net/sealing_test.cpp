@@ -43,7 +43,8 @@ TEST(Ciphers, AgreeOnEveryByteAndRefuseAFlippedBit) {
     for (const size_t i : {0, 1}) {
       const size_t cut = random() % (size + 1);
       sealed[i].resize(size + Cipher::kTagBytes);
-      ciphers[i]->encrypt(header, ByteView(plain).first(cut), ByteView(plain).subspan(cut), sealed[i]);
+      ciphers[i]->encrypt(header, ByteView(plain).first(cut), ByteView(plain).subspan(cut),
+                          sealed[i]);
     }
     ASSERT_EQ(sealed[0], sealed[1]) << size;
     for (const size_t i : {0, 1}) {

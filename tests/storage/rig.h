@@ -43,7 +43,9 @@ inline RecordVisitor collect_into(Records& records) {
 }
 
 struct Rig {
-  explicit Rig(uint64_t seed = 1, size_t block_bytes = 64) : disk(seed, block_bytes), random(seed) { found(disk, "/data", kOwner); }
+  explicit Rig(uint64_t seed = 1, size_t block_bytes = 64) : disk(seed, block_bytes), random(seed) {
+    found(disk, "/data", kOwner);
+  }
 
   DirectoryOptions options() {
     return {"/data", "/marks", kOwner, log_bytes, [this] { return random(); }};

@@ -45,7 +45,8 @@ void touch_next_segments(std::span<char> region, const std::stop_token& stop) {
   for (void*& block : blocks) block = mi_malloc(kSegmentBytes * 3 / 4);
   for (void* block : blocks) mi_free(block);
   for (void* block : blocks) {
-    const size_t at = reinterpret_cast<uintptr_t>(block) - reinterpret_cast<uintptr_t>(region.data());
+    const size_t at =
+        reinterpret_cast<uintptr_t>(block) - reinterpret_cast<uintptr_t>(region.data());
     if (at < region.size()) touch(region.subspan(at - at % kSegmentBytes, kSegmentBytes), stop);
   }
 }

@@ -47,7 +47,8 @@ class OpensslCipher final : public Cipher {
   void update(ByteView in, uint8_t* out) {
     int size = 0;
     if (in.empty()) return;
-    TESSERA_CHECK(EVP_CipherUpdate(context(), out, &size, in.data(), static_cast<int>(in.size())) == 1);
+    TESSERA_CHECK(EVP_CipherUpdate(context(), out, &size, in.data(), static_cast<int>(in.size())) ==
+                  1);
   }
 
   std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context_{EVP_CIPHER_CTX_new(),

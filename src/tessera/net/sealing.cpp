@@ -102,7 +102,8 @@ std::optional<Opened> Opener::open(Address from, std::span<uint8_t> sealed) {
     if (recent_.size() >= kCachedKeys) older_ = std::exchange(recent_, {});
     recent_.emplace(name, std::move(cipher));
   }
-  return Opened{group, {from, kind, run, sealed.subspan(sizeof header, sealed.size() - kSealBytes)}};
+  return Opened{group,
+                {from, kind, run, sealed.subspan(sizeof header, sealed.size() - kSealBytes)}};
 }
 
 }  // namespace tessera::net

@@ -12,8 +12,8 @@ Path mark_file(const Path& marks_folder, const Owner& owner);
 // Two blocks, written in turn, so that a torn write leaves the one before. A third holds the file's
 // own birth, and so exposes a mark that was restored along with the directory.
 //
-// A block may also carry a copy of the log's next frame. That mark can be synced at the same time as
-// the frame: if only the mark reaches the disk, the log is made whole from it.
+// A block may also carry a copy of the log's next frame. That mark can be synced at the same time
+// as the frame: if only the mark reaches the disk, the log is made whole from it.
 class Mark {
  public:
   enum class Origin : uint8_t {

@@ -23,7 +23,8 @@ class SteppedLog final : public Log {
   void write();
   // Syncs all that was written.
   void sync();
-  // Moves the mark over all that was synced, and over a small frame after that. Returns news for Replica::on_synced, if there is any.
+  // Moves the mark over all that was synced, and over a small frame after that. Returns news for
+  // Replica::on_synced, if there is any.
   std::optional<WriteId> mark();
 
   [[nodiscard]] bool mark_is_due() const;
