@@ -38,10 +38,19 @@ follows a status, where earlier releases ignore it, and is the index of a vote r
 longest log of the three left, and refuse its vote to the only whole one. Letting it lead leaves
 Raft's elections untouched. It hands over as soon as the whole one has caught up.
 
-**The log is rationed by time.** A hollow replica cannot trim, and at 400 MB/s it would fill its budget in
-3 s and then stop the group after all. Rationing by the snapshot's progress would be smoother, but a new
-round of files takes the progress backwards, and an install has none to show. So the share of the room
-that may be used after t seconds is (t + 1) / (t + 7). It never runs out.
+**The log grows with the snapshot.** A hollow replica cannot trim, and at 400 MB/s it would fill its
+budget in 3 s and then stop the group after all. The first ration (a0210b4) was by time: a share
+(t + 1) / (t + 7) of a fixed room, which never runs out. I thought that this made silence impossible. The
+independent check showed otherwise. With 800 MB of state, a 64 MiB log and links of 100 Mbit/s, almost
+nothing was answered after 43 s, because the few entries that still fitted went to calls long given up.
+Now each byte fetched allows one byte of log, and the same run's longest silence is 1.75 s. The price is
+disk: about the snapshot's size again.
+
+**Entries come before the snapshot.** At first a hollow replica kept its slots for the snapshot, and took
+any missing entries by repair. One that fell 2,400 entries behind took 5.95 s over them, behind its own
+snapshot, which also overran the link fourfold: a slot asked again after 30 ms, though its bytes were only
+queued behind the other slots'. Now the snapshot pauses for entries, a piece puts off the later slots'
+timers, and a hollow replica halves its slots when chunks queue.
 
 **Only on demand.** A follower that is not needed stays whole. Taking live bodies would slow its snapshot.
 
@@ -56,6 +65,7 @@ the 3 s check. Three seeds in four take a foothold.
 | 14 of 1,500 | Mostly a hollow leader that went on leading. Also a whole replica that stayed with a snapshot though entries had turned up | Hand over; give the snapshot up |
 | 4 of 12,000 | A snapshot's source had fallen behind a second foothold, and its rounds never ended. A replica with a stale tail did not know that the peers' oldest entry was committed | Change source; offer footholds whenever the solid commit is stuck, not just the commit |
 | 2 of 12,000 | Entries committed at the rationed rate, but a new call waited behind 3 MB of ordered ones | The leader lets little wait uncommitted, so that the pool's newest-first rule applies |
+| 8 of 14,000 | The same, with the ration by bytes: one entry could be seconds of it, and a new leader ordered its whole backlog | Entries are cut to that room, from the moment that the healthy quorum includes a hollow replica |
 
 Two scripts found more. A follower appended its whole window at once, and the payloads that followed
 overdrew the ration by 0.6 s. And once restarts remembered the commit, a leader no longer saw a quorum's

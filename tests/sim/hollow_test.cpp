@@ -147,6 +147,18 @@ TEST_P(Hollow, ALeaderThatHasJustRestartedCanOfferAFoothold) {
   EXPECT_TRUE(hollow(d) && hollow(e));
 }
 
+TEST_P(Hollow, OneThatFallsBehindAgainFetchesEntriesBeforeItsSnapshot) {
+  start_under_load();
+  make_d_and_e_hollow();
+  node(d).cut_power();
+  wait(4s);
+  node(e).cut_power();
+  node(d).start();
+  expect_the_seats_sold_within(1500ms);
+  EXPECT_TRUE(hollow(d));
+  EXPECT_TRUE(reached("snapshot paused for entries"));
+}
+
 TEST_P(Hollow, AFullLogSlowsTheGroupAndNeverSilencesIt) {
   start_under_load();
   make_d_and_e_hollow();
@@ -155,7 +167,7 @@ TEST_P(Hollow, AFullLogSlowsTheGroupAndNeverSilencesIt) {
                              .most_payload_bytes = 8 * kKiB,
                              .most_open = 100});
   node(c).kill();
-  wait(1500ms);
+  wait(2s);
   for (int step = 0; step < 8; ++step) {
     const Counters before = report(b).counters;
     wait(500ms);

@@ -1,5 +1,7 @@
 #include "tessera/consensus/leader.h"
 
+#include <bit>
+
 #include "tessera/base/hooks.h"
 
 namespace tessera::consensus {
@@ -15,7 +17,7 @@ Leader::Leader(Parts& parts)
       streams_(parts),
       elected_(parts.context.now),
       last_progress_(elected_),
-      solid_overdue_(elected_ + parts.context.settings.election_timeout) {
+      foothold_due_(elected_ + parts.context.settings.election_timeout) {
   no_op_ = propose({});
 }
 
@@ -30,14 +32,18 @@ Index Leader::propose(wire::Entry entry) {
   return held->index;
 }
 
-bool Leader::quorum_has_room() const {
+uint64_t Leader::quorum_room() const {
   const peers::Context& context = parts_.context;
-  if (context.solid == context.commit || context.now < solid_overdue_) return true;
-  uint64_t waiting = 0;
-  for (Index index = context.commit + 1; index <= parts_.log.last(); ++index) {
-    waiting += parts_.log.at(index)->body_bytes();
+  const ReplicaSet whole = parts_.roster.repliers();
+  if (whole == parts_.roster.healthy() ||
+      static_cast<size_t>(std::popcount(whole)) >= context.membership.quorum()) {
+    return UINT64_MAX;
   }
-  return waiting <= context.settings.log_bytes / kWaitingShare;
+  uint64_t room = context.settings.log_bytes / kWaitingShare;
+  for (Index index = context.commit + 1; index <= parts_.log.last(); ++index) {
+    room -= std::min(room, parts_.log.at(index)->body_bytes());
+  }
+  return room;
 }
 
 // One change at a time, after the no-op, and only if a quorum is alive without this place. The last
@@ -156,10 +162,9 @@ void Leader::offer_footholds() {
   const peers::Context& context = parts_.context;
   if (std::exchange(solid_seen_, context.solid) != context.solid ||
       context.solid == parts_.log.last()) {
-    solid_overdue_ = context.now + context.settings.election_timeout;
+    foothold_due_ = context.now + context.settings.election_timeout;
   }
-  if (context.now < std::max(solid_overdue_, foothold_due_) || context.solid < parts_.log.base())
-    return;
+  if (context.now < foothold_due_ || context.solid < parts_.log.base()) return;
   foothold_due_ = context.now + context.settings.heartbeat;
   for (ReplicaId id = 0; id < context.size(); ++id) {
     if (id != context.id && parts_.roster.votes(id) && parts_.roster[id].status.lags()) {

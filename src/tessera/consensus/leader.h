@@ -12,9 +12,9 @@ class Leader {
 
   // False while it is handing over.
   [[nodiscard]] bool takes_entries() const { return heir_ == kNoReplica; }
-  // False while the quorum needs a hollow replica, whose log takes entries slowly, and enough are
-  // waiting for it. Bodies then wait in the pool, where new ones can pass those long given up.
-  [[nodiscard]] bool quorum_has_room() const;
+  // How many more bytes of bodies it should order. While the quorum needs a hollow replica, whose
+  // log takes them slowly, the rest wait in the pool, where new ones can pass those long given up.
+  [[nodiscard]] uint64_t quorum_room() const;
   // Fills in the term and the time.
   Index propose(wire::Entry entry);
   bool replace(ReplicaId id, Address address);
@@ -50,7 +50,6 @@ class Leader {
   Index commit_seen_{};
   Instant last_progress_;
   Index solid_seen_{};
-  Instant solid_overdue_;
   Instant foothold_due_;
 
   // One entry at a time is timed from its proposal to its commit.

@@ -79,6 +79,7 @@ uint64_t Applier::log_room() const {
   const LogUsage usage = disk_.usage();
   const uint64_t budget = context_.settings.log_bytes;
   if (usage.unsynced_bytes >= std::min(kMaxUnsyncedBytes, budget / 4)) return 0;
+  if (hole_ && context_.catching_up) return UINT64_MAX;  // What it fetches adds to its allowance.
   if (hole_) return std::max(hole_->log_allowance(), usage.used_bytes) - usage.used_bytes;
   // The budget gives way when no checkpoint could free anything.
   return usage.used_bytes < nearly_all(budget) || checkpointed_ >= context_.commit ? UINT64_MAX : 0;
@@ -211,7 +212,7 @@ void Applier::forget_entries() {
   }
   const auto limit = [&] {
     // A foothold is of no use without the entries after it.
-    if (log_.base() >= context_.solid) return 3 * budget + Hole::most_log_bytes(context_.settings);
+    if (log_.base() >= context_.solid) return 3 * budget + context_.settings.log_bytes;
     return log_.base() < asked ? budget : 3 * budget;
   };
   while (log_.base() < std::min(checkpointed_, applied_) && log_.memory_bytes() > limit()) {

@@ -3,10 +3,12 @@
 namespace tessera::replica {
 namespace {
 
-// The share of the free room that may be used after a time t is (t + kHeadStart) / (t + kHalfWay +
-// kHeadStart). With the default budget, that lets in 100 MB/s for 7 s, and still 2 MB/s after 60 s.
-constexpr Duration kHeadStart = 1s;
-constexpr Duration kHalfWay = 6s;
+// Parts of the log's budget: what may be used at once, and in each second, on top of what is
+// fetched.
+constexpr uint64_t kFirstShare = 2;
+constexpr uint64_t kSecondsShare = 32;
+// Covers an install. A snapshot that has stopped for longer must not let the log fill the disk.
+constexpr Duration kLongestWait = 30s;
 
 }  // namespace
 
@@ -15,19 +17,23 @@ Hole::Hole(peers::Context& context, const consensus::RaftLog& log, replies::Keep
     : context_(context),
       log_(log),
       keeping_(keeping),
-      disk_(disk),
-      began_(context.now),
-      least_used_(disk.usage().used_bytes) {}
+      allowance_(disk.usage().used_bytes + context.settings.log_bytes / kFirstShare),
+      fetched_(context.counters.transfer_bytes_in),
+      fetched_at_(context.now),
+      polled_(context.now) {}
 
-uint64_t Hole::log_allowance() const {
-  const uint64_t ceiling = most_log_bytes(context_.settings);
-  const auto room = static_cast<double>(ceiling - std::min(ceiling, least_used_));
-  const std::chrono::duration<double> time = context_.now - began_ + kHeadStart;
-  return std::min(ceiling, least_used_ + static_cast<uint64_t>(room * (time / (time + kHalfWay))));
+void Hole::raise_allowance() {
+  const uint64_t per_second = context_.settings.log_bytes / kSecondsShare;
+  const uint64_t fetched = context_.counters.transfer_bytes_in;
+  if (fetched > fetched_) fetched_at_ = context_.now;
+  allowance_ += fetched - std::exchange(fetched_, fetched);
+  const Duration elapsed = context_.now - std::exchange(polled_, context_.now);
+  if (context_.now < fetched_at_ + kLongestWait)
+    allowance_ += per_second * elapsed.count() / Duration(1s).count();
 }
 
 void Hole::poll() {
-  least_used_ = std::min(least_used_, disk_.usage().used_bytes);
+  raise_allowance();
   if (commits_.empty() || commits_.back().second < context_.commit) {
     commits_.emplace_back(context_.now, context_.commit);
   }

@@ -11,24 +11,24 @@ class Hole {
   Hole(peers::Context& context, const consensus::RaftLog& log, replies::Keeping& keeping,
        const Log& disk);
 
-  // Past the budget, because the old log may fill most of that, and is trimmed only behind a
-  // checkpoint.
-  static uint64_t most_log_bytes(const Settings& settings) { return settings.log_bytes / 2 * 3; }
-  // How much of the log may be in use by now. It grows ever more slowly, so a long wait for the
+  // How much of the log may be in use by now. It grows with the snapshot, so a long wait for the
   // state slows the group down instead of stopping it.
-  [[nodiscard]] uint64_t log_allowance() const;
+  [[nodiscard]] uint64_t log_allowance() const { return allowance_; }
   void poll();
   // Drops the payloads and the counts of their copies, which apply would have dropped.
   void let_go_through(Index index);
 
  private:
+  void raise_allowance();
+
   peers::Context& context_;
   const consensus::RaftLog& log_;
   replies::Keeping& keeping_;
-  const Log& disk_;
 
-  Instant began_;
-  uint64_t least_used_;  // Since then. A last checkpoint of the old state still frees some.
+  uint64_t allowance_;
+  uint64_t fetched_;
+  Instant fetched_at_;
+  Instant polled_;
   std::deque<std::pair<Instant, Index>> commits_;
   Index let_go_{};
 };

@@ -17,7 +17,8 @@ constexpr int kPressedGaps = 3;
 void Sequencer::cut_entry(consensus::Leader& leader, ReplicaId replier) {
   wire::Entry entry{.replier = replier};
   const size_t most = consensus::bodies_per_entry(post_);
-  for (size_t bytes = 0; entry.bodies.size() < most && bytes < kEntryBytes;) {
+  const uint64_t enough = std::min<uint64_t>(kEntryBytes, leader.quorum_room());
+  for (size_t bytes = 0; entry.bodies.size() < most && bytes < enough;) {
     const bodies::BodyPtr body = pool_.take_to_order();
     if (!body) break;
     entry.bodies.push_back(body->ref);
@@ -38,7 +39,7 @@ void Sequencer::poll(consensus::Leader& leader, const std::function<bool()>& roo
   if (!roster_.median_clock()) return;
   // The next leader would have to sync these entries before it could even ask for votes.
   if (!roster_.quorum_alive()) return;
-  while (pool_.next_to_order() && room() && leader.quorum_has_room()) {
+  while (pool_.next_to_order() && room() && leader.quorum_room() > 0) {
     const ReplicaId replier = repliers_.choose();
     if (replier == kNoReplica) return TESSERA_MARK("all reply queues full");
     cut_entry(leader, replier);

@@ -59,7 +59,7 @@ bool CatchUp::on_foothold(ReplicaId leader, Term term, const CheckpointMeta& poi
   if (!reached) {
     TESSERA_MARK("foothold taken");
     context_.observer.note("the group needs this replica, so it goes on ahead of its state");
-    if (!snapshot_) restart_at(point.index + 1);
+    if (!snapshot_ || entries_first_) restart_at(point.index + 1);
   } else if (snapshot_ && !context_.hollow) {
     shunned_until_[leader] = {};  // It has the entries after the point.
   }
@@ -67,17 +67,14 @@ bool CatchUp::on_foothold(ReplicaId leader, Term term, const CheckpointMeta& poi
 }
 
 void CatchUp::decide(consensus::Follower& follower) {
-  const Index have = context_.catching_up && !context_.hollow ? std::max(taken_, context_.commit)
-                                                              : follower.plausible();
+  const bool fetching = context_.hollow ? entries_first_ : context_.catching_up;
+  const Index have = fetching ? std::max(taken_, context_.commit) : follower.plausible();
   const uint64_t behind = lead(best_commit(), have);
   const bool out_of_reach = behind > 0 && context_.leader < context_.size() &&
                             roster_[context_.leader].status.base > have;
   const uint64_t limit = context_.settings.catch_up_entries;
-  // A hollow replica's slots are the snapshot's, so only the leader's appends can bring it level.
-  const bool called = context_.hollow && context_.now <= called_until_;
-  const bool wanted =
-      out_of_reach || (!called && behind > (context_.catching_up ? limit / 8 : limit));
-  far_behind_ = wanted && behind > 4 * limit;
+  far_behind_ = behind > 4 * limit;
+  const bool wanted = out_of_reach || behind > (context_.catching_up ? limit / 8 : limit);
   if (wanted == context_.catching_up) return;
   context_.catching_up = wanted;
   follower.drop_window();
@@ -175,7 +172,7 @@ void CatchUp::fetch_entries(consensus::Follower& follower, bool room) {
     slots_.fetch(source, wire::EntriesChunk{next_, count});
     next_ = next_ + count;
   }
-  if (slots_.used() == 0) begin_snapshot(entries_on_offer);
+  if (slots_.used() == 0 && !entries_first_) begin_snapshot(entries_on_offer);
 }
 
 void CatchUp::begin_snapshot(bool entries_on_offer) {
@@ -207,32 +204,48 @@ void CatchUp::fetch_snapshot() {
   restart_at(context_.commit + 1);
 }
 
+// The quorum waits for a hollow replica's entries, but not for its snapshot.
+void CatchUp::share_slots(const consensus::Follower* follower) {
+  const bool wanted = context_.hollow && context_.catching_up && context_.now <= called_until_;
+  if (std::exchange(entries_first_, wanted) == wanted) return;
+  if (wanted) TESSERA_MARK("snapshot paused for entries");
+  restart_at((follower != nullptr ? follower->plausible() : context_.commit) + 1);
+  if (snapshot_) snapshot_->rewind();
+}
+
+void CatchUp::review_snapshot() {
+  if (!snapshot_->viable() && !TESSERA_PLANTED("no_transfer_fencing")) {
+    TESSERA_MARK("snapshot source lost");
+    shunned_until_[snapshot_->source()] = context_.now + kShunTime;
+  } else if (!context_.hollow && entries_turned_up()) {
+    TESSERA_MARK("snapshot given up for entries");
+  } else {
+    return;
+  }
+  snapshot_.reset();
+  restart_at(next_);
+}
+
 void CatchUp::poll(bool room) {
   consensus::Follower* follower = node_.follower();
   if (follower != nullptr && (!installing_ || context_.hollow)) decide(*follower);
+  share_slots(follower);
   // Only a follower catches up, but a hollow replica may also stand and lead.
-  if (installing_ || !context_.lags()) return;
+  if ((installing_ && !entries_first_) || !context_.lags()) return;
 
   if (const auto failure = slots_.poll()) {
     restart_at(taken_ + 1);
-    if (snapshot_) snapshot_->resume(failure->refused);
+    if (snapshot_ && !entries_first_) snapshot_->resume(failure->refused);
     if (failure->timed_out) shunned_until_[failure->source] = context_.now + kShunTime;
   }
-  if (snapshot_ && !snapshot_->viable() && !TESSERA_PLANTED("no_transfer_fencing")) {
-    TESSERA_MARK("snapshot source lost");
-    shunned_until_[snapshot_->source()] = context_.now + kShunTime;
-    snapshot_.reset();
-    restart_at(taken_ + 1);
-  }
   next_ = std::max(next_, context_.commit + 1);
-  if (snapshot_ && !context_.hollow && entries_turned_up()) {
-    TESSERA_MARK("snapshot given up for entries");
-    snapshot_.reset();
-    restart_at(next_);
+  if (snapshot_ && !entries_first_) review_snapshot();
+  if (entries_first_ || (!snapshot_ && !context_.hollow)) {
+    if (follower != nullptr) fetch_entries(*follower, room);
+  } else if (!snapshot_) {
+    begin_snapshot(false);
   }
-  if (!snapshot_ && context_.hollow) begin_snapshot(false);
-  if (!snapshot_ && !context_.hollow && follower != nullptr) fetch_entries(*follower, room);
-  if (snapshot_) fetch_snapshot();
+  if (snapshot_ && !entries_first_) fetch_snapshot();
 }
 
 }  // namespace tessera::transfers

@@ -55,7 +55,9 @@ class CatchUp {
   [[nodiscard]] ReplicaId snapshot_source();
   [[nodiscard]] bool trusted(ReplicaId id) const { return shunned_until_[id] <= context_.now; }
   void begin_snapshot(bool entries_on_offer);
+  void review_snapshot();
   void fetch_snapshot();
+  void share_slots(const consensus::Follower* follower);
 
   peers::Context& context_;
   const peers::Roster& roster_;
@@ -71,6 +73,7 @@ class CatchUp {
   std::optional<SnapshotFetch> snapshot_;
   std::optional<Index> installing_;
   bool far_behind_ = false;
+  bool entries_first_ = false;  // It is hollow, and any snapshot has made way for entries.
   // The latest unbroken run of the leader's calls.
   Instant called_since_;
   Instant called_until_ = Instant::min();

@@ -19,12 +19,14 @@ std::vector<ReplicaId> Slots::sources() const {
 
 void Slots::fetch(ReplicaId source, const wire::Chunk& chunk) {
   if (slots_.empty()) polled_ = context_.now;
-  slots_.push_back({context_.term, source, roster_[source].run, next_transfer_++, chunk});
+  slots_.push_back(
+      {context_.term, source, roster_[source].run, next_transfer_++, chunk, context_.now});
   if (!has_free()) TESSERA_MARK("all receive slots in use");
   ask(slots_.back());
 }
 
 void Slots::ask(Slot& slot) {
+  slot.asked = context_.now;
   slot.ask_again = context_.now + kAskAgainAfter + slot.stalled / 2;
   context_.wake_at(slot.ask_again);
   post_.to_peers(only(slot.source),
@@ -33,7 +35,8 @@ void Slots::ask(Slot& slot) {
 
 std::optional<Slots::Fetched> Slots::take() {
   if (slots_.empty() || !slots_.front().assembly.complete()) return std::nullopt;
-  Fetched fetched{slots_.front().chunk, slots_.front().assembly.take()};
+  Slot& slot = slots_.front();
+  Fetched fetched{slot.chunk, slot.assembly.take(), slot.first_piece - slot.opened};
   slots_.pop_front();
   return fetched;
 }
@@ -54,7 +57,12 @@ void Slots::on_piece(ReplicaId from, Run run, const wire::ChunkPiece& piece, Byt
   }
   context_.counters.transfer_bytes_in += bytes.size();
   slot->stalled = {};
-  slot->ask_again = context_.now + kAskAgainAfter;
+  slot->first_piece = std::min(slot->first_piece, context_.now);
+  // What was asked of this source later is queued behind this piece, and not lost.
+  for (Slot& later : slots_) {
+    if (later.source == from && later.asked >= slot->asked)
+      later.ask_again = context_.now + kAskAgainAfter;
+  }
   if (piece.last != 0 && !slot->assembly.complete()) ask(*slot);
 }
 

@@ -13,6 +13,7 @@ class Slots {
   struct Fetched {
     wire::Chunk chunk;
     Bytes bytes;
+    Duration first_piece_after;
   };
 
   Slots(peers::Context& context, const peers::Roster& roster, peers::Post& post)
@@ -46,7 +47,10 @@ class Slots {
     Run source_run;
     uint64_t transfer;
     wire::Chunk chunk;
+    Instant opened;
+    Instant first_piece = kNever;
     wire::Assembly assembly;
+    Instant asked;
     Instant ask_again;
     Duration stalled{};  // Since its last piece, not counting time that this process was paused.
     bool refused = false;

@@ -10,6 +10,7 @@ constexpr uint64_t kBytesPerMicrosecond = 200;
 constexpr Duration kSourcePatience = 1s;
 // A source that hears a hollow replica makes a checkpoint for it, which takes a moment.
 constexpr Duration kCheckpointWait = 100ms;
+constexpr Duration kMostQueueing = 10ms;
 constexpr int kMaxFailures = 4;
 
 bool plain_name(const SnapshotFile& file) {
@@ -29,6 +30,7 @@ SnapshotFetch::SnapshotFetch(peers::Context& context, const peers::Roster& roste
       source_run_(roster[source].run),
       began_(context.now),
       round_(context.random()),
+      window_(context.settings.receive_slots),
       on_trial_(!last_resort) {
   snapshots_.discard_staged();
 }
@@ -42,10 +44,14 @@ std::optional<Index> SnapshotFetch::index() const {
   return snapshot_ ? std::optional(meta_.index) : std::nullopt;
 }
 
-void SnapshotFetch::resume(bool new_round) {
-  ++failures_;
+void SnapshotFetch::rewind() {
   next_file_ = 0;
   next_offset_ = 0;
+}
+
+void SnapshotFetch::resume(bool new_round) {
+  ++failures_;
+  rewind();
   if (!new_round) return TESSERA_MARK("snapshot resumed");
   TESSERA_MARK("snapshot round repeated");
   ++round_;
@@ -81,6 +87,14 @@ void SnapshotFetch::take_file_chunk(const wire::FileChunk& chunk, Bytes bytes) {
   snapshots_.stage(name, chunk.offset, std::move(bytes), [staging = staging_] { --*staging; });
 }
 
+// Every request waits for a hollow replica, and so behind any queue that its snapshot makes.
+void SnapshotFetch::pace(Duration wait) {
+  least_wait_ = std::min(least_wait_, wait);
+  const bool queued = context_.hollow && wait > least_wait_ + kMostQueueing;
+  window_ =
+      std::clamp<size_t>(queued ? window_ / 2 : window_ + 1, 1, context_.settings.receive_slots);
+}
+
 bool SnapshotFetch::ask_for_files(const Snapshot& snapshot) {
   while (next_file_ < snapshot.files.size()) {
     const SnapshotFile& file = snapshot.files[next_file_];
@@ -90,7 +104,8 @@ bool SnapshotFetch::ask_for_files(const Snapshot& snapshot) {
       next_offset_ = 0;
       continue;
     }
-    if (slots_.used() + *staging_ >= context_.settings.receive_slots || !context_.due(next_ask_)) {
+    if (slots_.used() + *staging_ >= context_.settings.receive_slots || slots_.used() >= window_ ||
+        !context_.due(next_ask_)) {
       return false;
     }
     const auto size = static_cast<uint32_t>(
@@ -106,6 +121,7 @@ std::optional<std::pair<Snapshot, CheckpointMeta>> SnapshotFetch::poll(Index log
                                                                        Index log_to) {
   while (auto fetched = slots_.take()) {
     if (const auto* chunk = std::get_if<wire::FileChunk>(&fetched->chunk)) {
+      pace(fetched->first_piece_after);
       take_file_chunk(*chunk, std::move(fetched->bytes));
     } else {
       take_listing(fetched->bytes);

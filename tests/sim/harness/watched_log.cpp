@@ -39,6 +39,7 @@ void WatchedLog::flush() {
   on_lane(writer_, [this] {
     dirty_ = false;
     log_.write();
+    if (log_.mark_is_due() && marker_.idle()) on_lane(marker_, [this] { mark(); });
     writer_.stall(draw_sync_delay());
   });
   on_lane(writer_, [this] {
