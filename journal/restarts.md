@@ -98,8 +98,3 @@ disk that the other four use, and in the trace their syncs stall then. No run fe
 | A returning replica gets reply duty too soon | It sent no reply until it had replayed |
 | Warming 1.75 GiB stalls the machine | It takes 0.7 to 4.6 s, and other threads woke at most 3 ms late |
 | Fetching entries at 500 MB/s hurts the sources | Their commits kept pace |
-
-## Open
-
-After a stall of the whole machine the leader sometimes benches a good replier for 5 s, once two of
-four. The others then send more replies.

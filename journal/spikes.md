@@ -36,14 +36,13 @@ restart on slow syncs shed calls, for a reason that was not traced, so it takes 
 That change in turn shifted a seed of the script with a hung leader on 150 to 350 ms disks, which failed
 10 seeds in 300 before it. A keeper whose disk hangs is still heard, so spares began only after apply.
 Starting them at a lag of 250 ms leaves **3 failures in 300**. A longer time for the hand-over did nothing.
+Both misses were later traced to the client: see [late answers](late-answers.md).
 
 ## Open
 
 - A run on a cluster that has already served one has a first second with a p99 of 80 to 190 ms in all five
   groups. A fresh cluster's is like its other seconds. This is a rush after a lull, so it matters.
 - On capped links, most runs have one second with a p99 of about 27 ms, near the 14th.
-- The rule for a mute leader also fires on saturated machines with three replicas in touch. It then costs a
-  hand-over.
 
 ## Wrong guesses
 
