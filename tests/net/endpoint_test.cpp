@@ -122,6 +122,25 @@ TEST(LossModel, KeepsItsRateAtAnyBurstLength) {
   }
 }
 
+TEST(Mailbox, APatientPostWakesOnlyAThreadThatWouldSleepPastIt) {
+  for (const Duration sleep : {Duration(200ms), Duration(1h)}) {
+    Mailbox mailbox;
+    pollfd mail{mailbox.fd(), POLLIN};
+    const std::jthread poster([&] {
+      std::this_thread::sleep_for(20ms);
+      mailbox.post([] {}, now() + 1min);
+    });
+    bool signalled = false;
+    const Instant start = now();
+    while (mailbox.run_tasks() == 0) {
+      mailbox.wait({&mail, 1}, now() + sleep);
+      signalled |= mail.revents != 0;
+    }
+    EXPECT_LT(now() - start, 1min);
+    EXPECT_TRUE(sleep > 1min || !signalled);
+  }
+}
+
 TEST(Mailbox, NoPostIsSleptThrough) {
   constexpr int kTasks = 20'000;
   Mailbox mailbox;

@@ -62,6 +62,12 @@ void Repair::came_from_client(Body& body) {
   grace_ = std::min(grace_ + grace_ / 16, kMaxGrace);
 }
 
+bool Repair::awaited() const {
+  return std::ranges::any_of(listed_, [this](const BodyPtr& body) {
+    return (body->names > 0 || body->search.tries > 0) && !satisfied(*body);
+  });
+}
+
 void Repair::count_named() {
   if (++named_ % 100 == 0) grace_ = std::max(grace_ - grace_ / 16, kMinGrace);
 }

@@ -24,6 +24,8 @@ class Repair {
   void on_lack(ReplicaId from, const wire::RepairLack& lack);
   void poll();
 
+  // Whether any bytes are missing that an entry names, or that have been asked for.
+  [[nodiscard]] bool awaited() const;
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
  private:

@@ -2,12 +2,13 @@
 
 namespace tessera::net {
 
-void Mailbox::post(Task task) {
+void Mailbox::post(Task task, Instant due) {
   bool wake = false;
   {
     const std::lock_guard lock(mutex_);
     posted_.push_back(std::move(task));
-    wake = std::exchange(asleep_, false);
+    wake = asleep_until_ > due;
+    if (wake) asleep_until_.reset();
   }
   if (wake) wakeup_.signal();
 }
@@ -15,13 +16,16 @@ void Mailbox::post(Task task) {
 void Mailbox::wait(std::span<pollfd> descriptors, Instant until) {
   {
     const std::lock_guard lock(mutex_);
-    asleep_ = posted_.empty();
-    if (!asleep_) until = {};
+    if (posted_.empty()) {
+      asleep_until_ = until;
+    } else {
+      until = {};
+    }
   }
   net::wait(descriptors, until);
   if (descriptors.back().revents != 0) wakeup_.clear();
   const std::lock_guard lock(mutex_);
-  asleep_ = false;
+  asleep_until_.reset();
 }
 
 size_t Mailbox::run_tasks() {

@@ -3,6 +3,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "tessera/net/poll.h"
@@ -15,7 +16,8 @@ class Mailbox {
  public:
   using Task = absl::AnyInvocable<void()>;
 
-  void post(Task task);
+  // Does not wake a thread that will wake by itself before `due`.
+  void post(Task task, Instant due = {});
 
   // The rest is for the owning thread.
 
@@ -30,7 +32,7 @@ class Mailbox {
   Wakeup wakeup_;
   std::mutex mutex_;
   std::vector<Task> posted_;
-  bool asleep_ = false;
+  std::optional<Instant> asleep_until_;
   std::vector<Task> running_;
 };
 

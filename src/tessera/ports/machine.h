@@ -14,6 +14,8 @@ class Job {
   virtual ~Job() = default;
   // If not, a machine may go straight to fetch(), past the apply thread's queue.
   [[nodiscard]] virtual bool needs_service() const { return true; }
+  // If not, no client waits for finish(), and a machine may put it off for a millisecond.
+  [[nodiscard]] virtual bool awaited() const { return true; }
   // On the apply thread. Returns whether fetch() has anything to do.
   virtual bool run(Service& service) = 0;
   // On a thread that may wait for the disk, perhaps beside other jobs' fetches.

@@ -25,6 +25,9 @@ class Applier::Batch final : public Job {
   void add(consensus::EntryPtr entry, bool run_reads) {
     work_.emplace_back(std::move(entry), run_reads);
   }
+  [[nodiscard]] bool awaited() const override {
+    return std::ranges::any_of(work_, [](const auto& work) { return work.second; });
+  }
   bool run(Service& service) override {
     applied_.reserve(work_.size());
     for (const auto& [entry, run_reads] : work_) {

@@ -282,6 +282,11 @@ void Replica::checkpoint(std::function<void()> durable) {
 
 bool Replica::leads() const { return parts_->context.leads(); }
 
+bool Replica::bodies_can_wait() const {
+  return parts_->post.pressure().high() && !parts_->context.catching_up &&
+         parts_->context.settings.spread == Spread::kMulticast && !parts_->repair.awaited();
+}
+
 Report Replica::report() const {
   const Parts& parts = *parts_;
   const peers::Context& context = parts.context;

@@ -77,6 +77,9 @@ class Replica {
 
   [[nodiscard]] Report report() const;
   [[nodiscard]] bool leads() const;
+  // Whether bodies come thick and fast, and none is needed before the next entry. The host may then
+  // leave them in the socket for up to a millisecond, if it hands them over first in each turn.
+  [[nodiscard]] bool bodies_can_wait() const;
 
  private:
   struct Parts;

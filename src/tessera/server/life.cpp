@@ -10,6 +10,8 @@ namespace {
 // A group with no other leader to offer must not hold up a stop.
 constexpr Duration kLongestDrain = 2s;
 constexpr Duration kStatusPeriod = 250ms;
+// Waking for each body costs more than reading it, and costs its sender too.
+constexpr Duration kLongestBodyWait = 1ms;
 
 Settings fit_to_network(const Options& options) {
   Settings settings = options.cluster.settings;
@@ -60,7 +62,7 @@ void Life::run() {
   Instant stop_by = kNever;
   Instant publish_at{};
   for (;;) {
-    const Instant due = turn(data.revents != 0, control.revents != 0);
+    const Instant due = turn(data.revents != 0 || data.events == 0, control.revents != 0);
     const Instant now = net::now();
     if (now >= stop_by || (stop_by != kNever && replica_.drained())) return;
     if (now >= publish_at) {
@@ -68,7 +70,10 @@ void Life::run() {
       desk_.tidy(now);
       publish_at = now + kStatusPeriod;
     }
-    mailbox_.wait(inputs, std::min({due, publish_at, stop_by}));
+    const bool bodies_wait = link_.has_deep_buffer() && !bodies_left_ && replica_.bodies_can_wait();
+    data.events = bodies_wait ? 0 : POLLIN;
+    const Instant read_by = bodies_wait ? now + kLongestBodyWait : kNever;
+    mailbox_.wait(inputs, std::min({due, read_by, publish_at, stop_by}));
     if (stop.revents != 0) {
       spdlog::info("told to stop: passing on leadership and reply duty");
       stop.fd = -1;
@@ -90,7 +95,7 @@ Instant Life::turn(bool data_ready, bool control_ready) {
     }
   };
   // Bodies come first, so that an entry finds the bodies that arrived before it.
-  if (data_ready) link_.receive(Link::Port::kData, deliver);
+  bodies_left_ = data_ready && link_.receive(Link::Port::kData, deliver);
   if (control_ready) {
     // By the turn's clock a status might arrive before it was sent, and all later ones look late.
     link_.receive(Link::Port::kControl, [&](const Datagram& datagram) {

@@ -34,6 +34,7 @@ class Life final : private Observer {
   Settings settings_;
   std::optional<std::string> rejoin_reason_;
   bool was_ready_ = false;
+  bool bodies_left_ = false;  // The last turn did not empty the data socket.
   ThreadedMachine machine_;
   storage::ThreadedLog log_;
   replica::Replica replica_;

@@ -27,18 +27,19 @@ net::Endpoint open_endpoint(const Options& options, Address local, size_t buffer
 }  // namespace
 
 void Link::check_ports(const Options& options) {
-  const size_t granted = Link(options).data_.socket().receive_buffer_bytes();
-  if (granted >= kAdvisedBufferBytes) return;
+  const Link link(options);
+  if (link.has_deep_buffer()) return;
   spdlog::warn(
       "the receive buffer is only {} bytes, so bursts will be lost and repaired; for full speed "
       "set net.core.rmem_max and net.core.wmem_max to {}",
-      granted, kDataBufferBytes);
+      link.data_.socket().receive_buffer_bytes(), kDataBufferBytes);
 }
 
 Link::Link(const Options& options)
     : group_(options.group),
       data_(open_endpoint(options, options.listen, kDataBufferBytes)),
-      control_(open_endpoint(options, control_of(options.listen), kControlBufferBytes)) {}
+      control_(open_endpoint(options, control_of(options.listen), kControlBufferBytes)),
+      deep_buffer_(data_.socket().receive_buffer_bytes() >= kAdvisedBufferBytes) {}
 
 void Link::send(std::span<const Address> to, KeyKind key, ByteView head, ByteView tail) {
   if (!faults_ || admin::Responder::claims(head)) return data_.send(group_, to, key, head, tail);
@@ -56,9 +57,9 @@ void Link::flush(bool leading) {
   flushed_bytes_ = data_.sent().bytes;
 }
 
-void Link::receive(Port port, Handler handle) {
+bool Link::receive(Port port, Handler handle) {
   net::Endpoint& endpoint = port == Port::kData ? data_ : control_;
-  endpoint.receive(kReadsPerTurn, [&](GroupId /*group*/, const Datagram& datagram) {
+  return endpoint.receive(kReadsPerTurn, [&](GroupId /*group*/, const Datagram& datagram) {
     if (!faults_ || admin::Responder::claims(datagram.message) ||
         faults_->lets_in(datagram.from, datagram.key)) {
       handle(datagram);

@@ -20,8 +20,10 @@ class Link final : public Network {
   void send(std::span<const Address> to, KeyKind key, ByteView head, ByteView tail) override;
   // `leading` says whether what was queued since the last flush counts as a leader's.
   void flush(bool leading);
-  // Takes a bounded batch.
-  void receive(Port port, Handler handle);
+  // Takes a bounded batch. Returns whether more may be waiting.
+  bool receive(Port port, Handler handle);
+  // Whether the data socket can hold some milliseconds of bodies.
+  [[nodiscard]] bool has_deep_buffer() const { return deep_buffer_; }
 
   // Operator messages pass through it.
   void set_faults(const admin::Faults& faults, Membership membership);
@@ -35,6 +37,7 @@ class Link final : public Network {
   GroupId group_;
   net::Endpoint data_;
   net::Endpoint control_;
+  bool deep_buffer_;
   std::optional<FaultFilter> faults_;
   uint64_t faulted_ = 0;
   uint64_t flushed_bytes_ = 0;

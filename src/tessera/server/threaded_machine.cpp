@@ -50,10 +50,11 @@ void ThreadedMachine::fetch(Jobs::iterator job) {
 }
 
 void ThreadedMachine::finish_at_home(Jobs::iterator job) {
-  home_.post([this, job] {
+  const auto finish = [this, job] {
     (*job)->finish();
     jobs_.erase(job);
-  });
+  };
+  home_.post(finish, (*job)->awaited() ? Instant{} : net::now() + 1ms);
 }
 
 void ThreadedMachine::checkpoint(Bytes meta, std::function<void()> durable) {
