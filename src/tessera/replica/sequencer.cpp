@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kEntryBytes = kMiB;
 // Under pressure, fewer entries mean fewer syncs and statuses, and a parity that is worth its
 // bytes.
-constexpr int kPressedGaps = 3;
+constexpr int kPressedGaps = 6;
 
 }  // namespace
 
