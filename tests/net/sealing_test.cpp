@@ -26,37 +26,6 @@ class Sealing : public testing::Test {
   Opener opener_{keyring_, {KeyKind::kSale, KeyKind::kOperator, KeyKind::kReplica}, kGroup};
 };
 
-// A cluster may have machines of both kinds.
-TEST(Ciphers, AgreeOnEveryByteAndRefuseAFlippedBit) {
-  std::mt19937 random(1);
-  const auto fill = [&](auto bytes) {
-    std::ranges::generate(bytes, std::ref(random));
-    return bytes;
-  };
-  const Cipher::Key key = fill(Cipher::Key{});
-  const std::array ciphers{make_openssl_cipher(key), make_vector_cipher(key)};
-  if (!ciphers[1]) GTEST_SKIP() << "this build or processor has only OpenSSL's cipher";
-  for (size_t size = 0; size < kMaxDatagramBytes; size += size < 2000 ? 1 : 997) {
-    const Bytes header = fill(Bytes(kSealBytes - Cipher::kTagBytes));
-    const Bytes plain = fill(Bytes(size));
-    std::array<Bytes, 2> sealed;
-    for (const size_t i : {0, 1}) {
-      const size_t cut = random() % (size + 1);
-      sealed[i].resize(size + Cipher::kTagBytes);
-      ciphers[i]->encrypt(header, ByteView(plain).first(cut), ByteView(plain).subspan(cut),
-                          sealed[i]);
-    }
-    ASSERT_EQ(sealed[0], sealed[1]) << size;
-    for (const size_t i : {0, 1}) {
-      Bytes forged = sealed[i];
-      forged[random() % forged.size()] ^= 1 << random() % 8;
-      ASSERT_FALSE(ciphers[i]->decrypt(header, forged)) << size;
-      ASSERT_TRUE(ciphers[i]->decrypt(header, sealed[i])) << size;
-      ASSERT_EQ(copy_of(ByteView(sealed[i]).first(size)), plain);
-    }
-  }
-}
-
 TEST_F(Sealing, HidesTheMessageAndGivesItBackWithItsSender) {
   Bytes sealed = seal(sealer_, KeyKind::kOperator);
   EXPECT_EQ(text_of(sealed).find("seat"), std::string_view::npos);

@@ -1,2 +1,2 @@
 tessera_module(net USES config LIBS absl::flat_hash_map absl::function_ref absl::any_invocable
-               PRIVATE_LIBS OpenSSL::Crypto tessera::ipsec_mb)
+               PRIVATE_LIBS OpenSSL::Crypto)

@@ -1,8 +1,8 @@
 #include "tessera/net/sealing.h"
 
 #include <openssl/core_names.h>
+#include <openssl/evp.h>
 #include <openssl/kdf.h>
-#include <openssl/params.h>
 
 #include <algorithm>
 #include <cstring>
@@ -22,7 +22,10 @@ struct [[gnu::packed]] Header {
   uint64_t counter;
 };
 
-static_assert(sizeof(Header) + Cipher::kTagBytes == kSealBytes);
+constexpr size_t kTagBytes = 16;
+static_assert(sizeof(Header) + kTagBytes == kSealBytes);
+
+enum Direction { kDecrypt = 0, kEncrypt = 1 };
 
 config::Secret secret_for(const config::Keys& keys, KeyKind kind) {
   const bool sale = kind == KeyKind::kSale || kind == KeyKind::kSaleReply;
@@ -32,8 +35,9 @@ config::Secret secret_for(const config::Keys& keys, KeyKind kind) {
 }
 
 // HKDF-SHA256, salted with the cluster's ID, of the header with the epoch in place of the counter.
-std::unique_ptr<Cipher> derive_cipher(const Keyring& keyring, Header header) {
+Cipher derive_cipher(const Keyring& keyring, Header header, Direction direction) {
   static EVP_KDF* const hkdf = EVP_KDF_fetch(nullptr, "HKDF", nullptr);
+  static EVP_CIPHER* const aes = EVP_CIPHER_fetch(nullptr, "AES-128-GCM", nullptr);
 
   header.counter >>= kEpochBits;
   config::Secret secret = secret_for(keyring.keys, header.kind);
@@ -47,18 +51,47 @@ std::unique_ptr<Cipher> derive_cipher(const Keyring& keyring, Header header) {
       OSSL_PARAM_construct_end()};
   const std::unique_ptr<EVP_KDF_CTX, decltype(&EVP_KDF_CTX_free)> kdf(EVP_KDF_CTX_new(hkdf),
                                                                       EVP_KDF_CTX_free);
-  Cipher::Key key{};
+  std::array<uint8_t, 16> key{};
   TESSERA_CHECK(EVP_KDF_derive(kdf.get(), key.data(), key.size(), parameters.data()) == 1);
-  if (auto cipher = make_vector_cipher(key)) return cipher;
-  return make_openssl_cipher(key);
+
+  Cipher cipher(EVP_CIPHER_CTX_new());
+  TESSERA_CHECK(EVP_CipherInit_ex2(cipher.get(), aes, key.data(), nullptr, direction, nullptr) ==
+                1);
+  return cipher;
+}
+
+// With `out` null, the bytes are only authenticated.
+void update(EVP_CIPHER_CTX* cipher, ByteView in, uint8_t* out) {
+  int size = 0;
+  if (in.empty()) return;
+  TESSERA_CHECK(EVP_CipherUpdate(cipher, out, &size, in.data(), static_cast<int>(in.size())) == 1);
 }
 
 // The nonce is the header's last 12 bytes, which end with the counter.
-bool decrypt(Cipher& cipher, std::span<uint8_t> sealed) {
-  return cipher.decrypt(sealed.first(sizeof(Header)), sealed.subspan(sizeof(Header)));
+void begin(EVP_CIPHER_CTX* cipher, ByteView datagram) {
+  constexpr int kSameDirection = -1;
+  const ByteView header = datagram.first(sizeof(Header));
+  const uint8_t* nonce = header.last(12).data();
+  TESSERA_CHECK(EVP_CipherInit_ex2(cipher, nullptr, nullptr, nonce, kSameDirection, nullptr) == 1);
+  update(cipher, header, nullptr);
+}
+
+std::span<uint8_t> message_in(std::span<uint8_t> sealed) {
+  return sealed.subspan(sizeof(Header), sealed.size() - kSealBytes);
+}
+
+bool decrypt(EVP_CIPHER_CTX* cipher, std::span<uint8_t> sealed) {
+  uint8_t* tag = sealed.last(kTagBytes).data();
+  int size = 0;
+  begin(cipher, sealed);
+  update(cipher, message_in(sealed), message_in(sealed).data());
+  return EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_AEAD_SET_TAG, kTagBytes, tag) == 1 &&
+         EVP_CipherFinal_ex(cipher, tag, &size) == 1;
 }
 
 }  // namespace
+
+void FreeCipher::operator()(evp_cipher_ctx_st* context) const { EVP_CIPHER_CTX_free(context); }
 
 Sealer::Sealer(const Keyring& keyring, uint64_t first_counter)
     : keyring_(keyring), run_(config::random_uid()), first_counter_(first_counter) {}
@@ -70,10 +103,17 @@ void Sealer::seal(GroupId group, KeyKind kind, ByteView head, ByteView tail,
   const Header header{kWireVersion, kind,     group,
                       run_.high,    run_.low, first_counter_ + stream.counter++};
   if (!stream.cipher || header.counter % (uint64_t{1} << kEpochBits) == 0) {
-    stream.cipher = derive_cipher(keyring_, header);
+    stream.cipher = derive_cipher(keyring_, header, kEncrypt);
   }
+  EVP_CIPHER_CTX* cipher = stream.cipher.get();
+  uint8_t* tag = out.last(kTagBytes).data();
+  int size = 0;
   std::memcpy(out.data(), &header, sizeof header);
-  stream.cipher->encrypt(out.first(sizeof header), head, tail, out.subspan(sizeof header));
+  begin(cipher, out);
+  update(cipher, head, message_in(out).data());
+  update(cipher, tail, message_in(out).data() + head.size());
+  TESSERA_CHECK(EVP_CipherFinal_ex(cipher, tag, &size) == 1);
+  TESSERA_CHECK(EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag) == 1);
 }
 
 Opener::Opener(const Keyring& keyring, std::vector<KeyKind> kinds, std::optional<GroupId> group)
@@ -94,16 +134,15 @@ std::optional<Opened> Opener::open(Address from, std::span<uint8_t> sealed) {
   const KeyName name{run.high, run.low, header.counter >> kEpochBits,
                      uint64_t{group} << 8 | static_cast<uint8_t>(kind)};
   if (const auto known = recent_.find(name); known != recent_.end()) {
-    if (!decrypt(*known->second, sealed)) return std::nullopt;
+    if (!decrypt(known->second.get(), sealed)) return std::nullopt;
   } else {
     auto older = older_.extract(name);
-    auto cipher = older ? std::move(older.mapped()) : derive_cipher(keyring_, header);
-    if (!decrypt(*cipher, sealed)) return std::nullopt;
+    Cipher cipher = older ? std::move(older.mapped()) : derive_cipher(keyring_, header, kDecrypt);
+    if (!decrypt(cipher.get(), sealed)) return std::nullopt;
     if (recent_.size() >= kCachedKeys) older_ = std::exchange(recent_, {});
     recent_.emplace(name, std::move(cipher));
   }
-  return Opened{group,
-                {from, kind, run, sealed.subspan(sizeof header, sealed.size() - kSealBytes)}};
+  return Opened{group, {from, kind, run, message_in(sealed)}};
 }
 
 }  // namespace tessera::net

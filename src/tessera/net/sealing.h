@@ -7,8 +7,9 @@
 #include <optional>
 
 #include "tessera/config/keys.h"
-#include "tessera/net/cipher.h"
 #include "tessera/ports/network.h"
+
+struct evp_cipher_ctx_st;
 
 namespace tessera::net {
 
@@ -21,6 +22,11 @@ struct Keyring {
   Uid cluster;
   config::Keys keys;
 };
+
+struct FreeCipher {
+  void operator()(evp_cipher_ctx_st* context) const;
+};
+using Cipher = std::unique_ptr<evp_cipher_ctx_st, FreeCipher>;
 
 // Draws a run of its own, so that no two sealers can ever share a key and a nonce.
 class Sealer {
@@ -36,7 +42,7 @@ class Sealer {
  private:
   struct Stream {
     uint64_t counter = 0;
-    std::unique_ptr<Cipher> cipher;
+    Cipher cipher;
   };
 
   Keyring keyring_;
@@ -70,8 +76,8 @@ class Opener {
   std::vector<KeyKind> kinds_;
   std::optional<GroupId> group_;
   // When `recent_` is full it becomes `older_`. A key in use moves back.
-  absl::flat_hash_map<KeyName, std::unique_ptr<Cipher>> recent_;
-  absl::flat_hash_map<KeyName, std::unique_ptr<Cipher>> older_;
+  absl::flat_hash_map<KeyName, Cipher> recent_;
+  absl::flat_hash_map<KeyName, Cipher> older_;
 };
 
 }  // namespace tessera::net
