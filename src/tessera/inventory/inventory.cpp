@@ -111,7 +111,10 @@ class Inventory::Impl {
     return store;
   }
 
-  static bool parse(const Request& request, api::Command& command) {
+  // These two are flattened, since the codec's layers of calls cost as much as its work.
+  [[gnu::flatten]] static void put(const Result& result, Bytes& out) { Writer(out).put(result); }
+
+  [[gnu::flatten]] static bool parse(const Request& request, api::Command& command) {
     Reader reader(request.command);
     return reader.get(command) && reader.done();
   }
@@ -238,7 +241,7 @@ class Inventory::Impl {
 
 void Inventory::Impl::write(const Request& request, UnixMs now, Bytes& result) {
   api::Command command;
-  if (!parse(request, command)) return Writer(result).put(Result{unreadable(request)});
+  if (!parse(request, command)) return put(unreadable(request), result);
   const auto run = [&]<class T>(T& parsed) -> Result {
     if constexpr (api::ReadCommand<T>) {
       return unreadable(request);
@@ -247,7 +250,7 @@ void Inventory::Impl::write(const Request& request, UnixMs now, Bytes& result) {
       return status == Status::kOk ? apply(parsed, request, now) : status;
     }
   };
-  Writer(result).put(std::visit(run, command));
+  put(std::visit(run, command), result);
 }
 
 void Inventory::Impl::read(const Request& request, Stamp stamp, AnswerSink& sink) {

@@ -34,7 +34,7 @@ class Journal {
   [[nodiscard]] JournalView view_after(api::Cursor after) const;
 
   template <class T>
-  void append(UnixMs time, const T& record) {
+  [[gnu::flatten]] void append(UnixMs time, const T& record) {
     if (page_.empty()) {
       Writer(page_).put(cursor_);
       time_ = 0;

@@ -33,7 +33,7 @@ uint32_t MaskTree::matches(size_t level, uint32_t node, uint64_t wanted) const {
   const auto& masks = nodes_[level_starts_[level] + node].masks;
   uint32_t found = 0;
 #pragma GCC unroll 8
-  for (uint32_t i = 0; i < kFanOut; ++i) found |= uint32_t{(masks[i] & wanted) != 0} << i;
+  for (uint32_t i = kFanOut; i-- > 0;) found += found + uint32_t{(masks[i] & wanted) != 0};
   return found;
 }
 

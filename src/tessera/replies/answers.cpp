@@ -12,7 +12,7 @@ class Collector final : public AnswerSink {
  public:
   Collector(Answers& answers, uint16_t request) : answers_(answers), request_(request) {}
 
-  void answer(Stamp stamp, ByteView result) override {
+  [[gnu::flatten]] void answer(Stamp stamp, ByteView result) override {
     Writer(answers_.parcel).put(wire::ParcelAnswer{request_, stamp, result});
   }
   void defer(LateAnswer late) override { answers_.late.emplace_back(request_, std::move(late)); }

@@ -5,7 +5,7 @@
 
 namespace tessera::results {
 
-void PageWriter::add(const Outcome& outcome) {
+[[gnu::flatten]] void PageWriter::add(const Outcome& outcome) {
   // Signed, because a higher counter may have been ordered first.
   Writer(bytes_).put(static_cast<int64_t>(outcome.stamp.position - last_.position),
                      static_cast<int64_t>(outcome.stamp.time - last_.time), outcome.content,

@@ -113,7 +113,7 @@ CoreReader::CoreReader(ByteView core, bool from_operator)
       from_operator_(from_operator),
       valid_(reader_.get(header_) && header_.requests <= kMaxRequestsPerBody) {}
 
-bool CoreReader::next(Request& request) {
+[[gnu::flatten]] bool CoreReader::next(Request& request) {
   if (!valid_ || taken_ == header_.requests) return false;
   request = {.from_operator = from_operator_};
   uint8_t first = 0;
