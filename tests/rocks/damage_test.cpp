@@ -57,6 +57,29 @@ TEST_F(Damage, AFlippedBitIsReportedAtOpen) {
   }
 }
 
+TEST_F(Damage, IsReportedAtOpenThoughWhatWasReadMeanwhileWasSound) {
+  auto blobs = files([](auto name) { return name.ends_with(".blob"); });
+  flip(*std::ranges::min_element(blobs), 0.5);  // The second round replaced all of its values.
+  bool whole = false;
+  EXPECT_THROW(open_rocks_backend(temp_ / "copy", {},
+                                  [&](const auto& backend) { whole = is_whole(*backend); }),
+               Damaged);
+  EXPECT_TRUE(whole);
+}
+
+TEST_F(Damage, TheEndOfALargeFileIsVerifiedToo) {
+  {
+    Store store(open_rocks_backend(temp_ / "good"));
+    store.put(Key::of_event(2, 0), Bytes(3 * kMiB + 5, 1));
+    store.freeze({})();
+  }
+  auto blobs = files([](auto name) { return name.ends_with(".blob"); });
+  copy_afresh();
+  open_rocks_backend(temp_ / "copy");
+  flip(*std::ranges::max_element(blobs), 1);
+  EXPECT_THROW(open_rocks_backend(temp_ / "copy"), Damaged);
+}
+
 TEST_F(Damage, AMissingOrShortFileIsReportedAtOpen) {
   for (const auto& file :
        files([](auto name) { return is_data_file(name) || name == "CURRENT"; })) {

@@ -3,6 +3,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "tessera/rocks/files.h"
+
 namespace tessera::store {
 namespace {
 
@@ -37,6 +39,18 @@ class Factory final : public rocksdb::FileChecksumGenFactory {
 
 std::shared_ptr<rocksdb::FileChecksumGenFactory> xxh3_file_checksums() {
   return std::make_shared<Factory>();
+}
+
+std::string xxh3_of_file(const std::filesystem::path& file) {
+  const uint64_t size = size_of(file);
+  Bytes buffer(std::min<uint64_t>(size, kMiB));
+  Generator sum;
+  for (uint64_t at = 0; at < size; at += buffer.size()) {
+    buffer.resize(std::min<uint64_t>(buffer.size(), size - at));
+    read_into(file, at, buffer);
+    sum.Update(text_of(buffer).data(), buffer.size());
+  }
+  return sum.GetChecksum();
 }
 
 }  // namespace tessera::store

@@ -2,10 +2,14 @@
 
 #include <rocksdb/file_checksum.h>
 
+#include <filesystem>
+
 namespace tessera::store {
 
 // Whole-file checksums for RocksDB to keep in its manifest. Its own CRC is several times slower in
 // a portable build, and every byte is summed when it is written and again at each start.
 std::shared_ptr<rocksdb::FileChecksumGenFactory> xxh3_file_checksums();
+// The same checksum, of a file as it is now. Throws Error.
+std::string xxh3_of_file(const std::filesystem::path& file);
 
 }  // namespace tessera::store

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "tessera/base/codec.h"
+#include "tessera/rocks/checksums.h"
 #include "tessera/rocks/files.h"
 #include "tessera/rocks/status.h"
 #include "tessera/store/batch.h"
@@ -112,13 +113,21 @@ class RocksView final : public View {
 
 // RocksDB's files never change, but for the manifest, which only grows. So holding off their
 // deletion freezes a checkpoint without copying it.
+class KeptFiles {
+ public:
+  explicit KeptFiles(rocksdb::DB& db) : db_(db) { throw_if_failed(db_.DisableFileDeletions()); }
+  KeptFiles(const KeptFiles&) = delete;
+  KeptFiles& operator=(const KeptFiles&) = delete;
+  ~KeptFiles() { db_.EnableFileDeletions(/*force=*/false).PermitUncheckedError(); }
+
+ private:
+  rocksdb::DB& db_;
+};
+
 class RocksExport final : public Export {
  public:
   RocksExport(std::shared_ptr<rocksdb::DB> db, std::string name_prefix)
-      : db_(std::move(db)), name_prefix_(std::move(name_prefix)) {
-    throw_if_failed(db_->DisableFileDeletions());
-  }
-  ~RocksExport() override { db_->EnableFileDeletions(/*force=*/false).PermitUncheckedError(); }
+      : db_(std::move(db)), name_prefix_(std::move(name_prefix)) {}
 
   void list(Bytes meta) {
     snapshot_.meta = std::move(meta);
@@ -128,8 +137,7 @@ class RocksExport final : public Export {
     for (const std::filesystem::path path : paths) {
       const std::string name = path.filename();
       if (!is_data_file(name) && !is_manifest(name)) continue;
-      uint64_t size = manifest_size;
-      if (is_data_file(name)) throw_if_failed(db_->GetEnv()->GetFileSize(path_of(name), &size));
+      const uint64_t size = is_data_file(name) ? size_of(path_of(name)) : manifest_size;
       snapshot_.files.push_back({name_prefix_ + name, size, is_data_file(name)});
     }
   }
@@ -146,6 +154,7 @@ class RocksExport final : public Export {
   }
 
   std::shared_ptr<rocksdb::DB> db_;
+  KeptFiles kept_{*db_};
   std::string name_prefix_;
   Snapshot snapshot_;
 };
@@ -175,7 +184,21 @@ void Database::create(const std::filesystem::path& directory, const Tuning& tuni
   write_durably(*open(directory, options), writes, std::nullopt);
 }
 
-void Database::verify() { throw_if_failed(db_->VerifyFileChecksums(rocksdb::ReadOptions())); }
+void Database::verify() {
+  const KeptFiles kept(*db_);
+  std::vector<rocksdb::LiveFileStorageInfo> files;
+  throw_if_failed(db_->GetLiveFilesStorageInfo(
+      {.include_checksum_info = true, .wal_size_for_flush = UINT64_MAX}, &files));
+  // Newest first, since those are what a starting replica is about to read.
+  std::ranges::sort(files, std::greater(), &rocksdb::LiveFileStorageInfo::file_number);
+  for (const auto& file : files) {
+    if (!is_data_file(file.relative_filename) || file.file_checksum.empty()) continue;
+    const std::filesystem::path path = directory_ / file.relative_filename;
+    if (xxh3_of_file(path) != file.file_checksum) {
+      throw Damaged("the checkpoint is damaged: " + path.string() + " has the wrong checksum");
+    }
+  }
+}
 
 void Database::commit(std::span<const Batch* const> batches, ByteView meta) {
   writes_.Clear();

@@ -56,15 +56,27 @@ bool takes_direct_writes(const std::filesystem::path& directory) {
   return file >= 0 && ::close(file) == 0;
 }
 
-Bytes read_at(const std::filesystem::path& file, uint64_t offset, uint32_t size) {
+uint64_t size_of(const std::filesystem::path& file) {
   const OpenFile in(file, O_RDONLY);
-  Bytes bytes(size);
-  for (size_t done = 0; done < size;) {
+  return in.checked(::lseek(in.descriptor(), 0, SEEK_END));
+}
+
+void read_into(const std::filesystem::path& file, uint64_t offset, std::span<uint8_t> into) {
+  const OpenFile in(file, O_RDONLY);
+  // Only hints. The kernel's own read-ahead can be many MiB, and the log's syncs wait behind it.
+  ::posix_fadvise(in.descriptor(), 0, 0, POSIX_FADV_RANDOM);
+  ::posix_fadvise(in.descriptor(), offset, 2 * into.size(), POSIX_FADV_WILLNEED);
+  for (size_t done = 0; done < into.size();) {
     const size_t got =
-        in.checked(::pread(in.descriptor(), &bytes[done], size - done, offset + done));
+        in.checked(::pread(in.descriptor(), &into[done], into.size() - done, offset + done));
     if (got == 0) throw Damaged(file.string() + " is too short");
     done += got;
   }
+}
+
+Bytes read_at(const std::filesystem::path& file, uint64_t offset, uint32_t size) {
+  Bytes bytes(size);
+  read_into(file, offset, bytes);
   return bytes;
 }
 

@@ -3,6 +3,7 @@
 #include "tessera/rocks/rocks_backend.h"
 
 #include <charconv>
+#include <future>
 #include <mutex>
 #include <set>
 
@@ -60,9 +61,13 @@ class RocksBackend final : public Backend {
       generation_ = *generations.rbegin();
       database_ = std::make_shared<Database>(path_of(generation_), tuning_);
     }
-    if (options.verify_at_open) database_->verify();
     publish();
-    for (const uint64_t old : generations) {
+  }
+
+  void verify() { database_->verify(); }
+
+  void remove_leftovers() {
+    for (const uint64_t old : generations_in(directory_)) {
       if (old != generation_) fs::remove_all(path_of(old));
     }
     fs::remove_all(staged());
@@ -186,9 +191,17 @@ class RocksBackend final : public Backend {
 
 }  // namespace
 
-std::shared_ptr<Backend> open_rocks_backend(const fs::path& directory,
-                                            const RocksOptions& options) {
-  return reporting_disk_errors([&] { return std::make_shared<RocksBackend>(directory, options); });
+std::shared_ptr<Backend> open_rocks_backend(const fs::path& directory, const RocksOptions& options,
+                                            const BackendReader& meanwhile) {
+  const auto backend =
+      reporting_disk_errors([&] { return std::make_shared<RocksBackend>(directory, options); });
+  std::future<void> verified = std::async(std::launch::async, [&] {
+    if (options.verify_at_open) backend->verify();
+  });
+  if (meanwhile) meanwhile(backend);
+  verified.get();
+  reporting_disk_errors([&] { backend->remove_leftovers(); });
+  return backend;
 }
 
 }  // namespace tessera::store

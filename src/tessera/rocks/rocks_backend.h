@@ -18,9 +18,13 @@ struct RocksOptions {
   bool hold_unsynced_writes = false;
 };
 
+using BackendReader = std::function<void(const std::shared_ptr<Backend>&)>;
+
 // Opens the checkpoints in `directory`, which is this backend's alone, or starts empty if it is
-// absent or empty. Discards what was staged. Throws Damaged or DiskError.
+// absent or empty. Discards what was staged. Throws Damaged or DiskError. `meanwhile` runs on the
+// caller's thread while the files are being verified, and may only read the backend.
 std::shared_ptr<Backend> open_rocks_backend(const std::filesystem::path& directory,
-                                            const RocksOptions& options = {});
+                                            const RocksOptions& options = {},
+                                            const BackendReader& meanwhile = {});
 
 }  // namespace tessera::store

@@ -20,9 +20,10 @@ Term founding_term(const Options& options) {
   return meta ? decode_meta(*meta).term : Term{};
 }
 
-Recovered recover(storage::DataDirectory& directory, const Options& options) {
-  auto backend = store::open_rocks_backend(directory.state_folder(),
-                                           {.hold_unsynced_writes = options.hold_unsynced_writes});
+namespace {
+
+Recovered load(std::shared_ptr<store::Backend> backend, storage::DataDirectory& directory,
+               const Options& options) {
   const std::optional<Bytes> meta = backend->meta();
   const CheckpointMeta checkpoint =
       meta ? decode_meta(*meta)
@@ -39,9 +40,19 @@ Recovered recover(storage::DataDirectory& directory, const Options& options) {
   if (!recovery.finish())
     throw MustRejoin("entries are missing between the checkpoint and the log");
   if (log.torn_tail) spdlog::info("dropped a write that was cut short and never acknowledged");
-  spdlog::info("recovered from the checkpoint at index {}", number(checkpoint.index));
   return {std::move(backend), std::move(service), checkpoint.index, std::move(log.parts),
           std::move(recovery)};
+}
+
+}  // namespace
+
+Recovered recover(storage::DataDirectory& directory, const Options& options) {
+  std::optional<Recovered> recovered;
+  store::open_rocks_backend(
+      directory.state_folder(), {.hold_unsynced_writes = options.hold_unsynced_writes},
+      [&](const auto& backend) { recovered.emplace(load(backend, directory, options)); });
+  spdlog::info("recovered from the checkpoint at index {}", number(recovered->checkpoint));
+  return std::move(*recovered);
 }
 
 }  // namespace tessera::server
