@@ -112,6 +112,22 @@ TEST_F(LogTest, RecyclesSegmentsWithoutReturningStaleRecords) {
   }
 }
 
+TEST_F(LogTest, GoesRoundInTheSameFewFilesOnceABacklogIsTrimmed) {
+  commit(1, 60);
+  log->trim(Index{60});
+  commit(61, 70);
+  ASSERT_EQ(start(), "");
+  const FakeDisk::Image before = disk.copy("/data/segments");
+  for (uint64_t index = 71; index <= 400; ++index) {
+    log->trim(Index{index - 5});
+    commit(index, index);
+  }
+  size_t written = 0;
+  for (const auto& [name, bytes] : disk.copy("/data/segments")) written += bytes != before.at(name);
+  EXPECT_GE(written, 2);
+  EXPECT_LE(written, 4);
+}
+
 TEST_F(LogTest, GrowsPastItsBudgetAndShrinksBack) {
   commit(1, 300);
   append(*log, entry(301, 5000));

@@ -133,8 +133,10 @@ bool Applier::checkpoint_due() const {
   const uint64_t budget = context_.settings.log_bytes;
   // Each replica keeps its own rhythm, so that a majority seldom writes checkpoints at once.
   const auto own = [this](uint64_t period) { return period - period / 16 * context_.id; };
+  // The rest of the working part takes what comes during the checkpoint.
+  const uint64_t enough = std::min(budget / 2, kWorkingLogBytes / 4 * 3);
   return hole_ || peer_needs_checkpoint() ||
-         (used >= own(budget / 2) && used >= used_after_trim_ + budget / 8) ||
+         (used >= own(enough) && used >= used_after_trim_ + enough / 4) ||
          used >= nearly_all(budget) ||
          context_.counters.requests_applied >= requests_at_checkpoint_ + own(kCheckpointRequests) ||
          !waiting_for_checkpoint_.empty() || context_.now >= checkpoint_began_ + kCheckpointPeriod;

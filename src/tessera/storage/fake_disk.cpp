@@ -4,6 +4,7 @@
 #include <array>
 
 #include "tessera/base/check.h"
+#include "tessera/storage/aligned_buffer.h"
 
 namespace tessera::storage {
 namespace {
@@ -66,6 +67,13 @@ class FakeDisk::FakeFile final : public File {
       overwrite(contents_->durable, write.offset, write.bytes);
     }
     contents_->unsynced.clear();
+  }
+
+  bool allocate(uint64_t size) override {
+    const AlignedBuffer zeros(size, disk_.block_bytes_);
+    std::ranges::fill(zeros.span(), 0);
+    write(0, zeros.span());
+    return true;
   }
 
   uint64_t size() override { return contents_->visible.size(); }

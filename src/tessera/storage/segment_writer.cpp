@@ -50,10 +50,10 @@ void SegmentWriter::restore(const FramePlace& place, ByteView frame) {
 }
 
 void SegmentWriter::lay_out() {
-  for (std::string& name : std::exchange(spare_, {})) {
+  for (const std::string& name : std::exchange(spare_, {})) {
     if (file_count() < layout_.segments &&
         disk_.open(folder_ / name)->size() == layout_.segment_bytes) {
-      spare_.push_back(std::move(name));
+      spare_.insert(name);
     } else {
       disk_.remove(folder_ / name);
     }
@@ -61,9 +61,11 @@ void SegmentWriter::lay_out() {
   const AlignedBuffer filler =
       make_filler(std::min<size_t>(layout_.frame_bytes, kBulkPieceBytes), layout_.block_bytes);
   while (file_count() < layout_.segments) {
-    const auto file = disk_.create(folder_ / spare_.emplace_back(unused_name()));
-    for (uint64_t at = 0; at < layout_.segment_bytes; at += filler.size()) {
-      file->write(at, filler.span().first(std::min(filler.size(), layout_.segment_bytes - at)));
+    const auto file = add_spare();
+    if (file_count() <= layout_.working_segments || !file->allocate(layout_.segment_bytes)) {
+      for (uint64_t at = 0; at < layout_.segment_bytes; at += filler.size()) {
+        file->write(at, filler.span().first(std::min(filler.size(), layout_.segment_bytes - at)));
+      }
     }
     file->sync();
   }
@@ -113,7 +115,7 @@ void SegmentWriter::release_before(SegmentNumber first) {
     if (file_count() > layout_.segments || disk_.open(file)->size() > layout_.segment_bytes) {
       disk_.remove(file);
     } else {
-      spare_.push_back(live_.front().name);
+      spare_.insert(live_.front().name);
     }
   }
 }
@@ -122,19 +124,21 @@ void SegmentWriter::begin_segment(SegmentNumber segment) {
   sync();
   if (spare_.empty()) {
     // Waiting for a trim could deadlock, since a checkpoint may need this very write.
-    disk_.create(folder_ / spare_.emplace_back(unused_name()));
+    add_spare();
     disk_.sync_folder(folder_);
   }
-  live_.push_back({std::move(spare_.front()), segment});
-  spare_.pop_front();
+  live_.push_back({*spare_.begin(), segment});
+  spare_.erase(spare_.begin());
   file_ = disk_.open(folder_ / live_.back().name);
   offset_ = 0;
 }
 
-std::string SegmentWriter::unused_name() {
+std::unique_ptr<File> SegmentWriter::add_spare() {
   for (size_t number = file_count();; ++number) {
-    std::string name = fmt::format("{:04}.seg", number);
-    if (!disk_.exists(folder_ / name)) return name;
+    const std::string name = fmt::format("{:04}.seg", number);
+    if (disk_.exists(folder_ / name)) continue;
+    spare_.insert(name);
+    return disk_.create(folder_ / name);
   }
 }
 

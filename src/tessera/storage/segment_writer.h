@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "tessera/storage/log_queue.h"
 
@@ -29,8 +30,8 @@ class SegmentWriter {
   void erase(const FramePlace& torn);
   // Durably puts the mark's copy of a frame in its place.
   void restore(const FramePlace& place, ByteView frame);
-  // Brings the files to the budget, writing each new one through so that later syncs have no
-  // allocation to record. The mark must have caught up with what was found.
+  // Brings the files to the budget. The working ones are written through, so that later syncs have
+  // no allocation to record. The mark must have caught up with what was found.
   void lay_out();
 
   // For the frame that will be written next: a move that need not wait for it, if there is one.
@@ -51,7 +52,7 @@ class SegmentWriter {
   // Fills in the headers. Returns the blocks to write, and how far they take the log.
   std::pair<ByteView, Progress> wrap(QueuedFrame& frame) const;
   void begin_segment(SegmentNumber segment);
-  std::string unused_name();
+  std::unique_ptr<File> add_spare();
   [[nodiscard]] size_t file_count() const { return live_.size() + spare_.size(); }
 
   Disk& disk_;
@@ -60,8 +61,8 @@ class SegmentWriter {
   Digest life_;
   uint64_t salt_;
   std::deque<LiveFile> live_;
-  std::deque<std::string> spare_;
-  std::unique_ptr<File> file_;  // The newest live one.
+  std::set<std::string> spare_;  // The first is used first, so the same few files take all writes.
+  std::unique_ptr<File> file_;   // The newest live one.
   uint64_t offset_ = 0;
   bool unsynced_ = false;
   Progress written_;
