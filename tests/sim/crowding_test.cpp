@@ -40,6 +40,26 @@ TEST_P(Crowding, AFollowerKeepsOnlyWhatItsLinkCarries) {
   EXPECT_EQ(report(a).term, term);
 }
 
+// It is too quick to be rested, and its link has no queue.
+TEST_P(Crowding, AFollowerWhoseSyncsTrailKeepsLittle) {
+  setup.settings = {.copies = Copies::kMajority, .log_bytes = 64 * kMiB};
+  start();
+  load(kCallsPerSecond);
+  const Instant began = world->now();
+  wait(1s);
+  const Duration usual = percentile(waits_since(began), 90);
+  node(b).paces().least_sync = node(b).paces().most_sync = 4ms;
+  wait(1s);
+  const Instant slowed = world->now();
+  const uint64_t kept_before = report(b).counters.payloads_logged;
+  const uint64_t all_before = total(&Counters::payloads_logged);
+  wait(1s);
+  EXPECT_TRUE(reached("keeper is late"));
+  EXPECT_LE(percentile(waits_since(slowed), 90), usual + 1ms);
+  EXPECT_LT(report(b).counters.payloads_logged - kept_before,
+            (total(&Counters::payloads_logged) - all_before) / 20);
+}
+
 TEST_P(Crowding, ALeaderHandsOverOnce) {
   start_with_narrow_link(a);
   const Term term = report(a).term;

@@ -21,6 +21,7 @@ Route::Route(const Identity& identity, const Settings& settings, std::vector<Add
       replicas_(std::move(replicas)),
       network_(network),
       traffic_(traffic),
+      lateness_(identity.run.high),
       probe_turn_(identity.run.high % kMaxReplicas) {}
 
 bool Route::hear(const wire::Feedback& feedback, Instant now) {
@@ -52,7 +53,11 @@ void Route::doubt_members(Instant now) {
   network_.send(configured_, identity_.key, encode(wire::ToReplica(wire::MembersAsk{})), {});
 }
 
-ReplicaSet Route::keepers(uint64_t sequence, bool pressed, Instant now) const {
+void Route::on_answer(ReplicaSet keepers) {
+  if (keepers != everyone()) lateness_.count(keepers, ~(feedback_.healthy | only(feedback_.from)));
+}
+
+ReplicaSet Route::keepers(uint64_t sequence, bool pressed, Instant now) {
   const bool thin = settings_.copies == Copies::kMajority ||
                     (settings_.copies == Copies::kAuto && (pressed || feedback_.pressure));
   const ReplicaSet healthy = feedback_.healthy & everyone();
@@ -60,14 +65,16 @@ ReplicaSet Route::keepers(uint64_t sequence, bool pressed, Instant now) const {
   if (!thin || settings_.spread == Spread::kLeader) return everyone();
   if (static_cast<size_t>(std::popcount(healthy)) < quorum) return everyone();
 
-  // A crowded one is swapped, so that a replica that missed the body can still guess the others.
+  // A crowded or late one is swapped, so that a replica that missed the body can still guess the
+  // others.
   const wire::BodyId body{identity_.run, sequence};
   ReplicaSet keepers = wire::rotating_keepers(body, healthy, quorum);
   const ReplicaSet crowded = crowded_ & ~silent_since(now - kReliefLasts);
-  ReplicaSet spares = healthy & ~keepers & ~crowded;
-  while (spares != 0 && (keepers & crowded) != 0) {
+  const ReplicaSet excused = crowded | lateness_.excuse(healthy & ~crowded, quorum);
+  ReplicaSet spares = healthy & ~keepers & ~excused;
+  while (spares != 0 && (keepers & excused) != 0) {
     const ReplicaSet spare = wire::rotating_keepers(body, spares, 1);
-    keepers = (keepers & ~wire::rotating_keepers(body, keepers & crowded, 1)) | spare;
+    keepers = (keepers & ~wire::rotating_keepers(body, keepers & excused, 1)) | spare;
     spares &= ~spare;
   }
   return keepers;

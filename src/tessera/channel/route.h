@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tessera/channel/channel.h"
+#include "tessera/channel/lateness.h"
 #include "tessera/wire/client_messages.h"
 
 namespace tessera::channel {
@@ -22,7 +23,9 @@ class Route {
   // Whether a replica has lately said that it stays crowded, so that the waits are the network's.
   [[nodiscard]] bool crowded(Instant now) const { return now < crowded_until_; }
   // Who should log this body's extra.
-  [[nodiscard]] ReplicaSet keepers(uint64_t sequence, bool pressed, Instant now) const;
+  [[nodiscard]] ReplicaSet keepers(uint64_t sequence, bool pressed, Instant now);
+  // The message just heard is the first answer to a body that had these keepers.
+  void on_answer(ReplicaSet keepers);
   // A different replica each time, healthy ones more often.
   ReplicaId next_to_probe(ReplicaSet avoided);
   [[nodiscard]] ReplicaSet silent_since(Instant since) const;
@@ -50,6 +53,7 @@ class Route {
   wire::Feedback feedback_;
   ReplicaSet crowded_ = 0;  // Those that left themselves out of their last feedback.
   Instant crowded_until_;
+  Lateness lateness_;
   std::array<Instant, kMaxReplicas> heard_{};
   Index members_since_{};
   Instant members_asked_ = Instant::min();

@@ -25,9 +25,10 @@ void Post::send(ReplicaSet to, std::span<const Address> addresses, const wire::P
   network_.send(addresses, KeyKind::kReplica, head_, bytes);
 }
 
-void Post::to_client(const wire::Origin& origin, Run run, wire::ClientNews news, ByteView bytes) {
-  const wire::Feedback feedback{context_.id, context_.leader, roster_.willing(), pressure_.high(),
-                                members_since_};
+void Post::to_client(const wire::Origin& origin, Run run, wire::ClientNews news, ByteView bytes,
+                     ReplicaSet late) {
+  const wire::Feedback feedback{context_.id, context_.leader, roster_.willing(late),
+                                pressure_.high(), members_since_};
   head_.clear();
   Writer(head_).put(wire::ToClient{feedback, run, std::move(news)});
   network_.send({&origin.address, 1}, origin.reply_key(), head_, bytes);

@@ -16,7 +16,9 @@ class Post {
   void to_peers(ReplicaSet to, const wire::PeerMessage& message, ByteView bytes = {});
   // For an answer to a sender that the members here may not show yet.
   void to_address(ReplicaId to, Address address, const wire::PeerMessage& message);
-  void to_client(const wire::Origin& origin, Run run, wire::ClientNews news, ByteView bytes = {});
+  // The `late` keepers have held up this answer, and are left out of its healthy set.
+  void to_client(const wire::Origin& origin, Run run, wire::ClientNews news, ByteView bytes = {},
+                 ReplicaSet late = 0);
 
   // How much fits in one datagram to a peer, or after a parcel piece's head.
   [[nodiscard]] size_t peer_room() const {

@@ -102,10 +102,13 @@ void Roster::wake_rested(ReplicaSet rested) {
   }
 }
 
-ReplicaSet Roster::willing() const {
-  const bool spare = static_cast<size_t>(std::popcount(healthy_)) > context_.membership.quorum();
-  const bool relieved = spare && crowding_.asks_for_relief();
-  return (relieved ? healthy_ & ~only(context_.id) : healthy_) |
+ReplicaSet Roster::willing(ReplicaSet late) const {
+  const auto without = [this](ReplicaSet from, ReplicaSet spared) {
+    const ReplicaSet rest = from & ~spared;
+    return static_cast<size_t>(std::popcount(rest)) < context_.membership.quorum() ? from : rest;
+  };
+  const ReplicaSet relieved = crowding_.asks_for_relief() ? only(context_.id) : 0;
+  return without(without(healthy_, late), relieved) |
          (crowding_.lasting() ? wire::Feedback::kCrowded : 0);
 }
 

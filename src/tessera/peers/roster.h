@@ -67,9 +67,9 @@ class Roster {
   [[nodiscard]] ReplicaSet repliers() const { return healthy_ & whole(); }
   // Those that no reply should wait for: silent, an election timeout behind, or without a vote.
   [[nodiscard]] ReplicaSet failing() const { return failing_; }
-  // The healthy ones as wire::Feedback gives them. It lacks this replica now and then, if that
-  // wants fewer payloads.
-  [[nodiscard]] ReplicaSet willing() const;
+  // The healthy ones as wire::Feedback gives them. It lacks the `late` ones, and now and then this
+  // replica, if that wants fewer payloads. A majority is always left.
+  [[nodiscard]] ReplicaSet willing(ReplicaSet late) const;
   // The median of the replicas' clocks, once a quorum has been heard.
   [[nodiscard]] std::optional<UnixMs> median_clock() const;
 

@@ -45,16 +45,17 @@ class Courier::SecondParcel final : public Job {
   Answers answers_;
 };
 
-void Courier::deliver(const wire::BodyRef& ref, const bodies::BodyPtr& body, BodyAnswers& answers) {
+void Courier::deliver(const wire::BodyRef& ref, const bodies::BodyPtr& body, BodyAnswers& answers,
+                      ReplicaSet late) {
   Answers later{.late = answers.writes.late};
   std::optional<Stamp> read_at;
   if (answers.has_reads && answers.reads) {
     append(answers.reads->parcel, answers.writes.parcel);
-    send(ref, answers.reads->parcel);
+    send(ref, answers.reads->parcel, late);
     std::ranges::move(answers.reads->late, std::back_inserter(later.late));
     answers.reads.reset();
   } else {
-    send(ref, answers.writes.parcel);
+    send(ref, answers.writes.parcel, late);
     if (answers.has_reads) read_at = state_stamp_();
   }
   if ((later.late.empty() && !read_at) || second_parcels_ >= kMaxSecondParcels) return;
@@ -63,9 +64,9 @@ void Courier::deliver(const wire::BodyRef& ref, const bodies::BodyPtr& body, Bod
   machine_.submit(std::make_unique<SecondParcel>(*this, ref, body, read_at, std::move(later)));
 }
 
-void Courier::send(const wire::BodyRef& ref, ByteView parcel) {
+void Courier::send(const wire::BodyRef& ref, ByteView parcel, ReplicaSet late) {
   const wire::BodyKey key{ref.key.id, digest_of(parcel)};
-  send_ranges(key, ref.origin, parcel, wire::clip({wire::kEverything}, parcel.size()));
+  send_ranges(key, ref.origin, parcel, wire::clip({wire::kEverything}, parcel.size()), late);
   if (parcel.size() <= post_.parcel_room() || !kept_.emplace(key, copy_of(parcel)).second) return;
   kept_order_.push_back(key);
   for (kept_bytes_ += parcel.size(); kept_bytes_ > kKeptBytes; kept_order_.pop_front()) {
@@ -74,12 +75,12 @@ void Courier::send(const wire::BodyRef& ref, ByteView parcel) {
 }
 
 void Courier::send_ranges(const wire::BodyKey& key, const wire::Origin& origin, ByteView parcel,
-                          const wire::Ranges& ranges) {
+                          const wire::Ranges& ranges, ReplicaSet late) {
   const auto total = static_cast<uint32_t>(parcel.size());
   wire::for_each_piece(ranges, post_.parcel_room(), kBurstBytes, [&](wire::Range range, bool last) {
     post_.to_client(origin, key.id.run,
                     wire::ParcelPiece{key.id.sequence, key.digest, total, range.begin, last},
-                    wire::slice(parcel, range));
+                    wire::slice(parcel, range), late);
   });
 }
 

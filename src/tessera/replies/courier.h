@@ -16,16 +16,17 @@ class Courier {
       : post_(post), machine_(machine), state_stamp_(std::move(state_stamp)) {}
 
   // Sends what is ready at once. Reads that didn't run here, and answers that need the disk,
-  // follow in a second parcel.
-  void deliver(const wire::BodyRef& ref, const bodies::BodyPtr& body, BodyAnswers& answers);
+  // follow in a second parcel. The first tells of the keepers that were `late`.
+  void deliver(const wire::BodyRef& ref, const bodies::BodyPtr& body, BodyAnswers& answers,
+               ReplicaSet late = 0);
   void on_parcel_ask(Run run, const wire::Origin& origin, const wire::ParcelAsk& ask);
 
  private:
   class SecondParcel;
 
-  void send(const wire::BodyRef& ref, ByteView parcel);
+  void send(const wire::BodyRef& ref, ByteView parcel, ReplicaSet late = 0);
   void send_ranges(const wire::BodyKey& key, const wire::Origin& origin, ByteView parcel,
-                   const wire::Ranges& ranges);
+                   const wire::Ranges& ranges, ReplicaSet late = 0);
 
   peers::Post& post_;
   Machine& machine_;

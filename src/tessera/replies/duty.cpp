@@ -13,6 +13,8 @@ constexpr Duration kMaxStandbyDelay = 20ms;
 // In entries. A replica that has just returned syncs well while it still replays its log for
 // seconds.
 constexpr uint64_t kStandbyBacklog = 128;
+// A client hears of a keeper that held up its answer for this long, and then uses it less.
+constexpr Duration kLateKeeper = 3ms;
 // How long a healthy keeper gets before a spare fetches the payload too. It covers one repair.
 constexpr Duration kKeeperPatience = 15ms;
 // After this, a reply that still waits for copies no longer holds up this replier's queue. A few
@@ -76,15 +78,27 @@ void Duty::count_reply(Cause cause) {
   if (cause == Cause::kProbe) ++counters.probe_replies;
 }
 
+ReplicaSet Duty::late_keepers(const Debt& debt, size_t body) const {
+  if (context_.now <= debt.since + kLateKeeper) return 0;
+  TESSERA_MARK("keeper is late");
+  ReplicaSet late = debt.recent->entry->bodies[body].shape.keepers;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if ((debt.synced[id] & bit(body)) != 0) late &= ~only(id);
+  }
+  return late;
+}
+
 bool Duty::pay(Debt& debt) {
   const consensus::EntryPtr& entry = debt.recent->entry;
   const uint64_t safe = keeping_.safe(*entry) & debt.bodies;
   debt.bodies &= ~safe;
   for_each_body(safe, [&](size_t i) {
-    courier_.deliver(entry->bodies[i], entry->held[i], debt.recent->bodies[i]);
+    courier_.deliver(entry->bodies[i], entry->held[i], debt.recent->bodies[i],
+                     late_keepers(debt, i));
     count_reply(debt.cause);
   });
   if (debt.bodies == 0) return true;
+  debt.synced = keeping_.synced(*entry);
 
   if (context_.now >= debt.since + copies_patience(*entry, debt.bodies)) {
     for_each_body(debt.bodies, [&](size_t i) {

@@ -45,11 +45,14 @@ class Duty {
     Instant since;
     Instant next_want;
     bool wanted = false;
+    Keeping::ByReplica synced{};  // The last copies that were too few.
   };
 
   void owe(const std::shared_ptr<Recent>& recent, uint64_t bodies, Cause cause);
   // Returns whether the debt is settled.
   bool pay(Debt& debt);
+  // The keepers that this body's answer has waited for too long.
+  [[nodiscard]] ReplicaSet late_keepers(const Debt& debt, size_t body) const;
   void count_reply(Cause cause);
   // Answers the entries that were applied `delay` ago, if their replier has not got as far.
   void stand_by(size_t& watched, Duration delay, Index wire::Status::*progress);

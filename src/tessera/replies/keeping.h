@@ -11,6 +11,8 @@ namespace tessera::replies {
 // extra is logged apart from its entry, so a hole in one holds up no other request.
 class Keeping {
  public:
+  using ByReplica = std::array<uint64_t, kMaxReplicas>;  // A set of bodies for each.
+
   Keeping(peers::Context& context, const peers::Roster& roster, bodies::Repair& repair,
           const consensus::RaftLog& log, Log& disk)
       : context_(context), roster_(roster), repair_(repair), log_(log), disk_(disk) {}
@@ -33,13 +35,15 @@ class Keeping {
   [[nodiscard]] uint64_t safe(const consensus::HeldEntry& entry) const;
   // The bodies that cannot get a majority of copies without a failing keeper.
   [[nodiscard]] uint64_t orphans(const consensus::HeldEntry& entry) const;
+  [[nodiscard]] const ByReplica& synced(const consensus::HeldEntry& entry) const {
+    return copies_of(entry).synced;
+  }
   void forget_through(Index index);
 
   [[nodiscard]] bool has_news() const { return !news_.empty(); }
   std::vector<wire::EntryBodies> take_news(size_t limit);
 
  private:
-  using ByReplica = std::array<uint64_t, kMaxReplicas>;  // A set of bodies for each.
   struct Copies {
     ByReplica synced{};
     uint64_t vouched = 0;     // Safe, on the word of a peer.
