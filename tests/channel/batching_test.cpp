@@ -36,6 +36,7 @@ class Batching : public testing::Test, Network {
   uint64_t lost = 0;  // This body is never answered.
   Duration longest_wait{};
   ReplicaSet healthy = 0;
+  bool pressure = false;
   bool may_shed = false;
   size_t answered = 0;
 
@@ -51,7 +52,8 @@ class Batching : public testing::Test, Network {
     for (; one.request < 64; ++one.request) append(parcel, encode(one));
     const wire::ParcelPiece piece{.sequence = sequence,
                                   .total = static_cast<uint32_t>(parcel.size())};
-    Bytes message = encode(wire::ToClient{.feedback = {.healthy = healthy}, .news = piece});
+    Bytes message = encode(
+        wire::ToClient{.feedback = {.healthy = healthy, .pressure = pressure}, .news = piece});
     append(message, parcel);
     channel_.on_datagram({.key = KeyKind::kSaleReply, .message = message}, now_);
   }
@@ -84,6 +86,23 @@ TEST_F(Batching, AStalledGroupIsSentFewBodies) {
   offer(1000, 500ms);
   EXPECT_GE(bodies() - before, 10);
   EXPECT_LE(bodies() - before, 16);
+}
+
+TEST_F(Batching, ABusyGroupThatQueuesIsSentFewerBodies) {
+  const auto bodies_in_a_second = [this] {
+    offer(2000, 200ms);
+    const uint64_t before = bodies();
+    offer(2000, 1s);
+    return bodies() - before;
+  };
+  pressure = true;
+  EXPECT_GE(bodies_in_a_second(), 500);
+  round_trip = 18ms;
+  EXPECT_LE(bodies_in_a_second(), 85);
+  round_trip = 40ms;
+  EXPECT_GE(bodies_in_a_second(), 65);
+  pressure = false;
+  EXPECT_GE(bodies_in_a_second(), 195);
 }
 
 TEST_F(Batching, OnlyACrowdedGroupIsSentLessWhenItSlowsDown) {

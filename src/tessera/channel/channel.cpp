@@ -24,6 +24,10 @@ constexpr Duration kFarBehind = 50ms;
 constexpr Duration kLongestGapFarBehind = 50ms;
 // A busy group gains more from fewer datagrams than a request loses by waiting this much longer.
 constexpr size_t kPressedBatchPercent = 160;
+// With many clients, a busy group queues because their bodies are small. So a body may also wait as
+// long as the round trip exceeds this share of an empty one.
+constexpr int kUnqueuedPercent = 150;
+constexpr Duration kLongestGapQueued = 15ms;
 // Longer than a standby's delay, so that a dead replier costs the client nothing.
 constexpr Duration kFirstNudge = 35ms;
 // A probe is answered at once. So a body that later ones have overtaken is soon asked for again.
@@ -146,7 +150,11 @@ Duration Channel::Parts::batch_gap(Instant now) const {
   if (waited > kFarBehind) return std::min<Duration>(waited * percent / 100, kLongestGapFarBehind);
   const Duration round_trip =
       newest_answered == 0 ? std::max(kAssumedRoundTrip, waited) : window.round_trip();
-  return std::min<Duration>(round_trip * percent / 100, kLongestBatchGap);
+  const Duration gap = std::min<Duration>(round_trip * percent / 100, kLongestBatchGap);
+  if (!route.pressure()) return gap;
+  const Duration queueing =
+      window.round_trip() - window.least_round_trip() * kUnqueuedPercent / 100;
+  return std::clamp(queueing, gap, kLongestGapQueued);
 }
 
 // A lone request leaves at once. Behind others it waits a share of the round trip, so batches grow
