@@ -26,18 +26,30 @@ class Crowding : public Scenario {
     wait(1s);
     EXPECT_LE(percentile(waits_since(began), 90), 20ms);
   }
+
+  void expect_relief_for_b() {
+    const Term term = report(a).term;
+    wait(1s);
+    expect_a_prompt_second();
+    EXPECT_GT(report(b).counters.payloads_logged, 0);
+    EXPECT_LT(report(b).counters.payloads_logged, report(c).counters.payloads_logged / 2);
+    EXPECT_EQ(report(a).term, term);
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Crowding, kScriptSeeds);
 
+// Its late copies may bring it relief before a queue has stood.
 TEST_P(Crowding, AFollowerKeepsOnlyWhatItsLinkCarries) {
   start_with_narrow_link(b);
-  const Term term = report(a).term;
-  wait(1s);
-  expect_a_prompt_second();
+  expect_relief_for_b();
+  EXPECT_TRUE(reached("replica is crowded") || reached("keeper is late"));
+}
+
+TEST_P(Crowding, AFollowerWithAStandingQueueAsksForRelief) {
+  start_with_narrow_link(b);
+  world->fabric().narrow(node(b).ip(), kNarrowBytesPerSecond * 3 / 4);
+  expect_relief_for_b();
   EXPECT_TRUE(reached("replica is crowded"));
-  EXPECT_GT(report(b).counters.payloads_logged, 0);
-  EXPECT_LT(report(b).counters.payloads_logged, report(c).counters.payloads_logged / 2);
-  EXPECT_EQ(report(a).term, term);
 }
 
 // It is too quick to be rested, and its link has no queue.
