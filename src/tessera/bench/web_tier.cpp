@@ -9,15 +9,14 @@ WebTier::WebTier(client::Options options, const std::vector<double>& shares,
     : options_(std::move(options)),
       random_(random),
       load_(shares),
-      members_(std::max<size_t>(shares.size(), 2)),
-      sockets_(members_.size()) {
+      members_(std::max<size_t>(shares.size(), 2)) {
   for (size_t client = 0; client < members_.size(); ++client) start(client);
 }
 
 void WebTier::start(uint16_t client) {
   options_.loss.seed = random_.next();
   members_[client] = {std::make_unique<client::EmbeddedClient>(options_)};
-  sockets_[client] = {.fd = members_[client].client->fd(), .events = POLLIN};
+  sockets_.add(members_[client].client->fd(), client);
 }
 
 uint16_t WebTier::draw_other_than(uint16_t client) {
@@ -33,15 +32,15 @@ RequestId WebTier::submit(uint16_t client, client::Request request, client::Call
 }
 
 void WebTier::poll(Instant now) {
-  for (size_t i = 0; i < members_.size(); ++i) {
-    const bool readable = std::exchange(sockets_[i].revents, 0) != 0;
-    if (readable || members_[i].due <= now) members_[i].due = members_[i].client->poll(readable);
+  for (Member& member : members_) {
+    const bool readable = std::exchange(member.readable, false);
+    if (readable || member.due <= now) member.due = member.client->poll(readable);
   }
 }
 
 void WebTier::wait(Instant until) {
   for (const Member& member : members_) until = std::min(until, member.due);
-  net::wait(sockets_, until);
+  sockets_.wait(until, [this](uint32_t client) { members_[client].readable = true; });
 }
 
 void WebTier::replace(uint16_t client) {

@@ -33,6 +33,7 @@ class WebTier {
   struct Member {
     std::unique_ptr<client::EmbeddedClient> client;
     Instant due = kNever;
+    bool readable = false;
   };
   void start(uint16_t client);
 
@@ -40,7 +41,7 @@ class WebTier {
   workload::Random random_;
   workload::Weighted load_;
   std::vector<Member> members_;
-  std::vector<pollfd> sockets_;
+  net::ReadSet sockets_;
   channel::Traffic past_traffic_;
 };
 
