@@ -45,7 +45,7 @@ class Parity : public BenchTop {
 };
 
 TEST_F(Parity, RebuildsACoreOnceItIsTheOnlyOneMissing) {
-  parities.add({&entry, 1}, parity);
+  parities.add(bodies::keys_of({&entry, 1}), parity);
   arrive(2, made.size());
   EXPECT_FALSE(named[0]->content.has_core());
   arrive(1, 2);
@@ -55,7 +55,7 @@ TEST_F(Parity, RebuildsACoreOnceItIsTheOnlyOneMissing) {
 
 TEST_F(Parity, AWrongOneGivesNoCore) {
   parity.at(5) ^= 1;
-  parities.add({&entry, 1}, parity);
+  parities.add(bodies::keys_of({&entry, 1}), parity);
   arrive(1, made.size());
   EXPECT_FALSE(named[0]->content.has_core());
   EXPECT_EQ(context.counters.malformed, 1);

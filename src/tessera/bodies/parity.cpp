@@ -23,7 +23,7 @@ void mix_in(Bytes& parity, ByteView core) {
   for (; at < size; ++at) to[at] ^= core[at];
 }
 
-bool whole(const BodyPtr& body) { return body && body->content.has_core(); }
+bool whole(const BodyPtr& body) { return body->content.has_core(); }
 
 }  // namespace
 
@@ -40,27 +40,34 @@ Bytes parity_of(std::span<const BodyPtr> bodies, size_t room) {
   return parity;
 }
 
-void Parities::add(std::span<const wire::Entry> entries, ByteView parity) {
-  Waiting waiting;
+std::vector<wire::BodyKey> keys_of(std::span<const wire::Entry> entries) {
+  std::vector<wire::BodyKey> keys;
   for (const wire::Entry& entry : entries) {
-    for (const wire::BodyRef& body : entry.bodies) waiting.lacking.push_back(body.key);
+    for (const wire::BodyRef& body : entry.bodies) keys.push_back(body.key);
   }
-  if (std::ranges::all_of(waiting.lacking, [&](const auto& key) { return whole(pool_.find(key)); }))
-    return;
+  return keys;
+}
+
+void Parities::add(std::span<const wire::BodyKey> keys, ByteView parity) {
+  Waiting waiting;
+  for (const wire::BodyKey& key : keys) {
+    const BodyPtr& body = waiting.lacking.emplace_back(pool_.find(key));
+    if (!body || body->names == 0) return;
+  }
+  if (std::ranges::all_of(waiting.lacking, whole)) return;
   waiting.parity = copy_of(parity);
   if (waiting_.size() == kMaxWaiting) waiting_.pop_front();
   waiting_.push_back(std::move(waiting));
 }
 
 bool Parities::spend(Waiting& waiting) {
-  std::erase_if(waiting.lacking, [&](const wire::BodyKey& key) {
-    const BodyPtr body = pool_.find(key);
+  std::erase_if(waiting.lacking, [&](const BodyPtr& body) {
     if (whole(body)) mix_in(waiting.parity, body->content.core());
     return whole(body);
   });
   if (waiting.lacking.size() != 1) return waiting.lacking.empty();
-  const BodyPtr lost = pool_.find(waiting.lacking.front());
-  if (!lost || lost->names == 0 || lost->ref.shape.core_size > waiting.parity.size()) return true;
+  const BodyPtr& lost = waiting.lacking.front();
+  if (lost->names == 0 || lost->ref.shape.core_size > waiting.parity.size()) return true;
   TESSERA_MARK("core rebuilt from a parity");
   pool_.fill(lost, 0, ByteView(waiting.parity).first(lost->ref.shape.core_size));  // It verifies.
   return true;

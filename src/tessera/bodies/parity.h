@@ -10,17 +10,20 @@ namespace tessera::bodies {
 // Each body has its core. Empty if the parity exceeds `room`, or is not small beside the bodies.
 Bytes parity_of(std::span<const BodyPtr> bodies, size_t room);
 
+std::vector<wire::BodyKey> keys_of(std::span<const wire::Entry> entries);
+
 // Keeps the newest parities until all but one of their cores are here.
 class Parities {
  public:
   explicit Parities(Pool& pool) : pool_(pool) {}
 
-  void add(std::span<const wire::Entry> entries, ByteView parity);
+  // Call once the append has been taken. It is of no use if that left any of these unnamed.
+  void add(std::span<const wire::BodyKey> keys, ByteView parity);
   void poll();
 
  private:
   struct Waiting {
-    std::vector<wire::BodyKey> lacking;
+    std::vector<BodyPtr> lacking;
     Bytes parity;  // Of the cores in `lacking`.
   };
 

@@ -121,11 +121,13 @@ bool Replica::Parts::handle(const From& from, wire::Append& append) {
       })) {
     return false;
   }
-  if (!from.bytes.empty()) parities.add(append.entries, from.bytes);
+  std::vector<wire::BodyKey> in_parity;
+  if (!from.bytes.empty()) in_parity = bodies::keys_of(append.entries);
   if (!node.on_append(from, std::move(append))) {
     silenced = true;
     context.observer.must_rejoin("the disk holds less than this replica has acknowledged");
   }
+  parities.add(in_parity, from.bytes);
   return true;
 }
 
