@@ -167,14 +167,14 @@ TEST_P(Hollow, AFullLogSlowsTheGroupAndNeverSilencesIt) {
                              .most_payload_bytes = 8 * kKiB,
                              .most_open = 100});
   node(c).kill();
-  wait(2s);
-  for (int step = 0; step < 8; ++step) {
+  wait(1500ms);
+  for (int step = 0; step < 9; ++step) {
     const Counters before = report(b).counters;
     wait(500ms);
     ASSERT_TRUE(hollow(d) || hollow(e));
     const uint64_t applied = report(b).counters.requests_applied - before.requests_applied;
     EXPECT_GT(applied, 20);
-    EXPECT_LT(applied, 250);
+    EXPECT_TRUE(step == 0 || applied < 250) << applied;  // At first it still has room to spare.
   }
 }
 

@@ -164,11 +164,13 @@ void Leader::offer_footholds() {
       context.solid == parts_.log.last()) {
     foothold_due_ = context.now + context.settings.election_timeout;
   }
-  if (context.now < foothold_due_ || context.solid < parts_.log.base()) return;
+  if (context.now < foothold_due_) return;
   foothold_due_ = context.now + context.settings.heartbeat;
+  wire::Foothold foothold;
+  if (context.solid >= parts_.log.base()) foothold.point = parts_.log.point_at(context.solid);
   for (ReplicaId id = 0; id < context.size(); ++id) {
     if (id != context.id && parts_.roster.votes(id) && parts_.roster[id].status.lags()) {
-      parts_.post.to_peers(only(id), wire::Foothold{parts_.log.point_at(context.solid)});
+      parts_.post.to_peers(only(id), foothold);
     }
   }
 }

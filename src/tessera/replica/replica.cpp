@@ -172,7 +172,7 @@ bool Replica::Parts::handle(const From& from, Message& message) {
   } else if constexpr (std::same_as<Message, wire::Copied>) {
     if (context.membership.votes(from.from, from.incarnation)) keeping.on_copied(message.extras);
   } else if constexpr (std::same_as<Message, wire::Foothold>) {
-    return catch_up.on_foothold(from.from, from.term, message.point);
+    return catch_up.on_foothold(from.from, from.term, message);
   } else if constexpr (std::same_as<Message, wire::RepairAsk>) {
     bodies::serve_repair(context, post, pool, from.from, message);
   } else if constexpr (std::same_as<Message, wire::RepairLack>) {

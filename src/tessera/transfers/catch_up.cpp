@@ -44,18 +44,22 @@ void CatchUp::restart_at(Index next) {
   taken_ = next - 1;
 }
 
-bool CatchUp::on_foothold(ReplicaId leader, Term term, const CheckpointMeta& point) {
-  if (point.membership.size() != context_.size() || point.term > term) return false;
-  consensus::Follower* follower = node_.follower();
-  if (term != context_.term || follower == nullptr) return true;
+bool CatchUp::on_foothold(ReplicaId leader, Term term, const wire::Foothold& foothold) {
+  const std::optional<CheckpointMeta>& point = foothold.point;
+  if (point && (point->membership.size() != context_.size() || point->term > term)) return false;
+  if (term != context_.term || node_.follower() == nullptr) return true;
   if (context_.now > called_until_) called_since_ = context_.now;
   called_until_ = context_.now + kCallLasts;
   // Its window must be empty, and is while it catches up.
-  if (!context_.catching_up) return true;
+  if (point && context_.catching_up) take_foothold(leader, *point);
+  return true;
+}
+
+void CatchUp::take_foothold(ReplicaId leader, const CheckpointMeta& point) {
   const bool reached = log_.reaches(point);
   const bool waited = context_.now >= called_since_ + kEntriesPatience;
-  if (!reached && !snapshot_ && !installing_ && !context_.hollow && !waited) return true;
-  if (!state_.skip_to(point)) return true;
+  if (!reached && !snapshot_ && !installing_ && !context_.hollow && !waited) return;
+  if (!state_.skip_to(point)) return;
   if (!reached) {
     TESSERA_MARK("foothold taken");
     context_.observer.note("the group needs this replica, so it goes on ahead of its state");
@@ -63,15 +67,18 @@ bool CatchUp::on_foothold(ReplicaId leader, Term term, const CheckpointMeta& poi
   } else if (snapshot_ && !context_.hollow) {
     shunned_until_[leader] = {};  // It has the entries after the point.
   }
-  return true;
+}
+
+Index CatchUp::have(const consensus::Follower& follower) const {
+  const bool fetching = context_.hollow ? entries_first_ : context_.catching_up;
+  return fetching ? std::max(taken_, context_.commit) : follower.plausible();
 }
 
 void CatchUp::decide(consensus::Follower& follower) {
-  const bool fetching = context_.hollow ? entries_first_ : context_.catching_up;
-  const Index have = fetching ? std::max(taken_, context_.commit) : follower.plausible();
-  const uint64_t behind = lead(best_commit(), have);
+  const Index held = have(follower);
+  const uint64_t behind = lead(best_commit(), held);
   const bool out_of_reach = behind > 0 && context_.leader < context_.size() &&
-                            roster_[context_.leader].status.base > have;
+                            roster_[context_.leader].status.base > held;
   const uint64_t limit = context_.settings.catch_up_entries;
   far_behind_ = behind > 4 * limit;
   const bool wanted = out_of_reach || behind > (context_.catching_up ? limit / 8 : limit);
@@ -82,7 +89,7 @@ void CatchUp::decide(consensus::Follower& follower) {
   context_.observer.note(wanted ? "catching up" : "caught up");
   if (wanted) TESSERA_MARK("catch-up started");
   snapshot_.reset();
-  restart_at(have + 1);
+  restart_at(held + 1);
 }
 
 template <class Able>
@@ -204,9 +211,19 @@ void CatchUp::fetch_snapshot() {
   restart_at(context_.commit + 1);
 }
 
+bool CatchUp::in_reach(const consensus::Follower& follower) const {
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    const wire::Status& peer = roster_[id].status;
+    if (roster_.alive(id) && peer.base <= have(follower) && peer.commit > have(follower))
+      return true;
+  }
+  return false;
+}
+
 // The quorum waits for a hollow replica's entries, but not for its snapshot.
 void CatchUp::share_slots(const consensus::Follower* follower) {
-  const bool wanted = context_.hollow && context_.catching_up && context_.now <= called_until_;
+  const bool called = context_.hollow && context_.catching_up && context_.now <= called_until_;
+  const bool wanted = called && follower != nullptr && in_reach(*follower);
   if (std::exchange(entries_first_, wanted) == wanted) return;
   if (wanted) TESSERA_MARK("snapshot paused for entries");
   restart_at((follower != nullptr ? follower->plausible() : context_.commit) + 1);

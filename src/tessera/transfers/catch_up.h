@@ -31,7 +31,7 @@ class CatchUp {
   // `room` says whether the log can take more.
   void poll(bool room);
   // False if the point makes no sense.
-  bool on_foothold(ReplicaId leader, Term term, const CheckpointMeta& point);
+  bool on_foothold(ReplicaId leader, Term term, const wire::Foothold& foothold);
 
   Slots& slots() { return slots_; }
   [[nodiscard]] const Slots& slots() const { return slots_; }
@@ -42,6 +42,10 @@ class CatchUp {
 
  private:
   [[nodiscard]] Index best_commit() const;
+  void take_foothold(ReplicaId leader, const CheckpointMeta& point);
+  // The log is taken to be right up to here.
+  [[nodiscard]] Index have(const consensus::Follower& follower) const;
+  [[nodiscard]] bool in_reach(const consensus::Follower& follower) const;
   void decide(consensus::Follower& follower);
   void take_entries(consensus::Follower& follower, const wire::EntriesChunk& chunk, ByteView bytes);
   void restart_at(Index next);

@@ -36,7 +36,7 @@ struct TakeOver {};
 // The whole replicas make no quorum, so the leader calls on a voter that lags. A majority holds
 // everything up to this point whole, so the voter may go on from it and fetch the state later.
 struct Foothold {
-  CheckpointMeta point;
+  std::optional<CheckpointMeta> point;  // Empty if the leader no longer has what follows it.
 };
 
 // Bit i is body i of the entry.
