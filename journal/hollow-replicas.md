@@ -71,8 +71,16 @@ Two scripts found more. A follower appended its whole window at once, and the pa
 overdrew the ration by 0.6 s. And once restarts remembered the commit, a leader no longer saw a quorum's
 progress below the commit, and stepped down.
 
+## The others cannot trim either
+
+At first whole replicas trimmed past the solid commit once their logs were three quarters full. The
+independent check then lost both hollow disks, after restarting both whole replicas. The fifth replica
+held exactly the solid commit. It could not skip, and nobody had the entries that followed, so the group
+was silent for 11 s. Letting it skip again would need the two logs that were rejected above. Instead nobody
+trims or forgets past the solid commit. That is bounded, because every commit past it passes through a
+hollow log.
+
 ## Left
 
-If the quorum needs a further replica after the peers have dropped the entries past the solid commit, it
-waits for a snapshot. That takes a restart of those peers with logs over three quarters full, or the loss
-of all of them but one that has just installed a snapshot.
+A leader that has itself installed a snapshot past the solid commit has no foothold to offer. The simulator
+has not found a majority that waits because of it.

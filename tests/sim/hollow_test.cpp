@@ -17,6 +17,14 @@ class Hollow : public Scenario {
     load(300);
   }
 
+  // More than a hollow replica's log takes.
+  void load_heavily() {
+    world->clients().set_load({.calls_per_s = 1000,
+                               .least_payload_bytes = 8 * kKiB,
+                               .most_payload_bytes = 8 * kKiB,
+                               .most_open = 100});
+  }
+
   // Cuts these off until no other replica has the entries that they lack, in memory or on disk.
   void strand(const World::Places& places) {
     for (const ReplicaId id : places) world->isolate(id);
@@ -129,10 +137,7 @@ TEST_P(Hollow, WhatTheyAcknowledgedOutlivesAPowerCutOfAll) {
 
 TEST_P(Hollow, ALeaderThatHasJustRestartedCanOfferAFoothold) {
   start_under_load();
-  world->clients().set_load({.calls_per_s = 1000,
-                             .least_payload_bytes = 8 * kKiB,
-                             .most_payload_bytes = 8 * kKiB,
-                             .most_open = 100});
+  load_heavily();
   world->isolate(d);
   world->isolate(e);
   buy_the_seats();
@@ -159,13 +164,31 @@ TEST_P(Hollow, OneThatFallsBehindAgainFetchesEntriesBeforeItsSnapshot) {
   EXPECT_TRUE(reached("snapshot paused for entries"));
 }
 
+TEST_P(Hollow, RestartedPeersStillHoldAllThatRestedOnHollowReplicasWhoseDisksAreLost) {
+  start_under_load();
+  load_heavily();
+  until("a log that is partly full", [&] { return node(b).log_bytes() > 5 * kMiB; });
+  load(300);
+  make_d_and_e_hollow();
+  load_heavily();
+  const Index checkpoint = report(b).checkpoint;
+  const auto nearly_full = [&] { return node(b).log_bytes() > 13 * kMiB; };
+  until("a log too full to be kept for a lagging peer", nearly_full, 5s);
+  ASSERT_GT(report(b).checkpoint, checkpoint);
+  load(0);
+  wait(1s);
+  ASSERT_TRUE(hollow(d) && hollow(e));
+  for (const ReplicaId id : {b, c}) node(id).cut_power();
+  for (const ReplicaId id : {d, e}) node(id).wipe();
+  for (const ReplicaId id : {a, b, c}) node(id).start();
+  expect_the_seats_sold_within(3s);
+  EXPECT_EQ(report(a).counters.snapshots_installed, 0);
+}
+
 TEST_P(Hollow, AFullLogSlowsTheGroupAndNeverSilencesIt) {
   start_under_load();
   make_d_and_e_hollow();
-  world->clients().set_load({.calls_per_s = 1000,
-                             .least_payload_bytes = 8 * kKiB,
-                             .most_payload_bytes = 8 * kKiB,
-                             .most_open = 100});
+  load_heavily();
   node(c).kill();
   wait(1500ms);
   for (int step = 0; step < 9; ++step) {

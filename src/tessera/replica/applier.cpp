@@ -85,7 +85,8 @@ uint64_t Applier::log_room() const {
   if (hole_ && context_.catching_up) return UINT64_MAX;  // What it fetches adds to its allowance.
   if (hole_) return std::max(hole_->log_allowance(), usage.used_bytes) - usage.used_bytes;
   // The budget gives way when no checkpoint could free anything.
-  return usage.used_bytes < nearly_all(budget) || checkpointed_ >= context_.commit ? UINT64_MAX : 0;
+  const bool gives_way = checkpointed_ >= context_.commit || past_solid();
+  return usage.used_bytes < nearly_all(budget) || gives_way ? UINT64_MAX : 0;
 }
 
 void Applier::dispatch() {
@@ -137,7 +138,7 @@ bool Applier::checkpoint_due() const {
   const uint64_t enough = std::min(budget / 2, kWorkingLogBytes / 4 * 3);
   return hole_ || peer_needs_checkpoint() ||
          (used >= own(enough) && used >= used_after_trim_ + enough / 4) ||
-         used >= nearly_all(budget) ||
+         (used >= nearly_all(budget) && !past_solid()) ||
          context_.counters.requests_applied >= requests_at_checkpoint_ + own(kCheckpointRequests) ||
          !waiting_for_checkpoint_.empty() || context_.now >= checkpoint_began_ + kCheckpointPeriod;
 }
@@ -151,7 +152,6 @@ void Applier::on_checkpoint(Index index) {
 // After a restart here, only the disk can spare a lagging peer a snapshot, and a quorum may need
 // it.
 bool Applier::peer_needs_old_log() const {
-  if (context_.solid < checkpointed_) return true;
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     const Index commit = roster_[id].status.commit;
     if (commit >= trimmed_for_ && commit < checkpointed_) return true;
@@ -160,7 +160,7 @@ bool Applier::peer_needs_old_log() const {
 }
 
 void Applier::trim_log() {
-  if (trimmed_for_ == checkpointed_) return;
+  if (trimmed_for_ == checkpointed_ || past_solid()) return;
   if (peer_needs_old_log() && disk_.usage().used_bytes < context_.settings.log_bytes / 4 * 3) {
     return TESSERA_MARK("log kept for a lagging peer");
   }
@@ -203,7 +203,8 @@ bool Applier::skip_to(const CheckpointMeta& point) {
   return true;
 }
 
-// Entries stay back to the checkpoint, so that a snapshot can always be followed by the log.
+// Entries stay back to the checkpoint and the solid commit, so that the log can always follow a
+// snapshot or a foothold.
 void Applier::forget_entries() {
   const size_t budget = context_.settings.retained_bytes;
   if (log_.memory_bytes() <= budget) return;
@@ -215,12 +216,8 @@ void Applier::forget_entries() {
       asked = std::min(asked, peer.keep_after);
     }
   }
-  const auto limit = [&] {
-    // A foothold is of no use without the entries after it.
-    if (log_.base() >= context_.solid) return 3 * budget + context_.settings.log_bytes;
-    return log_.base() < asked ? budget : 3 * budget;
-  };
-  while (log_.base() < std::min(checkpointed_, applied_) && log_.memory_bytes() > limit()) {
+  while (log_.base() < std::min({checkpointed_, applied_, context_.solid}) &&
+         log_.memory_bytes() > (log_.base() < asked ? budget : 3 * budget)) {
     log_.forget_oldest();
   }
 }

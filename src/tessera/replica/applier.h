@@ -36,6 +36,9 @@ class Applier {
   [[nodiscard]] bool peer_needs_checkpoint() const;
   [[nodiscard]] bool checkpoint_due() const;
   void on_checkpoint(Index index);
+  // The log is not trimmed then, since a third whole copy may have to come from it. It grows no
+  // faster than that of the hollow replica which lets it commit.
+  [[nodiscard]] bool past_solid() const { return context_.solid < checkpointed_; }
   [[nodiscard]] bool peer_needs_old_log() const;
   void trim_log();
   void forget_entries();

@@ -270,6 +270,7 @@ replica::Report Node::report() const { return up() ? replica().report() : replic
 bool Node::leads() const { return up() && replica().leads(); }
 const replica::Replica& Node::replica() const { return server_->replica; }
 FakeMachine& Node::machine() { return server_->machine; }
+uint64_t Node::log_bytes() const { return server_->log.usage().used_bytes; }
 uint64_t Node::unsynced_bytes() const { return server_->log.usage().unsynced_bytes; }
 
 }  // namespace tessera::sim

@@ -74,6 +74,7 @@ class Node {
   [[nodiscard]] const replica::Replica& replica() const;
   [[nodiscard]] FakeMachine& machine();
   [[nodiscard]] uint64_t unsynced_bytes() const;
+  [[nodiscard]] uint64_t log_bytes() const;
 
  private:
   class Server;
