@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
+#include <bit>
 #include <deque>
+#include <map>
 
 #include "tessera/base/codec.h"
 #include "tessera/channel/channel.h"
@@ -39,6 +41,7 @@ class Batching : public testing::Test, Network {
   bool pressure = false;
   bool may_shed = false;
   size_t answered = 0;
+  std::map<uint64_t, ReplicaSet> keepers;  // Of each body sent.
 
  private:
   struct Sent {
@@ -57,7 +60,12 @@ class Batching : public testing::Test, Network {
     append(message, parcel);
     channel_.on_datagram({.key = KeyKind::kSaleReply, .message = message}, now_);
   }
-  void send(std::span<const Address>, KeyKind, ByteView, ByteView) override {}
+  void send(std::span<const Address>, KeyKind, ByteView head, ByteView) override {
+    const wire::ToReplica message = decode<wire::ToReplica>(head).value_or(wire::Probe{});
+    if (const auto* piece = std::get_if<wire::BodyPiece>(&message)) {
+      keepers[piece->sequence] = piece->shape().keepers;
+    }
+  }
 
   Instant now_{1h};
   std::deque<Sent> sent_;
@@ -138,6 +146,49 @@ TEST_F(Batching, DemandPastCapacityGetsTheOldRateAndNotForLong) {
   answers_in(20'000, 4s);
   answers_in(10, 2s);
   EXPECT_LT(answers_in(5000, 1s), 2500);
+}
+
+TEST_F(Batching, TheWindowGrowsToFillALongPath) {
+  round_trip = 100ms;
+  may_shed = true;
+  offer(20'000, 3s);
+  answered = 0;
+  offer(20'000, 1s);
+  EXPECT_GT(answered, 19'000);
+}
+
+TEST_F(Batching, SlowSyncsAtALowRateLeaveTheWindowOpenForARush) {
+  offer(1000, 1s);
+  round_trip = 60ms;
+  offer(1000, 3s);
+  longest_wait = {};
+  offer(10'000, 1s);
+  EXPECT_LE(longest_wait, round_trip + 20ms);
+}
+
+TEST_F(Batching, AStandingQueueBringsFewerCopies) {
+  healthy = first_replicas(5);
+  offer(1000, 100ms);
+  EXPECT_EQ(std::popcount(keepers[bodies()]), 5);
+  round_trip = 10ms;
+  offer(1000, 100ms);
+  EXPECT_EQ(std::popcount(keepers[bodies()]), 3);
+}
+
+TEST_F(Batching, AKeeperThatWasOftenLateIsSparedForAWhile) {
+  constexpr ReplicaId kLate = 4;
+  pressure = true;
+  for (int round = 0; round < 100; ++round) {
+    healthy = first_replicas(5) & ~only(kLate);
+    offer(1000, 4ms);
+    healthy = first_replicas(5);
+    offer(1000, 4ms);
+  }
+  keepers.clear();
+  offer(1000, 100ms);
+  const size_t kept =
+      std::ranges::count_if(keepers, [](const auto& body) { return contains(body.second, kLate); });
+  EXPECT_LT(kept, keepers.size() / 5);
 }
 
 TEST_F(Batching, ALostBodyDelaysNoOther) {
