@@ -67,6 +67,25 @@ TEST_F(Damage, IsReportedAtOpenThoughWhatWasReadMeanwhileWasSound) {
   EXPECT_TRUE(whole);
 }
 
+// A replica rejoins after damage, but would stop at every start after an error of the disk.
+TEST_F(Damage, IsReportedAsDamageThoughWhatWasReadMeanwhileMetItFirst) {
+  const auto open_and_read = [&] {
+    open_rocks_backend(temp_ / "copy", {}, [](const auto& backend) { is_whole(*backend); });
+  };
+  for (const auto& file : files(is_data_file)) {
+    for (int percent = 0; percent <= 100; percent += 4) {
+      flip(file, percent / 100.0);
+      EXPECT_THROW(open_and_read(), Damaged) << file << percent;
+      copy_afresh();
+      fs::resize_file(file, (fs::file_size(file) - 1) * percent / 100);
+      EXPECT_THROW(open_and_read(), Damaged) << file << percent;
+    }
+    copy_afresh();
+    fs::remove(file);
+    EXPECT_THROW(open_and_read(), Damaged) << file;
+  }
+}
+
 TEST_F(Damage, TheEndOfALargeFileIsVerifiedToo) {
   {
     Store store(open_rocks_backend(temp_ / "good"));
