@@ -36,7 +36,10 @@ follows a status, where earlier releases ignore it, and is the index of a vote r
 
 **A hollow replica may lead.** The first sketch forbade it. But after a second failure it may have the
 longest log of the three left, and refuse its vote to the only whole one. Letting it lead leaves
-Raft's elections untouched. It hands over as soon as the whole one has caught up.
+Raft's elections untouched. It hands over as soon as the whole one has caught up, if that one could win.
+At first it did not ask. When it was the only link between two whole replicas, it was elected, handed over
+within 15 ms, and was elected again some 450 ms later, until its snapshot was done. A pause after each failed
+hand-over would only have thinned those elections out, so each status now says whom its sender hears.
 
 **The log grows with the snapshot.** A hollow replica cannot trim, and at 400 MB/s it would fill its
 budget in 3 s and then stop the group after all. The first ration (a0210b4) was by time: a share

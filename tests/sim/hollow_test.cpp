@@ -119,6 +119,25 @@ TEST_P(Hollow, OneLeadsWhenTheOnlyWholeReplicaIsBehindIt) {
   leader_among({other});
 }
 
+TEST_P(Hollow, OneGoesOnLeadingWhileNoWholeReplicaHearsAQuorum) {
+  start_under_load();
+  make_d_and_e_hollow();
+  node(e).cut_power();
+  world->fabric().cut(node(b).ip(), node(c).ip());
+  if (GetParam() % 2 == 0) world->fabric().cut(node(c).ip(), node(b).ip());
+  const Instant cut = world->now();
+  wait(3s);
+  const Term term = report(d).term;
+  wait(2s);
+  ASSERT_TRUE(hollow(d));
+  EXPECT_EQ(report(d).term, term);
+  EXPECT_LT(waits_since(cut).back(), 3s);
+  EXPECT_LT(waits_since(cut + 3s).back(), 500ms);
+  world->fabric().mend_all();
+  leader_among({b, c});
+  EXPECT_TRUE(hollow(d));
+}
+
 TEST_P(Hollow, WhatTheyAcknowledgedOutlivesAPowerCutOfAll) {
   start_under_load();
   strand({d, e});

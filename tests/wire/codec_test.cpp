@@ -52,7 +52,8 @@ TEST(Codec, TheFullestStatusFitsTheSmallestDatagram) {
   status.logged.assign(wire::Status::kMaxLogged, {kFar, kLate, UINT64_MAX});
   status.wanted.assign(wire::Status::kMaxWanted, {kFar, kLate, UINT64_MAX});
   status.offers.assign(wire::Status::kMaxOffers, {{{}, UINT64_MAX}, {}});
-  EXPECT_LE(encode(status).size() + wire::kMaxPeerHeaderBytes + kSealBytes, kMinDatagramBytes);
+  EXPECT_LE(encode(status, wire::StatusTail{kFar}).size() + wire::kMaxPeerHeaderBytes + kSealBytes,
+            kMinDatagramBytes);
 }
 
 TEST(Codec, ALongValueComesBackWhereverItsPartsFall) {

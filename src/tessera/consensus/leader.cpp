@@ -98,15 +98,19 @@ void Leader::admit_learners() {
   }
 }
 
+// One that cannot take over would be chosen again and again, each time at the cost of an election.
+bool Leader::fit_heir(ReplicaId id) const {
+  const peers::Roster& roster = parts_.roster;
+  return id != parts_.context.id && contains(roster.repliers(), id) &&
+         !roster[id].status.log_full && roster[id].status.leader == parts_.context.id &&
+         roster.electable(id);
+}
+
 ReplicaId Leader::best_heir() const {
   const peers::Roster& roster = parts_.roster;
   ReplicaId best = kNoReplica;
   for (ReplicaId id = 0; id < parts_.context.size(); ++id) {
-    // One that is heard but cannot hear would be chosen again and again, and never take over.
-    if (id == parts_.context.id || !contains(roster.repliers(), id) || roster[id].status.log_full ||
-        roster[id].status.leader != parts_.context.id) {
-      continue;
-    }
+    if (!fit_heir(id)) continue;
     if (best == kNoReplica || roster.matched(id) > roster.matched(best)) best = id;
   }
   return best;

@@ -18,6 +18,7 @@ class Leader {
   // Fills in the term and the time.
   Index propose(wire::Entry entry);
   bool replace(ReplicaId id, Address address);
+  [[nodiscard]] bool fit_heir(ReplicaId id) const;
   bool hand_over(ReplicaId to);
   void on_status(ReplicaId from, const wire::Status& status) { streams_.on_status(from, status); }
 

@@ -32,10 +32,27 @@ bool Roster::outdated(const wire::PeerHeader& header, Run run, const wire::Statu
          status.members_since <= peer.status.members_since;
 }
 
+ReplicaSet Roster::all_alive() const {
+  ReplicaSet all = 0;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (alive(id)) all |= only(id);
+  }
+  return all;
+}
+
 bool Roster::quorum_alive() const {
-  size_t count = 0;
-  for (ReplicaId id = 0; id < context_.size(); ++id) count += alive(id) ? 1 : 0;
-  return count >= context_.membership.quorum();
+  return static_cast<size_t>(std::popcount(all_alive())) >= context_.membership.quorum();
+}
+
+bool Roster::electable(ReplicaId id) const {
+  size_t voters = 0;
+  for (ReplicaId other = 0; other < context_.size(); ++other) {
+    // One that is silent here is judged by the candidate's word alone.
+    const bool would_vote =
+        !alive(other) || (votes(other) && contains(peers_[other].tail.hears, id));
+    if (would_vote && contains(peers_[id].tail.hears, other)) ++voters;
+  }
+  return voters >= context_.membership.quorum();
 }
 
 bool Roster::may_lead(ReplicaId id) const {
@@ -44,7 +61,8 @@ bool Roster::may_lead(ReplicaId id) const {
          (peer.status.leader == id && heard_within(id, context_.settings.election_timeout));
 }
 
-bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& status) {
+bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& status,
+                  const wire::StatusTail& tail) {
   Peer& peer = peers_[header.from];
   if (header.from != context_.id && outdated(header, run, status)) return false;
   Peer next = peer;
@@ -56,6 +74,7 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
   next.run = run;
   next.header = header;
   next.status = status;
+  next.tail = tail;
   if (header.from != context_.id && replaced(next)) return false;
   peer = std::move(next);
   if (header.from != context_.id) crowding_.hear(header.from, status.clock);

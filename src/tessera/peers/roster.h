@@ -13,6 +13,7 @@ struct Peer {
   std::array<std::pair<Run, uint64_t>, 3> earlier_runs;
   wire::PeerHeader header;
   wire::Status status;  // Without its lists.
+  wire::StatusTail tail;
 
   // The last committed entry that it has synced. Unlike an acknowledgement, this outlives a term.
   Index reached{};
@@ -28,7 +29,8 @@ class Roster {
   explicit Roster(Context& context) : context_(context), crowding_(context) {}
 
   // False for a report that is out of date, or comes from a machine that has been replaced.
-  bool hear(const wire::PeerHeader& header, Run run, const wire::Status& status);
+  bool hear(const wire::PeerHeader& header, Run run, const wire::Status& status,
+            const wire::StatusTail& tail = {});
   // Works out healthy() and failing() anew.
   void poll();
 
@@ -41,7 +43,10 @@ class Roster {
   [[nodiscard]] bool alive(ReplicaId id) const {
     return heard_within(id, 3 * context_.settings.heartbeat);
   }
+  [[nodiscard]] ReplicaSet all_alive() const;
   [[nodiscard]] bool quorum_alive() const;
+  // Whether it and a quorum of voters hear each other, as far as is known here.
+  [[nodiscard]] bool electable(ReplicaId id) const;
   [[nodiscard]] bool votes(ReplicaId id) const {
     return context_.membership.votes(id, peers_[id].header.incarnation);
   }

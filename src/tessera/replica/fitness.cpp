@@ -14,9 +14,8 @@ constexpr Duration kLeastTimeAsHeir = 5s;
 
 }  // namespace
 
-Fitness::Fitness(peers::Context& context, const peers::Roster& roster, bool heir)
+Fitness::Fitness(peers::Context& context, bool heir)
     : context_(context),
-      roster_(roster),
       stays_until_(context.now + (heir ? kLeastTimeAsHeir : 0s)),
       had_room_(context.now),
       period_began_(context.now) {}
@@ -54,7 +53,7 @@ void Fitness::check_crowding(consensus::Leader& leader) {
   const auto best = static_cast<ReplicaId>(std::ranges::max_element(kept_) - kept_.begin());
   const bool crowded = ordered_ >= kBodiesToJudgeCrowding && 2 * kept_[context_.id] < kept_[best];
   crowded_periods_ = crowded ? crowded_periods_ + 1 : 0;
-  if (crowded_periods_ < kCrowdedPeriodsToHandOver || !contains(roster_.healthy(), best)) return;
+  if (crowded_periods_ < kCrowdedPeriodsToHandOver || !leader.fit_heir(best)) return;
   if (context_.now < stays_until_) return;
   crowded_periods_ = 0;
   if (!leader.hand_over(best)) return;

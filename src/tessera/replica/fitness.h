@@ -10,7 +10,7 @@ namespace tessera::replica {
 class Fitness {
  public:
   // `heir` says that the last leader handed over to this one.
-  Fitness(peers::Context& context, const peers::Roster& roster, bool heir);
+  Fitness(peers::Context& context, bool heir);
 
   void on_ordered(const bodies::Body& body);
   // `room` is false while bodies wait for room in the log.
@@ -23,7 +23,6 @@ class Fitness {
   void check_room(consensus::Leader& leader, bool room);
 
   peers::Context& context_;
-  const peers::Roster& roster_;
   Instant stays_until_;  // However crowded it is.
   Instant had_room_;
 

@@ -62,7 +62,8 @@ void Herald::send() {
     offered_ = context_.now;
     next.offers = from_.pool.unordered_for(offer_age(), wire::Status::kMaxOffers);
   }
-  post_.to_peers(context_.others(), std::move(next), encode(context_.solid));
+  post_.to_peers(context_.others(), std::move(next),
+                 encode(wire::StatusTail{context_.solid, roster_.all_alive()}));
   sent_at_ = context_.now;
   due_ = context_.now + context_.settings.heartbeat;
 }

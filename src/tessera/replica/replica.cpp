@@ -135,8 +135,10 @@ bool Replica::Parts::handle(const From& from, wire::Status& status) {
   const auto logged = std::exchange(status.logged, {});
   const auto wanted = std::exchange(status.wanted, {});
   const auto offers = std::exchange(status.offers, {});
-  if (Index solid{}; Reader(from.bytes).get(solid)) log.raise_solid(solid);
-  const bool newest = roster.hear(from, from.run, status);
+  wire::StatusTail tail;
+  if (!Reader(from.bytes).get(tail)) tail = {};
+  log.raise_solid(tail.solid);
+  const bool newest = roster.hear(from, from.run, status, tail);
   if (context.membership.votes(from.from, from.incarnation)) {
     for (const wire::EntryBodies& bodies : logged) keeping.on_logged(from.from, bodies);
   }

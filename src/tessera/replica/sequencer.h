@@ -16,7 +16,7 @@ class Sequencer {
         post_(post),
         pool_(pool),
         repliers_(context, roster),
-        fitness_(context, roster, heir),
+        fitness_(context, heir),
         term_(context.term) {}
 
   [[nodiscard]] Term term() const { return term_; }

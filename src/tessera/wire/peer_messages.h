@@ -47,8 +47,7 @@ struct EntryBodies {
 };
 
 // Every replica tells all the others, after each sync and at each heartbeat. It serves as the
-// acknowledgement, so a replier sees a commit as soon as the leader does. The sender's solid commit
-// may follow it.
+// acknowledgement, so a replier sees a commit as soon as the leader does.
 struct Status {
   static constexpr size_t kMaxLogged = 24;
   static constexpr size_t kMaxWanted = 8;
@@ -78,6 +77,12 @@ struct Status {
   // Its log starts past its state, so it can acknowledge, keep and lead, but not apply or answer.
   [[nodiscard]] bool hollow() const { return applied < base; }
   [[nodiscard]] bool lags() const { return catching_up || hollow(); }
+};
+
+// Follows a Status. The defaults stand for an earlier release, which sends none.
+struct StatusTail {
+  Index solid{};
+  ReplicaSet hears = first_replicas(kMaxReplicas);
 };
 
 // A majority has synced these extras. For a replier that cannot hear all of their keepers.
