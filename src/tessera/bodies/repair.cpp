@@ -1,7 +1,5 @@
 #include "tessera/bodies/repair.h"
 
-#include <bit>
-
 #include "tessera/base/hooks.h"
 
 namespace tessera::bodies {
@@ -89,11 +87,11 @@ ReplicaSet Repair::sources(const Body& body) const {
   open &= context_.others() & ~body.search.tried;
 
   ReplicaSet holders = context_.everyone();
-  const size_t quorum = context_.membership.quorum();
   if (body.known()) {
     if (wants_extra(body) && body.ref.shape.extra_size > 0) holders = body.ref.shape.keepers;
-  } else if (static_cast<size_t>(std::popcount(roster_.healthy())) >= quorum) {
-    holders = wire::rotating_keepers(body.ref.key.id, roster_.healthy(), quorum);
+  } else if (context_.membership.is_quorum(roster_.healthy())) {
+    holders =
+        wire::rotating_keepers(body.ref.key.id, roster_.healthy(), context_.membership.quorum());
   }
   const ReplicaSet followers = ~only(context_.leader);
   for (const int kind :

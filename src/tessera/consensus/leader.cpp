@@ -1,7 +1,5 @@
 #include "tessera/consensus/leader.h"
 
-#include <bit>
-
 #include "tessera/base/hooks.h"
 
 namespace tessera::consensus {
@@ -35,10 +33,7 @@ Index Leader::propose(wire::Entry entry) {
 uint64_t Leader::quorum_room() const {
   const peers::Context& context = parts_.context;
   const ReplicaSet whole = parts_.roster.repliers();
-  if (whole == parts_.roster.healthy() ||
-      static_cast<size_t>(std::popcount(whole)) >= context.membership.quorum()) {
-    return UINT64_MAX;
-  }
+  if (whole == parts_.roster.healthy() || context.membership.is_quorum(whole)) return UINT64_MAX;
   uint64_t room = context.settings.log_bytes / kWaitingShare;
   for (Index index = context.commit + 1; index <= parts_.log.last(); ++index) {
     room -= std::min(room, parts_.log.at(index)->body_bytes());

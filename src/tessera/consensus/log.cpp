@@ -29,6 +29,12 @@ uint64_t HeldEntry::body_bytes() const {
   return bytes;
 }
 
+void HeldEntry::drop_extras() const {
+  for (const bodies::BodyPtr& body : held) {
+    if (body->index == index) body->content.drop_extra();
+  }
+}
+
 RaftLog::RaftLog(peers::Context& context, bodies::Pool& pool, Log& disk,
                  const CheckpointMeta& checkpoint)
     : context_(context),

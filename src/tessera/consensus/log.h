@@ -17,6 +17,8 @@ struct HeldEntry : wire::Entry {
   [[nodiscard]] bool has_cores() const;
   [[nodiscard]] size_t memory_bytes() const;
   [[nodiscard]] uint64_t body_bytes() const;  // Cores and extras.
+  // Frees the extras, but for those of bodies that a later entry names again.
+  void drop_extras() const;
 };
 using EntryPtr = std::shared_ptr<const HeldEntry>;
 

@@ -1,7 +1,5 @@
 #include "tessera/consensus/node.h"
 
-#include <bit>
-
 #include "tessera/base/hooks.h"
 
 namespace tessera::consensus {
@@ -115,14 +113,14 @@ void Node::on_vote(const wire::PeerHeader& from, const wire::Vote& vote) {
 }
 
 void Node::count_votes() {
-  const auto quorum = static_cast<int>(parts_.context.membership.quorum());
+  const Membership& members = parts_.context.membership;
   const auto* candidate = std::get_if<Candidate>(&role_);
-  if (candidate != nullptr && std::popcount(candidate->votes) >= quorum) {
+  if (candidate != nullptr && members.is_quorum(candidate->votes)) {
     // After a power cut it could otherwise vote, or lead, a second time in this term.
     if (!parts_.log.vote_synced()) return;
     last_leader_ = parts_.context.id;
     become<Leader>("it won the election", parts_);
-  } else if (std::popcount(trial_votes_) >= quorum && may_stand()) {
+  } else if (members.is_quorum(trial_votes_) && may_stand()) {
     stand("no leader was heard");
   }
 }

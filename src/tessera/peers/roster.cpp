@@ -1,7 +1,5 @@
 #include "tessera/peers/roster.h"
 
-#include <bit>
-
 namespace tessera::peers {
 namespace {
 
@@ -40,9 +38,7 @@ ReplicaSet Roster::all_alive() const {
   return all;
 }
 
-bool Roster::quorum_alive() const {
-  return static_cast<size_t>(std::popcount(all_alive())) >= context_.membership.quorum();
-}
+bool Roster::quorum_alive() const { return context_.membership.is_quorum(all_alive()); }
 
 bool Roster::electable(ReplicaId id) const {
   size_t voters = 0;
@@ -114,7 +110,7 @@ void Roster::wake_rested(ReplicaSet rested) {
       if (!contains(rested, id)) continue;
       if (best == kNoReplica || peers_[id].slow_until < peers_[best].slow_until) best = id;
     }
-    const bool needed = static_cast<size_t>(std::popcount(healthy_)) < context_.membership.quorum();
+    const bool needed = !context_.membership.is_quorum(healthy_);
     if (!needed && (rested == only(best) || lag(best) > kSlowLag)) return;
     healthy_ |= only(best);
     rested &= ~only(best);
@@ -124,7 +120,7 @@ void Roster::wake_rested(ReplicaSet rested) {
 ReplicaSet Roster::willing(ReplicaSet late) const {
   const auto without = [this](ReplicaSet from, ReplicaSet spared) {
     const ReplicaSet rest = from & ~spared;
-    return static_cast<size_t>(std::popcount(rest)) < context_.membership.quorum() ? from : rest;
+    return context_.membership.is_quorum(rest) ? rest : from;
   };
   const ReplicaSet relieved = crowding_.asks_for_relief() ? only(context_.id) : 0;
   return without(without(healthy_, late), relieved) |

@@ -46,10 +46,7 @@ void Hole::poll() {
 
 void Hole::let_go_through(Index index) {
   for (let_go_ = std::max(let_go_, log_.base()); let_go_ < index;) {
-    const consensus::HeldEntry& entry = *log_.at(++let_go_);
-    for (const bodies::BodyPtr& body : entry.held) {
-      if (body->index == entry.index) body->content.drop_extra();
-    }
+    log_.at(++let_go_)->drop_extras();
   }
   keeping_.forget_through(index);
 }

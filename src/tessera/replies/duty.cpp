@@ -165,9 +165,7 @@ void Duty::forget_old() {
   while (!recent_.empty() &&
          (recent_bytes_ > kAnswerBytes || context_.now >= recent_.front()->applied + kAnswerLife)) {
     const consensus::HeldEntry& entry = *recent_.front()->entry;
-    for (const bodies::BodyPtr& body : entry.held) {
-      if (body->index == entry.index) body->content.drop_extra();
-    }
+    entry.drop_extras();
     keeping_.forget_through(entry.index);
     recent_bytes_ -= recent_.front()->bytes;
     recent_.pop_front();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <vector>
 
 #include "tessera/wire/ids.h"
@@ -19,6 +20,9 @@ struct Membership {
 
   [[nodiscard]] size_t size() const { return members.size(); }
   [[nodiscard]] size_t quorum() const { return majority_of(size()); }
+  [[nodiscard]] bool is_quorum(ReplicaSet places) const {
+    return static_cast<size_t>(std::popcount(places)) >= quorum();
+  }
   [[nodiscard]] bool votes(ReplicaId id, Incarnation incarnation) const {
     return id < size() && incarnation != Incarnation::kNone &&
            members[id].incarnation == incarnation;
