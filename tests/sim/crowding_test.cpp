@@ -52,6 +52,17 @@ TEST_P(Crowding, AFollowerWithAStandingQueueAsksForRelief) {
   EXPECT_TRUE(reached("replica is crowded"));
 }
 
+// Its link is too narrow even for that, so it falls behind, and must catch up once the load ends.
+class FarTooNarrow : public Crowding {};
+INSTANTIATE_TEST_SUITE_P(Seeds, FarTooNarrow, script_seeds(1, {23, 39, 50, 54, 57}));
+
+TEST_P(FarTooNarrow, AFollowerHoldsNobodyUp) {
+  start_with_narrow_link(b);
+  world->fabric().narrow(node(b).ip(), kNarrowBytesPerSecond / 2);
+  expect_relief_for_b();
+  EXPECT_TRUE(reached("replica is crowded"));
+}
+
 // It is too quick to be rested, and its link has no queue.
 TEST_P(Crowding, AFollowerWhoseSyncsTrailKeepsLittle) {
   setup.settings = {.copies = Copies::kMajority, .log_bytes = 64 * kMiB};

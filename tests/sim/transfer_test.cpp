@@ -152,6 +152,23 @@ TEST_P(Transfers, SnapshotSourcesGetAnotherTurnWhenOnlyADeafPeerHasTheEntries) {
       "a snapshot", [&] { return report(b).counters.snapshots_installed > 0; }, 2s);
 }
 
+// The slots together take a second to drain, which is longer than one may go without progress.
+TEST_P(Transfers, CatchUpEndsBehindASlowLinkWithADeepQueue) {
+  start();
+  world->isolate(b);
+  load(10'000);
+  wait(4s);
+  load(0);
+  world->fabric().narrow(node(b).ip(), 2 * kMiB);
+  world->fabric().mend_all();
+  const Index goal = report(a).commit;
+  until(
+      "catching up", [&] { return report(b).commit >= goal; }, 20s);
+  const Counters counters = report(b).counters;
+  EXPECT_GT(counters.transfer_bytes_in, 4 * kMiB);
+  EXPECT_EQ(counters.slots_timed_out, 0);
+}
+
 TEST_P(Transfers, CatchUpReplacesAnOldLeadersUncommittedTail) {
   start_under_load();
   world->partition({a}, {b, c, d, e});

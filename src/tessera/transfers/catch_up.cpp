@@ -76,7 +76,10 @@ Index CatchUp::have(const consensus::Follower& follower) const {
 
 void CatchUp::decide(consensus::Follower& follower) {
   const Index held = have(follower);
-  const uint64_t behind = lead(best_commit(), held);
+  const Index goal = best_commit();
+  // Nobody is heard, but their statuses may only be queued behind the pieces.
+  if (goal == Index{} && slots_.used() > 0) return;
+  const uint64_t behind = lead(goal, held);
   const bool out_of_reach = behind > 0 && context_.leader < context_.size() &&
                             roster_[context_.leader].status.base > held;
   const uint64_t limit = context_.settings.catch_up_entries;

@@ -7,6 +7,10 @@ namespace {
 
 constexpr Duration kNoProgressLimit = 400ms;
 constexpr Duration kAskAgainAfter = 30ms;
+// The leader's heartbeats wait in the same queue as the pieces.
+constexpr Duration kMostQueueing = 150ms;
+// Every request waits for a hollow replica, and so behind any queue that its snapshot makes.
+constexpr Duration kMostQueueingInTheWay = 10ms;
 
 }  // namespace
 
@@ -21,7 +25,7 @@ void Slots::fetch(ReplicaId source, const wire::Chunk& chunk) {
   if (slots_.empty()) polled_ = context_.now;
   slots_.push_back(
       {context_.term, source, roster_[source].run, next_transfer_++, chunk, context_.now});
-  if (!has_free()) TESSERA_MARK("all receive slots in use");
+  if (used() == context_.settings.receive_slots) TESSERA_MARK("all receive slots in use");
   ask(slots_.back());
 }
 
@@ -33,10 +37,21 @@ void Slots::ask(Slot& slot) {
                  wire::ChunkAsk{slot.transfer, slot.chunk, slot.assembly.missing()});
 }
 
+void Slots::pace(const Slot& slot) {
+  if (std::holds_alternative<wire::ListingChunk>(slot.chunk)) return;  // It waits for a checkpoint.
+  const Duration wait = context_.now - slot.opened;
+  Duration& least = least_wait_.try_emplace(slot.source, wait).first->second;
+  least = std::min(least, wait);
+  const bool in_the_way = context_.hollow && std::holds_alternative<wire::FileChunk>(slot.chunk);
+  const bool queued = wait > least + (in_the_way ? kMostQueueingInTheWay : kMostQueueing);
+  window_ =
+      std::clamp<size_t>(queued ? window_ / 2 : window_ + 1, 1, context_.settings.receive_slots);
+}
+
 std::optional<Slots::Fetched> Slots::take() {
   if (slots_.empty() || !slots_.front().assembly.complete()) return std::nullopt;
   Slot& slot = slots_.front();
-  Fetched fetched{slot.chunk, slot.assembly.take(), slot.first_piece - slot.opened};
+  Fetched fetched{slot.chunk, slot.assembly.take()};
   slots_.pop_front();
   return fetched;
 }
@@ -46,9 +61,20 @@ Slots::Slot* Slots::find(ReplicaId from, uint64_t transfer) {
   return slot != slots_.end() && slot->source == from ? &*slot : nullptr;
 }
 
+// A piece has come, so what was asked for after it may be queued behind it on a slow link. Asking
+// again would only make that queue longer.
+void Slots::excuse_since(Instant asked) {
+  for (Slot& slot : slots_) {
+    if (slot.asked < asked) continue;
+    slot.stalled = {};
+    slot.ask_again = context_.now + kAskAgainAfter;
+  }
+}
+
 void Slots::on_piece(ReplicaId from, Run run, const wire::ChunkPiece& piece, ByteView bytes) {
   Slot* slot = find(from, piece.transfer);
   if (slot == nullptr || slot->source_run != run || slot->assembly.complete()) {
+    if (slot == nullptr) excuse_since(Instant::min());
     return TESSERA_MARK("late transfer piece");
   }
   if (piece.total > wire::kMaxChunkBytes || !slot->assembly.add(piece.total, piece.offset, bytes)) {
@@ -56,13 +82,8 @@ void Slots::on_piece(ReplicaId from, Run run, const wire::ChunkPiece& piece, Byt
     return;
   }
   context_.counters.transfer_bytes_in += bytes.size();
-  slot->stalled = {};
-  slot->first_piece = std::min(slot->first_piece, context_.now);
-  // What was asked of this source later is queued behind this piece, and not lost.
-  for (Slot& later : slots_) {
-    if (later.source == from && later.asked >= slot->asked)
-      later.ask_again = context_.now + kAskAgainAfter;
-  }
+  if (!std::exchange(slot->begun, true)) pace(*slot);
+  excuse_since(slot->asked);
   if (piece.last != 0 && !slot->assembly.complete()) ask(*slot);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "tessera/peers/post.h"
 
@@ -13,14 +14,13 @@ class Slots {
   struct Fetched {
     wire::Chunk chunk;
     Bytes bytes;
-    Duration first_piece_after;
   };
 
   Slots(peers::Context& context, const peers::Roster& roster, peers::Post& post)
       : context_(context), roster_(roster), post_(post), next_transfer_(context.random() >> 16) {}
 
   [[nodiscard]] size_t used() const { return slots_.size(); }
-  [[nodiscard]] bool has_free() const { return used() < context_.settings.receive_slots; }
+  [[nodiscard]] bool has_free() const { return used() < window_; }
   [[nodiscard]] std::vector<ReplicaId> sources() const;
 
   void fetch(ReplicaId source, const wire::Chunk& chunk);
@@ -48,16 +48,18 @@ class Slots {
     uint64_t transfer;
     wire::Chunk chunk;
     Instant opened;
-    Instant first_piece = kNever;
     wire::Assembly assembly;
     Instant asked;
     Instant ask_again;
     Duration stalled{};  // Since its last piece, not counting time that this process was paused.
+    bool begun = false;
     bool refused = false;
   };
 
   Slot* find(ReplicaId from, uint64_t transfer);
   void ask(Slot& slot);
+  void pace(const Slot& slot);
+  void excuse_since(Instant asked);
   [[nodiscard]] bool failed(const Slot& slot);
 
   peers::Context& context_;
@@ -66,6 +68,8 @@ class Slots {
   std::deque<Slot> slots_;
   uint64_t next_transfer_;
   Instant polled_;
+  size_t window_ = context_.settings.receive_slots;  // Smaller while pieces queue on the way here.
+  std::map<ReplicaId, Duration> least_wait_;         // For a chunk's first piece.
 };
 
 }  // namespace tessera::transfers

@@ -10,7 +10,6 @@ constexpr uint64_t kBytesPerMicrosecond = 200;
 constexpr Duration kSourcePatience = 1s;
 // A source that hears a hollow replica makes a checkpoint for it, which takes a moment.
 constexpr Duration kCheckpointWait = 100ms;
-constexpr Duration kMostQueueing = 10ms;
 constexpr int kMaxFailures = 4;
 
 bool plain_name(const SnapshotFile& file) {
@@ -30,7 +29,6 @@ SnapshotFetch::SnapshotFetch(peers::Context& context, const peers::Roster& roste
       source_run_(roster[source].run),
       began_(context.now),
       round_(context.random()),
-      window_(context.settings.receive_slots),
       on_trial_(!last_resort) {
   snapshots_.discard_staged();
 }
@@ -87,14 +85,6 @@ void SnapshotFetch::take_file_chunk(const wire::FileChunk& chunk, Bytes bytes) {
   snapshots_.stage(name, chunk.offset, std::move(bytes), [staging = staging_] { --*staging; });
 }
 
-// Every request waits for a hollow replica, and so behind any queue that its snapshot makes.
-void SnapshotFetch::pace(Duration wait) {
-  least_wait_ = std::min(least_wait_, wait);
-  const bool queued = context_.hollow && wait > least_wait_ + kMostQueueing;
-  window_ =
-      std::clamp<size_t>(queued ? window_ / 2 : window_ + 1, 1, context_.settings.receive_slots);
-}
-
 bool SnapshotFetch::ask_for_files(const Snapshot& snapshot) {
   while (next_file_ < snapshot.files.size()) {
     const SnapshotFile& file = snapshot.files[next_file_];
@@ -104,7 +94,7 @@ bool SnapshotFetch::ask_for_files(const Snapshot& snapshot) {
       next_offset_ = 0;
       continue;
     }
-    if (slots_.used() + *staging_ >= context_.settings.receive_slots || slots_.used() >= window_ ||
+    if (slots_.used() + *staging_ >= context_.settings.receive_slots || !slots_.has_free() ||
         !context_.due(next_ask_)) {
       return false;
     }
@@ -121,7 +111,6 @@ std::optional<std::pair<Snapshot, CheckpointMeta>> SnapshotFetch::poll(Index log
                                                                        Index log_to) {
   while (auto fetched = slots_.take()) {
     if (const auto* chunk = std::get_if<wire::FileChunk>(&fetched->chunk)) {
-      pace(fetched->first_piece_after);
       take_file_chunk(*chunk, std::move(fetched->bytes));
     } else {
       take_listing(fetched->bytes);

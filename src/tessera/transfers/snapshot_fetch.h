@@ -32,7 +32,6 @@ class SnapshotFetch {
  private:
   void take_listing(ByteView bytes);
   void take_file_chunk(const wire::FileChunk& chunk, Bytes bytes);
-  void pace(Duration wait);
   // Returns whether everything has been asked for.
   bool ask_for_files(const Snapshot& snapshot);
 
@@ -52,8 +51,6 @@ class SnapshotFetch {
   uint64_t next_offset_ = 0;
   Instant next_ask_;
   Instant next_listing_;
-  size_t window_;  // The slots that it may use.
-  Duration least_wait_ = Duration::max();
   // Until its first listing, a source that may be out of reach gets one try, if others are left.
   bool on_trial_;
   int failures_ = 0;  // Since the last chunk.
