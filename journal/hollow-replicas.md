@@ -87,3 +87,15 @@ hollow log.
 
 A leader that has itself installed a snapshot past the solid commit has no foothold to offer. The simulator
 has not found a majority that waits because of it.
+
+## Two later stalls
+
+**Catch-up never ended behind a slow link with a deep queue**, in the release too. At 2 MiB/s, eight chunks take
+a second to drain. The last slot timed out, all were asked for again, and the queue grew. Excusing slots that wait
+behind others' pieces was not enough: the statuses queued as well, so the replica heard nobody, took itself for
+caught up, and dropped its slots. Half of 10 MB had come after 20 s. Now silence alone decides nothing while slots are
+open, and the snapshot's window became the slots' own, with a limit of 150 ms. A lower limit would starve a catch-up on
+machines where live traffic alone queues for 100 ms.
+
+**A hollow replica ignored probes.** In one of 3,000 seeds (710262), a client could not reach the leader, whose only
+followers were hollow and had dropped its bodies while far behind. Nobody asked for them again. A hollow replica now does.

@@ -34,7 +34,8 @@ bool ClientDoor::on_datagram(const Datagram& datagram) {
 }
 
 void ClientDoor::on_probe(Run run, const wire::Origin& origin, const wire::Probe& probe) {
-  if (!context.votes() || context.lags()) return;
+  // A hollow replica has no answers, but may be the only way for a body to reach the leader.
+  if (!context.votes() || context.catching_up) return;
   bool pending = false;
   for (const uint64_t sequence : probe.sequences) pending |= answer_probe({run, sequence}, origin);
   if (pending) post.to_client(origin, run, wire::BodiesPending{});
