@@ -1,1 +1,1 @@
-tessera_module(bodies USES peers LIBS absl::btree absl::hash)
+tessera_module(bodies USES peers LIBS absl::btree absl::flat_hash_map)

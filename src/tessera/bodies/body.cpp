@@ -30,7 +30,7 @@ bool Content::verify(const wire::BodyShape& shape, Digest digest) {
     const wire::CoreReader reader(core(), false);
     if (digest_of(core()) != digest || !reader.valid() ||
         reader.header().extra_size != shape.extra_size) {
-      *this = {};
+      clear();
       return false;
     }
     has_core_ = true;
@@ -40,6 +40,14 @@ bool Content::verify(const wire::BodyShape& shape, Digest digest) {
   has_extra_ = shape.extra_size == 0 || digest_of(extra()) == extra_digest_;
   if (!has_extra_) drop_extra();
   return has_extra_;
+}
+
+void Content::clear() {
+  core_.reset();
+  extra_.reset();
+  core_size_ = extra_size_ = 0;
+  has_core_ = has_extra_ = false;
+  coverage_.cut(0);
 }
 
 void Content::drop_extra() {

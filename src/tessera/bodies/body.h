@@ -13,6 +13,7 @@ class Content {
   // False if the bytes turn out not to match `digest`. Those are dropped.
   [[nodiscard]] bool add(const wire::BodyShape& shape, Digest digest, uint32_t offset,
                          ByteView bytes);
+  void clear();
   void drop_extra();
 
   [[nodiscard]] bool has_core() const { return has_core_; }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "tessera/bodies/repair.h"
 
@@ -31,7 +31,7 @@ class Intake {
   peers::Context& context_;
   Pool& pool_;
   Repair& repair_;
-  absl::btree_map<Run, Sender> senders_;
+  absl::flat_hash_map<Run, Sender> senders_;
   Instant next_sweep_;
 };
 

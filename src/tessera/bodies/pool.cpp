@@ -1,7 +1,5 @@
 #include "tessera/bodies/pool.h"
 
-#include <absl/hash/hash.h>
-
 #include "tessera/base/hooks.h"
 
 namespace tessera::bodies {
@@ -14,9 +12,6 @@ constexpr Duration kUnorderedLife = 3s;
 constexpr Duration kCrowdedPartLife = 300ms;
 // Longer than a failover. A queue this old is likely full of bodies that their clients gave up on.
 constexpr Duration kStaleQueue = 1s;
-constexpr size_t kSmallCoreBytes = kKiB;
-// The table is touched at once, and retained_bytes may be a limit that is never reached.
-constexpr size_t kMostBodiesReserved = 4 * kMiB;
 
 size_t charge(const Body& body) { return sizeof(Body) + body.ref.shape.size(); }
 
@@ -26,19 +21,14 @@ bool same_sizes(const wire::BodyShape& a, const wire::BodyShape& b) {
 
 }  // namespace
 
-size_t Pool::IdHash::operator()(const wire::BodyId& id) const {
-  return absl::HashOf(id.run.high, id.run.low, id.sequence);
-}
-
-// Growing the table in the middle of a sale would hold up every request.
-Pool::Pool(peers::Context& context) : context_(context) {
-  bodies_.reserve(std::min(context.settings.retained_bytes / kSmallCoreBytes, kMostBodiesReserved));
-}
-
 BodyPtr Pool::find(const wire::BodyKey& key) const {
   if (latest_ && latest_->pooled && latest_->ref.key == key) return latest_;
+  const auto sender = senders_.find(key.id.run);
+  if (sender == senders_.end()) return nullptr;
+  const BySequence& bodies = sender->second;
   // A body that only a gap has shown is alone under its ID, and stands for any digest.
-  for (auto [it, end] = bodies_.equal_range(key.id); it != end; ++it) {
+  for (auto it = bodies.lower_bound(key.id.sequence);
+       it != bodies.end() && it->first == key.id.sequence; ++it) {
     const BodyPtr& body = it->second;
     if (key.digest == Digest{} || !body->known() || body->ref.key == key) return body;
   }
@@ -53,7 +43,8 @@ BodyPtr Pool::create(const wire::BodyRef& ref) {
   auto body = std::make_shared<Body>();
   body->ref = ref;
   body->first_seen = context_.now;
-  bodies_.emplace(ref.key.id, body);
+  BySequence& bodies = senders_[ref.key.id.run];
+  bodies.emplace_hint(bodies.end(), ref.key.id.sequence, body);
   by_age_.emplace_back(context_.now, body);
   unordered_bytes_ += charge(*body);
   return body;
@@ -62,7 +53,7 @@ BodyPtr Pool::create(const wire::BodyRef& ref) {
 void Pool::reshape(Body& body, const wire::BodyRef& ref) {
   if (body.names == 0) unordered_bytes_ += size_t{ref.shape.size()} - body.ref.shape.size();
   body.ref = ref;
-  body.content = {};
+  body.content.clear();
 }
 
 BodyPtr Pool::admit(const wire::BodyRef& ref, bool urgent) {
@@ -133,9 +124,12 @@ void Pool::erase(Body& body) {
   unordered_bytes_ -= charge(body);
   body.pooled = false;
   body.content.drop_extra();
-  auto it = bodies_.equal_range(body.ref.key.id).first;
+  const auto sender = senders_.find(body.ref.key.id.run);
+  BySequence& bodies = sender->second;
+  auto it = bodies.lower_bound(body.ref.key.id.sequence);
   while (it->second.get() != &body) ++it;
-  bodies_.erase(it);
+  bodies.erase(it);
+  if (bodies.empty()) senders_.erase(sender);
 }
 
 BodyPtr Pool::next_to_order() {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
-#include <unordered_map>
 
 #include "tessera/bodies/body.h"
 #include "tessera/peers/context.h"
@@ -12,7 +14,7 @@ namespace tessera::bodies {
 // long as the entry. The others are bounded by Settings::pool_bytes, and by age.
 class Pool {
  public:
-  explicit Pool(peers::Context& context);
+  explicit Pool(peers::Context& context) : context_(context) {}
 
   // A zero digest matches any body of that ID.
   [[nodiscard]] BodyPtr find(const wire::BodyKey& key) const;
@@ -45,11 +47,9 @@ class Pool {
   [[nodiscard]] bool has_room(bool urgent) const;
 
  private:
-  struct IdHash {
-    size_t operator()(const wire::BodyId& id) const;
-  };
-  // Chained, because a flat table stops for milliseconds to sweep out what has been erased.
-  using Map = std::unordered_multimap<wire::BodyId, BodyPtr, IdHash>;
+  // A sender's newest bodies lie together, and so stay in the cache. One table of all bodies would
+  // also stop for tens of milliseconds to grow.
+  using BySequence = absl::btree_multimap<uint64_t, BodyPtr>;
   using Arrival = std::pair<Instant, BodyPtr>;
 
   BodyPtr create(const wire::BodyRef& ref);
@@ -60,7 +60,7 @@ class Pool {
   bool expire(const Arrival& arrival, Duration life);
 
   peers::Context& context_;
-  Map bodies_;
+  absl::flat_hash_map<Run, BySequence> senders_;
   BodyPtr latest_;  // Most datagrams belong to the same body as the one before.
   std::deque<BodyPtr> to_order_;
   std::deque<BodyPtr> to_offer_;

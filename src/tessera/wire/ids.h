@@ -28,6 +28,11 @@ struct Uid {
   uint64_t high = 0;
   uint64_t low = 0;
   auto operator<=>(const Uid&) const = default;
+
+  template <class Hash>
+  friend Hash AbslHashValue(Hash hash, const Uid& id) {
+    return Hash::combine(std::move(hash), id.high, id.low);
+  }
 };
 
 // One start of a process. A client has one run for each Client object.
