@@ -1,5 +1,7 @@
 // Log recovery. The input writes records through the production log, then damages its files. A
 // start must give back exactly those records or refuse the disk, and Recovery must survive any.
+#include <utility>
+
 #include "fuzz/entry.h"
 #include "sim/harness/violation.h"
 #include "tessera/base/codec.h"
@@ -17,7 +19,7 @@ storage::DirectoryOptions options() {
   return {"/data", "/marks", {}, 8 * kKiB, [count = uint64_t{100}]() mutable { return ++count; }};
 }
 
-// Ends with one sync and one move of the mark.
+// Ends with one sync, which the mark follows or goes ahead of.
 void write_group(storage::SteppedLog& log, std::vector<Record>& records,
                  FuzzedDataProvider& input) {
   do {
@@ -30,6 +32,7 @@ void write_group(storage::SteppedLog& log, std::vector<Record>& records,
     if (input.ConsumeBool()) log.write();
   } while (input.ConsumeBool());
   log.write();
+  if (input.ConsumeBool()) log.mark();
   log.sync();
   log.mark();
 }
@@ -37,6 +40,7 @@ void write_group(storage::SteppedLog& log, std::vector<Record>& records,
 struct Written {
   std::vector<Record> records;
   size_t before_last_sync = 0;
+  size_t before_last_two_syncs = 0;
 };
 
 Written write_records(storage::FakeDisk& disk, FuzzedDataProvider& input) {
@@ -45,7 +49,7 @@ Written write_records(storage::FakeDisk& disk, FuzzedDataProvider& input) {
   storage::SteppedLog log(directory.open_log([](auto...) { return true; }).parts);
   Written written;
   do {
-    written.before_last_sync = written.records.size();
+    written.before_last_two_syncs = std::exchange(written.before_last_sync, written.records.size());
     write_group(log, written.records, input);
   } while (input.ConsumeBool());
   return written;
@@ -79,12 +83,15 @@ bool damage(storage::FakeDisk& disk, const storage::Path& folder, FuzzedDataProv
 }  // namespace
 
 void fuzz(FuzzedDataProvider& input) {
-  storage::FakeDisk disk(1);
-  const auto [written, before_last_sync] = write_records(disk, input);
+  const bool marks_carry = input.ConsumeBool();  // Small blocks leave no room for a frame.
+  storage::FakeDisk disk(1, marks_carry ? 512 : 64);
+  const auto [written, before_last_sync, before_last_two_syncs] = write_records(disk, input);
   const bool log_damaged = damage(disk, "/data", input);
-  // Both at once can look like a torn write of the last sync, but of nothing earlier.
+  // Both at once can look like a torn write of the last sync. The one before goes too only if the
+  // older block's carried frame is damaged as well.
   const bool looks_torn = damage(disk, "/marks", input) && log_damaged;
-  const size_t least = looks_torn ? before_last_sync : written.size();
+  const size_t before_tear = marks_carry ? before_last_two_syncs : before_last_sync;
+  const size_t least = looks_torn ? before_tear : written.size();
   try {
     storage::DataDirectory directory(disk, options());
     replica::Recovery recovery({.membership = founding_membership(std::vector<Address>(3))});
