@@ -3,7 +3,7 @@
 Done by a model that wrote none of the code. It worked from the design, the manual, the OpenAPI file
 and the client's public headers, and read other source only to diagnose finding 2. It does not use
 Tessera's checker, simulator or fault hooks, except `--hold-unsynced-writes`. The harness is kept
-outside the repository. The [fourth check](#the-fourth-check) is the newest.
+outside the repository. The [fifth check](independent-check-5.md) is the newest, and says which of these findings still hold.
 
 ## What is promised, and how it was checked
 

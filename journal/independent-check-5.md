@@ -1,0 +1,124 @@
+# The fifth independent check
+
+Done by a model that wrote none of the code, with a new harness outside the repository, since the last was
+lost. It covers what changed since the release at 95cc609. [The earlier checks](independent-check.md) have findings 1 to 11.
+
+**No answer was wrong, lost or repeated. Promise 4 is missed behind overloaded links with deep queues (finding 18).**
+
+## What is promised, and how it was checked
+
+| Promise | Check |
+|---|---|
+| 1. An answer is synced, payload included, in three logs | After a power cut of all five, `dump-log` of each. Every recorded write answered since the last lost disk is whole in three, counting a log that has trimmed it |
+| 1. It outlives crashes, power cuts and trims | At the end every order, payload and seat map is read back. Every purchase and a tenth of other writes are sent again, or all at low rates |
+| 2. Linearizable; no seat sold twice | Porcupine, one history for each event, without positions, and without log time unless holds expire |
+| 2. Positions and log time agree with real time; replicas agree | A replay by position through the same model, written from `docs/inventory.md`. All five state digests at one index |
+| 3. A retry gives the first result and stamp; other content gives `id_reused` | All answers to an ID are compared, across clients and gateways, HTTP ones byte for byte. Some race two contents |
+| 3. Done, not done and unknown are told apart | Every unknown write is settled. One that is "not done" must have no effect |
+| 4. A connected majority answers within 3 s, also if it needs a hollow replica, or syncs take 300 ms | The longest gap between answers. After a majority restarts, it counts from when that has read its disks |
+| 4. A minority answers nothing | No try that began and ended in the cut is answered |
+| 5. No transfer stalls for 2 s | The replicas' own counter, read five times a second, so this is not independent |
+| 6. An empty, old or damaged disk does not vote | As the lone witness beside two that missed commits, it rejoins and nothing is answered. An intact disk must not rejoin |
+| A rolling upgrade, SIGTERM and replacement work while selling | Done under the same load |
+
+The 3 s and 2 s were fixed before the first run. Promised but **not checked here**: rates and latencies, the
+250 ms of a standby's reply, bounds on memory and disk, overload, wrong clocks, full disks, several groups, backups,
+`vouch`, sealing, TLS, standing places, blocks, partial releases and refunds, archiving, and the feed's contents.
+
+## Method
+
+The recorder has 24 callers, four to an event of twelve seats, on three library clients and two gateways. A fourth
+client sends a write every 50 ms, whatever happens. `tessera bench` adds the load of `faults.toml` and checks its own answers.
+On one machine each process has a network namespace behind a router, and a power cut is `kill -9` with
+`--hold-unsynced-writes`. A preloaded library slows syncs, or the writes of the log or the mark alone.
+Up to three runs shared ten cores, at a load average of 20 to 55.
+
+| Plan | Requests/s | Faults, in an order drawn from the seed |
+|---|---|---|
+| mix | 20,000 | Kills and pauses of one, two and five; three returning; minority, one-way and partial partitions; a leader that clients cannot hear or reach; leader restarts during a catch-up; SIGTERM; gateway kills; replacement |
+| disks | 20,000 | A lone witness with an intact, empty or old disk, or a bit flipped in its log or checkpoint. Six more flips, each followed by a hand-over to that replica |
+| low | About 25 | 16 power cuts of all with the log or the mark slowed, so that marks get ahead of logs. 15 lone witnesses, eight with a disk 10 to 200 ms old, two with the last frame flipped |
+| hollow | 50,000 | Two followers miss 62 s and return as the leader dies. While they are hollow: a second death, or a power cut of them or of all |
+| hollowcap | 50,000 | The same behind links of 100 to 400 Mbit/s. Also only the old leader returns to them, or both lose their disks |
+| storm | 20,000 | 13 such rounds after 12 s away, with little retained, and links of 60 to 200 Mbit/s that queue 50 or 500 ms. Also pauses, partitions, flips and lost whole disks |
+| link | 30,000 | Two needed followers behind 50 to 300 Mbit/s that queue 0.3 to 2 s |
+| crawl | 2,000 | One follower must catch up within 90 s behind 30 or 50 Mbit/s that queue 1 to 3 s. That limit is the harness's own |
+| slow | 8,000 | Leader faults with all syncs taking 200 to 300 ms. One or two disks at 2 to 5 s. Outside the promise: all at 0.8 to 1.5 s |
+| upgrade | 20,000 | From 95cc609, one replica at a time, with leader kills, power cuts and a lost disk in between |
+| mixed | 20,000 | Hollow rounds with two replicas at 95cc609. The manual promises no 3 s here |
+
+**The check can fail.** Each record is doctored in up to nine ways, and all were caught: a lost order, a changed payload, a stale read
+and a sold seat held again (by Porcupine), a retry run again, other content accepted, a minority's answer, 3.2 s of silence,
+and three logs without their payloads.
+
+## One machine
+
+Times are seconds. Silences in brackets are outside the promise. "Restart" is the longest wait for a first answer after
+a majority restarted: from when it had read its disks, then from its start. Every history was linearizable.
+
+| Commit | Plan, seed | Copies, MTU, log | Histories | Silence | Restart | Stall | Verdict, findings |
+|---|---|---|---|---|---|---|---|
+| 35537f1 | smoke 400 | all, 9000, 1 GiB | 157 | 0.29 | 0.29, 0.53 | 0.00 | Harness fault, below |
+| 35537f1 | disks 404 | auto, 9000, 1 GiB | 746 | 0.45 | 0.43, 0.81 | 0.01 | Pass |
+| 35537f1 | low 408 | majority, 9000, 1 GiB | 38 | 0.60 | 0.48, 0.81 | 0.00 | Pass, after a harness fault |
+| 35537f1 | hollow 402 | majority, 9000, 64 MiB | 2,007 | 0.55 | 0.35, 0.80 | 0.40 | Pass |
+| 35537f1 | mix 401 | auto, 1500, 1 GiB | 1,390 | 0.66 | 0.32, 0.65 | 0.40 | Pass |
+| 35537f1 | low 410 | auto, 9000, 64 MiB | 40 | 0.77 | 0.60, 0.91 | 0.00 | Pass |
+| 35537f1 | hollowcap 403 | all, 1500, 64 MiB | 2,400 | 0.87 | 0.49, 1.34 | 0.40 | Pass |
+| 35537f1 | slow 406 | all, 9000, 64 MiB | 641 | 2.16 (21.27) | 0.35, 0.43 | 0.00 | Pass |
+| 35537f1 | upgrade 407 | auto, 1500, 64 MiB | 705 | 0.47 | 0.47, 0.64 | 0.00 | Pass |
+| 35537f1 | link 405 | majority, 1500, 1 GiB | 650 | **21.65** |  | 0.41 | **Fail: 15, 18** |
+| 35537f1 | crawl 413 | auto, 1500, 1 GiB | 2,953 | 0.05 |  | 0.42 | **Fail: 15** |
+| c81322c | storm 411 | majority, 1500, 64 MiB | 2,161 | **5.96** | 10.31, 10.66 | 0.40 | **Fail: 18** |
+| c81322c | crawl 413 | auto, 1500, 1 GiB | 2,228 | 0.25 |  | 0.14 | **Fail: 19** |
+| c81322c | low 416 | auto, 9000, 1 GiB | 38 | 0.51 | 0.49, 0.63 | 0.00 | Pass |
+| c81322c | link 405 | majority, 1500, 1 GiB | 638 | **14.69** |  | 0.40 | **Fail: 18** |
+| c81322c | mixed 414 | majority, 9000, 64 MiB | 1,398 | (2.91) | 2.91, 3.26 | 0.00 | Pass |
+
+Two faults were the harness's. In the trial, seed 400, the log audit misread the tag of a raced ID's second content, and so missed
+22 writes; the reader was corrected. In seed 408 the forged silence fell in a time with no majority; placed properly, it was caught in the same record.
+
+## An interrupted check before this one
+
+It left no entry, and its harness and records are lost. These results are from the author's notes, and were not verified here.
+Its seeds cannot be repeated; the hollow, hollowcap and storm plans stand in for them. No answer was wrong or lost.
+
+| Commit | Seeds | Result |
+|---|---|---|
+| 95cc609 | 301 | Only silences of 3.3 to 16 s, while a majority waited for a snapshot (finding 7) |
+| a0210b4, the first hollow version | 311, 312, 314, 315 | Missed the 3 s: findings 12 and 13, fixed in 1574fe2 |
+| Upgrades from 95cc609 | 313, 343 | Passed |
+| 1574fe2 | 331, 333, 334 | Passed, with at most 2.09 s |
+| 1574fe2 | 332 | 12.3 s: finding 14, fixed in 4d674d5 and 35537f1. The author's rerun then had 1.63 s |
+
+Its finding 15 is the catch-up behind a slow link.
+
+## Changes to existing tests since 95cc609
+
+| Change | As strict? | Evidence |
+|---|---|---|
+| cd307da: the request that proves slow syncs has 4,000 bytes | Yes | The timed calls and limits are the same. It fails with no delay injected. With 4,000 bytes in the timed calls too, it passes in 2.3 s |
+| ff3adb6: a crowded follower's script accepts either sign, and a second has a narrower link | **No: finding 16** | With relief for a crowded replica switched off, the old script fails at 95cc609 on all three seeds. At 35537f1 every follower script passes, and only the leader's notice |
+| 0f5dc43: a mute leader need not give way | Yes | It keeps the check of progress, repeats it ten times and forbids an election. It fails if vouching for copies is ignored |
+| a0210b4: `ALeaderStays` has a 5 s tail, not 3 s, and no bulk catch-up | Yes | The assertions are the same, and it fails if a quorum's progress is not counted. The default settings are no longer what it tests |
+| 1574fe2 moved the start of `AFullLogSlows` from 1.5 to 2 s, and 4d674d5 moved it back | Yes for silence; not quite for the ration | The lower bound covers all that it did and 0.5 s more. The upper bound skips the first half second. The test is newer than the release |
+| The simulator starts a due mark beside the log's sync; seeds are lists; signatures and fixtures | Yes | It follows the product. Seeds were only added, and no assertion changed |
+| The fullest status counts its tail; the log's fuzzer gains a mode | Yes | By reading: the first is stricter, and the old mode keeps its bound |
+
+## Findings
+
+| Earlier finding | Now |
+|---|---|
+| 7, a majority waits for a snapshot | Fixed by hollow replicas, except as in 18 |
+| 8, the benchmark leaves out a replica at a new address | Still holds: seed 401 compared four. The manual says so |
+| 10, no test runs the allowance through the channel | Fixed in 5e897ac. Deleting either call fails `Batching.DemandPastCapacity` |
+| 11, hand-overs because "clients do not get its replies" | Gone: 0f5dc43 removed the rule. With a leader that clients cannot hear, answers went on |
+| 15, catch-up behind a slow link | Fixed in ea38983. At 50 Mbit/s with a 3 s queue, a follower was not ready in 90 s before, and is in 9 s |
+
+16. **A test became weaker** in ff3adb6. See the table above.
+17. Outside the promise. With every sync at 0.8 to 1.5 s and no other fault, the leader handed over because "the log stays full", and
+    its heir stepped down with "nothing commits". Nothing was answered for 12.8 s, and for 21.3 s with a leader kill.
+18. **Promise 4 is missed when clients fill a deep queue in front of the followers that the quorum needs.** At 60 or 100 Mbit/s with a queue of
+    0.5 or 1 s, each new leader "lost touch with a quorum" half a second after winning. Queues of 50 ms pass.
+19. No promise is broken. At 30 Mbit/s a follower does not catch up in 90 s, because clients go on sending it 2.2 MB/s of bodies that it drops.
+    The benchmark's check then fails with "replicas could not be compared", although four could be.
