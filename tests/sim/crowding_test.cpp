@@ -52,7 +52,18 @@ TEST_P(Crowding, AFollowerWithAStandingQueueAsksForRelief) {
   EXPECT_TRUE(reached("replica is crowded"));
 }
 
-// Its link is too narrow even for that, so it falls behind, and must catch up once the load ends.
+// Each client has sent too few bodies to learn for itself which keeper is late.
+TEST_P(Crowding, AFollowerGetsReliefFromManyClientsWithinHalfASecond) {
+  setup.clients = 500;
+  start_with_narrow_link(b);
+  world->fabric().narrow(node(b).ip(), 8'000'000);
+  wait(500ms);
+  const Instant began = world->now();
+  wait(500ms);
+  EXPECT_LE(percentile(waits_since(began), 99), 20ms);
+}
+
+// Its link is too narrow even with relief, so it falls behind, and must catch up once the load ends.
 class FarTooNarrow : public Crowding {};
 INSTANTIATE_TEST_SUITE_P(Seeds, FarTooNarrow, script_seeds(1, {23, 39, 50, 54, 57}));
 
