@@ -63,7 +63,8 @@ TEST_P(Crowding, AFollowerGetsReliefFromManyClientsWithinHalfASecond) {
   EXPECT_LE(percentile(waits_since(began), 99), 20ms);
 }
 
-// Its link is too narrow even with relief, so it falls behind, and must catch up once the load ends.
+// Its link is too narrow even with relief, so it falls behind, and must catch up once the load
+// ends.
 class FarTooNarrow : public Crowding {};
 INSTANTIATE_TEST_SUITE_P(Seeds, FarTooNarrow, script_seeds(1, {23, 39, 50, 54, 57}));
 
@@ -92,6 +93,17 @@ TEST_P(Crowding, AFollowerWhoseSyncsTrailKeepsLittle) {
   EXPECT_LE(percentile(waits_since(slowed), 90), usual + 1ms);
   EXPECT_LT(report(b).counters.payloads_logged - kept_before,
             (total(&Counters::payloads_logged) - all_before) / 20);
+}
+
+TEST_P(Crowding, ALeaderWhoseSyncsTrailKeepsLittleAndStays) {
+  setup.settings = {.copies = Copies::kMajority, .log_bytes = 64 * kMiB};
+  start();
+  const Term term = report(a).term;
+  node(a).paces().least_sync = node(a).paces().most_sync = 4ms;
+  load(kCallsPerSecond);
+  wait(3s);
+  EXPECT_LT(report(a).counters.payloads_logged, report(b).counters.payloads_logged / 2);
+  EXPECT_EQ(report(a).term, term);
 }
 
 TEST_P(Crowding, ALeaderHandsOverOnce) {

@@ -18,6 +18,7 @@ class Crowding {
   void hear(ReplicaId from, UnixMs sent);
   // Draws lots.
   [[nodiscard]] bool asks_for_relief() const;
+  [[nodiscard]] bool lately() const { return relief_permille_ > 0; }
   // Whether the queue has stood for longer than a pause or a restart leaves one.
   [[nodiscard]] bool lasting() const;
 

@@ -68,6 +68,7 @@ class Roster {
   [[nodiscard]] Duration lag(ReplicaId id) const;
   // The voters that are alive, keep up, and can take duties.
   [[nodiscard]] ReplicaSet healthy() const { return healthy_; }
+  [[nodiscard]] const Crowding& crowding() const { return crowding_; }
   // Those of them that have the state to answer from.
   [[nodiscard]] ReplicaSet repliers() const { return healthy_ & whole(); }
   // Those that no reply should wait for: silent, an election timeout behind, or without a vote.

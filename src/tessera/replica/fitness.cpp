@@ -14,14 +14,16 @@ constexpr Duration kLeastTimeAsHeir = 5s;
 
 }  // namespace
 
-Fitness::Fitness(peers::Context& context, bool heir)
+Fitness::Fitness(peers::Context& context, const peers::Crowding& crowding, bool heir)
     : context_(context),
+      crowding_(crowding),
       stays_until_(context.now + (heir ? kLeastTimeAsHeir : 0s)),
       had_room_(context.now),
       period_began_(context.now) {}
 
 void Fitness::on_ordered(const bodies::Body& body) {
   ++ordered_;
+  if (crowding_.lately()) ++queued_;
   if (!body.from_client) ++second_hand_;
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     if (contains(body.ref.shape.keepers, id)) ++kept_[id];
@@ -33,7 +35,7 @@ void Fitness::review_period(consensus::Leader& leader) {
   check_hearing(leader);
   check_crowding(leader);
   period_began_ = context_.now;
-  ordered_ = second_hand_ = 0;
+  ordered_ = second_hand_ = queued_ = 0;
   kept_ = {};
 }
 
@@ -48,10 +50,12 @@ void Fitness::check_hearing(consensus::Leader& leader) {
 }
 
 // Every request passes through the leader, so it should not be the slowest machine. Clients show
-// which that is, by the payloads that they spare it.
+// which that is, by the payloads that they spare it. They also spare a slow disk, which delays no
+// ordering, so a queue must show as well.
 void Fitness::check_crowding(consensus::Leader& leader) {
   const auto best = static_cast<ReplicaId>(std::ranges::max_element(kept_) - kept_.begin());
-  const bool crowded = ordered_ >= kBodiesToJudgeCrowding && 2 * kept_[context_.id] < kept_[best];
+  const bool crowded = ordered_ >= kBodiesToJudgeCrowding && 4 * queued_ > ordered_ &&
+                       2 * kept_[context_.id] < kept_[best];
   crowded_periods_ = crowded ? crowded_periods_ + 1 : 0;
   if (crowded_periods_ < kCrowdedPeriodsToHandOver || !leader.fit_heir(best)) return;
   if (context_.now < stays_until_) return;

@@ -10,7 +10,7 @@ namespace tessera::replica {
 class Fitness {
  public:
   // `heir` says that the last leader handed over to this one.
-  Fitness(peers::Context& context, bool heir);
+  Fitness(peers::Context& context, const peers::Crowding& crowding, bool heir);
 
   void on_ordered(const bodies::Body& body);
   // `room` is false while bodies wait for room in the log.
@@ -23,6 +23,7 @@ class Fitness {
   void check_room(consensus::Leader& leader, bool room);
 
   peers::Context& context_;
+  const peers::Crowding& crowding_;
   Instant stays_until_;  // However crowded it is.
   Instant had_room_;
 
@@ -31,6 +32,7 @@ class Fitness {
   size_t ordered_ = 0;
   size_t second_hand_ = 0;
   std::array<size_t, kMaxReplicas> kept_{};  // Those that each replica was to keep.
+  size_t queued_ = 0;  // Those that were ordered while a queue had stood here.
   uint64_t shed_before_ = 0;
   int crowded_periods_ = 0;
 };

@@ -16,7 +16,7 @@ class Sequencer {
         post_(post),
         pool_(pool),
         repliers_(context, roster),
-        fitness_(context, heir),
+        fitness_(context, roster.crowding(), heir),
         term_(context.term) {}
 
   [[nodiscard]] Term term() const { return term_; }
