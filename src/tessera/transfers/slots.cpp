@@ -40,8 +40,8 @@ void Slots::ask(Slot& slot) {
 void Slots::pace(const Slot& slot) {
   if (std::holds_alternative<wire::ListingChunk>(slot.chunk)) return;  // It waits for a checkpoint.
   const Duration wait = context_.now - slot.opened;
-  Duration& least = least_wait_.try_emplace(slot.source, wait).first->second;
-  least = std::min(least, wait);
+  auto& [run, least] = least_wait_[slot.source];
+  least = std::exchange(run, slot.source_run) == slot.source_run ? std::min(least, wait) : wait;
   const bool in_the_way = context_.hollow && std::holds_alternative<wire::FileChunk>(slot.chunk);
   const bool queued = wait > least + (in_the_way ? kMostQueueingInTheWay : kMostQueueing);
   window_ =

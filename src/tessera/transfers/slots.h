@@ -1,7 +1,7 @@
 #pragma once
 
+#include <array>
 #include <deque>
-#include <map>
 
 #include "tessera/peers/post.h"
 
@@ -69,7 +69,8 @@ class Slots {
   uint64_t next_transfer_;
   Instant polled_;
   size_t window_ = context_.settings.receive_slots;  // Smaller while pieces queue on the way here.
-  std::map<ReplicaId, Duration> least_wait_;         // For a chunk's first piece.
+  // For a chunk's first piece. A source's next run may be on another machine.
+  std::array<std::pair<Run, Duration>, kMaxReplicas> least_wait_{};
 };
 
 }  // namespace tessera::transfers
