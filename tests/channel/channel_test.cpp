@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <random>
+
 #include "tessera/base/codec.h"
 #include "tessera/wire/client_messages.h"
 
@@ -11,7 +14,10 @@ namespace {
 class OneWrite : public testing::Test, Network {
  protected:
   OneWrite() {
+    Bytes incompressible(10'000);
+    std::ranges::generate(incompressible, std::minstd_rand());
     channel_.submit({.kind = RequestKind::kWrite,
+                     .payload = std::move(incompressible),
                      .done = [this](const Completion& end) { repeated = end.repeated; }},
                     now_);
     channel_.poll(now_);
@@ -29,11 +35,23 @@ class OneWrite : public testing::Test, Network {
          parcel);
   }
 
+  // A replica says every millisecond that it lacks the body. Returns the bytes sent meanwhile.
+  size_t miss_for(Duration length) {
+    sent_bytes_ = 0;
+    for (const Instant end = now_ + length; now_ < end; now_ += 1ms) {
+      hear(wire::BodyMissing{1, {wire::kEverything}});
+    }
+    return sent_bytes_;
+  }
+
   std::optional<bool> repeated;
 
  private:
-  void send(std::span<const Address>, KeyKind, ByteView, ByteView) override {}
+  void send(std::span<const Address>, KeyKind, ByteView, ByteView tail) override {
+    sent_bytes_ += tail.size();
+  }
 
+  size_t sent_bytes_ = 0;
   Instant now_{1h};
   Channel channel_{{}, {}, std::vector<Address>(5), *this};
 };
@@ -53,6 +71,13 @@ TEST_F(OneWrite, IsRepeatedOnceItsBodyIsSentAgain) {
   hear(wire::BodyMissing{1, {wire::kEverything}});
   answer(1);
   EXPECT_EQ(repeated, true);
+}
+
+TEST_F(OneWrite, IsSentAgainSeldomToAGroupThatStaysSilent) {
+  EXPECT_GT(miss_for(500ms), 4 * kMiB);
+  const size_t later = miss_for(2s);
+  EXPECT_LT(later, kMiB);
+  EXPECT_GT(later, 100 * kKiB);
 }
 
 }  // namespace

@@ -17,6 +17,27 @@ TEST_P(Partitions, RequestsResumeAfterTheLeaderIsKilled) {
   EXPECT_LT(waits_since(began).back(), 1s);
 }
 
+// Their answers take longer than a leader may go unanswered.
+TEST_P(Partitions, ALeaderStaysWhoseVotersAreBehindFullQueues) {
+  start();
+  world->partition({a, d, e}, {b, c});
+  ASSERT_EQ(status_of(hold_the_seats()), api::Status::kOk);
+  wait(50ms);
+  node(a).kill();
+  for (const ReplicaId id : {b, c}) world->fabric().delay_into(node(id).ip(), 700ms);
+  world->fabric().mend_all();
+  until(
+      "a leader", [&] { return node(d).leads() || node(e).leads(); }, 10s);
+  const ReplicaId leader = node(d).leads() ? d : e;
+  const Term term = report(leader).term;
+  const Index commit = report(leader).commit;
+  until("a commit", [&] { return report(leader).commit > commit; });
+  wait(2s);
+  EXPECT_TRUE(node(leader).leads());
+  EXPECT_EQ(report(leader).term, term);
+  for (const ReplicaId id : {b, c}) world->fabric().delay_into(node(id).ip(), {});
+}
+
 TEST_P(Partitions, AnIsolatedLeadersPendingPurchaseLosesToTheOtherSide) {
   start();
   const api::HoldId hold = std::get<api::Held>(result_of(hold_the_seats())).hold;

@@ -45,6 +45,10 @@ constexpr Duration kDeadlineGrain = 5ms;
 // The retry budget: a tenth of the bytes first sent, plus a trickle, saved up to a limit.
 constexpr int64_t kRetryBytesPerMicrosecond = 16;
 constexpr int64_t kMaxRetryBytes = 8 * kMiB;
+// A group that is silent for longer than a failover may be behind a link that the retries keep
+// full.
+constexpr Duration kLongSilence = 500ms;
+constexpr int64_t kLongSilenceDivisor = 64;
 
 }  // namespace
 
@@ -228,7 +232,9 @@ void Channel::Parts::on_parcel(ReplicaId from, const wire::ParcelPiece& piece, B
 void Channel::Parts::on_missing(ReplicaId from, const wire::BodyMissing& missing, Instant now) {
   const auto found = flights.find(missing.sequence);
   const Duration elapsed = std::min<Duration>(now - std::exchange(retry_topped_up, now), 1s);
-  retry_bytes = std::min(retry_bytes + elapsed.count() * kRetryBytesPerMicrosecond, kMaxRetryBytes);
+  const int64_t divisor = now > waiting_since + kLongSilence ? kLongSilenceDivisor : 1;
+  retry_bytes = std::min(retry_bytes + elapsed.count() * kRetryBytesPerMicrosecond / divisor,
+                         kMaxRetryBytes / divisor);
   if (found == flights.end() || retry_bytes <= 0) return;
   Flight& flight = found->second;
   count_resent(flight);

@@ -10,12 +10,13 @@ constexpr uint64_t kWaitingShare = 256;
 
 }  // namespace
 
-Leader::Leader(Parts& parts)
+Leader::Leader(Parts& parts, Duration voting_took)
     : parts_(parts),
       streams_(parts),
-      elected_(parts.context.now),
-      last_progress_(elected_),
-      foothold_due_(elected_ + parts.context.settings.election_timeout) {
+      known_by_(parts.context.now +
+                std::min(voting_took, 4 * parts.context.settings.election_timeout)),
+      last_progress_(known_by_),
+      foothold_due_(parts.context.now + parts.context.settings.election_timeout) {
   no_op_ = propose({});
 }
 
@@ -181,7 +182,7 @@ const char* Leader::reason_to_step_down() {
   for (ReplicaId id = 0; id < context.size(); ++id) {
     if (parts_.roster.follows(id, 2 * timeout) || id == context.id) ++in_touch;
   }
-  if (in_touch < context.membership.quorum() && context.now > elected_ + 2 * timeout) {
+  if (in_touch < context.membership.quorum() && context.now > known_by_ + 2 * timeout) {
     TESSERA_MARK("leader lost its quorum");
     return "it lost touch with a quorum";
   }
@@ -191,7 +192,7 @@ const char* Leader::reason_to_step_down() {
       waits_for_disks()) {
     furthest_ = std::max(furthest_, reached);
     commit_seen_ = context.commit;
-    last_progress_ = context.now;
+    last_progress_ = std::max(context.now, known_by_);
   }
   if (context.now > last_progress_ + 6 * timeout) return "nothing commits";
   // The others commit without this disk, but only until its buffer is full. Where commits are slow,

@@ -8,7 +8,7 @@ namespace tessera::consensus {
 class Leader {
  public:
   // Appends the term's no-op.
-  explicit Leader(Parts& parts);
+  Leader(Parts& parts, Duration voting_took);
 
   // False while it is handing over.
   [[nodiscard]] bool takes_entries() const { return heir_ == kNoReplica; }
@@ -38,7 +38,8 @@ class Leader {
 
   Parts& parts_;
   Streams streams_;
-  Instant elected_;
+  // Its followers may take as long to answer it as they took to vote.
+  Instant known_by_;
   Index no_op_{};
 
   ReplicaId heir_ = kNoReplica;

@@ -119,7 +119,8 @@ void Node::count_votes() {
     // After a power cut it could otherwise vote, or lead, a second time in this term.
     if (!parts_.log.vote_synced()) return;
     last_leader_ = parts_.context.id;
-    become<Leader>("it won the election", parts_);
+    const Duration took = parts_.context.now - std::min(candidate->asked, parts_.context.now);
+    become<Leader>("it won the election", parts_, took);
   } else if (members.is_quorum(trial_votes_) && may_stand()) {
     stand("no leader was heard");
   }
@@ -168,9 +169,10 @@ void Node::poll_election() {
   peers::Context& context = parts_.context;
   // The voters sync while this vote does. A power cut may then undo it, and the next run stand in
   // the same term and count their votes. So the entries that won them must be safe from that cut.
-  if (auto* candidate = std::get_if<Candidate>(&role_);
-      candidate != nullptr && !candidate->asked && parts_.log.synced() == parts_.log.last()) {
-    candidate->asked = true;
+  if (auto* candidate = std::get_if<Candidate>(&role_); candidate != nullptr &&
+                                                        candidate->asked == kNever &&
+                                                        parts_.log.synced() == parts_.log.last()) {
+    candidate->asked = context.now;
     ask_for_votes(false);
     restart_timer();
   }

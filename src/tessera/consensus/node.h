@@ -9,7 +9,7 @@ namespace tessera::consensus {
 
 struct Candidate {
   ReplicaSet votes = 0;  // Its own among them.
-  bool asked = false;
+  Instant asked = kNever;
 };
 
 // Terms, elections and the commit. Every change of role passes through here.

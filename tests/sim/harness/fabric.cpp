@@ -51,7 +51,7 @@ void Fabric::carry(const PacketPtr& packet, Address to) {
   Random& random = scheduler_.random();
   link.last_arrival = std::max(
       link.last_arrival, scheduler_.now() + weather_.delay + random.between(0us, weather_.jitter));
-  Instant arrival = link.last_arrival;
+  Instant arrival = link.last_arrival + delays_[to.ip];
   if (const auto narrowed = inlets_.find(to.ip); narrowed != inlets_.end()) {
     Inlet& inlet = narrowed->second;
     inlet.free_at = std::max(inlet.free_at, scheduler_.now()) +

@@ -58,6 +58,8 @@ class Fabric {
   void mend_all() { cuts_.clear(); }
   // What goes to this machine queues, without a bound, for a link of this speed.
   void narrow(Ip machine, size_t bytes_per_s) { inlets_[machine].bytes_per_s = bytes_per_s; }
+  // What goes to this machine waits as behind a queue that others keep full.
+  void delay_into(Ip machine, Duration delay) { delays_[machine] = delay; }
   // A wide link carries what is queued at once.
   void widen_all();
 
@@ -95,6 +97,7 @@ class Fabric {
   std::set<std::pair<Ip, Ip>> cuts_;
   std::map<std::pair<Ip, Address>, Link> links_;
   std::map<Ip, Inlet> inlets_;
+  std::map<Ip, Duration> delays_;
   Instant period_ends_;
   uint64_t sent_in_period_ = 0;
   uint64_t lost_ = 0;
