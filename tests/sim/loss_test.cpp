@@ -17,6 +17,17 @@ double share_within_20_ms(const std::vector<Duration>& waits) {
   return static_cast<double>(answered_within(waits, 20ms)) / static_cast<double>(waits.size());
 }
 
+// No replica keeps a part of a body for over 3 s, so a trickle of retries would never finish it.
+TEST_P(Loss, TheLargestCommandGetsThroughAfterAnOutage) {
+  start();
+  confine(0, {});
+  const Attempt& call = send(api::CreateEvent{Bytes(kMaxCommandBytes - kKiB)}, 0);
+  wait(1s);
+  ASSERT_FALSE(call.answered());
+  world->fabric().mend_all();
+  until("an answer", [&] { return call.answered(); });
+}
+
 TEST_P(Loss, OnePercentCostsLittleAndIsRepairedByFollowers) {
   start();
   load(kFullLoad);

@@ -37,6 +37,8 @@ void Intake::on_piece(Run run, const wire::Origin& origin, const wire::BodyPiece
   if (!body) return;
   body->from_client = true;
   if (!resent) repair_.came_from_client(*body);
+  // A huge body comes again in many rounds, and its search must not be given up between them.
+  if (resent && body->names == 0) body->search.tries = std::min<uint8_t>(body->search.tries, 1);
   pool_.fill(body, piece.offset, bytes);
 
   const wire::BodyShape& shape = body->ref.shape;

@@ -232,7 +232,9 @@ void Channel::Parts::on_parcel(ReplicaId from, const wire::ParcelPiece& piece, B
 void Channel::Parts::on_missing(ReplicaId from, const wire::BodyMissing& missing, Instant now) {
   const auto found = flights.find(missing.sequence);
   const Duration elapsed = std::min<Duration>(now - std::exchange(retry_topped_up, now), 1s);
-  const int64_t divisor = now > waiting_since + kLongSilence ? kLongSilenceDivisor : 1;
+  // At a trickle, replicas would drop the first parts of a huge command before the last had come.
+  const bool huge = found != flights.end() && found->second.window_bytes > kBodyBytes;
+  const int64_t divisor = now > waiting_since + kLongSilence && !huge ? kLongSilenceDivisor : 1;
   retry_bytes = std::min(retry_bytes + elapsed.count() * kRetryBytesPerMicrosecond / divisor,
                          kMaxRetryBytes / divisor);
   if (found == flights.end() || retry_bytes <= 0) return;
