@@ -73,10 +73,44 @@ a majority restarted: from when it had read its disks, then from its start. Ever
 | c81322c | crawl 413 | auto, 1500, 1 GiB | 2,228 | 0.25 |  | 0.14 | **Fail: 19** |
 | c81322c | low 416 | auto, 9000, 1 GiB | 38 | 0.51 | 0.49, 0.63 | 0.00 | Pass |
 | c81322c | link 405 | majority, 1500, 1 GiB | 638 | **14.69** |  | 0.40 | **Fail: 18** |
+| c81322c | storm 412 | all, 9000, 64 MiB | 3,339 | 1.86 | 1.45, 1.80 | 0.40 | Pass |
 | c81322c | mixed 414 | majority, 9000, 64 MiB | 1,398 | (2.91) | 2.91, 3.26 | 0.00 | Pass |
+| c81322c | upgrade 420 | majority, 9000, 1 GiB | 668 | 0.34 | 0.34, 0.72 | 0.00 | Pass |
+| c81322c | hollowcap 421 | all, 1500, 1 GiB | 2,512 | 0.89 | 0.65, 1.17 | 0.41 | Pass |
+| c81322c | mix 424 | all, 9000, 1 GiB | 1,440 | 0.67 | 0.31, 0.81 | 0.40 | Pass |
+| c81322c | slow 425 | auto, 1500, 1 GiB | 617 | 1.32 (19.00) | 0.27, 0.48 | 0.00 | Pass |
+| c81322c | disks 423 | majority, 1500, 64 MiB | 799 | 0.69 | 0.69, 0.88 | 0.02 | Pass |
+| 19b49b2 | storm 411 | majority, 1500, 64 MiB | 2,233 | **7.08** | 4.53, 4.76 | 0.40 | **Fail: 18** |
+| 19b49b2 | link 405 | majority, 1500, 1 GiB | 706 | **11.50** |  | 0.40 | **Fail: 18** |
+| 19b49b2 | slow 406 | all, 9000, 64 MiB | 638 | 2.09 (23.51) | 0.32, 0.59 | 0.00 | Pass |
 
 Two faults were the harness's. In the trial, seed 400, the log audit misread the tag of a raced ID's second content, and so missed
 22 writes; the reader was corrected. In seed 408 the forged silence fell in a time with no majority; placed properly, it was caught in the same record.
+
+## Separate machines
+
+Eight virtual machines with an MTU of 60,000: five replicas of 4 cores, the recorder, a gateway and the benchmark. Power cuts were real, and those of
+all five came within 0.4 s. They keep direct writes, which the log uses, so seed 502 also held unsynced writes in the process. Neither shows that a physical disk honours a sync.
+
+Seeds 501 and 503 lost the leader's machine for a fresh one, which was then needed. Then came pauses, power cuts of one, two and twice all five (once with three returning),
+one-way and minority partitions, a leader that clients could not hear, and a lone witness with an empty disk. In seed 502 two followers missed 63 s and returned as the leader
+lost power, three times. While they were hollow a second leader was killed (with their links at 300 Mbit/s), then all lost power, then they alone did.
+
+| | Seed 501 | Seed 503 | Seed 502 |
+|---|---|---|---|
+| Commit, copies | d3a99f1, `majority` | d3a99f1, `majority` | 19b49b2, `auto` |
+| The benchmark's requests/s, and its answers checked | None | 80,000; 27,837,419 | 50,000; 14,785,896 |
+| Histories, all linearizable; operations; orders | 2,387; 247,891; 13,754 | 2,100; 216,587; 11,851 | 2,316; 239,089; 13,167 |
+| Untrimmed writes whole in 3, 4 and 5 logs, and in fewer | 3,772, 189, 1,252, none | 1,018, 73, 276, none | 617, 220, 6, none |
+| Tries with no majority, none answered | 612 | 548 | |
+| Longest silence with a majority | 0.41 s | 0.67 s | 0.83 s |
+| Longest restart, from disks read and from the start | 0.41, 1.07 s | 0.31, 4.78 s | 0.72, 2.62 s |
+| Longest transfer stall | 0.40 s | 0.40 s | 0.01 s |
+| Verdict | Pass | Pass | Pass |
+
+- In seed 501 the harness gave the benchmark a wrong flag, so the recorder was the only load. The harness also lost its list of fault times, which was rebuilt from the schedule's own record.
+- As a measurement seed 503 is void, because the generator lagged. Its fresh machine was ready in 4 s.
+- In seed 502 the two followers were hollow for 16 to 26 s each time, and every further fault fell within that.
 
 ## An interrupted check before this one
 
@@ -115,7 +149,7 @@ Its finding 15 is the catch-up behind a slow link.
 | 11, hand-overs because "clients do not get its replies" | Gone: 0f5dc43 removed the rule. With a leader that clients cannot hear, answers went on |
 | 15, catch-up behind a slow link | Fixed in ea38983. At 50 Mbit/s with a 3 s queue, a follower was not ready in 90 s before, and is in 9 s |
 
-16. **A test became weaker** in ff3adb6. See the table above.
+16. Fixed in cb287a3. A test became weaker in ff3adb6, as above. The new script fails on all three seeds with relief switched off.
 17. Outside the promise. With every sync at 0.8 to 1.5 s and no other fault, the leader handed over because "the log stays full", and
     its heir stepped down with "nothing commits". Nothing was answered for 12.8 s, and for 21.3 s with a leader kill.
 18. **Promise 4 is missed when clients fill a deep queue in front of the followers that the quorum needs.** At 60 or 100 Mbit/s with a queue of
