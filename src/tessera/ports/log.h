@@ -15,7 +15,7 @@ enum class RecordKind : uint8_t {
 // Counts a run's records from 1.
 using WriteId = uint64_t;
 
-// How much of its budget a log goes round in while checkpoints keep up. A write cache below the
+// How much of its budget a log goes round in at a moderate rate. A write cache below the
 // file system absorbs blocks that are written again and again, but only if they all fit.
 constexpr uint64_t kWorkingLogBytes = 256 * kMiB;
 

@@ -11,6 +11,8 @@ constexpr size_t kBatchBytes = 64 * kKiB;
 constexpr uint64_t kMaxUnsyncedBytes = 48 * kMiB;
 // Bounds the replay after a restart when the log fills slowly.
 constexpr Duration kCheckpointPeriod = 10s;
+// Each checkpoint writes the busy events' pages again, so a quick log may outgrow its working part.
+constexpr Duration kLeastCheckpointGap = 3s;
 // Bounds the results that the service holds in memory when requests are tiny.
 constexpr uint64_t kCheckpointRequests = 1'000'000;
 
@@ -135,7 +137,8 @@ bool Applier::checkpoint_due() const {
   // Each replica keeps its own rhythm, so that a majority seldom writes checkpoints at once.
   const auto own = [this](uint64_t period) { return period - period / 16 * context_.id; };
   // The rest of the working part takes what comes during the checkpoint.
-  const uint64_t enough = std::min(budget / 2, kWorkingLogBytes / 4 * 3);
+  const bool recent = context_.now < checkpoint_began_ + kLeastCheckpointGap;
+  const uint64_t enough = std::min(budget / 2, recent ? budget : kWorkingLogBytes / 4 * 3);
   return hole_ || peer_needs_checkpoint() ||
          (used >= own(enough) && used >= used_after_trim_ + enough / 4) ||
          (used >= nearly_all(budget) && !past_solid()) ||
