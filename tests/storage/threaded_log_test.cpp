@@ -27,7 +27,7 @@ class OnRealDisk : public testing::TestWithParam<RealDisk::Writes> {
     directory_.reset();
     synced_ = 0;
     directory_ = std::make_unique<DataDirectory>(
-        disk_, DirectoryOptions{root_ / "data", root_ / "marks", kOwner, log_bytes_,
+        disk_, DirectoryOptions{root_ / "data", root_ / "marks", kOwner, 16 * kMiB,
                                 [this] { return random_(); }});
     Records records;
     const OpenedLog opened = directory_->open_log(collect_into(records));
@@ -53,7 +53,6 @@ class OnRealDisk : public testing::TestWithParam<RealDisk::Writes> {
   }
 
   RealDisk disk_{GetParam()};
-  uint64_t log_bytes_ = 16 * kMiB;
   Scratch scratch_;
   Path root_ = scratch_.path();
   std::mt19937_64 random_{1};
@@ -92,30 +91,6 @@ TEST_P(OnRealDisk, KeepsTheTailOfALogThatWrappedSeveralTimes) {
     ASSERT_EQ(records[i], entry(kCount - records.size() + i + 1, 10'000));
   }
   EXPECT_EQ(disk_.list(root_ / "data/segments").size(), 16);
-}
-
-TEST_P(OnRealDisk, HoldsABacklogInSegmentsThatItOnlyAllocated) {
-  log_bytes_ = kWorkingLogBytes + 64 * kMiB;
-  start();
-  const auto bytes_held = [&] {
-    uint64_t bytes = 0;
-    for (const auto& file : std::filesystem::directory_iterator(root_ / "data/segments")) {
-      bytes += file.file_size();
-    }
-    return bytes;
-  };
-  ASSERT_EQ(bytes_held(), log_bytes_);
-  const uint64_t count = (kWorkingLogBytes + 32 * kMiB) / kMiB;
-  for (uint64_t index = 1; index <= count; ++index) {
-    const WriteId write = append(*log_, entry(index, kMiB));
-    if (index % 16 == 0) {
-      ASSERT_TRUE(await(write));
-    }
-  }
-  EXPECT_EQ(bytes_held(), log_bytes_);
-  const Records found = start();
-  ASSERT_EQ(found.size(), count);
-  for (uint64_t index = 1; index <= count; ++index) EXPECT_EQ(found[index - 1], entry(index, kMiB));
 }
 
 TEST_P(OnRealDisk, AHungDiskReportsNothingUntilItWakes) {

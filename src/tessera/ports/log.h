@@ -15,10 +15,6 @@ enum class RecordKind : uint8_t {
 // Counts a run's records from 1.
 using WriteId = uint64_t;
 
-// How much of its budget a log goes round in at a moderate rate. A write cache below the
-// file system absorbs blocks that are written again and again, but only if they all fit.
-constexpr uint64_t kWorkingLogBytes = 256 * kMiB;
-
 struct LogUsage {
   uint64_t unsynced_bytes = 0;
   uint64_t used_bytes = 0;  // In segments that have not been trimmed.

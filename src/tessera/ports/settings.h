@@ -46,7 +46,7 @@ struct Settings {
   // Memory that a replica touches at start, so that a sale doesn't wait for first touches.
   // Clusters on one machine are founded with none.
   size_t warm_bytes = 1792 * kMiB;
-  // The log on disk. A checkpoint starts when half is used, or sooner: see kWorkingLogBytes.
+  // The log on disk. A checkpoint starts when half is used, at the latest.
   size_t log_bytes = 1024 * kMiB;
 
   size_t receive_slots = 8;

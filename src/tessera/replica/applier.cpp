@@ -11,7 +11,10 @@ constexpr size_t kBatchBytes = 64 * kKiB;
 constexpr uint64_t kMaxUnsyncedBytes = 48 * kMiB;
 // Bounds the replay after a restart when the log fills slowly.
 constexpr Duration kCheckpointPeriod = 10s;
-// Each checkpoint writes the busy events' pages again, so a quick log may outgrow its working part.
+// Keeps the log going round in a few files. A write cache below the file system absorbs blocks that
+// are written again and again, but only if they all fit.
+constexpr uint64_t kUsualCheckpointBytes = 192 * kMiB;
+// Each checkpoint writes the busy events' pages again, so a rush may use more of the log.
 constexpr Duration kLeastCheckpointGap = 3s;
 // Bounds the results that the service holds in memory when requests are tiny.
 constexpr uint64_t kCheckpointRequests = 1'000'000;
@@ -136,9 +139,8 @@ bool Applier::checkpoint_due() const {
   const uint64_t budget = context_.settings.log_bytes;
   // Each replica keeps its own rhythm, so that a majority seldom writes checkpoints at once.
   const auto own = [this](uint64_t period) { return period - period / 16 * context_.id; };
-  // The rest of the working part takes what comes during the checkpoint.
   const bool recent = context_.now < checkpoint_began_ + kLeastCheckpointGap;
-  const uint64_t enough = std::min(budget / 2, recent ? budget : kWorkingLogBytes / 4 * 3);
+  const uint64_t enough = std::min(budget / 2, recent ? budget : kUsualCheckpointBytes);
   return hole_ || peer_needs_checkpoint() ||
          (used >= own(enough) && used >= used_after_trim_ + enough / 4) ||
          (used >= nearly_all(budget) && !past_solid()) ||

@@ -46,9 +46,6 @@ class File {
   // Until the next sync, a power cut may keep any part of it.
   virtual void write(uint64_t offset, ByteView bytes) = 0;
   virtual void sync() = 0;
-  // Fills an empty file with this many zeros, without writing them. False if the file system
-  // cannot.
-  [[nodiscard]] virtual bool allocate(uint64_t size) = 0;
   [[nodiscard]] virtual uint64_t size() = 0;
   // Sets some space aside past the end, if the file system can. Writes inside the file leave it,
   // but a program that copies over the file truncates it, and so gives itself away.

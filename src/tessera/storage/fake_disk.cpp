@@ -4,7 +4,6 @@
 #include <array>
 
 #include "tessera/base/check.h"
-#include "tessera/storage/aligned_buffer.h"
 
 namespace tessera::storage {
 namespace {
@@ -67,13 +66,6 @@ class FakeDisk::FakeFile final : public File {
       overwrite(contents_->durable, write.offset, write.bytes);
     }
     contents_->unsynced.clear();
-  }
-
-  bool allocate(uint64_t size) override {
-    const AlignedBuffer zeros(size, disk_.block_bytes_);
-    std::ranges::fill(zeros.span(), 0);
-    write(0, zeros.span());
-    return true;
   }
 
   uint64_t size() override { return contents_->visible.size(); }

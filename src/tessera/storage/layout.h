@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "tessera/ports/log.h"
 #include "tessera/storage/aligned_buffer.h"
 
 namespace tessera::storage {
@@ -22,13 +21,11 @@ struct Layout {
         segment_bytes(std::clamp(log_bytes / kLeastSegments / block * block,
                                  kLeastSegmentBlocks * block, kMaxSegmentBytes)),
         segments(std::max<uint64_t>(log_bytes / segment_bytes, 2)),
-        working_segments(kWorkingLogBytes / segment_bytes),
         frame_bytes(std::min(segment_bytes, kMaxFrameBytes)) {}
 
   size_t block_bytes;
   uint64_t segment_bytes;
   uint64_t segments;
-  uint64_t working_segments;  // May be more than there are.
   uint64_t frame_bytes;
 };
 

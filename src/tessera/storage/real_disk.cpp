@@ -87,10 +87,6 @@ class RealDisk::RealFile final : public File {
     checked("sync", path_, [&] { return ::fdatasync(fd_.get()); });
   }
 
-  bool allocate(uint64_t size) override {
-    return !disk_.full_ && ::fallocate(fd_.get(), 0, 0, static_cast<off_t>(size)) == 0;
-  }
-
   uint64_t size() override {
     struct stat status {};
     checked("examine", path_, [&] { return ::fstat(fd_.get(), &status); });

@@ -62,10 +62,8 @@ void SegmentWriter::lay_out() {
       make_filler(std::min<size_t>(layout_.frame_bytes, kBulkPieceBytes), layout_.block_bytes);
   while (file_count() < layout_.segments) {
     const auto file = add_spare();
-    if (file_count() <= layout_.working_segments || !file->allocate(layout_.segment_bytes)) {
-      for (uint64_t at = 0; at < layout_.segment_bytes; at += filler.size()) {
-        file->write(at, filler.span().first(std::min(filler.size(), layout_.segment_bytes - at)));
-      }
+    for (uint64_t at = 0; at < layout_.segment_bytes; at += filler.size()) {
+      file->write(at, filler.span().first(std::min(filler.size(), layout_.segment_bytes - at)));
     }
     file->sync();
   }

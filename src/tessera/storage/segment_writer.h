@@ -30,8 +30,8 @@ class SegmentWriter {
   void erase(const FramePlace& torn);
   // Durably puts the mark's copy of a frame in its place.
   void restore(const FramePlace& place, ByteView frame);
-  // Brings the files to the budget. The working ones are written through, so that later syncs have
-  // no allocation to record. The mark must have caught up with what was found.
+  // Brings the files to the budget, writing each new one through so that later syncs have no
+  // allocation to record. The mark must have caught up with what was found.
   void lay_out();
 
   // For the frame that will be written next: a move that need not wait for it, if there is one.
