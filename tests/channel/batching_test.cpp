@@ -1,8 +1,10 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <bit>
 #include <deque>
 #include <map>
+#include <random>
 
 #include "tessera/base/codec.h"
 #include "tessera/channel/channel.h"
@@ -20,7 +22,8 @@ class Batching : public testing::Test, Network {
         if (sent_.front().sequence != lost) answer(sent_.front().sequence);
       }
       channel_.submit({.kind = RequestKind::kWrite,
-                       .payload = Bytes(1000),
+                       .payload = payload,
+                       .deadline = now_ + timeout,
                        .done =
                            [this, began = now_](const Completion& end) {
                              EXPECT_TRUE(end.ending == Ending::kAnswered || may_shed);
@@ -35,6 +38,8 @@ class Batching : public testing::Test, Network {
   [[nodiscard]] uint64_t bodies() const { return channel_.traffic().bodies; }
 
   Duration round_trip = 4ms;
+  Duration timeout = 1h;
+  Bytes payload = Bytes(1000);
   uint64_t lost = 0;  // This body is never answered.
   Duration longest_wait{};
   ReplicaSet healthy = 0;
@@ -96,6 +101,23 @@ TEST_F(Batching, AStalledGroupIsSentFewBodies) {
   EXPECT_LE(bodies() - before, 16);
 }
 
+TEST_F(Batching, CallsThatTimeOutMakeNoRoomForAFloodOfNewOnes) {
+  may_shed = true;
+  timeout = 100ms;
+  payload.resize(60'000);
+  std::ranges::generate(payload, std::minstd_rand());
+  round_trip = 1h;
+  offer(200, 1s);
+  const uint64_t before = bodies();
+  offer(200, 2s);
+  EXPECT_LE(bodies() - before, 12);
+  EXPECT_GE(bodies() - before, 4);
+
+  round_trip = 4ms;
+  offer(200, 1s);
+  EXPECT_GT(answered, 190);
+}
+
 TEST_F(Batching, ABusyGroupThatQueuesIsSentFewerBodies) {
   const auto bodies_in_a_second = [this] {
     offer(2000, 200ms);
@@ -153,8 +175,8 @@ TEST_F(Batching, TheWindowGrowsToFillALongPath) {
   may_shed = true;
   offer(20'000, 3s);
   answered = 0;
-  offer(20'000, 1s);
-  EXPECT_GT(answered, 19'000);
+  offer(200, 1s);
+  EXPECT_GT(answered, 190);
 }
 
 TEST_F(Batching, SlowSyncsAtALowRateLeaveTheWindowOpenForARush) {

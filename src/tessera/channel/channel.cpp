@@ -6,6 +6,7 @@
 #include "tessera/base/hooks.h"
 #include "tessera/channel/allowance.h"
 #include "tessera/channel/flight.h"
+#include "tessera/channel/retry_budget.h"
 #include "tessera/channel/route.h"
 #include "tessera/channel/window.h"
 
@@ -42,13 +43,6 @@ constexpr Duration kNudgeQueueing = 25ms;
 constexpr int kChoosyProbes = 3;
 constexpr int kMaxIdleParcelAsks = 3;
 constexpr Duration kDeadlineGrain = 5ms;
-// The retry budget: a tenth of the bytes first sent, plus a trickle, saved up to a limit.
-constexpr int64_t kRetryBytesPerMicrosecond = 16;
-constexpr int64_t kMaxRetryBytes = 8 * kMiB;
-// A group that is silent for longer than a failover may be behind a link that the retries keep
-// full.
-constexpr Duration kLongSilence = 500ms;
-constexpr int64_t kLongSilenceDivisor = 64;
 
 }  // namespace
 
@@ -86,6 +80,7 @@ struct Channel::Parts {
   Backlog backlog;
   Window window;
   Allowance allowance;
+  RetryBudget retries;
   wire::BodyBuilder builder;
   Route route;
 
@@ -98,8 +93,6 @@ struct Channel::Parts {
   Instant waiting_since;  // The last answer, or the send that ended an idle time.
   Instant next_nudge = kNever;
   Instant next_deadline = kNever;
-  int64_t retry_bytes = kMaxRetryBytes;
-  Instant retry_topped_up;
 };
 
 void Channel::Parts::send_body(Instant now) {
@@ -139,7 +132,7 @@ void Channel::Parts::send_body(Instant now) {
   book_nudge(flight, now);
   flight_bytes += flight.window_bytes;
   allowance.on_sent(flight.window_bytes, now);
-  retry_bytes += static_cast<int64_t>(flight.body.size() / 10);
+  retries.on_sent(flight.body.size(), flights.size() == 1, now);
   ++traffic.bodies;
   if (keepers != route.everyone()) ++traffic.bodies_thinned;
 }
@@ -173,6 +166,7 @@ Instant Channel::Parts::send_bodies(Instant now) {
     if (!flights.empty() && backlog.bytes() < kBodyBytes && now < last_sent + gap) {
       return last_sent + gap;
     }
+    if (const Instant due = retries.next_body(now); due > now) return due;
     send_body(now);
   }
   if (backlog.front() != nullptr) return kNever;
@@ -201,6 +195,7 @@ Channel::Parts::Flights::iterator Channel::Parts::retire(Flights::iterator fligh
 
 void Channel::Parts::on_parcel(ReplicaId from, const wire::ParcelPiece& piece, ByteView bytes,
                                Instant now) {
+  retries.on_answer(now);
   const auto found = flights.find(piece.sequence);
   if (found == flights.end()) return;
   Flight& flight = found->second;
@@ -231,17 +226,11 @@ void Channel::Parts::on_parcel(ReplicaId from, const wire::ParcelPiece& piece, B
 
 void Channel::Parts::on_missing(ReplicaId from, const wire::BodyMissing& missing, Instant now) {
   const auto found = flights.find(missing.sequence);
-  const Duration elapsed = std::min<Duration>(now - std::exchange(retry_topped_up, now), 1s);
-  // At a trickle, replicas would drop the first parts of a huge command before the last had come.
-  const bool huge = found != flights.end() && found->second.window_bytes > kBodyBytes;
-  const int64_t divisor = now > waiting_since + kLongSilence && !huge ? kLongSilenceDivisor : 1;
-  retry_bytes = std::min(retry_bytes + elapsed.count() * kRetryBytesPerMicrosecond / divisor,
-                         kMaxRetryBytes / divisor);
-  if (found == flights.end() || retry_bytes <= 0) return;
+  if (found == flights.end()) return;
   Flight& flight = found->second;
+  if (!retries.allows_resend(flight.window_bytes > kBodyBytes, now)) return;
   count_resent(flight);
-  retry_bytes -=
-      static_cast<int64_t>(route.resend(from, flight.piece, flight.body, missing.ranges));
+  retries.on_resent(route.resend(from, flight.piece, flight.body, missing.ranges));
 }
 
 void Channel::Parts::on_news(ReplicaId from, const wire::ClientNews& news, ByteView bytes,
@@ -381,7 +370,7 @@ Instant Channel::poll(Instant now) {
   const Instant shed_again = parts.backlog.end_shed() ? now + 1ms : kNever;
   if (shed_again != kNever) parts.allowance.on_shed(now);
   const Instant next_body = parts.send_bodies(now);
-  if (parts.flights.empty()) return shed_again;
+  if (parts.flights.empty() && next_body == kNever) return shed_again;
   return std::min({shed_again, next_body, parts.next_nudge, parts.next_deadline});
 }
 
