@@ -3,7 +3,8 @@
 Done by a model that wrote none of the code, with a new harness outside the repository, since the last was
 lost. It covers what changed since the release at 95cc609. [The earlier checks](independent-check.md) have findings 1 to 11.
 
-**No answer was wrong, lost or repeated. Promise 4 is missed behind overloaded links with deep queues (finding 18).**
+**No answer was wrong, lost or repeated in any run. On the final code, 9c7c5e3, promise 4 is still missed, by up to 1.7 s, when the
+majority needs a follower behind an overloaded link with a deep queue (finding 18).** Separate machines ran earlier commits, and passed.
 
 ## What is promised, and how it was checked
 
@@ -31,7 +32,7 @@ The recorder has 24 callers, four to an event of twelve seats, on three library 
 client sends a write every 50 ms, whatever happens. `tessera bench` adds the load of `faults.toml` and checks its own answers.
 On one machine each process has a network namespace behind a router, and a power cut is `kill -9` with
 `--hold-unsynced-writes`. A preloaded library slows syncs, or the writes of the log or the mark alone.
-Up to three runs shared ten cores, at a load average of 20 to 55.
+Up to three runs shared ten cores, at a load average of 10 to 55.
 
 | Plan | Requests/s | Faults, in an order drawn from the seed |
 |---|---|---|
@@ -83,6 +84,28 @@ a majority restarted: from when it had read its disks, then from its start. Ever
 | 19b49b2 | storm 411 | majority, 1500, 64 MiB | 2,233 | **7.08** | 4.53, 4.76 | 0.40 | **Fail: 18** |
 | 19b49b2 | link 405 | majority, 1500, 1 GiB | 706 | **11.50** |  | 0.40 | **Fail: 18** |
 | 19b49b2 | slow 406 | all, 9000, 64 MiB | 638 | 2.09 (23.51) | 0.32, 0.59 | 0.00 | Pass |
+| 19b49b2 | storm 412 | all, 9000, 64 MiB | 2,608 | 1.84 | 1.16, 2.00 | 0.41 | Pass |
+| 19b49b2 | crawl 413 | auto, 1500, 1 GiB | 2,416 | 0.05 |  | 0.00 | **Fail: 19** |
+| 9c7c5e3 | hollowcap 433 | all, 1500, 1 GiB | 2,335 | 1.07 | 0.47, 1.32 | 0.41 | Pass |
+| 9c7c5e3 | crawl 413 | auto, 1500, 1 GiB | 2,201 | 0.05 |  | 0.00 | **Fail: 19** |
+| 9c7c5e3 | link 405 | majority, 1500, 1 GiB | 660 | **4.23** |  | 0.40 | **Fail: 18** |
+| 9c7c5e3 | storm 411 | majority, 1500, 64 MiB | 2,157 | 3.00 | 3.00, 3.80 | 0.40 | Pass |
+| 9c7c5e3 | low 408 | majority, 9000, 1 GiB | 39 | 0.73 | 0.57, 0.73 | 0.00 | Pass |
+| 9c7c5e3 | mix 431 | auto, 1500, 64 MiB | 1,289 | 0.69 | 0.46, 0.90 | 0.40 | Pass |
+| 9c7c5e3 | low 435 | majority, 1500, 64 MiB | 39 | 0.48 | 0.48, 0.59 | 0.00 | Pass |
+| 9c7c5e3 | hollow 432 | majority, 9000, 1 GiB | 2,065 | 0.67 | 0.67, 1.64 | 0.00 | Pass |
+| 9c7c5e3 | disks 434 | auto, 9000, 64 MiB | 623 | 0.85 | 0.85, 1.20 | 0.02 | Pass |
+| 9c7c5e3 | smoke 400 | all, 9000, 1 GiB | 102 | 0.33 | 0.33, 0.65 | 0.00 | Pass |
+| 9c7c5e3 | mixed 438 | majority, 9000, 64 MiB | 1,210 | (3.64) | 3.64, 4.11 | 0.01 | Pass |
+| 9c7c5e3 | storm 437 | auto, 1500, 64 MiB | 1,970 | 2.75 | 1.95, 2.27 | 0.40 | Pass |
+| 9c7c5e3 | slow 406 | all, 9000, 64 MiB | 564 | 1.96 (26.46) | 0.29, 0.60 | 0.00 | Pass |
+| 9c7c5e3 | link 436 | all, 9000, 1 GiB | 731 | **4.72** |  | 0.40 | **Fail: 18** |
+| 9c7c5e3 | upgrade 439 | all, 1500, 64 MiB | 688 | 0.33 | 0.33, 0.60 | 0.00 | Pass |
+| 9c7c5e3 | slow 440 | auto, 9000, 1 GiB | 574 | 1.25 (5.59) | 0.30, 0.72 | 0.00 | Pass |
+
+Seed 411 passed on 9c7c5e3 by a millisecond, with 2.999 s. A seed fixes the faults but not the timing, so that is no margin.
+Silence is the gap between any two answers. The wait until a call made at a given moment, or later, was answered is longer: on 9c7c5e3 up to
+3.82 s in storm and 4.94 s in link. It was recorded, and no limit was set on it.
 
 Two faults were the harness's. In the trial, seed 400, the log audit misread the tag of a raced ID's second content, and so missed
 22 writes; the reader was corrected. In seed 408 the forged silence fell in a time with no majority; placed properly, it was caught in the same record.
@@ -136,6 +159,8 @@ Its finding 15 is the catch-up behind a slow link.
 | 0f5dc43: a mute leader need not give way | Yes | It keeps the check of progress, repeats it ten times and forbids an election. It fails if vouching for copies is ignored |
 | a0210b4: `ALeaderStays` has a 5 s tail, not 3 s, and no bulk catch-up | Yes | The assertions are the same, and it fails if a quorum's progress is not counted. The default settings are no longer what it tests |
 | 1574fe2 moved the start of `AFullLogSlows` from 1.5 to 2 s, and 4d674d5 moved it back | Yes for silence; not quite for the ration | The lower bound covers all that it did and 0.5 s more. The upper bound skips the first half second. The test is newer than the release |
+| 9c7c5e3: `TheWindowGrowsToFillALongPath` offers 200 calls a second, not 20,000 | **No: finding 20** | With the channel's `on_blocked` call deleted, the old text fails and the new one passes. The old text passes on the real code |
+| 6a33dde removes the test of segments that were only allocated | Yes | That feature went with it, and both are newer than the release |
 | The simulator starts a due mark beside the log's sync; seeds are lists; signatures and fixtures | Yes | It follows the product. Seeds were only added, and no assertion changed |
 | The fullest status counts its tail; the log's fuzzer gains a mode | Yes | By reading: the first is stricter, and the old mode keeps its bound |
 
@@ -150,9 +175,11 @@ Its finding 15 is the catch-up behind a slow link.
 | 15, catch-up behind a slow link | Fixed in ea38983. At 50 Mbit/s with a 3 s queue, a follower was not ready in 90 s before, and is in 9 s |
 
 16. Fixed in cb287a3. A test became weaker in ff3adb6, as above. The new script fails on all three seeds with relief switched off.
-17. Outside the promise. With every sync at 0.8 to 1.5 s and no other fault, the leader handed over because "the log stays full", and
-    its heir stepped down with "nothing commits". Nothing was answered for 12.8 s, and for 21.3 s with a leader kill.
-18. **Promise 4 is missed when clients fill a deep queue in front of the followers that the quorum needs.** At 60 or 100 Mbit/s with a queue of
-    0.5 or 1 s, each new leader "lost touch with a quorum" half a second after winning. Queues of 50 ms pass.
-19. No promise is broken. At 30 Mbit/s a follower does not catch up in 90 s, because clients go on sending it 2.2 MB/s of bodies that it drops.
-    The benchmark's check then fails with "replicas could not be compared", although four could be.
+17. Open, outside the promise. With every sync at 0.8 to 1.5 s and no other fault, the leader handed over because "the log stays full", and
+    its heir stepped down with "nothing commits". Nothing was answered for 12.8 s, and for 21.3 s with a leader kill. On 9c7c5e3 that seed has 5.3 and 26.5 s.
+18. **Eased, still open: promise 4 is missed when clients fill a deep queue in front of the followers that the quorum needs.** At first each new
+    leader "lost touch with a quorum" half a second after winning, and silences reached 21.65 s. c6d303b makes leaders more patient and slows retries, and
+    9c7c5e3 slows new bodies too. What is left is 3.1 to 4.7 s, at 50 or 100 Mbit/s under 240 Mbit/s of load, with queues of 0.3 to 1 s. Queues of 50 ms pass.
+19. Open, and no promise is broken. At 30 Mbit/s a follower does not catch up in 90 s, because clients go on sending it about 2.2 MB/s of bodies that it drops.
+    In two of those four runs the benchmark's check also failed with "replicas could not be compared", although four were healthy.
+20. Open. A test lost its point in 9c7c5e3, as above.
