@@ -175,8 +175,8 @@ TEST_F(Batching, TheWindowGrowsToFillALongPath) {
   may_shed = true;
   offer(20'000, 3s);
   answered = 0;
-  offer(200, 1s);
-  EXPECT_GT(answered, 190);
+  offer(20'000, 1s);
+  EXPECT_GT(answered, 19'000);
 }
 
 TEST_F(Batching, SlowSyncsAtALowRateLeaveTheWindowOpenForARush) {
