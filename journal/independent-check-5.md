@@ -68,7 +68,7 @@ a majority restarted: from when it had read its disks, then from its start. Ever
 | 35537f1 | hollowcap 403 | all, 1500, 64 MiB | 2,400 | 0.87 | 0.49, 1.34 | 0.40 | Pass |
 | 35537f1 | slow 406 | all, 9000, 64 MiB | 641 | 2.16 (21.27) | 0.35, 0.43 | 0.00 | Pass |
 | 35537f1 | upgrade 407 | auto, 1500, 64 MiB | 705 | 0.47 | 0.47, 0.64 | 0.00 | Pass |
-| 35537f1 | link 405 | majority, 1500, 1 GiB | 650 | **21.65** |  | 0.41 | **Fail: 15, 18** |
+| 35537f1 | link 405 | majority, 1500, 1 GiB | 650 | **21.65** |  | 0.41 | **Fail: 18** |
 | 35537f1 | crawl 413 | auto, 1500, 1 GiB | 2,953 | 0.05 |  | 0.42 | **Fail: 15** |
 | c81322c | storm 411 | majority, 1500, 64 MiB | 2,161 | **5.96** | 10.31, 10.66 | 0.40 | **Fail: 18** |
 | c81322c | crawl 413 | auto, 1500, 1 GiB | 2,228 | 0.25 |  | 0.14 | **Fail: 19** |
@@ -103,7 +103,7 @@ a majority restarted: from when it had read its disks, then from its start. Ever
 | 9c7c5e3 | upgrade 439 | all, 1500, 64 MiB | 688 | 0.33 | 0.33, 0.60 | 0.00 | Pass |
 | 9c7c5e3 | slow 440 | auto, 9000, 1 GiB | 574 | 1.25 (5.59) | 0.30, 0.72 | 0.00 | Pass |
 
-Seed 411 passed on 9c7c5e3 by a millisecond, with 2.999 s. A seed fixes the faults but not the timing, so that is no margin.
+On c81322c the 10.31 s of seed 411 run across a further power cut. Seed 411 passed on 9c7c5e3 by a millisecond, with 2.999 s. A seed fixes the faults but not the timing, so that is no margin.
 Silence is the gap between any two answers. The wait until a call made at a given moment, or later, was answered is longer: on 9c7c5e3 up to
 3.82 s in storm and 4.94 s in link. It was recorded, and no limit was set on it.
 
@@ -182,4 +182,4 @@ Its finding 15 is the catch-up behind a slow link.
     9c7c5e3 slows new bodies too. What is left is 3.1 to 4.7 s, at 50 or 100 Mbit/s under 240 Mbit/s of load, with queues of 0.3 to 1 s. Queues of 50 ms pass.
 19. Open, and no promise is broken. At 30 Mbit/s a follower does not catch up in 90 s, because clients go on sending it about 2.2 MB/s of bodies that it drops.
     In two of those four runs the benchmark's check also failed with "replicas could not be compared", although four were healthy.
-20. Open. A test lost its point in 9c7c5e3, as above.
+20. Fixed in 58d9ea1, which restores the text that was tried above. A test lost its point in 9c7c5e3, by a stray replacement.
