@@ -99,3 +99,5 @@ machines where live traffic alone queues for 100 ms.
 
 **A hollow replica ignored probes.** In one of 3,000 seeds (710262), a client could not reach the leader, whose only
 followers were hollow and had dropped its bodies while far behind. Nobody asked for them again. A hollow replica now does.
+
+With two followers 38 s behind at 100,000/s, three runs in turn had silences of 2.42, 2.47 and 2.47 s at 95cc609, and 0.58, 0.57 and 0.57 at 9c7c5e3.

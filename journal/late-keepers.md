@@ -44,3 +44,5 @@ on a busy network, which is what they are for.
   does as well, and the floor had doubled. Half an hour later, on a slower network, the build with them shed 0.5%.
 - **That the longer gap would cut the number of bodies much.** With 150 clients a group got 31,500 to 34,600 a second with it, and
   33,500 to 34,400 without.
+- **That nothing else depended on who keeps.** A leader hands over when clients spare it, and they now also spared one whose syncs trailed. Each of three
+  minutes on one machine had an election with no fault. The leader must now see a queue as well (106b648), and three more minutes had none.

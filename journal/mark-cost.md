@@ -18,5 +18,7 @@ I expected that letting an idle writer move the mark itself would save a lone re
 runs (2.5 to 4.1 ms against 1.0 to 1.1), so it was removed. The build with no mark was the kept one
 without its call to `Mark::move_to`.
 
-The mark cannot share the log's sync. If it reached the disk first, a power cut of the whole group
-would leave every mark ahead of its log, and every replica would rejoin.
+The mark cannot simply share the log's sync. If it reached the disk first, a power cut of the whole group
+would leave every mark ahead of its log, and every replica would rejoin. But it can if it carries a copy of the
+frame, which recovery then puts back (feda5e0). That is cheap only for a frame that fits its block, which a lone request's does. With the other changes of that
+time, a lone request's median fell from 1.64, 1.69 and 1.91 ms to 1.27, 1.49 and 1.34, in turn. Its price is payloads in the marks folder.

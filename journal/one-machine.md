@@ -58,33 +58,47 @@ OpenSSL 3.0 does not use VAES, and the replica thread's two copies of each paylo
 The rejected changes to bodies, the mark and the stores together gave 1.36 and 1.39 cores. So even
 trading the wait for them would miss 1.2.
 
-A lone request waits for 13 wake-ups in a row, four of them for the disk. Nothing tried shortened it.
+### A second try
+
+Most of this work's own runs were lost in a shutdown. The single gains below are from its commit messages, and the comparisons were made again.
+
+| Tried | Result | Kept |
+|---|---|---|
+| Intel's multi-buffer AES (264968e) | About 0.09 cores less, but only on some processors, with a second implementation and a choice at run time | No |
+| Bodies wait up to 1 ms for a busy replica's next turn (2d6d986) | Without it, at 400,000/s: 1.60, 1.51, 1.56 cores against 1.53, 1.50, 1.50, and p99s of 28, 12, 19 against 15, 15, 19 | Yes |
+| Entries six gaps apart under pressure, not three (0338181) | With three: 1.57, 1.56, 1.56 cores, and p99s of 27, 12, 17. The p50 was 1.5 ms lower in the two quiet rounds. At 560,000/s, neither change could be told from the noise | Yes |
+| [Fewer checkpoints](log-footprint.md) | About 0.1 cores | Yes |
+| The mark [carries a lone frame](mark-cost.md) | A lone request's p50: 1.27, 1.49, 1.34 ms against 1.64, 1.69, 1.91 | Yes |
+
+All together, 95cc609 and 9c7c5e3 in turn:
+
+| | 95cc609 | 9c7c5e3 |
+|---|---|---|
+| Cores at 400,000/s | 1.59, 1.58, 1.52 | 1.32, 1.39, 1.31 |
+| p99 (ms) at 400,000/s | 19.8, 16.5, 18.3 | 11.3, 15.7, 17.5 |
+| p99 at 500,000/s | 39.0, 20.0, 33.3 | 17.2, 33.0, 24.1 |
+| p99 with five copies at 320,000/s | 12.5, 16.8, 22.1 | 28.7, 19.3, 23.7 |
+| p99 of all writes at 380,000/s | 15.3, 156, 20.5 | 46.0, 14.1, 33.5 |
+| p99 with 10,000 events at 400,000/s | Shed 10%, 23.4, 25.7 | 37.2, 15.9, shed 4% |
+
+The saving in cores is clear, and the tails are not. Five copies were worse in all three pairs, which I did not follow up. Minute-long runs had p99s of
+13 to 18 ms at 95cc609, and 20 to 24 at 9c7c5e3, but on different hosts.
+
+## Clients that cannot batch
+
+With 1,000 of them, the fifth second always had a p99 of 33 to 139 ms. The pool's hash table was reserved for bodies of 1 KiB, and grew just then. Its
+look-ups also took a tenth of the replica's thread, in cache misses. Bodies now lie in a tree for each sender (167c419), and that second is like the others.
+At 70,000/s the p99 went from 33, 101 and 47 ms to 14, 17 and 25. The first second still has 27 to 51.
+
+The generator's `ppoll` on 1,000 sockets was replaced by `epoll` (cd95c9e), for 6.1 cores instead of 7.5. What is left in a replica is the kernel: a third of
+its thread goes to sending, mostly to wake the receiver on the same machine. A second thread for sending was not tried.
 
 ## The stall
 
 Of twelve runs of 60 to 70 s at 400,000/s, five fell behind for 10 s or more. Four began between the 52nd
-and 56th second, and one at the 33rd, on a busy host. **The cause is not known.**
-
-- Where it was traced, writes, syncs and reads of the disk all took 20 to 60 ms, while turns and
-  batches stayed short. The disk then took 1.2 to 1.35 GB/s, against 1.45 before.
-- It is not a large compaction, which was my guess. The bytes written did not rise, and the same small
-  compactions run in the minutes that don't stall.
-- It is not the page cache: one of three runs with direct reads stalled, and one of three without.
-- None of three runs without repeats shed for long, which is too few to blame their reads.
-- The floor held 400 MB/s for a minute on a host where we stalled. Beside 140 MB/s of new files, on a
-  busy host, its syncs were four to five times slower in two spells of 8 s, one near the 52nd second.
-- Four of the five were the first long run on a fresh machine. So I suspect the host's allocation of
-  new blocks, which the floor never needs. Writing the free space once beforehand would test that.
-
-Five groups at 200,000/s stalled in both of their runs, from the 15th second to the 41st and from the
-11th to the 33rd, and again near the end. That may have another cause, since the cores are full. It is
-worse than the 5 s at 2dc8352, and I have not ruled out the changes to the generator below. On a
-machine that others were loading, two of three short runs with one session fell behind, and neither of
-two with a session for each replica did. One session gets a smaller share against other sessions' work.
-
-Five groups at 200,000/s for 45 s, alternately: 45b9338 answered 161,000, 146,000 and 140,000 a second, and
-fdbffa6 161,000, 160,000 and 160,000. So the changes between them did not cause that shedding. One run
-of 2dc8352, on another host, shed only 4.6%, and it has not been run in turn with these.
+and 56th second. Five groups at 200,000/s stalled in every run. I blamed a large compaction, the page cache
+(one of three runs stalled with direct reads, and one of three without), the reads for repeats, and the
+generator. [log-footprint.md](log-footprint.md) has the cause.
 
 ## The generator
 
