@@ -98,7 +98,7 @@ and the 1% are asserted in the simulator alone. In one run the longest waits wer
 
 ## A second check, of the stricter forms
 
-By a model session that wrote none of them, reading each against the fault list. The progress retry,
+By a model that wrote none of them, reading each against the fault list. The progress retry,
 the burst cap, the five replacements, the control mode, the one-way leader, the replier scripts and
 the log fuzzer are as strict as asked. These were not, and pass in their new form (b3e73f5):
 
