@@ -31,8 +31,10 @@ class RetryBudget {
 
   int64_t bytes_ = kMostBytes;
   Instant topped_up_;
-  Instant waiting_since_ = kNever;  // The last answer, or the send that ended an idle time.
-  bool answered_ = true;            // Since the last send.
+  // The last answer, or the send that ended an idle time. Unlike the channel's own, it goes on
+  // through calls that time out.
+  Instant waiting_since_ = kNever;
+  bool answered_ = true;  // Since the last send.
 };
 
 }  // namespace tessera::channel

@@ -48,7 +48,7 @@ void Crowding::end_period() {
 bool Crowding::lasting() const { return relief_permille_ >= kLastingPermille; }
 
 bool Crowding::asks_for_relief() const {
-  return relief_permille_ > 0 && static_cast<int>(context_.random() % 1000) < relief_permille_;
+  return lately() && static_cast<int>(context_.random() % 1000) < relief_permille_;
 }
 
 }  // namespace tessera::peers

@@ -140,7 +140,7 @@ bool Applier::checkpoint_due() const {
   // Each replica keeps its own rhythm, so that a majority seldom writes checkpoints at once.
   const auto own = [this](uint64_t period) { return period - period / 16 * context_.id; };
   const bool recent = context_.now < checkpoint_began_ + kLeastCheckpointGap;
-  const uint64_t enough = std::min(budget / 2, recent ? budget : kUsualCheckpointBytes);
+  const uint64_t enough = recent ? budget / 2 : std::min(budget / 2, kUsualCheckpointBytes);
   return hole_ || peer_needs_checkpoint() ||
          (used >= own(enough) && used >= used_after_trim_ + enough / 4) ||
          (used >= nearly_all(budget) && !past_solid()) ||

@@ -10,7 +10,7 @@ constexpr size_t kClientsPerStep = 2048;
 
 Client& Clients::add(const Caller& caller, Seen seen) {
   ++size_;
-  return events_[caller.event].emplace(id_of(caller), Client{std::move(seen)}).first->second;
+  return events_[caller.event].emplace(caller.client, Client{std::move(seen)}).first->second;
 }
 
 void Clients::drop_event(uint64_t event) {

@@ -30,12 +30,12 @@ class Clients {
   Client* find(const Caller& caller) {
     const auto event = events_.find(caller.event);
     if (event == events_.end()) return nullptr;
-    const auto client = event->second.find(id_of(caller));
+    const auto client = event->second.find(caller.client);
     return client != event->second.end() ? &client->second : nullptr;
   }
   void prefetch(const Caller& caller) const {
     const auto event = events_.find(caller.event);
-    if (event != events_.end()) prefetch_key(event->second, id_of(caller));
+    if (event != events_.end()) prefetch_key(event->second, caller.client);
   }
   Client& add(const Caller& caller, Seen seen);
   void drop_event(uint64_t event);
@@ -48,12 +48,9 @@ class Clients {
   [[nodiscard]] size_t size() const { return size_; }
 
  private:
-  using Id = std::pair<uint64_t, uint64_t>;
-  static Id id_of(const Caller& caller) { return {caller.client.high, caller.client.low}; }
-
   ClientLimits limits_;
   // Two levels, so that no table is large enough for its growth to hold up apply.
-  absl::flat_hash_map<uint64_t, absl::flat_hash_map<Id, Client>> events_;
+  absl::flat_hash_map<uint64_t, absl::flat_hash_map<Uid, Client>> events_;
   size_t size_ = 0;
   std::vector<uint64_t> unswept_;
 };

@@ -18,7 +18,7 @@ struct Caller {
 
   template <class Hash>
   friend Hash AbslHashValue(Hash hash, const Caller& caller) {
-    return Hash::combine(std::move(hash), caller.event, caller.client.high, caller.client.low);
+    return Hash::combine(std::move(hash), caller.event, caller.client);
   }
 };
 
