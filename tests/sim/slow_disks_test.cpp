@@ -81,5 +81,98 @@ TEST_P(SlowDisks, ALeadersDiskHangsAfterALongSpellAndNoCallIsShed) {
   EXPECT_LE(waits_since(began).back(), 3s);
 }
 
+// Too slow for the 3 s of promise 4. They must still cost no more than their syncs.
+class CrawlingDisks : public Scenario {
+ protected:
+  static constexpr Duration kMostSync = 1500ms;
+
+  void start_under_load() {
+    setup.settings.copies = Copies::kMajority;
+    start();
+    load(200);
+    wait(500ms);
+    term = report(a).term;
+  }
+
+  void slow_down(const World::Places& places) {
+    for (const ReplicaId id : places) {
+      node(id).paces().least_sync = 800ms;
+      node(id).paces().most_sync = kMostSync;
+    }
+  }
+
+  void expect_no_hand_over() {
+    EXPECT_FALSE(reached("leader's disk is stuck"));
+    EXPECT_FALSE(reached("leader's log is full"));
+    EXPECT_EQ(report(a).term, term);
+  }
+
+  Term term{};
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, CrawlingDisks, script_seeds(10));
+
+TEST_P(CrawlingDisks, AFailoverTakesNineSyncsAndTheWinnerStays) {
+  start_under_load();
+  slow_down(world->all());
+  wait(world->random().between(4s, 6s));
+  node(a).kill();
+  const Instant killed = world->now();
+  const World::Places rest{b, c, d, e};
+  const auto leads = [&](ReplicaId id) { return node(id).leads(); };
+  until(
+      "an election", [&] { return std::ranges::any_of(rest, leads); }, 9 * kMostSync);
+  const ReplicaId winner = leader_among(rest);
+  term = report(winner).term;
+  wait(killed + 10 * kMostSync - world->now());
+  EXPECT_TRUE(node(winner).leads());
+  EXPECT_EQ(report(winner).term, term);
+  EXPECT_LE(waits_since(killed).back(), 9 * kMostSync);
+}
+
+TEST_P(CrawlingDisks, AReplyWaitsForItsSlowestKeeper) {
+  start_under_load();
+  slow_down(world->all());
+  wait(6s);
+  const Instant slow = world->now();
+  const uint64_t expired = total(&Counters::replies_expired);
+  wait(12s);
+  ASSERT_GT(percentile(waits_since(slow), 50), kMostSync);
+  EXPECT_EQ(total(&Counters::replies_expired), expired);
+  EXPECT_LE(waits_since(slow).back(), 5 * kMostSync);
+}
+
+TEST_P(CrawlingDisks, ALeaderWhoseDiskSlowsFirstStays) {
+  start_under_load();
+  slow_down({a});
+  wait(100ms);
+  ASSERT_GT(report(a).commit, report(a).synced);
+  slow_down({b, c, d, e});
+  wait(6s);
+  expect_no_hand_over();
+}
+
+TEST_P(CrawlingDisks, ALeaderStaysWhoseLogFillsLikeTheOthers) {
+  setup.settings.log_bytes = kMiB;
+  start_under_load();
+  slow_down(world->all());
+  // A checkpoint takes three syncs.
+  for (const ReplicaId id : world->all()) node(id).paces().state = {2400ms, 3 * kMostSync};
+  until(
+      "bodies that wait for room",
+      [&] { return node(a).unsynced_bytes() >= kMiB / 4 || node(a).log_bytes() >= kMiB; }, 10s);
+  wait(15s);
+  expect_no_hand_over();
+}
+
+TEST_P(CrawlingDisks, ALeaderStaysWhenEveryLivingQuorumNeedsASlowDisk) {
+  start_under_load();
+  node(e).kill();
+  slow_down({c, d});
+  const Instant slowed = world->now();
+  wait(10s);
+  ASSERT_GT(percentile(waits_since(slowed), 50), kMostSync);
+  expect_no_hand_over();
+}
+
 }  // namespace
 }  // namespace tessera::sim

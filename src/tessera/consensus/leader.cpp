@@ -137,18 +137,29 @@ void Leader::poll_hand_over() {
   }
 }
 
-// Whether every voter within reach has the next entry in its log, and any quorum needs one that has
-// yet to sync it. Then another leader would do no better, and an election would need those disks.
-bool Leader::waits_for_disks() const {
+// Whether any quorum needs a voter whose disk keeps it from getting past `reached`. Then another
+// leader would do no better, and an election would need those disks.
+bool Leader::waits_for_disks(Index reached) const {
   const peers::Context& context = parts_.context;
-  size_t syncing = 0;
+  const peers::Roster& roster = parts_.roster;
+  const ReplicaSet alive = roster.all_alive();
+  ReplicaSet unhindered = 0;
   for (ReplicaId id = 0; id < context.size(); ++id) {
-    const peers::Peer& peer = parts_.roster[id];
-    if (!parts_.roster.alive(id) || !parts_.roster.votes(id)) continue;
-    if (peer.header.term != context.term || peer.status.appended <= context.commit) return false;
-    if (peer.status.matched <= context.commit) ++syncing;
+    if (!contains(alive, id)) continue;
+    const peers::Peer& peer = roster[id];
+    // Those that are silent here may serve another leader, unless they are silent everywhere.
+    if (id != context.id && (peer.tail.hears & context.everyone() & ~alive) != 0) {
+      unhindered |= context.everyone() & ~alive;
+    }
+    const bool waits = peer.header.term == context.term && peer.status.matched <= reached &&
+                       (peer.status.appended > reached || peer.status.log_full);
+    if (!waits) unhindered |= only(id);
   }
-  return context.size() - syncing < context.membership.quorum();
+  return !context.membership.is_quorum(unhindered);
+}
+
+Duration Leader::commit_time() const {
+  return timed_ ? std::max(commit_time_, parts_.context.now - timed_->second) : commit_time_;
 }
 
 void Leader::time_commits() {
@@ -189,7 +200,7 @@ const char* Leader::reason_to_step_down() {
   // A quorum that is still taking in earlier terms' entries commits nothing, but is getting there.
   const Index reached = parts_.roster.matched_by_quorum(context.everyone());
   if (reached > furthest_ || context.commit > commit_seen_ || context.commit == parts_.log.last() ||
-      waits_for_disks()) {
+      waits_for_disks(std::max(reached, context.commit))) {
     furthest_ = std::max(furthest_, reached);
     commit_seen_ = context.commit;
     last_progress_ = std::max(context.now, known_by_);
@@ -197,7 +208,7 @@ const char* Leader::reason_to_step_down() {
   if (context.now > last_progress_ + 6 * timeout) return "nothing commits";
   // The others commit without this disk, but only until its buffer is full. Where commits are slow,
   // a disk that is no worse than the others can trail them by as long again.
-  if (parts_.roster.lag(context.id) > timeout + 2 * commit_time_ && takes_entries() &&
+  if (parts_.roster.lag(context.id) > timeout + 2 * commit_time() && takes_entries() &&
       hand_over(kNoReplica)) {
     TESSERA_MARK("leader's disk is stuck");
     context.observer.note("handing over leadership: the disk is stuck");

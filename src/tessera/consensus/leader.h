@@ -15,6 +15,8 @@ class Leader {
   // How many more bytes of bodies it should order. While the quorum needs a hollow replica, whose
   // log takes them slowly, the rest wait in the pool, where new ones can pass those long given up.
   [[nodiscard]] uint64_t quorum_room() const;
+  // How long the last commit took, or the next has taken so far if that is longer.
+  [[nodiscard]] Duration commit_time() const;
   // Fills in the term and the time.
   Index propose(wire::Entry entry);
   bool replace(ReplicaId id, Address address);
@@ -31,7 +33,7 @@ class Leader {
   void admit_learners();
   [[nodiscard]] ReplicaId best_heir() const;
   void poll_hand_over();
-  [[nodiscard]] bool waits_for_disks() const;
+  [[nodiscard]] bool waits_for_disks(Index reached) const;
   void time_commits();
   void offer_footholds();
   [[nodiscard]] const char* reason_to_step_down();

@@ -85,7 +85,7 @@ void RaftLog::truncate_from(Index index) {
     entries_.pop_back();
   }
   // Syncs still under way prove nothing about the entries that take these places.
-  while (!unsynced_.empty() && unsynced_.back().second >= index) {
+  while (!unsynced_.empty() && unsynced_.back().index >= index) {
     TESSERA_MARK("unsynced entry overwritten");
     unsynced_.pop_back();
   }
@@ -111,7 +111,8 @@ void RaftLog::append(const EntryPtr& entry) {
   Bytes head;
   absl::InlinedVector<ByteView, kMaxBodiesPerEntry + 1> parts;
   for_each_record_part(*entry, head, [&](ByteView part) { parts.push_back(part); });
-  unsynced_.emplace_back(disk_.append(RecordKind::kEntry, entry->index, parts), entry->index);
+  const WriteId write = disk_.append(RecordKind::kEntry, entry->index, parts);
+  unsynced_.push_back({write, entry->index, context_.now});
   context_.counters.bodies_logged += entry->held.size();
 }
 
@@ -165,7 +166,7 @@ void RaftLog::skip_to(const CheckpointMeta& point) {
   if (!reaches(point)) {
     synced_ = std::min(synced_, context_.commit);
     const WriteId write = begin_at(point, encode(point));
-    unsynced_.emplace_back(write, point.index);
+    unsynced_.push_back({write, point.index, context_.now});
   }
   context_.commit = std::max(context_.commit, point.index);
   raise_solid(point.index);
@@ -209,8 +210,10 @@ void RaftLog::save_vote(const wire::StoredVote& vote) {
 
 void RaftLog::on_synced(WriteId write) {
   synced_write_ = write;
-  for (; !unsynced_.empty() && unsynced_.front().first <= write; unsynced_.pop_front()) {
-    synced_ = unsynced_.front().second;
+  if (unsynced_.empty() || unsynced_.front().write > write) return;
+  sync_time_ = context_.now - unsynced_.front().since;
+  for (; !unsynced_.empty() && unsynced_.front().write <= write; unsynced_.pop_front()) {
+    synced_ = unsynced_.front().index;
   }
 }
 

@@ -30,6 +30,8 @@ class RaftLog {
   [[nodiscard]] Index base() const { return base_; }
   [[nodiscard]] Index last() const { return base_ + entries_.size(); }
   [[nodiscard]] Index synced() const { return synced_; }
+  // How long the entries of the last sync waited for it, at most.
+  [[nodiscard]] Duration sync_time() const { return sync_time_; }
   // From base() to last().
   [[nodiscard]] Term term_at(Index index) const {
     return index == base_ ? base_term_ : at(index)->term;
@@ -81,6 +83,12 @@ class RaftLog {
   void on_synced(WriteId write);
 
  private:
+  struct Unsynced {
+    WriteId write;
+    Index index;
+    Instant since;
+  };
+
   void truncate_from(Index index);
   void push(const EntryPtr& entry);
   WriteId begin_at(const CheckpointMeta& point, ByteView record);
@@ -98,8 +106,9 @@ class RaftLog {
   std::deque<Membership> memberships_;  // The one in force at the base, and each since.
   size_t memory_bytes_ = 0;
 
-  std::deque<std::pair<WriteId, Index>> unsynced_;
+  std::deque<Unsynced> unsynced_;
   Index synced_;
+  Duration sync_time_{};
   wire::StoredVote vote_;
   Index solid_known_{};
   Index solid_saved_{};

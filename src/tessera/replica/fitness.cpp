@@ -11,6 +11,10 @@ constexpr size_t kBodiesToJudgeCrowding = 200;
 constexpr int kCrowdedPeriodsToHandOver = 3;
 // If leading is what crowds a machine, the lead would otherwise go round and round.
 constexpr Duration kLeastTimeAsHeir = 5s;
+// Where a commit takes this many election timeouts, every log fills in turn while its checkpoint
+// is written, and a hand-over takes several commits. So a full log gets that long to free itself.
+constexpr int kSlowCommitTimeouts = 5;
+constexpr int kCommitsToWait = 3;
 
 }  // namespace
 
@@ -68,7 +72,10 @@ void Fitness::check_crowding(consensus::Leader& leader) {
 // A checkpoint that never ends fills the log, while the log's own syncs look well.
 void Fitness::check_room(consensus::Leader& leader, bool room) {
   if (room) had_room_ = context_.now;
-  if (context_.now < had_room_ + 2 * context_.settings.election_timeout) return;
+  const Duration timeout = context_.settings.election_timeout;
+  const Duration commit_time = leader.commit_time();
+  const bool all_slow = commit_time > kSlowCommitTimeouts * timeout;
+  if (context_.now < had_room_ + (all_slow ? kCommitsToWait * commit_time : 2 * timeout)) return;
   had_room_ = context_.now;
   if (!leader.hand_over(kNoReplica)) return;
   TESSERA_MARK("leader's log is full");

@@ -28,14 +28,17 @@ constexpr size_t kAnswerBytes = 64 * kMiB;
 // Probes past this many debts are ignored.
 constexpr size_t kMaxDebts = 8192;
 
+}  // namespace
+
+// On slow disks it covers the syncs of a late keeper, or of a spare.
+Duration Duty::answer_life() const { return std::max(kAnswerLife, 2 * keeping_.sync_time()); }
+
 // An extra that is here can be copied, however slow the disks. Sending it again would take longer.
-Duration copies_patience(const consensus::HeldEntry& entry, uint64_t bodies) {
+Duration Duty::copies_patience(const consensus::HeldEntry& entry, uint64_t bodies) const {
   bool here = true;
   for_each_body(bodies, [&](size_t i) { here = here && entry.held[i]->content.has_extra(); });
-  return here ? kAnswerLife : kCopiesPatience;
+  return here ? answer_life() : kCopiesPatience;
 }
-
-}  // namespace
 
 void Duty::on_applied(AppliedEntry applied) {
   auto recent = std::make_shared<Recent>(Recent{std::move(applied), context_.now, sizeof(Recent)});
@@ -162,8 +165,8 @@ void Duty::drop_extras() {
 }
 
 void Duty::forget_old() {
-  while (!recent_.empty() &&
-         (recent_bytes_ > kAnswerBytes || context_.now >= recent_.front()->applied + kAnswerLife)) {
+  while (!recent_.empty() && (recent_bytes_ > kAnswerBytes ||
+                              context_.now >= recent_.front()->applied + answer_life())) {
     const consensus::HeldEntry& entry = *recent_.front()->entry;
     entry.drop_extras();
     keeping_.forget_through(entry.index);

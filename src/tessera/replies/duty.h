@@ -48,6 +48,8 @@ class Duty {
     Keeping::ByReplica synced{};  // The last copies that were too few.
   };
 
+  [[nodiscard]] Duration answer_life() const;
+  [[nodiscard]] Duration copies_patience(const consensus::HeldEntry& entry, uint64_t bodies) const;
   void owe(const std::shared_ptr<Recent>& recent, uint64_t bodies, Cause cause);
   // Returns whether the debt is settled.
   bool pay(Debt& debt);

@@ -38,6 +38,8 @@ class Keeping {
   [[nodiscard]] const ByReplica& synced(const consensus::HeldEntry& entry) const {
     return copies_of(entry).synced;
   }
+  // About how long a copy takes to sync, going by this replica's disk.
+  [[nodiscard]] Duration sync_time() const { return log_.sync_time(); }
   void forget_through(Index index);
 
   [[nodiscard]] bool has_news() const { return !news_.empty(); }
