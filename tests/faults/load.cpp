@@ -65,13 +65,7 @@ Load::Load(const config::Cluster& cluster, const config::Keys& keys, const LoadO
 
 Duration Load::elapsed() const { return net::now() - start_; }
 
-bench::Results Load::finish(const config::Cluster& cluster) {
-  // The run next reads these when it compares the replicas, after the load.
-  for (size_t group = 0; group < plan_.cluster.groups.size(); ++group) {
-    if (plan_.cluster.groups[group].replicas != cluster.groups[group].replicas) {
-      plan_.cluster.groups[group] = cluster.groups[group];
-    }
-  }
+bench::Results Load::finish() {
   end_.request_stop();
   return results_.get();
 }

@@ -22,8 +22,8 @@ class Load {
   // In the time of the results' tally.
   [[nodiscard]] Duration elapsed() const;
   // Ends the load, settles unknown outcomes, reads every order back, checks the record, and
-  // compares the replicas' states. `cluster` says where the replicas are by now.
-  bench::Results finish(const config::Cluster& cluster);
+  // compares the replicas' states.
+  bench::Results finish();
 
  private:
   std::stop_source end_;

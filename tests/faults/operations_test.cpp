@@ -36,7 +36,8 @@ TEST_F(Operations, ADeadLeadersMachineIsReplacedAndThenCounts) {
   power_cut({b, c});
   expect_the_seats_sold();
   wait(500ms);
-  finish();  // While the new ports are still leased.
+  // While the new ports are still leased. The load was told only the old address.
+  EXPECT_EQ(finish().replicas.at(a).restarts, 1);
 }
 
 TEST_F(Operations, AnAddedGroupSellsBesideTheFirst) {
@@ -46,7 +47,7 @@ TEST_F(Operations, AnAddedGroupSellsBesideTheFirst) {
   Load more(cluster->config(), cluster->keys(), traffic);
   wait(1s);
   EXPECT_EQ(finish().tally.waits.infinite, 0);
-  const bench::Results results = more.finish(cluster->config());
+  const bench::Results results = more.finish();
   expect_checked(results, 10);
   EXPECT_GT(results.tally.groups.at(added).seconds.at(0).answered, 0);
 }

@@ -70,7 +70,7 @@ const bench::Results& Rig::finish() {
   heal(all);
   await_ready(all);
   wait(200ms);
-  results_ = std::exchange(load, nullptr)->finish(admin->cluster());
+  results_ = std::exchange(load, nullptr)->finish();
   expect_checked(results_, setup.groups * setup.replicas);
   expect_limits_kept(results_);
   return results_;

@@ -18,26 +18,49 @@ constexpr Duration kSampleInterval = 500ms;
 constexpr Duration kSampleMargin = 200ms;
 constexpr Duration kPause = 20ms;
 
-// The replicas that are up, and an index that none of them has passed.
-struct Survey {
-  std::vector<admin::Target> up;
-  bool level = true;  // All of those are ready.
-  Index commit{};
-};
+using Statuses = std::vector<admin::Answered<admin::Status>>;
+using Digests = std::vector<admin::Answered<admin::StateDigest>>;
 
-Survey survey(admin::Client& admin, GroupId group) {
-  const std::vector<admin::Target> targets = admin.targets(group);
-  const auto statuses = admin.call_all(targets, admin::GetStatus{});
-  Survey found;
-  for (size_t i = 0; i < targets.size(); ++i) {
-    const std::optional<admin::Status>& status = statuses[i].value;
-    if (!status) continue;
-    found.up.push_back(targets[i]);
-    found.level &= status->report.ready;
-    found.commit = std::max(found.commit, status->report.commit);
+// An operator's client that follows a replica to a new address, once its peers tell of one.
+class Finder {
+ public:
+  explicit Finder(const Plan& plan)
+      : keys_(plan.keys),
+        cluster_(plan.cluster),
+        members_since_(cluster_.groups.size()),
+        admin_(std::make_unique<admin::Client>(cluster_, keys_)) {}
+
+  admin::Client& admin() { return *admin_; }
+
+  Statuses statuses(const std::vector<admin::Target>& targets,
+                    Duration timeout = admin::Client::kDefaultTimeout) {
+    for (;;) {
+      Statuses found = admin_->call_all(targets, admin::GetStatus{}, timeout);
+      bool moved = false;
+      for (size_t i = 0; i < targets.size(); ++i) {
+        if (const auto& status = found[i].value) moved |= learn(targets[i].group, status->report);
+      }
+      if (!moved) return found;
+      admin_ = std::make_unique<admin::Client>(cluster_, keys_);
+    }
   }
-  return found;
-}
+
+ private:
+  // Returns whether an address has changed.
+  bool learn(GroupId group, const replica::Report& report) {
+    const Membership& membership = report.membership;
+    if (membership.since <= members_since_[group] || membership.since > report.commit) return false;
+    members_since_[group] = membership.since;
+    std::vector<Address> addresses;
+    for (const Member& member : membership.members) addresses.push_back(member.address);
+    return std::exchange(cluster_.groups[group].replicas, addresses) != addresses;
+  }
+
+  const config::Keys& keys_;
+  config::Cluster cluster_;
+  std::vector<Index> members_since_;  // By group.
+  std::unique_ptr<admin::Client> admin_;
+};
 
 // An idle log never reaches an index ahead of it, so this orders reads until it is stopped.
 void push_log(const Plan& plan, GroupId group, const std::stop_token& stop) {
@@ -47,37 +70,94 @@ void push_log(const Plan& plan, GroupId group, const std::stop_token& stop) {
   }
 }
 
-Comparison compare_group(const Plan& plan, GroupId group, bool all_must_answer) {
-  admin::Client admin(plan.cluster, plan.keys);
-  const size_t size = plan.cluster.groups[group].replicas.size();
-  const Instant give_up = net::now() + plan.patience;
-  std::string obstacle;
-  for (uint64_t ahead = 4; net::now() < give_up; sleep_until(net::now() + kPause, {})) {
-    const Survey found = survey(admin, group);
-    if (found.up.size() < (all_must_answer ? size : majority_of(size)) || !found.level) {
-      obstacle = fmt::format("{} of {} are up{}", found.up.size(), size,
-                             found.level ? "" : ", and not all of those are ready");
-      continue;
+// Tries one group again and again, and keeps the try that compared the most replicas.
+class GroupComparison {
+ public:
+  GroupComparison(const Plan& plan, GroupId group, bool all_must_answer)
+      : plan_(plan),
+        group_(group),
+        finder_(plan),
+        targets_(finder_.admin().targets(group)),
+        needed_(all_must_answer ? targets_.size() : majority_of(targets_.size())),
+        give_up_(net::now() + plan.patience) {}
+
+  Comparison run() {
+    Comparison best;
+    for (;; sleep_until(net::now() + kPause, {})) {
+      survey();
+      const bool worth_a_try = ready_.size() >= needed_ && ready_.size() > best.compared;
+      const Index at = worth_a_try ? take_digests() : Index{};
+      Comparison found = judge_digests(group_, at, needed_, answers_);
+      if (found.differ) return found;
+      if (found.compared >= best.compared) best = std::move(found);
+      if ((best.problems.empty() && best.compared >= awaited_) || net::now() >= give_up_) break;
     }
-    const std::jthread pusher([&](const std::stop_token& stop) { push_log(plan, group, stop); });
-    const Index at = found.commit + ahead;
-    std::set<Digest> digests;
-    obstacle.clear();
-    for (const auto& answer : admin.call_all(found.up, admin::GetDigest{at}, plan.patience)) {
-      if (answer.value && answer.value->applied == at) {
-        digests.insert(answer.value->digest);
+    return best;
+  }
+
+ private:
+  void survey() {
+    const Statuses statuses = finder_.statuses(targets_);
+    answers_.assign(targets_.size(), {});
+    ready_.clear();
+    awaited_ = 0;
+    for (const admin::Target target : targets_) {
+      const auto& [status, error] = statuses[target.replica];
+      std::string& why_not = answers_[target.replica].error;
+      if (contains(stuck_, target.replica)) {
+        why_not = "it gave no digest in time";
+      } else if (!status) {
+        why_not = error;
+      } else if (!status->report.ready) {
+        ++awaited_;
+        why_not = status->report.catching_up ? "it is catching up" : "it is not ready";
       } else {
-        obstacle = answer.value ? "a digest came from another index" : answer.error;
+        ++awaited_;
+        ready_.push_back(target);
+        leader_ = status->report.leader;
+        commit_ = std::max(commit_, status->report.commit);
       }
     }
-    if (digests.size() > 1) {
-      return {0, {fmt::format("group {}: replicas' states differ at index {}", group, number(at))}};
-    }
-    if (obstacle.empty()) return {found.up.size()};
-    ahead = std::min<uint64_t>(2 * ahead, 1024);  // Other load may be moving the log.
   }
-  return {0, {fmt::format("group {}: replicas could not be compared: {}", group, obstacle)}};
-}
+
+  // Returns the index at which the ready replicas were asked.
+  Index take_digests() {
+    admin::Client& admin = finder_.admin();
+    // Other load may be moving the log, and a silent replica makes the survey a second old.
+    if (const auto status = admin.call({group_, leader_}, admin::GetStatus{}).value) {
+      commit_ = std::max(commit_, status->report.commit);
+    }
+    const Index at = commit_ + std::exchange(ahead_, std::min<uint64_t>(2 * ahead_, 1024));
+    const std::jthread pusher([&](const std::stop_token& stop) { push_log(plan_, group_, stop); });
+    const Digests digests = admin.call_all(ready_, admin::GetDigest{at}, plan_.patience);
+    for (size_t i = 0; i < ready_.size(); ++i) {
+      answers_[ready_[i].replica] = digests[i];
+      if (!digests[i].error.starts_with("no answer")) continue;
+      // It has used up the time, which the others may need for another try.
+      stuck_ |= only(ready_[i].replica);
+      answers_[ready_[i].replica].error = "it gave no digest in time";
+      --awaited_;
+      if (awaited_ >= needed_) give_up_ = net::now() + plan_.patience;
+    }
+    return at;
+  }
+
+  const Plan& plan_;
+  GroupId group_;
+  Finder finder_;
+  std::vector<admin::Target> targets_;
+  size_t needed_;
+  Instant give_up_;
+  uint64_t ahead_ = 4;
+  ReplicaSet stuck_ = 0;  // They said that they were ready, but never got to the index.
+
+  // From the last survey.
+  Digests answers_;
+  std::vector<admin::Target> ready_;
+  size_t awaited_ = 0;  // Those that are ready, or may yet be.
+  ReplicaId leader_ = 0;
+  Index commit_{};
+};
 
 }  // namespace
 
@@ -89,10 +169,10 @@ bool sleep_until(Instant until, const std::stop_token& stop) {
 }
 
 void watch_usage(const Plan& plan, Instant start, UsageBook& book, const std::stop_token& stop) {
-  admin::Client admin(plan.cluster, plan.keys);
-  const std::vector<admin::Target> targets = admin.all_targets();
+  Finder finder(plan);
+  const std::vector<admin::Target> targets = finder.admin().all_targets();
   const auto sample = [&](auto enter, Duration timeout) {
-    const auto statuses = admin.call_all(targets, admin::GetStatus{}, timeout);
+    const Statuses statuses = finder.statuses(targets, timeout);
     for (size_t i = 0; i < targets.size(); ++i) {
       if (const auto& status = statuses[i].value) (book.*enter)(targets[i], *status);
     }
@@ -109,17 +189,46 @@ void watch_usage(const Plan& plan, Instant start, UsageBook& book, const std::st
   book.close();
 }
 
+Comparison judge_digests(GroupId group, Index at, size_t needed, const Digests& answers) {
+  Comparison found;
+  std::set<Digest> digests;
+  for (size_t id = 0; id < answers.size(); ++id) {
+    const auto& [state, error] = answers[id];
+    if (state && state->applied == at) {
+      digests.insert(state->digest);
+      ++found.compared;
+    } else if (state || !error.empty()) {
+      found.left_out.push_back(fmt::format("group {} replica {}: {}", group, id,
+                                           state ? "its digest is from another index" : error));
+    }
+  }
+  found.differ = digests.size() > 1;
+  if (found.differ) {
+    found.problems.push_back(
+        fmt::format("group {}: replicas' states differ at index {}", group, number(at)));
+  } else if (found.compared < needed) {
+    found.problems.push_back(
+        fmt::format("group {}: replicas could not be compared: it takes {} of the {}", group,
+                    needed, answers.size()));
+  }
+  if (!found.problems.empty()) found.compared = 0;
+  return found;
+}
+
 Comparison compare_replicas(const Plan& plan, bool all_must_answer) {
   std::vector<std::future<Comparison>> groups;
   groups.reserve(plan.cluster.groups.size());
   for (size_t group = 0; group < plan.cluster.groups.size(); ++group) {
-    groups.push_back(
-        std::async(std::launch::async, compare_group, std::cref(plan), group, all_must_answer));
+    groups.push_back(std::async(std::launch::async, [&plan, group, all_must_answer] {
+      return GroupComparison(plan, static_cast<GroupId>(group), all_must_answer).run();
+    }));
   }
   Comparison all;
   for (std::future<Comparison>& group : groups) {
     const Comparison one = group.get();
     all.compared += one.compared;
+    all.differ |= one.differ;
+    all.left_out.insert(all.left_out.end(), one.left_out.begin(), one.left_out.end());
     all.problems.insert(all.problems.end(), one.problems.begin(), one.problems.end());
   }
   return all;

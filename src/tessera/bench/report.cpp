@@ -43,6 +43,8 @@ json::object check_of(const Results& results) {
           {"orders", verdict.orders},
           {"orders_read_back", verdict.orders_read_back},
           {"replicas_compared", results.replicas_compared},
+          {"replicas_left_out",
+           json::array(results.replicas_left_out.begin(), results.replicas_left_out.end())},
           {"clock_error_ms", verdict.clock_error_us / 1e3},
           {"flaws", flaws},
           {"problems", json::array(results.problems.begin(), results.problems.end())}};

@@ -86,6 +86,9 @@ std::string replicas_line(const json::value& report) {
 std::string verdict_lines(const json::value& report) {
   const json::value& check = report.at("check");
   std::string lines;
+  for (const json::value& replica : check.at("replicas_left_out").as_array()) {
+    lines += fmt::format("uncompared {}\n", text(replica, ""));
+  }
   for (const json::value& problem : check.at("problems").as_array()) {
     lines += fmt::format("problem    {}\n", text(problem, ""));
   }

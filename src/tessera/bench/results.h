@@ -17,6 +17,7 @@ struct Results {
   std::vector<std::string> problems;
 
   uint64_t replicas_compared = 0;
+  std::vector<std::string> replicas_left_out;  // Each with the reason.
   uint64_t events_replaced = 0;
   std::vector<ReplicaUsage> replicas;
   std::vector<Strike> strikes;

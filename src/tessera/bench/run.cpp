@@ -214,6 +214,7 @@ class Share {
     note_failure([&] {
       const Comparison found = comparison.get();
       results_.replicas_compared = found.compared;
+      results_.replicas_left_out = found.left_out;
       problems.insert(problems.end(), found.problems.begin(), found.problems.end());
     });
     problems = broadcast(exchange_, problems);
