@@ -1,6 +1,7 @@
 // A majority that needs replicas whose snapshots take far longer than the 3 s of promise 4.
 #include "sim/harness/violation.h"
 #include "sim/scenario.h"
+#include "tessera/consensus/log.h"
 
 namespace tessera::sim {
 namespace {
@@ -9,10 +10,10 @@ class Hollow : public Scenario {
  protected:
   static constexpr Duration kSnapshotTime = 8s;
 
-  void start_under_load() {
-    setup.snapshot_time = kSnapshotTime;
+  void start_under_load(size_t log_bytes = 16 * kMiB, Duration snapshot_time = kSnapshotTime) {
+    setup.snapshot_time = snapshot_time;
     setup.settings.retained_bytes = 8 * kKiB;
-    setup.settings.log_bytes = 16 * kMiB;
+    setup.settings.log_bytes = log_bytes;
     start();
     load(300);
   }
@@ -218,6 +219,33 @@ TEST_P(Hollow, AFullLogSlowsTheGroupAndNeverSilencesIt) {
     EXPECT_GT(applied, 20);
     EXPECT_TRUE(step == 0 || applied < 250) << applied;  // At first it still has room to spare.
   }
+}
+
+TEST_P(Hollow, ASnapshotThatNeverEndsFillsNobodysMemory) {
+  constexpr size_t kLogBytes = kMiB;
+  start_under_load(kLogBytes, 25s);
+  world->clients().set_load({.calls_per_s = 100, .most_payload_bytes = 0, .most_open = 20});
+  make_d_and_e_hollow();
+  const uint64_t logged = report(b).counters.bodies_logged;
+  // Counts only the bookkeeping, so the true figure is higher.
+  const auto memory = [&] {
+    const replica::Report now = report(b);
+    return lead(now.last, now.first) * sizeof(consensus::HeldEntry) +
+           (now.counters.bodies_logged - logged) * sizeof(bodies::Body);
+  };
+  for (int second = 1; second <= 160; ++second) {
+    // Each start renews the allowance of disk, as a large snapshot's bytes would.
+    if (second % 20 == 0) {
+      for (const ReplicaId id : {d, e}) node(id).kill();
+      for (const ReplicaId id : {d, e}) node(id).start();
+    }
+    const uint64_t applied = report(b).counters.requests_applied;
+    wait(1s);
+    ASSERT_TRUE(hollow(d) && hollow(e));
+    ASSERT_GT(report(b).counters.requests_applied, applied) << second;
+    ASSERT_LT(memory(), 2 * kLogBytes) << second;
+  }
+  EXPECT_GT(memory(), kLogBytes);
 }
 
 TEST_P(Hollow, ASecondSkipsOnlyWhatAMajorityHoldsWhole) { strand_a_second_while_one_is_hollow(); }

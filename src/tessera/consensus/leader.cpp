@@ -35,9 +35,13 @@ uint64_t Leader::quorum_room() const {
   const peers::Context& context = parts_.context;
   const ReplicaSet whole = parts_.roster.repliers();
   if (whole == parts_.roster.healthy() || context.membership.is_quorum(whole)) return UINT64_MAX;
-  uint64_t room = context.settings.log_bytes / kWaitingShare;
+  // It shrinks with that replica's pace, since a new leader commits nothing until all of it is in.
+  const auto unpaced = static_cast<double>(unpaced_memory(context.settings));
+  const double left = std::clamp(2 - parts_.log.memory_bytes() / unpaced, 0.0, 1.0);
+  auto room = static_cast<uint64_t>(1 + left * left * context.settings.log_bytes / kWaitingShare);
   for (Index index = context.commit + 1; index <= parts_.log.last(); ++index) {
-    room -= std::min(room, parts_.log.at(index)->body_bytes());
+    const HeldEntry& entry = *parts_.log.at(index);
+    room -= std::min(room, std::max<uint64_t>(entry.body_bytes(), entry.memory_bytes()));
   }
   return room;
 }

@@ -22,6 +22,12 @@ struct HeldEntry : wire::Entry {
 };
 using EntryPtr = std::shared_ptr<const HeldEntry>;
 
+// The memory that entries may take at any pace. While the quorum needs a hollow replica they may
+// take as much again, at a rate that falls with the square of what is left.
+inline uint64_t unpaced_memory(const Settings& settings) {
+  return std::max(settings.log_bytes, 3 * settings.retained_bytes);
+}
+
 // The Raft log and vote: in memory from `base`, and on their way to the disk.
 class RaftLog {
  public:

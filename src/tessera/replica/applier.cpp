@@ -88,7 +88,7 @@ uint64_t Applier::log_room() const {
   const uint64_t budget = context_.settings.log_bytes;
   if (usage.unsynced_bytes >= std::min(kMaxUnsyncedBytes, budget / 4)) return 0;
   if (hole_ && context_.catching_up) return UINT64_MAX;  // What it fetches adds to its allowance.
-  if (hole_) return std::max(hole_->log_allowance(), usage.used_bytes) - usage.used_bytes;
+  if (hole_) return hole_->room(usage.used_bytes);
   // The budget gives way when no checkpoint could free anything.
   const bool gives_way = checkpointed_ >= context_.commit || past_solid();
   return usage.used_bytes < nearly_all(budget) || gives_way ? UINT64_MAX : 0;

@@ -9,6 +9,8 @@ constexpr uint64_t kFirstShare = 2;
 constexpr uint64_t kSecondsShare = 32;
 // Covers an install. A snapshot that has stopped for longer must not let the log fill the disk.
 constexpr Duration kLongestWait = 30s;
+// Under full load, half of the paced memory goes in this time, and three quarters in thrice that.
+constexpr Duration kHalfTime = 60s;
 
 }  // namespace
 
@@ -20,7 +22,34 @@ Hole::Hole(peers::Context& context, const consensus::RaftLog& log, replies::Keep
       allowance_(disk.usage().used_bytes + context.settings.log_bytes / kFirstShare),
       fetched_(context.counters.transfer_bytes_in),
       fetched_at_(context.now),
-      polled_(context.now) {}
+      polled_(context.now),
+      unpaced_(consensus::unpaced_memory(context.settings)),
+      memory_seen_(log.memory_bytes()),
+      paused_until_(context.now) {}
+
+uint64_t Hole::room(uint64_t used_bytes) const {
+  const uint64_t on_disk = std::max(allowance_, used_bytes) - used_bytes;
+  const uint64_t memory = log_.memory_bytes();
+  if (memory < unpaced_) return std::min(on_disk, unpaced_ - memory);
+  if (memory > memory_seen_ || memory >= 2 * unpaced_ || context_.now < paused_until_) return 0;
+  return std::min<uint64_t>(on_disk, 1);  // One entry, and then a pause for it.
+}
+
+// The rate falls with the square of the room that is left, so that room lasts however long the
+// snapshot takes. A restart does not renew it.
+void Hole::pace_memory() {
+  const uint64_t memory = log_.memory_bytes();
+  const uint64_t before = std::max(std::exchange(memory_seen_, memory), unpaced_);
+  // Entries that it fetches have been paced by the replica that let them commit.
+  if (memory > before && memory < 2 * unpaced_ && !context_.catching_up) {
+    const auto time_to_reach = [this](uint64_t bytes) {
+      return kHalfTime * (static_cast<double>(unpaced_) / (2 * unpaced_ - bytes));
+    };
+    paused_until_ =
+        context_.now + std::chrono::ceil<Duration>(time_to_reach(memory) - time_to_reach(before));
+  }
+  if (paused_until_ > context_.now) context_.wake_at(paused_until_);
+}
 
 void Hole::raise_allowance() {
   const uint64_t per_second = context_.settings.log_bytes / kSecondsShare;
@@ -34,6 +63,7 @@ void Hole::raise_allowance() {
 
 void Hole::poll() {
   raise_allowance();
+  pace_memory();
   if (commits_.empty() || commits_.back().second < context_.commit) {
     commits_.emplace_back(context_.now, context_.commit);
   }

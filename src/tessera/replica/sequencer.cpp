@@ -22,7 +22,7 @@ void Sequencer::cut_entry(consensus::Leader& leader, ReplicaId replier) {
     const bodies::BodyPtr body = pool_.take_to_order();
     if (!body) break;
     entry.bodies.push_back(body->ref);
-    bytes += body->ref.shape.size();
+    bytes += body->ref.shape.size() + sizeof *body;  // Memory can be what the quorum lacks.
     fitness_.on_ordered(*body);
     if (context_.settings.spread == Spread::kLeader) {
       bodies::forward_body(post_, *body, context_.others());
