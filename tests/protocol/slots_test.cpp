@@ -49,5 +49,14 @@ TEST_F(Slots, AreFreedBySilence) {
   EXPECT_EQ(context.now - start, 400ms);
 }
 
+TEST_F(Slots, CountAWaitBehindStalePiecesAsAStall) {
+  for (int i = 0; i < 100; ++i) {
+    context.now += 10ms;
+    slots.on_piece(1, kFirstRun, {asks.front().second.transfer - 1, 1, 0, 1}, bytes_of("x"));
+    ASSERT_FALSE(slots.poll());
+  }
+  EXPECT_EQ(context.counters.longest_transfer_stall_us, 1'000'000);
+}
+
 }  // namespace
 }  // namespace tessera

@@ -48,6 +48,7 @@ struct Search {
   ReplicaId asked = kNoReplica;  // Who has yet to answer.
   ReplicaSet tried = 0;          // In this round.
   Instant due = kNever;
+  Instant asked_at;
 };
 
 struct Body {

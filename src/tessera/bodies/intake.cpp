@@ -18,15 +18,21 @@ bool fits(const wire::BodyPiece& piece, ByteView bytes) {
          uint64_t{piece.offset} + bytes.size() <= piece.shape().size();
 }
 
+Intake::Sender& Intake::hear(Run run) {
+  const auto known = senders_.find(run);
+  Sender& sender = known != senders_.end()         ? known->second
+                   : senders_.size() < kMaxSenders ? senders_[run]
+                                                   : untracked_ = {};
+  sender.heard = context_.now;
+  return sender;
+}
+
 void Intake::on_piece(Run run, const wire::Origin& origin, const wire::BodyPiece& piece,
                       ByteView bytes) {
   const wire::BodyId id{run, piece.sequence};
   const bool resent = (piece.flags & wire::BodyPiece::kResent) != 0;
-  Sender untracked;
-  const auto known = senders_.find(run);
-  Sender& sender = known != senders_.end()         ? known->second
-                   : senders_.size() < kMaxSenders ? senders_[run]
-                                                   : untracked;
+  Sender& sender = hear(run);
+  if (piece.offset == 0) sender.turned_away = false;
   const bool news = id.sequence > sender.highest;
   note_sequence(sender, id, origin);
   // One late copy of a datagram would take the room of a whole body, which nobody will finish.
@@ -53,7 +59,6 @@ void Intake::on_piece(Run run, const wire::Origin& origin, const wire::BodyPiece
 }
 
 void Intake::note_sequence(Sender& sender, const wire::BodyId& id, const wire::Origin& origin) {
-  sender.heard = context_.now;
   if (id.sequence <= sender.highest) return;
   if (sender.unfinished) repair_.lost(std::exchange(sender.unfinished, nullptr));
   if (sender.highest > 0 && id.sequence - sender.highest <= kMaxGap) {
@@ -80,7 +85,8 @@ void Intake::on_named(const BodyPtr& body) {
   repair_.count_named();
   if (body->content.has_extra()) return;
   const auto sender = senders_.find(body->ref.key.id.run);
-  if (sender != senders_.end() && sender->second.highest > body->ref.key.id.sequence) {
+  if (sender != senders_.end() &&
+      (sender->second.turned_away || sender->second.highest > body->ref.key.id.sequence)) {
     repair_.lost(body);
   } else {
     repair_.overdue(body);

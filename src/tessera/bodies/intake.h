@@ -17,6 +17,8 @@ class Intake {
   void on_offer(const wire::BodyKey& key);
   // An entry names this body.
   void on_named(const BodyPtr& body);
+  // This client has been told to send no bodies, so none are waited for.
+  void on_turned_away(Run run) { hear(run).turned_away = true; }
   void poll();
 
  private:
@@ -24,14 +26,17 @@ class Intake {
     uint64_t highest = 0;
     BodyPtr unfinished;  // The newest body, while its last datagram is still to come.
     Instant heard;
+    bool turned_away = false;
   };
 
+  Sender& hear(Run run);
   void note_sequence(Sender& sender, const wire::BodyId& id, const wire::Origin& origin);
 
   peers::Context& context_;
   Pool& pool_;
   Repair& repair_;
   absl::flat_hash_map<Run, Sender> senders_;
+  Sender untracked_;
   Instant next_sweep_;
 };
 

@@ -13,9 +13,10 @@ constexpr size_t kMaxOptionalSearches = 2048;
 // A body that no entry names is given up after this many tries. The client's probe covers it.
 constexpr uint8_t kMaxOptionalTries = 12;
 constexpr size_t kMaxWantBytes = 34 + 1 + 10 * wire::kMaxRangesAsked;
+constexpr size_t kUnknownBodyBytes = 16 * kKiB;
+constexpr Duration kMostQueueing = 15ms;
 constexpr Duration kMinGrace = 100us;
 constexpr Duration kMaxGrace = 30ms;
-constexpr Duration kMaxRoundTrip = 50ms;
 // A peer that leaves its requests unanswered for the first of these is passed over until the
 // second.
 constexpr Duration kDeafAfter = 50ms;
@@ -38,6 +39,13 @@ wire::Ranges Repair::missing(const Body& body) const {
   if (!body.known()) return {wire::kEverything};
   const wire::BodyShape& shape = body.ref.shape;
   return body.content.coverage().missing({0, wants_extra(body) ? shape.size() : shape.core_size});
+}
+
+size_t Repair::expected_bytes(const Body& body) const {
+  if (!body.known()) return kUnknownBodyBytes;
+  size_t bytes = 0;
+  for (const wire::Range range : missing(body)) bytes += range.end - range.begin;
+  return std::min(bytes, kServedBytesPerWant);
 }
 
 void Repair::list(const BodyPtr& body, Instant due, bool on_suspicion) {
@@ -109,8 +117,10 @@ void Repair::ask(Body& body, Load& load, size_t budget) {
   const uint64_t spread = id.run.high + id.sequence * 7 + context_.id;
   for (size_t step = 0; step < context_.size(); ++step) {
     const auto peer = static_cast<ReplicaId>((spread % context_.size() + step) % context_.size());
-    if (!contains(choices, peer) || load[peer] >= budget) continue;
-    ++load[peer];
+    if (!contains(choices, peer) || load.asks[peer] >= budget) continue;
+    ++load.asks[peer];
+    load.bytes += expected_bytes(body);
+    search.asked_at = context_.now;
     ++context_.counters.repairs_asked;
     search.tries += search.tries < UINT8_MAX ? 1 : 0;
     search.asked = peer;
@@ -148,23 +158,44 @@ void Repair::flush(ReplicaId peer) {
   post_.to_peers(only(peer), std::exchange(asks_[peer], {}));
 }
 
-void Repair::poll() {
-  if (!context_.due(next_due_)) return;
-  Load load{};
+// Ends the searches that are over, and the waits that have timed out.
+Repair::Load Repair::review() {
+  Load load;
   std::erase_if(listed_, [&](const BodyPtr& body) {
     Search& search = body->search;
     search.listed = !satisfied(*body);
-    if (search.due <= context_.now) search.asked = kNoReplica;
-    if (search.listed && search.asked != kNoReplica) ++load[search.asked];
-    return !search.listed;
-  });
-  next_due_ = kNever;
-  for (const bool named : {true, false}) {
-    for (const BodyPtr& body : listed_) {
-      if ((body->names > 0) != named) continue;
-      if (body->search.due <= context_.now) ask(*body, load, kAsksPerPeer / (named ? 1 : 2));
-      next_due_ = std::min(next_due_, body->search.due);
+    if (!search.listed || search.asked == kNoReplica) return !search.listed;
+    if (search.due <= context_.now && roster_.crowding().may_queue(search.asked_at + round_trip_)) {
+      search.due = context_.now + round_trip_;
     }
+    if (search.due <= context_.now) {
+      search.asked = kNoReplica;
+    } else {
+      ++load.asks[search.asked];
+      load.bytes += expected_bytes(*body);
+    }
+    return false;
+  });
+  return load;
+}
+
+void Repair::poll() {
+  if (!context_.due(next_due_)) return;
+  Load load = review();
+  const auto place = [](const BodyPtr& body) {
+    return body->names > 0 ? body->index : Index{UINT64_MAX};
+  };
+  if (!std::ranges::is_sorted(listed_, {}, place)) std::ranges::stable_sort(listed_, {}, place);
+  const size_t most_bytes = window_.bytes(least_round_trip_ + kMostQueueing, context_.now);
+  next_due_ = kNever;
+  starved_ = false;
+  for (const BodyPtr& body : listed_) {
+    if (body->search.due <= context_.now) {
+      starved_ = load.bytes >= most_bytes;
+      if (starved_) continue;  // An answer or a timeout brings the next turn.
+      ask(*body, load, kAsksPerPeer / (body->names > 0 ? 1 : 2));
+    }
+    next_due_ = std::min(next_due_, body->search.due);
   }
   for (ReplicaId peer = 0; peer < context_.size(); ++peer) flush(peer);
   context_.wake_at(next_due_);
@@ -174,6 +205,7 @@ void Repair::time_round_trip(int64_t asked_us) {
   const Duration now = context_.now.time_since_epoch();
   if (asked_us <= 0 || Duration(asked_us) > now) return;
   round_trip_ += (std::min(now - Duration(asked_us), kMaxRoundTrip) - round_trip_) / 8;
+  least_round_trip_ = std::min(least_round_trip_, now - Duration(asked_us));
 }
 
 void Repair::answered(Body& body, ReplicaId from) {
@@ -184,6 +216,7 @@ void Repair::answered(Body& body, ReplicaId from) {
 
 void Repair::on_piece(ReplicaId from, const wire::RepairPiece& message, ByteView bytes) {
   awaited_since_[from].reset();
+  window_.on_arrived(bytes.size(), context_.now);
   const wire::BodyPiece& piece = message.piece;
   const wire::BodyRef ref{{{message.run, piece.sequence}, piece.digest},
                           {{message.ip, message.port}, message.from_operator != 0},

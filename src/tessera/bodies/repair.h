@@ -2,8 +2,12 @@
 
 #include "tessera/bodies/pool.h"
 #include "tessera/peers/post.h"
+#include "tessera/peers/pull_window.h"
 
 namespace tessera::bodies {
+
+// One answer's share of a large body. More would overrun the asker's socket.
+constexpr size_t kServedBytesPerWant = 128 * kKiB;
 
 // Fetches the bytes that this replica missed: from followers, then the leader, then the client.
 class Repair {
@@ -26,10 +30,18 @@ class Repair {
 
   // Whether any bytes are missing that an entry names, or that have been asked for.
   [[nodiscard]] bool awaited() const;
+  // Whether more is missing than may be asked for at once.
+  [[nodiscard]] bool starved() const { return starved_; }
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
  private:
-  using Load = std::array<size_t, kMaxReplicas>;
+  static constexpr Duration kMaxRoundTrip = 50ms;
+
+  // The requests that peers have yet to answer.
+  struct Load {
+    std::array<size_t, kMaxReplicas> asks{};
+    size_t bytes = 0;
+  };
 
   void list(const BodyPtr& body, Instant due, bool on_suspicion);
   [[nodiscard]] bool wants_extra(const Body& body) const;
@@ -37,6 +49,8 @@ class Repair {
   [[nodiscard]] wire::Ranges missing(const Body& body) const;
   [[nodiscard]] bool deaf(ReplicaId peer) const;
   [[nodiscard]] ReplicaSet sources(const Body& body) const;
+  [[nodiscard]] size_t expected_bytes(const Body& body) const;
+  [[nodiscard]] Load review();
   void ask(Body& body, Load& load, size_t budget);
   void ask_client(Body& body);
   void flush(ReplicaId peer);
@@ -56,6 +70,9 @@ class Repair {
   std::array<std::optional<Instant>, kMaxReplicas> awaited_since_;
   std::array<size_t, kMaxReplicas> unanswered_{};
   Duration round_trip_ = 1ms;
+  Duration least_round_trip_ = kMaxRoundTrip;
+  peers::PullWindow window_;
+  bool starved_ = false;
   // How long to wait on suspicion. It settles where one body in a hundred is asked for needlessly.
   Duration grace_ = 1ms;
   uint32_t named_ = 0;

@@ -4,8 +4,6 @@
 namespace tessera::bodies {
 namespace {
 
-// One answer's share of a large body. More would overrun the asker's socket.
-constexpr size_t kServedBytesPerWant = 128 * kKiB;
 constexpr size_t kMaxKeyBytes = 34;
 
 void send_ranges(peers::Post& post, const Body& body, ReplicaSet to, const wire::Ranges& ranges,

@@ -124,7 +124,7 @@ void Channel::Parts::send_body(Instant now) {
                   0,
                   keepers,
                   urgent ? wire::BodyPiece::kUrgent : uint16_t{0}};
-  route.multicast(flight.piece, flight.body);
+  route.multicast(flight.piece, flight.body, now);
 
   flight.open_calls = flight.calls.size();
   flight.sent = last_sent = now;
@@ -158,6 +158,11 @@ Duration Channel::Parts::batch_gap(Instant now) const {
 // with the load.
 Instant Channel::Parts::send_bodies(Instant now) {
   while (backlog.front() != nullptr) {
+    // While answers come, the window finds the rate that the group can take.
+    if (!flights.empty() && now > waiting_since + kStall && !route.open(now)) {
+      window.on_shut_out();
+      break;
+    }
     if (flight_bytes >= window.bytes()) {
       window.on_blocked();
       if (route.crowded(now) || !allowance.admits(flight_bytes, now)) break;
@@ -226,7 +231,7 @@ void Channel::Parts::on_parcel(ReplicaId from, const wire::ParcelPiece& piece, B
 
 void Channel::Parts::on_missing(ReplicaId from, const wire::BodyMissing& missing, Instant now) {
   const auto found = flights.find(missing.sequence);
-  if (found == flights.end()) return;
+  if (found == flights.end() || contains(route.doors().shut(now), from)) return;
   Flight& flight = found->second;
   if (!retries.allows_resend(flight.window_bytes > kBodyBytes, now)) return;
   count_resent(flight);
@@ -243,6 +248,8 @@ void Channel::Parts::on_news(ReplicaId from, const wire::ClientNews& news, ByteV
     if (const auto flight = flights.find(gone->sequence); flight != flights.end()) retire(flight);
   } else if (const auto* membership = std::get_if<Membership>(&news)) {
     route.on_members(*membership);
+  } else if (const auto* door = std::get_if<wire::Door>(&news)) {
+    route.doors().hear(from, door->open, now);
   }
 }
 
@@ -370,8 +377,9 @@ Instant Channel::poll(Instant now) {
   const Instant shed_again = parts.backlog.end_shed() ? now + 1ms : kNever;
   if (shed_again != kNever) parts.allowance.on_shed(now);
   const Instant next_body = parts.send_bodies(now);
-  if (parts.flights.empty() && next_body == kNever) return shed_again;
-  return std::min({shed_again, next_body, parts.next_nudge, parts.next_deadline});
+  if (parts.flights.empty() && parts.backlog.size() == 0) return shed_again;
+  return std::min({shed_again, next_body, parts.next_nudge, parts.next_deadline,
+                   parts.route.ask_at_doors(now)});
 }
 
 void Channel::close() {

@@ -57,6 +57,21 @@ void Route::on_answer(ReplicaSet keepers) {
   if (keepers != everyone()) lateness_.count(keepers, ~(feedback_.healthy | only(feedback_.from)));
 }
 
+Instant Route::ask_at_doors(Instant now) {
+  if (doors_.take_turn(now)) {
+    // The leader may have died behind its door, and only the others can say so.
+    traffic_.extra_bytes += send(open(now) ? doors_.shut(now) : everyone(), wire::DoorAsk{}, {});
+  }
+  return doors_.next_ask(now);
+}
+
+bool Route::open(Instant now) const {
+  const ReplicaSet shut = doors_.shut(now);
+  return std::cmp_greater_equal(std::popcount<ReplicaSet>(everyone() & ~shut),
+                                majority_of(replicas_.size())) &&
+         (feedback_.leader == kNoReplica || !contains(shut, feedback_.leader));
+}
+
 ReplicaSet Route::keepers(uint64_t sequence, bool pressed, Instant now) {
   const bool thin = settings_.copies == Copies::kMajority ||
                     (settings_.copies == Copies::kAuto && (pressed || feedback_.pressure));
@@ -69,7 +84,7 @@ ReplicaSet Route::keepers(uint64_t sequence, bool pressed, Instant now) {
   // others.
   const wire::BodyId body{identity_.run, sequence};
   ReplicaSet keepers = wire::rotating_keepers(body, healthy, quorum);
-  const ReplicaSet crowded = crowded_ & ~silent_since(now - kReliefLasts);
+  const ReplicaSet crowded = (crowded_ & ~silent_since(now - kReliefLasts)) | doors_.shut(now);
   const ReplicaSet excused = crowded | lateness_.excuse(healthy & ~crowded, quorum);
   ReplicaSet spares = healthy & ~keepers & ~excused;
   while (spares != 0 && (keepers & excused) != 0) {
@@ -127,11 +142,12 @@ size_t Route::send(ReplicaSet to, const wire::ToReplica& message, ByteView bytes
   return sent;
 }
 
-void Route::multicast(wire::BodyPiece piece, ByteView body) {
+void Route::multicast(wire::BodyPiece piece, ByteView body, Instant now) {
   const bool via_leader =
       settings_.spread == Spread::kLeader && feedback_.leader < replicas_.size();
-  const ReplicaSet keepers = via_leader ? only(feedback_.leader) : piece.shape().keepers;
-  const ReplicaSet others = via_leader ? 0 : everyone() & ~keepers;
+  const ReplicaSet to = open(now) ? everyone() & ~doors_.shut(now) : everyone();
+  const ReplicaSet keepers = via_leader ? only(feedback_.leader) : piece.shape().keepers & to;
+  const ReplicaSet others = via_leader ? 0 : to & ~keepers;
   wire::for_each_piece(
       {{0, piece.shape().size()}}, room(), kMaxBodyBytes, [&](wire::Range range, bool /*last*/) {
         piece.offset = range.begin;

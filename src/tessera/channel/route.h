@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tessera/channel/channel.h"
+#include "tessera/channel/doors.h"
 #include "tessera/channel/lateness.h"
 #include "tessera/wire/client_messages.h"
 
@@ -22,6 +23,11 @@ class Route {
   [[nodiscard]] bool pressure() const { return feedback_.pressure; }
   // Whether a replica has lately said that it stays crowded, so that the waits are the network's.
   [[nodiscard]] bool crowded(Instant now) const { return now < crowded_until_; }
+  Doors& doors() { return doors_; }
+  // Asks those whose doors are shut, if that is due. Returns when it next is.
+  Instant ask_at_doors(Instant now);
+  // Whether the leader and a majority take bodies.
+  [[nodiscard]] bool open(Instant now) const;
   // Who should log this body's extra.
   [[nodiscard]] ReplicaSet keepers(uint64_t sequence, bool pressed, Instant now);
   // The message just heard is the first answer to a body that had these keepers.
@@ -31,8 +37,9 @@ class Route {
   [[nodiscard]] ReplicaSet silent_since(Instant since) const;
   [[nodiscard]] ReplicaSet everyone() const { return first_replicas(replicas_.size()); }
 
-  // Sends the core to everyone and the extra to its keepers, sealing each datagram once.
-  void multicast(wire::BodyPiece piece, ByteView body);
+  // Sends the core to everyone and the extra to its keepers, sealing each datagram once. It skips
+  // shut doors, if the rest are enough.
+  void multicast(wire::BodyPiece piece, ByteView body, Instant now);
   // Returns the bytes sent.
   size_t resend(ReplicaId to, wire::BodyPiece piece, ByteView body, const wire::Ranges& ranges);
   void send_extra(ReplicaId to, const wire::ToReplica& message);
@@ -54,6 +61,7 @@ class Route {
   ReplicaSet crowded_ = 0;  // Those that left themselves out of their last feedback.
   Instant crowded_until_;
   Lateness lateness_;
+  Doors doors_;
   std::array<Instant, kMaxReplicas> heard_{};
   Index members_since_{};
   Instant members_asked_ = Instant::min();

@@ -6,7 +6,6 @@
 namespace tessera::channel {
 namespace {
 
-constexpr size_t kMinBytes = 32 * kKiB;
 constexpr size_t kMaxBytes = 16 * kMiB;
 // Queueing that shrinks the window. Above the p99 target, so it acts only past capacity.
 constexpr Duration kCongested = 25ms;

@@ -15,6 +15,8 @@ class Window {
   void on_answer(Duration wait, Instant now);
   // The window held a body back.
   void on_blocked() { blocked_ = true; }
+  // The group takes no bodies for now. What has piled up must not leave all at once afterwards.
+  void on_shut_out() { bytes_ = kMinBytes; }
   // No call is left waiting to be sent, and no replica says that it is crowded.
   void on_drained() { drained_ = true; }
 
@@ -28,6 +30,7 @@ class Window {
  private:
   void end_round(Instant now);
 
+  static constexpr size_t kMinBytes = 32 * kKiB;
   static constexpr size_t kUsualBytes = kMiB;
 
   size_t bytes_ = kUsualBytes;

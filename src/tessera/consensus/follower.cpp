@@ -17,7 +17,8 @@ bool Follower::connects(Index previous, Term previous_term) {
     return true;
   }
   if (window_.empty() && previous <= parts_.log.last()) conflict_ = true;
-  if (window_.size() < kWindowEntries / 2 && !parts_.context.catching_up) {
+  if (window_.size() < kWindowEntries / 2 && !parts_.context.catching_up &&
+      !parts_.roster.crowding().flooded()) {
     TESSERA_MARK("follower asks for entries again");
     resend_from_ = (window_.empty() ? plausible() : received()) + 1;
   }

@@ -31,17 +31,25 @@ void Crowding::hear(ReplicaId from, UnixMs sent) {
   const int64_t difference_us = context_.now.time_since_epoch().count() -
                                 static_cast<int64_t>(std::min(sent, kLatestClock)) * 1000;
   Path& path = paths_[from];
+  if (sent < path.last_sent) path = {};  // Its clock was set back.
+  path.last_sent = sent;
   path.newer_us = std::min(path.newer_us, difference_us);
   path.least_us = std::min(path.least_us, difference_us);
-  shortest_queue_ = std::min(shortest_queue_, Duration(difference_us - path.least_us));
+  const Duration queue(difference_us - path.least_us);
+  shortest_queue_ = std::min(shortest_queue_, queue);
+  drained_ = std::max(drained_, context_.now - queue);
   if (context_.now >= period_ends_) end_period();
 }
 
 void Crowding::end_period() {
+  // A quiet period may hold only the status of a peer whose own link is slow.
+  flood_.measure(std::min(shortest_queue_, context_.now - drained_), context_.now);
   const bool crowded = std::exchange(shortest_queue_, Duration::max()) > kStandingQueue;
   if (crowded) TESSERA_MARK("replica is crowded");
   relief_permille_ =
       std::clamp(relief_permille_ + (crowded ? kRisePermille : -kFallPermille), 0, kMostPermille);
+  // The queue is gone then only because clients are kept out.
+  if (flood_.on(context_.now - kOpeningTime)) relief_permille_ = kMostPermille;
   period_ends_ = context_.now + kPeriod;
 }
 

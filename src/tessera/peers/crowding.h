@@ -3,6 +3,7 @@
 #include <array>
 
 #include "tessera/peers/context.h"
+#include "tessera/peers/flood.h"
 #include "tessera/wire/limits.h"
 
 namespace tessera::peers {
@@ -21,12 +22,17 @@ class Crowding {
   [[nodiscard]] bool lately() const { return relief_permille_ > 0; }
   // Whether the queue has stood for longer than a pause or a restart leaves one.
   [[nodiscard]] bool lasting() const;
+  [[nodiscard]] bool flooded() const { return flood_.on(context_.now); }
+  // Whether what was due here at this time may still be in a queue, as no later status has come.
+  // To ask for it again would only make that queue longer.
+  [[nodiscard]] bool may_queue(Instant due) const { return drained_ < due; }
 
  private:
   // The least difference between the clocks in this epoch, and in this and the last.
   struct Path {
     int64_t newer_us = INT64_MAX;
     int64_t least_us = INT64_MAX;
+    UnixMs last_sent = 0;
   };
 
   void end_period();
@@ -37,6 +43,8 @@ class Crowding {
   Instant period_ends_{};
   Duration shortest_queue_ = Duration::max();
   int relief_permille_ = 0;
+  Instant drained_;  // When the newest status would have come on an empty path.
+  Flood flood_;
 };
 
 }  // namespace tessera::peers

@@ -12,8 +12,11 @@ bool ClientDoor::on_datagram(const Datagram& datagram) {
 
   if (const auto* piece = std::get_if<wire::BodyPiece>(&message)) {
     if (!bodies::fits(*piece, reader.rest())) return false;
-    if (piece->offset == 0) post.pressure().count(piece->shape().size());
     if (!catch_up.far_behind()) intake.on_piece(datagram.run, origin, *piece, reader.rest());
+    if (piece->offset == 0) {
+      post.pressure().count(piece->shape().size());
+      turn_away_if_shut(datagram.run, origin);
+    }
     if (TESSERA_PLANTED("local_read")) {
       const auto body = pool.find({{datagram.run, piece->sequence}, piece->digest});
       replies::BodyAnswers reads_only{.has_reads = true};
@@ -27,13 +30,35 @@ bool ClientDoor::on_datagram(const Datagram& datagram) {
     on_probe(datagram.run, origin, *probe);
   } else if (const auto* ask = std::get_if<wire::ParcelAsk>(&message)) {
     courier.on_parcel_ask(datagram.run, origin, *ask);
+  } else if (std::holds_alternative<wire::DoorAsk>(message)) {
+    if (!turn_away_if_shut(datagram.run, origin))
+      post.to_client(origin, datagram.run, wire::Door{true});
   } else {
     post.to_client(origin, datagram.run, applier.membership());
   }
   return true;
 }
 
+// While fetched bytes fill the link, new bodies would only delay the older ones that the log waits
+// for.
+void ClientDoor::poll() {
+  const bool opening = context.now < last_shut + peers::kOpeningTime;
+  const bool fetching = repair.starved() || context.catching_up;
+  if (catch_up.far_behind() || crowding.flooded() || (opening && fetching && crowding.lately())) {
+    last_shut = context.now;
+  }
+}
+
+bool ClientDoor::turn_away_if_shut(Run run, const wire::Origin& origin) {
+  const Duration turn(run.high % peers::kOpeningTime.count());
+  if (context.now > last_shut + context.settings.heartbeat + turn) return false;
+  intake.on_turned_away(run);
+  post.to_client(origin, run, wire::Door{false});
+  return true;
+}
+
 void ClientDoor::on_probe(Run run, const wire::Origin& origin, const wire::Probe& probe) {
+  turn_away_if_shut(run, origin);
   // A hollow replica has no answers, but may be the only way for a body to reach the leader.
   if (!context.votes() || context.catching_up) return;
   bool pending = false;

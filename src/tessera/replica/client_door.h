@@ -6,21 +6,27 @@
 
 namespace tessera::replica {
 
-// Handles what clients send.
+// Handles what clients send, and tells them to send no bodies while those would only be in the way.
 struct ClientDoor {
   peers::Context& context;
+  const peers::Crowding& crowding;
   peers::Post& post;
   bodies::Pool& pool;
   bodies::Intake& intake;
+  const bodies::Repair& repair;
   replies::Duty& duty;
   replies::Courier& courier;
   const Applier& applier;
   const transfers::CatchUp& catch_up;
+  Instant last_shut = Instant::min();
 
   // False if the message makes no sense.
   [[nodiscard]] bool on_datagram(const Datagram& datagram);
+  void poll();
 
  private:
+  // Returns whether it did.
+  bool turn_away_if_shut(Run run, const wire::Origin& origin);
   void on_probe(Run run, const wire::Origin& origin, const wire::Probe& probe);
   // Returns whether the client should just wait.
   bool answer_probe(const wire::BodyId& id, const wire::Origin& origin);

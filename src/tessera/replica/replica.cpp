@@ -68,7 +68,8 @@ struct Replica::Parts {
         catch_up(context, roster, post, node, log, ports.snapshots,
                  {std::bind_front(&Applier::install, &applier),
                   std::bind_front(&Applier::skip_to, &applier)}),
-        door{context, post, pool, intake, duty, courier, applier, catch_up},
+        door{context, roster.crowding(), post,    pool,    intake, repair,
+             duty,    courier,           applier, catch_up},
         herald(context, roster, post, identity.run,
                {log, node, pool, repair, keeping, duty, applier, catch_up}) {}
 
@@ -255,6 +256,7 @@ Instant Replica::poll() {
   parts.spare.poll();
   parts.keeping.poll();
   parts.repair.poll();
+  parts.door.poll();
   parts.pool.poll();
   parts.intake.poll();
   parts.source.poll();

@@ -133,9 +133,8 @@ void CatchUp::take_entries(consensus::Follower& follower, const wire::EntriesChu
     follower.adopt(std::move(*stored), chunk.first + count);
   }
   taken_ = chunk.first + count - 1;
-  entries_per_chunk_ = static_cast<uint32_t>(
-      std::clamp<uint64_t>(context_.settings.transfer_chunk_bytes * count / size, 1,
-                           std::min(2 * entries_per_chunk_, kMaxEntriesPerChunk)));
+  entry_bytes_ = size / std::max(count, 1U) + 1;
+  most_entries_ = std::min(2 * chunk.count, kMaxEntriesPerChunk);
   if (count != chunk.count) restart_at(taken_ + 1);
 }
 
@@ -170,19 +169,21 @@ void CatchUp::fetch_entries(consensus::Follower& follower, bool room) {
     return id != kNoReplica && shunned_until_[id] < shunned_until_[failed];
   };
   bool entries_on_offer = false;
-  while (slots_.has_free()) {
+  while (slots_.has_free(entry_bytes_)) {
     const ReplicaId source =
         pick_source([&](const wire::Status& peer) { return offers_entries(peer); });
     entries_on_offer = source != kNoReplica;
     // The peers that still hold the entries may be heard and yet be out of reach. So they take
     // turns with those that have a snapshot, even if those have failed too.
     if (!entries_on_offer || (!trusted(source) && comes_before(snapshot_source(), source))) break;
+    const uint64_t fit =
+        std::clamp<uint64_t>(slots_.chunk_bytes() / entry_bytes_, 1, most_entries_);
     const auto count = static_cast<uint32_t>(
-        std::min<uint64_t>(entries_per_chunk_, lead(roster_[source].status.commit + 1, next_)));
+        std::min<uint64_t>(fit, lead(roster_[source].status.commit + 1, next_)));
     slots_.fetch(source, wire::EntriesChunk{next_, count});
     next_ = next_ + count;
   }
-  if (slots_.used() == 0 && !entries_first_) begin_snapshot(entries_on_offer);
+  if (slots_.used() == 0 && slots_.has_free() && !entries_first_) begin_snapshot(entries_on_offer);
 }
 
 void CatchUp::begin_snapshot(bool entries_on_offer) {

@@ -73,7 +73,9 @@ class CatchUp {
 
   Index taken_{};  // The log is taken to be right up to here.
   Index next_{};   // The first entry not yet asked for.
-  uint32_t entries_per_chunk_ = 8;
+  // The next chunks are sized by the last. Its entries may have been unusually small.
+  size_t entry_bytes_ = 1;
+  uint32_t most_entries_ = 8;
   std::optional<SnapshotFetch> snapshot_;
   std::optional<Index> installing_;
   bool far_behind_ = false;

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kNoProgressLimit = 400ms;
 constexpr Duration kAskAgainAfter = 30ms;
 // The leader's heartbeats wait in the same queue as the pieces.
-constexpr Duration kMostQueueing = 150ms;
+constexpr Duration kMostQueueing = 30ms;
 // Every request waits for a hollow replica, and so behind any queue that its snapshot makes.
 constexpr Duration kMostQueueingInTheWay = 10ms;
 
@@ -22,7 +22,10 @@ std::vector<ReplicaId> Slots::sources() const {
 }
 
 void Slots::fetch(ReplicaId source, const wire::Chunk& chunk) {
-  if (slots_.empty()) polled_ = context_.now;
+  if (slots_.empty()) {
+    polled_ = context_.now;
+    stall_ = {};
+  }
   slots_.push_back(
       {context_.term, source, roster_[source].run, next_transfer_++, chunk, context_.now});
   if (used() == context_.settings.receive_slots) TESSERA_MARK("all receive slots in use");
@@ -43,9 +46,18 @@ void Slots::pace(const Slot& slot) {
   auto& [run, least] = least_wait_[slot.source];
   least = std::exchange(run, slot.source_run) == slot.source_run ? std::min(least, wait) : wait;
   const bool in_the_way = context_.hollow && std::holds_alternative<wire::FileChunk>(slot.chunk);
-  const bool queued = wait > least + (in_the_way ? kMostQueueingInTheWay : kMostQueueing);
-  window_ =
-      std::clamp<size_t>(queued ? window_ / 2 : window_ + 1, 1, context_.settings.receive_slots);
+  allowed_wait_ = least + (in_the_way ? kMostQueueingInTheWay : kMostQueueing);
+}
+
+size_t Slots::room() const { return window_.bytes(allowed_wait_, context_.now); }
+
+size_t Slots::chunk_bytes() const {
+  return std::min(room() / context_.settings.receive_slots, context_.settings.transfer_chunk_bytes);
+}
+
+bool Slots::has_free(size_t least_bytes) const {
+  return used() < context_.settings.receive_slots && used() * least_bytes < room() &&
+         !roster_.crowding().flooded();
 }
 
 std::optional<Slots::Fetched> Slots::take() {
@@ -82,6 +94,8 @@ void Slots::on_piece(ReplicaId from, Run run, const wire::ChunkPiece& piece, Byt
     return;
   }
   context_.counters.transfer_bytes_in += bytes.size();
+  stall_ = {};
+  window_.on_arrived(bytes.size(), context_.now);
   if (!std::exchange(slot->begun, true)) pace(*slot);
   excuse_since(slot->asked);
   if (piece.last != 0 && !slot->assembly.complete()) ask(*slot);
@@ -108,14 +122,21 @@ bool Slots::failed(const Slot& slot) {
   } else {
     return slot.refused;
   }
-  counters.longest_transfer_stall_us =
-      std::max<uint64_t>(counters.longest_transfer_stall_us, slot.stalled.count());
   return true;
+}
+
+void Slots::time_stall(Duration elapsed) {
+  if (std::ranges::all_of(slots_, [](const Slot& slot) { return slot.assembly.complete(); }))
+    return;
+  stall_ += elapsed;
+  uint64_t& longest = context_.counters.longest_transfer_stall_us;
+  longest = std::max<uint64_t>(longest, stall_.count());
 }
 
 std::optional<Slots::Failure> Slots::poll() {
   const Duration elapsed = std::min(context_.now - std::exchange(polled_, context_.now),
                                     2 * context_.settings.heartbeat);
+  time_stall(elapsed);
   for (Slot& slot : slots_) {
     if (!slot.assembly.complete()) slot.stalled += elapsed;
     if (failed(slot)) {
@@ -124,7 +145,10 @@ std::optional<Slots::Failure> Slots::poll() {
       return failure;
     }
     if (TESSERA_PLANTED("no_transfer_fencing") && slot.term != context_.term) continue;
-    if (!slot.assembly.complete() && context_.due(slot.ask_again)) ask(slot);
+    if (!slot.assembly.complete() && context_.due(slot.ask_again) &&
+        !roster_.crowding().may_queue(slot.asked + kAskAgainAfter / 2)) {
+      ask(slot);
+    }
   }
   return std::nullopt;
 }

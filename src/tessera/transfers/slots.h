@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "tessera/peers/post.h"
+#include "tessera/peers/pull_window.h"
 
 namespace tessera::transfers {
 
@@ -20,7 +21,10 @@ class Slots {
       : context_(context), roster_(roster), post_(post), next_transfer_(context.random() >> 16) {}
 
   [[nodiscard]] size_t used() const { return slots_.size(); }
-  [[nodiscard]] bool has_free() const { return used() < window_; }
+  // `least_bytes` is for chunks that cannot be cut smaller.
+  [[nodiscard]] bool has_free(size_t least_bytes = 0) const;
+  // How much to ask for in a chunk. It is less on a slow link.
+  [[nodiscard]] size_t chunk_bytes() const;
   [[nodiscard]] std::vector<ReplicaId> sources() const;
 
   void fetch(ReplicaId source, const wire::Chunk& chunk);
@@ -59,7 +63,9 @@ class Slots {
   Slot* find(ReplicaId from, uint64_t transfer);
   void ask(Slot& slot);
   void pace(const Slot& slot);
+  [[nodiscard]] size_t room() const;
   void excuse_since(Instant asked);
+  void time_stall(Duration elapsed);
   [[nodiscard]] bool failed(const Slot& slot);
 
   peers::Context& context_;
@@ -68,7 +74,9 @@ class Slots {
   std::deque<Slot> slots_;
   uint64_t next_transfer_;
   Instant polled_;
-  size_t window_ = context_.settings.receive_slots;  // Smaller while pieces queue on the way here.
+  Duration stall_{};  // Since any slot had a piece. Stale pieces do not end it.
+  peers::PullWindow window_;
+  Duration allowed_wait_{};
   // For a chunk's first piece. A source's next run may be on another machine.
   std::array<std::pair<Run, Duration>, kMaxReplicas> least_wait_{};
 };

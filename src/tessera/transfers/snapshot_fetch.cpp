@@ -98,8 +98,8 @@ bool SnapshotFetch::ask_for_files(const Snapshot& snapshot) {
         !context_.due(next_ask_)) {
       return false;
     }
-    const auto size = static_cast<uint32_t>(
-        std::min<uint64_t>(context_.settings.transfer_chunk_bytes, file.size - next_offset_));
+    const auto size =
+        static_cast<uint32_t>(std::min<uint64_t>(slots_.chunk_bytes(), file.size - next_offset_));
     slots_.fetch(source_, wire::FileChunk{round_, next_file_, next_offset_, size});
     next_offset_ += size;
     next_ask_ = std::max(next_ask_, context_.now - 2ms) + Duration(size / kBytesPerMicrosecond);

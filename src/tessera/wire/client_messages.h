@@ -41,7 +41,10 @@ struct ParcelAsk {
 
 struct MembersAsk {};
 
-using ToReplica = std::variant<BodyPiece, Probe, ParcelAsk, MembersAsk>;
+// "Is your door open again?"
+struct DoorAsk {};
+
+using ToReplica = std::variant<BodyPiece, Probe, ParcelAsk, MembersAsk, DoorAsk>;
 
 // A parcel is a run of these, for some or all of one body's requests.
 struct ParcelAnswer {
@@ -73,6 +76,11 @@ struct BodyGone {
 // "Wait."
 struct BodiesPending {};
 
+// "Send me bodies again", or "send me none".
+struct Door {
+  bool open = false;
+};
+
 // How the group is doing, as one replica sees it.
 struct Feedback {
   // Set in `healthy`, where it stands for no replica, while the sender stays crowded.
@@ -85,7 +93,8 @@ struct Feedback {
   Index members_since{};
 };
 
-using ClientNews = std::variant<ParcelPiece, BodyMissing, BodyGone, BodiesPending, Membership>;
+using ClientNews =
+    std::variant<ParcelPiece, BodyMissing, BodyGone, BodiesPending, Membership, Door>;
 
 struct ToClient {
   Feedback feedback;

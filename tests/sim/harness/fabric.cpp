@@ -36,10 +36,17 @@ bool Fabric::loses(Link& link, const Packet& packet) {
   return true;
 }
 
+bool Fabric::overflows(Ip machine) const {
+  const auto inlet = inlets_.find(machine);
+  return inlet != inlets_.end() &&
+         inlet->second.free_at > scheduler_.now() + inlet->second.longest_queue;
+}
+
 void Fabric::carry(const PacketPtr& packet, Address to) {
   Link& link = links_[{packet->from.ip, to}];
   const bool dropped = cuts_.contains({packet->from.ip, to.ip}) ||
-                       (filter_ && filter_(*packet, to)) || loses(link, *packet);
+                       (filter_ && filter_(*packet, to)) || loses(link, *packet) ||
+                       overflows(to.ip);
   if (scheduler_.traces(3)) {
     scheduler_.trace(3, "  {} {} {} {}", packet->from.ip, dropped ? "-x" : "->", to.ip,
                      describe(*packet));
@@ -51,7 +58,7 @@ void Fabric::carry(const PacketPtr& packet, Address to) {
   Random& random = scheduler_.random();
   link.last_arrival = std::max(
       link.last_arrival, scheduler_.now() + weather_.delay + random.between(0us, weather_.jitter));
-  Instant arrival = link.last_arrival + delays_[to.ip];
+  Instant arrival = link.last_arrival + delays_[to.ip] + sending_delays_[packet->from.ip];
   if (const auto narrowed = inlets_.find(to.ip); narrowed != inlets_.end()) {
     Inlet& inlet = narrowed->second;
     inlet.free_at = std::max(inlet.free_at, scheduler_.now()) +

@@ -56,10 +56,14 @@ class Fabric {
                   [=](auto link) { return link.first == machine || link.second == machine; });
   }
   void mend_all() { cuts_.clear(); }
-  // What goes to this machine queues, without a bound, for a link of this speed.
-  void narrow(Ip machine, size_t bytes_per_s) { inlets_[machine].bytes_per_s = bytes_per_s; }
+  // What goes to this machine queues for a link of this speed, or is lost if the queue is full.
+  void narrow(Ip machine, size_t bytes_per_s, Duration longest_queue = 1h) {
+    inlets_[machine].bytes_per_s = bytes_per_s;
+    inlets_[machine].longest_queue = longest_queue;
+  }
   // What goes to this machine waits as behind a queue that others keep full.
   void delay_into(Ip machine, Duration delay) { delays_[machine] = delay; }
+  void delay_from(Ip machine, Duration delay) { sending_delays_[machine] = delay; }
   // A wide link carries what is queued at once.
   void widen_all();
 
@@ -80,11 +84,13 @@ class Fabric {
 
   struct Inlet {
     size_t bytes_per_s = 0;
+    Duration longest_queue{};
     Instant free_at;
     std::multimap<Instant, PacketPtr> queue;  // By arrival.
   };
 
   bool loses(Link& link, const Packet& packet);
+  [[nodiscard]] bool overflows(Ip machine) const;
   void carry(const PacketPtr& packet, Address to);
   void deliver_at(Instant when, const PacketPtr& packet, Ip to);
   void deliver(const PacketPtr& packet, Ip to);
@@ -98,6 +104,7 @@ class Fabric {
   std::map<std::pair<Ip, Address>, Link> links_;
   std::map<Ip, Inlet> inlets_;
   std::map<Ip, Duration> delays_;
+  std::map<Ip, Duration> sending_delays_;
   Instant period_ends_;
   uint64_t sent_in_period_ = 0;
   uint64_t lost_ = 0;

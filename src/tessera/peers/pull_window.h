@@ -1,0 +1,23 @@
+#pragma once
+
+#include "tessera/base/bytes.h"
+#include "tessera/base/time.h"
+
+namespace tessera::peers {
+
+// How many bytes a replica may ask its peers for at once. It follows the rate at which they have
+// lately come, so that the answers make only a short queue on a link of any speed.
+class PullWindow {
+ public:
+  void on_arrived(size_t bytes, Instant now);
+  // `wait` is how long an answer may take: the round trip, and the queueing that is acceptable.
+  [[nodiscard]] size_t bytes(Duration wait, Instant now) const;
+
+ private:
+  [[nodiscard]] double bytes_per_s(Instant now) const;
+
+  double bytes_per_s_ = 0;
+  Instant arrived_;
+};
+
+}  // namespace tessera::peers

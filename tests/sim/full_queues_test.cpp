@@ -1,0 +1,163 @@
+// Followers whose links carry a fraction of the load, and queue the rest.
+#include "sim/harness/records.h"
+#include "sim/scenario.h"
+
+namespace tessera::sim {
+namespace {
+
+class FullQueues : public Scenario {
+ protected:
+  // About 30 MB/s, for links of 20 to 100 Mbit/s.
+  void start_under_load() {
+    Random draw(GetParam());
+    setup.clients = draw.one_of<size_t>({4, 16, 64});
+    setup.settings = {.max_datagram_bytes = draw.one_of<size_t>({1472, 8972}),
+                      .copies = draw.one_of({Copies::kAll, Copies::kMajority, Copies::kAuto})};
+    setup.settings.log_bytes = draw.one_of({64 * kMiB, 256 * kMiB});
+    setup.snapshot_time = 4s;
+    link_bytes_per_s = draw.one_of<size_t>({2'500'000, 6'000'000, 12'000'000});
+    longest_queue = draw.one_of<Duration>({50ms, 300ms, 1s, 3s});
+    away = draw.one_of<Duration>({0ms, 200ms, 1s, 3s});
+    start();
+    world->fabric().weather().loss = 0.01;
+    world->fabric().weather().only_multicast_is_lost = true;
+    world->clients().set_load({.calls_per_s = 8000,
+                               .least_payload_bytes = 5000,
+                               .most_payload_bytes = 5000,
+                               .patience = 5s,
+                               .most_open = 12'000});
+    wait(1s);
+  }
+
+  void narrow(const World::Places& places) {
+    for (const ReplicaId id : places) {
+      world->fabric().narrow(node(id).ip(), link_bytes_per_s, longest_queue);
+    }
+  }
+
+  // The longest gap between answers, from then until now.
+  Duration longest_silence(Instant since) {
+    std::vector<Instant> answers{since, world->now()};
+    for (const Attempt& attempt : world->clients().history()) {
+      if (attempt.answered() && attempt.ended >= since) answers.push_back(attempt.ended);
+    }
+    std::ranges::sort(answers);
+    Duration longest{};
+    for (size_t i = 1; i < answers.size(); ++i) {
+      longest = std::max(longest, answers[i] - answers[i - 1]);
+    }
+    return longest;
+  }
+
+  void expect_a_prompt_failover(const World::Places& slow) {
+    narrow(slow);
+    node(a).kill();
+    const Instant killed = world->now();
+    wait(4s);
+    EXPECT_LT(longest_silence(killed), 3s);
+    world->clients().set_load({});
+    for (const ReplicaId id : slow) world->fabric().narrow(node(id).ip(), 50'000'000);
+    until(
+        "the calls that piled up", [&] { return world->clients().open() == 0; }, 10s);
+  }
+
+  size_t link_bytes_per_s = 0;
+  Duration longest_queue{};
+  Duration away{};
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, FullQueues, script_seeds(1, {12, 21, 40}));
+
+TEST_P(FullQueues, TwoReturnBehindThemAsTheLeaderDies) {
+  start_under_load();
+  for (const ReplicaId id : {d, e}) world->isolate(id);
+  wait(away);
+  world->fabric().mend_all();
+  expect_a_prompt_failover({d, e});
+}
+
+TEST_P(FullQueues, TwoHaveBeenBehindThemWhenTheLeaderDies) {
+  start_under_load();
+  narrow({d, e});
+  wait(away);
+  expect_a_prompt_failover({d, e});
+}
+
+TEST_P(FullQueues, AllFourGetThemAsTheLeaderDies) {
+  start_under_load();
+  expect_a_prompt_failover({b, c, d, e});
+}
+
+class Doors : public Scenario {
+ protected:
+  // The bytes of bodies that clients send B in a second, in percent of those that they send A.
+  size_t share_of_b() {
+    std::map<Ip, size_t> bytes;
+    world->fabric().set_filter([&](const Packet& packet, Address to) {
+      if (packet.key != KeyKind::kReplica && carries_body(packet))
+        bytes[to.ip] += packet.message.size();
+      return false;
+    });
+    wait(1s);
+    world->fabric().set_filter({});
+    return 100 * bytes[node(b).ip()] / bytes.at(node(a).ip());
+  }
+
+  void expect_all_waits_under(Duration limit) {
+    const Instant began = world->now();
+    wait(3s);
+    EXPECT_LT(waits_since(began).back(), limit);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Doors, kScriptSeeds);
+
+TEST_P(Doors, AFollowerFarBehindIsSentNoBodiesUntilItHasCaughtUp) {
+  setup.settings.copies = Copies::kAll;
+  setup.settings.catch_up_entries = 32;
+  setup.settings.log_bytes = 256 * kMiB;
+  start();
+  load(1000);
+  world->isolate(b);
+  wait(5s);
+  world->fabric().narrow(node(b).ip(), 1'000'000);
+  world->fabric().mend_all();
+  EXPECT_LT(share_of_b(), 25);
+  until(
+      "catching up", [&] { return report(b).ready; }, 10s);
+  world->fabric().widen_all();
+  wait(1s);
+  EXPECT_GT(share_of_b(), 95);
+}
+
+TEST_P(Doors, APathThatGetsLongerIsNotTakenForAQueueForLong) {
+  setup.settings.copies = Copies::kAll;
+  start();
+  load(1000);
+  wait(1s);
+  for (const ReplicaId id : {b, c, d, e}) world->fabric().delay_into(node(id).ip(), 160ms);
+  expect_all_waits_under(1500ms);
+  EXPECT_TRUE(reached("replica is flooded"));
+  EXPECT_GT(share_of_b(), 95);
+  for (const ReplicaId id : {b, c, d, e}) world->fabric().delay_into(node(id).ip(), {});
+}
+
+TEST_P(Doors, TwoPeersWhoseStatusesComeLateShutNoOtherDoor) {
+  start();
+  load(5);
+  wait(1s);
+  for (const ReplicaId id : {d, e}) world->fabric().delay_from(node(id).ip(), 300ms);
+  expect_all_waits_under(400ms);
+  EXPECT_FALSE(reached("replica is flooded"));
+  for (const ReplicaId id : {d, e}) world->fabric().delay_from(node(id).ip(), {});
+}
+
+TEST_P(Doors, ClocksThatAreSetBackShutNone) {
+  start();
+  load(1000);
+  wait(1s);
+  for (const ReplicaId id : world->all()) node(id).set_clock_error(-1min);
+  expect_all_waits_under(50ms);
+  EXPECT_FALSE(reached("replica is flooded"));
+}
+
+}  // namespace
+}  // namespace tessera::sim
