@@ -43,6 +43,7 @@ Syncs of 0.9 to 1.4 s, each replica its own, for 35 s at 8,000 requests/s and fi
 
 - My first scripts also slowed the simulator's `state` pace, to model checkpoints. Calls then never ended, presumably because late answers
   share that pace. Only the script about full logs slows it now.
+- On the old code the failover script fails on 16 of 60 seeds, but on none of the first ten. Four of the 16 are pinned.
 - A candidate can still be overtaken before it has won. Others wait at most four election timeouts after their own
   vote is synced. A longer wait would also delay the replacement of a candidate whose disk hangs, so it stayed.
 - By the code, each segment of the log costs a sync of its own. A 64 MiB log then takes at most 4 MiB a sync, less than the

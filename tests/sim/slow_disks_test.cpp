@@ -109,7 +109,7 @@ class CrawlingDisks : public Scenario {
 
   Term term{};
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, CrawlingDisks, script_seeds(10));
+INSTANTIATE_TEST_SUITE_P(Seeds, CrawlingDisks, script_seeds(10, {11, 13, 14, 15}));
 
 TEST_P(CrawlingDisks, AFailoverTakesNineSyncsAndTheWinnerStays) {
   start_under_load();
