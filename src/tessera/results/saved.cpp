@@ -27,6 +27,8 @@ constexpr size_t kPageBytes = 8 * kKiB;
 // A new page begins at each multiple of this, so the key of a busy client's page can be guessed. A
 // look-up passes over most files by their filters, and a seek has to search them all.
 constexpr uint64_t kPageCounters = 128;
+// A checkpoint ends a page too, and the next begins where it stops. This many are tried in a row.
+constexpr int kGuessedPages = 3;
 
 Key key_of(store::Table table, const Caller& caller) {
   return Key::of_event(caller.event, table).add(caller.client.high).add(caller.client.low);
@@ -182,13 +184,17 @@ std::optional<SavedOutcome> load_outcome(const store::View& view, const Caller& 
                                          uint64_t counter) {
   std::optional<SavedOutcome> found;
   if (counter != 0) {
+    uint64_t guess = std::max<uint64_t>(counter - counter % kPageCounters, 1);
     const auto look = [&](uint64_t at, const Outcome& outcome) {
       if (at == counter) found = own(outcome);
+      guess = at + 1;
       return !found;
     };
-    const uint64_t guess = counter - counter % kPageCounters;
-    const auto page = guess > 0 ? view.get(key_of(kPages, caller).add(~guess)) : std::nullopt;
-    if (page) walk(*page, guess, look);
+    for (int tries = 0; tries < kGuessedPages && !found; ++tries) {
+      const auto page = view.get(key_of(kPages, caller).add(~guess));
+      if (!page) break;
+      walk(*page, guess, look);
+    }
     if (!found) walk_page(view, caller, counter, look);
   } else if (const auto page = view.get(key_of(kKeys, caller))) {
     if (const auto outcome = PageReader(*page).next()) found = own(*outcome);
