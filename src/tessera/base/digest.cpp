@@ -1,11 +1,6 @@
 #include "tessera/base/digest.h"
 
-// On x86 the library picks the widest vector instructions that the processor has.
-#ifdef __x86_64__
-#include <xxh_x86dispatch.h>
-#else
-#include <xxhash.h>
-#endif
+#include "tessera/base/xxh3.h"
 
 namespace tessera {
 

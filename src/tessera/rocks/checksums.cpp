@@ -1,8 +1,7 @@
 #include "tessera/rocks/checksums.h"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
+#define XXH_STATIC_LINKING_ONLY
+#include "tessera/base/xxh3.h"
 #include "tessera/rocks/files.h"
 
 namespace tessera::store {
