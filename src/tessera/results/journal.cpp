@@ -26,10 +26,10 @@ auto first_at_least(const Journal::Series& series, uint64_t counter) {
 
 }  // namespace
 
-const Journal::Record* Journal::keep(uint64_t counter, const Outcome& outcome) {
+const Journal::Record* Journal::keep(const Outcome& outcome) {
   uint8_t* const place = arena_.allocate(sizeof(Record) + outcome.result.size());
   std::copy(outcome.result.begin(), outcome.result.end(), place + sizeof(Record));
-  return new (place) Record{counter, outcome.stamp, outcome.content, outcome.result.size()};
+  return new (place) Record{outcome.stamp, outcome.content, outcome.result.size()};
 }
 
 Journal::Hint Journal::start_series(const Caller& caller, uint64_t highest) {
@@ -45,7 +45,7 @@ Journal::Hint Journal::start_series(const Caller& caller, uint64_t highest) {
 void Journal::add(const Caller& caller, Hint& hint, uint64_t highest, uint64_t counter,
                   const Outcome& outcome) {
   if (!has(hint)) hint = start_series(caller, highest);
-  unfiled_.push_back({keep(counter, outcome), hint.series, counter > highest});
+  unfiled_.push_back({{counter, keep(outcome)}, hint.series, counter > highest});
   if (unfiled_.size() == kMaxUnfiled) settle();
 }
 
@@ -53,18 +53,18 @@ void Journal::settle() {
   if (unfiled_.empty()) return;
   for (const Unfiled& next : unfiled_) __builtin_prefetch(&series_[next.series].records);
   for (const Unfiled& next : unfiled_) __builtin_prefetch(series_[next.series].records.end(), 1);
-  for (const auto& [record, number, is_highest] : unfiled_) {
+  for (const auto& [filed, number, is_highest] : unfiled_) {
     Series& series = series_[number];
     if (is_highest) {
-      series.records.push_back({record->counter, record});
+      series.records.push_back(filed);
     } else {
-      series.records.insert(first_at_least(series, record->counter), {record->counter, record});
+      series.records.insert(first_at_least(series, filed.counter), filed);
     }
   }
   unfiled_.clear();
 }
 
-void Journal::add_key(const Caller& key, const Outcome& outcome) { keys_[key] = keep(0, outcome); }
+void Journal::add_key(const Caller& key, const Outcome& outcome) { keys_[key] = keep(outcome); }
 
 void Journal::clear() {
   arena_.clear();

@@ -27,7 +27,6 @@ class Journal {
  public:
   // The result follows it in memory.
   struct Record {
-    uint64_t counter;
     Stamp stamp;
     Digest content;
     size_t result_size;
@@ -37,7 +36,7 @@ class Journal {
     }
   };
 
-  // The counter is repeated here, since a search that visited records would miss the cache at each.
+  // The counter is kept here, since a search that visited records would miss the cache at each.
   struct Filed {
     uint64_t counter;
     const Record* record;
@@ -78,12 +77,12 @@ class Journal {
 
  private:
   struct Unfiled {
-    const Record* record;
+    Filed filed;
     uint32_t series;
     bool is_highest;
   };
 
-  const Record* keep(uint64_t counter, const Outcome& outcome);
+  const Record* keep(const Outcome& outcome);
   Hint start_series(const Caller& caller, uint64_t highest);
 
   store::Arena arena_;

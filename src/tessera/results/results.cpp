@@ -35,8 +35,7 @@ Results::Results(store::Store& store, Bytes id_reused, ClientLimits limits)
       roster_(limits.roster_bytes),
       digest_(load_digest(*store.durable_view())) {
   load_roster(*store.durable_view(), roster_);
-  const auto pool = std::make_shared<store::ChunkPool>();
-  for (auto& journal : journals_) journal = std::make_shared<Journal>(pool);
+  for (auto& journal : journals_) journal = std::make_shared<Journal>(store.pool());
 }
 
 void Results::begin_entry(UnixMs time) {

@@ -107,13 +107,13 @@ void save_pages(const Journal::Series& series, PageWriter& page, store::Batch& b
 // Collects fingerprints, which must come grouped by event.
 class Newcomers {
  public:
-  explicit Newcomers(store::Batch& batch) : batch_(batch) {}
+  Newcomers(store::Batch& batch, bool free_form) : batch_(batch), free_form_(free_form) {}
 
   void add(const Caller& caller, const Journal::Record& record) {
     if (caller.event != event_) flush();
     event_ = caller.event;
     position_ = record.stamp.position;
-    fingerprints_.push_back({fingerprint_of(caller.client, record.counter == 0)});
+    fingerprints_.push_back({fingerprint_of(caller.client, free_form_)});
   }
 
   void flush() {
@@ -126,6 +126,7 @@ class Newcomers {
 
  private:
   store::Batch& batch_;
+  bool free_form_;
   uint64_t event_ = 0;
   Position position_ = 0;
   std::vector<Digest> fingerprints_;
@@ -140,7 +141,7 @@ void save_series(const Journal& journal, const store::View& before, store::Batch
     sorted.emplace_back(journal.series(i).caller, &journal.series(i));
   }
   std::sort(sorted.begin(), sorted.end());
-  Newcomers newcomers(batch);
+  Newcomers newcomers(batch, /*free_form=*/false);
   for (const auto& [caller, series] : sorted) {
     if (series->highest_before == 0) newcomers.add(caller, *series->records.front().record);
     save_gaps(*series, before, batch);
@@ -154,7 +155,7 @@ void save_keys(const Journal& journal, store::Batch& batch) {
   std::vector<std::pair<Caller, const Journal::Record*>> sorted(journal.keys().begin(),
                                                                 journal.keys().end());
   std::sort(sorted.begin(), sorted.end());
-  Newcomers newcomers(batch);
+  Newcomers newcomers(batch, /*free_form=*/true);
   PageWriter page;
   for (const auto& [key, record] : sorted) {
     newcomers.add(key, *record);

@@ -1,5 +1,7 @@
 #include "tessera/rocks/database.h"
 
+#include <rocksdb/perf_level.h>
+
 #include <algorithm>
 
 #include "tessera/base/codec.h"
@@ -18,6 +20,9 @@ constexpr Table kHeader = 255;
 
 rocksdb::Slice slice_of(ByteView bytes) { return text_of(bytes); }
 ByteView bytes_in(const rocksdb::Slice& slice) { return bytes_of(slice.ToStringView()); }
+
+// RocksDB counts every comparison for each thread, until that thread tells it not to.
+void count_nothing() { rocksdb::SetPerfLevel(rocksdb::kDisable); }
 
 std::unique_ptr<rocksdb::DB> open(const std::filesystem::path& directory,
                                   const rocksdb::Options& options) {
@@ -70,6 +75,15 @@ auto by_table(const Batch& batch) {
   return writes;
 }
 
+// Left to itself the buffer would double, and it is the largest that a replica has.
+void make_room(rocksdb::WriteBatch& writes, std::span<const Batch* const> batches) {
+  size_t bytes = 0;
+  for (const Batch* batch : batches) bytes += batch->bytes();
+  if (writes.Data().capacity() >= bytes) return;
+  writes = rocksdb::WriteBatch();  // First, so that the new buffer can take the old one's place.
+  writes = rocksdb::WriteBatch(bytes + bytes / 16);
+}
+
 class RocksView final : public View {
  public:
   explicit RocksView(std::shared_ptr<rocksdb::DB> db) : db_(std::move(db)) {
@@ -102,6 +116,7 @@ class RocksView final : public View {
 
  private:
   bool find(const rocksdb::Slice& key, rocksdb::PinnableSlice& value) const {
+    count_nothing();
     const auto status = db_->Get(options_, db_->DefaultColumnFamily(), key, &value);
     if (!status.IsNotFound()) throw_if_failed(status);
     return status.ok();
@@ -201,7 +216,9 @@ void Database::verify() {
 }
 
 void Database::commit(std::span<const Batch* const> batches, ByteView meta) {
+  count_nothing();
   writes_.Clear();
+  make_room(writes_, batches);
   for (const Batch* batch : batches) {
     for (const auto& [table, write] : by_table(*batch)) {
       throw_if_failed(add(*write, writes_, *reclaimer_));

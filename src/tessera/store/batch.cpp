@@ -9,7 +9,9 @@ namespace tessera::store {
 void Batch::append(Action action, const Key& key, ByteView value) {
   const ByteView name = key.bytes();
   TESSERA_CHECK(name.size() <= UINT16_MAX && value.size() <= UINT32_MAX);
-  uint8_t* const place = arena_.allocate(sizeof(Write) + name.size() + value.size());
+  const size_t bytes = sizeof(Write) + name.size() + value.size();
+  uint8_t* const place = arena_.allocate(bytes);
+  bytes_ += bytes;
   auto* const write = new (place) Write{.next = nullptr,
                                         .number = ++size_,
                                         .value_size = static_cast<uint32_t>(value.size()),

@@ -36,6 +36,8 @@ class Batch {
 
   // For the appending thread, or for any once appending has ended.
   [[nodiscard]] uint64_t size() const { return size_; }
+  // Of the writes, with their keys and values.
+  [[nodiscard]] uint64_t bytes() const { return bytes_; }
   [[nodiscard]] const Write* first() const { return first_; }
 
   // These two are thread-safe, and consider only the first `count` writes.
@@ -56,6 +58,7 @@ class Batch {
   const Write* first_ = nullptr;
   Write* last_ = nullptr;
   uint64_t size_ = 0;
+  uint64_t bytes_ = 0;
 
   // Readers build the indexes, so a batch that nobody reads costs its writer only the copy.
   mutable std::mutex mutex_;

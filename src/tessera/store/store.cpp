@@ -55,6 +55,8 @@ const std::shared_ptr<const View>& Store::durable_view() {
   return parts_->durable;
 }
 
+const std::shared_ptr<ChunkPool>& Store::pool() const { return parts_->pool; }
+
 CheckpointJob Store::freeze(Bytes meta, std::function<void(Batch&)> finish) {
   Parts& parts = *parts_;
   parts.frozen = view();

@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 
+#include "tessera/store/arena.h"
 #include "tessera/store/error.h"
 #include "tessera/store/key.h"
 
@@ -60,6 +61,9 @@ class Store {
   // `finish` runs first in the job, and may add writes that are too costly to prepare here. Those
   // are ordered before the batch's own, and are readable only after the job.
   [[nodiscard]] CheckpointJob freeze(Bytes meta, std::function<void(Batch&)> finish = {});
+
+  // For others whose memory turns over at checkpoints: what they give back, the job can use.
+  [[nodiscard]] const std::shared_ptr<ChunkPool>& pool() const;
 
  private:
   struct Parts;
