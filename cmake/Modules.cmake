@@ -54,6 +54,16 @@ function(tessera_module name)
   endif()
 endfunction()
 
+# Optimises the module together with the others that ask for it, when a program is linked. It is for
+# the apply thread's modules, and never for the client's, whose installed objects must suit any linker.
+function(tessera_optimize_at_link name)
+  if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND NOT TESSERA_SANITIZE AND NOT CMAKE_BUILD_TYPE STREQUAL Debug)
+    # At -O3, GCC sees an overflow in every append to an empty vector.
+    target_compile_options(tessera_${name} PRIVATE -O3 -flto -Wno-stringop-overflow)
+    target_link_options(tessera_${name} INTERFACE -flto=auto -Wno-stringop-overflow)
+  endif()
+endfunction()
+
 # Keeps the marks of the tests' replicas out of the machine's state directory.
 set(TESSERA_TEST_ENVIRONMENT XDG_STATE_HOME=${PROJECT_BINARY_DIR}/test-state)
 
