@@ -6,6 +6,7 @@
 
 #include "store/helpers.h"
 #include "tessera/base/codec.h"
+#include "tessera/results/saved.h"
 #include "tessera/store/memory_backend.h"
 
 namespace tessera::results {
@@ -107,6 +108,32 @@ TEST_F(ResultsTest, AnOldResultIsFetchedLateAndOutlivesItsEventAndTheService) {
   age();
   restart();
   EXPECT_TRUE(same(late(), first));
+}
+
+TEST_F(ResultsTest, OnlyAPageBehindSeveralCheckpointsCutsNeedsASeek) {
+  struct CountingView final : store::View {
+    [[nodiscard]] std::optional<Bytes> get(const store::Key& key) const override {
+      return below->get(key);
+    }
+    void scan(const store::Key& prefix, ByteView from, const store::Visitor& visit) const override {
+      ++seeks;
+      below->scan(prefix, from, visit);
+    }
+    std::shared_ptr<const store::View> below;
+    mutable int seeks = 0;
+  } view;
+  std::vector<Answer> answers;
+  for (uint64_t counter = 1; counter <= 200; ++counter) {
+    answers.push_back(send(1, 1, counter));
+    if (counter % 40 == 0) age();
+  }
+  view.below = backend_->view();
+  for (uint64_t counter = 1; counter <= 200; ++counter) {
+    view.seeks = 0;
+    const auto saved = load_outcome(view, {1, {7, 1}}, counter);
+    EXPECT_TRUE(saved && same(saved->answer, answers[counter - 1])) << counter;
+    EXPECT_EQ(view.seeks, counter > 120 && counter < 128 ? 1 : 0) << counter;
+  }
 }
 
 TEST_F(ResultsTest, HolesStayExactPastWhatMemoryLists) {
