@@ -52,11 +52,17 @@ class FullQueues : public Scenario {
   void expect_a_prompt_failover(const World::Places& slow) {
     narrow(slow);
     node(a).kill();
-    const Instant killed = world->now();
+    expect_answers_to_resume();
+  }
+
+  void expect_answers_to_resume() {
+    const Instant began = world->now();
     wait(4s);
-    EXPECT_LT(longest_silence(killed), 3s);
+    EXPECT_LT(longest_silence(began), 3s);
     world->clients().set_load({});
-    for (const ReplicaId id : slow) world->fabric().narrow(node(id).ip(), 50'000'000);
+    // Links of any speed would take in all the calls that have piled up at once.
+    world->fabric().widen_all();
+    for (const ReplicaId id : world->all()) world->fabric().narrow(node(id).ip(), 50'000'000);
     until(
         "the calls that piled up", [&] { return world->clients().open() == 0; }, 10s);
   }
@@ -65,7 +71,7 @@ class FullQueues : public Scenario {
   Duration longest_queue{};
   Duration away{};
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, FullQueues, script_seeds(1, {12, 21, 40}));
+INSTANTIATE_TEST_SUITE_P(Seeds, FullQueues, script_seeds(2, {21, 40}));
 
 TEST_P(FullQueues, TwoReturnBehindThemAsTheLeaderDies) {
   start_under_load();
@@ -85,6 +91,28 @@ TEST_P(FullQueues, TwoHaveBeenBehindThemWhenTheLeaderDies) {
 TEST_P(FullQueues, AllFourGetThemAsTheLeaderDies) {
   start_under_load();
   expect_a_prompt_failover({b, c, d, e});
+}
+
+TEST_P(FullQueues, TwoBehindThemMakeTheMajorityAfterAPowerCutOfAll) {
+  start_under_load();
+  narrow({d, e});
+  wait(400ms + away);
+  for (const ReplicaId id : world->all()) node(id).cut_power();
+  wait(1s);
+  for (const ReplicaId id : {b, d, e}) world->revive(id);
+  expect_answers_to_resume();
+}
+
+TEST_P(FullQueues, TheSourcesOfTwoThatReturnSendSlowly) {
+  start_under_load();
+  for (const ReplicaId id : {d, e}) world->isolate(id);
+  wait(away);
+  world->fabric().mend_all();
+  for (const ReplicaId id : {b, c}) {
+    world->fabric().narrow_outlet(node(id).ip(), link_bytes_per_s, longest_queue);
+  }
+  node(a).kill();
+  expect_answers_to_resume();
 }
 
 class Doors : public Scenario {

@@ -38,6 +38,18 @@ TEST_P(Partitions, ALeaderStaysWhoseVotersAreBehindFullQueues) {
   for (const ReplicaId id : {b, c}) world->fabric().delay_into(node(id).ip(), {});
 }
 
+TEST_P(Partitions, VotesAreNotSplitAgainAndAgainOnLongPaths) {
+  start();
+  load(300);
+  wait(500ms);
+  const Duration delay = world->random().between(100ms, 250ms);
+  for (const ReplicaId id : {b, c, d, e}) world->fabric().delay_into(node(id).ip(), delay);
+  node(a).kill();
+  EXPECT_EQ(status_of(hold_the_seats()), api::Status::kOk);
+  EXPECT_TRUE(reached("trial gives way"));
+  for (const ReplicaId id : {b, c, d, e}) world->fabric().delay_into(node(id).ip(), {});
+}
+
 TEST_P(Partitions, AnIsolatedLeadersPendingPurchaseLosesToTheOtherSide) {
   start();
   const api::HoldId hold = std::get<api::Held>(result_of(hold_the_seats())).hold;

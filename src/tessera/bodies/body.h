@@ -44,6 +44,7 @@ class Content {
 struct Search {
   bool listed = false;
   bool on_suspicion = false;  // Nothing shows a loss yet: the bytes may just be slow.
+  bool in_vain = false;       // No peer had any of it in the last round.
   uint8_t tries = 0;
   ReplicaId asked = kNoReplica;  // Who has yet to answer.
   ReplicaSet tried = 0;          // In this round.

@@ -23,6 +23,14 @@ constexpr Duration kDeafAfter = 50ms;
 constexpr Duration kDeafUntil = 500ms;
 constexpr size_t kDeafRequests = 4;  // Fewer may just have been lost.
 
+bool blocks_log(const Body& body) { return body.names > 0 && !body.content.has_core(); }
+
+// The earliest entry's bodies come first, then extras that may be gone for good, then the unnamed.
+std::pair<int, Index> place(const BodyPtr& body) {
+  if (body->names == 0) return {2, {}};
+  return {body->search.in_vain && !blocks_log(*body) ? 1 : 0, body->index};
+}
+
 }  // namespace
 
 bool Repair::wants_extra(const Body& body) const {
@@ -31,7 +39,8 @@ bool Repair::wants_extra(const Body& body) const {
 }
 
 bool Repair::satisfied(const Body& body) const {
-  if (!body.pooled || (body.names == 0 && body.search.tries >= kMaxOptionalTries)) return true;
+  const bool gives_up = body.search.tries >= kMaxOptionalTries || context_.catching_up;
+  if (!body.pooled || (body.names == 0 && gives_up)) return true;
   return body.content.has_core() && (body.content.has_extra() || !wants_extra(body));
 }
 
@@ -46,6 +55,13 @@ size_t Repair::expected_bytes(const Body& body) const {
   size_t bytes = 0;
   for (const wire::Range range : missing(body)) bytes += range.end - range.begin;
   return std::min(bytes, kServedBytesPerWant);
+}
+
+void Repair::count(Load& load, const Body& body) const {
+  const size_t bytes = expected_bytes(body);
+  ++load.asks[body.search.asked];
+  load.bytes += bytes;
+  if (blocks_log(body)) load.log_bytes += bytes;
 }
 
 void Repair::list(const BodyPtr& body, Instant due, bool on_suspicion) {
@@ -93,6 +109,8 @@ ReplicaSet Repair::sources(const Body& body) const {
     if (roster_.alive(id) && !roster_[id].status.catching_up && !deaf(id)) open |= only(id);
   }
   open &= context_.others() & ~body.search.tried;
+  // One slow peer would hold the whole window.
+  if (const ReplicaSet prompt = open & ~roster_.crowding().trailing()) open = prompt;
 
   ReplicaSet holders = context_.everyone();
   if (body.known()) {
@@ -118,12 +136,11 @@ void Repair::ask(Body& body, Load& load, size_t budget) {
   for (size_t step = 0; step < context_.size(); ++step) {
     const auto peer = static_cast<ReplicaId>((spread % context_.size() + step) % context_.size());
     if (!contains(choices, peer) || load.asks[peer] >= budget) continue;
-    ++load.asks[peer];
-    load.bytes += expected_bytes(body);
-    search.asked_at = context_.now;
     ++context_.counters.repairs_asked;
     search.tries += search.tries < UINT8_MAX ? 1 : 0;
     search.asked = peer;
+    search.asked_at = context_.now;
+    count(load, body);
     search.tried |= only(peer);
     search.due = context_.now + timeout();
     asks_[peer].wants.push_back({body.ref.key, missing(body)});
@@ -142,6 +159,7 @@ void Repair::ask_client(Body& body) {
                     wire::BodyMissing{body.ref.key.id.sequence, missing(body)});
   search.tries += search.tries < UINT8_MAX ? 1 : 0;
   search.tried = 0;
+  search.in_vain = true;
   // An extra blocks no entry, and after a power cut thousands may be gone for good.
   const Duration step = body.content.has_core() ? 4ms : 1ms;
   search.due = context_.now + timeout() + std::min<int>(search.tries, 20) * step;
@@ -165,14 +183,14 @@ Repair::Load Repair::review() {
     Search& search = body->search;
     search.listed = !satisfied(*body);
     if (!search.listed || search.asked == kNoReplica) return !search.listed;
-    if (search.due <= context_.now && roster_.crowding().may_queue(search.asked_at + round_trip_)) {
+    if (search.due <= context_.now &&
+        roster_.crowding().may_queue(search.asked, search.asked_at + round_trip_)) {
       search.due = context_.now + round_trip_;
     }
     if (search.due <= context_.now) {
       search.asked = kNoReplica;
     } else {
-      ++load.asks[search.asked];
-      load.bytes += expected_bytes(*body);
+      count(load, *body);
     }
     return false;
   });
@@ -182,18 +200,19 @@ Repair::Load Repair::review() {
 void Repair::poll() {
   if (!context_.due(next_due_)) return;
   Load load = review();
-  const auto place = [](const BodyPtr& body) {
-    return body->names > 0 ? body->index : Index{UINT64_MAX};
-  };
   if (!std::ranges::is_sorted(listed_, {}, place)) std::ranges::stable_sort(listed_, {}, place);
   const size_t most_bytes = window_.bytes(least_round_trip_ + kMostQueueing, context_.now);
   next_due_ = kNever;
   starved_ = false;
   for (const BodyPtr& body : listed_) {
     if (body->search.due <= context_.now) {
-      starved_ = load.bytes >= most_bytes;
-      if (starved_) continue;  // An answer or a timeout brings the next turn.
-      ask(*body, load, kAsksPerPeer / (body->names > 0 ? 1 : 2));
+      // Extras never take the whole window, or the log could wait for ever.
+      const bool fits =
+          load.bytes < most_bytes || (blocks_log(*body) && load.log_bytes < most_bytes / 4);
+      const bool needed = place(body).first == 0;
+      starved_ |= !fits && needed;
+      if (!fits) continue;  // An answer or a timeout brings the next turn.
+      ask(*body, load, kAsksPerPeer / (needed ? 1 : 2));
     }
     next_due_ = std::min(next_due_, body->search.due);
   }
@@ -232,6 +251,7 @@ void Repair::on_piece(ReplicaId from, const wire::RepairPiece& message, ByteView
     // It had bytes for us, so it may have more, and the search is getting somewhere.
     body->search.tried &= ~only(from);
     body->search.tries = 1;
+    body->search.in_vain = false;
   }
   answered(*body, from);
 }

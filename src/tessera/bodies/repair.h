@@ -41,6 +41,7 @@ class Repair {
   struct Load {
     std::array<size_t, kMaxReplicas> asks{};
     size_t bytes = 0;
+    size_t log_bytes = 0;  // The part that the log waits for.
   };
 
   void list(const BodyPtr& body, Instant due, bool on_suspicion);
@@ -50,6 +51,7 @@ class Repair {
   [[nodiscard]] bool deaf(ReplicaId peer) const;
   [[nodiscard]] ReplicaSet sources(const Body& body) const;
   [[nodiscard]] size_t expected_bytes(const Body& body) const;
+  void count(Load& load, const Body& body) const;
   [[nodiscard]] Load review();
   void ask(Body& body, Load& load, size_t budget);
   void ask_client(Body& body);

@@ -36,6 +36,7 @@ void Node::announce(const char* reason) {
 void Node::set_vote(Term term, ReplicaId voted_for) {
   parts_.context.term = term;
   voted_for_ = voted_for;
+  gave_way_ = kNever;
   vote_to_send_.reset();
   parts_.log.save_vote({term, voted_for});
   vote_written_ = vote_written_.value_or(parts_.context.now);
@@ -71,6 +72,7 @@ bool Node::on_append(const wire::PeerHeader& from, wire::Append append) {
   if (parts_.roster.may_lead(from.from)) {
     context.leader = last_leader_ = from.from;
     leader_heard_ = context.now;
+    gave_way_ = kNever;
     trial_votes_ = 0;
     restart_timer();
   }
@@ -89,13 +91,29 @@ void Node::on_vote_ask(const wire::PeerHeader& from, const wire::VoteAsk& ask) {
     const bool led = leader() != nullptr ||
                      leader_heard_ > context.now - context.settings.election_timeout * 3 / 4;
     // With a hung disk it could not follow this with a vote, and would only prop up a loser.
-    if (!led && log.vote_synced())
-      parts_.post.to_address(from.from, from.address, wire::Vote{true, from.term});
+    if (led || !log.vote_synced()) return;
+    parts_.post.to_address(from.from, from.address, wire::Vote{true, from.term});
+    give_way(from.from, ask);
     return;
   }
   if (voted_for_ != kNoReplica && voted_for_ != from.from) return;
   if (voted_for_ == kNoReplica) set_vote(context.term, from.from);
   vote_to_send_ = from.address;
+  restart_timer();
+}
+
+// On long paths several trials overlap, and would all succeed and split the votes.
+void Node::give_way(ReplicaId rival, const wire::VoteAsk& ask) {
+  const peers::Context& context = parts_.context;
+  const RaftLog& log = parts_.log;
+  const bool level = log.last() == ask.last && log.term_at(log.last()) == ask.last_term;
+  if (trial_votes_ != 0 && level && context.id < rival) return;
+  if (!parts_.roster.electable(rival)) return;
+  // A rival that never gets further must not keep this replica from standing.
+  gave_way_ = std::min(gave_way_, context.now);
+  if (context.now > gave_way_ + 4 * context.settings.election_timeout) return;
+  TESSERA_MARK("trial gives way");
+  trial_votes_ = 0;
   restart_timer();
 }
 
@@ -187,7 +205,8 @@ void Node::poll_election() {
                            wire::Vote{false, context.term});
   }
   if (context.due(std::max(election_due_, disks_due_))) {
-    context.leader = kNoReplica;
+    // Its heartbeats may only be queued, and it would step down if told that it is not followed.
+    if (!parts_.roster.crowding().flooded()) context.leader = kNoReplica;
     const Duration retry = context.settings.election_timeout / 4;
     election_due_ = context.now + retry + context.random_up_to(retry);
     if (!may_stand()) return;

@@ -49,6 +49,7 @@ class Node {
   void set_vote(Term term, ReplicaId voted_for);
   void restart_timer();
   void ask_for_votes(bool trial);
+  void give_way(ReplicaId rival, const wire::VoteAsk& ask);
   void stand(const char* reason);
   void count_votes();
   void poll_election();
@@ -61,6 +62,7 @@ class Node {
   std::optional<Address> vote_to_send_;  // Waits for the disk, and dies with the term.
   std::optional<Instant> vote_written_;  // While it is on its way there.
   ReplicaSet trial_votes_ = 0;           // Empty unless a pre-vote is under way.
+  Instant gave_way_ = kNever;  // The first time since it last heard a leader or a new term.
 
   Instant leader_heard_ = Instant::min();
   ReplicaId last_leader_ = kNoReplica;

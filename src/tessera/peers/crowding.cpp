@@ -16,6 +16,8 @@ constexpr int kRisePermille = 50;
 constexpr int kFallPermille = 5;
 constexpr int kLastingPermille = 200;
 constexpr int kMostPermille = 900;
+// Between two statuses that have a window of repairs between them.
+constexpr Duration kLongestGap = 150ms;
 // Clocks drift, so an empty path's figure is forgotten after two of these.
 constexpr Duration kEpoch = 5s;
 // No clock is this far out, and the arithmetic stays in range.
@@ -35,9 +37,10 @@ void Crowding::hear(ReplicaId from, UnixMs sent) {
   path.last_sent = sent;
   path.newer_us = std::min(path.newer_us, difference_us);
   path.least_us = std::min(path.least_us, difference_us);
-  const Duration queue(difference_us - path.least_us);
-  shortest_queue_ = std::min(shortest_queue_, queue);
-  drained_ = std::max(drained_, context_.now - queue);
+  path.heard = context_.now;
+  path.queue = Duration(difference_us - path.least_us);
+  shortest_queue_ = std::min(shortest_queue_, path.queue);
+  drained_ = std::max(drained_, context_.now - path.queue);
   if (context_.now >= period_ends_) end_period();
 }
 
@@ -51,6 +54,22 @@ void Crowding::end_period() {
   // The queue is gone then only because clients are kept out.
   if (flood_.on(context_.now - kOpeningTime)) relief_permille_ = kMostPermille;
   period_ends_ = context_.now + kPeriod;
+}
+
+bool Crowding::may_queue(ReplicaId from, Instant due) const {
+  const Path& path = paths_[from];
+  // A peer that falls silent with no queue behind it has more likely died, and is not waited for.
+  const bool backed_up = path.queue > kStandingQueue && context_.now < path.heard + kLongestGap;
+  return (backed_up ? path.heard - path.queue : drained_) < due;
+}
+
+ReplicaSet Crowding::trailing() const {
+  ReplicaSet trailing = 0;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    const Instant newest = paths_[id].heard - paths_[id].queue;
+    if (newest + 2 * context_.settings.heartbeat < drained_) trailing |= only(id);
+  }
+  return trailing;
 }
 
 bool Crowding::lasting() const { return relief_permille_ >= kLastingPermille; }

@@ -23,9 +23,11 @@ class Crowding {
   // Whether the queue has stood for longer than a pause or a restart leaves one.
   [[nodiscard]] bool lasting() const;
   [[nodiscard]] bool flooded() const { return flood_.on(context_.now); }
-  // Whether what was due here at this time may still be in a queue, as no later status has come.
-  // To ask for it again would only make that queue longer.
-  [[nodiscard]] bool may_queue(Instant due) const { return drained_ < due; }
+  // Whether a peer's answer that was due at this time may still be in a queue, at either end, as no
+  // later status has come. To ask again would only make that queue longer.
+  [[nodiscard]] bool may_queue(ReplicaId from, Instant due) const;
+  // The peers whose statuses are much later than the others', as their own links are slow.
+  [[nodiscard]] ReplicaSet trailing() const;
 
  private:
   // The least difference between the clocks in this epoch, and in this and the last.
@@ -33,6 +35,8 @@ class Crowding {
     int64_t newer_us = INT64_MAX;
     int64_t least_us = INT64_MAX;
     UnixMs last_sent = 0;
+    Instant heard;
+    Duration queue{};  // The wait of its last status.
   };
 
   void end_period();

@@ -73,7 +73,10 @@ bool ClientDoor::answer_probe(const wire::BodyId& id, const wire::Origin& origin
     if (!duty.on_probe(*body)) post.to_client(origin, id.run, wire::BodyGone{id.sequence});
     return false;
   }
-  const bool takes_bodies = context.settings.spread == Spread::kMulticast || context.leads();
+  // Only the leader needs the body now. For a follower it must not be in the way of an election.
+  const bool takes_bodies =
+      context.leads() || (context.settings.spread == Spread::kMulticast &&
+                          context.leader != kNoReplica && !crowding.lasting());
   const bool has_room = (body && body->known()) || pool.has_room(false);
   if ((body && body->queued) || !takes_bodies || !has_room) return true;
   TESSERA_MARK("probe finds a body missing");

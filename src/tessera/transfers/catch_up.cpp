@@ -11,6 +11,8 @@ constexpr uint32_t kMaxEntriesPerChunk = 4096;
 // How long a leader waits for a replica that is fetching entries. A foothold would cost it a
 // snapshot.
 constexpr Duration kEntriesPatience = 750ms;
+// The same after a slow election, counted from the last commit.
+constexpr Duration kLongestStandstill = 1500ms;
 // Spans an election.
 constexpr Duration kCallLasts = 1s;
 
@@ -57,7 +59,8 @@ bool CatchUp::on_foothold(ReplicaId leader, Term term, const wire::Foothold& foo
 
 void CatchUp::take_foothold(ReplicaId leader, const CheckpointMeta& point) {
   const bool reached = log_.reaches(point);
-  const bool waited = context_.now >= called_since_ + kEntriesPatience;
+  const bool waited =
+      context_.now >= std::min(called_since_ + kEntriesPatience, goal_moved_ + kLongestStandstill);
   if (!reached && !snapshot_ && !installing_ && !context_.hollow && !waited) return;
   if (!state_.skip_to(point)) return;
   if (!reached) {
@@ -77,6 +80,8 @@ Index CatchUp::have(const consensus::Follower& follower) const {
 void CatchUp::decide(consensus::Follower& follower) {
   const Index held = have(follower);
   const Index goal = best_commit();
+  if (goal > highest_goal_) goal_moved_ = context_.now;
+  highest_goal_ = std::max(highest_goal_, goal);
   // Nobody is heard, but their statuses may only be queued behind the pieces.
   if (goal == Index{} && slots_.used() > 0) return;
   const uint64_t behind = lead(goal, held);

@@ -146,7 +146,7 @@ std::optional<Slots::Failure> Slots::poll() {
     }
     if (TESSERA_PLANTED("no_transfer_fencing") && slot.term != context_.term) continue;
     if (!slot.assembly.complete() && context_.due(slot.ask_again) &&
-        !roster_.crowding().may_queue(slot.asked + kAskAgainAfter / 2)) {
+        !roster_.crowding().may_queue(slot.source, slot.asked + kAskAgainAfter / 2)) {
       ask(slot);
     }
   }

@@ -36,17 +36,21 @@ bool Fabric::loses(Link& link, const Packet& packet) {
   return true;
 }
 
-bool Fabric::overflows(Ip machine) const {
-  const auto inlet = inlets_.find(machine);
-  return inlet != inlets_.end() &&
-         inlet->second.free_at > scheduler_.now() + inlet->second.longest_queue;
+Instant Fabric::Neck::pass(const Packet& packet, Instant now) {
+  free_at = std::max(free_at, now) + Duration(packet.message.size() * 1'000'000 / bytes_per_s);
+  return free_at;
+}
+
+bool Fabric::overflows(Ip from, Ip to) const {
+  return (outlets_.contains(from) && outlets_.at(from).full(scheduler_.now())) ||
+         (inlets_.contains(to) && inlets_.at(to).full(scheduler_.now()));
 }
 
 void Fabric::carry(const PacketPtr& packet, Address to) {
   Link& link = links_[{packet->from.ip, to}];
   const bool dropped = cuts_.contains({packet->from.ip, to.ip}) ||
                        (filter_ && filter_(*packet, to)) || loses(link, *packet) ||
-                       overflows(to.ip);
+                       overflows(packet->from.ip, to.ip);
   if (scheduler_.traces(3)) {
     scheduler_.trace(3, "  {} {} {} {}", packet->from.ip, dropped ? "-x" : "->", to.ip,
                      describe(*packet));
@@ -59,11 +63,11 @@ void Fabric::carry(const PacketPtr& packet, Address to) {
   link.last_arrival = std::max(
       link.last_arrival, scheduler_.now() + weather_.delay + random.between(0us, weather_.jitter));
   Instant arrival = link.last_arrival + delays_[to.ip] + sending_delays_[packet->from.ip];
-  if (const auto narrowed = inlets_.find(to.ip); narrowed != inlets_.end()) {
-    Inlet& inlet = narrowed->second;
-    inlet.free_at = std::max(inlet.free_at, scheduler_.now()) +
-                    Duration(packet->message.size() * 1'000'000 / inlet.bytes_per_s);
-    arrival += inlet.free_at - scheduler_.now();
+  if (const auto outlet = outlets_.find(packet->from.ip); outlet != outlets_.end()) {
+    arrival += outlet->second.pass(*packet, scheduler_.now()) - scheduler_.now();
+  }
+  if (const auto inlet = inlets_.find(to.ip); inlet != inlets_.end()) {
+    arrival += inlet->second.pass(*packet, scheduler_.now()) - scheduler_.now();
   }
   if (random.chance(weather_.reorder)) arrival += random.between(0us, 10 * weather_.delay);
   deliver_at(arrival, packet, to.ip);
@@ -91,6 +95,7 @@ void Fabric::deliver(const PacketPtr& packet, Ip to) {
 }
 
 void Fabric::widen_all() {
+  outlets_.clear();
   for (const auto& [machine, inlet] : std::exchange(inlets_, {})) {
     for (const auto& [when, packet] : inlet.queue) deliver_at(scheduler_.now(), packet, machine);
   }

@@ -61,6 +61,10 @@ class Fabric {
     inlets_[machine].bytes_per_s = bytes_per_s;
     inlets_[machine].longest_queue = longest_queue;
   }
+  // The same for what it sends.
+  void narrow_outlet(Ip machine, size_t bytes_per_s, Duration longest_queue) {
+    outlets_[machine] = {bytes_per_s, longest_queue};
+  }
   // What goes to this machine waits as behind a queue that others keep full.
   void delay_into(Ip machine, Duration delay) { delays_[machine] = delay; }
   void delay_from(Ip machine, Duration delay) { sending_delays_[machine] = delay; }
@@ -82,15 +86,22 @@ class Fabric {
     Instant burst_began;
   };
 
-  struct Inlet {
+  struct Neck {
     size_t bytes_per_s = 0;
     Duration longest_queue{};
     Instant free_at;
+
+    [[nodiscard]] bool full(Instant now) const { return free_at > now + longest_queue; }
+    // Returns when the packet has passed.
+    Instant pass(const Packet& packet, Instant now);
+  };
+
+  struct Inlet : Neck {
     std::multimap<Instant, PacketPtr> queue;  // By arrival.
   };
 
   bool loses(Link& link, const Packet& packet);
-  [[nodiscard]] bool overflows(Ip machine) const;
+  [[nodiscard]] bool overflows(Ip from, Ip to) const;
   void carry(const PacketPtr& packet, Address to);
   void deliver_at(Instant when, const PacketPtr& packet, Ip to);
   void deliver(const PacketPtr& packet, Ip to);
@@ -103,6 +114,7 @@ class Fabric {
   std::set<std::pair<Ip, Ip>> cuts_;
   std::map<std::pair<Ip, Address>, Link> links_;
   std::map<Ip, Inlet> inlets_;
+  std::map<Ip, Neck> outlets_;
   std::map<Ip, Duration> delays_;
   std::map<Ip, Duration> sending_delays_;
   Instant period_ends_;
