@@ -71,7 +71,7 @@ class FullQueues : public Scenario {
   Duration longest_queue{};
   Duration away{};
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, FullQueues, script_seeds(2, {21, 40}));
+INSTANTIATE_TEST_SUITE_P(Seeds, FullQueues, script_seeds(2, {12, 21, 40}));
 
 TEST_P(FullQueues, TwoReturnBehindThemAsTheLeaderDies) {
   start_under_load();
@@ -164,6 +164,7 @@ TEST_P(Doors, APathThatGetsLongerIsNotTakenForAQueueForLong) {
   for (const ReplicaId id : {b, c, d, e}) world->fabric().delay_into(node(id).ip(), 160ms);
   expect_all_waits_under(1500ms);
   EXPECT_TRUE(reached("replica is flooded"));
+  EXPECT_TRUE(reached("delay is no queue"));
   EXPECT_GT(share_of_b(), 95);
   for (const ReplicaId id : {b, c, d, e}) world->fabric().delay_into(node(id).ip(), {});
 }

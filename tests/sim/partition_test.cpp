@@ -45,7 +45,9 @@ TEST_P(Partitions, VotesAreNotSplitAgainAndAgainOnLongPaths) {
   const Duration delay = world->random().between(100ms, 250ms);
   for (const ReplicaId id : {b, c, d, e}) world->fabric().delay_into(node(id).ip(), delay);
   node(a).kill();
-  EXPECT_EQ(status_of(hold_the_seats()), api::Status::kOk);
+  const Attempt& hold = hold_the_seats();
+  EXPECT_EQ(status_of(hold), api::Status::kOk);
+  EXPECT_LT(hold.wait(), 3s);
   EXPECT_TRUE(reached("trial gives way"));
   for (const ReplicaId id : {b, c, d, e}) world->fabric().delay_into(node(id).ip(), {});
 }

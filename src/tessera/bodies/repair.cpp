@@ -17,6 +17,8 @@ constexpr size_t kUnknownBodyBytes = 16 * kKiB;
 constexpr Duration kMostQueueing = 15ms;
 constexpr Duration kMinGrace = 100us;
 constexpr Duration kMaxGrace = 30ms;
+constexpr Duration kMaxRoundTrip = 50ms;
+constexpr Duration kMaxUnqueuedRoundTrip = 500ms;
 // A peer that leaves its requests unanswered for the first of these is passed over until the
 // second.
 constexpr Duration kDeafAfter = 50ms;
@@ -201,7 +203,7 @@ void Repair::poll() {
   if (!context_.due(next_due_)) return;
   Load load = review();
   if (!std::ranges::is_sorted(listed_, {}, place)) std::ranges::stable_sort(listed_, {}, place);
-  const size_t most_bytes = window_.bytes(least_round_trip_ + kMostQueueing, context_.now);
+  const size_t most_bytes = window_.bytes(unqueued_round_trip_ + kMostQueueing, context_.now);
   next_due_ = kNever;
   starved_ = false;
   for (const BodyPtr& body : listed_) {
@@ -220,11 +222,14 @@ void Repair::poll() {
   context_.wake_at(next_due_);
 }
 
-void Repair::time_round_trip(int64_t asked_us) {
+void Repair::time_round_trip(ReplicaId from, int64_t asked_us) {
   const Duration now = context_.now.time_since_epoch();
   if (asked_us <= 0 || Duration(asked_us) > now) return;
-  round_trip_ += (std::min(now - Duration(asked_us), kMaxRoundTrip) - round_trip_) / 8;
-  least_round_trip_ = std::min(least_round_trip_, now - Duration(asked_us));
+  const Duration took = now - Duration(asked_us);
+  round_trip_ += (std::min(took, kMaxRoundTrip) - round_trip_) / 8;
+  const Duration unqueued =
+      std::clamp<Duration>(took - roster_.crowding().queue(from), 0us, kMaxUnqueuedRoundTrip);
+  unqueued_round_trip_ += (unqueued - unqueued_round_trip_) / 8;
 }
 
 void Repair::answered(Body& body, ReplicaId from) {
@@ -246,7 +251,7 @@ void Repair::on_piece(ReplicaId from, const wire::RepairPiece& message, ByteView
   if (!body) return;
   pool_.fill(body, piece.offset, bytes);
   if (message.last == 0) return;
-  time_round_trip(message.asked_us);
+  time_round_trip(from, message.asked_us);
   if (body->search.asked == from) {
     // It had bytes for us, so it may have more, and the search is getting somewhere.
     body->search.tried &= ~only(from);
@@ -258,7 +263,7 @@ void Repair::on_piece(ReplicaId from, const wire::RepairPiece& message, ByteView
 
 void Repair::on_lack(ReplicaId from, const wire::RepairLack& lack) {
   awaited_since_[from].reset();
-  time_round_trip(lack.asked_us);
+  time_round_trip(from, lack.asked_us);
   for (const wire::BodyKey& key : lack.keys) {
     TESSERA_MARK("repair source lacks it too");
     if (const BodyPtr body = pool_.find(key)) answered(*body, from);

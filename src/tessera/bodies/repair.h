@@ -35,8 +35,6 @@ class Repair {
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
  private:
-  static constexpr Duration kMaxRoundTrip = 50ms;
-
   // The requests that peers have yet to answer.
   struct Load {
     std::array<size_t, kMaxReplicas> asks{};
@@ -57,8 +55,10 @@ class Repair {
   void ask_client(Body& body);
   void flush(ReplicaId peer);
   void answered(Body& body, ReplicaId from);
-  void time_round_trip(int64_t asked_us);
-  [[nodiscard]] Duration timeout() const { return 2 * round_trip_ + 2ms; }
+  void time_round_trip(ReplicaId from, int64_t asked_us);
+  [[nodiscard]] Duration timeout() const {
+    return round_trip_ + std::max(round_trip_, unqueued_round_trip_) + 2ms;
+  }
 
   peers::Context& context_;
   const peers::Roster& roster_;
@@ -72,7 +72,7 @@ class Repair {
   std::array<std::optional<Instant>, kMaxReplicas> awaited_since_;
   std::array<size_t, kMaxReplicas> unanswered_{};
   Duration round_trip_ = 1ms;
-  Duration least_round_trip_ = kMaxRoundTrip;
+  Duration unqueued_round_trip_ = 1ms;
   peers::PullWindow window_;
   bool starved_ = false;
   // How long to wait on suspicion. It settles where one body in a hundred is asked for needlessly.

@@ -17,12 +17,17 @@ bool Follower::connects(Index previous, Term previous_term) {
     return true;
   }
   if (window_.empty() && previous <= parts_.log.last()) conflict_ = true;
-  if (window_.size() < kWindowEntries / 2 && !parts_.context.catching_up &&
-      !parts_.roster.crowding().flooded()) {
-    TESSERA_MARK("follower asks for entries again");
-    resend_from_ = (window_.empty() ? plausible() : received()) + 1;
-  }
+  if (window_.size() < kWindowEntries / 2 && !parts_.context.catching_up) ask_for_entries();
   return false;
+}
+
+void Follower::ask_for_entries() {
+  const Index first = (window_.empty() ? plausible() : received()) + 1;
+  const peers::Crowding& crowding = parts_.roster.crowding();
+  if (first == asked_for_ && crowding.flooded() && crowding.may_queue(asked_at_)) return;
+  TESSERA_MARK("follower asks for entries again");
+  resend_from_ = asked_for_ = first;
+  asked_at_ = parts_.context.now;
 }
 
 void Follower::on_append(wire::Append append) {

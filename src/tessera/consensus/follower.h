@@ -33,6 +33,7 @@ class Follower {
   [[nodiscard]] bool wants_resend() const { return resend_from_ != Index{}; }
 
  private:
+  void ask_for_entries();
   [[nodiscard]] bool connects(Index previous, Term previous_term);
 
   Parts& parts_;
@@ -40,6 +41,8 @@ class Follower {
   std::deque<EntryPtr> window_;  // The entries after matched(), waiting for their bodies.
   bool conflict_ = false;
   Index resend_from_{};
+  Index asked_for_{};  // The last such request, and when it was made.
+  Instant asked_at_;
 };
 
 }  // namespace tessera::consensus

@@ -44,9 +44,18 @@ void Crowding::hear(ReplicaId from, UnixMs sent) {
   if (context_.now >= period_ends_) end_period();
 }
 
+void Crowding::take_delay_as_given() {
+  TESSERA_MARK("delay is no queue");
+  for (Path& path : paths_) path.least_us = path.newer_us = INT64_MAX;
+  shortest_queue_ = Duration::max();
+  relief_permille_ = 0;
+  flood_ = {};
+}
+
 void Crowding::end_period() {
   // A quiet period may hold only the status of a peer whose own link is slow.
   flood_.measure(std::min(shortest_queue_, context_.now - drained_), context_.now);
+  if (flood_.outlasts_any_queue(context_.now)) return take_delay_as_given();
   const bool crowded = std::exchange(shortest_queue_, Duration::max()) > kStandingQueue;
   if (crowded) TESSERA_MARK("replica is crowded");
   relief_permille_ =

@@ -23,9 +23,13 @@ class Crowding {
   // Whether the queue has stood for longer than a pause or a restart leaves one.
   [[nodiscard]] bool lasting() const;
   [[nodiscard]] bool flooded() const { return flood_.on(context_.now); }
-  // Whether a peer's answer that was due at this time may still be in a queue, at either end, as no
-  // later status has come. To ask again would only make that queue longer.
+  // Whether an answer that was due at this time may still be in the queue, as no later status has
+  // come. To ask again would only make that queue longer.
+  [[nodiscard]] bool may_queue(Instant due) const { return drained_ < due; }
+  // The same, counting that peer's own queue too.
   [[nodiscard]] bool may_queue(ReplicaId from, Instant due) const;
+  // How much later than on an empty path its last status came.
+  [[nodiscard]] Duration queue(ReplicaId from) const { return paths_[from].queue; }
   // The peers whose statuses are much later than the others', as their own links are slow.
   [[nodiscard]] ReplicaSet trailing() const;
 
@@ -39,6 +43,7 @@ class Crowding {
     Duration queue{};  // The wait of its last status.
   };
 
+  void take_delay_as_given();
   void end_period();
 
   Context& context_;

@@ -20,20 +20,21 @@ constexpr Duration kWordLasts = 1s;
 }  // namespace
 
 void Flood::measure(Duration queue, Instant now) {
-  tolerated_ = std::min(tolerated_, queue);
-  if (on(now) && now - 2 * queue > began_ + kReactionTime) tolerated_ = queue;
-  const Duration excess = queue - tolerated_;
   // One late period is also what a pause of this process leaves, so it takes two.
-  const Duration before = std::exchange(last_excess_, excess);
-  const bool grows_fast = 3 * (excess - before) > 2 * (now - std::exchange(measured_, now));
-  if (excess <= kShortQueue) {
+  const Duration before = std::exchange(last_queue_, queue);
+  const bool grows_fast = 3 * (queue - before) > 2 * (now - std::exchange(measured_, now));
+  if (queue <= kShortQueue || (queue <= kLongQueue && outlasts_any_queue(now))) {
     until_ = std::min(until_, now);
-  } else if (on(now) || std::min(before, excess) > kLongQueue ||
+  } else if (on(now) || std::min(before, queue) > kLongQueue ||
              (grows_fast && before > kShortQueue / 2)) {
     TESSERA_MARK("replica is flooded");
     if (!on(now)) began_ = now;
     until_ = now + kWordLasts;
   }
+}
+
+bool Flood::outlasts_any_queue(Instant now) const {
+  return on(now) && now - 2 * last_queue_ > began_ + kReactionTime;
 }
 
 }  // namespace tessera::peers

@@ -14,13 +14,14 @@ class Flood {
   // `queue` is the least wait of the statuses heard in a short period that ends now.
   void measure(Duration queue, Instant now);
   [[nodiscard]] bool on(Instant now) const { return now < until_; }
+  // Whether turning clients away has not shortened the delay, so that the path must be longer.
+  [[nodiscard]] bool outlasts_any_queue(Instant now) const;
 
  private:
   Instant measured_;
-  Duration last_excess_{};
+  Duration last_queue_{};
   Instant began_;
   Instant until_ = Instant::min();
-  Duration tolerated_{};  // A delay that turning clients away did not shorten.
 };
 
 }  // namespace tessera::peers
