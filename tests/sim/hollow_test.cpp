@@ -262,5 +262,25 @@ TEST_P(Hollow, CountingAHollowReplicaAsWholeIsCaught) {
   world.reset();
 }
 
+TEST_P(Hollow, AFootholdIsTakenThoughTheApplyThreadIsNeverIdle) {
+  setup.settings.log_bytes = 256 * kMiB;
+  setup.settings.catch_up_entries = 32;
+  start();
+  load(4000);
+  for (const ReplicaId id : {d, e}) world->isolate(id);
+  buy_the_seats();
+  wait(6s);
+  for (const ReplicaId id : {d, e}) {
+    world->fabric().narrow(node(id).ip(), 1'250'000);
+    node(id).paces().per_request = 250us;
+  }
+  node(a).cut_power();
+  world->fabric().mend_all();
+  world->clients().set_load({});
+  until(
+      "a foothold", [&] { return hollow(d) || hollow(e); }, 2500ms);
+  for (const ReplicaId id : {d, e}) node(id).paces().per_request = {};
+}
+
 }  // namespace
 }  // namespace tessera::sim

@@ -96,7 +96,7 @@ uint64_t Applier::log_room() const {
 
 void Applier::dispatch() {
   // A checkpoint must never reach the disk before the term in which its entries committed.
-  if (installing_ || hole_ || !log_.vote_synced()) return;
+  if (installing_ || hole_ || !log_.vote_synced() || !context_.due(paused_until_)) return;
   while (batches_ < kMaxBatches && dispatched_.index < context_.commit) {
     auto batch = std::make_unique<Batch>(*this);
     for (size_t bytes = 0; bytes < kBatchBytes && dispatched_.index < context_.commit;) {
@@ -202,7 +202,11 @@ bool Applier::install(Snapshot snapshot, CheckpointMeta meta, std::function<void
 }
 
 bool Applier::skip_to(const CheckpointMeta& point) {
-  if (batches_ > 0 && !log_.reaches(point)) return false;
+  if (batches_ > 0 && !log_.reaches(point)) {
+    // The leader offers it again, and by then no new batch must be in the way.
+    paused_until_ = context_.now + context_.settings.election_timeout;
+    return false;
+  }
   log_.skip_to(point);
   notice_hole();
   return true;

@@ -56,6 +56,7 @@ class Applier {
   CheckpointMeta dispatched_;  // The state once every submitted batch has run.
   Index applied_;
   size_t batches_ = 0;
+  Instant paused_until_;
   Index checkpointed_;
   Index trimmed_for_;  // The checkpoint behind which the log was last trimmed.
   Instant checkpoint_began_;
