@@ -18,6 +18,9 @@ Cores a replica in the last 35 s of a minute at 400,000/s, three runs each, from
 | Fetch | 0.13, 0.14, 0.12 | 0.12, 0.12, 0.12 | 1,600 |
 | The busiest replica, whole run | 1.40, 1.43, 1.40 | 1.34, 1.36, 1.36 | |
 
+In runs of 8 s, 0087780 took 1.34, 1.41 and 1.35 cores, and 03d4ae3, which has protocol changes too, 1.22, 1.31 and 1.28. No gain in the wait
+could be told from the noise: at 500,000/s the p99s were 20, 32 and 19 ms before, and 27, 25 and 19 at 068613a.
+
 The profile is flat. Only decryption stands out, at a quarter of the replica's thread. No function has 5% of apply.
 
 ## Options
