@@ -45,7 +45,7 @@ From the fifth row on, at most 12,000 calls were open instead of 30,000. The wor
 
 ## What the sixth check then found
 
-[It](independent-check-6.md) ran new plans on 75f3651 within minutes, and found four more ways past 3 s.
+[It](independent-check-6.md) ran new plans on 75f3651 within minutes, and found five more ways past 3 s, the last on 88cf0d7.
 
 | Finding | Cause | Fix |
 |---|---|---|
@@ -53,6 +53,7 @@ From the fifth row on, at most 12,000 calls were open instead of 30,000. The wor
 | 22: slow links out of the sources | Any peer's status let a request be repeated | It must be the source's own, if those are late. Slow peers are asked last |
 | 21: 180 ms each way, 5 s, also before | Pre-votes overlapped and all succeeded | One gives way to a rival. On 200 seeds at 100 to 250 ms: 117 over 3 s and at most 11.5 s, then none and 1.8 s |
 | 24: a busy apply thread, 6.6 s, also before | A foothold needs an idle apply thread, and nothing made it idle | A refused foothold pauses new batches |
+| 25: 20 Mbit/s, 4.2 s | A hollow replica's snapshot took most of the link, while the quorum waited for its repairs | One chunk at a time while repairs wait. The same seed then had 2.2 s |
 
 ## On separate machines
 
@@ -83,6 +84,9 @@ So a full network neither gained nor clearly lost. The last row may be a cost. I
 
 - A link that slows as the leader dies takes about 130 ms of the load before clients stop. At a twelfth of the load that is a queue of 1.6 s.
 - The least window, 128 KiB, must pass in well under an election timeout. At 2.4 Mbit/s the simulator kept losing its leaders.
-- Answers resume, but old calls go first. Behind 50 Mbit/s a call made during the failover waited up to 6 s.
+- Answers resume, but old calls go first. Before the fix of finding 25, a call made during the failover waited up to 6 s.
+- A new leader can still step down once while a follower's catch-up fills a link of 20 Mbit/s, which costs most of a second.
+- When every path suddenly takes 150 ms, the group [answered 2% of its load](independent-check-6-machines.md) after a failover. The likely cause is the clients' window,
+  which takes the new delay for a queue for up to a minute. That was not checked.
 - Seed 1273 with `--slow-snapshots 5000` failed once, on a build between commits. Answers went on, but the hollow replicas' ration let in one 147 KB call every
   300 ms, and a new call waited over 3 s behind them. Later commits take another course on that seed, and 8,000 seeds passed both before and after this work.

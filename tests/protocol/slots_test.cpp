@@ -49,6 +49,15 @@ TEST_F(Slots, AreFreedBySilence) {
   EXPECT_EQ(context.now - start, 400ms);
 }
 
+TEST_F(Slots, TakeOneChunkAtATimeWhileTheyGiveWay) {
+  slots.clear();
+  slots.give_way(true);
+  while (slots.has_free()) slots.fetch(1, wire::FileChunk{});
+  EXPECT_EQ(slots.used(), 1);
+  slots.give_way(false);
+  EXPECT_TRUE(slots.has_free());
+}
+
 TEST_F(Slots, CountAWaitBehindStalePiecesAsAStall) {
   for (int i = 0; i < 100; ++i) {
     context.now += 10ms;

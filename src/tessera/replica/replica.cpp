@@ -250,7 +250,7 @@ Instant Replica::poll() {
   parts.order();
   parts.node.advance_commit();
   parts.node.poll();
-  parts.catch_up.poll(parts.applier.log_has_room());
+  parts.catch_up.poll(parts.applier.log_has_room(), parts.repair.starved());
   parts.applier.poll();
   parts.duty.poll(parts.repair.round_trip());
   parts.spare.poll();

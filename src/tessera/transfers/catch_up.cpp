@@ -252,10 +252,11 @@ void CatchUp::review_snapshot() {
   restart_at(next_);
 }
 
-void CatchUp::poll(bool room) {
+void CatchUp::poll(bool room, bool starved) {
   consensus::Follower* follower = node_.follower();
   if (follower != nullptr && (!installing_ || context_.hollow)) decide(*follower);
   share_slots(follower);
+  slots_.give_way(starved && context_.hollow && !entries_first_);
   // Only a follower catches up, but a hollow replica may also stand and lead.
   if ((installing_ && !entries_first_) || !context_.lags()) return;
 

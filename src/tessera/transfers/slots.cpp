@@ -56,8 +56,8 @@ size_t Slots::chunk_bytes() const {
 }
 
 bool Slots::has_free(size_t least_bytes) const {
-  return used() < context_.settings.receive_slots && used() * least_bytes < room() &&
-         !roster_.crowding().flooded();
+  return used() < (gives_way_ ? 1 : context_.settings.receive_slots) &&
+         used() * least_bytes < room() && !roster_.crowding().flooded();
 }
 
 std::optional<Slots::Fetched> Slots::take() {

@@ -30,6 +30,8 @@ class Slots {
   void fetch(ReplicaId source, const wire::Chunk& chunk);
   // Frees the oldest slot if its chunk is whole.
   std::optional<Fetched> take();
+  // While it gives way to repairs, it fetches one chunk at a time.
+  void give_way(bool yes) { gives_way_ = yes; }
   void clear() { slots_.clear(); }
 
   void on_piece(ReplicaId from, Run run, const wire::ChunkPiece& piece, ByteView bytes);
@@ -77,6 +79,7 @@ class Slots {
   Duration stall_{};  // Since any slot had a piece. Stale pieces do not end it.
   peers::PullWindow window_;
   Duration allowed_wait_{};
+  bool gives_way_ = false;
   // For a chunk's first piece. A source's next run may be on another machine.
   std::array<std::pair<Run, Duration>, kMaxReplicas> least_wait_{};
 };
