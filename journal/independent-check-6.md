@@ -3,7 +3,9 @@
 Done by a model that wrote none of the code, with the harness of [the fifth check](independent-check-5.md), extended. It covers
 what changed since the release at 0087780.
 
-**No answer was wrong, lost or repeated in any run.** The final commit has not been checked yet.
+**No answer was wrong, lost or repeated in any run. On the final code, 44f3591, promise 4 is still missed, by up to 0.45 s, when the majority needs
+followers behind links of 20 to 30 Mbit/s and either two replicas die at once (finding 25) or all lose power (finding 26).** Every other promise held.
+[Separate machines](independent-check-6-machines.md) ran 88cf0d7, and passed.
 
 ## What is promised, and how it was checked
 
@@ -12,7 +14,7 @@ logs read after power cuts, lone witnesses, state digests, and doctored records 
 
 | New promise | Check |
 |---|---|
-| 4. The 3 s hold when the majority needs links down to a twelfth of the load, queueing up to 3 s, at either end, also after a power cut | The longest gap between answers |
+| 4. The 3 s hold when the majority needs links down to a twelfth of the load and 20 Mbit/s, queueing up to 3 s, at either end, also after a power cut | The longest gap between answers |
 | 4. They hold on paths of up to 250 ms each way. This bound was added after finding 21 | The same |
 | A follower behind a slow link catches up under load | Ready within 90 s, which is the harness's own limit |
 | Clients and replicas of the release work with the new ones, though old clients do not stop at a shut door | An upgrade under the release's benchmark, library and gateways |
@@ -24,7 +26,8 @@ in which the follower neither got new bytes of a chunk that it asked for in a la
 
 ## Method
 
-One machine, a network namespace for each process, and three runs at once on ten cores, at a load average of 20 to 55. The old plans are unchanged, except that
+One machine, a network namespace for each process, and three runs at once on ten cores, or from 88cf0d7 on four on 14 cores. Other work shared the
+machine, whose load average was 20 to 85. The old plans are unchanged, except that
 `upgrade` starts from 9c7c5e3, the release but for a tidying commit. Each plan's limits were fixed before its first run. Slow links are token buckets. This kernel has no
 `netem`, so a small program delays packets. 30,000 requests/s are about 240 Mbit/s.
 
@@ -39,6 +42,8 @@ One machine, a network namespace for each process, and three runs at once on ten
 | far | 5,000 | 100 to 250 ms each way on every path. Then the leader fails, or it and a follower |
 | stale | 20,000 | Up to 25 restarts of the leader, some with a second source, while a tapped follower catches up at 10 to 400 Mbit/s |
 | busy | 50,000 | Two followers miss 20 to 50 s and return as the leader dies. They share one core |
+| edge | 27,000 | Ten rounds from narrow, link, blackout, sources and shut at the stated bound, 20 Mbit/s |
+| twodie | 27,000 | Twelve rounds of two slow followers at that bound, with 3 s queues. The leader and another die or pause. twodie30 has 30 Mbit/s under 30,000 |
 | oldclients | 30,000 | A rolling upgrade under the release's clients, with slow links, leader kills, power cuts and a lost disk in between |
 
 ## Runs
@@ -50,6 +55,7 @@ wait until a call made at a given moment, or later, was answered; it has no limi
 |---|---|---|---|---|---|---|---|
 | 9c7c5e3 | lag 603 | majority, 1500, 64 MiB | 418 | **4.63** | 5.16 | 0.40 | **Fail: 21** |
 | 9c7c5e3 | blackout 609 | majority, 1500, 1 GiB | 460 | **5.23** | 5.23 | 0.40 | **Fail: 18** |
+| 9c7c5e3 | busy 619 | all, 1500, 64 MiB | 684 | **8.36** | 8.38 | 0.04 | **Fail: 24** |
 | 75f3651 | outlet 602 | auto, 9000, 64 MiB | 569 | 2.74 | 6.68 | **2.04** | **Fail: 22** |
 | 75f3651 | narrow 601 | all, 1500, 1 GiB | 475 | 0.44 | 0.75 | 0.09 | Pass |
 | 75f3651 | lag 603 | majority, 1500, 64 MiB | 384 | **5.11** | 5.84 | 1.12 | **Fail: 21** |
@@ -74,8 +80,41 @@ wait until a call made at a given moment, or later, was answered; it has no limi
 | 68d8c4f | outlet 602 | auto, 9000, 64 MiB | 622 | 1.67 | 3.78 | 0.38 | Pass |
 | 68d8c4f | far 616 | all, 9000, 1 GiB | 246 | 2.11 | 2.88 | 0.04 | Pass |
 | 68d8c4f | sources 607 | all, 1500, 64 MiB | 456 | 2.56 | 5.98 | 0.32 | Pass |
+| 68d8c4f | storm 613 | all, 1500, 64 MiB | 1,736 | 0.95 | 1.50 | 0.41 | Pass |
 | 68d8c4f | lag 614 | auto, 9000, 64 MiB | 402 | 1.24 | 2.96 | 0.88 | Pass |
 | 68d8c4f | link 436 | all, 9000, 1 GiB | 570 | 1.90 | 3.39 | 0.40 | Pass |
+| 68d8c4f | shut 615 | majority, 1500, 64 MiB | 488 | 1.62 | 2.78 | 0.09 | Pass |
+| 68d8c4f | busy 619 | all, 1500, 64 MiB | 712 | **6.64** | 6.79 | 0.30 | **Fail: 24** |
+| 68d8c4f | hollowcap 433 | all, 1500, 1 GiB | 1,718 | 1.45 | 1.99 | 0.40 | Pass |
+| 68d8c4f | disks 617 | auto, 1500, 1 GiB | 570 | 1.27 | 2.53 | 0.23 | Pass |
+| 68d8c4f | blackout 618 | majority, 9000, 64 MiB | 361 | 0.83 | 2.59 | 0.09 | Pass |
+| 88cf0d7 | storm 411 | majority, 1500, 64 MiB | 1,521 | 1.80 | 1.97 | 0.41 | Pass |
+| 88cf0d7 | busy 619 | all, 1500, 64 MiB | 773 | 1.52 | 1.96 | 0.09 | Pass |
+| 88cf0d7 | hollowcap 611 | auto, 1500, 64 MiB | 1,542 | 1.63 | 1.72 | 0.41 | Pass |
+| 88cf0d7 | lag 603 | majority, 1500, 64 MiB | 474 | 1.63 | 1.72 | 1.34 | Pass |
+| 88cf0d7 | shut 604 | all, 9000, 1 GiB | 413 | 2.25 | 2.57 | 0.63 | Pass |
+| 88cf0d7 | edge 640 | all, 9000, 1 GiB | 343 | **4.20** | 7.08 | 1.14 | **Fail: 25** |
+| 88cf0d7 | far 616 | all, 9000, 1 GiB | 244 | 1.63 | 2.68 | 0.02 | Pass |
+| 88cf0d7 | outlet 602 | auto, 9000, 64 MiB | 658 | 1.66 | 3.14 | 0.40 | Pass |
+| 88cf0d7 | hollow 620 | auto, 9000, 1 GiB | 1,695 | 1.40 | 1.43 | 0.40 | Pass |
+| 88cf0d7 | link 405 | majority, 1500, 1 GiB | 607 | 1.65 | 2.16 | 0.24 | Pass |
+| 88cf0d7 | link 436 | all, 9000, 1 GiB | 570 | 1.74 | 2.41 | 0.40 | Pass |
+| 88cf0d7 | busy 627 | majority, 1500, 64 MiB | 591 | 1.47 | 1.53 | 0.11 | Pass |
+| 88cf0d7 | mix 621 | majority, 1500, 1 GiB | 697 | 0.66 | 0.69 | 0.41 | Pass |
+| 88cf0d7 | crawl 413 | auto, 1500, 1 GiB | 503 | 0.22 | 0.32 | 0.10 | Pass |
+| 88cf0d7 | blackout 609 | majority, 1500, 1 GiB | 374 | 0.50 | 0.77 | 0.13 | Pass |
+| 88cf0d7 | disks 622 | all, 9000, 64 MiB | 577 | 0.47 | 0.69 | 0.10 | Pass |
+| 88cf0d7 | low 623 | auto, 1500, 64 MiB | 38 | 0.66 | 0.66 | 0.01 | Pass |
+| 44f3591 | edge 640 | all, 9000, 1 GiB | 352 | 2.67 | 4.46 | 0.63 | Pass |
+| 44f3591 | hollowcap 611 | auto, 1500, 64 MiB | 1,696 | 1.45 | 1.53 | 0.41 | Pass |
+| 44f3591 | storm 411 | majority, 1500, 64 MiB | 1,762 | 0.84 | 1.86 | 0.41 | Pass |
+| 44f3591 | edge 641 | auto, 1500, 1 GiB | 300 | 2.00 | 4.32 | 0.88 | Pass |
+| 44f3591 | hollow 620 | auto, 9000, 1 GiB | 1,695 | 0.86 | 0.88 | 0.40 | Pass |
+| 44f3591 | link 405 | majority, 1500, 1 GiB | 581 | 1.49 | 2.25 | 0.35 | Pass |
+| 44f3591 | link 436 | all, 9000, 1 GiB | 634 | 1.89 | 2.48 | 0.39 | Pass |
+| 44f3591 | twodie 644 | auto, 9000, 1 GiB | 419 | **3.45** | 5.49 | 0.60 | **Fail: 25** |
+| 44f3591 | busy 619 | all, 1500, 64 MiB | 709 | 1.48 | 1.54 | 0.06 | Pass |
+| 44f3591 | shut 604 | all, 9000, 1 GiB | 444 | **3.29** | 3.85 | 0.27 | **Fail: 26** |
 
 In the one harness fault the recorder had failed to link, and the run was stopped with nothing recorded.
 
@@ -85,7 +124,21 @@ In the one harness fault the recorder had failed to link, and the run was stoppe
 22. Fixed in 68d8c4f. With the sources' outbound links slow and deep, the stall counter reached 2.04 s, and the leader lost its quorum.
 23. Fixed in 68d8c4f, and new in 75f3651. After a power cut, requests for payloads that were gone for good filled the new repair window, so a follower
     that the majority needed could not fetch its last entries. Answers stopped for up to 15.59 s.
-24. Open. A follower that is fetching entries takes a foothold only when its apply thread happens to be idle: after 2.25 s in hollowcap 611, where 750 ms are documented.
+24. Fixed in 88cf0d7, and older than the release. A follower that was fetching entries took a foothold only when its apply thread happened to be idle.
+    With two such followers on one core, answers stopped for up to 6.64 s, and for 8.36 s on the release.
+25. **Half fixed, and open: promise 4 is missed at the stated bound of 20 Mbit/s.** With slow sources, snapshots held up repairs for 4.20 s; since 44f3591 that case passes.
+    What is left is the leader and a second replica dying together. The winner "lost touch with a quorum" within 1.1 s and had to be elected again: 3.45 s in one round of twelve, and 2.94 s in another.
+26. **Open: promise 4 is missed after a power cut of all, at 30 Mbit/s.** Two returning followers lacked about 330 entries, too few for a catch-up and so for a foothold. They
+    fetched 5 MB by repair, at under half their links' speed, and the first answer came after 3.29 s. That seed passed on two earlier commits: a seed fixes the faults, but not the timing.
+
+| Earlier finding | Now |
+|---|---|
+| 17, slow syncs cost elections | In slow 406 the longest silence with syncs of 0.8 to 1.5 s fell from 26.46 s to the figures in brackets above |
+| 18, full queues | The old seeds pass: link 405 and 436, and storm 411. What remains is 25 and 26. A new call may still wait up to 7 s there, as the manual says |
+| 19, no catch-up at 30 Mbit/s | Fixed. crawl 413 passes |
+
+Two things break no promise. With the quorum 150 to 200 ms away, 75f3651 sold a third to a half as much as the release, or less, in one run of each; this was not compared again. In storm 411 on 88cf0d7, at a load
+average near 80, one of the three remaining replicas took no entry for 1.8 s with no further fault. It went on when its checkpoint finished, so its log was probably full.
 
 ## Changes to existing tests since 0087780
 
@@ -95,10 +148,10 @@ In the one harness fault the recorder had failed to link, and the run was stoppe
 | The simulator's network gains bounded queues, slow outlets and sending delays | Yes | By reading: the defaults behave as before |
 | `Hollow`'s fixture takes parameters | Yes | The defaults are the old values |
 | `.ci/run` leaves `FullQueues`' two-digit seeds out under ASan | Yes | Those tests are new, and the plain stage runs them |
-| 68d8c4f drops seed 12 from `FullQueues` and adds seed 2. Its last step, the draining of piled-up calls, now starts from emptied queues | The 3 s, yes | The test is newer than the release. Seed 12 passes all five scripts on that commit |
-| Every other change | Yes | It only adds tests or seeds |
+| 68d8c4f drops seed 12 from `FullQueues` and adds seed 2. Its last step, the draining of piled-up calls, now starts from emptied queues | The 3 s, yes | The test is newer than the release. Seed 12 passes all five scripts on that commit, and is back in 88cf0d7 |
+| Every other change | Yes | It only adds tests, seeds or assertions |
 
 ## Not checked
 
-Separate machines. Rates and latencies, the 250 ms of a standby's reply, bounds on memory and disk (the new one for hollow replicas too), overload, wrong clocks, full disks, several groups,
-backups, `vouch`, TLS, standing places, blocks, partial releases and refunds, archiving, and the feed. Slow links together with slow disks. Links under 30 Mbit/s that a majority needs.
+The final commit on separate machines. Rates and latencies, the 250 ms of a standby's reply, bounds on memory and disk (the new one for hollow replicas too), overload, wrong clocks, full disks, several groups,
+backups, `vouch`, TLS, standing places, blocks, partial releases and refunds, archiving, and the feed. Slow links together with slow disks.
