@@ -45,7 +45,7 @@ From the fifth row on, at most 12,000 calls were open instead of 30,000. The wor
 
 ## What the sixth check then found
 
-[It](independent-check-6.md) ran new plans on 75f3651 within minutes, and found five more ways past 3 s, the last on 88cf0d7.
+[It](independent-check-6.md) ran new plans on 75f3651 within minutes, and found more ways past 3 s, the last three on later commits.
 
 | Finding | Cause | Fix |
 |---|---|---|
@@ -54,6 +54,8 @@ From the fifth row on, at most 12,000 calls were open instead of 30,000. The wor
 | 21: 180 ms each way, 5 s, also before | Pre-votes overlapped and all succeeded | One gives way to a rival. On 200 seeds at 100 to 250 ms: 117 over 3 s and at most 11.5 s, then none and 1.8 s |
 | 24: a busy apply thread, 6.6 s, also before | A foothold needs an idle apply thread, and nothing made it idle | A refused foothold pauses new batches |
 | 25: 20 Mbit/s, 4.2 s | A hollow replica's snapshot took most of the link, while the quorum waited for its repairs | One chunk at a time while repairs wait. The same seed then had 2.2 s |
+| 25 again: two die, 3.45 s | A follower heard only pieces for a timeout, and gave up its new leader, which then stepped down | One that lags and hears no status keeps its leader. The same seed then had 2.1 s |
+| 26: a power cut of all, 3.29 s | The no-op waited behind the extras of 330 old entries | Until a term commits, a full window fetches only cores. The same seed then had 2.6 s |
 
 ## On separate machines
 
@@ -85,7 +87,6 @@ So a full network neither gained nor clearly lost. The last row may be a cost. I
 - A link that slows as the leader dies takes about 130 ms of the load before clients stop. At a twelfth of the load that is a queue of 1.6 s.
 - The least window, 128 KiB, must pass in well under an election timeout. At 2.4 Mbit/s the simulator kept losing its leaders.
 - Answers resume, but old calls go first. Before the fix of finding 25, a call made during the failover waited up to 6 s.
-- A new leader can still step down once while a follower's catch-up fills a link of 20 Mbit/s, which costs most of a second.
 - When every path suddenly takes 150 ms, the group [answered 2% of its load](independent-check-6-machines.md) after a failover. The likely cause is the clients' window,
   which takes the new delay for a queue for up to a minute. That was not checked.
 - Seed 1273 with `--slow-snapshots 5000` failed once, on a build between commits. Answers went on, but the hollow replicas' ration let in one 147 KB call every

@@ -130,7 +130,7 @@ TEST_F(Repair, AsksEachPeerOnceBeforeTheClient) {
   deliver(make_body(1));
   deliver(make_body(3));
   std::vector<ReplicaId> asked;
-  for (repair.poll(); sent_to_clients == 0; repair.poll()) {
+  for (repair.poll(true); sent_to_clients == 0; repair.poll(true)) {
     const auto asks = take_sent<wire::RepairAsk>();
     ASSERT_EQ(asks.size(), 1);
     const auto& [peer, ask] = asks[0];
@@ -145,10 +145,10 @@ TEST_F(Repair, AsksEachPeerOnceBeforeTheClient) {
 TEST_F(Repair, WaitsForABodyThatMayStillBeOnItsWay) {
   hear_everyone();
   intake.on_named(pool.name(make_body(1).ref, Index{1}));
-  repair.poll();
+  repair.poll(true);
   EXPECT_TRUE(take_sent<wire::RepairAsk>().empty());
   context.now = context.next_turn;
-  repair.poll();
+  repair.poll(true);
   EXPECT_EQ(take_sent<wire::RepairAsk>().size(), 1);
 }
 

@@ -49,7 +49,8 @@ bool Repair::satisfied(const Body& body) const {
 wire::Ranges Repair::missing(const Body& body) const {
   if (!body.known()) return {wire::kEverything};
   const wire::BodyShape& shape = body.ref.shape;
-  return body.content.coverage().missing({0, wants_extra(body) ? shape.size() : shape.core_size});
+  const bool whole = wants_extra(body) && !(cores_first_ && blocks_log(body));
+  return body.content.coverage().missing({0, whole ? shape.size() : shape.core_size});
 }
 
 size_t Repair::expected_bytes(const Body& body) const {
@@ -199,9 +200,12 @@ Repair::Load Repair::review() {
   return load;
 }
 
-void Repair::poll() {
+void Repair::poll(bool committed) {
   if (!context_.due(next_due_)) return;
   Load load = review();
+  cores_first_ =
+      !committed && (starved_ || cores_first_) &&
+      std::ranges::any_of(listed_, [](const BodyPtr& body) { return blocks_log(*body); });
   if (!std::ranges::is_sorted(listed_, {}, place)) std::ranges::stable_sort(listed_, {}, place);
   const size_t most_bytes = window_.bytes(unqueued_round_trip_ + kMostQueueing, context_.now);
   next_due_ = kNever;
@@ -209,8 +213,9 @@ void Repair::poll() {
   for (const BodyPtr& body : listed_) {
     if (body->search.due <= context_.now) {
       // Extras never take the whole window, or the log could wait for ever.
-      const bool fits =
-          load.bytes < most_bytes || (blocks_log(*body) && load.log_bytes < most_bytes / 4);
+      const size_t log_share = cores_first_ ? most_bytes : most_bytes / 4;
+      const bool fits = (load.bytes < most_bytes && !cores_first_) ||
+                        (blocks_log(*body) && load.log_bytes < log_share);
       const bool needed = place(body).first == 0;
       starved_ |= !fits && needed;
       if (!fits) continue;  // An answer or a timeout brings the next turn.
@@ -218,6 +223,7 @@ void Repair::poll() {
     }
     next_due_ = std::min(next_due_, body->search.due);
   }
+  if (cores_first_) next_due_ = std::min(next_due_, context_.now + timeout());
   for (ReplicaId peer = 0; peer < context_.size(); ++peer) flush(peer);
   context_.wake_at(next_due_);
 }

@@ -26,7 +26,8 @@ class Repair {
 
   void on_piece(ReplicaId from, const wire::RepairPiece& message, ByteView bytes);
   void on_lack(ReplicaId from, const wire::RepairLack& lack);
-  void poll();
+  // No answer can leave until the term has `committed` an entry, so on a full link extras wait.
+  void poll(bool committed);
 
   // Whether any bytes are missing that an entry names, or that have been asked for.
   [[nodiscard]] bool awaited() const;
@@ -75,6 +76,7 @@ class Repair {
   Duration unqueued_round_trip_ = 1ms;
   peers::PullWindow window_;
   bool starved_ = false;
+  bool cores_first_ = false;
   // How long to wait on suspicion. It settles where one body in a hundred is asked for needlessly.
   Duration grace_ = 1ms;
   uint32_t named_ = 0;

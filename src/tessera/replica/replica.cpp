@@ -255,7 +255,7 @@ Instant Replica::poll() {
   parts.duty.poll(parts.repair.round_trip());
   parts.spare.poll();
   parts.keeping.poll();
-  parts.repair.poll();
+  parts.repair.poll(parts.log.term_at(parts.context.commit) == parts.context.term);
   parts.door.poll();
   parts.pool.poll();
   parts.intake.poll();
