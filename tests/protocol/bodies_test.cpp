@@ -142,6 +142,33 @@ TEST_F(Repair, AsksEachPeerOnceBeforeTheClient) {
   EXPECT_EQ(asked, (std::vector<ReplicaId>{1, 2, 3, 4}));
 }
 
+TEST_F(Repair, AFullWindowHoldsOnlyCoresUntilTheTermCommits) {
+  constexpr uint32_t kCoreBytes = kKiB;
+  hear_everyone();
+  for (uint64_t sequence = 1; sequence <= 100; ++sequence) {
+    wire::BodyRef ref = make_body(sequence).ref;
+    ref.shape = {kCoreBytes, 31 * kKiB, context.everyone()};
+    const bodies::BodyPtr body = pool.name(ref, Index{sequence});
+    body->extra_wanted_until = context.now + 1s;
+    repair.lost(body);
+  }
+  const auto asked_ends = [&] {
+    std::vector<uint32_t> ends;
+    for (const auto& [peer, ask] : take_sent<wire::RepairAsk>()) {
+      for (const wire::RepairWant& want : ask.wants) ends.push_back(want.ranges.back().end);
+    }
+    return ends;
+  };
+  repair.poll(false);
+  EXPECT_EQ(asked_ends(), std::vector<uint32_t>(4, 32 * kKiB));
+  EXPECT_TRUE(repair.starved());
+
+  context.now += 30ms;
+  for (ReplicaId id = 1; id < 5; ++id) hear(id, {.clock = 1030});
+  repair.poll(false);
+  EXPECT_EQ(asked_ends(), std::vector<uint32_t>(100, kCoreBytes));
+}
+
 TEST_F(Repair, WaitsForABodyThatMayStillBeOnItsWay) {
   hear_everyone();
   intake.on_named(pool.name(make_body(1).ref, Index{1}));
