@@ -4,7 +4,7 @@ Done by a model that wrote none of the code, with the harness of [the fifth chec
 what changed since the release at 0087780.
 
 **No answer was wrong, lost or repeated in any run. On the final code, 0266ae6, promise 4 was missed once, by 0.03 s: two replicas were paused together, and
-the majority needed two followers behind 20 Mbit/s, the slowest link that it covers (finding 25).** Every other promise held in its runs.
+the majority needed two followers behind 20 Mbit/s, the slowest link that it covers (finding 25).** Its other 18 runs passed.
 [Separate machines](independent-check-6-machines.md) ran 88cf0d7, and passed.
 
 ## What is promised, and how it was checked
@@ -133,6 +133,18 @@ wait until a call made at a given moment, or later, was answered; it has no limi
 | 0266ae6 | edge 640 | all, 9000, 1 GiB | 348 | 2.64 | 4.57 | 0.79 | Pass |
 | 0266ae6 | mix 639 | majority, 1500, 64 MiB | 896 | 0.68 | 0.70 | 0.40 | Pass |
 | 0266ae6 | link 405 | majority, 1500, 1 GiB | 598 | 1.69 | 1.78 | 0.28 | Pass |
+| 0266ae6 | disks 622 | all, 9000, 64 MiB | 525 | 0.50 | 0.50 | 0.24 | Pass |
+| 0266ae6 | link 436 | all, 9000, 1 GiB | 640 | 1.54 | 3.00 | 0.40 | Pass |
+| 0266ae6 | lag 603 | majority, 1500, 64 MiB | 361 | 2.29 | 3.08 | 1.24 | Pass |
+| 0266ae6 | busy 619 | all, 1500, 64 MiB | 644 | 1.59 | 1.62 | 0.09 | Pass |
+| 0266ae6 | low 623 | auto, 1500, 64 MiB | 38 | 0.53 | 0.54 | 0.00 | Pass |
+| 0266ae6 | outlet 602 | auto, 9000, 64 MiB | 708 | 1.70 | 2.98 | 0.19 | Pass |
+| 0266ae6 | stale 605 | auto, 1500, 1 GiB | 844 | 0.72 | 0.79 | 0.40; wire 1.08 | Pass |
+| 0266ae6 | oldclients 625 | all, 1500, 1 GiB | 608 | 1.00 (1.40) | 1.24 | 1.28 | Pass |
+| 0266ae6 | slow 406 | all, 9000, 64 MiB | 480 | 1.95 (13.10) | 2.98 | 0.02 | Pass |
+| 0266ae6 | crawl 413 | auto, 1500, 1 GiB | 745 | 0.49 | 0.53 | 0.12 | Pass |
+| 0266ae6 | blackout 609 | majority, 1500, 1 GiB | 497 | 1.23 | 1.39 | 0.08 | Pass |
+| 0266ae6 | shut 630 | majority, 9000, 64 MiB | 487 | 0.88 | 1.59 | 0.05 | Pass |
 
 In the one harness fault the recorder had failed to link, and the run was stopped with nothing recorded.
 
@@ -152,7 +164,7 @@ In the one harness fault the recorder had failed to link, and the run was stoppe
 
 | Earlier finding | Now |
 |---|---|
-| 17, slow syncs cost elections | In slow 406 the longest silence with syncs of 0.8 to 1.5 s fell from 26.46 s to the figures in brackets above |
+| 17, slow syncs cost elections | In slow 406 the longest silence with syncs of 0.8 to 1.5 s fell from 26.46 s to 5.60 s on 75f3651, and was 13.10 s on 0266ae6 |
 | 18, full queues | The old seeds pass: link 405 and 436, and storm 411. What remains is 25. A new call may still wait up to 7 s there, as the manual says |
 | 19, no catch-up at 30 Mbit/s | Fixed. crawl 413 passes |
 
@@ -169,10 +181,10 @@ average near 80, one of the three remaining replicas took no entry for 1.8 s wit
 | `Hollow`'s fixture takes parameters | Yes | The defaults are the old values |
 | `.ci/run` leaves `FullQueues`' two-digit seeds out under ASan | Yes | Those tests are new, and the plain stage runs them |
 | 68d8c4f drops seed 12 from `FullQueues` and adds seed 2. Its last step, the draining of piled-up calls, now starts from emptied queues | The 3 s, yes | The test is newer than the release. Seed 12 passes all five scripts on that commit, and is back in 88cf0d7 |
-| 0266ae6: two repair tests pass `true` to `poll` | Yes | That is the old behaviour. No unit test passes `false` |
+| 0266ae6: two repair tests pass `true` to `poll` | Yes | That is the old behaviour |
 | Every other change | Yes | It only adds tests, seeds or assertions |
 
 ## Not checked
 
-The final commit on separate machines. Rates and latencies, the 250 ms of a standby's reply, bounds on memory and disk (the new one for hollow replicas too), overload, wrong clocks, full disks, several groups,
+On the final commit: separate machines, and the plans hollow, narrow, sources, far, twodie30 and upgrade, which passed on earlier ones. On any: rates and latencies, the 250 ms of a standby's reply, bounds on memory and disk (the new one for hollow replicas too), overload, wrong clocks, full disks, several groups,
 backups, `vouch`, TLS, standing places, blocks, partial releases and refunds, archiving, and the feed. Slow links together with slow disks.
