@@ -27,10 +27,13 @@ constexpr size_t kDeafRequests = 4;  // Fewer may just have been lost.
 
 bool blocks_log(const Body& body) { return body.names > 0 && !body.content.has_core(); }
 
-// The earliest entry's bodies come first, then extras that may be gone for good, then the unnamed.
-std::pair<int, Index> place(const BodyPtr& body) {
-  if (body->names == 0) return {2, {}};
-  return {body->search.in_vain && !blocks_log(*body) ? 1 : 0, body->index};
+enum class Rank : uint8_t { kNeeded, kMaybeGone, kUnnamed };
+
+// Within a rank, the earliest entry's bodies come first.
+std::pair<Rank, Index> place(const BodyPtr& body) {
+  if (body->names == 0) return {Rank::kUnnamed, {}};
+  return {body->search.in_vain && !blocks_log(*body) ? Rank::kMaybeGone : Rank::kNeeded,
+          body->index};
 }
 
 }  // namespace
@@ -208,15 +211,15 @@ void Repair::poll(bool committed) {
       std::ranges::any_of(listed_, [](const BodyPtr& body) { return blocks_log(*body); });
   if (!std::ranges::is_sorted(listed_, {}, place)) std::ranges::stable_sort(listed_, {}, place);
   const size_t most_bytes = window_.bytes(unqueued_round_trip_ + kMostQueueing, context_.now);
+  // Extras never take the whole window, or the log could wait for ever.
+  const size_t log_share = cores_first_ ? most_bytes : most_bytes / 4;
   next_due_ = kNever;
   starved_ = false;
   for (const BodyPtr& body : listed_) {
     if (body->search.due <= context_.now) {
-      // Extras never take the whole window, or the log could wait for ever.
-      const size_t log_share = cores_first_ ? most_bytes : most_bytes / 4;
       const bool fits = (load.bytes < most_bytes && !cores_first_) ||
                         (blocks_log(*body) && load.log_bytes < log_share);
-      const bool needed = place(body).first == 0;
+      const bool needed = place(body).first == Rank::kNeeded;
       starved_ |= !fits && needed;
       if (!fits) continue;  // An answer or a timeout brings the next turn.
       ask(*body, load, kAsksPerPeer / (needed ? 1 : 2));

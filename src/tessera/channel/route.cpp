@@ -69,7 +69,7 @@ bool Route::open(Instant now) const {
   const ReplicaSet shut = doors_.shut(now);
   return std::cmp_greater_equal(std::popcount<ReplicaSet>(everyone() & ~shut),
                                 majority_of(replicas_.size())) &&
-         (feedback_.leader == kNoReplica || !contains(shut, feedback_.leader));
+         !contains(shut, feedback_.leader);
 }
 
 ReplicaSet Route::keepers(uint64_t sequence, bool pressed, Instant now) {

@@ -40,7 +40,7 @@ void Crowding::hear(ReplicaId from, UnixMs sent) {
   path.heard = context_.now;
   path.queue = Duration(difference_us - path.least_us);
   shortest_queue_ = std::min(shortest_queue_, path.queue);
-  drained_ = std::max(drained_, context_.now - path.queue);
+  drained_ = std::max(drained_, path.drained());
   if (context_.now >= period_ends_) end_period();
 }
 
@@ -69,14 +69,13 @@ bool Crowding::may_queue(ReplicaId from, Instant due) const {
   const Path& path = paths_[from];
   // A peer that falls silent with no queue behind it has more likely died, and is not waited for.
   const bool backed_up = path.queue > kStandingQueue && context_.now < path.heard + kLongestGap;
-  return (backed_up ? path.heard - path.queue : drained_) < due;
+  return backed_up ? path.drained() < due : may_queue(due);
 }
 
 ReplicaSet Crowding::trailing() const {
   ReplicaSet trailing = 0;
   for (ReplicaId id = 0; id < context_.size(); ++id) {
-    const Instant newest = paths_[id].heard - paths_[id].queue;
-    if (newest + 2 * context_.settings.heartbeat < drained_) trailing |= only(id);
+    if (paths_[id].drained() + 2 * context_.settings.heartbeat < drained_) trailing |= only(id);
   }
   return trailing;
 }

@@ -41,6 +41,9 @@ class Crowding {
     UnixMs last_sent = 0;
     Instant heard;
     Duration queue{};  // The wait of its last status.
+
+    // When that status would have come on an empty path.
+    [[nodiscard]] Instant drained() const { return heard - queue; }
   };
 
   void take_delay_as_given();
@@ -52,7 +55,7 @@ class Crowding {
   Instant period_ends_{};
   Duration shortest_queue_ = Duration::max();
   int relief_permille_ = 0;
-  Instant drained_;  // When the newest status would have come on an empty path.
+  Instant drained_;  // The latest of any path.
   Flood flood_;
 };
 
