@@ -1,0 +1,76 @@
+# The seventh independent check
+
+Done by a model that wrote none of the code. It covers the release at fa29036 and what changed since, and above all what
+[the sixth check](independent-check-6.md) left out.
+
+**In progress.**
+
+## What is promised, and how it was checked
+
+| Promise | Check |
+|---|---|
+| 1. An answer is in three logs, and survives power cuts and the loss of two replicas | Logs are read after power cuts. Every order and its payload is read back |
+| 2. Operations are linearizable, and no seat is sold twice | Porcupine on each event's history, without positions. Then a replay by position, and state digests |
+| 3. An ID takes effect once, and a retry gets the original | Retries through other clients and gateways, contested IDs, altered content |
+| 4. Answers resume in 3 s with a majority. A minority is silent | Gaps between answers, for each group. Calls made to a minority |
+| 5. No stall of 2 s from an earlier term | The replicas' counter, and a tap on a follower's link |
+| 6. A bad disk does not vote | Lone witnesses with empty, old and damaged disks |
+| Every rule of `inventory.md`: standing places, blocks, pauses, partial releases and refunds, exports, the feed, archiving | A new model of all 20 commands on an event, written from that page |
+| The gateway's stream gives each change once and in order, across gateways | It is resumed at random, and compared with the feed |
+| A name gives one event in one group. A group that is down stops only its own sales | Two operators race for each name, with other groups and manifests |
+| One wrong clock neither expires holds nor stops time | Log time stays within 0.25 s ahead of the true time and 1 s behind |
+| A full disk stops a replica with exit code 1, and it goes on once it has room | Real ext4 volumes are filled |
+| A backup has all that was confirmed before it began | Each is restored. Old IDs give their results, and feeds are prefixes of the true ones |
+| `vouch` brings back a majority that was moved or lost its marks | Silence before it, the 3 s after it, and nothing lost |
+| Others answer for a failed replier in 250 ms | A call every 2 ms around each fault, with a queue bound of 16 |
+| Overload sheds, and repeats nothing. Memory and logs are bounded, also with hollow replicas | At most 2.5 GiB a replica. Logs within the manual's sums |
+
+## Method
+
+One machine, a network namespace for each process, and four runs at once on 14 cores, beside other work. The load average was 10 to 85.
+Porcupine and the harness are kept outside the repository. Each plan's limits were fixed before its first run. Every run has the benchmark's load and its
+own check, and a recorder whose doctored records must be caught. The seed picks the copies, the MTU and the log's size.
+
+Porcupine gets log times only for events whose holds expire. A write whose answer an archive deleted may have had any result.
+The sixth check's plans are unchanged, except that upgrades start from fa29036. These are new, at 20,000 requests/s:
+
+| Plan | Faults |
+|---|---|
+| ops, opsstorm, opsup | The faults of mix and disks, of storm, and of upgrade, under the new recorder |
+| clocks, clockstwo | One clock, or two, off by 5 s to 50 years, with deaths, power cuts, hand-overs and a lost disk |
+| full | One to five disks fill up, also during a snapshot. Replicas are restarted while full |
+| groups | Three groups. Power cuts of all, groups that are down, lone witnesses |
+| backup | Two groups. The source or the leader fails, the power goes, or stale and rejoining replicas are in reach |
+| vouch, vouchall | Three to five directories are moved or lose their marks, and are started up to three times before `vouch` |
+| vouchmid | All marks are lost while one or two replicas rejoin |
+| hollowops | Backups and `vouch` while two replicas are hollow |
+| overload | 120,000 more a second, retried after 100 ms, against one core or links of 300 Mbit/s. Then kills, pauses, a power cut or a lost disk |
+| replier | A follower is killed, paused or unheard by clients |
+| bounds | At 40,000 a second, two followers are away for 60 s, or hollow for 70 s behind 10 and 30 Mbit/s |
+| slowboth | Syncs of 50 to 300 ms on all five, together with the faults of narrow, shut, blackout, sources and link |
+
+## Runs
+
+Times are seconds. "Silence" is the longest gap between answers with a majority, and figures in brackets are outside the promise.
+
+| Commit | Plan, seed | Histories | Silence | Stall | Verdict, findings |
+|---|---|---|---|---|---|
+| fa29036 | smoke 700 | 137 | 0.31 | 0.04 | Pass, after checker fault A |
+| fa29036 | clocks 701 | 558 | 0.42 | 0.14 | Pass, after checker fault B |
+| fa29036 | vouch 704 | 18 | **166.31** | 0.14 | **Fail: 27** |
+| fa29036 | full 702 | 306 | 0.34 | 0.09 | Pass, after checker fault B |
+| fa29036 | backup 703 | 389 | 0.41 | 0.11 | Pass |
+| fa29036 | groups 705 | 384 | 0.83 | 0.27 | Pass |
+| fa29036 | slowboth 706 | 145 | 2.10 | 0.03 | Pass |
+| fa29036 | ops 707 | 696 | 0.71 | 0.41 | Pass |
+| fa29036 | bounds 709 | 560 | **4.69** (6.97) | 0.41 | **Fail: ?** |
+| fa29036 | replier 710 | 869 | 0.04 | 0.19 | Pass |
+
+The new checker had two faults. Each was corrected, and the same records were checked again, with no new run.
+A: it paired a gateway's time for an `id_reused` with the position of another try. B: Porcupine timed out on one history in each run, so the model now drops
+an order as soon as it contradicts a read of the feed.
+
+## Findings
+
+27. **`vouch` does not bring a group back if one replica was intact.** Four moved replicas set their files aside and, with no leader, caught up from the fifth.
+    `vouch` then took their new incarnations for the newest, exited with 0, and left them without votes. Nothing was answered again.
