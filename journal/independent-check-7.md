@@ -63,8 +63,16 @@ Times are seconds. "Silence" is the longest gap between answers with a majority,
 | fa29036 | groups 705 | 384 | 0.83 | 0.27 | Pass |
 | fa29036 | slowboth 706 | 145 | 2.10 | 0.03 | Pass |
 | fa29036 | ops 707 | 696 | 0.71 | 0.41 | Pass |
-| fa29036 | bounds 709 | 560 | **4.69** (6.97) | 0.41 | **Fail: ?** |
+| fa29036 | vouch 713 | 36 | **165.45** | 0.06 | **Fail: 27** |
+| fa29036 | bounds 709 | 560 | **4.69** (6.97) | 0.41 | **Fail: 28** |
 | fa29036 | replier 710 | 869 | 0.04 | 0.19 | Pass |
+| fa29036 | overload 711 | 888 | 1.36 | 0.12 | Pass |
+| fa29036 | opsstorm 708 | 720 | 1.04 | 0.41 | Pass |
+| fa29036 | clockstwo 712 | 179 | 0.78 | 0.05 | Pass |
+| fa29036 | vouchall 714 | 156 | 0.42 | 0.40 | Pass |
+| fa29036 | vouchmid 715 | 528 | 0.64 | 0.14 | Pass |
+| fa29036 | hollowops 716 | 480 | 1.35 | 0.41 | Pass |
+| fa29036 | clocksfew 718 | 162 | 0.04 | 0.05 | **Fail: 29** |
 
 The new checker had two faults. Each was corrected, and the same records were checked again, with no new run.
 A: it paired a gateway's time for an `id_reused` with the position of another try. B: Porcupine timed out on one history in each run, so the model now drops
@@ -74,3 +82,7 @@ an order as soon as it contradicts a read of the feed.
 
 27. **`vouch` does not bring a group back if one replica was intact.** Four moved replicas set their files aside and, with no leader, caught up from the fifth.
     `vouch` then took their new incarnations for the newest, exited with 0, and left them without votes. Nothing was answered again.
+28. **A long spell with hollow replicas ends with no answers, though the log moves.** With a 64 MiB log and two hollow followers behind 30 Mbit/s, waits grew to
+    the calls' 5 s timeout. The benchmark then had no answer for 33 s, and the recorder none for 4.69 s, while 1 MB/s was committed.
+29. **The manual overstates what clocks may do.** It asked for "a majority of right clocks". With three of five right, time stood still when one of those was dead, and jumped an hour when two were.
+    One wrong clock, which is what the design promises, did no harm.
