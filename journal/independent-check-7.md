@@ -37,16 +37,17 @@ The sixth check's plans are unchanged, except that upgrades start from fa29036. 
 | Plan | Faults |
 |---|---|
 | ops, opsstorm, opsup | The faults of mix and disks, of storm, and of upgrade, under the new recorder |
-| clocks, clockstwo | One clock, or two, off by 5 s to 50 years, with deaths, power cuts, hand-overs and a lost disk |
+| clocks, clockstwo, clocksfew | One clock, or two, off by 5 s to 50 years, with deaths, power cuts, hand-overs and a lost disk |
 | full | One to five disks fill up, also during a snapshot. Replicas are restarted while full |
 | groups | Three groups. Power cuts of all, groups that are down, lone witnesses |
+| grow | A group is added during a failover, while events are created for it, and its founding is cut short four times |
 | backup | Two groups. The source or the leader fails, the power goes, or stale and rejoining replicas are in reach |
 | vouch, vouchall | Three to five directories are moved or lose their marks, and are started up to three times before `vouch` |
 | vouchmid | All marks are lost while one or two replicas rejoin |
 | hollowops | Backups and `vouch` while two replicas are hollow |
 | overload | 120,000 more a second, retried after 100 ms, against one core or links of 300 Mbit/s. Then kills, pauses, a power cut or a lost disk |
 | replier | A follower is killed, paused or unheard by clients |
-| bounds | At 40,000 a second, two followers are away for 60 s, or hollow for 70 s behind 10 and 30 Mbit/s |
+| bounds, boundsbig | At 40,000 a second, two followers are away for 60 s, or hollow for 70 s behind 10 to 60 Mbit/s. boundsbig has the default memory and log |
 | slowboth | Syncs of 50 to 300 ms on all five, together with the faults of narrow, shut, blackout, sources and link |
 
 ## Runs
@@ -72,11 +73,19 @@ Times are seconds. "Silence" is the longest gap between answers with a majority,
 | fa29036 | vouchall 714 | 156 | 0.42 | 0.40 | Pass |
 | fa29036 | vouchmid 715 | 528 | 0.64 | 0.14 | Pass |
 | fa29036 | hollowops 716 | 480 | 1.35 | 0.41 | Pass |
+| fa29036 | boundsbig 721 | 452 | 1.99 | 0.27 | Pass |
 | fa29036 | clocksfew 718 | 162 | 0.04 | 0.05 | **Fail: 29** |
+| fa29036 | slowboth 717 | 132 | 1.29 | 0.06 | Pass |
+| fa29036 | full 719 | 294 | 0.31 | 0.09 | Pass |
+| fa29036 | groups 720 | 273 | 0.46 | 0.16 | Pass |
+| fa29036 | grow 723 | 164 | 0.36 | 0.10 | Pass |
+| fa29036 | grow 722 | 172 | 0.47 | 0.08 | Pass |
+| fa29036 | backup 724 | 313 | 0.35 | 0.12 | Pass |
+| fa29036 | clocks 725 | 669 | 0.39 | 0.12 | Pass |
 
 The new checker had two faults. Each was corrected, and the same records were checked again, with no new run.
 A: it paired a gateway's time for an `id_reused` with the position of another try. B: Porcupine timed out on one history in each run, so the model now drops
-an order as soon as it contradicts a read of the feed.
+an order as soon as it contradicts a read of the feed. Four launches stopped at a syntax error in the harness, before anything ran.
 
 ## Findings
 
