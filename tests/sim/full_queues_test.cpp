@@ -88,6 +88,17 @@ TEST_P(FullQueues, TwoHaveBeenBehindThemWhenTheLeaderDies) {
   expect_a_prompt_failover({d, e});
 }
 
+// The slowest link and the deepest queue that the manual allows.
+TEST_P(FullQueues, TwoBehindTheWorstMakeTheMajorityWhenTwoDie) {
+  start_under_load();
+  link_bytes_per_s = 2'500'000;
+  longest_queue = 3s;
+  narrow({d, e});
+  wait(Random(GetParam()).between(0ms, 4s));
+  node(b).kill();
+  expect_a_prompt_failover({d, e});
+}
+
 TEST_P(FullQueues, AllFourGetThemAsTheLeaderDies) {
   start_under_load();
   expect_a_prompt_failover({b, c, d, e});
