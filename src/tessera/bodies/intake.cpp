@@ -18,20 +18,31 @@ bool fits(const wire::BodyPiece& piece, ByteView bytes) {
          uint64_t{piece.offset} + bytes.size() <= piece.shape().size();
 }
 
-Intake::Sender& Intake::hear(Run run) {
+Intake::Sender& Intake::hear(Run run, const wire::Origin& origin) {
   const auto known = senders_.find(run);
   Sender& sender = known != senders_.end()         ? known->second
                    : senders_.size() < kMaxSenders ? senders_[run]
                                                    : untracked_ = {};
   sender.heard = context_.now;
+  sender.origin = origin;
   return sender;
+}
+
+std::vector<std::pair<Run, wire::Origin>> Intake::heard_since(Instant since) const {
+  std::vector<std::pair<Run, wire::Origin>> heard;
+  for (const auto& [run, sender] : senders_) {
+    if (sender.heard >= since) heard.emplace_back(run, sender.origin);
+  }
+  // The table's own order differs from run to run.
+  std::ranges::sort(heard, {}, &std::pair<Run, wire::Origin>::first);
+  return heard;
 }
 
 void Intake::on_piece(Run run, const wire::Origin& origin, const wire::BodyPiece& piece,
                       ByteView bytes) {
   const wire::BodyId id{run, piece.sequence};
   const bool resent = (piece.flags & wire::BodyPiece::kResent) != 0;
-  Sender& sender = hear(run);
+  Sender& sender = hear(run, origin);
   if (piece.offset == 0) sender.turned_away = false;
   const bool news = id.sequence > sender.highest;
   note_sequence(sender, id, origin);

@@ -18,7 +18,10 @@ class Intake {
   // An entry names this body.
   void on_named(const BodyPtr& body);
   // This client has been told to send no bodies, so none are waited for.
-  void on_turned_away(Run run) { hear(run).turned_away = true; }
+  void on_turned_away(Run run, const wire::Origin& origin) { hear(run, origin).turned_away = true; }
+  // It has been told that it may send them again.
+  void on_let_in(Run run, const wire::Origin& origin) { hear(run, origin); }
+  [[nodiscard]] std::vector<std::pair<Run, wire::Origin>> heard_since(Instant since) const;
   void poll();
 
  private:
@@ -26,10 +29,11 @@ class Intake {
     uint64_t highest = 0;
     BodyPtr unfinished;  // The newest body, while its last datagram is still to come.
     Instant heard;
+    wire::Origin origin;
     bool turned_away = false;
   };
 
-  Sender& hear(Run run);
+  Sender& hear(Run run, const wire::Origin& origin);
   void note_sequence(Sender& sender, const wire::BodyId& id, const wire::Origin& origin);
 
   peers::Context& context_;

@@ -205,11 +205,7 @@ void Node::poll_election() {
                            wire::Vote{false, context.term});
   }
   if (context.due(std::max(election_due_, disks_due_))) {
-    // Its heartbeats may only be queued, and it would step down if told that it is not followed.
-    const peers::Crowding& crowding = parts_.roster.crowding();
-    const bool fetches_unheard =
-        context.lags() && crowding.may_queue(context.now - context.settings.election_timeout / 2);
-    if (!crowding.flooded() && !fetches_unheard) context.leader = kNoReplica;
+    context.leader = kNoReplica;
     const Duration retry = context.settings.election_timeout / 4;
     election_due_ = context.now + retry + context.random_up_to(retry);
     if (!may_stand()) return;

@@ -67,6 +67,7 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
     next.earlier_runs.front() = {peer.run, peer.status.serial};
   }
   next.heard = context_.now;
+  if (status.leader == context_.id) next.followed = context_.now;
   next.run = run;
   next.header = header;
   next.status = status;

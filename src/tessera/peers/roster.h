@@ -8,6 +8,7 @@ namespace tessera::peers {
 // One replica's last word. The roster holds one for this replica too.
 struct Peer {
   Instant heard = Instant::min();
+  Instant followed = Instant::min();  // When it last said that this replica leads.
   Run run;
   // The runs before this one, newest first, with the last serial heard from each.
   std::array<std::pair<Run, uint64_t>, 3> earlier_runs;
@@ -50,9 +51,10 @@ class Roster {
   [[nodiscard]] bool votes(ReplicaId id) const {
     return context_.membership.votes(id, peers_[id].header.incarnation);
   }
-  // Whether it votes, and has said within `time` that this replica leads.
+  // Whether it votes, and has said within `time` that this replica leads. A later word to the
+  // contrary does not count: one heartbeat held up behind a burst is enough to cause it.
   [[nodiscard]] bool follows(ReplicaId id, Duration time) const {
-    return votes(id) && heard_within(id, time) && peers_[id].status.leader == context_.id;
+    return votes(id) && peers_[id].followed >= context_.now - time;
   }
   // Whether it has lately said that it leads, or has yet to say anything in this term.
   [[nodiscard]] bool may_lead(ReplicaId id) const;

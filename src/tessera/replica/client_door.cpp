@@ -3,6 +3,12 @@
 #include "tessera/base/hooks.h"
 
 namespace tessera::replica {
+namespace {
+
+// Clients heard this lately are told when the door shuts. That takes no more datagrams than they sent.
+constexpr Duration kLately = 200ms;
+
+}  // namespace
 
 bool ClientDoor::on_datagram(const Datagram& datagram) {
   wire::ToReplica message;
@@ -31,8 +37,9 @@ bool ClientDoor::on_datagram(const Datagram& datagram) {
   } else if (const auto* ask = std::get_if<wire::ParcelAsk>(&message)) {
     courier.on_parcel_ask(datagram.run, origin, *ask);
   } else if (std::holds_alternative<wire::DoorAsk>(message)) {
-    if (!turn_away_if_shut(datagram.run, origin))
-      post.to_client(origin, datagram.run, wire::Door{true});
+    if (turn_away_if_shut(datagram.run, origin)) return true;
+    intake.on_let_in(datagram.run, origin);
+    post.to_client(origin, datagram.run, wire::Door{true});
   } else {
     post.to_client(origin, datagram.run, applier.membership());
   }
@@ -44,15 +51,19 @@ bool ClientDoor::on_datagram(const Datagram& datagram) {
 void ClientDoor::poll() {
   const bool opening = context.now < last_shut + peers::kOpeningTime;
   const bool fetching = repair.starved() || context.catching_up;
-  if (catch_up.far_behind() || crowding.flooded() || (opening && fetching && crowding.lately())) {
-    last_shut = context.now;
+  if (!catch_up.far_behind() && !crowding.flooded() && !(opening && fetching && crowding.lately()))
+    return;
+  if (std::exchange(last_shut, context.now) + context.settings.heartbeat >= context.now) return;
+  // Their next bodies would come through the queue, and they would add to it until then.
+  for (const auto& [run, origin] : intake.heard_since(context.now - kLately)) {
+    turn_away_if_shut(run, origin);
   }
 }
 
 bool ClientDoor::turn_away_if_shut(Run run, const wire::Origin& origin) {
   const Duration turn(run.high % peers::kOpeningTime.count());
   if (context.now > last_shut + context.settings.heartbeat + turn) return false;
-  intake.on_turned_away(run);
+  intake.on_turned_away(run, origin);
   post.to_client(origin, run, wire::Door{false});
   return true;
 }
