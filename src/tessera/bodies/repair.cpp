@@ -236,9 +236,12 @@ void Repair::time_round_trip(ReplicaId from, int64_t asked_us) {
   if (asked_us <= 0 || Duration(asked_us) > now) return;
   const Duration took = now - Duration(asked_us);
   round_trip_ += (std::min(took, kMaxRoundTrip) - round_trip_) / 8;
+  // The later answers to one turn's requests wait behind the first.
+  if (std::exchange(timed_us_[from], asked_us) == asked_us) return;
   const Duration unqueued =
       std::clamp<Duration>(took - roster_.crowding().queue(from), 0us, kMaxUnqueuedRoundTrip);
   unqueued_round_trip_ += (unqueued - unqueued_round_trip_) / 8;
+  unqueued_round_trip_ = std::min(unqueued_round_trip_, took);
 }
 
 void Repair::answered(Body& body, ReplicaId from) {

@@ -72,6 +72,7 @@ class Repair {
   // When each peer was first asked since its last answer.
   std::array<std::optional<Instant>, kMaxReplicas> awaited_since_;
   std::array<size_t, kMaxReplicas> unanswered_{};
+  std::array<int64_t, kMaxReplicas> timed_us_{};
   Duration round_trip_ = 1ms;
   Duration unqueued_round_trip_ = 1ms;
   peers::PullWindow window_;

@@ -25,7 +25,7 @@ constexpr UnixMs kLatestClock = UnixMs{1} << 52;
 
 }  // namespace
 
-void Crowding::hear(ReplicaId from, UnixMs sent) {
+void Crowding::hear(ReplicaId from, UnixMs sent, Duration its_queue) {
   if (context_.now >= epoch_ends_) {
     for (Path& path : paths_) path.least_us = std::exchange(path.newer_us, INT64_MAX);
     epoch_ends_ = context_.now + kEpoch;
@@ -38,6 +38,7 @@ void Crowding::hear(ReplicaId from, UnixMs sent) {
   path.newer_us = std::min(path.newer_us, difference_us);
   path.least_us = std::min(path.least_us, difference_us);
   path.heard = context_.now;
+  path.its_queue = its_queue;
   path.queue = Duration(difference_us - path.least_us);
   shortest_queue_ = std::min(shortest_queue_, path.queue);
   drained_ = std::max(drained_, path.drained());
@@ -65,17 +66,21 @@ void Crowding::end_period() {
   period_ends_ = context_.now + kPeriod;
 }
 
+Duration Crowding::own_queue() const {
+  return std::max<Duration>(context_.now - drained_ - context_.settings.heartbeat, 0us);
+}
+
 bool Crowding::may_queue(ReplicaId from, Instant due) const {
   const Path& path = paths_[from];
   // A peer that falls silent with no queue behind it has more likely died, and is not waited for.
-  const bool backed_up = path.queue > kStandingQueue && context_.now < path.heard + kLongestGap;
-  return backed_up ? path.drained() < due : may_queue(due);
+  const bool backed_up = path.queue + path.its_queue > kStandingQueue && context_.now < path.heard + kLongestGap;
+  return backed_up ? path.answered() < due : may_queue(due);
 }
 
 ReplicaSet Crowding::trailing() const {
   ReplicaSet trailing = 0;
   for (ReplicaId id = 0; id < context_.size(); ++id) {
-    if (paths_[id].drained() + 2 * context_.settings.heartbeat < drained_) trailing |= only(id);
+    if (paths_[id].answered() + 2 * context_.settings.heartbeat < drained_) trailing |= only(id);
   }
   return trailing;
 }

@@ -15,8 +15,11 @@ class Crowding {
  public:
   explicit Crowding(Context& context) : context_(context) {}
 
-  // Clocks need not agree: only a rise in the difference counts.
-  void hear(ReplicaId from, UnixMs sent);
+  // Clocks need not agree: only a rise in the difference counts. `its_queue` is that peer's
+  // own_queue().
+  void hear(ReplicaId from, UnixMs sent, Duration its_queue);
+  // How long ago the last status that has come here was due. Nothing sent since has got through.
+  [[nodiscard]] Duration own_queue() const;
   // Draws lots.
   [[nodiscard]] bool asks_for_relief() const;
   [[nodiscard]] bool lately() const { return relief_permille_ > 0; }
@@ -26,11 +29,11 @@ class Crowding {
   // Whether an answer that was due at this time may still be in the queue, as no later status has
   // come. To ask again would only make that queue longer.
   [[nodiscard]] bool may_queue(Instant due) const { return drained_ < due; }
-  // The same, counting that peer's own queue too.
+  // The same, counting the queues into and out of that peer too.
   [[nodiscard]] bool may_queue(ReplicaId from, Instant due) const;
   // How much later than on an empty path its last status came.
   [[nodiscard]] Duration queue(ReplicaId from) const { return paths_[from].queue; }
-  // The peers whose statuses are much later than the others', as their own links are slow.
+  // The peers that would answer much later than the others, as their own links are slow.
   [[nodiscard]] ReplicaSet trailing() const;
 
  private:
@@ -41,9 +44,12 @@ class Crowding {
     UnixMs last_sent = 0;
     Instant heard;
     Duration queue{};  // The wait of its last status.
+    Duration its_queue{};
 
     // When that status would have come on an empty path.
     [[nodiscard]] Instant drained() const { return heard - queue; }
+    // The answers that were due before this have come, or are lost.
+    [[nodiscard]] Instant answered() const { return drained() - its_queue; }
   };
 
   void take_delay_as_given();

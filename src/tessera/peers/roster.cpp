@@ -74,7 +74,7 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
   next.tail = tail;
   if (header.from != context_.id && replaced(next)) return false;
   peer = std::move(next);
-  if (header.from != context_.id) crowding_.hear(header.from, status.clock);
+  if (header.from != context_.id) crowding_.hear(header.from, status.clock, tail.queue_ms * 1ms);
   return true;
 }
 

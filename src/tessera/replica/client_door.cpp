@@ -48,11 +48,11 @@ bool ClientDoor::on_datagram(const Datagram& datagram) {
 
 // While fetched bytes fill the link, new bodies would only delay the older ones that the log waits
 // for.
-void ClientDoor::poll() {
+void ClientDoor::poll(bool committed) {
   const bool opening = context.now < last_shut + peers::kOpeningTime;
-  const bool fetching = repair.starved() || context.catching_up;
-  if (!catch_up.far_behind() && !crowding.flooded() && !(opening && fetching && crowding.lately()))
-    return;
+  const bool fetching = (repair.starved() || context.catching_up) && crowding.lately();
+  const bool awaited = !committed && !context.leads();
+  if (!catch_up.far_behind() && !crowding.flooded() && !(opening && (fetching || awaited))) return;
   if (std::exchange(last_shut, context.now) + context.settings.heartbeat >= context.now) return;
   // Their next bodies would come through the queue, and they would add to it until then.
   for (const auto& [run, origin] : intake.heard_since(context.now - kLately)) {

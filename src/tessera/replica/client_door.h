@@ -22,7 +22,8 @@ struct ClientDoor {
 
   // False if the message makes no sense.
   [[nodiscard]] bool on_datagram(const Datagram& datagram);
-  void poll();
+  // `committed` says whether a leader is known, and its term has committed an entry.
+  void poll(bool committed);
 
  private:
   // Returns whether it did.

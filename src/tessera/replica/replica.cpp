@@ -136,8 +136,7 @@ bool Replica::Parts::handle(const From& from, wire::Status& status) {
   const auto logged = std::exchange(status.logged, {});
   const auto wanted = std::exchange(status.wanted, {});
   const auto offers = std::exchange(status.offers, {});
-  wire::StatusTail tail;
-  if (!Reader(from.bytes).get(tail)) tail = {};
+  const wire::StatusTail tail = wire::read_status_tail(from.bytes);
   log.raise_solid(tail.solid);
   const bool newest = roster.hear(from, from.run, status, tail);
   if (context.membership.votes(from.from, from.incarnation)) {
@@ -255,8 +254,9 @@ Instant Replica::poll() {
   parts.duty.poll(parts.repair.round_trip());
   parts.spare.poll();
   parts.keeping.poll();
-  parts.repair.poll(parts.log.term_at(parts.context.commit) == parts.context.term);
-  parts.door.poll();
+  const bool committed = parts.log.term_at(parts.context.commit) == parts.context.term;
+  parts.repair.poll(committed);
+  parts.door.poll(committed && parts.context.leader != kNoReplica);
   parts.pool.poll();
   parts.intake.poll();
   parts.source.poll();

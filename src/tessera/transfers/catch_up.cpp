@@ -18,17 +18,17 @@ constexpr Duration kCallLasts = 1s;
 
 }  // namespace
 
-Index CatchUp::best_commit() const {
+std::optional<Index> CatchUp::best_commit() const {
   // Chasing a peer that is further on, but out of reach, would keep a new leader from its quorum.
   const ReplicaId leader = context_.leader;
   if (leader < context_.size() && roster_.alive(leader) &&
       roster_[leader].status.leader == leader) {
     return roster_[leader].status.commit;
   }
-  Index best{};
+  std::optional<Index> best;
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     if (id != context_.id && roster_.heard_within(id, context_.settings.election_timeout * 2)) {
-      best = std::max(best, roster_[id].status.commit);
+      best = std::max(best.value_or(Index{}), roster_[id].status.commit);
     }
   }
   return best;
@@ -79,11 +79,11 @@ Index CatchUp::have(const consensus::Follower& follower) const {
 
 void CatchUp::decide(consensus::Follower& follower) {
   const Index held = have(follower);
-  const Index goal = best_commit();
+  const std::optional<Index> heard = best_commit();
+  if (!heard) return;  // Their statuses may only be queued behind the pieces.
+  const Index goal = *heard;
   if (goal > highest_goal_) goal_moved_ = context_.now;
   highest_goal_ = std::max(highest_goal_, goal);
-  // Nobody is heard, but their statuses may only be queued behind the pieces.
-  if (goal == Index{} && slots_.used() > 0) return;
   const uint64_t behind = lead(goal, held);
   const bool out_of_reach = behind > 0 && context_.leader < context_.size() &&
                             roster_[context_.leader].status.base > held;
@@ -103,11 +103,13 @@ void CatchUp::decide(consensus::Follower& follower) {
 template <class Able>
 ReplicaId CatchUp::pick_source(Able able) {
   ReplicaId best = kNoReplica;
-  std::pair<Instant, bool> best_rank;
+  std::tuple<Instant, bool, bool> best_rank;
+  const ReplicaSet trailing = roster_.crowding().trailing();
   for (size_t step = 1; step <= context_.size(); ++step) {
     const auto id = static_cast<ReplicaId>((last_source_ + step) % context_.size());
     if (id == context_.id || !roster_.alive(id) || !able(roster_[id].status)) continue;
-    const std::pair rank(std::max(shunned_until_[id], context_.now), id == context_.leader);
+    const bool busy = contains(trailing, id) || roster_[id].status.lags();
+    const std::tuple rank(std::max(shunned_until_[id], context_.now), busy, id == context_.leader);
     if (best == kNoReplica || rank < best_rank) {
       best = id;
       best_rank = rank;

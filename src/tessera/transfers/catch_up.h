@@ -41,7 +41,8 @@ class CatchUp {
   [[nodiscard]] bool far_behind() const { return far_behind_; }
 
  private:
-  [[nodiscard]] Index best_commit() const;
+  // Empty if nobody is heard.
+  [[nodiscard]] std::optional<Index> best_commit() const;
   void take_foothold(ReplicaId leader, const CheckpointMeta& point);
   // The log is taken to be right up to here.
   [[nodiscard]] Index have(const consensus::Follower& follower) const;
@@ -49,8 +50,8 @@ class CatchUp {
   void decide(consensus::Follower& follower);
   void take_entries(consensus::Follower& follower, const wire::EntriesChunk& chunk, ByteView bytes);
   void restart_at(Index next);
-  // Followers come before the leader. Sources that have lately failed come last, in the order in
-  // which they failed, so that each gets another turn.
+  // Followers come before the leader, unless their own links are busy. Sources that have lately
+  // failed come last, in the order in which they failed, so that each gets another turn.
   template <class Able>
   [[nodiscard]] ReplicaId pick_source(Able able);
   void fetch_entries(consensus::Follower& follower, bool room);

@@ -36,8 +36,10 @@ void Slots::ask(Slot& slot) {
   slot.asked = context_.now;
   slot.ask_again = context_.now + kAskAgainAfter + slot.stalled / 2;
   context_.wake_at(slot.ask_again);
-  post_.to_peers(only(slot.source),
-                 wire::ChunkAsk{slot.transfer, slot.chunk, slot.assembly.missing()});
+  // A chunk of entries may be a hundred times the size that was expected.
+  const size_t share = slot.begun ? room() / used() : 2 * room() / context_.settings.receive_slots;
+  post_.to_peers(only(slot.source), wire::ChunkAsk{slot.transfer, slot.chunk,
+                                                   first_bytes(slot.assembly.missing(), share)});
 }
 
 void Slots::pace(const Slot& slot) {

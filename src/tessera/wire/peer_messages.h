@@ -79,11 +79,19 @@ struct Status {
   [[nodiscard]] bool lags() const { return catching_up || hollow(); }
 };
 
-// Follows a Status. The defaults stand for an earlier release, which sends none.
+// Follows a Status. The defaults stand for what an earlier release does not send.
 struct StatusTail {
   Index solid{};
   ReplicaSet hears = first_replicas(kMaxReplicas);
+  uint16_t queue_ms = 0;  // How long a request waits on the way into the sender.
 };
+
+inline StatusTail read_status_tail(ByteView bytes) {
+  StatusTail tail;
+  Reader reader(bytes);
+  if (!reader.get(tail.solid, tail.hears)) return {};
+  return reader.get(tail.queue_ms) ? tail : StatusTail{tail.solid, tail.hears};
+}
 
 // A majority has synced these extras. For a replier that cannot hear all of their keepers.
 struct Copied {

@@ -58,6 +58,17 @@ Ranges clip(const Ranges& asked, size_t size) {
   return clipped;
 }
 
+Ranges first_bytes(const Ranges& ranges, size_t bytes) {
+  Ranges first;
+  for (const Range range : ranges) {
+    if (bytes == 0) break;
+    const auto size = static_cast<uint32_t>(std::min<size_t>(range.size(), bytes));
+    first.push_back({range.begin, range.begin + size});
+    bytes -= size;
+  }
+  return first;
+}
+
 bool Assembly::add(uint32_t total, uint32_t offset, ByteView piece) {
   if ((started_ && total != total_) || uint64_t{offset} + piece.size() > total) return false;
   started_ = true;

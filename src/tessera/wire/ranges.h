@@ -41,6 +41,8 @@ class Coverage {
 
 // The parts of `asked` that lie in [0, size).
 Ranges clip(const Ranges& asked, size_t size);
+// As much from the start of `ranges` as makes `bytes`.
+Ranges first_bytes(const Ranges& ranges, size_t bytes);
 
 // Cuts `ranges` into pieces of at most `piece_bytes`, and calls `send(range, last)` for each until
 // `budget_bytes` are spent. `last` tells the receiver to ask for whatever it still lacks.
