@@ -182,5 +182,28 @@ TEST_F(ByHand, AllFiveCopiedElsewhereWaitForTheOperatorsWord) {
   expect_the_order();
 }
 
+TEST_F(ByHand, FourThatLostTheirMarksAndFetchedFromTheFifthComeBackOnTheOperatorsWord) {
+  config::Cluster config = config::load_cluster(file_);
+  config.settings.catch_up_entries = 8;  // A catch-up needs no leader.
+  config::save_cluster(config, file_);
+  start(all_, {"--marks", folder_ / "marks"});
+  await_ready();
+  sell();
+  for (int i = 0; i < 10; ++i) expect_the_order();
+  const Replicas moved{0, 1, 2, 3};
+  for (const ReplicaId id : moved) running_.erase(id);
+  for (const ReplicaId id : moved) ASSERT_TRUE(fs::remove(mark(folder_ / "marks", id)));
+  start(moved);
+  for (const ReplicaId id : moved) {
+    ASSERT_TRUE(eventually([&] { return status(id).report.synced > Index{8}; }));
+    ASSERT_EQ(status(id).host.rejoins, 1);
+  }
+  running_.clear();
+  for (const ReplicaId id : {0, 1, 2}) ASSERT_EQ(vouch(id).code, 0);
+  start({0, 1, 2});
+  expect_founders({0, 1, 2});
+  expect_the_order();
+}
+
 }  // namespace
 }  // namespace tessera

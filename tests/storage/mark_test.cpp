@@ -40,6 +40,17 @@ struct Used : Rig {
   Records records;
 };
 
+// An entry that reads "voter N" gives incarnation N the vote.
+const VoterReaders kReaders{
+    [](const Path& /*state*/) { return std::nullopt; },
+    [](RecordKind /*kind*/, Index index, ByteView record) -> std::optional<Voter> {
+      const std::string text(text_of(record));
+      if (!text.starts_with("voter ")) return std::nullopt;
+      return Voter{index, Incarnation{std::stoull(text.substr(6))}};
+    }};
+
+Index vouch(Disk& disk, const DirectoryOptions& options) { return vouch(disk, options, kReaders); }
+
 // Cuts the power after that many operations. True if the step ended before that.
 bool survives(Rig& rig, uint64_t operations, const std::function<void()>& step) {
   rig.disk.fail_after(operations);
@@ -207,15 +218,75 @@ TEST(Vouch, BringsBackWhatWasSetAsideWhereverThePowerIsCut) {
   }
 }
 
-TEST(Vouch, KeepsWhatALeaderHasSentSince) {
-  Used rig(true);
+// Has set its files aside, and has fetched more entries than they hold.
+struct Rejoining : Used {
+  Rejoining() : Used(true) {
+    disk.remove("/marks");
+    start();
+    newer = commit(1, 4);
+  }
+
+  void name_voter(uint64_t index, Incarnation voter) {
+    append(*log, newer.emplace_back(RecordKind::kEntry, Index{index},
+                                    "voter " + std::to_string(static_cast<uint64_t>(voter))));
+    settle();
+  }
+
+  Index stop_and_vouch() {
+    stop();
+    return vouch(disk, options());
+  }
+
+  Records newer;
+};
+
+TEST(Vouch, BringsBackWhatWasSetAsideThoughEntriesWereFetchedSince) {
+  Rejoining rig;
+  EXPECT_EQ(rig.stop_and_vouch(), Index{3});
+  rig.expect_whole();
+}
+
+TEST(Vouch, BringsBackTheVoterAfterASecondRejoin) {
+  Rejoining rig;
+  rig.stop();
   rig.disk.remove("/marks");
   rig.start();
-  const Records newer = rig.commit(1, 2);
-  rig.stop();
-  EXPECT_EQ(vouch(rig.disk, rig.options()), Index{2});
+  EXPECT_EQ(rig.stop_and_vouch(), Index{3});
+  rig.expect_whole();
+  EXPECT_EQ(rig.stop_and_vouch(), Index{3});
+  rig.expect_whole();
+}
+
+TEST(Vouch, KeepsALifeThatTheGroupHasAdmitted) {
+  Rejoining rig;
+  rig.name_voter(5, Incarnation::kNone);
+  rig.name_voter(6, rig.directory->incarnation());
+  EXPECT_EQ(rig.stop_and_vouch(), Index{6});
   EXPECT_EQ(rig.start(), "");
-  EXPECT_EQ(rig.recovered, newer);
+  EXPECT_EQ(rig.recovered, rig.newer);
+}
+
+TEST(Vouch, KeepsOneThatOnlyItsCheckpointNames) {
+  Rejoining rig;
+  const Voter admitted{Index{2}, rig.directory->incarnation()};
+  rig.stop();
+  VoterReaders readers = kReaders;
+  readers.checkpoint = [&](const Path& state) {
+    return state == "/data/state" ? admitted : Voter{};
+  };
+  EXPECT_EQ(vouch(rig.disk, rig.options(), readers), Index{4});
+  EXPECT_EQ(rig.start(), "");
+  EXPECT_EQ(rig.recovered, rig.newer);
+}
+
+TEST(Vouch, RefusesFilesThatTheGroupHasGivenUp) {
+  Rejoining rig;
+  rig.name_voter(5, Incarnation::kNone);
+  EXPECT_THROW(rig.stop_and_vouch(), Refusal);
+  EXPECT_EQ(rig.start(), "");
+  EXPECT_EQ(rig.recovered, rig.newer);
+  rig.commit(5, 5);  // A later leader overwrites that change.
+  EXPECT_EQ(rig.stop_and_vouch(), Index{3});
 }
 
 TEST(Vouch, RefusesARunningAnEmptyOrAnotherReplica) {

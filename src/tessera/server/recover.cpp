@@ -13,14 +13,34 @@ CheckpointMeta decode_meta(ByteView meta) {
   return std::move(*decoded);
 }
 
-Term founding_term(const Options& options) {
-  const storage::Path state = storage::state_folder_of(options.data_folder);
-  if (!std::filesystem::exists(state)) return {};
+namespace {
+
+std::optional<CheckpointMeta> checkpoint_in(const storage::Path& state) {
+  if (!std::filesystem::exists(state)) return std::nullopt;
   const std::optional<Bytes> meta = store::open_rocks_backend(state)->meta();
-  return meta ? decode_meta(*meta).term : Term{};
+  return meta ? std::optional(decode_meta(*meta)) : std::nullopt;
 }
 
-namespace {
+std::optional<Membership> members_in_checkpoint(const storage::Path& state) {
+  try {
+    const std::optional<CheckpointMeta> checkpoint = checkpoint_in(state);
+    return checkpoint ? std::optional(checkpoint->membership) : std::nullopt;
+  } catch (const store::Damaged&) {
+    return std::nullopt;
+  } catch (const MustRejoin&) {
+    return std::nullopt;
+  }
+}
+
+std::optional<Membership> members_in_record(RecordKind kind, Index index, ByteView record) {
+  if (kind == RecordKind::kRestart) {
+    const auto point = decode<CheckpointMeta>(record);
+    return point ? std::optional(point->membership) : std::nullopt;
+  }
+  const auto stored = wire::take_stored_entry(record);
+  if (!stored || !stored->entry.membership) return std::nullopt;
+  return Membership{index, stored->entry.membership->members};
+}
 
 Recovered load(std::shared_ptr<store::Backend> backend, storage::DataDirectory& directory,
                const Options& options) {
@@ -45,6 +65,22 @@ Recovered load(std::shared_ptr<store::Backend> backend, storage::DataDirectory& 
 }
 
 }  // namespace
+
+Term founding_term(const Options& options) {
+  const auto checkpoint = checkpoint_in(storage::state_folder_of(options.data_folder));
+  return checkpoint ? checkpoint->term : Term{};
+}
+
+storage::VoterReaders voter_readers(ReplicaId place) {
+  const auto voter = [place](const std::optional<Membership>& all) -> std::optional<storage::Voter> {
+    if (!all || place >= all->size()) return std::nullopt;
+    return storage::Voter{all->since, all->members[place].incarnation};
+  };
+  return {[voter](const storage::Path& state) { return voter(members_in_checkpoint(state)); },
+          [voter](RecordKind kind, Index index, ByteView record) {
+            return voter(members_in_record(kind, index, record));
+          }};
+}
 
 Recovered recover(storage::DataDirectory& directory, const Options& options) {
   std::optional<Recovered> recovered;

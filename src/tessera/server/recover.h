@@ -28,6 +28,9 @@ Recovered recover(storage::DataDirectory& directory, const Options& options);
 // The term that a founder starts in: 0, or its backup's. Throws as recover does.
 Term founding_term(const Options& options);
 
+// For storage::vouch. A damaged checkpoint names nobody.
+storage::VoterReaders voter_readers(ReplicaId place);
+
 // The `meta` of a checkpoint. Throws MustRejoin if it makes no sense.
 CheckpointMeta decode_meta(ByteView meta);
 

@@ -110,7 +110,7 @@ void serve(const Options& options) {
 Index vouch(const Options& options) {
   storage::RealDisk disk;
   const storage::DirectoryOptions wanted = directory_options(options);
-  const Index highest = storage::vouch(disk, wanted);
+  const Index highest = storage::vouch(disk, wanted, voter_readers(options.replica));
   record_marks_folder(options.data_folder, wanted.marks_folder);
   return highest;
 }

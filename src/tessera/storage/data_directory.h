@@ -50,11 +50,23 @@ void found(Disk& disk, const Path& folder, const Owner& owner);
 // Where a directory keeps the service's files. The service creates that folder.
 Path state_folder_of(const Path& folder);
 
+// Which incarnation votes in this replica's place, from an entry on.
+struct Voter {
+  Index since{};
+  Incarnation incarnation = Incarnation::kFounder;
+};
+
+// Each returns nothing if what it reads does not say.
+struct VoterReaders {
+  std::function<std::optional<Voter>(const Path& state_folder)> checkpoint;
+  std::function<std::optional<Voter>(RecordKind, Index, ByteView)> record;
+};
+
 // Takes the operator's word that a stopped replica's files are its newest: a founder need not hear
-// the others, and any other gets a new mark. If the replica has set its files aside and has
-// received nothing since, they come back. Returns the highest index in the log. Throws Refusal if
-// there is no such directory, or its log is damaged. If it is cut short, call it again.
-Index vouch(Disk& disk, DirectoryOptions options);
+// the others, and any other gets a new mark. Files that were set aside come back if the vote is
+// still theirs. Returns the highest index in the log. Throws Refusal if there is no such directory,
+// no files in it have the vote, or their log is damaged. If it is cut short, call it again.
+Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers);
 
 // Reads the log of a replica that is not running, and changes nothing. Without its mark, damage in
 // the newest segment looks like a torn tail. Throws Refusal unless `folder` is an idle data
