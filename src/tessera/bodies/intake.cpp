@@ -43,9 +43,9 @@ void Intake::on_piece(Run run, const wire::Origin& origin, const wire::BodyPiece
   const wire::BodyId id{run, piece.sequence};
   const bool resent = (piece.flags & wire::BodyPiece::kResent) != 0;
   Sender& sender = hear(run, origin);
-  if (piece.offset == 0) sender.turned_away = false;
   const bool news = id.sequence > sender.highest;
   note_sequence(sender, id, origin);
+  if (piece.offset == 0) sender.turned_away = false;
   // One late copy of a datagram would take the room of a whole body, which nobody will finish.
   if (!news && !pool_.find({id, piece.digest})) return TESSERA_MARK("late piece of a body");
 
@@ -72,7 +72,8 @@ void Intake::on_piece(Run run, const wire::Origin& origin, const wire::BodyPiece
 void Intake::note_sequence(Sender& sender, const wire::BodyId& id, const wire::Origin& origin) {
   if (id.sequence <= sender.highest) return;
   if (sender.unfinished) repair_.lost(std::exchange(sender.unfinished, nullptr));
-  if (sender.highest > 0 && id.sequence - sender.highest <= kMaxGap) {
+  // What a shut door kept out is fetched once entries name it, in their order.
+  if (sender.highest > 0 && id.sequence - sender.highest <= kMaxGap && !sender.turned_away) {
     for (uint64_t skipped = sender.highest + 1; skipped < id.sequence; ++skipped) {
       TESSERA_MARK("gap in a sender's numbers");
       BodyPtr body = pool_.expect({id.run, skipped}, origin);

@@ -256,7 +256,8 @@ Instant Replica::poll() {
   parts.keeping.poll();
   const bool committed = parts.log.term_at(parts.context.commit) == parts.context.term;
   parts.repair.poll(committed);
-  parts.door.poll(committed && parts.context.leader != kNoReplica);
+  const ReplicaId leader = parts.context.leader;
+  parts.door.poll(committed && leader != kNoReplica && parts.roster.alive(leader));
   parts.pool.poll();
   parts.intake.poll();
   parts.source.poll();

@@ -52,8 +52,10 @@ bool CatchUp::on_foothold(ReplicaId leader, Term term, const wire::Foothold& foo
   if (term != context_.term || node_.follower() == nullptr) return true;
   if (context_.now > called_until_) called_since_ = context_.now;
   called_until_ = context_.now + kCallLasts;
-  // Its window must be empty, and is while it catches up.
-  if (point && context_.catching_up) take_foothold(leader, *point);
+  // One that is too few entries behind for a catch-up may still need seconds to repair them.
+  if (point && (context_.catching_up || (starved_ && !log_.reaches(*point)))) {
+    take_foothold(leader, *point);
+  }
   return true;
 }
 
@@ -61,7 +63,9 @@ void CatchUp::take_foothold(ReplicaId leader, const CheckpointMeta& point) {
   const bool reached = log_.reaches(point);
   const bool waited =
       context_.now >= std::min(called_since_ + kEntriesPatience, goal_moved_ + kLongestStandstill);
-  if (!reached && !snapshot_ && !installing_ && !context_.hollow && !waited) return;
+  const bool fetches_state = context_.catching_up && (snapshot_ || installing_ || context_.hollow);
+  if (!reached && !fetches_state && !waited) return;
+  node_.follower()->drop_window();
   if (!state_.skip_to(point)) return;
   if (!reached) {
     TESSERA_MARK("foothold taken");
@@ -82,7 +86,7 @@ void CatchUp::decide(consensus::Follower& follower) {
   const std::optional<Index> heard = best_commit();
   if (!heard) return;  // Their statuses may only be queued behind the pieces.
   const Index goal = *heard;
-  if (goal > highest_goal_) goal_moved_ = context_.now;
+  if (goal > highest_goal_) goal_moved_ = context_.now - roster_.crowding().own_queue();
   highest_goal_ = std::max(highest_goal_, goal);
   const uint64_t behind = lead(goal, held);
   const bool out_of_reach = behind > 0 && context_.leader < context_.size() &&
@@ -255,6 +259,7 @@ void CatchUp::review_snapshot() {
 }
 
 void CatchUp::poll(bool room, bool starved) {
+  starved_ = starved;
   consensus::Follower* follower = node_.follower();
   if (follower != nullptr && (!installing_ || context_.hollow)) decide(*follower);
   share_slots(follower);

@@ -80,6 +80,7 @@ class CatchUp {
   std::optional<SnapshotFetch> snapshot_;
   std::optional<Index> installing_;
   bool far_behind_ = false;
+  bool starved_ = false;
   bool entries_first_ = false;  // It is hollow, and any snapshot has made way for entries.
   Index highest_goal_{};        // The group's commit, and when this replica first heard of it.
   Instant goal_moved_;
