@@ -232,7 +232,7 @@ TEST_P(Transfers, RestartedPeersSpareALaggingQuorumTheSnapshot) {
   for (const ReplicaId id : {d, e}) EXPECT_EQ(report(id).counters.snapshots_installed, 0);
 }
 
-// The tail comes by repair, and nothing commits meanwhile.
+// The tail comes by repair, as no foothold gets through, and nothing commits meanwhile.
 TEST_P(Transfers, ALeaderStaysWhileItsQuorumTakesInALongTail) {
   setup.settings.catch_up_entries = 100'000;
   setup.settings.log_bytes = 64 * kMiB;
@@ -245,7 +245,8 @@ TEST_P(Transfers, ALeaderStaysWhileItsQuorumTakesInALongTail) {
   load(0);
   world->fabric().mend_all();
   world->fabric().set_filter([this](const Packet& packet, Address /*to*/) {
-    return is<wire::RepairPiece>(packet) && world->random().chance(0.75);
+    return is<wire::Foothold>(packet) ||
+           (is<wire::RepairPiece>(packet) && world->random().chance(0.75));
   });
   for (const ReplicaId id : {b, c}) node(id).start();
   const ReplicaId leader = leader_among({b, c});

@@ -46,7 +46,8 @@ struct Search {
   bool on_suspicion = false;  // Nothing shows a loss yet: the bytes may just be slow.
   bool in_vain = false;       // No peer had any of it in the last round.
   uint8_t tries = 0;
-  ReplicaId asked = kNoReplica;  // Who has yet to answer.
+  ReplicaId asked = kNoReplica;  // The peer that has yet to answer.
+  bool client_asked = false;     // The client may still answer.
   ReplicaSet tried = 0;          // In this round.
   Instant due = kNever;
   Instant asked_at;

@@ -57,6 +57,7 @@ void Intake::on_piece(Run run, const wire::Origin& origin, const wire::BodyPiece
   // A huge body comes again in many rounds, and its search must not be given up between them.
   if (resent && body->names == 0) body->search.tries = std::min<uint8_t>(body->search.tries, 1);
   pool_.fill(body, piece.offset, bytes);
+  if (resent) repair_.on_resent(*body, bytes.size());
 
   const wire::BodyShape& shape = body->ref.shape;
   const uint32_t share = contains(shape.keepers, context_.id) ? shape.size() : shape.core_size;

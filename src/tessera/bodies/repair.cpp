@@ -65,7 +65,7 @@ size_t Repair::expected_bytes(const Body& body) const {
 
 void Repair::count(Load& load, const Body& body) const {
   const size_t bytes = expected_bytes(body);
-  ++load.asks[body.search.asked];
+  if (!body.search.client_asked) ++load.asks[body.search.asked];
   load.bytes += bytes;
   if (blocks_log(body)) load.log_bytes += bytes;
 }
@@ -88,6 +88,12 @@ void Repair::came_from_client(Body& body) {
   if (!body.search.on_suspicion || body.search.tries == 0) return;
   body.search.on_suspicion = false;
   grace_ = std::min(grace_ + grace_ / 16, kMaxGrace);
+}
+
+void Repair::on_resent(const Body& body, size_t bytes) {
+  if (!body.search.client_asked) return;
+  window_.on_arrived(bytes, context_.now);
+  if (satisfied(body)) next_due_ = context_.now;
 }
 
 bool Repair::awaited() const {
@@ -136,7 +142,7 @@ ReplicaSet Repair::sources(const Body& body) const {
 void Repair::ask(Body& body, Load& load, size_t budget) {
   Search& search = body.search;
   const ReplicaSet choices = sources(body);
-  if (choices == 0) return ask_client(body);
+  if (choices == 0) return ask_client(body, load);
   const wire::BodyId& id = body.ref.key.id;
   const uint64_t spread = id.run.high + id.sequence * 7 + context_.id;
   for (size_t step = 0; step < context_.size(); ++step) {
@@ -157,12 +163,16 @@ void Repair::ask(Body& body, Load& load, size_t budget) {
   search.due = context_.now + round_trip_ / 2 + 100us;
 }
 
-void Repair::ask_client(Body& body) {
+void Repair::ask_client(Body& body, Load& load) {
   TESSERA_MARK("repair from the client");
   Search& search = body.search;
-  if (body.ref.origin.address != Address{})  // An offer does not say where the client is.
+  if (body.ref.origin.address != Address{}) {  // An offer does not say where the client is.
     post_.to_client(body.ref.origin, body.ref.key.id.run,
                     wire::BodyMissing{body.ref.key.id.sequence, missing(body)});
+    search.client_asked = true;
+    search.asked_at = context_.now;
+    count(load, body);
+  }
   search.tries += search.tries < UINT8_MAX ? 1 : 0;
   search.tried = 0;
   search.in_vain = true;
@@ -188,7 +198,16 @@ Repair::Load Repair::review() {
   std::erase_if(listed_, [&](const BodyPtr& body) {
     Search& search = body->search;
     search.listed = !satisfied(*body);
-    if (!search.listed || search.asked == kNoReplica) return !search.listed;
+    if (!search.listed) return true;
+    if (search.client_asked) {
+      search.client_asked = context_.now < search.asked_at + timeout() ||
+                            (roster_.crowding().lately() && roster_.crowding().may_queue(search.asked_at + round_trip_));
+      if (search.client_asked) {
+        search.due = std::max(search.due, context_.now + round_trip_);
+        count(load, *body);
+      }
+    }
+    if (search.asked == kNoReplica) return false;
     if (search.due <= context_.now &&
         roster_.crowding().may_queue(search.asked, search.asked_at + round_trip_)) {
       search.due = context_.now + round_trip_;
@@ -215,18 +234,20 @@ void Repair::poll(bool committed) {
   const size_t log_share = cores_first_ ? most_bytes : most_bytes / 4;
   next_due_ = kNever;
   starved_ = false;
+  bool held_back = false;
   for (const BodyPtr& body : listed_) {
     if (body->search.due <= context_.now) {
       const bool fits = (load.bytes < most_bytes && !cores_first_) ||
                         (blocks_log(*body) && load.log_bytes < log_share);
       const bool needed = place(body).first == Rank::kNeeded;
       starved_ |= !fits && needed;
+      held_back |= !fits;
       if (!fits) continue;  // An answer or a timeout brings the next turn.
       ask(*body, load, kAsksPerPeer / (needed ? 1 : 2));
     }
     next_due_ = std::min(next_due_, body->search.due);
   }
-  if (cores_first_) next_due_ = std::min(next_due_, context_.now + timeout());
+  if (cores_first_ || held_back) next_due_ = std::min(next_due_, context_.now + timeout());
   for (ReplicaId peer = 0; peer < context_.size(); ++peer) flush(peer);
   context_.wake_at(next_due_);
 }

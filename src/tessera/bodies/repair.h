@@ -21,6 +21,8 @@ class Repair {
   void overdue(const BodyPtr& body) { list(body, context_.now + grace_, true); }
   // The client's own datagram came, whether or not peers had been asked.
   void came_from_client(Body& body);
+  // The client has sent these bytes again, and they are in the pool.
+  void on_resent(const Body& body, size_t bytes);
   // One more body was named. Most need no repair, which lets the grace shrink.
   void count_named();
 
@@ -36,7 +38,7 @@ class Repair {
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
  private:
-  // The requests that peers have yet to answer.
+  // The requests that have yet to be answered.
   struct Load {
     std::array<size_t, kMaxReplicas> asks{};
     size_t bytes = 0;
@@ -53,7 +55,7 @@ class Repair {
   void count(Load& load, const Body& body) const;
   [[nodiscard]] Load review();
   void ask(Body& body, Load& load, size_t budget);
-  void ask_client(Body& body);
+  void ask_client(Body& body, Load& load);
   void flush(ReplicaId peer);
   void answered(Body& body, ReplicaId from);
   void time_round_trip(ReplicaId from, int64_t asked_us);

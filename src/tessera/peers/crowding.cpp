@@ -73,14 +73,15 @@ Duration Crowding::own_queue() const {
 bool Crowding::may_queue(ReplicaId from, Instant due) const {
   const Path& path = paths_[from];
   // A peer that falls silent with no queue behind it has more likely died, and is not waited for.
-  const bool backed_up = path.queue + path.its_queue > kStandingQueue && context_.now < path.heard + kLongestGap;
-  return backed_up ? path.answered() < due : may_queue(due);
+  const bool backed_up = path.queue > kStandingQueue && context_.now < path.heard + kLongestGap;
+  return backed_up ? path.drained() < due : may_queue(due);
 }
 
 ReplicaSet Crowding::trailing() const {
   ReplicaSet trailing = 0;
   for (ReplicaId id = 0; id < context_.size(); ++id) {
-    if (paths_[id].answered() + 2 * context_.settings.heartbeat < drained_) trailing |= only(id);
+    const Instant answered = paths_[id].drained() - queue_into(id);
+    if (answered + 2 * context_.settings.heartbeat < drained_) trailing |= only(id);
   }
   return trailing;
 }

@@ -29,10 +29,12 @@ class Crowding {
   // Whether an answer that was due at this time may still be in the queue, as no later status has
   // come. To ask again would only make that queue longer.
   [[nodiscard]] bool may_queue(Instant due) const { return drained_ < due; }
-  // The same, counting the queues into and out of that peer too.
+  // The same, counting that peer's own queue too.
   [[nodiscard]] bool may_queue(ReplicaId from, Instant due) const;
   // How much later than on an empty path its last status came.
   [[nodiscard]] Duration queue(ReplicaId from) const { return paths_[from].queue; }
+  // How long a request waits on the way into that peer. It grows without end if the peer is deaf.
+  [[nodiscard]] Duration queue_into(ReplicaId peer) const { return paths_[peer].its_queue; }
   // The peers that would answer much later than the others, as their own links are slow.
   [[nodiscard]] ReplicaSet trailing() const;
 
@@ -48,8 +50,6 @@ class Crowding {
 
     // When that status would have come on an empty path.
     [[nodiscard]] Instant drained() const { return heard - queue; }
-    // The answers that were due before this have come, or are lost.
-    [[nodiscard]] Instant answered() const { return drained() - its_queue; }
   };
 
   void take_delay_as_given();

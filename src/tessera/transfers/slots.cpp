@@ -147,8 +147,10 @@ std::optional<Slots::Failure> Slots::poll() {
       return failure;
     }
     if (TESSERA_PLANTED("no_transfer_fencing") && slot.term != context_.term) continue;
+    const peers::Crowding& crowding = roster_.crowding();
+    const Instant answer_due = slot.asked + crowding.queue_into(slot.source) + kAskAgainAfter / 2;
     if (!slot.assembly.complete() && context_.due(slot.ask_again) &&
-        !roster_.crowding().may_queue(slot.source, slot.asked + kAskAgainAfter / 2)) {
+        !crowding.may_queue(slot.source, answer_due)) {
       ask(slot);
     }
   }
