@@ -46,13 +46,22 @@ bool ClientDoor::on_datagram(const Datagram& datagram) {
   return true;
 }
 
-// While fetched bytes fill the link, new bodies would only delay the older ones that the log waits
-// for.
+bool ClientDoor::in_the_way(bool committed) const {
+  // Without peers to time, a restarted replica could not tell that the waiting clients flood it.
+  if (catch_up.far_behind() || crowding.flooded() || restarted) return true;
+  if (context.now >= last_shut + peers::kOpeningTime) return false;
+  // New bodies would only delay an election, or the older ones that the log waits for.
+  return (!committed && !context.leads()) ||
+         ((repair.starved() || context.catching_up) && crowding.lately());
+}
+
 void ClientDoor::poll(bool committed) {
-  const bool opening = context.now < last_shut + peers::kOpeningTime;
-  const bool fetching = (repair.starved() || context.catching_up) && crowding.lately();
-  const bool awaited = !committed && !context.leads();
-  if (!catch_up.far_behind() && !crowding.flooded() && !(opening && (fetching || awaited))) return;
+  if (restarted && context.leader != kNoReplica) {
+    // The group has gone on meanwhile, so no clients have piled up.
+    if (context.now < *restarted + context.settings.election_timeout / 2) last_shut = Instant::min();
+    restarted.reset();
+  }
+  if (!in_the_way(committed)) return;
   if (std::exchange(last_shut, context.now) + context.settings.heartbeat >= context.now) return;
   // Their next bodies would come through the queue, and they would add to it until then.
   for (const auto& [run, origin] : intake.heard_since(context.now - kLately)) {

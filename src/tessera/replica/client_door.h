@@ -19,6 +19,9 @@ struct ClientDoor {
   const Applier& applier;
   const transfers::CatchUp& catch_up;
   Instant last_shut = Instant::min();
+  // Set from a restart until a leader is heard.
+  std::optional<Instant> restarted =
+      context.term > Term{} ? std::optional(context.now) : std::nullopt;
 
   // False if the message makes no sense.
   [[nodiscard]] bool on_datagram(const Datagram& datagram);
@@ -26,6 +29,7 @@ struct ClientDoor {
   void poll(bool committed);
 
  private:
+  [[nodiscard]] bool in_the_way(bool committed) const;
   // Returns whether it did.
   bool turn_away_if_shut(Run run, const wire::Origin& origin);
   void on_probe(Run run, const wire::Origin& origin, const wire::Probe& probe);
