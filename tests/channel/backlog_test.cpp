@@ -26,15 +26,15 @@ TEST_F(BacklogTest, ShedsHoldsButNotPurchasesPastCapacity) {
   push(2, false);
   push(3, true);
   EXPECT_EQ(ended, (decltype(ended){{2, Ending::kShed}}));
-  EXPECT_EQ(backlog.pop().scope, 3);
-  EXPECT_EQ(backlog.pop().scope, 1);
+  EXPECT_EQ(backlog.pop(now).scope, 3);
+  EXPECT_EQ(backlog.pop(now).scope, 1);
 }
 
 TEST_F(BacklogTest, KeepsTheQueueShortUntilAnOverloadHasPassed) {
   push(1, false);
   backlog.on_answer(1ms, now += 300ms);
   push(2, false);
-  backlog.pop();
+  backlog.pop(now);
   push(3, false);
   backlog.on_answer(1ms, now += 20ms);
   push(4, false);

@@ -13,16 +13,18 @@
 namespace tessera::channel {
 namespace {
 
-// A group that answers each body after a fixed time.
+// A group that answers each body after a fixed time, and at most one in each `answer_gap`.
 class Batching : public testing::Test, Network {
  protected:
   void offer(int calls_per_s, Duration length) {
     for (const Instant end = now_ + length; now_ < end; now_ += 1'000'000us / calls_per_s) {
-      for (; !sent_.empty() && sent_.front().time + round_trip <= now_; sent_.pop_front()) {
+      for (; !sent_.empty() && now_ >= std::max(sent_.front().time + round_trip, busy_until_); sent_.pop_front()) {
         if (sent_.front().sequence != lost) answer(sent_.front().sequence);
+        busy_until_ = now_ + answer_gap;
       }
       channel_.submit({.kind = RequestKind::kWrite,
                        .payload = payload,
+                       .urgent = urgent,
                        .deadline = now_ + timeout,
                        .done =
                            [this, began = now_](const Completion& end) {
@@ -38,7 +40,9 @@ class Batching : public testing::Test, Network {
   [[nodiscard]] uint64_t bodies() const { return channel_.traffic().bodies; }
 
   Duration round_trip = 4ms;
+  Duration answer_gap{};
   Duration timeout = 1h;
+  bool urgent = false;
   Bytes payload = Bytes(1000);
   uint64_t lost = 0;  // This body is never answered.
   Duration longest_wait{};
@@ -73,6 +77,7 @@ class Batching : public testing::Test, Network {
   }
 
   Instant now_{1h};
+  Instant busy_until_;
   std::deque<Sent> sent_;
   uint64_t noted_ = 0;
   Channel channel_{{}, {}, std::vector<Address>(5), *this};
@@ -116,6 +121,20 @@ TEST_F(Batching, CallsThatTimeOutMakeNoRoomForAFloodOfNewOnes) {
   round_trip = 4ms;
   offer(200, 1s);
   EXPECT_GT(answered, 190);
+}
+
+// Its answers are too far apart for shedding, and purchases are never shed.
+TEST_F(Batching, AGroupFarBelowTheLoadIsSentCallsThatCanStillBeAnswered) {
+  may_shed = true;
+  timeout = 5s;
+  answer_gap = 200ms;
+  for (const bool purchases : {false, true}) {
+    urgent = purchases;
+    offer(2000, 20s);
+    answered = 0;
+    offer(2000, 5s);
+    EXPECT_GT(answered, 25 * 25) << purchases;  // Half of what 25 bodies hold.
+  }
 }
 
 TEST_F(Batching, ABusyGroupThatQueuesIsSentFewerBodies) {

@@ -43,15 +43,19 @@ void Backlog::put_back(OpenCall call) {
   urgent_.push_front(std::move(call));
 }
 
-const OpenCall* Backlog::front() const {
+const OpenCall* Backlog::next(Instant now) const {
   const auto& queue = urgent_.empty() ? ordinary_ : urgent_;
-  return queue.empty() ? nullptr : &queue.front();
+  if (queue.empty()) return nullptr;
+  const OpenCall& oldest = queue.front();
+  const bool doomed = timed_out_ > now - kStaleAge && oldest.deadline - now < now - oldest.queued;
+  return doomed ? &queue.back() : &oldest;
 }
 
-OpenCall Backlog::pop() {
+OpenCall Backlog::pop(Instant now) {
   auto& queue = urgent_.empty() ? ordinary_ : urgent_;
-  OpenCall call = std::move(queue.front());
-  queue.pop_front();
+  const bool oldest = next(now) == &queue.front();
+  OpenCall call = std::move(oldest ? queue.front() : queue.back());
+  oldest ? queue.pop_front() : queue.pop_back();
   bytes_ -= call.bytes();
   return call;
 }
@@ -97,6 +101,7 @@ Instant Backlog::end_due(Instant now, Ending ending) {
       return true;
     });
   }
+  if (!due.empty()) on_timeout(now);
   for (OpenCall& call : due) call.end(ending);
   return earliest;
 }

@@ -29,14 +29,16 @@ class Backlog {
   void push(OpenCall call, Instant now);
   // For a call whose body will get no answer. It goes first.
   void put_back(OpenCall call);
-  // Null when empty.
-  [[nodiscard]] const OpenCall* front() const;
-  OpenCall pop();
+  // The call to send next, or null. While calls time out, it is the newest if the oldest has used
+  // half of its time. Otherwise a slow group would be sent only calls that are about to be given up.
+  [[nodiscard]] const OpenCall* next(Instant now) const;
+  OpenCall pop(Instant now);
   [[nodiscard]] size_t bytes() const { return bytes_; }
   [[nodiscard]] size_t size() const { return urgent_.size() + ordinary_.size(); }
 
   // The group has answered, after leaving this channel waiting for `silence`.
   void on_answer(Duration silence, Instant now);
+  void on_timeout(Instant now) { timed_out_ = now; }
   // Sheds calls that have queued long and have less than `needed` left. Sent now, they would take
   // the group's time and then time out. Past capacity it also sheds those that have queued a
   // second.
@@ -55,6 +57,7 @@ class Backlog {
   size_t bytes_ = 0;
 
   Instant answered_ = Instant::min();
+  Instant timed_out_ = Instant::min();
   Instant overloaded_until_ = Instant::min();
   // After an outage the queue may be as old as the outage was long, while it drains.
   Duration outage_{};

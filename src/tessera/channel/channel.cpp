@@ -100,12 +100,12 @@ void Channel::Parts::send_body(Instant now) {
   Flight& flight = flights.emplace_hint(flights.end(), ++last_sequence, Flight{})->second;
   bool urgent = false;
   bool again = false;
-  for (const OpenCall* next = backlog.front();
+  for (const OpenCall* next = backlog.next(now);
        next != nullptr && flight.calls.size() < kMaxRequestsPerBody &&
        (flight.calls.empty() || flight.window_bytes + next->bytes() <= kBodyBytes);
-       next = backlog.front()) {
+       next = backlog.next(now)) {
     if (flight.calls.empty()) flight.calls.reserve(std::min(backlog.size(), size_t{64}));
-    OpenCall& call = flight.calls.emplace_back(backlog.pop());
+    OpenCall& call = flight.calls.emplace_back(backlog.pop(now));
     builder.add(call.kind, call.scope, call.id, call.command, call.payload);
     flight.window_bytes += call.bytes();
     urgent |= call.urgent;
@@ -157,7 +157,7 @@ Duration Channel::Parts::batch_gap(Instant now) const {
 // A lone request leaves at once. Behind others it waits a share of the round trip, so batches grow
 // with the load.
 Instant Channel::Parts::send_bodies(Instant now) {
-  while (backlog.front() != nullptr) {
+  while (backlog.size() > 0) {
     // While answers come, the window finds the rate that the group can take.
     if (!flights.empty() && now > waiting_since + kStall && !route.open(now)) {
       window.on_shut_out();
@@ -174,7 +174,7 @@ Instant Channel::Parts::send_bodies(Instant now) {
     if (const Instant due = retries.next_body(now); due > now) return due;
     send_body(now);
   }
-  if (backlog.front() != nullptr) return kNever;
+  if (backlog.size() > 0) return kNever;
   allowance.on_drained(now);
   if (!route.crowded(now)) window.on_drained();
   return kNever;
@@ -339,6 +339,7 @@ void Channel::Parts::end_due(Instant now, Ending ending) {
   Instant earliest = backlog.end_due(now, ending);
   for (auto it = flights.begin(); it != flights.end();) {
     earliest = std::min(earliest, it->second.end_due(now, ending));
+    if (it->second.open_calls == 0) backlog.on_timeout(now);
     it = it->second.open_calls == 0 ? retire(it) : std::next(it);
   }
   if (earliest != kNever) {
