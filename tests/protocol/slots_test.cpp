@@ -29,6 +29,19 @@ TEST_F(Slots, GiveChunksInTheOrderAsked) {
   EXPECT_EQ(slots.used(), 6);
 }
 
+TEST_F(Slots, AskForHugeChunksAPartAtATime) {
+  const auto bytes_in = [](const auto& sent) {
+    size_t bytes = 0;
+    for (const auto& [to, ask] : sent) bytes += ask.ranges.at(0).size();
+    return bytes;
+  };
+  EXPECT_EQ(bytes_in(asks), 256 * kKiB);
+  for (const auto& [to, ask] : asks) {
+    slots.on_piece(1, kFirstRun, {ask.transfer, kMiB, 0, 1}, bytes_of("x"));
+  }
+  EXPECT_NEAR(bytes_in(take_sent<wire::ChunkAsk>()), 128 * kKiB, 100);
+}
+
 TEST_F(Slots, AreFreedAtOnceByANewTerm) {
   context.term = next(context.term);
   EXPECT_TRUE(slots.poll());

@@ -180,7 +180,7 @@ void CatchUp::fetch_entries(consensus::Follower& follower, bool room) {
     return id != kNoReplica && shunned_until_[id] < shunned_until_[failed];
   };
   bool entries_on_offer = false;
-  while (slots_.has_free(entry_bytes_)) {
+  while (slots_.has_free()) {
     const ReplicaId source =
         pick_source([&](const wire::Status& peer) { return offers_entries(peer); });
     entries_on_offer = source != kNoReplica;

@@ -57,9 +57,9 @@ size_t Slots::chunk_bytes() const {
   return std::min(room() / context_.settings.receive_slots, context_.settings.transfer_chunk_bytes);
 }
 
-bool Slots::has_free(size_t least_bytes) const {
+bool Slots::has_free() const {
   return used() < (gives_way_ ? 1 : context_.settings.receive_slots) &&
-         used() * least_bytes < room() && !roster_.crowding().flooded();
+         !roster_.crowding().flooded();
 }
 
 std::optional<Slots::Fetched> Slots::take() {

@@ -21,8 +21,7 @@ class Slots {
       : context_(context), roster_(roster), post_(post), next_transfer_(context.random() >> 16) {}
 
   [[nodiscard]] size_t used() const { return slots_.size(); }
-  // `least_bytes` is for chunks that cannot be cut smaller.
-  [[nodiscard]] bool has_free(size_t least_bytes = 0) const;
+  [[nodiscard]] bool has_free() const;
   // How much to ask for in a chunk. It is less on a slow link.
   [[nodiscard]] size_t chunk_bytes() const;
   [[nodiscard]] std::vector<ReplicaId> sources() const;
