@@ -110,18 +110,22 @@ TEST_F(ResultsTest, AnOldResultIsFetchedLateAndOutlivesItsEventAndTheService) {
   EXPECT_TRUE(same(late(), first));
 }
 
+struct CountingView final : store::View {
+  [[nodiscard]] std::optional<Bytes> get(const store::Key& key) const override {
+    ++gets;
+    return below->get(key);
+  }
+  void scan(const store::Key& prefix, ByteView from, const store::Visitor& visit) const override {
+    ++seeks;
+    below->scan(prefix, from, visit);
+  }
+  std::shared_ptr<const store::View> below;
+  mutable int gets = 0;
+  mutable int seeks = 0;
+};
+
 TEST_F(ResultsTest, OnlyAPageBehindSeveralCheckpointsCutsNeedsASeek) {
-  struct CountingView final : store::View {
-    [[nodiscard]] std::optional<Bytes> get(const store::Key& key) const override {
-      return below->get(key);
-    }
-    void scan(const store::Key& prefix, ByteView from, const store::Visitor& visit) const override {
-      ++seeks;
-      below->scan(prefix, from, visit);
-    }
-    std::shared_ptr<const store::View> below;
-    mutable int seeks = 0;
-  } view;
+  CountingView view;
   std::vector<Answer> answers;
   for (uint64_t counter = 1; counter <= 200; ++counter) {
     answers.push_back(send(1, 1, counter));
@@ -189,6 +193,68 @@ TEST_F(ResultsTest, TheDigestFollowsNewOutcomesOnly) {
   EXPECT_EQ(results_->digest(), one);
   send(1, 1, 0);
   EXPECT_NE(results_->digest(), one);
+}
+
+// One client's counters, saved a checkpoint at a time.
+class SaverTest : public testing::Test {
+ protected:
+  // Returns how often the store was read.
+  int save(std::initializer_list<uint64_t> counters) {
+    Journal journal(std::make_shared<store::ChunkPool>());
+    Journal::Hint hint;
+    for (const uint64_t counter : counters) {
+      journal.add(caller_, hint, seen_, counter, {});
+      seen_.add(counter);
+    }
+    journal.settle();
+    CountingView before;
+    before.below = backend_.view();
+    batch_ = std::make_unique<store::Batch>();
+    saver_.save(journal, before, *batch_);
+    backend_.commit(std::array<const store::Batch*, 1>{batch_.get()}, {});
+    return before.gets + before.seeks;
+  }
+
+  std::vector<uint64_t> unused_in_store() {
+    const Seen saved = load_seen(*backend_.view(), caller_);
+    std::vector<uint64_t> unused;
+    for (uint64_t counter = 1; counter <= saved.highest(); ++counter) {
+      if (saved.check(counter) == Seen::Verdict::kNew) unused.push_back(counter);
+    }
+    return unused;
+  }
+
+  const Caller caller_{1, {7, 1}};
+  store::MemoryBackend backend_;
+  Saver saver_;
+  Seen seen_;
+  std::unique_ptr<store::Batch> batch_;
+};
+
+TEST_F(SaverTest, AClientThatIsShedAgainAndAgainCostsNoReads) {
+  EXPECT_EQ(save({1, 2}), 0);
+  EXPECT_EQ(save({4, 7}), 0);
+  EXPECT_EQ(save({5, 9}), 0);
+  EXPECT_EQ(save({11, 3}), 0);
+  EXPECT_EQ(unused_in_store(), (std::vector<uint64_t>{6, 8, 10}));
+}
+
+TEST_F(SaverTest, GapsThatTheLastCheckpointLeftAloneAreReadBack) {
+  save({2, 4});
+  save({5});
+  EXPECT_EQ(save({1, 7}), 1);
+  EXPECT_EQ(unused_in_store(), (std::vector<uint64_t>{3, 6}));
+}
+
+TEST_F(SaverTest, AClientsPagesAreWrittenInKeyOrder) {
+  save({1, 2, 4, 127, 128, 129, 200});
+  std::vector<std::string_view> keys;
+  for (const auto* write = batch_->first(); write != nullptr; write = write->next) {
+    keys.push_back(write->key());
+  }
+  constexpr size_t kPages = 5;
+  ASSERT_GE(keys.size(), kPages);
+  EXPECT_TRUE(std::is_sorted(keys.end() - kPages, keys.end()));
 }
 
 TEST(Roster, KnowsAllThatItWasToldAndFewOthers) {

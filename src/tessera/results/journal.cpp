@@ -32,20 +32,21 @@ const Journal::Record* Journal::keep(const Outcome& outcome) {
   return new (place) Record{outcome.stamp, outcome.content, outcome.result.size()};
 }
 
-Journal::Hint Journal::start_series(const Caller& caller, uint64_t highest) {
+Journal::Hint Journal::start_series(const Caller& caller, const Seen& seen) {
   if (series_count_ == series_.size()) series_.emplace_back();
   Series& series = series_[series_count_];
   series.caller = caller;
-  series.highest_before = highest;
+  series.highest_before = seen.highest();
+  series.had_gaps = seen.has_gaps();
   series.records.resize(0);
   if (series.records.capacity() > kMaxSpareRecords) series.records.shrink_to_fit();
   return {generation_, static_cast<uint32_t>(series_count_++)};
 }
 
-void Journal::add(const Caller& caller, Hint& hint, uint64_t highest, uint64_t counter,
+void Journal::add(const Caller& caller, Hint& hint, const Seen& seen, uint64_t counter,
                   const Outcome& outcome) {
-  if (!has(hint)) hint = start_series(caller, highest);
-  unfiled_.push_back({{counter, keep(outcome)}, hint.series, counter > highest});
+  if (!has(hint)) hint = start_series(caller, seen);
+  unfiled_.push_back({{counter, keep(outcome)}, hint.series, counter > seen.highest()});
   if (unfiled_.size() == kMaxUnfiled) settle();
 }
 

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "tessera/results/page.h"
+#include "tessera/results/seen.h"
 #include "tessera/store/arena.h"
 
 namespace tessera::results {
@@ -46,6 +47,7 @@ class Journal {
   struct Series {
     Caller caller;
     uint64_t highest_before = 0;            // Its highest counter in earlier journals.
+    bool had_gaps = false;                  // Below that one.
     absl::InlinedVector<Filed, 2> records;  // By counter.
   };
 
@@ -57,8 +59,8 @@ class Journal {
 
   explicit Journal(std::shared_ptr<store::ChunkPool> pool) : arena_(std::move(pool)) {}
 
-  // `highest` is the caller's highest counter before this one. Updates the hint.
-  void add(const Caller& caller, Hint& hint, uint64_t highest, uint64_t counter,
+  // `seen` has the caller's counters before this one. Updates the hint.
+  void add(const Caller& caller, Hint& hint, const Seen& seen, uint64_t counter,
            const Outcome& outcome);
   void add_key(const Caller& key, const Outcome& outcome);
   // Files the latest records in their series. Call it before another thread reads.
@@ -83,7 +85,7 @@ class Journal {
   };
 
   const Record* keep(const Outcome& outcome);
-  Hint start_series(const Caller& caller, uint64_t highest);
+  Hint start_series(const Caller& caller, const Seen& seen);
 
   store::Arena arena_;
   std::deque<Series> series_;  // Those past series_count_ are spares.

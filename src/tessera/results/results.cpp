@@ -1,7 +1,6 @@
 #include "tessera/results/results.h"
 
 #include "tessera/base/hooks.h"
-#include "tessera/results/saved.h"
 
 namespace tessera::results {
 
@@ -70,7 +69,7 @@ void Results::apply(const Request& request, Stamp stamp, AnswerSink& sink,
   const Outcome outcome{stamp, repeat.content, execute()};
   Journal& journal = *journals_[open_];
   if (client != nullptr) {
-    journal.add(caller, client->hints[open_], client->seen.highest(), counter, outcome);
+    journal.add(caller, client->hints[open_], client->seen, counter, outcome);
     client->seen.add(counter);
   } else {
     journal.add_key(caller, outcome);
@@ -152,8 +151,9 @@ std::function<void(store::Batch&)> Results::freeze() {
   open_ ^= 1;
   journals_[open_]->clear();
   clients_.start_sweep();
-  return [frozen, before = store_.durable_view(), digest = digest_](store::Batch& batch) {
-    save(*frozen, *before, batch);
+  return [saver = saver_, frozen, before = store_.durable_view(),
+          digest = digest_](store::Batch& batch) {
+    saver->save(*frozen, *before, batch);
     save_digest(digest, batch);
   };
 }

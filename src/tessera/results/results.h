@@ -6,6 +6,7 @@
 #include "tessera/ports/service.h"
 #include "tessera/results/clients.h"
 #include "tessera/results/roster.h"
+#include "tessera/results/saved.h"
 #include "tessera/store/store.h"
 
 namespace tessera::results {
@@ -51,6 +52,7 @@ class Results {
   // They take turns. The frozen one is cleared at the next freeze, when the store surely has it.
   std::array<std::shared_ptr<Journal>, 2> journals_;
   size_t open_ = 0;
+  std::shared_ptr<Saver> saver_ = std::make_shared<Saver>();  // Only checkpoints use it.
   uint32_t now_s_ = 0;
   Digest digest_;
 };

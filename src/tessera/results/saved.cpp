@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "tessera/base/codec.h"
+#include "tessera/base/prefetch.h"
 
 namespace tessera::results {
 namespace {
@@ -72,35 +73,42 @@ SavedOutcome own(const Outcome& outcome) {
   return {{outcome.stamp, copy_of(outcome.result)}, outcome.content};
 }
 
-void save_gaps(const Journal::Series& series, const store::View& before, store::Batch& batch) {
-  const bool known = series.highest_before != 0;
-  const bool in_turn =
-      series.records.front().counter > series.highest_before &&
-      series.records.back().counter - series.highest_before == series.records.size();
-  if (known && in_turn) return;
-  const Key key = key_of(kClients, series.caller);
-  Seen seen(series.highest_before, known ? load<Gaps>(before, key).value_or(Gaps()) : Gaps());
-  for (const Journal::Filed& filed : series.records) seen.add(filed.counter);
-  batch.put(key, encode(seen.gaps()));
+bool changes_gaps(const Journal::Series& series) {
+  return series.records.front().counter <= series.highest_before ||
+         series.records.back().counter - series.highest_before != series.records.size();
 }
 
+// The records' counters are consecutive.
+void save_run(const Key& prefix, std::span<const Journal::Filed> run, PageWriter& page,
+              store::Batch& batch) {
+  for (auto next = run.begin(); next != run.end();) {
+    const uint64_t first = next->counter;
+    page.clear();
+    for (; next != run.end() && page.bytes().size() < kPageBytes; ++next) {
+      page.add(next->record->outcome());
+    }
+    batch.put(Key(prefix).add(~first), page.bytes());
+  }
+}
+
+// From the highest counter down, which is the order of the keys.
 void save_pages(const Journal::Series& series, PageWriter& page, store::Batch& batch) {
   // Far enough ahead to hide a cache miss: a series is scattered over the journal.
   constexpr size_t kPrefetchRecords = 16;
-  const auto& records = series.records;
-  size_t prefetched = 0;
-  for (size_t i = 0; i < records.size();) {
-    const uint64_t first = records[i].counter;
-    page.clear();
-    do {
-      for (; prefetched < std::min(i + kPrefetchRecords, records.size()); ++prefetched) {
-        __builtin_prefetch(records[prefetched].record);
-        __builtin_prefetch(records[prefetched].record + 1);  // Its result.
-      }
-      page.add(records[i++].record->outcome());
-    } while (i < records.size() && records[i].counter == records[i - 1].counter + 1 &&
-             records[i].counter % kPageCounters != 0 && page.bytes().size() < kPageBytes);
-    batch.put(key_of(kPages, series.caller).add(~first), page.bytes());
+  const Key prefix = key_of(kPages, series.caller);
+  const std::span<const Journal::Filed> records = series.records;
+  size_t unfetched = records.size();
+  size_t end = records.size();
+  for (size_t at = end; at-- > 0;) {
+    while (unfetched > 0 && unfetched + kPrefetchRecords > at) {
+      const Journal::Record* record = records[--unfetched].record;
+      prefetch(record);
+      prefetch(record + 1);  // Its result.
+    }
+    const uint64_t counter = records[at].counter;
+    if (at > 0 && records[at - 1].counter + 1 == counter && counter % kPageCounters != 0) continue;
+    save_run(prefix, records.subspan(at, end - at), page, batch);
+    end = at;
   }
 }
 
@@ -132,25 +140,7 @@ class Newcomers {
   std::vector<Digest> fingerprints_;
 };
 
-// Both of these write in key order, which is repeatable, and the cheapest for the backend.
-
-void save_series(const Journal& journal, const store::View& before, store::Batch& batch) {
-  std::vector<std::pair<Caller, const Journal::Series*>> sorted;
-  sorted.reserve(journal.series_count());
-  for (size_t i = 0; i < journal.series_count(); ++i) {
-    sorted.emplace_back(journal.series(i).caller, &journal.series(i));
-  }
-  std::sort(sorted.begin(), sorted.end());
-  Newcomers newcomers(batch, /*free_form=*/false);
-  for (const auto& [caller, series] : sorted) {
-    if (series->highest_before == 0) newcomers.add(caller, *series->records.front().record);
-    save_gaps(*series, before, batch);
-  }
-  newcomers.flush();
-  PageWriter page;
-  for (const auto& [caller, series] : sorted) save_pages(*series, page, batch);
-}
-
+// Like the series, it writes in key order, which is repeatable, and the cheapest for the backend.
 void save_keys(const Journal& journal, store::Batch& batch) {
   std::vector<std::pair<Caller, const Journal::Record*>> sorted(journal.keys().begin(),
                                                                 journal.keys().end());
@@ -168,7 +158,39 @@ void save_keys(const Journal& journal, store::Batch& batch) {
 
 }  // namespace
 
-void save(const Journal& journal, const store::View& before, store::Batch& batch) {
+Gaps Saver::gaps_before(const Journal::Series& series, const store::View& before) const {
+  if (!series.had_gaps) return {};
+  const auto written = last_written_.find(series.caller);
+  if (written != last_written_.end()) return decode_saved<Gaps>(written->second);
+  return load<Gaps>(before, key_of(kClients, series.caller)).value_or(Gaps());
+}
+
+void Saver::save_series(const Journal& journal, const store::View& before, store::Batch& batch) {
+  std::vector<std::pair<Caller, const Journal::Series*>> sorted;
+  sorted.reserve(journal.series_count());
+  for (size_t i = 0; i < journal.series_count(); ++i) {
+    sorted.emplace_back(journal.series(i).caller, &journal.series(i));
+  }
+  std::sort(sorted.begin(), sorted.end());
+  Newcomers newcomers(batch, /*free_form=*/false);
+  EncodedGaps written;
+  for (const auto& [caller, series] : sorted) {
+    const bool newcomer = series->highest_before == 0;
+    if (newcomer) newcomers.add(caller, *series->records.front().record);
+    if (!newcomer && !changes_gaps(*series)) continue;
+    Seen seen(series->highest_before, gaps_before(*series, before));
+    for (const Journal::Filed& filed : series->records) seen.add(filed.counter);
+    Bytes gaps = encode(seen.gaps());
+    batch.put(key_of(kClients, caller), gaps);
+    if (seen.has_gaps()) written.emplace(caller, std::move(gaps));
+  }
+  last_written_ = std::move(written);
+  newcomers.flush();
+  PageWriter page;
+  for (const auto& [caller, series] : sorted) save_pages(*series, page, batch);
+}
+
+void Saver::save(const Journal& journal, const store::View& before, store::Batch& batch) {
   save_series(journal, before, batch);
   save_keys(journal, batch);
 }

@@ -15,8 +15,23 @@ struct SavedOutcome {
   Digest content;
 };
 
-// Adds the journal to `batch`. `before` holds all earlier journals.
-void save(const Journal& journal, const store::View& before, store::Batch& batch);
+// Adds journals to their checkpoints' batches. It must be given each one, in order.
+class Saver {
+ public:
+  // `before` holds all earlier journals.
+  void save(const Journal& journal, const store::View& before, store::Batch& batch);
+
+ private:
+  using EncodedGaps = absl::flat_hash_map<Caller, Bytes>;
+
+  void save_series(const Journal& journal, const store::View& before, store::Batch& batch);
+  [[nodiscard]] Gaps gaps_before(const Journal::Series& series, const store::View& before) const;
+
+  // The gaps that the last checkpoint wrote. Past capacity, shed requests change every client's,
+  // and reading each back from a busy disk would hold up the checkpoint until the log is full.
+  EncodedGaps last_written_;
+};
+
 void save_digest(Digest digest, store::Batch& batch);
 // Erases the one key that Store::drop_event leaves.
 void unlist_event(uint64_t event, store::Store& store);

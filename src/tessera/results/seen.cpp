@@ -19,9 +19,7 @@ auto find_gap(std::vector<Gaps::Range>& ranges, uint64_t counter) {
 }  // namespace
 
 Seen::Seen(uint64_t highest, Gaps gaps) : highest_(highest) {
-  if (gaps.forgotten_to != 0 || !gaps.ranges.empty()) {
-    gaps_ = std::make_unique<Gaps>(std::move(gaps));
-  }
+  if (!gaps.empty()) gaps_ = std::make_unique<Gaps>(std::move(gaps));
 }
 
 Seen::Verdict Seen::check_lower(uint64_t counter) const {

@@ -15,6 +15,8 @@ struct Gaps {
   // Gaps up to here have been let go from this list, and only the stored results can tell.
   uint64_t forgotten_to = 0;
   std::vector<Range> ranges;  // Ascending and disjoint.
+
+  [[nodiscard]] bool empty() const { return forgotten_to == 0 && ranges.empty(); }
 };
 
 // Which counters one client has used in one event. Counters start at 1.
@@ -40,6 +42,7 @@ class Seen {
   }
 
   [[nodiscard]] uint64_t highest() const { return highest_; }
+  [[nodiscard]] bool has_gaps() const { return gaps_ && !gaps_->empty(); }
   [[nodiscard]] Gaps gaps() const { return gaps_ ? *gaps_ : Gaps(); }
 
  private:
