@@ -114,8 +114,8 @@ std::vector<Answered<Bytes>> Client::exchange(const std::vector<Call>& calls, Du
   const auto never = [](const std::vector<Exchange>& /*calls*/) { return false; };
   for (const Exchange& call : parts_->run(calls, net::now() + timeout, never)) {
     const Address address = parts_->address_of(calls[answers.size()].target);
-    answers.push_back(call.answer().value_or(
-        Answered<Bytes>{.error = "no answer from " + config::to_string(address)}));
+    answers.push_back(call.answer().value_or(Answered<Bytes>{
+        .error = "no answer from " + config::to_string(address), .timed_out = true}));
   }
   return answers;
 }

@@ -71,6 +71,7 @@ class Client {
     std::vector<Answered<T>> answers;
     for (Answered<Bytes>& raw : raw_answers) {
       auto& answer = answers.emplace_back();
+      answer.timed_out = raw.timed_out;
       if (raw.value) answer.value = decode<T>(*raw.value);
       if (!answer.value) answer.error = raw.value ? "malformed answer" : std::move(raw.error);
     }

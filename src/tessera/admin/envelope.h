@@ -29,7 +29,7 @@ struct Challenge {
   Ticket ticket;
 };
 
-// A piece of an encoded Answered<Bytes>.
+// A piece of an answer: its optional bytes, then its error.
 struct Part {
   static constexpr uint8_t kTag = kFirstAdminTag + 2;
   Run caller;

@@ -21,7 +21,10 @@ void Exchange::on_part(const Part& part) {
 
   Bytes whole;
   for (const auto& [number, bytes] : parts_) append(whole, bytes);
-  answer_ = decode<Answered<Bytes>>(whole).value_or(Answered<Bytes>{.error = "malformed answer"});
+  Answered<Bytes>& answer = answer_.emplace();
+  Reader reader(whole);
+  if (!reader.get(answer.value, answer.error) || !reader.done())
+    answer = {.error = "malformed answer"};
 }
 
 }  // namespace tessera::admin

@@ -51,6 +51,7 @@ template <class T>
 struct Answered {
   std::optional<T> value;
   std::string error;
+  bool timed_out = false;  // The caller's own finding, so it is never sent.
 };
 
 struct GetStatus {

@@ -4,9 +4,9 @@ namespace tessera::admin {
 namespace {
 
 Bytes encode_bounded(const Answered<Bytes>& answer) {
-  Bytes encoded = encode(answer);
+  Bytes encoded = encode(answer.value, answer.error);
   if (encoded.size() <= kMaxAnswerBytes) return encoded;
-  return encode(Answered<Bytes>{.error = "the answer is too large to send"});
+  return encode_bounded({.error = "the answer is too large to send"});
 }
 
 }  // namespace

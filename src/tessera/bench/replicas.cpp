@@ -102,7 +102,7 @@ class GroupComparison {
     ready_.clear();
     awaited_ = 0;
     for (const admin::Target target : targets_) {
-      const auto& [status, error] = statuses[target.replica];
+      const auto& [status, error, timed_out] = statuses[target.replica];
       std::string& why_not = answers_[target.replica].error;
       if (contains(stuck_, target.replica)) {
         why_not = "it gave no digest in time";
@@ -132,7 +132,7 @@ class GroupComparison {
     const Digests digests = admin.call_all(ready_, admin::GetDigest{at}, plan_.patience);
     for (size_t i = 0; i < ready_.size(); ++i) {
       answers_[ready_[i].replica] = digests[i];
-      if (!digests[i].error.starts_with("no answer")) continue;
+      if (!digests[i].timed_out) continue;
       // It has used up the time, which the others may need for another try.
       stuck_ |= only(ready_[i].replica);
       answers_[ready_[i].replica].error = "it gave no digest in time";
@@ -193,7 +193,7 @@ Comparison judge_digests(GroupId group, Index at, size_t needed, const Digests& 
   Comparison found;
   std::set<Digest> digests;
   for (size_t id = 0; id < answers.size(); ++id) {
-    const auto& [state, error] = answers[id];
+    const auto& [state, error, timed_out] = answers[id];
     if (state && state->applied == at) {
       digests.insert(state->digest);
       ++found.compared;
