@@ -30,7 +30,10 @@ bool Route::hear(const wire::Feedback& feedback, Instant now) {
   crowded_ = (crowded_ & ~sender) | (sender & ~feedback.healthy);
   const ReplicaSet vouched_for = feedback_.healthy & sender;
   if ((feedback.healthy & wire::Feedback::kCrowded) != 0) crowded_until_ = now + kCrowdingLasts;
+  // A replica that is cut off from the leader must not make this client forget it.
+  const ReplicaId leader = feedback.leader == kNoReplica ? feedback_.leader : feedback.leader;
   feedback_ = feedback;
+  feedback_.leader = leader;
   feedback_.healthy |= vouched_for;
   heard_[feedback.from] = now;
   if (feedback.members_since > members_since_ && members_asked_ < now - kMembersAskGap) {
