@@ -18,11 +18,29 @@ a sale opens.
 - `top -H` showed the replica's thread at 100%, so I looked at the protocol first. That line was the
   whole process. `perf` by thread showed apply at twice the replica thread's cost.
 - 1,280 MiB was too little: at 400,000/s a replica passed it after 12 s, and the p99 went to 311 ms
-  in that second. The default is 1,792 MiB.
+  in that second. The default became 1,792 MiB.
 - The load generator has the same problem. Its first second had a p99 of 102 ms at 300,000/s, its
   clients probed for everything, and the leader took that as four repliers that reach no client: it
   sent 54% of the replies itself. The generator now warms its heap, and a replier is benched only if
   it draws far more probes than the median one.
 
-**The price.** An idle replica holds 1.75 GiB. Clusters on one machine are founded with
+**The price.** An idle replica holds all of it. Clusters on one machine are founded with
 `warm_bytes = 0`.
+
+## Threads that need little
+
+mimalloc gives each thread segments of 32 MiB. A replica has over twenty threads, and about 15 of them kept a warm segment nearly empty.
+It takes no thread's first segment from a region that is declared to have large pages, so now the region is (44ebe9e). The replica's own thread, apply and the
+checkpoint's thread step over their cold segment as they start. `tests/heap` fails if a release of mimalloc chooses otherwise.
+
+| Peak memory (GB), one run each | All warm | First segments cold |
+|---|---|---|
+| 15 s at 100,000/s on four cores, `warm_bytes` of 64 MiB | 0.93 | 0.68 |
+| A minute at 400,000/s, `warm_bytes` of 1 GiB | 2.08, with a stall | 1.49 |
+
+With the old default the peak rose, from 1.91 to 1.97 GB, since the cold pages come on top. So the default is now 1,536 MiB. At twice the capacity
+the peaks were then 1.67 GB three times, against 2.07, 2.01 and 2.01 for 0087780.
+
+- A heap of their own for the idle threads, in an exclusive arena, was not built. As I recall mimalloc 2.0, making one allocates from the thread's first heap, and so would take the warm segment anyway.
+- At first only apply stepped over. The checkpoint's thread then took 13,000 page faults in 14 s, against 5.
+- Cold segments against warm ones, at twice the capacity: 75, 79 and 75% answered against 75, 81 and 76%. That was before the checkpoint's thread stepped over.

@@ -100,6 +100,19 @@ and 56th second. Five groups at 200,000/s stalled in every run. I blamed a large
 (one of three runs stalled with direct reads, and one of three without), the reads for repeats, and the
 generator. [log-footprint.md](log-footprint.md) has the cause.
 
+## A wiped follower
+
+`wiped@400` deletes a replica's files, over 1 GiB, from the disk that all five share. It is mounted with `discard` and has no journal, so the
+others' syncs took up to 175 ms while 960 MB were discarded. A scratch build renamed the folder instead:
+
+| | Deleted | Renamed |
+|---|---|---|
+| p99 over 20 s (ms) | 123, 95, 121 | 22, 22, 21 |
+
+So most of that miss is the deletion, which a replica on its own disk would not feel. The benchmark still deletes, since
+that is the case as it was set. The rest is a second at 25 to 41 ms while the new replica lays out its log, and in two of the renamed runs one at 35 to 45 ms three seconds
+later. Pacing the layout was not tried, as it would make every replica on its own disk rejoin later.
+
 ## The generator
 
 With `json` at 600,000/s it needs 8 cores, a third of them to compress, and 16 clients allow only eight

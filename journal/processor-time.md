@@ -36,6 +36,21 @@ The profile is flat. Only decryption stands out, at a quarter of the replica's t
 | Writing a checkpoint to the memtable in pieces | Not built. It would save a buffer of about 100 MB and a copy, but a rewrite's flush between two pieces would save half a checkpoint | No |
 | Packing purchase payloads into pages | Not built. It would remove most of RocksDB's keys, but an older replica could not read the snapshots | No |
 
+### A third try
+
+A profile at 400,000/s gave apply 33% of a replica, wake-ups and sleeps about 14%, decryption 9%, and the replica thread's copies 7%, the kernel's included.
+RocksDB's CRC of blob records takes about 2%, as Debian builds it without the processor's instruction. Three changes to different threads were
+timed together against 44ebe9e, in four pairs of 28 s. None was kept.
+
+| Tried | Thread | Cores before | After |
+|---|---|---|---|
+| Prefetching the whole of the next body's commands | Apply | 0.382, 0.394, 0.409, 0.401 | 0.390, 0.389, 0.383, 0.401 |
+| An old result waits for the replica's next turn | Replica | 0.469, 0.476, 0.494, 0.484 | 0.466, 0.473, 0.469, 0.492 |
+| Compacting at 16 files instead of 8 | Compaction | 0.028, 0.030, 0.035, 0.029 | 0.017, 0.013, 0.013, 0.014 |
+| All three | The busiest replica | 1.24, 1.26, 1.32, 1.28 | 1.24, 1.25, 1.23, 1.29 |
+
+The last of the three is real but small, and partly just puts the work off. It would also double the files that a look-up may search.
+
 ## Memory
 
 The write's buffer is now sized instead of doubled, and the results share the store's spare chunks (a6d967b). With no warm heap,
@@ -43,8 +58,7 @@ on four overloaded cores, the peaks were 1.21, 1.13 and 1.19 GB against 1.22, 1.
 2.07, 1.97 and 2.04 against 2.01, 2.18 and 2.01, which shows nothing. The highest on each side came with a stall.
 
 The allocator's segment headers showed a larger cause. Each thread that allocates at all takes a segment of 32 MiB from the warm
-heap. Of 38 in use, about 15 were nearly empty, eight of them the fetch threads'. Giving such threads an arena of small, untouched pages
-might save 400 MB. It was not tried: it needs a hook from the server into the allocator, and puts first touches on the path of old results.
+heap. Of 38 in use, about 15 were nearly empty, eight of them the fetch threads'. [They are now left cold](first-touch.md#threads-that-need-little).
 
 ## A lone request
 

@@ -1,0 +1,52 @@
+# Why purchases stalled past capacity
+
+**The problem.** At twice the capacity (`overload@520`), purchases' p99 was anything from 61 to 411 ms. All runs are from
+32-core virtual machines that ran nothing else of ours, old and new in turn.
+
+## The evidence
+
+A scratch build logged each purchase's wait, each checkpoint's stages, and every replica's positions and log use each 10 ms.
+Most of the time purchases had a p50 of 33 ms and a p99 of 50, which is the queue that clients' windows allow. The rest came in spells of
+100 to 400 ms in the last two seconds of the rush. Where log use was recorded on a host that was fast enough, a spell came with a log at its limit of 960 MiB.
+A leader with a full log orders nothing, and a follower logs nothing.
+
+A checkpoint starts at 512 MiB at the latest, and the log grows by about 550 MB/s, so it has 0.8 s. Two things made it slower than that, and only past capacity.
+Both come from shed requests, whose counters are never used:
+
+- Every client's list of gaps changed, and was read back from the store to be changed. That is 2,560 reads in a row, behind the log's writes.
+- Each gap ends a page of results, so there were about 100,000 keys. A client's pages were written from the lowest counter up, which is
+  descending key order, so each insertion searched the memtable from the top.
+
+## The change
+
+The checkpoint's thread keeps the lists that it wrote last time, reads nothing for a client that had no gaps, and writes pages in key order (43b8b18).
+
+| | fa29036 | With the change |
+|---|---|---|
+| Preparing a checkpoint, median (ms) | 214, 260, 325, 271 | 89, 86, 91, 94 |
+| Writing it to the memtable | 93, 117, 117, 123 | 55, 61, 49, 58 |
+| Flushing it | 239, 253, 273, 282 | 258, 270, 263, 295 |
+| The slowest checkpoint | 804, 842, 856, 916 | 698, 685, 735, 786 |
+| The fullest log (MiB) | 960, 961, 960, 960 | 813, 857, 792, 867 |
+| Purchases' p99 (ms) | 87, 122, 183, 102 | 52, 54, 50, 52 |
+| Answered | 84, 80, 78, 80% | 81, 79, 79, 75% |
+
+The second column also has the [cold segments](first-touch.md#threads-that-need-little). In nine more runs the p99 was 51 to 58 ms. Fewer requests were answered
+in all four pairs, and in two of three against 0087780, by two points on average. Runs of one build differ by six, and no cause was found.
+
+The margin is 100 to 150 MiB, so a faster disk under the same processors could fill the log again. The flush is now most of a checkpoint. Larger
+writes might shorten it, at the price of longer syncs at every load. They were not tried.
+
+## Other options
+
+| Option | Result |
+|---|---|
+| Copying each client's gaps on the apply thread | Not built. It needs no cache, but triples their memory, which can reach 64 KiB a client |
+| Prefetching the tail of a list before searching it for a retried counter | The two searches took 6.8% of a replica before and 5.9% after, while the rest of apply fell alike. One profile each. Not kept |
+
+## Wrong guesses
+
+- **That it was a regression.** 0087780 had 175, 58 and 66 ms, in turn with 51, 55 and 54 for the change. Whether later commits made a full log likelier was not settled.
+- **That the replier lagged.** Up to three replicas' apply does fall behind, by as much as 1.1 s, but the leader passes them over. Purchases kept their
+  50 ms meanwhile, until a log filled.
+- **That shut doors held the purchases back.** No sampled body met one.
