@@ -18,7 +18,8 @@ class Batching : public testing::Test, Network {
  protected:
   void offer(int calls_per_s, Duration length) {
     for (const Instant end = now_ + length; now_ < end; now_ += 1'000'000us / calls_per_s) {
-      for (; !sent_.empty() && now_ >= std::max(sent_.front().time + round_trip, busy_until_); sent_.pop_front()) {
+      for (; !sent_.empty() && now_ >= std::max(sent_.front().time + round_trip, busy_until_);
+           sent_.pop_front()) {
         if (sent_.front().sequence != lost) answer(sent_.front().sequence);
         busy_until_ = now_ + answer_gap;
       }
@@ -196,6 +197,28 @@ TEST_F(Batching, TheWindowGrowsToFillALongPath) {
   answered = 0;
   offer(20'000, 1s);
   EXPECT_GT(answered, 19'000);
+}
+
+TEST_F(Batching, APathThatSuddenlyGrowsLongIsFilledAgainOnceTheOldOneIsForgotten) {
+  offer(5000, 1s);
+  round_trip = 300ms;
+  may_shed = true;
+  offer(5000, 70s);
+  answered = 0;
+  offer(5000, 1s);
+  EXPECT_GT(answered, 4500);
+}
+
+// Its bodies wait longer to fill than an overloaded queue may be old.
+TEST_F(Batching, SheddingEndsWithTheRushOnALongPath) {
+  round_trip = 80ms;
+  may_shed = true;
+  offer(2000, 1s);
+  offer(400'000, 1s);
+  offer(2000, 2s);
+  answered = 0;
+  offer(2000, 1s);
+  EXPECT_GT(answered, 1900);
 }
 
 TEST_F(Batching, SlowSyncsAtALowRateLeaveTheWindowOpenForARush) {

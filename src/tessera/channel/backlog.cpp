@@ -22,6 +22,7 @@ constexpr Duration kOutage = 100ms;
 
 bool Backlog::should_shed(const OpenCall& call, Instant now) const {
   if (bytes_ > (call.urgent ? 2 : 1) * kMaxBytes) return true;
+  if (now <= gathers_until_) return false;
   const Duration grace = now < outage_forgotten_ ? outage_ : 0us;
   if (call.urgent || ordinary_.empty() || answered_ < now - kOutage - grace) return false;
   const Duration limit = now < overloaded_until_ ? kOverloadedShedAge : kShedAge + grace;

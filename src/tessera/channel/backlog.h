@@ -30,7 +30,8 @@ class Backlog {
   // For a call whose body will get no answer. It goes first.
   void put_back(OpenCall call);
   // The call to send next, or null. While calls time out, it is the newest if the oldest has used
-  // half of its time. Otherwise a slow group would be sent only calls that are about to be given up.
+  // half of its time. Otherwise a slow group would be sent only calls that are about to be given
+  // up.
   [[nodiscard]] const OpenCall* next(Instant now) const;
   OpenCall pop(Instant now);
   [[nodiscard]] size_t bytes() const { return bytes_; }
@@ -38,6 +39,8 @@ class Backlog {
 
   // The group has answered, after leaving this channel waiting for `silence`.
   void on_answer(Duration silence, Instant now);
+  // Until then calls wait only for their body to fill, which shows no overload.
+  void gather_until(Instant time) { gathers_until_ = time; }
   void on_timeout(Instant now) { timed_out_ = now; }
   // Sheds calls that have queued long and have less than `needed` left. Sent now, they would take
   // the group's time and then time out. Past capacity it also sheds those that have queued a
@@ -57,6 +60,7 @@ class Backlog {
   size_t bytes_ = 0;
 
   Instant answered_ = Instant::min();
+  Instant gathers_until_ = Instant::min();
   Instant timed_out_ = Instant::min();
   Instant overloaded_until_ = Instant::min();
   // After an outage the queue may be as old as the outage was long, while it drains.

@@ -157,6 +157,7 @@ Duration Channel::Parts::batch_gap(Instant now) const {
 // A lone request leaves at once. Behind others it waits a share of the round trip, so batches grow
 // with the load.
 Instant Channel::Parts::send_bodies(Instant now) {
+  backlog.gather_until(Instant::min());
   while (backlog.size() > 0) {
     // While answers come, the window finds the rate that the group can take.
     if (!flights.empty() && now > waiting_since + kStall && !route.open(now)) {
@@ -169,6 +170,7 @@ Instant Channel::Parts::send_bodies(Instant now) {
     }
     const Duration gap = batch_gap(now);
     if (!flights.empty() && backlog.bytes() < kBodyBytes && now < last_sent + gap) {
+      backlog.gather_until(last_sent + gap);
       return last_sent + gap;
     }
     if (const Instant due = retries.next_body(now); due > now) return due;
