@@ -18,5 +18,22 @@ TEST_F(RosterTest, AReplacedMachineThatRunsOnDoesNotHideItsLeadingSuccessor) {
   EXPECT_EQ(roster[1].header.address, successor.address);
 }
 
+TEST_F(RosterTest, AFollowerThatMissesAHeartbeatStillCountsForAWhile) {
+  hear(1, {.leader = 0});
+  context.now += 400ms;
+  hear(1, {.leader = kNoReplica});
+  EXPECT_TRUE(roster.follows(1, 500ms));
+  context.now += 101ms;
+  hear(1, {.leader = kNoReplica});
+  EXPECT_FALSE(roster.follows(1, 500ms));
+}
+
+TEST_F(RosterTest, APeerWithAQueueIntoItTrails) {
+  roster.hear(header(1, 0), {}, {.serial = 1}, {.queue_ms = 20});
+  roster.hear(header(2, 0), {}, {.serial = 1}, {.queue_ms = 200});
+  EXPECT_FALSE(contains(roster.crowding().trailing(), 1));
+  EXPECT_TRUE(contains(roster.crowding().trailing(), 2));
+}
+
 }  // namespace
 }  // namespace tessera

@@ -128,15 +128,15 @@ TEST_P(FullQueues, TheSourcesOfTwoThatReturnSendSlowly) {
 
 class Doors : public Scenario {
  protected:
-  // The bytes of bodies that clients send B in a second, in percent of those that they send A.
-  size_t share_of_b() {
+  // The bytes of bodies that clients send B in that time, in percent of those that they send A.
+  size_t share_of_b(Duration time = 1s) {
     std::map<Ip, size_t> bytes;
     world->fabric().set_filter([&](const Packet& packet, Address to) {
       if (packet.key != KeyKind::kReplica && carries_body(packet))
         bytes[to.ip] += packet.message.size();
       return false;
     });
-    wait(1s);
+    wait(time);
     world->fabric().set_filter({});
     return 100 * bytes[node(b).ip()] / bytes.at(node(a).ip());
   }
@@ -165,6 +165,29 @@ TEST_P(Doors, AFollowerFarBehindIsSentNoBodiesUntilItHasCaughtUp) {
   world->fabric().widen_all();
   wait(1s);
   EXPECT_GT(share_of_b(), 95);
+}
+
+TEST_P(Doors, AllClientsHearAtOnceThatOneHasShut) {
+  setup.clients = 64;
+  setup.settings.copies = Copies::kAll;
+  start();
+  load(8000);
+  wait(1s);
+  world->fabric().narrow(node(b).ip(), 200'000);
+  until("a flood", [] { return reached("replica is flooded"); });
+  wait(10ms);
+  EXPECT_LT(share_of_b(50ms), 2);
+  world->fabric().widen_all();
+}
+
+TEST_P(Doors, StayShutAfterARestartUntilThereIsALeader) {
+  start();
+  load(1000);
+  for (const ReplicaId id : {b, c, d, e}) node(id).cut_power();
+  until("stepping down", [&] { return !world->leader(); });
+  world->revive(b);
+  wait(100ms);
+  EXPECT_LT(share_of_b(), 25);
 }
 
 TEST_P(Doors, APathThatGetsLongerIsNotTakenForAQueueForLong) {

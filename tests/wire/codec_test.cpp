@@ -52,8 +52,16 @@ TEST(Codec, TheFullestStatusFitsTheSmallestDatagram) {
   status.logged.assign(wire::Status::kMaxLogged, {kFar, kLate, UINT64_MAX});
   status.wanted.assign(wire::Status::kMaxWanted, {kFar, kLate, UINT64_MAX});
   status.offers.assign(wire::Status::kMaxOffers, {{{}, UINT64_MAX}, {}});
-  EXPECT_LE(encode(status, wire::StatusTail{kFar}).size() + wire::kMaxPeerHeaderBytes + kSealBytes,
+  const wire::StatusTail tail{.solid = kFar, .queue_ms = UINT16_MAX};
+  EXPECT_LE(encode(status, tail).size() + wire::kMaxPeerHeaderBytes + kSealBytes,
             kMinDatagramBytes);
+}
+
+TEST(Codec, ReadsTheShorterStatusTailsOfEarlierReleases) {
+  const auto read = [](const Bytes& bytes) { return encode(wire::read_status_tail(bytes)); };
+  EXPECT_EQ(read({}), (Bytes{0, 0x7f, 0}));
+  EXPECT_EQ(read({9, 3}), (Bytes{9, 3, 0}));
+  EXPECT_EQ(read({9, 3, 40, 1}), (Bytes{9, 3, 40}));
 }
 
 TEST(Codec, ALongValueComesBackWhereverItsPartsFall) {

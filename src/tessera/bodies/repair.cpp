@@ -201,7 +201,8 @@ Repair::Load Repair::review() {
     if (!search.listed) return true;
     if (search.client_asked) {
       search.client_asked = context_.now < search.asked_at + timeout() ||
-                            (roster_.crowding().lately() && roster_.crowding().may_queue(search.asked_at + round_trip_));
+                            (roster_.crowding().lately() &&
+                             roster_.crowding().may_queue(search.asked_at + round_trip_));
       if (search.client_asked) {
         search.due = std::max(search.due, context_.now + round_trip_);
         count(load, *body);

@@ -185,7 +185,8 @@ void Leader::offer_footholds() {
   if (context.solid >= parts_.log.base()) foothold.point = parts_.log.point_at(context.solid);
   for (ReplicaId id = 0; id < context.size(); ++id) {
     const wire::Status& status = parts_.roster[id].status;
-    const bool behind = status.lags() || (parts_.roster.alive(id) && status.appended < context.solid);
+    const bool behind =
+        status.lags() || (parts_.roster.alive(id) && status.appended < context.solid);
     if (id != context.id && parts_.roster.votes(id) && behind) {
       parts_.post.to_peers(only(id), foothold);
     }

@@ -5,7 +5,8 @@
 namespace tessera::replica {
 namespace {
 
-// Clients heard this lately are told when the door shuts. That takes no more datagrams than they sent.
+// Clients heard this lately are told when the door shuts. That takes no more datagrams than they
+// sent.
 constexpr Duration kLately = 200ms;
 
 }  // namespace
@@ -58,7 +59,8 @@ bool ClientDoor::in_the_way(bool committed) const {
 void ClientDoor::poll(bool committed) {
   if (restarted && context.leader != kNoReplica) {
     // The group has gone on meanwhile, so no clients have piled up.
-    if (context.now < *restarted + context.settings.election_timeout / 2) last_shut = Instant::min();
+    if (context.now < *restarted + context.settings.election_timeout / 2)
+      last_shut = Instant::min();
     restarted.reset();
   }
   if (!in_the_way(committed)) return;

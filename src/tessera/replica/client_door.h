@@ -20,8 +20,8 @@ struct ClientDoor {
   const transfers::CatchUp& catch_up;
   Instant last_shut = Instant::min();
   // Set from a restart until a leader is heard.
-  std::optional<Instant> restarted =
-      context.term > Term{} ? std::optional(context.now) : std::nullopt;
+  std::optional<Instant> restarted = context.term > Term{} ? std::optional(context.now)
+                                                           : std::nullopt;
 
   // False if the message makes no sense.
   [[nodiscard]] bool on_datagram(const Datagram& datagram);

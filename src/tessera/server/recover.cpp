@@ -72,7 +72,8 @@ Term founding_term(const Options& options) {
 }
 
 storage::VoterReaders voter_readers(ReplicaId place) {
-  const auto voter = [place](const std::optional<Membership>& all) -> std::optional<storage::Voter> {
+  const auto voter =
+      [place](const std::optional<Membership>& all) -> std::optional<storage::Voter> {
     if (!all || place >= all->size()) return std::nullopt;
     return storage::Voter{all->since, all->members[place].incarnation};
   };
