@@ -82,6 +82,23 @@ Times are seconds. "Silence" is the longest gap between answers with a majority,
 | fa29036 | grow 722 | 172 | 0.47 | 0.08 | Pass |
 | fa29036 | backup 724 | 313 | 0.35 | 0.12 | Pass |
 | fa29036 | clocks 725 | 669 | 0.39 | 0.12 | Pass |
+| 9b1bbe6 | twodie 644 | 355 | 1.83 | 0.39 | Pass |
+| 9b1bbe6 | bounds 709 | 499 | 1.07 (1.80) | 0.36 | Pass |
+| 9b1bbe6 | shut 604 | 418 | 1.36 | 0.11 | Pass |
+| 9b1bbe6 | vouch 704 | 281 | 1.12 | 0.19 | Pass |
+| 9b1bbe6 | edge 640 | 300 | 1.76 | 0.52 | Pass |
+| 9b1bbe6 | lag 603 | 390 | 1.27 | 1.31 | Pass |
+| 9b1bbe6 | sources 607 | 401 | 1.95 | 0.12 | Pass |
+| 9b1bbe6 | storm 411 | 1,416 | 1.85 | 0.44 | Pass |
+| 9b1bbe6 | vouch 713 | 211 | 2.68 | 0.27 | Pass |
+| 9b1bbe6 | vouchmid 715 | 594 | 1.59 | 0.41 | Pass |
+| 9b1bbe6 | hollowops 716 | 426 | 0.88 | 0.40 | Pass |
+| 9b1bbe6 | oldclients 625 | 583 | 0.28 (0.30) | 0.16 | Pass |
+| 9b1bbe6 | opsup 726 | 359 | 0.38 | 0.09 | Pass |
+| 9b1bbe6 | link 436 | 554 | 1.63 | 0.40 | Pass |
+| 9b1bbe6 | outlet 602 | 576 | 1.57 | 0.38 | Pass |
+| 9b1bbe6 | slowboth 706 | 150 | **3.52** | 0.14 | **Fail: 30** |
+| 9b1bbe6 | blackout 609 | 392 | 0.50 | 0.11 | Pass |
 
 The new checker had two faults. Each was corrected, and the same records were checked again, with no new run.
 A: it paired a gateway's time for an `id_reused` with the position of another try. B: Porcupine timed out on one history in each run, so the model now drops
@@ -95,3 +112,14 @@ an order as soon as it contradicts a read of the feed. Four launches stopped at 
     the calls' 5 s timeout. The benchmark then had no answer for 33 s, and the recorder none for 4.69 s, while 1 MB/s was committed.
 29. **The manual overstates what clocks may do.** It asked for "a majority of right clocks". With three of five right, time stood still when one of those was dead, and jumped an hour when two were.
     One wrong clock, which is what the design promises, did no harm.
+30. **Slow syncs and slow links together can miss the 3 s, though each is within its bound.** Every sync took 200 to 300 ms, and two followers returned as the leader died, with
+    the others sending at 50 Mbit/s behind a 1 s queue. One of the two stood just after fetching its tail, which it had to sync first. Answers stopped for 3.52 s on 9b1bbe6, and for 2.10 s on the release.
+
+## Changes to existing tests since fa29036
+
+| Change | As strict? | Evidence |
+|---|---|---|
+| `Vouch.KeepsWhatALeaderHasSentSince` is replaced by five tests | Yes | It required the behaviour of finding 27. An unadmitted life's entries count towards no commit. The new tests keep its assertions for an admitted life, and add the other cases |
+| `Transfers.ALeaderStaysWhileItsQuorumTakesInALongTail` drops footholds | Yes | Its seeds, limits and assertions are unchanged. The old form, run on 9b1bbe6, fails two seeds of three only because the commit comes too soon (1.27 s) to test anything |
+| `BacklogTest` passes the time to `pop`. `Batching`'s fixture gains two settings | Yes | The assertions are the same, and the defaults behave as before |
+| Every other change | Yes | It only adds tests |
