@@ -72,6 +72,7 @@ TEST_P(Replier, IsPausedAndLaterWakes) {
 TEST_P(Replier, ReachesItsPeersButNoClient) {
   strike([&] { world->cut_to_clients(b); });
   EXPECT_GT(total(&Counters::probe_replies), 0);
+  EXPECT_TRUE(reached("replier benched"));
 }
 
 // Probes and statuses pile up in a stall, and are then read in any order.
