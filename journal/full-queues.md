@@ -84,13 +84,8 @@ So a full network neither gained nor clearly lost. The last row may be a cost. I
 
 ## Left
 
-- A link that slows as the leader dies takes about 130 ms of the load before clients stop. At a twelfth of the load that is a queue of 1.6 s.
-- Finding 25 is eased, not closed. The checker's own run of that seed took 3.03 s in one round of twelve. The follower had just caught up, so it no longer
-  counted as lagging, gave up its leader behind a burst of repairs, and two more elections followed. Untried: keeping the leader whenever peers' pieces are
-  arriving, or a leader that remembers for two timeouts who followed it.
+[A second look](slow-link-margin.md) closed finding 25, and has what is left now.
+
 - The least window, 128 KiB, must pass in well under an election timeout. At 2.4 Mbit/s the simulator kept losing its leaders.
-- Answers resume, but old calls go first. Before the fix of finding 25, a call made during the failover waited up to 6 s.
-- When every path suddenly takes 150 ms, the group [answered 2% of its load](independent-check-6-machines.md) after a failover. The likely cause is the clients' window,
-  which takes the new delay for a queue for up to a minute. That was not checked.
 - Seed 1273 with `--slow-snapshots 5000` failed once, on a build between commits. Answers went on, but the hollow replicas' ration let in one 147 KB call every
   300 ms, and a new call waited over 3 s behind them. Later commits take another course on that seed, and 8,000 seeds passed both before and after this work.

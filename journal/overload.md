@@ -98,3 +98,21 @@ To stop the lead going round, every new leader was first made to stay 5 s, and `
 waited 5 s before it narrowed a link. That hid a loss: a crowded replica that won an election kept
 the lead 5 s instead of 1.2 s. Only hand-overs can form a loop, so now only an heir stays 5 s. The
 two scripts have their first timing again, and a third covers the heir.
+
+## Two overloads that did not end
+
+**Calls that were all too old.** In [finding 28](independent-check-7.md) a group that could sell 1,000 of 40,000 requests/s went on committing, and answered
+none for over 20 s. The checker suspected the leader's pool, and it was the client. Purchases are never shed, and nor is anything once answers are 100 ms apart, so its queue
+became as old as the timeout. Each call then left with milliseconds to live, and its timeout made room for the next. A fake group that answers five bodies a second showed the same: no answers.
+
+| Option | Result |
+|---|---|
+| Newest first whenever the oldest has used half of its time | Not built. After an outage of over half the timeout, it would let calls time out that are all answered in order |
+| **The same, only while calls do time out** | Over half of the fake group's capacity is answered. The checker's run kept 1,000 to 1,500 answers/s |
+
+**Shedding that fed itself.** Past capacity the queue is kept to 10 ms. But a body may wait 15 ms to fill on a queued path, and 50 ms on a long one. So the oldest call
+was always too old, the next was shed, and that renewed the overload. After a rush on an 80 ms path, a client answered 1,092 of 2,000 calls/s with its window open, and now
+over 1,900. I found it by accident, as a figure that a change to the window did not move.
+
+**A path that suddenly grows long** does shrink the window, as suspected: 204 of 5,000 calls/s at 300 ms. I tried taking the delay for the path's after eight rounds at the least
+window. It also took a real queue for one, and `Allowances.LostCapacityQueuesWithinABound` failed, so it was never committed. The rate is back within 70 s, once the old round trip is forgotten.

@@ -52,3 +52,15 @@ host down. We weighed a waiting state for doubtful disks against rejoining at on
 bad disk. Rejoining already keeps the files, so it only had to name their incarnation, and
 `tessera vouch` brings them back. It is a command and not a flag of `serve`, since a flag stays in a
 unit file and would switch the defence off for good.
+
+## Which files `vouch` brings back
+
+It first kept a rejoining replica's new files as soon as they had entries, "since those came from a leader". That was wrong: a catch-up needs no
+leader. In [finding 27](independent-check-7.md) four moved replicas fetched from the intact fifth, `vouch` marked their unadmitted lives, and the group stayed down.
+
+| Rule | Why not, or why |
+|---|---|
+| The longer log | The new life can be longer, and the old one still holds the promises |
+| The oldest life, by the folders' names | It would revive files that the group had replaced, and a rejoin cut short leaves a gap in the names |
+| The life that the logs' newest membership names | A snapshot leaves no membership in the log, so an admitted life could be deleted |
+| **The same, counting each life's checkpoint** | Chosen. If nobody has the vote, it refuses |

@@ -1,0 +1,57 @@
+# Margin for a failover behind slow links
+
+**The problem.** After [the first fixes](full-queues.md), one round in twelve still took 3.03 s: the leader and another replica fail, and the majority needs two
+followers behind 20 Mbit/s with a 3 s queue. Each earlier fix had been aimed at one failing run, and the next run found another way. So this time the
+aim was the whole distribution.
+
+`FullQueues.TwoBehindTheWorst` was written first, and failed on 2 of 84 seeds. For the worst seeds I printed, for each 100 ms, the bytes into each
+slow follower by kind of message. Every slow run showed a burst that nobody needed.
+
+Each row adds to the one above. Times are the longest silence in seconds.
+
+| Change | Seeds | Median | 90th | Worst |
+|---|---|---|---|---|
+| Before (fa29036) | 84 | 1.51 | 2.07 | 3.02 |
+| A door that shuts tells all recent clients at once. Before, each heard when its next body got through the queue, and 4.4 MB came in | 84 | 1.50 | 1.80 | 2.28 |
+| The leader remembers who followed it for two timeouts. The follower's two special cases go | 84 | 1.47 | 1.80 | 2.28 |
+| Statuses report the queue into their sender. One slow follower fetched from the other, whose queue held five copies of each request | 84 | 1.45 | 1.90 | **3.87** |
+| A door stays shut until the term commits | 84 | 1.43 | 1.92 | 3.87 |
+| Repair times only the first answer of a burst | 84 | 1.45 | 1.93 | 3.95 |
+| A slot asks for a bounded number of bytes, and a replica that hears nobody has not "caught up" | 168 | 1.37 | 1.83 | 3.05 |
+| A gap that a shut door left is no loss, and a silent leader counts as none | 168 | 1.34 | 1.73 | 2.45 |
+| A follower whose repairs fill its link may take a foothold | 168 | 1.32 | 1.71 | 2.15 |
+| The rest, below (a533af3) | 280 | 1.40 | 1.73 | 1.98 |
+
+The rise to 3.87 s came from an older bug, which these seeds now met. After a stall the leader cuts entries of up to 1 MiB. A follower that expected 2 KB each asked for
+eight chunks of them, got 1.4 MB, timed out, learnt nothing and began again, for ever. So three rows were measured through that bug, and their own gains are not shown.
+
+After a power cut of all, one seed of 42 then took 3.11 s:
+
+| Change | Seeds | Median | 90th | Worst |
+|---|---|---|---|---|
+| Before (fa29036) | 42 | 0.99 | 2.08 | 2.69 |
+| Requests to clients count in the repair window. Payloads that no peer had were all asked for at once, 5.7 MB | 126 | 0.79 | 2.08 | 2.75 |
+| A restarted replica's door is shut until it hears a leader. 64 clients' trickles are 16 MB/s | 280 | 0.61 | 1.94 | 2.38 |
+
+On real processes the seed that took 3.03 s took 1.89 s, and 1.83 s in [the seventh check](independent-check-7.md).
+
+## Considered
+
+| Option | Why not |
+|---|---|
+| Take a foothold at once if the catch-up looks too slow | It would cut the median by 0.7 s, but not the worst runs, and a wrong estimate costs a snapshot |
+| Shut every door after 500 ms with no leader | On slow disks it would add the opening time to a failover that is already near 3 s |
+| A byte limit in the chunk's format | `ChunkAsk` already has ranges |
+
+## Wrong guesses
+
+- **That the leader's memory was the fix.** It removed the cause of that one round, and changed nothing in the distribution.
+- **That a peer's queue should delay every repeat.** A deaf peer's queue grows for ever, so a repair asked of it was never asked of another. Seed 609112 caught that.
+  Only chunks wait for it now, and their slots time out.
+- **That a shut door says nothing else.** Its answers carry feedback, so a cut-off replica made clients forget the leader 40 times a second (seeds 1134 and 5913).
+
+## Left
+
+- The median is the 750 ms that a follower tries to catch up before it takes a foothold. Five runs in six end with one, and so with a snapshot over the slow link.
+- Answers resume, but old calls go first, so a new one may wait for seconds.
+- `Transfers.ALeaderStaysWhileItsQuorumTakesInALongTail` now drops footholds, since with them its tail no longer takes the 1.5 s that it requires.
