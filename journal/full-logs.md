@@ -31,8 +31,15 @@ The checkpoint's thread keeps the lists that it wrote last time, reads nothing f
 | Purchases' p99 (ms) | 87, 122, 183, 102 | 52, 54, 50, 52 |
 | Answered | 84, 80, 78, 80% | 81, 79, 79, 75% |
 
-The second column also has the [cold segments](first-touch.md#threads-that-need-little). In nine more runs the p99 was 51 to 58 ms. Fewer requests were answered
-in all four pairs, and in two of three against 0087780, by two points on average. Runs of one build differ by six, and no cause was found.
+The second column also has the [cold segments](first-touch.md#threads-that-need-little). In nine more runs the p99 was 51 to 58 ms.
+
+It seemed to answer two points fewer, but it had run second in every pair. So here are six pairs in which it ran first:
+
+| | 44ebe9e | 9b1bbe6, just before the change |
+|---|---|---|
+| Purchases' p99 (ms) | 56, 56, 53, 57, 64, 54 | 52, 112, 183, 187, 270, 120 |
+| Answered (%) | 73, 76, 82, 78, 77, 74 | 72, 79, 80, 81, 75, 71 |
+| Peak memory (GB) | 1.67 to 1.68 | 1.91 to 2.04 |
 
 The margin is 100 to 150 MiB, so a faster disk under the same processors could fill the log again. The flush is now most of a checkpoint. Larger
 writes might shorten it, at the price of longer syncs at every load. They were not tried.
@@ -47,6 +54,6 @@ writes might shorten it, at the price of longer syncs at every load. They were n
 ## Wrong guesses
 
 - **That it was a regression.** 0087780 had 175, 58 and 66 ms, in turn with 51, 55 and 54 for the change. Whether later commits made a full log likelier was not settled.
-- **That the replier lagged.** Up to three replicas' apply does fall behind, by as much as 1.1 s, but the leader passes them over. Purchases kept their
-  50 ms meanwhile, until a log filled.
-- **That shut doors held the purchases back.** No sampled body met one.
+- **That the replier lagged.** Up to three replicas' apply does fall behind, by as much as 1.1 s, but the leader passes them over. Purchases mostly kept their
+  50 ms meanwhile.
+- **That shut doors held the purchases back.** Under 1% of the sampled bodies met one, if any.
