@@ -227,8 +227,9 @@ struct Rejoining : Used {
   }
 
   void name_voter(uint64_t index, Incarnation voter) {
-    append(*log, newer.emplace_back(RecordKind::kEntry, Index{index},
-                                    "voter " + std::to_string(static_cast<uint64_t>(voter))));
+    const std::string text = "voter " + std::to_string(static_cast<uint64_t>(voter));
+    newer.push_back({RecordKind::kEntry, Index{index}, text});
+    append(*log, newer.back());
     settle();
   }
 
