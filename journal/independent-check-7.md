@@ -95,10 +95,36 @@ Times are seconds. "Silence" is the longest gap between answers with a majority,
 | 9b1bbe6 | hollowops 716 | 426 | 0.88 | 0.40 | Pass |
 | 9b1bbe6 | oldclients 625 | 583 | 0.28 (0.30) | 0.16 | Pass |
 | 9b1bbe6 | opsup 726 | 359 | 0.38 | 0.09 | Pass |
+| 9b1bbe6 | hollowcap 611 | 1,503 | 1.47 | 0.40 | Pass |
 | 9b1bbe6 | link 436 | 554 | 1.63 | 0.40 | Pass |
 | 9b1bbe6 | outlet 602 | 576 | 1.57 | 0.38 | Pass |
-| 9b1bbe6 | slowboth 706 | 150 | **3.52** | 0.14 | **Fail: 30** |
+| 9b1bbe6 | overload 711 | 1,120 | 1.87 | 0.43 | Pass |
+| 9b1bbe6 | slowboth 706 | 150 | **3.52** | 0.14 | Harness fault: 30 |
 | 9b1bbe6 | blackout 609 | 392 | 0.50 | 0.11 | Pass |
+| 9b1bbe6 | far 616 | 220 | 1.78 | 0.14 | Pass |
+| 9b1bbe6 | busy 619 | 653 | 1.66 | 0.15 | Pass |
+| 9b1bbe6 | stale 605 | 729 | 1.26 | 0.42; wire 1.10 | Pass |
+| 9b1bbe6 | crawl 413 | 741 | 0.28 | 0.05 | Pass |
+| 9b1bbe6 | narrow 601 | 550 | 1.43 | 0.40 | Pass |
+| 9b1bbe6 | slow 406 | 358 | 1.79 (6.11) | 0.05 | Pass |
+| 9b1bbe6 | mix 639 | 743 | 0.69 | 0.41 | Pass |
+| 9b1bbe6 | disks 622 | 426 | 1.34 | 0.34 | Pass |
+| 9b1bbe6 | replier 710 | 721 | 0.11 | 0.21 | Pass |
+| 9b1bbe6 | clocks 701 | 593 | 0.33 | 0.08 | Pass |
+| 9b1bbe6 | slowboth 706 | 143 | 2.32 | 0.14 | Pass |
+| a533af3 | overload 733 | 1,393 | 1.07 | 0.55 | Pass |
+| a533af3 | ops 707 | 746 | 2.88 | 0.42 | Pass |
+| a533af3 | twodie 731 | 299 | 1.76 | 0.28 | Pass |
+| a533af3 | edge 730 | 305 | 1.99 | 0.41 | Pass |
+| a533af3 | opsstorm 708 | 665 | 1.21 | 0.41 | Pass |
+| 35b8082 | twodie 644 | 312 | 1.84 | 0.28 | Pass |
+| 35b8082 | vouch 704 | 298 | 1.09 | 0.40 | Pass |
+| 35b8082 | bounds 709 | 531 | 1.10 (2.63) | 0.46 | Pass |
+| 35b8082 | shut 604 | 414 | 1.27 | 0.10 | Pass |
+| 35b8082 | edge 640 | 343 | 2.88 | 0.58 | Pass |
+| 35b8082 | lag 603 | 413 | 1.49 | 1.17 | Pass |
+
+a533af3 and 35b8082 build the same binary. On fa29036, the two vouch runs never answered again, so their records could not be settled or judged.
 
 The new checker had two faults. Each was corrected, and the same records were checked again, with no new run.
 A: it paired a gateway's time for an `id_reused` with the position of another try. B: Porcupine timed out on one history in each run, so the model now drops
@@ -106,14 +132,18 @@ an order as soon as it contradicts a read of the feed. Four launches stopped at 
 
 ## Findings
 
-27. **`vouch` does not bring a group back if one replica was intact.** Four moved replicas set their files aside and, with no leader, caught up from the fifth.
+27. **Fixed in 9b1bbe6. `vouch` did not bring a group back if one replica was intact.** Four moved replicas set their files aside and, with no leader, caught up from the fifth.
     `vouch` then took their new incarnations for the newest, exited with 0, and left them without votes. Nothing was answered again.
-28. **A long spell with hollow replicas ends with no answers, though the log moves.** With a 64 MiB log and two hollow followers behind 30 Mbit/s, waits grew to
-    the calls' 5 s timeout. The benchmark then had no answer for 33 s, and the recorder none for 4.69 s, while 1 MB/s was committed.
-29. **The manual overstates what clocks may do.** It asked for "a majority of right clocks". With three of five right, time stood still when one of those was dead, and jumped an hour when two were.
-    One wrong clock, which is what the design promises, did no harm.
-30. **Slow syncs and slow links together can miss the 3 s, though each is within its bound.** Every sync took 200 to 300 ms, and two followers returned as the leader died, with
-    the others sending at 50 Mbit/s behind a 1 s queue. One of the two stood just after fetching its tail, which it had to sync first. Answers stopped for 3.52 s on 9b1bbe6, and for 2.10 s on the release.
+28. **Fixed in 9b1bbe6, in the client. A long spell with hollow replicas ended with no answers, though the log moved.** With a 64 MiB log and two hollow followers behind 30 Mbit/s, waits grew to
+    the calls' 5 s timeout. The benchmark then had no answer for 33 s, and the recorder none for 4.69 s, while 1 MB/s was committed. The same plan now keeps over 1,000 answers a second there.
+29. **The manual is corrected. It overstated what clocks may do.** It asked for "a majority of right clocks". With three of five right, time stood still when one of those was dead, and jumped an hour when two were.
+    The behaviour is unchanged. One wrong clock, which is what the design promises, did no harm.
+30. Withdrawn. slowboth 706 showed 3.52 s, but the harness woke two followers only once the killed leader's process had gone, and their metrics put that about 1.8 s late.
+    Exits were timed from then on, and took up to 3.33 s. The harness now wakes or reconnects them straight after the signal, in every plan, with the same limits. The code's author
+    checked that change. The manual now also says that its bounds on paths, syncs and links do not hold all at once. slowboth is still held to 3 s.
+
+Two passes came close, with no slow link or disk, at a load average near 55. In vouch 713 on 9b1bbe6 (2.68 s), a restarted replica hardly ran for 2.2 s. In ops 707 on a533af3 (2.88 s),
+two replicas woke and deposed each other twice while two others caught up. Neither cause was found.
 
 ## Changes to existing tests since fa29036
 
@@ -122,4 +152,6 @@ an order as soon as it contradicts a read of the feed. Four launches stopped at 
 | `Vouch.KeepsWhatALeaderHasSentSince` is replaced by five tests | Yes | It required the behaviour of finding 27. An unadmitted life's entries count towards no commit. The new tests keep its assertions for an admitted life, and add the other cases |
 | `Transfers.ALeaderStaysWhileItsQuorumTakesInALongTail` drops footholds | Yes | Its seeds, limits and assertions are unchanged. The old form, run on 9b1bbe6, fails two seeds of three only because the commit comes too soon (1.27 s) to test anything |
 | `BacklogTest` passes the time to `pop`. `Batching`'s fixture gains two settings | Yes | The assertions are the same, and the defaults behave as before |
-| Every other change | Yes | It only adds tests |
+| `Replier.ReachesItsPeersButNoClient` asserts that the replier was benched. The fullest status gains a field | Yes | Both are stricter |
+| Two helpers gain a parameter or are shared (`share_of_b`, `CountingView`) | Yes | Their old users behave as before |
+| Every other change. `.ci` has none | Yes | It only adds tests or seeds |
