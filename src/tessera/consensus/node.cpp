@@ -108,10 +108,12 @@ void Node::give_way(ReplicaId rival, const wire::VoteAsk& ask) {
   const RaftLog& log = parts_.log;
   const bool level = log.last() == ask.last && log.term_at(log.last()) == ask.last_term;
   if (trial_votes_ != 0 && level && context.id < rival) return;
-  if (!parts_.roster.electable(rival)) return;
+  // If it has had this vote and stands again, something that is not known here keeps it from
+  // winning.
+  if (!parts_.roster.electable(rival) || voted_for_ == rival) return;
   // A rival that never gets further must not keep this replica from standing.
   gave_way_ = std::min(gave_way_, context.now);
-  if (context.now > gave_way_ + 4 * context.settings.election_timeout) return;
+  if (context.now > gave_way_ + 2 * context.settings.election_timeout) return;
   TESSERA_MARK("trial gives way");
   trial_votes_ = 0;
   restart_timer();
