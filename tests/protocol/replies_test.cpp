@@ -38,5 +38,17 @@ TEST_F(Replies, AnExtraIsSafeWithThreeSyncedCopiesOfThatVeryEntry) {
   EXPECT_EQ(keeping.safe(*entry), 1);
 }
 
+TEST_F(Replies, AnExtraIsNoCopyIfAFootholdSkippedItsEntry) {
+  replies::Keeping keeping(context, roster, repair, log, *this);
+  const MadeBody body = make_body(1);
+  deliver(body);
+  const consensus::EntryPtr entry = log.hold({Term{2}, 0, 0, {body.ref}}, Index{1}, true);
+  keeping.on_named(entry);
+  log.skip_to({Index{1}, Term{2}, 0, founding().membership});
+  keeping.poll();
+  keeping.on_synced(writes);
+  EXPECT_FALSE(keeping.has_news());
+}
+
 }  // namespace
 }  // namespace tessera

@@ -48,6 +48,10 @@ class RaftLog {
   [[nodiscard]] bool has(Index index, Term term) const {
     return index >= base_ && index <= last() && term_at(index) == term;
   }
+  // Whether the entry itself is here. The one at the base may have been skipped.
+  [[nodiscard]] bool holds(Index index, Term term) const {
+    return index > base_ && has(index, term);
+  }
   [[nodiscard]] UnixMs time_at(Index index) const {
     return index == base_ ? base_time_ : at(index)->time;
   }

@@ -143,7 +143,7 @@ bool Replica::Parts::handle(const From& from, wire::Status& status) {
     for (const wire::EntryBodies& bodies : logged) keeping.on_logged(from.from, bodies);
   }
   for (const auto& [index, term, bodies] : wanted) {
-    if (index > log.base() && log.has(index, term) && !context.catching_up) {
+    if (log.holds(index, term) && !context.catching_up) {
       keeping.on_wanted(log.at(index), bodies);
       if (const uint64_t safe = keeping.wanted_in_vain(*log.at(index), bodies)) {
         post.to_peers(only(from.from), wire::Copied{{index, term, safe}});

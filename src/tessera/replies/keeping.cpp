@@ -114,7 +114,7 @@ void Keeping::poll() {
   std::erase_if(tasks_, [&](Task& task) {
     // An extra follows its entry into the log, so that a synced copy is of the whole request.
     // It waits for no room: new entries would take all that came free, and none would be answered.
-    if (log_.has(task.entry->index, task.entry->term)) write_arrived(task);
+    if (log_.holds(task.entry->index, task.entry->term)) write_arrived(task);
     if (task.bodies == 0) return true;
     if (!context_.due(task.deadline)) return false;
     const auto copies = copies_.find({task.entry->index, task.entry->term});
