@@ -123,6 +123,25 @@ Times are seconds. "Silence" is the longest gap between answers with a majority,
 | 35b8082 | shut 604 | 414 | 1.27 | 0.10 | Pass |
 | 35b8082 | edge 640 | 343 | 2.88 | 0.58 | Pass |
 | 35b8082 | lag 603 | 413 | 1.49 | 1.17 | Pass |
+| 35b8082 | sources 607 | 432 | 1.91 | 0.24 | Pass |
+| 35b8082 | storm 411 | 1,560 | 1.01 | 0.40 | Pass |
+| 35b8082 | hollowcap 611 | 1,479 | 2.66 | 0.40 | Pass |
+| 35b8082 | full 702 | 336 | 2.40 | 0.09 | Pass |
+| 35b8082 | groups 705 | 266 | 1.16 | 0.11 | Pass |
+| 5b29c4a | far 616 | 225 | 1.61 | 0.06 | Pass |
+| 5b29c4a | lag 603 | 398 | 1.16 | 1.12 | Pass |
+| 5b29c4a | slow 406 | 486 | 1.72 (14.14) | 0.03 | Pass |
+| 5b29c4a | slowboth 706 | 172 | 2.23 | 0.01 | Pass |
+| 5b29c4a | storm 411 | 1,619 | 1.17 | 0.40 | Pass |
+| 5b29c4a | twodie 644 | 434 | 2.10 | 0.32 | Pass |
+| 5b29c4a | ops 707 | 749 | 0.83 | 0.40 | Pass |
+| 5b29c4a | edge 640 | 314 | 1.95 | 0.67 | Pass |
+| 5b29c4a | shut 604 | 440 | 1.45 | 0.25 | Pass |
+| b993ca0 | hollowcap 611 | 1,483 | 1.44 | 0.41 | Pass |
+| b993ca0 | hollow 620 | 1,544 | 1.49 | 0.40 | Pass |
+| b993ca0 | storm 411 | 1,498 | 1.09 | 0.40 | Pass |
+| b993ca0 | busy 619 | 595 | 1.43 | 0.08 | Pass |
+| b993ca0 | twodie 644 | 360 | 1.90 | 0.34 | Pass |
 
 a533af3 and 35b8082 build the same binary. On fa29036, the two vouch runs never answered again, so their records could not be settled or judged.
 
