@@ -63,8 +63,10 @@ void ClientDoor::poll(bool committed) {
       last_shut = Instant::min();
     restarted.reset();
   }
-  if (!in_the_way(committed)) return;
-  if (std::exchange(last_shut, context.now) + context.settings.heartbeat >= context.now) return;
+  const bool was_shut = std::exchange(shut, in_the_way(committed));
+  if (!shut) return;
+  const Instant before = std::exchange(last_shut, context.now);
+  if (was_shut || context.now <= before + context.settings.heartbeat) return;  // Nobody was let in.
   // Their next bodies would come through the queue, and they would add to it until then.
   for (const auto& [run, origin] : intake.heard_since(context.now - kLately)) {
     turn_away_if_shut(run, origin);

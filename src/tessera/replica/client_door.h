@@ -18,6 +18,7 @@ struct ClientDoor {
   replies::Courier& courier;
   const Applier& applier;
   const transfers::CatchUp& catch_up;
+  bool shut = false;
   Instant last_shut = Instant::min();
   // Set from a restart until a leader is heard.
   std::optional<Instant> restarted = context.term > Term{} ? std::optional(context.now)
