@@ -44,3 +44,19 @@ the peaks were then 1.67 GB three times, against 2.07, 2.01 and 2.01 for 0087780
 - A heap of their own for the idle threads, in an exclusive arena, was not built. As I recall mimalloc 2.0, making one allocates from the thread's first heap, and so would take the warm segment anyway.
 - At first only apply stepped over. The checkpoint's thread then took 13,000 page faults in 14 s, against 5.
 - Cold segments against warm ones, at twice the capacity: 75, 79 and 75% answered against 75, 81 and 76%. That was before the checkpoint's thread stepped over.
+
+### Its price in the p99
+
+I judged the change by memory and by runs past capacity, and did not compare the p99 at an ordinary load before it landed. That was a mistake.
+In turn at 400,000/s, fa29036 had 14.5, 12.6 and 20.4 ms, and 35b8082 had 14.7, 84.5 and 86.5. So four builds then ran for 8 s each, in rotating order.
+A run counts as disturbed if the generator's p99 lag was over 0.3 ms, a line that I drew after seeing the runs.
+
+| p99 (ms) | Undisturbed | Disturbed |
+|---|---|---|
+| fa29036 | 10.8, 10.8, 9.3 | 15.3, 33.0 |
+| 44ebe9e | 12.4, 19.9, 22.3 | 25.5, 37.1 |
+| 35b8082 | 28.5, 18.3, 15.3, 16.5 | Shed 3% |
+| 35b8082, with every segment warm | 11.1, 12.4 | 30.2, 27.6, 23.3 |
+
+The runs are few, but they point at the cold segments. The mechanism was not traced. The fetch threads now meet first touches, and repeats are
+just the 1% that sets a p99. RocksDB's direct writes also come from small pages now. The next thing to try is to let the fetch and flush threads step over too, one kind at a time.
