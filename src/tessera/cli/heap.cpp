@@ -20,8 +20,15 @@ constexpr size_t kSegmentBytes = 32 * kMiB;  // The allocator's.
 constexpr size_t kAlignment = 2 * kSegmentBytes;
 constexpr size_t kTouchStep = 2 * kMiB;  // Short steps leave the address space's lock free.
 
-// Set once, before any thread that reads it starts.
-std::span<char> region;
+// The calling thread already has a segment of the old heap, which it would use first: tens of
+// megabytes of small, untouched pages. Leaking them costs only addresses.
+void use_up_old_segment(std::span<const char> region) {
+  constexpr size_t kBlockBytes = 256 * kKiB;
+  for (size_t taken = 0; taken < kAlignment; taken += kBlockBytes) {
+    void* const block = mi_malloc(kBlockBytes);
+    if (block >= region.data() && block < region.data() + region.size()) return mi_free(block);
+  }
+}
 
 // Changes no byte, and costs little where the pages are there already.
 void touch(std::span<char> memory, const std::stop_token& stop) {
@@ -31,7 +38,7 @@ void touch(std::span<char> memory, const std::stop_token& stop) {
 }
 
 // Borrowing large blocks for a moment shows which segments the allocator would take next.
-void touch_next_segments(const std::stop_token& stop) {
+void touch_next_segments(std::span<char> region, const std::stop_token& stop) {
   // A rush takes about 70 MiB in its first second.
   constexpr size_t kSegmentsAhead = 4;
   std::array<void*, kSegmentsAhead> blocks{};
@@ -44,29 +51,17 @@ void touch_next_segments(const std::stop_token& stop) {
   }
 }
 
-void stay_ahead(const std::stop_token& stop) {
+void stay_ahead(std::span<char> region, const std::stop_token& stop) {
   constexpr auto kPeriod = std::chrono::milliseconds(250);
-  skip_cold_heap();
   std::mutex mutex;
   std::condition_variable_any stopped;
   for (std::unique_lock lock(mutex); !stop.stop_requested();) {
-    touch_next_segments(stop);
+    touch_next_segments(region, stop);
     stopped.wait_for(lock, stop, kPeriod, [] { return false; });
   }
 }
 
 }  // namespace
-
-// The thread keeps the cold segment's untouched pages until it ends, which costs only addresses.
-void skip_cold_heap() {
-  constexpr size_t kBlockBytes = 256 * kKiB;
-  thread_local std::vector<std::unique_ptr<char[]>> kept;
-  while (!region.empty() && kept.size() < kAlignment / kBlockBytes) {
-    auto block = std::make_unique_for_overwrite<char[]>(kBlockBytes);
-    if (block.get() >= region.data() && block.get() < region.data() + region.size()) return;
-    kept.push_back(std::move(block));
-  }
-}
 
 std::jthread warm_heap(size_t warm_bytes, Warming warming) {
   if (warm_bytes == 0) return std::jthread([] {});
@@ -77,20 +72,18 @@ std::jthread warm_heap(size_t warm_bytes, Warming warming) {
   std::align(kAlignment, 1, start, room);
   room -= room % kAlignment;
   madvise(start, room, MADV_HUGEPAGE);
-  // The allocator takes no thread's first segment from a region of large pages.
-  const bool is_large = warming == Warming::kForServer;
-  mi_manage_os_memory(start, room, /*is_committed=*/true, is_large, /*is_zero=*/true, -1);
-  region = {static_cast<char*>(start), room};
-  skip_cold_heap();
+  mi_manage_os_memory(start, room, /*is_committed=*/true, /*is_large=*/false, /*is_zero=*/true, -1);
+  const std::span region(static_cast<char*>(start), room);
+  use_up_old_segment(region);
 
   // The thread must not take signals that the program waits for, so it is born with all blocked.
   sigset_t all;
   sigset_t before;
   sigfillset(&all);
   pthread_sigmask(SIG_SETMASK, &all, &before);
-  std::jthread toucher([warm_bytes, warming](const std::stop_token& stop) {
+  std::jthread toucher([region, warm_bytes, warming](const std::stop_token& stop) {
     touch(region.first(std::min(warm_bytes, region.size() / 4)), stop);
-    if (warming == Warming::kForServer) stay_ahead(stop);
+    if (warming == Warming::kStayAhead) stay_ahead(region, stop);
   });
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
   return toucher;
@@ -104,7 +97,5 @@ std::jthread warm_heap(size_t warm_bytes, Warming warming) {
 std::jthread tessera::cli::warm_heap(size_t /*warm_bytes*/, Warming /*warming*/) {
   return std::jthread([] {});
 }
-
-void tessera::cli::skip_cold_heap() {}
 
 #endif

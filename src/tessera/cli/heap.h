@@ -8,10 +8,7 @@ namespace tessera::cli {
 
 enum class Warming : uint8_t {
   kOnce,
-  // Until it is stopped, the thread also touches what the heap would grow into next. Each thread
-  // takes the heap in segments of 32 MiB, and most of a server's need far less. So the first of
-  // each thread but the caller is left cold, where only what it uses takes memory.
-  kForServer,
+  kStayAhead,  // Until it is stopped, the thread also touches what the heap would grow into next.
 };
 
 // The first touch of a page is slow, above all in a virtual machine, and a sale starts at full
@@ -19,8 +16,5 @@ enum class Warming : uint8_t {
 // thread touches the first `warm_bytes` of them, up to a quarter of the memory that the machine and
 // any container allow. Zero leaves the heap as it is. Call it once.
 [[nodiscard]] std::jthread warm_heap(size_t warm_bytes, Warming warming = Warming::kOnce);
-
-// For a thread that must not wait for first touches, even in its first segment.
-void skip_cold_heap();
 
 }  // namespace tessera::cli

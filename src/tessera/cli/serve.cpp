@@ -48,8 +48,7 @@ server::Options options_from(const ServeFlags& flags) {
       .cluster = config::load_cluster(flags.cluster.file),
       .keys = config::load_keys(flags.cluster.key_folder(), config::Holder::kReplica),
       .allow_faults = flags.allow_faults,
-      .hold_unsynced_writes = flags.hold_unsynced_writes,
-      .prepare_busy_thread = skip_cold_heap};
+      .hold_unsynced_writes = flags.hold_unsynced_writes};
   config::address_of(options.cluster, flags.group, flags.replica);
   options.group = flags.group;
   options.replica = flags.replica;
@@ -107,7 +106,7 @@ void add_serve(CLI::App& app) {
                    "For tests: make a kill lose what a power cut could");
   command.callback([flags] {
     const server::Options options = options_from(*flags);
-    const std::jthread warmer = warm_heap(options.cluster.settings.warm_bytes, Warming::kForServer);
+    const std::jthread warmer = warm_heap(options.cluster.settings.warm_bytes, Warming::kStayAhead);
     server::serve(options);
   });
 }

@@ -45,7 +45,7 @@ struct Settings {
   size_t retained_bytes = 256 * kMiB;
   // Memory that a replica touches at start, so that a sale doesn't wait for first touches.
   // Clusters on one machine are founded with none.
-  size_t warm_bytes = 1536 * kMiB;
+  size_t warm_bytes = 1792 * kMiB;
   // The log on disk. A checkpoint starts when half is used, at the latest.
   size_t log_bytes = 1024 * kMiB;
 

@@ -34,7 +34,6 @@ Life::Life(const Host& host, Recovered recovered)
           settings_, {link_, log_, machine_, machine_, *this}, std::move(recovered.recovery),
           net::now()),
       desk_(host, link_, machine_, replica_) {
-  machine_.on_busy_threads(host.options.prepare_busy_thread);
   spdlog::info("serving, with datagrams of up to {} bytes", settings_.max_datagram_bytes);
 }
 

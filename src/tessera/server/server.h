@@ -2,7 +2,6 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 
 #include "tessera/config/cluster.h"
 #include "tessera/config/keys.h"
@@ -21,8 +20,6 @@ struct Options {
   std::optional<Address> http;  // For metrics and health.
   bool allow_faults = false;
   bool hold_unsynced_writes = false;  // Makes a kill lose what a power cut could.
-  // Runs first on the apply thread and on the checkpoint thread, which allocate much.
-  std::function<void()> prepare_busy_thread = [] {};
 
   [[nodiscard]] const std::vector<Address>& peers() const { return cluster.groups[group].replicas; }
   [[nodiscard]] Address address() const { return peers()[replica]; }

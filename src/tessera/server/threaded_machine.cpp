@@ -29,11 +29,6 @@ void ThreadedMachine::stop() {
   jobs_.clear();
 }
 
-void ThreadedMachine::on_busy_threads(const std::function<void()>& task) {
-  apply_.post(task);
-  checkpoint_.post(task);
-}
-
 void ThreadedMachine::submit(std::unique_ptr<Job> job) {
   const auto held = jobs_.insert(jobs_.end(), std::move(job));
   if (!(*held)->needs_service()) return fetch(held);

@@ -28,8 +28,6 @@ class ThreadedMachine final : public Machine, public Snapshots {
   void install(Snapshot snapshot, std::function<void(bool)> done) override;
 
   void digest_at(Index index, DigestingService::DigestTaken taken);
-  // Runs it once on the apply thread, and once on the checkpoint thread.
-  void on_busy_threads(const std::function<void()>& task);
   // For disk work that nothing waits for.
   void in_background(Worker::Task task) { files_.post(std::move(task)); }
 
