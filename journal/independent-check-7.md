@@ -3,7 +3,8 @@
 Done by a model that wrote none of the code. It covers the release at fa29036 and what changed since, and above all what
 [the sixth check](independent-check-6.md) left out.
 
-**In progress.**
+**No answer was wrong, lost or repeated in any run that could be judged. On the final code, 1153fa8, promise 4 was missed once, by 0.20 s, at the slowest link that it covers (finding 31).** Runs are still under way.
+[Separate machines](independent-check-7-machines.md) have their own report.
 
 ## What is promised, and how it was checked
 
@@ -142,6 +143,21 @@ Times are seconds. "Silence" is the longest gap between answers with a majority,
 | b993ca0 | storm 411 | 1,498 | 1.09 | 0.40 | Pass |
 | b993ca0 | busy 619 | 595 | 1.43 | 0.08 | Pass |
 | b993ca0 | twodie 644 | 360 | 1.90 | 0.34 | Pass |
+| b993ca0 | blackout 609 | 461 | 2.22 | 0.10 | Pass |
+| b993ca0 | hollowops 716 | 456 | 0.91 | 0.41 | Pass |
+| b993ca0 | opsstorm 708 | 730 | 1.04 | 0.40 | Pass |
+| b993ca0 | edge 640 | 336 | 1.89 | 0.55 | Pass |
+| b993ca0 | shut 604 | 445 | 1.76 | 0.19 | Pass |
+| b993ca0 | lag 603 | 405 | 1.27 | 1.26 | Pass |
+| b993ca0 | sources 607 | 360 | 1.87 | 0.41 | Pass |
+| b993ca0 | vouch 704 | 252 | 1.02 | 0.11 | Pass |
+| b993ca0 | bounds 709 | 548 | 1.11 (1.78) | 0.38 | Pass |
+| b993ca0 | overload 711 | 1,194 | 0.69 | 0.15 | Pass |
+| b993ca0 | mix 639 | 690 | 0.63 | 0.41 | Pass |
+| c4b9114 | mix 639 | 639 | 0.68 | 0.41 | Pass |
+| 1153fa8 | twodie 644 | 357 | 1.99 | 0.28 | Pass |
+| 1153fa8 | shut 604 | 403 | 1.81 | 0.28 | Pass |
+| 1153fa8 | edge 640 | 344 | **3.20** | 0.44 | **Fail: 31** |
 
 a533af3 and 35b8082 build the same binary. On fa29036, the two vouch runs never answered again, so their records could not be settled or judged.
 
@@ -160,6 +176,11 @@ an order as soon as it contradicts a read of the feed. Four launches stopped at 
 30. Withdrawn. slowboth 706 showed 3.52 s, but the harness woke two followers only once the killed leader's process had gone, and their metrics put that about 1.8 s late.
     Exits were timed from then on, and took up to 3.33 s. The harness now wakes or reconnects them straight after the signal, in every plan, with the same limits. The code's author
     checked that change. The manual now also says that its bounds on paths, syncs and links do not hold all at once. slowboth is still held to 3 s.
+31. **Open: promise 4 can still be missed at the stated bound of 20 Mbit/s, with a 3 s queue.** A follower's link slowed half a second before a power cut of all, and the three that returned
+    included it. The election waited 1.5 s for what had been queued before the cut. The follower then took a foothold, and fetched its last 100 entries beside a snapshot. The first answer came after 3.20 s on 1153fa8.
+    That round took 2.88 s on 35b8082, and under 2 s on three other commits: a seed fixes the faults, not the timing.
+
+The sixth check's finding 25, two replicas failing together behind such links, no longer shows: twodie took at most 2.10 s in six runs.
 
 Two passes came close, with no slow link or disk, at a load average near 55. In vouch 713 on 9b1bbe6 (2.68 s), a restarted replica hardly ran for 2.2 s. In ops 707 on a533af3 (2.88 s),
 two replicas woke and deposed each other twice while two others caught up. Neither cause was found.
@@ -173,4 +194,5 @@ two replicas woke and deposed each other twice while two others caught up. Neith
 | `BacklogTest` passes the time to `pop`. `Batching`'s fixture gains two settings | Yes | The assertions are the same, and the defaults behave as before |
 | `Replier.ReachesItsPeersButNoClient` asserts that the replier was benched. The fullest status gains a field | Yes | Both are stricter |
 | Two helpers gain a parameter or are shared (`share_of_b`, `CountingView`) | Yes | Their old users behave as before |
+| The heap's test came and went with its change | Yes | The release had neither |
 | Every other change. `.ci` has none | Yes | It only adds tests or seeds |
