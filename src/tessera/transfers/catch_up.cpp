@@ -69,6 +69,7 @@ void CatchUp::take_foothold(ReplicaId leader, const CheckpointMeta& point) {
   if (!state_.skip_to(point)) return;
   if (!reached) {
     TESSERA_MARK("foothold taken");
+    snapshot_due_ = context_.now + kLongestStandstill;
     context_.observer.note("the group needs this replica, so it goes on ahead of its state");
     if (!snapshot_ || entries_first_) restart_at(point.index + 1);
   } else if (snapshot_ && !context_.hollow) {
@@ -276,7 +277,7 @@ void CatchUp::poll(bool room, bool starved) {
   if (snapshot_ && !entries_first_) review_snapshot();
   if (entries_first_ || (!snapshot_ && !context_.hollow)) {
     if (follower != nullptr) fetch_entries(*follower, room);
-  } else if (!snapshot_) {
+  } else if (!snapshot_ && (context_.commit > log_.base() || context_.due(snapshot_due_))) {
     begin_snapshot(false);
   }
   if (snapshot_ && !entries_first_) fetch_snapshot();

@@ -87,6 +87,8 @@ class CatchUp {
   // The latest unbroken run of the leader's calls.
   Instant called_since_;
   Instant called_until_ = Instant::min();
+  // After a foothold the link is left to the entries until one commits, but no longer than this.
+  Instant snapshot_due_ = Instant::min();
   ReplicaId last_source_ = 0;
   std::array<Instant, kMaxReplicas> shunned_until_{};
 };
