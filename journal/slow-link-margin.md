@@ -35,6 +35,9 @@ After a power cut of all, one seed of 42 then took 3.11 s:
 
 On real processes the seed that took 3.03 s took 1.89 s, and 1.83 s in [the seventh check](independent-check-7.md).
 
+That check then took 3.20 s after a power cut (finding 31). A queue from before the cut cost 1.5 s, and a snapshot took 1.5 of the 4 MB that followed the foothold.
+So a snapshot now waits for the first commit, but for at most 1.5 s, since a hollow log that is out of room needs it first.
+
 ## Considered
 
 | Option | Why not |
@@ -52,18 +55,19 @@ On real processes the seed that took 3.03 s took 1.89 s, and 1.83 s in [the seve
 - **That a door had been open if its last turn was over a heartbeat ago.** An idle replica's turns are that far apart, so it announced its door for ever, and each announcement kept the
   client "recent". A replaced machine so shut its successor's door (seed 3008645).
 
-## Two older bugs that new seeds found
+## Older bugs that new seeds found
 
 | Seed | Cause | Fix |
 |---|---|---|
 | 2095711, over 3 s | The only electable replica gave way for a second to a rival whose third voter had a hung disk | It gives way for two timeouts, not four, and not to one that has had its vote. 600 seeds of long paths still pass |
 | 2100276 with `--narrow-links`, **promise 1** | A foothold exactly at an entry made the log seem to have it. The replica logged that entry's payloads, and they counted as a whole copy | Payloads follow only an entry that is really there |
+| 2301863 with `--slow-snapshots 5000`, over 3 s | Two replicas were hollow and two out of reach. A lone client probed one of five every 200 ms, so the only one that could answer came once a second | Late probes go to the leader too |
 
 Each showed in one seed of tens of thousands, and earlier sweeps of that size had passed. So a clean sweep bounds how rare the remaining bugs are, and no more.
 
 ## Left
 
 - The median is the 750 ms that a follower tries to catch up before it takes a foothold. Five runs in six end with one, and so with a snapshot over the slow link.
-- A queue that is full at a power cut outlives the restart, and the election waits for it. The seventh check saw 2.88 s, with 7 MB queued.
+- A queue that is full at a power cut outlives the restart, and the election waits for it. The seventh check saw 7 MB queued, which is 2.8 s.
 - Answers resume, but old calls go first, so a new one may wait for seconds.
 - `Transfers.ALeaderStaysWhileItsQuorumTakesInALongTail` now drops footholds, since with them its tail no longer takes the 1.5 s that it requires.

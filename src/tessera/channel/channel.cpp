@@ -304,13 +304,18 @@ void Channel::Parts::nudge(Instant now) {
     ++traffic.probes;
     ReplicaSet avoided = 0;
     for (const uint64_t sequence : probe.sequences) avoided |= only(flights[sequence].probed);
-    if (flights[probe.sequences.front()].nudges <= kChoosyProbes) {
+    const bool choosy = flights[probe.sequences.front()].nudges <= kChoosyProbes;
+    if (choosy) {
       avoided |= route.silent_since(now - kFirstNudge);
     } else {
       route.doubt_members(now);
     }
     const ReplicaId to = route.next_to_probe(avoided);
     for (const uint64_t sequence : probe.sequences) flights[sequence].probed = to;
+    // Late probes are far apart, and the leader may be the only one that can answer.
+    if (!choosy && route.leader() != kNoReplica && route.leader() != to) {
+      route.send_extra(route.leader(), probe);
+    }
     route.send_extra(to, std::exchange(probe, {}));
   };
   const bool any_due = std::ranges::any_of(

@@ -20,6 +20,10 @@ class Route {
   // addresses that they displaced.
   void doubt_members(Instant now);
 
+  // The last that any replica named.
+  [[nodiscard]] ReplicaId leader() const {
+    return feedback_.leader < replicas_.size() ? feedback_.leader : kNoReplica;
+  }
   [[nodiscard]] bool pressure() const { return feedback_.pressure; }
   // Whether a replica has lately said that it stays crowded, so that the waits are the network's.
   [[nodiscard]] bool crowded(Instant now) const { return now < crowded_until_; }
