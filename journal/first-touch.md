@@ -30,7 +30,7 @@ a sale opens.
 ## Threads that need little
 
 mimalloc gives each thread segments of 32 MiB. A replica has over twenty threads, and about 15 of them kept a warm segment nearly empty.
-It takes no thread's first segment from a region that is declared to have large pages, so now the region is (44ebe9e). The replica's own thread, apply and the
+It takes no thread's first segment from a region that is declared to have large pages, so 44ebe9e declared it so. **That was undone in 1153fa8**, for [its price](#its-price-in-the-p99), and this section describes it as it was. The replica's own thread, apply and the
 checkpoint's thread step over their cold segment as they start. `tests/heap` fails if a release of mimalloc chooses otherwise.
 
 | Peak memory (GB), one run each | All warm | First segments cold |
@@ -38,7 +38,7 @@ checkpoint's thread step over their cold segment as they start. `tests/heap` fai
 | 15 s at 100,000/s on four cores, `warm_bytes` of 64 MiB | 0.93 | 0.68 |
 | A minute at 400,000/s, `warm_bytes` of 1 GiB | 2.08, with a stall | 1.49 |
 
-With the old default the peak rose, from 1.91 to 1.97 GB, since the cold pages come on top. So the default is now 1,536 MiB. At twice the capacity
+With the old default the peak rose, from 1.91 to 1.97 GB, since the cold pages come on top. So the default was lowered to 1,536 MiB. At twice the capacity
 the peaks were then 1.67 GB three times, against 2.07, 2.01 and 2.01 for 0087780.
 
 - A heap of their own for the idle threads, in an exclusive arena, was not built. As I recall mimalloc 2.0, making one allocates from the thread's first heap, and so would take the warm segment anyway.
@@ -60,3 +60,9 @@ A run counts as disturbed if the generator's p99 lag was over 0.3 ms, a line tha
 
 The runs are few, but they point at the cold segments. The mechanism was not traced. The fetch threads now meet first touches, and repeats are
 just the 1% that sets a p99. RocksDB's direct writes also come from small pages now. The next thing to try is to let the fetch and flush threads step over too, one kind at a time.
+
+The closing runs of 35b8082 were worse in other cases too. Over a minute its p99 was 58, 26 and 31 ms against 12, 26 and 18, in 1.69 GB. Past capacity it answered 72, 73 and 66%
+against 82, 75 and 77, with purchases at 63, 54 and 146 ms. With a wiped follower it had 84 and 91 ms, and once shed 1.2%.
+
+The p99 is the figure that counts, so 1153fa8 makes every segment warm again, with 1,792 MiB. In turn with fa29036 on another host, its p99 was then 9.7, 19.9 and 13.5 ms against
+8.6, 13.9 and 12.7, and over a minute 10.6, 11.8 and 13.2 against 10.6, 13.9 and 12.6.

@@ -57,3 +57,7 @@ writes might shorten it, at the price of longer syncs at every load. They were n
 - **That the replier lagged.** Up to three replicas' apply does fall behind, by as much as 1.1 s, but the leader passes them over. Purchases mostly kept their
   50 ms meanwhile.
 - **That shut doors held the purchases back.** Under 1% of the sampled bodies met one, if any.
+
+## With the cold segments undone
+
+1153fa8 and fa29036 in turn: purchases' p99 was 54, 53 and 53 ms against 129, 158 and 99, with 82, 77 and 74% answered against 81, 75 and 78.
