@@ -3,7 +3,8 @@
 Done by a model that wrote none of the code. It covers the release at fa29036 and what changed since, and above all what
 [the sixth check](independent-check-6.md) left out.
 
-**No answer was wrong, lost or repeated in any run that could be judged. On the final code, 1153fa8, promise 4 was missed once, by 0.20 s, at the slowest link that it covers (finding 31).** Runs are still under way.
+**No answer was wrong, lost or repeated in any run that could be judged. On the final code, b49cdc0, promise 4 was missed once, by 0.46 s, at the slowest link that it covers (finding 32).
+A like miss on 1153fa8 was eased (31).** The code changed six times in the last hour, so most plans last ran on an earlier commit.
 [Separate machines](independent-check-7-machines.md) have their own report.
 
 ## What is promised, and how it was checked
@@ -158,6 +159,23 @@ Times are seconds. "Silence" is the longest gap between answers with a majority,
 | 1153fa8 | twodie 644 | 357 | 1.99 | 0.28 | Pass |
 | 1153fa8 | shut 604 | 403 | 1.81 | 0.28 | Pass |
 | 1153fa8 | edge 640 | 344 | **3.20** | 0.44 | **Fail: 31** |
+| 1153fa8 | blackout 609 | 409 | 0.88 | 0.10 | Pass |
+| 1153fa8 | ops 707 | 730 | 1.77 | 0.40 | Pass |
+| 1153fa8 | disks 622 | 540 | 1.18 | 0.13 | Pass |
+| 1153fa8 | storm 411 | 1,429 | 0.82 | 0.40 | Pass |
+| 1153fa8 | oldclients 625 | 541 | 0.39 (0.21) | 0.08 | Pass |
+| 1153fa8 | upgrade 624 | 447 | 0.43 | 0.22 | Pass |
+| 1153fa8 | vouch 704 | 246 | 0.89 | 0.25 | Pass |
+| f0a2d7f | edge 640 | 296 | 1.98 | 0.54 | Pass |
+| f0a2d7f | hollowcap 611 | 1,473 | 1.41 | 0.40 | Pass |
+| f0a2d7f | hollow 620 | 1,421 | 1.42 | 0.40 | Pass |
+| f0a2d7f | storm 411 | 1,535 | 1.19 | 0.40 | Pass |
+| f0a2d7f | twodie 644 | 349 | 1.82 | 0.41 | Pass |
+| b49cdc0 | storm 411 | 1,572 | 0.74 | 0.40 | Pass |
+| b49cdc0 | edge 640 | 296 | **3.46** | 0.66 | **Fail: 32** |
+| b49cdc0 | mix 639 | 824 | 0.69 | 0.45 | Pass |
+| b49cdc0 | twodie 644 | 338 | 1.84 | 0.36 | Pass |
+| b49cdc0 | replier 710 | 800 | 0.04 | 0.19 | Pass |
 
 a533af3 and 35b8082 build the same binary. On fa29036, the two vouch runs never answered again, so their records could not be settled or judged.
 
@@ -176,11 +194,12 @@ an order as soon as it contradicts a read of the feed. Four launches stopped at 
 30. Withdrawn. slowboth 706 showed 3.52 s, but the harness woke two followers only once the killed leader's process had gone, and their metrics put that about 1.8 s late.
     Exits were timed from then on, and took up to 3.33 s. The harness now wakes or reconnects them straight after the signal, in every plan, with the same limits. The code's author
     checked that change. The manual now also says that its bounds on paths, syncs and links do not hold all at once. slowboth is still held to 3 s.
-31. **Open: promise 4 can still be missed at the stated bound of 20 Mbit/s, with a 3 s queue.** A follower's link slowed half a second before a power cut of all, and the three that returned
+31. **Eased in f0a2d7f, not shown to be closed: promise 4 can still be missed at the stated bound of 20 Mbit/s, with a 3 s queue.** A follower's link slowed half a second before a power cut of all, and the three that returned
     included it. The election waited 1.5 s for what had been queued before the cut. The follower then took a foothold, and fetched its last 100 entries beside a snapshot. The first answer came after 3.20 s on 1153fa8.
     That round took 2.88 s on 35b8082, and under 2 s on three other commits: a seed fixes the faults, not the timing.
-
-The sixth check's finding 25, two replicas failing together behind such links, no longer shows: twodie took at most 2.10 s in six runs.
+    f0a2d7f holds the snapshot back, and the round then took 1.65 and 0.81 s. The wait for a full queue is unchanged.
+32. **Open: the sixth check's finding 25 is rarer, but not gone.** Four seconds after two followers' links fell to 20 Mbit/s, their 3 s queues were nearly full when the leader and another replica died.
+    The election waited 2.5 s, and answers stopped for 3.46 s, on b49cdc0. twodie has twelve such rounds, and its runs all passed, in at most 2.10 s. So this was one round in about a hundred.
 
 Two passes came close, with no slow link or disk, at a load average near 55. In vouch 713 on 9b1bbe6 (2.68 s), a restarted replica hardly ran for 2.2 s. In ops 707 on a533af3 (2.88 s),
 two replicas woke and deposed each other twice while two others caught up. Neither cause was found.
@@ -196,3 +215,11 @@ two replicas woke and deposed each other twice while two others caught up. Neith
 | Two helpers gain a parameter or are shared (`share_of_b`, `CountingView`) | Yes | Their old users behave as before |
 | The heap's test came and went with its change | Yes | The release had neither |
 | Every other change. `.ci` has none | Yes | It only adds tests or seeds |
+
+## Not checked
+
+- On b49cdc0, every plan that the table does not list for it. Since the release: twodie30, vouchall, grow, boundsbig, clockstwo, clocksfew and low.
+- On any commit: rates and latencies, TLS, the command line's sale commands, CSV imports, events of full size, and `cursor_too_old`. Wrong clocks on clients. Damaged backups.
+  The 1% bound on extra traffic when a replier fails. Hollow replicas' limit on memory at its default size, and archived events' disk space.
+- Power cuts are kills that drop unsynced writes, not real ones. The simulator and the repository's own tests were not run, but for the one named above.
+  The simulator's seeds found four faults late in the round, one of them in promise 1, that these runs had not.
