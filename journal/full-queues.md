@@ -84,7 +84,7 @@ So a full network neither gained nor clearly lost. The last row may be a cost. I
 
 ## Left
 
-[A second look](slow-link-margin.md) closed finding 25, and has what is left now.
+[A second look](slow-link-margin.md) removed the cause of finding 25, and has what is left now.
 
 - The least window, 128 KiB, must pass in well under an election timeout. At 2.4 Mbit/s the simulator kept losing its leaders.
 - Seed 1273 with `--slow-snapshots 5000` failed once, on a build between commits. Answers went on, but the hollow replicas' ration let in one 147 KB call every

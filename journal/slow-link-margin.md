@@ -67,6 +67,11 @@ Each showed in one seed of tens of thousands, and earlier sweeps of that size ha
 
 ## Left
 
+- **Finding 32: 3.46 s, once in about ninety such rounds on real processes.** Four seconds after two links slowed, their queues held 2.5 s, and the pre-vote waited for them. So the doors
+  had not stayed shut, or had not been obeyed. The record does not say what filled the links. My untested guess is `Flood::outlasts_any_queue`: a queue that drains slowly is taken
+  for a longer path, the door opens, and the next flood is measured from there. The simulator's 280 seeds never showed it, but its processes are never starved, and that machine's
+  load average was 73. The next step is to log each change of a door with its reason, and count bytes by kind on the real link.
+- Finding 31 is eased, not closed, since its fix does nothing for the wait behind a full queue.
 - The median is the 750 ms that a follower tries to catch up before it takes a foothold. Five runs in six end with one, and so with a snapshot over the slow link.
 - A queue that is full at a power cut outlives the restart, and the election waits for it. The seventh check saw 7 MB queued, which is 2.8 s.
 - Answers resume, but old calls go first, so a new one may wait for seconds.
