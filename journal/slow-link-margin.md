@@ -36,7 +36,7 @@ After a power cut of all, one seed of 42 then took 3.11 s:
 On real processes the seed that took 3.03 s took 1.89 s, and 1.83 s in [the seventh check](independent-check-7.md).
 
 That check then took 3.20 s after a power cut (finding 31). A queue from before the cut cost 1.5 s, and a snapshot took 1.5 of the 4 MB that followed the foothold.
-So a snapshot now waits for the first commit, but for at most 1.5 s, since a hollow log that is out of room needs it first.
+So a snapshot now waits for the first commit, but for at most 1.5 s, and not if the hollow log is out of room. Without that last rule, seed 2102069 lost the whole 1.5 s.
 
 ## Considered
 

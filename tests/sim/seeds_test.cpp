@@ -59,7 +59,7 @@ TEST(Seeds, TheFixedSetPassesAndReachesEveryMark) {
 
 TEST(Seeds, SomePassOnNarrowLinks) {
   for (uint64_t seed = 1; seed <= 30; ++seed) expect_pass(seed, {.narrow_links = true});
-  for (const uint64_t seed : {600007, 607994, 609112, 609259, 611712, 910896, 2100276}) {
+  for (const uint64_t seed : {600007, 607994, 609112, 609259, 611712, 910896, 2100276, 2102069}) {
     expect_pass(seed, {.narrow_links = true});
   }
 }

@@ -277,7 +277,8 @@ void CatchUp::poll(bool room, bool starved) {
   if (snapshot_ && !entries_first_) review_snapshot();
   if (entries_first_ || (!snapshot_ && !context_.hollow)) {
     if (follower != nullptr) fetch_entries(*follower, room);
-  } else if (!snapshot_ && (context_.commit > log_.base() || context_.due(snapshot_due_))) {
+  } else if (!snapshot_ &&
+             (context_.commit > log_.base() || !room || context_.due(snapshot_due_))) {
     begin_snapshot(false);
   }
   if (snapshot_ && !entries_first_) fetch_snapshot();
