@@ -29,7 +29,7 @@ A like miss on 1153fa8 was eased (31).** The code changed six times in the last 
 
 ## Method
 
-One machine, a network namespace for each process, and four runs at once on 14 cores, beside other work. The load average was 10 to 85.
+One machine, a network namespace for each process, and four runs at once on 14 cores, beside other work. The load average was about 5 to 80.
 Porcupine and the harness are kept outside the repository. Each plan's limits were fixed before its first run. Every run has the benchmark's load and its
 own check, and a recorder whose doctored records must be caught. The seed picks the copies, the MTU and the log's size.
 
@@ -176,6 +176,10 @@ Times are seconds. "Silence" is the longest gap between answers with a majority,
 | b49cdc0 | mix 639 | 824 | 0.69 | 0.45 | Pass |
 | b49cdc0 | twodie 644 | 338 | 1.84 | 0.36 | Pass |
 | b49cdc0 | replier 710 | 800 | 0.04 | 0.19 | Pass |
+| b49cdc0 | ops 707 | 700 | 0.78 | 0.41 | Pass |
+| b49cdc0 | edge 734 | 307 | 1.83 | 0.51 | Pass |
+| b49cdc0 | blackout 609 | 417 | 0.66 | 0.06 | Pass |
+| b49cdc0 | busy 619 | 771 | 1.48 | 0.10 | Pass |
 
 a533af3 and 35b8082 build the same binary. On fa29036, the two vouch runs never answered again, so their records could not be settled or judged.
 
@@ -218,7 +222,7 @@ two replicas woke and deposed each other twice while two others caught up. Neith
 
 ## Not checked
 
-- On b49cdc0, every plan that the table does not list for it. Since the release: twodie30, vouchall, grow, boundsbig, clockstwo, clocksfew and low.
+- On b49cdc0, every plan that the table does not list for it. Since the release: backup (hollowops takes three), twodie30, vouchall, grow, boundsbig, clockstwo, clocksfew and low.
 - On any commit: rates and latencies, TLS, the command line's sale commands, CSV imports, events of full size, and `cursor_too_old`. Wrong clocks on clients. Damaged backups.
   The 1% bound on extra traffic when a replier fails. Hollow replicas' limit on memory at its default size, and archived events' disk space.
 - Power cuts are kills that drop unsynced writes, not real ones. The simulator and the repository's own tests were not run, but for the one named above.
