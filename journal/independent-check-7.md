@@ -3,7 +3,7 @@
 Done by a model that wrote none of the code. It covers the release at fa29036 and what changed since, and above all what
 [the sixth check](independent-check-6.md) left out.
 
-**No answer was wrong, lost or repeated in any run that could be judged. On the final code, b49cdc0, promise 4 was missed once, by 0.46 s, at the slowest link that it covers (finding 32).
+**No answer was wrong, lost or repeated in any run that could be judged. On the last code that was run, b49cdc0, promise 4 was missed once, by 0.46 s, at the slowest link that it covers (finding 32).
 A like miss on 1153fa8 was eased (31).** The code changed six times in the last hour, so most plans last ran on an earlier commit.
 [Separate machines](independent-check-7-machines.md) have their own report.
 
@@ -222,6 +222,7 @@ two replicas woke and deposed each other twice while two others caught up. Neith
 
 ## Not checked
 
+- 8a9f9c4, a later change to catch-up: no run was made on it.
 - On b49cdc0, every plan that the table does not list for it. Since the release: backup (hollowops takes three), twodie30, vouchall, grow, boundsbig, clockstwo, clocksfew and low.
 - On any commit: rates and latencies, TLS, the command line's sale commands, CSV imports, events of full size, and `cursor_too_old`. Wrong clocks on clients. Damaged backups.
   The 1% bound on extra traffic when a replier fails. Hollow replicas' limit on memory at its default size, and archived events' disk space.
