@@ -83,11 +83,10 @@ Tuning::Tuning(const std::filesystem::path& directory, const RocksOptions& choic
 
   // One flush and two compactions, so that a long one does not leave small files to pile up.
   options_.max_background_jobs = 3;
-  // Their bursts must not take a core from the threads that answer requests.
-  for (const auto pool : {rocksdb::Env::HIGH, rocksdb::Env::LOW}) {
-    options_.env->LowerThreadPoolCPUPriority(pool, rocksdb::CpuPriority::kLow)
-        .PermitUncheckedError();
-  }
+  // Compactions must not take a core from the threads that answer requests. A flush may, since a
+  // full log waits for it.
+  options_.env->LowerThreadPoolCPUPriority(rocksdb::Env::LOW, rocksdb::CpuPriority::kLow)
+      .PermitUncheckedError();
   // The apply thread may drop a file's last reference, and must not wait for its deletion.
   options_.avoid_unnecessary_blocking_io = true;
   // Half of the usual limit for a process.
