@@ -35,6 +35,32 @@ class FullQueues : public Scenario {
     }
   }
 
+  // On a busy machine each replica runs for about half of the time.
+  void pass(Duration time) {
+    const Instant end = world->now() + time;
+    std::map<ReplicaId, Instant> turn_ends;
+    for (Random draw(end.time_since_epoch().count()); busy && world->now() < end; wait(5ms)) {
+      for (const ReplicaId id : world->all()) {
+        if (world->now() < turn_ends[id]) continue;
+        const bool stops = node(id).running();
+        stops ? node(id).pause() : node(id).resume();
+        const bool for_long = stops && draw.chance(0.05);
+        turn_ends[id] =
+            world->now() + (for_long ? draw.between(100ms, 200ms) : draw.between(5ms, 40ms));
+      }
+    }
+    for (const ReplicaId id : world->all()) node(id).resume();
+    wait(std::max<Duration>(end - world->now(), 0us));
+  }
+
+  // The slowest link and the deepest queue that the manual allows.
+  void narrow_to_the_worst(const World::Places& places) {
+    link_bytes_per_s = 2'500'000;
+    longest_queue = 3s;
+    narrow(places);
+    pass(Random(GetParam()).between(0ms, 4s));
+  }
+
   // The longest gap between answers, from then until now.
   Duration longest_silence(Instant since) {
     std::vector<Instant> answers{since, world->now()};
@@ -57,7 +83,7 @@ class FullQueues : public Scenario {
 
   void expect_answers_to_resume() {
     const Instant began = world->now();
-    wait(4s);
+    pass(4s);
     EXPECT_LT(longest_silence(began), 3s);
     world->clients().set_load({});
     // Links of any speed would take in all the calls that have piled up at once.
@@ -70,6 +96,7 @@ class FullQueues : public Scenario {
   size_t link_bytes_per_s = 0;
   Duration longest_queue{};
   Duration away{};
+  bool busy = false;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, FullQueues, script_seeds(2, {12, 21, 40}));
 
@@ -88,15 +115,32 @@ TEST_P(FullQueues, TwoHaveBeenBehindThemWhenTheLeaderDies) {
   expect_a_prompt_failover({d, e});
 }
 
-// The slowest link and the deepest queue that the manual allows.
 TEST_P(FullQueues, TwoBehindTheWorstMakeTheMajorityWhenTwoDie) {
   start_under_load();
-  link_bytes_per_s = 2'500'000;
-  longest_queue = 3s;
-  narrow({d, e});
-  wait(Random(GetParam()).between(0ms, 4s));
+  narrow_to_the_worst({d, e});
   node(b).kill();
   expect_a_prompt_failover({d, e});
+}
+
+// Replicas that seldom run shut their doors too, though their links are wide.
+TEST_P(FullQueues, OnABusyMachineTwoBehindTheWorstMakeTheMajority) {
+  start_under_load();
+  busy = true;
+  narrow_to_the_worst({d, e});
+  node(b).kill();
+  expect_a_prompt_failover({d, e});
+}
+
+TEST_P(FullQueues, AllFourHaveBeenBehindTheWorstWhenTheLeaderDies) {
+  start_under_load();
+  narrow_to_the_worst({b, c, d, e});
+  expect_a_prompt_failover({b, c, d, e});
+}
+
+TEST_P(FullQueues, AllFiveHaveBeenBehindTheWorstWhenTheLeaderDies) {
+  start_under_load();
+  narrow_to_the_worst(world->all());
+  expect_a_prompt_failover(world->all());
 }
 
 TEST_P(FullQueues, AllFourGetThemAsTheLeaderDies) {
@@ -178,6 +222,46 @@ TEST_P(Doors, AllClientsHearAtOnceThatOneHasShut) {
   wait(10ms);
   EXPECT_LT(share_of_b(50ms), 2);
   world->fabric().widen_all();
+}
+
+TEST_P(Doors, AThirdThatShutsSendsNoBodiesToTwoSlowOnes) {
+  setup.settings.copies = Copies::kAll;
+  start();
+  load(8000);
+  wait(1s);
+  for (const ReplicaId id : {b, c}) world->fabric().narrow(node(id).ip(), 200'000);
+  wait(500ms);
+  world->fabric().delay_into(node(d).ip(), 160ms);
+  EXPECT_LT(share_of_b(500ms), 5);
+  world->fabric().delay_into(node(d).ip(), {});
+  world->fabric().widen_all();
+}
+
+TEST_P(Doors, PeersShutThatOfAFollowerThatDoesNotRun) {
+  setup.settings.copies = Copies::kAll;
+  start();
+  load(8000);
+  wait(1s);
+  node(b).pause();
+  wait(60ms);
+  EXPECT_TRUE(reached("door shut for a stalled peer"));
+  EXPECT_EQ(share_of_b(200ms), 0);
+  node(b).resume();
+  wait(1s);
+  EXPECT_GT(share_of_b(), 95);
+}
+
+TEST_P(Doors, AFollowerThatHearsOnlyClientsShutsItsOwn) {
+  setup.settings.copies = Copies::kAll;
+  start();
+  load(8000);
+  wait(1s);
+  for (const ReplicaId id : {a, c, d, e}) world->fabric().cut(node(id).ip(), node(b).ip());
+  wait(60ms);
+  EXPECT_EQ(share_of_b(200ms), 0);
+  world->fabric().mend_all();
+  wait(1s);
+  EXPECT_GT(share_of_b(), 95);
 }
 
 TEST_P(Doors, StayShutAfterARestartUntilThereIsALeader) {

@@ -15,6 +15,8 @@ constexpr uint8_t kMaxOptionalTries = 12;
 constexpr size_t kMaxWantBytes = 34 + 1 + 10 * wire::kMaxRangesAsked;
 constexpr size_t kUnknownBodyBytes = 16 * kKiB;
 constexpr Duration kMostQueueing = 15ms;
+// Spans the lulls while entries, or a peer, are waited for.
+constexpr Duration kStarvedLasts = 300ms;
 constexpr Duration kMinGrace = 100us;
 constexpr Duration kMaxGrace = 30ms;
 constexpr Duration kMaxRoundTrip = 50ms;
@@ -37,6 +39,8 @@ std::pair<Rank, Index> place(const BodyPtr& body) {
 }
 
 }  // namespace
+
+Duration Repair::allowed_wait() const { return unqueued_round_trip_ + kMostQueueing; }
 
 bool Repair::wants_extra(const Body& body) const {
   if (body.names > 0) return context_.now < body.extra_wanted_until;
@@ -92,7 +96,7 @@ void Repair::came_from_client(Body& body) {
 
 void Repair::on_resent(const Body& body, size_t bytes) {
   if (!body.search.client_asked) return;
-  window_.on_arrived(bytes, context_.now);
+  window_.on_arrived(bytes, allowed_wait(), context_.now);
   if (satisfied(body)) next_due_ = context_.now;
 }
 
@@ -230,11 +234,11 @@ void Repair::poll(bool committed) {
       !committed && (starved_ || cores_first_) &&
       std::ranges::any_of(listed_, [](const BodyPtr& body) { return blocks_log(*body); });
   if (!std::ranges::is_sorted(listed_, {}, place)) std::ranges::stable_sort(listed_, {}, place);
-  const size_t most_bytes = window_.bytes(unqueued_round_trip_ + kMostQueueing, context_.now);
+  const size_t most_bytes = window_.bytes(allowed_wait(), context_.now);
   // Extras never take the whole window, or the log could wait for ever.
   const size_t log_share = cores_first_ ? most_bytes : most_bytes / 4;
   next_due_ = kNever;
-  starved_ = false;
+  if (std::exchange(starved_, false)) starved_until_ = context_.now + kStarvedLasts;
   bool held_back = false;
   for (const BodyPtr& body : listed_) {
     if (body->search.due <= context_.now) {
@@ -274,7 +278,7 @@ void Repair::answered(Body& body, ReplicaId from) {
 
 void Repair::on_piece(ReplicaId from, const wire::RepairPiece& message, ByteView bytes) {
   awaited_since_[from].reset();
-  window_.on_arrived(bytes.size(), context_.now);
+  window_.on_arrived(bytes.size(), allowed_wait(), context_.now);
   const wire::BodyPiece& piece = message.piece;
   const wire::BodyRef ref{{{message.run, piece.sequence}, piece.digest},
                           {{message.ip, message.port}, message.from_operator != 0},

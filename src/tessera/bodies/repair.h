@@ -35,6 +35,7 @@ class Repair {
   [[nodiscard]] bool awaited() const;
   // Whether more is missing than may be asked for at once.
   [[nodiscard]] bool starved() const { return starved_; }
+  [[nodiscard]] bool starved_lately() const { return starved_ || context_.now < starved_until_; }
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
  private:
@@ -59,6 +60,7 @@ class Repair {
   void flush(ReplicaId peer);
   void answered(Body& body, ReplicaId from);
   void time_round_trip(ReplicaId from, int64_t asked_us);
+  [[nodiscard]] Duration allowed_wait() const;
   [[nodiscard]] Duration timeout() const {
     return round_trip_ + std::max(round_trip_, unqueued_round_trip_) + 2ms;
   }
@@ -79,6 +81,7 @@ class Repair {
   Duration unqueued_round_trip_ = 1ms;
   peers::PullWindow window_;
   bool starved_ = false;
+  Instant starved_until_;
   bool cores_first_ = false;
   // How long to wait on suspicion. It settles where one body in a hundred is asked for needlessly.
   Duration grace_ = 1ms;

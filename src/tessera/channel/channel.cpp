@@ -210,6 +210,7 @@ void Channel::Parts::on_parcel(ReplicaId from, const wire::ParcelPiece& piece, B
     allowance.on_answer(flight.window_bytes, window.round_trip(), now);
     window.on_answer(now - flight.sent, now);
     route.on_answer(flight.piece.keepers);
+    route.doors().on_answer(from, now);
   }
   const Duration silence = now - std::exchange(waiting_since, now);
   backlog.on_answer(silence, now);
@@ -252,6 +253,8 @@ void Channel::Parts::on_news(ReplicaId from, const wire::ClientNews& news, ByteV
     route.on_members(*membership);
   } else if (const auto* door = std::get_if<wire::Door>(&news)) {
     route.doors().hear(from, door->open, now);
+  } else if (const auto* stalled = std::get_if<wire::Stalled>(&news)) {
+    route.doors().hear_of(stalled->replicas & route.everyone(), now);
   }
 }
 

@@ -68,12 +68,11 @@ Instant Route::ask_at_doors(Instant now) {
   return doors_.next_ask(now);
 }
 
-bool Route::open(Instant now) const {
-  const ReplicaSet shut = doors_.shut(now);
-  return std::cmp_greater_equal(std::popcount<ReplicaSet>(everyone() & ~shut),
-                                majority_of(replicas_.size())) &&
-         !contains(shut, feedback_.leader);
+ReplicaSet Route::skipped(Instant now) const {
+  return doors_.obeyed(leader(), replicas_.size() - majority_of(replicas_.size()), now);
 }
+
+bool Route::open(Instant now) const { return skipped(now) == doors_.shut(now); }
 
 ReplicaSet Route::keepers(uint64_t sequence, bool pressed, Instant now) {
   const bool thin = settings_.copies == Copies::kMajority ||
@@ -87,7 +86,7 @@ ReplicaSet Route::keepers(uint64_t sequence, bool pressed, Instant now) {
   // others.
   const wire::BodyId body{identity_.run, sequence};
   ReplicaSet keepers = wire::rotating_keepers(body, healthy, quorum);
-  const ReplicaSet crowded = (crowded_ & ~silent_since(now - kReliefLasts)) | doors_.shut(now);
+  const ReplicaSet crowded = (crowded_ & ~silent_since(now - kReliefLasts)) | skipped(now);
   const ReplicaSet excused = crowded | lateness_.excuse(healthy & ~crowded, quorum);
   ReplicaSet spares = healthy & ~keepers & ~excused;
   while (spares != 0 && (keepers & excused) != 0) {
@@ -108,9 +107,8 @@ ReplicaSet Route::silent_since(Instant since) const {
 
 ReplicaId Route::next_to_probe(ReplicaSet avoided) {
   // Only the leader can ask for a body again, so it gets every other probe.
-  probed_leader_ =
-      !probed_leader_ && settings_.spread == Spread::kLeader && feedback_.leader < replicas_.size();
-  if (probed_leader_) return feedback_.leader;
+  probed_leader_ = !probed_leader_ && settings_.spread == Spread::kLeader && leader() != kNoReplica;
+  if (probed_leader_) return leader();
   // A whole turn would end at the same replica each time.
   if ((everyone() & ~avoided) == 0) avoided = 0;
   ReplicaId id = next_in_turn();
@@ -146,10 +144,9 @@ size_t Route::send(ReplicaSet to, const wire::ToReplica& message, ByteView bytes
 }
 
 void Route::multicast(wire::BodyPiece piece, ByteView body, Instant now) {
-  const bool via_leader =
-      settings_.spread == Spread::kLeader && feedback_.leader < replicas_.size();
-  const ReplicaSet to = open(now) ? everyone() & ~doors_.shut(now) : everyone();
-  const ReplicaSet keepers = via_leader ? only(feedback_.leader) : piece.shape().keepers & to;
+  const bool via_leader = settings_.spread == Spread::kLeader && leader() != kNoReplica;
+  const ReplicaSet to = everyone() & ~skipped(now);
+  const ReplicaSet keepers = via_leader ? only(leader()) : piece.shape().keepers & to;
   const ReplicaSet others = via_leader ? 0 : to & ~keepers;
   wire::for_each_piece(
       {{0, piece.shape().size()}}, room(), kMaxBodyBytes, [&](wire::Range range, bool /*last*/) {

@@ -42,7 +42,7 @@ class Route {
   [[nodiscard]] ReplicaSet everyone() const { return first_replicas(replicas_.size()); }
 
   // Sends the core to everyone and the extra to its keepers, sealing each datagram once. It skips
-  // shut doors, if the rest are enough.
+  // shut doors, as far as the leader and a majority are left.
   void multicast(wire::BodyPiece piece, ByteView body, Instant now);
   // Returns the bytes sent.
   size_t resend(ReplicaId to, wire::BodyPiece piece, ByteView body, const wire::Ranges& ranges);
@@ -51,6 +51,7 @@ class Route {
  private:
   size_t send(ReplicaSet to, const wire::ToReplica& message, ByteView bytes);
   [[nodiscard]] size_t room() const;
+  [[nodiscard]] ReplicaSet skipped(Instant now) const;
   ReplicaId next_in_turn();
 
   Identity identity_;

@@ -14,6 +14,9 @@ constexpr Duration kShortQueue = 40ms;
 constexpr Duration kLongQueue = 150ms;
 // By then every client has heard, and has stopped.
 constexpr Duration kReactionTime = 150ms;
+// A queue that drains gets shorter by more than the first of these in the second.
+constexpr Duration kLeastFall = 10ms;
+constexpr Duration kSteadyTime = 150ms;
 // If no status follows.
 constexpr Duration kWordLasts = 1s;
 
@@ -23,6 +26,11 @@ void Flood::measure(Duration queue, Instant now) {
   // One late period is also what a pause of this process leaves, so it takes two.
   const Duration before = std::exchange(last_queue_, queue);
   const bool grows_fast = 3 * (queue - before) > 2 * (now - std::exchange(measured_, now));
+  if (!on(now) || queue > longest_queue_) longest_queue_ = least_queue_ = queue;
+  if (queue + kLeastFall < least_queue_) {
+    least_queue_ = queue;
+    fell_ = now;
+  }
   if (queue <= kShortQueue || (queue <= kLongQueue && outlasts_any_queue(now))) {
     until_ = std::min(until_, now);
   } else if (on(now) || std::min(before, queue) > kLongQueue ||
@@ -34,7 +42,7 @@ void Flood::measure(Duration queue, Instant now) {
 }
 
 bool Flood::outlasts_any_queue(Instant now) const {
-  return on(now) && now - 2 * last_queue_ > began_ + kReactionTime;
+  return on(now) && now - 2 * last_queue_ > began_ + kReactionTime && now > fell_ + kSteadyTime;
 }
 
 }  // namespace tessera::peers

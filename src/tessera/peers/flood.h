@@ -21,6 +21,9 @@ class Flood {
   Instant measured_;
   Duration last_queue_{};
   Instant began_;
+  Duration longest_queue_{};  // In this flood.
+  Duration least_queue_{};    // Since then.
+  Instant fell_;
   Instant until_ = Instant::min();
 };
 

@@ -9,12 +9,12 @@ namespace tessera::peers {
 // lately come, so that the answers make only a short queue on a link of any speed.
 class PullWindow {
  public:
-  void on_arrived(size_t bytes, Instant now);
   // `wait` is how long an answer may take: the round trip, and the queueing that is acceptable.
+  void on_arrived(size_t bytes, Duration wait, Instant now);
   [[nodiscard]] size_t bytes(Duration wait, Instant now) const;
 
  private:
-  [[nodiscard]] double bytes_per_s(Instant now) const;
+  [[nodiscard]] double bytes_per_s(Duration wait, Instant now) const;
 
   double bytes_per_s_ = 0;
   Instant arrived_;

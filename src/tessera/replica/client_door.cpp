@@ -20,6 +20,7 @@ bool ClientDoor::on_datagram(const Datagram& datagram) {
   if (const auto* piece = std::get_if<wire::BodyPiece>(&message)) {
     if (!bodies::fits(*piece, reader.rest())) return false;
     if (!catch_up.far_behind()) intake.on_piece(datagram.run, origin, *piece, reader.rest());
+    lookout.count(reader.rest().size());
     if (piece->offset == 0) {
       post.pressure().count(piece->shape().size());
       turn_away_if_shut(datagram.run, origin);
@@ -49,14 +50,21 @@ bool ClientDoor::on_datagram(const Datagram& datagram) {
 
 bool ClientDoor::in_the_way(bool committed) const {
   // Without peers to time, a restarted replica could not tell that the waiting clients flood it.
-  if (catch_up.far_behind() || crowding.flooded() || restarted) return true;
+  if (catch_up.far_behind() || roster.crowding().flooded() || restarted) return true;
+  if (lookout.hears_only_clients() && !context.leads()) return true;
   if (context.now >= last_shut + peers::kOpeningTime) return false;
   // New bodies would only delay an election, or the older ones that the log waits for.
   return (!committed && !context.leads()) ||
-         ((repair.starved() || context.catching_up) && crowding.lately());
+         ((repair.starved() || context.catching_up) && roster.crowding().lately());
 }
 
 void ClientDoor::poll(bool committed) {
+  if (const ReplicaSet stalled = lookout.poll()) {
+    TESSERA_MARK("door shut for a stalled peer");
+    for (const auto& [run, origin] : intake.heard_since(context.now - kLately)) {
+      post.to_client(origin, run, wire::Stalled{stalled});
+    }
+  }
   if (restarted && context.leader != kNoReplica) {
     // The group has gone on meanwhile, so no clients have piled up.
     if (context.now < *restarted + context.settings.election_timeout / 2)
@@ -100,7 +108,7 @@ bool ClientDoor::answer_probe(const wire::BodyId& id, const wire::Origin& origin
   // Only the leader needs the body now. For a follower it must not be in the way of an election.
   const bool takes_bodies =
       context.leads() || (context.settings.spread == Spread::kMulticast &&
-                          context.leader != kNoReplica && !crowding.lasting());
+                          context.leader != kNoReplica && !roster.crowding().lasting());
   const bool has_room = (body && body->known()) || pool.has_room(false);
   if ((body && body->queued) || !takes_bodies || !has_room) return true;
   TESSERA_MARK("probe finds a body missing");

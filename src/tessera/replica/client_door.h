@@ -2,6 +2,7 @@
 
 #include "tessera/bodies/intake.h"
 #include "tessera/replica/applier.h"
+#include "tessera/replica/lookout.h"
 #include "tessera/transfers/catch_up.h"
 
 namespace tessera::replica {
@@ -9,7 +10,7 @@ namespace tessera::replica {
 // Handles what clients send, and tells them to send no bodies while those would only be in the way.
 struct ClientDoor {
   peers::Context& context;
-  const peers::Crowding& crowding;
+  const peers::Roster& roster;
   peers::Post& post;
   bodies::Pool& pool;
   bodies::Intake& intake;
@@ -18,6 +19,7 @@ struct ClientDoor {
   replies::Courier& courier;
   const Applier& applier;
   const transfers::CatchUp& catch_up;
+  Lookout lookout{context, roster};
   bool shut = false;
   Instant last_shut = Instant::min();
   // Set from a restart until a leader is heard.

@@ -68,8 +68,7 @@ struct Replica::Parts {
         catch_up(context, roster, post, node, log, ports.snapshots,
                  {std::bind_front(&Applier::install, &applier),
                   std::bind_front(&Applier::skip_to, &applier)}),
-        door{context, roster.crowding(), post,    pool,    intake, repair,
-             duty,    courier,           applier, catch_up},
+        door{context, roster, post, pool, intake, repair, duty, courier, applier, catch_up},
         herald(context, roster, post, identity.run,
                {log, node, pool, repair, keeping, duty, applier, catch_up}) {}
 
@@ -174,7 +173,7 @@ bool Replica::Parts::handle(const From& from, Message& message) {
   } else if constexpr (std::same_as<Message, wire::Copied>) {
     if (context.membership.votes(from.from, from.incarnation)) keeping.on_copied(message.extras);
   } else if constexpr (std::same_as<Message, wire::Foothold>) {
-    return catch_up.on_foothold(from.from, from.term, message);
+    return catch_up.on_foothold(from.from, from.term, message, repair.starved_lately());
   } else if constexpr (std::same_as<Message, wire::RepairAsk>) {
     bodies::serve_repair(context, post, pool, from.from, message);
   } else if constexpr (std::same_as<Message, wire::RepairLack>) {

@@ -13,6 +13,9 @@ constexpr uint32_t kMaxEntriesPerChunk = 4096;
 constexpr Duration kEntriesPatience = 750ms;
 // The same after a slow election, counted from the last commit.
 constexpr Duration kLongestStandstill = 1500ms;
+// After this much of the wait, its pace on a full link is known.
+constexpr Duration kPaceShows = 200ms;
+constexpr Duration kLongestSnapshotDelay = 1500ms;
 // Spans an election.
 constexpr Duration kCallLasts = 1s;
 
@@ -46,30 +49,41 @@ void CatchUp::restart_at(Index next) {
   taken_ = next - 1;
 }
 
-bool CatchUp::on_foothold(ReplicaId leader, Term term, const wire::Foothold& foothold) {
+bool CatchUp::on_foothold(ReplicaId leader, Term term, const wire::Foothold& foothold,
+                          bool starved) {
   const std::optional<CheckpointMeta>& point = foothold.point;
   if (point && (point->membership.size() != context_.size() || point->term > term)) return false;
   if (term != context_.term || node_.follower() == nullptr) return true;
-  if (context_.now > called_until_) called_since_ = context_.now;
+  if (context_.now > called_until_) {
+    called_since_ = context_.now;
+    last_when_called_ = log_.last();
+  }
   called_until_ = context_.now + kCallLasts;
   // One that is too few entries behind for a catch-up may still need seconds to repair them.
-  if (point && (context_.catching_up || (starved_ && !log_.reaches(*point)))) {
+  if (point && (context_.catching_up || (starved && !log_.reaches(*point)))) {
     take_foothold(leader, *point);
   }
   return true;
 }
 
+bool CatchUp::out_of_time(Index goal) const {
+  const Duration waited = context_.now - called_since_;
+  if (waited >= kEntriesPatience || context_.now >= goal_moved_ + kLongestStandstill) return true;
+  // On a full link the pace will not rise, so there is no point in waiting if twice it falls short.
+  return waited >= kPaceShows && roster_.crowding().lasting() &&
+         2 * lead(log_.last(), last_when_called_) * (kEntriesPatience / 1ms) <
+             lead(goal, last_when_called_) * (waited / 1ms);
+}
+
 void CatchUp::take_foothold(ReplicaId leader, const CheckpointMeta& point) {
   const bool reached = log_.reaches(point);
-  const bool waited =
-      context_.now >= std::min(called_since_ + kEntriesPatience, goal_moved_ + kLongestStandstill);
   const bool fetches_state = context_.catching_up && (snapshot_ || installing_ || context_.hollow);
-  if (!reached && !fetches_state && !waited) return;
+  if (!reached && !fetches_state && !out_of_time(point.index)) return;
   node_.follower()->drop_window();
   if (!state_.skip_to(point)) return;
   if (!reached) {
     TESSERA_MARK("foothold taken");
-    snapshot_due_ = context_.now + kLongestStandstill;
+    snapshot_due_ = context_.now + kLongestSnapshotDelay;
     context_.observer.note("the group needs this replica, so it goes on ahead of its state");
     if (!snapshot_ || entries_first_) restart_at(point.index + 1);
   } else if (snapshot_ && !context_.hollow) {
@@ -260,7 +274,6 @@ void CatchUp::review_snapshot() {
 }
 
 void CatchUp::poll(bool room, bool starved) {
-  starved_ = starved;
   consensus::Follower* follower = node_.follower();
   if (follower != nullptr && (!installing_ || context_.hollow)) decide(*follower);
   share_slots(follower);

@@ -31,7 +31,7 @@ class CatchUp {
   // `room` says whether the log can take more, and `starved` whether repairs wait for the link.
   void poll(bool room, bool starved);
   // False if the point makes no sense.
-  bool on_foothold(ReplicaId leader, Term term, const wire::Foothold& foothold);
+  bool on_foothold(ReplicaId leader, Term term, const wire::Foothold& foothold, bool starved);
 
   Slots& slots() { return slots_; }
   [[nodiscard]] const Slots& slots() const { return slots_; }
@@ -43,6 +43,8 @@ class CatchUp {
  private:
   // Empty if nobody is heard.
   [[nodiscard]] std::optional<Index> best_commit() const;
+  // Whether the leader has waited long enough for this replica to fetch the entries up to `goal`.
+  [[nodiscard]] bool out_of_time(Index goal) const;
   void take_foothold(ReplicaId leader, const CheckpointMeta& point);
   // The log is taken to be right up to here.
   [[nodiscard]] Index have(const consensus::Follower& follower) const;
@@ -80,12 +82,12 @@ class CatchUp {
   std::optional<SnapshotFetch> snapshot_;
   std::optional<Index> installing_;
   bool far_behind_ = false;
-  bool starved_ = false;
   bool entries_first_ = false;  // It is hollow, and any snapshot has made way for entries.
   Index highest_goal_{};        // The group's commit, and when this replica first heard of it.
   Instant goal_moved_;
   // The latest unbroken run of the leader's calls.
   Instant called_since_;
+  Index last_when_called_{};
   Instant called_until_ = Instant::min();
   // After a foothold the link is left to the entries until one commits, but no longer than this.
   Instant snapshot_due_ = Instant::min();

@@ -97,7 +97,7 @@ void Slots::on_piece(ReplicaId from, Run run, const wire::ChunkPiece& piece, Byt
   }
   context_.counters.transfer_bytes_in += bytes.size();
   stall_ = {};
-  window_.on_arrived(bytes.size(), context_.now);
+  window_.on_arrived(bytes.size(), allowed_wait_, context_.now);
   if (!std::exchange(slot->begun, true)) pace(*slot);
   excuse_since(slot->asked);
   if (piece.last != 0 && !slot->assembly.complete()) ask(*slot);

@@ -81,6 +81,11 @@ struct Door {
   bool open = false;
 };
 
+// "These replicas have stalled. Take their doors for shut until they say otherwise."
+struct Stalled {
+  ReplicaSet replicas = 0;
+};
+
 // How the group is doing, as one replica sees it.
 struct Feedback {
   // Set in `healthy`, where it stands for no replica, while the sender stays crowded.
@@ -94,7 +99,7 @@ struct Feedback {
 };
 
 using ClientNews =
-    std::variant<ParcelPiece, BodyMissing, BodyGone, BodiesPending, Membership, Door>;
+    std::variant<ParcelPiece, BodyMissing, BodyGone, BodiesPending, Membership, Door, Stalled>;
 
 struct ToClient {
   Feedback feedback;
