@@ -209,8 +209,7 @@ void Channel::Parts::on_parcel(ReplicaId from, const wire::ParcelPiece& piece, B
   if (!flight.answered_in_part && flight.parcels.empty()) {
     allowance.on_answer(flight.window_bytes, window.round_trip(), now);
     window.on_answer(now - flight.sent, now);
-    route.on_answer(flight.piece.keepers);
-    route.doors().on_answer(from, now);
+    route.on_answer(flight.piece.keepers, now);
   }
   const Duration silence = now - std::exchange(waiting_since, now);
   backlog.on_answer(silence, now);

@@ -1,7 +1,6 @@
 #include "tessera/channel/doors.h"
 
-#include <bit>
-#include <tuple>
+#include <algorithm>
 #include <utility>
 
 namespace tessera::channel {
@@ -10,61 +9,47 @@ namespace {
 constexpr Duration kAskGap = 25ms;
 // A replica that no longer answers may have died, or may still hear this client.
 constexpr Duration kShutLasts = 2s;
-// Repliers take turns well within this.
-constexpr Duration kAnswerLasts = 250ms;
+// A peer that is silent for longer has more likely died.
+constexpr Duration kStallLasts = 300ms;
+// Single answers err both ways, so each counts for at most the second of these in the first.
+constexpr Duration kHealthMemory = 64ms;
+constexpr Duration kMostWeight = 16ms;
+constexpr double kLeastShare = 1e-3;  // Subnormal numbers are slow.
 
 }  // namespace
 
 void Doors::hear(ReplicaId from, bool open, Instant now) {
-  Door& door = doors_[from];
-  const bool was_open = now >= door.shut_until;
-  if (was_open && !open) door.shut_since = now;
-  if (open && !was_open) door.recovers_until = now + kShutLasts;
-  door.shut_until = open ? now : now + kShutLasts;
-  door.hearsay = false;
+  shut_until_[from] = open ? now : now + kShutLasts;
 }
 
 void Doors::hear_of(ReplicaSet stalled, Instant now) {
   for (ReplicaId id = 0; id < kMaxReplicas; ++id) {
-    if (!contains(stalled, id) || now < doors_[id].shut_until) continue;
-    hear(id, false, now);
-    doors_[id].hearsay = true;
+    if (contains(stalled, id)) shut_until_[id] = std::max(shut_until_[id], now + kStallLasts);
   }
+}
+
+void Doors::on_answer(ReplicaSet healthy, Instant now) {
+  const Duration weight = std::min<Duration>(now - std::exchange(answered_, now), kMostWeight);
+  for (ReplicaId id = 0; id < kMaxReplicas; ++id) {
+    double& share = unnamed_share_[id];
+    share += ((contains(healthy, id) ? kLeastShare : 1) - share) * (1.0 * weight / kHealthMemory);
+  }
+}
+
+ReplicaSet Doors::lagging() const {
+  ReplicaSet lagging = 0;
+  for (ReplicaId id = 0; id < kMaxReplicas; ++id) {
+    if (unnamed_share_[id] > 0.5) lagging |= only(id);
+  }
+  return lagging;
 }
 
 ReplicaSet Doors::shut(Instant now) const {
   ReplicaSet shut = 0;
   for (ReplicaId id = 0; id < kMaxReplicas; ++id) {
-    if (now < doors_[id].shut_until) shut |= only(id);
+    if (now < shut_until_[id]) shut |= only(id);
   }
   return shut;
-}
-
-bool Doors::keeps_up(const Door& door) const { return door.answered + kAnswerLasts > answered_; }
-
-ReplicaSet Doors::obeyed(ReplicaId leader, size_t spare, Instant now) const {
-  const ReplicaSet asked = shut(now);
-  if (asked == 0) return 0;
-  ReplicaSet absent = asked;
-  for (ReplicaId id = 0; id < kMaxReplicas; ++id) {
-    if (now < doors_[id].recovers_until && !keeps_up(doors_[id])) absent |= only(id);
-  }
-  absent &= ~only(leader);
-  // A replica that is merely busy shuts its door too, but keeps up. Among equals the last to shut
-  // is overruled, so that all clients agree.
-  const auto fitness = [this](ReplicaId id) {
-    return std::tuple(doors_[id].hearsay, keeps_up(doors_[id]), doors_[id].shut_since);
-  };
-  while (std::cmp_greater(std::popcount(absent), spare)) {
-    ReplicaId fittest = kNoReplica;
-    for (ReplicaId id = 0; id < kMaxReplicas; ++id) {
-      if (contains(absent, id) && (fittest == kNoReplica || fitness(id) > fitness(fittest))) {
-        fittest = id;
-      }
-    }
-    absent &= ~only(fittest);
-  }
-  return absent & asked;
 }
 
 bool Doors::take_turn(Instant now) {

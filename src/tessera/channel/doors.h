@@ -14,29 +14,20 @@ class Doors {
   void hear(ReplicaId from, bool open, Instant now);
   // Another replica says that these have stalled.
   void hear_of(ReplicaSet stalled, Instant now);
-  // Not for a body that another has answered already.
-  void on_answer(ReplicaId from, Instant now) { doors_[from].answered = answered_ = now; }
+  // A body's first answer has come, and names these as healthy.
+  void on_answer(ReplicaSet healthy, Instant now);
 
   [[nodiscard]] ReplicaSet shut(Instant now) const;
-  // The shut doors to obey, if the group can do without `spare` replicas other than its leader.
-  [[nodiscard]] ReplicaSet obeyed(ReplicaId leader, size_t spare, Instant now) const;
+  // Those that recent answers mostly leave out. A replica that is merely busy shuts its door too.
+  [[nodiscard]] ReplicaSet lagging() const;
   // Whether to ask now if they have opened.
   [[nodiscard]] bool take_turn(Instant now);
   // kNever while all are open.
   [[nodiscard]] Instant next_ask(Instant now) const { return shut(now) != 0 ? next_ask_ : kNever; }
 
  private:
-  struct Door {
-    Instant shut_since;
-    Instant shut_until;
-    bool hearsay = false;
-    Instant recovers_until;  // It has opened, but may still be fetching what it missed.
-    Instant answered;
-  };
-
-  [[nodiscard]] bool keeps_up(const Door& door) const;
-
-  std::array<Door, kMaxReplicas> doors_{};
+  std::array<Instant, kMaxReplicas> shut_until_{};
+  std::array<double, kMaxReplicas> unnamed_share_{};
   Instant answered_;
   Instant next_ask_;
 };

@@ -56,8 +56,10 @@ void Route::doubt_members(Instant now) {
   network_.send(configured_, identity_.key, encode(wire::ToReplica(wire::MembersAsk{})), {});
 }
 
-void Route::on_answer(ReplicaSet keepers) {
-  if (keepers != everyone()) lateness_.count(keepers, ~(feedback_.healthy | only(feedback_.from)));
+void Route::on_answer(ReplicaSet keepers, Instant now) {
+  const ReplicaSet healthy = feedback_.healthy | only(feedback_.from);
+  doors_.on_answer(healthy, now);
+  if (keepers != everyone()) lateness_.count(keepers, ~healthy);
 }
 
 Instant Route::ask_at_doors(Instant now) {
@@ -68,11 +70,21 @@ Instant Route::ask_at_doors(Instant now) {
   return doors_.next_ask(now);
 }
 
-ReplicaSet Route::skipped(Instant now) const {
-  return doors_.obeyed(leader(), replicas_.size() - majority_of(replicas_.size()), now);
+bool Route::can_spare(ReplicaSet replicas) const {
+  return std::cmp_greater_equal(std::popcount<ReplicaSet>(everyone() & ~replicas),
+                                majority_of(replicas_.size())) &&
+         !contains(replicas, leader());
 }
 
-bool Route::open(Instant now) const { return skipped(now) == doors_.shut(now); }
+ReplicaSet Route::skipped(Instant now) const {
+  const ReplicaSet shut = doors_.shut(now);
+  if (can_spare(shut)) return shut;
+  // If nothing sets some apart, each client would skip others, and every replica would miss bodies.
+  const ReplicaSet lagging = shut & doors_.lagging() & ~only(leader());
+  return can_spare(lagging) ? lagging : 0;
+}
+
+bool Route::open(Instant now) const { return can_spare(doors_.shut(now)); }
 
 ReplicaSet Route::keepers(uint64_t sequence, bool pressed, Instant now) {
   const bool thin = settings_.copies == Copies::kMajority ||
@@ -86,7 +98,7 @@ ReplicaSet Route::keepers(uint64_t sequence, bool pressed, Instant now) {
   // others.
   const wire::BodyId body{identity_.run, sequence};
   ReplicaSet keepers = wire::rotating_keepers(body, healthy, quorum);
-  const ReplicaSet crowded = (crowded_ & ~silent_since(now - kReliefLasts)) | skipped(now);
+  const ReplicaSet crowded = (crowded_ & ~silent_since(now - kReliefLasts)) | doors_.shut(now);
   const ReplicaSet excused = crowded | lateness_.excuse(healthy & ~crowded, quorum);
   ReplicaSet spares = healthy & ~keepers & ~excused;
   while (spares != 0 && (keepers & excused) != 0) {

@@ -35,14 +35,14 @@ class Route {
   // Who should log this body's extra.
   [[nodiscard]] ReplicaSet keepers(uint64_t sequence, bool pressed, Instant now);
   // The message just heard is the first answer to a body that had these keepers.
-  void on_answer(ReplicaSet keepers);
+  void on_answer(ReplicaSet keepers, Instant now);
   // A different replica each time, healthy ones more often.
   ReplicaId next_to_probe(ReplicaSet avoided);
   [[nodiscard]] ReplicaSet silent_since(Instant since) const;
   [[nodiscard]] ReplicaSet everyone() const { return first_replicas(replicas_.size()); }
 
   // Sends the core to everyone and the extra to its keepers, sealing each datagram once. It skips
-  // shut doors, as far as the leader and a majority are left.
+  // shut doors if the rest are enough, and otherwise only those of replicas that lag.
   void multicast(wire::BodyPiece piece, ByteView body, Instant now);
   // Returns the bytes sent.
   size_t resend(ReplicaId to, wire::BodyPiece piece, ByteView body, const wire::Ranges& ranges);
@@ -51,6 +51,7 @@ class Route {
  private:
   size_t send(ReplicaSet to, const wire::ToReplica& message, ByteView bytes);
   [[nodiscard]] size_t room() const;
+  [[nodiscard]] bool can_spare(ReplicaSet replicas) const;
   [[nodiscard]] ReplicaSet skipped(Instant now) const;
   ReplicaId next_in_turn();
 

@@ -75,6 +75,10 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
   if (header.from != context_.id && replaced(next)) return false;
   peer = std::move(next);
   if (header.from != context_.id) crowding_.hear(header.from, status.clock, tail.queue_ms * 1ms);
+  if (status.commit > furthest_commit_) {
+    furthest_commit_ = status.commit;
+    commit_moved_ = context_.now - crowding_.queue(header.from);
+  }
   return true;
 }
 

@@ -68,6 +68,8 @@ class Roster {
   [[nodiscard]] ReplicaSet whole() const;
   // How long it has been short of something that is committed.
   [[nodiscard]] Duration lag(ReplicaId id) const;
+  // When the furthest commit that anyone has reported was first reported.
+  [[nodiscard]] Instant commit_moved() const { return commit_moved_; }
   // The voters that are alive, keep up, and can take duties.
   [[nodiscard]] ReplicaSet healthy() const { return healthy_; }
   [[nodiscard]] const Crowding& crowding() const { return crowding_; }
@@ -91,6 +93,8 @@ class Roster {
   Context& context_;
   Crowding crowding_;
   std::array<Peer, kMaxReplicas> peers_;
+  Index furthest_commit_{};
+  Instant commit_moved_;
   ReplicaSet healthy_ = 0;
   ReplicaSet failing_ = 0;
 };

@@ -68,7 +68,7 @@ bool CatchUp::on_foothold(ReplicaId leader, Term term, const wire::Foothold& foo
 
 bool CatchUp::out_of_time(Index goal) const {
   const Duration waited = context_.now - called_since_;
-  if (waited >= kEntriesPatience || context_.now >= goal_moved_ + kLongestStandstill) return true;
+  if (waited >= kEntriesPatience || context_.now >= roster_.commit_moved() + kLongestStandstill) return true;
   // On a full link the pace will not rise, so there is no point in waiting if twice it falls short.
   return waited >= kPaceShows && roster_.crowding().lasting() &&
          2 * lead(log_.last(), last_when_called_) * (kEntriesPatience / 1ms) <
@@ -101,8 +101,6 @@ void CatchUp::decide(consensus::Follower& follower) {
   const std::optional<Index> heard = best_commit();
   if (!heard) return;  // Their statuses may only be queued behind the pieces.
   const Index goal = *heard;
-  if (goal > highest_goal_) goal_moved_ = context_.now - roster_.crowding().own_queue();
-  highest_goal_ = std::max(highest_goal_, goal);
   const uint64_t behind = lead(goal, held);
   const bool out_of_reach = behind > 0 && context_.leader < context_.size() &&
                             roster_[context_.leader].status.base > held;

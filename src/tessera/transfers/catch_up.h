@@ -83,8 +83,6 @@ class CatchUp {
   std::optional<Index> installing_;
   bool far_behind_ = false;
   bool entries_first_ = false;  // It is hollow, and any snapshot has made way for entries.
-  Index highest_goal_{};        // The group's commit, and when this replica first heard of it.
-  Instant goal_moved_;
   // The latest unbroken run of the leader's calls.
   Instant called_since_;
   Index last_when_called_{};
