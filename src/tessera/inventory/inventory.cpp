@@ -23,7 +23,7 @@ constexpr size_t kMaxLookaheadBytes = 160;
 // Routes each request to its event, and keeps track of which events have work to do.
 class Inventory::Impl {
  public:
-  Impl(store::Store& store, GroupId group, ByteView secret)
+  Impl(store::Store& store, GroupId group, ByteView secret, ForEach for_each)
       : store_(store), group_(group), cipher_(secret), catalogue_(checked_format(store)) {
     const std::shared_ptr<const store::View> view = store.view();
     std::vector<EventId> live;
@@ -36,7 +36,9 @@ class Inventory::Impl {
       }
       return true;
     });
-    for (const EventId id : live) load(*view, id);
+    for (const EventId id : live) add_unloaded(*view, id);
+    // Events share only their layouts, which never change.
+    for_each(live.size(), [&](size_t at) { find(live[at])->event.load(*view); });
   }
 
   void advance(UnixMs now) {
@@ -190,13 +192,11 @@ class Inventory::Impl {
     return *(events_[id] = std::make_unique<Tracked>(store_, id, std::move(layout)));
   }
 
-  void load(const store::View& view, EventId id) {
+  void add_unloaded(const store::View& view, EventId id) {
     std::shared_ptr<const Layout> layout =
         layouts_.get(get_stored(view, store::Key::of_event(id, kManifestTable), "a lost manifest"));
     expect_intact(layout != nullptr, "a manifest");
-    Tracked& tracked = add(id, std::move(layout));
-    tracked.event.load(view);
-    set_alarm(tracked, 0);
+    set_alarm(add(id, std::move(layout)), 0);
   }
 
   Status create(EventId id, ByteView packed_manifest) {
@@ -273,8 +273,8 @@ void Inventory::Impl::read(const Request& request, Stamp stamp, AnswerSink& sink
   std::visit(run, command);
 }
 
-Inventory::Inventory(store::Store& store, GroupId group, ByteView secret)
-    : impl_(std::make_unique<Impl>(store, group, secret)) {}
+Inventory::Inventory(store::Store& store, GroupId group, ByteView secret, ForEach for_each)
+    : impl_(std::make_unique<Impl>(store, group, secret, for_each)) {}
 Inventory::~Inventory() = default;
 
 void Inventory::advance(UnixMs time) { impl_->advance(time); }

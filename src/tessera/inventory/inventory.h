@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "tessera/api/types.h"
+#include "tessera/base/for_each.h"
 #include "tessera/ports/service.h"
 #include "tessera/store/store.h"
 
@@ -15,8 +16,8 @@ class Inventory {
  public:
   // Loads what `store` holds, which waits for the disk and may throw store::Error. No later call
   // does either. `secret` keys the hold IDs: it may have any length, must be the same on every
-  // replica of the group for good, and must not be known to buyers.
-  Inventory(store::Store& store, GroupId group, ByteView secret);
+  // replica of the group for good, and must not be known to buyers. `for_each` loads the events.
+  Inventory(store::Store& store, GroupId group, ByteView secret, ForEach for_each = in_turn);
   ~Inventory();
 
   // Expires the holds that are due. Comes before each entry's requests, whose stamps have this

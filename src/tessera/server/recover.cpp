@@ -2,8 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <future>
+
 #include "tessera/base/codec.h"
 #include "tessera/rocks/rocks_backend.h"
+#include "tessera/server/side_by_side.h"
 
 namespace tessera::server {
 
@@ -50,12 +53,16 @@ Recovered load(std::shared_ptr<store::Backend> backend, storage::DataDirectory& 
            : CheckpointMeta{.membership = founding_membership(options.peers())};
   const std::optional<config::Secret>& secret = options.keys.service;
   if (!secret) throw std::invalid_argument("a replica needs the service key");
-  auto service = std::make_unique<service::TicketService>(backend, options.group, *secret);
+  auto loading = std::async(std::launch::async, [&] {
+    return std::make_unique<service::TicketService>(backend, options.group, *secret, side_by_side);
+  });
 
   replica::Recovery recovery(checkpoint);
   storage::OpenedLog log = directory.open_log([&](RecordKind kind, Index index, ByteView record) {
     return recovery.add(kind, index, record);
   });
+  // First, since a state of another version must stop the replica, and not be set aside.
+  auto service = loading.get();
   if (!log.parts) throw MustRejoin(log.problem);
   if (!recovery.finish())
     throw MustRejoin("entries are missing between the checkpoint and the log");

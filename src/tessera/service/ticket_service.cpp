@@ -9,9 +9,10 @@ namespace tessera::service {
 
 // Everything that an install replaces.
 struct TicketService::Parts {
-  Parts(const std::shared_ptr<store::Backend>& backend, GroupId group, ByteView secret)
+  Parts(const std::shared_ptr<store::Backend>& backend, GroupId group, ByteView secret,
+        ForEach for_each)
       : store(backend),
-        inventory(store, group, secret),
+        inventory(store, group, secret, for_each),
         results(store, encode(api::Result{api::Status::kIdReused})) {}
 
   store::Store store;
@@ -21,11 +22,12 @@ struct TicketService::Parts {
 };
 
 TicketService::TicketService(std::shared_ptr<store::Backend> backend, GroupId group,
-                             ByteView secret)
+                             ByteView secret, ForEach for_each)
     : backend_(std::move(backend)),
       group_(group),
       secret_(copy_of(secret)),
-      parts_(std::make_unique<Parts>(backend_, group_, secret_)) {}
+      for_each_(for_each),
+      parts_(std::make_unique<Parts>(backend_, group_, secret_, for_each_)) {}
 
 TicketService::~TicketService() = default;
 
@@ -70,7 +72,7 @@ store::CheckpointJob TicketService::freeze(Bytes meta) {
 bool TicketService::install(const Snapshot& snapshot) {
   if (!backend_->install(snapshot)) return false;
   parts_ = nullptr;  // First, so that the two states are never in memory together.
-  parts_ = std::make_unique<Parts>(backend_, group_, secret_);
+  parts_ = std::make_unique<Parts>(backend_, group_, secret_, for_each_);
   return true;
 }
 

@@ -12,6 +12,7 @@
 #include <memory>
 
 #include "tessera/base/digest.h"
+#include "tessera/base/for_each.h"
 #include "tessera/ports/service.h"
 #include "tessera/store/backend.h"
 
@@ -22,8 +23,10 @@ namespace tessera::service {
 class TicketService final : public Service {
  public:
   // Loads the backend's newest durable checkpoint. `secret` keys the hold IDs: it is the same on
-  // every replica of the group for good, and unknown to buyers.
-  TicketService(std::shared_ptr<store::Backend> backend, GroupId group, ByteView secret);
+  // every replica of the group for good, and unknown to buyers. `for_each` loads the events, here
+  // and at each install.
+  TicketService(std::shared_ptr<store::Backend> backend, GroupId group, ByteView secret,
+                ForEach for_each = in_turn);
   ~TicketService() override;
 
   void begin_entry(Index index, UnixMs time) override;
@@ -48,6 +51,7 @@ class TicketService final : public Service {
   std::shared_ptr<store::Backend> backend_;
   GroupId group_;
   Bytes secret_;
+  ForEach for_each_;
   std::unique_ptr<Parts> parts_;
 };
 
