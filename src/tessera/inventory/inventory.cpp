@@ -17,6 +17,7 @@ using api::Status;
 
 // Enough cache misses to keep the memory busy, and few enough lines to stay in the cache.
 constexpr size_t kEventsExpiredTogether = 32;
+constexpr size_t kEventsFlushedAhead = 4;
 // A longer command is not one of the common ones, and not worth decoding twice.
 constexpr size_t kMaxLookaheadBytes = 160;
 
@@ -56,14 +57,17 @@ class Inventory::Impl {
   }
 
   void expect(std::span<const Request> requests) {
-    api::Command command;
+    // With thousands of events even finding one misses the cache. Short loops let those overlap.
+    for (const Request& request : requests) prefetch_key(events_, request.scope);
+    expected_.clear();
     for (const Request& request : requests) {
       if (request.kind == RequestKind::kRead || request.command.size() > kMaxLookaheadBytes)
         continue;
-      const Tracked* tracked = find(request.scope);
-      if (tracked != nullptr && parse(request, command)) {
-        lookahead_.add(tracked->event, request.scope, command);
-      };
+      if (const Tracked* tracked = find(request.scope)) expected_.emplace_back(&request, tracked);
+    }
+    api::Command command;
+    for (const auto& [request, tracked] : expected_) {
+      if (parse(*request, command)) lookahead_.add(tracked->event, request->scope, command);
     }
     lookahead_.run();
   }
@@ -72,11 +76,19 @@ class Inventory::Impl {
   void read(const Request& request, Stamp stamp, AnswerSink& sink);
 
   void save() {
+    // Apply waits for this, and most of these events have left the cache.
+    std::vector<Tracked*> events;
     for (const EventId id : unsaved_) {
-      Tracked* tracked = find(id);
-      if (tracked == nullptr) continue;
-      tracked->event.flush();
-      tracked->unsaved = false;
+      if (Tracked* tracked = find(id)) events.push_back(tracked);
+    }
+    const auto ahead = [&](size_t at) { return events[std::min(at, events.size() - 1)]; };
+    for (size_t at = 0; at < events.size(); ++at) {
+      const Tracked* far = ahead(at + 2 * kEventsFlushedAhead);
+      prefetch(&far->unsaved);
+      prefetch(&far->event.journal(), sizeof(Journal));
+      ahead(at + kEventsFlushedAhead)->event.journal().prefetch_flush();
+      events[at]->event.flush();
+      events[at]->unsaved = false;
     }
     unsaved_.clear();
   }
@@ -93,12 +105,12 @@ class Inventory::Impl {
   [[nodiscard]] bool is_archived(EventId id) const { return archived_.contains(id); }
 
  private:
-  struct Tracked {
+  struct alignas(kCacheLineBytes) Tracked {
     Tracked(store::Store& store, EventId id, std::shared_ptr<const Layout> layout)
         : event(store, id, std::move(layout)) {}
+    Event event;             // First, so that it lies in as few cache lines as it can.
     bool has_alarm = false;  // It is in alarms_, once.
     bool unsaved = false;    // It is in unsaved_, once.
-    Event event;
   };
   using Alarm = std::pair<UnixMs, EventId>;
 
@@ -235,7 +247,8 @@ class Inventory::Impl {
   // Both may still name events that have been archived since.
   std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
   std::vector<EventId> unsaved_;
-  std::vector<Tracked*> due_;  // Only during advance.
+  std::vector<Tracked*> due_;                                        // Only during advance.
+  std::vector<std::pair<const Request*, const Tracked*>> expected_;  // Only during expect.
   Bytes read_buffer_;
 };
 

@@ -45,6 +45,10 @@ class Journal {
   }
   void flush();
   void prefetch_append() const { prefetch(page_.data() + page_.size(), 2 * kCacheLineBytes); }
+  void prefetch_flush() const {
+    prefetch(page_.data(), std::min(page_.size(), 8 * kCacheLineBytes));
+    prefetch(page_ends_.data() + page_ends_.size());
+  }
 
   // Flushes, erases the pages that the feed no longer promises, and writes the list of the others.
   // The caller must store that with an image of the state at this cursor.

@@ -33,6 +33,8 @@ class Clients {
     const auto client = event->second.find(caller.client);
     return client != event->second.end() ? &client->second : nullptr;
   }
+  // With many events, prefetch() itself misses the cache unless this comes a while before.
+  void prefetch_event(uint64_t event) const { prefetch_key(events_, event); }
   void prefetch(const Caller& caller) const {
     const auto event = events_.find(caller.event);
     if (event != events_.end()) prefetch_key(event->second, caller.client);

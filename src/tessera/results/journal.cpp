@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tessera/base/prefetch.h"
+
 namespace tessera::results {
 namespace {
 
@@ -10,6 +12,8 @@ namespace {
 constexpr size_t kMaxSpareRecords = 256;
 
 constexpr size_t kMaxUnfiled = 128;
+// Spare series left the cache long ago.
+constexpr size_t kSeriesAhead = 4;
 
 auto first_at_least(const Journal::Series& series, uint64_t counter) {
   const auto& records = series.records;
@@ -34,6 +38,7 @@ const Journal::Record* Journal::keep(const Outcome& outcome) {
 
 Journal::Hint Journal::start_series(const Caller& caller, const Seen& seen) {
   if (series_count_ == series_.size()) series_.emplace_back();
+  prefetch(&series_[std::min(series_count_ + kSeriesAhead, series_.size() - 1)], sizeof(Series));
   Series& series = series_[series_count_];
   series.caller = caller;
   series.highest_before = seen.highest();

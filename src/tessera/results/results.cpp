@@ -20,6 +20,9 @@ struct Results::Repeat {
 
 namespace {
 
+// With no more than these, finding each client twice costs more than it saves.
+constexpr size_t kClientsInCache = 8192;
+
 bool send(const Outcome& outcome, AnswerSink& sink) {
   sink.answer(outcome.stamp, outcome.result);
   return true;
@@ -42,7 +45,8 @@ void Results::begin_entry(UnixMs time) {
   clients_.sweep(now_s_, *journals_[0], *journals_[1]);
 }
 
-void Results::expect(std::span<const Request> requests) const {
+void Results::expect(std::span<const Request> requests) {
+  for (const Request& request : requests) clients_.prefetch_event(request.scope);
   for (const Request& request : requests) {
     const Caller caller{request.scope, request.id.client};
     if (request.id.counter != 0) {
@@ -50,6 +54,16 @@ void Results::expect(std::span<const Request> requests) const {
     } else if (request.kind != RequestKind::kRead) {
       roster_.prefetch(caller.event, fingerprint_of(caller.client, /*free_form=*/true));
       prefetch_key(journals_[open_]->keys(), caller);
+    }
+  }
+  if (clients_.size() < kClientsInCache) return;
+  for (const Request& request : requests) {
+    if (request.id.counter == 0) continue;
+    if (const Client* client = clients_.find({request.scope, request.id.client})) {
+      prefetch(&client->seen);
+      prefetch(&client->last_used_s);
+    } else {
+      roster_.prefetch(request.scope, fingerprint_of(request.id.client, /*free_form=*/false));
     }
   }
 }

@@ -19,7 +19,7 @@ class Results {
 
   void begin_entry(UnixMs time);
   // As Service::expect.
-  void expect(std::span<const Request> requests) const;
+  void expect(std::span<const Request> requests);
   // For a new ID, calls `execute` and keeps its result. Otherwise answers as the first time.
   void apply(const Request& request, Stamp stamp, AnswerSink& sink,
              absl::FunctionRef<ByteView()> execute);

@@ -112,6 +112,21 @@ void save_pages(const Journal::Series& series, PageWriter& page, store::Batch& b
   }
 }
 
+using SortedSeries = std::vector<std::pair<Caller, const Journal::Series*>>;
+
+// Most series of a sale with many events are short, so each link of theirs is a cache miss.
+void prefetch_after(const SortedSeries& sorted, size_t at) {
+  constexpr size_t kSeriesPerLink = 4;
+  const auto ahead = [&](size_t links) {
+    return sorted[std::min(at + links * kSeriesPerLink, sorted.size() - 1)].second;
+  };
+  prefetch(ahead(3), sizeof(Journal::Series));
+  prefetch(&ahead(2)->records.front());
+  prefetch(&ahead(2)->records.back());
+  prefetch(ahead(1)->records.front().record, 2 * kCacheLineBytes);
+  prefetch(ahead(1)->records.back().record, 2 * kCacheLineBytes);
+}
+
 // Collects fingerprints, which must come grouped by event.
 class Newcomers {
  public:
@@ -166,7 +181,7 @@ Gaps Saver::gaps_before(const Journal::Series& series, const store::View& before
 }
 
 void Saver::save_series(const Journal& journal, const store::View& before, store::Batch& batch) {
-  std::vector<std::pair<Caller, const Journal::Series*>> sorted;
+  SortedSeries sorted;
   sorted.reserve(journal.series_count());
   for (size_t i = 0; i < journal.series_count(); ++i) {
     sorted.emplace_back(journal.series(i).caller, &journal.series(i));
@@ -174,7 +189,11 @@ void Saver::save_series(const Journal& journal, const store::View& before, store
   std::sort(sorted.begin(), sorted.end());
   Newcomers newcomers(batch, /*free_form=*/false);
   EncodedGaps written;
-  for (const auto& [caller, series] : sorted) {
+  PageWriter page;
+  for (size_t at = 0; at < sorted.size(); ++at) {
+    prefetch_after(sorted, at);
+    const auto& [caller, series] = sorted[at];
+    save_pages(*series, page, batch);
     const bool newcomer = series->highest_before == 0;
     if (newcomer) newcomers.add(caller, *series->records.front().record);
     if (!newcomer && !changes_gaps(*series)) continue;
@@ -186,8 +205,6 @@ void Saver::save_series(const Journal& journal, const store::View& before, store
   }
   last_written_ = std::move(written);
   newcomers.flush();
-  PageWriter page;
-  for (const auto& [caller, series] : sorted) save_pages(*series, page, batch);
 }
 
 void Saver::save(const Journal& journal, const store::View& before, store::Batch& batch) {

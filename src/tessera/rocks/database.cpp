@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "tessera/base/codec.h"
+#include "tessera/base/prefetch.h"
 #include "tessera/rocks/checksums.h"
 #include "tessera/rocks/files.h"
 #include "tessera/rocks/status.h"
@@ -17,6 +18,8 @@ namespace {
 constexpr uint32_t kFormatVersion = 1;
 // Global: the format version, then the optional meta.
 constexpr Table kHeader = 255;
+// Once sorted, a batch's writes are scattered over its memory.
+constexpr size_t kWritesAhead = 8;
 
 rocksdb::Slice slice_of(ByteView bytes) { return text_of(bytes); }
 ByteView bytes_in(const rocksdb::Slice& slice) { return bytes_of(slice.ToStringView()); }
@@ -54,7 +57,7 @@ rocksdb::Status add(const Batch::Write& write, rocksdb::WriteBatch& writes, Recl
 
 // A table's keys mostly come in order, but the events' are interleaved, and the memtable takes keys
 // much faster in order. Writes to one key keep their order, and none passes an erased range.
-auto by_table(const Batch& batch) {
+auto by_table(std::span<const Batch* const> batches) {
   using Prefix = std::array<char, Key::kEventBytes + 1>;
   std::vector<std::pair<Prefix, const Batch::Write*>> writes;
   size_t sorted = 0;
@@ -63,13 +66,15 @@ auto by_table(const Batch& batch) {
       return std::memcmp(a.first.data(), b.first.data(), sizeof(Prefix)) < 0;
     });
   };
-  for (const auto* write = batch.first(); write != nullptr; write = write->next) {
-    if (write->action == Batch::Action::kErasePrefix) {
-      sort_the_rest();
-      sorted = writes.size() + 1;
+  for (const Batch* batch : batches) {
+    for (const auto* write = batch->first(); write != nullptr; write = write->next) {
+      if (write->action == Batch::Action::kErasePrefix) {
+        sort_the_rest();
+        sorted = writes.size() + 1;
+      }
+      Prefix& table = writes.emplace_back(Prefix{}, write).first;
+      write->key().copy(table.data(), table.size());
     }
-    Prefix& table = writes.emplace_back(Prefix{}, write).first;
-    write->key().copy(table.data(), table.size());
   }
   sort_the_rest();
   return writes;
@@ -219,10 +224,10 @@ void Database::commit(std::span<const Batch* const> batches, ByteView meta) {
   count_nothing();
   writes_.Clear();
   make_room(writes_, batches);
-  for (const Batch* batch : batches) {
-    for (const auto& [table, write] : by_table(*batch)) {
-      throw_if_failed(add(*write, writes_, *reclaimer_));
-    }
+  const auto sorted = by_table(batches);
+  for (size_t at = 0; at < sorted.size(); ++at) {
+    prefetch(sorted[std::min(at + kWritesAhead, sorted.size() - 1)].second, 2 * kCacheLineBytes);
+    throw_if_failed(add(*sorted[at].second, writes_, *reclaimer_));
   }
   write_durably(*db_, writes_, meta);
   reclaimer_->after_commit();
