@@ -45,32 +45,6 @@ std::optional<Membership> members_in_record(RecordKind kind, Index index, ByteVi
   return Membership{index, stored->entry.membership->members};
 }
 
-Recovered load(std::shared_ptr<store::Backend> backend, storage::DataDirectory& directory,
-               const Options& options) {
-  const std::optional<Bytes> meta = backend->meta();
-  const CheckpointMeta checkpoint =
-      meta ? decode_meta(*meta)
-           : CheckpointMeta{.membership = founding_membership(options.peers())};
-  const std::optional<config::Secret>& secret = options.keys.service;
-  if (!secret) throw std::invalid_argument("a replica needs the service key");
-  auto loading = std::async(std::launch::async, [&] {
-    return std::make_unique<service::TicketService>(backend, options.group, *secret, side_by_side);
-  });
-
-  replica::Recovery recovery(checkpoint);
-  storage::OpenedLog log = directory.open_log([&](RecordKind kind, Index index, ByteView record) {
-    return recovery.add(kind, index, record);
-  });
-  // First, since a state of another version must stop the replica, and not be set aside.
-  auto service = loading.get();
-  if (!log.parts) throw MustRejoin(log.problem);
-  if (!recovery.finish())
-    throw MustRejoin("entries are missing between the checkpoint and the log");
-  if (log.torn_tail) spdlog::info("dropped a write that was cut short and never acknowledged");
-  return {std::move(backend), std::move(service), checkpoint.index, std::move(log.parts),
-          std::move(recovery)};
-}
-
 }  // namespace
 
 Term founding_term(const Options& options) {
@@ -91,12 +65,35 @@ storage::VoterReaders voter_readers(ReplicaId place) {
 }
 
 Recovered recover(storage::DataDirectory& directory, const Options& options) {
-  std::optional<Recovered> recovered;
-  store::open_rocks_backend(
+  const std::optional<config::Secret>& secret = options.keys.service;
+  if (!secret) throw std::invalid_argument("a replica needs the service key");
+  // Loading takes processor time. Verifying and the log take the disk's, so they go in turn:
+  // together they would hold up the syncs of any other replica on it.
+  std::future<std::unique_ptr<service::TicketService>> loading;
+  const auto load = [&](const std::shared_ptr<store::Backend>& opened) {
+    return std::make_unique<service::TicketService>(opened, options.group, *secret, side_by_side);
+  };
+  auto backend = store::open_rocks_backend(
       directory.state_folder(), {.hold_unsynced_writes = options.hold_unsynced_writes},
-      [&](const auto& backend) { recovered.emplace(load(backend, directory, options)); });
-  spdlog::info("recovered from the checkpoint at index {}", number(recovered->checkpoint));
-  return std::move(*recovered);
+      [&](const auto& opened) { loading = std::async(std::launch::async, load, opened); });
+
+  const std::optional<Bytes> meta = backend->meta();
+  const CheckpointMeta checkpoint =
+      meta ? decode_meta(*meta)
+           : CheckpointMeta{.membership = founding_membership(options.peers())};
+  replica::Recovery recovery(checkpoint);
+  storage::OpenedLog log = directory.open_log([&](RecordKind kind, Index index, ByteView record) {
+    return recovery.add(kind, index, record);
+  });
+  // First, since a state of another version must stop the replica, and not be set aside.
+  auto service = loading.get();
+  if (!log.parts) throw MustRejoin(log.problem);
+  if (!recovery.finish())
+    throw MustRejoin("entries are missing between the checkpoint and the log");
+  if (log.torn_tail) spdlog::info("dropped a write that was cut short and never acknowledged");
+  spdlog::info("recovered from the checkpoint at index {}", number(checkpoint.index));
+  return {std::move(backend), std::move(service), checkpoint.index, std::move(log.parts),
+          std::move(recovery)};
 }
 
 }  // namespace tessera::server
