@@ -247,14 +247,15 @@ TEST_F(SaverTest, GapsThatTheLastCheckpointLeftAloneAreReadBack) {
 }
 
 TEST_F(SaverTest, AClientsPagesAreWrittenInKeyOrder) {
+  constexpr store::Table kPagesTable = 130;
+  const auto pages = store::Key::of_event(caller_.event, kPagesTable);
   save({1, 2, 4, 127, 128, 129, 200});
   std::vector<std::string_view> keys;
   for (const auto* write = batch_->first(); write != nullptr; write = write->next) {
-    keys.push_back(write->key());
+    if (write->key().starts_with(text_of(pages.bytes()))) keys.push_back(write->key());
   }
-  constexpr size_t kPages = 5;
-  ASSERT_GE(keys.size(), kPages);
-  EXPECT_TRUE(std::is_sorted(keys.end() - kPages, keys.end()));
+  EXPECT_EQ(keys.size(), 5);
+  EXPECT_TRUE(std::ranges::is_sorted(keys));
 }
 
 TEST(Roster, KnowsAllThatItWasToldAndFewOthers) {

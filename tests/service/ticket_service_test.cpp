@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <thread>
 
 #include "config/scratch.h"
 #include "service/requests.h"
@@ -157,6 +158,43 @@ TEST(TicketService, CheckpointsRestartsAndInstallsChangeNoAnswerAndNoDigest) {
     log.push_back(next_call(random, log, answer));
   }
   EXPECT_GT(orders_read, 50);
+}
+
+void on_a_thread_each(size_t count, const std::function<void(size_t)>& task) {
+  std::vector<std::jthread> threads;
+  while (threads.size() < count) threads.emplace_back(task, threads.size());
+}
+
+TEST(TicketService, EventsThatWereLoadedAtOnceHaveTheirStateAndExpireTheirHolds) {
+  constexpr uint64_t kEvents = 40;
+  constexpr UnixMs kHoldMs = 500;
+  const Scratch temp;
+  const auto backend = store::open_rocks_backend(temp / "state");
+  TicketService saved(backend, 0, bytes_of("secret"));
+  Position position = 0;
+  const auto send = [&](const Call& call) {
+    store::LastAnswer sink;
+    saved.write(call.request(), {++position, 1000}, sink);
+    return status_of(sink.get());
+  };
+  api::Manifest manifest = api::grid_manifest(2, 20, 20);
+  manifest.terms.hold_ms = kHoldMs;
+  saved.begin_entry(Index{1}, 1000);
+  for (uint64_t number = 1; number <= kEvents; ++number) {
+    const api::EventId event = api::event_id(number, 0);
+    ASSERT_EQ(send({event, {kOperator, 1}, api::CreateEvent{api::pack(manifest)}}), Status::kOk);
+    for (uint64_t buyer = 1; buyer <= 15 * number; ++buyer) {
+      ASSERT_EQ(send({event, {kClient, buyer}, api::HoldBest{buyer, 1}}), Status::kOk);
+    }
+  }
+  saved.freeze({1})();
+
+  TicketService loaded(backend, 0, bytes_of("secret"), on_a_thread_each);
+  const Digest with_holds = saved.state_digest();
+  EXPECT_EQ(loaded.state_digest(), with_holds);
+  for (TicketService* service : {&saved, &loaded}) service->begin_entry(Index{2}, 1000 + kHoldMs);
+  EXPECT_NE(saved.state_digest(), with_holds);
+  EXPECT_EQ(loaded.state_digest(), saved.state_digest());
 }
 
 }  // namespace
