@@ -139,6 +139,24 @@ TEST_P(Hollow, OneGoesOnLeadingWhileNoWholeReplicaHearsAQuorum) {
   EXPECT_TRUE(hollow(d));
 }
 
+TEST_P(Hollow, AWholeReplicaCutOffFromAMuteLeaderAnswersThroughThem) {
+  start_under_load();
+  make_d_and_e_hollow();
+  const ReplicaId leader = leader_among({b, c});
+  const ReplicaId other = leader == b ? c : b;
+  load(20);
+  world->fabric().cut(node(leader).ip(), node(other).ip());
+  world->fabric().cut(node(other).ip(), node(leader).ip());
+  for (size_t client = 0; client < world->clients().size(); ++client) {
+    world->fabric().cut(node(leader).ip(), Clients::ip(client));
+  }
+  expect_the_seats_sold_within(3s);
+  expect_the_seats_sold_within(3s);
+  EXPECT_TRUE(reached("catch-up with no leader heard"));
+  ASSERT_TRUE(hollow(d) && hollow(e));
+  world->fabric().mend_all();
+}
+
 TEST_P(Hollow, WhatTheyAcknowledgedOutlivesAPowerCutOfAll) {
   start_under_load();
   strand({d, e});

@@ -68,7 +68,8 @@ bool CatchUp::on_foothold(ReplicaId leader, Term term, const wire::Foothold& foo
 
 bool CatchUp::out_of_time(Index goal) const {
   const Duration waited = context_.now - called_since_;
-  if (waited >= kEntriesPatience || context_.now >= roster_.commit_moved() + kLongestStandstill) return true;
+  if (waited >= kEntriesPatience || context_.now >= roster_.commit_moved() + kLongestStandstill)
+    return true;
   // On a full link the pace will not rise, so there is no point in waiting if twice it falls short.
   return waited >= kPaceShows && roster_.crowding().lasting() &&
          2 * lead(log_.last(), last_when_called_) * (kEntriesPatience / 1ms) <
@@ -96,6 +97,26 @@ Index CatchUp::have(const consensus::Follower& follower) const {
   return fetching ? std::max(taken_, context_.commit) : follower.plausible();
 }
 
+// This may be the only replica with a whole state that clients hear.
+bool CatchUp::trails_unheard_leader(Index held, Index goal) {
+  bool others_led = false;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    const ReplicaId leader = roster_[id].status.leader;
+    others_led |= roster_.alive(id) && leader < context_.size() && !roster_.alive(leader);
+  }
+  if (context_.leader != kNoReplica || !others_led || context_.hollow) {
+    round_goal_ = {};
+    round_due_ = kNever;
+  } else if (round_due_ == kNever || held < round_goal_) {
+    // If that leader has died, the others notice within this time.
+    round_due_ = context_.now + 2 * context_.settings.election_timeout;
+  } else if (context_.now >= round_due_ && held < goal) {
+    TESSERA_MARK("catch-up with no leader heard");
+    round_goal_ = goal;
+  }
+  return held < std::min(round_goal_, goal);
+}
+
 void CatchUp::decide(consensus::Follower& follower) {
   const Index held = have(follower);
   const std::optional<Index> heard = best_commit();
@@ -106,7 +127,8 @@ void CatchUp::decide(consensus::Follower& follower) {
                             roster_[context_.leader].status.base > held;
   const uint64_t limit = context_.settings.catch_up_entries;
   far_behind_ = behind > 4 * limit;
-  const bool wanted = out_of_reach || behind > (context_.catching_up ? limit / 8 : limit);
+  const bool wanted = trails_unheard_leader(held, goal) || out_of_reach ||
+                      behind > (context_.catching_up ? limit / 8 : limit);
   if (wanted == context_.catching_up) return;
   context_.catching_up = wanted;
   follower.drop_window();

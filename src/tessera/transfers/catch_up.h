@@ -49,6 +49,7 @@ class CatchUp {
   // The log is taken to be right up to here.
   [[nodiscard]] Index have(const consensus::Follower& follower) const;
   [[nodiscard]] bool in_reach(const consensus::Follower& follower) const;
+  [[nodiscard]] bool trails_unheard_leader(Index held, Index goal);
   void decide(consensus::Follower& follower);
   void take_entries(consensus::Follower& follower, const wire::EntriesChunk& chunk, ByteView bytes);
   void restart_at(Index next);
@@ -83,6 +84,9 @@ class CatchUp {
   std::optional<Index> installing_;
   bool far_behind_ = false;
   bool entries_first_ = false;  // It is hollow, and any snapshot has made way for entries.
+  // While others follow a leader that is not heard here, it fetches their entries in rounds.
+  Instant round_due_ = kNever;
+  Index round_goal_{};
   // The latest unbroken run of the leader's calls.
   Instant called_since_;
   Index last_when_called_{};
