@@ -209,6 +209,27 @@ TEST_F(Batching, APathThatSuddenlyGrowsLongIsFilledAgainOnceTheOldOneIsForgotten
   EXPECT_GT(answered, 4500);
 }
 
+TEST_F(Batching, ADelayThatTheLeastWindowDoesNotShortenCostsOnlySeconds) {
+  offer(2000, 1s);
+  round_trip = 300ms;
+  may_shed = true;
+  offer(2000, 10s);
+  answered = 0;
+  offer(2000, 1s);
+  EXPECT_GT(answered, 1800);
+}
+
+TEST_F(Batching, ADelayThatACrowdedReplicaExplainsKeepsTheWindowSmall) {
+  offer(2000, 1s);
+  round_trip = 300ms;
+  healthy = wire::Feedback::kCrowded;
+  may_shed = true;
+  offer(2000, 10s);
+  answered = 0;
+  offer(2000, 1s);
+  EXPECT_LT(answered, 500);
+}
+
 // Its bodies wait longer to fill than an overloaded queue may be old.
 TEST_F(Batching, SheddingEndsWithTheRushOnALongPath) {
   round_trip = 80ms;

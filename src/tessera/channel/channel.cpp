@@ -166,7 +166,11 @@ Instant Channel::Parts::send_bodies(Instant now) {
     }
     if (flight_bytes >= window.bytes()) {
       window.on_blocked();
-      if (route.crowded(now) || !allowance.admits(flight_bytes, now)) break;
+      if (route.crowded(now)) break;
+      if (!allowance.admits(flight_bytes, now)) {
+        if (flight_bytes < 2 * kBodyBytes) window.on_starved();
+        break;
+      }
     }
     const Duration gap = batch_gap(now);
     if (!flights.empty() && backlog.bytes() < kBodyBytes && now < last_sent + gap) {

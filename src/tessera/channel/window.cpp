@@ -13,7 +13,6 @@ constexpr Duration kCongested = 25ms;
 constexpr Duration kPressed = 4ms;
 constexpr int kPressedRounds = 3;
 constexpr Duration kPressureLasts = 30s;
-constexpr Duration kEpoch = 30s;
 // One failover or one lost reply must not stretch the batching for long.
 constexpr Duration kLongestSample = 100ms;
 
@@ -23,30 +22,27 @@ void Window::on_answer(Duration wait, Instant now) {
   const Duration sample = std::min(wait, kLongestSample);
   round_trip_ += round_trip_ == 0us ? sample : (sample - round_trip_) / 8;
   quickest_ = std::min(quickest_, wait);
-  if (now >= epoch_ends_) {
-    base_ = std::exchange(next_base_, Duration::max());
-    epoch_ends_ = now + kEpoch;
-  }
-  base_ = std::min(base_, wait);
-  next_base_ = std::min(next_base_, wait);
+  baseline_.on_answer(wait, now);
   if (now >= round_ends_) end_round(now);
 }
 
 void Window::end_round(Instant now) {
-  const Duration queueing = std::exchange(quickest_, Duration::max()) - base_;
+  recovers_ = (baseline_.review(quickest_, starved_, now) || recovers_) && blocked_;
+  const Duration queueing = baseline_.queueing(std::exchange(quickest_, Duration::max()));
   slow_rounds_ = queueing > kPressed ? slow_rounds_ + 1 : 0;
   if (slow_rounds_ >= kPressedRounds) pressed_until_ = now + kPressureLasts;
   const bool free = drained_ && !blocked_;
   if (queueing <= kCongested || slow_rounds_ == 1) {
     tolerated_ -= tolerated_ / 8;
     const bool grows = blocked_ || (free && bytes_ < kUsualBytes);
-    if (grows) bytes_ = std::min(kMaxBytes, bytes_ + bytes_ / 8);
+    if (grows) bytes_ = std::min(kMaxBytes, bytes_ + bytes_ / (recovers_ ? 2 : 8));
   } else if (!free || queueing > tolerated_) {
     // The slower the syncs, the more they vary.
     tolerated_ = std::max(tolerated_, queueing + std::max(kCongested, queueing / 4));
+    recovers_ = false;
     bytes_ = std::max(kMinBytes, bytes_ - bytes_ / 5);
   }
-  blocked_ = drained_ = false;
+  blocked_ = drained_ = starved_ = false;
   round_ends_ = now + std::max<Duration>(round_trip_, 5ms);
 }
 

@@ -4,6 +4,7 @@
 
 #include "tessera/base/bytes.h"
 #include "tessera/base/time.h"
+#include "tessera/channel/baseline.h"
 
 namespace tessera::channel {
 
@@ -15,6 +16,8 @@ class Window {
   void on_answer(Duration wait, Instant now);
   // The window held a body back.
   void on_blocked() { blocked_ = true; }
+  // So did the allowance, with next to nothing unanswered and no replica crowded.
+  void on_starved() { starved_ = true; }
   // The group takes no bodies for now. What has piled up must not leave all at once afterwards.
   void on_shut_out() { bytes_ = kMinBytes; }
   // No call is left waiting to be sent, and no replica says that it is crowded.
@@ -23,7 +26,9 @@ class Window {
   [[nodiscard]] size_t bytes() const { return bytes_; }
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
   // The round trip without queues or stalls.
-  [[nodiscard]] Duration least_round_trip() const { return std::min(base_, round_trip_); }
+  [[nodiscard]] Duration least_round_trip() const {
+    return std::min(baseline_.least(), round_trip_);
+  }
   // Whether a queue has stood lately, so that fewer copies would help.
   [[nodiscard]] bool pressed(Instant now) const { return now < pressed_until_; }
 
@@ -37,17 +42,15 @@ class Window {
   Duration round_trip_{};
   bool blocked_ = false;
   bool drained_ = false;
-  Duration tolerated_{};  // More queueing than this shows that the delay grows.
+  bool starved_ = false;
+  bool recovers_ = false;  // It grows fast, since the delay that shrank it was no queue.
+  Duration tolerated_{};   // More queueing than this shows that the delay grows.
 
   Instant round_ends_;
   Duration quickest_ = Duration::max();
   int slow_rounds_ = 0;
   Instant pressed_until_ = Instant::min();
-
-  // The wait without queues: the least of this epoch and the one before.
-  Duration base_ = Duration::max();
-  Duration next_base_ = Duration::max();
-  Instant epoch_ends_;
+  Baseline baseline_;
 };
 
 }  // namespace tessera::channel
