@@ -28,6 +28,8 @@ promise 6 says that a damaged replica does not vote, so it was not built.
 **The figures for the whole start, before and after, were lost** in a shutdown. On separate machines, under load, a restarted majority now answered
 within 4.8 s of its start ([the fifth check](independent-check-5.md)), against 4.7 to 13.7 in the fourth, whose machines and load differed.
 
+The events are now [loaded side by side](side-by-side.md), and the log is read after the verifying.
+
 ## Scans read each value twice
 
 They do so to [notice a damaged table](stored-results.md#two-faults-found-by-reading-rocksdbs-own-records).
