@@ -124,6 +124,19 @@ TEST_F(Batching, CallsThatTimeOutMakeNoRoomForAFloodOfNewOnes) {
   EXPECT_GT(answered, 190);
 }
 
+TEST_F(Batching, ReplicasThatAreNotHeardInAnOutageAreSentNoBodies) {
+  may_shed = true;
+  timeout = 100ms;
+  offer(200, 100ms);
+  offer(1, 3s);
+  EXPECT_TRUE(keepers.contains(bodies()));  // A pause between calls is no outage.
+  round_trip = 1h;
+  offer(200, 2s);
+  keepers.clear();
+  offer(200, 2s);
+  EXPECT_TRUE(keepers.empty());
+}
+
 // Its answers are too far apart for shedding, and purchases are never shed.
 TEST_F(Batching, AGroupFarBelowTheLoadIsSentCallsThatCanStillBeAnswered) {
   may_shed = true;

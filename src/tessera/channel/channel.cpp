@@ -114,7 +114,8 @@ void Channel::Parts::send_body(Instant now) {
   wire::BuiltBody built = builder.finish();
   flight.body = std::move(built.bytes);
   const auto extra_size = static_cast<uint32_t>(flight.body.size() - built.core_size);
-  const ReplicaSet keepers = again || extra_size == 0
+  const bool outage = retries.in_outage(now);
+  const ReplicaSet keepers = again || outage || extra_size == 0
                                  ? route.everyone()
                                  : route.keepers(last_sequence, window.pressed(now), now);
   flight.piece = {last_sequence,
@@ -124,7 +125,7 @@ void Channel::Parts::send_body(Instant now) {
                   0,
                   keepers,
                   urgent ? wire::BodyPiece::kUrgent : uint16_t{0}};
-  route.multicast(flight.piece, flight.body, now);
+  route.multicast(flight.piece, flight.body, outage, now);
 
   flight.open_calls = flight.calls.size();
   flight.sent = last_sent = now;

@@ -41,7 +41,7 @@ bool RetryBudget::allows_resend(bool huge, Instant now) {
 }
 
 Instant RetryBudget::next_body(Instant now) {
-  if (answered_ || !silent(now)) return now;
+  if (!in_outage(now)) return now;
   top_up(true, now);
   return bytes_ > 0 ? now : now + Duration((1 - bytes_) * kTrickleDivisor / kBytesPerMicrosecond);
 }

@@ -22,6 +22,8 @@ class RetryBudget {
   [[nodiscard]] bool allows_resend(bool huge, Instant now);
   // When the next new body may go.
   [[nodiscard]] Instant next_body(Instant now);
+  // Whether that is only a trickle.
+  [[nodiscard]] bool in_outage(Instant now) const { return !answered_ && silent(now); }
 
  private:
   static constexpr int64_t kMostBytes = 8 * kMiB;

@@ -10,6 +10,7 @@ constexpr size_t kResendBytes = 128 * kKiB;
 constexpr Duration kMembersAskGap = 100ms;
 constexpr Duration kReliefLasts = 200ms;
 constexpr Duration kCrowdingLasts = 1s;
+constexpr Duration kHearingLasts = 1s;
 
 }  // namespace
 
@@ -80,8 +81,9 @@ ReplicaSet Route::skipped(Instant now) const {
   const ReplicaSet shut = doors_.shut(now);
   if (can_spare(shut)) return shut;
   // If nothing sets some apart, each client would skip others, and every replica would miss bodies.
-  const ReplicaSet lagging = shut & doors_.lagging() & ~only(leader());
-  return can_spare(lagging) ? lagging : 0;
+  ReplicaSet lagging = shut & doors_.lagging() & ~only(leader());
+  while (lagging != 0 && !can_spare(lagging)) lagging &= lagging - 1;
+  return lagging;
 }
 
 bool Route::open(Instant now) const { return can_spare(doors_.shut(now)); }
@@ -155,9 +157,11 @@ size_t Route::send(ReplicaSet to, const wire::ToReplica& message, ByteView bytes
   return sent;
 }
 
-void Route::multicast(wire::BodyPiece piece, ByteView body, Instant now) {
+void Route::multicast(wire::BodyPiece piece, ByteView body, bool outage, Instant now) {
   const bool via_leader = settings_.spread == Spread::kLeader && leader() != kNoReplica;
-  const ReplicaSet to = everyone() & ~skipped(now);
+  const ReplicaSet unheard = outage ? silent_since(now - kHearingLasts) : 0;
+  traffic_.extra_bytes += send(unheard, wire::DoorAsk{}, {});
+  const ReplicaSet to = everyone() & ~skipped(now) & ~unheard;
   const ReplicaSet keepers = via_leader ? only(leader()) : piece.shape().keepers & to;
   const ReplicaSet others = via_leader ? 0 : to & ~keepers;
   wire::for_each_piece(

@@ -43,7 +43,8 @@ class Route {
 
   // Sends the core to everyone and the extra to its keepers, sealing each datagram once. It skips
   // shut doors if the rest are enough, and otherwise only those of replicas that lag.
-  void multicast(wire::BodyPiece piece, ByteView body, Instant now);
+  // In an `outage` it only knocks where it hears nobody, since nobody there could shut a door.
+  void multicast(wire::BodyPiece piece, ByteView body, bool outage, Instant now);
   // Returns the bytes sent.
   size_t resend(ReplicaId to, wire::BodyPiece piece, ByteView body, const wire::Ranges& ranges);
   void send_extra(ReplicaId to, const wire::ToReplica& message);
