@@ -59,7 +59,8 @@ TEST(Seeds, TheFixedSetPassesAndReachesEveryMark) {
 
 TEST(Seeds, SomePassOnNarrowLinks) {
   for (uint64_t seed = 1; seed <= 30; ++seed) expect_pass(seed, {.narrow_links = true});
-  for (const uint64_t seed : {600007, 607994, 609112, 609259, 611712, 910896, 2100276, 2102069}) {
+  for (const uint64_t seed :
+       {600007, 607994, 609112, 609259, 611712, 910896, 2100276, 2102069, 6210079}) {
     expect_pass(seed, {.narrow_links = true});
   }
 }

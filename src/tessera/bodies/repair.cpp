@@ -14,6 +14,8 @@ constexpr size_t kMaxOptionalSearches = 2048;
 constexpr uint8_t kMaxOptionalTries = 12;
 constexpr size_t kMaxWantBytes = 34 + 1 + 10 * wire::kMaxRangesAsked;
 constexpr size_t kUnknownBodyBytes = 16 * kKiB;
+// A long path holds at least this much, on the slowest link that a failover allows for.
+constexpr size_t kSlowestBytesPerMs = 2500;
 constexpr Duration kMostQueueing = 15ms;
 // Spans the lulls while entries, or a peer, are waited for.
 constexpr Duration kStarvedLasts = 300ms;
@@ -113,7 +115,7 @@ void Repair::count_named() {
 // A peer can be heard and yet hear nothing, and each request to it would cost a timeout.
 bool Repair::deaf(ReplicaId peer) const {
   if (!awaited_since_[peer] || unanswered_[peer] < kDeafRequests) return false;
-  const Duration silence = context_.now - *awaited_since_[peer];
+  const Duration silence = context_.now - *awaited_since_[peer] - distances_.to(peer);
   return silence > kDeafAfter && silence < kDeafUntil;
 }
 
@@ -124,9 +126,14 @@ ReplicaSet Repair::sources(const Body& body) const {
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     if (roster_.alive(id) && !roster_[id].status.catching_up && !deaf(id)) open |= only(id);
   }
-  open &= context_.others() & ~body.search.tried;
+  open = distances_.near_among(open & context_.others() & ~body.search.tried);
   // One slow peer would hold the whole window.
   if (const ReplicaSet prompt = open & ~roster_.crowding().trailing()) open = prompt;
+
+  // Only the leader is sure to have a core, and a try in vain would take long.
+  if (blocks_log(body) && contains(open, context_.leader) && distances_.to(context_.leader) > 0us) {
+    return only(context_.leader);
+  }
 
   ReplicaSet holders = context_.everyone();
   if (body.known()) {
@@ -158,7 +165,7 @@ void Repair::ask(Body& body, Load& load, size_t budget) {
     search.asked_at = context_.now;
     count(load, body);
     search.tried |= only(peer);
-    search.due = context_.now + timeout();
+    search.due = context_.now + std::max(timeout(), distances_.to(peer) * 5 / 4);
     asks_[peer].wants.push_back({body.ref.key, missing(body)});
     if ((asks_[peer].wants.size() + 1) * kMaxWantBytes + 16 > post_.peer_room()) flush(peer);
     return;
@@ -227,6 +234,10 @@ Repair::Load Repair::review() {
   return load;
 }
 
+Duration Repair::distance() const {
+  return distances_.to_nearest(roster_.all_alive() & context_.others());
+}
+
 void Repair::poll(bool committed) {
   if (!context_.due(next_due_)) return;
   Load load = review();
@@ -234,7 +245,9 @@ void Repair::poll(bool committed) {
       !committed && (starved_ || cores_first_) &&
       std::ranges::any_of(listed_, [](const BodyPtr& body) { return blocks_log(*body); });
   if (!std::ranges::is_sorted(listed_, {}, place)) std::ranges::stable_sort(listed_, {}, place);
-  const size_t most_bytes = window_.bytes(allowed_wait(), context_.now);
+  const size_t most_bytes =
+      window_.bytes(allowed_wait(), context_.now) + distance() / 1ms * kSlowestBytesPerMs;
+  const size_t most_asks = kAsksPerPeer * (1 + distance() / kMostQueueing);
   // Extras never take the whole window, or the log could wait for ever.
   const size_t log_share = cores_first_ ? most_bytes : most_bytes / 4;
   next_due_ = kNever;
@@ -248,7 +261,7 @@ void Repair::poll(bool committed) {
       starved_ |= !fits && needed;
       held_back |= !fits;
       if (!fits) continue;  // An answer or a timeout brings the next turn.
-      ask(*body, load, kAsksPerPeer / (needed ? 1 : 2));
+      ask(*body, load, most_asks / (needed ? 1 : 2));
     }
     next_due_ = std::min(next_due_, body->search.due);
   }
@@ -300,6 +313,7 @@ void Repair::on_piece(ReplicaId from, const wire::RepairPiece& message, ByteView
 }
 
 void Repair::on_lack(ReplicaId from, const wire::RepairLack& lack) {
+  if (distances_.on_lack(from, lack)) return;
   awaited_since_[from].reset();
   time_round_trip(from, lack.asked_us);
   for (const wire::BodyKey& key : lack.keys) {

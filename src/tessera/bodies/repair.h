@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tessera/bodies/distances.h"
 #include "tessera/bodies/pool.h"
 #include "tessera/peers/post.h"
 #include "tessera/peers/pull_window.h"
@@ -30,6 +31,7 @@ class Repair {
   void on_lack(ReplicaId from, const wire::RepairLack& lack);
   // No answer can leave until the term has `committed` an entry, so on a full link extras wait.
   void poll(bool committed);
+  void time_paths() { distances_.poll(); }
 
   // Whether any bytes are missing that an entry names, or that have been asked for.
   [[nodiscard]] bool awaited() const;
@@ -55,6 +57,7 @@ class Repair {
   [[nodiscard]] size_t expected_bytes(const Body& body) const;
   void count(Load& load, const Body& body) const;
   [[nodiscard]] Load review();
+  [[nodiscard]] Duration distance() const;
   void ask(Body& body, Load& load, size_t budget);
   void ask_client(Body& body, Load& load);
   void flush(ReplicaId peer);
@@ -70,6 +73,7 @@ class Repair {
   peers::Post& post_;
   Pool& pool_;
 
+  Distances distances_{context_, roster_, post_};
   std::vector<BodyPtr> listed_;
   Instant next_due_ = kNever;
   std::array<wire::RepairAsk, kMaxReplicas> asks_;

@@ -7,6 +7,9 @@ namespace {
 
 // The part of the log's budget that may wait for a hollow replica.
 constexpr uint64_t kWaitingShare = 256;
+// If voting was slow, entries follow the first footholds at once, which saves a round trip. The
+// very first may find the follower's apply thread busy.
+constexpr int kEagerOffers = 3;
 
 }  // namespace
 
@@ -16,7 +19,10 @@ Leader::Leader(Parts& parts, Duration voting_took)
       known_by_(parts.context.now +
                 std::min(voting_took, 4 * parts.context.settings.election_timeout)),
       last_progress_(known_by_),
-      foothold_due_(parts.context.now + parts.context.settings.election_timeout) {
+      solid_seen_(parts.context.solid),
+      foothold_due_(parts.context.now + parts.context.settings.election_timeout - voting_took),
+      offers_with_entries_(voting_took > parts.context.settings.election_timeout ? kEagerOffers
+                                                                                 : 0) {
   no_op_ = propose({});
 }
 
@@ -167,6 +173,12 @@ Duration Leader::commit_time() const {
 }
 
 void Leader::time_commits() {
+  // The last commit may have waited for a fault, and a leader whose disk is stuck orders no more.
+  const Duration timeout = parts_.context.settings.election_timeout;
+  if (!timed_ && commit_time_ > timeout && parts_.roster.lag(parts_.context.id) > timeout &&
+      takes_entries()) {
+    propose({});
+  }
   if (!timed_ || timed_->first > parts_.context.commit) return;
   commit_time_ = parts_.context.now - timed_->second;
   timed_.reset();
@@ -178,6 +190,7 @@ void Leader::offer_footholds() {
   if (std::exchange(solid_seen_, context.solid) != context.solid ||
       context.solid == parts_.log.last()) {
     foothold_due_ = context.now + context.settings.election_timeout;
+    offers_with_entries_ = 0;
   }
   if (context.now < foothold_due_) return;
   foothold_due_ = context.now + context.settings.heartbeat;
@@ -189,8 +202,13 @@ void Leader::offer_footholds() {
         status.lags() || (parts_.roster.alive(id) && status.appended < context.solid);
     if (id != context.id && parts_.roster.votes(id) && behind) {
       parts_.post.to_peers(only(id), foothold);
+      if (offers_with_entries_ > 0 && foothold.point && status.catching_up) {
+        TESSERA_MARK("entries follow a foothold unasked");
+        streams_.send_after(id, context.solid, known_by_ + context.settings.election_timeout);
+      }
     }
   }
+  offers_with_entries_ = std::max(offers_with_entries_ - 1, 0);
 }
 
 const char* Leader::reason_to_step_down() {
@@ -227,8 +245,8 @@ const char* Leader::poll() {
   // A hollow replica leads only until a whole one has caught up from it.
   if (parts_.context.draining || parts_.context.hollow) hand_over(kNoReplica);
   admit_learners();
-  streams_.poll();
   offer_footholds();
+  streams_.poll();
   poll_hand_over();
   time_commits();
   return reason_to_step_down();

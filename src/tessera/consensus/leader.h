@@ -53,8 +53,9 @@ class Leader {
   Index furthest_{};
   Index commit_seen_{};
   Instant last_progress_;
-  Index solid_seen_{};
+  Index solid_seen_;
   Instant foothold_due_;
+  int offers_with_entries_;
 
   // One entry at a time is timed from its proposal to its commit.
   std::optional<std::pair<Index, Instant>> timed_;

@@ -43,6 +43,13 @@ void Streams::on_status(ReplicaId from, const wire::Status& status) {
   stream.rewound = parts_.context.now;
 }
 
+void Streams::send_after(ReplicaId id, Index index, Instant until) {
+  Stream& stream = streams_[id];
+  stream.next = index + 1;
+  stream.anchor = index;
+  stream.unasked_until = until;
+}
+
 Index Streams::limit(ReplicaId id) const {
   return std::min(parts_.log.last(), streams_[id].anchor + kEntriesInFlight);
 }
@@ -88,7 +95,9 @@ void Streams::poll() {
   for (ReplicaId id = 0; id < parts_.context.size(); ++id) {
     Stream& stream = streams_[id];
     // A follower that is out of reach of the stream fetches entries by itself, then asks.
-    if (stream.next <= parts_.log.base() || parts_.roster[id].status.catching_up) {
+    const bool fetches =
+        parts_.roster[id].status.catching_up && parts_.context.now >= stream.unasked_until;
+    if (stream.next <= parts_.log.base() || fetches) {
       stream.next = parts_.log.last() + 1;
     }
   }

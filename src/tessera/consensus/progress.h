@@ -10,6 +10,9 @@ class Streams {
   explicit Streams(Parts& parts);
 
   void on_status(ReplicaId from, const wire::Status& status);
+  // Sends the entries after `index` unasked, and goes on even if the follower is still catching up
+  // by its statuses until then.
+  void send_after(ReplicaId id, Index index, Instant until);
   void poll();
 
  private:
@@ -19,6 +22,7 @@ class Streams {
     Index rewound_to{};
     Instant rewound;
     Instant heartbeat_due;
+    Instant unasked_until;
     // The most that this incarnation has acknowledged in this term.
     Incarnation incarnation = Incarnation::kNone;
     Index acknowledged{};

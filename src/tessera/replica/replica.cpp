@@ -254,6 +254,7 @@ Instant Replica::poll() {
   parts.spare.poll();
   parts.keeping.poll();
   const bool committed = parts.log.term_at(parts.context.commit) == parts.context.term;
+  parts.repair.time_paths();
   parts.repair.poll(committed);
   const ReplicaId leader = parts.context.leader;
   parts.door.poll(committed && leader != kNoReplica && parts.roster.alive(leader));

@@ -12,7 +12,7 @@ constexpr uint32_t kMaxEntriesPerChunk = 4096;
 // snapshot.
 constexpr Duration kEntriesPatience = 750ms;
 // The same after a slow election, counted from the last commit.
-constexpr Duration kLongestStandstill = 1500ms;
+constexpr Duration kLongestStandstill = 1s;
 // After this much of the wait, its pace on a full link is known.
 constexpr Duration kPaceShows = 200ms;
 constexpr Duration kLongestSnapshotDelay = 1500ms;
@@ -87,6 +87,7 @@ void CatchUp::take_foothold(ReplicaId leader, const CheckpointMeta& point) {
     snapshot_due_ = context_.now + kLongestSnapshotDelay;
     context_.observer.note("the group needs this replica, so it goes on ahead of its state");
     if (!snapshot_ || entries_first_) restart_at(point.index + 1);
+    decide(*node_.follower());  // Entries may follow in this turn.
   } else if (snapshot_ && !context_.hollow) {
     shunned_until_[leader] = {};  // It has the entries after the point.
   }

@@ -62,7 +62,8 @@ void Fabric::carry(const PacketPtr& packet, Address to) {
   Random& random = scheduler_.random();
   link.last_arrival = std::max(
       link.last_arrival, scheduler_.now() + weather_.delay + random.between(0us, weather_.jitter));
-  Instant arrival = link.last_arrival + delays_[to.ip] + sending_delays_[packet->from.ip];
+  Instant arrival = link.last_arrival + delays_[to.ip] + sending_delays_[packet->from.ip] +
+                    std::max(distances_[to.ip], distances_[packet->from.ip]);
   if (const auto outlet = outlets_.find(packet->from.ip); outlet != outlets_.end()) {
     arrival += outlet->second.pass(*packet, scheduler_.now()) - scheduler_.now();
   }

@@ -68,6 +68,8 @@ class Fabric {
   // What goes to this machine waits as behind a queue that others keep full.
   void delay_into(Ip machine, Duration delay) { delays_[machine] = delay; }
   void delay_from(Ip machine, Duration delay) { sending_delays_[machine] = delay; }
+  // Every path to or from this machine takes at least this much longer.
+  void move_away(Ip machine, Duration delay) { distances_[machine] = delay; }
   // A wide link carries what is queued at once.
   void widen_all();
 
@@ -117,6 +119,7 @@ class Fabric {
   std::map<Ip, Neck> outlets_;
   std::map<Ip, Duration> delays_;
   std::map<Ip, Duration> sending_delays_;
+  std::map<Ip, Duration> distances_;
   Instant period_ends_;
   uint64_t sent_in_period_ = 0;
   uint64_t lost_ = 0;

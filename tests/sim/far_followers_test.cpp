@@ -1,0 +1,63 @@
+// The longest paths that the manual allows, to two followers that the majority then needs.
+#include "sim/failover.h"
+
+namespace tessera::sim {
+namespace {
+
+class FarFollowers : public Failover {
+ protected:
+  void start_with_two_far_away() {
+    start_under_load(
+        {.calls_per_s = 8000, .least_payload_bytes = 1000, .most_payload_bytes = 1000});
+    set_delay(240ms);
+  }
+
+  void set_delay(Duration delay) {
+    if (ended) return;
+    for (const ReplicaId id : {d, e}) world->fabric().move_away(node(id).ip(), delay);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, FarFollowers, kScriptSeeds);
+
+TEST_P(FarFollowers, MakeTheMajorityAfterAPowerCutOfAll) {
+  start_with_two_far_away();
+  wait(3s);
+  for (const ReplicaId id : world->all()) node(id).cut_power();
+  wait(300ms);
+  for (const ReplicaId id : {b, d, e}) world->revive(id);
+  expect_answers_to_resume();
+}
+
+TEST_P(FarFollowers, WakeAsTheLeaderDies) {
+  start_with_two_far_away();
+  for (const ReplicaId id : {d, e}) node(id).pause();
+  wait(6s);
+  node(a).kill();
+  for (const ReplicaId id : {d, e}) node(id).resume();
+  expect_answers_to_resume();
+  EXPECT_TRUE(reached("entries follow a foothold unasked"));
+}
+
+TEST_P(FarFollowers, MakeTheMajorityWhenTwoDie) {
+  start_with_two_far_away();
+  wait(Random(GetParam()).between(0ms, 4s));
+  for (const ReplicaId id : {a, b}) node(id).kill();
+  expect_answers_to_resume();
+}
+
+TEST_P(FarFollowers, WhosePathsKeepChangingMakeTheMajorityWhenTwoDie) {
+  start_with_two_far_away();
+  Random draw(GetParam());
+  const bool rises = draw.chance(0.5);
+  for (Duration at{}; at < 8s; at += rises ? 20ms : draw.between(200ms, 1s)) {
+    const Duration delay = rises ? std::min<Duration>(at * 6 / 100, 240ms)
+                                 : draw.one_of<Duration>({0ms, 60ms, 168ms, 240ms});
+    world->scheduler().after(at, [this, delay] { set_delay(delay); });
+  }
+  wait(draw.between(1s, 4s));
+  for (const ReplicaId id : {a, b}) node(id).kill();
+  expect_answers_to_resume();
+}
+
+}  // namespace
+}  // namespace tessera::sim
