@@ -61,17 +61,15 @@ So a snapshot now waits for the first commit, but for at most 1.5 s, and not if 
 |---|---|---|
 | 2095711, over 3 s | The only electable replica gave way for a second to a rival whose third voter had a hung disk | It gives way for two timeouts, not four, and not to one that has had its vote. 600 seeds of long paths still pass |
 | 2100276 with `--narrow-links`, **promise 1** | A foothold exactly at an entry made the log seem to have it. The replica logged that entry's payloads, and they counted as a whole copy | Payloads follow only an entry that is really there |
+| 5302332 with `--slow-snapshots 5000`, over 3 s | No client heard the leader, two replicas were hollow, and the other whole one was cut off from the leader, too few entries behind to catch up | It catches up in rounds while others follow a leader that it cannot hear |
+| 6210079 with `--narrow-links`, over 3 s | The leader's disk hung just after a commit that had waited for another fault. It took all disks for slow, and ordered nothing that could show otherwise | It times an empty entry |
 | 2301863 with `--slow-snapshots 5000`, over 3 s | Two replicas were hollow and two out of reach. A lone client probed one of five every 200 ms, so the only one that could answer came once a second | Late probes go to the leader too |
 
 Each showed in one seed of tens of thousands, and earlier sweeps of that size had passed. So a clean sweep bounds how rare the remaining bugs are, and no more.
 
 ## Left
 
-- **Finding 32: 3.46 s, once in about ninety such rounds on real processes.** Four seconds after two links slowed, their queues held 2.5 s, and the pre-vote waited for them. So the doors
-  had not stayed shut, or had not been obeyed. The record does not say what filled the links. My untested guess is `Flood::outlasts_any_queue`: a queue that drains slowly is taken
-  for a longer path, the door opens, and the next flood is measured from there. The simulator's 280 seeds never showed it, but its processes are never starved, and that machine's
-  load average was 73. The next step is to log each change of a door with its reason, and count bytes by kind on the real link.
-- Finding 31 is eased, not closed, since its fix does nothing for the wait behind a full queue.
+- Findings 31 and 32, of 3.20 and 3.46 s. I guessed that a queue which drains slowly was taken for a longer path. [That was one cause of three](busy-machines.md).
 - The median is the 750 ms that a follower tries to catch up before it takes a foothold. Five runs in six end with one, and so with a snapshot over the slow link.
 - A queue that is full at a power cut outlives the restart, and the election waits for it. The seventh check saw 7 MB queued, which is 2.8 s.
 - Answers resume, but old calls go first, so a new one may wait for seconds.
