@@ -33,6 +33,10 @@ So recovery and memory are better, and **the fourth second is not shown to be**.
 second, in which every second was slow whatever the victim was doing. That is when [the host's write cache](log-footprint.md) was seen to fill,
 but the disk was not recorded in these runs.
 
+So three more pairs of 12 kills recorded it, on a busier host. The fourth second missed 5, 2 and 10 times before, and 1, 3 and 5 times after. Memory
+was 2.58, 2.23 and 2.52 GB against 2.14, 2.20 and 2.14. This time the old build had the spell, from the 53rd second, and shed 0.2% while a write took 3.8 ms
+instead of 0.3. Most of the other slow seconds also came with slower writes, on both sides.
+
 ## Many events
 
 A profile of apply showed cache misses that the look-ahead did not cover: finding the event, the client's table and the client, and flushing
