@@ -232,6 +232,17 @@ TEST_P(Partitions, DatagramsReplayedSecondsLaterChangeNothing) {
   EXPECT_GE(static_cast<uint64_t>(report(b).term), 4);
 }
 
+TEST_P(Partitions, NoPlaceIsEmptiedThatTheLeadersQuorumNeeds) {
+  start();
+  for (const ReplicaId id : {d, e}) world->fabric().cut(node(a).ip(), node(id).ip());
+  wait(1s);
+  std::optional<bool> accepted;
+  node(a).tell([&](replica::Replica& replica) { accepted = replica.replace(b, {99, 7000}); });
+  until("an answer", [&] { return accepted.has_value(); });
+  EXPECT_FALSE(*accepted);
+  world->fabric().mend_all();
+}
+
 // Only the leader hears of three copies of a payload, and no client hears the leader.
 TEST_P(Partitions, AMuteLeaderBetweenTwoFollowersStopsNoAnswers) {
   start();

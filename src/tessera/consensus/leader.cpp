@@ -52,13 +52,15 @@ uint64_t Leader::quorum_room() const {
   return room;
 }
 
-// One change at a time, after the no-op, and only if a quorum is alive without this place. The last
+// One change at a time, after the no-op, and only if a quorum hears it without this place. The last
 // change must be solid, or filling the place would not restore a majority of whole copies.
 bool Leader::may_change(ReplicaId id) const {
   const peers::Context& context = parts_.context;
   size_t others = 0;
   for (ReplicaId other = 0; other < context.size(); ++other) {
-    if (other != id && parts_.roster.alive(other) && parts_.roster.votes(other)) ++others;
+    const bool in_touch =
+        parts_.roster.alive(other) && contains(parts_.roster[other].tail.hears, context.id);
+    if (other != id && in_touch && parts_.roster.votes(other)) ++others;
   }
   return id != context.id && id < context.size() && takes_entries() &&
          context.solid >= std::max(no_op_, context.membership.since) &&
@@ -172,11 +174,18 @@ Duration Leader::commit_time() const {
   return timed_ ? std::max(commit_time_, parts_.context.now - timed_->second) : commit_time_;
 }
 
+// The others commit without this disk, but only until its buffer is full. Where commits are slow,
+// a disk that is no worse than the others can trail them by as long again.
+bool Leader::disk_is_stuck() const {
+  const peers::Context& context = parts_.context;
+  return parts_.roster.lag(context.id) > context.settings.election_timeout + 2 * commit_time();
+}
+
 void Leader::time_commits() {
   // The last commit may have waited for a fault, and a leader whose disk is stuck orders no more.
   const Duration timeout = parts_.context.settings.election_timeout;
   if (!timed_ && commit_time_ > timeout && parts_.roster.lag(parts_.context.id) > timeout &&
-      takes_entries()) {
+      takes_entries() && !disk_is_stuck()) {
     propose({});
   }
   if (!timed_ || timed_->first > parts_.context.commit) return;
@@ -231,10 +240,7 @@ const char* Leader::reason_to_step_down() {
     last_progress_ = std::max(context.now, known_by_);
   }
   if (context.now > last_progress_ + 6 * timeout) return "nothing commits";
-  // The others commit without this disk, but only until its buffer is full. Where commits are slow,
-  // a disk that is no worse than the others can trail them by as long again.
-  if (parts_.roster.lag(context.id) > timeout + 2 * commit_time() && takes_entries() &&
-      hand_over(kNoReplica)) {
+  if (disk_is_stuck() && takes_entries() && hand_over(kNoReplica)) {
     TESSERA_MARK("leader's disk is stuck");
     context.observer.note("handing over leadership: the disk is stuck");
   }

@@ -34,6 +34,7 @@ class Leader {
   [[nodiscard]] ReplicaId best_heir() const;
   void poll_hand_over();
   [[nodiscard]] bool waits_for_disks(Index reached) const;
+  [[nodiscard]] bool disk_is_stuck() const;
   void time_commits();
   void offer_footholds();
   [[nodiscard]] const char* reason_to_step_down();
