@@ -47,6 +47,7 @@ class Batching : public testing::Test, Network {
   Bytes payload = Bytes(1000);
   uint64_t lost = 0;  // This body is never answered.
   Duration longest_wait{};
+  ReplicaId leader = kNoReplica;  // Every answer comes from replica 0.
   ReplicaSet healthy = 0;
   bool pressure = false;
   bool may_shed = false;
@@ -65,8 +66,8 @@ class Batching : public testing::Test, Network {
     for (; one.request < 64; ++one.request) append(parcel, encode(one));
     const wire::ParcelPiece piece{.sequence = sequence,
                                   .total = static_cast<uint32_t>(parcel.size())};
-    Bytes message = encode(
-        wire::ToClient{.feedback = {.healthy = healthy, .pressure = pressure}, .news = piece});
+    Bytes message = encode(wire::ToClient{
+        .feedback = {.leader = leader, .healthy = healthy, .pressure = pressure}, .news = piece});
     append(message, parcel);
     channel_.on_datagram({.key = KeyKind::kSaleReply, .message = message}, now_);
   }
@@ -287,6 +288,17 @@ TEST_F(Batching, AKeeperThatWasOftenLateIsSparedForAWhile) {
   const size_t kept =
       std::ranges::count_if(keepers, [](const auto& body) { return contains(body.second, kLate); });
   EXPECT_LT(kept, keepers.size() / 5);
+}
+
+TEST_F(Batching, ABodyIsPackedAgainAfterASecondOnlyIfTheLeaderIsNotHeard) {
+  lost = 10;
+  leader = 0;
+  may_shed = true;
+  offer(100, 2s);
+  EXPECT_LT(longest_wait, 1s);
+  leader = 1;
+  offer(100, 500ms);
+  EXPECT_GT(longest_wait, 1s);  // So it has been answered.
 }
 
 TEST_F(Batching, ALostBodyDelaysNoOther) {

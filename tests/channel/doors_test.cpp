@@ -20,10 +20,11 @@ TEST(Doors, NoSingleAnswerDecidesWhoLags) {
 
 TEST(Doors, AReplicasOwnWordOutlastsAndOverrulesAPeers) {
   Doors doors;
-  doors.hear(0, false, kNow);
+  doors.hear(0, false, 50ms, kNow);
   doors.hear_of(0b111, kNow);
-  doors.hear(1, true, kNow);
+  doors.hear(1, true, 0ms, kNow);
   EXPECT_EQ(doors.shut(kNow), 0b101);
+  EXPECT_EQ(doors.queued(), 0b001);
   EXPECT_EQ(doors.shut(kNow + 1s), 0b001);
 }
 

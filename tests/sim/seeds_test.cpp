@@ -60,7 +60,7 @@ TEST(Seeds, TheFixedSetPassesAndReachesEveryMark) {
 TEST(Seeds, SomePassOnNarrowLinks) {
   for (uint64_t seed = 1; seed <= 30; ++seed) expect_pass(seed, {.narrow_links = true});
   for (const uint64_t seed :
-       {600007, 607994, 609112, 609259, 611712, 910896, 2100276, 2102069, 6210079}) {
+       {600007, 607994, 609112, 609259, 611712, 910896, 2100276, 2102069, 6210079, 8218933}) {
     expect_pass(seed, {.narrow_links = true});
   }
 }
@@ -69,8 +69,9 @@ TEST(Seeds, SomePassWithSlowSnapshots) {
   reached_marks().clear();
   for (uint64_t seed = 1; seed <= 60; ++seed) expect_pass(seed, {.slow_snapshots = 5s});
   EXPECT_GT(reached_marks()["foothold taken"], 20);
-  for (const uint64_t seed : {112, 184, 403, 550, 782, 939, 1619, 1636, 2167, 2393, 3357, 3634,
-                              4294, 6612, 9060, 10921, 710262, 2301863, 5302332})
+  for (const uint64_t seed :
+       {112,  184,  403,  550,  782,  939,   1619,   1636,    2167,    2393,
+        3357, 3634, 4294, 6612, 9060, 10921, 710262, 2301863, 5302332, 8302931})
     expect_pass(seed, {.slow_snapshots = 5s});
 }
 

@@ -4,8 +4,7 @@ namespace tessera::bodies {
 namespace {
 
 constexpr Duration kGap = 200ms;
-// Repair's own estimates serve up to the first of these.
-constexpr Duration kNear = 50ms;
+constexpr Duration kNear = 50ms;  // Repair's own estimates serve up to this.
 constexpr Duration kFurthest = 1s;
 
 }  // namespace

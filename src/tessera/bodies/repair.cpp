@@ -246,7 +246,7 @@ void Repair::poll(bool committed) {
       std::ranges::any_of(listed_, [](const BodyPtr& body) { return blocks_log(*body); });
   if (!std::ranges::is_sorted(listed_, {}, place)) std::ranges::stable_sort(listed_, {}, place);
   const size_t most_bytes =
-      window_.bytes(allowed_wait(), context_.now) + distance() / 1ms * kSlowestBytesPerMs;
+      std::max(window_.bytes(allowed_wait(), context_.now), distance() / 1ms * kSlowestBytesPerMs);
   const size_t most_asks = kAsksPerPeer * (1 + distance() / kMostQueueing);
   // Extras never take the whole window, or the log could wait for ever.
   const size_t log_share = cores_first_ ? most_bytes : most_bytes / 4;

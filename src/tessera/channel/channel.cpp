@@ -41,6 +41,7 @@ constexpr Duration kNudgeQueueing = 25ms;
 // A body's first probes go to replicas that are being heard. Later ones go to all, since those
 // that are heard may be a minority.
 constexpr int kChoosyProbes = 3;
+constexpr Duration kAnswersKept = 1s;
 constexpr int kMaxIdleParcelAsks = 3;
 constexpr Duration kDeadlineGrain = 5ms;
 
@@ -70,6 +71,7 @@ struct Channel::Parts {
   void hasten_nudge(Flight& flight, Instant now);
   void end_back_off(Instant now);
   bool ask_for_parcels(uint64_t sequence, Flight& flight);
+  [[nodiscard]] bool may_be_forgotten(const Flight& flight, Instant now) const;
   void nudge(Instant now);
   void end_due(Instant now, Ending ending);
 
@@ -256,7 +258,8 @@ void Channel::Parts::on_news(ReplicaId from, const wire::ClientNews& news, ByteV
   } else if (const auto* membership = std::get_if<Membership>(&news)) {
     route.on_members(*membership);
   } else if (const auto* door = std::get_if<wire::Door>(&news)) {
-    route.doors().hear(from, door->open, now);
+    const auto tail = decode<wire::DoorTail>(bytes).value_or(wire::DoorTail{});
+    route.doors().hear(from, door->open, tail.queue_ms * 1ms, now);
   } else if (const auto* stalled = std::get_if<wire::Stalled>(&news)) {
     route.doors().hear_of(stalled->replicas & route.everyone(), now);
   }
@@ -303,6 +306,12 @@ bool Channel::Parts::ask_for_parcels(uint64_t sequence, Flight& flight) {
   return !flight.parcels.empty();
 }
 
+// Only the leader can say that a body was ordered long ago. A huge one may still be on its way.
+bool Channel::Parts::may_be_forgotten(const Flight& flight, Instant now) const {
+  return now > flight.sent + kAnswersKept && flight.window_bytes <= kBodyBytes &&
+         route.leader_is_mute(now);
+}
+
 // Chases the bodies whose answers are late. Those nearly due ride along, to share a probe.
 void Channel::Parts::nudge(Instant now) {
   next_nudge = kNever;
@@ -333,7 +342,7 @@ void Channel::Parts::nudge(Instant now) {
       next_nudge = std::min(next_nudge, flight.nudge_due);
     } else if (ask_for_parcels(sequence, flight)) {
       book_nudge(flight, now);
-    } else if (flight.answered_in_part) {
+    } else if (flight.answered_in_part || may_be_forgotten(flight, now)) {
       it = retire(it);
       continue;
     } else {

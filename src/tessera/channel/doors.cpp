@@ -11,6 +11,7 @@ constexpr Duration kAskGap = 25ms;
 constexpr Duration kShutLasts = 2s;
 // A peer that is silent for longer has more likely died.
 constexpr Duration kStallLasts = 300ms;
+constexpr Duration kLeastQueue = 20ms;
 // Single answers err both ways, so each counts for at most the second of these in the first.
 constexpr Duration kHealthMemory = 64ms;
 constexpr Duration kMostWeight = 16ms;
@@ -18,7 +19,8 @@ constexpr double kLeastShare = 1e-3;  // Subnormal numbers are slow.
 
 }  // namespace
 
-void Doors::hear(ReplicaId from, bool open, Instant now) {
+void Doors::hear(ReplicaId from, bool open, Duration queue, Instant now) {
+  queued_ = (queued_ & ~only(from)) | (queue >= kLeastQueue ? only(from) : 0);
   shut_until_[from] = open ? now : now + kShutLasts;
 }
 

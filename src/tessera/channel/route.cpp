@@ -33,6 +33,7 @@ bool Route::hear(const wire::Feedback& feedback, Instant now) {
   if ((feedback.healthy & wire::Feedback::kCrowded) != 0) crowded_until_ = now + kCrowdingLasts;
   // A replica that is cut off from the leader must not make this client forget it.
   const ReplicaId leader = feedback.leader == kNoReplica ? feedback_.leader : feedback.leader;
+  if (feedback.leader != kNoReplica) leader_named_ = now;
   feedback_ = feedback;
   feedback_.leader = leader;
   feedback_.healthy |= vouched_for;
@@ -43,6 +44,11 @@ bool Route::hear(const wire::Feedback& feedback, Instant now) {
     send(everyone(), wire::MembersAsk{}, {});
   }
   return true;
+}
+
+bool Route::leader_is_mute(Instant now) const {
+  return contains(silent_since(now - kHearingLasts), leader()) &&
+         now < leader_named_ + kHearingLasts / 2 && !crowded(now);
 }
 
 void Route::on_members(const Membership& membership) {
@@ -78,12 +84,15 @@ bool Route::can_spare(ReplicaSet replicas) const {
 }
 
 ReplicaSet Route::skipped(Instant now) const {
-  const ReplicaSet shut = doors_.shut(now);
+  const ReplicaSet shut = doors_.shut(now) & ~only(leader());
   if (can_spare(shut)) return shut;
   // If nothing sets some apart, each client would skip others, and every replica would miss bodies.
-  ReplicaSet lagging = shut & doors_.lagging() & ~only(leader());
-  while (lagging != 0 && !can_spare(lagging)) lagging &= lagging - 1;
-  return lagging;
+  ReplicaSet skipped = can_spare(shut & doors_.queued()) ? shut & doors_.queued() : 0;
+  const ReplicaSet lagging = shut & doors_.lagging();
+  for (ReplicaId id = 0; id < replicas_.size(); ++id) {
+    if (contains(lagging, id) && can_spare(skipped | only(id))) skipped |= only(id);
+  }
+  return skipped;
 }
 
 bool Route::open(Instant now) const { return can_spare(doors_.shut(now)); }

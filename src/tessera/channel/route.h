@@ -24,6 +24,8 @@ class Route {
   [[nodiscard]] ReplicaId leader() const {
     return feedback_.leader < replicas_.size() ? feedback_.leader : kNoReplica;
   }
+  // Whether followers have a leader that this client does not hear, and no queue explains it.
+  [[nodiscard]] bool leader_is_mute(Instant now) const;
   [[nodiscard]] bool pressure() const { return feedback_.pressure; }
   // Whether a replica has lately said that it stays crowded, so that the waits are the network's.
   [[nodiscard]] bool crowded(Instant now) const { return now < crowded_until_; }
@@ -70,6 +72,7 @@ class Route {
   Lateness lateness_;
   Doors doors_;
   std::array<Instant, kMaxReplicas> heard_{};
+  Instant leader_named_;
   Index members_since_{};
   Instant members_asked_ = Instant::min();
   uint64_t probe_turn_;

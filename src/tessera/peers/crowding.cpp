@@ -70,6 +70,10 @@ Duration Crowding::own_queue() const {
   return std::max<Duration>(context_.now - drained_ - context_.settings.heartbeat, 0us);
 }
 
+uint16_t Crowding::own_queue_ms() const {
+  return static_cast<uint16_t>(std::min<int64_t>(own_queue() / 1ms, UINT16_MAX));
+}
+
 bool Crowding::may_queue(ReplicaId from, Instant due) const {
   const Path& path = paths_[from];
   // A peer that falls silent with no queue behind it has more likely died, and is not waited for.

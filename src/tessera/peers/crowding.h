@@ -20,6 +20,8 @@ class Crowding {
   void hear(ReplicaId from, UnixMs sent, Duration its_queue);
   // How long ago the last status that has come here was due. Nothing sent since has got through.
   [[nodiscard]] Duration own_queue() const;
+  // The same, as messages carry it.
+  [[nodiscard]] uint16_t own_queue_ms() const;
   // Draws lots.
   [[nodiscard]] bool asks_for_relief() const;
   [[nodiscard]] bool lately() const { return relief_permille_ > 0; }

@@ -62,10 +62,9 @@ void Herald::send() {
     offered_ = context_.now;
     next.offers = from_.pool.unordered_for(offer_age(), wire::Status::kMaxOffers);
   }
-  const auto queue_ms =
-      static_cast<uint16_t>(std::min<int64_t>(roster_.crowding().own_queue() / 1ms, UINT16_MAX));
-  post_.to_peers(context_.others(), std::move(next),
-                 encode(wire::StatusTail{context_.solid, roster_.all_alive(), queue_ms}));
+  const wire::StatusTail tail{context_.solid, roster_.all_alive(),
+                              roster_.crowding().own_queue_ms()};
+  post_.to_peers(context_.others(), std::move(next), encode(tail));
   sent_at_ = context_.now;
   due_ = context_.now + context_.settings.heartbeat;
 }

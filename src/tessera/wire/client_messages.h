@@ -81,6 +81,11 @@ struct Door {
   bool open = false;
 };
 
+// Follows a Door that is shut. Earlier releases send none.
+struct DoorTail {
+  uint16_t queue_ms = 0;  // How long a datagram waits on the way into the sender.
+};
+
 // "These replicas have stalled. Take their doors for shut until they say otherwise."
 struct Stalled {
   ReplicaSet replicas = 0;
