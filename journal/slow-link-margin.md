@@ -64,6 +64,7 @@ So a snapshot now waits for the first commit, but for at most 1.5 s, and not if 
 | 5302332 with `--slow-snapshots 5000`, over 3 s | No client heard the leader, two replicas were hollow, and the other whole one was cut off from the leader, too few entries behind to catch up | It catches up in rounds while others follow a leader that it cannot hear |
 | 6210079 with `--narrow-links`, over 3 s | The leader's disk hung just after a commit that had waited for another fault. It took all disks for slow, and ordered nothing that could show otherwise | It times an empty entry |
 | 8008127, and 8302931 with `--slow-snapshots 5000`, over 3 s | Only a leader that no client heard still knew that a body had been ordered | The client packs it again after a second |
+| 9027381, over 3 s | The same, but the leader did not hear the client | A follower's offer of such a body stands for the probe |
 | 8218933 with `--narrow-links`, over 3 s | A leader emptied a place, counting on two replicas that it heard but did not reach. It was deposed, got the lead back, and did the same | Only those that hear it count |
 | 2301863 with `--slow-snapshots 5000`, over 3 s | Two replicas were hollow and two out of reach. A lone client probed one of five every 200 ms, so the only one that could answer came once a second | Late probes go to the leader too |
 

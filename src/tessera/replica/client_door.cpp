@@ -48,6 +48,15 @@ bool ClientDoor::on_datagram(const Datagram& datagram) {
   return true;
 }
 
+void ClientDoor::on_offer(const wire::BodyKey& key) {
+  const bodies::BodyPtr body = pool.find(key);
+  if (!body || body->names == 0) return intake.on_offer(key);
+  // The follower has forgotten its entry, and the client's probes may not reach this replica.
+  if (body->index <= applier.applied() && !duty.keeps_answers_of(body->index)) {
+    post.to_client(body->ref.origin, key.id.run, wire::BodyGone{key.id.sequence});
+  }
+}
+
 bool ClientDoor::in_the_way(bool committed) const {
   // Without peers to time, a restarted replica could not tell that the waiting clients flood it.
   if (catch_up.far_behind() || roster.crowding().flooded() || restarted) return true;

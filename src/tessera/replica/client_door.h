@@ -28,6 +28,8 @@ struct ClientDoor {
 
   // False if the message makes no sense.
   [[nodiscard]] bool on_datagram(const Datagram& datagram);
+  // A follower holds this body, and has not seen it ordered.
+  void on_offer(const wire::BodyKey& key);
   // `committed` says whether a leader is known, and its term has committed an entry.
   void poll(bool committed);
 

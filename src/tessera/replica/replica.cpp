@@ -151,7 +151,7 @@ bool Replica::Parts::handle(const From& from, wire::Status& status) {
   }
   if (consensus::Leader* leader = node.leader(); leader != nullptr && newest) {
     if (from.term == context.term) leader->on_status(from.from, status);
-    for (const wire::BodyKey& key : offers) intake.on_offer(key);
+    for (const wire::BodyKey& key : offers) door.on_offer(key);
   }
   return true;
 }

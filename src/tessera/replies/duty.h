@@ -18,6 +18,9 @@ class Duty {
   void on_applied(AppliedEntry applied);
   // For a body of an applied entry. False if its answers are no longer here.
   [[nodiscard]] bool on_probe(const bodies::Body& body);
+  [[nodiscard]] bool keeps_answers_of(Index applied) const {
+    return !recent_.empty() && recent_.front()->entry->index <= applied;
+  }
   void poll(Duration round_trip);
 
   // Given the last applied index, the index up to which this replica owes nothing.
