@@ -37,11 +37,16 @@ So the two causes that the real runs showed best hardly moved the simulator, who
 
 | Option | Result |
 |---|---|
-| Those with the shortest queue, from a new field in `Door` | No better than the next, on 112 seeds. Never committed |
+| Those with the shortest queue, from a new field in `Door` | No better than the next, on 112 seeds, so dropped. That was wrong: see below |
 | Those that answered last, or shut last (**f98dd2b** has the first form with the second as a tie-break) | When all four paths grew by 160 ms, each client skipped another pair. So every replica missed bodies, and 11 seeds of 112 waited over 1.5 s, against none before |
 | All but those that recent answers call unhealthy (**chosen**, 3e3c101) | Clients agree, since they hear the same answers. If nothing sets a replica apart, they send to all as before |
 
 Single answers had to be averaged: a slow replica is called healthy for a moment whenever it reaches an old goal.
+
+**That was not enough.** [The eighth check](independent-check-8.md) still saw 3.00 and 3.01 s (findings 36 and 37), each with about 250 ms of the load in one queue.
+So the scratch build also logged what each client skipped, over 60 narrowings. In two of the four worst, three or more doors were shut and no answers came, or they named the wrong replicas.
+Clients then sent to all. Reading the code showed that the leader's door alone did the same. The doors' own reports of their queues were what I had dropped, and they
+now come first (af0f946). On 56 seeds the median is 1.27 s and the worst 2.46. With one pause in five a long one, the worst is 2.76 s, where 4 seeds of 112 had been over 3 s.
 
 ## Also tried
 
@@ -62,8 +67,22 @@ My first version took any idle client for one in an outage. `Doors.TwoPeersWhose
 The same runs had silences of 2 s with no fault at all. Three logs were full, and their checkpoints' flushes ran at the lowest priority. Flushes now run at the usual one.
 At 400,000/s, in five pairs, the p99 was 9.9 to 12.2 ms before and 9.2 to 11.5 after.
 
+## What it all costs
+
+2214a8f and af0f946 in turn, three pairs of 8 s on one machine.
+
+| | 2214a8f | af0f946 |
+|---|---|---|
+| p99 at 400,000/s (ms) | 14.8, 9.3, 11.0 | 11.5, 10.3, 12.6 |
+| Answered at twice the capacity (%) | 76, 80, 81 | 78, 81, 73 |
+| Purchases' p99 then (ms) | 55, 51, 52 | 53, 51, 54 |
+| Longest silence in `faults.toml` at 100,000/s (ms) | 259, 279, 263 | 256, 277, 275 |
+
+[On separate machines](independent-check-8-machines.md) the p99 was the same, and a cost in the p99.9 is not excluded.
+
 ## Left
 
-- A link that narrows still takes in about 70 ms of the load, and more if clients or all five replicas pause just then. With one pause in five a long one, 4 seeds of 112 took over 3 s.
+- A link that narrows still takes in about 70 ms of the load, and up to 130 in those 60 narrowings even with its door obeyed. Clients sometimes know 60 ms sooner, from answers,
+  and could stop then. That would cost a repair whenever a replica lags, so I did not try it. Nothing bounds the queue if the clients themselves do not run.
 - With gaps of 100 to 460 ms between turns for seconds on end, and empty queues, one real failover took 3.29 s. No timeout of 250 ms survives that.
 - A full log still orders nothing until its checkpoint is written. With five replicas and four busy loops on two cores, that took 3.0 s (finding 35).

@@ -30,4 +30,6 @@ send a slow link what nobody has asked for.
 **A wrong guess.** I thought that one unasked stream would do. A new term makes the follower ask for its chunks again, so they arrive just before the foothold,
 and its apply thread is then busy.
 
+On real processes the plan that had taken 5.4 s took 2.42 s, and 2.52 s on separate machines at 200 ms.
+
 **Left.** The margin at 240 ms is half a second. A far follower still cannot keep up with over 512 entries a round trip, so it is always catching up under load.
