@@ -89,7 +89,7 @@ ReplicaSet Route::skipped(Instant now) const {
   // If nothing sets some apart, each client would skip others, and every replica would miss bodies.
   ReplicaSet skipped = can_spare(shut & doors_.queued()) ? shut & doors_.queued() : 0;
   const ReplicaSet lagging = shut & doors_.lagging();
-  for (ReplicaId id = 0; id < replicas_.size(); ++id) {
+  for (size_t id = 0; id < replicas_.size(); ++id) {
     if (contains(lagging, id) && can_spare(skipped | only(id))) skipped |= only(id);
   }
   return skipped;
