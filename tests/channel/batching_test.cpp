@@ -38,6 +38,12 @@ class Batching : public testing::Test, Network {
       while (noted_ < bodies()) sent_.push_back({++noted_, now_});
     }
   }
+  size_t answers_a_second_after(int calls_per_s, Duration length) {
+    offer(calls_per_s, length);
+    answered = 0;
+    offer(calls_per_s, 1s);
+    return answered;
+  }
   [[nodiscard]] uint64_t bodies() const { return channel_.traffic().bodies; }
 
   Duration round_trip = 4ms;
@@ -217,20 +223,14 @@ TEST_F(Batching, APathThatSuddenlyGrowsLongIsFilledAgainOnceTheOldOneIsForgotten
   offer(5000, 1s);
   round_trip = 300ms;
   may_shed = true;
-  offer(5000, 70s);
-  answered = 0;
-  offer(5000, 1s);
-  EXPECT_GT(answered, 4500);
+  EXPECT_GT(answers_a_second_after(5000, 70s), 4500);
 }
 
 TEST_F(Batching, ADelayThatTheLeastWindowDoesNotShortenCostsOnlySeconds) {
   offer(2000, 1s);
   round_trip = 300ms;
   may_shed = true;
-  offer(2000, 10s);
-  answered = 0;
-  offer(2000, 1s);
-  EXPECT_GT(answered, 1800);
+  EXPECT_GT(answers_a_second_after(2000, 10s), 1800);
 }
 
 TEST_F(Batching, ADelayThatACrowdedReplicaExplainsKeepsTheWindowSmall) {
@@ -238,10 +238,7 @@ TEST_F(Batching, ADelayThatACrowdedReplicaExplainsKeepsTheWindowSmall) {
   round_trip = 300ms;
   healthy = wire::Feedback::kCrowded;
   may_shed = true;
-  offer(2000, 10s);
-  answered = 0;
-  offer(2000, 1s);
-  EXPECT_LT(answered, 500);
+  EXPECT_LT(answers_a_second_after(2000, 10s), 500);
 }
 
 // Its bodies wait longer to fill than an overloaded queue may be old.

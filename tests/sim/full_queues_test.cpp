@@ -89,6 +89,13 @@ TEST_P(FullQueues, TheSourcesOfTwoThatReturnSendSlowly) {
 
 class Doors : public Scenario {
  protected:
+  void start_sending_to_all(double calls_per_s) {
+    setup.settings.copies = Copies::kAll;
+    start();
+    load(calls_per_s);
+    wait(1s);
+  }
+
   // The bytes of bodies that clients send B in that time, in percent of those that they send A.
   size_t share_of_b(Duration time = 1s) {
     std::map<Ip, size_t> bytes;
@@ -130,10 +137,7 @@ TEST_P(Doors, AFollowerFarBehindIsSentNoBodiesUntilItHasCaughtUp) {
 
 TEST_P(Doors, AllClientsHearAtOnceThatOneHasShut) {
   setup.clients = 64;
-  setup.settings.copies = Copies::kAll;
-  start();
-  load(8000);
-  wait(1s);
+  start_sending_to_all(8000);
   world->fabric().narrow(node(b).ip(), 200'000);
   until("a flood", [] { return reached("replica is flooded"); });
   wait(10ms);
@@ -142,10 +146,7 @@ TEST_P(Doors, AllClientsHearAtOnceThatOneHasShut) {
 }
 
 TEST_P(Doors, AThirdThatShutsSendsNoBodiesToTwoSlowOnes) {
-  setup.settings.copies = Copies::kAll;
-  start();
-  load(8000);
-  wait(1s);
+  start_sending_to_all(8000);
   for (const ReplicaId id : {b, c}) world->fabric().narrow(node(id).ip(), 200'000);
   wait(500ms);
   world->fabric().delay_into(node(d).ip(), 160ms);
@@ -155,10 +156,7 @@ TEST_P(Doors, AThirdThatShutsSendsNoBodiesToTwoSlowOnes) {
 }
 
 TEST_P(Doors, PeersShutThatOfAFollowerThatDoesNotRun) {
-  setup.settings.copies = Copies::kAll;
-  start();
-  load(8000);
-  wait(1s);
+  start_sending_to_all(8000);
   node(b).pause();
   wait(60ms);
   EXPECT_TRUE(reached("door shut for a stalled peer"));
@@ -169,10 +167,7 @@ TEST_P(Doors, PeersShutThatOfAFollowerThatDoesNotRun) {
 }
 
 TEST_P(Doors, AFollowerThatHearsOnlyClientsShutsItsOwn) {
-  setup.settings.copies = Copies::kAll;
-  start();
-  load(8000);
-  wait(1s);
+  start_sending_to_all(8000);
   for (const ReplicaId id : {a, c, d, e}) world->fabric().cut(node(id).ip(), node(b).ip());
   wait(60ms);
   EXPECT_EQ(share_of_b(200ms), 0);
@@ -192,10 +187,7 @@ TEST_P(Doors, StayShutAfterARestartUntilThereIsALeader) {
 }
 
 TEST_P(Doors, APathThatGetsLongerIsNotTakenForAQueueForLong) {
-  setup.settings.copies = Copies::kAll;
-  start();
-  load(1000);
-  wait(1s);
+  start_sending_to_all(1000);
   for (const ReplicaId id : {b, c, d, e}) world->fabric().delay_into(node(id).ip(), 160ms);
   expect_all_waits_under(1500ms);
   EXPECT_TRUE(reached("replica is flooded"));

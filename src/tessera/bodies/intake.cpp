@@ -88,7 +88,7 @@ void Intake::note_sequence(Sender& sender, const wire::BodyId& id, const wire::O
 void Intake::on_offer(const wire::BodyKey& key) {
   BodyPtr body = pool_.expect(key.id, {});
   if (!body) body = pool_.find(key);
-  if (!body || body->names > 0 || body->queued) return;
+  if (!body || body->queued) return;
   TESSERA_MARK("leader learns of a body from a follower");
   // It may just be queued. To fetch all such bodies would double the bytes into a slow leader.
   repair_.overdue(body);

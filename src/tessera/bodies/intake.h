@@ -13,7 +13,7 @@ class Intake {
       : context_(context), pool_(pool), repair_(repair) {}
 
   void on_piece(Run run, const wire::Origin& origin, const wire::BodyPiece& piece, ByteView bytes);
-  // A follower holds this body, and has not seen it ordered.
+  // A follower holds this body, and no entry here names it.
   void on_offer(const wire::BodyKey& key);
   // An entry names this body.
   void on_named(const BodyPtr& body);

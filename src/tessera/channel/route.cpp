@@ -128,9 +128,13 @@ ReplicaSet Route::silent_since(Instant since) const {
   return silent;
 }
 
+bool Route::via_leader() const {
+  return settings_.spread == Spread::kLeader && leader() != kNoReplica;
+}
+
 ReplicaId Route::next_to_probe(ReplicaSet avoided) {
   // Only the leader can ask for a body again, so it gets every other probe.
-  probed_leader_ = !probed_leader_ && settings_.spread == Spread::kLeader && leader() != kNoReplica;
+  probed_leader_ = !probed_leader_ && via_leader();
   if (probed_leader_) return leader();
   // A whole turn would end at the same replica each time.
   if ((everyone() & ~avoided) == 0) avoided = 0;
@@ -167,12 +171,11 @@ size_t Route::send(ReplicaSet to, const wire::ToReplica& message, ByteView bytes
 }
 
 void Route::multicast(wire::BodyPiece piece, ByteView body, bool outage, Instant now) {
-  const bool via_leader = settings_.spread == Spread::kLeader && leader() != kNoReplica;
   const ReplicaSet unheard = outage ? silent_since(now - kHearingLasts) : 0;
   traffic_.extra_bytes += send(unheard, wire::DoorAsk{}, {});
   const ReplicaSet to = everyone() & ~skipped(now) & ~unheard;
-  const ReplicaSet keepers = via_leader ? only(leader()) : piece.shape().keepers & to;
-  const ReplicaSet others = via_leader ? 0 : to & ~keepers;
+  const ReplicaSet keepers = via_leader() ? only(leader()) : piece.shape().keepers & to;
+  const ReplicaSet others = via_leader() ? 0 : to & ~keepers;
   wire::for_each_piece(
       {{0, piece.shape().size()}}, room(), kMaxBodyBytes, [&](wire::Range range, bool /*last*/) {
         piece.offset = range.begin;

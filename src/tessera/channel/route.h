@@ -44,7 +44,7 @@ class Route {
   [[nodiscard]] ReplicaSet everyone() const { return first_replicas(replicas_.size()); }
 
   // Sends the core to everyone and the extra to its keepers, sealing each datagram once. It skips
-  // shut doors if the rest are enough, and otherwise only those of replicas that lag.
+  // shut doors if the rest are enough, and otherwise a minority that is queued or lags.
   // In an `outage` it only knocks where it hears nobody, since nobody there could shut a door.
   void multicast(wire::BodyPiece piece, ByteView body, bool outage, Instant now);
   // Returns the bytes sent.
@@ -54,6 +54,7 @@ class Route {
  private:
   size_t send(ReplicaSet to, const wire::ToReplica& message, ByteView bytes);
   [[nodiscard]] size_t room() const;
+  [[nodiscard]] bool via_leader() const;
   [[nodiscard]] bool can_spare(ReplicaSet replicas) const;
   [[nodiscard]] ReplicaSet skipped(Instant now) const;
   ReplicaId next_in_turn();
