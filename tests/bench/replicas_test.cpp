@@ -14,9 +14,9 @@ using Answer = admin::Answered<admin::StateDigest>;
 using Lines = std::vector<std::string>;
 
 constexpr Index kAt{7};
-const Answer kSame{admin::StateDigest{kAt, Digest{1}}};
-const Answer kOther{admin::StateDigest{kAt, Digest{2}}};
-const Answer kLater{admin::StateDigest{Index{8}, Digest{1}}};
+const Answer kSame{admin::StateDigest{kAt, Checksum{1}}};
+const Answer kOther{admin::StateDigest{kAt, Checksum{2}}};
+const Answer kLater{admin::StateDigest{Index{8}, Checksum{1}}};
 const Answer kLagging{.error = "it is catching up"};
 
 TEST(Digests, AMajorityIsEnoughAndTheRestAreNamed) {

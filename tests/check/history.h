@@ -26,13 +26,13 @@ struct Try {
   bool from_operator = true;
 };
 
-inline Digest payload_digest(const Try& call) {
-  return call.payload.empty() ? Digest{} : digest_of(bytes_of(call.payload));
+inline Checksum payload_checksum(const Try& call) {
+  return call.payload.empty() ? Checksum{} : checksum_of(bytes_of(call.payload));
 }
 
 inline void record(Recorder& recorder, const Try& call) {
   recorder.record({call.event, kind_of(call.command) != RequestKind::kRead, call.id,
-                   encode(call.command), payload_digest(call), call.sent, call.ended, call.fate,
+                   encode(call.command), payload_checksum(call), call.sent, call.ended, call.fate,
                    call.stamp, encode(call.result), call.from_operator});
 }
 

@@ -161,7 +161,8 @@ class RandomSale : AnswerSink {
                           call.id,
                           command,
                           static_cast<uint32_t>(call.payload.size()),
-                          payload_digest(call),
+                          digest_of(bytes_of(call.payload)),
+                          payload_checksum(call),
                           kind == RequestKind::kKeptPayload ? bytes_of(call.payload) : ByteView()};
     const Stamp stamp{position_of(history_.index, ordinal), history_.time};
     kind == RequestKind::kRead ? service_.read(request, stamp, *this)

@@ -86,7 +86,7 @@ TEST_F(Lifecycle, ArchivingDeletesEverythingForGood) {
   hold(1, {1, 1});
   EXPECT_EQ(status(Archive{}), Status::kOk);
   wait(5000);
-  const Digest archived = inventory().digest();
+  const Checksum archived = inventory().digest();
   restart();
   EXPECT_EQ(inventory().digest(), archived);
   EXPECT_EQ(stored_bytes(store::Key::whole_event(kEvent)), 0);
@@ -97,13 +97,13 @@ TEST_F(Lifecycle, ArchivingDeletesEverythingForGood) {
 TEST_F(Lifecycle, ReplayAfterACrashGivesTheSameAnswersAndState) {
   create(one_row(2000));
   checkpoint();
-  const Digest saved = inventory().digest();
+  const Checksum saved = inventory().digest();
   const auto work = [&] {
     churn(1000);
     return hold(1, {0, 1});
   };
   const Held held = work();
-  const Digest lost = inventory().digest();
+  const Checksum lost = inventory().digest();
   EXPECT_NE(lost, saved);
   crash();
   EXPECT_EQ(inventory().digest(), saved);

@@ -103,7 +103,7 @@ TEST(MangledCommands, AreAnsweredAndLeaveAStateThatReloads) {
     }
     rig.wait(i % 2);
   }
-  const Digest digest = rig.inventory().digest();
+  const Checksum digest = rig.inventory().digest();
   rig.restart();
   EXPECT_EQ(rig.inventory().digest(), digest);
 }

@@ -83,7 +83,7 @@ class Rig {
                 .scope = event,
                 .command = encode(command),
                 .payload_size = static_cast<uint32_t>(payload.size()),
-                .payload_digest = payload.empty() ? Digest{} : digest_of(bytes_of(payload)),
+                .payload_checksum = payload.empty() ? Checksum{} : checksum_of(bytes_of(payload)),
                 .payload = bytes_of(payload)});
   }
 

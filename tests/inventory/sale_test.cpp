@@ -195,7 +195,7 @@ TEST_F(Sale, TheLargestEventSellsOutInOrder) {
 
 TEST_F(Sale, BadRequestsAreRefusedAndChangeNothing) {
   create(one_row(300));
-  const Digest before = inventory().digest();
+  const Checksum before = inventory().digest();
   EXPECT_EQ(status(HoldSeats{1, {{0, 2}, {1, 2}}}), Status::kInvalid);
   EXPECT_EQ(status(HoldSeats{1, {{UINT32_MAX, 2}}}), Status::kInvalid);
   EXPECT_EQ(status(HoldSeats{1, {{0, kMaxPlacesPerHold + 1}}}), Status::kInvalid);

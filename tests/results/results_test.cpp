@@ -22,7 +22,7 @@ class ResultsTest : public testing::Test {
   void restart() {
     job_ = nullptr;
     store_ = std::make_unique<store::Store>(backend_);
-    results_ = std::make_unique<Results>(*store_, kReused, limits_);
+    results_ = std::make_unique<Results>(*store_, kReused, bytes_of("secret"), limits_);
   }
 
   void finish_checkpoint() {
@@ -40,13 +40,16 @@ class ResultsTest : public testing::Test {
   }
 
   Answer send(uint64_t event, uint64_t client, uint64_t counter, std::string_view command = "c",
-              uint64_t payload_digest = 0) {
+              uint64_t payload = 0) {
     stamp_ = {stamp_.position + 1, stamp_.time + 1};
     results_->begin_entry(stamp_.time);
     const Request request{.scope = event,
                           .id = {{7, client}, counter},
                           .command = bytes_of(command),
-                          .payload_digest = {payload_digest}};
+                          .payload_size = payload == 0 ? 0U : 1U,
+                          .payload_digest = {{payload}},
+                          .payload_checksum = {payload},
+                          .format = format_};
     Bytes result;
     results_->apply(request, stamp_, sink_, [&] { return ByteView(result = encode(++runs_)); });
     return sink_.get();
@@ -54,6 +57,7 @@ class ResultsTest : public testing::Test {
 
   std::shared_ptr<store::Backend> backend_ = std::make_shared<store::MemoryBackend>();
   ClientLimits limits_;
+  uint8_t format_ = kLogFormat;
   std::unique_ptr<store::Store> store_;
   std::unique_ptr<Results> results_;
   store::CheckpointJob job_;
@@ -185,7 +189,7 @@ TEST_F(ResultsTest, PagesSpendUnderFourteenBytesARequestBesideTheResult) {
 
 TEST_F(ResultsTest, TheDigestFollowsNewOutcomesOnly) {
   send(1, 1, 1);
-  const Digest one = results_->digest();
+  const Checksum one = results_->digest();
   send(1, 1, 1);
   send(1, 1, 1, "other");
   age();
@@ -291,6 +295,17 @@ TEST(Seen, AHugeCounterIsOneGap) {
   EXPECT_EQ(seen.check(5), Seen::Verdict::kSeen);
   EXPECT_EQ(seen.check(UINT64_MAX), Seen::Verdict::kSeen);
   EXPECT_EQ(seen.check(UINT64_MAX - 1), Seen::Verdict::kNew);
+}
+
+TEST_F(ResultsTest, KnowsTheContentsThatFormat1Stored) {
+  format_ = 1;
+  const Answer first = send(1, 1, 1, "c", 5);
+  age();
+  restart();
+  format_ = kLogFormat;
+  EXPECT_EQ(send(1, 1, 1, "c", 5).stamp, first.stamp);
+  EXPECT_EQ(send(1, 1, 1, "c", 6).result, kReused);
+  EXPECT_EQ(send(1, 1, 1, "d", 5).result, kReused);
 }
 
 }  // namespace

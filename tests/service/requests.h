@@ -16,6 +16,7 @@ struct Call {
              .id = id,
              .payload_size = static_cast<uint32_t>(payload.size()),
              .payload_digest = payload.empty() ? Digest() : digest_of(payload),
+             .payload_checksum = payload.empty() ? Checksum() : checksum_of(payload),
              .payload = api::kind_of(what) == RequestKind::kKeptPayload ? payload : ByteView()} {}
 
   [[nodiscard]] Request request() const {

@@ -106,7 +106,7 @@ TEST(TicketService, AnArchivedEventRefusesEveryIdAndKeepsNothing) {
 TEST(TicketService, AFailedInstallKeepsWhatNoCheckpointHas) {
   Node node;
   node.send(creation(1));
-  const Digest before = node.service->state_digest();
+  const Checksum before = node.service->state_digest();
   EXPECT_FALSE(node.service->install({}));
   EXPECT_EQ(node.service->state_digest(), before);
 }
@@ -190,11 +190,26 @@ TEST(TicketService, EventsThatWereLoadedAtOnceHaveTheirStateAndExpireTheirHolds)
   saved.freeze({1})();
 
   TicketService loaded(backend, 0, bytes_of("secret"), on_a_thread_each);
-  const Digest with_holds = saved.state_digest();
+  const Checksum with_holds = saved.state_digest();
   EXPECT_EQ(loaded.state_digest(), with_holds);
   for (TicketService* service : {&saved, &loaded}) service->begin_entry(Index{2}, 1000 + kHoldMs);
   EXPECT_NE(saved.state_digest(), with_holds);
   EXPECT_EQ(loaded.state_digest(), saved.state_digest());
+}
+
+// XXH3 multiplies the second word of a short input by the first, less its secret.
+TEST(TicketService, TellsApartPayloadsWhoseChecksumsCollide) {
+  Bytes one{0xb8, 0xfe, 0x6c, 0x39, 0x23, 0xa4, 0x4b, 0xbe};
+  one.resize(32);
+  Bytes other = one;
+  other[8] = 1;
+  ASSERT_EQ(checksum_of(one), checksum_of(other));
+
+  Node node;
+  node.send({kEvent, {kOperator, 1}, api::CreateEvent{api::pack(api::grid_manifest(1, 2, 10))}});
+  EXPECT_EQ(status_of(node.send({kEvent, {kClient}, api::HoldBest{1, 2}, one})), Status::kOk);
+  EXPECT_EQ(status_of(node.send({kEvent, {kClient}, api::HoldBest{1, 2}, other})),
+            Status::kIdReused);
 }
 
 }  // namespace

@@ -65,7 +65,8 @@ TEST_F(Directory, RefusesANewerFormat) {
     Envelope envelope;
     std::memcpy(&envelope, bytes.data(), sizeof envelope);
     ++bytes[offsetof(Envelope, version)];
-    const Digest checksum = digest_of(ByteView(bytes).first(envelope.size).subspan(sizeof(Digest)));
+    const Checksum checksum =
+        checksum_of(ByteView(bytes).first(envelope.size).subspan(sizeof(Checksum)));
     std::memcpy(bytes.data(), &checksum, sizeof checksum);
   });
   expect_refusal(options(), "in format 2");

@@ -90,7 +90,7 @@ TEST(Marks, AMoveSurvivesAPowerCutAtEachStep) {
   bool ended = false;
   for (uint64_t operations = 0; !ended; ++operations) {
     Used rig(operations % 2 == 0, operations);
-    const Digest life = life_of({kOwner, Incarnation::kFounder});
+    const Checksum life = life_of({kOwner, Incarnation::kFounder});
     const auto frame_in = [&](const Path& folder) {
       const auto mark = Mark::open(rig.disk, mark_file(folder, kOwner), life);
       return mark ? mark->end().frame : 0;

@@ -19,6 +19,7 @@ TEST(Body, KeepsOnlyPurchasePayloadsInTheCore) {
   ASSERT_TRUE(reader.next(request));
   EXPECT_EQ(request.id, (RequestId{kClient, 1}));
   EXPECT_EQ(request.payload_digest, digest_of(bytes_of("spare")));
+  EXPECT_EQ(request.payload_checksum, checksum_of(bytes_of("spare")));
   EXPECT_TRUE(request.payload.empty());
   ASSERT_TRUE(reader.next(request));
   EXPECT_EQ(request.id, (RequestId{{3, 4}, 0}));

@@ -12,12 +12,12 @@ struct Sample {
   uint16_t small = 0;
   std::string name;
   std::vector<uint32_t> list;
-  std::optional<Digest> digest;
+  std::optional<Checksum> digest;
   std::variant<bool, std::string> either;
   bool operator==(const Sample&) const = default;
 };
 
-Sample sample() { return {-3, 300, "ab", {1, 128}, Digest{7}, std::string("x")}; }
+Sample sample() { return {-3, 300, "ab", {1, 128}, Checksum{7}, std::string("x")}; }
 
 TEST(Codec, WritesTheDocumentedBytes) {
   EXPECT_EQ(encode(sample()),
@@ -75,6 +75,32 @@ TEST(Codec, ALongValueComesBackWhereverItsPartsFall) {
     items.push_back({UINT64_MAX >> i % 64, std::string(i % 41, static_cast<char>(i))});
     ASSERT_EQ(decode<std::vector<Item>>(encode(items)), items);
   }
+}
+
+struct Earlier {
+  using Growable = void;
+  uint32_t first = 0;
+};
+struct Later {
+  using Growable = void;
+  uint32_t first = 0;
+  std::string added = "default";
+};
+
+TEST(Codec, AGrowableStructIsReadByEarlierAndLaterReleases) {
+  for (const size_t size : {1, 126, 127, 20'000}) {
+    const Bytes later = encode(Later{7, std::string(size, 'x')}, uint8_t{9});
+    Earlier earlier;
+    Later same;
+    uint8_t next = 0;
+    ASSERT_TRUE(Reader(later).get(earlier, next));
+    EXPECT_EQ(earlier.first, 7);
+    EXPECT_EQ(next, 9);
+    ASSERT_TRUE(Reader(later).get(same, next));
+    EXPECT_EQ(same.added, std::string(size, 'x'));
+  }
+  EXPECT_EQ(decode<Later>(encode(Earlier{7})).value_or(Later{0, ""}).added, "default");
+  EXPECT_FALSE(decode<Later>(Bytes{3, 7, 5, 'x'}));  // The field is longer than the struct.
 }
 
 }  // namespace

@@ -34,7 +34,7 @@ struct Part {
   static constexpr uint8_t kTag = kFirstAdminTag + 2;
   Run caller;
   uint64_t call = 0;
-  Digest whole;
+  Checksum whole;
   uint16_t number = 0;
   uint16_t count = 0;
   ByteView bytes;

@@ -22,7 +22,7 @@ class Exchange {
 
  private:
   Ask ask_;
-  Digest assembling_;
+  Checksum assembling_;
   std::map<uint16_t, Bytes> parts_;
   std::optional<Answered<Bytes>> answer_;
 };

@@ -5,7 +5,7 @@
 #include <string>
 #include <variant>
 
-#include "tessera/base/digest.h"
+#include "tessera/base/checksum.h"
 #include "tessera/replica/replica.h"
 
 // X(name, help). All count from the start of the process.
@@ -41,7 +41,7 @@ struct Status {
 
 struct StateDigest {
   Index applied{};  // Replicas at the same index must have the same digest.
-  Digest digest;
+  Checksum digest;
 };
 
 struct Done {};

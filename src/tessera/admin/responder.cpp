@@ -63,7 +63,7 @@ void Responder::act_once(CallName name, const Request& request, Address from, In
 void Responder::send_answer(CallName name, Address to, ByteView answer) {
   Part part{.caller = name.caller,
             .call = name.call,
-            .whole = digest_of(answer),
+            .whole = checksum_of(answer),
             .count = static_cast<uint16_t>((answer.size() + kPartBytes - 1) / kPartBytes)};
   for (; !answer.empty(); ++part.number) {
     part.bytes = answer.first(std::min(answer.size(), kPartBytes));

@@ -132,7 +132,7 @@ struct ReadBlocks {
 // The first step of creation. Gives EventEntry.
 struct ReserveEvent {
   std::string name;
-  Digest manifest;               // From manifest_digest().
+  Checksum manifest;             // From manifest_digest().
   uint64_t expected_demand = 0;  // In any unit that all events share. 0: no forecast.
   std::optional<GroupId> group;
   GroupId group_count = 1;

@@ -12,7 +12,7 @@ constexpr uint8_t kManifestVersion = 1;
 
 }  // namespace
 
-Digest manifest_digest(const Manifest& manifest) { return digest_of(encode(manifest)); }
+Checksum manifest_digest(const Manifest& manifest) { return checksum_of(encode(manifest)); }
 
 Bytes pack(const Manifest& manifest) {
   const Bytes plain = encode(kManifestVersion, manifest);

@@ -6,7 +6,7 @@
 
 #include "tessera/api/limits.h"
 #include "tessera/api/types.h"
-#include "tessera/base/digest.h"
+#include "tessera/base/checksum.h"
 
 namespace tessera::api {
 
@@ -63,7 +63,7 @@ std::vector<std::string> validate(const Manifest& manifest);
 std::vector<std::string> validate_content(const Manifest& manifest);
 
 // Identifies the content, however it was packed.
-Digest manifest_digest(const Manifest& manifest);
+Checksum manifest_digest(const Manifest& manifest);
 
 // The form that travels and is stored: a version byte and the encoding, compressed.
 Bytes pack(const Manifest& manifest);

@@ -8,7 +8,7 @@
 
 #include "tessera/api/status.h"
 #include "tessera/api/types.h"
-#include "tessera/base/digest.h"
+#include "tessera/base/checksum.h"
 
 namespace tessera::api {
 
@@ -164,7 +164,7 @@ struct BlockPage {
 struct EventEntry {
   EventId event = 0;
   std::string name;
-  Digest manifest;
+  Checksum manifest;
   uint64_t expected_demand = 0;
   bool retired = false;
   bool operator==(const EventEntry&) const = default;

@@ -56,17 +56,17 @@ CheckpointMeta checkpoint_of(const Snapshot& snapshot) {
   return std::move(*meta);
 }
 
-Digest scan_file(const Path& path, uint64_t size,
-                 const std::function<void(uint64_t offset, ByteView bytes)>& take) {
+Checksum scan_file(const Path& path, uint64_t size,
+                   const std::function<void(uint64_t offset, ByteView bytes)>& take) {
   if (!std::filesystem::exists(path)) throw std::runtime_error(path.string() + " is missing");
   if (const uint64_t found = std::filesystem::file_size(path); found != size) {
     throw std::runtime_error(
         fmt::format("{} is damaged: it has {} bytes, not {}", path.string(), found, size));
   }
-  Digest digest;
+  Checksum digest;
   for (uint64_t offset = 0; offset < size; offset += kPieceBytes) {
     const Bytes piece = store::read_at(path, offset, std::min(kPieceBytes, size - offset));
-    digest = digest_of(piece, digest.value);
+    digest = checksum_of(piece, digest.value);
     if (take) take(offset, piece);
   }
   return digest;

@@ -14,8 +14,8 @@ using Path = std::filesystem::path;
 
 struct SavedGroup {
   Snapshot snapshot;
-  std::vector<Digest> digests;   // One for each of the snapshot's files.
-  config::Secret service_key{};  // Hold IDs depend on it.
+  std::vector<Checksum> digests;  // One for each of the snapshot's files.
+  config::Secret service_key{};   // Hold IDs depend on it.
 };
 
 struct Contents {
@@ -34,7 +34,7 @@ Path path_of(const Path& folder, GroupId group, const SnapshotFile& file);
 CheckpointMeta checkpoint_of(const Snapshot& snapshot);
 
 // Reads a file of the stated size, hands `take` each piece, and returns its digest.
-Digest scan_file(const Path& path, uint64_t size,
-                 const std::function<void(uint64_t offset, ByteView bytes)>& take = {});
+Checksum scan_file(const Path& path, uint64_t size,
+                   const std::function<void(uint64_t offset, ByteView bytes)>& take = {});
 
 }  // namespace tessera::backup

@@ -1,1 +1,2 @@
-tessera_module(base LIBS Boost::headers absl::inlined_vector PRIVATE_LIBS PkgConfig::xxhash)
+tessera_module(base LIBS Boost::headers absl::inlined_vector
+               PRIVATE_LIBS OpenSSL::Crypto PkgConfig::xxhash)

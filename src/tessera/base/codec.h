@@ -8,6 +8,10 @@
 //   std::optional, std::variant a tag byte, then the value
 //   structs with RawEncoding    their bytes, little-endian, without padding
 //   other aggregates            their fields, in order
+//   structs marked Growable     a count of bytes, then as above
+//
+// A Growable struct may gain fields at its end in any release. A reader skips those that it does
+// not know, and leaves those that were not sent at their defaults.
 #pragma once
 
 #include <algorithm>
@@ -31,6 +35,10 @@ namespace codec {
 template <class T>
 concept Raw = std::has_unique_object_representations_v<T> && requires {
   typename T::RawEncoding;
+};
+template <class T>
+concept Growable = requires {
+  typename T::Growable;
 };
 template <class T>
 concept Blob = std::same_as<T, Bytes> || std::same_as<T, ByteView> ||
@@ -97,6 +105,23 @@ class Writer {
 
   template <class T>
   uint8_t* put_one(uint8_t* at, const T& value) {
+    if constexpr (codec::Growable<T>) {
+      at = flush(put_varint(at, 0));
+      const size_t start = out_.size();
+      flush(put_contents(at, value));
+      // Most counts fit the one byte that was left for them.
+      const uint8_t* count_end = put_varint(at, out_.size() - start);
+      out_[start - 1] = *at;
+      out_.insert(out_.begin() + static_cast<ptrdiff_t>(start), &std::as_const(stage_)[1],
+                  count_end);
+      return at;
+    } else {
+      return put_contents(at, value);
+    }
+  }
+
+  template <class T>
+  uint8_t* put_contents(uint8_t* at, const T& value) {
     if constexpr (std::is_enum_v<T>) {
       at = put_one(at, static_cast<std::underlying_type_t<T>>(value));
     } else if constexpr ((std::is_integral_v<T> && sizeof(T) == 1) || codec::Raw<T>) {
@@ -198,8 +223,26 @@ class Reader {
   }
 
   template <class T>
+  void get_growable(T& value) {
+    const ByteView contents = take(get_varint());
+    value = {};
+    if constexpr (codec::Raw<T>) {
+      std::ranges::copy(contents.first(std::min(contents.size(), sizeof value)),
+                        reinterpret_cast<uint8_t*>(&value));
+    } else if constexpr (!std::is_empty_v<T>) {
+      Reader fields(contents);
+      boost::pfr::for_each_field(value, [&fields](auto& field) {
+        if (!fields.in_.empty()) fields.get_one(field);
+      });
+      if (!fields.ok_) fail();
+    }
+  }
+
+  template <class T>
   void get_one(T& value) {
-    if constexpr (std::is_enum_v<T>) {
+    if constexpr (codec::Growable<T>) {
+      get_growable(value);
+    } else if constexpr (std::is_enum_v<T>) {
       std::underlying_type_t<T> number{};
       get_integer(number);
       value = static_cast<T>(number);

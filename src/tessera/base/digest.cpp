@@ -1,11 +1,23 @@
 #include "tessera/base/digest.h"
 
-#include "tessera/base/xxh3.h"
+#include <openssl/evp.h>
+
+#include <memory>
+
+#include "tessera/base/check.h"
 
 namespace tessera {
 
-Digest digest_of(ByteView bytes, uint64_t seed) {
-  return {XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed)};
+Digest digest_of(ByteView bytes) {
+  static const EVP_MD* const sha256 = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  thread_local const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(
+      EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  std::array<uint64_t, 4> words{};
+  TESSERA_CHECK(
+      EVP_DigestInit_ex2(context.get(), sha256, nullptr) == 1 &&
+      EVP_DigestUpdate(context.get(), bytes.data(), bytes.size()) == 1 &&
+      EVP_DigestFinal_ex(context.get(), reinterpret_cast<uint8_t*>(words.data()), nullptr) == 1);
+  return {{words[0], words[1], words[2]}};
 }
 
 }  // namespace tessera

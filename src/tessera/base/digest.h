@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <compare>
 #include <cstdint>
 
@@ -7,13 +8,13 @@
 
 namespace tessera {
 
-// XXH3-64. It tells contents apart and finds damage; it does not authenticate.
+// The first 192 bits of a SHA-256. It decides identity: a collision takes 2^96 steps to find.
 struct Digest {
   using RawEncoding = void;
-  uint64_t value = 0;
+  std::array<uint64_t, 3> words{};
   auto operator<=>(const Digest&) const = default;
 };
 
-Digest digest_of(ByteView bytes, uint64_t seed = 0);
+Digest digest_of(ByteView bytes);
 
 }  // namespace tessera

@@ -21,9 +21,9 @@ client::Options options_with_loss(const Plan& plan) {
 
 // Only a purchase's payload is ever read back. Of the others the check needs to know just whether
 // two are equal, and their seeds say that without another pass over the bytes.
-Digest payload_mark(const Request& request, ByteView payload) {
+Checksum payload_mark(const Request& request, ByteView payload) {
   if (payload.empty()) return {};
-  return request.op == Op::kPurchase ? digest_of(payload) : Digest{request.payload_seed};
+  return request.op == Op::kPurchase ? checksum_of(payload) : Checksum{request.payload_seed};
 }
 
 }  // namespace

@@ -46,7 +46,7 @@ class Flights {
     Request request;
     Instant intended;
     Instant last_ended;
-    Digest payload;
+    Checksum payload;
     uint16_t holders = 0;  // Tries, queues and timers that name it.
     uint16_t retries = 0;
     bool settling = false;

@@ -191,7 +191,7 @@ void watch_usage(const Plan& plan, Instant start, UsageBook& book, const std::st
 
 Comparison judge_digests(GroupId group, Index at, size_t needed, const Digests& answers) {
   Comparison found;
-  std::set<Digest> digests;
+  std::set<Checksum> digests;
   for (size_t id = 0; id < answers.size(); ++id) {
     const auto& [state, error, timed_out] = answers[id];
     if (state && state->applied == at) {

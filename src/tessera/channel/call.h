@@ -32,6 +32,7 @@ struct Call {
   bool urgent = false;  // Goes ahead of the others, and is shed last.
   Instant deadline = kNever;
   std::function<void(const Completion&)> done;  // Called exactly once. It may submit.
+  bool new_id = false;                          // The client made the ID up for this call.
 };
 
 }  // namespace tessera::channel

@@ -108,7 +108,7 @@ void Channel::Parts::send_body(Instant now) {
        next = backlog.next(now)) {
     if (flight.calls.empty()) flight.calls.reserve(std::min(backlog.size(), size_t{64}));
     OpenCall& call = flight.calls.emplace_back(backlog.pop(now));
-    builder.add(call.kind, call.scope, call.id, call.command, call.payload);
+    builder.add(call.kind, call.scope, call.id, call.command, call.payload, call.new_id);
     flight.window_bytes += call.bytes();
     urgent |= call.urgent;
     again |= std::exchange(call.sent, true);

@@ -40,7 +40,7 @@ api::Result Model::create(const api::CreateEvent& command) {
       !api::validate_content(*manifest).empty()) {
     return Status::kInvalid;
   }
-  const Digest digest = api::manifest_digest(*manifest);
+  const Checksum digest = api::manifest_digest(*manifest);
   if (sale_) return digest == manifest_ ? Status::kOk : Status::kEventExists;
   manifest_ = digest;
   sale_.emplace(*manifest, command.packed_manifest, keep_feed_);

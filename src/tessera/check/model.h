@@ -26,7 +26,7 @@ class Model {
   api::EventId event_;
   bool keep_feed_;
   bool archived_ = false;
-  Digest manifest_;
+  Checksum manifest_;
   std::optional<Sale> sale_;
   Catalogue catalogue_;
 };

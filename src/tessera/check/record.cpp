@@ -21,13 +21,13 @@ enum Flag : uint8_t {
 };
 
 // A client's IDs stay next to each other, which keeps sorting them cheap.
-Digest id_digest(const RequestId& id) {
+Checksum id_digest(const RequestId& id) {
   const ByteView client(reinterpret_cast<const uint8_t*>(&id.client), sizeof id.client);
-  return {digest_of(client).value + id.counter};
+  return {checksum_of(client).value + id.counter};
 }
 
 void shrink(api::Order& order) {
-  if (!order.payload.empty()) order.payload = payload_token(digest_of(order.payload));
+  if (!order.payload.empty()) order.payload = payload_token(checksum_of(order.payload));
 }
 
 // Empty unless the result has orders.
@@ -46,7 +46,7 @@ Bytes without_payloads(ByteView bytes) {
 
 }  // namespace
 
-Bytes payload_token(Digest payload) { return payload == Digest{} ? Bytes() : encode(payload); }
+Bytes payload_token(Checksum payload) { return payload == Checksum{} ? Bytes() : encode(payload); }
 
 void Recorder::record(const Call& call) {
   if (call.fate == Fate::kNotSent) return;
@@ -71,7 +71,7 @@ void Recorder::record(const Call& call) {
             static_cast<int64_t>(call.stamp.time - stream.stamp.time));
     stream.stamp = call.stamp;
     if (as_digest) {
-      out.put(uint8_t{sizeof(Digest)}, digest_of(result));
+      out.put(uint8_t{sizeof(Checksum)}, checksum_of(result));
     } else {
       out.put(result);
     }
@@ -120,7 +120,7 @@ void unpack_calls(ByteView chunk, std::vector<Recorded>& calls) {
     int64_t wait_us = 0;
     int64_t position_step = 0;
     int64_t time_step = 0;
-    Digest id;
+    Checksum id;
     if (!in.get(flags, sent_step, call.command) ||
         ((flags & kWrite) != 0 && !in.get(id, call.payload)) ||
         ((flags & kAnswered) != 0 && !in.get(wait_us, position_step, time_step, call.result))) {

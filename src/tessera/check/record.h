@@ -21,7 +21,7 @@ struct Call {
   bool write = false;
   RequestId id;      // Of a write.
   ByteView command;  // An encoded api::Command.
-  Digest payload;    // digest_of(payload), or zero for an empty payload.
+  Checksum payload;  // checksum_of(payload), or zero for an empty payload.
   Instant sent;      // No later than the real send.
   Instant ended;     // No earlier than the answer's arrival.
   Fate fate = Fate::kAnswered;
@@ -59,7 +59,7 @@ class Recorder {
 // A call as the record keeps it. The views point into a chunk.
 struct Recorded {
   uint64_t id = 0;  // A digest of the request ID.
-  Digest payload;
+  Checksum payload;
   int64_t sent_us = 0;
   int64_t ended_us = 0;
   Stamp stamp;
@@ -68,13 +68,13 @@ struct Recorded {
   bool write = false;
   bool answered = false;
   bool from_operator = false;
-  bool result_is_digest = false;  // Long results of reads are kept as their encoded Digest.
+  bool result_is_digest = false;  // Long results of reads are kept as their encoded Checksum.
 };
 
 // Appends the chunk's calls, with the times of its origin's clock. Leaves out those never sent.
 void unpack_calls(ByteView chunk, std::vector<Recorded>& calls);
 
 // What stands for an order's payload in a recorded result.
-Bytes payload_token(Digest payload);
+Bytes payload_token(Checksum payload);
 
 }  // namespace tessera::check

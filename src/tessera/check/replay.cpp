@@ -170,7 +170,7 @@ class EventCheck {
       model.archive();
     expected_.clear();
     Writer(expected_).put(model.apply(call));
-    if (call.result_is_digest ? decode<Digest>(call.result) == digest_of(expected_)
+    if (call.result_is_digest ? decode<Checksum>(call.result) == checksum_of(expected_)
                               : std::ranges::equal(call.result, expected_)) {
       return true;
     }

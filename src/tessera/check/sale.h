@@ -14,7 +14,7 @@ namespace tessera::check {
 // What the model needs beside the command.
 struct Circumstances {
   UnixMs now = 0;
-  Digest payload;
+  Checksum payload;
   // What a granted hold is to be called. Real IDs are enciphered, so the model learns them.
   api::HoldId new_hold;
 };

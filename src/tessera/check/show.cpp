@@ -26,7 +26,7 @@ void show(const T& value, std::string& text) {
     text += std::to_string(static_cast<uint64_t>(value));
   } else if constexpr (codec::Blob<T>) {
     text += fmt::format("{} bytes", value.size());
-    if (!value.empty()) text += fmt::format(" #{:04x}", digest_of(encode(value)).value & 0xffff);
+    if (!value.empty()) text += fmt::format(" #{:04x}", checksum_of(encode(value)).value & 0xffff);
   } else if constexpr (codec::Optional<T>) {
     value ? show(*value, text) : void(text += '-');
   } else {

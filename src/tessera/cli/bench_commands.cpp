@@ -150,9 +150,10 @@ bench::Results run_on_running_cluster(const Flags& flags, bench::Plan& plan) {
     fmt::print(stderr, "The workload's faults are not injected: that takes --groups\n");
   }
   const workload::Workload& workload = plan.workload;
-  plan.share.plan = digest_of(encode(plan.cluster.id, workload.name, workload.seed, flags.overrides,
-                                     flags.settings, std::bit_cast<uint64_t>(flags.rate)))
-                        .value;
+  plan.share.plan =
+      checksum_of(encode(plan.cluster.id, workload.name, workload.seed, flags.overrides,
+                         flags.settings, std::bit_cast<uint64_t>(flags.rate)))
+          .value;
   return bench::run(plan, nullptr);
 }
 

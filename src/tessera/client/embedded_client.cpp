@@ -112,7 +112,8 @@ RequestId EmbeddedClient::submit(Request request, Callback done) {
       .payload = std::move(request.payload),
       .urgent = api::is_urgent(request.command),
       .deadline = now + std::clamp(request.timeout, Duration::zero(), kNever - now),
-      .done = [&parts, slot](const channel::Completion& end) { parts.complete(slot, end); }};
+      .done = [&parts, slot](const channel::Completion& end) { parts.complete(slot, end); },
+      .new_id = fresh};
   parts.routes.find(api::group_of(request.event))->submit(std::move(call), now);
   return id;
 }

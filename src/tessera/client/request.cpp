@@ -1,7 +1,5 @@
 #include "tessera/client/request.h"
 
-#include <openssl/evp.h>
-
 #include <array>
 
 #include "tessera/base/check.h"
@@ -9,11 +7,8 @@
 namespace tessera::client {
 
 RequestId id_from_key(std::string_view key) {
-  static const EVP_MD* const sha256 = EVP_MD_fetch(nullptr, "SHA256", nullptr);
-  std::array<Uid, 2> hash;
-  TESSERA_CHECK(EVP_Digest(key.data(), key.size(), reinterpret_cast<uint8_t*>(hash.data()), nullptr,
-                           sha256, nullptr) == 1);
-  return {.client = hash[0], .counter = 0};
+  const Digest digest = digest_of(bytes_of(key));
+  return {.client = {digest.words[0], digest.words[1]}, .counter = 0};
 }
 
 PackedEvent pack_event(NewEvent event) {

@@ -90,6 +90,6 @@ Result Catalogue::run(const api::ListEvents& command) const {
   return api::EventPage{{first, first + count}};
 }
 
-Digest Catalogue::digest() const { return digest_of(encode(entries_)); }
+Checksum Catalogue::digest() const { return checksum_of(encode(entries_)); }
 
 }  // namespace tessera::inventory

@@ -19,7 +19,7 @@ class Catalogue {
   [[nodiscard]] api::Result run(const api::FindEvent& command) const;
   [[nodiscard]] api::Result run(const api::ListEvents& command) const;
 
-  [[nodiscard]] Digest digest() const;
+  [[nodiscard]] Checksum digest() const;
 
  private:
   struct Load {

@@ -32,13 +32,18 @@ void Event::load(const store::View& view) {
   });
 }
 
-Digest Event::digest() const {
+Checksum Event::digest_of_seats() const {
+  return checksum_of(
+      encode(id_, state_.layout().digest, journal_.cursor(), state_.stock().totals()),
+      checksum_of(state_.stock().states()).value);
+}
+
+Checksum Event::digest() const {
   // The stock follows from the image. It is here so that a wrong derivation shows.
-  Bytes bytes = encode(id_, state_.layout().digest, journal_.cursor(), state_.stock().states(),
-                       state_.stock().totals());
+  Bytes bytes = encode(digest_of_seats());
   Writer writer(bytes);
   state_.write_image(writer);
-  return digest_of(bytes);
+  return checksum_of(bytes);
 }
 
 bool Event::expire_one(UnixMs now) {

@@ -19,7 +19,8 @@ class Event {
   [[nodiscard]] const EventState& state() const { return state_; }
   [[nodiscard]] const Journal& journal() const { return journal_; }
   [[nodiscard]] store::Store& store() const { return store_; }
-  [[nodiscard]] Digest digest() const;
+  [[nodiscard]] Checksum digest() const;
+  [[nodiscard]] Checksum digest_of_seats() const;
   [[nodiscard]] HoldCipher::Upcoming& upcoming_ids() { return upcoming_ids_; }
 
   // The only way to change the event.

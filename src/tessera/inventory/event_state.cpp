@@ -94,7 +94,7 @@ void EventState::apply(UnixMs time, const record::Sold& sold) {
                                     .time = time,
                                     .places = sold.places,
                                     .reference = std::string(sold.reference),
-                                    .payload_digest = sold.payload_digest,
+                                    .payload_checksum = sold.payload_checksum,
                                     .payload_size = sold.payload_size,
                                     .older = buyer.newest_order});
   TESSERA_CHECK(buyer.newest_order == sold.order);

@@ -93,12 +93,17 @@ class Inventory::Impl {
     unsaved_.clear();
   }
 
-  [[nodiscard]] Digest digest() const {
+  [[nodiscard]] Checksum digest() const {
     // A sum, since the tables' order differs between replicas.
     uint64_t sum = catalogue_.digest().value;
     for (const auto& [id, tracked] : events_) sum += tracked->event.digest().value;
-    for (const EventId id : archived_) sum += digest_of(encode(id)).value;
+    for (const EventId id : archived_) sum += checksum_of(encode(id)).value;
     return {sum};
+  }
+
+  [[nodiscard]] Checksum digest_of_seats(EventId id) const {
+    const auto found = events_.find(id);
+    return found == events_.end() ? Checksum{} : found->second->event.digest_of_seats();
   }
 
   [[nodiscard]] bool is_live(EventId id) const { return events_.contains(id); }
@@ -299,7 +304,8 @@ void Inventory::read(const Request& request, Stamp stamp, AnswerSink& sink) {
   impl_->read(request, stamp, sink);
 }
 void Inventory::save() { impl_->save(); }
-Digest Inventory::digest() const { return impl_->digest(); }
+Checksum Inventory::digest() const { return impl_->digest(); }
+Checksum Inventory::digest_of_seats(EventId event) const { return impl_->digest_of_seats(event); }
 bool Inventory::is_live(EventId event) const { return impl_->is_live(event); }
 bool Inventory::is_archived(EventId event) const { return impl_->is_archived(event); }
 

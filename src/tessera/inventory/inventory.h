@@ -36,7 +36,9 @@ class Inventory {
   void save();
   // Of the whole state, so it takes about a millisecond for each large event. Equal on replicas
   // that have applied the same entries, whenever they saved or restarted.
-  [[nodiscard]] Digest digest() const;
+  [[nodiscard]] Checksum digest() const;
+  // The same for one event's seats and counts. Zero if it is not live.
+  [[nodiscard]] Checksum digest_of_seats(api::EventId event) const;
 
   // Created in this group, and not archived.
   [[nodiscard]] bool is_live(api::EventId event) const;

@@ -61,7 +61,7 @@ struct Layout {
   std::vector<api::Money> prices;
   std::vector<uint16_t> pool_tiers;
   api::Availability unsold;
-  Digest digest;
+  Checksum digest;
   Bytes packed;
 };
 

@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "tessera/base/digest.h"
+#include "tessera/base/checksum.h"
 #include "tessera/inventory/holds.h"
 
 namespace tessera::inventory {
@@ -17,7 +17,7 @@ struct Order {
   api::Places places;
   api::Places refunded;
   std::string reference;
-  Digest payload_digest;
+  Checksum payload_checksum;
   uint32_t payload_size = 0;
   api::OrderId older = 0;  // The buyer's previous order, or 0.
 };

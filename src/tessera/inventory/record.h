@@ -4,7 +4,7 @@
 
 #include <variant>
 
-#include "tessera/base/digest.h"
+#include "tessera/base/checksum.h"
 #include "tessera/inventory/holds.h"
 
 namespace tessera::inventory::record {
@@ -38,7 +38,7 @@ struct Sold {
   api::OrderId order = 0;
   std::string_view reference;
   uint32_t payload_size = 0;
-  Digest payload_digest;
+  Checksum payload_checksum;
 };
 
 struct Refunded {

@@ -136,8 +136,9 @@ Result Write::run(api::Purchase& command) {
   const api::OrderId order = orders.count() + 1;
   const ByteView payload = request_.payload;
   if (!payload.empty()) event_.store().put(payload_key(event_.id(), order), payload);
-  event_.commit(now_, record::Sold{number, holds[slot].places, order, command.reference,
-                                   static_cast<uint32_t>(payload.size()), request_.payload_digest});
+  event_.commit(now_,
+                record::Sold{number, holds[slot].places, order, command.reference,
+                             static_cast<uint32_t>(payload.size()), request_.payload_checksum});
   return receipt_of(state_, order);
 }
 

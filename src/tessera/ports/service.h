@@ -31,7 +31,8 @@ class Service {
  public:
   virtual ~Service() = default;
 
-  // Comes before each entry's requests. Time never runs backwards.
+  // Comes before each entry's requests. A time before the last entry's says that the clocks were
+  // ahead and have been set right: no time has passed, and what was timed by them moves back too.
   virtual void begin_entry(Index index, UnixMs time) = 0;
   // A hint that changes nothing: these requests come next, so their cache misses can overlap.
   virtual void expect(std::span<const Request> /*requests*/) {}
@@ -39,6 +40,8 @@ class Service {
   virtual void write(const Request& request, Stamp stamp, AnswerSink& sink) = 0;
   // Runs on one replica only, so it leaves no trace in the replicated state.
   virtual void read(const Request& request, Stamp stamp, AnswerSink& sink) = 0;
+  // Comes after each entry's requests, so it is quick. Replicas compare what it returns.
+  virtual Checksum sample_state() = 0;
 };
 
 struct SnapshotFile {

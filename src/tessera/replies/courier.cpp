@@ -65,7 +65,7 @@ void Courier::deliver(const wire::BodyRef& ref, const bodies::BodyPtr& body, Bod
 }
 
 void Courier::send(const wire::BodyRef& ref, ByteView parcel, ReplicaSet late) {
-  const wire::BodyKey key{ref.key.id, digest_of(parcel)};
+  const wire::BodyKey key{ref.key.id, checksum_of(parcel)};
   send_ranges(key, ref.origin, parcel, wire::clip({wire::kEverything}, parcel.size()), late);
   if (parcel.size() <= post_.parcel_room() || !kept_.emplace(key, copy_of(parcel)).second) return;
   kept_order_.push_back(key);

@@ -29,7 +29,7 @@ class Journal {
   // The result follows it in memory.
   struct Record {
     Stamp stamp;
-    Digest content;
+    Checksum content;
     size_t result_size;
 
     [[nodiscard]] Outcome outcome() const {

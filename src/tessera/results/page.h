@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "tessera/base/digest.h"
+#include "tessera/base/checksum.h"
 #include "tessera/wire/ids.h"
 
 namespace tessera::results {
@@ -12,7 +12,7 @@ namespace tessera::results {
 // What is kept of a request.
 struct Outcome {
   Stamp stamp;
-  Digest content;
+  Checksum content;
   ByteView result;
 };
 

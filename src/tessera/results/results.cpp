@@ -7,11 +7,14 @@ namespace tessera::results {
 // A request whose ID may be known.
 struct Results::Repeat {
   Stamp stamp;
-  Digest content;
+  Checksum content;
+  Checksum unkeyed_content;  // It matches only an outcome that format 1 stored.
   ByteView id_reused;
 
   [[nodiscard]] Outcome outcome_after(const Outcome& first) const {
-    return first.content == content ? first : Outcome{stamp, content, id_reused};
+    return first.content == content || first.content == unkeyed_content
+               ? first
+               : Outcome{stamp, content, id_reused};
   }
   [[nodiscard]] Outcome outcome_after(const SavedOutcome& first) const {
     return outcome_after(Outcome{first.answer.stamp, first.content, first.answer.result});
@@ -30,9 +33,10 @@ bool send(const Outcome& outcome, AnswerSink& sink) {
 
 }  // namespace
 
-Results::Results(store::Store& store, Bytes id_reused, ClientLimits limits)
+Results::Results(store::Store& store, Bytes id_reused, ByteView secret, ClientLimits limits)
     : store_(store),
       id_reused_(std::move(id_reused)),
+      content_key_(secret),
       clients_(limits),
       roster_(limits.roster_bytes),
       digest_(load_digest(*store.durable_view())) {
@@ -72,7 +76,8 @@ void Results::apply(const Request& request, Stamp stamp, AnswerSink& sink,
                     absl::FunctionRef<ByteView()> execute) {
   const Caller caller{request.scope, request.id.client};
   const uint64_t counter = request.id.counter;
-  const Repeat repeat{stamp, digest_of(request.command, request.payload_digest.value), id_reused_};
+  const Repeat repeat{stamp, content_key_.content_of(request), unkeyed_content_of(request),
+                      id_reused_};
   Client* const client = counter != 0 ? &client_of(caller) : nullptr;
   if (!TESSERA_PLANTED("no_duplicate_check") &&
       (client != nullptr ? answer_counter(caller, *client, counter, repeat, sink)
@@ -140,11 +145,12 @@ bool Results::answer_counter(const Caller& caller, const Client& client, uint64_
     return saved && send(repeat.outcome_after(*saved), sink);
   }
   TESSERA_MARK("old_result_deferred");
-  sink.defer([view = store_.durable_view(), caller, counter, stamp = repeat.stamp,
-              content = repeat.content, id_reused = id_reused_] {
+  sink.defer([view = store_.durable_view(), caller, counter, repeat, id_reused = id_reused_] {
     const auto saved = load_outcome(*view, caller, counter);
     if (!saved) throw store::Damaged("a stored result is missing");
-    const Outcome outcome = Repeat{stamp, content, id_reused}.outcome_after(*saved);
+    const Outcome outcome =
+        Repeat{repeat.stamp, repeat.content, repeat.unkeyed_content, id_reused}.outcome_after(
+            *saved);
     return Answer{outcome.stamp, copy_of(outcome.result)};
   });
   return true;
@@ -154,9 +160,9 @@ void Results::add_to_digest(const Request& request, const Outcome& outcome) {
   const std::array<uint64_t, 8> words{request.scope,          request.id.client.high,
                                       request.id.client.low,  request.id.counter,
                                       outcome.stamp.position, outcome.stamp.time,
-                                      outcome.content.value,  digest_of(outcome.result).value};
+                                      outcome.content.value,  checksum_of(outcome.result).value};
   digest_ =
-      digest_of({reinterpret_cast<const uint8_t*>(words.data()), sizeof words}, digest_.value);
+      checksum_of({reinterpret_cast<const uint8_t*>(words.data()), sizeof words}, digest_.value);
 }
 
 std::function<void(store::Batch&)> Results::freeze() {

@@ -5,6 +5,7 @@
 
 #include "tessera/ports/service.h"
 #include "tessera/results/clients.h"
+#include "tessera/results/content.h"
 #include "tessera/results/roster.h"
 #include "tessera/results/saved.h"
 #include "tessera/store/store.h"
@@ -14,8 +15,8 @@ namespace tessera::results {
 // One thread calls it. The last two checkpoint periods are in memory, and the rest in the store.
 class Results {
  public:
-  // `id_reused` is the result for a known ID with other content.
-  Results(store::Store& store, Bytes id_reused, ClientLimits limits = {});
+  // `id_reused` is the result for a known ID with other content. No caller knows `secret`.
+  Results(store::Store& store, Bytes id_reused, ByteView secret, ClientLimits limits = {});
 
   void begin_entry(UnixMs time);
   // As Service::expect.
@@ -30,7 +31,7 @@ class Results {
   [[nodiscard]] std::function<void(store::Batch&)> freeze();
 
   // Covers every outcome ever kept, in order.
-  [[nodiscard]] Digest digest() const { return digest_; }
+  [[nodiscard]] Checksum digest() const { return digest_; }
   [[nodiscard]] size_t resident_clients() const { return clients_.size(); }
 
  private:
@@ -47,6 +48,7 @@ class Results {
 
   store::Store& store_;
   Bytes id_reused_;
+  ContentKey content_key_;
   Clients clients_;
   Roster roster_;
   // They take turns. The frozen one is cleared at the next freeze, when the store surely has it.
@@ -54,7 +56,7 @@ class Results {
   size_t open_ = 0;
   std::shared_ptr<Saver> saver_ = std::make_shared<Saver>();  // Only checkpoints use it.
   uint32_t now_s_ = 0;
-  Digest digest_;
+  Checksum digest_;
 };
 
 }  // namespace tessera::results

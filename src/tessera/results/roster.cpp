@@ -19,7 +19,7 @@ size_t block_of(uint64_t fingerprint, size_t blocks) { return (fingerprint >> 40
 }  // namespace
 
 uint64_t fingerprint_of(const Uid& client, bool free_form) {
-  return digest_of({reinterpret_cast<const uint8_t*>(&client), sizeof client}, free_form ? 1 : 0)
+  return checksum_of({reinterpret_cast<const uint8_t*>(&client), sizeof client}, free_form ? 1 : 0)
       .value;
 }
 

@@ -152,7 +152,7 @@ class Newcomers {
   bool free_form_;
   uint64_t event_ = 0;
   Position position_ = 0;
-  std::vector<Digest> fingerprints_;
+  std::vector<Checksum> fingerprints_;
 };
 
 // Like the series, it writes in key order, which is repeatable, and the cheapest for the backend.
@@ -216,7 +216,7 @@ void unlist_event(uint64_t event, store::Store& store) {
   store.erase(Key::global(kEvents).add(event));
 }
 
-void save_digest(Digest digest, store::Batch& batch) {
+void save_digest(Checksum digest, store::Batch& batch) {
   batch.put(Key::global(kDigest), encode(digest));
 }
 
@@ -258,7 +258,7 @@ void load_roster(const store::View& view, Roster& roster) {
   view.scan(Key::global(kEvents), {}, [&](ByteView suffix, ByteView /*nothing*/) {
     const uint64_t event = store::number_in(suffix);
     view.scan(Key::of_event(event, kNewcomers), {}, [&](ByteView /*name*/, ByteView list) {
-      for (const Digest fingerprint : decode_saved<std::vector<Digest>>(list)) {
+      for (const Checksum fingerprint : decode_saved<std::vector<Checksum>>(list)) {
         roster.add(event, fingerprint.value);
       }
       return true;
@@ -267,8 +267,8 @@ void load_roster(const store::View& view, Roster& roster) {
   });
 }
 
-Digest load_digest(const store::View& view) {
-  return load<Digest>(view, Key::global(kDigest)).value_or(Digest());
+Checksum load_digest(const store::View& view) {
+  return load<Checksum>(view, Key::global(kDigest)).value_or(Checksum());
 }
 
 }  // namespace tessera::results

@@ -12,7 +12,7 @@ namespace tessera::results {
 
 struct SavedOutcome {
   Answer answer;
-  Digest content;
+  Checksum content;
 };
 
 // Adds journals to their checkpoints' batches. It must be given each one, in order.
@@ -32,7 +32,7 @@ class Saver {
   EncodedGaps last_written_;
 };
 
-void save_digest(Digest digest, store::Batch& batch);
+void save_digest(Checksum digest, store::Batch& batch);
 // Erases the one key that Store::drop_event leaves.
 void unlist_event(uint64_t event, store::Store& store);
 
@@ -41,6 +41,6 @@ std::optional<SavedOutcome> load_outcome(const store::View& view, const Caller& 
                                          uint64_t counter);
 Seen load_seen(const store::View& view, const Caller& caller);
 void load_roster(const store::View& view, Roster& roster);
-Digest load_digest(const store::View& view);
+Checksum load_digest(const store::View& view);
 
 }  // namespace tessera::results

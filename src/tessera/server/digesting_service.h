@@ -27,6 +27,7 @@ class DigestingService final : public Service {
   void read(const Request& request, Stamp stamp, AnswerSink& sink) override {
     service_->read(request, stamp, sink);
   }
+  Checksum sample_state() override { return service_->sample_state(); }
 
   // The rest are called between entries.
 

@@ -13,12 +13,14 @@ struct TicketService::Parts {
         ForEach for_each)
       : store(backend),
         inventory(store, group, secret, for_each),
-        results(store, encode(api::Result{api::Status::kIdReused})) {}
+        results(store, encode(api::Result{api::Status::kIdReused}), secret) {}
 
   store::Store store;
   inventory::Inventory inventory;
   results::Results results;
   Bytes result;  // Kept for its memory.
+  Index index{};
+  api::EventId written = api::kCatalogue;  // By this entry's last write.
 };
 
 TicketService::TicketService(std::shared_ptr<store::Backend> backend, GroupId group,
@@ -31,7 +33,9 @@ TicketService::TicketService(std::shared_ptr<store::Backend> backend, GroupId gr
 
 TicketService::~TicketService() = default;
 
-void TicketService::begin_entry(Index /*index*/, UnixMs time) {
+void TicketService::begin_entry(Index index, UnixMs time) {
+  parts_->index = index;
+  parts_->written = api::kCatalogue;
   parts_->inventory.advance(time);
   parts_->results.begin_entry(time);
 }
@@ -44,6 +48,7 @@ void TicketService::expect(std::span<const Request> requests) {
 void TicketService::write(const Request& request, Stamp stamp, AnswerSink& sink) {
   Parts& parts = *parts_;
   parts.result.clear();
+  parts.written = request.scope;
   // The event's results went with it, so this goes for old IDs too, the archive's own included.
   if (parts.inventory.is_archived(request.scope)) {
     Writer(parts.result).put(api::Result{api::Status::kEventArchived});
@@ -64,6 +69,14 @@ void TicketService::read(const Request& request, Stamp stamp, AnswerSink& sink) 
   parts_->inventory.read(request, stamp, sink);
 }
 
+Checksum TicketService::sample_state() {
+  // The seats of a large event take some microseconds.
+  constexpr uint64_t kEntriesPerLookAtSeats = 16;
+  const Checksum outcomes = parts_->results.digest();
+  if (number(parts_->index) % kEntriesPerLookAtSeats != 0) return outcomes;
+  return {outcomes.value + parts_->inventory.digest_of_seats(parts_->written).value};
+}
+
 store::CheckpointJob TicketService::freeze(Bytes meta) {
   parts_->inventory.save();
   return parts_->store.freeze(std::move(meta), parts_->results.freeze());
@@ -76,8 +89,8 @@ bool TicketService::install(const Snapshot& snapshot) {
   return true;
 }
 
-Digest TicketService::state_digest() {
-  return digest_of(encode(parts_->inventory.digest(), parts_->results.digest()));
+Checksum TicketService::state_digest() {
+  return checksum_of(encode(parts_->inventory.digest(), parts_->results.digest()));
 }
 
 }  // namespace tessera::service

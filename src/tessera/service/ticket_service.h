@@ -11,7 +11,7 @@
 
 #include <memory>
 
-#include "tessera/base/digest.h"
+#include "tessera/base/checksum.h"
 #include "tessera/base/for_each.h"
 #include "tessera/ports/service.h"
 #include "tessera/store/backend.h"
@@ -33,6 +33,7 @@ class TicketService final : public Service {
   void expect(std::span<const Request> requests) override;
   void write(const Request& request, Stamp stamp, AnswerSink& sink) override;
   void read(const Request& request, Stamp stamp, AnswerSink& sink) override;
+  Checksum sample_state() override;
 
   // Call between entries, once the last job has returned. The job makes the state as of now
   // durable, atomically with `meta`, while later entries are applied. It may outlive the service.
@@ -44,7 +45,7 @@ class TicketService final : public Service {
   // Equal on all replicas that have applied the same entries, whatever their checkpoints,
   // restarts and installs. Call between entries. It takes about a millisecond for each large
   // event.
-  [[nodiscard]] Digest state_digest();
+  [[nodiscard]] Checksum state_digest();
 
  private:
   struct Parts;

@@ -46,7 +46,7 @@ FoundLog inspect_log(Disk& disk, const Path& folder, const std::optional<Path>& 
   }
   const auto lock = take_lock(disk, folder);
   if (identity->stage != Stage::kLive) return {};
-  const Digest life = life_of(*identity);
+  const Checksum life = life_of(*identity);
   if (!marks_folder) return read_log(disk, folder / kSegments, life, {}, visit);
   const auto mark = Mark::open(disk, mark_file(*marks_folder, identity->owner), life);
   if (!mark) throw Refusal(fmt::format("{} has no mark for this log", marks_folder->string()));
@@ -125,7 +125,7 @@ void DataDirectory::begin_life() {
 
 OpenedLog DataDirectory::open_log(const RecordVisitor& visit) {
   const Path folder = options_.folder / kSegments;
-  const Digest life = life_of(identity_);
+  const Checksum life = life_of(identity_);
   auto mark = Mark::open(disk_, mark_file(options_.marks_folder, identity_.owner), life);
   if (!mark) return {.problem = "the mark is missing or damaged"};
   if (!disk_.exists(folder)) return {.problem = "the log's segments are missing"};

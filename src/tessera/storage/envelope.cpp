@@ -16,8 +16,8 @@ std::optional<Envelope> peek(Magic magic, ByteView bytes, uint64_t room) {
   return envelope;
 }
 
-Digest checksum_of(ByteView bytes, size_t size) {
-  return digest_of(bytes.first(size).subspan(sizeof(Digest)));
+Checksum checksum_after_itself(ByteView bytes, size_t size) {
+  return checksum_of(bytes.first(size).subspan(sizeof(Checksum)));
 }
 
 }  // namespace
@@ -25,7 +25,7 @@ Digest checksum_of(ByteView bytes, size_t size) {
 Wrapped wrap_in_place(Magic magic, std::span<uint8_t> buffer, size_t size, size_t block_bytes) {
   const Envelope envelope{{}, magic, kFormatVersion, size};
   std::memcpy(buffer.data(), &envelope, sizeof envelope);
-  const Digest checksum = checksum_of(buffer, size);
+  const Checksum checksum = checksum_after_itself(buffer, size);
   std::memcpy(buffer.data(), &checksum, sizeof checksum);
   const std::span<uint8_t> blocks = buffer.first(round_up(size, block_bytes));
   std::fill(blocks.begin() + size, blocks.end(), 0);
@@ -34,7 +34,8 @@ Wrapped wrap_in_place(Magic magic, std::span<uint8_t> buffer, size_t size, size_
 
 std::optional<Unwrapped> unwrap(Magic magic, ByteView bytes) {
   const auto envelope = peek(magic, bytes, bytes.size());
-  if (!envelope || envelope->checksum != checksum_of(bytes, envelope->size)) return std::nullopt;
+  if (!envelope || envelope->checksum != checksum_after_itself(bytes, envelope->size))
+    return std::nullopt;
   if (envelope->version > kFormatVersion) {
     throw Refusal(fmt::format(
         "these files are in format {}, and this release reads up to format {}: upgrade it",

@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "tessera/base/digest.h"
+#include "tessera/base/checksum.h"
 #include "tessera/storage/aligned_buffer.h"
 #include "tessera/storage/disk.h"
 
@@ -22,19 +22,19 @@ enum class Magic : uint32_t {
 
 struct Envelope {
   using RawEncoding = void;
-  Digest checksum;  // Of the rest of this header and the contents.
+  Checksum checksum;  // Of the rest of this header and the contents.
   Magic magic{};
   uint32_t version = 0;
   uint64_t size = 0;  // With this header, without padding.
 };
 
 struct Wrapped {
-  Digest checksum;
+  Checksum checksum;
   std::span<uint8_t> blocks;
 };
 
 struct Unwrapped {
-  Digest checksum;
+  Checksum checksum;
   uint64_t size = 0;
   ByteView contents;
 };

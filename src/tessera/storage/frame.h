@@ -13,9 +13,9 @@ using FrameNumber = uint64_t;
 
 struct FrameHeader {
   using RawEncoding = void;
-  Digest life;
+  Checksum life;
   // The checksum of the frame before. It rules out stale and misplaced frames.
-  Digest previous;
+  Checksum previous;
   // New at each start, so that frames left behind a torn one never fit the chain again.
   uint64_t salt = 0;
   FrameNumber number = 0;
@@ -36,7 +36,7 @@ struct Vote {
 // The end of the log, as of one frame.
 struct LogEnd {
   FrameNumber frame = 0;
-  Digest checksum;
+  Checksum checksum;
   SegmentNumber first_segment = 1;
 };
 

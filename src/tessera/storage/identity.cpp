@@ -7,8 +7,8 @@
 
 namespace tessera::storage {
 
-Digest life_of(const Identity& identity) {
-  return digest_of(encode(identity.owner, identity.incarnation));
+Checksum life_of(const Identity& identity) {
+  return checksum_of(encode(identity.owner, identity.incarnation));
 }
 
 std::string describe(const Owner& owner) {

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "tessera/base/digest.h"
+#include "tessera/base/checksum.h"
 #include "tessera/storage/disk.h"
 #include "tessera/wire/ids.h"
 
@@ -29,7 +29,7 @@ struct Identity {
 };
 
 // Names one life of one replica, in its mark and its frames.
-Digest life_of(const Identity& identity);
+Checksum life_of(const Identity& identity);
 std::string describe(const Owner& owner);
 
 Path identity_file(const Path& folder);

@@ -11,7 +11,7 @@ namespace {
 
 class LogReader {
  public:
-  LogReader(Disk& disk, const Path& folder, Digest life, const LogEnd& mark,
+  LogReader(Disk& disk, const Path& folder, Checksum life, const LogEnd& mark,
             const RecordVisitor& visit, ByteView carried)
       : disk_(disk), folder_(folder), life_(life), mark_(mark), carried_(carried), visit_(visit) {}
 
@@ -141,7 +141,7 @@ class LogReader {
 
   Disk& disk_;
   const Path& folder_;
-  Digest life_;
+  Checksum life_;
   const LogEnd& mark_;
   ByteView carried_;
   const RecordVisitor& visit_;
@@ -151,7 +151,7 @@ class LogReader {
 
 }  // namespace
 
-FoundLog read_log(Disk& disk, const Path& segments_folder, Digest life, const LogEnd& mark,
+FoundLog read_log(Disk& disk, const Path& segments_folder, Checksum life, const LogEnd& mark,
                   const RecordVisitor& visit, ByteView carried) {
   return LogReader(disk, segments_folder, life, mark, visit, carried).read();
 }

@@ -36,7 +36,7 @@ struct FoundLog {
 };
 
 // `carried` is the frame at `mark`, or nothing.
-FoundLog read_log(Disk& disk, const Path& segments_folder, Digest life, const LogEnd& mark,
+FoundLog read_log(Disk& disk, const Path& segments_folder, Checksum life, const LogEnd& mark,
                   const RecordVisitor& visit, ByteView carried = {});
 
 }  // namespace tessera::storage

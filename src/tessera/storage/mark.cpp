@@ -62,9 +62,9 @@ void Mark::write(Disk& disk, const Path& file, const Slot& slot, ByteView carrie
   });
 }
 
-void Mark::reset(Disk& disk, const Path& file, Digest life) { write(disk, file, {life}, {}); }
+void Mark::reset(Disk& disk, const Path& file, Checksum life) { write(disk, file, {life}, {}); }
 
-std::optional<Mark> Mark::open(Disk& disk, const Path& file, Digest life) {
+std::optional<Mark> Mark::open(Disk& disk, const Path& file, Checksum life) {
   if (!disk.exists(file)) return std::nullopt;
   auto in = disk.open(file);
   const size_t block_bytes = disk.block_bytes();

@@ -23,9 +23,9 @@ class Mark {
   };
 
   // Atomically replaces the file with the mark of an empty log.
-  static void reset(Disk& disk, const Path& file, Digest life);
+  static void reset(Disk& disk, const Path& file, Checksum life);
   // Empty if the file is missing or damaged, or belongs to another life.
-  static std::optional<Mark> open(Disk& disk, const Path& file, Digest life);
+  static std::optional<Mark> open(Disk& disk, const Path& file, Checksum life);
 
   // Includes the carried frame.
   [[nodiscard]] LogEnd end() const;
@@ -45,7 +45,7 @@ class Mark {
 
  private:
   struct Slot {
-    Digest life;
+    Checksum life;
     uint64_t count = 0;  // Of writes. Its lowest bit picks the block.
     LogEnd end;
   };

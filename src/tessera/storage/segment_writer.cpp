@@ -18,7 +18,7 @@ AlignedBuffer make_filler(size_t bytes, size_t block_bytes) {
 }  // namespace
 
 SegmentWriter::SegmentWriter(Disk& disk, Path folder, const Layout& layout, const FoundLog& found,
-                             Digest life, uint64_t salt)
+                             Checksum life, uint64_t salt)
     : disk_(disk),
       folder_(std::move(folder)),
       layout_(layout),

@@ -23,7 +23,7 @@ struct MarkMove {
 class SegmentWriter {
  public:
   // Goes on at the end of what was found, which it first makes durable.
-  SegmentWriter(Disk& disk, Path folder, const Layout& layout, const FoundLog& found, Digest life,
+  SegmentWriter(Disk& disk, Path folder, const Layout& layout, const FoundLog& found, Checksum life,
                 uint64_t salt);
 
   // Otherwise a later torn write could supply the very blocks that it lacks, and bring it back.
@@ -58,7 +58,7 @@ class SegmentWriter {
   Disk& disk_;
   Path folder_;
   Layout layout_;
-  Digest life_;
+  Checksum life_;
   uint64_t salt_;
   std::deque<LiveFile> live_;
   std::set<std::string> spare_;  // The first is used first, so the same few files take all writes.

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "tessera/base/check.h"
+#include "tessera/base/checksum.h"
 #include "tessera/base/codec.h"
-#include "tessera/base/digest.h"
 #include "tessera/store/batch.h"
 
 namespace tessera::store {
@@ -28,7 +28,7 @@ class MemoryExport final : public Export {
  public:
   explicit MemoryExport(const Image& image) {
     Bytes whole = encode(image);
-    const Digest digest = digest_of(whole);
+    const Checksum digest = checksum_of(whole);
     Writer(whole).put(digest);
     snapshot_.meta = image.meta.value_or(Bytes());
     for (size_t i = 0; i < kExportedFiles; ++i) {
@@ -61,10 +61,10 @@ Bytes join_verified(Files staged, const Snapshot& snapshot) {
     if (staged[file.name].size() < file.size) return {};
     append(whole, ByteView(staged[file.name]).first(file.size));
   }
-  if (whole.size() < sizeof(Digest)) return {};
-  const auto digest = decode<Digest>(ByteView(whole).last(sizeof(Digest)));
-  whole.resize(whole.size() - sizeof(Digest));
-  return digest == digest_of(whole) ? whole : Bytes();
+  if (whole.size() < sizeof(Checksum)) return {};
+  const auto digest = decode<Checksum>(ByteView(whole).last(sizeof(Checksum)));
+  whole.resize(whole.size() - sizeof(Checksum));
+  return digest == checksum_of(whole) ? whole : Bytes();
 }
 
 }  // namespace

@@ -7,10 +7,12 @@
 namespace tessera::wire {
 namespace {
 
-// A request's first byte is its kind, plus this when its ID names a client of its own.
+// A request's first byte is its kind, plus these for the fields that follow. Format 1 had only the
+// first.
 constexpr uint8_t kOwnClient = 4;
-
-Digest payload_digest(ByteView payload) { return payload.empty() ? Digest{} : digest_of(payload); }
+constexpr uint8_t kPayloadDigest = 8;
+constexpr uint8_t kNoPayloadChecksum = 16;
+constexpr uint8_t kAllFlags = kOwnClient | kPayloadDigest | kNoPayloadChecksum;
 
 }  // namespace
 
@@ -73,10 +75,12 @@ BodyBuilder::BodyBuilder(Uid client)
 BodyBuilder::~BodyBuilder() = default;
 
 void BodyBuilder::add(RequestKind kind, uint64_t scope, const RequestId& id, ByteView command,
-                      ByteView payload) {
+                      ByteView payload, bool new_id) {
   const bool own_client = kind != RequestKind::kRead && id.client != client_;
   Writer out(requests_);
-  out.put(static_cast<uint8_t>(static_cast<uint8_t>(kind) | (own_client ? kOwnClient : 0)), scope);
+  out.put(static_cast<uint8_t>(static_cast<uint8_t>(kind) | (own_client ? kOwnClient : 0) |
+                               kPayloadDigest | (new_id ? kNoPayloadChecksum : 0)),
+          scope);
   if (own_client) out.put(id.client);
   if (kind != RequestKind::kRead) out.put(id.counter);
   out.put(command);
@@ -84,7 +88,8 @@ void BodyBuilder::add(RequestKind kind, uint64_t scope, const RequestId& id, Byt
     out.put(payload);
   } else {
     out.put(payload.size());
-    if (!payload.empty()) out.put(payload_digest(payload));
+    if (!payload.empty()) out.put(digest_of(payload));
+    if (!payload.empty() && !new_id) out.put(checksum_of(payload));
     append(extra_, payload);
   }
   ++count_;
@@ -96,11 +101,11 @@ BuiltBody BodyBuilder::finish() {
   BuiltBody body;
   body.bytes.reserve(sizeof(CoreHeader) + requests_.size() + extra.size());
   Writer(body.bytes)
-      .put(CoreHeader{client_, static_cast<uint32_t>(extra.size()), digest_of(extra),
+      .put(CoreHeader{client_, static_cast<uint32_t>(extra.size()), checksum_of(extra),
                       !shrunk.empty(), count_});
   append(body.bytes, requests_);
   body.core_size = static_cast<uint32_t>(body.bytes.size());
-  body.digest = digest_of(body.bytes);
+  body.digest = checksum_of(body.bytes);
   append(body.bytes, extra);
   count_ = 0;
   requests_.clear();
@@ -118,7 +123,7 @@ CoreReader::CoreReader(ByteView core, bool from_operator)
   request = {.from_operator = from_operator_};
   uint8_t first = 0;
   valid_ = reader_.get(first, request.scope);
-  request.kind = static_cast<RequestKind>(first & ~kOwnClient);
+  request.kind = static_cast<RequestKind>(first & ~kAllFlags);
   if (request.kind != RequestKind::kRead) {
     request.id.client = header_.client;
     if ((first & kOwnClient) != 0) valid_ &= reader_.get(request.id.client);
@@ -128,10 +133,16 @@ CoreReader::CoreReader(ByteView core, bool from_operator)
   if (request.kind == RequestKind::kKeptPayload) {
     valid_ &= reader_.get(request.payload);
     request.payload_size = static_cast<uint32_t>(request.payload.size());
-    request.payload_digest = payload_digest(request.payload);
+    if (request.payload_size > 0) {
+      if ((first & kPayloadDigest) != 0) request.payload_digest = digest_of(request.payload);
+      request.payload_checksum = checksum_of(request.payload);
+    }
   } else {
     valid_ &= reader_.get(request.payload_size);
-    if (request.payload_size > 0) valid_ &= reader_.get(request.payload_digest);
+    if (request.payload_size > 0) {
+      if ((first & kPayloadDigest) != 0) valid_ &= reader_.get(request.payload_digest);
+      if ((first & kNoPayloadChecksum) == 0) valid_ &= reader_.get(request.payload_checksum);
+    }
   }
   valid_ &= request.kind <= RequestKind::kKeptPayload && request.payload_size <= kMaxPayloadBytes &&
             request.command.size() <= kMaxCommandBytes;
@@ -140,7 +151,7 @@ CoreReader::CoreReader(ByteView core, bool from_operator)
 }
 
 std::optional<Bytes> unpack_extra(const CoreHeader& header, ByteView extra) {
-  if (digest_of(extra) != header.extra_digest) return std::nullopt;
+  if (checksum_of(extra) != header.extra_digest) return std::nullopt;
   if (!header.extra_compressed) return copy_of(extra);
   const uint64_t size = ZSTD_getFrameContentSize(extra.data(), extra.size());
   if (size > kMaxBodyBytes) return std::nullopt;

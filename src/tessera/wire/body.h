@@ -22,7 +22,7 @@ struct BodyId {
 // The digest is of the core, which holds the extra's. Zero stands for "not known yet".
 struct BodyKey {
   BodyId id;
-  Digest digest;
+  Checksum digest;
   auto operator<=>(const BodyKey&) const = default;
 };
 
@@ -58,7 +58,7 @@ constexpr size_t kMaxBodyRefBytes = 34 + 9 + 9;
 struct CoreHeader {
   Uid client;  // Of each request ID that doesn't name its own.
   uint32_t extra_size = 0;
-  Digest extra_digest;
+  Checksum extra_digest;
   bool extra_compressed = false;  // As one zstd frame.
   uint16_t requests = 0;
 };
@@ -70,7 +70,7 @@ ReplicaSet rotating_keepers(const BodyId& id, ReplicaSet healthy, size_t quorum)
 struct BuiltBody {
   Bytes bytes;  // The core, then the extra.
   uint32_t core_size = 0;
-  Digest digest;
+  Checksum digest;
 };
 
 // Packs requests into bodies, one body after another.
@@ -79,8 +79,9 @@ class BodyBuilder {
   explicit BodyBuilder(Uid client);
   ~BodyBuilder();
 
+  // `new_id` says that the client made the ID up for this call.
   void add(RequestKind kind, uint64_t scope, const RequestId& id, ByteView command,
-           ByteView payload);
+           ByteView payload, bool new_id = false);
   [[nodiscard]] size_t size() const { return requests_.size() + extra_.size(); }
   BuiltBody finish();
 

@@ -14,7 +14,7 @@ struct BodyPiece {
   static constexpr uint16_t kResent = 2;
 
   uint64_t sequence = 0;
-  Digest digest;
+  Checksum digest;
   uint32_t core_size = 0;
   uint32_t extra_size = 0;
   uint32_t offset = 0;
@@ -35,7 +35,7 @@ constexpr size_t kMaxProbed = 32;
 // Asks for the rest of a parcel.
 struct ParcelAsk {
   uint64_t sequence = 0;
-  Digest digest;
+  Checksum digest;
   Ranges ranges;
 };
 
@@ -56,7 +56,7 @@ constexpr size_t kMaxParcelBytes = 2 * kMaxResultBytes + 4 * kMiB;
 
 struct ParcelPiece {
   uint64_t sequence = 0;
-  Digest digest;
+  Checksum digest;
   uint32_t total = 0;
   uint32_t offset = 0;
   bool last = false;

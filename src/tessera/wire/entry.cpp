@@ -8,7 +8,7 @@ bool Entry::valid(size_t group_size) const {
   return bodies.size() <= kMaxBodiesPerEntry && (bodies.empty() || replier < group_size) &&
          (!membership || membership->size() == group_size) &&
          std::ranges::all_of(bodies, [](const BodyRef& body) {
-           return body.shape.valid() && body.key.digest != Digest{};
+           return body.shape.valid() && body.key.digest != Checksum{};
          });
 }
 
@@ -21,7 +21,7 @@ std::optional<StoredEntry> take_stored_entry(ByteView& bytes) {
     if (bytes.size() < body.shape.core_size) return std::nullopt;
     stored.cores.push_back(bytes.first(body.shape.core_size));
     bytes = bytes.subspan(body.shape.core_size);
-    if (digest_of(stored.cores.back()) != body.key.digest) return std::nullopt;
+    if (checksum_of(stored.cores.back()) != body.key.digest) return std::nullopt;
   }
   return stored;
 }

@@ -1,6 +1,7 @@
 // A request as replication sees it: who may retry it, and opaque bytes.
 #pragma once
 
+#include "tessera/base/checksum.h"
 #include "tessera/base/digest.h"
 #include "tessera/wire/ids.h"
 
@@ -13,6 +14,8 @@ struct RequestId {
   uint64_t counter = 0;
   auto operator<=>(const RequestId&) const = default;
 };
+
+constexpr uint8_t kLogFormat = 2;
 
 enum class RequestKind : uint8_t {
   kRead,         // Has no ID, and runs on one replica.
@@ -28,8 +31,14 @@ struct Request {
   RequestId id;
   ByteView command;
   uint32_t payload_size = 0;
-  Digest payload_digest;  // digest_of(payload), or zero for an empty payload.
-  ByteView payload;       // Set for kKeptPayload only.
+  Digest payload_digest;  // Zero for an empty payload, and in format 1.
+  // Format 1 knew a payload by this. It is set wherever a result of that time may have the ID, and
+  // for kKeptPayload.
+  Checksum payload_checksum;
+  ByteView payload;  // Set for kKeptPayload only.
+  // The format of its entry. An entry that an earlier release logged must be applied by that
+  // release's rules, since other replicas have its effects in their checkpoints.
+  uint8_t format = kLogFormat;
 };
 
 }  // namespace tessera

@@ -2,7 +2,7 @@
 
 #include "sim/harness/records.h"
 #include "sim/harness/violation.h"
-#include "tessera/base/digest.h"
+#include "tessera/base/checksum.h"
 #include "tessera/wire/limits.h"
 
 namespace tessera::sim {
@@ -19,7 +19,7 @@ void Fabric::send(const PacketPtr& packet, std::span<const Address> to) {
   }
   require(++sent_in_period_ <= kMostPerPeriod, "storm: over {} datagrams in 100 ms",
           kMostPerPeriod);
-  fingerprint_ = digest_of(packet->message, fingerprint_ + (packet->sent - kStart).count()).value;
+  fingerprint_ = checksum_of(packet->message, fingerprint_ + (packet->sent - kStart).count()).value;
   for (const Address address : to) carry(packet, address);
 }
 

@@ -39,7 +39,7 @@ class FakeMachine final : public Machine, public Snapshots, private Service {
 
   // Call before destroying the replica that the jobs belong to.
   void drop_jobs() { jobs_.clear(); }
-  [[nodiscard]] Digest state_digest() { return state_->state_digest(); }
+  [[nodiscard]] Checksum state_digest() { return state_->state_digest(); }
   [[nodiscard]] size_t open_snapshots() const { return exports_.size(); }
   [[nodiscard]] bool checkpointing() const { return checkpointing_; }
 
@@ -47,6 +47,7 @@ class FakeMachine final : public Machine, public Snapshots, private Service {
   void begin_entry(Index index, UnixMs time) override;
   void write(const Request& request, Stamp stamp, AnswerSink& sink) override;
   void read(const Request& request, Stamp stamp, AnswerSink& sink) override;
+  Checksum sample_state() override { return state_->sample_state(); }
 
   Scheduler& scheduler_;
   Process& process_;

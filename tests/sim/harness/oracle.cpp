@@ -120,8 +120,9 @@ void Oracle::check_log_time(Index index, const Slot& slot) const {
 
 void Oracle::applied_write(const Request& request, Stamp stamp, const Answer& answer) {
   const Index index = index_of(stamp.position);
-  const Digest outcome = digest_of(encode(request.scope, request.id, request.payload_digest,
-                                          digest_of(request.command), answer.stamp, answer.result));
+  const Checksum outcome =
+      checksum_of(encode(request.scope, request.id, request.payload_digest,
+                         checksum_of(request.command), answer.stamp, answer.result));
   const auto [first, is_first] = outcomes_.emplace(stamp.position, outcome);
   require(first->second == outcome, "agreement: replicas differ on a write in entry {}",
           number(index));
@@ -133,8 +134,8 @@ void Oracle::applied_write(const Request& request, Stamp stamp, const Answer& an
           truth - slot.time);
 }
 
-void Oracle::reached_state(Index index, Digest state) {
-  std::optional<Digest>& first = slots_[index].state;
+void Oracle::reached_state(Index index, Checksum state) {
+  std::optional<Checksum>& first = slots_[index].state;
   require(first.value_or(state) == state, "agreement: states differ at {}", number(index));
   first = state;
 }

@@ -43,7 +43,7 @@ class Oracle {
 
   void applied_entry(Life life, Index index, UnixMs time);
   void applied_write(const Request& request, Stamp stamp, const Answer& answer);
-  void reached_state(Index index, Digest state);
+  void reached_state(Index index, Checksum state);
 
   // The last datagram of the answer left its replica at `replied`.
   void answered(const Attempt& attempt, Instant replied);
@@ -71,7 +71,7 @@ class Oracle {
     std::map<Life, Term> newest_logged;
     std::optional<Term> committed;
     UnixMs time = 0;
-    std::optional<Digest> state;
+    std::optional<Checksum> state;
   };
   using WriteKey = std::tuple<uint64_t, RequestId, Digest>;
 
@@ -89,7 +89,7 @@ class Oracle {
   Index furthest_skip_{};
   std::set<Life> admitted_;
   std::map<Term, Life> leaders_;
-  std::map<Position, Digest> outcomes_;
+  std::map<Position, Checksum> outcomes_;
   std::map<WriteKey, std::vector<Index>> orderings_;
   RecordReader records_;
   std::function<void(ReplicaId)> watcher_ = [](ReplicaId /*id*/) {};

@@ -48,7 +48,7 @@ std::string show(const T& value) {
 }  // namespace
 
 const RecordContents& RecordReader::inspect(RecordKind kind, ByteView record) {
-  const Digest digest = digest_of(record);
+  const Checksum digest = checksum_of(record);
   if (const auto found = seen_.find(digest); found != seen_.end()) return found->second;
   return seen_[digest] =
              kind == RecordKind::kEntry ? inspect_entry(record) : inspect_payload(record);
@@ -60,7 +60,7 @@ RecordContents RecordReader::inspect_entry(ByteView record) {
   RecordContents contents{stored->entry.term};
   if (stored->entry.membership) contents.members = stored->entry.membership->members;
   for (const ByteView core : stored->cores) {
-    cores_.emplace(digest_of(core), copy_of(core));
+    cores_.emplace(checksum_of(core), copy_of(core));
     wire::CoreReader reader(core, false);
     for (Request request; reader.next(request);) {
       if (!request.payload.empty()) contents.payloads.push_back(digest_of(request.payload));

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "sim/harness/fabric.h"
-#include "tessera/base/digest.h"
+#include "tessera/base/checksum.h"
 #include "tessera/ports/log.h"
 #include "tessera/wire/peer_messages.h"
 
@@ -25,8 +25,8 @@ class RecordReader {
   RecordContents inspect_entry(ByteView record);
   [[nodiscard]] RecordContents inspect_payload(ByteView record) const;
 
-  std::map<Digest, RecordContents> seen_;  // Every replica writes the same records.
-  std::map<Digest, Bytes> cores_;
+  std::map<Checksum, RecordContents> seen_;  // Every replica writes the same records.
+  std::map<Checksum, Bytes> cores_;
 };
 
 // Empty for a datagram that is not from one replica to another.

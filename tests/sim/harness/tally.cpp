@@ -20,16 +20,16 @@ struct Command {
 
 struct Sum {
   uint64_t writes = 0;
-  Digest chain;
+  Checksum chain;
 
-  void add(Digest content) {
+  void add(Checksum content) {
     ++writes;
-    chain = digest_of(encode(content), chain.value);
+    chain = checksum_of(encode(content), chain.value);
   }
 };
 
 struct Stored {
-  Digest content;
+  Checksum content;
   Stamp stamp;
   Sum sum;
   uint32_t padding = 0;
@@ -55,7 +55,7 @@ class TallyService final : public StateMachine {
   void write(const Request& request, Stamp stamp, AnswerSink& sink) override {
     const bool whole = request.kind == RequestKind::kKeptPayload && request.payload_size > 0;
     const Digest payload = whole ? digest_of(request.payload) : request.payload_digest;
-    const Digest content = digest_of(request.command, payload.value);
+    const Checksum content = checksum_of(encode(request.command, payload));
     const auto key = store::Key::of_event(request.scope, kResults).add(encode(request.id));
     if (const std::optional<Stored> stored = load<Stored>(key)) {
       if (stored->content != content) return sink.answer(stamp, bytes_of(kIdReused));
@@ -76,6 +76,8 @@ class TallyService final : public StateMachine {
     sink.defer([answer = std::move(answer)] { return answer; });
   }
 
+  Checksum sample_state() override { return state_digest(); }
+
   store::CheckpointJob freeze(Bytes meta) override { return store_->freeze(std::move(meta)); }
 
   bool install(const Snapshot& snapshot) override {
@@ -84,10 +86,10 @@ class TallyService final : public StateMachine {
     return true;
   }
 
-  Digest state_digest() override {
+  Checksum state_digest() override {
     Bytes sums;
     for (uint64_t scope = 1; scope <= kScopes; ++scope) Writer(sums).put(sum_of(scope));
-    return digest_of(sums);
+    return checksum_of(sums);
   }
 
  private:
@@ -130,12 +132,12 @@ void Tally::verify(const History& history) const {
     if (attempt.answered()) in_log_order.emplace(attempt.stamp.position, &attempt);
   }
   std::map<uint64_t, Sum> sums;
-  std::map<std::pair<uint64_t, RequestId>, std::pair<Digest, const Attempt*>> winners;
+  std::map<std::pair<uint64_t, RequestId>, std::pair<Checksum, const Attempt*>> winners;
   for (const auto& [position, attempt] : in_log_order) {
     const Operation& operation = *attempt->operation;
     Sum& sum = sums[operation.scope];
     if (operation.writes()) {
-      const Digest content = digest_of(operation.command, operation.payload_digest.value);
+      const Checksum content = checksum_of(encode(operation.command, operation.payload_digest));
       const auto [found, first] =
           winners.try_emplace({operation.scope, operation.id}, content, attempt);
       const auto& [winning_content, winner] = found->second;

@@ -28,9 +28,10 @@ class TicketMachine final : public StateMachine {
   void read(const Request& request, Stamp stamp, AnswerSink& sink) override {
     service_.read(request, stamp, sink);
   }
+  Checksum sample_state() override { return service_.sample_state(); }
   store::CheckpointJob freeze(Bytes meta) override { return service_.freeze(std::move(meta)); }
   bool install(const Snapshot& snapshot) override { return service_.install(snapshot); }
-  Digest state_digest() override { return service_.state_digest(); }
+  Checksum state_digest() override { return service_.state_digest(); }
 
  private:
   service::TicketService service_;
@@ -118,7 +119,8 @@ void Tickets::verify(const History& history) const {
   for (const Attempt& attempt : history) {
     const Operation& operation = *attempt.operation;
     recorder.record({operation.scope, operation.writes(), operation.id, operation.command,
-                     operation.payload_digest, attempt.started, attempt.ended,
+                     operation.payload.empty() ? Checksum{} : checksum_of(operation.payload),
+                     attempt.started, attempt.ended,
                      attempt.answered() ? check::Fate::kAnswered : check::Fate::kUnknown,
                      attempt.stamp, attempt.result});
   }

@@ -41,7 +41,7 @@ class StateMachine : public Service {
  public:
   virtual store::CheckpointJob freeze(Bytes meta) = 0;
   virtual bool install(const Snapshot& snapshot) = 0;
-  virtual Digest state_digest() = 0;
+  virtual Checksum state_digest() = 0;
 };
 
 class Workload {
