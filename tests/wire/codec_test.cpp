@@ -103,5 +103,28 @@ TEST(Codec, AGrowableStructIsReadByEarlierAndLaterReleases) {
   EXPECT_FALSE(decode<Later>(Bytes{3, 7, 5, 'x'}));  // The field is longer than the struct.
 }
 
+struct Stored {
+  uint32_t first = 0;
+};
+struct Widened {
+  static constexpr size_t kFirstFields = 1;
+  uint32_t first = 0;
+  std::string second;
+  uint32_t third = 0;
+};
+
+TEST(Codec, AnAlternativeKeepsItsBytesUntilAnAddedFieldIsUsed) {
+  using Before = std::variant<bool, Stored>;
+  using After = std::variant<bool, Widened>;
+  EXPECT_EQ(encode(After{Widened{7}}), encode(Before{Stored{7}}));
+  EXPECT_EQ(encode(After{Widened{7, "x"}}), (Bytes{0x81, 1, 7, 1, 'x'}));
+  for (const Widened& value : {Widened{7}, Widened{7, "x"}, Widened{7, "", 9}}) {
+    const After read = decode<After>(encode(After{value})).value_or(false);
+    EXPECT_EQ(encode(std::get<Widened>(read)), encode(value));
+  }
+  EXPECT_FALSE(decode<Before>(encode(After{Widened{7, "x"}})));
+  EXPECT_FALSE(decode<After>(Bytes{0x81, 3, 7, 0, 0}));
+}
+
 }  // namespace
 }  // namespace tessera

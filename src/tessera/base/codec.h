@@ -12,6 +12,11 @@
 //
 // A Growable struct may gain fields at its end in any release. A reader skips those that it does
 // not know, and leaves those that were not sent at their defaults.
+//
+// A variant's alternative that is already stored without a count of bytes can still gain fields, if
+// it names how many it had in kFirstFields. While the added ones are all zero or empty, its bytes
+// are as before. Otherwise its tag has kExtendedTag set, and the next byte counts the added fields
+// that are there. A reader fails on those that it does not know.
 #pragma once
 
 #include <algorithm>
@@ -41,6 +46,10 @@ concept Growable = requires {
   typename T::Growable;
 };
 template <class T>
+concept Extended = requires {
+  T::kFirstFields;
+};
+template <class T>
 concept Blob = std::same_as<T, Bytes> || std::same_as<T, ByteView> ||
     std::same_as<T, std::string> || std::same_as<T, std::string_view>;
 template <class T>
@@ -56,6 +65,15 @@ concept Variant = requires(T variant) {
 template <class T>
 concept Array = requires(T array) {
   array.fill(array[0]);
+};
+
+constexpr uint8_t kExtendedTag = 0x80;
+
+// Encodes as a variant does that holds `value` at index `tag`, without the copy.
+template <class T>
+struct Alternative {
+  uint8_t tag;
+  const T& value;
 };
 
 }  // namespace codec
@@ -121,6 +139,25 @@ class Writer {
   }
 
   template <class T>
+  uint8_t* put_one(uint8_t* at, const codec::Alternative<T>& held) {
+    if constexpr (codec::Extended<T>) {
+      size_t fields = T::kFirstFields;
+      boost::pfr::for_each_field(held.value, [&]<class Field>(const Field& field, auto place) {
+        if constexpr (place >= T::kFirstFields) fields = field == Field{} ? fields : place + 1;
+      });
+      const auto added = static_cast<uint8_t>(fields - T::kFirstFields);
+      at = put_one(at, static_cast<uint8_t>(held.tag | (added > 0 ? codec::kExtendedTag : 0)));
+      if (added > 0) at = put_one(at, added);
+      boost::pfr::for_each_field(held.value, [&](const auto& field, auto place) {
+        if (place < T::kFirstFields || place < fields) at = this->put_one(at, field);
+      });
+      return at;
+    } else {
+      return put_one(put_one(at, held.tag), held.value);
+    }
+  }
+
+  template <class T>
   uint8_t* put_contents(uint8_t* at, const T& value) {
     if constexpr (std::is_enum_v<T>) {
       at = put_one(at, static_cast<std::underlying_type_t<T>>(value));
@@ -139,8 +176,12 @@ class Writer {
       at = put_one(at, value.has_value());
       if (value) at = put_one(at, *value);
     } else if constexpr (codec::Variant<T>) {
-      at = put_one(at, static_cast<uint8_t>(value.index()));
-      at = std::visit([this, at](const auto& held) { return this->put_one(at, held); }, value);
+      const auto tag = static_cast<uint8_t>(value.index());
+      at = std::visit(
+          [this, at, tag]<class Held>(const Held& held) {
+            return this->put_one(at, codec::Alternative<Held>{tag, held});
+          },
+          value);
     } else if constexpr (!std::is_empty_v<T>) {
       boost::pfr::for_each_field(value, [&](const auto& field) { at = this->put_one(at, field); });
     }
@@ -217,9 +258,26 @@ class Reader {
     }
   }
 
+  template <class T>
+  void get_held(T& value, bool extended) {
+    if constexpr (codec::Extended<T>) {
+      uint8_t added = 0;
+      if (extended) get_integer(added);
+      const size_t fields = T::kFirstFields + added;
+      if (fields > boost::pfr::tuple_size_v<T>) fail();
+      boost::pfr::for_each_field(value, [&](auto& field, auto place) {
+        if (place < T::kFirstFields || place < fields) this->get_one(field);
+      });
+    } else {
+      extended ? fail() : get_one(value);
+    }
+  }
+
   template <class T, size_t... I>
   void get_alternative(T& value, size_t tag, std::index_sequence<I...> /*all*/) {
-    if (!((tag == I && (get_one(value.template emplace<I>()), true)) || ...)) fail();
+    const bool extended = tag >= codec::kExtendedTag;
+    const size_t index = tag % codec::kExtendedTag;
+    if (!((index == I && (get_held(value.template emplace<I>(), extended), true)) || ...)) fail();
   }
 
   template <class T>
