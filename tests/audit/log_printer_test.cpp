@@ -21,9 +21,9 @@ class Printing : public testing::Test {
     const wire::BodyRef ref{{{}, body.digest},
                             {{0x7f000001, 9}},
                             {body.core_size, static_cast<uint32_t>(extra.size())}};
-    Bytes entry = encode(wire::Entry{Term{3}, 1000, 0, {ref}});
+    Bytes entry = encode(wire::kEntryRecordStart, wire::Entry{Term{3}, 1000, 0, {ref}});
     append(entry, ByteView(body.bytes).first(body.core_size));
-    Bytes payloads = encode(wire::StoredPayload{ref.key});
+    Bytes payloads = encode(wire::StoredPayload{ref.key.id});
     append(payloads, extra);
 
     std::stringstream text;

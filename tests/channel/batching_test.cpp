@@ -6,6 +6,7 @@
 #include <map>
 #include <random>
 
+#include "sim/harness/names.h"
 #include "tessera/base/codec.h"
 #include "tessera/channel/channel.h"
 #include "tessera/wire/client_messages.h"
@@ -88,7 +89,8 @@ class Batching : public testing::Test, Network {
   Instant busy_until_;
   std::deque<Sent> sent_;
   uint64_t noted_ = 0;
-  Channel channel_{{}, {}, std::vector<Address>(5), *this};
+  sim::ClusterFile file_{std::vector<Address>(5, {1, 1})};
+  Channel channel_{{}, {}, 5, file_, *this};
 };
 
 TEST_F(Batching, ASaleStartsAtFullSpeed) {

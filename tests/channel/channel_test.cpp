@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "sim/harness/names.h"
 #include "tessera/base/codec.h"
 #include "tessera/wire/client_messages.h"
 
@@ -53,7 +54,8 @@ class OneWrite : public testing::Test, Network {
 
   size_t sent_bytes_ = 0;
   Instant now_{1h};
-  Channel channel_{{}, {}, std::vector<Address>(5), *this};
+  sim::ClusterFile file_{std::vector<Address>(5, {1, 1})};
+  Channel channel_{{}, {}, 5, file_, *this};
 };
 
 TEST_F(OneWrite, IsNotRepeatedIfItsFirstBodyIsAnswered) {

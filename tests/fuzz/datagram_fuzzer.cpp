@@ -75,7 +75,7 @@ class Forger {
     Bytes core = copy_of(ByteView(packet.message).subspan(1 + sizeof(wire::BodyPiece)));
     edit(core);
     const wire::BodyPiece piece{.sequence = input_.ConsumeIntegral<uint8_t>(),
-                                .digest = checksum_of(core),
+                                .digest = digest_of(core),
                                 .core_size = static_cast<uint32_t>(core.size()),
                                 .extra_size = wire::CoreReader(core, false).header().extra_size,
                                 .keepers = input_.ConsumeIntegral<uint8_t>()};

@@ -8,16 +8,14 @@
 
 namespace tessera {
 
-class BenchTop : public testing::Test, Observer, Network, public Log {
+class BenchTop : public testing::Test, Observer, Network, Directory, public Log {
  protected:
   static Address address_of(ReplicaId id) { return {1, static_cast<uint16_t>(10 * id + 10)}; }
-  static wire::PeerHeader header(ReplicaId id, uint64_t term) {
-    return {id, Incarnation::kFounder, address_of(id), Term{term}};
+  static peers::Sender header(ReplicaId id, uint64_t term) {
+    return {{id, Incarnation::kFounder, tag_of(std::to_string(id)), Term{term}}, address_of(id)};
   }
-  static CheckpointMeta founding() {
-    return {.membership = founding_membership(
-                {address_of(0), address_of(1), address_of(2), address_of(3), address_of(4)})};
-  }
+  static CheckpointMeta founding() { return {.membership = founding_membership(5)}; }
+  BenchTop() { roster.poll(); }
 
   struct MadeBody {
     wire::BodyRef ref;
@@ -42,6 +40,9 @@ class BenchTop : public testing::Test, Observer, Network, public Log {
 
   void hear(ReplicaId id, wire::Status status = {}, tessera::Run run = {}) {
     status.serial = roster[id].status.serial + 1;
+    wire::Status own;
+    roster.stamp(own);
+    status.echoes_us[context.id] = own.sent_us;
     roster.hear(header(id, static_cast<uint64_t>(context.term)), run, status);
     roster.poll();
   }
@@ -59,8 +60,8 @@ class BenchTop : public testing::Test, Observer, Network, public Log {
     return found;
   }
 
-  peers::Context context{0, Incarnation::kFounder, address_of(0), {}, *this, {}, {}, Instant(1h)};
-  peers::Roster roster{context};
+  peers::Context context{0, Incarnation::kFounder, tag_of("0"), {}, *this, {}, {}, Instant(1h)};
+  peers::Roster roster{context, *this};
   peers::Post post{context, roster, *this};
   bodies::Pool pool{context};
   bodies::Repair repair{context, roster, post, pool};
@@ -73,6 +74,10 @@ class BenchTop : public testing::Test, Observer, Network, public Log {
   void role_changed(Role /*role*/, Term /*term*/, std::string_view /*reason*/) override {}
   void note(std::string_view /*event*/) override {}
   void must_rejoin(std::string_view /*reason*/) override {}
+
+  void diverged(std::string_view /*reason*/) override {}
+  std::string name_of(ReplicaId id) override { return std::to_string(id); }
+  Address resolve(const std::string& name) override { return address_of(std::stoi(name)); }
 
   WriteId append(RecordKind /*kind*/, Index /*index*/,
                  std::span<const ByteView> /*parts*/) override {

@@ -50,7 +50,7 @@ TEST_F(Parity, RebuildsACoreOnceItIsTheOnlyOneMissing) {
   EXPECT_FALSE(named[0]->content.has_core());
   arrive(1, 2);
   ASSERT_TRUE(named[0]->content.has_core());
-  EXPECT_EQ(checksum_of(named[0]->content.core()), made[0].ref.key.digest);
+  EXPECT_EQ(digest_of(named[0]->content.core()), made[0].ref.key.digest);
 }
 
 TEST_F(Parity, AWrongOneGivesNoCore) {

@@ -7,9 +7,13 @@ class Consensus : public BenchTop {
  protected:
   void receive(uint64_t term, wire::Append append) {
     node.observe_term(Term{term});
+    hear(1, {.leader = 1});
     ASSERT_TRUE(node.on_append(header(1, term), std::move(append)));
     node.follower()->append_ready(UINT64_MAX);
   }
+  // It has heard its peers since it started, as it must before it promises anything.
+  Consensus() { hear_everyone(); }
+
   void sync() { node.on_synced(writes); }
   void acknowledge(std::initializer_list<ReplicaId> by, uint64_t index) {
     for (const ReplicaId id : by) hear(id, {.matched = Index{index}});
@@ -52,6 +56,8 @@ TEST_F(Consensus, CountsACommitOnlyForAnEntryOfTheCurrentTerm) {
 }
 
 TEST_F(Consensus, VotesOnceATermAndOnlyAfterTheSync) {
+  node.on_vote_ask(header(1, 0), {.trial = true, .voter = Incarnation::kFounder});
+  ASSERT_EQ(take_sent<wire::Vote>().size(), 1);
   node.observe_term(Term{1});
   node.on_vote_ask(header(1, 1), {.voter = Incarnation::kFounder});
   node.on_vote_ask(header(2, 1), {.voter = Incarnation::kFounder});
@@ -107,6 +113,7 @@ TEST_F(Consensus, ACopyOfAStatusIsNoSignOfLife) {
 }
 
 TEST_F(Consensus, OneWrongClockDoesNotMoveLogTime) {
+  context.now += 2s;
   hear(0, {.clock = 3'601'000});
   hear(1, {.clock = 1'000});
   EXPECT_EQ(roster.median_clock(), std::nullopt);

@@ -5,11 +5,13 @@
 namespace tessera::replica {
 namespace {
 
+Bytes of_term(uint64_t term) { return encode(wire::kEntryRecordStart, wire::Entry{Term{term}}); }
+
 // Entries as (index, term), after a checkpoint at index 5 of term 2.
 Recovery recover(std::initializer_list<std::pair<uint64_t, uint64_t>> entries) {
-  Recovery recovery({Index{5}, Term{2}, 0, founding_membership({{}})});
+  Recovery recovery({Index{5}, Term{2}, 0, founding_membership(1)});
   for (const auto& [index, term] : entries) {
-    EXPECT_TRUE(recovery.add(RecordKind::kEntry, Index{index}, encode(wire::Entry{Term{term}})));
+    EXPECT_TRUE(recovery.add(RecordKind::kEntry, Index{index}, of_term(term)));
   }
   return recovery;
 }
@@ -23,7 +25,6 @@ TEST(Recovery, ALaterRecordReplacesTheTail) {
 TEST(Recovery, KeepsTheEntriesThatLeadUpToTheCheckpoint) {
   Recovery recovery = recover({{1, 1}, {3, 1}, {4, 1}, {5, 1}, {6, 1}, {4, 2}, {5, 2}, {6, 2}});
   EXPECT_TRUE(recovery.finish());
-  const auto of_term = [](uint64_t term) { return encode(wire::Entry{Term{term}}); };
   EXPECT_EQ(recovery.covered(), (std::deque<Bytes>{of_term(1), of_term(2), of_term(2)}));
 }
 

@@ -10,8 +10,11 @@ namespace tessera {
 namespace {
 
 // Replica 0 of five, on ports that do nothing.
-class LoneReplica : public testing::Test, Network, Log, Machine, Snapshots, Observer {
+class LoneReplica : public testing::Test, Network, Directory, Log, Machine, Snapshots, Observer {
  protected:
+  // Past the time for which it listens for its peers.
+  LoneReplica() { replica.set_time(Instant(1h + 1s), 0); }
+
   void receive(ReplicaId from, ReplicaSet to, uint64_t term, const wire::PeerMessage& message) {
     const wire::PeerHeader header{from, Incarnation::kFounder, {}, Term{term}, to};
     replica.on_datagram({.key = KeyKind::kReplica, .message = encode(header, message)});
@@ -22,16 +25,18 @@ class LoneReplica : public testing::Test, Network, Log, Machine, Snapshots, Obse
 
   WriteId writes = 0;
   bool told_to_rejoin = false;
-  replica::Replica replica{
-      {0, Incarnation::kFounder},
-      {},
-      {*this, *this, *this, *this, *this},
-      replica::Recovery({.membership = founding_membership(std::vector<Address>(5))}),
-      Instant(1h)};
+  replica::Replica replica{{0, Incarnation::kFounder},
+                           {},
+                           {*this, *this, *this, *this, *this, *this},
+                           replica::Recovery({.membership = founding_membership(5)}),
+                           Instant(1h)};
 
  private:
   void send(std::span<const Address>, KeyKind, ByteView, ByteView) override {}
   WriteId append(RecordKind, Index, std::span<const ByteView>) override { return ++writes; }
+  std::string name_of(ReplicaId) override { return {}; }
+  Address resolve(const std::string&) override { return {}; }
+  void diverged(std::string_view) override {}
   void trim(Index) override {}
   [[nodiscard]] LogUsage usage() const override { return {}; }
   void submit(std::unique_ptr<Job>) override {}

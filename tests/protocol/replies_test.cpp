@@ -26,6 +26,7 @@ TEST_F(Replies, AnExtraIsSafeWithThreeSyncedCopiesOfThatVeryEntry) {
   replies::Keeping keeping(context, roster, repair, log, *this);
   const MadeBody body = make_body(1, "payload", 0b00111);
   deliver(body);
+  context.term = Term{2};
   const consensus::EntryPtr entry = log.hold({Term{2}, 0, 0, {body.ref}}, Index{1}, true);
   log.append(entry);
   keeping.on_named(entry);

@@ -9,13 +9,13 @@ TEST_F(RosterTest, AReplacedMachineThatRunsOnDoesNotHideItsLeadingSuccessor) {
   constexpr Index kChange{90};  // Which this replica has yet to see.
   const wire::PeerHeader old_machine = header(1, 0);
   wire::PeerHeader successor = old_machine;
-  successor.address = {2, 20};
+  successor.name = tag_of("successor");
   ASSERT_TRUE(roster.hear(old_machine, {1, 1}, {.serial = 1, .members_since = kChange}));
   EXPECT_FALSE(roster.hear(successor, {2, 2}, {.serial = 1, .members_since = kChange}));
 
   EXPECT_TRUE(roster.hear(successor, {2, 2}, {.serial = 2, .members_since = kChange, .leader = 1}));
   EXPECT_FALSE(roster.hear(old_machine, {1, 1}, {.serial = 2, .members_since = kChange}));
-  EXPECT_EQ(roster[1].header.address, successor.address);
+  EXPECT_EQ(roster[1].header.name, successor.name);
 }
 
 TEST_F(RosterTest, AFollowerThatMissesAHeartbeatStillCountsForAWhile) {
@@ -29,8 +29,8 @@ TEST_F(RosterTest, AFollowerThatMissesAHeartbeatStillCountsForAWhile) {
 }
 
 TEST_F(RosterTest, APeerWithAQueueIntoItTrails) {
-  roster.hear(header(1, 0), {}, {.serial = 1}, {.queue_ms = 20});
-  roster.hear(header(2, 0), {}, {.serial = 1}, {.queue_ms = 200});
+  roster.hear(header(1, 0), {}, {.serial = 1, .queue_ms = 20});
+  roster.hear(header(2, 0), {}, {.serial = 1, .queue_ms = 200});
   EXPECT_FALSE(contains(roster.crowding().trailing(), 1));
   EXPECT_TRUE(contains(roster.crowding().trailing(), 2));
 }

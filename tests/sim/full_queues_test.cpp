@@ -210,6 +210,7 @@ TEST_P(Doors, ClocksThatAreSetBackShutNone) {
   start();
   load(1000);
   wait(1s);
+  world->oracle().expect_clocks_off(1min);
   for (const ReplicaId id : world->all()) node(id).set_clock_error(-1min);
   expect_all_waits_under(50ms);
   EXPECT_FALSE(reached("replica is flooded"));

@@ -107,6 +107,7 @@ TEST(PlantedBugs, AckWithoutBody) { expect_caught("ack_without_body", "durabilit
 // transfer_test.cpp plants no_transfer_fencing.
 TEST(PlantedBugs, NoDuplicateCheck) { expect_caught("no_duplicate_check", "model"); }
 TEST(PlantedBugs, LocalRead) { expect_caught("local_read", "linearizable"); }
+TEST(PlantedBugs, NoProbation) { expect_caught("no_probation", "agreement"); }
 TEST(PlantedBugs, WipedReplicaVotes) { expect_caught("wiped_replica_votes", "learner"); }
 
 }  // namespace

@@ -69,7 +69,7 @@ TEST_F(Directory, RefusesANewerFormat) {
         checksum_of(ByteView(bytes).first(envelope.size).subspan(sizeof(Checksum)));
     std::memcpy(bytes.data(), &checksum, sizeof checksum);
   });
-  expect_refusal(options(), "in format 2");
+  expect_refusal(options(), "in format 3");
 }
 
 TEST_F(Directory, RefusesAMarkInsideTheDataDirectory) {

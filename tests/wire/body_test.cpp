@@ -37,6 +37,17 @@ TEST(Body, CompressesAnExtraThatShrinks) {
   EXPECT_EQ(unpack_extra(reader.header(), ByteView(body.bytes).subspan(body.core_size)), payload);
 }
 
+// XXH3 multiplies the second word of a short input by the first, less its secret.
+TEST(Body, ClientsCannotGiveTwoCoresOneDigest) {
+  const auto build = [](uint64_t low) {
+    BodyBuilder builder({0xbe4ba423396cfeb8, low});
+    builder.add(RequestKind::kRead, 7, {}, bytes_of("a command of some length"), {});
+    return builder.finish();
+  };
+  ASSERT_EQ(checksum_of(build(1).bytes), checksum_of(build(2).bytes));
+  EXPECT_NE(build(1).digest, build(2).digest);
+}
+
 TEST(Keepers, RotateEvenlyOverTheHealthy) {
   std::array<int, 5> kept{};
   for (uint64_t sequence = 1; sequence <= 400; ++sequence) {

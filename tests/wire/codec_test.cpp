@@ -52,16 +52,21 @@ TEST(Codec, TheFullestStatusFitsTheSmallestDatagram) {
   status.logged.assign(wire::Status::kMaxLogged, {kFar, kLate, UINT64_MAX});
   status.wanted.assign(wire::Status::kMaxWanted, {kFar, kLate, UINT64_MAX});
   status.offers.assign(wire::Status::kMaxOffers, {{{}, UINT64_MAX}, {}});
-  const wire::StatusTail tail{.solid = kFar, .queue_ms = UINT16_MAX};
-  EXPECT_LE(encode(status, tail).size() + wire::kMaxPeerHeaderBytes + kSealBytes,
-            kMinDatagramBytes);
+  status.solid = status.last = kFar;
+  status.last_term = kLate;
+  status.queue_ms = UINT16_MAX;
+  status.sent_us = number(kFar);
+  status.echoes_us.fill(number(kFar));
+  status.state.emplace();
+  EXPECT_LE(encode(status).size() + wire::kMaxPeerHeaderBytes + kSealBytes, kMinDatagramBytes);
 }
 
-TEST(Codec, ReadsTheShorterStatusTailsOfEarlierReleases) {
-  const auto read = [](const Bytes& bytes) { return encode(wire::read_status_tail(bytes)); };
-  EXPECT_EQ(read({}), (Bytes{0, 0x7f, 0}));
-  EXPECT_EQ(read({9, 3}), (Bytes{9, 3, 0}));
-  EXPECT_EQ(read({9, 3, 40, 1}), (Bytes{9, 3, 40}));
+TEST(Codec, TheLargestChangeOfMembersFitsTheSmallestDatagram) {
+  const Member member{Incarnation{UINT64_MAX}, std::string(Member::kMaxNameBytes, 'x'),
+                      std::vector<NameTag>(Member::kMaxLeft)};
+  const wire::Entry entry{.membership = Membership{Index{UINT32_MAX}, {kMaxReplicas, member}}};
+  const wire::PeerMessage tail = wire::Tail{.append = {.entries = {entry}}};
+  EXPECT_LE(encode(tail).size() + wire::kMaxPeerHeaderBytes + kSealBytes, kMinDatagramBytes - 40);
 }
 
 TEST(Codec, ALongValueComesBackWhereverItsPartsFall) {

@@ -75,7 +75,7 @@ struct HandOver {
 struct Replace {
   using Answer = Done;
   ReplicaId id = 0;
-  Address address;
+  std::string name;  // HOST:PORT.
 };
 
 // Answers once a durable checkpoint covers what is committed now.

@@ -43,16 +43,16 @@ Target hand_over(Client& client, GroupId group, ReplicaId to, Duration timeout) 
   });
 }
 
-void replace(Client& client, Target place, Address address, Duration timeout) {
+void replace(Client& client, Target place, const std::string& name, Duration timeout) {
   with_leader(client, place.group, timeout, [&](Target leader, std::string& obstacle) {
     const std::optional<Status> status = client.call(leader, GetStatus{}).value;
     if (!status) return false;
     const Membership& membership = status->report.membership;
-    if (membership.members.at(place.replica).address == address) {
+    if (membership.members.at(place.replica).moved_to == name) {
       return membership.since <= status->report.commit;
     }
     obstacle = leader == place ? ask(client, leader, HandOver{})
-                               : ask(client, leader, Replace{place.replica, address});
+                               : ask(client, leader, Replace{place.replica, name});
     return false;
   });
 }

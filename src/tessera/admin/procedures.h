@@ -10,6 +10,6 @@ namespace tessera::admin {
 Target hand_over(Client& client, GroupId group, ReplicaId to, Duration timeout);
 
 // Returns once the group has committed that `place` is now at `address`.
-void replace(Client& client, Target place, Address address, Duration timeout);
+void replace(Client& client, Target place, const std::string& name, Duration timeout);
 
 }  // namespace tessera::admin

@@ -52,7 +52,7 @@ bool LogPrinter::print_entry(Index index, ByteView record) {
   if (entry.membership) {
     json::put_objects(
         line, "members", entry.membership->members, [](auto& out, const Member& member) {
-          out = {{"address", config::to_string(member.address)},
+          out = {{"address", member.moved_to},
                  {"incarnation", fmt::format("{:x}", static_cast<uint64_t>(member.incarnation))}};
         });
   }
@@ -70,7 +70,7 @@ bool LogPrinter::print_entry(Index index, ByteView record) {
         awaited.sizes.emplace_back(position, request.payload_size);
       }
     }
-    if (with_bytes_ && !awaited.sizes.empty()) awaited_[body.key] = std::move(awaited);
+    if (with_bytes_ && !awaited.sizes.empty()) awaited_[{index, body.key.id}] = std::move(awaited);
   }
   return true;
 }
@@ -100,7 +100,7 @@ bool LogPrinter::print_payloads(Index index, ByteView record) {
   if (!reader.get(stored)) return false;
   print_line({{"record", "payloads"}, {"index", number(index)}, {"bytes", reader.rest().size()}});
 
-  const auto awaited = awaited_.extract(stored.body);
+  const auto awaited = awaited_.extract({index, stored.body});
   if (!awaited) return true;
   // What a client sent may be nonsense without the log being damaged.
   const Bytes payloads =

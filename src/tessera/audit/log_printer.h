@@ -34,7 +34,7 @@ class LogPrinter {
   std::ostream& out_;
   bool with_bytes_;
   // At most what the log names: a thinned body's payloads may never come.
-  std::map<wire::BodyKey, AwaitedPayloads> awaited_;
+  std::map<std::pair<Index, wire::BodyId>, AwaitedPayloads> awaited_;
 };
 
 }  // namespace tessera::audit

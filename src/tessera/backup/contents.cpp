@@ -51,7 +51,7 @@ Path path_of(const Path& folder, GroupId group, const SnapshotFile& file) {
 }
 
 CheckpointMeta checkpoint_of(const Snapshot& snapshot) {
-  auto meta = decode<CheckpointMeta>(snapshot.meta);
+  auto meta = decode_meta(snapshot.meta);
   if (!meta) throw std::runtime_error("the checkpoint's own record is missing or damaged");
   return std::move(*meta);
 }

@@ -6,7 +6,7 @@
 
 #include "tessera/config/keys.h"
 #include "tessera/ports/service.h"
-#include "tessera/wire/membership.h"
+#include "tessera/wire/checkpoint_meta.h"
 
 namespace tessera::backup {
 

@@ -13,10 +13,10 @@
 namespace tessera::backup {
 namespace {
 
-// Builds one replica's state folder, and checkpoints it again with `addresses` as its founders. The
+// Builds one replica's state folder, and checkpoints it again with this many founders. The
 // index goes on from the backup's, so that positions never repeat.
 void build_state(const Path& folder, GroupId group, const SavedGroup& saved, const Path& state,
-                 const std::vector<Address>& addresses) {
+                 size_t replicas) {
   const auto backend = store::open_rocks_backend(state);
   for (size_t i = 0; i < saved.digests.size(); ++i) {
     const SnapshotFile& file = saved.snapshot.files[i];
@@ -33,8 +33,8 @@ void build_state(const Path& folder, GroupId group, const SavedGroup& saved, con
     throw std::runtime_error(fmt::format("the checkpoint of group {} is damaged", group));
   }
   CheckpointMeta meta = checkpoint_of(saved.snapshot);
-  meta.membership = founding_membership(addresses);
-  service.freeze(encode(meta))();
+  meta.membership = founding_membership(replicas);
+  service.freeze(encode_meta(meta))();
 }
 
 }  // namespace
@@ -60,10 +60,10 @@ config::Cluster restore(const Path& folder, const Contents& contents, const Path
   keys.service = contents.groups.front().service_key;
   config::Cluster cluster = cluster::found_cluster(file, std::move(groups), settings, keys);
   for (size_t group = 0; group < cluster.groups.size(); ++group) {
-    const std::vector<Address>& addresses = cluster.groups[group].replicas;
-    for (size_t id = 0; id < addresses.size(); ++id) {
+    const size_t replicas = cluster.groups[group].names.size();
+    for (size_t id = 0; id < replicas; ++id) {
       const Path state = storage::state_folder_of(config::default_data_folder(file, group, id));
-      build_state(folder, group, contents.groups[group], state, addresses);
+      build_state(folder, group, contents.groups[group], state, replicas);
     }
   }
   draft.publish();

@@ -283,7 +283,6 @@ class Reader {
   template <class T>
   void get_growable(T& value) {
     const ByteView contents = take(get_varint());
-    value = {};
     if constexpr (codec::Raw<T>) {
       std::ranges::copy(contents.first(std::min(contents.size(), sizeof value)),
                         reinterpret_cast<uint8_t*>(&value));

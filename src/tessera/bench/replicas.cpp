@@ -51,9 +51,7 @@ class Finder {
     const Membership& membership = report.membership;
     if (membership.since <= members_since_[group] || membership.since > report.commit) return false;
     members_since_[group] = membership.since;
-    std::vector<Address> addresses;
-    for (const Member& member : membership.members) addresses.push_back(member.address);
-    return std::exchange(cluster_.groups[group].replicas, addresses) != addresses;
+    return std::exchange(cluster_.groups[group].replicas, report.addresses) != report.addresses;
   }
 
   const config::Keys& keys_;

@@ -12,7 +12,7 @@ void store(std::unique_ptr<uint8_t[]>& buffer, uint32_t& size, uint32_t full_siz
 
 }  // namespace
 
-bool Content::add(const wire::BodyShape& shape, Checksum digest, uint32_t offset, ByteView bytes) {
+bool Content::add(const wire::BodyShape& shape, Digest digest, uint32_t offset, ByteView bytes) {
   const size_t in_core =
       offset < shape.core_size ? std::min<size_t>(bytes.size(), shape.core_size - offset) : 0;
   if (!has_core_) store(core_, core_size_, shape.core_size, offset, bytes.first(in_core));
@@ -24,20 +24,20 @@ bool Content::add(const wire::BodyShape& shape, Checksum digest, uint32_t offset
   return verify(shape, digest);
 }
 
-bool Content::verify(const wire::BodyShape& shape, Checksum digest) {
+bool Content::verify(const wire::BodyShape& shape, Digest digest) {
   if (!has_core_) {
     if (!coverage_.covers({0, shape.core_size})) return true;
     const wire::CoreReader reader(core(), false);
-    if (checksum_of(core()) != digest || !reader.valid() ||
+    if (digest_of(core()) != digest || !reader.valid() ||
         reader.header().extra_size != shape.extra_size) {
       clear();
       return false;
     }
     has_core_ = true;
-    extra_digest_ = reader.header().extra_digest;
+    extra_checksum_ = reader.header().extra_checksum;
   }
   if (has_extra_ || !coverage_.covers({shape.core_size, shape.size()})) return true;
-  has_extra_ = shape.extra_size == 0 || checksum_of(extra()) == extra_digest_;
+  has_extra_ = shape.extra_size == 0 || checksum_of(extra()) == extra_checksum_;
   if (!has_extra_) drop_extra();
   return has_extra_;
 }

@@ -11,7 +11,7 @@ namespace tessera::bodies {
 class Content {
  public:
   // False if the bytes turn out not to match `digest`. Those are dropped.
-  [[nodiscard]] bool add(const wire::BodyShape& shape, Checksum digest, uint32_t offset,
+  [[nodiscard]] bool add(const wire::BodyShape& shape, Digest digest, uint32_t offset,
                          ByteView bytes);
   void clear();
   void drop_extra();
@@ -27,14 +27,14 @@ class Content {
   [[nodiscard]] size_t memory_bytes() const { return core_size_ + extra_size_; }
 
  private:
-  [[nodiscard]] bool verify(const wire::BodyShape& shape, Checksum digest);
+  [[nodiscard]] bool verify(const wire::BodyShape& shape, Digest digest);
 
   // The sizes are of the buffers: zero until a part's first byte arrives.
   std::unique_ptr<uint8_t[]> core_;
   std::unique_ptr<uint8_t[]> extra_;
   uint32_t core_size_ = 0;
   uint32_t extra_size_ = 0;
-  Checksum extra_digest_;
+  Checksum extra_checksum_;
   wire::Coverage coverage_;
   bool has_core_ = false;
   bool has_extra_ = false;
@@ -69,7 +69,7 @@ struct Body {
   Instant extra_wanted_until = Instant::min();
   Search search;
 
-  [[nodiscard]] bool known() const { return ref.key.digest != Checksum{}; }
+  [[nodiscard]] bool known() const { return ref.key.digest != Digest{}; }
 };
 
 using BodyPtr = std::shared_ptr<Body>;

@@ -14,7 +14,7 @@ constexpr Duration kSenderLife = 10s;
 }  // namespace
 
 bool fits(const wire::BodyPiece& piece, ByteView bytes) {
-  return piece.shape().valid() && piece.digest != Checksum{} && !bytes.empty() &&
+  return piece.shape().valid() && piece.digest != Digest{} && !bytes.empty() &&
          uint64_t{piece.offset} + bytes.size() <= piece.shape().size();
 }
 

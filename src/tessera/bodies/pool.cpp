@@ -30,7 +30,7 @@ BodyPtr Pool::find(const wire::BodyKey& key) const {
   for (auto it = bodies.lower_bound(key.id.sequence);
        it != bodies.end() && it->first == key.id.sequence; ++it) {
     const BodyPtr& body = it->second;
-    if (key.digest == Checksum{} || !body->known() || body->ref.key == key) return body;
+    if (key.digest == Digest{} || !body->known() || body->ref.key == key) return body;
   }
   return nullptr;
 }

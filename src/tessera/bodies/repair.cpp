@@ -12,7 +12,7 @@ constexpr size_t kAsksPerPeer = 64;
 constexpr size_t kMaxOptionalSearches = 2048;
 // A body that no entry names is given up after this many tries. The client's probe covers it.
 constexpr uint8_t kMaxOptionalTries = 12;
-constexpr size_t kMaxWantBytes = 34 + 1 + 10 * wire::kMaxRangesAsked;
+constexpr size_t kMaxWantBytes = wire::kMaxBodyKeyBytes + 1 + 10 * wire::kMaxRangesAsked;
 constexpr size_t kUnknownBodyBytes = 16 * kKiB;
 // A long path holds at least this much, on the slowest link that a failover allows for.
 constexpr size_t kSlowestBytesPerMs = 2500;

@@ -4,8 +4,6 @@
 namespace tessera::bodies {
 namespace {
 
-constexpr size_t kMaxKeyBytes = 34;
-
 void send_ranges(peers::Post& post, const Body& body, ReplicaSet to, const wire::Ranges& ranges,
                  int64_t asked_us, size_t budget_bytes) {
   const wire::BodyKey& key = body.ref.key;
@@ -20,7 +18,7 @@ void send_ranges(peers::Post& post, const Body& body, ReplicaSet to, const wire:
       0,
       {key.id.sequence, key.digest, shape.core_size, shape.extra_size, 0, shape.keepers, 0}};
   Bytes joined;
-  const size_t room = post.peer_room() - sizeof message;
+  const size_t room = post.peer_room() - sizeof message - 1;
   wire::for_each_piece(ranges, room, budget_bytes, [&](wire::Range range, bool last) {
     message.piece.offset = range.begin;
     message.last = static_cast<uint8_t>(last);
@@ -50,7 +48,8 @@ void serve_repair(peers::Context& context, peers::Post& post, const Pool& pool, 
     const BodyPtr body = pool.find(want.key);
     const wire::Ranges ranges = body ? ranges_to_serve(*body, want.ranges, to) : wire::Ranges{};
     if (ranges.empty()) {
-      if ((lack.keys.size() + 2) * kMaxKeyBytes <= post.peer_room()) lack.keys.push_back(want.key);
+      if ((lack.keys.size() + 2) * wire::kMaxBodyKeyBytes <= post.peer_room())
+        lack.keys.push_back(want.key);
       continue;
     }
     ++context.counters.repairs_served;

@@ -50,13 +50,13 @@ constexpr Duration kDeadlineGrain = 5ms;
 struct Channel::Parts {
   using Flights = std::map<uint64_t, Flight>;
 
-  Parts(const Identity& identity, const Settings& given, std::vector<Address> replicas,
+  Parts(const Identity& identity, const Settings& given, size_t replicas, Directory& directory,
         Network& network)
       : run(identity.run),
         settings(given),
         random(identity.run.low),
         builder(identity.client),
-        route(identity, settings, std::move(replicas), network, traffic) {}
+        route(identity, settings, replicas, directory, network, traffic) {}
 
   void send_body(Instant now);
   [[nodiscard]] Duration batch_gap(Instant now) const;
@@ -232,8 +232,8 @@ void Channel::Parts::on_parcel(ReplicaId from, const wire::ParcelPiece& piece, B
     return;
   }
   if (unfinished != nullptr && piece.last) {
-    route.send_extra(from,
-                     wire::ParcelAsk{piece.sequence, piece.digest, unfinished->assembly.missing()});
+    route.send_extra(
+        from, wire::ParcelAsk{piece.sequence, unfinished->digest, unfinished->assembly.missing()});
   }
   book_nudge(flight, now);
 }
@@ -258,8 +258,7 @@ void Channel::Parts::on_news(ReplicaId from, const wire::ClientNews& news, ByteV
   } else if (const auto* membership = std::get_if<Membership>(&news)) {
     route.on_members(*membership);
   } else if (const auto* door = std::get_if<wire::Door>(&news)) {
-    const auto tail = decode<wire::DoorTail>(bytes).value_or(wire::DoorTail{});
-    route.doors().hear(from, door->open, tail.queue_ms * 1ms, now);
+    route.doors().hear(from, door->open, door->queue_ms * 1ms, now);
   } else if (const auto* stalled = std::get_if<wire::Stalled>(&news)) {
     route.doors().hear_of(stalled->replicas & route.everyone(), now);
   }
@@ -370,9 +369,9 @@ void Channel::Parts::end_due(Instant now, Ending ending) {
   }
 }
 
-Channel::Channel(const Identity& identity, const Settings& settings, std::vector<Address> replicas,
-                 Network& network)
-    : parts_(std::make_unique<Parts>(identity, settings, std::move(replicas), network)) {}
+Channel::Channel(const Identity& identity, const Settings& settings, size_t replicas,
+                 Directory& directory, Network& network)
+    : parts_(std::make_unique<Parts>(identity, settings, replicas, directory, network)) {}
 
 Channel::~Channel() = default;
 
@@ -394,6 +393,7 @@ void Channel::on_datagram(const Datagram& datagram, Instant now) {
 
 Instant Channel::poll(Instant now) {
   Parts& parts = *parts_;
+  parts.route.update(now);
   if (now >= parts.next_deadline) parts.end_due(now, Ending::kTimedOut);
   if (now >= parts.next_nudge) parts.nudge(now);
   parts.backlog.shed_hopeless(now, 2 * parts.window.round_trip());

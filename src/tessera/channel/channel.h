@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "tessera/channel/call.h"
+#include "tessera/ports/directory.h"
 #include "tessera/ports/network.h"
 #include "tessera/ports/settings.h"
 
@@ -37,7 +38,7 @@ struct Traffic {
 // One thread drives it. Each turn: any submits and datagrams, then poll.
 class Channel {
  public:
-  Channel(const Identity& identity, const Settings& settings, std::vector<Address> replicas,
+  Channel(const Identity& identity, const Settings& settings, size_t replicas, Directory& directory,
           Network& network);
   ~Channel();
 

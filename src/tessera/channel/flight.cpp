@@ -20,15 +20,15 @@ void Flight::answer(ByteView parcel) {
 
 Flight::Parcel* Flight::take(ReplicaId from, const wire::ParcelPiece& parcel, ByteView bytes) {
   if (parcel.total > wire::kMaxParcelBytes) return nullptr;
-  if (parcel.total == bytes.size()) {
+  if (!parcel.digest) {
     answer(bytes);
     return nullptr;
   }
-  if (std::ranges::count(finished, parcel.digest) > 0) return nullptr;
-  auto found = std::ranges::find(parcels, parcel.digest, &Parcel::digest);
+  if (std::ranges::count(finished, *parcel.digest) > 0) return nullptr;
+  auto found = std::ranges::find(parcels, *parcel.digest, &Parcel::digest);
   if (found == parcels.end()) {
     if (parcels.size() == kMaxParcels) parcels.erase(parcels.begin());
-    found = parcels.insert(parcels.end(), {parcel.digest});
+    found = parcels.insert(parcels.end(), {*parcel.digest});
   }
   found->from = from;
   found->idle_asks = 0;
@@ -37,7 +37,7 @@ Flight::Parcel* Flight::take(ReplicaId from, const wire::ParcelPiece& parcel, By
   }
   if (found->assembly.complete()) {
     if (finished.size() == kMaxParcels) finished.erase(finished.begin());
-    finished.push_back(parcel.digest);
+    finished.push_back(*parcel.digest);
     answer(found->assembly.bytes());
   }
   parcels.erase(found);

@@ -9,7 +9,7 @@ namespace tessera::channel {
 struct Flight {
   // A parcel of which pieces are still missing.
   struct Parcel {
-    Checksum digest;
+    Digest digest;
     ReplicaId from = 0;
     wire::Assembly assembly;
     int idle_asks = 0;
@@ -29,7 +29,7 @@ struct Flight {
   bool resent = false;
   std::vector<Parcel> parcels;
   // The latest that came whole. A late piece of one must not have all the rest asked for again.
-  std::vector<Checksum> finished;
+  std::vector<Digest> finished;
 
   // Takes a piece of a parcel, and ends the calls that a whole one answers. Returns the parcel if
   // it is still incomplete.

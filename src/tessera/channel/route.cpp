@@ -14,19 +14,19 @@ constexpr Duration kHearingLasts = 1s;
 
 }  // namespace
 
-Route::Route(const Identity& identity, const Settings& settings, std::vector<Address> replicas,
-             Network& network, Traffic& traffic)
+Route::Route(const Identity& identity, const Settings& settings, size_t replicas,
+             Directory& directory, Network& network, Traffic& traffic)
     : identity_(identity),
       settings_(settings),
-      configured_(replicas),
-      replicas_(std::move(replicas)),
+      members_(founding_membership(replicas)),
+      book_(directory),
       network_(network),
       traffic_(traffic),
       lateness_(identity.run.high),
       probe_turn_(identity.run.high % kMaxReplicas) {}
 
 bool Route::hear(const wire::Feedback& feedback, Instant now) {
-  if (feedback.from >= replicas_.size()) return false;
+  if (feedback.from >= members_.size()) return false;
   const ReplicaSet sender = only(feedback.from);
   crowded_ = (crowded_ & ~sender) | (sender & ~feedback.healthy);
   const ReplicaSet vouched_for = feedback_.healthy & sender;
@@ -38,7 +38,7 @@ bool Route::hear(const wire::Feedback& feedback, Instant now) {
   feedback_.leader = leader;
   feedback_.healthy |= vouched_for;
   heard_[feedback.from] = now;
-  if (feedback.members_since > members_since_ && members_asked_ < now - kMembersAskGap) {
+  if (feedback.members_since > members_.since && members_asked_ < now - kMembersAskGap) {
     members_asked_ = now;
     // The sender may be the very replica that moved, so all are asked.
     send(everyone(), wire::MembersAsk{}, {});
@@ -52,15 +52,20 @@ bool Route::leader_is_mute(Instant now) const {
 }
 
 void Route::on_members(const Membership& membership) {
-  if (membership.since <= members_since_ || membership.size() != replicas_.size()) return;
-  members_since_ = membership.since;
-  std::ranges::transform(membership.members, replicas_.begin(), &Member::address);
+  if (membership.since > members_.since && membership.size() == members_.size())
+    members_ = membership;
 }
 
 void Route::doubt_members(Instant now) {
-  if (configured_ == replicas_ || members_asked_ >= now - kMembersAskGap) return;
+  std::vector<Address> displaced;
+  for (size_t id = 0; id < members_.size(); ++id) {
+    const AddressBook::Place& place = book_[id];
+    if (place.listed != place.address && place.listed != Address{})
+      displaced.push_back(place.listed);
+  }
+  if (displaced.empty() || members_asked_ >= now - kMembersAskGap) return;
   members_asked_ = now;
-  network_.send(configured_, identity_.key, encode(wire::ToReplica(wire::MembersAsk{})), {});
+  network_.send(displaced, identity_.key, encode(wire::ToReplica(wire::MembersAsk{})), {});
 }
 
 void Route::on_answer(ReplicaSet keepers, Instant now) {
@@ -79,7 +84,7 @@ Instant Route::ask_at_doors(Instant now) {
 
 bool Route::can_spare(ReplicaSet replicas) const {
   return std::cmp_greater_equal(std::popcount<ReplicaSet>(everyone() & ~replicas),
-                                majority_of(replicas_.size())) &&
+                                majority_of(members_.size())) &&
          !contains(replicas, leader());
 }
 
@@ -89,7 +94,7 @@ ReplicaSet Route::skipped(Instant now) const {
   // If nothing sets some apart, each client would skip others, and every replica would miss bodies.
   ReplicaSet skipped = can_spare(shut & doors_.queued()) ? shut & doors_.queued() : 0;
   const ReplicaSet lagging = shut & doors_.lagging();
-  for (size_t id = 0; id < replicas_.size(); ++id) {
+  for (size_t id = 0; id < members_.size(); ++id) {
     if (contains(lagging, id) && can_spare(skipped | only(id))) skipped |= only(id);
   }
   return skipped;
@@ -101,7 +106,7 @@ ReplicaSet Route::keepers(uint64_t sequence, bool pressed, Instant now) {
   const bool thin = settings_.copies == Copies::kMajority ||
                     (settings_.copies == Copies::kAuto && (pressed || feedback_.pressure));
   const ReplicaSet healthy = feedback_.healthy & everyone();
-  const size_t quorum = majority_of(replicas_.size());
+  const size_t quorum = majority_of(members_.size());
   if (!thin || settings_.spread == Spread::kLeader) return everyone();
   if (static_cast<size_t>(std::popcount(healthy)) < quorum) return everyone();
 
@@ -122,7 +127,7 @@ ReplicaSet Route::keepers(uint64_t sequence, bool pressed, Instant now) {
 
 ReplicaSet Route::silent_since(Instant since) const {
   ReplicaSet silent = 0;
-  for (size_t id = 0; id < replicas_.size(); ++id) {
+  for (size_t id = 0; id < members_.size(); ++id) {
     if (heard_[id] < since) silent |= only(id);
   }
   return silent;
@@ -139,27 +144,27 @@ ReplicaId Route::next_to_probe(ReplicaSet avoided) {
   // A whole turn would end at the same replica each time.
   if ((everyone() & ~avoided) == 0) avoided = 0;
   ReplicaId id = next_in_turn();
-  for (size_t tries = 1; tries < replicas_.size() && contains(avoided, id); ++tries) {
+  for (size_t tries = 1; tries < members_.size() && contains(avoided, id); ++tries) {
     id = next_in_turn();
   }
   return id;
 }
 
 ReplicaId Route::next_in_turn() {
-  const auto id = static_cast<ReplicaId>(++probe_turn_ % replicas_.size());
+  const auto id = static_cast<ReplicaId>(++probe_turn_ % members_.size());
   // Every other round skips nobody, in case what was last heard is out of date.
-  const bool choosy = probe_turn_ / replicas_.size() % 2 == 0;
+  const bool choosy = probe_turn_ / members_.size() % 2 == 0;
   return choosy && !contains(feedback_.healthy, id) ? next_in_turn() : id;
 }
 
 size_t Route::room() const {
-  return settings_.max_datagram_bytes - kSealBytes - 1 - sizeof(wire::BodyPiece);
+  return settings_.max_datagram_bytes - kSealBytes - 2 - sizeof(wire::BodyPiece);
 }
 
 size_t Route::send(ReplicaSet to, const wire::ToReplica& message, ByteView bytes) {
   absl::InlinedVector<Address, kMaxReplicas> addresses;
-  for (size_t id = 0; id < replicas_.size(); ++id) {
-    if (contains(to, id)) addresses.push_back(replicas_[id]);
+  for (size_t id = 0; id < members_.size(); ++id) {
+    if (contains(to, id) && book_[id].address != Address{}) addresses.push_back(book_[id].address);
   }
   if (addresses.empty()) return 0;
   head_.clear();

@@ -3,6 +3,7 @@
 #include "tessera/channel/channel.h"
 #include "tessera/channel/doors.h"
 #include "tessera/channel/lateness.h"
+#include "tessera/ports/address_book.h"
 #include "tessera/wire/client_messages.h"
 
 namespace tessera::channel {
@@ -10,19 +11,21 @@ namespace tessera::channel {
 // Where the group's replicas are, how they are doing, and how to get bytes to them.
 class Route {
  public:
-  Route(const Identity& identity, const Settings& settings, std::vector<Address> replicas,
+  Route(const Identity& identity, const Settings& settings, size_t replicas, Directory& directory,
         Network& network, Traffic& traffic);
 
   // False if it names no replica of this group.
   [[nodiscard]] bool hear(const wire::Feedback& feedback, Instant now);
   void on_members(const Membership& membership);
+  // Call at the start of each turn.
+  void update(Instant now) { book_.update(members_, now); }
   // The members may have come from a machine that was out of date, so this asks the configured
   // addresses that they displaced.
   void doubt_members(Instant now);
 
   // The last that any replica named.
   [[nodiscard]] ReplicaId leader() const {
-    return feedback_.leader < replicas_.size() ? feedback_.leader : kNoReplica;
+    return feedback_.leader < members_.size() ? feedback_.leader : kNoReplica;
   }
   // Whether followers have a leader that this client does not hear, and no queue explains it.
   [[nodiscard]] bool leader_is_mute(Instant now) const;
@@ -41,7 +44,7 @@ class Route {
   // A different replica each time, healthy ones more often.
   ReplicaId next_to_probe(ReplicaSet avoided);
   [[nodiscard]] ReplicaSet silent_since(Instant since) const;
-  [[nodiscard]] ReplicaSet everyone() const { return first_replicas(replicas_.size()); }
+  [[nodiscard]] ReplicaSet everyone() const { return first_replicas(members_.size()); }
 
   // Sends the core to everyone and the extra to its keepers, sealing each datagram once. It skips
   // shut doors if the rest are enough, and otherwise a minority that is queued or lags.
@@ -61,8 +64,8 @@ class Route {
 
   Identity identity_;
   const Settings& settings_;
-  std::vector<Address> configured_;
-  std::vector<Address> replicas_;
+  Membership members_;
+  AddressBook book_;
   Network& network_;
   Traffic& traffic_;
   Bytes head_;
@@ -74,7 +77,6 @@ class Route {
   Doors doors_;
   std::array<Instant, kMaxReplicas> heard_{};
   Instant leader_named_;
-  Index members_since_{};
   Instant members_asked_ = Instant::min();
   uint64_t probe_turn_;
   bool probed_leader_ = false;

@@ -41,7 +41,7 @@ void replace(const Flags& flags) {
   changed.groups[place.group].replicas[place.replica] = address;
   config::validate(changed);
 
-  admin::replace(client, place, address, kPatience);
+  admin::replace(client, place, flags.address, kPatience);
   config::save_cluster(changed, flags.cluster.file);
   fmt::print(
       "Replica {0} of group {1} is now at {2}, and {3} says so.\n"

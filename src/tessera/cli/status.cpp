@@ -80,9 +80,7 @@ boost::json::object to_json(const Row& row) {
   if (report.leader != kNoReplica) json["leader"] = report.leader;
   json["catching_up"] = report.catching_up;
   boost::json::array& members = json["members"].emplace_array();
-  for (const Member& member : report.membership.members) {
-    members.emplace_back(config::to_string(member.address));
-  }
+  for (const Address address : report.addresses) members.emplace_back(config::to_string(address));
   for (const admin::Figure& figure : admin::figures_of(*row.status.value)) {
     json[figure.name] = figure.value;
   }

@@ -1,6 +1,7 @@
 #include "tessera/client/routes.h"
 
 #include "tessera/config/error.h"
+#include "tessera/net/directory.h"
 
 namespace tessera::client {
 namespace {
@@ -28,8 +29,9 @@ class Routes::Route final : public Network {
   Route(Routes& routes, GroupId group, const Settings& settings)
       : endpoint_(routes.endpoint_),
         group_(group),
+        directory_(routes.options_.cluster.groups[group]),
         channel_({endpoint_.run(), routes.uid_, routes.options_.role}, settings,
-                 routes.options_.cluster.groups[group].replicas, *this) {}
+                 routes.options_.cluster.groups[group].names.size(), directory_, *this) {}
 
   void send(std::span<const Address> to, KeyKind key, ByteView head, ByteView tail) override {
     endpoint_.send(group_, to, key, head, tail);
@@ -40,6 +42,7 @@ class Routes::Route final : public Network {
  private:
   net::Endpoint& endpoint_;
   GroupId group_;
+  net::GroupDirectory directory_;
   channel::Channel channel_;
 };
 

@@ -10,9 +10,10 @@ constexpr size_t kWindowEntries = 1024;
 
 }  // namespace
 
-bool Follower::connects(Index previous, Term previous_term) {
+bool Follower::connects(const wire::Append& append) {
+  const Index previous = append.previous;
   if (previous <= received()) return true;
-  if (window_.empty() && parts_.log.has(previous, previous_term)) {
+  if (window_.empty() && parts_.log.has(previous, append.previous_term, append.previous_chain)) {
     matched_ = previous;
     return true;
   }
@@ -22,7 +23,7 @@ bool Follower::connects(Index previous, Term previous_term) {
 }
 
 void Follower::ask_for_entries() {
-  const Index first = (window_.empty() ? plausible() : received()) + 1;
+  const Index first = wanted();
   const peers::Crowding& crowding = parts_.roster.crowding();
   if (first == asked_for_ && crowding.flooded() && crowding.may_queue(asked_at_)) return;
   TESSERA_MARK("follower asks for entries again");
@@ -30,21 +31,24 @@ void Follower::ask_for_entries() {
   asked_at_ = parts_.context.now;
 }
 
-void Follower::on_append(wire::Append append) {
-  if (!connects(append.previous, append.previous_term) || parts_.context.catching_up) return;
+std::optional<Index> Follower::on_append(wire::Append append) {
   Index index = append.previous;
+  if (parts_.log.contradicts(index, append.previous_term, append.previous_chain)) return index;
+  if (!connects(append) || parts_.context.catching_up) return std::nullopt;
   for (wire::Entry& entry : append.entries) {
-    if (++index <= received()) continue;
-    if (window_.empty() && parts_.log.has(index, entry.term)) {
+    if (parts_.log.contradicts(++index, entry.term, entry.chain)) return index;
+    if (index <= received()) continue;
+    if (window_.empty() && parts_.log.has(index, entry.term, entry.chain)) {
       matched_ = index;
     } else if (window_.size() < kWindowEntries) {
       window_.push_back(parts_.log.hold(std::move(entry), index, true));
       parts_.named(window_.back());
     } else {
       TESSERA_MARK("window full");
-      return;
+      break;
     }
   }
+  return std::nullopt;
 }
 
 void Follower::append_ready(uint64_t room) {
@@ -56,7 +60,8 @@ void Follower::append_ready(uint64_t room) {
 }
 
 void Follower::adopt(wire::StoredEntry stored, Index index) {
-  if (index > parts_.context.commit && !parts_.log.has(index, stored.entry.term)) {
+  if (index > parts_.context.commit &&
+      !parts_.log.has(index, stored.entry.term, stored.entry.chain)) {
     parts_.log.append(parts_.log.hold(std::move(stored), index));
   }
   parts_.context.commit = std::max(parts_.context.commit, index);

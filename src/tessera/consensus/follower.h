@@ -11,7 +11,9 @@ class Follower {
   Follower(const Follower&) = delete;
   ~Follower() { drop_window(); }
 
-  void on_append(wire::Append append);
+  // Returns the first index, if any, at which it contradicts what is committed here. Nothing is
+  // taken from there on.
+  [[nodiscard]] std::optional<Index> on_append(wire::Append append);
   // Moves entries whose bodies have come from the window to the log, until those bodies fill
   // `room`.
   void append_ready(uint64_t room);
@@ -28,13 +30,15 @@ class Follower {
   [[nodiscard]] Index plausible() const {
     return conflict_ || !window_.empty() ? matched() : parts_.log.last();
   }
+  // The first entry that it could take.
+  [[nodiscard]] Index wanted() const { return (window_.empty() ? plausible() : received()) + 1; }
   // Where the leader should send from again, or zero. Each request is given out once.
   Index take_resend_request() { return std::exchange(resend_from_, Index{}); }
   [[nodiscard]] bool wants_resend() const { return resend_from_ != Index{}; }
 
  private:
   void ask_for_entries();
-  [[nodiscard]] bool connects(Index previous, Term previous_term);
+  [[nodiscard]] bool connects(const wire::Append& append);
 
   Parts& parts_;
   Index matched_;

@@ -10,12 +10,15 @@ constexpr uint64_t kWaitingShare = 256;
 // If voting was slow, entries follow the first footholds at once, which saves a round trip. The
 // very first may find the follower's apply thread busy.
 constexpr int kEagerOffers = 3;
+// Log time waits for clocks that are less far behind it. No status is this late.
+constexpr UnixMs kMostAheadMs = 5000;
 
 }  // namespace
 
 Leader::Leader(Parts& parts, Duration voting_took)
     : parts_(parts),
       streams_(parts),
+      era_(parts.context.random() | 1),
       known_by_(parts.context.now +
                 std::min(voting_took, 4 * parts.context.settings.election_timeout)),
       last_progress_(known_by_),
@@ -29,12 +32,21 @@ Leader::Leader(Parts& parts, Duration voting_took)
 Index Leader::propose(wire::Entry entry) {
   RaftLog& log = parts_.log;
   entry.term = parts_.context.term;
-  entry.time = std::max(log.last_time(), parts_.roster.median_clock().value_or(0));
+  entry.time = corrected_time().value_or(
+      std::max(log.last_time(), parts_.roster.median_clock().value_or(0)));
+  if (entry.membership) entry.membership->since = log.last() + 1;
+  entry.chain.era = era_;
+  entry.chain.hash = entry.hash_after(log.chain_at(log.last()));
   const EntryPtr held = log.hold(std::move(entry), log.last() + 1, true);
   log.append(held);
   parts_.named(held);
   if (!timed_) timed_.emplace(held->index, parts_.context.now);
   return held->index;
+}
+
+std::optional<UnixMs> Leader::corrected_time() const {
+  const std::optional<UnixMs> clock = parts_.roster.quorum_clock();
+  return clock && *clock + kMostAheadMs < parts_.log.last_time() ? clock : std::nullopt;
 }
 
 uint64_t Leader::quorum_room() const {
@@ -59,7 +71,7 @@ bool Leader::may_change(ReplicaId id) const {
   size_t others = 0;
   for (ReplicaId other = 0; other < context.size(); ++other) {
     const bool in_touch =
-        parts_.roster.alive(other) && contains(parts_.roster[other].tail.hears, context.id);
+        parts_.roster.alive(other) && contains(parts_.roster[other].status.hears, context.id);
     if (other != id && in_touch && parts_.roster.votes(other)) ++others;
   }
   return id != context.id && id < context.size() && takes_entries() &&
@@ -69,14 +81,17 @@ bool Leader::may_change(ReplicaId id) const {
 
 void Leader::set_member(ReplicaId id, Member member) {
   Membership next = parts_.context.membership;
-  next.members[id] = member;
+  next.members[id] = std::move(member);
   propose({.membership = std::move(next)});
 }
 
-bool Leader::replace(ReplicaId id, Address address) {
-  if (!may_change(id)) return false;
+bool Leader::replace(ReplicaId id, std::string name) {
+  if (!may_change(id) || name.size() > Member::kMaxNameBytes) return false;
+  const peers::Roster& roster = parts_.roster;
+  std::vector names{roster.name(id)};
+  if (roster.votes(id)) names.push_back(roster[id].header.name);
   TESSERA_MARK("machine replaced");
-  set_member(id, {address, Incarnation::kNone});
+  set_member(id, parts_.context.membership.members[id].moved(std::move(names), std::move(name)));
   return true;
 }
 
@@ -85,9 +100,8 @@ void Leader::admit_learners() {
   const peers::Context& context = parts_.context;
   for (ReplicaId id = 0; id < context.size(); ++id) {
     const peers::Peer& peer = parts_.roster[id];
-    const Member member = context.membership.members[id];
-    if (!parts_.roster.alive(id) || parts_.roster.votes(id) ||
-        peer.header.address != member.address) {
+    const Member& member = context.membership.members[id];
+    if (!parts_.roster.alive(id) || parts_.roster.votes(id) || member.has_left(peer.header.name)) {
       continue;
     }
     auto& [learner, goal] = learner_goals_[id];
@@ -102,7 +116,7 @@ void Leader::admit_learners() {
     }
     const bool empty = member.incarnation == Incarnation::kNone;
     if (empty) TESSERA_MARK("learner admitted");
-    set_member(id, {member.address, empty ? learner : Incarnation::kNone});
+    set_member(id, {empty ? learner : Incarnation::kNone, member.moved_to, member.left});
   }
 }
 
@@ -160,7 +174,7 @@ bool Leader::waits_for_disks(Index reached) const {
     if (!contains(alive, id)) continue;
     const peers::Peer& peer = roster[id];
     // Those that are silent here may serve another leader, unless they are silent everywhere.
-    if (id != context.id && (peer.tail.hears & context.everyone() & ~alive) != 0) {
+    if (id != context.id && (peer.status.hears & context.everyone() & ~alive) != 0) {
       unhindered |= context.everyone() & ~alive;
     }
     const bool waits = peer.header.term == context.term && peer.status.matched <= reached &&
@@ -250,6 +264,11 @@ const char* Leader::reason_to_step_down() {
 const char* Leader::poll() {
   // A hollow replica leads only until a whole one has caught up from it.
   if (parts_.context.draining || parts_.context.hollow) hand_over(kNoReplica);
+  if (takes_entries() && corrected_time()) {
+    TESSERA_MARK("log time set back");
+    parts_.context.observer.note("setting log time back, as a majority's clocks have been");
+    propose({});
+  }
   admit_learners();
   offer_footholds();
   streams_.poll();

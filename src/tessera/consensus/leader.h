@@ -19,7 +19,7 @@ class Leader {
   [[nodiscard]] Duration commit_time() const;
   // Fills in the term and the time.
   Index propose(wire::Entry entry);
-  bool replace(ReplicaId id, Address address);
+  bool replace(ReplicaId id, std::string name);
   [[nodiscard]] bool fit_heir(ReplicaId id) const;
   bool hand_over(ReplicaId to);
   void on_status(ReplicaId from, const wire::Status& status) { streams_.on_status(from, status); }
@@ -35,12 +35,15 @@ class Leader {
   void poll_hand_over();
   [[nodiscard]] bool waits_for_disks(Index reached) const;
   [[nodiscard]] bool disk_is_stuck() const;
+  // The time by a quorum's clocks, if they have been set back far behind the log.
+  [[nodiscard]] std::optional<UnixMs> corrected_time() const;
   void time_commits();
   void offer_footholds();
   [[nodiscard]] const char* reason_to_step_down();
 
   Parts& parts_;
   Streams streams_;
+  uint64_t era_;
   // Its followers may take as long to answer it as they took to vote.
   Instant known_by_;
   Index no_op_{};

@@ -6,8 +6,8 @@
 namespace tessera::consensus {
 namespace {
 
-// A restarted replica knows the commit as it was this long before its last entry.
-constexpr Duration kSolidPeriod = 100ms;
+// A restarted replica knows the commit as it was about this long before it stopped.
+constexpr Duration kSolidPeriod = 20ms;
 
 }  // namespace
 
@@ -43,6 +43,7 @@ RaftLog::RaftLog(peers::Context& context, bodies::Pool& pool, Log& disk,
       base_(checkpoint.index),
       base_term_(checkpoint.term),
       base_time_(checkpoint.time),
+      base_chain_(checkpoint.chain),
       memberships_{checkpoint.membership},
       synced_(checkpoint.index) {
   context_.commit = checkpoint.index;
@@ -52,7 +53,7 @@ RaftLog::RaftLog(peers::Context& context, bodies::Pool& pool, Log& disk,
 CheckpointMeta RaftLog::point_at(Index index) const {
   const auto later = std::ranges::upper_bound(memberships_, index, {}, &Membership::since);
   return {index, term_at(index), time_at(index),
-          later == memberships_.begin() ? *later : *std::prev(later)};
+          later == memberships_.begin() ? *later : *std::prev(later), chain_at(index)};
 }
 
 EntryPtr RaftLog::hold(wire::Entry entry, Index index, bool live) {
@@ -96,6 +97,8 @@ void RaftLog::truncate_from(Index index) {
 
 void RaftLog::push(const EntryPtr& entry) {
   truncate_from(entry->index);
+  TESSERA_CHECK(entry->term >= term_at(last()));
+  TESSERA_CHECK(entry->format() == 1 || entry->chain.hash == entry->hash_after(chain_at(last())));
   entries_.push_back(entry);
   memory_bytes_ += entry->memory_bytes();
   if (entry->membership) {
@@ -105,6 +108,7 @@ void RaftLog::push(const EntryPtr& entry) {
 }
 
 void RaftLog::append(const EntryPtr& entry) {
+  TESSERA_CHECK(entry->has_cores() && entry->term <= context_.term);
   // It shares the entry's sync.
   if (context_.now >= solid_due_) save_solid();
   push(entry);
@@ -124,6 +128,7 @@ void RaftLog::load(const EntryPtr& entry) {
 void RaftLog::load_covered(std::deque<EntryPtr> entries) {
   if (entries.empty()) return;
   TESSERA_CHECK(entries_.empty() && entries.back()->index == base_);
+  base_ = entries.front()->index - 1;
   entries_ = std::move(entries);
   for (const EntryPtr& entry : entries_) memory_bytes_ += entry->memory_bytes();
   forget_oldest();
@@ -148,6 +153,7 @@ WriteId RaftLog::begin_at(const CheckpointMeta& point, ByteView record) {
   base_ = point.index;
   base_term_ = point.term;
   base_time_ = point.time;
+  base_chain_ = point.chain;
   memberships_ = {point.membership};
   publish_membership();
   return disk_.append(RecordKind::kRestart, point.index, {&record, 1});
@@ -165,7 +171,7 @@ void RaftLog::restart(const CheckpointMeta& checkpoint, bool force) {
 void RaftLog::skip_to(const CheckpointMeta& point) {
   if (!reaches(point)) {
     synced_ = std::min(synced_, context_.commit);
-    const WriteId write = begin_at(point, encode(point));
+    const WriteId write = begin_at(point, encode_meta(point));
     unsynced_.push_back({write, point.index, context_.now});
   }
   context_.commit = std::max(context_.commit, point.index);
@@ -173,11 +179,13 @@ void RaftLog::skip_to(const CheckpointMeta& point) {
 }
 
 void RaftLog::forget_oldest() {
+  TESSERA_CHECK(base_ < context_.commit);
   const EntryPtr entry = std::move(entries_.front());
   entries_.pop_front();
   base_ = entry->index;
   base_term_ = entry->term;
   base_time_ = entry->time;
+  base_chain_ = entry->chain;
   memory_bytes_ -= entry->memory_bytes();
   for (const bodies::BodyPtr& body : entry->held) body->committed = true;
   release(*entry);
@@ -195,6 +203,13 @@ void RaftLog::save_solid() {
   if (context_.solid > solid_saved_) write_vote();
 }
 
+void RaftLog::poll() {
+  // Under load an entry's sync takes it along first.
+  const bool idle = unsynced_.empty() && context_.commit == last();
+  if (idle && context_.solid > solid_saved_ && context_.due(solid_due_ + kSolidPeriod))
+    write_vote();
+}
+
 WriteId RaftLog::write_vote() {
   solid_saved_ = context_.solid;
   solid_due_ = context_.now + kSolidPeriod;
@@ -204,11 +219,14 @@ WriteId RaftLog::write_vote() {
 }
 
 void RaftLog::save_vote(const wire::StoredVote& vote) {
+  TESSERA_CHECK(vote.term > vote_.term ||
+                (vote.term == vote_.term && vote_.voted_for == kNoReplica));
   vote_ = vote;
   vote_write_ = write_vote();
 }
 
 void RaftLog::on_synced(WriteId write) {
+  TESSERA_CHECK(write >= synced_write_);
   synced_write_ = write;
   if (unsynced_.empty() || unsynced_.front().write > write) return;
   sync_time_ = context_.now - unsynced_.front().since;

@@ -45,12 +45,21 @@ class RaftLog {
   [[nodiscard]] const EntryPtr& at(Index index) const {
     return entries_.at(lead(index, base_) - 1);
   }
-  [[nodiscard]] bool has(Index index, Term term) const {
-    return index >= base_ && index <= last() && term_at(index) == term;
+  [[nodiscard]] Chain chain_at(Index index) const {
+    return index == base_ ? base_chain_ : at(index)->chain;
   }
+  [[nodiscard]] bool has(Index index, Term term, Chain chain) const {
+    return index >= base_ && index <= last() && term_at(index) == term && chain_at(index) == chain;
+  }
+  // Whether another entry than this is committed here.
+  [[nodiscard]] bool contradicts(Index index, Term term, Chain chain) const {
+    return index >= base_ && index <= context_.commit && !has(index, term, chain);
+  }
+  // How up to date it is, as votes compare logs.
+  [[nodiscard]] std::pair<Term, Index> end() const { return {term_at(last()), last()}; }
   // Whether the entry itself is here. The one at the base may have been skipped.
   [[nodiscard]] bool holds(Index index, Term term) const {
-    return index > base_ && has(index, term);
+    return index > base_ && index <= last() && term_at(index) == term;
   }
   [[nodiscard]] UnixMs time_at(Index index) const {
     return index == base_ ? base_time_ : at(index)->time;
@@ -77,7 +86,7 @@ class RaftLog {
   void restart(const CheckpointMeta& checkpoint, bool force);
   // Whether the log agrees with the committed one up to this point of it.
   [[nodiscard]] bool reaches(const CheckpointMeta& point) const {
-    return point.index <= context_.commit || has(point.index, point.term);
+    return point.index <= context_.commit || has(point.index, point.term, point.chain);
   }
   // Goes on from a solid point. If it does not reach it, it leaves a hole behind.
   void skip_to(const CheckpointMeta& point);
@@ -88,6 +97,8 @@ class RaftLog {
   void raise_solid(Index index);
   // Records the solid commit, if it has moved.
   void save_solid();
+  // Does so soon after the last entry too. After a power cut, only that shows what was answered.
+  void poll();
   void save_vote(const wire::StoredVote& vote);
   [[nodiscard]] bool vote_synced() const { return vote_write_ <= synced_write_; }
   void on_synced(WriteId write);
@@ -112,6 +123,7 @@ class RaftLog {
   Index base_;
   Term base_term_;
   UnixMs base_time_;
+  Chain base_chain_;
   std::deque<EntryPtr> entries_;
   std::deque<Membership> memberships_;  // The one in force at the base, and each since.
   size_t memory_bytes_ = 0;
@@ -131,7 +143,7 @@ class RaftLog {
 template <class Take>
 void for_each_record_part(const HeldEntry& entry, Bytes& head, Take take) {
   head.clear();
-  Writer(head).put(static_cast<const wire::Entry&>(entry));
+  Writer(head).put(wire::kEntryRecordStart, static_cast<const wire::Entry&>(entry));
   take(ByteView(head));
   for (const bodies::BodyPtr& body : entry.held) take(body->content.core());
 }

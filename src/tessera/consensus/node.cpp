@@ -1,5 +1,6 @@
 #include "tessera/consensus/node.h"
 
+#include "tessera/base/check.h"
 #include "tessera/base/hooks.h"
 
 namespace tessera::consensus {
@@ -10,6 +11,8 @@ Node::Node(Parts parts, wire::StoredVote vote)
   const Term log_term = parts_.log.term_at(parts_.log.last());
   parts_.context.term = vote.term;
   if (log_term > vote.term) set_vote(log_term, kNoReplica);
+  probation_.emplace(parts_);
+  parts_.context.on_probation = true;
   become<Follower>("started", parts_);
   restart_timer();
 }
@@ -22,6 +25,7 @@ Role Node::role() const {
 
 template <class NewRole, class... Args>
 void Node::become(const char* reason, Args&... args) {
+  if (probation_) probation_->stop_copying();
   trial_votes_ = 0;
   parts_.context.leader = std::same_as<NewRole, Leader> ? parts_.context.id : kNoReplica;
   role_.emplace<NewRole>(args...);
@@ -63,6 +67,7 @@ void Node::observe_term(Term term) {
 bool Node::on_append(const wire::PeerHeader& from, wire::Append append) {
   peers::Context& context = parts_.context;
   if (from.term != context.term || leader() != nullptr) return true;
+  if (probation_) probation_->stop_copying();
   if (append.incarnation == context.incarnation && append.acknowledged > parts_.log.last()) {
     TESSERA_MARK("leader exposes an old disk");
     return false;
@@ -76,29 +81,48 @@ bool Node::on_append(const wire::PeerHeader& from, wire::Append append) {
     trial_votes_ = 0;
     restart_timer();
   }
-  follower()->on_append(std::move(append));
+  if (const auto split = follower()->on_append(std::move(append))) context.split = split;
   return true;
 }
 
-void Node::on_vote_ask(const wire::PeerHeader& from, const wire::VoteAsk& ask) {
+void Node::on_starting() {
+  if (probation_) probation_->on_starting();
+}
+
+void Node::on_tail_ask(ReplicaId from, const wire::TailAsk& ask) {
+  const RaftLog& log = parts_.log;
+  const Index first = std::clamp(ask.first, log.base() + 1, log.last() + 1);
+  parts_.post.to_peers(only(from),
+                       wire::Tail{log.last(), log.term_at(log.last()), log.chain_at(log.last()),
+                                  append_of(log, first, log.last(), parts_.post).append});
+}
+
+void Node::on_tail(ReplicaId from, wire::Tail tail) {
+  if (probation_) probation_->on_tail(from, std::move(tail));
+}
+
+void Node::on_vote_ask(const peers::Sender& from, const wire::VoteAsk& ask) {
   peers::Context& context = parts_.context;
   const RaftLog& log = parts_.log;
   // A new incarnation votes only once a candidate's log has admitted it.
   if (ask.voter != context.incarnation && !TESSERA_PLANTED("wiped_replica_votes")) return;
   if (from.term != context.term) return;
-  if (std::pair(ask.last_term, ask.last) < std::pair(log.term_at(log.last()), log.last())) return;
+  const std::pair end(ask.last_term, ask.last);
+  if (end < log.end() || (probation_ && !probation_->allows(end))) return;
   if (ask.trial) {
     const bool led = leader() != nullptr ||
                      leader_heard_ > context.now - context.settings.election_timeout * 3 / 4;
     // With a hung disk it could not follow this with a vote, and would only prop up a loser.
     if (led || !log.vote_synced()) return;
-    parts_.post.to_address(from.from, from.address, wire::Vote{true, from.term});
+    if (probation_) probation_->on_trial_granted();
+    parts_.post.to_sender(from, wire::Vote{true, from.term});
     give_way(from.from, ask);
     return;
   }
   if (voted_for_ != kNoReplica && voted_for_ != from.from) return;
+  if (probation_ && !probation_->may_vote()) return;
   if (voted_for_ == kNoReplica) set_vote(context.term, from.from);
-  vote_to_send_ = from.address;
+  vote_to_send_ = from;
   restart_timer();
 }
 
@@ -155,7 +179,8 @@ void Node::on_take_over(const wire::PeerHeader& from) {
 
 bool Node::may_stand() const {
   const peers::Context& context = parts_.context;
-  return context.votes() && !context.catching_up && !context.draining;
+  return context.votes() && !context.catching_up && !context.draining &&
+         (!probation_ || probation_->allows(parts_.log.end()));
 }
 
 void Node::stand(const char* reason) {
@@ -203,8 +228,7 @@ void Node::poll_election() {
     return;
   }
   if (vote_to_send_) {
-    parts_.post.to_address(voted_for_, *std::exchange(vote_to_send_, {}),
-                           wire::Vote{false, context.term});
+    parts_.post.to_sender(*std::exchange(vote_to_send_, {}), wire::Vote{false, context.term});
   }
   if (context.due(std::max(election_due_, disks_due_))) {
     context.leader = kNoReplica;
@@ -217,7 +241,22 @@ void Node::poll_election() {
   count_votes();
 }
 
+void Node::append_ready(uint64_t room) {
+  if (follower() != nullptr) follower()->append_ready(room);
+  if (!probation_) return;
+  const ReplicaId witness = probation_->witness_to_copy();
+  if (witness == kNoReplica) return probation_->stop_copying();
+  peers::Context& context = parts_.context;
+  if (context.witness == kNoReplica) {
+    // The copy may replace entries that were acknowledged to this term's leader.
+    if (matched() > context.commit) set_vote(next(context.term), kNoReplica);
+    become<Follower>("another replica has a better log", parts_);
+  }
+  probation_->copy_from(witness, room);
+}
+
 void Node::poll() {
+  parts_.log.poll();
   if (leader() == nullptr) poll_election();
   if (leader() != nullptr) {
     if (const char* reason = leader()->poll()) {
@@ -225,6 +264,8 @@ void Node::poll() {
       restart_timer();
     }
   }
+  if (probation_ && probation_->over(acknowledged())) probation_.reset();
+  parts_.context.on_probation = probation_.has_value();
   if (role() != announced_) announce("the members changed");
 }
 
@@ -239,7 +280,8 @@ Index Node::acknowledged() const {
       following != nullptr && TESSERA_PLANTED("ack_without_body")) {
     if (following->received() > following->matched()) return following->received();
   }
-  return parts_.log.vote_synced() ? std::min(matched(), parts_.log.synced()) : Index{};
+  if (!parts_.log.vote_synced() || (probation_ && probation_->listening())) return {};
+  return std::min(matched(), parts_.log.synced());
 }
 
 void Node::advance_commit() {
@@ -253,6 +295,7 @@ void Node::advance_commit() {
   const Index counted = std::min(roster.matched_by_quorum(context.everyone()), matched());
   if (counted > known && parts_.log.term_at(counted) == context.term) known = counted;
   context.commit = std::max(context.commit, std::min(known, matched()));
+  TESSERA_CHECK(parts_.log.base() <= context.commit && context.commit <= parts_.log.last());
   const ReplicaSet whole =
       TESSERA_PLANTED("hollow_counts_as_whole") ? context.everyone() : roster.whole();
   parts_.log.raise_solid(std::min(context.commit, roster.matched_by_quorum(whole)));

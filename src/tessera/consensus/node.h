@@ -4,6 +4,7 @@
 
 #include "tessera/consensus/follower.h"
 #include "tessera/consensus/leader.h"
+#include "tessera/consensus/probation.h"
 
 namespace tessera::consensus {
 
@@ -21,7 +22,10 @@ class Node {
   void observe_term(Term term);
   // False if the leader knows of an acknowledgement that this disk has lost.
   [[nodiscard]] bool on_append(const wire::PeerHeader& from, wire::Append append);
-  void on_vote_ask(const wire::PeerHeader& from, const wire::VoteAsk& ask);
+  void on_starting();
+  void on_tail_ask(ReplicaId from, const wire::TailAsk& ask);
+  void on_tail(ReplicaId from, wire::Tail tail);
+  void on_vote_ask(const peers::Sender& from, const wire::VoteAsk& ask);
   void on_vote(const wire::PeerHeader& from, const wire::Vote& vote);
   void on_take_over(const wire::PeerHeader& from);
   // Passes the news to the log. An election won here lets the no-op share the turn's sync.
@@ -30,6 +34,8 @@ class Node {
   // Counts the acknowledgements in the roster. Followers do it too, so that a replier need not
   // wait for the leader's word.
   void advance_commit();
+  // Moves the entries whose bodies have come to the log, until those bodies fill `room`.
+  void append_ready(uint64_t room);
   void poll();
 
   // The log is known to equal this term's leader's up to here.
@@ -59,9 +65,10 @@ class Node {
   std::variant<Candidate, Follower, Leader> role_;
   Role announced_ = Role::kCandidate;
   ReplicaId voted_for_;
-  std::optional<Address> vote_to_send_;  // Waits for the disk, and dies with the term.
-  std::optional<Instant> vote_written_;  // While it is on its way there.
-  ReplicaSet trial_votes_ = 0;           // Empty unless a pre-vote is under way.
+  std::optional<Probation> probation_;
+  std::optional<peers::Sender> vote_to_send_;  // Waits for the disk, and dies with the term.
+  std::optional<Instant> vote_written_;        // While it is on its way there.
+  ReplicaSet trial_votes_ = 0;                 // Empty unless a pre-vote is under way.
   Instant gave_way_ = kNever;  // The first time since it last heard a leader or a new term.
 
   Instant leader_heard_ = Instant::min();

@@ -8,12 +8,11 @@ namespace {
 constexpr uint64_t kEntriesInFlight = 512;
 // A follower repeats its request for each append that it drops. One rewind answers them all.
 constexpr Duration kRewindGap = 10ms;
-constexpr size_t kAppendOverheadBytes = 48;
-constexpr size_t kMaxMembershipBytes = 12 + 18 * kMaxReplicas;
+constexpr size_t kAppendOverheadBytes = 96;  // Also in a Tail.
 
 size_t wire_bytes(const wire::Entry& entry) {
   return wire::kMaxEntryOverheadBytes + entry.bodies.size() * wire::kMaxBodyRefBytes +
-         (entry.membership ? kMaxMembershipBytes : 0);
+         (entry.membership ? encode(*entry.membership).size() : 0);
 }
 
 }  // namespace
@@ -21,6 +20,18 @@ size_t wire_bytes(const wire::Entry& entry) {
 size_t bodies_per_entry(const peers::Post& post) {
   const size_t room = post.peer_room() - kAppendOverheadBytes - wire::kMaxEntryOverheadBytes;
   return std::min(kMaxBodiesPerEntry, room / wire::kMaxBodyRefBytes);
+}
+
+Appended append_of(const RaftLog& log, Index first, Index last, const peers::Post& post) {
+  Appended made{{first - 1, log.term_at(first - 1), log.chain_at(first - 1)},
+                post.peer_room() - kAppendOverheadBytes};
+  for (Index index = first; index <= last; ++index) {
+    const size_t bytes = wire_bytes(*log.at(index));
+    if (bytes > made.room_left && index > first) break;
+    made.room_left -= std::min(made.room_left, bytes);
+    made.append.entries.push_back(*log.at(index));
+  }
+  return made;
 }
 
 Streams::Streams(Parts& parts) : parts_(parts) {
@@ -57,20 +68,15 @@ Index Streams::limit(ReplicaId id) const {
 // Followers that are level share one sealed datagram.
 void Streams::send_entries(ReplicaId id) {
   const Index first = streams_[id].next;
-  wire::Append append{first - 1, parts_.log.term_at(first - 1)};
-  const size_t room = parts_.post.peer_room();
-  size_t bytes = kAppendOverheadBytes;
+  auto [append, room] = append_of(parts_.log, first, limit(id), parts_.post);
+  const Index next = first + append.entries.size();
   std::vector<bodies::BodyPtr> named;
-  Index next = first;
-  for (; next <= limit(id); ++next) {
-    const HeldEntry& entry = *parts_.log.at(next);
-    bytes += wire_bytes(entry);
-    if (bytes > room && next > first) break;
-    append.entries.push_back(entry);
+  for (Index index = first; index < next; ++index) {
+    const HeldEntry& entry = *parts_.log.at(index);
     named.insert(named.end(), entry.held.begin(), entry.held.end());
   }
   const bool forwarded = parts_.context.settings.spread == Spread::kLeader;
-  const Bytes parity = bodies::parity_of(named, forwarded ? 0 : room - std::min(room, bytes));
+  const Bytes parity = bodies::parity_of(named, forwarded ? 0 : room);
   ReplicaSet to = 0;
   for (ReplicaId other = 0; other < parts_.context.size(); ++other) {
     if (other == parts_.context.id || streams_[other].next != first || limit(other) + 1 < next) {
@@ -86,8 +92,9 @@ void Streams::send_heartbeat(ReplicaId id) {
   Stream& stream = streams_[id];
   stream.heartbeat_due = parts_.context.now + parts_.context.settings.heartbeat;
   const Index previous = stream.next - 1;
-  parts_.post.to_peers(only(id), wire::Append{previous, parts_.log.term_at(previous),
-                                              stream.incarnation, stream.acknowledged});
+  parts_.post.to_peers(
+      only(id), wire::Append{previous, parts_.log.term_at(previous), parts_.log.chain_at(previous),
+                             stream.incarnation, stream.acknowledged});
   parts_.context.wake_at(stream.heartbeat_due);
 }
 

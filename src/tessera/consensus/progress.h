@@ -36,6 +36,13 @@ class Streams {
   std::array<Stream, kMaxReplicas> streams_;
 };
 
+struct Appended {
+  wire::Append append;
+  size_t room_left = 0;
+};
+// The entries from `first` to `last`, or as many as fit one datagram.
+Appended append_of(const RaftLog& log, Index first, Index last, const peers::Post& post);
+
 // The most bodies that an entry can name and still fit one datagram.
 size_t bodies_per_entry(const peers::Post& post);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <random>
 
 #include "tessera/ports/counters.h"
@@ -13,7 +14,7 @@ namespace tessera::peers {
 struct Context {
   ReplicaId id;
   Incarnation incarnation;
-  Address address;
+  NameTag name;
   Settings settings;
   Observer& observer;
   std::mt19937_64 random;
@@ -32,6 +33,10 @@ struct Context {
   Index solid{};
   Membership membership;  // The newest in the log, committed or not.
 
+  bool on_probation = false;
+  ReplicaId witness = kNoReplica;  // Whose log it is copying, for want of a leader.
+  // Another replica has committed a different entry at this index. Whoever notices writes it.
+  std::optional<Index> split;
   bool catching_up = false;  // Written by transfers alone.
   bool hollow = false;       // Its log starts past its state. Written by the applier alone.
   bool draining = false;

@@ -7,15 +7,17 @@ void Post::to_peers(ReplicaSet to, const wire::PeerMessage& message, ByteView by
   const bool control = !std::holds_alternative<wire::RepairPiece>(message) &&
                        !std::holds_alternative<wire::ChunkPiece>(message);
   for (ReplicaId id = 0; id < context_.size(); ++id) {
-    if (!contains(to, id)) continue;
-    addresses.push_back(control ? control_of(roster_.address(id)) : roster_.address(id));
+    const Address address = contains(to, id) ? roster_.address(id) : Address{};
+    if (address != Address{}) addresses.push_back(control ? control_of(address) : address);
   }
   if (!addresses.empty()) send(to, addresses, message, bytes);
 }
 
-void Post::to_address(ReplicaId to, Address address, const wire::PeerMessage& message) {
-  const Address control = control_of(address);
-  send(only(to), {&control, 1}, message, {});
+void Post::to_sender(const Sender& to, const wire::PeerMessage& message) {
+  to_peers(only(to.from), message);
+  if (to.name == roster_.name(to.from) || to.source == roster_.address(to.from)) return;
+  const Address control = control_of(to.source);
+  send(only(to.from), {&control, 1}, message, {});
 }
 
 void Post::send(ReplicaSet to, std::span<const Address> addresses, const wire::PeerMessage& message,

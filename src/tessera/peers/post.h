@@ -6,6 +6,11 @@
 
 namespace tessera::peers {
 
+// What came with a peer's message.
+struct Sender : wire::PeerHeader {
+  Address source;
+};
+
 // Addresses and encodes what a replica sends.
 class Post {
  public:
@@ -15,7 +20,7 @@ class Post {
   // A piece, with its `bytes`, goes to the data socket, and any other message to the control one.
   void to_peers(ReplicaSet to, const wire::PeerMessage& message, ByteView bytes = {});
   // For an answer to a sender that the members here may not show yet.
-  void to_address(ReplicaId to, Address address, const wire::PeerMessage& message);
+  void to_sender(const Sender& to, const wire::PeerMessage& message);
   // The `late` keepers have held up this answer, and are left out of its healthy set.
   void to_client(const wire::Origin& origin, Run run, wire::ClientNews news, ByteView bytes = {},
                  ReplicaSet late = 0);
@@ -29,7 +34,7 @@ class Post {
   }
 
   [[nodiscard]] wire::PeerHeader header(ReplicaSet to = 0) const {
-    return {context_.id, context_.incarnation, context_.address, context_.term, to};
+    return {context_.id, context_.incarnation, context_.name, context_.term, to};
   }
 
   // What clients are told along with everything else.

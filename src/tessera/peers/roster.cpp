@@ -11,9 +11,16 @@ constexpr Duration kWordLasts = 1s;
 
 }  // namespace
 
+Roster::Roster(Context& context, Directory& directory)
+    : context_(context),
+      crowding_(context),
+      book_(directory),
+      began_(context.now),
+      first_us_(1 + (context.random() >> 23)) {}
+
 bool Roster::replaced(const Peer& peer) const {
   const Membership& members = context_.membership;
-  return peer.header.address != members.members[peer.header.from].address &&
+  return members.members[peer.header.from].has_left(peer.header.name) &&
          peer.status.members_since <= members.since && peer.header.from != context_.leader;
 }
 
@@ -26,7 +33,7 @@ bool Roster::outdated(const wire::PeerHeader& header, Run run, const wire::Statu
   // A replaced machine that runs on must not take turns with its successor. Nor may it shut out a
   // successor that leads, which alone can tell this replica of the change.
   if (status.leader == header.from && header.term == context_.term) return false;
-  return alive(header.from) && header.address != peer.header.address &&
+  return alive(header.from) && header.name != peer.header.name &&
          status.members_since <= peer.status.members_since;
 }
 
@@ -45,8 +52,8 @@ bool Roster::electable(ReplicaId id) const {
   for (ReplicaId other = 0; other < context_.size(); ++other) {
     // One that is silent here is judged by the candidate's word alone.
     const bool would_vote =
-        !alive(other) || (votes(other) && contains(peers_[other].tail.hears, id));
-    if (would_vote && contains(peers_[id].tail.hears, other)) ++voters;
+        !alive(other) || (votes(other) && contains(peers_[other].status.hears, id));
+    if (would_vote && contains(peers_[id].status.hears, other)) ++voters;
   }
   return voters >= context_.membership.quorum();
 }
@@ -58,7 +65,7 @@ bool Roster::may_lead(ReplicaId id) const {
 }
 
 bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& status,
-                  const wire::StatusTail& tail) {
+                  Address source) {
   Peer& peer = peers_[header.from];
   if (header.from != context_.id && outdated(header, run, status)) return false;
   Peer next = peer;
@@ -66,15 +73,18 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
     std::shift_right(next.earlier_runs.begin(), next.earlier_runs.end(), 1);
     next.earlier_runs.front() = {peer.run, peer.status.serial};
   }
+  if (run != peer.run || !heard_within(header.from, kWordLasts)) next.first_heard = context_.now;
   next.heard = context_.now;
   if (status.leader == context_.id) next.followed = context_.now;
   next.run = run;
   next.header = header;
   next.status = status;
-  next.tail = tail;
+  next.source = source;
+  const uint64_t echo = status.echoes_us[context_.id];
+  next.answers = echo >= first_us_ && echo <= run_clock_us() + context_.settings.heartbeat.count();
   if (header.from != context_.id && replaced(next)) return false;
   peer = std::move(next);
-  if (header.from != context_.id) crowding_.hear(header.from, status.clock, tail.queue_ms * 1ms);
+  if (header.from != context_.id) crowding_.hear(header.from, status.clock, status.queue_ms * 1ms);
   if (status.commit > furthest_commit_) {
     furthest_commit_ = status.commit;
     commit_moved_ = context_.now - crowding_.queue(header.from);
@@ -82,7 +92,16 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
   return true;
 }
 
+void Roster::stamp(wire::Status& status) const {
+  status.sent_us = run_clock_us();
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (id == context_.id || !heard_within(id, kWordLasts)) continue;
+    status.echoes_us[id] = peers_[id].status.sent_us + (context_.now - peers_[id].heard).count();
+  }
+}
+
 void Roster::poll() {
+  book_.update(context_.membership, context_.now);
   healthy_ = failing_ = 0;
   ReplicaSet rested = 0;
   // Long enough to show that a heartbeat is missing.
@@ -156,19 +175,34 @@ Duration Roster::lag(ReplicaId id) const {
 
 Address Roster::address(ReplicaId id) const {
   // A peer with newer members than ours knows better where it lives.
-  const bool trusted = heard_within(id, kWordLasts) && !replaced(peers_[id]);
-  return trusted ? peers_[id].header.address : context_.membership.members[id].address;
+  const Peer& peer = peers_[id];
+  const Index since = context_.membership.since;
+  const bool newer = peer.status.members_since > since ||
+                     (id == context_.leader && peer.status.members_since != since);
+  const bool moved = newer && peer.header.name != book_[id].name && heard_within(id, kWordLasts);
+  return moved ? peer.source : book_[id].address;
 }
 
-std::optional<UnixMs> Roster::median_clock() const {
+absl::InlinedVector<UnixMs, kMaxReplicas> Roster::clocks() const {
   absl::InlinedVector<UnixMs, kMaxReplicas> clocks;
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     if (!heard_within(id, kWordLasts)) continue;
     clocks.push_back(peers_[id].status.clock + (context_.now - peers_[id].heard) / 1ms);
   }
-  if (clocks.size() < context_.membership.quorum()) return std::nullopt;
   std::ranges::sort(clocks);
-  return clocks[(clocks.size() - 1) / 2];
+  return clocks;
+}
+
+std::optional<UnixMs> Roster::median_clock() const {
+  const auto heard = clocks();
+  if (heard.size() < context_.membership.quorum()) return std::nullopt;
+  return heard[(heard.size() - 1) / 2];
+}
+
+std::optional<UnixMs> Roster::quorum_clock() const {
+  const auto heard = clocks();
+  if (heard.size() < context_.membership.quorum()) return std::nullopt;
+  return heard[context_.membership.quorum() - 1];
 }
 
 }  // namespace tessera::peers

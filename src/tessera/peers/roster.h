@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tessera/peers/crowding.h"
+#include "tessera/ports/address_book.h"
 #include "tessera/wire/peer_messages.h"
 
 namespace tessera::peers {
@@ -8,13 +9,15 @@ namespace tessera::peers {
 // One replica's last word. The roster holds one for this replica too.
 struct Peer {
   Instant heard = Instant::min();
-  Instant followed = Instant::min();  // When it last said that this replica leads.
+  Instant first_heard = Instant::min();  // Since its last long silence.
+  Instant followed = Instant::min();     // When it last said that this replica leads.
   Run run;
   // The runs before this one, newest first, with the last serial heard from each.
   std::array<std::pair<Run, uint64_t>, 3> earlier_runs;
   wire::PeerHeader header;
-  wire::Status status;  // Without its lists.
-  wire::StatusTail tail;
+  wire::Status status;   // Without its lists.
+  Address source;        // Where that came from.
+  bool answers = false;  // Its status echoes one of this run's, so it is no older than this run.
 
   // The last committed entry that it has synced. Unlike an acknowledgement, this outlives a term.
   Index reached{};
@@ -27,16 +30,20 @@ struct Peer {
 // What each replica of the group last said, and what follows from that.
 class Roster {
  public:
-  explicit Roster(Context& context) : context_(context), crowding_(context) {}
+  Roster(Context& context, Directory& directory);
 
   // False for a report that is out of date, or comes from a machine that has been replaced.
   bool hear(const wire::PeerHeader& header, Run run, const wire::Status& status,
-            const wire::StatusTail& tail = {});
+            Address source = {});
+  // Fills in the clock readings of this replica's next status.
+  void stamp(wire::Status& status) const;
   // Works out healthy() and failing() anew.
   void poll();
 
   [[nodiscard]] const Peer& operator[](ReplicaId id) const { return peers_[id]; }
+  // Zero if it is not known.
   [[nodiscard]] Address address(ReplicaId id) const;
+  [[nodiscard]] NameTag name(ReplicaId id) const { return book_[id].name; }
   [[nodiscard]] bool heard_within(ReplicaId id, Duration time) const {
     return peers_[id].heard >= context_.now - time;
   }
@@ -82,6 +89,8 @@ class Roster {
   [[nodiscard]] ReplicaSet willing(ReplicaSet late) const;
   // The median of the replicas' clocks, once a quorum has been heard.
   [[nodiscard]] std::optional<UnixMs> median_clock() const;
+  // The earliest time that a quorum's clocks have not passed.
+  [[nodiscard]] std::optional<UnixMs> quorum_clock() const;
 
  private:
   [[nodiscard]] bool replaced(const Peer& peer) const;
@@ -89,9 +98,17 @@ class Roster {
                               const wire::Status& status) const;
 
   void wake_rested(ReplicaSet rested);
+  [[nodiscard]] uint64_t run_clock_us() const {
+    return first_us_ + (context_.now - began_).count();
+  }
+  // Ascending.
+  [[nodiscard]] absl::InlinedVector<UnixMs, kMaxReplicas> clocks() const;
 
   Context& context_;
   Crowding crowding_;
+  AddressBook book_;
+  Instant began_;
+  uint64_t first_us_;  // Random, so that an echo of an earlier run's clock is out of range.
   std::array<Peer, kMaxReplicas> peers_;
   Index furthest_commit_{};
   Instant commit_moved_;

@@ -31,6 +31,7 @@
 namespace tessera {
 
 struct Counters {
+  using Growable = void;
 #define TESSERA_FIELD(name, help) uint64_t name = 0;
   TESSERA_REPLICA_COUNTERS(TESSERA_FIELD)
 #undef TESSERA_FIELD

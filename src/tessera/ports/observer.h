@@ -19,6 +19,9 @@ class Observer {
   // The disk holds less than this incarnation once acknowledged. The replica has gone silent. The
   // host must set the files aside and start a new incarnation.
   virtual void must_rejoin(std::string_view reason) = 0;
+  // Its history or its state differs from another replica's, so it takes no further part. The host
+  // must keep the files, and keep it stopped through restarts, until an operator has decided.
+  virtual void diverged(std::string_view reason) = 0;
 };
 
 }  // namespace tessera

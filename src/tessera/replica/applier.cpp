@@ -1,5 +1,6 @@
 #include "tessera/replica/applier.h"
 
+#include "tessera/base/check.h"
 #include "tessera/base/hooks.h"
 
 namespace tessera::replica {
@@ -50,14 +51,16 @@ class Applier::Batch final : public Job {
 };
 
 Applier::Applier(peers::Context& context, const peers::Roster& roster, peers::Post& post,
-                 consensus::RaftLog& log, replies::Keeping& keeping, replies::Duty& duty, Log& disk,
-                 Machine& machine, Snapshots& snapshots, const CheckpointMeta& checkpoint)
+                 consensus::RaftLog& log, replies::Keeping& keeping, replies::Duty& duty,
+                 Agreement& agreement, Log& disk, Machine& machine, Snapshots& snapshots,
+                 const CheckpointMeta& checkpoint)
     : context_(context),
       roster_(roster),
       post_(post),
       log_(log),
       keeping_(keeping),
       duty_(duty),
+      agreement_(agreement),
       disk_(disk),
       machine_(machine),
       snapshots_(snapshots),
@@ -103,6 +106,11 @@ void Applier::dispatch() {
       const consensus::EntryPtr& entry = log_.at(++dispatched_.index);
       dispatched_.term = entry->term;
       dispatched_.time = entry->time;
+      if (std::exchange(dispatched_.chain, entry->chain).era != entry->chain.era) {
+        std::vector<EraStart>& eras = dispatched_.eras;
+        if (eras.size() == CheckpointMeta::kMaxEras) eras.erase(eras.begin());
+        eras.push_back({entry->index, entry->chain.era});
+      }
       if (entry->membership) dispatched_.membership = *entry->membership;
       batch->add(entry, entry->live && entry->replier == context_.id);
       bytes += entry->memory_bytes();
@@ -115,7 +123,9 @@ void Applier::dispatch() {
 void Applier::on_applied(std::vector<replies::AppliedEntry> entries) {
   --batches_;
   for (replies::AppliedEntry& applied : entries) {
-    applied_ = std::max(applied_, applied.entry->index);
+    TESSERA_CHECK(applied.entry->index == applied_ + 1 && applied_ < context_.commit);
+    applied_ = applied.entry->index;
+    agreement_.on_applied(applied_, applied.state);
     context_.counters.requests_applied += applied.requests;
     for (const wire::BodyRef& body : applied.entry->bodies) {
       if (body.shape.extra_size > 0) ++context_.counters.payloads_ordered;
@@ -169,6 +179,7 @@ void Applier::trim_log() {
   if (peer_needs_old_log() && disk_.usage().used_bytes < context_.settings.log_bytes / 4 * 3) {
     return TESSERA_MARK("log kept for a lagging peer");
   }
+  TESSERA_CHECK(checkpointed_ <= context_.commit);
   trimmed_for_ = checkpointed_;
   log_.save_solid();
   // The checkpoint's own entry stays, so that recovery can tell that the log follows on from it.
@@ -240,7 +251,7 @@ void Applier::poll() {
     log_.save_solid();
     requests_at_checkpoint_ = context_.counters.requests_applied;
     checkpoint_began_ = context_.now;
-    machine_.checkpoint(encode(dispatched_), [this, index = dispatched_.index] {
+    machine_.checkpoint(encode_meta(dispatched_), [this, index = dispatched_.index] {
       checkpointing_ = false;
       ++context_.counters.checkpoints;
       on_checkpoint(index);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tessera/replica/agreement.h"
 #include "tessera/replica/hole.h"
 #include "tessera/replies/duty.h"
 
@@ -9,8 +10,9 @@ namespace tessera::replica {
 class Applier {
  public:
   Applier(peers::Context& context, const peers::Roster& roster, peers::Post& post,
-          consensus::RaftLog& log, replies::Keeping& keeping, replies::Duty& duty, Log& disk,
-          Machine& machine, Snapshots& snapshots, const CheckpointMeta& checkpoint);
+          consensus::RaftLog& log, replies::Keeping& keeping, replies::Duty& duty,
+          Agreement& agreement, Log& disk, Machine& machine, Snapshots& snapshots,
+          const CheckpointMeta& checkpoint);
 
   void poll();
   // For these two, see transfers::CatchUp::State.
@@ -21,6 +23,7 @@ class Applier {
   [[nodiscard]] Index applied() const { return applied_; }
   [[nodiscard]] Index checkpointed() const { return checkpointed_; }
   [[nodiscard]] const Membership& membership() const { return dispatched_.membership; }
+  [[nodiscard]] const CheckpointMeta& history() const { return dispatched_; }
   // Where a job submitted now will find the service. Empty during an install.
   [[nodiscard]] std::optional<Stamp> state_stamp() const;
   // How many bytes of bodies the log should take in this turn.
@@ -49,6 +52,7 @@ class Applier {
   consensus::RaftLog& log_;
   replies::Keeping& keeping_;
   replies::Duty& duty_;
+  Agreement& agreement_;
   Log& disk_;
   Machine& machine_;
   Snapshots& snapshots_;

@@ -94,8 +94,7 @@ bool ClientDoor::turn_away_if_shut(Run run, const wire::Origin& origin) {
   const Duration turn(run.high % peers::kOpeningTime.count());
   if (context.now > last_shut + context.settings.heartbeat + turn) return false;
   intake.on_turned_away(run, origin);
-  post.to_client(origin, run, wire::Door{false},
-                 encode(wire::DoorTail{roster.crowding().own_queue_ms()}));
+  post.to_client(origin, run, wire::Door{false, roster.crowding().own_queue_ms()});
   return true;
 }
 

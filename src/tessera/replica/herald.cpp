@@ -20,6 +20,9 @@ wire::Status Herald::status() const {
           .leader = context_.leader,
           .catching_up = context_.catching_up,
           .draining = context_.draining,
+          .on_probation = context_.on_probation,
+          .last = from_.log.last(),
+          .last_term = from_.log.term_at(from_.log.last()),
           .base = from_.log.base(),
           .received = follower != nullptr ? follower->received() : Index{},
           .appended = from_.node.matched(),
@@ -52,6 +55,12 @@ Instant Herald::offers_due() {
 void Herald::send() {
   wire::Status next = status();
   next.log_full = !from_.applier.log_has_room();
+  next.hears = roster_.all_alive();
+  next.queue_ms = roster_.crowding().own_queue_ms();
+  next.commit_chain = from_.log.chain_at(context_.commit);
+  next.solid = context_.solid;
+  next.state = from_.agreement.state_at(next.applied);
+  roster_.stamp(next);
   sent_ = next;
   if (consensus::Follower* follower = from_.node.follower()) {
     next.resend_from = follower->take_resend_request();
@@ -62,9 +71,7 @@ void Herald::send() {
     offered_ = context_.now;
     next.offers = from_.pool.unordered_for(offer_age(), wire::Status::kMaxOffers);
   }
-  const wire::StatusTail tail{context_.solid, roster_.all_alive(),
-                              roster_.crowding().own_queue_ms()};
-  post_.to_peers(context_.others(), std::move(next), encode(tail));
+  post_.to_peers(context_.others(), std::move(next));
   sent_at_ = context_.now;
   due_ = context_.now + context_.settings.heartbeat;
 }

@@ -16,6 +16,7 @@ class Herald {
     replies::Keeping& keeping;
     replies::Duty& duty;
     const Applier& applier;
+    const Agreement& agreement;
     const transfers::CatchUp& catch_up;
   };
 

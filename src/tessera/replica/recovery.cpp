@@ -17,7 +17,7 @@ bool Recovery::add(RecordKind kind, Index index, ByteView record) {
     return vote.has_value();
   }
   if (kind == RecordKind::kRestart && !record.empty()) {
-    const auto point = decode<CheckpointMeta>(record);
+    const auto point = decode_meta(record);
     if (!point || point->index != index || point->membership.size() != start_.membership.size()) {
       return false;
     }
@@ -25,12 +25,14 @@ bool Recovery::add(RecordKind kind, Index index, ByteView record) {
     solid_ = std::max(solid_, index);
   }
   Term term = start_.term;
+  Chain chain = start_.chain;
   if (kind == RecordKind::kEntry) {
     ByteView rest = record;
     const auto stored = wire::take_stored_entry(rest);
     if (!stored || !rest.empty() || !stored->entry.valid(checkpoint_.membership.size()))
       return false;
     term = stored->entry.term;
+    chain = stored->entry.chain;
   } else if (kind != RecordKind::kRestart) {
     return false;
   }
@@ -39,7 +41,7 @@ bool Recovery::add(RecordKind kind, Index index, ByteView record) {
     add_covered(kind, index, record);
     entries_.clear();
     reaches_back_ = true;
-    follows_ = index == start_.index && term == start_.term;
+    follows_ = index == start_.index && term == start_.term && chain == start_.chain;
     gap_ = false;
   } else if (const uint64_t before = lead(index, start_.index) - 1;
              kind == RecordKind::kRestart || !reaches_back_ || before > entries_.size()) {

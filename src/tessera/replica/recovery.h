@@ -10,8 +10,7 @@ namespace tessera::replica {
 // Collects what a replica finds on its disk at start.
 class Recovery {
  public:
-  // `checkpoint` is the service's. Without one it is index 0 and the configured addresses, as a
-  // founding_membership.
+  // `checkpoint` is the service's. Without one it is index 0 and a founding_membership.
   explicit Recovery(CheckpointMeta checkpoint);
 
   // Takes the log's records, oldest first. False means that the log is damaged.

@@ -1,6 +1,7 @@
 #include "tessera/replica/replica.h"
 
 #include "tessera/base/check.h"
+#include "tessera/base/hooks.h"
 #include "tessera/bodies/parity.h"
 #include "tessera/replica/client_door.h"
 #include "tessera/replica/herald.h"
@@ -43,13 +44,13 @@ struct Replica::Parts {
         Instant now)
       : context{identity.id,
                 identity.incarnation,
-                identity.address,
+                tag_of(ports.directory.name_of(identity.id)),
                 settings,
                 ports.observer,
                 std::mt19937_64(identity.run.low),
                 {},
                 now},
-        roster(context),
+        roster(context, ports.directory),
         post(context, roster, ports.network),
         pool(context),
         repair(context, roster, post, pool),
@@ -62,7 +63,8 @@ struct Replica::Parts {
              load(log, recovery)),
         courier(post, ports.machine, [this] { return applier.state_stamp(); }),
         duty(context, roster, post, keeping, courier),
-        applier(context, roster, post, log, keeping, duty, ports.log, ports.machine,
+        agreement(context, roster, log),
+        applier(context, roster, post, log, keeping, duty, agreement, ports.log, ports.machine,
                 ports.snapshots, recovery.checkpoint()),
         source(context, post, log, ports.snapshots),
         catch_up(context, roster, post, node, log, ports.snapshots,
@@ -70,7 +72,9 @@ struct Replica::Parts {
                   std::bind_front(&Applier::skip_to, &applier)}),
         door{context, roster, post, pool, intake, repair, duty, courier, applier, catch_up},
         herald(context, roster, post, identity.run,
-               {log, node, pool, repair, keeping, duty, applier, catch_up}) {}
+               {log, node, pool, repair, keeping, duty, applier, agreement, catch_up}) {
+    roster.poll();
+  }
 
   void on_named(const consensus::EntryPtr& entry) {
     keeping.on_named(entry);
@@ -78,18 +82,26 @@ struct Replica::Parts {
   }
 
   // A peer's message, with what came before and after it.
-  struct From : wire::PeerHeader {
+  struct From : peers::Sender {
     Run run;
     ByteView bytes;
   };
   [[nodiscard]] bool on_peer_datagram(const Datagram& datagram);
   bool handle(const From& from, wire::Append& append);
+  bool handle(const From& from, wire::Tail& tail);
   bool handle(const From& from, wire::Status& status);
   bool handle(const From& from, wire::RepairPiece& message);
   template <class Message>
   bool handle(const From& from, Message& message);
 
+  [[nodiscard]] bool valid(const wire::Append& append, Term term) const {
+    return std::ranges::all_of(append.entries, [&](const wire::Entry& entry) {
+      return entry.valid(context.size()) && entry.term <= term;
+    });
+  }
   void order();
+  // Returns whether it has stopped.
+  bool stop_if_diverged();
 
   peers::Context context;
   peers::Roster roster;
@@ -105,6 +117,7 @@ struct Replica::Parts {
   std::optional<Sequencer> sequencer;
   replies::Courier courier;
   replies::Duty duty;
+  Agreement agreement;
   Applier applier;
   transfers::Source source;
   transfers::CatchUp catch_up;
@@ -112,15 +125,13 @@ struct Replica::Parts {
   Herald herald;
 
   bool silenced = false;
+  std::string diverged;
+  Instant warning_due;
   Instant drain_ends = kNever;
 };
 
 bool Replica::Parts::handle(const From& from, wire::Append& append) {
-  if (!std::ranges::all_of(append.entries, [&](const wire::Entry& entry) {
-        return entry.valid(context.size()) && entry.term <= from.term;
-      })) {
-    return false;
-  }
+  if (!valid(append, from.term)) return false;
   std::vector<wire::BodyKey> in_parity;
   if (!from.bytes.empty()) in_parity = bodies::keys_of(append.entries);
   if (!node.on_append(from, std::move(append))) {
@@ -131,13 +142,19 @@ bool Replica::Parts::handle(const From& from, wire::Append& append) {
   return true;
 }
 
+bool Replica::Parts::handle(const From& from, wire::Tail& tail) {
+  if (!valid(tail.append, from.term)) return false;
+  node.on_tail(from.from, std::move(tail));
+  return true;
+}
+
 bool Replica::Parts::handle(const From& from, wire::Status& status) {
   const auto logged = std::exchange(status.logged, {});
   const auto wanted = std::exchange(status.wanted, {});
   const auto offers = std::exchange(status.offers, {});
-  const wire::StatusTail tail = wire::read_status_tail(from.bytes);
-  log.raise_solid(tail.solid);
-  const bool newest = roster.hear(from, from.run, status, tail);
+  const bool newest = roster.hear(from, from.run, status, from.source);
+  if (newest) agreement.on_status(from.from, status, applier.history());
+  log.raise_solid(status.solid);
   if (context.membership.votes(from.from, from.incarnation)) {
     for (const wire::EntryBodies& bodies : logged) keeping.on_logged(from.from, bodies);
   }
@@ -170,6 +187,12 @@ bool Replica::Parts::handle(const From& from, Message& message) {
     node.on_vote(from, message);
   } else if constexpr (std::same_as<Message, wire::TakeOver>) {
     node.on_take_over(from);
+  } else if constexpr (std::same_as<Message, wire::Starting>) {
+    node.on_starting();
+  } else if constexpr (std::same_as<Message, wire::TailAsk>) {
+    node.on_tail_ask(from.from, message);
+  } else if constexpr (std::same_as<Message, wire::Split>) {
+    if (!context.membership.members[from.from].has_left(from.name)) context.split = message.index;
   } else if constexpr (std::same_as<Message, wire::Copied>) {
     if (context.membership.votes(from.from, from.incarnation)) keeping.on_copied(message.extras);
   } else if constexpr (std::same_as<Message, wire::Foothold>) {
@@ -195,7 +218,7 @@ bool Replica::Parts::on_peer_datagram(const Datagram& datagram) {
   if (!reader.get(header, message) || !contains(context.others(), header.from)) return false;
   if (!contains(header.to, context.id)) return false;
   node.observe_term(header.term);
-  const From from{header, datagram.run, reader.rest()};
+  const From from{{header, datagram.from}, datagram.run, reader.rest()};
   return std::visit([&](auto& held) { return handle(from, held); }, message);
 }
 
@@ -203,13 +226,22 @@ void Replica::Parts::order() {
   consensus::Leader* leader = node.leader();
   if (leader == nullptr) {
     sequencer.reset();
-    consensus::Follower* follower = node.follower();
-    if (follower != nullptr) follower->append_ready(applier.log_room());
-    return;
+    return node.append_ready(applier.log_room());
   }
   if (!sequencer || sequencer->term() != context.term)
     sequencer.emplace(context, roster, post, pool, node.is_heir());
   sequencer->poll(*leader, [this] { return applier.log_has_room(); });
+}
+
+bool Replica::Parts::stop_if_diverged() {
+  if (silenced) return true;
+  const std::optional<std::string> reason = agreement.reason_to_stop();
+  if (!reason) return false;
+  TESSERA_MARK("replica diverged");
+  silenced = true;
+  diverged = *reason;
+  context.observer.diverged(diverged);
+  return true;
 }
 
 Replica::Replica(const Identity& identity, const Settings& settings, Ports ports, Recovery recovery,
@@ -240,8 +272,16 @@ void Replica::on_synced(WriteId write) {
 
 Instant Replica::poll() {
   Parts& parts = *parts_;
-  if (parts.silenced) return kNever;
   parts.context.next_turn = kNever;
+  if (parts.stop_if_diverged()) {
+    if (!parts.context.split) return kNever;
+    if (parts.context.now >= parts.warning_due) {
+      parts.roster.poll();
+      parts.post.to_peers(parts.context.others(), wire::Split{*parts.context.split});
+      parts.warning_due = parts.context.now + parts.context.settings.heartbeat;
+    }
+    return parts.warning_due;
+  }
   parts.herald.tell_self();
   parts.roster.poll();
   parts.parities.poll();
@@ -265,12 +305,15 @@ Instant Replica::poll() {
   return parts.context.next_turn;
 }
 
-bool Replica::hand_over(ReplicaId to) {
-  return parts_->node.leader() != nullptr && parts_->node.leader()->hand_over(to);
+bool Replica::hand_over(ReplicaId to) { return leads() && parts_->node.leader()->hand_over(to); }
+
+bool Replica::replace(ReplicaId id, std::string name) {
+  return leads() && parts_->node.leader()->replace(id, std::move(name));
 }
 
-bool Replica::replace(ReplicaId id, Address address) {
-  return parts_->node.leader() != nullptr && parts_->node.leader()->replace(id, address);
+void Replica::stay_stopped(std::string reason) {
+  parts_->silenced = true;
+  parts_->diverged = std::move(reason);
 }
 
 void Replica::drain() {
@@ -279,6 +322,7 @@ void Replica::drain() {
 }
 
 bool Replica::drained() const {
+  if (parts_->silenced) return true;
   return parts_->context.now >= parts_->drain_ends && !leads() && parts_->duty.owed() == 0 &&
          parts_->context.leader != kNoReplica;
 }
@@ -287,7 +331,7 @@ void Replica::checkpoint(std::function<void()> durable) {
   parts_->applier.when_checkpointed(std::move(durable));
 }
 
-bool Replica::leads() const { return parts_->context.leads(); }
+bool Replica::leads() const { return parts_->context.leads() && !parts_->silenced; }
 
 bool Replica::bodies_can_wait() const {
   return parts_->post.pressure().high() && !parts_->context.catching_up &&
@@ -297,13 +341,15 @@ bool Replica::bodies_can_wait() const {
 Report Replica::report() const {
   const Parts& parts = *parts_;
   const peers::Context& context = parts.context;
-  const bool led = context.leader != kNoReplica;
+  const bool led = context.leader != kNoReplica && !parts.silenced;
+  std::vector<Address> addresses(context.size());
+  for (ReplicaId id = 0; id < context.size(); ++id) addresses[id] = parts.roster.address(id);
   const Index commit = led ? parts.roster[context.leader].status.commit : Index{};
-  return {.role = parts.node.role(),
+  return {.role = parts.silenced ? Role::kLearner : parts.node.role(),
           .term = context.term,
-          .leader = context.leader,
+          .leader = led ? context.leader : kNoReplica,
           .ready = led && context.votes() && !context.lags() && !context.draining &&
-                   parts.log.term_at(context.commit) == context.term &&
+                   !context.on_probation && parts.log.term_at(context.commit) == context.term &&
                    lead(commit, parts.applier.applied()) <= context.settings.catch_up_entries,
           .catching_up = context.lags(),
           .first = parts.log.base() + 1,
@@ -316,7 +362,11 @@ Report Replica::report() const {
           .pool_bytes = parts.pool.unordered_bytes(),
           .replies_owed = parts.duty.owed(),
           .slot_sources = parts.catch_up.slots().sources(),
-          .counters = context.counters};
+          .counters = context.counters,
+          .addresses = std::move(addresses),
+          .clock = context.wall_clock,
+          .log_time = parts.log.last_time(),
+          .diverged = parts.diverged};
 }
 
 }  // namespace tessera::replica

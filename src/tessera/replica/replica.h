@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "tessera/ports/counters.h"
+#include "tessera/ports/directory.h"
 #include "tessera/ports/log.h"
 #include "tessera/ports/machine.h"
 #include "tessera/ports/network.h"
@@ -16,12 +17,12 @@ namespace tessera::replica {
 struct Identity {
   ReplicaId id = 0;
   Incarnation incarnation = Incarnation::kNone;
-  Address address;
   Run run;  // Also seeds the replica's randomness.
 };
 
 struct Ports {
   Network& network;
+  Directory& directory;
   Log& log;
   Machine& machine;
   Snapshots& snapshots;
@@ -29,6 +30,7 @@ struct Ports {
 };
 
 struct Report {
+  using Growable = void;
   Role role = Role::kLearner;
   Term term{};
   ReplicaId leader = kNoReplica;
@@ -45,6 +47,10 @@ struct Report {
   uint64_t replies_owed = 0;
   std::vector<ReplicaId> slot_sources;  // The sender of each receive slot in use.
   Counters counters;
+  std::vector<Address> addresses;  // Where it sends to each place. Zero if that is not known.
+  UnixMs clock = 0;
+  UnixMs log_time = 0;
+  std::string diverged;  // Why it has stopped, if it has.
 
   // Its log starts past its state.
   [[nodiscard]] bool hollow() const { return first > applied + 1; }
@@ -68,7 +74,9 @@ class Replica {
   bool hand_over(ReplicaId to);
   // Moves a place to a new machine, which then joins by itself. False unless it leads, no other
   // change is under way, and `id` is another replica.
-  bool replace(ReplicaId id, Address address);
+  bool replace(ReplicaId id, std::string name);
+  // Makes it take no part, as an earlier run found that it had diverged.
+  void stay_stopped(std::string reason);
   // Starts to give up leadership and reply duty, before a planned stop.
   void drain();
   [[nodiscard]] bool drained() const;

@@ -94,12 +94,14 @@ AppliedEntry apply_entry(Service& service, consensus::EntryPtr entry, bool run_r
   Batcher batcher(service, *entry, applied);
   for (size_t i = 0; i < entry->held.size(); ++i) {
     BodyAnswers& answers = applied.bodies[i];
-    wire::CoreReader reader(entry->held[i]->content.core(), entry->bodies[i].origin.from_operator);
+    wire::CoreReader reader(entry->held[i]->content.core(), entry->bodies[i].origin.from_operator,
+                            entry->format());
     answers.writes.parcel.reserve(reader.header().requests * kUsualAnswerBytes);
     if (run_reads) answers.reads.emplace();
     batcher.add_body(reader, answers);
   }
   batcher.run();
+  applied.state = service.sample_state();
   applied.entry = std::move(entry);
   return applied;
 }

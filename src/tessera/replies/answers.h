@@ -25,6 +25,7 @@ struct AppliedEntry {
   consensus::EntryPtr entry;
   std::vector<BodyAnswers> bodies;
   size_t requests = 0;
+  Checksum state;  // The service's sample afterwards.
 };
 
 // Applies the writes, and the reads too if asked.

@@ -65,7 +65,8 @@ void Courier::deliver(const wire::BodyRef& ref, const bodies::BodyPtr& body, Bod
 }
 
 void Courier::send(const wire::BodyRef& ref, ByteView parcel, ReplicaSet late) {
-  const wire::BodyKey key{ref.key.id, checksum_of(parcel)};
+  const wire::BodyKey key{ref.key.id,
+                          parcel.size() > post_.parcel_room() ? digest_of(parcel) : Digest{}};
   send_ranges(key, ref.origin, parcel, wire::clip({wire::kEverything}, parcel.size()), late);
   if (parcel.size() <= post_.parcel_room() || !kept_.emplace(key, copy_of(parcel)).second) return;
   kept_order_.push_back(key);
@@ -77,9 +78,10 @@ void Courier::send(const wire::BodyRef& ref, ByteView parcel, ReplicaSet late) {
 void Courier::send_ranges(const wire::BodyKey& key, const wire::Origin& origin, ByteView parcel,
                           const wire::Ranges& ranges, ReplicaSet late) {
   const auto total = static_cast<uint32_t>(parcel.size());
+  const auto digest = key.digest == Digest{} ? std::nullopt : std::optional(key.digest);
   wire::for_each_piece(ranges, post_.parcel_room(), kBurstBytes, [&](wire::Range range, bool last) {
     post_.to_client(origin, key.id.run,
-                    wire::ParcelPiece{key.id.sequence, key.digest, total, range.begin, last},
+                    wire::ParcelPiece{key.id.sequence, digest, total, range.begin, last},
                     wire::slice(parcel, range), late);
   });
 }

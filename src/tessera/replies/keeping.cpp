@@ -100,7 +100,7 @@ void Keeping::write_arrived(Task& task) {
     const bodies::Body& body = *task.entry->held[i];
     if (!body.content.has_extra()) return;
     head_.clear();
-    Writer(head_).put(wire::StoredPayload{body.ref.key});
+    Writer(head_).put(wire::StoredPayload{body.ref.key.id, {body.ref.key.digest.words[0]}});
     const std::array<ByteView, 2> parts{head_, body.content.extra()};
     write = disk_.append(RecordKind::kPayload, written.index, parts);
     written.bodies |= bit(i);

@@ -12,7 +12,7 @@ void DigestingService::begin_entry(Index index, UnixMs time) {
 
 bool DigestingService::install(const Snapshot& snapshot) {
   if (!service_->install(snapshot)) return false;
-  applied_ = decode_meta(snapshot.meta).index;
+  applied_ = meta_or_rejoin(snapshot.meta).index;
   take_due_digests();
   return true;
 }

@@ -2,9 +2,9 @@
 
 namespace tessera::server {
 
-FaultFilter::FaultFilter(const admin::Faults& faults, Membership membership, uint64_t seed)
+FaultFilter::FaultFilter(const admin::Faults& faults, std::vector<Address> peers, uint64_t seed)
     : faults_(faults),
-      membership_(std::move(membership)),
+      peers_(std::move(peers)),
       loss_({.shared = faults.loss_ppm / 1e6, .seed = seed}) {}
 
 bool FaultFilter::lets_in(Address from, KeyKind key) {
@@ -21,8 +21,8 @@ bool FaultFilter::lets_out(Address to, KeyKind key) {
 
 bool FaultFilter::names(ReplicaSet peers, Address address) const {
   if (peers == admin::kIsolated.deaf_to) return true;  // Also one that has moved since.
-  for (size_t id = 0; id < membership_.size(); ++id) {
-    const Address peer = membership_.members[id].address;
+  for (size_t id = 0; id < peers_.size(); ++id) {
+    const Address peer = peers_[id];
     if (address == peer || address == control_of(peer)) return contains(peers, id);
   }
   return false;

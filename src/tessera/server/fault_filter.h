@@ -8,7 +8,7 @@ namespace tessera::server {
 // Decides which datagrams the injected network faults drop.
 class FaultFilter {
  public:
-  FaultFilter(const admin::Faults& faults, Membership membership, uint64_t seed);
+  FaultFilter(const admin::Faults& faults, std::vector<Address> peers, uint64_t seed);
 
   [[nodiscard]] bool lets_in(Address from, KeyKind key);
   [[nodiscard]] bool lets_out(Address to, KeyKind key);
@@ -17,7 +17,7 @@ class FaultFilter {
   [[nodiscard]] bool names(ReplicaSet peers, Address address) const;
 
   admin::Faults faults_;
-  Membership membership_;
+  std::vector<Address> peers_;
   net::LossModel loss_;
 };
 

@@ -109,7 +109,7 @@ class RollCall final : private Network {
       return respond({.error = "it is waiting for the group's other founders"});
     }
     const replica::Report report{.term = founding_term_,
-                                 .membership = founding_membership(options_.peers())};
+                                 .membership = founding_membership(options_.peers().size())};
     respond({.value = encode(admin::Status{data_.run(), Incarnation::kFounder, report})});
   }
 

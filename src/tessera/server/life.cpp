@@ -25,14 +25,14 @@ Settings fit_to_network(const Options& options) {
 Life::Life(const Host& host, Recovered recovered)
     : host_(host),
       link_(host.options),
+      directory_(host.options.cluster.groups[host.options.group]),
       settings_(fit_to_network(host.options)),
       machine_(std::move(recovered.backend), {std::move(recovered.service), recovered.checkpoint},
                mailbox_),
       log_(std::move(recovered.log), log_callbacks()),
-      replica_(
-          {host.options.replica, host.directory.incarnation(), host.options.address(), link_.run()},
-          settings_, {link_, log_, machine_, machine_, *this}, std::move(recovered.recovery),
-          net::now()),
+      replica_({host.options.replica, host.directory.incarnation(), link_.run()}, settings_,
+               {link_, directory_, log_, machine_, machine_, *this}, std::move(recovered.recovery),
+               net::now()),
       desk_(host, link_, machine_, replica_) {
   spdlog::info("serving, with datagrams of up to {} bytes", settings_.max_datagram_bytes);
 }
@@ -126,6 +126,8 @@ void Life::role_changed(Role role, Term term, std::string_view reason) {
 }
 
 void Life::note(std::string_view event) { spdlog::info("{}", event); }
+
+void Life::diverged(std::string_view reason) { spdlog::error("stopped answering: {}", reason); }
 
 void Life::must_rejoin(std::string_view reason) { rejoin_reason_ = reason; }
 

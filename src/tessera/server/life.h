@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tessera/net/directory.h"
 #include "tessera/server/operator_desk.h"
 #include "tessera/server/recover.h"
 #include "tessera/storage/threaded_log.h"
@@ -22,6 +23,7 @@ class Life final : private Observer {
   void role_changed(Role role, Term term, std::string_view reason) override;
   void note(std::string_view event) override;
   void must_rejoin(std::string_view reason) override;
+  void diverged(std::string_view reason) override;
 
   storage::ThreadedLog::Callbacks log_callbacks();
   // Returns when the next one is due.
@@ -31,6 +33,7 @@ class Life final : private Observer {
   const Host& host_;
   net::Mailbox mailbox_;
   Link link_;
+  net::GroupDirectory directory_;
   Settings settings_;
   std::optional<std::string> rejoin_reason_;
   bool was_ready_ = false;

@@ -69,8 +69,8 @@ bool Link::receive(Port port, Handler handle) {
   });
 }
 
-void Link::set_faults(const admin::Faults& faults, Membership membership) {
-  faults_.emplace(faults, std::move(membership), run().low);
+void Link::set_faults(const admin::Faults& faults, std::vector<Address> peers) {
+  faults_.emplace(faults, std::move(peers), run().low);
 }
 
 int Link::fd(Port port) const { return (port == Port::kData ? data_ : control_).socket().fd(); }

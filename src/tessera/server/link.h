@@ -26,7 +26,7 @@ class Link final : public Network {
   [[nodiscard]] bool has_deep_buffer() const { return deep_buffer_; }
 
   // Operator messages pass through it.
-  void set_faults(const admin::Faults& faults, Membership membership);
+  void set_faults(const admin::Faults& faults, std::vector<Address> peers);
 
   [[nodiscard]] int fd(Port port) const;
   [[nodiscard]] Run run() const { return data_.run(); }

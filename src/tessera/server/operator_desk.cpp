@@ -90,9 +90,8 @@ void OperatorDesk::handle(const admin::Replace& request, const Respond<admin::Re
   if (request.id >= host_.options.peers().size()) {
     return respond({.error = "the group has no such replica"});
   }
-  spdlog::info("an operator asks to move replica {} to {}", request.id,
-               config::to_string(request.address));
-  respond(done_unless(!replica_.replace(request.id, request.address),
+  spdlog::info("an operator asks to move replica {} to {}", request.id, request.name);
+  respond(done_unless(!replica_.replace(request.id, request.name),
                       "it does not lead, is itself that replica, or has a change under way"));
 }
 
@@ -106,7 +105,7 @@ void OperatorDesk::handle(const admin::Faults& faults, const Respond<admin::Faul
     return respond({.error = "it was not started with --allow-faults"});
   }
   spdlog::warn("an operator has changed the injected faults");
-  link_.set_faults(faults, replica_.report().membership);
+  link_.set_faults(faults, replica_.report().addresses);
   host_.disk.set_sync_delay(faults.disk_hung ? kHungSync : faults.sync_delay_ms * 1ms);
   host_.disk.set_full(faults.disk_full);
   clock_offset_ms_ = faults.clock_offset_ms;

@@ -10,8 +10,8 @@
 
 namespace tessera::server {
 
-CheckpointMeta decode_meta(ByteView meta) {
-  std::optional<CheckpointMeta> decoded = decode<CheckpointMeta>(meta);
+CheckpointMeta meta_or_rejoin(ByteView meta) {
+  std::optional<CheckpointMeta> decoded = decode_meta(meta);
   if (!decoded) throw MustRejoin("the checkpoint's own record is damaged");
   return std::move(*decoded);
 }
@@ -21,7 +21,7 @@ namespace {
 std::optional<CheckpointMeta> checkpoint_in(const storage::Path& state) {
   if (!std::filesystem::exists(state)) return std::nullopt;
   const std::optional<Bytes> meta = store::open_rocks_backend(state)->meta();
-  return meta ? std::optional(decode_meta(*meta)) : std::nullopt;
+  return meta ? std::optional(meta_or_rejoin(*meta)) : std::nullopt;
 }
 
 std::optional<Membership> members_in_checkpoint(const storage::Path& state) {
@@ -37,7 +37,7 @@ std::optional<Membership> members_in_checkpoint(const storage::Path& state) {
 
 std::optional<Membership> members_in_record(RecordKind kind, Index index, ByteView record) {
   if (kind == RecordKind::kRestart) {
-    const auto point = decode<CheckpointMeta>(record);
+    const auto point = decode_meta(record);
     return point ? std::optional(point->membership) : std::nullopt;
   }
   const auto stored = wire::take_stored_entry(record);
@@ -79,8 +79,8 @@ Recovered recover(storage::DataDirectory& directory, const Options& options) {
 
   const std::optional<Bytes> meta = backend->meta();
   const CheckpointMeta checkpoint =
-      meta ? decode_meta(*meta)
-           : CheckpointMeta{.membership = founding_membership(options.peers())};
+      meta ? meta_or_rejoin(*meta)
+           : CheckpointMeta{.membership = founding_membership(options.peers().size())};
   replica::Recovery recovery(checkpoint);
   storage::OpenedLog log = directory.open_log([&](RecordKind kind, Index index, ByteView record) {
     return recovery.add(kind, index, record);

@@ -32,6 +32,6 @@ Term founding_term(const Options& options);
 storage::VoterReaders voter_readers(ReplicaId place);
 
 // The `meta` of a checkpoint. Throws MustRejoin if it makes no sense.
-CheckpointMeta decode_meta(ByteView meta);
+CheckpointMeta meta_or_rejoin(ByteView meta);
 
 }  // namespace tessera::server

@@ -10,7 +10,7 @@
 
 namespace tessera::storage {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 
 // In a file they read TIDN, TMRK, TFRM and TBAK.
 enum class Magic : uint32_t {

@@ -124,8 +124,8 @@ void CatchUp::decide(consensus::Follower& follower) {
   if (!heard) return;  // Their statuses may only be queued behind the pieces.
   const Index goal = *heard;
   const uint64_t behind = lead(goal, held);
-  const bool out_of_reach = behind > 0 && context_.leader < context_.size() &&
-                            roster_[context_.leader].status.base > held;
+  const ReplicaId guide = context_.leader != kNoReplica ? context_.leader : context_.witness;
+  const bool out_of_reach = behind > 0 && guide != kNoReplica && roster_[guide].status.base > held;
   const uint64_t limit = context_.settings.catch_up_entries;
   far_behind_ = behind > 4 * limit;
   const bool wanted = trails_unheard_leader(held, goal) || out_of_reach ||
@@ -164,8 +164,14 @@ void CatchUp::take_entries(consensus::Follower& follower, const wire::EntriesChu
   const size_t size = bytes.size();
   Reader reader(bytes);
   Term previous_term{};
-  if (!reader.get(previous_term)) return restart_at(chunk.first);
-  if (chunk.first - 1 > context_.commit && !log_.has(chunk.first - 1, previous_term)) {
+  Chain previous_chain;
+  if (!reader.get(previous_term, previous_chain)) return restart_at(chunk.first);
+  if (log_.contradicts(chunk.first - 1, previous_term, previous_chain)) {
+    context_.split = chunk.first - 1;
+    return restart_at(chunk.first);
+  }
+  if (chunk.first - 1 > context_.commit &&
+      !log_.has(chunk.first - 1, previous_term, previous_chain)) {
     TESSERA_MARK("catch-up found a stale tail");
     follower.note_conflict();
     return restart_at(context_.commit + 1);
@@ -175,6 +181,10 @@ void CatchUp::take_entries(consensus::Follower& follower, const wire::EntriesChu
     auto stored = wire::take_stored_entry(bytes);
     if (!stored || !stored->entry.valid(context_.size()) || stored->entry.term > context_.term) {
       ++context_.counters.malformed;
+      break;
+    }
+    if (log_.contradicts(chunk.first + count, stored->entry.term, stored->entry.chain)) {
+      context_.split = chunk.first + count;
       break;
     }
     follower.adopt(std::move(*stored), chunk.first + count);
@@ -245,6 +255,10 @@ void CatchUp::fetch_snapshot() {
   auto staged =
       context_.hollow ? snapshot_->poll(log_.base(), context_.commit) : snapshot_->poll({}, {});
   if (!staged) return;
+  if (staged->second.excludes(context_.commit, log_.chain_at(context_.commit))) {
+    context_.split = context_.commit;
+    return;
+  }
   const Index index = staged->second.index;
   const auto installed = [this] {
     installing_.reset();

@@ -58,7 +58,7 @@ void SnapshotFetch::resume(bool new_round) {
 
 void SnapshotFetch::take_listing(ByteView bytes) {
   auto snapshot = decode<Snapshot>(bytes);
-  auto meta = snapshot ? decode<CheckpointMeta>(snapshot->meta) : std::nullopt;
+  auto meta = snapshot ? decode_meta(snapshot->meta) : std::nullopt;
   if (!meta || meta->membership.size() != context_.size() || meta->term > context_.term ||
       !std::ranges::all_of(snapshot->files, plain_name)) {
     ++context_.counters.malformed;

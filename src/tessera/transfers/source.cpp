@@ -42,7 +42,7 @@ void Source::serve(ReplicaId to, const wire::ChunkAsk& ask, const wire::EntriesC
   }
   const size_t enough = std::min(4 * context_.settings.transfer_chunk_bytes, 4 * kMiB);
   scratch_.clear();
-  Writer(scratch_).put(log_.term_at(chunk.first - 1));
+  Writer(scratch_).put(log_.term_at(chunk.first - 1), log_.chain_at(chunk.first - 1));
   Bytes head;
   for (uint32_t i = 0; i < chunk.count && scratch_.size() < enough; ++i) {
     for_each_record_part(*log_.at(chunk.first + i), head,

@@ -105,7 +105,7 @@ BuiltBody BodyBuilder::finish() {
                       !shrunk.empty(), count_});
   append(body.bytes, requests_);
   body.core_size = static_cast<uint32_t>(body.bytes.size());
-  body.digest = checksum_of(body.bytes);
+  body.digest = digest_of(body.bytes);
   append(body.bytes, extra);
   count_ = 0;
   requests_.clear();
@@ -113,14 +113,15 @@ BuiltBody BodyBuilder::finish() {
   return body;
 }
 
-CoreReader::CoreReader(ByteView core, bool from_operator)
+CoreReader::CoreReader(ByteView core, bool from_operator, uint8_t format)
     : reader_(core),
       from_operator_(from_operator),
+      format_(format),
       valid_(reader_.get(header_) && header_.requests <= kMaxRequestsPerBody) {}
 
 [[gnu::flatten]] bool CoreReader::next(Request& request) {
   if (!valid_ || taken_ == header_.requests) return false;
-  request = {.from_operator = from_operator_};
+  request = {.from_operator = from_operator_, .format = format_};
   uint8_t first = 0;
   valid_ = reader_.get(first, request.scope);
   request.kind = static_cast<RequestKind>(first & ~kAllFlags);
@@ -151,7 +152,7 @@ CoreReader::CoreReader(ByteView core, bool from_operator)
 }
 
 std::optional<Bytes> unpack_extra(const CoreHeader& header, ByteView extra) {
-  if (checksum_of(extra) != header.extra_digest) return std::nullopt;
+  if (checksum_of(extra) != header.extra_checksum) return std::nullopt;
   if (!header.extra_compressed) return copy_of(extra);
   const uint64_t size = ZSTD_getFrameContentSize(extra.data(), extra.size());
   if (size > kMaxBodyBytes) return std::nullopt;

@@ -19,10 +19,10 @@ struct BodyId {
   auto operator<=>(const BodyId&) const = default;
 };
 
-// The digest is of the core, which holds the extra's. Zero stands for "not known yet".
+// The digest is of the core, which holds each payload's. Zero stands for "not known yet".
 struct BodyKey {
   BodyId id;
-  Checksum digest;
+  Digest digest;
   auto operator<=>(const BodyKey&) const = default;
 };
 
@@ -52,13 +52,14 @@ struct BodyRef {
   Origin origin;
   BodyShape shape;
 };
-constexpr size_t kMaxBodyRefBytes = 34 + 9 + 9;
+constexpr size_t kMaxBodyKeyBytes = sizeof(Run) + 10 + sizeof(Digest);
+constexpr size_t kMaxBodyRefBytes = kMaxBodyKeyBytes + 9 + 9;
 
 // Starts every core. The requests follow.
 struct CoreHeader {
   Uid client;  // Of each request ID that doesn't name its own.
   uint32_t extra_size = 0;
-  Checksum extra_digest;
+  Checksum extra_checksum;
   bool extra_compressed = false;  // As one zstd frame.
   uint16_t requests = 0;
 };
@@ -70,7 +71,7 @@ ReplicaSet rotating_keepers(const BodyId& id, ReplicaSet healthy, size_t quorum)
 struct BuiltBody {
   Bytes bytes;  // The core, then the extra.
   uint32_t core_size = 0;
-  Checksum digest;
+  Digest digest;
 };
 
 // Packs requests into bodies, one body after another.
@@ -98,7 +99,8 @@ class BodyBuilder {
 // Walks a core's requests. It stops at the first malformed one, on every replica alike.
 class CoreReader {
  public:
-  CoreReader(ByteView core, bool from_operator);
+  // `format` is that of the entry which names the body.
+  CoreReader(ByteView core, bool from_operator, uint8_t format = kLogFormat);
 
   [[nodiscard]] bool valid() const { return valid_; }
   [[nodiscard]] const CoreHeader& header() const { return header_; }
@@ -108,6 +110,7 @@ class CoreReader {
   Reader reader_;
   CoreHeader header_;
   bool from_operator_;
+  uint8_t format_;
   bool valid_;
   uint16_t taken_ = 0;
 };

@@ -2,26 +2,33 @@
 
 #include <algorithm>
 
+#include "tessera/wire/format_1.h"
+
 namespace tessera::wire {
 
 bool Entry::valid(size_t group_size) const {
   return bodies.size() <= kMaxBodiesPerEntry && (bodies.empty() || replier < group_size) &&
          (!membership || membership->size() == group_size) &&
          std::ranges::all_of(bodies, [](const BodyRef& body) {
-           return body.shape.valid() && body.key.digest != Checksum{};
+           return body.shape.valid() && body.key.digest != Digest{};
          });
 }
 
+uint64_t Entry::hash_after(Chain previous) const {
+  return digest_of(encode(previous, chain.era, term, time, replier, bodies, membership)).words[0];
+}
+
 std::optional<StoredEntry> take_stored_entry(ByteView& bytes) {
+  if (bytes.empty() || bytes[0] != kEntryRecordStart) return format_1::take_stored_entry(bytes);
   StoredEntry stored;
-  Reader reader(bytes);
+  Reader reader(bytes.subspan(1));
   if (!reader.get(stored.entry)) return std::nullopt;
   bytes = reader.rest();
   for (const BodyRef& body : stored.entry.bodies) {
     if (bytes.size() < body.shape.core_size) return std::nullopt;
     stored.cores.push_back(bytes.first(body.shape.core_size));
     bytes = bytes.subspan(body.shape.core_size);
-    if (checksum_of(stored.cores.back()) != body.key.digest) return std::nullopt;
+    if (digest_of(stored.cores.back()) != body.key.digest) return std::nullopt;
   }
   return stored;
 }

@@ -2,25 +2,33 @@
 #pragma once
 
 #include "tessera/wire/body.h"
-#include "tessera/wire/membership.h"
+#include "tessera/wire/checkpoint_meta.h"
 
 namespace tessera::wire {
 
 // With neither bodies nor members, it is a new term's no-op.
 struct Entry {
+  using Growable = void;
   Term term{};
   UnixMs time = 0;
   ReplicaId replier = kNoReplica;
   std::vector<BodyRef> bodies;
   std::optional<Membership> membership;
+  Chain chain;
+
+  [[nodiscard]] uint8_t format() const { return chain == Chain{} ? 1 : kLogFormat; }
+  // What chain.hash must be if it follows `previous`. It covers the bodies by their digests.
+  [[nodiscard]] uint64_t hash_after(Chain previous) const;
 
   // Whether an entry from outside is safe to take into a group of this size.
   [[nodiscard]] bool valid(size_t group_size) const;
 };
 // What an entry takes on the wire, apart from its bodies.
-constexpr size_t kMaxEntryOverheadBytes = 24;
+constexpr size_t kMaxEntryOverheadBytes = 27 + sizeof(Chain);
 
-// An entry record, in the log and in catch-up: the entry, then each body's core.
+// An entry record, in the log and in catch-up: this byte, the entry, then each body's core. Format
+// 1 began with the term, which is never 0.
+constexpr uint8_t kEntryRecordStart = 0;
 struct StoredEntry {
   Entry entry;
   std::vector<ByteView> cores;
@@ -30,7 +38,8 @@ std::optional<StoredEntry> take_stored_entry(ByteView& bytes);
 
 // A payload record is this, then the body's extra.
 struct StoredPayload {
-  BodyKey body;
+  BodyId body;
+  Checksum core;  // Tells apart bodies with one ID: the first word of the digest.
 };
 
 struct StoredVote {

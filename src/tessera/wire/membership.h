@@ -1,20 +1,47 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
+#include <string>
 #include <vector>
 
 #include "tessera/wire/ids.h"
 
 namespace tessera {
 
+// Stands for a "HOST:PORT" as a cluster file writes it.
+struct NameTag {
+  using RawEncoding = void;
+  uint32_t value = 0;
+  bool operator==(const NameTag&) const = default;
+};
+
+NameTag tag_of(std::string_view name);
+
+// A place is wherever a host's own cluster file says. The group only records moves, for the hosts
+// whose file still has a name that the place has left.
 struct Member {
-  Address address;
+  // With these, a change of members fits the smallest datagram.
+  static constexpr size_t kMaxNameBytes = 100;
+  static constexpr size_t kMaxLeft = 8;
+
   Incarnation incarnation = Incarnation::kNone;  // kNone: nobody votes in this place.
+  std::string moved_to;                          // Empty if it has never moved.
+  std::vector<NameTag> left;                     // The newest first.
+
+  [[nodiscard]] bool has_left(NameTag name) const { return std::ranges::count(left, name) > 0; }
+  // Its name for a host whose file says `listed`.
+  [[nodiscard]] const std::string& name_given(const std::string& listed) const {
+    return has_left(tag_of(listed)) ? moved_to : listed;
+  }
+  // The place once it has gone from `names` to `name`, with no voter.
+  [[nodiscard]] Member moved(std::vector<NameTag> names, std::string name) const;
   bool operator==(const Member&) const = default;
 };
 
 // A group has a fixed number of places, and a quorum is a majority of the places, filled or not.
 struct Membership {
+  using Growable = void;
   Index since{};  // The entry that set it.
   std::vector<Member> members;
 
@@ -30,20 +57,8 @@ struct Membership {
   bool operator==(const Membership&) const = default;
 };
 
-inline Membership founding_membership(const std::vector<Address>& addresses) {
-  Membership membership;
-  for (const Address address : addresses) {
-    membership.members.push_back({address, Incarnation::kFounder});
-  }
-  return membership;
+inline Membership founding_membership(size_t replicas) {
+  return {.members = std::vector(replicas, Member{Incarnation::kFounder})};
 }
-
-// What replication stores with a checkpoint, encoded as its `meta`.
-struct CheckpointMeta {
-  Index index{};
-  Term term{};
-  UnixMs time = 0;
-  Membership membership;
-};
 
 }  // namespace tessera

@@ -10,8 +10,10 @@ namespace tessera::wire {
 
 // Also the leader's heartbeat. The parity of its entries' cores may follow it.
 struct Append {
+  using Growable = void;
   Index previous{};
   Term previous_term{};
+  Chain previous_chain;
   // What this incarnation of the receiver has acknowledged, so that it can notice an old disk.
   Incarnation incarnation = Incarnation::kNone;
   Index acknowledged{};
@@ -19,6 +21,7 @@ struct Append {
 };
 
 struct VoteAsk {
+  using Growable = void;
   bool trial = false;  // A pre-vote, for the term after the sender's.
   Index last{};
   Term last_term{};
@@ -27,16 +30,46 @@ struct VoteAsk {
 
 // Sent only when granted.
 struct Vote {
+  using Growable = void;
   bool trial = false;
   Term asked_in{};
 };
 
-struct TakeOver {};
+struct TakeOver {
+  using Growable = void;
+};
 
 // The whole replicas make no quorum, so the leader calls on a voter that lags. A majority holds
 // everything up to this point whole, so the voter may go on from it and fetch the state later.
 struct Foothold {
+  using Growable = void;
   std::optional<CheckpointMeta> point;  // Empty if the leader no longer has what follows it.
+};
+
+// "I am reading my disk, and may know more than you do." The host sends it, before there is a
+// replica.
+struct Starting {
+  using Growable = void;
+};
+
+// Asks a replica that does not lead for its entries from `first` on, committed or not.
+struct TailAsk {
+  using Growable = void;
+  Index first{};
+};
+
+struct Tail {
+  using Growable = void;
+  Index last{};  // The sender's last entry.
+  Term last_term{};
+  Chain end;
+  Append append;
+};
+
+// "Two different entries have been committed at this index, or before it."
+struct Split {
+  using Growable = void;
+  Index index{};
 };
 
 // Bit i is body i of the entry.
@@ -49,26 +82,38 @@ struct EntryBodies {
 // Every replica tells all the others, after each sync and at each heartbeat. It serves as the
 // acknowledgement, so a replier sees a commit as soon as the leader does.
 struct Status {
-  static constexpr size_t kMaxLogged = 24;
+  using Growable = void;
+  static constexpr size_t kMaxLogged = 12;
   static constexpr size_t kMaxWanted = 8;
   static constexpr size_t kMaxOffers = 8;
 
   uint64_t serial = 0;  // Counts up within a run.
   UnixMs clock = 0;
+  // A clock of its run, in microseconds, and each peer's last such reading plus the time since.
+  uint64_t sent_us = 0;
+  std::array<uint64_t, kMaxReplicas> echoes_us{};
+  ReplicaSet hears = first_replicas(kMaxReplicas);
+  uint16_t queue_ms = 0;  // How long a request waits on the way into the sender.
   Index members_since{};
   ReplicaId leader = kNoReplica;  // The one it hears.
   bool catching_up = false;
   bool draining = false;
   bool log_full = false;
+  bool on_probation = false;
+  Index last{};  // The end of its log.
+  Term last_term{};
   Index base{};      // It holds the entries after this one.
   Index received{};  // Matched with this term's leader, perhaps still waiting for bodies.
   Index appended{};  // Matched with this term's leader, with their bodies.
   Index matched{};   // Matched with this term's leader, and synced with their bodies.
   Index commit{};
+  Chain commit_chain;
+  Index solid{};
   Index applied{};
-  Index replied{};      // It owes no reply up to here.
-  Index resend_from{};  // Asks the leader to go back. Zero if not.
-  Index keep_after{};   // While catching up: asks peers to keep the entries after this one.
+  std::optional<Checksum> state;  // The service's sample after that entry.
+  Index replied{};                // It owes no reply up to here.
+  Index resend_from{};            // Asks the leader to go back. Zero if not.
+  Index keep_after{};  // While catching up: asks peers to keep the entries after this one.
   std::array<uint32_t, kMaxReplicas> probes_against{};  // For replies that each claimed to send.
   std::vector<EntryBodies> logged;                      // Extras that it has synced.
   std::vector<EntryBodies> wanted;                      // Extras that still lack a majority.
@@ -79,22 +124,9 @@ struct Status {
   [[nodiscard]] bool lags() const { return catching_up || hollow(); }
 };
 
-// Follows a Status. The defaults stand for what an earlier release does not send.
-struct StatusTail {
-  Index solid{};
-  ReplicaSet hears = first_replicas(kMaxReplicas);
-  uint16_t queue_ms = 0;  // How long a request waits on the way into the sender.
-};
-
-inline StatusTail read_status_tail(ByteView bytes) {
-  StatusTail tail;
-  Reader reader(bytes);
-  if (!reader.get(tail.solid, tail.hears)) return {};
-  return reader.get(tail.queue_ms) ? tail : StatusTail{tail.solid, tail.hears};
-}
-
 // A majority has synced these extras. For a replier that cannot hear all of their keepers.
 struct Copied {
+  using Growable = void;
   EntryBodies extras;
 };
 
@@ -106,11 +138,13 @@ struct RepairWant {
 };
 
 struct RepairAsk {
+  using Growable = void;
   int64_t asked_us = 0;  // Echoed, to time the round trip.
   std::vector<RepairWant> wants;
 };
 
 struct RepairPiece {
+  using Growable = void;
   using RawEncoding = void;
   Run run;
   int64_t asked_us = 0;  // Zero when the leader forwards a body unasked.
@@ -122,22 +156,26 @@ struct RepairPiece {
 };
 
 struct RepairLack {
+  using Growable = void;
   int64_t asked_us = 0;
   std::vector<BodyKey> keys;
 };
 
 // Transfers
 
-// Gives the term of the entry before `first`, then up to `count` committed entry records.
+// Gives the term and chain of the entry before `first`, then up to `count` committed entry records.
 struct EntriesChunk {
+  using Growable = void;
   Index first{};
   uint32_t count = 0;
 };
 // Freezes a snapshot for this round, and gives its description.
 struct ListingChunk {
+  using Growable = void;
   uint64_t round = 0;
 };
 struct FileChunk {
+  using Growable = void;
   uint64_t round = 0;
   uint32_t file = 0;
   uint64_t offset = 0;
@@ -147,12 +185,14 @@ using Chunk = std::variant<EntriesChunk, ListingChunk, FileChunk>;
 constexpr size_t kMaxChunkBytes = 16 * kMiB;
 
 struct ChunkAsk {
+  using Growable = void;
   uint64_t transfer = 0;
   Chunk chunk;
   Ranges ranges;
 };
 
 struct ChunkPiece {
+  using Growable = void;
   using RawEncoding = void;
   uint64_t transfer = 0;
   uint32_t total = 0;
@@ -161,23 +201,26 @@ struct ChunkPiece {
 };
 
 struct ChunkRefusal {
+  using Growable = void;
   uint64_t transfer = 0;
 };
 
 // The envelope
 
 struct PeerHeader {
+  using Growable = void;
   ReplicaId from = 0;
   Incarnation incarnation = Incarnation::kNone;
-  Address address;
+  NameTag name;  // What its cluster file called it when it started.
   Term term{};
   // The seal does not name its receivers. Without this, a vote that reached the wrong replica
   // would count there.
   ReplicaSet to = 0;
 };
-constexpr size_t kMaxPeerHeaderBytes = 1 + 10 + 8 + 10 + 1 + 1;
+constexpr size_t kMaxPeerHeaderBytes = 1 + 1 + 10 + 4 + 10 + 1 + 1 + 3;
 
 using PeerMessage = std::variant<Append, VoteAsk, Vote, TakeOver, Status, RepairAsk, RepairPiece,
-                                 RepairLack, ChunkAsk, ChunkPiece, ChunkRefusal, Copied, Foothold>;
+                                 RepairLack, ChunkAsk, ChunkPiece, ChunkRefusal, Copied, Foothold,
+                                 Starting, TailAsk, Tail, Split>;
 
 }  // namespace tessera::wire

@@ -21,7 +21,8 @@ class Clients::Client final : private Network {
             scheduler_, [] {}, [this] { return channel_.poll(scheduler_.now()); }),
         socket_(owner.around_.fabric, {ip(number), 9000}, identity_.run,
                 [this](const PacketPtr& packet) { receive(packet); }),
-        channel_(identity_, owner.around_.settings, owner.replicas_, *this) {}
+        file_(owner.replicas_),
+        channel_(identity_, owner.around_.settings, owner.replicas_.size(), file_, *this) {}
 
   ~Client() override { dead_ = true; }
 
@@ -93,6 +94,7 @@ class Clients::Client final : private Network {
   bool dead_ = false;
   Process process_;
   Socket socket_;
+  ClusterFile file_;
   channel::Channel channel_;
 };
 

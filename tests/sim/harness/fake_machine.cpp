@@ -31,7 +31,7 @@ class CopyingSink final : public AnswerSink {
 }  // namespace
 
 Index checkpoint_index(const std::optional<Bytes>& meta) {
-  return meta ? decode<CheckpointMeta>(*meta).value().index : Index{};
+  return meta ? decode_meta(*meta).value().index : Index{};
 }
 
 FakeMachine::FakeMachine(Scheduler& scheduler, Process& process, const Paces& paces, Oracle& oracle,
@@ -165,6 +165,7 @@ void FakeMachine::begin_entry(Index index, UnixMs time) {
 
 void FakeMachine::write(const Request& request, Stamp stamp, AnswerSink& sink) {
   apply_.stall(paces_.per_request);
+  if (std::exchange(skips_write_, false)) return sink.answer(stamp, Bytes(2));
   CopyingSink copying(sink);
   state_->write(request, stamp, copying);
   oracle_.applied_write(request, stamp, copying.copy);

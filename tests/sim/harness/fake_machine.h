@@ -39,6 +39,8 @@ class FakeMachine final : public Machine, public Snapshots, private Service {
 
   // Call before destroying the replica that the jobs belong to.
   void drop_jobs() { jobs_.clear(); }
+  // As a fault in memory or in the code might.
+  void skip_next_write() { skips_write_ = true; }
   [[nodiscard]] Checksum state_digest() { return state_->state_digest(); }
   [[nodiscard]] size_t open_snapshots() const { return exports_.size(); }
   [[nodiscard]] bool checkpointing() const { return checkpointing_; }
@@ -68,6 +70,7 @@ class FakeMachine final : public Machine, public Snapshots, private Service {
   Instant staging_began_;
   bool checkpointing_ = false;
   bool installing_ = false;
+  bool skips_write_ = false;
 };
 
 // Index 0 for a backend without a checkpoint.

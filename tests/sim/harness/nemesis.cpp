@@ -2,14 +2,15 @@
 
 namespace tessera::sim {
 
-Nemesis::Nemesis(World& world)
+Nemesis::Nemesis(World& world, bool rollbacks)
     : world_(world),
       random_(world.random()),
       usual_weather_(world.fabric().weather()),
       longest_gap_(random_.one_of({60ms, 200ms, 600ms})),
       longest_fault_(random_.one_of({100ms, 600ms, 600ms, 2000ms})),
       wrong_clock_(random_.below(world.all().size())),
-      ambushes_left_(random_.one_of({0, 8, 40})) {
+      ambushes_left_(random_.one_of({0, 8, 40})),
+      rollbacks_(rollbacks) {
   const double share = random_.one_of({0.2, 0.5, 1.0});
   while (faults_.empty()) {
     for (const Fault fault :
@@ -32,6 +33,7 @@ void Nemesis::rage(Duration duration) {
     world_.run_for(random_.between(0us, longest_gap_));
     const Fault fault = random_.element(faults_);
     (this->*fault)(pick_victim());
+    if (rollbacks_ && random_.chance(0.4)) roll_back(pick_victim());
   }
   raging_.reset();
   world_.fabric().weather() = usual_weather_;
@@ -70,7 +72,7 @@ void Nemesis::ambush(ReplicaId id) {
                       &Nemesis::cut_one_way, &Nemesis::hang_disk, &Nemesis::lose_disk});
   world_.scheduler().after(random_.skewed(0us, 20ms),
                            [this, id, fault, raging = std::weak_ptr(raging_)] {
-                             if (!raging.expired()) (this->*fault)(id);
+                             if (!raging.expired() && !truce_) (this->*fault)(id);
                            });
 }
 
@@ -244,6 +246,39 @@ void Nemesis::lose_disk(ReplicaId id) {
       node.damage_checkpoint();
   }
   restart_later(id);
+}
+
+// It is the accepted loss unless a witness can be reached. So this machine alone is connected to
+// all the others, whatever their own links, and no new fault comes until it has caught up.
+void Nemesis::roll_back(ReplicaId id) {
+  Node& node = world_.node(id);
+  if (world_.replacing() || replacements_ > 0) return;
+  if (!snapshots_.contains(id) || random_.chance(0.2))
+    snapshots_[id] = {node.backup(), node.mark()};
+  if (!may_lose(id) || random_.chance(0.3)) return;
+  if (random_.chance(0.7)) {  // So that a majority needs it for what it will forget.
+    World::Places others = world_.all_but({id});
+    random_.shuffle(others);
+    others.resize(world_.all().size() / 2);
+    for (const ReplicaId other : others) random_.chance(0.5) ? crash(other) : pause(other);
+    world_.run_for(random_.between(0ms, 600ms));
+    if (!may_lose(id)) return;
+  }
+  truce_ = true;
+  const bool blackout = random_.chance(0.5);
+  for (const ReplicaId other : world_.all()) {
+    if (blackout) world_.node(other).cut_power();
+  }
+  node.restore_with_mark(snapshots_[id].first, snapshots_[id].second);
+  world_.fabric().mend_all_of(node.ip());
+  world_.fabric().weather() = usual_weather_;
+  world_.fabric().weather().longest_burst = 50ms;
+  for (const ReplicaId other : world_.all()) world_.revive(other);
+  world_.run_for(random_.between(0s, 2s));
+  world_.heal();
+  world_.run_until("a return from a rollback", 60s, [&] { return !node.lost(); });
+  world_.fabric().weather() = usual_weather_;
+  truce_ = false;
 }
 
 void Nemesis::replace(ReplicaId id) {

@@ -8,7 +8,7 @@ namespace tessera::sim {
 class Nemesis {
  public:
   // Each run uses only some kinds of fault, which lets those go deeper.
-  explicit Nemesis(World& world);
+  Nemesis(World& world, bool rollbacks);
 
   // Strikes for this long. Faults still in force at the end stay so.
   void rage(Duration duration);
@@ -38,6 +38,7 @@ class Nemesis {
   void hang_disk(ReplicaId id);
   void fail_disk(ReplicaId id);
   void lose_disk(ReplicaId id);
+  void roll_back(ReplicaId id);
   void replace(ReplicaId id);
   void hand_over(ReplicaId id);
   void drain(ReplicaId id);
@@ -55,6 +56,9 @@ class Nemesis {
   uint64_t ambushes_left_;
   size_t replacements_ = 0;
   std::map<ReplicaId, Node::Backup> backups_;
+  std::map<ReplicaId, std::pair<Node::Backup, storage::FakeDisk::Image>> snapshots_;
+  bool rollbacks_;
+  bool truce_ = false;  // While a machine that was rolled back finds its witnesses.
   std::shared_ptr<bool> raging_;
 };
 

@@ -40,14 +40,16 @@ class Node::Server final : private Observer {
             around_.scheduler, [this] { begin_turn(); }, [this] { return end_turn(); }),
         socket_(around_.fabric, node.address(), run_,
                 [this](const PacketPtr& packet) { receive(packet); }),
+        file_(node.addresses_),
         log(std::move(found.log), around_.scheduler, process, node.paces_, around_.oracle, life_,
             {[this](WriteId write) { process.post([this, write] { replica.on_synced(write); }); },
              [this](std::string_view error) { exit(error, false); }}),
         machine(around_.scheduler, process, node.paces_, around_.oracle, life_, node.state_,
                 std::move(found.state), around_.snapshot_time),
-        replica({node.id_, node.incarnation_, node.address(), run_}, around_.settings,
-                {socket_, log, machine, machine, *this}, std::move(found.recovery),
+        replica({node.id_, node.incarnation_, run_}, around_.settings,
+                {socket_, file_, log, machine, machine, *this}, std::move(found.recovery),
                 around_.scheduler.now()) {
+    if (!node.diverged_.empty()) replica.stay_stopped(node.diverged_);
     socket_.watch([this](const Packet& packet) { around_.oracle.sent(life_, packet); });
   }
   ~Server() override { machine.drop_jobs(); }
@@ -101,6 +103,12 @@ class Node::Server final : private Observer {
     exit(reason, true);
   }
 
+  void diverged(std::string_view reason) override {
+    around_.scheduler.trace(1, "r{} stops: {}", life_.id, reason);
+    around_.oracle.diverged(life_, reason);
+    node_.diverged_ = reason;
+  }
+
   Node& node_;
   Surroundings around_;
   Life life_;
@@ -113,6 +121,7 @@ class Node::Server final : private Observer {
 
  private:
   Socket socket_;
+  ClusterFile file_;
 
  public:
   WatchedLog log;
@@ -134,7 +143,27 @@ void Node::found() {
 }
 
 void Node::start() {
-  if (!up()) boot({});
+  if (up() || starting_) return;
+  if (start_time_ == 0us) return boot({});
+  starting_ = std::make_unique<Process>(
+      surroundings_.scheduler, [] {}, [] { return kNever; });
+  announce_start(surroundings_.scheduler.now() + start_time_);
+}
+
+void Node::announce_start(Instant until) {
+  if (surroundings_.scheduler.now() >= until) {
+    starting_.reset();
+    return boot({});
+  }
+  const wire::PeerHeader header{.from = id_, .to = first_replicas(addresses_.size())};
+  surroundings_.fabric.send(
+      std::make_shared<const Packet>(Packet{address(),
+                                            KeyKind::kReplica,
+                                            {},
+                                            encode(header, wire::PeerMessage(wire::Starting{})),
+                                            surroundings_.scheduler.now()}),
+      addresses_);
+  starting_->after(surroundings_.settings.heartbeat, [this, until] { announce_start(until); });
 }
 
 void Node::boot(std::string rejoin_reason) {
@@ -158,8 +187,8 @@ void Node::boot(std::string rejoin_reason) {
         state_->discard_staged();
         const std::optional<Bytes> meta = state_->meta();
         replica::Recovery recovery(
-            meta ? decode<CheckpointMeta>(*meta).value()
-                 : CheckpointMeta{.membership = founding_membership(addresses_)});
+            meta ? decode_meta(*meta).value()
+                 : CheckpointMeta{.membership = founding_membership(addresses_.size())});
         const Life life{id_, incarnation_};
         Oracle& oracle = surroundings_.oracle;
         storage::OpenedLog log =
@@ -185,12 +214,14 @@ void Node::boot(std::string rejoin_reason) {
 
 void Node::kill() {
   if (up()) surroundings_.scheduler.trace(1, "r{} is killed", id_);
+  starting_.reset();
   server_.reset();
 }
 
 void Node::cut_power() {
   surroundings_.scheduler.trace(1, "r{} loses power", id_);
   server_.reset();
+  starting_.reset();
   disk_.power_cut();
 }
 
@@ -215,6 +246,7 @@ void Node::harm(std::string_view how) {
 void Node::wipe() {
   harm("is wiped");
   disk_.restore(kDataFolder, {});
+  diverged_.clear();
 }
 
 void Node::restore(const Backup& backup) {

@@ -3,6 +3,7 @@
 
 #include "sim/harness/fabric.h"
 #include "sim/harness/fake_machine.h"
+#include "sim/harness/names.h"
 #include "tessera/replica/replica.h"
 #include "tessera/storage/fake_disk.h"
 #include "tessera/store/memory_backend.h"
@@ -54,6 +55,8 @@ class Node {
   [[nodiscard]] storage::FakeDisk::Image mark() const;
   storage::FakeDisk& disk() { return disk_; }
   Paces& paces() { return paces_; }
+  // Each start takes this long from now on, during which it tells its peers so.
+  void set_start_time(Duration time) { start_time_ = time; }
   void set_clock_error(Duration error) { clock_error_ = error; }
 
   // Runs `command` in the replica's next turn, if it has one.
@@ -80,6 +83,7 @@ class Node {
   class Server;
 
   void harm(std::string_view how);
+  void announce_start(Instant until);
   void boot(std::string rejoin_reason);
 
   Surroundings surroundings_;
@@ -91,7 +95,10 @@ class Node {
   Incarnation incarnation_ = Incarnation::kNone;
   Paces paces_;
   Duration clock_error_{};
+  Duration start_time_{};
+  std::unique_ptr<Process> starting_;
   bool lost_ = true;
+  std::string diverged_;
   std::unique_ptr<Server> server_;
 };
 

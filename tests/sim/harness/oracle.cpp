@@ -14,8 +14,7 @@ Index index_of(Position position) { return Index{position >> 16}; }
 }  // namespace
 
 Oracle::Receipt Oracle::logged(Life life, RecordKind kind, Index index, ByteView record) {
-  if (kind == RecordKind::kRestart && !record.empty())
-    skipped(life, decode<CheckpointMeta>(record).value());
+  if (kind == RecordKind::kRestart && !record.empty()) skipped(life, decode_meta(record).value());
   if (kind != RecordKind::kEntry && kind != RecordKind::kPayload) return {};
   const RecordContents& contents = records_.inspect(kind, record);
 
@@ -63,8 +62,8 @@ void Oracle::synced(Life life, const Receipt& receipt) {
 }
 
 void Oracle::checkpointed(Life life, Index index) {
-  require(index <= applied_, "durability: a checkpoint at {} is past all that was applied",
-          number(index));
+  require(index <= applied_ || divergence_,
+          "durability: a checkpoint at {} is past all that was applied", number(index));
   checkpoints_[life].emplace(index, scheduler_.now());
   watcher_(life.id);
 }
@@ -88,12 +87,17 @@ void Oracle::role_changed(Life life, Role role, Term term) {
   require(role == Role::kLearner || admitted(life),
           "learner: replica {} takes a voter's role before it is admitted", life.id);
   watcher_(life.id);
-  if (role != Role::kLeader) return;
+  if (role != Role::kLeader || divergence_) return;
   require(leaders_.emplace(term, life).second, "one leader: term {} has a second",
           static_cast<uint64_t>(term));
 }
 
+void Oracle::diverged(Life life, std::string_view reason) const {
+  require(divergence_, "agreement: replica {} stops, because {}", life.id, reason);
+}
+
 void Oracle::applied_entry(Life life, Index index, UnixMs time) {
+  if (divergence_) return;
   Slot& slot = slots_[index];
   const auto logged = slot.newest_logged.find(life);
   require(logged != slot.newest_logged.end(), "agreement: replica {} applies {} without logging it",
@@ -111,14 +115,15 @@ void Oracle::applied_entry(Life life, Index index, UnixMs time) {
 }
 
 void Oracle::check_log_time(Index index, const Slot& slot) const {
-  require(number(index) == 1 || slots_.at(index - 1).time <= slot.time,
+  require(number(index) == 1 || slots_.at(index - 1).time <= slot.time + clock_error_ms_,
           "log time: it runs backwards at {}", number(index));
   const UnixMs truth = true_time(slot.versions.at(*slot.committed).created);
-  require(slot.time <= truth + kLogTimeSlackMs, "log time: entry {} is {} ms ahead", number(index),
-          slot.time - truth);
+  require(slot.time <= truth + kLogTimeSlackMs + clock_error_ms_,
+          "log time: entry {} is {} ms ahead", number(index), slot.time - truth);
 }
 
 void Oracle::applied_write(const Request& request, Stamp stamp, const Answer& answer) {
+  if (divergence_) return;
   const Index index = index_of(stamp.position);
   const Checksum outcome =
       checksum_of(encode(request.scope, request.id, request.payload_digest,
@@ -130,11 +135,12 @@ void Oracle::applied_write(const Request& request, Stamp stamp, const Answer& an
   orderings_[{request.scope, request.id, request.payload_digest}].push_back(index);
   const Slot& slot = slots_.at(index);
   const UnixMs truth = true_time(slot.versions.at(*slot.committed).created);
-  require(slot.time + kLogTimeSlackMs >= truth, "log time: entry {} is {} ms behind", number(index),
-          truth - slot.time);
+  require(slot.time + kLogTimeSlackMs + clock_error_ms_ >= truth,
+          "log time: entry {} is {} ms behind", number(index), truth - slot.time);
 }
 
 void Oracle::reached_state(Index index, Checksum state) {
+  if (divergence_) return;
   std::optional<Checksum>& first = slots_[index].state;
   require(first.value_or(state) == state, "agreement: states differ at {}", number(index));
   first = state;
@@ -160,6 +166,7 @@ size_t Oracle::holders(Index index, Digest payload, Instant when) const {
 // An answer must rest on an entry that was made after its call began, and is durable. That puts
 // the log's order in step with real time, and is something that no minority can bring about.
 void Oracle::answered(const Attempt& attempt, Instant replied) {
+  if (divergence_) return;
   const Operation& operation = *attempt.operation;
   const Index stamped = index_of(attempt.stamp.position);
   require(stamped <= applied_ && slots_[stamped].time == attempt.stamp.time,

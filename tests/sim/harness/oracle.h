@@ -54,6 +54,13 @@ class Oracle {
     watcher_ = std::move(watcher);
   }
 
+  void diverged(Life life, std::string_view reason) const;
+  // For a script that brings about the one accepted loss, or damages a state. From here on the
+  // replicas' histories are not checked.
+  void expect_divergence() { divergence_ = true; }
+  // Log time may follow clocks that are all this far off, and go back with them.
+  void expect_clocks_off(Duration error) { clock_error_ms_ = milliseconds(error); }
+
   [[nodiscard]] Index applied() const { return applied_; }
 
  private:
@@ -94,6 +101,8 @@ class Oracle {
   RecordReader records_;
   std::function<void(ReplicaId)> watcher_ = [](ReplicaId /*id*/) {};
   Index applied_{};
+  bool divergence_ = false;
+  UnixMs clock_error_ms_ = 0;
 };
 
 }  // namespace tessera::sim

@@ -22,6 +22,10 @@ template <class T>
 std::string show(const T& value) {
   if constexpr (std::is_enum_v<T> || std::is_integral_v<T>) {
     return std::to_string(static_cast<uint64_t>(value) % 10'000'000);
+  } else if constexpr (std::same_as<T, std::string>) {
+    return value;
+  } else if constexpr (std::same_as<T, Digest>) {
+    return show(value.words[0]);
   } else if constexpr (codec::List<T> || codec::Array<T>) {
     std::string text;
     for (const auto& item : value) text += (text.empty() ? "" : " ") + show(item);
@@ -60,7 +64,7 @@ RecordContents RecordReader::inspect_entry(ByteView record) {
   RecordContents contents{stored->entry.term};
   if (stored->entry.membership) contents.members = stored->entry.membership->members;
   for (const ByteView core : stored->cores) {
-    cores_.emplace(checksum_of(core), copy_of(core));
+    cores_.emplace(Checksum{digest_of(core).words[0]}, copy_of(core));
     wire::CoreReader reader(core, false);
     for (Request request; reader.next(request);) {
       if (!request.payload.empty()) contents.payloads.push_back(digest_of(request.payload));
@@ -72,9 +76,9 @@ RecordContents RecordReader::inspect_entry(ByteView record) {
 RecordContents RecordReader::inspect_payload(ByteView record) const {
   Reader head(record);
   wire::StoredPayload stored;
-  require(head.get(stored) && cores_.contains(stored.body.digest),
+  require(head.get(stored) && cores_.contains(stored.core),
           "durability: payloads are logged before their entry");
-  wire::CoreReader reader(cores_.at(stored.body.digest), false);
+  wire::CoreReader reader(cores_.at(stored.core), false);
   const std::optional<Bytes> extra = wire::unpack_extra(reader.header(), head.rest());
   require(extra.has_value(), "durability: a payload record is not whole");
   RecordContents contents;

@@ -102,7 +102,7 @@ void strand_replicas(World& world, Random& random) {
   }
 }
 
-void play(World& world, Random& random, bool stranding) {
+void play(World& world, Random& random, bool stranding, bool rollbacks) {
   world.fabric().weather() = draw_weather(random);
   for (const ReplicaId id : world.all()) {
     world.node(id).set_clock_error(random.between(0ms, 40ms) - 20ms);
@@ -113,7 +113,7 @@ void play(World& world, Random& random, bool stranding) {
   world.run_for(random.between(0ms, 700ms));
   if (stranding) strand_replicas(world, random);
 
-  Nemesis nemesis(world);
+  Nemesis nemesis(world, rollbacks);
   nemesis.rage(random.between(1s, 4s));
   world.clients().set_load({});
   world.fabric().widen_all();
@@ -144,7 +144,9 @@ Outcome run_seed(uint64_t seed, int verbosity, const Hardship& hardship) {
     World world(setup, draw_workload(random));
     for (const ReplicaId id : world.all()) world.node(id).paces().most_sync = hardship.slow_syncs;
     if (hardship.narrow_links) narrow_some_links(world, seed);
-    play(world, random, hardship.slow_snapshots > 0us);
+    // A witness behind a queue without a bound is out of reach.
+    const bool rollbacks = seed % 4 == 0 && !hardship.narrow_links;
+    play(world, random, hardship.slow_snapshots > 0us, rollbacks);
     return {std::nullopt, world.clients().history().size(), world.fabric().fingerprint()};
   } catch (const std::exception& error) {
     return {error.what()};

@@ -129,8 +129,8 @@ void World::push_replacement() {
   replaced_.back()->tell([](replica::Replica& old) { old.hand_over(kNoReplica); });
   const std::optional<ReplicaId> leading = leader();
   if (!leading) return;
-  node(*leading).tell([id, address = addresses_[id]](replica::Replica& replica) {
-    if (replica.report().membership.members[id].address != address) replica.replace(id, address);
+  node(*leading).tell([id, name = name_at(addresses_[id])](replica::Replica& replica) {
+    if (replica.report().membership.members[id].moved_to != name) replica.replace(id, name);
   });
 }
 

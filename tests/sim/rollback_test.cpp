@@ -1,0 +1,141 @@
+// Whole machines rolled back, mark and all, and replicas that come to differ.
+#include "sim/scenario.h"
+
+namespace tessera::sim {
+namespace {
+
+class Rollbacks : public Scenario {
+ protected:
+  // C, D and E sell while A and B are down. C's machine is then rolled back to before the sale.
+  void sell_and_roll_back(ReplicaId leader, const World::Places& losing_power) {
+    steer_to(leader);
+    wait(200ms);
+    const Node::Backup earlier = node(c).backup();
+    const storage::FakeDisk::Image mark = node(c).mark();
+    for (const ReplicaId id : {a, b}) node(id).kill();
+    buy_the_seats();
+    wait(100ms);
+    for (const ReplicaId id : losing_power) node(id).cut_power();
+    node(c).restore_with_mark(earlier, mark);
+  }
+
+  void start_all() {
+    for (const ReplicaId id : world->all()) node(id).start();
+  }
+
+  bool seats_are_free() { return std::holds_alternative<api::Held>(result_of(hold_the_seats())); }
+
+  void expect_all_to_stop() {
+    const World::Places all = world->all();
+    const auto stopped = [this](ReplicaId id) { return !report(id).diverged.empty(); };
+    until(
+        "all stopping", [&] { return std::ranges::all_of(all, stopped); }, 500ms);
+    EXPECT_TRUE(reached("replica diverged"));
+    for (const ReplicaId id : all) node(id).kill();
+    start_all();
+    const Attempt& call = hold_the_seats();
+    wait(3s);
+    EXPECT_FALSE(call.answered());
+    for (const ReplicaId id : all) EXPECT_FALSE(report(id).ready);
+    world.reset();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Rollbacks, script_seeds(10));
+
+TEST_P(Rollbacks, OfTheLeaderLoseNothingWhileItsWitnessesAreUp) {
+  start();
+  sell_and_roll_back(c, {});
+  start_all();
+  wait(1500ms);
+  EXPECT_FALSE(seats_are_free());
+}
+
+TEST_P(Rollbacks, LoseNothingWhenAllStartAfterAPowerCut) {
+  start();
+  sell_and_roll_back(e, {d, e});
+  start_all();
+  wait(1500ms);
+  EXPECT_FALSE(seats_are_free());
+}
+
+TEST_P(Rollbacks, LoseNothingWhenTheWitnessesAreSlowToStart) {
+  start();
+  sell_and_roll_back(e, {d, e});
+  for (const ReplicaId id : {d, e}) node(id).set_start_time(20s);
+  start_all();
+  wait(20s);
+  EXPECT_FALSE(seats_are_free());
+}
+
+TEST_P(Rollbacks, LoseNothingWhenTheOnlyWitnessCannotBeElected) {
+  start();
+  sell_and_roll_back(e, {d, e});
+  world->partition({d}, {a, b});
+  for (const ReplicaId id : {a, b, c, d}) node(id).start();
+  EXPECT_FALSE(seats_are_free());
+  EXPECT_TRUE(reached("witness's log copied"));
+}
+
+TEST_P(Rollbacks, GiveNoQuorumToALeaderThatSleptThroughTheSale) {
+  start();
+  wait(200ms);
+  const Node::Backup earlier = node(c).backup();
+  const storage::FakeDisk::Image mark = node(c).mark();
+  for (const ReplicaId id : {a, b}) node(id).pause();
+  world->partition({a, b}, {d, e});
+  for (const ReplicaId id : {a, b}) world->fabric().cut(node(c).ip(), node(id).ip());
+  buy_the_seats();
+  node(c).restore_with_mark(earlier, mark);
+  for (const ReplicaId id : {a, b}) world->fabric().mend(node(c).ip(), node(id).ip());
+  for (const ReplicaId id : {d, e}) world->fabric().delay_from(node(id).ip(), 100ms);
+  for (const ReplicaId id : {d, e}) node(id).pause();
+  wait(150ms);
+  for (const ReplicaId id : {a, b, d, e}) node(id).resume();
+  node(c).start();
+  const Attempt& hold = hold_the_seats();
+  wait(1s);
+  world->fabric().mend_all();
+  EXPECT_EQ(status_of(hold), api::Status::kConflict);
+}
+
+// The one accepted loss.
+TEST_P(Rollbacks, WithNoWitnessStopTheGroupOnceOneReturns) {
+  start();
+  sell_and_roll_back(e, {d, e});
+  world->oracle().expect_divergence();
+  for (const ReplicaId id : {a, b, c}) node(id).start();
+  ASSERT_TRUE(seats_are_free());
+  for (int more = 0; more < 3; ++more) result_of(send(api::ReadAvailability{}));
+  start_all();
+  expect_all_to_stop();
+}
+
+TEST_P(Rollbacks, WithNoWitnessAreFoundOutLongAfterTheLogIsTrimmed) {
+  setup.settings.log_bytes = 256 * kKiB;
+  setup.settings.retained_bytes = 8 * kKiB;
+  start();
+  sell_and_roll_back(e, {d, e});
+  const Index sold = world->oracle().applied();
+  world->oracle().expect_divergence();
+  for (const ReplicaId id : {a, b, c}) node(id).start();
+  load(1000);
+  wait(3s);
+  for (const ReplicaId id : {a, b, c}) ASSERT_GT(report(id).first, sold + 100);
+  start_all();
+  expect_all_to_stop();
+}
+
+TEST_P(Rollbacks, AReplicaWhoseStateDiffersStopsAlone) {
+  start();
+  world->oracle().expect_divergence();
+  node(b).machine().skip_next_write();
+  hold_the_seats();
+  until(
+      "a stop", [&] { return !report(b).diverged.empty(); }, 200ms);
+  world->expect_progress();
+  for (const ReplicaId id : {a, c, d, e}) EXPECT_TRUE(report(id).ready);
+  world.reset();
+}
+
+}  // namespace
+}  // namespace tessera::sim
