@@ -64,6 +64,18 @@ TEST(Manifests, TheLargestRegularVenuePacksIntoAFewKilobytes) {
   EXPECT_EQ(unpack(pack(manifest)), manifest);
 }
 
+TEST(Manifests, DecimalsAreKeptAndTheUsualOnesTakeNoRoom) {
+  const Manifest usual = grid_manifest(1, 1, 2);
+  EXPECT_EQ(manifest_digest(usual),
+            checksum_of(encode(usual.tiers, usual.sections, usual.pools, usual.terms)));
+  Manifest yen = usual;
+  yen.decimals = 0;
+  EXPECT_EQ(unpack(pack(yen)), yen);
+  EXPECT_NE(manifest_digest(yen), manifest_digest(usual));
+  yen.decimals = kMaxDecimals + 1;
+  EXPECT_EQ(validate(yen).size(), 1);
+}
+
 TEST(Manifests, RandomLabelsFitOneCommandOrAreRefused) {
   const Manifest fits = scrambled(16);
   EXPECT_TRUE(validate(fits).empty());

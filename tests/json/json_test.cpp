@@ -90,6 +90,7 @@ TEST(Commands, ErrorsNameTheField) {
 TEST(Manifest, ReadsBackWhatWasWritten) {
   api::Manifest manifest = api::grid_manifest(2, 3, 4, 50);
   manifest.sections[0].name = "<b>\"Süd\"</b>";
+  manifest.decimals = 0;
   manifest.terms = {4, 1'000, 3'000, 1'900'000'000'123, 1'900'000'100'000};
   Object out = make_object();
   write_manifest(out, manifest);

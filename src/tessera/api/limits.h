@@ -14,6 +14,8 @@ constexpr size_t kMaxTiers = 256;
 constexpr size_t kMaxPools = 256;
 // A whole event at this price still fits 64 bits.
 constexpr uint64_t kMaxPrice = 1'000'000'000'000;
+// Of a currency. ISO 4217 has none with more.
+constexpr unsigned kMaxDecimals = 4;
 constexpr uint64_t kMaxHoldMs = uint64_t{30} * 24 * 3600 * 1000;
 
 // Labels, and the names of sections, tiers and pools.

@@ -10,12 +10,21 @@ namespace {
 
 constexpr uint8_t kManifestVersion = 1;
 
+// What is packed and what identifies it. The decimals come last, and only if they are not the usual
+// ones, so that a manifest that is stored without them keeps its identity.
+Bytes content_of(const Manifest& manifest) {
+  Bytes content = encode(manifest);
+  if (manifest.decimals == kUsualDecimals) content.pop_back();
+  return content;
+}
+
 }  // namespace
 
-Checksum manifest_digest(const Manifest& manifest) { return checksum_of(encode(manifest)); }
+Checksum manifest_digest(const Manifest& manifest) { return checksum_of(content_of(manifest)); }
 
 Bytes pack(const Manifest& manifest) {
-  const Bytes plain = encode(kManifestVersion, manifest);
+  Bytes plain = encode(kManifestVersion);
+  append(plain, content_of(manifest));
   Bytes packed(ZSTD_compressBound(plain.size()));
   const size_t size =
       ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), ZSTD_CLEVEL_DEFAULT);
@@ -33,8 +42,13 @@ std::optional<Manifest> unpack(ByteView packed) {
   }
   Reader reader(plain);
   uint8_t version = 0;
-  if (!reader.get(version) || version != kManifestVersion) return std::nullopt;
-  return decode<Manifest>(reader.rest());
+  Manifest manifest;
+  if (!reader.get(version) || version != kManifestVersion ||
+      !reader.get(manifest.tiers, manifest.sections, manifest.pools, manifest.terms)) {
+    return std::nullopt;
+  }
+  if (reader.done() || (reader.get(manifest.decimals) && reader.done())) return manifest;
+  return std::nullopt;
 }
 
 Manifest grid_manifest(uint32_t sections, uint32_t rows, uint32_t seats_per_row, uint32_t standing,

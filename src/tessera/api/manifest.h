@@ -47,12 +47,15 @@ struct Terms {
   bool operator==(const Terms&) const = default;
 };
 
+constexpr uint8_t kUsualDecimals = 2;
+
 // Commands name sections, tiers and pools by their place in these lists, from 0.
 struct Manifest {
   std::vector<Tier> tiers;
   std::vector<Section> sections;  // Best first.
   std::vector<Pool> pools;
   Terms terms;
+  uint8_t decimals = kUsualDecimals;  // The currency's. It only says how to show a price.
   bool operator==(const Manifest&) const = default;
 };
 

@@ -24,6 +24,9 @@ class Validator {
     for (const Tier& tier : manifest_.tiers) {
       if (tier.price > kMaxPrice) report("tier '{}' costs more than {}", tier.name, kMaxPrice);
     }
+    if (manifest_.decimals > kMaxDecimals) {
+      report("a currency has at most {} decimals", kMaxDecimals);
+    }
     for (const Section& section : manifest_.sections) check_section(section);
     for (const Pool& pool : manifest_.pools) check_pool(pool);
     check_terms(manifest_.terms);

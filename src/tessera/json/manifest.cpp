@@ -21,6 +21,7 @@ void write_tiers(Object& out, const api::Manifest& manifest) {
     item["name"] = utf8_only(tier.name);
     item["price"] = tier.price;
   });
+  out["decimals"] = manifest.decimals;
 }
 
 }  // namespace
@@ -55,6 +56,7 @@ api::Manifest read_manifest(Fields& fields) {
     manifest.pools.push_back({std::string(pool.text("name")), read_tier(pool, manifest.tiers),
                               pool.number<uint32_t>("capacity")});
   });
+  manifest.decimals = fields.number_or("decimals", manifest.decimals);
   fields.object("terms", [&](Fields& terms) { manifest.terms = read_terms(terms); });
   return manifest;
 }
