@@ -58,8 +58,10 @@ void show_manifest(SaleSession& session) {
 }
 
 // A page at a time, so that any number of orders fits in memory.
-void export_orders(SaleSession& session) {
+void export_orders(SaleSession& session, bool byte_order_mark) {
+  if (byte_order_mark && session.wants_json()) throw json::Error("--bom is for CSV, not --json");
   const api::SeatIndex& index = session.index();
+  if (byte_order_mark) write_output("\xEF\xBB\xBF");
   if (!session.wants_json()) write_output(order_csv_header());
   for (api::OrderId after = 0;;) {
     const client::Reply reply =
@@ -123,8 +125,11 @@ void add_event_commands(CLI::App& app) {
   SaleSession::add(event, "resume", "Allow new holds again", Kind::kKeyed, KeyKind::kOperator,
                    [](SaleSession& session) { session.run(api::Resume{}); });
   add_blocking(event);
+  const auto bom = std::make_shared<bool>();
   SaleSession::add(event, "export", "Print all orders as CSV, or with --json one on each line",
-                   Kind::kPlain, KeyKind::kOperator, export_orders);
+                   Kind::kPlain, KeyKind::kOperator,
+                   [=](SaleSession& session) { export_orders(session, *bom); })
+      .add_flag("--bom", *bom, "Start with the byte-order mark by which Excel knows UTF-8");
   SaleSession::add(event, "archive", "Delete the event's holds and orders for good; export first",
                    Kind::kPlain, KeyKind::kOperator, archive)
       .add_flag("--yes")
