@@ -390,8 +390,12 @@ paths:
           schema: {$ref: "#/components/schemas/Money"}
         - name: decimals
           in: query
-          description: The currency's, for the file's `price` column
+          description: The currency's, for the file's `price` column and for showing prices
           schema: {type: integer, minimum: 0, maximum: 4, default: 2}
+        - name: encoding
+          in: query
+          description: The file's, such as `windows-1252` or `utf-16`
+          schema: {type: string, default: utf-8}
       requestBody:
         required: true
         content: {text/csv: {schema: {type: string}}}
@@ -646,6 +650,7 @@ components:
               seats: {type: integer}
               standing: {type: integer}
               tiers: {type: array, items: {$ref: "#/components/schemas/Tier"}}
+              decimals: {type: integer}
               ignored_columns: {type: array, items: {type: string}}
     Problem:
       description: An error, as in RFC 9457
@@ -907,6 +912,12 @@ components:
               name: {type: string}
               tier: {type: string}
               capacity: {type: integer}
+        decimals:
+          type: integer
+          minimum: 0
+          maximum: 4
+          default: 2
+          description: The currency's, which says how to show a price. 0 for yen
         terms: {$ref: "#/components/schemas/Terms"}
 
     Replica:

@@ -1,1 +1,1 @@
-tessera_test(manifest USES manifest)
+tessera_test(manifest USES manifest LIBS absl::strings)

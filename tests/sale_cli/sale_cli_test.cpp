@@ -183,6 +183,17 @@ TEST_F(OnSale, AnOperatorManagesTheEvent) {
   EXPECT_EQ(field("outcome", "hold gala --buyer 1 --best 1 --key k", 3), "unknown");
 }
 
+TEST_F(OnSale, ASpreadsheetFromExcelComesBackInAFormThatExcelReads) {
+  write("west.csv",
+        "Block;Row;Seat;Price\r\nS\xFC"
+        "d;A;1;5\r\n");
+  ask("event create west --csv west.csv --encoding windows-1252");
+  ask("buy west " + field("hold", "hold west --buyer 1 --best 1"));
+  const std::string csv = run("event export west").out;
+  EXPECT_HAS(csv, "\"Süd\"");
+  EXPECT_EQ(run("event export west --bom").out, "\xEF\xBB\xBF" + csv);
+}
+
 TEST_F(OnSale, FormulasAndEscapesInLabelsAreHarmless) {
   write("odd.csv", "section,row,seat,price\n=1+1,@A,-1,5\n");
   ask("event create odd --csv odd.csv");

@@ -18,7 +18,8 @@ struct Flags {
   std::string grid;
   uint32_t standing = 0;
   std::vector<std::string> prices;
-  unsigned decimals = 2;
+  std::optional<unsigned> decimals;
+  std::string encoding = manifest::ImportOptions{}.encoding;
   uint32_t max_per_buyer = 0;
   Duration hold_time = std::chrono::milliseconds(api::Terms{}.hold_ms);
   Duration max_hold_time{};
@@ -35,10 +36,11 @@ manifest::ImportOptions options_of(const Flags& flags) {
       .terms = {flags.max_per_buyer, to_ms(flags.hold_time), to_ms(flags.max_hold_time),
                 flags.opens_at ? json::parse_time(*flags.opens_at, "--opens-at") : 0,
                 flags.closes_at ? json::parse_time(*flags.closes_at, "--closes-at") : 0},
-      .decimals = flags.decimals};
+      .decimals = flags.decimals,
+      .encoding = flags.encoding};
   for (const std::string& text : flags.prices) {
     const size_t equals = text.rfind('=');
-    const api::Money price = manifest::parse_price(text.substr(equals + 1), flags.decimals);
+    const api::Money price = manifest::parse_price(text.substr(equals + 1), decimals_of(options));
     if (equals == std::string::npos) {
       options.default_price = price;
     } else {
@@ -60,6 +62,7 @@ manifest::Import grid_of(const Flags& flags, const manifest::ImportOptions& opti
   }
   manifest::Import import{api::grid_manifest(sections, rows, seats, flags.standing)};
   import.manifest.terms = options.terms;
+  import.manifest.decimals = decimals_of(options);
   if (options.default_price) import.manifest.tiers.at(0).price = *options.default_price;
   for (std::string& message : api::validate(import.manifest))
     import.problems.push_back({0, std::move(message)});
@@ -118,9 +121,11 @@ void add_event_create(CLI::App& event) {
   command
       .add_option("--price", flags->prices, "TIER=49.50, or 49.50 for places that have no price")
       ->allow_extra_args(false);
-  command.add_option("--decimals", flags->decimals, "The currency's")
+  command.add_option("--decimals", flags->decimals, "The currency's (default: 2)")
+      ->check(CLI::Range(api::kMaxDecimals));
+  command.add_option("--encoding", flags->encoding, "The spreadsheet's, such as windows-1252")
       ->capture_default_str()
-      ->check(CLI::Range(manifest::kMaxDecimals));
+      ->needs(csv);
   command.add_option("--max-per-buyer", flags->max_per_buyer,
                      "Held and sold places (default: no limit)");
   add_duration(command, "--hold-time", flags->hold_time, "How long a hold lasts");

@@ -58,7 +58,8 @@ Draft read_csv(const Call& call) {
   draft.dry_run = query.flag("dry_run");
   read_placement(query, draft.event);
   manifest::ImportOptions options{.terms = json::read_terms(query)};
-  options.decimals = query.number_or("decimals", options.decimals);
+  if (query.has("decimals")) options.decimals = query.number<unsigned>("decimals");
+  options.encoding = query.text_or("encoding", options.encoding);
   if (query.has("default_price")) options.default_price = query.number<api::Money>("default_price");
   for (const auto& parameter : call.query.get_object()) {
     const std::string_view name = parameter.key();

@@ -7,10 +7,13 @@
 #include <algorithm>
 #include <charconv>
 
+#include "tessera/manifest/labels.h"
+#include "tessera/manifest/text.h"
+
 namespace tessera::manifest {
 namespace {
 
-constexpr std::string_view kDigits = "0123456789";
+constexpr auto kCurrencySigns = std::to_array<std::string_view>({"$", "€", "£", "¥"});
 constexpr size_t kNowhere = std::string_view::npos;
 
 std::optional<uint64_t> parse_digits(std::string_view digits) {
@@ -22,7 +25,7 @@ std::optional<uint64_t> parse_digits(std::string_view digits) {
 
 // Drops the marks from "1,250,000". Empty if they do not stand between threes.
 std::string ungroup(std::string_view whole) {
-  const size_t first = whole.find_first_of(".,");
+  const size_t first = whole.find_first_of("., ");
   if (first == kNowhere) return std::string(whole);
   if (first == 0 || first > 3 || (whole.size() - first) % 4 != 0 || whole[0] == '0') return "";
   std::string digits(whole.substr(0, first));
@@ -33,40 +36,28 @@ std::string ungroup(std::string_view whole) {
   return digits;
 }
 
-// The part of a label that a run counts in, with the text around it.
-struct Counter {
-  std::string_view prefix;
-  std::string_view suffix;
-  int64_t value = 0;
-  size_t width = 0;   // Of a number with leading zeros.
-  char alphabet = 0;  // 'A' or 'a' when it counts in letters.
-
-  [[nodiscard]] bool like(const Counter& other) const {
-    return prefix == other.prefix && suffix == other.suffix && alphabet == other.alphabet;
+// A sign stands before or after the amount. One within it, as in "12€50", is left to be refused.
+std::string_view without_sign(std::string_view cell) {
+  cell = trim(cell);
+  for (const std::string_view sign : kCurrencySigns) {
+    if (cell.starts_with(sign)) return trim(cell.substr(sign.size()));
+    if (cell.ends_with(sign)) return trim(cell.substr(0, cell.size() - sign.size()));
   }
-  [[nodiscard]] std::string label(int64_t at) const {
-    if (alphabet != 0) return fmt::format("{}{}", prefix, static_cast<char>(alphabet + at));
-    return fmt::format("{}{:0{}}{}", prefix, at, std::max<size_t>(width, 1), suffix);
-  }
-};
-
-// The last number in the label, as in "7", "07", "A7" or "7L".
-std::optional<Counter> number_in(std::string_view label) {
-  const size_t last = label.find_last_of(kDigits);
-  if (last == kNowhere) return std::nullopt;
-  const size_t first = label.find_last_not_of(kDigits, last) + 1;
-  const std::string_view digits = label.substr(first, last + 1 - first);
-  const auto value = parse_digits(digits);
-  if (!value || *value > UINT32_MAX) return std::nullopt;
-  return Counter{label.substr(0, first), label.substr(last + 1), static_cast<int64_t>(*value),
-                 digits[0] == '0' ? digits.size() : 0};
+  return cell;
 }
 
-// The label's final letter, as in "C" or "12C".
-std::optional<Counter> letter_in(std::string_view label) {
-  if (!absl::ascii_isalpha(label.back())) return std::nullopt;
-  const char alphabet = absl::ascii_isupper(label.back()) ? 'A' : 'a';
-  return Counter{label.substr(0, label.size() - 1), "", label.back() - alphabet, 0, alphabet};
+// The first and the last seat as the line gives them. The last may be empty.
+Range ends_of(const Line& line) {
+  const std::string_view cell = line[Column::kSeatRange];
+  if (cell.empty()) {
+    return {line[line[Column::kFirstSeat].empty() ? Column::kSeat : Column::kFirstSeat],
+            line[Column::kLastSeat]};
+  }
+  if (const auto range = range_in(cell)) return *range;
+  throw BadLine(fmt::format(
+      "the seats {} are not a range such as 1-20; write one seat as 7-7, or call the column "
+      "\"seat\" if each line is one seat",
+      quoted(cell)));
 }
 
 struct Span {
@@ -104,28 +95,17 @@ Span span_from(std::string_view first, int64_t distance) {
 }  // namespace
 
 uint32_t parse_count(std::string_view what, std::string_view cell, uint32_t most) {
-  // Spreadsheets write 12 as 12.0 or 12,00. Three digits after a mark can only be thousands.
-  std::string_view whole = cell;
-  const size_t mark = cell.find_last_not_of('0');
-  if (mark != kNowhere && (cell[mark] == '.' || cell[mark] == ',') && cell.size() - mark <= 3) {
-    whole = cell.substr(0, mark);
-  }
-  const auto value = parse_digits(whole);
+  const auto value = parse_digits(cell);
   if (value && *value >= 1 && *value <= most) return *value;
   throw BadLine(fmt::format("the {} {} is not a whole number from 1 to {}, in plain digits", what,
                             quoted(cell), most));
 }
 
 api::Money parse_price(std::string_view cell, unsigned decimals) {
-  const std::string bare = absl::StrReplaceAll({cell.data(), cell.size()}, {{"$", ""},
-                                                                            {"€", ""},
-                                                                            {"£", ""},
-                                                                            {"¥", ""},
-                                                                            {" ", ""},
-                                                                            {"'", ""},
-                                                                            {"\u00A0", ""},
-                                                                            {"\u202F", ""}});
-  const std::string_view text = bare;
+  const std::string_view amount = without_sign(cell);
+  const std::string spaced = absl::StrReplaceAll(
+      {amount.data(), amount.size()}, {{"'", " "}, {"’", " "}, {"\u00A0", " "}, {"\u202F", " "}});
+  const std::string_view text = trim(spaced);
   size_t mark = text.find_last_of(".,");
   if (mark != kNowhere && text.find(text[mark]) != mark) mark = kNowhere;  // It groups.
   if (mark != kNowhere && text.find_first_of(".,") == mark && !ungroup(text).empty()) {
@@ -151,10 +131,14 @@ api::Money parse_price(std::string_view cell, unsigned decimals) {
                   quoted(cell), decimals));
 }
 
+api::Money parse_minor_price(std::string_view cell) {
+  if (without_sign(cell) == cell) return parse_price(cell, 0);
+  throw BadLine(fmt::format("the price {} has a currency's sign, but its column is in minor units",
+                            quoted(cell)));
+}
+
 std::vector<std::string> expand_run(const Line& line) {
-  const std::string_view first =
-      line[line[Column::kFirstSeat].empty() ? Column::kSeat : Column::kFirstSeat];
-  const std::string_view last = line[Column::kLastSeat];
+  const auto [first, last] = ends_of(line);
   std::string_view stride = line[Column::kStep];
   const bool falling = stride.starts_with('-');
   stride.remove_prefix(falling ? 1 : 0);

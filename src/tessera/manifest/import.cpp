@@ -3,13 +3,12 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
-#include <unicode/bytestream.h>
-#include <unicode/normalizer2.h>
 
 #include <algorithm>
 
-#include "tessera/base/check.h"
 #include "tessera/manifest/cells.h"
+#include "tessera/manifest/labels.h"
+#include "tessera/manifest/text.h"
 
 namespace tessera::manifest {
 namespace {
@@ -20,6 +19,10 @@ std::string_view label(std::string_view what, std::string_view cell) {
     throw BadLine(
         fmt::format("the {} {} has a line break or another control character", what, quoted(cell)));
   }
+  if (is_spoilt(cell)) {
+    throw BadLine(fmt::format("the {} {} is a spreadsheet's error or exponent; type it as text",
+                              what, quoted(cell)));
+  }
   if (cell.size() > api::kMaxLabelBytes) {
     throw BadLine(
         fmt::format("the {} {} is longer than {} bytes", what, quoted(cell), api::kMaxLabelBytes));
@@ -27,16 +30,10 @@ std::string_view label(std::string_view what, std::string_view cell) {
   return cell;
 }
 
-// Equal for names that differ only in letter case, in Unicode form or by a final full stop.
-std::string likeness(std::string_view name) {
-  std::string folded;
-  icu::StringByteSink<std::string> sink(&folded);
-  UErrorCode error = U_ZERO_ERROR;
-  const icu::Normalizer2* normalizer = icu::Normalizer2::getNFKCCasefoldInstance(error);
-  TESSERA_CHECK(normalizer != nullptr);
-  normalizer->normalizeUTF8(0, name, sink, nullptr, error);
-  if (folded.ends_with('.')) folded.pop_back();
-  return folded;
+// What exports put in the row's cell of a standing area.
+bool is_no_row(std::string_view row) {
+  constexpr auto kNames = std::to_array<std::string_view>({"", "-", "n/a", "ga", "standing"});
+  return std::ranges::count(kNames, likeness(row)) > 0;
 }
 
 // A spreadsheet's sum must not go on sale as one more section.
@@ -64,14 +61,17 @@ class Named {
     const auto [found, added] = by_name_.try_emplace(likeness(label(what, name)), items_.size());
     if (added) items_.push_back({std::string(name), line});
     recent_ = found->second;
-    if (const Item& item = items_[recent_]; item.name != name) {
+    if (const Item& item = items_[recent_]; !looks_the_same(item.name, name)) {
       throw BadLine(fmt::format("the {} {} differs only in letter case or form from {} on line {}",
                                 what, quoted(name), quoted(item.name), item.line));
     }
     return recent_;
   }
-  T& at(std::string_view what, std::string_view name, size_t line) {
-    return items_[find_or_add(what, name, line)].value;
+  Item& at(std::string_view what, std::string_view name, size_t line) {
+    return items_[find_or_add(what, name, line)];
+  }
+  [[nodiscard]] size_t line_of(std::string_view name) const {
+    return items_[by_name_.at(likeness(name))].line;
   }
   std::vector<Item>& items() { return items_; }
 
@@ -81,11 +81,66 @@ class Named {
   size_t recent_ = 0;
 };
 
+// Seats that the file lists together.
+struct Stretch {
+  api::Row row;
+  bool one_by_one = false;
+  bool named = false;  // A `run` cell says that they adjoin, whatever their labels.
+};
+
 struct RowDraft {
-  std::vector<api::Row> runs;
-  std::optional<std::string> open_run;  // The `run` cell, while single seats may join the last run.
+  std::vector<Stretch> stretches;
+  std::optional<std::string> open_run;  // The `run` cell, while single seats may join the last.
   absl::flat_hash_map<std::string, size_t> line_of_seat;
 };
+
+void append_runs(Stretch&& stretch, std::vector<api::Row>& runs) {
+  auto& [label, tier, seats] = stretch.row;
+  std::vector<size_t> ends;
+  if (stretch.one_by_one && !stretch.named) ends = find_gaps(seats);
+  ends.push_back(seats.size());
+  auto start = std::make_move_iterator(seats.begin());
+  for (const size_t end : ends) {
+    const auto stop = std::make_move_iterator(seats.begin() + static_cast<ptrdiff_t>(end));
+    runs.push_back({label, tier, {std::exchange(start, stop), stop}});
+  }
+}
+
+// Exports with a line for each seat may still fill in its last seat and its count.
+bool is_one_seat(const Line& line) {
+  const std::string_view last = line[Column::kLastSeat];
+  const std::string_view count = line[Column::kCount];
+  return !line[Column::kSeat].empty() && (last.empty() || last == line[Column::kSeat]) &&
+         (count.empty() || parse_count("count", count, api::kMaxSeats) == 1);
+}
+
+// Notes the rows and the single seats whose cells seem to name several.
+void review_labels(Named<RowDraft>& rows, Import& import) {
+  const auto note = [&](size_t line, std::string message) {
+    if (import.problems.size() < kMaxProblems)
+      import.problems.push_back({line, std::move(message)});
+  };
+  std::vector<std::string_view> names;
+  for (const auto& [name, line, row] : rows.items()) {
+    names.emplace_back(name);
+    std::vector<std::string_view> seats;
+    for (const Stretch& stretch : row.stretches) {
+      if (!stretch.one_by_one) continue;
+      seats.insert(seats.end(), stretch.row.seats.begin(), stretch.row.seats.end());
+    }
+    for (const std::string_view seat : find_several(seats)) {
+      note(
+          row.line_of_seat.at(std::string(seat)),
+          fmt::format("the seat {} looks like several seats; call the column \"seats\" if it holds "
+                      "ranges such as 1-20, or give each seat a line",
+                      quoted(seat)));
+    }
+  }
+  for (const std::string_view name : find_several(names)) {
+    note(rows.line_of(name),
+         fmt::format("the row {} looks like several rows; give each its own lines", quoted(name)));
+  }
+}
 
 // Gathers lines into a manifest.
 class Draft {
@@ -93,19 +148,26 @@ class Draft {
   explicit Draft(const ImportOptions& options) : options_(options) {}
 
   void add(const Line& line) {
-    const bool seated = !line[Column::kSeat].empty() || !line[Column::kFirstSeat].empty();
-    if (line[Column::kStanding].empty() || line[Column::kStanding] == "0") {
-      if (!seated) throw BadLine("the line has no seat, first seat or number of standing places");
-      add_seats(line);
-    } else {
-      if (seated) throw BadLine("the line has both seats and standing places; give each a line");
-      add_pool(line);
+    if (is_no_row(line[Column::kRow]) && is_total(line[Column::kSection])) {
+      throw BadLine("this looks like a total; delete the line");
     }
+    const bool seated = !line[Column::kSeat].empty() || !line[Column::kFirstSeat].empty() ||
+                        !line[Column::kSeatRange].empty();
+    const std::string_view standing = line[Column::kStanding];
+    if (seated) {
+      if (standing.empty() || standing == "0") return add_seats(line);
+      throw BadLine("the line has both seats and standing places; give each a line");
+    }
+    if (standing.empty()) {
+      throw BadLine("the line has no seat, first seat or number of standing places");
+    }
+    add_pool(line);
   }
 
   void finish(Import& import) {
     api::Manifest& manifest = import.manifest;
     manifest.terms = options_.terms;
+    manifest.decimals = decimals_of(options_);
     for (auto& [name, line, price] : tiers_.items()) {
       if (!price) price = options_.default_price;
       if (!price) {
@@ -121,9 +183,10 @@ class Draft {
       import.problems.push_back({0, fmt::format("the file has no tier {} to price", quoted(name))});
     }
     for (auto& [name, line, rows] : sections_.items()) {
-      manifest.sections.push_back({name});
+      std::vector<api::Row>& runs = manifest.sections.emplace_back(api::Section{name}).rows;
+      review_labels(rows, import);
       for (auto& row : rows.items()) {
-        std::ranges::move(row.value.runs, std::back_inserter(manifest.sections.back().rows));
+        for (Stretch& stretch : row.value.stretches) append_runs(std::move(stretch), runs);
       }
     }
     for (auto& item : pools_.items()) manifest.pools.push_back(std::move(item.value));
@@ -132,20 +195,23 @@ class Draft {
  private:
   uint16_t tier_of(const Line& line) {
     std::optional<api::Money> price;
-    if (!line[Column::kPrice].empty()) price = parse_price(line[Column::kPrice], options_.decimals);
+    if (!line[Column::kPrice].empty()) {
+      price = parse_price(line[Column::kPrice], decimals_of(options_));
+    }
     if (!line[Column::kMinorPrice].empty()) {
       if (price) throw BadLine("the line has a price in both major and minor units");
-      price = parse_price(line[Column::kMinorPrice], 0);
+      price = parse_minor_price(line[Column::kMinorPrice]);
     }
     std::string name(line[Column::kTier]);
     if (name.empty()) name = price ? fmt::format("P{}", *price) : "standard";
 
     const size_t tier = tiers_.find_or_add("tier", name, line.number);
     auto& known = tiers_.items()[tier];
-    if (const auto given = options_.prices.find(name); given != options_.prices.end()) {
+    if (const auto given = options_.prices.find(known.name); given != options_.prices.end()) {
       known.value = given->second;
     } else if (price && !known.value) {
-      known = {name, line.number, price};
+      known.line = line.number;
+      known.value = price;
     } else if (price && price != known.value) {
       throw BadLine(
           fmt::format("the tier {} has another price on line {}", quoted(name), known.line));
@@ -157,10 +223,15 @@ class Draft {
   }
 
   void add_pool(const Line& line) {
-    if (is_total(line[Column::kSection])) throw BadLine("this looks like a total; delete the line");
     const uint32_t capacity =
         parse_count("number of standing places", line[Column::kStanding], api::kMaxStanding);
-    auto& pool = pools_.items()[pools_.find_or_add("section", line[Column::kSection], line.number)];
+    if (!is_no_row(line[Column::kRow]) || !line[Column::kLastSeat].empty()) {
+      throw BadLine(fmt::format(
+          "the line has a row or a last seat, but a capacity means standing places; for {} seats "
+          "give a first seat and a count, and for standing places leave the row empty",
+          capacity));
+    }
+    auto& pool = pools_.at("section", line[Column::kSection], line.number);
     if (pool.line != line.number) {
       throw BadLine(
           fmt::format("{} already has standing places, on line {}", quoted(pool.name), pool.line));
@@ -170,15 +241,16 @@ class Draft {
 
   void add_seats(const Line& line) {
     if (seats_ > api::kMaxSeats) return;  // Reported once, and the rest would only use memory.
-    const bool is_run = !line[Column::kFirstSeat].empty() || !line[Column::kLastSeat].empty() ||
-                        (!line[Column::kCount].empty() && line[Column::kCount] != "1");
+    const bool is_run = !is_one_seat(line);
     if (!line[Column::kFirstSeat].empty() && !line[Column::kSeat].empty()) {
       throw BadLine("the line has both a seat and a first seat");
     }
-    RowDraft& row = sections_.at("section", line[Column::kSection], line.number)
-                        .at("row", line[Column::kRow], line.number);
+    auto& section = sections_.at("section", line[Column::kSection], line.number);
+    auto& [row_name, first_line, row] = section.value.at("row", line[Column::kRow], line.number);
     const uint16_t tier = tier_of(line);
-    label("seat", line[line[Column::kSeat].empty() ? Column::kFirstSeat : Column::kSeat]);
+    for (const Column column : {Column::kSeat, Column::kFirstSeat, Column::kSeatRange}) {
+      if (!line[column].empty()) label("seat", line[column]);
+    }
     std::vector<std::string> seats =
         is_run ? expand_run(line) : std::vector{std::string(line[Column::kSeat])};
     seats_ += seats.size();
@@ -186,8 +258,8 @@ class Draft {
       throw BadLine(fmt::format("an event has at most {} seats", api::kMaxSeats));
     }
 
-    if (is_run || row.open_run != line[Column::kRun] || row.runs.back().tier != tier) {
-      row.runs.push_back({std::string(line[Column::kRow]), tier});
+    if (is_run || row.open_run != line[Column::kRun] || row.stretches.back().row.tier != tier) {
+      row.stretches.push_back({{row_name, tier}, !is_run, !line[Column::kRun].empty()});
     }
     row.open_run = is_run ? std::nullopt : std::optional<std::string>(line[Column::kRun]);
     for (std::string& seat : seats) {
@@ -197,7 +269,7 @@ class Draft {
                                   quoted(line[Column::kSection]), quoted(line[Column::kRow]),
                                   quoted(seat), first->second));
       }
-      row.runs.back().seats.push_back(std::move(seat));
+      row.stretches.back().row.seats.push_back(std::move(seat));
     }
   }
 
@@ -219,13 +291,14 @@ Import import_csv(std::string_view text, const ImportOptions& options) {
   if (text.size() > kMaxCsvBytes) {
     return {.problems = {{0, fmt::format("the file is over {} MiB", kMaxCsvBytes / kMiB)}}};
   }
-  if (options.decimals > kMaxDecimals) {
-    return {.problems = {{0, fmt::format("a currency has at most {} decimals", kMaxDecimals)}}};
+  if (options.decimals > api::kMaxDecimals) {
+    return {
+        .problems = {{0, fmt::format("a currency has at most {} decimals", api::kMaxDecimals)}}};
   }
   Import import;
   Draft draft(options);
   read_table(
-      text, [&](const Line& line) { draft.add(line); }, import);
+      text, options, [&](const Line& line) { draft.add(line); }, import);
   draft.finish(import);
   if (import.problems.empty()) {
     for (std::string& message : api::validate(import.manifest)) {

@@ -11,7 +11,6 @@ namespace tessera::manifest {
 constexpr size_t kMaxCsvBytes = 64 * kMiB;
 // A file with more is not a manifest. One more problem then says that the list was cut.
 constexpr size_t kMaxProblems = 10'000;
-constexpr unsigned kMaxDecimals = 4;
 
 struct ImportOptions {
   api::Terms terms;
@@ -19,9 +18,15 @@ struct ImportOptions {
   std::map<std::string, api::Money> prices;
   // For places that get a price from nowhere else.
   std::optional<api::Money> default_price;
-  // The currency's, for the file's `price` column. At most kMaxDecimals.
-  unsigned decimals = 2;
+  // The currency's, at most api::kMaxDecimals. If they are not given, a price column that names a
+  // currency with other decimals than the usual ones is refused.
+  std::optional<unsigned> decimals;
+  std::string encoding = "utf-8";  // Any name that ICU knows.
 };
+
+inline unsigned decimals_of(const ImportOptions& options) {
+  return options.decimals.value_or(api::kUsualDecimals);
+}
 
 struct Problem {
   size_t line = 0;  // From 1, or 0 for the file as a whole.

@@ -5,25 +5,9 @@
 #include <functional>
 #include <stdexcept>
 
-#include "tessera/manifest/import.h"
+#include "tessera/manifest/columns.h"
 
 namespace tessera::manifest {
-
-enum class Column : uint8_t {
-  kSection,
-  kRow,
-  kSeat,
-  kFirstSeat,
-  kLastSeat,
-  kCount,
-  kStep,
-  kRun,
-  kTier,
-  kPrice,
-  kMinorPrice,
-  kStanding,
-};
-constexpr size_t kColumnCount = static_cast<size_t>(Column::kStanding) + 1;
 
 // A line below the header. Cells are trimmed, and those of absent columns are empty.
 struct Line {
@@ -38,10 +22,7 @@ struct BadLine : std::runtime_error {
 };
 
 // Calls `on_line` for each line that is not empty, and notes each BadLine that it throws.
-void read_table(std::string_view text, const std::function<void(const Line&)>& on_line,
-                Import& import);
-
-// A cell as a message shows it: in quotes, escaped and cut short.
-std::string quoted(std::string_view cell);
+void read_table(std::string_view bytes, const ImportOptions& options,
+                const std::function<void(const Line&)>& on_line, Import& import);
 
 }  // namespace tessera::manifest

@@ -1,0 +1,160 @@
+// Files that could load and mean something else than their authors did.
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
+#include "loading.h"
+
+namespace tessera::manifest {
+namespace {
+
+using namespace std::string_literals;
+using Cases = std::vector<std::pair<std::string, std::string>>;
+
+std::string headed(const std::string& heading, const std::string& price) {
+  return "section;row;seat;" + heading + "\nS;A;1;" + price;
+}
+
+std::string row_of(const std::string& seats) {
+  std::string text = "section;row;seat\n";
+  for (const auto seat : absl::StrSplit(seats, ' ')) text += "S;A;" + std::string(seat) + '\n';
+  return text;
+}
+
+// As "1 2|4", with a bar between seats that don't adjoin.
+std::string runs_of(const std::string& text) {
+  Labels runs;
+  for (const api::Section& section : load(text).sections) {
+    for (const api::Row& row : section.rows) runs.push_back(absl::StrJoin(row.seats, " "));
+  }
+  return absl::StrJoin(runs, "|");
+}
+
+TEST(Meaning, APricesHeadingNamesItsUnit) {
+  for (const char* heading : {"Price (pence)", "Price [cents]", "price_in_pence", "Price (¢)",
+                              "Price (EUR cents, incl. VAT)", "PRICE (Minor Units)"}) {
+    EXPECT_EQ(load(headed(heading, "4950")).tiers.at(0).price, 4950U) << heading;
+  }
+  for (const char* heading : {"Price (GBP)", "Price (£)", "Price (US$)", "price_eur", "Price €",
+                              "Price (incl. VAT)", "Ticket price", "\"Price\n(EUR)\""}) {
+    EXPECT_EQ(load(headed(heading, "49")).tiers.at(0).price, 4900U) << heading;
+  }
+}
+
+TEST(Meaning, ARemarkThatCouldChangeAColumnIsRefused) {
+  for (const char* heading : {"Price (p)", "Price (000s)", "Price (%)", "Price (kopecks)"}) {
+    EXPECT_SAYS(headed(heading, "4950"), "could be a unit");
+  }
+  EXPECT_SAYS("section,row,Seat (qty)\nS,A,20", "\"qty\" changes what it means");
+  EXPECT_SAYS("section,Capacity (seated)\nS,20", "\"seated\" changes what it means");
+  EXPECT_EQ(runs_of("section,row (front is A),Seat (from),Seat (to)\nS,A,1,2"), "1 2");
+}
+
+TEST(Meaning, ACurrencyWithOtherDecimalsNeedsThemGiven) {
+  const std::string text = headed("Price (JPY)", "5000");
+  EXPECT_SAYS(text, "that currency has 0 decimals");
+  const api::Manifest manifest = load(text, {.decimals = 0});
+  EXPECT_EQ(manifest.tiers.at(0).price, 5000U);
+  EXPECT_EQ(manifest.decimals, 0);
+}
+
+TEST(Meaning, APriceIsOneAmount) {
+  for (const char* price : {"12€50", "49 50", "$10 $20"}) {
+    EXPECT_SAYS(headed("price", price), "is not an amount");
+  }
+  EXPECT_SAYS(headed("price (pence)", "£50"), "in minor units");
+}
+
+TEST(Meaning, SeveralSeatsInACellAreNotOneSeat) {
+  for (const std::string cell : {"1-20", "1 – 20", "20-1", "1 to 20", "1..20", "A1-A20", "A1-20",
+                                 "A-F", "1,2,3", "1 & 2", "1-19 odd", "20-Jan", "1/20/2031"}) {
+    EXPECT_SAYS("section;row;seat\nS;A;" + cell, "line 2: the seat \"" + cell + "\" looks like");
+  }
+  EXPECT_SAYS(row_of("1-10 11-20"), "line 3: the seat \"11-20\" looks like several");
+  EXPECT_SAYS("section,row,from,to\nS,A-F,1,20", "line 2: the row \"A-F\" looks like several rows");
+}
+
+TEST(Meaning, LabelsWithADashStayLabels) {
+  for (const std::string seats : {"7-1 7-2 7-3", "A-1", "1/4 2/4", "Box-Left"}) {
+    EXPECT_EQ(runs_of(row_of(seats)), seats);
+  }
+  EXPECT_EQ(runs_of("section,row,seat\nS,A-L,1\nS,A-R,1"), "1|1");
+  EXPECT_EQ(runs_of("section,row,first seat,count\nS,A,7-1,1"), "7-1");
+}
+
+TEST(Meaning, AColumnOfRangesGivesRuns) {
+  EXPECT_EQ(runs_of("Section,Row,Seats,Step\nS,A,1-3,\nS,A,9 to 5,2\nS,B,7-7,"), "1 2 3|9 7 5|7");
+  EXPECT_SAYS("Section,Row,Seats\nS,A,20", "the seats \"20\" are not a range");
+}
+
+TEST(Meaning, ARowWithACapacityIsNotStandingRoom) {
+  EXPECT_SAYS("Section,Row,Capacity\nStalls,A,20", "line 2: the line has a row");
+  EXPECT_EQ(load("Section,Row,Capacity\nFloor,GA,20").pools.at(0).capacity, 20U);
+}
+
+TEST(Meaning, SeatsThatAreLeftOutBreakARow) {
+  for (const std::string runs :
+       {"1|7 8", "1 2|4 5", "1 2|4", "1|3 4", "9 8|5 4", "1 3 5", "1 3", "1 3|9 11", "1 2 3|7|9",
+        "5 3 1 2 4 6", "1 3 5 6 4 2", "5 3 1|101 102|2 4 6", "A1 A2|A9", "A B|F", "11 12 12A 13",
+        "1|10 11|2 3"}) {
+    std::string seats = runs;
+    std::ranges::replace(seats, '|', ' ');
+    EXPECT_EQ(runs_of(row_of(seats)), runs);
+  }
+  EXPECT_EQ(runs_of("section,row,seat,run\nS,A,12,left\nS,A,14,left\nS,A,15,left"), "12 14 15");
+}
+
+TEST(Meaning, WhatASpreadsheetDidToALabelIsUndoneOrRefused) {
+  EXPECT_EQ(load("section,row,from,to\n101.0,1.0,1.0,2.0"), load("section,row,from,to\n101,1,1,2"));
+  EXPECT_EQ(runs_of(row_of("1.0 2,00 7.0")), "1 2|7");
+  for (const std::string cell : {"#REF!", "NaN", "1.01E+02", "#####"}) {
+    EXPECT_SAYS("section,row,seat\n" + cell + ",A,1", "is a spreadsheet's error");
+  }
+}
+
+TEST(Meaning, NamesThatNobodyCanTellApartAreOne) {
+  EXPECT_EQ(load("section,row,seat\nLe Café,É,1\nLe\u00A0Cafe\u0301,E\u0301,2").sections,
+            (std::vector<api::Section>{{"Le Café", {{"É", 0, {"1", "2"}}}}}));
+}
+
+TEST(Headings, OrdinaryOnesLoad) {
+  for (const char* text : {
+           "Block,Row,Seat\nS,A,1\nS,A,2",
+           "Sector,Row,Number\nS,A,1\nS,A,2",
+           "section_name,row_name,seat_num,num_seats,last_seat\nS,A,1,2,2",
+           "section_name,row_name,seat_num,num_seats,last_seat\nS,A,1,1,1\nS,A,2,1,2",
+           "Area,Row,Start,End\nS,A,1,2",
+           "No.,Block,Section,Row,Seat,Seats,End\n8,x,S,A,1,2,North\n9,y,S,A,2,2,North",
+       }) {
+    EXPECT_EQ(load(text).sections, (std::vector<api::Section>{{"S", {{"A", 0, {"1", "2"}}}}}))
+        << text;
+  }
+}
+
+TEST(Headings, ARefusalNamesTheColumnOrTheCell) {
+  for (const auto& [text, cause] : Cases{
+           {"Plan\nWing,Row,Seat\nS,A,1",
+            "line 2: the header has no section column; if it is \"Wing\""},
+           {"Section;Line;Seat\nS;A;1", "line 1: the header has no row column; if it is \"Line\""},
+           {"Section,Row,Count\nS,A,9", "line 1: the header has no seat column; add one"},
+           {"Stand,Block,Row,Seat\nN,S,A,1", "\"Stand\" and \"Block\" mean the same"},
+           {"Section,Capacity\nFloor,0", "line 2: the number of standing places \"0\""},
+       }) {
+    EXPECT_SAYS(text, cause);
+  }
+}
+
+TEST(Encodings, TheNamedOneIsUsed) {
+  const auto section = [](const std::string& bytes, const char* encoding) {
+    return load(bytes, {.default_price = 1, .encoding = encoding}).sections.at(0).name;
+  };
+  EXPECT_EQ(section("section,row,seat\nLoge \xE9\x80,A,1", "windows-1252"), "Loge é€");
+  std::string wide = "\xFF\xFE";
+  for (const char letter : "section\trow\tseat\r\n\xE9\tA\t1"s) wide += {letter, '\0'};
+  EXPECT_EQ(section(wide, "UTF-16"), "é");
+  EXPECT_SAYS(wide, "line 1: this is not UTF-8 text");
+  EXPECT_EQ(problems("a\nb\n\xE9", {.encoding = "ascii"}).find("line 3: this is not ASCII"), 0);
+  EXPECT_EQ(problems("a", {.encoding = "../x"}).find("there is no encoding \"../x\""), 0);
+}
+
+}  // namespace
+}  // namespace tessera::manifest
