@@ -1,72 +1,24 @@
-"""The page, in headless Chromium. Set TESSERA_SCREENSHOTS to a folder to keep pictures."""
+"""A clerk's work on the page, while all is well."""
 
-import os
-import shutil
 import unittest
-from typing import Any
 
-from harness import Caller, ClusterTest, eventually, seats, small_manifest
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
-from selenium.webdriver.common.actions.action_builder import ActionBuilder
+from browser import PageTest
+from harness import eventually, seats, small_manifest, tessera
+from selenium.webdriver.common.keys import Keys
 
-# The window's coordinates of the first pixel on the map that has a colour of the style sheet.
-FIND_COLOUR = """
-const canvas = document.getElementById('map');
-const colour = parseInt(getComputedStyle(canvas).getPropertyValue(arguments[0]).slice(1), 16);
-const {data} = canvas.getContext('2d').getImageData(0, 0, canvas.width, canvas.height);
-const {left, top} = canvas.getBoundingClientRect();
-for (let i = 0; i < data.length; i += 4) {
-  if ((data[i] << 16 | data[i + 1] << 8 | data[i + 2]) !== colour || data[i + 3] < 255) continue;
-  return [left + i / 4 % canvas.width + 2, top + i / 4 / canvas.width + 4].map(Math.round);
-}
-return null;
+# Makes window.drawn the texts that the map has drawn.
+NOTE_TEXTS = """
+const context = document.getElementById('map').getContext('2d');
+window.drawn = new Set();
+context.fillText = (text, ...where) => {
+  window.drawn.add(text);
+  CanvasRenderingContext2D.prototype.fillText.call(context, text, ...where);
+};
 """
 
 
-class Page(ClusterTest):
+class Page(PageTest):
     shape = ["--groups", "2", "--replicas", "3"]
-
-    def setUp(self) -> None:
-        options: Any = webdriver.ChromeOptions()
-        options.binary_location = shutil.which("chromium") or "chromium"
-        for flag in ("headless", "disable-gpu", "disable-quic", "no-first-run", "disable-sync",
-                     "disable-background-networking", "disable-component-update",
-                     "disable-dev-shm-usage", "window-size=1400,1000",
-                     *["no-sandbox"] * (os.geteuid() == 0)):
-            options.add_argument(f"--{flag}")
-        driver = Service(shutil.which("chromedriver") or "chromedriver")
-        self.browser = self.enterContext(webdriver.Chrome(service=driver, options=options))
-
-    def find(self, selector: str) -> Any:
-        return self.browser.find_element("css selector", selector)
-
-    def see(self, selector: str, text: str) -> None:
-        script = "return document.querySelector(arguments[0])?.innerText ?? ''"
-        eventually(lambda: text in self.browser.execute_script(script, selector))
-
-    def spot(self, colour: str) -> Any:
-        return self.browser.execute_script(FIND_COLOUR, f"--{colour}")
-
-    def click_seat(self, colour: str) -> None:
-        actions: Any = ActionBuilder(self.browser)
-        actions.pointer_action.move_to_location(*eventually(lambda: self.spot(colour))).click()
-        actions.perform()
-
-    def open(self, caller: Caller, event: str) -> None:
-        self.browser.get(f"{caller.url}/#token={caller.token}")
-        self.see("#live", "on sale")
-        self.find(f"option[value={event.split('/')[-1]}]").click()
-        self.see("#count-free", f"{caller.get(event)['total']['free']:,}")
-        self.assertNotIn("token", self.browser.current_url)
-
-    def picture(self, name: str) -> None:
-        if folder := os.environ.get("TESSERA_SCREENSHOTS"):
-            self.browser.save_screenshot(f"{folder}/{name}.png")
-
-    def complaints(self) -> list[str]:
-        return [line["message"] for line in self.browser.get_log("browser")
-                if line["level"] == "SEVERE"]
 
     def test_pick_hold_and_buy(self) -> None:
         event = self.create()
@@ -100,8 +52,120 @@ class Page(ClusterTest):
         eventually(lambda: self.spot("held"))
         self.see("#feed", "Stalls, row A, seat 1 +1")
         self.find("#hold").click()
-        self.see("#message", "not available")
+        self.see("#message", "Stalls, row A, seat 1 is not available")
         self.assertEqual(self.find("#basket").text, "")
+
+    def test_a_double_click_on_hold_only_holds(self) -> None:
+        event = self.create()
+        self.open(self.sale, event)
+        self.click_seat("free")
+        for held, button in enumerate(("#hold", "#hold-best")):
+            # The second click comes after the answer, and at the same spot.
+            self.hands().click(self.find(button)).perform()
+            self.see("#countdown", "held for")
+            self.hands().click().pause(0.3).perform()
+            total = self.sale.get(event)["total"]
+            self.assertEqual((total["held"], total["sold"]), (held + 1, 0))
+            self.press("#release")
+            self.see("#message", "Released")
+
+    def test_prices_have_the_events_decimals(self) -> None:
+        for decimals, price, shown in [(0, "5000", "10,000"), (3, "1.250", "2.500")]:
+            path = f"/v1/imports?name=money{decimals}&decimals={decimals}"
+            made = self.operator.post(path, f"section,row,from,to,price\nS,A,1,9,{price}")
+            self.browser.get("about:blank")
+            self.open(self.sale, f"/v1/events/{made['event']}")
+            self.press("#hold-best")
+            self.see("#countdown", "held for")
+            self.assertEqual(self.find("#total").text, shown)
+            self.press("#buy")
+            self.see("#message", "Bought")
+            self.assertTrue(self.find("#message").text.endswith(f", {shown}"))
+
+    def test_the_basket_survives_a_reload_and_a_look_at_another_event(self) -> None:
+        event, other = self.create(), self.create()
+        self.open(self.sale, event)
+        self.find("#customer").send_keys("42")
+        self.click_seat("free")
+        self.browser.refresh()
+        self.see("#basket", "Stalls, row A, seat 1")
+        self.press("#hold")
+        self.see("#countdown", "held for")
+        self.choose(other)
+        eventually(self.find("#hold-best").is_enabled)
+        self.assertEqual(self.find("#basket").text, "")
+        self.choose(event)
+        self.browser.refresh()
+        self.see("#countdown", "held for")
+        self.press("#buy")
+        self.see("#message", "Bought")
+        self.assertEqual(len(self.sale.get(f"{event}/buyers/42")["orders"]), 1)
+
+    def test_the_limit_counts_each_customer(self) -> None:
+        self.open(self.sale, self.create(small_manifest(max_per_buyer=2)))
+        for number, customer in enumerate(("", "", "Ada@example.org", "7"), 1):
+            self.find("#customer").send_keys(customer)
+            self.press("#hold-best")
+            self.press("#buy")
+            self.see("#message", f"order ord_{number}")
+        self.find("#customer").send_keys(" ada@EXAMPLE.org")
+        self.press("#hold-best")
+        self.see("#message", "this customer over the limit")
+
+    def test_orders_and_holds_are_found_again(self) -> None:
+        event = self.create()
+        self.open(self.sale, event)
+        self.find("#customer").send_keys("Ada Lovelace")
+        self.press("#hold-best")
+        eventually(self.find("#reference").is_enabled)
+        self.find("#reference").send_keys("till 3/17?")
+        self.press("#buy")
+        self.see("#message", "order ord_1")
+        self.sale.post(f"{event}/orders/ord_1/refund", {"seats": seats(2)})
+        self.browser.refresh()
+        self.see("#recent", "ord_1")
+        self.press("#recent button")
+        self.see("#found", "Refunded 50.00: Stalls, row A, seat 2")
+        self.picture("found")
+
+        self.sale.post(f"{event}/holds", {"buyer": "9", "seats": seats(5, row="B")})
+        order, none = "ord_1 · till 3/17? · 100.00", "no such order"
+        for text, found in [("ord_2", none), ("till 3/17?", order), ("Ada", none),
+                            ("ada lovelace", order), ("9", "row B, seat 5")]:
+            self.find("#order-text").clear()
+            self.find("#order-text").send_keys(f"{text}\n")
+            self.see("#found", found)
+        self.press("#found button")
+        self.press("#buy")
+        self.see("#message", "order ord_2, 50.00")
+
+    def test_a_stadium_has_titles_and_sells_by_keyboard_alone(self) -> None:
+        tessera("event", "create", "stadium", "--grid", "100x50x50",
+                "-c", self.folder / "cluster.toml")
+        event = f"/v1/events/{self.sale.get('/v1/events/stadium')['event']}"
+        self.open(self.sale, event)
+        self.browser.execute_script(NOTE_TEXTS)
+        self.press("#zoom-fit")
+        titles = {f"S{number}" for number in range(1, 101)}
+        eventually(lambda: set(self.browser.execute_script("return [...drawn]")) == titles)
+        self.picture("stadium")
+
+        self.find("#seat-text").send_keys("s71, row 11, seat 1\n", "S71 11 99")
+        self.see("#matches", "No seat has that name")
+        self.find("#seat-text").send_keys(Keys.ESCAPE, "s71 11", Keys.DOWN)
+        self.picture("search")
+        self.hands().send_keys(Keys.DOWN, Keys.ENTER).perform()
+        self.see("#basket", "S71, row 11, seat 2")
+        eventually(lambda: self.spot("mine"))
+        self.find("#hold").send_keys(Keys.ENTER)
+        self.see("#countdown", "held for")
+        # The keyboard stays in the basket, but not on the button that buys.
+        eventually(lambda: self.browser.switch_to.active_element == self.find("#reference"))
+        self.hands().send_keys(Keys.ENTER, Keys.TAB, Keys.ENTER).perform()
+        self.see("#message", "order ord_1")
+        sold = self.sale.get(f"{event}/orders/ord_1")["seats"]
+        self.assertEqual([(s["section"], s["row"], s["seat"]) for s in sold],
+                         [("S71", "11", "1"), ("S71", "11", "2")])
 
     def test_markup_and_formulas_in_labels_stay_text(self) -> None:
         markup, formula = "<img src=x onerror=document.title=1>", '=HYPERLINK("x")'

@@ -5,8 +5,7 @@ tessera_module(gateway
   PRIVATE_LIBS Boost::url OpenSSL::Crypto absl::strings fmt::fmt)
 
 # The page and the OpenAPI file are part of the program.
-set(assets page/index.html page/style.css page/app.js page/api.js page/seat_map.js
-           page/basket.js page/cluster.js page/icon.svg ${PROJECT_SOURCE_DIR}/openapi.yaml)
+file(GLOB assets CONFIGURE_DEPENDS page/* ${PROJECT_SOURCE_DIR}/openapi.yaml)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${assets})
 set(entries "")
 foreach(asset IN LISTS assets)

@@ -1,60 +1,95 @@
-// The gateway's API as the page uses it, and the little that the page's parts share.
+// The gateway's API as the page uses it, with each failure in a clerk's words.
 
-const kTries = 4;
+// The gateway answers within 5 s even if the cluster does not, and a stream has a beat every 5 s.
+const kPatienceMs = 8000;
+// For the rest of an answer that has begun: a stadium's manifest on a slow line.
+const kBodyPatienceMs = 60000;
 
+const kUnreachable = 'The gateway cannot be reached. Check the network.';
+const kHung = 'The gateway has stopped answering.';
+const kWords = {
+  unauthorized: 'The gateway does not accept this bearer token. It may be mistyped, or have been revoked.',
+  timed_out: 'The ticket servers are not answering.',
+  overloaded: 'The ticket servers are too busy.',
+  too_many_connections: 'The gateway is too busy.',
+};
+
+// `body` is the gateway's problem, or empty if no answer came from it.
 export class Problem extends Error {
-  constructor(body) {
-    super(body.detail ?? body.title);
+  constructor(body, message = kWords[body.code] ?? body.detail ?? body.title) {
+    super(message);
     this.body = body;
   }
 }
 
-/** @type {(id: string) => any} */
-export const $ = (id) => document.getElementById(id);
 export const sleep = (ms) => new Promise((done) => setTimeout(done, ms));
-export const count = (number) => Math.round(number).toLocaleString('en');
-// Prices are in minor units, and a manifest names no currency.
-export const money = (minor) => (minor / 100).toLocaleString('en', {minimumFractionDigits: 2});
 export const randomId = () => crypto.getRandomValues(new BigUint64Array(1))[0].toString();
 
-// Strings become text nodes, so a label is never read as markup.
-export function element(tag, className, ...children) {
-  const made = document.createElement(tag);
-  made.className = className;
-  made.append(...children);
-  return made;
-}
+// Tells of a token that the gateway has refused, by the event "refused".
+export const session = new EventTarget();
 
-async function send(path, options) {
-  const Authorization = `Bearer ${sessionStorage.getItem('token')}`;
-  const response = await fetch(`v1/${path}`, {...options, headers: {...options.headers, Authorization}});
-  if (!response.ok) throw new Problem(await response.json());
-  return response;
+// One request, which gives up on a gateway that keeps silent.
+class Request {
+  #stop = new AbortController();
+
+  constructor(signal) {
+    this.signal = signal;
+  }
+
+  async within(ms, promise) {
+    const abort = () => this.#stop.abort();
+    const timer = setTimeout(abort, this.signal?.aborted ? 0 : ms);
+    this.signal?.addEventListener('abort', abort);
+    try {
+      const result = await promise;
+      this.signal?.throwIfAborted();
+      return result;
+    } catch {
+      throw new Problem({}, this.#stop.signal.aborted ? kHung : kUnreachable);
+    } finally {
+      clearTimeout(timer);
+      this.signal?.removeEventListener('abort', abort);
+    }
+  }
+
+  async send(path, {headers = {}, ...options} = {}) {
+    const token = sessionStorage.getItem('token');
+    if (token === null) throw new Problem({}, 'Sign in again.');
+    const response = await this.within(kPatienceMs, fetch(`v1/${path}`, {
+      ...options, cache: 'no-store', signal: this.#stop.signal,
+      headers: {...headers, Authorization: `Bearer ${token.replace(/[^ -~]/g, '?')}`},
+    }));
+    if (response.ok) return response;
+    // A proxy in front has error pages of its own.
+    if (response.headers.get('Content-Type') !== 'application/problem+json') throw new Problem({}, kUnreachable);
+    const problem = new Problem(await this.within(kPatienceMs, response.json()));
+    if (response.status === 401 && token === sessionStorage.getItem('token')) {
+      session.dispatchEvent(new CustomEvent('refused', {detail: problem.message}));
+    }
+    throw problem;
+  }
 }
 
 export async function get(path, signal) {
-  return (await send(path, {signal})).json();
+  const request = new Request(signal);
+  return request.within(kBodyPatienceMs, (await request.send(path)).json());
 }
 
-// Retries under one key until the outcome is known.
-export async function post(path, body) {
-  const headers = {'Content-Type': 'application/json', 'Idempotency-Key': randomId() + randomId()};
-  for (let tries = 1; ; tries++) {
-    try {
-      return await (await send(path, {method: 'POST', headers, body: JSON.stringify(body)})).json();
-    } catch (error) {
-      if (error.body?.outcome === 'not_done' || tries === kTries) throw error;
-      await sleep(1000);
-    }
-  }
+// One try. Unless its problem's outcome is "not_done", only another with the same key tells how it ended.
+export async function post(path, body, key) {
+  const request = new Request();
+  const headers = {'Content-Type': 'application/json', 'Idempotency-Key': key};
+  const options = {method: 'POST', headers, body: JSON.stringify(body)};
+  return request.within(kPatienceMs, (await request.send(path, options)).json());
 }
 
 // Yields batches of changes. EventSource can't send a token, so this reads the stream itself.
 export async function* changes(path, cursor, signal) {
-  const response = await send(`${path}/changes/stream`, {headers: {'Last-Event-ID': cursor}, signal});
+  const request = new Request(signal);
+  const response = await request.send(`${path}/changes/stream`, {headers: {'Last-Event-ID': cursor}});
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   try {
-    for (let rest = '', piece; !(piece = await reader.read()).done;) {
+    for (let rest = '', piece; !(piece = await request.within(2 * kPatienceMs, reader.read())).done;) {
       const lines = (rest + piece.value).split('\n');
       rest = lines.pop();
       const batch = lines.filter((line) => line.startsWith('data: ')).map((line) => JSON.parse(line.slice(6)));
@@ -64,4 +99,13 @@ export async function* changes(path, cursor, signal) {
   } finally {
     reader.cancel().catch(() => {});
   }
+}
+
+// The number by which the limit per buyer counts a customer: the one given, or one made from a name.
+export async function buyerOf(customer) {
+  const name = customer.normalize('NFKC').trim().toLowerCase().replace(/\s+/g, ' ');
+  if (/^\d+$/.test(name) && BigInt(name) < 2n ** 64n) return BigInt(name).toString();
+  if (!isSecureContext) throw new Problem({}, 'Give the customer as a number. A name needs the page to be on HTTPS.');
+  const digest = await crypto.subtle.digest('SHA-256', new TextEncoder().encode(name));
+  return new DataView(digest).getBigUint64(0).toString();
 }

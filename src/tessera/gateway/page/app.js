@@ -1,30 +1,53 @@
 // Signs in, and keeps the chosen event's map, totals and activity live.
-import {$, changes, count, element, get, money, sleep} from './api.js';
-import {Basket, seatName} from './basket.js';
+import {changes, get, session, sleep} from './api.js';
+import {Basket} from './basket.js';
 import {watchCluster} from './cluster.js';
+import {Orders} from './orders.js';
+import {Sale} from './sale.js';
 import {SeatMap} from './seat_map.js';
+import {SeatSearch} from './seat_search.js';
+import {$, count, element, money, seatName} from './view.js';
 
 const kFeedLines = 14;
 const kTotalsPollMs = 500;
 const kEventsPollMs = 5000;
 // Past this, reading the map again is quicker than catching up.
 const kMaxLagMs = 3000;
+const kNoEvent = {tiers: [], sections: [], pools: []};
 const kStateAfter = {held: 'held', sold: 'sold', blocked: 'blocked',
                      released: 'free', expired: 'free', refunded: 'free', unblocked: 'free'};
 
 const map = new SeatMap($('map'), {onPick: (seat) => basket.toggle(seat), onHover: showTip});
 const basket = new Basket(map);
-let watching = new AbortController();
+const orders = new Orders();
+const search = new SeatSearch(map, (seat) => basket.toggle(seat));
+// By event. One that is out of sight still waits for its answer.
+const sales = new Map();
+const troubles = new Map();  // In words, for each repeated step that is failing.
+let signedIn = new AbortController();
+let watching = null;
 
 function showTip(seat) {
   $('tip').hidden = !seat;
-  if (seat) $('tip').textContent = `${seatName(seat)} · ${seat.tier} ${money(basket.prices.get(seat.tier))}`;
+  if (seat) $('tip').textContent = `${seatName(seat)} · ${seat.tier} ${money(seat.price, basket.sale.decimals)}`;
 }
 
 function showLink(text, good) {
   $('live').hidden = false;
   $('live').textContent = text;
   $('live').classList.toggle('good', good);
+}
+
+function noteTrouble(step, words) {
+  if (words) troubles.set(step, words);
+  else troubles.delete(step);
+  $('trouble').hidden = troubles.size === 0;
+  $('trouble').textContent = `${[...troubles.values()][0]} What you see may be out of date. The page keeps trying.`;
+}
+
+function showNote(text) {
+  $('empty').hidden = !text;
+  $('empty').textContent = text;
 }
 
 function feedLine({kind, runs, seats, standing, time}) {
@@ -48,11 +71,12 @@ function apply(batch) {
 }
 
 // A map and the changes after its cursor are the whole truth, so every recovery starts there.
-async function followMap(path, signal) {
+async function followMap(path, signal, working) {
   const snapshot = await get(`${path}/seat-map`, signal);
   const clockOffset = Date.now() - Date.parse(snapshot.time);
   map.states = [...snapshot.states];
   map.redraw();
+  working();
   for await (const batch of changes(path, snapshot.cursor, signal)) {
     apply(batch);
     if (Date.now() - clockOffset - Date.parse(batch.at(-1)?.time) > kMaxLagMs) return;
@@ -65,85 +89,130 @@ async function readTotals(path, signal) {
   showLink(sale === 'open' ? 'on sale' : sale.replace('_', ' '), sale === 'open');
 }
 
-// Runs `step` again and again, until it returns true or the signal aborts.
+// Runs `step` again and again, until it returns true or the signal aborts. A step that lasts says
+// when it is working again, through its argument.
 async function repeat(step, pauseMs, signal) {
+  const working = () => noteTrouble(step, '');
+  signal.addEventListener('abort', working);
   for (; !signal.aborted; await sleep(pauseMs)) {
     try {
-      if (await step()) return;
+      const done = await step(working);
+      working();
+      if (done) return;
     } catch (error) {
       if (signal.aborted) return;
-      const archived = error.body?.code === 'event_archived';
-      showLink(archived ? 'archived' : 'reconnecting', false);
-      if (archived) return;
+      if (error.body?.code === 'event_archived') {
+        watching.abort();
+        showLink('archived', false);
+        return showNote('This event has been archived.');
+      }
+      noteTrouble(step, error.message);
     }
   }
 }
 
+function showEvent(sale, manifest) {
+  map.show(manifest);
+  basket.open(sale, manifest);
+  orders.show(sale);
+  search.reset(manifest.sections.length > 0);
+  showTip(null);
+}
+
+function saleOf(event, manifest) {
+  if (sales.has(event)) return sales.get(event);
+  const sale = new Sale(event, manifest.decimals, (changed) => {
+    if (changed !== basket.sale) return;
+    basket.show();
+    orders.show(changed);
+  });
+  sales.set(event, sale);
+  sale.resume();
+  return sale;
+}
+
+// Nothing of the event before may stay in sight, or within reach, while this one loads.
 function watchEvent(event) {
-  watching.abort();
+  watching?.abort();
   watching = new AbortController();
   const signal = watching.signal;
   const path = `events/${event}`;
   sessionStorage.setItem('event', event);
+  showEvent(null, kNoEvent);
+  $('feed').replaceChildren();
+  for (const total of $('totals').querySelectorAll('dd')) total.textContent = '–';
+  showLink('loading', false);
+  showNote('Loading…');
   repeat(async () => {
     const {manifest} = await get(`${path}/manifest`, signal);
-    map.show(manifest);
-    basket.open(path, manifest);
-    $('feed').replaceChildren();
-    $('empty').hidden = manifest.sections.length > 0;
-    $('empty').textContent = 'This event has standing places only.';
-    repeat(() => followMap(path, signal), 200, signal);
-    repeat(() => readTotals(path, signal), kTotalsPollMs, signal);
+    showEvent(saleOf(event, manifest), manifest);
+    showNote(manifest.sections.length > 0 ? '' : 'This event has standing places only.');
+    repeat((working) => followMap(path, signal, working), 200, signal);
+    repeat(() => readTotals(path, signal).catch((error) => {
+      if (!signal.aborted) showLink('offline', false);
+      throw error;
+    }), kTotalsPollMs, signal);
     return true;
   }, 1000, signal);
 }
 
 let lastListed = 'evt_0';
 
-// Adds the events that are new since the last call.
-async function listEvents() {
+// Adds the events that are new since the last call, and watches one if none is watched.
+async function listEvents(signal) {
   const menu = $('events');
-  const wasEmpty = menu.length === 0;
-  for (let page; (page = await get(`events?after=${lastListed}`)).next; lastListed = page.next) {
+  for (let page; (page = await get(`events?after=${lastListed}`, signal)).next; lastListed = page.next) {
     for (const {name, event, archived} of page.events) {
       if (!archived) menu.add(new Option(name, event, false, event === sessionStorage.getItem('event')));
     }
   }
-  if (!wasEmpty) return;
   menu.hidden = menu.length === 0;
-  $('empty').hidden = false;
-  $('empty').textContent = menu.hidden ? 'No events yet. Import a venue, and it will appear here.' : 'Loading…';
-  if (!menu.hidden) watchEvent(menu.value);
+  if (menu.hidden) showNote('No events yet. Import a venue, and it will appear here.');
+  else if (!watching) watchEvent(menu.value);
 }
 
-async function signIn() {
-  try {
-    await listEvents();
-  } catch (error) {
-    // If only the cluster is in trouble, this is the page on which to watch it.
-    if (error.body?.outcome === undefined || error.body.status === 401) {
-      $('sign-in').hidden = false;
-      $('sign-in-error').textContent = error.message;
-      return;
-    }
-  }
+function showSignIn(complaint) {
+  signedIn.abort();
+  watching?.abort();
+  watching = null;
+  sessionStorage.removeItem('token');
+  $('main').hidden = $('sign-out').hidden = $('events').hidden = $('live').hidden = true;
+  $('sign-in').hidden = false;
+  $('sign-in-error').textContent = complaint;
+  $('token').focus();
+}
+
+// The page opens at once, since in an outage it is the place to watch. A bad token closes it again.
+function signIn() {
+  signedIn = new AbortController();
+  const signal = signedIn.signal;
   $('sign-in').hidden = true;
   $('main').hidden = $('sign-out').hidden = false;
-  watchCluster($('groups'), $('cluster-note'));
-  repeat(listEvents, kEventsPollMs, new AbortController().signal);
+  showEvent(null, kNoEvent);
+  showNote('Loading…');
+  watchCluster($('groups'), $('cluster-note'), signal);
+  repeat(() => listEvents(signal), kEventsPollMs, signal);
 }
 
+session.addEventListener('refused', (/** @type {CustomEvent} */ {detail}) => {
+  const kept = [...sales.values()].some((sale) => sale.busy || sale.state.picked.length > 0);
+  showSignIn(kept ? `${detail} Your basket is kept.` : detail);
+});
 $('events').onchange = () => watchEvent($('events').value);
 $('zoom-in').onclick = () => map.zoom(1.6);
 $('zoom-out').onclick = () => map.zoom(1 / 1.6);
 $('zoom-fit').onclick = () => map.fit();
 $('sign-out').onclick = () => {
+  // A hold, or a purchase whose answer has not come, must not be forgotten with the rest.
+  const unfinished = Object.entries(sessionStorage).filter(([key, text]) => Sale.isUnfinished(key, text));
   sessionStorage.clear();
+  for (const [key, text] of unfinished) sessionStorage.setItem(key, text);
   location.reload();
 };
 $('sign-in').onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.setItem('token', $('token').value.trim());
+  $('token').value = '';
   signIn();
 };
 
@@ -154,4 +223,4 @@ if (linked) {
   history.replaceState(null, '', location.pathname);
 }
 if (sessionStorage.getItem('token')) signIn();
-else $('sign-in').hidden = false;
+else showSignIn('');

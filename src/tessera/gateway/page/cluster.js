@@ -1,5 +1,6 @@
 // Each group's leader, rate and reply shares, from the growth of the replicas' counters.
-import {count, element, get, sleep} from './api.js';
+import {get, sleep} from './api.js';
+import {count, element} from './view.js';
 
 const kPollMs = 1000;
 
@@ -30,8 +31,8 @@ function groupCard(group, before, seconds) {
   return {card, rate};
 }
 
-export async function watchCluster(groups, note) {
-  for (let before = null; ; await sleep(kPollMs)) {
+export async function watchCluster(groups, note, signal) {
+  for (let before = null; !signal.aborted; await sleep(kPollMs)) {
     try {
       const now = await get('cluster');
       const seconds = (Date.parse(now.time) - Date.parse(before?.time)) / 1000;
@@ -41,6 +42,7 @@ export async function watchCluster(groups, note) {
       note.textContent = `${count(rate)} requests/s. Bars show each replica's share of replies.`;
       before = now;
     } catch (error) {
+      groups.replaceChildren();
       const forbidden = error.body?.status === 403;
       note.textContent = forbidden ? 'Sign in with an operator token to see it.' : error.message;
       if (forbidden) return;

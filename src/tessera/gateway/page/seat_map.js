@@ -4,6 +4,8 @@ const kSectionGap = 3;  // All lengths are in seats.
 const kTitleHeight = 1.8;
 const kMaxScale = 44;   // Pixels for each seat.
 const kDragPixels = 5;
+const kReadableScale = 26;  // Seats show their labels from 24.
+const kTitlePixels = 16;
 
 // Runs with the same label are one row, with an aisle between them.
 function layOutSection(section, first) {
@@ -47,6 +49,8 @@ function shelve(sections, limit) {
 export class SeatMap {
   states = [];       // One letter for each seat, as the API gives them.
   mine = new Set();  // Seat numbers.
+  runs = [];         // Every unbroken run, in the manifest's order.
+  #prices = new Map();
   #sections = [];
   #view = {x: 0, y: 0, scale: 1, least: 1};
   #drawAsked = false;
@@ -56,7 +60,7 @@ export class SeatMap {
     const style = getComputedStyle(canvas);
     const colour = (name) => style.getPropertyValue(`--${name}`);
     this.colours = {f: colour('free'), h: colour('held'), s: colour('sold'), b: colour('blocked'),
-                    mine: colour('mine'), text: colour('dim'), ink: colour('page')};
+                    mine: colour('mine'), text: colour('dim'), ink: colour('page'), well: colour('well')};
     new ResizeObserver(() => this.fit()).observe(canvas);
     this.#listen(onPick, onHover);
   }
@@ -68,6 +72,9 @@ export class SeatMap {
       seats = laid.end;
       return laid;
     });
+    this.runs = this.#sections.flatMap((section) => section.rows.flatMap((row, place) =>
+      row.runs.map((run) => ({...run, section, left: (section.width - row.width) / 2 + run.x, top: kTitleHeight + place}))));
+    this.#prices = new Map(manifest.tiers.map((tier) => [tier.name, tier.price]));
     this.states = [];
     this.mine.clear();
     this.fit();
@@ -98,10 +105,29 @@ export class SeatMap {
     this.redraw();
   }
 
-  numberOf({section, row, seat}) {
-    const rows = this.#sections.find((one) => one.name === section).rows.filter((one) => one.label === row);
-    const run = rows.flatMap((one) => one.runs).find((one) => one.seats.includes(seat));
-    return run.first + run.seats.indexOf(seat);
+  // Brings the seat to the middle, large enough to read.
+  reveal(seat) {
+    const run = this.#runOf(seat);
+    const view = this.#view;
+    if (view.least >= kReadableScale) return;
+    view.scale = Math.max(view.scale, kReadableScale);
+    view.x = this.canvas.clientWidth / 2 - (run.section.x + run.left + seat.number - run.first + 0.5) * view.scale;
+    view.y = this.canvas.clientHeight / 2 - (run.section.y + run.top + 0.5) * view.scale;
+    this.redraw();
+  }
+
+  seatOf(run, place) {
+    return {number: run.first + place, section: run.section.name, row: run.label, seat: run.seats[place],
+            tier: run.tier, price: this.#prices.get(run.tier)};
+  }
+
+  numberOf(seat) {
+    const run = this.#runOf(seat);
+    return run && run.first + run.seats.indexOf(seat.seat);
+  }
+
+  #runOf({section, row, seat}) {
+    return this.runs.find((run) => run.label === row && run.section.name === section && run.seats.includes(seat));
   }
 
   redraw() {
@@ -116,13 +142,10 @@ export class SeatMap {
   #seatAt(pixelX, pixelY) {
     const x = (pixelX - this.#view.x) / this.#view.scale;
     const y = (pixelY - this.#view.y) / this.#view.scale;
-    for (const section of this.#sections) {
-      const row = section.rows[Math.floor(y - section.y - kTitleHeight)];
-      for (const run of row?.runs ?? []) {
-        const place = Math.floor(x - section.x - (section.width - row.width) / 2 - run.x);
-        if (place < 0 || place >= run.seats.length) continue;
-        return {number: run.first + place, section: section.name, row: row.label, seat: run.seats[place], tier: run.tier};
-      }
+    for (const run of this.runs) {
+      if (Math.floor(y - run.section.y - run.top) !== 0) continue;
+      const place = Math.floor(x - run.section.x - run.left);
+      if (place >= 0 && place < run.seats.length) return this.seatOf(run, place);
     }
     return null;
   }
@@ -170,16 +193,39 @@ export class SeatMap {
       const left = x + section.x * scale;
       const top = y + section.y * scale;
       if (left > clientWidth || left + section.width * scale < 0) continue;
-      if (scale >= 4) {
-        context.fillStyle = this.colours.text;
-        context.font = `600 ${Math.min(14, scale * 1.7)}px system-ui, sans-serif`;
-        context.fillText(section.name, left + section.width * scale / 2, top + scale * 0.9, section.width * scale);
-      }
       section.rows.forEach((row, place) => {
         const rowTop = top + (kTitleHeight + place) * scale;
         if (rowTop + scale < 0 || rowTop > clientHeight) return;
         this.#drawRow(context, row, left + (section.width - row.width) / 2 * scale, rowTop);
       });
+    }
+    this.#drawTitles(context);
+  }
+
+  // Titles keep their size at any scale, and stay in sight while any of their section is. One that
+  // would cover another waits for a closer look.
+  #drawTitles(context) {
+    const {x, y, scale} = this.#view;
+    const {clientWidth, clientHeight} = this.canvas;
+    context.font = `600 ${scale >= 8 ? 14 : 11}px system-ui, sans-serif`;
+    const drawn = [];
+    for (const section of this.#sections) {
+      const left = Math.max(0, x + section.x * scale);
+      const right = Math.min(clientWidth, x + (section.x + section.width) * scale);
+      const top = y + section.y * scale;
+      if (left >= right || top > clientHeight || top + section.height * scale < kTitlePixels) continue;
+      const natural = context.measureText(section.name).width;
+      const width = Math.min(natural, Math.max(right - left, 0.7 * natural));
+      // Without room above its rows, it would seem to belong to the section there as much.
+      const line = scale * kTitleHeight < kTitlePixels / 2 ? (section.height + kTitleHeight) / 2 : kTitleHeight / 2;
+      const box = {x: (left + right) / 2, y: Math.max(kTitlePixels / 2, top + scale * line), width};
+      const covers = (other) => Math.abs(other.y - box.y) < kTitlePixels && Math.abs(other.x - box.x) < (other.width + width) / 2;
+      if (drawn.some(covers)) continue;
+      drawn.push(box);
+      context.fillStyle = this.colours.well;
+      context.fillRect(box.x - width / 2 - 2, box.y - kTitlePixels / 2, width + 4, kTitlePixels);
+      context.fillStyle = this.colours.text;
+      context.fillText(section.name, box.x, box.y, width);
     }
   }
 

@@ -1,0 +1,29 @@
+// What the page's parts share for showing things.
+
+/** @type {(id: string) => any} */
+export const $ = (id) => document.getElementById(id);
+export const count = (number) => Math.round(number).toLocaleString('en');
+export const seatName = ({section, row, seat}) => `${section}, row ${row}, seat ${seat}`;
+
+// Prices are in minor units, and a manifest names no currency.
+export const money = (minor, decimals) =>
+  (minor / 10 ** decimals).toLocaleString('en', {minimumFractionDigits: decimals, maximumFractionDigits: decimals});
+
+// Strings become text nodes, so a label is never read as markup.
+export function element(tag, className, ...children) {
+  const made = document.createElement(tag);
+  made.className = className;
+  made.append(...children);
+  return made;
+}
+
+export function button(onClick, ...children) {
+  return Object.assign(element('button', '', ...children), {type: 'button', onclick: onClick});
+}
+
+// The name and the price of each seat, and of the standing places, of a hold or an order.
+export function placesOf({seats, standing = null}) {
+  const places = seats.map((seat) => ({name: seatName(seat), price: seat.price}));
+  if (standing) places.push({name: `${standing.count} × ${standing.pool}`, price: standing.count * standing.price});
+  return places;
+}

@@ -1,0 +1,118 @@
+"""What the page does and says while the network, the gateway or the cluster fails."""
+
+import shutil
+import signal
+import time
+import unittest
+
+from browser import PageTest
+from harness import Caller, eventually, small_manifest
+from relay import relay_to
+
+
+class PageFaults(PageTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.relay = self.enterContext(relay_to(self.sale.url))
+        self.clerk = Caller(self.relay.url, self.sale.token)
+
+    def hold_two(self, event: str) -> None:
+        self.open(self.clerk, event)
+        self.press("#hold-best")
+        self.see("#countdown", "held for")
+
+    def see_recovery(self) -> None:
+        eventually(lambda: not self.find("#trouble").is_displayed())
+        self.see("#live", "on sale")
+
+    def test_nothing_is_sold_while_the_chosen_event_has_not_loaded(self) -> None:
+        before, chosen = self.create(), self.create()
+        self.open(self.clerk, before)
+        self.click_seat("free")
+        self.relay.lose_request = f"{chosen}/manifest".encode()
+        self.choose(chosen)
+        for button in ("#hold", "#hold-best"):
+            self.browser.execute_script("arguments[0].click()", self.find(button))
+        time.sleep(0.5)
+        self.assertEqual(self.sale.get(before)["total"]["held"], 0)
+        self.assertIsNone(self.spot("free"))
+        self.assertEqual((self.find("#basket").text, self.find("#count-free").text), ("", "–"))
+        self.relay.lose_request = None
+        self.press("#hold-best")
+        self.see("#countdown", "held for")
+        self.assertEqual([self.sale.get(e)["total"]["held"] for e in (before, chosen)], [0, 2])
+
+    def test_a_purchase_whose_answer_is_lost_is_never_called_expired(self) -> None:
+        event = self.create(small_manifest(hold_ms=5000))
+        self.relay.lose_answer = b"/purchase"
+        self.hold_two(event)
+        self.press("#buy")
+        eventually(lambda: self.sale.get(event)["total"]["sold"] == 2)
+        time.sleep(5.5)
+        self.assertNotIn("expired", self.find("#message").text)
+        self.see("#message", "not known whether the purchase went through")
+        self.picture("unknown")
+        self.browser.refresh()
+        self.see("#countdown", "waiting for the answer")
+        self.relay.lose_answer = None
+        self.see("#message", "Bought: order ord_1, 100.00")
+
+    def test_a_hold_whose_answer_is_lost_is_made_once(self) -> None:
+        event = self.create()
+        self.open(self.clerk, event)
+        self.relay.lose_answer = b"/holds"
+        self.press("#hold-best")
+        self.see("#message", "not known whether the hold went through")
+        self.browser.refresh()
+        self.relay.lose_answer = None
+        self.see("#countdown", "held for")
+        self.assertEqual(self.sale.get(event)["total"]["held"], 2)
+
+    def test_a_hold_that_runs_out_is_called_expired(self) -> None:
+        event = self.create(small_manifest(hold_ms=1000))
+        self.open(self.clerk, event)
+        self.press("#hold-best")
+        self.see("#message", "expired")
+        self.assertEqual(self.find("#basket").text, "")
+
+    def test_each_outage_has_its_own_words(self) -> None:
+        event = self.create()
+        with self.gateway("--call-timeout-ms", 1000) as (caller, gateway):
+            self.relay.gateway_url = caller.url
+            self.hold_two(event)
+            try:
+                for replica in (0, 1):
+                    self.signal_replica(0, replica, signal.SIGSTOP)
+                self.see("#trouble", "The ticket servers are not answering")
+                self.see("#live", "offline")
+            finally:
+                for replica in (0, 1):
+                    self.signal_replica(0, replica, signal.SIGCONT)
+            self.see_recovery()
+            try:
+                gateway.send_signal(signal.SIGSTOP)
+                self.press("#buy")
+                for place in ("#trouble", "#message"):
+                    self.see(place, "The gateway has stopped answering")
+                self.picture("hung")
+            finally:
+                gateway.kill()
+        self.see("#trouble", "The gateway cannot be reached")
+        self.relay.gateway_url = self.sale.url
+        self.see("#message", "Bought: order ord_1")
+        self.see_recovery()
+
+    def test_a_revoked_token_asks_for_another_and_keeps_the_sale(self) -> None:
+        self.hold_two(self.create())
+        keys = shutil.copytree(self.folder / "keys", self.folder / "rotated-keys")
+        (keys / "sale.token").write_text("the-token-that-replaces-it\n")
+        with self.gateway("--keys", keys) as (caller, _):
+            self.relay.gateway_url = caller.url
+            self.see("#sign-in-error", "revoked. Your basket is kept")
+            self.find("#token").send_keys("the-token-that-replaces-it\n")
+            self.press("#buy")
+            self.see("#message", "Bought: order ord_1")
+
+
+if __name__ == "__main__":
+    unittest.main()
