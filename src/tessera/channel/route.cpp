@@ -158,7 +158,8 @@ ReplicaId Route::next_in_turn() {
 }
 
 size_t Route::room() const {
-  return settings_.max_datagram_bytes - kSealBytes - 2 - sizeof(wire::BodyPiece);
+  return std::min(settings_.max_datagram_bytes, network_.datagram_bytes()) - kSealBytes - 2 -
+         sizeof(wire::BodyPiece);
 }
 
 size_t Route::send(ReplicaSet to, const wire::ToReplica& message, ByteView bytes) {

@@ -27,10 +27,10 @@ class Post {
 
   // How much fits in one datagram to a peer, or after a parcel piece's head.
   [[nodiscard]] size_t peer_room() const {
-    return context_.settings.max_datagram_bytes - kSealBytes - wire::kMaxPeerHeaderBytes;
+    return datagram_bytes() - kSealBytes - wire::kMaxPeerHeaderBytes;
   }
   [[nodiscard]] size_t parcel_room() const {
-    return context_.settings.max_datagram_bytes - kSealBytes - wire::kMaxParcelHeadBytes;
+    return datagram_bytes() - kSealBytes - wire::kMaxParcelHeadBytes;
   }
 
   [[nodiscard]] wire::PeerHeader header(ReplicaSet to = 0) const {
@@ -42,6 +42,9 @@ class Post {
   void set_members_since(Index since) { members_since_ = since; }
 
  private:
+  [[nodiscard]] size_t datagram_bytes() const {
+    return std::min(context_.settings.max_datagram_bytes, network_.datagram_bytes());
+  }
   void send(ReplicaSet to, std::span<const Address> addresses, const wire::PeerMessage& message,
             ByteView bytes);
 

@@ -2,6 +2,7 @@
 
 #include "tessera/base/bytes.h"
 #include "tessera/wire/ids.h"
+#include "tessera/wire/limits.h"
 
 namespace tessera {
 
@@ -19,8 +20,11 @@ class Network {
   virtual ~Network() = default;
 
   // Seals `head` followed by `tail` once, and queues that datagram for each address. The two are
-  // at most the datagram size less kSealBytes. The host flushes after each poll.
+  // at most Settings::max_datagram_bytes less kSealBytes. The host flushes after each poll.
   virtual void send(std::span<const Address> to, KeyKind key, ByteView head, ByteView tail) = 0;
+  // What the paths to all of the group's replicas carry, and at least kMinDatagramBytes. It may
+  // change between polls. A larger datagram still arrives, but in slices, so it is lost more often.
+  [[nodiscard]] virtual size_t datagram_bytes() const { return kMaxDatagramBytes; }
 };
 
 }  // namespace tessera
