@@ -10,6 +10,7 @@
 #include "tessera/bench/testbed.h"
 #include "tessera/client/client.h"
 #include "tessera/cluster/ports.h"
+#include "tessera/config/address.h"
 
 namespace tessera::bench {
 namespace {
@@ -114,7 +115,7 @@ TEST_F(Program, StrikesWithEveryActionAndStillPasses) {
 TEST_F(Program, SharesMergeAndOneClusterTakesSeveralRuns) {
   const std::string config = start_cluster();
   cluster::PortLeases ports;
-  const uint16_t port = ports.lease_group(3).replicas.front().port;
+  const uint16_t port = config::parse_name(ports.lease_group(3).names.front()).port;
   const auto share = [&](int rank) {
     return bench(fmt::format(
         "--config {} --share {}/2 --port {} --set duration_s=2 --set inventory.replace_at_sold=0.3",

@@ -22,9 +22,8 @@ class SilentGroup : public testing::Test {
   }
 
   net::Socket replica_{{config::kLoopback, 0}, kMiB};
-  Options options_{
-      .cluster = {.groups = {{{config::to_string(replica_.address())}, {replica_.address()}}}},
-      .keys = config::generate_keys()};
+  Options options_{.cluster = {.groups = {{{config::to_string(replica_.address())}}}},
+                   .keys = config::generate_keys()};
 };
 
 TEST(Judge, ArchivedIsUnknownIfAnEarlierCopyMayHaveWon) {

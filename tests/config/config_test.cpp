@@ -27,8 +27,8 @@ testing::AssertionResult fails_with(std::string_view expected, Action action) {
 TEST(ClusterFile, ComesBackAsItWasSaved) {
   const Scratch scratch;
   Cluster saved{random_uid(),
-                {resolve_group({"localhost:7000", "127.0.0.1:7003", "127.0.0.2:7000"}),
-                 resolve_group({"127.0.0.1:8000"})}};
+                {Group{{"localhost:7000", "127.0.0.1:7003", "nowhere.invalid:7000"}},
+                 Group{{"127.0.0.1:8000"}}}};
   assign(saved.settings, "copies=all");
   assign(saved.settings, "heartbeat_ms=40");
   save_cluster(saved, scratch / "cluster.toml");
@@ -37,7 +37,7 @@ TEST(ClusterFile, ComesBackAsItWasSaved) {
   EXPECT_EQ(loaded.id, saved.id);
   ASSERT_EQ(loaded.groups.size(), 2);
   EXPECT_EQ(loaded.groups[0].names[0], "localhost:7000");
-  EXPECT_EQ(loaded.groups[0].replicas[0], (Address{kLoopback, 7000}));
+  EXPECT_EQ(loaded.groups[0].names, saved.groups[0].names);
   EXPECT_EQ(loaded.settings.copies, Copies::kAll);
   EXPECT_EQ(loaded.settings.heartbeat, 40ms);
   EXPECT_EQ(changed_settings(loaded.settings).size(), 2);
@@ -62,6 +62,9 @@ TEST(ClusterFile, EachMistakeIsNamed) {
       {replicas("[7000]"), "needs replicas"},
       {replicas("['127.0.0.1']"), "HOST:PORT"},
       {replicas("['127.0.0.1:65535']"), "HOST:PORT"},
+      {replicas("['[::1]:7000']"), "neither a host name nor an IPv4 address"},
+      {replicas("[':7000']"), "neither a host name nor an IPv4 address"},
+      {replicas("['a:10', 'A:12', 'b:10']"), "a:10 and a:12 overlap"},
       {replicas("['0.0.0.0:7000']"), "0.0.0.0"},
       {replicas("['127.0.0.1:10', '127.0.0.1:20']"), "odd number"},
       {replicas("['127.0.0.1:10', '127.0.0.1:12', '127.0.0.1:20']"), "overlap"},

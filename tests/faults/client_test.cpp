@@ -3,6 +3,7 @@
 
 #include "faults/rig.h"
 #include "tessera/client/embedded_client.h"
+#include "tessera/config/address.h"
 #include "tessera/net/socket.h"
 
 namespace tessera::faults {
@@ -12,10 +13,9 @@ class Clients : public Rig {
  protected:
   // The sealed datagrams that a client would send to one replica. None reaches the cluster.
   std::vector<Bytes> datagrams_of(const client::Request& request, client::Options options) {
-    std::vector<Address>& replicas = options.cluster.groups[0].replicas;
     std::deque<net::Socket> taps;
-    for (Address& address : replicas) {
-      address = taps.emplace_back(Address{address.ip, 0}, kMiB).address();
+    for (std::string& name : options.cluster.groups[0].names) {
+      name = config::to_string(taps.emplace_back(Address{config::kLoopback, 0}, kMiB).address());
     }
     options.cluster.settings.copies = Copies::kAll;
     client::EmbeddedClient client(options);
@@ -28,7 +28,8 @@ class Clients : public Rig {
   }
 
   void send_to_all(ByteView datagram) {
-    for (const Address replica : cluster->config().groups[0].replicas) {
+    for (const ReplicaId id : all) {
+      const Address replica = admin->address_of({0, id});
       for (const Address address : {replica, control_of(replica)}) {
         const sockaddr_in to = net::to_sockaddr(address);
         sendto(socket_.fd(), datagram.data(), datagram.size(), 0,

@@ -98,12 +98,6 @@ TEST_F(Endpoints, APortInUseIsNamed) {
   }
 }
 
-TEST(PathSize, StaysWithinTheSetting) {
-  const std::array peers{Address{config::kLoopback, 10'000}};
-  EXPECT_EQ(path_datagram_bytes(peers, 1472), 1472);
-  EXPECT_LE(path_datagram_bytes(peers, 100'000), kMaxDatagramBytes);
-}
-
 TEST(LossModel, KeepsItsRateAtAnyBurstLength) {
   for (const double burst : {1.0, 8.0}) {
     LossModel model({.rate = 0.05, .burst = burst, .duplicate = 0.01, .seed = 7});

@@ -18,7 +18,7 @@ using Replicas = std::vector<ReplicaId>;
 class ByHand : public testing::Test {
  protected:
   void SetUp() override {
-    lasting_ = use_state_directory(scratch_ / "state");
+    use_state_directory(scratch_ / "state");
     const Ran init = run_tessera(
         {"init", scratch_ / "init", "--set", "log_bytes=16777216", "--set", "warm_bytes=0"});
     ASSERT_EQ(init.code, 0) << init.output;
@@ -80,7 +80,6 @@ class ByHand : public testing::Test {
     EXPECT_EQ(result_of<api::Order>(web.call({event_, api::ReadOrder{order_}})).buyer, 7);
   }
 
-  // The marks are beside the data, as they were in release 0.1.0.
   void sell_with_marks_in_the_folder() {
     start(all_, {"--marks", folder_ / "marks"});
     await_ready();
@@ -97,7 +96,6 @@ class ByHand : public testing::Test {
   const fs::path folder_ = scratch_ / "cluster";
   const fs::path file_ = config::cluster_file_in(folder_);
   cluster::PortLeases ports_;
-  bool lasting_ = false;
   std::unique_ptr<admin::Client> admin_;
   std::map<ReplicaId, cluster::Child> running_;
   api::EventId event_ = 0;
@@ -145,20 +143,16 @@ TEST_F(ByHand, ACopyAndTwoLateFoundersDoNotFoundTheGroupAgain) {
   EXPECT_FALSE(admin_->find_leader(0, 1500ms));
 }
 
-TEST_F(ByHand, AnUpgradeOfAllFiveAtOnceMovesTheirMarks) {
-  sell_with_marks_in_the_folder();
-  for (const ReplicaId id : all_) {  // Removes what release 0.1.0 did not write.
-    fs::resize_file(mark(folder_ / "marks", id), 8 * kKiB);
-    ASSERT_TRUE(fs::remove(config::default_data_folder(file_, 0, id) / "marks-folder"));
-  }
-  for (const char* state : {"state", "another-environment"}) {
-    use_state_directory(scratch_ / state);
-    start(all_);
-    expect_founders(all_);
-    expect_the_order();
-    running_.clear();
-    EXPECT_EQ(fs::is_empty(folder_ / "marks"), lasting_);
-  }
+TEST_F(ByHand, MarksStayWhereTheyAreWhateverTheEnvironmentSays) {
+  start(all_);
+  await_ready();
+  sell();
+  running_.clear();
+  use_state_directory(scratch_ / "another-environment");
+  start(all_);
+  expect_founders(all_);
+  expect_the_order();
+  EXPECT_FALSE(fs::exists(scratch_ / "another-environment"));
 }
 
 TEST_F(ByHand, AnotherMarksFolderTakesTheMarksWithIt) {

@@ -39,7 +39,7 @@ TEST_F(Sale, StatusTellsHealthyFromDegradedFromDown) {
 
 TEST_F(Sale, ReadinessFollowsTheGroupAndLivenessDoesNot) {
   const Target target = follower();
-  const Address address = config::address_of(cluster_.config(), 0, target.replica);
+  const Address address = cluster_.admin().address_of(target);
   EXPECT_TRUE(eventually([&] { return http_get(address, "/readyz").starts_with("HTTP/1.1 200"); }));
   EXPECT_TRUE(mentions(http_get(address, "/metrics"), "# TYPE tessera_replies_total counter"));
   EXPECT_TRUE(http_get(address, "/other").starts_with("HTTP/1.1 404"));

@@ -12,20 +12,19 @@ bool mentions(const std::string& text, std::string_view part) {
 
 // A replica with three entries and a checkpoint file, stopped.
 struct Used : Rig {
-  explicit Used(bool with_births, uint64_t seed = 1) : Rig(seed) {
-    if (with_births) disk.record_births();
+  explicit Used(uint64_t seed = 1) : Rig(seed) {
+    disk.record_births();
     start();
     records = commit(1, 3);
     stop();
     disk.restore("/data/state", {{"table", Bytes{1}}});
-    disk.record_births();
   }
 
   void copy_marks_onto_themselves() { disk.restore("/marks", disk.copy("/marks")); }
 
   DirectoryOptions moving_options() {
     DirectoryOptions moving = options();
-    moving.former_marks_folder = std::exchange(moving.marks_folder, "/machine/marks");
+    moving.move_mark_from = std::exchange(moving.marks_folder, "/machine/marks");
     return moving;
   }
 
@@ -65,23 +64,15 @@ bool survives(Rig& rig, uint64_t operations, const std::function<void()>& step) 
 }
 
 TEST(Marks, ACopyIsNotTrusted) {
-  Used rig(true);
+  Used rig;
   rig.expect_whole();
   rig.copy_marks_onto_themselves();
   EXPECT_TRUE(mentions(rig.start(), "is a copy"));
   EXPECT_EQ(rig.start(), "");
 }
 
-TEST(Marks, OneWithoutABirthIsTrustedAndGetsOne) {
-  Used rig(false);
-  rig.copy_marks_onto_themselves();
-  rig.expect_whole();
-  rig.copy_marks_onto_themselves();
-  EXPECT_TRUE(mentions(rig.start(), "is a copy"));
-}
-
 TEST(Marks, MovingDoesNotLaunderACopy) {
-  Used rig(true);
+  Used rig;
   rig.copy_marks_onto_themselves();
   EXPECT_TRUE(mentions(DataDirectory(rig.disk, rig.moving_options()).rejoin_reason(), "is a copy"));
 }
@@ -89,7 +80,7 @@ TEST(Marks, MovingDoesNotLaunderACopy) {
 TEST(Marks, AMoveSurvivesAPowerCutAtEachStep) {
   bool ended = false;
   for (uint64_t operations = 0; !ended; ++operations) {
-    Used rig(operations % 2 == 0, operations);
+    Used rig(operations);
     const Checksum life = life_of({kOwner, Incarnation::kFounder});
     const auto frame_in = [&](const Path& folder) {
       const auto mark = Mark::open(rig.disk, mark_file(folder, kOwner), life);
@@ -105,7 +96,7 @@ TEST(Marks, AMoveSurvivesAPowerCutAtEachStep) {
 }
 
 TEST(Marks, AMovedOneOutranksTheOldOneWhenThatIsRestored) {
-  Used rig(false);
+  Used rig;
   const FakeDisk::Image data = rig.disk.copy("/data");
   const FakeDisk::Image marks = rig.disk.copy("/marks");
   Records seen;
@@ -150,7 +141,7 @@ TEST(Marks, ACarriedRecordMovesWithTheMarkAndGoesBackIntoTheLog) {
   rig.stop();
   rig.disk.restore("/data", rig.before);
   DirectoryOptions moving = rig.options();
-  moving.former_marks_folder = std::exchange(moving.marks_folder, "/machine/marks");
+  moving.move_mark_from = std::exchange(moving.marks_folder, "/machine/marks");
   Records seen;
   ASSERT_TRUE(DataDirectory(rig.disk, moving).open_log(collect_into(seen)).parts);
   EXPECT_EQ(seen, rig.records);
@@ -167,6 +158,34 @@ TEST(Marks, ACopyThatLacksMoreThanTheCarriedRecordRejoins) {
   rig.stop();
   rig.disk.restore("/data", rig.before);
   EXPECT_TRUE(mentions(rig.start(), "its mark is at write 5"));
+}
+
+TEST(Divergence, OutlastsAPowerCutAndKeepsTheFilesUntilAVouch) {
+  Used rig;
+  EXPECT_TRUE(may_resume(rig.disk, "/data"));
+  DataDirectory(rig.disk, rig.options()).record_divergence("two entries at 3");
+  rig.power_cut();
+  EXPECT_FALSE(may_resume(rig.disk, "/data"));
+  {
+    DataDirectory directory(rig.disk, rig.options());
+    EXPECT_EQ(directory.divergence(), "two entries at 3");
+    EXPECT_THROW(directory.rejoin("a damaged checkpoint"), Refusal);
+  }
+  rig.disk.remove("/marks");
+  const FakeDisk::Image files = rig.disk.copy("/data");
+  EXPECT_THROW(DataDirectory(rig.disk, rig.options()), Refusal);
+  EXPECT_EQ(rig.disk.copy("/data"), files);
+
+  vouch(rig.disk, rig.options());
+  rig.power_cut();
+  EXPECT_EQ(DataDirectory(rig.disk, rig.options()).divergence(), std::nullopt);
+  rig.expect_whole();
+}
+
+TEST(Divergence, CountsEvenIfItsRecordIsDamaged) {
+  Used rig;
+  rig.disk.create("/data/diverged");
+  EXPECT_NE(DataDirectory(rig.disk, rig.options()).divergence(), std::nullopt);
 }
 
 TEST(Founders, AskTheGroupBeforeTheirFirstStartOnly) {
@@ -193,7 +212,7 @@ TEST(Founders, RejoinAGroupWithAHistory) {
 }
 
 TEST(Vouch, AcceptsACopyBeforeItsFirstStart) {
-  Used rig(true);
+  Used rig;
   rig.copy_marks_onto_themselves();
   EXPECT_EQ(vouch(rig.disk, rig.options()), Index{3});
   rig.expect_whole();
@@ -204,7 +223,7 @@ TEST(Vouch, BringsBackWhatWasSetAsideWhereverThePowerIsCut) {
   for (uint64_t in_rejoin = 0; !rejoined; ++in_rejoin) {
     bool vouched = false;
     for (uint64_t in_vouch = 0; !vouched; ++in_vouch) {
-      Used rig(true, in_rejoin * 100 + in_vouch);
+      Used rig(in_rejoin * 100 + in_vouch);
       rig.disk.remove("/marks");
       rig.disk.sync_folder("/");
       rejoined = survives(rig, in_rejoin, [&] { DataDirectory(rig.disk, rig.options()); });
@@ -291,7 +310,7 @@ TEST(Vouch, RefusesFilesThatTheGroupHasGivenUp) {
 }
 
 TEST(Vouch, RefusesARunningAnEmptyOrAnotherReplica) {
-  Used rig(true);
+  Used rig;
   DirectoryOptions another = rig.options();
   ++another.owner.replica;
   EXPECT_THROW(vouch(rig.disk, another), Refusal);

@@ -8,12 +8,14 @@
 #include "tessera/admin/exchange.h"
 #include "tessera/config/address.h"
 #include "tessera/config/error.h"
+#include "tessera/net/atlas.h"
 #include "tessera/net/endpoint.h"
 
 namespace tessera::admin {
 namespace {
 
 constexpr Duration kLeaderPollGap = 10ms;
+constexpr Duration kNameMaxAge = 1s;
 
 std::optional<ReplicaId> agreed_leader(const std::vector<std::optional<Status>>& statuses) {
   for (size_t id = 0; id < statuses.size(); ++id) {
@@ -44,10 +46,26 @@ struct Client::Parts {
 
   Parts(config::Cluster file, const config::Keys& keys)
       : cluster(std::move(file)),
-        endpoint({cluster.id, keys}, {.accepts = {KeyKind::kOperatorReply}}) {}
+        atlas(cluster, {.max_age = kNameMaxAge}),
+        endpoint({cluster.id, keys}, {.accepts = {KeyKind::kOperatorReply},
+                                      .on_stranger = [this](const net::Stranger& met) {
+                                        strangers[met.address] = met.version;
+                                      }}) {
+    atlas.await_names();
+  }
 
-  [[nodiscard]] Address address_of(Target target) const {
-    return config::address_of(cluster, target.group, target.replica);
+  [[nodiscard]] const std::string& name_of(Target target) const {
+    return config::name_of(cluster, target.group, target.replica);
+  }
+
+  std::string explain_silence(Target target) {
+    const std::string& name = name_of(target);
+    const Address address = atlas.resolve(name);
+    const auto stranger = strangers.find(control_of(address));
+    if (stranger != strangers.end()) return net::describe({address, stranger->second});
+    if (std::string problem = atlas.problem_with(name); !problem.empty()) return problem;
+    const std::string there = config::to_string(address);
+    return "no answer from " + (there == name ? name : fmt::format("{} at {}", name, there));
   }
 
   // Runs until all have answered, the answers are enough, or it is too late.
@@ -59,8 +77,10 @@ struct Client::Parts {
       calls.emplace_back(first + calls.size(), target.replica, request);
     }
     const auto ask = [&](size_t i) {
-      const Address to = control_of(address_of(wanted[i].target));
-      if (calls[i].answer()) return;
+      const Address address =
+          calls[i].answer() ? Address{} : atlas.resolve(name_of(wanted[i].target));
+      const Address to = control_of(address);
+      if (address == Address{}) return;
       endpoint.send(wanted[i].target.group, {&to, 1}, KeyKind::kOperator, calls[i].ask(), {});
     };
     const auto is_ours = [&](const auto& in) {
@@ -68,6 +88,7 @@ struct Client::Parts {
     };
     const auto is_answered = [](const Exchange& call) { return call.answer().has_value(); };
 
+    strangers.clear();
     Instant resend_at{};
     while (net::now() < deadline && !std::ranges::all_of(calls, is_answered) && !enough(calls)) {
       if (net::now() >= resend_at) {
@@ -90,6 +111,8 @@ struct Client::Parts {
   }
 
   config::Cluster cluster;
+  net::Atlas atlas;
+  std::map<Address, uint8_t> strangers;  // The wire versions met in the last run.
   net::Endpoint endpoint;
   uint64_t next_call = 0;
 };
@@ -113,9 +136,12 @@ std::vector<Answered<Bytes>> Client::exchange(const std::vector<Call>& calls, Du
   std::vector<Answered<Bytes>> answers;
   const auto never = [](const std::vector<Exchange>& /*calls*/) { return false; };
   for (const Exchange& call : parts_->run(calls, net::now() + timeout, never)) {
-    const Address address = parts_->address_of(calls[answers.size()].target);
-    answers.push_back(call.answer().value_or(Answered<Bytes>{
-        .error = "no answer from " + config::to_string(address), .timed_out = true}));
+    if (const auto& answer = call.answer()) {
+      answers.push_back(*answer);
+    } else {
+      answers.push_back(
+          {.error = parts_->explain_silence(calls[answers.size()].target), .timed_out = true});
+    }
   }
   return answers;
 }
@@ -140,7 +166,7 @@ std::vector<Target> Client::targets(GroupId group) const {
     throw config::Error(fmt::format("there is no group {}", group));
   }
   std::vector<Target> found;
-  for (size_t id = 0; id < cluster().groups[group].replicas.size(); ++id) {
+  for (size_t id = 0; id < cluster().groups[group].names.size(); ++id) {
     found.push_back({group, static_cast<ReplicaId>(id)});
   }
   return found;
@@ -155,5 +181,13 @@ std::vector<Target> Client::all_targets() const {
 }
 
 const config::Cluster& Client::cluster() const { return parts_->cluster; }
+
+Address Client::address_of(Target target) const {
+  return parts_->atlas.resolve(parts_->name_of(target));
+}
+
+std::string Client::name_problem(Target target) const {
+  return parts_->atlas.problem_with(parts_->name_of(target));
+}
 
 }  // namespace tessera::admin

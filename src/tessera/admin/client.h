@@ -23,6 +23,7 @@ class Client {
   static constexpr Duration kDefaultTimeout = 1s;
   static constexpr Duration kResendAfter = 50ms;
 
+  // Waits a little for the names. Those that do not resolve are tried again at each call.
   Client(config::Cluster cluster, const config::Keys& keys);
   ~Client();
 
@@ -56,6 +57,10 @@ class Client {
   [[nodiscard]] std::vector<Target> targets(GroupId group) const;
   [[nodiscard]] std::vector<Target> all_targets() const;
   [[nodiscard]] const config::Cluster& cluster() const;
+  // Zero while its name does not resolve.
+  [[nodiscard]] Address address_of(Target target) const;
+  // A sentence that says why it does not, or nothing.
+  [[nodiscard]] std::string name_problem(Target target) const;
 
  private:
   struct Call {

@@ -9,11 +9,13 @@ namespace tessera::admin {
 
 // Shows that an Ask was made for this run of the replica, and recently.
 struct Ticket {
+  using Growable = void;
   Run run;
   int64_t issued_us = 0;  // On the replica's monotonic clock.
 };
 
 struct Ask {
+  using Growable = void;
   static constexpr uint8_t kTag = kFirstAdminTag;
   uint64_t call = 0;  // Unique within the caller's run.
   ReplicaId to = 0;
@@ -23,6 +25,7 @@ struct Ask {
 
 // "Ask again with this ticket."
 struct Challenge {
+  using Growable = void;
   static constexpr uint8_t kTag = kFirstAdminTag + 1;
   Run caller;
   uint64_t call = 0;
@@ -31,6 +34,7 @@ struct Challenge {
 
 // A piece of an answer: its optional bytes, then its error.
 struct Part {
+  using Growable = void;
   static constexpr uint8_t kTag = kFirstAdminTag + 2;
   Run caller;
   uint64_t call = 0;

@@ -19,6 +19,8 @@ std::string_view name_of(Role role) {
   return number < kNames.size() ? kNames[number] : "unrecognised";
 }
 
+std::string name_of(const Build& build) { return build.version + " (" + build.commit + ")"; }
+
 std::vector<Figure> figures_of(const Status& status) {
   const replica::Report& report = status.report;
   const uint64_t voters = std::ranges::count_if(
@@ -36,6 +38,16 @@ std::vector<Figure> figures_of(const Status& status) {
       {"pool_bytes", "Memory in bodies that wait to be ordered", report.pool_bytes},
       {"replies_owed", "Replies that this replica has yet to send", report.replies_owed},
       {"slots_in_use", "Receive slots held by transfers", report.slot_sources.size()},
+      {"diverged", "1 once it has stopped because it differs from another replica",
+       report.diverged.empty() ? 0U : 1U},
+      {"clock_unix_ms", "Its wall clock", report.clock},
+      {"log_time_unix_ms", "The time of the last entry, which an idle log does not advance",
+       report.log_time},
+      {"log_time_ahead_ms", "How far that is past its wall clock",
+       report.log_time - std::min(report.log_time, report.clock)},
+      {"names_unresolved", "Names in its group that do not resolve", status.unresolved.size()},
+      {"datagram_bytes", "The largest datagram that the paths to its peers carry",
+       status.datagram_bytes},
   };
 #define TESSERA_FIGURE(name, help) \
   figures.push_back({#name, help, report.counters.name, is_total(#name)});

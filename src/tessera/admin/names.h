@@ -6,6 +6,8 @@
 namespace tessera::admin {
 
 std::string_view name_of(Role role);
+// Such as "0.2.0 (1a2b3c4)".
+std::string name_of(const Build& build);
 
 struct Figure {
   std::string_view name;

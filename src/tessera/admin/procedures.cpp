@@ -20,8 +20,13 @@ Target with_leader(Client& client, GroupId group, Duration timeout, Step step) {
     const std::optional<Target> leader = client.find_leader(group, deadline - net::now());
     if (leader && step(*leader, obstacle)) return *leader;
   }
-  throw std::runtime_error(fmt::format("gave up on group {}: {}", group,
-                                       obstacle.empty() ? "it has no leader" : obstacle));
+  if (obstacle.empty()) {
+    obstacle = "it has no leader";
+    for (const auto& status : client.call_all(client.targets(group), GetStatus{})) {
+      if (!status.value) obstacle += "; " + status.error;
+    }
+  }
+  throw std::runtime_error(fmt::format("gave up on group {}: {}", group, obstacle));
 }
 
 template <class R>
@@ -44,6 +49,11 @@ Target hand_over(Client& client, GroupId group, ReplicaId to, Duration timeout) 
 }
 
 void replace(Client& client, Target place, const std::string& name, Duration timeout) {
+  if (name.size() > Member::kMaxNameBytes) {
+    throw std::runtime_error(
+        fmt::format("the new HOST:PORT has {} bytes, and a group can record at most {}",
+                    name.size(), Member::kMaxNameBytes));
+  }
   with_leader(client, place.group, timeout, [&](Target leader, std::string& obstacle) {
     const std::optional<Status> status = client.call(leader, GetStatus{}).value;
     if (!status) return false;

@@ -51,7 +51,11 @@ class Finder {
     const Membership& membership = report.membership;
     if (membership.since <= members_since_[group] || membership.since > report.commit) return false;
     members_since_[group] = membership.since;
-    return std::exchange(cluster_.groups[group].replicas, report.addresses) != report.addresses;
+    std::vector<std::string> names = cluster_.groups[group].names;
+    for (size_t id = 0; id < std::min(names.size(), membership.size()); ++id) {
+      names[id] = membership.members[id].name_given(names[id]);
+    }
+    return std::exchange(cluster_.groups[group].names, names) != names;
   }
 
   const config::Keys& keys_;

@@ -25,6 +25,13 @@ if(NOT TESSERA_SANITIZE)
   target_compile_definitions(tessera_cli PRIVATE TESSERA_MIMALLOC)
 endif()
 
-add_executable(tessera main.cpp)
+set(build_name ${CMAKE_CURRENT_BINARY_DIR}/build_name.cpp)
+add_custom_target(name_the_build
+  COMMAND ${CMAKE_COMMAND} -DVERSION=${PROJECT_VERSION} -DSOURCE=${PROJECT_SOURCE_DIR}
+          -DOUTPUT=${build_name} -P ${PROJECT_SOURCE_DIR}/cmake/BuildName.cmake
+  BYPRODUCTS ${build_name}
+  COMMENT "Naming the build")
+
+add_executable(tessera main.cpp ${build_name})
+add_dependencies(tessera name_the_build)
 target_link_libraries(tessera PRIVATE tessera_cli)
-target_compile_definitions(tessera PRIVATE TESSERA_VERSION="${PROJECT_VERSION}")

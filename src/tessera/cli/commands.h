@@ -5,12 +5,14 @@
 
 #include <CLI/CLI.hpp>
 
+#include "tessera/admin/messages.h"
+
 namespace tessera::cli {
 
 void add_backup_commands(CLI::App& app);
 void add_cluster_commands(CLI::App& app);
 void add_founding_commands(CLI::App& app);
-void add_serve(CLI::App& app);
+void add_serve(CLI::App& app, const admin::Build& build);
 void add_vouch(CLI::App& app);
 void add_status(CLI::App& app);
 void add_bench_commands(CLI::App& app);

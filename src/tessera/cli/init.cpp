@@ -1,6 +1,7 @@
 // tessera init, tessera add-group
 #include "tessera/cli/init.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -8,6 +9,7 @@
 #include "tessera/cli/commands.h"
 #include "tessera/cluster/founding.h"
 #include "tessera/config/layout.h"
+#include "tessera/net/atlas.h"
 
 namespace tessera::cli {
 namespace {
@@ -15,7 +17,9 @@ namespace {
 constexpr const char* kGroupHelp = "A group's replicas, as HOST:PORT,HOST:PORT,...";
 
 config::Group parse_group(const std::string& list) {
-  return config::resolve_group(absl::StrSplit(list, ','));
+  config::Group group{absl::StrSplit(list, ',')};
+  for (std::string& name : group.names) absl::StripAsciiWhitespace(&name);
+  return group;
 }
 
 void init(const InitFlags& flags) {
@@ -38,7 +42,7 @@ void add_group(const AddGroupFlags& flags) {
   const std::string& file = flags.cluster.file;
   const config::Cluster grown = cluster::found_group(
       file, flags.group_list.empty()
-                ? ports.lease_group(config::load_cluster(file).groups[0].replicas.size())
+                ? ports.lease_group(config::load_cluster(file).groups[0].names.size())
                 : parse_group(flags.group_list));
   fmt::print("Added group {} to {}.\n", grown.groups.size() - 1, file);
   print_founders(file, grown, grown.groups.size() - 1);
@@ -59,6 +63,18 @@ void print_founders(const std::filesystem::path& file, const config::Cluster& cl
   fmt::print(
       "Each replica's host needs the cluster file, the keys and its own directory.\n"
       "A group begins once all its replicas have been started.\n");
+  warn_of_unresolved(cluster);
+}
+
+void warn_of_unresolved(const config::Cluster& cluster) {
+  net::Atlas atlas(cluster);
+  atlas.await_names();
+  for (const config::Group& group : cluster.groups) {
+    for (const std::string& name : group.names) {
+      const std::string problem = atlas.problem_with(name);
+      if (!problem.empty()) fmt::print(stderr, "Warning: {}\n", problem);
+    }
+  }
 }
 
 void InitFlags::add_to(CLI::App& command) {

@@ -20,5 +20,7 @@ struct InitFlags {
 // Tells the operator what to do with the directories of the groups from `first_group` on.
 void print_founders(const std::filesystem::path& file, const config::Cluster& cluster,
                     size_t first_group);
+// A name may be meant for a machine that is still to come, so it is no error.
+void warn_of_unresolved(const config::Cluster& cluster);
 
 }  // namespace tessera::cli

@@ -1,6 +1,8 @@
 #include <csignal>
 #include <iostream>
 
+#include "tessera/admin/names.h"
+#include "tessera/cli/build_name.h"
 #include "tessera/cli/commands.h"
 #include "tessera/cluster/process.h"
 
@@ -10,11 +12,11 @@ int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
 
   CLI::App app("Tessera: a replicated ticket inventory", "tessera");
-  app.set_version_flag("--version", TESSERA_VERSION);
+  app.set_version_flag("--version", name_of(this_build()));
   app.require_subcommand(1);
   add_cluster_commands(app);
   add_founding_commands(app);
-  add_serve(app);
+  add_serve(app, this_build());
   add_vouch(app);
   add_gateway_command(app);
   add_status(app);

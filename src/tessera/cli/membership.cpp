@@ -4,7 +4,7 @@
 #include "tessera/admin/procedures.h"
 #include "tessera/cli/cluster_flags.h"
 #include "tessera/cli/commands.h"
-#include "tessera/config/address.h"
+#include "tessera/cli/init.h"
 
 namespace tessera::cli {
 namespace {
@@ -20,7 +20,7 @@ struct Flags {
   // Checks the group and the replica against the cluster file.
   [[nodiscard]] admin::Client connect() const {
     const config::Cluster file = config::load_cluster(cluster.file);
-    config::address_of(file, group, replica.value_or(0));
+    config::name_of(file, group, replica.value_or(0));
     return {file, config::load_keys(cluster.key_folder(), config::Holder::kOperator)};
   }
 };
@@ -35,10 +35,8 @@ void hand_over(const Flags& flags) {
 void replace(const Flags& flags) {
   admin::Client client = flags.connect();
   const admin::Target place{flags.group, static_cast<ReplicaId>(flags.replica.value_or(0))};
-  const Address address = config::parse_address(flags.address);
   config::Cluster changed = client.cluster();
   changed.groups[place.group].names[place.replica] = flags.address;
-  changed.groups[place.group].replicas[place.replica] = address;
   config::validate(changed);
 
   admin::replace(client, place, flags.address, kPatience);
@@ -48,6 +46,7 @@ void replace(const Flags& flags) {
       "Give that file to every host. Start the new machine with an empty data directory:\n"
       "  tessera serve -c {3} -g {1} -r {0}\n",
       place.replica, place.group, flags.address, flags.cluster.file);
+  warn_of_unresolved(changed);
 }
 
 }  // namespace

@@ -1,14 +1,13 @@
 // tessera serve, tessera vouch
 #include <fmt/format.h>
 
-#include "tessera/admin/client.h"
 #include "tessera/cli/cluster_flags.h"
 #include "tessera/cli/commands.h"
 #include "tessera/cli/heap.h"
 #include "tessera/config/address.h"
 #include "tessera/config/layout.h"
 #include "tessera/os/path.h"
-#include "tessera/server/server.h"
+#include "tessera/server/vouch.h"
 
 namespace tessera::cli {
 namespace {
@@ -25,6 +24,8 @@ struct ServeFlags {
   std::string http = "127.0.0.1";
   bool allow_faults = false;
   bool hold_unsynced_writes = false;
+  uint32_t sync_delay_ms = 0;
+  std::vector<size_t> stopped;
 
   void add_replica_to(CLI::App& command) {
     cluster.add_to(command);
@@ -46,10 +47,13 @@ Address with_default_port(const std::string& text, uint16_t port) {
 server::Options options_from(const ServeFlags& flags) {
   server::Options options{
       .cluster = config::load_cluster(flags.cluster.file),
+      .cluster_file = fs::absolute(flags.cluster.file),
       .keys = config::load_keys(flags.cluster.key_folder(), config::Holder::kReplica),
       .allow_faults = flags.allow_faults,
-      .hold_unsynced_writes = flags.hold_unsynced_writes};
-  config::address_of(options.cluster, flags.group, flags.replica);
+      .hold_unsynced_writes = flags.hold_unsynced_writes,
+      .sync_delay = flags.sync_delay_ms * 1ms};
+  options.port =
+      config::parse_name(config::name_of(options.cluster, flags.group, flags.replica)).port;
   options.group = flags.group;
   options.replica = flags.replica;
   options.data_folder =
@@ -57,10 +61,13 @@ server::Options options_from(const ServeFlags& flags) {
                                                                  options.replica)
                                    : fs::path(flags.data));
   if (!flags.marks.empty()) options.marks_folder = os::plain(flags.marks);
-  options.listen = flags.listen.empty() ? options.address()
-                                        : with_default_port(flags.listen, options.address().port);
+  if (!flags.listen.empty()) {
+    const Address listen = with_default_port(flags.listen, options.port);
+    options.listen_ip = listen.ip;
+    options.port = listen.port;
+  }
   if (flags.http != "off") {
-    options.http = with_default_port(flags.http, config::http_port_of(options.listen));
+    options.http = with_default_port(flags.http, config::http_port_of({.port = options.port}));
   }
   return options;
 }
@@ -72,10 +79,12 @@ void vouch(const ServeFlags& flags, bool confirmed) {
         "if these files are not the replica's newest, confirmed purchases can be lost and their "
         "seats sold again; add --yes if you are sure");
   }
-  if (admin::Client(options.cluster, options.keys).find_leader(options.group)) {
-    throw std::runtime_error("the group has a leader, so just start the replica: it will catch up");
+  ReplicaSet stopped = 0;
+  for (const size_t id : flags.stopped) {
+    config::name_of(options.cluster, options.group, id);
+    stopped |= only(id);
   }
-  const Index highest = server::vouch(options);
+  const Index highest = server::vouch(options, stopped);
   fmt::print("{} will vote from its next start. Its log reaches index {}.\n",
              config::replica_name(options.group, options.replica), number(highest));
 }
@@ -85,27 +94,36 @@ void vouch(const ServeFlags& flags, bool confirmed) {
 void add_vouch(CLI::App& app) {
   const auto flags = std::make_shared<ServeFlags>();
   CLI::App& command = *app.add_subcommand(
-      "vouch", "Declare that a stopped replica's moved or unused files are its newest");
+      "vouch", "Declare that a stopped replica's moved, unused or diverged files are to stand");
   flags->add_replica_to(command);
   const CLI::Option* yes =
       command.add_flag("--yes")->description("Confirm that no newer files ever existed");
+  command
+      .add_option("--stopped", flags->stopped,
+                  "Other replicas that you know are not running, as 1,2,4")
+      ->delimiter(',');
   command.callback([flags, yes] { vouch(*flags, yes->count() > 0); });
 }
 
-void add_serve(CLI::App& app) {
+void add_serve(CLI::App& app, const admin::Build& build) {
   const auto flags = std::make_shared<ServeFlags>();
   CLI::App& command = *app.add_subcommand("serve", "Run one replica");
   flags->add_replica_to(command);
   command.add_option("--listen", flags->listen,
-                     "HOST[:PORT] to bind (default: its address in the cluster file)");
+                     "HOST[:PORT] to bind (default: where its name in the cluster file leads)");
   command.add_option(
       "--http", flags->http,
       "HOST[:PORT] for metrics and health, or off (default: 127.0.0.1, its port + 2)");
   command.add_flag("--allow-faults", flags->allow_faults, "For tests: accept injected faults");
   command.add_flag("--hold-unsynced-writes", flags->hold_unsynced_writes,
                    "For tests: make a kill lose what a power cut could");
-  command.callback([flags] {
-    const server::Options options = options_from(*flags);
+  command
+      .add_option("--sync-delay-ms", flags->sync_delay_ms,
+                  "For tests: start with every sync delayed")
+      ->needs("--allow-faults");
+  command.callback([flags, build] {
+    server::Options options = options_from(*flags);
+    options.build = build;
     const std::jthread warmer = warm_heap(options.cluster.settings.warm_bytes, Warming::kStayAhead);
     server::serve(options);
   });

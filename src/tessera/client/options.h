@@ -10,7 +10,7 @@ struct Options {
   config::Cluster cluster;
   config::Keys keys;
   KeyKind role = KeyKind::kSale;  // Or kOperator. `keys` needs only that secret.
-  // If set, it is read again for groups that were added later.
+  // If set, it is read again when it changes, for new names and groups.
   std::filesystem::path cluster_file;
   // The `client` of the IDs that it assigns. Absent: random. Two clients must never share one.
   std::optional<Uid> uid;

@@ -4,6 +4,7 @@
 
 #include "tessera/channel/channel.h"
 #include "tessera/client/options.h"
+#include "tessera/net/atlas.h"
 #include "tessera/net/endpoint.h"
 
 namespace tessera::client {
@@ -11,6 +12,7 @@ namespace tessera::client {
 // One socket, and over it a channel to each group that has been used.
 class Routes {
  public:
+  // Waits a little for the names, if this process has not asked for them before.
   explicit Routes(Options options);
   ~Routes();
 
@@ -26,18 +28,25 @@ class Routes {
   [[nodiscard]] int fd() const { return endpoint_.socket().fd(); }
   [[nodiscard]] Uid uid() const { return uid_; }
   [[nodiscard]] channel::Traffic traffic() const;
-  [[nodiscard]] size_t datagram_bytes(GroupId group) const;
+  size_t datagram_bytes(GroupId group);
+  // What is known to keep the group from answering, or nothing.
+  std::string explain_silence(GroupId group);
 
  private:
   class Route;
 
-  void learn_added_groups();
+  net::Endpoint open_endpoint();
+  void follow_changes(Instant now);
 
   Options options_;
   Uid uid_;
+  net::Atlas atlas_;
   net::Endpoint endpoint_;
   std::vector<std::unique_ptr<Route>> routes_;  // By group. Null until it is used.
-  std::optional<std::filesystem::file_time_type> file_read_at_;
+  Instant refresh_due_;
+  uint64_t path_changes_ = 0;
+  net::Stranger stranger_;
+  Instant stranger_heard_ = Instant::min();
 };
 
 }  // namespace tessera::client

@@ -14,7 +14,7 @@ namespace fs = std::filesystem;
 
 void found_replicas(const fs::path& cluster_file, const config::Cluster& cluster, GroupId group) {
   storage::RealDisk disk;
-  for (size_t id = 0; id < cluster.groups[group].replicas.size(); ++id) {
+  for (size_t id = 0; id < cluster.groups[group].names.size(); ++id) {
     const auto replica = static_cast<ReplicaId>(id);
     storage::found(disk, config::default_data_folder(fs::absolute(cluster_file), group, replica),
                    {cluster.id, group, replica});

@@ -70,7 +70,7 @@ void LocalCluster::wait_ready(Duration timeout) {
                    [this](Target target) { return running(target); });
 }
 
-void LocalCluster::start(Target target) {
+void LocalCluster::start(Target target, const std::vector<std::string>& flags) {
   if (running(target)) return;
   const LocalOptions& options = parts_->options;
   Launch launch = serve_launch(options.folder, target);
@@ -80,6 +80,7 @@ void LocalCluster::start(Target target) {
   }
   if (options.allow_faults) launch.arguments.emplace_back("--allow-faults");
   if (options.power_cuts) launch.arguments.emplace_back("--hold-unsynced-writes");
+  launch.arguments.insert(launch.arguments.end(), flags.begin(), flags.end());
   parts_->replicas.erase(target);
   parts_->replicas.try_emplace(target, launch);
 }

@@ -37,9 +37,10 @@ class LocalCluster {
   // replica exits, it throws with the end of that replica's log.
   void wait_ready(Duration timeout = 60s);
 
-  void start(Target target);  // Does nothing if it is running.
-  void kill(Target target);   // SIGKILL, and waits for the exit.
-  void stop(Target target);   // SIGTERM, and waits for the exit.
+  // Does nothing if it is running. The flags are for `tessera serve`.
+  void start(Target target, const std::vector<std::string>& flags = {});
+  void kill(Target target);  // SIGKILL, and waits for the exit.
+  void stop(Target target);  // SIGTERM, and waits for the exit.
   void pause(Target target);
   void resume(Target target);
   // Kills it and empties its data directory. start() brings it back.

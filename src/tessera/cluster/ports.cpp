@@ -57,7 +57,7 @@ config::Group PortLeases::lease_group(size_t replicas) {
       const uint16_t port = first + id * config::kPortsPerReplica;
       names.push_back(config::to_string({config::kLoopback, port}));
     }
-    return config::resolve_group(std::move(names));
+    return {std::move(names)};
   }
   throw std::runtime_error(fmt::format("no free ports from {} to {}", kFirstPort, kEndPort));
 }

@@ -56,6 +56,11 @@ void wait_until_ready(admin::Client& admin, const fs::path& folder,
       const std::optional<admin::Status>& status = statuses[i].value;
       if (status && status->report.ready) continue;
       all_ready = false;
+      if (status && !status->report.diverged.empty()) {
+        throw std::runtime_error(fmt::format(
+            "{} has diverged: {}", config::replica_name(targets[i].group, targets[i].replica),
+            status->report.diverged));
+      }
       const bool exited = !running(targets[i]);
       if (!exited && net::now() < deadline) continue;
       const std::string name = config::replica_name(targets[i].group, targets[i].replica);

@@ -1,7 +1,9 @@
 #include "tessera/config/cluster.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
@@ -38,7 +40,7 @@ Group parse_group(const toml::table& table) {
   }
   std::vector<std::string> names;
   for (const toml::node& name : *replicas) names.push_back(name.ref<std::string>());
-  return resolve_group(std::move(names));
+  return {std::move(names)};
 }
 
 Settings parse_settings(const toml::node& node) {
@@ -98,17 +100,18 @@ toml::table to_toml(const Cluster& cluster) {
 
 }  // namespace
 
-Group resolve_group(std::vector<std::string> names) {
-  Group group{.names = std::move(names)};
-  for (const std::string& name : group.names) group.replicas.push_back(parse_address(name));
-  return group;
+FileStamp stamp_of(const std::filesystem::path& file) {
+  struct stat status {};
+  if (stat(file.c_str(), &status) != 0) return {};
+  return {static_cast<int64_t>(status.st_ino), status.st_size,
+          status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec};
 }
 
-Address address_of(const Cluster& cluster, size_t group, size_t replica) {
-  if (group >= cluster.groups.size() || replica >= cluster.groups[group].replicas.size()) {
+const std::string& name_of(const Cluster& cluster, size_t group, size_t replica) {
+  if (group >= cluster.groups.size() || replica >= cluster.groups[group].names.size()) {
     throw Error(fmt::format("the cluster file has no replica {} in group {}", replica, group));
   }
-  return cluster.groups[group].replicas[replica];
+  return cluster.groups[group].names[replica];
 }
 
 void validate(const Cluster& cluster) {
@@ -118,28 +121,36 @@ void validate(const Cluster& cluster) {
   if (cluster.settings.election_timeout < 3 * cluster.settings.heartbeat) {
     throw Error("election_timeout_ms must be at least three times heartbeat_ms");
   }
-  std::vector<Address> all;
+  std::vector<std::pair<std::string, uint16_t>> all;
   for (const Group& group : cluster.groups) {
-    if (group.replicas.size() % 2 == 0 || group.replicas.size() > kMaxReplicas) {
+    if (group.names.size() % 2 == 0 || group.names.size() > kMaxReplicas) {
       throw Error(fmt::format("a group has an odd number of replicas, up to {}, not {}",
-                              kMaxReplicas, group.replicas.size()));
+                              kMaxReplicas, group.names.size()));
     }
-    all.insert(all.end(), group.replicas.begin(), group.replicas.end());
+    for (const std::string& text : group.names) {
+      const Name name = parse_name(text);
+      if (name.ip == 0) throw Error("0.0.0.0 is not an address that others can send to");
+      all.emplace_back(name.ip ? ip_to_string(*name.ip) : absl::AsciiStrToLower(name.host),
+                       name.port);
+    }
   }
   std::ranges::sort(all);
-  if (all.front().ip == 0) throw Error("0.0.0.0 is not an address that others can send to");
-  const auto clash = std::ranges::adjacent_find(
-      all, [](Address a, Address b) { return a.ip == b.ip && b.port - a.port < kPortsPerReplica; });
+  const auto clash = std::ranges::adjacent_find(all, [](const auto& a, const auto& b) {
+    return a.first == b.first && b.second - a.second < kPortsPerReplica;
+  });
   if (clash != all.end()) {
-    throw Error(fmt::format("{} and {} overlap: each replica takes {} ports in a row",
-                            to_string(clash[0]), to_string(clash[1]), kPortsPerReplica));
+    throw Error(fmt::format("{0}:{1} and {0}:{2} overlap: each replica takes {3} ports in a row",
+                            clash[0].first, clash[0].second, clash[1].second, kPortsPerReplica));
   }
 }
 
 Cluster load_cluster(const std::filesystem::path& file) {
+  const FileStamp stamp = stamp_of(file);  // First, so that no later change can hide behind it.
   const std::string text = read_text(file);
   try {
-    return parse_cluster(toml::parse(text));
+    Cluster cluster = parse_cluster(toml::parse(text));
+    cluster.stamp = stamp;
+    return cluster;
   } catch (const toml::parse_error& error) {
     throw Error(
         fmt::format("{}:{}: {}", file.string(), error.source().begin.line, error.description()));

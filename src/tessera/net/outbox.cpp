@@ -16,6 +16,17 @@ constexpr size_t kMaxQueuedCopies = 1024;
 // UDP_MAX_SEGMENTS, in the oldest kernels that have GSO.
 constexpr size_t kMaxSegments = 64;
 
+template <class T>
+void add_control(msghdr& header, int level, int type, const T& value) {
+  auto* item =
+      reinterpret_cast<cmsghdr*>(static_cast<uint8_t*>(header.msg_control) + header.msg_controllen);
+  item->cmsg_len = CMSG_LEN(sizeof value);
+  item->cmsg_level = level;
+  item->cmsg_type = type;
+  std::memcpy(CMSG_DATA(item), &value, sizeof value);
+  header.msg_controllen += CMSG_SPACE(sizeof value);
+}
+
 }  // namespace
 
 bool Outbox::Train::takes(uint32_t size) const {
@@ -36,7 +47,7 @@ void Outbox::address_to(Address to) {
   const auto [last, first] = last_train_.try_emplace(key_of(to));
   if (first || !trains_[last->second].takes(size)) {
     last->second = trains_.size();
-    trains_.push_back({.to = to_sockaddr(to), .segment = size});
+    trains_.push_back({.to = to_sockaddr(to), .source = sources_.toward(to), .segment = size});
   }
   Train& train = trains_[last->second];
   ++train.count;
@@ -46,22 +57,28 @@ void Outbox::address_to(Address to) {
   sent_.bytes += size;
 }
 
+void Outbox::address_alone_to(Address to) {
+  last_train_.erase(key_of(to));
+  address_to(to);
+  last_train_.erase(key_of(to));
+}
+
 void Outbox::lay_out() {
   vectors_.resize(copies_.size());
   headers_.clear();
   iovec* free_vector = vectors_.data();
   for (Train& train : trains_) {
-    msghdr header{.msg_name = &train.to, .msg_namelen = sizeof train.to, .msg_iov = free_vector};
+    msghdr header{.msg_name = &train.to,
+                  .msg_namelen = sizeof train.to,
+                  .msg_iov = free_vector,
+                  .msg_control = train.control.data()};
     free_vector += train.count;
+    if (train.source != 0) {
+      add_control(header, IPPROTO_IP, IP_PKTINFO,
+                  in_pktinfo{.ipi_spec_dst = {htonl(train.source)}});
+    }
     if (train.count > 1) {
-      header.msg_control = train.control.data();
-      header.msg_controllen = train.control.size();
-      cmsghdr* control = CMSG_FIRSTHDR(&header);
-      const auto segment = static_cast<uint16_t>(train.segment);
-      control->cmsg_len = CMSG_LEN(sizeof segment);
-      control->cmsg_level = SOL_UDP;
-      control->cmsg_type = UDP_SEGMENT;
-      std::memcpy(CMSG_DATA(control), &segment, sizeof segment);
+      add_control(header, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(train.segment));
     }
     headers_.push_back({.msg_hdr = header});
   }
@@ -72,26 +89,42 @@ void Outbox::lay_out() {
 }
 
 // The kernel refuses GSO on a device without checksum offload, and on a route whose MTU shrank.
-void Outbox::send_singly(const msghdr& train) {
-  for (const iovec& datagram : std::span(train.msg_iov, train.msg_iovlen)) {
-    const auto* to = static_cast<const sockaddr*>(train.msg_name);
-    if (sendto(fd_, datagram.iov_base, datagram.iov_len, 0, to, train.msg_namelen) < 0) {
-      ++sent_.unsent;
-    }
+void Outbox::send_singly(int fd, msghdr train) {
+  const std::span datagrams(train.msg_iov, std::exchange(train.msg_iovlen, 1));
+  train.msg_controllen -= kSegmentBytes;
+  for (iovec& datagram : datagrams) {
+    train.msg_iov = &datagram;
+    if (sendmsg(fd, &train, 0) < 0) ++sent_.unsent;
   }
 }
 
+// Datagrams for a host that is off wait seconds for its link address, and count against the send
+// buffer meanwhile. Two such hosts fill a buffer of the default size. So what a full buffer refuses
+// goes through a twin socket. The kernel bounds each host's queue and each device's by itself.
 void Outbox::flush() {
+  if (trains_.empty()) {
+    used_ = 0;
+    return;
+  }
   lay_out();
+  std::optional<Descriptor> twin;
+  size_t twin_from = SIZE_MAX;
   for (size_t next = 0; next < headers_.size();) {
-    const int count = sendmmsg(fd_, &headers_[next], headers_.size() - next, 0);
+    const int fd = twin ? twin->get() : socket_.fd();
+    const int count = sendmmsg(fd, &headers_[next], headers_.size() - next, 0);
     if (count > 0) {
       next += count;
       continue;
     }
+    const bool full = errno == EAGAIN;
+    if (full && std::exchange(twin_from, next) != next) {
+      twin = socket_.open_twin();
+      ++sent_.detours;
+      continue;
+    }
     const msghdr& refused = headers_[next++].msg_hdr;
-    if (errno != EAGAIN && refused.msg_iovlen > 1) {
-      send_singly(refused);
+    if (!full && refused.msg_iovlen > 1) {
+      send_singly(fd, refused);
     } else {
       sent_.unsent += refused.msg_iovlen;
     }

@@ -5,14 +5,15 @@
 
 #include <array>
 
-#include "tessera/net/socket.h"
+#include "tessera/net/sources.h"
 
 namespace tessera::net {
 
 struct Sent {
   uint64_t datagrams = 0;
   uint64_t bytes = 0;
-  uint64_t unsent = 0;  // Datagrams that the kernel refused. They count as lost.
+  uint64_t unsent = 0;   // Datagrams that the kernel refused. They count as lost.
+  uint64_t detours = 0;  // Times that the send buffer was full.
 };
 
 // Gathers a turn's datagrams and sends them with one system call. A receiver's datagrams keep
@@ -20,18 +21,24 @@ struct Sent {
 // not neighbours in memory.
 class Outbox {
  public:
-  explicit Outbox(const Socket& socket) : fd_(socket.fd()) {}
+  Outbox(const Socket& socket, const Sources& sources) : socket_(socket), sources_(sources) {}
 
   // Room for the next datagram, to be filled before the next compose or flush. A full outbox
   // flushes first.
   std::span<uint8_t> compose(size_t size);
   // Queues that datagram for one more receiver.
   void address_to(Address to);
+  // The same, as a packet of its own.
+  void address_alone_to(Address to);
   void flush();
 
   [[nodiscard]] const Sent& sent() const { return sent_; }
 
  private:
+  // The control messages of a train, in their order.
+  static constexpr size_t kSourceBytes = CMSG_SPACE(sizeof(in_pktinfo));
+  static constexpr size_t kSegmentBytes = CMSG_SPACE(sizeof(uint16_t));
+
   struct Copy {
     uint32_t train;
     uint32_t offset;
@@ -40,18 +47,20 @@ class Outbox {
   // Datagrams for one receiver, all of `segment` bytes but the last.
   struct Train {
     sockaddr_in to;
+    uint32_t source = 0;
     uint32_t segment = 0;
     uint32_t count = 0;
     uint32_t bytes = 0;
-    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(uint16_t))> control{};
+    alignas(cmsghdr) std::array<uint8_t, kSourceBytes + kSegmentBytes> control{};
 
     [[nodiscard]] bool takes(uint32_t size) const;
   };
 
   void lay_out();
-  void send_singly(const msghdr& train);
+  void send_singly(int fd, msghdr train);
 
-  int fd_;
+  const Socket& socket_;
+  const Sources& sources_;
   Bytes arena_;
   uint32_t newest_ = 0;  // Where the last composed datagram starts.
   uint32_t used_ = 0;

@@ -8,7 +8,6 @@
 #include <cstring>
 
 #include "tessera/base/check.h"
-#include "tessera/wire/limits.h"
 
 namespace tessera::net {
 namespace {
@@ -93,15 +92,18 @@ bool decrypt(EVP_CIPHER_CTX* cipher, std::span<uint8_t> sealed) {
 
 void FreeCipher::operator()(evp_cipher_ctx_st* context) const { EVP_CIPHER_CTX_free(context); }
 
-Sealer::Sealer(const Keyring& keyring, uint64_t first_counter)
-    : keyring_(keyring), run_(config::random_uid()), first_counter_(first_counter) {}
+Sealer::Sealer(const Keyring& keyring, uint64_t first_counter, uint8_t version)
+    : keyring_(keyring),
+      run_(config::random_uid()),
+      first_counter_(first_counter),
+      version_(version) {}
 
 void Sealer::seal(GroupId group, KeyKind kind, ByteView head, ByteView tail,
                   std::span<uint8_t> out) {
   TESSERA_CHECK(out.size() == head.size() + tail.size() + kSealBytes);
   Stream& stream = streams_[{group, kind}];
-  const Header header{kWireVersion, kind,     group,
-                      run_.high,    run_.low, first_counter_ + stream.counter++};
+  const Header header{version_,  kind,     group,
+                      run_.high, run_.low, first_counter_ + stream.counter++};
   if (!stream.cipher || header.counter % (uint64_t{1} << kEpochBits) == 0) {
     stream.cipher = derive_cipher(keyring_, header, kEncrypt);
   }
@@ -125,14 +127,14 @@ std::optional<Opened> Opener::open(Address from, std::span<uint8_t> sealed) {
   std::memcpy(&header, sealed.data(), sizeof header);
   const GroupId group = header.group;
   const KeyKind kind = header.kind;
-  if (header.version != kWireVersion || std::ranges::find(kinds_, kind) == kinds_.end() ||
-      group_.value_or(group) != group) {
+  if (std::ranges::find(kinds_, kind) == kinds_.end() || group_.value_or(group) != group) {
     return std::nullopt;
   }
 
   const Run run{header.run_high, header.run_low};
-  const KeyName name{run.high, run.low, header.counter >> kEpochBits,
-                     uint64_t{group} << 8 | static_cast<uint8_t>(kind)};
+  const KeyName name{
+      run.high, run.low, header.counter >> kEpochBits,
+      uint64_t{header.version} << 24 | uint64_t{group} << 8 | static_cast<uint8_t>(kind)};
   if (const auto known = recent_.find(name); known != recent_.end()) {
     if (!decrypt(known->second.get(), sealed)) return std::nullopt;
   } else {
@@ -142,7 +144,7 @@ std::optional<Opened> Opener::open(Address from, std::span<uint8_t> sealed) {
     if (recent_.size() >= kCachedKeys) older_ = std::exchange(recent_, {});
     recent_.emplace(name, std::move(cipher));
   }
-  return Opened{group, {from, kind, run, message_in(sealed)}};
+  return Opened{group, {from, kind, run, message_in(sealed)}, header.version};
 }
 
 }  // namespace tessera::net

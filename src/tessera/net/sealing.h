@@ -8,6 +8,7 @@
 
 #include "tessera/config/keys.h"
 #include "tessera/ports/network.h"
+#include "tessera/wire/limits.h"
 
 struct evp_cipher_ctx_st;
 
@@ -31,8 +32,9 @@ using Cipher = std::unique_ptr<evp_cipher_ctx_st, FreeCipher>;
 // Draws a run of its own, so that no two sealers can ever share a key and a nonce.
 class Sealer {
  public:
-  // Tests raise `first_counter` to reach the end of an epoch.
-  explicit Sealer(const Keyring& keyring, uint64_t first_counter = 0);
+  // Tests raise `first_counter` to reach the end of an epoch, and play other versions.
+  explicit Sealer(const Keyring& keyring, uint64_t first_counter = 0,
+                  uint8_t version = kWireVersion);
 
   // `out` is kSealBytes longer than the two parts. The keyring must hold the kind's secret.
   void seal(GroupId group, KeyKind kind, ByteView head, ByteView tail, std::span<uint8_t> out);
@@ -48,12 +50,14 @@ class Sealer {
   Keyring keyring_;
   Run run_;
   uint64_t first_counter_;
+  uint8_t version_;
   absl::flat_hash_map<std::pair<GroupId, KeyKind>, Stream> streams_;
 };
 
 struct Opened {
   GroupId group = 0;
   Datagram datagram;
+  uint8_t version = 0;  // The seal is the same in all, so that a mismatch can be named.
 };
 
 class Opener {

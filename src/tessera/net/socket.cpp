@@ -1,5 +1,7 @@
 #include "tessera/net/socket.h"
 
+#include <ifaddrs.h>
+#include <linux/filter.h>
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
@@ -18,6 +20,7 @@ namespace {
 
 constexpr size_t kIpAndUdpHeaderBytes = 20 + 8;
 constexpr int kEthernetMtu = 1500;
+constexpr int kSocketType = SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
 
 // Room for one recvmmsg. With GRO each slot holds a run of one sender's datagrams.
 class Landing {
@@ -34,9 +37,9 @@ class Landing {
   size_t read(int fd, Socket::Handler handle) {
     const size_t count = std::max(recvmmsg(fd, headers_.data(), kSlots, 0, nullptr), 0);
     for (size_t i = 0; i < count; ++i) {
-      const Address from{ntohl(senders_[i].sin_addr.s_addr), ntohs(senders_[i].sin_port)};
+      Arrival from{{ntohl(senders_[i].sin_addr.s_addr), ntohs(senders_[i].sin_port)}};
       std::span<uint8_t> rest(slots_[i].data(), headers_[i].msg_len);
-      const size_t segment = segment_bytes(i);
+      const size_t segment = read_control(i, from);
       reset(i);
       do {
         const size_t size = std::min(segment, rest.size());
@@ -49,7 +52,7 @@ class Landing {
 
  private:
   struct alignas(cmsghdr) Control {
-    std::array<uint8_t, CMSG_SPACE(sizeof(int))> bytes;
+    std::array<uint8_t, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in_pktinfo))> bytes;
   };
 
   void reset(size_t i) {
@@ -61,11 +64,19 @@ class Landing {
                            .msg_controllen = sizeof(Control)};
   }
 
-  size_t segment_bytes(size_t i) {
-    const cmsghdr* control = CMSG_FIRSTHDR(&headers_[i].msg_hdr);
+  // Returns the size of the slot's datagrams.
+  size_t read_control(size_t i, Arrival& from) {
+    msghdr& header = headers_[i].msg_hdr;
     int segment = 0;
-    if (control != nullptr && control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
-      std::memcpy(&segment, CMSG_DATA(control), sizeof segment);
+    for (cmsghdr* item = CMSG_FIRSTHDR(&header); item != nullptr;
+         item = CMSG_NXTHDR(&header, item)) {
+      if (item->cmsg_level == SOL_UDP && item->cmsg_type == UDP_GRO) {
+        std::memcpy(&segment, CMSG_DATA(item), sizeof segment);
+      } else if (item->cmsg_level == IPPROTO_IP && item->cmsg_type == IP_PKTINFO) {
+        in_pktinfo info{};
+        std::memcpy(&info, CMSG_DATA(item), sizeof info);
+        from.local_ip = ntohl(info.ipi_spec_dst.s_addr);
+      }
     }
     return segment > 0 ? segment : headers_[i].msg_len;
   }
@@ -77,12 +88,13 @@ class Landing {
   std::array<std::array<uint8_t, 64 * kKiB>, kSlots> slots_;
 };
 
-Descriptor open_udp() {
-  return {socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"};
-}
-
 bool set_option(int fd, int level, int name, int value) {
   return setsockopt(fd, level, name, &value, sizeof value) == 0;
+}
+
+bool bind_to(int fd, Address local) {
+  const sockaddr_in name = to_sockaddr(local);
+  return bind(fd, reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0;
 }
 
 template <class T>
@@ -99,19 +111,33 @@ sockaddr_in to_sockaddr(Address address) {
   return {.sin_family = AF_INET, .sin_port = htons(address.port), .sin_addr = {htonl(address.ip)}};
 }
 
-size_t path_datagram_bytes(std::span<const Address> peers, size_t limit) {
-  for (const Address peer : peers) {
-    const Descriptor probe = open_udp();
-    const sockaddr_in to = to_sockaddr(peer);
-    const bool routed =
-        connect(probe.get(), reinterpret_cast<const sockaddr*>(&to), sizeof to) == 0;
-    const size_t mtu = routed ? get_option<int>(probe.get(), IPPROTO_IP, IP_MTU) : kEthernetMtu;
-    limit = std::min(limit, mtu - kIpAndUdpHeaderBytes);
-  }
-  return std::clamp(limit, kMinDatagramBytes, kMaxDatagramBytes);
+size_t route_datagram_bytes(uint32_t ip) {
+  constexpr uint16_t kAnyPort = 9;
+  const sockaddr_in to = to_sockaddr({ip, kAnyPort});
+  // This runs amid a sale, so a process that is out of descriptors guesses, and does not throw.
+  const int probe = socket(AF_INET, kSocketType, 0);
+  const bool routed = connect(probe, reinterpret_cast<const sockaddr*>(&to), sizeof to) == 0;
+  const size_t mtu = routed ? get_option<int>(probe, IPPROTO_IP, IP_MTU) : kEthernetMtu;
+  if (probe >= 0) close(probe);
+  return std::min(mtu - kIpAndUdpHeaderBytes, kMaxDatagramBytes);
 }
 
-Socket::Socket(Address local, size_t buffer_bytes) : socket_(open_udp()) {
+// Binding would not tell, since net.ipv4.ip_nonlocal_bind allows any address.
+bool is_local(uint32_t ip) {
+  ifaddrs* all = nullptr;
+  if (is_loopback(ip)) return true;
+  if (getifaddrs(&all) != 0) return false;
+  bool found = false;
+  for (const ifaddrs* one = all; one != nullptr; one = one->ifa_next) {
+    const auto* name = reinterpret_cast<const sockaddr_in*>(one->ifa_addr);
+    found |= name != nullptr && name->sin_family == AF_INET && ntohl(name->sin_addr.s_addr) == ip;
+  }
+  freeifaddrs(all);
+  return found;
+}
+
+Socket::Socket(Address local, size_t buffer_bytes)
+    : socket_(socket(AF_INET, kSocketType, 0), "socket") {
   // Only a privileged process may pass the system's limit. Others get as much as it allows.
   const int size = static_cast<int>(buffer_bytes);
   if (!set_option(fd(), SOL_SOCKET, SO_RCVBUFFORCE, size)) {
@@ -121,8 +147,8 @@ Socket::Socket(Address local, size_t buffer_bytes) : socket_(open_udp()) {
     set_option(fd(), SOL_SOCKET, SO_SNDBUF, size);
   }
   set_option(fd(), SOL_UDP, UDP_GRO, 1);
-  const sockaddr_in name = to_sockaddr(local);
-  if (bind(fd(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0) {
+  if (local.ip == 0 && local.port != 0) set_option(fd(), IPPROTO_IP, IP_PKTINFO, 1);
+  if (!bind_to(fd(), local)) {
     const int error = errno;
     throw std::system_error(error, std::generic_category(),
                             "cannot listen on UDP " + config::to_string(local));
@@ -138,6 +164,25 @@ bool Socket::receive(size_t max_reads, Handler handle) {
   for (; more && max_reads > 0; --max_reads) more = landing->read(fd(), handle) == Landing::kSlots;
   spare = std::move(landing);
   return more;
+}
+
+std::optional<Descriptor> Socket::open_twin() const {
+  const int made = socket(AF_INET, kSocketType, 0);
+  if (made < 0) return std::nullopt;
+  Descriptor twin(made, "socket");
+  // Only a socket that asks for it can share the port, so a second replica still finds it in use.
+  const bool first = get_option<int>(fd(), SOL_SOCKET, SO_REUSEPORT) == 0;
+  if (first) set_option(fd(), SOL_SOCKET, SO_REUSEPORT, 1);
+  set_option(twin.get(), SOL_SOCKET, SO_REUSEPORT, 1);
+  const bool bound = bind_to(twin.get(), address());
+  // The port keeps this rule: every arrival goes to its oldest socket.
+  sock_filter oldest = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog rule{1, &oldest};
+  if (first && setsockopt(fd(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &rule, sizeof rule) != 0) {
+    set_option(fd(), SOL_SOCKET, SO_REUSEPORT, 0);
+    return std::nullopt;
+  }
+  return bound ? std::optional(std::move(twin)) : std::nullopt;
 }
 
 Address Socket::address() const {

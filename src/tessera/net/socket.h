@@ -3,6 +3,8 @@
 #include <absl/functional/function_ref.h>
 #include <netinet/in.h>
 
+#include <optional>
+
 #include "tessera/base/bytes.h"
 #include "tessera/net/poll.h"
 #include "tessera/wire/ids.h"
@@ -10,24 +12,37 @@
 namespace tessera::net {
 
 constexpr uint64_t key_of(Address address) { return uint64_t{address.ip} << 16 | address.port; }
+constexpr bool is_loopback(uint32_t ip) { return ip >> 24 == 127; }
 sockaddr_in to_sockaddr(Address address);
 
-// The largest UDP payload, up to `limit`, that the routes to all the peers carry unfragmented.
-// It asks the routing table and sends nothing.
-size_t path_datagram_bytes(std::span<const Address> peers, size_t limit);
+// These two ask the kernel, and send nothing.
+
+// The largest UDP payload that the route to `ip` carries unfragmented.
+size_t route_datagram_bytes(uint32_t ip);
+// Whether it is one of this machine's addresses.
+bool is_local(uint32_t ip);
+
+// Where a datagram came from.
+struct Arrival : Address {
+  uint32_t local_ip = 0;  // Where it was sent, if the socket notes that.
+};
 
 // A UDP socket that never blocks.
 class Socket {
  public:
   // The datagram may be changed in place, and lasts for the call.
-  using Handler = absl::FunctionRef<void(Address from, std::span<uint8_t> datagram)>;
+  using Handler = absl::FunctionRef<void(const Arrival& from, std::span<uint8_t> datagram)>;
 
-  // Port 0 picks a free one. Throws std::system_error, whose text names the address.
+  // Port 0 picks a free one. A known port on every address notes where each arrival was sent.
+  // Throws std::system_error, whose text names the address.
   Socket(Address local, size_t buffer_bytes);
 
   // Takes waiting datagrams, with at most `max_reads` system calls of up to 1 MiB each. Returns
   // whether more may be waiting.
   bool receive(size_t max_reads, Handler handle);
+  // A socket that sends from the same address and port, with an empty send buffer of its own. It
+  // receives nothing. Empty if the system refuses. Any thread may call it.
+  [[nodiscard]] std::optional<Descriptor> open_twin() const;
 
   [[nodiscard]] int fd() const { return socket_.get(); }
   [[nodiscard]] Address address() const;

@@ -6,7 +6,6 @@
 #include "tessera/admin/client.h"
 #include "tessera/admin/exchange.h"
 #include "tessera/admin/responder.h"
-#include "tessera/net/endpoint.h"
 #include "tessera/net/poll.h"
 #include "tessera/server/recover.h"
 
@@ -19,26 +18,27 @@ constexpr Duration kLongestLinger = 1s;
 constexpr Duration kFirstReport = 1s;
 constexpr Duration kReportPeriod = 10s;
 
-// It speaks the operator protocol, which replicas of every release answer, and whose answers name
+// It speaks the operator protocol, which running replicas answer too, and whose answers name
 // the asker's run, so that none can be left over from an earlier founding.
-class RollCall final : private Network {
+class RollCall {
  public:
-  explicit RollCall(const Options& options)
+  RollCall(const Options& options, Whereabouts& whereabouts, Link& link)
       : options_(options),
+        whereabouts_(whereabouts),
+        link_(link),
         founding_term_(founding_term(options)),
-        data_(open(options.listen, KeyKind::kOperatorReply)),
-        control_(open(control_of(options.listen), KeyKind::kOperator)),
-        responder_(options.replica, data_.run(), *this, std::bind_front(&RollCall::answer, this)),
-        unheard_(first_replicas(options.peers().size()) & ~only(options.replica)),
+        responder_(options.replica, link.run(), link, std::bind_front(&RollCall::answer, this)),
+        unheard_(first_replicas(options.group_size()) & ~only(options.replica)),
         unanswered_(unheard_) {
-    for (size_t id = 0; id < options.peers().size(); ++id) {
+    for (size_t id = 0; id < options.group_size(); ++id) {
       calls_.emplace_back(id, id, admin::GetStatus{});
     }
   }
 
   std::string run(int stop_fd) {
-    std::array<pollfd, 3> inputs{
-        {{stop_fd, POLLIN}, {data_.socket().fd(), POLLIN}, {control_.socket().fd(), POLLIN}}};
+    std::array<pollfd, 3> inputs{{{stop_fd, POLLIN},
+                                  {link_.socket(Link::Port::kData).fd(), POLLIN},
+                                  {link_.socket(Link::Port::kControl).fd(), POLLIN}}};
     Instant ask_at{};
     Instant report_at = net::now() + kFirstReport;
     Instant leave_at = kNever;
@@ -55,34 +55,28 @@ class RollCall final : private Network {
       }
       net::wait(inputs, ask_at);
       if (inputs[0].revents != 0) throw StoppedWaiting();
-      data_.receive(1, [this](GroupId /*group*/, const Datagram& in) { on_answer(in); });
-      control_.receive(1, [this](GroupId /*group*/, const Datagram& in) { on_ask(in); });
-      data_.flush();
+      link_.receive(Link::Port::kData, [this](const Datagram& in) { on_answer(in); });
+      link_.receive(Link::Port::kControl, [this](const Datagram& in) { on_ask(in); });
+      link_.flush(false);
     }
     return history_;
   }
 
  private:
-  [[nodiscard]] net::Endpoint open(Address local, KeyKind key) const {
-    return {{options_.cluster.id, options_.keys},
-            {.local = local, .accepts = {key}, .only_group = options_.group}};
-  }
-
-  void send(std::span<const Address> to, KeyKind key, ByteView head, ByteView tail) override {
-    data_.send(options_.group, to, key, head, tail);
-  }
-
   void ask() {
+    peers_ = whereabouts_.addresses();
     for (size_t id = 0; id < calls_.size(); ++id) {
-      const Address to = control_of(options_.peers()[id]);
-      if (contains(unheard_, id)) send({&to, 1}, KeyKind::kOperator, calls_[id].ask(), {});
+      if (!contains(unheard_, id) || peers_[id] == Address{}) continue;
+      const Address to = control_of(peers_[id]);
+      link_.send({&to, 1}, KeyKind::kOperator, calls_[id].ask(), {});
     }
-    data_.flush();
+    link_.flush(false);
   }
 
   void on_answer(const Datagram& datagram) {
+    if (datagram.key != KeyKind::kOperatorReply) return;
     const auto part = admin::unwrap<admin::Part>(datagram.message);
-    if (!part || part->caller != data_.run() || part->call >= calls_.size()) return;
+    if (!part || part->caller != link_.run() || part->call >= calls_.size()) return;
     const auto id = static_cast<ReplicaId>(part->call);
     calls_[id].on_part(*part);
     const auto& answer = calls_[id].answer();
@@ -98,9 +92,10 @@ class RollCall final : private Network {
   }
 
   void on_ask(const Datagram& datagram) {
+    if (datagram.key != KeyKind::kOperator) return;
     responder_.on_datagram(datagram, net::now());
     for (size_t id = 0; id < calls_.size(); ++id) {
-      if (datagram.from == options_.peers()[id]) unanswered_ &= ~only(id);
+      if (datagram.from == peers_[id]) unanswered_ &= ~only(id);
     }
   }
 
@@ -109,26 +104,36 @@ class RollCall final : private Network {
       return respond({.error = "it is waiting for the group's other founders"});
     }
     const replica::Report report{.term = founding_term_,
-                                 .membership = founding_membership(options_.peers().size())};
-    respond({.value = encode(admin::Status{data_.run(), Incarnation::kFounder, report})});
+                                 .membership = founding_membership(options_.group_size()),
+                                 .clock = net::wall_clock()};
+    respond(
+        {.value = encode(admin::Status{.run = link_.run(),
+                                       .incarnation = Incarnation::kFounder,
+                                       .report = report,
+                                       .build = options_.build,
+                                       .founding = true,
+                                       .unresolved = whereabouts_.unresolved(report.membership)})});
   }
 
   void report() const {
     std::vector<std::string> names;
     for (size_t id = 0; id < calls_.size(); ++id) {
-      if (contains(unheard_, id))
-        names.push_back(options_.cluster.groups[options_.group].names[id]);
+      if (contains(unheard_, id)) names.push_back(whereabouts_.name_of(id));
     }
     spdlog::warn("a new group begins once all its replicas have started: waiting for {}",
                  fmt::join(names, ", "));
+    for (const std::string& problem : whereabouts_.unresolved(founding_membership(calls_.size()))) {
+      spdlog::warn("{}", problem);
+    }
   }
 
   const Options& options_;
+  Whereabouts& whereabouts_;
+  Link& link_;
   Term founding_term_;
-  net::Endpoint data_;
-  net::Endpoint control_;
   admin::Responder responder_;
   std::vector<admin::Exchange> calls_;  // By replica.
+  std::vector<Address> peers_ = whereabouts_.addresses();
   ReplicaSet unheard_;
   ReplicaSet unanswered_;
   std::string history_;
@@ -136,9 +141,10 @@ class RollCall final : private Network {
 
 }  // namespace
 
-std::string find_history(const Options& options, int stop_fd) {
+std::string find_history(const Options& options, Whereabouts& whereabouts, Link& link,
+                         int stop_fd) {
   try {
-    return RollCall(options).run(stop_fd);
+    return RollCall(options, whereabouts, link).run(stop_fd);
   } catch (const MustRejoin& reason) {
     return reason.what();
   } catch (const store::Damaged& damage) {

@@ -1,11 +1,10 @@
 // A directory from `tessera init` cannot tell whether a copy of it has voted before. Its group can.
 #pragma once
 
-#include "tessera/server/server.h"
+#include "tessera/server/link.h"
+#include "tessera/server/whereabouts.h"
 
 namespace tessera::server {
-
-struct StoppedWaiting : std::exception {};
 
 // Asks the other replicas for their terms, and answers such questions itself, on the replica's own
 // ports. Returns nothing once all the others have shown that they never saw an election, or else
@@ -13,6 +12,6 @@ struct StoppedWaiting : std::exception {};
 //
 // A majority would not do: two founders that never started and one copy are a majority, and know
 // nothing of what the original and the other two have sold.
-std::string find_history(const Options& options, int stop_fd);
+std::string find_history(const Options& options, Whereabouts& whereabouts, Link& link, int stop_fd);
 
 }  // namespace tessera::server

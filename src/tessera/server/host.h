@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tessera/server/monitor.h"
+#include "tessera/server/whereabouts.h"
 #include "tessera/storage/data_directory.h"
 #include "tessera/storage/real_disk.h"
 
@@ -9,6 +10,7 @@ namespace tessera::server {
 // What lasts as long as the process, through any number of rejoins.
 struct Host {
   const Options& options;
+  Whereabouts& whereabouts;
   storage::RealDisk& disk;
   storage::DataDirectory& directory;
   StatusBoard& board;

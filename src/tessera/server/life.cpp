@@ -13,28 +13,30 @@ constexpr Duration kStatusPeriod = 250ms;
 // Waking for each body costs more than reading it, and costs its sender too.
 constexpr Duration kLongestBodyWait = 1ms;
 
-Settings fit_to_network(const Options& options) {
-  Settings settings = options.cluster.settings;
-  settings.max_datagram_bytes =
-      net::path_datagram_bytes(options.peers(), settings.max_datagram_bytes);
-  return settings;
+void log_divergence(std::string_view reason) {
+  spdlog::error("stopped answering, and keeps its files until an operator has decided: {}", reason);
 }
 
 }  // namespace
 
-Life::Life(const Host& host, Recovered recovered)
+Life::Life(const Host& host, Link& link, Recovered recovered)
     : host_(host),
-      link_(host.options),
-      directory_(host.options.cluster.groups[host.options.group]),
-      settings_(fit_to_network(host.options)),
+      link_(link),
       machine_(std::move(recovered.backend), {std::move(recovered.service), recovered.checkpoint},
                mailbox_),
       log_(std::move(recovered.log), log_callbacks()),
-      replica_({host.options.replica, host.directory.incarnation(), link_.run()}, settings_,
-               {link_, directory_, log_, machine_, machine_, *this}, std::move(recovered.recovery),
-               net::now()),
+      replica_({host.options.replica, host.directory.incarnation(), link_.run()},
+               host.options.cluster.settings,
+               {link_, host.whereabouts, log_, machine_, machine_, *this},
+               std::move(recovered.recovery), net::now()),
       desk_(host, link_, machine_, replica_) {
-  spdlog::info("serving, with datagrams of up to {} bytes", settings_.max_datagram_bytes);
+  link_.set_peers(replica_.report().addresses);
+  if (const std::optional<std::string>& reason = host.directory.divergence()) {
+    replica_.stay_stopped(*reason);
+    log_divergence(*reason);
+  } else {
+    spdlog::info("serving");
+  }
 }
 
 Life::~Life() {
@@ -54,8 +56,8 @@ storage::ThreadedLog::Callbacks Life::log_callbacks() {
 
 void Life::run() {
   net::sharpen_timers();
-  std::array<pollfd, 4> inputs{{{link_.fd(Link::Port::kData), POLLIN},
-                                {link_.fd(Link::Port::kControl), POLLIN},
+  std::array<pollfd, 4> inputs{{{link_.socket(Link::Port::kData).fd(), POLLIN},
+                                {link_.socket(Link::Port::kControl).fd(), POLLIN},
                                 {host_.stop_fd, POLLIN},
                                 {mailbox_.fd(), POLLIN}}};
   auto& [data, control, stop, mail] = inputs;
@@ -68,6 +70,9 @@ void Life::run() {
     if (now >= publish_at) {
       publish_status();
       desk_.tidy(now);
+      link_.set_home(host_.whereabouts.home(), !host_.options.listen_ip);
+      data.fd = link_.socket(Link::Port::kData).fd();
+      control.fd = link_.socket(Link::Port::kControl).fd();
       publish_at = now + kStatusPeriod;
     }
     const bool bodies_wait = link_.has_deep_buffer() && !bodies_left_ && replica_.bodies_can_wait();
@@ -109,6 +114,9 @@ Instant Life::turn(bool data_ready, bool control_ready) {
   if (rejoin_reason_) throw MustRejoin(*rejoin_reason_);
   link_.flush(replica_.leads());  // First, since the followers' disks start later than this one.
   log_.flush();
+  // The one time that this thread waits for the disk. Its peers have been warned by now.
+  if (divergence_) host_.directory.record_divergence(std::move(*divergence_));
+  divergence_.reset();
   return due;
 }
 
@@ -118,7 +126,20 @@ void Life::publish_status() {
     spdlog::info("ready, at index {}", number(status.report.applied));
     machine_.in_background([&directory = host_.directory] { directory.drop_set_aside(); });
   }
+  link_.set_peers(status.report.addresses);
+  log_problems(status);
   host_.board.publish(std::move(status));
+}
+
+void Life::log_problems(const admin::Status& status) {
+  std::vector<std::string> problems = status.unresolved;
+  if (!status.file_problem.empty()) problems.push_back(status.file_problem);
+  for (const std::string& problem : problems) {
+    if (std::ranges::count(problems_, problem) == 0) spdlog::warn("{}", problem);
+  }
+  if (problems.empty() && !problems_.empty())
+    spdlog::info("its cluster file and names are sound again");
+  problems_ = std::move(problems);
 }
 
 void Life::role_changed(Role role, Term term, std::string_view reason) {
@@ -127,7 +148,10 @@ void Life::role_changed(Role role, Term term, std::string_view reason) {
 
 void Life::note(std::string_view event) { spdlog::info("{}", event); }
 
-void Life::diverged(std::string_view reason) { spdlog::error("stopped answering: {}", reason); }
+void Life::diverged(std::string_view reason) {
+  log_divergence(reason);
+  divergence_ = reason;
+}
 
 void Life::must_rejoin(std::string_view reason) { rejoin_reason_ = reason; }
 

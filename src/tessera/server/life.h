@@ -1,6 +1,5 @@
 #pragma once
 
-#include "tessera/net/directory.h"
 #include "tessera/server/operator_desk.h"
 #include "tessera/server/recover.h"
 #include "tessera/storage/threaded_log.h"
@@ -13,7 +12,7 @@ namespace tessera::server {
 // The log's threads and the machine's do all that can block, and report through one mailbox.
 class Life final : private Observer {
  public:
-  Life(const Host& host, Recovered recovered);
+  Life(const Host& host, Link& link, Recovered recovered);
   ~Life() override;
 
   // Returns after a planned stop. Throws MustRejoin, store::Damaged, or a disk's error.
@@ -29,13 +28,14 @@ class Life final : private Observer {
   // Returns when the next one is due.
   Instant turn(bool data_ready, bool control_ready);
   void publish_status();
+  void log_problems(const admin::Status& status);
 
   const Host& host_;
   net::Mailbox mailbox_;
-  Link link_;
-  net::GroupDirectory directory_;
-  Settings settings_;
+  Link& link_;
   std::optional<std::string> rejoin_reason_;
+  std::optional<std::string> divergence_;  // Until it is on the disk.
+  std::vector<std::string> problems_;      // As last logged.
   bool was_ready_ = false;
   bool bodies_left_ = false;  // The last turn did not empty the data socket.
   ThreadedMachine machine_;

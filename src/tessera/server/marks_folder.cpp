@@ -16,7 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kRecordFile = "marks-folder";
-// Release 0.1.0's default. It is recorded in this form, so that it moves with the data.
+// For a machine with no other place. It is recorded in this form, so that it moves with the data.
 constexpr const char* kBesideData = "../marks";
 // The last resort of a user whose home is on the data's volume.
 constexpr const char* kSharedFolder = "/var/tmp";
@@ -99,22 +99,27 @@ std::optional<fs::path> best_marks_folder(
   return usable;
 }
 
-MarksFolders marks_folders(const Options& options) {
+storage::DirectoryOptions directory_options(const Options& options) {
   const fs::path& data = options.data_folder;
+  storage::DirectoryOptions chosen{.folder = data,
+                                   .marks_folder = options.marks_folder,
+                                   .owner = {options.cluster.id, options.group, options.replica},
+                                   .log_bytes = options.cluster.settings.log_bytes,
+                                   .random = [] { return config::random_uid().low; }};
+  std::optional<fs::path> in_use = recorded_folder(data);
+  if (in_use && access(storage::mark_file(*in_use, chosen.owner).c_str(), R_OK | W_OK) != 0) {
+    in_use.reset();
+  }
   const fs::path beside = resolve(data, kBesideData);
-  const storage::Owner owner{options.cluster.id, options.group, options.replica};
-  const auto has_mark = [&](const fs::path& folder) {
-    return access(storage::mark_file(folder, owner).c_str(), R_OK | W_OK) == 0;
-  };
-  std::optional<fs::path> former = recorded_folder(data);
-  if (!former && options.marks_folder.empty()) former = beside;
-  if (former && !has_mark(*former)) former.reset();
-
-  if (!options.marks_folder.empty()) return {options.marks_folder, former};
-  if (former && former != beside) return {*former};
-  // A group of one has no newer replica to catch up from, so its folder may as well be whole.
-  if (options.peers().size() == 1) return {beside};
-  return {state_folder(data).value_or(beside), former};
+  if (!options.marks_folder.empty()) {
+    chosen.move_mark_from = in_use;
+  } else if (in_use) {
+    chosen.marks_folder = *in_use;
+  } else {
+    // A group of one has no newer replica to catch up from, so its folder may as well be whole.
+    chosen.marks_folder = options.group_size() == 1 ? beside : state_folder(data).value_or(beside);
+  }
+  return chosen;
 }
 
 void record_marks_folder(const fs::path& data, const fs::path& marks) {

@@ -5,17 +5,13 @@
 #include <functional>
 
 #include "tessera/server/server.h"
+#include "tessera/storage/data_directory.h"
 
 namespace tessera::server {
 
-struct MarksFolders {
-  std::filesystem::path present;
-  std::optional<std::filesystem::path> former;  // Where the mark may still be.
-};
-
-// The folder that the options name; or else the one in use, so that a change of environment loses
-// no mark; or else the best of the machine's state folders.
-MarksFolders marks_folders(const Options& options);
+// Its marks folder is the one that the options name; or else the one in use, so that a change of
+// environment loses no mark; or else the best of the machine's state folders.
+storage::DirectoryOptions directory_options(const Options& options);
 // Notes in the data directory which folder is in use.
 void record_marks_folder(const std::filesystem::path& data, const std::filesystem::path& marks);
 

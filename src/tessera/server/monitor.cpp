@@ -20,7 +20,9 @@ http::Response plain(unsigned status, std::string text) {
 class Monitor final : public http::Handler {
  public:
   Monitor(const Options& options, const StatusBoard& board)
-      : labels_(fmt::format(R"({{group="{}",replica="{}"}})", options.group, options.replica)),
+      : labels_(fmt::format(R"(group="{}",replica="{}")", options.group, options.replica)),
+        build_labels_(fmt::format(R"(,version="{}",commit="{}")", options.build.version,
+                                  options.build.commit)),
         board_(board) {}
 
   std::variant<size_t, http::Response> admit(const http::Request& head) override {
@@ -46,10 +48,14 @@ class Monitor final : public http::Handler {
     const bool stuck = posting && net::now() - posting->at > kStuckAfter;
     const bool ready = posting && !stuck && posting->status.report.ready;
     if (path == "/livez") return stuck ? plain(503, "stuck\n") : plain(200, "live\n");
+    if (path == "/readyz" && posting && !posting->status.report.diverged.empty()) {
+      return plain(503, fmt::format("diverged: {}\n", posting->status.report.diverged));
+    }
     if (path == "/readyz") return ready ? plain(200, "ready\n") : plain(503, "not ready\n");
     if (path != "/metrics") return plain(404, "try /metrics, /livez or /readyz\n");
 
     std::string text = metric({"ready", "It votes, is caught up, and hears a leader", ready});
+    text += metric({"build_info", "Its labels name the build", 1}, build_labels_);
     if (posting) {
       const bool leads = posting->status.report.role == Role::kLeader;
       text += metric({"is_leader", "It leads its group", leads});
@@ -58,13 +64,16 @@ class Monitor final : public http::Handler {
     return {200, "text/plain; version=0.0.4; charset=utf-8", std::move(text)};
   }
 
-  [[nodiscard]] std::string metric(const admin::Figure& figure) const {
-    return fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n{0}{3} {4}\n",
+  [[nodiscard]] std::string metric(const admin::Figure& figure,
+                                   std::string_view more_labels = {}) const {
+    return fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n{0}{{{3}{4}}} {5}\n",
                        fmt::format("tessera_{}{}", figure.name, figure.cumulative ? "_total" : ""),
-                       figure.help, figure.cumulative ? "counter" : "gauge", labels_, figure.value);
+                       figure.help, figure.cumulative ? "counter" : "gauge", labels_, more_labels,
+                       figure.value);
   }
 
   std::string labels_;
+  std::string build_labels_;
   const StatusBoard& board_;
 };
 

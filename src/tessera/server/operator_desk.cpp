@@ -52,7 +52,15 @@ admin::Status OperatorDesk::status() const {
       .bytes_written = usage.ru_oublock * kRusageBlockBytes,
       .rejoins = host_.rejoins};
   link_.count(counters);
-  return {link_.run(), host_.directory.incarnation(), replica_.report(), counters};
+  admin::Status status{.run = link_.run(),
+                       .incarnation = host_.directory.incarnation(),
+                       .report = replica_.report(),
+                       .host = counters,
+                       .build = host_.options.build,
+                       .datagram_bytes = static_cast<uint32_t>(link_.datagram_bytes()),
+                       .file_problem = host_.whereabouts.file_problem()};
+  status.unresolved = host_.whereabouts.unresolved(status.report.membership);
+  return status;
 }
 
 void OperatorDesk::dispatch(const admin::Request& request,
@@ -78,7 +86,7 @@ void OperatorDesk::handle(const admin::GetDigest& request,
 }
 
 void OperatorDesk::handle(const admin::HandOver& request, const Respond<admin::HandOver>& respond) {
-  if (request.to != kNoReplica && request.to >= host_.options.peers().size()) {
+  if (request.to != kNoReplica && request.to >= host_.options.group_size()) {
     return respond({.error = "the group has no such replica"});
   }
   spdlog::info("an operator asks for a hand-over");
@@ -87,7 +95,7 @@ void OperatorDesk::handle(const admin::HandOver& request, const Respond<admin::H
 }
 
 void OperatorDesk::handle(const admin::Replace& request, const Respond<admin::Replace>& respond) {
-  if (request.id >= host_.options.peers().size()) {
+  if (request.id >= host_.options.group_size()) {
     return respond({.error = "the group has no such replica"});
   }
   spdlog::info("an operator asks to move replica {} to {}", request.id, request.name);
@@ -97,6 +105,8 @@ void OperatorDesk::handle(const admin::Replace& request, const Respond<admin::Re
 
 void OperatorDesk::handle(const admin::Checkpoint& /*request*/,
                           const Respond<admin::Checkpoint>& respond) {
+  if (host_.directory.divergence())
+    return respond({.error = "it has diverged, and changes no file"});
   replica_.checkpoint([respond] { respond({.value = admin::Done{}}); });
 }
 

@@ -80,7 +80,7 @@ Recovered recover(storage::DataDirectory& directory, const Options& options) {
   const std::optional<Bytes> meta = backend->meta();
   const CheckpointMeta checkpoint =
       meta ? meta_or_rejoin(*meta)
-           : CheckpointMeta{.membership = founding_membership(options.peers().size())};
+           : CheckpointMeta{.membership = founding_membership(options.group_size())};
   replica::Recovery recovery(checkpoint);
   storage::OpenedLog log = directory.open_log([&](RecordKind kind, Index index, ByteView record) {
     return recovery.add(kind, index, record);

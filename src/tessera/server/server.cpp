@@ -6,9 +6,11 @@
 
 #include <csignal>
 
+#include "tessera/admin/names.h"
 #include "tessera/config/address.h"
 #include "tessera/config/layout.h"
 #include "tessera/os/signals.h"
+#include "tessera/server/announcer.h"
 #include "tessera/server/founders.h"
 #include "tessera/server/life.h"
 #include "tessera/server/marks_folder.h"
@@ -31,20 +33,29 @@ net::Descriptor catch_stop_signals() {
   return {signalfd(-1, &signals, SFD_CLOEXEC), "signalfd"};
 }
 
-storage::DirectoryOptions directory_options(const Options& options) {
-  const MarksFolders marks = marks_folders(options);
-  return {.folder = options.data_folder,
-          .marks_folder = marks.present,
-          .owner = {options.cluster.id, options.group, options.replica},
-          .log_bytes = options.cluster.settings.log_bytes,
-          .random = [] { return config::random_uid().low; },
-          .former_marks_folder = marks.former};
+void open_link(std::optional<Link>& link, const Options& options, Whereabouts& whereabouts,
+               int stop_fd) {
+  const uint32_t ip = whereabouts.await_listening_ip(stop_fd);
+  try {
+    link.emplace(options, ip);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::address_not_available) throw;
+    throw std::runtime_error(
+        fmt::format("{}. If that address is forwarded to this machine, start with --listen 0.0.0.0",
+                    error.what()));
+  }
+  link->set_home(whereabouts.home(), false);
+  spdlog::info("listening on {}", config::to_string({ip, options.port}));
 }
 
 // Returns why the replica must rejoin, or nothing once it has been told to stop.
-std::optional<std::string> live_once(const Host& host) {
+std::optional<std::string> live_once(const Host& host, Link& link,
+                                     std::optional<Announcer>& announcer) {
   try {
-    Life(host, recover(host.directory, host.options)).run();
+    Life life(host, link, recover(host.directory, host.options));
+    link.discard_waiting();
+    announcer.reset();
+    life.run();
     return std::nullopt;
   } catch (const MustRejoin& reason) {
     return reason.what();
@@ -55,26 +66,39 @@ std::optional<std::string> live_once(const Host& host) {
 
 void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
   using Writes = storage::RealDisk::Writes;
+  Whereabouts whereabouts(options);
+  std::optional<Link> link;
+  open_link(link, options, whereabouts, stop_fd);  // Before the disk is touched.
+  link->warn_of_shallow_buffer();
+
   storage::RealDisk disk(options.hold_unsynced_writes ? Writes::kHeldUntilSync : Writes::kDirect);
+  disk.set_sync_delay(options.sync_delay);
+  std::optional<Announcer> announcer;
+  if (storage::may_resume(disk, options.data_folder)) {
+    announcer.emplace(options, whereabouts, link->socket(Link::Port::kData));
+  }
   storage::DirectoryOptions wanted = directory_options(options);
-  wanted.find_history = [&] { return find_history(options, stop_fd); };
+  wanted.find_history = [&] { return find_history(options, whereabouts, *link, stop_fd); };
   storage::DataDirectory directory(disk, wanted);
+  if (!directory.rejoin_reason().empty()) announcer.reset();
   record_marks_folder(options.data_folder, wanted.marks_folder);
   spdlog::info("its mark is in {}", wanted.marks_folder.string());
-  Host host{options, disk, directory, board, stop_fd};
+  Host host{options, whereabouts, disk, directory, board, stop_fd};
   for (;;) {
     if (!directory.rejoin_reason().empty()) {
       ++host.rejoins;
       spdlog::warn("joining as a new incarnation, with no vote until caught up: {}",
                    directory.rejoin_reason());
     }
-    std::optional<std::string> reason = live_once(host);
+    std::optional<std::string> reason = live_once(host, *link, announcer);
+    announcer.reset();
     if (!reason) return;
     board.clear();
     directory.rejoin(std::move(*reason));
     pollfd stop{.fd = stop_fd, .events = POLLIN};
     net::wait({&stop, 1}, net::now() + kRejoinPause);
     if (stop.revents != 0) return;
+    open_link(link, options, whereabouts, stop_fd);  // A new life is a new run.
   }
 }
 
@@ -88,31 +112,20 @@ void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
 void serve(const Options& options) {
   const net::Descriptor stop = catch_stop_signals();
   start_logging(options);
-  // Before the disk is touched. The sockets are opened for good after recovery, so that they do
-  // not fill with stale datagrams meanwhile.
-  Link::check_ports(options);
   StatusBoard board;
   const std::unique_ptr<http::Server> monitor = start_monitor(options, board);
-  spdlog::info("starting on {}, with data in {}", config::to_string(options.listen),
+  spdlog::info("starting {}, with data in {}", admin::name_of(options.build),
                options.data_folder.string());
   try {
     serve_from_disk(options, stop.get(), board);
   } catch (const StoppedWaiting&) {
-    spdlog::info("told to stop before the group was founded");
+    spdlog::info("told to stop while waiting to start");
   } catch (const storage::DiskError& error) {
     stop_for_disk(error);
   } catch (const store::DiskError& error) {
     stop_for_disk(error);
   }
   spdlog::info("stopped");
-}
-
-Index vouch(const Options& options) {
-  storage::RealDisk disk;
-  const storage::DirectoryOptions wanted = directory_options(options);
-  const Index highest = storage::vouch(disk, wanted, voter_readers(options.replica));
-  record_marks_folder(options.data_folder, wanted.marks_folder);
-  return highest;
 }
 
 }  // namespace tessera::server

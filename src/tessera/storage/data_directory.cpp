@@ -24,7 +24,20 @@ Path aside_folder(Disk& disk, const Path& folder, Incarnation successor) {
   return all / ending;
 }
 
+// The file counts even if it is damaged.
+std::optional<std::string> read_divergence(Disk& disk, const Path& folder) {
+  if (!disk.exists(folder / kDiverged)) return std::nullopt;
+  const auto reason =
+      read_wrapped(*disk.open(folder / kDiverged), 0, Magic::kDivergence, disk.block_bytes());
+  return reason ? std::string(text_of(*reason)) : "the record of the reason is damaged";
+}
+
 }  // namespace
+
+bool may_resume(Disk& disk, const Path& folder) {
+  const auto identity = read_identity(disk, folder);
+  return identity && identity->stage == Stage::kLive && !disk.exists(folder / kDiverged);
+}
 
 void found(Disk& disk, const Path& folder, const Owner& owner) {
   const Path path = os::plain(folder);
@@ -57,6 +70,7 @@ DataDirectory::DataDirectory(Disk& disk, DirectoryOptions options)
     : disk_(disk), options_(checked(std::move(options))) {
   make_folders(disk_, options_.folder);
   lock_ = take_lock(disk_, options_.folder);
+  divergence_ = read_divergence(disk_, options_.folder);
   if (std::string reason = find_reason_to_rejoin(); !reason.empty()) {
     rejoin(std::move(reason));
   } else if (identity_.stage == Stage::kFounded) {
@@ -88,8 +102,8 @@ std::string DataDirectory::find_reason_to_rejoin() {
 // Returns what is wrong with the mark, or else leaves it as an original in the marks folder.
 std::string DataDirectory::take_over_mark() {
   const Path home = mark_file(options_.marks_folder, identity_.owner);
-  const Path file = options_.former_marks_folder && !disk_.exists(home)
-                        ? mark_file(*options_.former_marks_folder, identity_.owner)
+  const Path file = options_.move_mark_from && !disk_.exists(home)
+                        ? mark_file(*options_.move_mark_from, identity_.owner)
                         : home;
   const bool unused = identity_.stage == Stage::kFounded;
   if (!disk_.exists(file))
@@ -100,15 +114,12 @@ std::string DataDirectory::take_over_mark() {
   }
   if (unused && mark->end().frame > 0)
     return "the data directory is a copy from before its first start";
-  const Mark::Origin origin = mark->origin();
-  if (origin == Mark::Origin::kCopy) {
+  if (mark->is_copy()) {
     return fmt::format("the mark {} is a copy, so it may be as old as the data", file.string());
   }
-  if (file != home || origin == Mark::Origin::kUnrecorded) {
+  if (file != home) {
     make_folders(disk_, options_.marks_folder);
     mark->write_anew(disk_, home);
-  }
-  if (file != home) {
     disk_.remove(file);
     disk_.sync_folder(file.parent_path());
   }
@@ -146,7 +157,18 @@ OpenedLog DataDirectory::open_log(const RecordVisitor& visit) {
           .torn_tail = !found.torn.empty()};
 }
 
+void DataDirectory::record_divergence(std::string reason) {
+  const std::string& kept = divergence_.emplace(std::move(reason));
+  replace_file(disk_, options_.folder / kDiverged, Magic::kDivergence, bytes_of(kept));
+}
+
 void DataDirectory::rejoin(std::string reason) {
+  if (divergence_) {
+    throw Refusal(fmt::format(
+        "{} is left as it is, because this replica has diverged ({}). It also cannot run on those "
+        "files: {}. Vouch for them, or start it on an empty directory",
+        options_.folder.string(), *divergence_, reason));
+  }
   rejoin_reason_ = std::move(reason);
   // The top bit keeps it apart from kNone and kFounder.
   const Incarnation successor{options_.random() | uint64_t{1} << 63};

@@ -35,8 +35,8 @@ struct DirectoryOptions {
   uint64_t log_bytes = 0;
   // Never repeats itself, also across restarts.
   std::function<uint64_t()> random;
-  // Where the mark may still be. If it is there and not in `marks_folder`, it is moved.
-  std::optional<Path> former_marks_folder;
+  // For a change of `marks_folder`: where the mark was, and is taken from if it is still there.
+  std::optional<Path> move_mark_from;
   // Called before a founder's first start, because a copy of its directory looks just the same.
   // Returns how the group has shown a history, or nothing if it is new. It may block or throw.
   // Leave it out only if the group is known to be new.
@@ -49,6 +49,9 @@ void found(Disk& disk, const Path& folder, const Owner& owner);
 
 // Where a directory keeps the service's files. The service creates that folder.
 Path state_folder_of(const Path& folder);
+
+// Whether the folder claims a log to go on from. It takes one small read, and verifies nothing.
+bool may_resume(Disk& disk, const Path& folder);
 
 // Which incarnation votes in this replica's place, from an entry on.
 struct Voter {
@@ -64,8 +67,9 @@ struct VoterReaders {
 
 // Takes the operator's word that a stopped replica's files are its newest: a founder need not hear
 // the others, and any other gets a new mark. Files that were set aside come back if the vote is
-// still theirs. Returns the highest index in the log. Throws Refusal if there is no such directory,
-// no files in it have the vote, or their log is damaged. If it is cut short, call it again.
+// still theirs, and a divergence is forgotten. Returns the highest index in the log. Throws Refusal
+// if there is no such directory, no files in it have the vote, or their log is damaged. If it is
+// cut short, call it again.
 Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers);
 
 // Reads the log of a replica that is not running, and changes nothing. Without its mark, damage in
@@ -86,6 +90,12 @@ class DataDirectory {
   [[nodiscard]] Path state_folder() const { return state_folder_of(options_.folder); }
   // Why this object last rejoined, or empty if it has not.
   [[nodiscard]] const std::string& rejoin_reason() const { return rejoin_reason_; }
+
+  // Why the replica stopped for good, in this run or an earlier one.
+  [[nodiscard]] const std::optional<std::string>& divergence() const { return divergence_; }
+  // Lasts until a vouch. These files may hold the only copy of some orders, so from now on
+  // whatever would rejoin throws Refusal instead. It may run beside an open log.
+  void record_divergence(std::string reason);
 
   // Streams the records, oldest first, makes them durable, and lays out missing segments. If there
   // is a problem, forget the records and rejoin. No earlier log may still be open.
@@ -109,6 +119,7 @@ class DataDirectory {
   std::unique_ptr<Lock> lock_;
   Identity identity_;
   std::string rejoin_reason_;
+  std::optional<std::string> divergence_;
 };
 
 }  // namespace tessera::storage

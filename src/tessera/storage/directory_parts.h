@@ -8,6 +8,7 @@ namespace tessera::storage {
 constexpr const char* kSegments = "segments";
 constexpr const char* kState = "state";
 constexpr const char* kSetAside = "set-aside";
+constexpr const char* kDiverged = "diverged";
 
 // These three throw Refusal. The first makes the folders plain.
 DirectoryOptions checked(DirectoryOptions options);

@@ -12,12 +12,13 @@ namespace tessera::storage {
 
 constexpr uint32_t kFormatVersion = 2;
 
-// In a file they read TIDN, TMRK, TFRM and TBAK.
+// In a file they read TIDN, TMRK, TFRM, TBAK and TDIV.
 enum class Magic : uint32_t {
   kIdentity = 0x4e444954,
   kMark = 0x4b524d54,
   kFrame = 0x4d524654,
-  kBackup = 0x4b414254
+  kBackup = 0x4b414254,
+  kDivergence = 0x56494454
 };
 
 struct Envelope {

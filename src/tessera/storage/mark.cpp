@@ -101,14 +101,13 @@ LogEnd Mark::end() const {
 
 size_t Mark::room() const { return round_up(kSlotBytes, block_bytes_) - kSlotBytes; }
 
-Mark::Origin Mark::origin() const {
+bool Mark::is_copy() const {
   const Birth birth = file_->birth();
-  if (birth == Birth{}) return Origin::kOriginal;
-  const uint64_t offset = offset_of_birth(block_bytes_);
-  if (file_->size() <= offset) return Origin::kUnrecorded;
-  const auto contents = read_wrapped(*file_, offset, Magic::kMark, block_bytes_);
+  if (birth == Birth{}) return false;
+  const auto contents =
+      read_wrapped(*file_, offset_of_birth(block_bytes_), Magic::kMark, block_bytes_);
   const auto recorded = contents ? decode<Birth>(*contents) : std::nullopt;
-  return recorded && same_file(*recorded, birth) ? Origin::kOriginal : Origin::kCopy;
+  return !recorded || !same_file(*recorded, birth);
 }
 
 void Mark::move_to(const LogEnd& synced, ByteView next) {

@@ -16,12 +16,6 @@ Path mark_file(const Path& marks_folder, const Owner& owner);
 // as the frame: if only the mark reaches the disk, the log is made whole from it.
 class Mark {
  public:
-  enum class Origin : uint8_t {
-    kOriginal,
-    kCopy,
-    kUnrecorded,  // Release 0.1.0 wrote it.
-  };
-
   // Atomically replaces the file with the mark of an empty log.
   static void reset(Disk& disk, const Path& file, Checksum life);
   // Empty if the file is missing or damaged, or belongs to another life.
@@ -33,8 +27,8 @@ class Mark {
   [[nodiscard]] ByteView carried() const { return carried_; }
   // The largest frame that it can carry.
   [[nodiscard]] size_t room() const;
-  [[nodiscard]] Origin origin() const;
-  // Atomically replaces that file, which may be this mark's, with an original that says the same.
+  [[nodiscard]] bool is_copy() const;
+  // Atomically replaces that file with an original that says the same.
   void write_anew(Disk& disk, const Path& file) const { write(disk, file, slot_, carried_); }
   // Writes and syncs. The log must already be synced as far as `synced`. `next` is nothing, or the
   // frame after that, which must stay in the same segment and trim none.

@@ -108,6 +108,8 @@ Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers) {
   if (life->folder != folder) bring_back(disk, *life, folder);
   make_folders(disk, options.marks_folder);
   Mark::reset(disk, mark_file(options.marks_folder, options.owner), life_of(life->identity));
+  disk.remove(folder / kDiverged);
+  disk.sync_folder(folder);
   return life->highest;
 }
 

@@ -1,0 +1,75 @@
+// How large a datagram the path to each host carries. See docs/sealing.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <functional>
+
+#include "tessera/base/time.h"
+
+namespace tessera::net {
+
+// Padded to `bytes` on the way out. The receiver echoes it without the padding.
+struct PathProbe {
+  using Growable = void;
+  uint32_t ip = 0;  // Names the path, since the echo may come from another address.
+  uint64_t check = 0;
+  uint32_t round = 0;
+  uint32_t bytes = 0;
+};
+
+// A path is taken to carry what its route does, and that is checked with probes while large
+// datagrams use it. It needs no ICMP, and no timer: a round's probes go largest first, so the echo
+// of its last and smallest shows that the others have had their chance.
+class Paths {
+ public:
+  // Every IPv4 path carries this.
+  static constexpr uint32_t kFloorBytes = 576 - 28;
+
+  using RouteBytes = std::function<size_t(uint32_t ip)>;
+  using SendProbe = absl::FunctionRef<void(const PathProbe&)>;
+
+  // `seed` must differ from run to run, so that an old echo proves nothing.
+  Paths(RouteBytes route_bytes, uint64_t seed)
+      : route_bytes_(std::move(route_bytes)), last_check_(seed) {}
+
+  // The largest datagram to send there.
+  size_t limit(uint32_t ip) { return find(ip).limit; }
+  // Call after sending a datagram of more than kFloorBytes.
+  void on_sent(uint32_t ip, size_t bytes, Instant now, SendProbe send);
+  void on_echo(const PathProbe& echo, Instant now, SendProbe send);
+
+  // Grows whenever a limit changes.
+  [[nodiscard]] uint64_t changes() const { return changes_; }
+
+ private:
+  struct Check {
+    uint64_t id = 0;
+    uint32_t wanted = 0;  // An echo of this size ends it. Zero once it has ended.
+    uint32_t best = 0;
+    uint32_t round = 0;
+    uint32_t doubts = 0;  // Rounds in which only smaller probes came through.
+    Duration patience{};
+  };
+  struct Path {
+    uint32_t route = 0;
+    uint32_t limit = 0;
+    uint32_t proven = 0;
+    uint32_t sent = 0;  // Large datagrams since the last probe.
+    Instant probed;
+    Check check;
+  };
+
+  Path& find(uint32_t ip);
+  void set_limit(Path& path, uint32_t bytes);
+  void read_route(uint32_t ip, Path& path);
+  static void send_round(uint32_t ip, Path& path, Instant now, SendProbe send);
+
+  RouteBytes route_bytes_;
+  absl::flat_hash_map<uint32_t, Path> paths_;
+  uint64_t last_check_;
+  uint64_t changes_ = 0;
+};
+
+}  // namespace tessera::net
