@@ -84,6 +84,7 @@ class BenchTop : public testing::Test, Observer, Network, Directory, public Log 
     return ++writes;
   }
   void trim(Index /*through*/) override {}
+  Index wipe() override { return {}; }
   [[nodiscard]] LogUsage usage() const override { return {}; }
 
   void send(std::span<const Address> to, KeyKind key, ByteView head, ByteView /*tail*/) override {

@@ -38,6 +38,7 @@ class LoneReplica : public testing::Test, Network, Directory, Log, Machine, Snap
   Address resolve(const std::string&) override { return {}; }
   void diverged(std::string_view) override {}
   void trim(Index) override {}
+  Index wipe() override { return {}; }
   [[nodiscard]] LogUsage usage() const override { return {}; }
   void submit(std::unique_ptr<Job>) override {}
   void checkpoint(Bytes, std::function<void()>) override {}

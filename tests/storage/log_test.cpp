@@ -178,5 +178,37 @@ TEST_F(LogTest, AFullDiskLosesNothingThatWasReported) {
   EXPECT_EQ(recovered, records);
 }
 
+bool is_on_disk(Rig& rig, const std::string& text) {
+  for (const char* folder : {"/data/segments", "/marks"}) {
+    for (const auto& [name, bytes] : rig.disk.copy(folder)) {
+      if (bytes && text_of(*bytes).find(text) != std::string::npos) return true;
+    }
+  }
+  return false;
+}
+
+TEST(Log, AWipeLeavesNothingOfWhatCameBeforeAndAllThatCameAfter) {
+  for (uint64_t entries = 1; entries < 40; ++entries) {
+    Rig rig(entries, 512);
+    rig.log_bytes = 32 * kKiB;
+    rig.start();
+    for (uint64_t index = 1; index <= entries; ++index) {
+      append(*rig.log, {RecordKind::kEntry, Index{index}, "secret"});
+      if (index % 11 == 0) rig.log->trim(Index{index - 1});
+      rig.settle();
+    }
+    if (entries % 2 == 0) rig.start();
+    ASSERT_TRUE(is_on_disk(rig, "secret"));
+    ASSERT_EQ(rig.log->wipe(), Index{entries});
+    const Records later = rig.commit(entries + 1, entries + 1 + entries % 7);
+    rig.log->trim(Index{entries});
+    rig.settle();
+    rig.power_cut();
+    EXPECT_FALSE(is_on_disk(rig, "secret")) << entries;
+    EXPECT_EQ(rig.start(), "");
+    EXPECT_EQ(rig.recovered, later);
+  }
+}
+
 }  // namespace
 }  // namespace tessera::storage

@@ -31,6 +31,9 @@ class Log {
   virtual WriteId append(RecordKind kind, Index index, std::span<const ByteView> parts) = 0;
   // Lets go of the oldest segments, as long as none of their records has an index after `through`.
   virtual void trim(Index through) = 0;
+  // Has every record so far overwritten, in the background, once it is trimmed. Later ones begin a
+  // new segment. Returns the `through` that trims them all.
+  virtual Index wipe() = 0;
   [[nodiscard]] virtual LogUsage usage() const = 0;
 };
 

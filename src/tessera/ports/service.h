@@ -42,6 +42,9 @@ class Service {
   virtual void read(const Request& request, Stamp stamp, AnswerSink& sink) = 0;
   // Comes after each entry's requests, so it is quick. Replicas compare what it returns.
   virtual Checksum sample_state() = 0;
+  // Asked every few seconds. True if the log may hold payloads that the state has erased, unless
+  // that was said already since they were logged.
+  virtual bool take_erasures() { return false; }
 };
 
 struct SnapshotFile {

@@ -167,6 +167,7 @@ void Applier::on_checkpoint(Index index) {
 // After a restart here, only the disk can spare a lagging peer a snapshot, and a quorum may need
 // it.
 bool Applier::peer_needs_old_log() const {
+  if (eraser_.awaits_trim()) return false;
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     const Index commit = roster_[id].status.commit;
     if (commit >= trimmed_for_ && commit < checkpointed_) return true;
@@ -246,6 +247,7 @@ void Applier::poll() {
   if (hole_) hole_->poll();
   dispatch();
   trim_log();
+  if (!installing_ && !hole_) eraser_.poll(trimmed_for_);
   if (checkpoint_due()) {
     checkpointing_ = true;
     log_.save_solid();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tessera/replica/agreement.h"
+#include "tessera/replica/eraser.h"
 #include "tessera/replica/hole.h"
 #include "tessera/replies/duty.h"
 
@@ -68,6 +69,7 @@ class Applier {
   uint64_t used_after_trim_ = 0;
   bool checkpointing_ = false;
   bool installing_ = false;
+  Eraser eraser_{context_, log_, disk_, machine_};
   std::optional<Hole> hole_;  // While the log starts past the state.
   std::vector<std::pair<Index, std::function<void()>>> waiting_for_checkpoint_;
 };

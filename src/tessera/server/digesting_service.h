@@ -28,6 +28,7 @@ class DigestingService final : public Service {
     service_->read(request, stamp, sink);
   }
   Checksum sample_state() override { return service_->sample_state(); }
+  bool take_erasures() override { return service_->take_erasures(); }
 
   // The rest are called between entries.
 

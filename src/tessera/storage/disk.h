@@ -78,7 +78,7 @@ class Disk {
   virtual bool exists(const Path& path) = 0;
   // Names, sorted.
   virtual std::vector<std::string> list(const Path& folder) = 0;
-  // The parent must exist, and the folder may.
+  // The parent must exist, and the folder may. Only its owner can enter a new one.
   virtual void make_folder(const Path& folder) = 0;
   // Replaces a file at `to`.
   virtual void rename(const Path& from, const Path& to) = 0;

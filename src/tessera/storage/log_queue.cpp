@@ -36,6 +36,9 @@ WriteId LogQueue::append(RecordKind kind, Index index, std::span<const ByteView>
   frame.tally = appended_ = {appended_.write + 1, appended_.bytes + size};
   segments_.back().highest = std::max(segments_.back().highest, index);
 
+  if (kind == RecordKind::kRestart) {
+    for (Segment& segment : segments_) segment.highest = std::min(segment.highest, index);
+  }
   if (kind == RecordKind::kVote) {
     vote_ = Vote{index};
     for (const ByteView part : parts) tessera::append(vote_->record, part);
@@ -51,6 +54,15 @@ void LogQueue::trim(Index through) {
   }
   // A trim becomes durable with a frame, in order with the records, so it makes one if need be.
   if (segments_.size() < before) frame_with_room(0).first_segment = segments_.front().number;
+}
+
+Index LogQueue::wipe() {
+  const Index highest = std::ranges::max(segments_, {}, &Segment::highest).highest;
+  close_frame();
+  // Recovery expects a frame in every segment.
+  segments_.back().used_bytes > 0 ? open_segment(0) : open_frame(0);
+  frames_.back().wipes = true;
+  return highest;
 }
 
 LogUsage LogQueue::usage(const Tally& durable) const {

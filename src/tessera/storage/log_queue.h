@@ -22,6 +22,7 @@ struct QueuedFrame {
   SegmentNumber segment = 0;
   SegmentNumber first_segment = 0;
   Tally tally;
+  bool wipes = false;  // It begins a segment, and all before that is to be overwritten.
 };
 
 // It has no bound of its own: the replica holds back by usage().
@@ -33,6 +34,7 @@ class LogQueue {
 
   WriteId append(RecordKind kind, Index index, std::span<const ByteView> parts);
   void trim(Index through);
+  Index wipe();
   [[nodiscard]] LogUsage usage(const Tally& durable) const;
 
   [[nodiscard]] bool empty() const { return frames_.empty(); }

@@ -180,9 +180,8 @@ std::vector<std::string> RealDisk::list(const Path& folder) {
 }
 
 void RealDisk::make_folder(const Path& folder) {
-  std::error_code error;
-  fs::create_directory(folder, error);
-  if (error) fail("create", folder, error);
+  if (::mkdir(folder.c_str(), S_IRWXU) == 0 || errno == EEXIST) return;
+  fail("create", folder, {errno, std::generic_category()});
 }
 
 void RealDisk::rename(const Path& from, const Path& to) {

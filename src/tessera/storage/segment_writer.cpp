@@ -8,6 +8,9 @@
 namespace tessera::storage {
 namespace {
 
+// The log's own writes wait behind one, for about a millisecond.
+constexpr size_t kWipePieceBytes = 512 * kKiB;
+
 // Not zero: a virtual disk may take zeros as a reason to allocate nothing.
 AlignedBuffer make_filler(size_t bytes, size_t block_bytes) {
   AlignedBuffer filler(bytes, block_bytes);
@@ -93,10 +96,17 @@ std::optional<MarkMove> SegmentWriter::move_carrying(QueuedFrame& frame, size_t 
 }
 
 void SegmentWriter::write(QueuedFrame& frame) {
+  if (frame.wipes) {
+    wipe_before_ = frame.segment;
+    for (const std::string& name : spare_) stale_[name] = {0, layout_.segment_bytes};
+  }
   if (live_.empty() || live_.back().segment != frame.segment) begin_segment(frame.segment);
   const auto [blocks, progress] = wrap(frame);
   file_->write(offset_, blocks);
   offset_ += blocks.size();
+  if (const auto stale = stale_.find(live_.back().name); stale != stale_.end()) {
+    stale->second.from = offset_;
+  }
   unsynced_ = true;
   written_ = progress;
 }
@@ -112,10 +122,33 @@ void SegmentWriter::release_before(SegmentNumber first) {
     const Path file = folder_ / live_.front().name;
     if (file_count() > layout_.segments || disk_.open(file)->size() > layout_.segment_bytes) {
       disk_.remove(file);
+      stale_.erase(live_.front().name);
     } else {
       spare_.insert(live_.front().name);
+      if (live_.front().segment < wipe_before_)
+        stale_[live_.front().name] = {0, layout_.segment_bytes};
     }
   }
+}
+
+// The last file first, since the log may well overwrite the first ones itself.
+void SegmentWriter::wipe_piece() {
+  const auto last = std::prev(stale_.end());
+  auto& [from, to] = last->second;
+  const auto file = disk_.open(folder_ / last->first);
+  const AlignedBuffer filler = make_filler(kWipePieceBytes, layout_.block_bytes);
+  if (from == 0 && to == layout_.segment_bytes) {
+    // Writes begin at the start and wiping ends there, so the start tells for the whole file.
+    const AlignedBuffer start(kWipePieceBytes, layout_.block_bytes);
+    const ByteView found = start.span().first(file->read(0, start.span()));
+    if (std::ranges::equal(found, filler.span().first(found.size()))) to = 0;
+  }
+  if (from < to) {
+    const uint64_t size = std::min<uint64_t>(to - from, kWipePieceBytes);
+    file->write(to -= size, filler.span().first(size));
+    file->sync();
+  }
+  if (from >= to) stale_.erase(last);
 }
 
 void SegmentWriter::begin_segment(SegmentNumber segment) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "tessera/storage/log_queue.h"
@@ -41,12 +42,21 @@ class SegmentWriter {
   // Frees the segments before `first`, once the mark says that no recovery will look for them.
   void release_before(SegmentNumber first);
 
+  [[nodiscard]] bool has_to_wipe() const { return !stale_.empty(); }
+  // Durably overwrites one piece of what trimmed segments have left in the files.
+  void wipe_piece();
   [[nodiscard]] const Progress& written() const { return written_; }
 
  private:
   struct LiveFile {
     std::string name;
     SegmentNumber segment = 0;
+  };
+
+  // The log overwrites it upwards if it uses the file again, and wiping goes downwards.
+  struct Stale {
+    uint64_t from = 0;
+    uint64_t to = 0;
   };
 
   // Fills in the headers. Returns the blocks to write, and how far they take the log.
@@ -63,6 +73,8 @@ class SegmentWriter {
   std::deque<LiveFile> live_;
   std::set<std::string> spare_;  // The first is used first, so the same few files take all writes.
   std::unique_ptr<File> file_;   // The newest live one.
+  std::map<std::string, Stale> stale_;
+  SegmentNumber wipe_before_ = 0;
   uint64_t offset_ = 0;
   bool unsynced_ = false;
   Progress written_;

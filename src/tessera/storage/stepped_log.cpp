@@ -12,6 +12,8 @@ WriteId SteppedLog::append(RecordKind kind, Index index, std::span<const ByteVie
 
 void SteppedLog::trim(Index through) { parts_->queue.trim(through); }
 
+Index SteppedLog::wipe() { return parts_->queue.wipe(); }
+
 LogUsage SteppedLog::usage() const { return parts_->queue.usage(parts_->durable().tally); }
 
 void SteppedLog::write() {
@@ -30,6 +32,7 @@ std::optional<WriteId> SteppedLog::mark() {
     parts_->mark.move_to(move.synced, move.next);
     parts_->marked = move.covered;
     parts_->writer.release_before(parts_->marked.end.first_segment);
+    while (parts_->writer.has_to_wipe()) parts_->writer.wipe_piece();
   }
   return parts_->take_news();
 }

@@ -31,6 +31,11 @@ void ThreadedLog::trim(Index through) {
   parts_->queue.trim(through);
 }
 
+Index ThreadedLog::wipe() {
+  const std::lock_guard lock(mutex_);
+  return parts_->queue.wipe();
+}
+
 LogUsage ThreadedLog::usage() const {
   const std::lock_guard lock(mutex_);
   return parts_->queue.usage(parts_->durable().tally);
@@ -58,15 +63,24 @@ void ThreadedLog::run(const char* name, void (ThreadedLog::*stage)()) {
 
 void ThreadedLog::write_until_stopped() {
   std::vector<QueuedFrame> frames;
+  // Wiping rests this many times as long as it works, so that it delays few of the log's writes.
+  constexpr int kWipingRest = 5;
+  using Clock = std::chrono::steady_clock;
+  Clock::time_point next_wipe;
   SegmentNumber first_kept = 0;
   for (;;) {
     bool mark_goes_along = false;
     {
       std::unique_lock lock(mutex_);
-      writer_wake_.wait(lock, [&] {
+      const auto has_work = [&] {
         return stopped_ || !frames.empty() || !parts_->queue.empty() ||
                first_kept < parts_->marked.end.first_segment;
-      });
+      };
+      if (parts_->writer.has_to_wipe()) {
+        writer_wake_.wait_until(lock, next_wipe, has_work);
+      } else {
+        writer_wake_.wait(lock, has_work);
+      }
       if (stopped_) return;
       parts_->queue.exchange(frames);
       first_kept = parts_->marked.end.first_segment;
@@ -74,6 +88,11 @@ void ThreadedLog::write_until_stopped() {
     }
     if (mark_goes_along) marker_wake_.notify_one();
     parts_->writer.release_before(first_kept);
+    if (parts_->writer.has_to_wipe() && Clock::now() >= next_wipe) {
+      const Clock::time_point began = Clock::now();
+      parts_->writer.wipe_piece();
+      next_wipe = Clock::now() + (Clock::now() - began) * kWipingRest;
+    }
     if (frames.empty()) continue;
     for (QueuedFrame& frame : frames) parts_->writer.write(frame);
     const Progress synced = parts_->writer.sync();

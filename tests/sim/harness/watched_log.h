@@ -18,6 +18,10 @@ class WatchedLog final : public Log {
 
   WriteId append(RecordKind kind, Index index, std::span<const ByteView> parts) override;
   void trim(Index through) override;
+  Index wipe() override {
+    dirty_ = true;
+    return log_.wipe();
+  }
   [[nodiscard]] LogUsage usage() const override { return log_.usage(); }
 
   // Call after each poll.
