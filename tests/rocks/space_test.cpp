@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 #include <rocksdb/listener.h>
 
+#include <future>
 #include <thread>
 
 #include "config/scratch.h"

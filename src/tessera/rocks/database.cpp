@@ -15,9 +15,15 @@ namespace tessera::store {
 namespace {
 
 // Covers the keys and values of the store, the results and the inventory.
-constexpr uint32_t kFormatVersion = 1;
-// Global: the format version, then the optional meta.
+constexpr uint32_t kFormatVersion = 2;
+// Global: the format version, then a Header.
 constexpr Table kHeader = 255;
+
+struct Header {
+  std::optional<Bytes> meta;
+  bool holds_shredded =
+      true;  // The files may. Format 1 ends before this, and kept what it archived.
+};
 // Once sorted, a batch's writes are scattered over its memory.
 constexpr size_t kWritesAhead = 8;
 
@@ -36,15 +42,31 @@ std::unique_ptr<rocksdb::DB> open(const std::filesystem::path& directory,
 
 // One write goes to one memtable, and one edit of the manifest records its flush. That is what
 // makes a checkpoint atomic without a write-ahead log.
-void write_durably(rocksdb::DB& db, rocksdb::WriteBatch& writes, std::optional<ByteView> meta) {
+void write_durably(rocksdb::DB& db, rocksdb::WriteBatch& writes, const Header& header) {
   throw_if_failed(
-      writes.Put(slice_of(Key::global(kHeader).bytes()), slice_of(encode(kFormatVersion, meta))));
+      writes.Put(slice_of(Key::global(kHeader).bytes()), slice_of(encode(kFormatVersion, header))));
   rocksdb::WriteOptions unlogged;
   unlogged.disableWAL = true;
   throw_if_failed(db.Write(unlogged, &writes));
   rocksdb::FlushOptions at_once;
   at_once.allow_write_stall = true;
   throw_if_failed(db.Flush(at_once));
+}
+
+Header read_header(rocksdb::DB& db) {
+  std::string bytes;
+  throw_if_failed(db.Get({}, slice_of(Key::global(kHeader).bytes()), &bytes));
+  Reader reader(bytes_of(bytes));
+  uint32_t version = 0;
+  if (reader.get(version) && version > kFormatVersion) {
+    throw DiskError("the checkpoint has format version " + std::to_string(version) +
+                    ", and this program reads up to version " + std::to_string(kFormatVersion));
+  }
+  Header header;
+  if (!(version == 1 ? reader.get(header.meta) : reader.get(header))) {
+    throw Damaged("the checkpoint's header is malformed");
+  }
+  return header;
 }
 
 rocksdb::Status add(const Batch::Write& write, rocksdb::WriteBatch& writes, Reclaimer& reclaimer) {
@@ -201,7 +223,7 @@ void Database::create(const std::filesystem::path& directory, const Tuning& tuni
   rocksdb::Options options = tuning.options();
   options.create_if_missing = true;
   rocksdb::WriteBatch writes;
-  write_durably(*open(directory, options), writes, std::nullopt);
+  write_durably(*open(directory, options), writes, {.holds_shredded = false});
 }
 
 void Database::verify() {
@@ -229,23 +251,26 @@ void Database::commit(std::span<const Batch* const> batches, ByteView meta) {
     prefetch(sorted[std::min(at + kWritesAhead, sorted.size() - 1)].second, 2 * kCacheLineBytes);
     throw_if_failed(add(*sorted[at].second, writes_, *reclaimer_));
   }
-  write_durably(*db_, writes_, meta);
+  const bool shreds = std::ranges::any_of(batches, &Batch::shreds);
+  write_durably(*db_, writes_, {copy_of(meta), shreds || reclaimer_->holds_shredded()});
+  if (shreds) reclaimer_->note_shredded();
   reclaimer_->after_commit();
 }
 
-std::optional<Bytes> Database::meta() const {
-  std::string header;
-  throw_if_failed(db_->Get({}, slice_of(Key::global(kHeader).bytes()), &header));
-  Reader reader(bytes_of(header));
-  uint32_t version = 0;
-  if (reader.get(version) && version != kFormatVersion) {
-    throw DiskError("the checkpoint has format version " + std::to_string(version) +
-                    ", and this program reads version " + std::to_string(kFormatVersion));
-  }
-  std::optional<Bytes> meta;
-  if (!reader.get(meta)) throw Damaged("the checkpoint's header is malformed");
-  return meta;
+void Database::resume_shredding() {
+  if (read_header(*db_).holds_shredded) reclaimer_->note_shredded();
 }
+
+bool Database::purge() {
+  Header header = read_header(*db_);
+  if (!std::exchange(header.holds_shredded, false)) return false;
+  reclaimer_->rewrite_now();
+  writes_.Clear();
+  write_durably(*db_, writes_, header);
+  return true;
+}
+
+std::optional<Bytes> Database::meta() const { return read_header(*db_).meta; }
 
 std::shared_ptr<const View> Database::view() {
   return std::make_shared<RocksView>(std::shared_ptr<rocksdb::DB>(shared_from_this(), db_.get()));

@@ -21,11 +21,14 @@ class Database : public std::enable_shared_from_this<Database> {
 
   // Reads every file, and throws Damaged unless it is as it was written.
   void verify();
+  // Has what the files hold of shredded values rewritten in time. The files must be verified.
+  void resume_shredding();
   // Removes the directory once the last owner is gone.
   void remove_when_closed() { doomed_ = true; }
 
-  // These four must not overlap one another.
+  // These five must not overlap one another.
   void commit(std::span<const Batch* const> batches, ByteView meta);
+  bool purge();  // As in Backend.
   [[nodiscard]] std::optional<Bytes> meta() const;
   [[nodiscard]] std::shared_ptr<const View> view();
   // Each file's name starts with `name_prefix`.

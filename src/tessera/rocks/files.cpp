@@ -90,6 +90,17 @@ void write_at(const std::filesystem::path& file, uint64_t offset, ByteView bytes
   ::sync_file_range(out.descriptor(), offset, bytes.size(), SYNC_FILE_RANGE_WRITE);
 }
 
+void keep_private(const std::filesystem::path& directory) {
+  namespace fs = std::filesystem;
+  const auto shut = [](const fs::path& path) {
+    std::error_code not_the_owner;  // Who has then chosen to share it with this user.
+    fs::permissions(path, fs::perms::group_all | fs::perms::others_all, fs::perm_options::remove,
+                    not_the_owner);
+  };
+  shut(directory);
+  for (const auto& entry : fs::recursive_directory_iterator(directory)) shut(entry.path());
+}
+
 void sync_path(const std::filesystem::path& path) {
   const OpenFile file(path, O_RDONLY);
   file.checked(::fsync(file.descriptor()));

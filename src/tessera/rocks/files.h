@@ -20,6 +20,8 @@ void read_into(const std::filesystem::path& file, uint64_t offset, std::span<uin
 Bytes read_at(const std::filesystem::path& file, uint64_t offset, uint32_t size);
 // Creates the file if need be, and starts writing the bytes to the disk without waiting.
 void write_at(const std::filesystem::path& file, uint64_t offset, ByteView bytes);
+// Shuts everyone but the owner out of the folder, and of all that is in it.
+void keep_private(const std::filesystem::path& directory);
 // For a file or a directory.
 void sync_path(const std::filesystem::path& path);
 

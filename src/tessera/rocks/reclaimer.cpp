@@ -1,10 +1,11 @@
 #include "tessera/rocks/reclaimer.h"
 
 #include <filesystem>
+#include <future>
 #include <utility>
 
 #include "tessera/base/bytes.h"
-#include "tessera/base/time.h"
+#include "tessera/os/clock.h"
 #include "tessera/rocks/status.h"
 
 namespace tessera::store {
@@ -27,6 +28,13 @@ constexpr double kMostPatience = 1.0;
 // On a disk that will soon have no room for a rewrite, this share is enough.
 constexpr double kPatienceWhenTight = 0.2;
 
+// Shredded values wait as long as the files take at this rate, so that a stream of erasures costs
+// the disk no more than it. The least wait spares programs that open a state only briefly.
+constexpr uint64_t kShreddingBytesPerS = 2 * kMiB;
+constexpr Duration kLeastShreddingWait = 5s;
+constexpr Duration kLongestShreddingWait = 1h;
+constexpr Duration kDueCheckPeriod = 1s;
+
 }  // namespace
 
 Reclaimer::Reclaimer(rocksdb::DB& db)
@@ -35,7 +43,15 @@ Reclaimer::Reclaimer(rocksdb::DB& db)
         return std::filesystem::space(db.GetName(), unknown).available;
       }) {}
 
-Reclaimer::~Reclaimer() { db_.DisableManualCompaction(); }
+Reclaimer::~Reclaimer() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopped_ = true;
+  }
+  changed_.notify_one();
+  db_.DisableManualCompaction();
+  thread_.join();
+}
 
 uint64_t Reclaimer::property(const std::string& name) const {
   uint64_t value = 0;
@@ -56,18 +72,35 @@ void Reclaimer::before_erase(const rocksdb::Range& range) {
   pinned_bytes_ += static_cast<uint64_t>(static_cast<double>(in_range) / tables * stored_bytes());
 }
 
-bool Reclaimer::rewrite_due() {
-  if (dead_bytes_ < kLeastDeadBytes) return false;
+rocksdb::SequenceNumber Reclaimer::unpinned() const {
+  const rocksdb::SequenceNumber latest = db_.GetLatestSequenceNumber();
+  const uint64_t oldest = property(Properties::kOldestSnapshotSequence);
+  return oldest == 0 ? latest : std::min(oldest, latest);
+}
+
+bool Reclaimer::rewrite_due() const {
+  if (dead_bytes_ < kLeastDeadBytes && !shredded_) return false;
   const uint64_t stored = stored_bytes();
   const uint64_t live = stored - std::min(stored, dead_bytes_);
   const uint64_t room = room_();
   // To run out of room would stop the replica.
   if (room < live + kGrowthBytes) return false;
+  if (shredded_ && unpinned() >= shredded_->first) {
+    const Duration wait = std::clamp<Duration>(stored / kShreddingBytesPerS * 1s,
+                                               kLeastShreddingWait, kLongestShreddingWait);
+    if (os::now() - shredded_->since >= wait * patience_) return true;
+  }
+  if (dead_bytes_ < kLeastDeadBytes) return false;
   const bool tight = room < live + live / 2 + 2 * kGrowthBytes;
   return static_cast<double>(dead_bytes_) >= (tight ? kPatienceWhenTight : patience_) * live;
 }
 
-rocksdb::Status Reclaimer::rewrite() const {
+rocksdb::Status Reclaimer::rewrite(std::unique_lock<std::mutex>& lock) {
+  const Instant began = os::now();
+  const rocksdb::SequenceNumber covered = unpinned();
+  dead_bytes_ = 0;
+  patience_ = std::uniform_real_distribution(kLeastPatience, kMostPatience)(random_);
+  lock.unlock();
   std::atomic<bool> given_up = false;
   rocksdb::CompactRangeOptions everything;
   everything.allow_write_stall = true;
@@ -79,20 +112,56 @@ rocksdb::Status Reclaimer::rewrite() const {
   do {
     if (room_() < kLeastRoomBytes) given_up = true;
   } while (compaction.wait_for(kRoomCheckPeriod) != std::future_status::ready);
-  const rocksdb::Status status = compaction.get();
-  return status.IsManualCompactionPaused() ? rocksdb::Status::OK() : status;
+  rocksdb::Status status = compaction.get();
+
+  lock.lock();
+  if (!shredded_) return status;
+  if (status.ok() && covered >= shredded_->last) {
+    shredded_.reset();
+  } else {
+    shredded_ = {began, shredded_->last, shredded_->last};
+  }
+  return status;
+}
+
+void Reclaimer::run() {
+  pthread_setname_np(pthread_self(), "rewrite");
+  std::unique_lock lock(mutex_);
+  while (!stopped_ && failure_.ok()) {
+    if (rewrite_due()) {
+      const rocksdb::Status status = rewrite(lock);
+      if (!status.IsManualCompactionPaused()) failure_ = status;
+    }
+    if (stopped_) return;
+    shredded_ ? void(changed_.wait_for(lock, kDueCheckPeriod)) : changed_.wait(lock);
+  }
+}
+
+void Reclaimer::rewrite_now() {
+  std::unique_lock lock(mutex_);
+  throw_if_failed(rewrite(lock));
+}
+
+void Reclaimer::note_shredded() {
+  const rocksdb::SequenceNumber latest = db_.GetLatestSequenceNumber();
+  const std::lock_guard lock(mutex_);
+  if (!shredded_) shredded_ = {os::now(), latest};
+  shredded_->last = latest;
+  changed_.notify_one();
+}
+
+bool Reclaimer::holds_shredded() {
+  const std::lock_guard lock(mutex_);
+  return shredded_.has_value();
 }
 
 void Reclaimer::after_commit() {
-  if (rewrite_.valid() && rewrite_.wait_for(0s) == std::future_status::ready) {
-    throw_if_failed(rewrite_.get());
+  {
+    const std::lock_guard lock(mutex_);
+    throw_if_failed(failure_);
+    dead_bytes_ += std::exchange(unpinning_bytes_, std::exchange(pinned_bytes_, 0));
   }
-  if (!rewrite_.valid() && rewrite_due()) {
-    dead_bytes_ = 0;
-    patience_ = std::uniform_real_distribution(kLeastPatience, kMostPatience)(random_);
-    rewrite_ = std::async(std::launch::async, [this] { return rewrite(); });
-  }
-  dead_bytes_ += std::exchange(pinned_bytes_, 0);
+  changed_.notify_one();
   steer_blob_collection();
 }
 

@@ -2,17 +2,23 @@
 
 #include <rocksdb/db.h>
 
+#include <condition_variable>
 #include <functional>
-#include <future>
+#include <mutex>
+#include <optional>
 #include <random>
+#include <thread>
+
+#include "tessera/base/time.h"
 
 namespace tessera::store {
 
-// Gets back the disk space of erased ranges. RocksDB sees it only once a compaction happens to
-// reach the oldest files, by when a busy sale has written several times what is live.
+// Rewrites the live data in the background, to be rid of what was erased: when that takes much
+// space, and within a bounded time if it was shredded. RocksDB would drop it only once a compaction
+// happened to reach the oldest files, which on an idle replica is never.
 class Reclaimer {
  public:
-  // How many bytes the disk has free. Two threads call it.
+  // How many bytes the disk has free.
   using Room = std::function<uint64_t()>;
 
   explicit Reclaimer(rocksdb::DB& db);
@@ -20,26 +26,48 @@ class Reclaimer {
   // Abandons a rewrite that is under way.
   ~Reclaimer();
 
+  // One thread at a time calls these.
   void before_erase(const rocksdb::Range& range);
-  // May start to rewrite the live data, in the background.
+  // Throws if a rewrite has failed.
   void after_commit();
+  // The files hold values that writes up to now have shredded.
+  void note_shredded();
+  [[nodiscard]] bool holds_shredded();
+  // Does not wait for its turn. No view may be older than the last shredding.
+  void rewrite_now();
 
  private:
+  struct Shredded {
+    Instant since;
+    rocksdb::SequenceNumber first = 0;
+    rocksdb::SequenceNumber last = 0;
+  };
+
   [[nodiscard]] uint64_t property(const std::string& name) const;
   [[nodiscard]] uint64_t stored_bytes() const;
-  [[nodiscard]] bool rewrite_due();
-  [[nodiscard]] rocksdb::Status rewrite() const;
+  // What is erased after this, some view can still read.
+  [[nodiscard]] rocksdb::SequenceNumber unpinned() const;
+  [[nodiscard]] bool rewrite_due() const;
+  void run();
+  rocksdb::Status rewrite(std::unique_lock<std::mutex>& lock);
   void steer_blob_collection();
 
   rocksdb::DB& db_;
   Room room_;
-  // Estimates. Views from before the newest commit still pin what that one erased.
-  uint64_t dead_bytes_ = 0;
+  // Views pin what this commit erases, and may still pin what the last one did.
   uint64_t pinned_bytes_ = 0;
+  uint64_t unpinning_bytes_ = 0;
+  bool collecting_blobs_ = false;
+
+  std::mutex mutex_;  // For the rest.
+  std::condition_variable changed_;
+  uint64_t dead_bytes_ = 0;  // An estimate.
+  std::optional<Shredded> shredded_;
   std::minstd_rand random_{std::random_device()()};
   double patience_ = 0.8;
-  std::future<rocksdb::Status> rewrite_;
-  bool collecting_blobs_ = false;
+  rocksdb::Status failure_;
+  bool stopped_ = false;
+  std::thread thread_{[this] { run(); }};
 };
 
 }  // namespace tessera::store

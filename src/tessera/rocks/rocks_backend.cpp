@@ -50,6 +50,7 @@ class RocksBackend final : public Backend {
   RocksBackend(const fs::path& directory, const RocksOptions& options)
       : directory_(fs::absolute(directory)) {
     if (fs::create_directories(directory_)) sync_path(directory_ / "..");
+    keep_private(directory_);
     tuning_ = std::make_shared<Tuning>(directory_, options);
     const std::set<uint64_t> generations = generations_in(directory_);
     if (generations.empty()) {
@@ -71,6 +72,7 @@ class RocksBackend final : public Backend {
       if (old != generation_) fs::remove_all(path_of(old));
     }
     fs::remove_all(staged());
+    database_->resume_shredding();
   }
 
   [[nodiscard]] std::optional<Bytes> meta() const override {
@@ -94,6 +96,11 @@ class RocksBackend final : public Backend {
     return database_->export_files(std::to_string(generation_) + "-");
   }
 
+  bool purge() override {
+    const std::lock_guard lock(database_mutex_);
+    return database_->purge();
+  }
+
   void discard_staged() override {
     const std::lock_guard lock(staged_mutex_);
     reporting_disk_errors([&] { fs::remove_all(staged()); });
@@ -115,6 +122,7 @@ class RocksBackend final : public Backend {
       }
       promote_staged();
       publish();
+      database_->resume_shredding();
       return true;
     });
   }
@@ -160,6 +168,7 @@ class RocksBackend final : public Backend {
   }
 
   void promote_staged() {
+    keep_private(staged());
     sync_path(staged());
     fs::rename(staged(), path_of(++generation_));
     sync_path(directory_);

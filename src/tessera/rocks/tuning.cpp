@@ -4,6 +4,7 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
 #include <rocksdb/table.h>
+#include <sys/stat.h>
 
 #include "tessera/rocks/checksums.h"
 #include "tessera/rocks/files.h"
@@ -25,6 +26,21 @@ class NoRecovery final : public rocksdb::EventListener {
   void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*error*/,
                             bool* recover) override {
     *recover = false;
+  }
+};
+
+// RocksDB lets everyone read its files. Their folder shuts others out, but a copy might not.
+class PrivateFiles final : public rocksdb::FileSystemWrapper {
+ public:
+  using FileSystemWrapper::FileSystemWrapper;
+  [[nodiscard]] const char* Name() const override { return "PrivateFiles"; }
+
+  rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                                    std::unique_ptr<rocksdb::FSWritableFile>* file,
+                                    rocksdb::IODebugContext* debug) override {
+    rocksdb::IOStatus status = target()->NewWritableFile(path, options, file, debug);
+    ::chmod(path.c_str(), S_IRUSR | S_IWUSR);
+    return status;
   }
 };
 
@@ -66,10 +82,10 @@ void spare_the_disk(rocksdb::Options& options) {
 }  // namespace
 
 Tuning::Tuning(const std::filesystem::path& directory, const RocksOptions& choices) {
-  if (choices.hold_unsynced_writes) {
-    env_ = rocksdb::NewCompositeEnv(file_system_holding_writes());
-    options_.env = env_.get();
-  }
+  env_ = rocksdb::NewCompositeEnv(std::make_shared<PrivateFiles>(
+      choices.hold_unsynced_writes ? file_system_holding_writes()
+                                   : rocksdb::FileSystem::Default()));
+  options_.env = env_.get();
   options_.table_factory.reset(NewBlockBasedTableFactory(table_options(choices.cache_bytes)));
   spare_the_disk(options_);
   options_.use_direct_io_for_flush_and_compaction =

@@ -33,6 +33,10 @@ class Backend {
   virtual void discard_staged() = 0;
   virtual void stage(const std::string& file, uint64_t offset, ByteView bytes) = 0;
 
+  // Rewrites the files at once if they may hold anything that was shredded, and says whether they
+  // did. No Store may be open. Otherwise that happens by itself, in the background.
+  virtual bool purge() = 0;
+
   // For the store and the service.
 
   // The newest durable checkpoint's contents. It does not wait for a commit in progress.

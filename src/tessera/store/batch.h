@@ -32,13 +32,22 @@ class Batch {
 
   void put(const Key& key, ByteView value) { append(Action::kPut, key, value); }
   void erase(const Key& key) { append(Action::kErase, key, {}); }
-  void drop_event(uint64_t event) { append(Action::kErasePrefix, Key::whole_event(event), {}); }
+  // What these two erase must leave the disk too.
+  void shred(const Key& key) {
+    erase(key);
+    shreds_ = true;
+  }
+  void drop_event(uint64_t event) {
+    append(Action::kErasePrefix, Key::whole_event(event), {});
+    shreds_ = true;
+  }
 
   // For the appending thread, or for any once appending has ended.
   [[nodiscard]] uint64_t size() const { return size_; }
   // Of the writes, with their keys and values.
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
   [[nodiscard]] const Write* first() const { return first_; }
+  [[nodiscard]] bool shreds() const { return shreds_; }
 
   // These two are thread-safe, and consider only the first `count` writes.
 
@@ -59,6 +68,7 @@ class Batch {
   Write* last_ = nullptr;
   uint64_t size_ = 0;
   uint64_t bytes_ = 0;
+  bool shreds_ = false;
 
   // Readers build the indexes, so a batch that nobody reads costs its writer only the copy.
   mutable std::mutex mutex_;

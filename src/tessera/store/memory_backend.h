@@ -21,6 +21,7 @@ class MemoryBackend final : public Backend {
 
   [[nodiscard]] std::optional<Bytes> meta() const override;
   [[nodiscard]] std::shared_ptr<const Export> export_newest() override;
+  bool purge() override { return false; }
   void discard_staged() override;
   void stage(const std::string& file, uint64_t offset, ByteView bytes) override;
   [[nodiscard]] std::shared_ptr<const View> view() const override;

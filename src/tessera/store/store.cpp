@@ -19,6 +19,8 @@ struct Store::Parts {
   // Null unless a job is pending. The job sets it.
   std::shared_ptr<std::atomic<bool>> committed;
 
+  uint64_t shreddings = 0;
+
   // Lets go of the frozen batch once the backend has it.
   void notice_commit() {
     if (!committed || !committed->load()) return;
@@ -42,7 +44,19 @@ void Store::put(const Key& key, ByteView value) { parts_->writable().put(key, va
 
 void Store::erase(const Key& key) { parts_->writable().erase(key); }
 
-void Store::drop_event(uint64_t event) { parts_->writable().drop_event(event); }
+void Store::shred(const Key& key) {
+  parts_->writable().shred(key);
+  ++parts_->shreddings;
+}
+
+void Store::drop_event(uint64_t event) {
+  parts_->writable().drop_event(event);
+  ++parts_->shreddings;
+}
+
+uint64_t Store::shreddings() const { return parts_->shreddings; }
+
+void Store::tidy() { parts_->notice_commit(); }
 
 std::shared_ptr<const View> Store::view() {
   parts_->notice_commit();

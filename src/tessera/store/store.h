@@ -49,8 +49,17 @@ class Store {
   // checkpoint's thread over a microsecond, so pack small records into pages.
   void put(const Key& key, ByteView value);
   void erase(const Key& key);
-  // Erases every key under the event, in constant time. Later puts are kept.
+  // Erases it, and has the backend rewrite its files without the value, some time after the next
+  // checkpoint. That costs as much as all the live data.
+  void shred(const Key& key);
+  // Shreds every key under the event, in constant time. Later puts are kept.
   void drop_event(uint64_t event);
+
+  // How often either has been called.
+  [[nodiscard]] uint64_t shreddings() const;
+  // Lets go of the checkpoint before the last, whose files may be waiting to be rewritten. Every
+  // call does so, but an idle store gets no others.
+  void tidy();
 
   // Everything written so far. Costs one allocation, or none if nothing changed since the last.
   [[nodiscard]] std::shared_ptr<const View> view();
