@@ -126,7 +126,9 @@ paths:
       operationId: purchaseHold
       tags: [sale]
       summary: Buy the held places
-      description: A second purchase of the hold, under any key, learns the same order.
+      description: >
+        A second purchase of the hold, under any key, learns the same order, and what has been
+        refunded of it. If that is all of it, the answer is `order_refunded`.
       parameters: [$ref: "#/components/parameters/Key"]
       requestBody:
         content:
@@ -344,7 +346,9 @@ paths:
       tags: [operator]
       security: [operator: []]
       summary: Create an event
-      description: The same name and manifest always give the same event.
+      description: >
+        The same name and manifest give the same event, or `placed_otherwise` if that has another
+        `group` or `expected_demand` than is given.
       parameters: [$ref: "#/components/parameters/Key", $ref: "#/components/parameters/DryRun"]
       requestBody:
         required: true
@@ -508,7 +512,23 @@ paths:
       tags: [operator]
       security: [operator: []]
       summary: Delete the event's seats, orders and stored answers for good
-      description: Export the orders first. It is safe to repeat, and needs no key.
+      description: >
+        Pause the sale, let its holds end, and export the orders first. It is safe to repeat, and
+        needs no key.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                last_order:
+                  $ref: "#/components/schemas/OrderId"
+                  description: The last order in your export. Leave it out if there is none.
+                force:
+                  type: boolean
+                  default: false
+                  description: Even while it sells, and without `last_order` even if it has orders
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}
@@ -699,6 +719,7 @@ components:
                  event_exists, unknown_seat, not_open, closed, paused, conflict, sold_out,
                  no_adjacent, over_limit, unknown_hold, expired, released, already_purchased,
                  not_in_hold, reference_taken, unknown_order, not_in_order, cursor_too_old,
+                 no_seats, order_refunded, placed_otherwise, sale_open, holds_live, orders_unseen,
                  invalid_manifest, unauthorized, no_such_path, wrong_method, malformed_http,
                  head_too_large, body_too_large, too_slow, too_many_connections, overloaded,
                  timed_out, internal_error]
@@ -709,6 +730,7 @@ components:
         event: {$ref: "#/components/schemas/EventId"}
         position: {$ref: "#/components/schemas/Decimal"}
         time: {$ref: "#/components/schemas/Time"}
+        order: {$ref: "#/components/schemas/OrderId", description: For `order_refunded`}
         seats:
           type: array
           description: For `conflict`, every named seat that was not available
@@ -801,6 +823,13 @@ components:
       properties:
         order: {$ref: "#/components/schemas/OrderId"}
         total: {$ref: "#/components/schemas/Money"}
+        refunded:
+          type: object
+          description: Only if some of the order has been refunded since
+          required: [places, amount]
+          properties:
+            places: {type: integer}
+            amount: {$ref: "#/components/schemas/Money"}
     Order:
       description: Its places and total are as sold. Refunds change only `refunded`.
       allOf: [$ref: "#/components/schemas/Places"]
@@ -822,12 +851,15 @@ components:
         kind:
           type: string
           enum: [held, extended, released, expired, sold, refunded, blocked, unblocked, paused,
-                 resumed]
+                 resumed, rewound]
         time: {$ref: "#/components/schemas/Time"}
         standing: {$ref: "#/components/schemas/Standing"}
         hold_number:
           $ref: "#/components/schemas/Decimal"
           description: Ties together the changes of one hold
+        rewound_ms:
+          type: integer
+          description: The clocks were set back this far, and every live hold's deadline with them
         order: {$ref: "#/components/schemas/OrderId"}
         expires_at: {$ref: "#/components/schemas/Time"}
 

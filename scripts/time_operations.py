@@ -110,7 +110,8 @@ def life_of_an_event(timer: Timer, size: str, sheet: Path) -> None:
     for verb in ("pause", "resume"):
         run(verb, f"{event}/{verb}", {}, "event", verb, name)
     run("list events", "events", None, "event", "list")
-    run("archive", f"{event}/archive", {}, "event", "archive", name, "--yes")
+    run("archive", f"{event}/archive", {"force": True}, "event", "archive", name, "--yes",
+        "--force")
 
 
 def main() -> None:

@@ -66,7 +66,7 @@ TEST(Manifests, TheLargestRegularVenuePacksIntoAFewKilobytes) {
 
 TEST(Manifests, DecimalsAreKeptAndTheUsualOnesTakeNoRoom) {
   const Manifest usual = grid_manifest(1, 1, 2);
-  EXPECT_EQ(manifest_digest(usual),
+  EXPECT_EQ(manifest_checksum(usual),
             checksum_of(encode(usual.tiers, usual.sections, usual.pools, usual.terms)));
   Manifest yen = usual;
   yen.decimals = 0;

@@ -78,7 +78,7 @@ TEST_F(Backup, ARestoredClusterHasEveryOrderResultAndHold) {
             held.total);
   const client::Reply next = web.call({event_, api::HoldBest{.buyer = 1000, .count = 1}});
   EXPECT_GT(next.stamp.position, bought_.back().reply.stamp.position);
-  EXPECT_EQ(
+  EXPECT_GT(
       result_of<api::Purchased>(web.call({event_, api::Purchase{result_of<api::Held>(next).hold}}))
           .order,
       201);
@@ -90,6 +90,36 @@ TEST_F(Backup, ARestoredClusterHasEveryOrderResultAndHold) {
   EXPECT_RAN(run_tessera({"cluster", "down", restored_}), 0, "Stopped");
   EXPECT_RAN(run_tessera({"cluster", "up", restored_}), 0, "ready");
   expect_nothing_lost(config::cluster_file_in(restored_));
+}
+
+TEST_F(Backup, TwoRestoresOfOneBackupGiveOutNothingThatWasGivenBefore) {
+  back_up();
+  std::vector<api::HoldId> holds;
+  std::array<uint64_t, 4> before{};
+  const auto sell = [&](const fs::path& cluster_file) {
+    client::Client staff(client::load_options(cluster_file, KeyKind::kOperator));
+    const auto held = result_of<api::Held>(staff.call({event_, api::HoldBest{1, 1}}));
+    for (const api::HoldId lost : holds) {
+      EXPECT_TRUE(staff.call({event_, api::Purchase{lost}}).is(api::Status::kUnknownHold));
+    }
+    holds.push_back(held.hold);
+    const client::Reply bought = staff.call({event_, api::Purchase{held.hold}});
+    const std::array<uint64_t, 4> given{
+        bought.stamp.position, result_of<api::Purchased>(bought).order,
+        result_of<api::SeatMap>(staff.call({event_, api::ReadSeatMap{}})).cursor,
+        result_of<api::EventEntry>(staff.create_event({"next", api::grid_manifest(1, 1, 1)}))
+            .event};
+    for (size_t i = 0; i < given.size(); ++i)
+      EXPECT_GT(given[i], before[i] + 100 * (holds.size() - 1)) << i;
+    before = given;
+  };
+  sell(cluster_.config_file());
+  for (int round = 0; round < 2; ++round) {
+    restore_and_start();
+    sell(config::cluster_file_in(restored_));
+    EXPECT_RAN(run_tessera({"cluster", "down", restored_}), 0, "Stopped");
+    fs::remove_all(restored_);
+  }
 }
 
 TEST_F(Backup, UnderLoadWithACutOffLeaderItCoversAllThatWasConfirmed) {

@@ -19,7 +19,7 @@ class OneWrite : public testing::Test, Network {
     std::ranges::generate(incompressible, std::minstd_rand());
     channel_.submit({.kind = RequestKind::kWrite,
                      .payload = std::move(incompressible),
-                     .done = [this](const Completion& end) { repeated = end.repeated; }},
+                     .done = [this](const Completion& end) { ending = end.ending; }},
                     now_);
     channel_.poll(now_);
   }
@@ -45,7 +45,7 @@ class OneWrite : public testing::Test, Network {
     return sent_bytes_;
   }
 
-  std::optional<bool> repeated;
+  std::optional<Ending> ending;
 
  private:
   void send(std::span<const Address>, KeyKind, ByteView, ByteView tail) override {
@@ -58,21 +58,10 @@ class OneWrite : public testing::Test, Network {
   Channel channel_{{}, {}, 5, file_, *this};
 };
 
-TEST_F(OneWrite, IsNotRepeatedIfItsFirstBodyIsAnswered) {
-  answer(1);
-  EXPECT_EQ(repeated, false);
-}
-
-TEST_F(OneWrite, IsRepeatedOnceItIsPackedAgain) {
+TEST_F(OneWrite, IsAnsweredThroughTheBodyThatItWasPackedIntoAgain) {
   hear(wire::BodyGone{1});
   answer(2);
-  EXPECT_EQ(repeated, true);
-}
-
-TEST_F(OneWrite, IsRepeatedOnceItsBodyIsSentAgain) {
-  hear(wire::BodyMissing{1, {wire::kEverything}});
-  answer(1);
-  EXPECT_EQ(repeated, true);
+  EXPECT_EQ(ending, Ending::kAnswered);
 }
 
 TEST_F(OneWrite, IsSentAgainSeldomToAGroupThatStaysSilent) {

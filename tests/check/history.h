@@ -39,6 +39,7 @@ inline void record(Recorder& recorder, const Try& call) {
 // Calls follow each other, an entry each, 10 ms apart.
 struct History {
   std::deque<Try> calls;
+  std::vector<Rewind> rewinds;
   Index index{};
   UnixMs time = 1'000'000;
 
@@ -68,7 +69,7 @@ struct History {
     Recorder recorder(spool);
     for (const Try& call : calls) record(recorder, call);
     recorder.flush();
-    return check::check(spool, 2);
+    return check::check(spool, 2, rewinds);
   }
 };
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <random>
 
+#include "tessera/base/check.h"
 #include "tessera/service/ticket_service.h"
 #include "tessera/store/memory_backend.h"
 
@@ -11,13 +12,20 @@ namespace {
 
 class RandomSale : AnswerSink {
  public:
-  explicit RandomSale(uint64_t seed)
-      : random_(seed), service_(std::make_shared<store::MemoryBackend>(), 0, Bytes(32, 7)) {}
+  explicit RandomSale(uint64_t seed) : random_(seed) { restart(); }
 
   History run(size_t calls) {
     while (history_.calls.size() < calls) {
-      history_.time += below(30);
-      service_.begin_entry(++history_.index, history_.time);
+      const uint32_t elapsed = below(30);
+      history_.time += elapsed;
+      clock_ += elapsed * 1ms;
+      if (one_in(60)) {
+        const UnixMs from = history_.time - elapsed;
+        history_.time = from - 1 - below(600);
+        history_.rewinds.push_back({0, history_.index + 1, from, history_.time});
+      }
+      if (one_in(40)) restart();
+      service_->begin_entry(++history_.index, history_.time);
       const uint16_t requests = below(6);
       for (uint16_t ordinal = 0; ordinal < requests; ++ordinal) submit(draw_call(), ordinal);
     }
@@ -25,6 +33,13 @@ class RandomSale : AnswerSink {
   }
 
  private:
+  void restart() {
+    const Checksum before = service_ ? service_->state_digest() : Checksum{};
+    if (service_) service_->freeze({})();
+    service_ = std::make_unique<service::TicketService>(backend_, 0, Bytes(32, 7));
+    TESSERA_CHECK(before == Checksum{} || service_->state_digest() == before);
+  }
+
   uint32_t below(uint32_t bound) { return random_() % bound; }
   bool one_in(uint32_t odds) { return below(odds) == 0; }
   template <class T>
@@ -101,7 +116,7 @@ class RandomSale : AnswerSink {
     if (kind < 94) return api::Unblock{one_in(2) ? draw_seats() : api::SeatRuns{{below(70), 1}}};
     if (kind < 95) return api::Pause{};
     if (kind < 98) return api::Resume{};
-    if (one_in(50)) return api::Archive{};
+    if (one_in(5)) return api::Archive{below(4), one_in(10)};
     return api::CreateEvent{one_in(9) ? Bytes{1, 2} : pack(draw_manifest())};
   }
 
@@ -126,8 +141,12 @@ class RandomSale : AnswerSink {
   api::Command draw_catalogue_command() {
     const std::string name(below(6), 'n');
     const std::array<api::Command, 4> commands = {
-        api::ReserveEvent{
-            name, {below(2)}, below(9), maybe<GroupId>(below(3)), static_cast<GroupId>(below(4))},
+        api::ReserveEvent{name,
+                          {below(2)},
+                          below(9),
+                          maybe<GroupId>(below(3)),
+                          static_cast<GroupId>(below(4)),
+                          {{1 + below(9) / 8}}},
         api::RetireEvent{api::event_id(below(6), below(2))}, api::FindEvent{name},
         api::ListEvents{api::event_id(below(3), 0), below(4)}};
     return commands.at(below(commands.size()));
@@ -165,12 +184,11 @@ class RandomSale : AnswerSink {
                           payload_checksum(call),
                           kind == RequestKind::kKeptPayload ? bytes_of(call.payload) : ByteView()};
     const Stamp stamp{position_of(history_.index, ordinal), history_.time};
-    kind == RequestKind::kRead ? service_.read(request, stamp, *this)
-                               : service_.write(request, stamp, *this);
+    kind == RequestKind::kRead ? service_->read(request, stamp, *this)
+                               : service_->write(request, stamp, *this);
 
-    const Instant now{std::chrono::milliseconds(history_.time)};
-    call.sent = now - Duration(below(3000));
-    call.ended = now + Duration(below(3000));
+    call.sent = clock_ - Duration(below(3000));
+    call.ended = clock_ + Duration(below(3000));
     call.stamp = answer_.stamp;
     call.result = decode<api::Result>(answer_.result).value();
     if (const auto* held = std::get_if<api::Held>(&call.result))
@@ -187,7 +205,9 @@ class RandomSale : AnswerSink {
   void defer(LateAnswer late) override { answer_ = late(); }
 
   std::mt19937_64 random_;
-  service::TicketService service_;
+  std::shared_ptr<store::Backend> backend_ = std::make_shared<store::MemoryBackend>();
+  std::unique_ptr<service::TicketService> service_;
+  Instant clock_{1h};
   History history_;
   uint64_t counter_ = 0;
   Answer answer_;

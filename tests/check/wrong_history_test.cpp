@@ -126,13 +126,25 @@ TEST_F(WrongHistory, ReadShowsOldStateUnderItsOldStamp) {
   });
 }
 
+TEST_F(WrongHistory, TimeThatStepsBackOtherwiseThanTheLogSays) {
+  const UnixMs deadline = time + kHoldMs;
+  rewinds.push_back({0, index + 1, time + 300, time - 200});
+  time -= 200;
+  Try& read =
+      add(api::ReadHold{kFirst}, api::HoldInfo{kFirst, 1, seats(0, 2), 200, deadline - 500});
+  read.sent = read.ended = calls[2].ended + 1ms;
+  expect_wrong(read, api::HoldInfo{kFirst, 1, seats(0, 2), 200, deadline});
+  std::get<api::HoldInfo>(read.result).deadline = deadline - 500;
+  expect_caught(Flaw::kLogTime, [&] { rewinds.clear(); });
+}
+
 TEST_F(WrongHistory, AnswerAfterArchive) {
-  add(api::Archive{}, Status::kOk);
+  add(api::Archive{.force = true}, Status::kOk);
   expect_wrong(add(api::Release{kFirst}, Status::kEventArchived), Status::kOk);
 }
 
 TEST_F(WrongHistory, ArchivedWithoutAnArchive) {
-  Try& archive = add(api::Archive{}, Status::kEventArchived);
+  Try& archive = add(api::Archive{.force = true}, Status::kEventArchived);
   add(api::ReadSeatMap{}, Status::kEventArchived);
   expect_caught(Flaw::kWrongAnswer, [&] { archive.fate = Fate::kNotSent; });
 }
@@ -245,9 +257,10 @@ TEST_F(WrongHistory, ResultThatDoesNotDecode) {
 
 TEST_F(WrongHistory, ExampleNamesThePlaceAndBothResults) {
   add(api::Purchase{kFirst}, api::Purchased{1, 150});
-  EXPECT_EQ(examples_of(check()),
-            "wrong_answer: event 65536 at 4.0: Purchase{{43690}, 0 bytes} got Purchased{1, 150}, "
-            "but the model gives Purchased{1, 200}\n");
+  EXPECT_EQ(
+      examples_of(check()),
+      "wrong_answer: event 65536 at 4.0: Purchase{{43690}, 0 bytes} got Purchased{1, 150, {0, 0}}, "
+      "but the model gives Purchased{1, 200, {0, 0}}\n");
 }
 
 }  // namespace

@@ -28,8 +28,9 @@ class SilentGroup : public testing::Test {
 
 TEST(Judge, ArchivedIsUnknownIfAnEarlierCopyMayHaveWon) {
   const Bytes archived = encode(api::Result{api::Status::kEventArchived});
-  EXPECT_EQ(judge({.result = archived}, {}, true).outcome, Outcome::kNotDone);
-  EXPECT_EQ(judge({.result = archived, .repeated = true}, {}, true).outcome, Outcome::kUnknown);
+  EXPECT_EQ(judge({.result = archived}, {}, true, true).outcome, Outcome::kNotDone);
+  // Though it was sent only once: the group may have ordered it twice.
+  EXPECT_EQ(judge({.result = archived}, {}, true, false).outcome, Outcome::kUnknown);
 }
 
 TEST_F(SilentGroup, ATimeoutIsUnknownAndNamesTheIdToRetry) {
@@ -95,18 +96,20 @@ TEST_F(SilentGroup, AMissingKeyIsAnError) {
 TEST(Outcomes, NotDoneTakesARefusalOrAnIdThatWasNeverSent) {
   using channel::Ending;
   for (const Ending ending : {Ending::kShed, Ending::kTimedOut, Ending::kClosed}) {
-    EXPECT_EQ(judge({.ending = ending, .sent = false}, {}, true).outcome, Outcome::kNotDone);
-    EXPECT_EQ(judge({.ending = ending, .sent = true}, {}, true).outcome, Outcome::kUnknown);
-    EXPECT_EQ(judge({.ending = ending, .sent = false}, {}, false).outcome, Outcome::kUnknown);
+    EXPECT_EQ(judge({.ending = ending, .sent = false}, {}, true, false).outcome, Outcome::kNotDone);
+    EXPECT_EQ(judge({.ending = ending, .sent = true}, {}, true, false).outcome, Outcome::kUnknown);
+    EXPECT_EQ(judge({.ending = ending, .sent = false}, {}, false, false).outcome,
+              Outcome::kUnknown);
   }
   const auto retried = [](const api::Result& result) {
-    return judge({.sent = true, .result = encode(result)}, {}, false).outcome;
+    return judge({.sent = true, .result = encode(result)}, {}, false, false).outcome;
   };
   EXPECT_EQ(retried(api::Held{}), Outcome::kDone);
   EXPECT_EQ(retried(api::Conflict{{{7, 2}}}), Outcome::kNotDone);
   EXPECT_EQ(retried(api::Status::kSoldOut), Outcome::kNotDone);
   EXPECT_EQ(retried(api::Status::kEventArchived), Outcome::kUnknown);
-  EXPECT_EQ(judge({.sent = true, .result = Bytes{0xff}}, {}, true).outcome, Outcome::kUnknown);
+  EXPECT_EQ(judge({.sent = true, .result = Bytes{0xff}}, {}, true, false).outcome,
+            Outcome::kUnknown);
 }
 
 TEST(Keys, HashAsPublishedSoThatAnyVersionCanRetryThem) {

@@ -92,7 +92,7 @@ class Operations(ClusterTest):
         operator.post(f"{event}/resume")
         self.assertEqual(self.sale.post(f"{event}/holds", wanted, "k").status, 201)
         for _ in range(2):
-            self.assertEqual(operator.post(f"{event}/archive").status, 200)
+            self.assertEqual(operator.post(f"{event}/archive", {"force": True}).status, 200)
         self.assertEqual(operator.get(event).problem, (410, "event_archived", "not_done"))
         retried = self.sale.post(f"{event}/holds", wanted, "k")
         self.assertEqual(retried.problem, (410, "event_archived", "unknown"))
@@ -191,7 +191,7 @@ class Operations(ClusterTest):
         with self.gateway() as (other, _), other.stream(f"{stream}?after=0", "2") as messages:
             hold(4)
             self.assertEqual([message["id"] for message in islice(messages, 2)], ["3", "4"])
-            self.operator.post(f"{event}/archive")
+            self.operator.post(f"{event}/archive", {"force": True})
             self.assertEqual([last["data"]["code"] for last in messages], ["event_archived"])
 
     def test_a_stream_reports_expiry_and_refuses_a_bad_cursor(self) -> None:

@@ -51,7 +51,7 @@ TEST_F(Lifecycle, ANameIsReservedOnce) {
   const EventId first = reserve("show", 5);
   const EventId second = reserve("other", 5);
   restart();
-  EXPECT_EQ(reserve("show", 500, 2), first);
+  EXPECT_EQ(reserve("show", 5), first);
   EXPECT_EQ(status(ReserveEvent{"show", {8}}, kCatalogue), Status::kNameTaken);
   EXPECT_EQ(status(ReserveEvent{"new", {8}, 0, 3, 3}, kCatalogue), Status::kInvalid);
   EXPECT_EQ(status(ReserveEvent{""}, kCatalogue), Status::kInvalid);
@@ -84,7 +84,7 @@ TEST_F(Lifecycle, ArchivingDeletesEverythingForGood) {
   buy(hold(1, {0, 1}), "A", "payload");
   checkpoint();
   hold(1, {1, 1});
-  EXPECT_EQ(status(Archive{}), Status::kOk);
+  EXPECT_EQ(status(Archive{.force = true}), Status::kOk);
   wait(5000);
   const Checksum archived = inventory().digest();
   restart();
@@ -118,7 +118,7 @@ TEST_F(Lifecycle, ALateAnswerShowsTheMomentOfItsRead) {
   const Capture read = start({.scope = kEvent, .command = encode(Command{ReadOrder{id}})});
   EXPECT_TRUE(read.deferred);
   EXPECT_EQ(status(Refund{id}), Status::kOk);
-  EXPECT_EQ(status(Archive{}), Status::kOk);
+  EXPECT_EQ(status(Archive{.force = true}), Status::kOk);
   restart();
   const auto order = std::get<api::Order>(result_from(read.fetch().result));
   EXPECT_EQ(text_of(order.payload), payload);

@@ -146,21 +146,24 @@ Result Model::run(const HoldBest& command) {
   }
   if (sale() != Status::kOk) return sale();
 
+  bool has_seats = false;
   std::vector<SeatNumber> free;
   std::vector<std::vector<SeatNumber>> stretches;
   for (SeatNumber at = 0; at < seats_.size(); ++at) {
     const Seat& seat = seats_[at];
-    if (seat.state != SeatState::kFree || command.tier.value_or(seat.tier) != seat.tier ||
+    if (command.tier.value_or(seat.tier) != seat.tier ||
         command.section.value_or(seat.section) != seat.section) {
       continue;
     }
+    has_seats = true;
+    if (seat.state != SeatState::kFree) continue;
     if (free.empty() || free.back() != at - 1 || seats_[at - 1].row != seat.row) {
       stretches.emplace_back();
     }
     stretches.back().push_back(at);
     free.push_back(at);
   }
-  if (free.size() < party) return Status::kSoldOut;
+  if (free.size() < party) return has_seats ? Status::kSoldOut : Status::kNoSeats;
   const auto take = [&](const std::vector<SeatNumber>& from) {
     return grant(command.buyer, {{from.begin(), from.begin() + party}, command.standing});
   };
@@ -205,7 +208,7 @@ Result Model::run(const Release& command) {
 Result Model::run(const Purchase& command) {
   Hold* hold = find(command.hold);
   if (hold == nullptr) return Status::kUnknownHold;
-  if (hold->order != 0) return Purchased{hold->order, price_of(hold->cart)};
+  if (hold->order != 0) return run(ReadHold{command.hold});
   if (hold->status != Status::kOk) return hold->status;
   if (status_of(run(FindOrder{command.reference})) == Status::kOk) return Status::kReferenceTaken;
   hold->status = Status::kAlreadyPurchased;

@@ -64,7 +64,13 @@ HoldInfo Model::describe(const Hold& hold) const {
 Result Model::run(const ReadHold& command) {
   const Hold* hold = find(command.hold);
   if (hold == nullptr) return Status::kUnknownHold;
-  if (hold->order != 0) return Purchased{hold->order, price_of(hold->cart)};
+  if (hold->order != 0) {
+    const Cart& refunded = orders_[hold->order - 1].refunded;
+    if (refunded.size() == hold->cart.size()) return OrderRefunded{hold->order};
+    return Purchased{hold->order,
+                     price_of(hold->cart),
+                     {static_cast<uint32_t>(refunded.size()), price_of(refunded)}};
+  }
   if (hold->status != Status::kOk) return hold->status;
   return describe(*hold);
 }

@@ -48,6 +48,7 @@ class Rig {
 
   void wait(uint64_t ms) { inventory_->advance(now_ += ms); }
 
+  void set_back(uint64_t ms) { inventory_->advance(now_ -= ms); }
   void checkpoint() {
     inventory_->save();
     store_->freeze({1})();

@@ -40,8 +40,8 @@ TEST(Scalars, IdsRoundTripAtTheirLargest) {
   constexpr uint64_t kLargest = ~uint64_t{0};
   EXPECT_EQ(parse_event(event_text(kLargest)), kLargest);
   EXPECT_EQ(parse_hold(hold_text({kLargest})).value, kLargest);
-  EXPECT_EQ(parse_order(order_text(~uint32_t{0})), ~uint32_t{0});
-  EXPECT_THROW(parse_order("ord_4294967296"), Error);
+  EXPECT_EQ(parse_order(order_text(kLargest)), kLargest);
+  EXPECT_THROW(parse_order("ord_18446744073709551616"), Error);
   EXPECT_THROW(parse_decimal("18446744073709551616", "buyer"), Error);
   EXPECT_THROW(parse_decimal("-1", "buyer"), Error);
 }
@@ -123,6 +123,15 @@ TEST(Results, ALargeChangeHasRunsButNoLabels) {
   EXPECT_EQ(change.at("runs").at(0).at("count").to_number<int>(), 800);
   EXPECT_FALSE(change.contains("seats"));
   EXPECT_TRUE(is_large(page));
+}
+
+TEST(Parse, ARepeatedFieldIsAnErrorAtAnyDepthAndInAnySpelling) {
+  for (const char* text : {R"({"a": 1, "b": 2, "a": 1})", R"({"x": [{"a": {"b": 1}, "a": 2}]})",
+                           R"({"a": 1, "\u0061": 2})", "{} {}", "{"}) {
+    EXPECT_THROW(parse(text), Error) << text;
+  }
+  const std::string text = R"({"a":{"a":[{"a":1},{"a":-2}],"b":null},"b\n":"x\ty","c":true})";
+  EXPECT_EQ(to_text(parse(text).as_object()), text);
 }
 
 }  // namespace

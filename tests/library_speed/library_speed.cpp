@@ -92,7 +92,8 @@ class Life {
     run<api::Status>("pause", api::Pause{});
     run<api::Status>("resume", api::Resume{});
     timed("list events", [&] { return ask<api::EventPage>(api::ListEvents{}, api::kCatalogue); });
-    timed("archive", [&] { return result_of<api::Status>(client_.archive_event(event_)); });
+    timed("archive",
+          [&] { return result_of<api::Status>(client_.archive_event(event_, {.force = true})); });
   }
 
  private:

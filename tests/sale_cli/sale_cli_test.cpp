@@ -177,7 +177,8 @@ TEST_F(OnSale, AnOperatorManagesTheEvent) {
   ask("event resume gala");
   ask("hold gala --buyer 1 --best 1 --key k");
 
-  ask("event archive gala --yes");
+  EXPECT_EQ(refusal("event archive gala --yes"), "sale_open");
+  ask("event archive gala --yes --force");
   EXPECT_EQ(ask("event list").at_pointer("/events/0/archived"), true);
   EXPECT_EQ(refusal("hold gala --buyer 1 --best 1"), "event_archived");
   EXPECT_EQ(field("outcome", "hold gala --buyer 1 --best 1 --key k", 3), "unknown");

@@ -53,7 +53,11 @@ TEST_F(Sale, CreatingAndArchivingAreSafeToRepeatAndNeedTheOperatorKey) {
   EXPECT_EQ(create("show"), event_);
   EXPECT_EQ(result_of<api::Status>(web_.archive_event(event_)), api::Status::kForbidden);
   client::Client staff(client::load_options(cluster_.config_file(), KeyKind::kOperator));
-  EXPECT_EQ(staff.archive_event(event_).outcome, client::Outcome::kDone);
+  EXPECT_TRUE(staff.archive_event(event_).is(api::Status::kSaleOpen));
+  EXPECT_EQ(staff.archive_event(event_, {.force = true}).outcome, client::Outcome::kDone);
+  // Only a write that follows the news is certain not to have come before the archive.
+  EXPECT_EQ(web_.call({event_, api::HoldBest{1, 1}}).outcome, client::Outcome::kUnknown);
+  EXPECT_EQ(web_.call({event_, api::HoldBest{1, 1}}).outcome, client::Outcome::kNotDone);
   EXPECT_EQ(staff.archive_event(event_).outcome, client::Outcome::kDone);
   EXPECT_TRUE(result_of<api::EventEntry>(web_.call({.command = api::FindEvent{"show"}})).retired);
 }

@@ -9,6 +9,7 @@
 #include "service/requests.h"
 #include "store/helpers.h"
 #include "tessera/rocks/rocks_backend.h"
+#include "tessera/service/key_check.h"
 #include "tessera/store/memory_backend.h"
 
 namespace tessera::service {
@@ -81,9 +82,33 @@ TEST(TicketService, ARefusalIsRepeatedAfterItsCauseHasGone) {
   EXPECT_EQ(status_of(node.send(hold(5, 0))), Status::kOk);
 }
 
+TEST(TicketService, AStateOrASnapshotOfAnotherSecretIsRefused) {
+  Node node;
+  node.send(creation(1));
+  node.checkpoint();
+  EXPECT_THROW(TicketService(node.backend, 0, bytes_of("other")), WrongKey);
+
+  const auto empty = std::make_shared<store::MemoryBackend>();
+  TicketService other(empty, 0, bytes_of("other"));
+  EXPECT_NE(other.sample_state(), Node().service->sample_state());
+  const auto frozen = node.backend->export_newest();
+  for (const SnapshotFile& file : frozen->snapshot().files) {
+    empty->stage(file.name, 0, frozen->read(file.name, 0, file.size));
+  }
+  EXPECT_THROW((void)other.install(frozen->snapshot()), WrongKey);
+}
+
+TEST(TicketService, Format1KnowsNoLaterCommand) {
+  Node node;
+  node.send(creation(1));
+  Call later{kEvent, {kOperator, 2}, api::Archive{.force = true}};
+  later.head.format = 1;
+  EXPECT_EQ(status_of(node.send(later)), Status::kInvalid);
+}
+
 TEST(TicketService, AnArchivedEventRefusesEveryIdAndKeepsNothing) {
   Node node;
-  const Call archive{kEvent, {kOperator, 2}, api::Archive{}};
+  const Call archive{kEvent, {kOperator, 2}, api::Archive{.force = true}};
   node.send(creation(1));
   node.send(hold(1, 0));
   node.checkpoint();

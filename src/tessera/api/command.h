@@ -103,7 +103,7 @@ struct CreateEvent {
   Bytes packed_manifest;  // From pack().
 };
 
-// Gives Status::kOk, as do the next four.
+// Gives Status::kOk, as do the next three.
 struct Block {
   SeatRuns seats;
   std::string reason;
@@ -113,7 +113,13 @@ struct Unblock {
 };
 struct Pause {};
 struct Resume {};
-struct Archive {};
+// Deletes the event, once nothing more can be sold and the operator has seen every order. Gives
+// Status::kOk.
+struct Archive {
+  static constexpr size_t kFirstFields = 0;
+  OrderId last_order = 0;  // The last that the operator's export has. 0: none.
+  bool force = false;      // Even while it sells, and without a last_order even if it has orders.
+};
 
 // Gives OrderPage.
 struct ExportOrders {
@@ -131,11 +137,13 @@ struct ReadBlocks {
 
 // The first step of creation. Gives EventEntry.
 struct ReserveEvent {
+  static constexpr size_t kFirstFields = 5;
   std::string name;
-  Checksum manifest;             // From manifest_digest().
+  Checksum manifest;             // From manifest_checksum(). Entries of format 1 have only this.
   uint64_t expected_demand = 0;  // In any unit that all events share. 0: no forecast.
   std::optional<GroupId> group;
   GroupId group_count = 1;
+  Digest digest;  // From manifest_digest().
 };
 
 // Follows Archive, and gives the event's demand back to its group. Gives Status::kOk.
@@ -160,6 +168,9 @@ using Command =
                  ReadAvailability, ReadSeatMap, ReadManifest, ReadHold, ReadOrder, FindOrder,
                  ReadBuyer, ReadChanges, CreateEvent, Block, Unblock, Pause, Resume, Archive,
                  ExportOrders, ReadBlocks, ReserveEvent, RetireEvent, FindEvent, ListEvents>;
+
+// How many of them format 1 had.
+constexpr uint8_t kCommandsOfFormat1 = 27;
 
 template <class T, class... Set>
 concept OneOf = (std::same_as<T, Set> || ...);

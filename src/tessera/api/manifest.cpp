@@ -20,7 +20,9 @@ Bytes content_of(const Manifest& manifest) {
 
 }  // namespace
 
-Checksum manifest_digest(const Manifest& manifest) { return checksum_of(content_of(manifest)); }
+Digest manifest_digest(const Manifest& manifest) { return digest_of(content_of(manifest)); }
+
+Checksum manifest_checksum(const Manifest& manifest) { return checksum_of(content_of(manifest)); }
 
 Bytes pack(const Manifest& manifest) {
   Bytes plain = encode(kManifestVersion);

@@ -7,6 +7,7 @@
 #include "tessera/api/limits.h"
 #include "tessera/api/types.h"
 #include "tessera/base/checksum.h"
+#include "tessera/base/digest.h"
 
 namespace tessera::api {
 
@@ -66,7 +67,9 @@ std::vector<std::string> validate(const Manifest& manifest);
 std::vector<std::string> validate_content(const Manifest& manifest);
 
 // Identifies the content, however it was packed.
-Checksum manifest_digest(const Manifest& manifest);
+Digest manifest_digest(const Manifest& manifest);
+// What the catalogue shows of it, and all that it kept in format 1.
+Checksum manifest_checksum(const Manifest& manifest);
 
 // The form that travels and is stored: a version byte and the encoding, compressed.
 Bytes pack(const Manifest& manifest);

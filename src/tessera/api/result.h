@@ -31,17 +31,25 @@ struct Extended {
   bool operator==(const Extended&) const = default;
 };
 
-struct Purchased {
-  OrderId order = 0;
-  Money total = 0;
-  bool operator==(const Purchased&) const = default;
-};
-
 // What this request freed, which is nothing for a repeat.
 struct Refunded {
   uint32_t places = 0;
   Money amount = 0;
   bool operator==(const Refunded&) const = default;
+};
+
+struct Purchased {
+  static constexpr size_t kFirstFields = 2;
+  OrderId order = 0;
+  Money total = 0;
+  Refunded refunded;  // Since the hold was first bought. Never all of it.
+  bool operator==(const Purchased&) const = default;
+};
+
+// A refusal, with Status::kOrderRefunded.
+struct OrderRefunded {
+  OrderId order = 0;
+  bool operator==(const OrderRefunded&) const = default;
 };
 
 struct Counts {
@@ -130,6 +138,7 @@ enum class ChangeKind : uint8_t {
   kUnblocked,
   kPaused,
   kResumed,
+  kRewound,  // The clocks were set back, and the deadlines of all live holds with them.
 };
 
 // It names no buyer and no hold ID, so a feed can be shown to anyone. Unused fields are zero.
@@ -137,15 +146,17 @@ struct Change {
   ChangeKind kind = ChangeKind::kHeld;
   UnixMs time = 0;
   Places places;             // Those whose state changed.
-  uint64_t hold_number = 0;  // Counts the event's holds from 1. For kHeld to kSold.
+  uint64_t hold_number = 0;  // Ascends with the event's holds. For kHeld to kSold.
   OrderId order = 0;         // For kSold and kRefunded.
   UnixMs deadline = 0;       // For kHeld and kExtended.
+  uint64_t rewound_ms = 0;   // For kRewound.
   bool operator==(const Change&) const = default;
 };
 
 struct ChangePage {
   std::vector<Change> changes;
-  Cursor next = 0;  // The cursor asked for, plus the number of changes.
+  // The last change's cursor, and the others count up to it. With none, the one asked for.
+  Cursor next = 0;
   bool operator==(const ChangePage&) const = default;
 };
 
@@ -179,10 +190,11 @@ struct EventPage {
 // The order is the encoding, so new ones go last.
 using Result = std::variant<Status, Conflict, Held, Extended, Purchased, Refunded, Availability,
                             SeatMap, PackedManifest, HoldInfo, Order, BuyerInfo, OrderPage,
-                            ChangePage, BlockPage, EventEntry, EventPage>;
+                            ChangePage, BlockPage, EventEntry, EventPage, OrderRefunded>;
 
 inline Status status_of(const Result& result) {
   if (const auto* status = std::get_if<Status>(&result)) return *status;
+  if (std::holds_alternative<OrderRefunded>(result)) return Status::kOrderRefunded;
   return std::holds_alternative<Conflict>(result) ? Status::kConflict : Status::kOk;
 }
 

@@ -4,32 +4,40 @@
 #include <string_view>
 
 // X(enumerator, name, meaning). The order is the encoding, so new ones go last.
-#define TESSERA_STATUSES(X)                                                          \
-  X(kOk, ok, "Done")                                                                 \
-  X(kInvalid, invalid, "The command is malformed or outside the limits")             \
-  X(kForbidden, forbidden, "Only an operator may do this")                           \
-  X(kIdReused, id_reused, "This request ID was first used with other content")       \
-  X(kUnknownEvent, unknown_event, "There is no such event")                          \
-  X(kEventArchived, event_archived, "The event has been archived")                   \
-  X(kNameTaken, name_taken, "An event of this name has another manifest")            \
-  X(kEventExists, event_exists, "This event was created with another manifest")      \
-  X(kUnknownSeat, unknown_seat, "The event has no such seat, section, tier or pool") \
-  X(kNotOpen, not_open, "The sale has not opened")                                   \
-  X(kClosed, closed, "The sale has closed")                                          \
-  X(kPaused, paused, "The sale is paused")                                           \
-  X(kConflict, conflict, "Some of the named seats are not available")                \
-  X(kSoldOut, sold_out, "Too few places are free")                                   \
-  X(kNoAdjacent, no_adjacent, "Enough seats are free, but not side by side")         \
-  X(kOverLimit, over_limit, "The buyer would pass the event's limit")                \
-  X(kUnknownHold, unknown_hold, "The event never gave out this hold")                \
-  X(kExpired, expired, "The hold has expired")                                       \
-  X(kReleased, released, "The hold was released")                                    \
-  X(kAlreadyPurchased, already_purchased, "The hold has become an order")            \
-  X(kNotInHold, not_in_hold, "Some of the named places are not in the hold")         \
-  X(kReferenceTaken, reference_taken, "Another order has this reference")            \
-  X(kUnknownOrder, unknown_order, "There is no such order")                          \
-  X(kNotInOrder, not_in_order, "Some of the named places are not in the order")      \
-  X(kCursorTooOld, cursor_too_old, "Changes after this cursor are gone; read the seat map again")
+#define TESSERA_STATUSES(X)                                                                       \
+  X(kOk, ok, "Done")                                                                              \
+  X(kInvalid, invalid, "The command is malformed or outside the limits")                          \
+  X(kForbidden, forbidden, "Only an operator may do this")                                        \
+  X(kIdReused, id_reused, "This request ID was first used with other content")                    \
+  X(kUnknownEvent, unknown_event, "There is no such event")                                       \
+  X(kEventArchived, event_archived, "The event has been archived")                                \
+  X(kNameTaken, name_taken, "An event of this name has another manifest")                         \
+  X(kEventExists, event_exists, "This event was created with another manifest")                   \
+  X(kUnknownSeat, unknown_seat, "The event has no such seat, section, tier or pool")              \
+  X(kNotOpen, not_open, "The sale has not opened")                                                \
+  X(kClosed, closed, "The sale has closed")                                                       \
+  X(kPaused, paused, "The sale is paused")                                                        \
+  X(kConflict, conflict, "Some of the named seats are not available")                             \
+  X(kSoldOut, sold_out, "Too few of the places asked for are free")                               \
+  X(kNoAdjacent, no_adjacent, "Enough seats are free, but not side by side")                      \
+  X(kOverLimit, over_limit, "The buyer would pass the event's limit")                             \
+  X(kUnknownHold, unknown_hold, "The event never gave out this hold")                             \
+  X(kExpired, expired, "The hold has expired")                                                    \
+  X(kReleased, released, "The hold was released")                                                 \
+  X(kAlreadyPurchased, already_purchased, "The hold has become an order")                         \
+  X(kNotInHold, not_in_hold, "Some of the named places are not in the hold")                      \
+  X(kReferenceTaken, reference_taken, "Another order has this reference")                         \
+  X(kUnknownOrder, unknown_order, "There is no such order")                                       \
+  X(kNotInOrder, not_in_order, "Some of the named places are not in the order")                   \
+  X(kCursorTooOld, cursor_too_old, "Changes after this cursor are gone; read the seat map again") \
+  X(kNoSeats, no_seats, "There are no seats there; standing places are held by their pool")       \
+  X(kOrderRefunded, order_refunded,                                                               \
+    "The hold was bought, and all of that order has been refunded")                               \
+  X(kPlacedOtherwise, placed_otherwise,                                                           \
+    "This event exists, in another group or with another expected demand")                        \
+  X(kSaleOpen, sale_open, "The sale is open; pause it first")                                     \
+  X(kHoldsLive, holds_live, "Some holds are live and can still be bought; let them end first")    \
+  X(kOrdersUnseen, orders_unseen, "Export the orders, and name the last one that the export has")
 
 namespace tessera::api {
 
@@ -39,7 +47,7 @@ enum class Status : uint8_t {
   TESSERA_STATUSES(TESSERA_ENUMERATOR)
 #undef TESSERA_ENUMERATOR
 };
-constexpr size_t kStatusCount = static_cast<size_t>(Status::kCursorTooOld) + 1;
+constexpr size_t kStatusCount = static_cast<size_t>(Status::kOrdersUnseen) + 1;
 
 // Such as "sold_out". A number outside the enum gives "unrecognised".
 std::string_view name_of(Status status);

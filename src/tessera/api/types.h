@@ -14,16 +14,17 @@ using EventId = uint64_t;
 // The scope of the catalogue, which lives in group 0.
 constexpr EventId kCatalogue = 0;
 constexpr EventId event_id(uint64_t serial, GroupId group) { return serial << 16 | group; }
+constexpr uint64_t serial_of(EventId event) { return event >> 16; }
 constexpr GroupId group_of(EventId event) { return static_cast<GroupId>(event); }
 
 using BuyerId = uint64_t;
-// Counts an event's orders from 1.
-using OrderId = uint32_t;
+// An event's orders ascend from 1. Like cursors and events' IDs, they leap at a restore.
+using OrderId = uint64_t;
 // Counts an event's seats from 0, in manifest order.
 using SeatNumber = uint32_t;
 // In minor units.
 using Money = uint64_t;
-// The number of changes that an event has had.
+// Names a change of an event, and stands for all up to it. 0 is before the first.
 using Cursor = uint64_t;
 
 // Opaque, and cannot be guessed. Whoever has it can buy or release the hold.

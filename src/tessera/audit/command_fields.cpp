@@ -79,6 +79,11 @@ void put(Object& out, const api::Block& command) {
 
 void put(Object& out, const api::Unblock& command) { put(out, command.seats); }
 
+void put(Object& out, const api::Archive& command) {
+  if (command.last_order != 0) out["last_order"] = json::order_text(command.last_order);
+  out["force"] = command.force;
+}
+
 void put(Object& out, const api::ReserveEvent& command) {
   out = {{"name", json::utf8_only(command.name)}, {"expected_demand", command.expected_demand}};
   if (command.group) out["group"] = *command.group;

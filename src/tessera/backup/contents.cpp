@@ -56,8 +56,23 @@ CheckpointMeta checkpoint_of(const Snapshot& snapshot) {
   return std::move(*meta);
 }
 
-Checksum scan_file(const Path& path, uint64_t size,
-                   const std::function<void(uint64_t offset, ByteView bytes)>& take) {
+void write_group(const Path& folder, GroupId group, SavedGroup& saved,
+                 const std::function<void(uint32_t file, const TakePiece& take)>& fetch) {
+  std::filesystem::remove_all(group_folder(folder, group));
+  storage::RealDisk().make_folder(group_folder(folder, group));
+  saved.digests.clear();
+  for (const SnapshotFile& file : saved.snapshot.files) {
+    const Path path = path_of(folder, group, file);
+    store::write_at(path, 0, {});
+    fetch(saved.digests.size(),
+          [&](uint64_t offset, ByteView piece) { store::write_at(path, offset, piece); });
+    store::sync_path(path);
+    saved.digests.push_back(scan_file(path, file.size));
+  }
+  store::sync_path(group_folder(folder, group));
+}
+
+Checksum scan_file(const Path& path, uint64_t size, const TakePiece& take) {
   if (!std::filesystem::exists(path)) throw std::runtime_error(path.string() + " is missing");
   if (const uint64_t found = std::filesystem::file_size(path); found != size) {
     throw std::runtime_error(

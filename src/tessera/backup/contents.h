@@ -33,8 +33,13 @@ Path group_folder(const Path& folder, GroupId group);
 Path path_of(const Path& folder, GroupId group, const SnapshotFile& file);
 CheckpointMeta checkpoint_of(const Snapshot& snapshot);
 
+// Replaces the group's folder with the snapshot's files, and fills in their digests. `fetch` hands
+// `take` each piece of the file with that number.
+using TakePiece = std::function<void(uint64_t offset, ByteView bytes)>;
+void write_group(const Path& folder, GroupId group, SavedGroup& saved,
+                 const std::function<void(uint32_t file, const TakePiece& take)>& fetch);
+
 // Reads a file of the stated size, hands `take` each piece, and returns its digest.
-Checksum scan_file(const Path& path, uint64_t size,
-                   const std::function<void(uint64_t offset, ByteView bytes)>& take = {});
+Checksum scan_file(const Path& path, uint64_t size, const TakePiece& take = {});
 
 }  // namespace tessera::backup

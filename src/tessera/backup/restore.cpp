@@ -6,6 +6,8 @@
 #include "tessera/base/codec.h"
 #include "tessera/cluster/founding.h"
 #include "tessera/config/layout.h"
+#include "tessera/inventory/numbering.h"
+#include "tessera/os/clock.h"
 #include "tessera/rocks/rocks_backend.h"
 #include "tessera/service/ticket_service.h"
 #include "tessera/storage/data_directory.h"
@@ -13,37 +15,59 @@
 namespace tessera::backup {
 namespace {
 
-// Builds one replica's state folder, and checkpoints it again with this many founders. The
-// index goes on from the backup's, so that positions never repeat.
-void build_state(const Path& folder, GroupId group, const SavedGroup& saved, const Path& state,
-                 size_t replicas) {
-  const auto backend = store::open_rocks_backend(state);
-  for (size_t i = 0; i < saved.digests.size(); ++i) {
-    const SnapshotFile& file = saved.snapshot.files[i];
-    const Path path = path_of(folder, group, file);
-    const auto stage = [&](uint64_t offset, ByteView bytes) {
-      backend->stage(file.name, offset, bytes);
-    };
-    if (scan_file(path, file.size, stage) != saved.digests[i]) {
-      throw std::runtime_error(path.string() + " is damaged: its checksum is wrong");
+// One group's state, verified and loaded in a new folder as a replica would have it.
+struct Loaded {
+  Loaded(const Path& folder, GroupId group, const SavedGroup& saved, const Path& state)
+      : backend(store::open_rocks_backend(state)),
+        service(std::make_unique<service::TicketService>(backend, group, saved.service_key)) {
+    for (size_t i = 0; i < saved.digests.size(); ++i) {
+      const SnapshotFile& file = saved.snapshot.files[i];
+      const Path path = path_of(folder, group, file);
+      const auto stage = [&](uint64_t offset, ByteView bytes) {
+        backend->stage(file.name, offset, bytes);
+      };
+      if (scan_file(path, file.size, stage) != saved.digests[i]) {
+        throw std::runtime_error(path.string() + " is damaged: its checksum is wrong");
+      }
+    }
+    if (!service->install(saved.snapshot)) {
+      throw std::runtime_error(fmt::format("the checkpoint of group {} is damaged", group));
     }
   }
-  service::TicketService service(backend, group, saved.service_key);
-  if (!service.install(saved.snapshot)) {
-    throw std::runtime_error(fmt::format("the checkpoint of group {} is damaged", group));
-  }
-  CheckpointMeta meta = checkpoint_of(saved.snapshot);
-  meta.membership = founding_membership(replicas);
-  service.freeze(encode_meta(meta))();
+
+  std::shared_ptr<store::Backend> backend;
+  std::unique_ptr<service::TicketService> service;
+};
+
+void verify_group(const Path& folder, GroupId group, const SavedGroup& saved, const Path& scratch) {
+  const DraftFolder copy(scratch / "tessera-verify");
+  const Loaded loaded(folder, group, saved, copy.path());
 }
 
 }  // namespace
 
 void verify(const Path& folder, const Contents& contents, const Path& scratch) {
   for (size_t group = 0; group < contents.groups.size(); ++group) {
-    const DraftFolder copy(scratch / "tessera-verify");
-    build_state(folder, group, contents.groups[group], copy.path(), {});
+    verify_group(folder, group, contents.groups[group], scratch);
   }
+}
+
+void purge(const Path& folder, GroupId group, SavedGroup& saved) {
+  {
+    const DraftFolder copy(folder / "tessera-purge");
+    Loaded loaded(folder, group, saved, copy.path());
+    loaded.service = nullptr;
+    if (!loaded.backend->purge()) return;
+    const std::shared_ptr<const store::Export> clean = loaded.backend->export_newest();
+    saved.snapshot = clean->snapshot();
+    write_group(folder, group, saved, [&](uint32_t number, const TakePiece& take) {
+      const SnapshotFile& file = saved.snapshot.files[number];
+      for (uint64_t offset = 0; offset < file.size; offset += kMiB) {
+        take(offset, clean->read(file.name, offset, std::min(kMiB, file.size - offset)));
+      }
+    });
+  }
+  verify_group(folder, group, saved, folder);
 }
 
 config::Cluster restore(const Path& folder, const Contents& contents, const Path& cluster_folder,
@@ -59,11 +83,20 @@ config::Cluster restore(const Path& folder, const Contents& contents, const Path
   config::Keys keys = config::generate_keys();
   keys.service = contents.groups.front().service_key;
   config::Cluster cluster = cluster::found_cluster(file, std::move(groups), settings, keys);
+  const UnixMs now = os::wall_clock();
+  uint64_t newest_event = 0;
   for (size_t group = 0; group < cluster.groups.size(); ++group) {
+    const SavedGroup& saved = contents.groups[group];
     const size_t replicas = cluster.groups[group].names.size();
+    CheckpointMeta meta = checkpoint_of(saved.snapshot);
+    meta.index = Index{inventory::leap_from(number(meta.index), now, inventory::kSlowLeapPerMs)};
+    meta.membership = founding_membership(replicas);
     for (size_t id = 0; id < replicas; ++id) {
       const Path state = storage::state_folder_of(config::default_data_folder(file, group, id));
-      build_state(folder, group, contents.groups[group], state, replicas);
+      const Loaded loaded(folder, group, saved, state);
+      if (group == 0) newest_event = loaded.service->newest_event();
+      loaded.service->note_restore(now, newest_event);
+      loaded.service->freeze(encode_meta(meta))();
     }
   }
   draft.publish();

@@ -10,7 +10,6 @@
 #include "tessera/backup/restore.h"
 #include "tessera/client/client.h"
 #include "tessera/net/poll.h"
-#include "tessera/rocks/files.h"
 
 namespace tessera::backup {
 namespace {
@@ -118,17 +117,9 @@ SavedGroup copy_replica(admin::Client& admin, admin::Target target, Index needed
   if (saved.snapshot.meta.empty() || checkpoint_of(saved.snapshot).index < needed) {
     throw SourceFailed("its checkpoint is too old");
   }
-  std::filesystem::remove_all(group_folder(folder, target.group));
-  std::filesystem::create_directory(group_folder(folder, target.group));
-  for (const SnapshotFile& file : saved.snapshot.files) {
-    const Path path = path_of(folder, target.group, file);
-    store::write_at(path, 0, {});
-    source.read(saved.digests.size(), file.size,
-                [&](uint64_t offset, ByteView piece) { store::write_at(path, offset, piece); });
-    store::sync_path(path);
-    saved.digests.push_back(scan_file(path, file.size));
-  }
-  store::sync_path(group_folder(folder, target.group));
+  write_group(folder, target.group, saved, [&](uint32_t file, const TakePiece& take) {
+    source.read(file, saved.snapshot.files[file].size, take);
+  });
   return saved;
 }
 
@@ -154,12 +145,13 @@ Contents take(const client::Options& options, const Path& folder,
   client::Client client(options);
   admin::Client admin(options.cluster, options.keys);
   Contents contents{options.cluster.id, std::vector<SavedGroup>(options.cluster.groups.size())};
-  // The catalogue's group goes last. It then knows every event in the others' copies, so a restored
-  // cluster never gives out an event's ID again.
+  // The catalogue's group goes last. It then knows every event in the others' copies.
   for (size_t group = contents.groups.size(); group-- > 0;) {
     contents.groups[group] = copy_group(client, admin, group, draft.path(), warn);
   }
-  verify(draft.path(), contents, draft.path());
+  for (size_t group = 0; group < contents.groups.size(); ++group) {
+    purge(draft.path(), group, contents.groups[group]);
+  }
   write_contents(draft.path(), contents);
   draft.publish();
   return contents;

@@ -33,6 +33,7 @@ bool belongs_in_record(api::EventId event, const api::Command& command) {
 Steward::Steward(const Plan& plan, check::Spool& spool)
     : plan_(plan), recorder_(spool), client_(plan.client_options(KeyKind::kOperator)) {
   const api::Manifest manifest = manifest_of(plan.workload.inventory);
+  manifest_checksum_ = api::manifest_checksum(manifest);
   manifest_digest_ = api::manifest_digest(manifest);
   packed_manifest_ = api::pack(manifest);
   const auto largest = static_cast<size_t>(
@@ -45,10 +46,11 @@ size_t Steward::datagram_bytes() const { return client_.datagram_bytes(0); }
 void Steward::create(std::string name, uint64_t expected_demand, std::optional<GroupId> group,
                      std::function<void(api::EventId)> done) {
   api::ReserveEvent reserve{.name = std::move(name),
-                            .manifest = manifest_digest_,
+                            .manifest = manifest_checksum_,
                             .expected_demand = expected_demand,
                             .group = group,
-                            .group_count = static_cast<GroupId>(plan_.cluster.groups.size())};
+                            .group_count = static_cast<GroupId>(plan_.cluster.groups.size()),
+                            .digest = manifest_digest_};
   ready_.push_back({api::kCatalogue, std::move(reserve),
                     [this, done = std::move(done)](const api::Result& reserved) {
                       const api::EventId event = std::get<api::EventEntry>(reserved).event;
@@ -75,7 +77,7 @@ void Steward::read_page(api::EventId event, api::OrderId after, bool then_archiv
 
 void Steward::archive(api::EventId event) {
   ready_.push_back(
-      {event, api::Archive{}, [this, event](const api::Result&) {
+      {event, api::Archive{.force = true}, [this, event](const api::Result&) {
          ready_.push_back({api::kCatalogue, api::RetireEvent{event}, [](const api::Result&) {}});
        }});
 }

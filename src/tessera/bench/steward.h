@@ -47,7 +47,8 @@ class Steward {
   void turn(Instant until);
 
   const Plan& plan_;
-  Checksum manifest_digest_;
+  Checksum manifest_checksum_;
+  Digest manifest_digest_;
   Bytes packed_manifest_;
   uint32_t orders_per_page_;
   check::Recorder recorder_;

@@ -10,13 +10,11 @@ namespace tessera::channel {
 struct OpenCall : Call {
   Instant queued;
   bool sent = false;
-  bool resent = false;
 
   [[nodiscard]] bool open() const { return static_cast<bool>(done); }
   [[nodiscard]] size_t bytes() const { return command.size() + payload.size() + kOverheadBytes; }
   void end(Ending ending, Stamp stamp = {}, ByteView result = {}) {
-    std::exchange(done,
-                  nullptr)({ending, sent, stamp, result, resent && kind != RequestKind::kRead});
+    std::exchange(done, nullptr)({ending, sent, stamp, result});
   }
 
   static constexpr size_t kOverheadBytes = 24;

@@ -18,8 +18,7 @@ struct Completion {
   Ending ending = Ending::kAnswered;
   bool sent = false;  // Whether this call ever left the process.
   Stamp stamp;
-  ByteView result;        // Lasts for the callback.
-  bool repeated = false;  // It is a write that was sent again, so this may answer a later copy.
+  ByteView result;  // Lasts for the callback.
 };
 
 // Within kMaxCommandBytes and kMaxPayloadBytes.

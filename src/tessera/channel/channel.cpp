@@ -190,9 +190,7 @@ Instant Channel::Parts::send_bodies(Instant now) {
 }
 
 void Channel::Parts::count_resent(Flight& flight) {
-  if (std::exchange(flight.resent, true)) return;
-  ++traffic.bodies_resent;
-  for (OpenCall& call : flight.calls) call.resent = true;
+  if (!std::exchange(flight.resent, true)) ++traffic.bodies_resent;
 }
 
 Channel::Parts::Flights::iterator Channel::Parts::retire(Flights::iterator flight) {

@@ -23,10 +23,22 @@ Result Catalogue::reserve(const api::ReserveEvent& command, const Result& got) {
   const auto* entry = std::get_if<api::EventEntry>(&got);
   if (entry != nullptr) learn(*entry);
   const auto known = ids_.find(command.name);
-  if (known == ids_.end() || entries_[known->second].manifest != command.manifest) {
-    return Status::kNameTaken;
+  if (known == ids_.end()) {
+    return got == Result(Status::kPlacedOtherwise) ? Status::kPlacedOtherwise : Status::kNameTaken;
   }
-  return entries_[known->second];
+  const api::EventEntry& held = entries_[known->second];
+  Digest& digest = digests_[held.event];
+  // Entries do not show their digests, so an unknown one may explain a refusal.
+  const bool other_digest =
+      command.digest != Digest{} &&
+      (digest == Digest{} ? got == Result(Status::kNameTaken) : digest != command.digest);
+  if (held.manifest != command.manifest || other_digest) return Status::kNameTaken;
+  if ((command.group && *command.group != api::group_of(held.event)) ||
+      (command.expected_demand != 0 && command.expected_demand != held.expected_demand)) {
+    return Status::kPlacedOtherwise;
+  }
+  if (digest == Digest{}) digest = command.digest;
+  return held;
 }
 
 Result Catalogue::retire(const api::RetireEvent& command, const Result& got) {

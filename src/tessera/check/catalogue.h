@@ -24,6 +24,7 @@ class Catalogue {
 
   std::map<api::EventId, api::EventEntry> entries_;
   std::map<std::string, api::EventId> ids_;
+  std::map<api::EventId, Digest> digests_;  // From the reservations that succeeded.
 };
 
 }  // namespace tessera::check

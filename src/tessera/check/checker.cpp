@@ -46,7 +46,7 @@ Findings merged(const std::vector<Findings>& parts) {
 
 }  // namespace
 
-Verdict check(Spool& spool, Exchange& exchange, unsigned threads) {
+Verdict check(Spool& spool, Exchange& exchange, unsigned threads, Rewinds rewinds) {
   std::vector<Findings> findings(threads == 0 ? os::usable_cores() : threads);
   exchange.measure_clocks();
 
@@ -57,7 +57,7 @@ Verdict check(Spool& spool, Exchange& exchange, unsigned threads) {
     MarkWriter writer(marks);
     Verdict verdict;  // Local, so that threads don't count in one cache line.
     while (const auto event = events.next()) {
-      check_event(*event, spool.take(*event), exchange, writer, verdict);
+      check_event(*event, spool.take(*event), exchange, rewinds, writer, verdict);
     }
     writer.flush();
     findings[thread].verdict = verdict;
@@ -68,7 +68,7 @@ Verdict check(Spool& spool, Exchange& exchange, unsigned threads) {
   in_parallel(findings.size(), [&](size_t thread) {
     Findings& found = findings[thread];
     while (const auto block = blocks.next()) {
-      found.blocks.push_back(check_block(*block, marks.take(*block), found.verdict));
+      found.blocks.push_back(check_block(*block, marks.take(*block), rewinds, found.verdict));
     }
   });
 
@@ -77,7 +77,7 @@ Verdict check(Spool& spool, Exchange& exchange, unsigned threads) {
     by_rank.push_back(understand<Findings>(blob));
   }
   Findings all = merged(by_rank);
-  check_between_blocks(std::move(all.blocks), all.verdict);
+  check_between_blocks(std::move(all.blocks), rewinds, all.verdict);
   for (const ClockOffset& clock : exchange.clocks()) {
     all.verdict.clock_error_us =
         std::max<uint64_t>(all.verdict.clock_error_us, clock.error().count());
@@ -85,9 +85,9 @@ Verdict check(Spool& spool, Exchange& exchange, unsigned threads) {
   return understand<Verdict>(exchange.broadcast(encode(all.verdict)));
 }
 
-Verdict check(Spool& spool, unsigned threads) {
+Verdict check(Spool& spool, unsigned threads, Rewinds rewinds) {
   Exchange alone;
-  return check(spool, alone, threads);
+  return check(spool, alone, threads, rewinds);
 }
 
 }  // namespace tessera::check

@@ -8,15 +8,17 @@
 
 #include "tessera/check/exchange.h"
 #include "tessera/check/record.h"
+#include "tessera/check/rewind.h"
 #include "tessera/check/verdict.h"
 
 namespace tessera::check {
 
 // Checks the records of all the exchange's processes, and empties the spool. Every process calls
-// it and gets the same verdict. With 0 `threads` it uses one for each core.
-Verdict check(Spool& spool, Exchange& exchange, unsigned threads = 0);
+// it and gets the same verdict. With 0 `threads` it uses one for each core. Log time may
+// step back at the `rewinds`, and nowhere else.
+Verdict check(Spool& spool, Exchange& exchange, unsigned threads = 0, Rewinds rewinds = {});
 
 // The same, for a process that made all the calls itself.
-Verdict check(Spool& spool, unsigned threads = 0);
+Verdict check(Spool& spool, unsigned threads = 0, Rewinds rewinds = {});
 
 }  // namespace tessera::check

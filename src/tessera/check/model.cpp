@@ -20,10 +20,6 @@ api::Result Model::apply(const Recorded& call) {
   }
   if (const auto* creation = std::get_if<api::CreateEvent>(&*command)) return create(*creation);
   if (!sale_) return Status::kUnknownEvent;
-  if (std::holds_alternative<api::Archive>(*command)) {
-    archive();
-    return Status::kOk;
-  }
 
   Circumstances circumstances{call.stamp.time, call.payload};
   if (!call.result_is_digest && holds<api::Held, api::Result>(call.result)) {
@@ -31,7 +27,9 @@ api::Result Model::apply(const Recorded& call) {
     // An ID that was given out before must not match.
     while (sale_->has_issued(circumstances.new_hold)) ++circumstances.new_hold.value;
   }
-  return sale_->apply(*command, circumstances);
+  api::Result result = sale_->apply(*command, circumstances);
+  archived_ = std::holds_alternative<api::Archive>(*command) && status_of(result) == Status::kOk;
+  return result;
 }
 
 api::Result Model::create(const api::CreateEvent& command) {
@@ -40,7 +38,7 @@ api::Result Model::create(const api::CreateEvent& command) {
       !api::validate_content(*manifest).empty()) {
     return Status::kInvalid;
   }
-  const Checksum digest = api::manifest_digest(*manifest);
+  const Digest digest = api::manifest_digest(*manifest);
   if (sale_) return digest == manifest_ ? Status::kOk : Status::kEventExists;
   manifest_ = digest;
   sale_.emplace(*manifest, command.packed_manifest, keep_feed_);

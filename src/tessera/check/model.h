@@ -14,6 +14,10 @@ class Model {
   // The result that the call should have had. Calls come in log order, and each ID only once. Of
   // the call's own result it uses only what it cannot know: a new hold's ID, a catalogue entry.
   api::Result apply(const Recorded& call);
+  // Log time steps back.
+  void rewind(UnixMs from, UnixMs to) {
+    if (sale_) sale_->rewind(from, to);
+  }
   // For an Archive that took effect without an answer.
   void archive() { archived_ = true; }
 
@@ -26,7 +30,7 @@ class Model {
   api::EventId event_;
   bool keep_feed_;
   bool archived_ = false;
-  Checksum manifest_;
+  Digest manifest_;
   std::optional<Sale> sale_;
   Catalogue catalogue_;
 };

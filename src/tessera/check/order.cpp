@@ -43,14 +43,26 @@ std::vector<Mark> unpack(const std::vector<Chunk>& chunks) {
   return marks;
 }
 
-void check_neighbours(uint64_t block, const Mark& before, const Mark& after, Verdict& verdict) {
+// Whether time gets from one stamp to one in a later entry by running forwards, but for the
+// rewinds.
+bool time_follows(const Stamp& before, const Stamp& after, Rewinds rewinds) {
+  UnixMs time = before.time;
+  for (const Rewind& rewind : rewinds) {
+    if (std::exchange(time, rewind.to) > rewind.from) return false;
+  }
+  return time <= after.time;
+}
+
+void check_neighbours(uint64_t block, const Mark& before, const Mark& after, Rewinds rewinds,
+                      Verdict& verdict) {
   const Stamp& a = before.stamp;
   const Stamp& b = after.stamp;
   if (a.position == b.position && static_cast<uint16_t>(a.position) != kAfterEntry) {
     verdict.report(Flaw::kSharedPosition, fmt::format("group {} has two requests at {}",
                                                       group_of_block(block), describe(a.position)));
   }
-  if (entry_of(before) == entry_of(after) ? a.time != b.time : a.time > b.time) {
+  rewinds = between(rewinds, group_of_block(block), a.position, b.position);
+  if (entry_of(before) == entry_of(after) ? a.time != b.time : !time_follows(a, b, rewinds)) {
     verdict.report(Flaw::kLogTime,
                    fmt::format("group {} has time {} at {}, then {} at {}", group_of_block(block),
                                a.time, describe(a.position), b.time, describe(b.position)));
@@ -90,7 +102,8 @@ void MarkWriter::flush() {
   buffered_bytes_ = 0;
 }
 
-BlockEdges check_block(uint64_t block, const std::vector<Chunk>& chunks, Verdict& verdict) {
+BlockEdges check_block(uint64_t block, const std::vector<Chunk>& chunks, Rewinds rewinds,
+                       Verdict& verdict) {
   std::vector<Mark> marks = unpack(chunks);
   std::ranges::sort(marks, {}, [](const Mark& mark) { return mark.stamp.position; });
   BlockEdges edges{block, marks.at(0), marks.back(), marks.front(), marks.front()};
@@ -101,18 +114,18 @@ BlockEdges check_block(uint64_t block, const std::vector<Chunk>& chunks, Verdict
     }
     if (marks[i].ended_us < edges.ended_first.ended_us) edges.ended_first = marks[i];
     check_real_time(block, edges.sent_last, marks[i], verdict);
-    if (i > 0) check_neighbours(block, marks[i - 1], marks[i], verdict);
+    if (i > 0) check_neighbours(block, marks[i - 1], marks[i], rewinds, verdict);
   }
   return edges;
 }
 
-void check_between_blocks(std::vector<BlockEdges> blocks, Verdict& verdict) {
+void check_between_blocks(std::vector<BlockEdges> blocks, Rewinds rewinds, Verdict& verdict) {
   std::ranges::sort(blocks, {}, &BlockEdges::block);
   for (size_t i = 1; i < blocks.size(); ++i) {
     const BlockEdges& before = blocks[i - 1];
     BlockEdges& edges = blocks[i];
     if (group_of_block(before.block) != group_of_block(edges.block)) continue;
-    check_neighbours(edges.block, before.last, edges.first, verdict);
+    check_neighbours(edges.block, before.last, edges.first, rewinds, verdict);
     check_real_time(edges.block, before.sent_last, edges.ended_first, verdict);
     if (before.sent_last.sent_us > edges.sent_last.sent_us) edges.sent_last = before.sent_last;
   }

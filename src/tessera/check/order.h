@@ -6,6 +6,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "tessera/check/rewind.h"
 #include "tessera/check/spool.h"
 #include "tessera/check/verdict.h"
 #include "tessera/wire/ids.h"
@@ -47,8 +48,9 @@ struct BlockEdges {
   Mark ended_first;
 };
 
-BlockEdges check_block(uint64_t block, const std::vector<Chunk>& chunks, Verdict& verdict);
-void check_between_blocks(std::vector<BlockEdges> blocks, Verdict& verdict);
+BlockEdges check_block(uint64_t block, const std::vector<Chunk>& chunks, Rewinds rewinds,
+                       Verdict& verdict);
+void check_between_blocks(std::vector<BlockEdges> blocks, Rewinds rewinds, Verdict& verdict);
 
 // As "entry.ordinal".
 std::string describe(Position position);

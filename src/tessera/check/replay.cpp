@@ -36,8 +36,8 @@ bool same_content(const Recorded& a, const Recorded& b) {
 
 class EventCheck {
  public:
-  EventCheck(uint64_t event, MarkWriter& marks, Verdict& verdict)
-      : event_(event), marks_(marks), verdict_(verdict) {}
+  EventCheck(uint64_t event, Rewinds rewinds, MarkWriter& marks, Verdict& verdict)
+      : event_(event), rewinds_(rewinds), marks_(marks), verdict_(verdict) {}
 
   void run(const std::vector<Chunk>& chunks, const Exchange& exchange) {
     unpack(chunks, exchange);
@@ -153,6 +153,10 @@ class EventCheck {
         __builtin_prefetch(steps_[i + kLookAhead / 2].call->command.data());
       }
       add_mark(*steps_[i].call);
+      const Position before = i == 0 ? 0 : steps_[i - 1].key;
+      for (const Rewind& rewind : between(rewinds_, api::group_of(event_), before, steps_[i].key)) {
+        model.rewind(rewind.from, rewind.to);
+      }
       agrees = agrees && check_answer(model, *steps_[i].call);
     }
     if (const Sale* sale = model.sale()) {
@@ -183,6 +187,7 @@ class EventCheck {
   }
 
   const uint64_t event_;
+  Rewinds rewinds_;
   MarkWriter& marks_;
   Verdict& verdict_;
   std::vector<Recorded> calls_;
@@ -195,8 +200,8 @@ class EventCheck {
 }  // namespace
 
 void check_event(uint64_t event, const std::vector<Chunk>& chunks, const Exchange& exchange,
-                 MarkWriter& marks, Verdict& verdict) {
-  EventCheck(event, marks, verdict).run(chunks, exchange);
+                 Rewinds rewinds, MarkWriter& marks, Verdict& verdict) {
+  EventCheck(event, rewinds, marks, verdict).run(chunks, exchange);
 }
 
 }  // namespace tessera::check

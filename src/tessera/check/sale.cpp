@@ -37,7 +37,7 @@ Result Sale::apply(const api::Command& command, const Circumstances& circumstanc
   expire_holds();
   return std::visit(
       [this]<class T>(const T& typed) -> Result {
-        if constexpr (api::CatalogueCommand<T> || api::OneOf<T, api::CreateEvent, api::Archive>) {
+        if constexpr (api::CatalogueCommand<T> || std::same_as<T, api::CreateEvent>) {
           return Status::kInvalid;
         } else {
           return run(typed);
@@ -55,6 +55,21 @@ void Sale::expire_holds() {
     give_back(hold.info.buyer, hold.info.places, SeatState::kHeld);
     note({ChangeKind::kExpired, deadline, hold.info.places, number});
   }
+}
+
+void Sale::rewind(UnixMs from, UnixMs to) {
+  at_.now = from;
+  expire_holds();
+  deadlines_ = {};
+  for (uint32_t number = 1; number <= holds_.size(); ++number) {
+    Hold& hold = holds_[number - 1];
+    if (hold.status != Status::kOk) continue;
+    hold.created -= from - to;
+    hold.info.deadline -= from - to;
+    deadlines_.emplace(hold.info.deadline, number);
+  }
+  if (!deadlines_.empty())
+    note({.kind = ChangeKind::kRewound, .time = to, .rewound_ms = from - to});
 }
 
 api::SaleState Sale::sale_state() const {
@@ -89,7 +104,9 @@ Result Sale::run(const api::HoldBest& command) {
   Places places{.standing = standing(command.standing.pool, command.standing.count)};
   if (!venue_.has_section_and_tier(command)) return Status::kUnknownSeat;
   if (const Status status = may_hold(places); status != Status::kOk) return status;
-  if (venue_.free_seats(command) < command.count) return Status::kSoldOut;
+  if (venue_.free_seats(command) < command.count) {
+    return venue_.has_seats(command) ? Status::kSoldOut : Status::kNoSeats;
+  }
   if (const auto first = venue_.best_adjacent(command)) {
     places.seats = {{*first, command.count}};
   } else if (command.allow_split) {
@@ -169,7 +186,7 @@ Result Sale::run(const api::Purchase& command) {
   const Status status = status_of(number);
   if (status != Status::kOk && status != Status::kAlreadyPurchased) return status;
   Hold& hold = holds_[number - 1];
-  if (status == Status::kAlreadyPurchased) return api::Purchased{hold.order, hold.info.total};
+  if (status == Status::kAlreadyPurchased) return receipt_of(hold.order);
   if (references_.contains(command.reference)) return Status::kReferenceTaken;
 
   hold.status = Status::kAlreadyPurchased;
@@ -187,6 +204,13 @@ Result Sale::run(const api::Purchase& command) {
   venue_.move(hold.info.places, SeatState::kHeld, SeatState::kSold);
   note({ChangeKind::kSold, at_.now, hold.info.places, number, hold.order});
   return api::Purchased{hold.order, hold.info.total};
+}
+
+Result Sale::receipt_of(api::OrderId id) const {
+  const api::Order& order = orders_[id - 1].info;
+  const auto refunded = static_cast<uint32_t>(count_of(order.refunded));
+  if (refunded == count_of(order.places)) return api::OrderRefunded{id};
+  return api::Purchased{id, order.total, {refunded, order.refunded_total}};
 }
 
 Result Sale::run(const api::Refund& command) {
@@ -241,6 +265,15 @@ Result Sale::move_seats(const api::SeatRuns& runs, SeatState from, SeatState to,
 
 Result Sale::run(const api::Pause& /*command*/) { return set_paused(true); }
 Result Sale::run(const api::Resume& /*command*/) { return set_paused(false); }
+
+Result Sale::run(const api::Archive& command) {
+  if (!command.force) {
+    if (sale_state() == api::SaleState::kOpen) return Status::kSaleOpen;
+    if (venue_.totals().total.held > 0) return Status::kHoldsLive;
+  }
+  const bool seen = command.last_order == orders_.size();
+  return seen || (command.force && command.last_order == 0) ? Status::kOk : Status::kOrdersUnseen;
+}
 
 Result Sale::set_paused(bool paused) {
   if (paused != paused_) note({paused ? ChangeKind::kPaused : ChangeKind::kResumed, at_.now});

@@ -25,8 +25,10 @@ class Sale {
   // The manifest must be valid. The feed is large, so it is kept only for a record that reads it.
   Sale(const api::Manifest& manifest, Bytes packed_manifest, bool keep_feed);
 
-  // Takes any command but CreateEvent, Archive and the catalogue's.
+  // Takes any command but CreateEvent and the catalogue's. Of Archive it gives only the answer.
   api::Result apply(const api::Command& command, const Circumstances& circumstances);
+  // Log time steps back.
+  void rewind(UnixMs from, UnixMs to);
 
   [[nodiscard]] bool has_issued(api::HoldId hold) const {
     return hold_numbers_.contains(hold.value);
@@ -67,6 +69,7 @@ class Sale {
   api::Result run(const api::Unblock& command);
   api::Result run(const api::Pause& command);
   api::Result run(const api::Resume& command);
+  api::Result run(const api::Archive& command);
   // In sale_reads.cpp.
   api::Result run(const api::ReadAvailability& command);
   api::Result run(const api::ReadSeatMap& command);
@@ -80,6 +83,7 @@ class Sale {
   api::Result run(const api::ReadBlocks& command);
 
   void expire_holds();
+  [[nodiscard]] api::Result receipt_of(api::OrderId id) const;
   [[nodiscard]] api::SaleState sale_state() const;
   [[nodiscard]] api::Status may_hold(const api::Places& places) const;
   api::Result grant(api::BuyerId buyer, const api::Places& places);

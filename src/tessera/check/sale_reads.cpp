@@ -34,7 +34,7 @@ Result Sale::run(const api::ReadHold& command) {
   if (status != Status::kOk && status != Status::kAlreadyPurchased) return status;
   const Hold& hold = holds_[number - 1];
   if (status == Status::kOk) return hold.info;
-  return api::Purchased{hold.order, hold.info.total};
+  return receipt_of(hold.order);
 }
 
 Result Sale::run(const api::ReadOrder& command) {

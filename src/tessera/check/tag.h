@@ -5,12 +5,14 @@
 
 #include "tessera/api/result.h"
 #include "tessera/base/bytes.h"
+#include "tessera/base/codec.h"
 
 namespace tessera::check {
 
 template <class T, class Variant>
 bool holds(ByteView encoded) {
-  return !encoded.empty() && encoded[0] == boost::mp11::mp_find<Variant, T>::value;
+  return !encoded.empty() &&
+         encoded[0] % codec::kExtendedTag == boost::mp11::mp_find<Variant, T>::value;
 }
 
 inline bool is_status(ByteView result, api::Status status) {

@@ -79,6 +79,13 @@ api::Money Venue::price(const api::Places& places) const {
   return count == 0 ? total : total + count * tiers_[tier_of_pool_[pool]].price;
 }
 
+bool Venue::has_seats(const api::HoldBest& wish) const {
+  return std::ranges::any_of(rows_, [&](const Row& row) {
+    return wish.section.value_or(row.section) == row.section &&
+           wish.tier.value_or(row.tier) == row.tier;
+  });
+}
+
 uint32_t Venue::free_seats(const api::HoldBest& wish) const {
   uint32_t free = 0;
   for (size_t tier = 0; tier < tiers_.size(); ++tier) {

@@ -20,6 +20,8 @@ class Venue {
   [[nodiscard]] api::SeatState state(api::SeatNumber seat) const { return state_of(map_, seat); }
   [[nodiscard]] api::Money price(const api::Places& places) const;
   [[nodiscard]] uint32_t free_standing(uint16_t pool) const { return totals_.pools[pool].free; }
+  // Whether any seat, free or not, is in the section and tier.
+  [[nodiscard]] bool has_seats(const api::HoldBest& wish) const;
   [[nodiscard]] uint32_t free_seats(const api::HoldBest& wish) const;
   [[nodiscard]] std::optional<api::SeatNumber> best_adjacent(const api::HoldBest& wish) const;
   [[nodiscard]] api::SeatRuns lowest_free(const api::HoldBest& wish) const;

@@ -79,9 +79,20 @@ void export_orders(SaleSession& session, bool byte_order_mark) {
   }
 }
 
-void archive(SaleSession& session) {
-  session.print(
-      session.require_done(session.client().archive_event(session.event(), session.timeout())));
+void add_archive(CLI::App& event) {
+  const auto last_order = std::make_shared<std::string>("ord_0");
+  const auto force = std::make_shared<bool>(false);
+  CLI::App& command = SaleSession::add(
+      event, "archive", "Delete the event's holds and orders for good; pause and export first",
+      Kind::kPlain, KeyKind::kOperator, [=](SaleSession& session) {
+        const api::Archive archive{json::parse_order(*last_order), *force};
+        session.print(session.require_done(
+            session.client().archive_event(session.event(), archive, session.timeout())));
+      });
+  command.add_flag("--yes")->description("Confirms the deletion")->required();
+  command.add_option("--last-order", *last_order, "The last order in your export");
+  command.add_flag("--force", *force,
+                   "Even while it sells, and without --last-order even if it has orders");
 }
 
 api::SeatRuns seats_of(SaleSession& session, PlaceFlags places) {
@@ -130,11 +141,7 @@ void add_event_commands(CLI::App& app) {
                    Kind::kPlain, KeyKind::kOperator,
                    [=](SaleSession& session) { export_orders(session, *bom); })
       .add_flag("--bom", *bom, "Start with the byte-order mark by which Excel knows UTF-8");
-  SaleSession::add(event, "archive", "Delete the event's holds and orders for good; export first",
-                   Kind::kPlain, KeyKind::kOperator, archive)
-      .add_flag("--yes")
-      ->description("Confirms the deletion")
-      ->required();
+  add_archive(event);
 }
 
 }  // namespace tessera::cli

@@ -111,15 +111,16 @@ void show_changes(SaleSession& session, const Flags& flags) {
   constexpr Duration kPollGap = 200ms;
   for (api::Cursor cursor = json::parse_decimal(flags.cursor, "the cursor");;) {
     const client::Reply reply = session.call(api::ReadChanges{cursor});
-    const auto& changes = reply.get<api::ChangePage>()->changes;
+    const auto& [changes, next] = *reply.get<api::ChangePage>();
+    cursor = next - changes.size();
     for (const api::Change& change : changes) {
       json::Object object;
       json::write_change(object, change, ++cursor, session.index());
       session.print(session.wants_json() ? object : json::Object{{"change", object}});
     }
-    if (changes.size() == api::kMaxItemsPerPage) continue;
-    if (!flags.follow) return;
-    std::this_thread::sleep_for(kPollGap);
+    if (changes.empty() && !flags.follow) return;
+    if (changes.size() < api::kMaxItemsPerPage && flags.follow)
+      std::this_thread::sleep_for(kPollGap);
   }
 }
 

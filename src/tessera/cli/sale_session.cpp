@@ -116,9 +116,11 @@ client::Reply SaleSession::require_done(client::Reply reply) {
   }
   const api::Status status = api::status_of(*reply.result);
   if (reply.cause == client::Cause::kRejected) refuse(status, reply.detail);
+  // A look-up's position would say that the write was logged, and its key used up.
+  const bool only_looked_up = kind_ == Kind::kKeyed && reply.id == RequestId{};
   // Archiving drops the stored results, and with them the answer to an earlier try.
   fail(keyed && status == api::Status::kEventArchived, api::name_of(status),
-       api::meaning_of(status), to_json(reply));
+       api::meaning_of(status), only_looked_up ? json::Object() : to_json(reply));
 }
 
 json::Object SaleSession::to_json(const client::Reply& reply) {

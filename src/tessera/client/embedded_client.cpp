@@ -24,7 +24,9 @@ struct EmbeddedClient::Parts {
   struct Open {
     Callback done;
     RequestId id;
+    api::EventId event = 0;
     bool fresh = false;
+    bool harmless = false;
   };
 
   explicit Parts(Options options) : routes(std::move(options)) {}
@@ -44,14 +46,16 @@ struct EmbeddedClient::Parts {
   void complete(uint32_t slot, const channel::Completion& completion) {
     const Open call = std::exchange(open[slot], {});
     free_slots.push_back(slot);
-    call.done(judge(completion, call.id, call.fresh));
+    Reply reply = judge(completion, call.id, call.fresh, call.harmless);
+    if (reply.is(api::Status::kEventArchived)) events[call.event].archived = true;
+    call.done(std::move(reply));
   }
 
   // Says why the request cannot be sent, if it cannot.
   std::optional<Reply> refuse(const Request& request, const Bytes& command, bool fresh) {
     if (auto reply = check_size("payload", request.payload.size(), kMaxPayloadBytes)) return reply;
     if (auto reply = check_size("command", command.size(), kMaxCommandBytes)) return reply;
-    if (closed) return judge({.ending = channel::Ending::kClosed}, {}, fresh);
+    if (closed) return judge({.ending = channel::Ending::kClosed}, {}, fresh, false);
     const GroupId group = api::group_of(request.event);
     if (routes.find(group) != nullptr) return std::nullopt;
     Reply reply = rejection(api::Status::kUnknownEvent,
@@ -66,7 +70,11 @@ struct EmbeddedClient::Parts {
   }
 
   Routes routes;
-  absl::flat_hash_map<api::EventId, uint64_t> counters;
+  struct Event {
+    uint64_t counter = 0;
+    bool archived = false;  // An answer has said so.
+  };
+  absl::flat_hash_map<api::EventId, Event> events;
   std::vector<Open> open;
   std::vector<uint32_t> free_slots;
   std::vector<std::pair<Callback, Reply>> refused;  // Until the next poll.
@@ -100,9 +108,14 @@ RequestId EmbeddedClient::submit(Request request, Callback done) {
     parts.refused.emplace_back(std::move(done), std::move(*reply));
     return id;
   }
-  if (fresh && kind != RequestKind::kRead) id = {uid(), ++parts.counters[request.event]};
+  bool harmless = fresh;
+  if (fresh && kind != RequestKind::kRead) {
+    Parts::Event& event = parts.events[request.event];
+    id = {uid(), ++event.counter};
+    harmless = event.archived;
+  }
 
-  const uint32_t slot = parts.remember({std::move(done), id, fresh});
+  const uint32_t slot = parts.remember({std::move(done), id, request.event, fresh, harmless});
   const Instant now = net::now();
   channel::Call call{
       .kind = kind,
@@ -128,22 +141,25 @@ void EmbeddedClient::create_event(NewEvent event, Callback done) {
   create_event(pack_event(std::move(event)), std::move(done));
 }
 
-// The number of groups is part of a reservation's content, and may have grown since the first try.
-void EmbeddedClient::reserve_event(Request reserve, Callback done) {
-  submit(reserve, [this, reserve, done = std::move(done)](Reply&& reply) mutable {
-    const auto* status = reply.get<api::Status>();
+// The first try may have had fewer groups to choose from, or have come from a release that sent no
+// digest. Both are part of a reservation's content.
+void EmbeddedClient::reserve_event(Request reserve, GroupId groups, Callback done) {
+  submit(reserve, [this, reserve, groups, done = std::move(done)](Reply&& reply) mutable {
     auto& command = std::get<api::ReserveEvent>(reserve.command);
-    const bool reused = status != nullptr && *status == api::Status::kIdReused;
-    if (!reused || --command.group_count == 0) return done(std::move(reply));
-    reserve_event(std::move(reserve), std::move(done));
+    if (!reply.is(api::Status::kIdReused)) return done(std::move(reply));
+    if (--command.group_count == 0) {
+      if (std::exchange(command.digest, {}) == Digest{}) return done(std::move(reply));
+      command.group_count = groups;
+    }
+    reserve_event(std::move(reserve), groups, std::move(done));
   });
 }
 
 void EmbeddedClient::create_event(PackedEvent event, Callback done) {
-  event.reserve.group_count = parts_->routes.group_count();
+  const GroupId groups = event.reserve.group_count = parts_->routes.group_count();
   Request create{.command = std::move(event.create), .timeout = event.timeout};
   reserve_event(
-      {.command = std::move(event.reserve), .id = event.id, .timeout = event.timeout},
+      {.command = std::move(event.reserve), .id = event.id, .timeout = event.timeout}, groups,
       [this, create = std::move(create), done = std::move(done)](Reply&& reserved) mutable {
         reserved.encoded = {};
         const auto* entry = reserved.get<api::EventEntry>();
@@ -159,11 +175,11 @@ void EmbeddedClient::create_event(PackedEvent event, Callback done) {
       });
 }
 
-void EmbeddedClient::archive_event(api::EventId event, Callback done, Duration timeout) {
-  submit({.event = event, .command = api::Archive{}, .timeout = timeout},
+void EmbeddedClient::archive_event(api::EventId event, api::Archive archive, Callback done,
+                                   Duration timeout) {
+  submit({.event = event, .command = archive, .timeout = timeout},
          [this, event, timeout, done = std::move(done)](Reply&& archived) mutable {
-           const auto* status = archived.get<api::Status>();
-           const bool repeated = status != nullptr && *status == api::Status::kEventArchived;
+           const bool repeated = archived.is(api::Status::kEventArchived);
            if (archived.outcome != Outcome::kDone && !repeated) return done(std::move(archived));
            submit({.command = api::RetireEvent{event}, .timeout = timeout},
                   [done = std::move(done)](Reply&& retired) {

@@ -30,7 +30,12 @@ class EmbeddedClient {
   void create_event(NewEvent event, Callback done);
   void create_event(PackedEvent event, Callback done);
   // Archives the event, then retires it from the catalogue. Safe to repeat. Gives Status::kOk.
-  void archive_event(api::EventId event, Callback done, Duration timeout = kDefaultTimeout);
+  void archive_event(api::EventId event, api::Archive archive, Callback done,
+                     Duration timeout = kDefaultTimeout);
+  // For an event with no orders.
+  void archive_event(api::EventId event, Callback done, Duration timeout = kDefaultTimeout) {
+    archive_event(event, {}, std::move(done), timeout);
+  }
 
   // Takes what has arrived, runs callbacks, and sends what is due. Returns when to poll again if
   // nothing happens: kNever when idle. Pass false to save a system call if fd() is known not to be
@@ -48,7 +53,7 @@ class EmbeddedClient {
   [[nodiscard]] size_t datagram_bytes(GroupId group) const;
 
  private:
-  void reserve_event(Request reserve, Callback done);
+  void reserve_event(Request reserve, GroupId groups, Callback done);
 
   struct Parts;
   std::unique_ptr<Parts> parts_;

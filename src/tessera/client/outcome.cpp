@@ -19,23 +19,22 @@ Cause cause_of(channel::Ending ending) {
   return Cause::kClosed;
 }
 
-Outcome outcome_of(api::Status status, bool first_try) {
+Outcome outcome_of(api::Status status, bool harmless) {
   if (status == api::Status::kOk) return Outcome::kDone;
-  // Archiving drops the stored results, and with them the answer to an earlier try.
-  return status == api::Status::kEventArchived && !first_try ? Outcome::kUnknown
-                                                             : Outcome::kNotDone;
+  // Archiving drops the stored results, and with them the answer to an earlier copy. Even a body
+  // that was sent once can be ordered twice.
+  return status == api::Status::kEventArchived && !harmless ? Outcome::kUnknown : Outcome::kNotDone;
 }
 
 }  // namespace
 
-Reply judge(const channel::Completion& completion, RequestId id, bool fresh) {
+Reply judge(const channel::Completion& completion, RequestId id, bool fresh, bool harmless) {
   Reply reply{.outcome = Outcome::kUnknown, .cause = cause_of(completion.ending), .id = id};
   if (reply.cause == Cause::kAnswered) {
     reply.stamp = completion.stamp;
     reply.encoded = completion.result;
     reply.result = decode<api::Result>(completion.result);
-    const bool first_try = fresh && !completion.repeated;
-    if (reply.result) reply.outcome = outcome_of(api::status_of(*reply.result), first_try);
+    if (reply.result) reply.outcome = outcome_of(api::status_of(*reply.result), harmless);
   } else if (fresh && !completion.sent) {
     reply.outcome = Outcome::kNotDone;
   }

@@ -7,7 +7,8 @@
 namespace tessera::client {
 
 // `fresh` says that this client made the ID up for this call, so that no earlier try can have won.
-Reply judge(const channel::Completion& completion, RequestId id, bool fresh);
+// `harmless` says that no copy of the call can have changed its event before an archive.
+Reply judge(const channel::Completion& completion, RequestId id, bool fresh, bool harmless);
 
 // For a request that this client will not send.
 Reply rejection(api::Status status, std::string detail);

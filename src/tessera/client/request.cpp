@@ -13,9 +13,10 @@ RequestId id_from_key(std::string_view key) {
 
 PackedEvent pack_event(NewEvent event) {
   return {.reserve = {.name = std::move(event.name),
-                      .manifest = api::manifest_digest(event.manifest),
+                      .manifest = api::manifest_checksum(event.manifest),
                       .expected_demand = event.expected_demand,
-                      .group = event.group},
+                      .group = event.group,
+                      .digest = api::manifest_digest(event.manifest)},
           .create = {api::pack(event.manifest)},
           .timeout = event.timeout,
           .id = event.id};

@@ -22,7 +22,8 @@ struct Request {
 // The ID for a free-form idempotency key: the first half of its SHA-256, with counter 0.
 RequestId id_from_key(std::string_view key);
 
-// Creation is safe to repeat: the same name and manifest always give the same event.
+// Creation is safe to repeat: the same name and manifest always give the same event, or a
+// refusal if it has another group or demand than is asked for.
 struct NewEvent {
   std::string name;
   api::Manifest manifest;
@@ -70,6 +71,7 @@ struct Reply {
   std::string detail;  // For kRejected: what is wrong, for a person.
   ByteView encoded;    // The result as it came. It lasts for the callback only.
 
+  [[nodiscard]] bool is(api::Status status) const { return result && status_of(*result) == status; }
   // Null unless the result is a T.
   template <class T>
   [[nodiscard]] const T* get() const {

@@ -1,5 +1,6 @@
 #include "tessera/cluster/founding.h"
 
+#include "tessera/config/cluster_id.h"
 #include "tessera/config/error.h"
 #include "tessera/config/keys.h"
 #include "tessera/config/layout.h"
@@ -25,7 +26,8 @@ void found_replicas(const fs::path& cluster_file, const config::Cluster& cluster
 
 config::Cluster found_cluster(const fs::path& cluster_file, std::vector<config::Group> groups,
                               const Settings& settings, const config::Keys& keys) {
-  config::Cluster cluster{config::random_uid(), std::move(groups), settings};
+  config::Cluster cluster{config::new_cluster_id(keys.service.value()), std::move(groups),
+                          settings};
   config::validate(cluster);
   const fs::path key_folder = config::default_key_folder(cluster_file);
   for (const fs::path& path : {cluster_file, key_folder}) {

@@ -22,8 +22,8 @@ void Backend::create_event(client::PackedEvent event, client::Callback done) {
   poll_soon();
 }
 
-void Backend::archive_event(api::EventId event, client::Callback done) {
-  client_.archive_event(event, std::move(done), timeout_);
+void Backend::archive_event(api::EventId event, api::Archive archive, client::Callback done) {
+  client_.archive_event(event, archive, std::move(done), timeout_);
   poll_soon();
 }
 

@@ -12,7 +12,7 @@ class Backend {
 
   void submit(client::Request request, client::Callback done);
   void create_event(client::PackedEvent event, client::Callback done);
-  void archive_event(api::EventId event, client::Callback done);
+  void archive_event(api::EventId event, api::Archive archive, client::Callback done);
 
  private:
   void poll_soon();

@@ -48,7 +48,7 @@ http::Response render(const Call& call, const client::Reply& reply) {
   if (reply.get<api::PackedManifest>() != nullptr) {
     return render_manifest(*call.event, std::move(body), reply.stamp);
   }
-  if (reply.cause == client::Cause::kAnswered && reply.result) {
+  if (reply.stamp != Stamp{} && reply.result) {
     json::write_result(body, *reply.result, reply.stamp, call.event ? &call.event->index : nullptr);
     if (api::status_of(*reply.result) == api::Status::kOk) {
       return json_response(call.route.success, body);
@@ -93,6 +93,8 @@ void answer(const SharedCall& call, client::Reply&& reply) {
 
 void answer_unsent(const SharedCall& call, client::Reply reply) {
   reply.outcome = client::Outcome::kNotDone;
+  // The read's position would say that the write was logged, and its key used up.
+  if (call->is_write()) reply.stamp = {};
   answer(call, std::move(reply));
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "tessera/json/build.h"
+#include "tessera/json/commands.h"
 #include "tessera/json/manifest.h"
 #include "tessera/manifest/import.h"
 
@@ -139,17 +140,20 @@ void serve_list(const SharedCall& call) {
 
 // It needs no labels, which an event that is half archived could no longer give.
 void serve_archive(const SharedCall& call) {
-  const auto take_nothing = [call] {
+  auto archive = std::make_shared<api::Archive>();
+  const auto read = [call, archive] {
     call->query_fields().finish();
     const json::Value parsed = json::parse(call->exchange->request().body);
-    json::Fields(parsed).finish();
+    json::Fields body(parsed);
+    *archive = json::read_archive(body);
+    body.finish();
   };
-  attempt(call, true, take_nothing, [call] {
-    call->services.events.find_id(call->reference,
-                                  [call](std::optional<api::EventId> id, const client::Reply& why) {
-                                    if (!id) return answer_unsent(call, why);
-                                    call->services.operators->archive_event(*id, answering(call));
-                                  });
+  attempt(call, true, read, [call, archive] {
+    call->services.events.find_id(
+        call->reference, [call, archive](std::optional<api::EventId> id, const client::Reply& why) {
+          if (!id) return answer_unsent(call, why);
+          call->services.operators->archive_event(*id, *archive, answering(call));
+        });
   });
 }
 

@@ -88,6 +88,7 @@ void Feeds::read_due() {
 Feeds::Delivery Feeds::render(const Audience& audience, const client::Reply& reply) {
   Delivery delivery{.next = audience.cursor};
   if (const auto* page = reply.get<api::ChangePage>()) {
+    delivery.next = page->next - page->changes.size();
     for (const api::Change& change : page->changes) {
       json::Object data = json::make_object();
       json::write_change(data, change, ++delivery.next, audience.event->index);

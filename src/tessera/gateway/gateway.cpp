@@ -1,5 +1,6 @@
 #include "tessera/gateway/gateway.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
 #include "tessera/gateway/assets.h"
@@ -33,10 +34,12 @@ std::unique_ptr<Backend> make_backend(http::Loop& loop, const Options& options, 
   return std::make_unique<Backend>(loop, options_for(options, role), options.call_timeout);
 }
 
-// The IETF draft puts the key in quotes, and most callers don't. Both mean the same key.
-RequestId read_key(std::string_view key) {
+// The IETF draft puts the key in quotes, with escapes, and most callers don't. Both mean the same
+// key.
+RequestId read_key(std::string key) {
   if (key.size() >= 2 && key.starts_with('"') && key.ends_with('"')) {
-    key = key.substr(1, key.size() - 2);
+    key =
+        absl::StrReplaceAll(key.substr(1, key.size() - 2), {{R"(\\)", R"(\)"}, {R"(\")", R"(")"}});
   }
   if (key.empty() || key.size() > kMaxKeyBytes) {
     throw json::Error(fmt::format("Idempotency-Key must have 1 to {} bytes", kMaxKeyBytes));
@@ -112,7 +115,7 @@ class Handler final : public http::Handler {
         call, false,
         [&] {
           if (call->is_write() && request.idempotency_key) {
-            call->key = read_key(*request.idempotency_key);
+            call->key = read_key(std::string(*request.idempotency_key));
           }
         },
         [&] { call->route.serve(call); });

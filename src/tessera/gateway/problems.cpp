@@ -18,6 +18,7 @@ unsigned http_status_of(api::Status status) {
     case kEventArchived:
     case kExpired:
     case kReleased:
+    case kOrderRefunded:
     case kCursorTooOld:
       return 410;
     case kIdReused:

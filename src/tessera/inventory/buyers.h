@@ -11,7 +11,7 @@ struct Buyer {
   api::BuyerId id = 0;
   uint32_t places = 0;
   Slot newest_hold = kNoSlot;
-  api::OrderId newest_order = 0;
+  OrderNumber newest_order = 0;
 
   [[nodiscard]] bool has_nothing() const { return newest_hold == kNoSlot && newest_order == 0; }
 };

@@ -12,12 +12,16 @@ using api::Status;
 Catalogue::Catalogue(store::Store& store) : store_(store) {
   store.view()->scan(store::Key::global(kCatalogueTable), {}, [&](ByteView /*id*/, ByteView value) {
     Reader reader(value);
-    add(read_stored<api::EventEntry>(reader, "the catalogue"));
+    Entry entry;
+    boost::pfr::for_each_field(entry, [&](auto& field) {
+      expect_intact(reader.done() || reader.get(field), "the catalogue");
+    });
+    add(std::move(entry));
     return true;
   });
 }
 
-void Catalogue::add(api::EventEntry entry) {
+void Catalogue::add(Entry entry) {
   const GroupId group = api::group_of(entry.event);
   if (loads_.size() <= group) loads_.resize(group + 1);
   if (!entry.retired) {
@@ -28,7 +32,7 @@ void Catalogue::add(api::EventEntry entry) {
   entries_.push_back(std::move(entry));
 }
 
-void Catalogue::save(const api::EventEntry& entry) {
+void Catalogue::save(const Entry& entry) {
   store_.put(store::Key::global(kCatalogueTable).add(entry.event), encode(entry));
 }
 
@@ -45,21 +49,32 @@ GroupId Catalogue::place(const api::ReserveEvent& command) const {
   return best;
 }
 
-Result Catalogue::run(const api::ReserveEvent& command) {
+Result Catalogue::reserve(const api::ReserveEvent& command, uint8_t format, uint64_t serial) {
   if (command.name.empty() || command.name.size() > api::kMaxNameBytes ||
       command.group.value_or(0) >= command.group_count) {
     return Status::kInvalid;
   }
   if (const auto known = by_name_.find(command.name); known != by_name_.end()) {
-    const api::EventEntry& entry = entries_[known->second];
-    if (entry.manifest != command.manifest) return Status::kNameTaken;
-    return entry;
+    const Entry& entry = entries_[known->second];
+    // Where either has no digest, CreateEvent still compares the manifests' own.
+    const bool have_digests = entry.digest != Digest{} && command.digest != Digest{};
+    if (entry.manifest != command.manifest || (have_digests && entry.digest != command.digest)) {
+      return Status::kNameTaken;
+    }
+    const bool as_asked =
+        (!command.group || *command.group == api::group_of(entry.event)) &&
+        (command.expected_demand == 0 || command.expected_demand == entry.expected_demand);
+    if (!as_asked && format > 1) return Status::kPlacedOtherwise;
+    return entry.shown();
   }
   const GroupId group = command.group ? *command.group : place(command);
-  add({api::event_id(entries_.size() + 1, group), command.name, command.manifest,
-       command.expected_demand});
+  add({.event = api::event_id(std::max(serial, api::serial_of(newest())) + 1, group),
+       .name = command.name,
+       .manifest = command.manifest,
+       .expected_demand = command.expected_demand,
+       .digest = command.digest});
   save(entries_.back());
-  return entries_.back();
+  return entries_.back().shown();
 }
 
 Result Catalogue::run(const api::RetireEvent& command) {
@@ -78,7 +93,7 @@ Result Catalogue::run(const api::RetireEvent& command) {
 Result Catalogue::run(const api::FindEvent& command) const {
   const auto known = by_name_.find(command.name);
   if (known == by_name_.end()) return Status::kUnknownEvent;
-  return entries_[known->second];
+  return entries_[known->second].shown();
 }
 
 Result Catalogue::run(const api::ListEvents& command) const {
@@ -87,7 +102,9 @@ Result Catalogue::run(const api::ListEvents& command) const {
       entries_.begin(), entries_.end(), [&](const auto& at) { return at.event <= command.after; });
   const auto count =
       std::min<ptrdiff_t>({command.limit, api::kMaxItemsPerPage, entries_.end() - first});
-  return api::EventPage{{first, first + count}};
+  api::EventPage page;
+  for (const Entry& entry : std::span(first, count)) page.events.push_back(entry.shown());
+  return page;
 }
 
 Checksum Catalogue::digest() const { return checksum_of(encode(entries_)); }

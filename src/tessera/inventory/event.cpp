@@ -21,6 +21,10 @@ void Event::create() {
 }
 
 void Event::load(const store::View& view) {
+  if (const std::optional<Bytes> leaps = view.get(store::Key::of_event(id_, kLeapsTable))) {
+    Reader reader(*leaps);
+    numbering_ = Numbering(read_stored<std::vector<Numbering::Leap>>(reader, "an event's leaps"));
+  }
   const Bytes image = get_stored(view, store::Key::of_event(id_, kImageTable), "a lost image");
   Reader reader(image);
   journal_.restore(reader);
@@ -32,6 +36,11 @@ void Event::load(const store::View& view) {
   });
 }
 
+void Event::leap(UnixMs now) {
+  numbering_.leap({state_.holds().issued(), state_.orders().count(), journal_.cursor()}, now);
+  store_.put(store::Key::of_event(id_, kLeapsTable), encode(numbering_.leaps()));
+}
+
 Checksum Event::digest_of_seats() const {
   return checksum_of(
       encode(id_, state_.layout().digest, journal_.cursor(), state_.stock().totals()),
@@ -40,7 +49,7 @@ Checksum Event::digest_of_seats() const {
 
 Checksum Event::digest() const {
   // The stock follows from the image. It is here so that a wrong derivation shows.
-  Bytes bytes = encode(digest_of_seats());
+  Bytes bytes = encode(digest_of_seats(), numbering_.leaps());
   Writer writer(bytes);
   state_.write_image(writer);
   return checksum_of(bytes);

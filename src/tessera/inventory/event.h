@@ -3,6 +3,7 @@
 #include "tessera/inventory/event_state.h"
 #include "tessera/inventory/hold_cipher.h"
 #include "tessera/inventory/journal.h"
+#include "tessera/inventory/numbering.h"
 
 namespace tessera::inventory {
 
@@ -21,9 +22,30 @@ class Event {
   [[nodiscard]] store::Store& store() const { return store_; }
   [[nodiscard]] Checksum digest() const;
   [[nodiscard]] Checksum digest_of_seats() const;
-  [[nodiscard]] HoldCipher::Upcoming& upcoming_ids() { return upcoming_ids_; }
+  // Between what callers see and what the state counts. An ID that was leapt over gives 0.
+  [[nodiscard]] const Numbering& numbering() const { return numbering_; }
+  [[nodiscard]] HoldNumber hold_of(api::HoldId hold, const HoldCipher& cipher) const {
+    return numbering_.count_of(Numbering::kHolds, cipher.number_of(id_, hold));
+  }
+  [[nodiscard]] api::HoldId id_of(HoldNumber hold, const HoldCipher& cipher) const {
+    return cipher.id_of(id_, numbering_.number_of(Numbering::kHolds, hold));
+  }
+  // The same, but faster for holds that come in turn.
+  [[nodiscard]] api::HoldId new_id_of(HoldNumber hold, const HoldCipher& cipher) {
+    return cipher.id_of(id_, numbering_.number_of(Numbering::kHolds, hold), upcoming_ids_);
+  }
+  // 0 unless the event has the order.
+  [[nodiscard]] OrderNumber order_of(api::OrderId order) const {
+    const uint64_t count = numbering_.count_of(Numbering::kOrders, order);
+    return state_.orders().has(count) ? count : 0;
+  }
+  [[nodiscard]] api::OrderId id_of(OrderNumber order) const {
+    return numbering_.number_of(Numbering::kOrders, order);
+  }
+  // From here on it gives out none of the numbers that a restore may have lost.
+  void leap(UnixMs now);
 
-  // The only way to change the event.
+  // The only way to change the event's state.
   template <class Record>
   void commit(UnixMs time, const Record& record) {
     state_.apply(time, record);
@@ -48,6 +70,7 @@ class Event {
   api::Cursor next_image_check_ = 0;
   EventState state_;
   Journal journal_;
+  Numbering numbering_;
   HoldCipher::Upcoming upcoming_ids_;
 };
 

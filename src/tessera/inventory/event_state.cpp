@@ -129,6 +129,10 @@ void EventState::apply(UnixMs /*time*/, const record::Unblocked& unblocked) {
 
 void EventState::apply(UnixMs /*time*/, const record::Paused& paused) { paused_ = paused.paused; }
 
+void EventState::apply(UnixMs /*time*/, const record::Rewound& rewound) {
+  holds_.rewind(rewound.ms);
+}
+
 void EventState::write_image(Writer& image) const {
   image.put(paused_, holds_.issued(), holds_.fates(), holds_.live());
   holds_.for_each([&](const Hold& hold) {
@@ -136,7 +140,7 @@ void EventState::write_image(Writer& image) const {
     image.put(SavedHold{{hold.number, hold.buyer, hold.places}, first, hold.deadline - first});
   });
   image.put(orders_.count());
-  for (api::OrderId id = 1; id <= orders_.count(); ++id) image.put(orders_[id]);
+  for (OrderNumber id = 1; id <= orders_.count(); ++id) image.put(orders_[id]);
   image.put(blocks_.size());
   for (const auto& [first, block] : blocks_) image.put(block);
 }

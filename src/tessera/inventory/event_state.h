@@ -36,6 +36,7 @@ class EventState {
   void apply(UnixMs time, const record::Blocked& blocked);
   void apply(UnixMs time, const record::Unblocked& unblocked);
   void apply(UnixMs time, const record::Paused& paused);
+  void apply(UnixMs time, const record::Rewound& rewound);
 
   // An image is the holds, orders and blocks; the rest follows from them. Equal states give equal
   // bytes.

@@ -23,6 +23,11 @@ class FreeSeats {
   void flip(uint32_t strip, api::SeatRun piece);
 
   [[nodiscard]] uint32_t count() const { return count_; }
+  // Whether any seat passes the filter, free or not.
+  [[nodiscard]] bool has_seats(Filter filter) const {
+    const Range range = range_of(filter);
+    return range.begin < range.end;
+  }
   // The first seat of the best `count` that adjoin. `count` is from 1 to api::kMaxParty.
   [[nodiscard]] std::optional<api::SeatNumber> best(uint32_t count, Filter filter) const;
   // The lowest-numbered free seats: `count` of them, or all if there are fewer.

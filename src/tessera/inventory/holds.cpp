@@ -76,6 +76,17 @@ void Holds::extend(Slot slot, UnixMs deadline) {
   extended_due_.emplace(deadline, hold.number);
 }
 
+void Holds::rewind(uint64_t ms) {
+  for (const Slot slot : queue_) {
+    if (slot != kNoSlot) slots_[slot].deadline -= ms;
+  }
+  extended_due_.clear();
+  for (auto& [number, extension] : extended_) {
+    extension.first_deadline -= ms;
+    extended_due_.emplace(slots_[extension.slot].deadline -= ms, number);
+  }
+}
+
 void Holds::end(Slot slot, Fate fate) {
   Hold& hold = (*this)[slot];
   if (!leave_queue(hold.number)) {

@@ -14,6 +14,8 @@ namespace tessera::inventory {
 
 // Counts an event's holds from 1.
 using HoldNumber = uint64_t;
+// Counts its orders from 1. Callers see both through its Numbering.
+using OrderNumber = uint32_t;
 // Where a live hold is in memory. It differs between replicas, so it is never saved or shown.
 using Slot = uint32_t;
 constexpr Slot kNoSlot = UINT32_MAX;
@@ -60,6 +62,8 @@ class Holds {
   Slot add(HoldNumber number, UnixMs deadline);
   void extend(Slot slot, UnixMs deadline);
   void end(Slot slot, Fate fate);
+  // Moves every live hold's times back.
+  void rewind(uint64_t ms);
 
   // For Lookahead.
   [[nodiscard]] HoldNumber oldest_queued() const { return queue_start_; }

@@ -27,6 +27,10 @@ class Inventory::Impl {
   Impl(store::Store& store, GroupId group, ByteView secret, ForEach for_each)
       : store_(store), group_(group), cipher_(secret), catalogue_(checked_format(store)) {
     const std::shared_ptr<const store::View> view = store.view();
+    if (const std::optional<Bytes> saved = view->get(store::Key::global(kGroupTable))) {
+      Reader reader(*saved);
+      own_ = read_stored<Own>(reader, "the group's record");
+    }
     std::vector<EventId> live;
     view->scan(store::Key::global(kEventsTable), {}, [&](ByteView id, ByteView value) {
       Reader reader(value);
@@ -42,7 +46,19 @@ class Inventory::Impl {
     for_each(live.size(), [&](size_t at) { find(live[at])->event.load(*view); });
   }
 
+  void assume_time(UnixMs time) { own_.time = own_.time.value_or(time); }
+
+  void note_restore(UnixMs now, EventId newest) {
+    own_.restored_at = now;
+    own_.newest_restored = newest;
+  }
+
   void advance(UnixMs now) {
+    const UnixMs before = std::exchange(own_.time, now).value_or(now);
+    // Two restores of a backup may be made together, but the second sells only after the first. So
+    // the log's time sets them further apart, once it is more than a copy of the backup's.
+    if (own_.restored_at && now != before) leap(now);
+    if (now < before) rewind(before - now, now);
     // Each round expires one hold in each of several events, so that their cache misses overlap.
     while (gather_due(now)) {
       for (const Tracked* tracked : due_) lookahead_.add_expiry(tracked->event);
@@ -91,11 +107,12 @@ class Inventory::Impl {
       events[at]->unsaved = false;
     }
     unsaved_.clear();
+    store_.put(store::Key::global(kGroupTable), encode(own_));
   }
 
   [[nodiscard]] Checksum digest() const {
     // A sum, since the tables' order differs between replicas.
-    uint64_t sum = catalogue_.digest().value;
+    uint64_t sum = catalogue_.digest().value + checksum_of(encode(own_)).value;
     for (const auto& [id, tracked] : events_) sum += tracked->event.digest().value;
     for (const EventId id : archived_) sum += checksum_of(encode(id)).value;
     return {sum};
@@ -109,7 +126,25 @@ class Inventory::Impl {
   [[nodiscard]] bool is_live(EventId id) const { return events_.contains(id); }
   [[nodiscard]] bool is_archived(EventId id) const { return archived_.contains(id); }
 
+  [[nodiscard]] bool has_erased() const { return !archived_.empty(); }
+  [[nodiscard]] EventId newest_event() const { return catalogue_.newest(); }
+
+  [[nodiscard]] bool has_issued(EventId id, api::HoldId hold) const {
+    const auto found = events_.find(id);
+    if (found == events_.end()) return false;
+    const Event& event = found->second->event;
+    return event.hold_of(hold, cipher_) - 1 < event.state().holds().issued();
+  }
+
  private:
+  // What belongs to no event.
+  struct Own {
+    using Growable = void;
+    std::optional<UnixMs> time;         // Of the last entry.
+    std::optional<UnixMs> restored_at;  // Until the numbers have leapt.
+    EventId newest_restored = 0;        // An event up to this may have been created, and lost.
+    uint64_t leapt_serial = 0;
+  };
   struct alignas(kCacheLineBytes) Tracked {
     Tracked(store::Store& store, EventId id, std::shared_ptr<const Layout> layout)
         : event(store, id, std::move(layout)) {}
@@ -123,10 +158,8 @@ class Inventory::Impl {
     const store::Key key = store::Key::global(kFormatTable);
     const Bytes current = encode(kFormatVersion);
     const std::optional<Bytes> found = store.view()->get(key);
-    if (!found) store.put(key, current);
-    if (found && *found != current) {
-      throw store::DiskError("the inventory was saved by another version of tessera");
-    }
+    if (found > current) throw store::DiskError("the inventory was saved by a newer tessera");
+    if (found != current) store.put(key, current);
     return store;
   }
 
@@ -135,7 +168,8 @@ class Inventory::Impl {
 
   [[gnu::flatten]] static bool parse(const Request& request, api::Command& command) {
     Reader reader(request.command);
-    return reader.get(command) && reader.done();
+    return reader.get(command) && reader.done() &&
+           (request.format > 1 || request.command[0] < api::kCommandsOfFormat1);
   }
 
   [[nodiscard]] Status unreadable(const Request& request) const {
@@ -155,12 +189,16 @@ class Inventory::Impl {
 
   template <class T>
   Result apply(T& command, const Request& request, UnixMs now) {
-    if constexpr (api::CatalogueCommand<T>) {
+    if (own_.restored_at) leap(*own_.restored_at);
+    if constexpr (std::same_as<T, api::ReserveEvent>) {
+      return catalogue_.reserve(command, request.format, own_.leapt_serial);
+    } else if constexpr (api::CatalogueCommand<T>) {
       return catalogue_.run(command);
     } else if constexpr (std::same_as<T, api::CreateEvent>) {
-      return create(request.scope, command.packed_manifest);
+      return create(request.scope, command.packed_manifest, now);
     } else if constexpr (std::same_as<T, api::Archive>) {
-      return archive(request.scope);
+      command.force |= request.format == 1;
+      return archive(request.scope, command, now);
     } else {
       return apply_to(find(request.scope), command, request, now);
     }
@@ -172,6 +210,23 @@ class Inventory::Impl {
                                        : Write(tracked->event, cipher_, request, now).run(command);
     if (tracked != nullptr) tend(*tracked, now);
     return result;
+  }
+
+  void leap(UnixMs now) {
+    own_.restored_at.reset();
+    own_.leapt_serial =
+        leap_from(std::max(own_.leapt_serial, api::serial_of(newest_event())), now, kSlowLeapPerMs);
+    for (auto& [id, tracked] : events_) tracked->event.leap(now);
+  }
+
+  void rewind(uint64_t ms, UnixMs now) {
+    alarms_ = {};
+    for (auto& [id, tracked] : events_) {
+      if (tracked->event.state().holds().live() > 0)
+        tracked->event.commit(now, record::Rewound{ms});
+      tracked->has_alarm = false;
+      tend(*tracked, now);
+    }
   }
 
   // Tops up due_ with events whose alarms have rung. False if it stays empty.
@@ -216,7 +271,7 @@ class Inventory::Impl {
     set_alarm(add(id, std::move(layout)), 0);
   }
 
-  Status create(EventId id, ByteView packed_manifest) {
+  Status create(EventId id, ByteView packed_manifest, UnixMs now) {
     if (api::group_of(id) != group_ || id == api::event_id(0, group_)) return Status::kInvalid;
     std::shared_ptr<const Layout> layout = layouts_.get(packed_manifest);
     if (!layout) return Status::kInvalid;
@@ -224,13 +279,20 @@ class Inventory::Impl {
       const bool same = known->event.state().layout().digest == layout->digest;
       return same ? Status::kOk : Status::kEventExists;
     }
-    add(id, std::move(layout)).event.create();
+    Event& event = add(id, std::move(layout)).event;
+    event.create();
+    if (id <= own_.newest_restored) event.leap(now);
     save_archived(id, false);
     return Status::kOk;
   }
 
-  Status archive(EventId id) {
-    if (events_.erase(id) == 0) return Status::kUnknownEvent;
+  Status archive(EventId id, const api::Archive& command, UnixMs now) {
+    const Tracked* tracked = find(id);
+    if (tracked == nullptr) return Status::kUnknownEvent;
+    if (const Status status = check_archive(tracked->event, command, now); status != Status::kOk) {
+      return status;
+    }
+    events_.erase(id);
     archived_.insert(id);
     store_.drop_event(id);
     save_archived(id, true);
@@ -243,6 +305,7 @@ class Inventory::Impl {
 
   store::Store& store_;
   GroupId group_;
+  Own own_;
   HoldCipher cipher_;
   Lookahead lookahead_{cipher_};
   Catalogue catalogue_;
@@ -303,9 +366,16 @@ void Inventory::write(const Request& request, Stamp stamp, Bytes& result) {
 void Inventory::read(const Request& request, Stamp stamp, AnswerSink& sink) {
   impl_->read(request, stamp, sink);
 }
+void Inventory::assume_time(UnixMs time) { impl_->assume_time(time); }
+void Inventory::note_restore(UnixMs now, EventId newest) { impl_->note_restore(now, newest); }
 void Inventory::save() { impl_->save(); }
 Checksum Inventory::digest() const { return impl_->digest(); }
 Checksum Inventory::digest_of_seats(EventId event) const { return impl_->digest_of_seats(event); }
+bool Inventory::has_erased() const { return impl_->has_erased(); }
+EventId Inventory::newest_event() const { return impl_->newest_event(); }
+bool Inventory::has_issued(EventId event, api::HoldId hold) const {
+  return impl_->has_issued(event, hold);
+}
 bool Inventory::is_live(EventId event) const { return impl_->is_live(event); }
 bool Inventory::is_archived(EventId event) const { return impl_->is_archived(event); }
 

@@ -21,8 +21,13 @@ class Inventory {
   ~Inventory();
 
   // Expires the holds that are due. Comes before each entry's requests, whose stamps have this
-  // time. Time never runs backwards.
+  // time. A time before the last moves the live holds back with it.
   void advance(UnixMs time);
+  // The last time, for a state of format 1, which did not keep it. Any other state ignores this.
+  void assume_time(UnixMs time);
+  // The state is a backup's, and what followed it is lost. So numbers will leap before the next is
+  // given out. `newest` is the newest_event() of the same backup's catalogue.
+  void note_restore(UnixMs now, api::EventId newest);
   // Optional, and changes nothing: these requests come next. In a large sale, announcing 16 to 64
   // at a time lets their cache misses overlap.
   void expect(std::span<const Request> requests);
@@ -43,6 +48,11 @@ class Inventory {
   // Created in this group, and not archived.
   [[nodiscard]] bool is_live(api::EventId event) const;
   [[nodiscard]] bool is_archived(api::EventId event) const;
+  [[nodiscard]] bool has_issued(api::EventId event, api::HoldId hold) const;
+  // Whether it has ever deleted a payload.
+  [[nodiscard]] bool has_erased() const;
+  // In the catalogue, or 0.
+  [[nodiscard]] api::EventId newest_event() const;
 
  private:
   class Impl;

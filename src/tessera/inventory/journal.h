@@ -39,7 +39,7 @@ class Journal {
       Writer(page_).put(cursor_);
       time_ = 0;
     }
-    Writer(page_).put(time - std::exchange(time_, time), kTagOf<record::Record, T>, record);
+    Writer(page_).put(time - std::exchange(time_, time), tagged<record::Record>(record));
     ++cursor_;
     if (page_.size() >= kPageBytes) flush();
   }

@@ -78,9 +78,9 @@ std::shared_ptr<const Layout> Layouts::get(ByteView packed_manifest) {
     absl::erase_if(by_digest_, [](const auto& item) { return item.second.expired(); });
     sweep_at_ = 2 * by_digest_.size() + 1;
   }
-  std::weak_ptr<const Layout>& known = by_digest_[checksum_of(packed_manifest).value];
+  std::weak_ptr<const Layout>& known = by_digest_[digest_of(packed_manifest).words];
   std::shared_ptr<const Layout> layout = known.lock();
-  if (layout && text_of(layout->packed) == text_of(packed_manifest)) return layout;
+  if (layout) return layout;
 
   const std::optional<api::Manifest> manifest = api::unpack(packed_manifest);
   if (!manifest || !validate_content(*manifest).empty()) return nullptr;

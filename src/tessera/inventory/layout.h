@@ -61,7 +61,7 @@ struct Layout {
   std::vector<api::Money> prices;
   std::vector<uint16_t> pool_tiers;
   api::Availability unsold;
-  Checksum digest;
+  Digest digest;
   Bytes packed;
 };
 
@@ -72,7 +72,7 @@ class Layouts {
   std::shared_ptr<const Layout> get(ByteView packed_manifest);
 
  private:
-  absl::flat_hash_map<uint64_t, std::weak_ptr<const Layout>> by_digest_;
+  absl::flat_hash_map<std::array<uint64_t, 3>, std::weak_ptr<const Layout>> by_digest_;
   size_t sweep_at_ = 0;
 };
 

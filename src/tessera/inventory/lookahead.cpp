@@ -41,7 +41,9 @@ void Lookahead::start(Opening& opening) {
 
 void Lookahead::start(Closing& closing) {
   const EventState& state = closing.event->state();
-  if (closing.number == 0) closing.number = state.holds().oldest_queued();
+  closing.number = closing.number == 0
+                       ? state.holds().oldest_queued()
+                       : closing.event->numbering().count_of(Numbering::kHolds, closing.number);
   state.holds().prefetch_find(closing.number);
   if (closing.purchase) state.orders().prefetch_add(closing.number, closing.reference_hash);
   closing.event->journal().prefetch_append();

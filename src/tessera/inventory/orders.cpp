@@ -11,17 +11,17 @@ uint32_t Orders::hash_of(std::string_view reference) {
   return absl::Hash<std::string_view>()(reference);
 }
 
-api::OrderId Orders::of_hold(HoldNumber hold) const {
+OrderNumber Orders::of_hold(HoldNumber hold) const {
   const auto found = by_hold_.find(hold);
   return found == by_hold_.end() ? 0 : found->second;
 }
 
-api::OrderId Orders::of_reference(std::string_view reference) const {
+OrderNumber Orders::of_reference(std::string_view reference) const {
   const auto found = by_reference_.find(Sought{hash_of(reference), reference});
   return found == by_reference_.end() ? 0 : found->order;
 }
 
-api::OrderId Orders::add(Order order) {
+OrderNumber Orders::add(Order order) {
   TESSERA_CHECK(count() < UINT32_MAX);
   const Order& added = orders_.push_back(std::move(order));
   by_hold_.emplace(added.hold, count());

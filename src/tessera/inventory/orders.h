@@ -17,9 +17,9 @@ struct Order {
   api::Places places;
   api::Places refunded;
   std::string reference;
-  Checksum payload_checksum;
+  Checksum payload_checksum;  // Only of format 1. A later one could give away an erased payload.
   uint32_t payload_size = 0;
-  api::OrderId older = 0;  // The buyer's previous order, or 0.
+  OrderNumber older = 0;  // The buyer's previous order, or 0.
 };
 
 // An event's orders. The look-ups give 0 for none.
@@ -31,14 +31,14 @@ class Orders {
   Orders& operator=(const Orders&) = delete;
   ~Orders() = default;
 
-  [[nodiscard]] api::OrderId count() const { return orders_.size(); }
-  [[nodiscard]] bool has(api::OrderId id) const { return id > 0 && id <= count(); }
-  Order& operator[](api::OrderId id) { return orders_[id - 1]; }
-  const Order& operator[](api::OrderId id) const { return orders_[id - 1]; }
+  [[nodiscard]] OrderNumber count() const { return orders_.size(); }
+  [[nodiscard]] bool has(uint64_t id) const { return id > 0 && id <= count(); }
+  Order& operator[](OrderNumber id) { return orders_[id - 1]; }
+  const Order& operator[](OrderNumber id) const { return orders_[id - 1]; }
 
-  [[nodiscard]] api::OrderId of_hold(HoldNumber hold) const;
-  [[nodiscard]] api::OrderId of_reference(std::string_view reference) const;
-  api::OrderId add(Order order);
+  [[nodiscard]] OrderNumber of_hold(HoldNumber hold) const;
+  [[nodiscard]] OrderNumber of_reference(std::string_view reference) const;
+  OrderNumber add(Order order);
 
   static uint32_t hash_of(std::string_view reference);
   void prefetch_add(HoldNumber hold, uint32_t reference_hash) const;
@@ -47,7 +47,7 @@ class Orders {
   // The index of references keeps their hashes, so that it can grow without visiting each order.
   struct Indexed {
     uint32_t hash = 0;
-    api::OrderId order = 0;
+    OrderNumber order = 0;
   };
   struct Sought {
     uint32_t hash;
@@ -65,7 +65,7 @@ class Orders {
   };
 
   StableVector<Order> orders_;
-  absl::flat_hash_map<HoldNumber, api::OrderId> by_hold_;
+  absl::flat_hash_map<HoldNumber, OrderNumber> by_hold_;
   absl::flat_hash_set<Indexed, Match, Match> by_reference_;
 };
 

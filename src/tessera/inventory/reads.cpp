@@ -41,9 +41,12 @@ struct ToChange {
   Change operator()(const record::Paused& paused) const {
     return {paused.paused ? ChangeKind::kPaused : ChangeKind::kResumed, time};
   }
+  Change operator()(const record::Rewound& rewound) const {
+    return {.kind = ChangeKind::kRewound, .time = time, .rewound_ms = rewound.ms};
+  }
 };
 
-Bytes fetch_payload(const store::View& view, api::EventId event, api::OrderId order) {
+Bytes fetch_payload(const store::View& view, api::EventId event, OrderNumber order) {
   return get_stored(view, payload_key(event, order), "a lost payload");
 }
 
@@ -57,8 +60,10 @@ void Read::run(const api::ReadAvailability& /*command*/) const {
 
 void Read::run(const api::ReadSeatMap& /*command*/) const {
   const Stock& stock = state_.stock();
-  reply_.now(api::SeatMap{event_.journal().cursor(), state_.layout().seat_count,
-                          copy_of(stock.states()), stock.totals().pools});
+  const api::Cursor cursor =
+      event_.numbering().number_of(Numbering::kChanges, event_.journal().cursor());
+  reply_.now(api::SeatMap{cursor, state_.layout().seat_count, copy_of(stock.states()),
+                          stock.totals().pools});
 }
 
 void Read::run(const api::ReadManifest& /*command*/) const {
@@ -67,22 +72,22 @@ void Read::run(const api::ReadManifest& /*command*/) const {
 
 api::HoldInfo Read::describe_hold(Slot slot) const {
   const Hold& hold = state_.holds()[slot];
-  return {cipher_.id_of(event_.id(), hold.number), hold.buyer, hold.places,
+  return {event_.id_of(hold.number, cipher_), hold.buyer, hold.places,
           state_.layout().price_of(hold.places), hold.deadline};
 }
 
 void Read::run(const api::ReadHold& command) const {
-  const HoldNumber number = cipher_.number_of(event_.id(), command.hold);
+  const HoldNumber number = event_.hold_of(command.hold, cipher_);
   const Slot slot = state_.holds().find(number);
   if (slot != kNoSlot) return reply_.now(describe_hold(slot));
   const Status refusal = refusal_for(state_.holds(), number);
   if (refusal != Status::kAlreadyPurchased) return reply_.now(refusal);
-  reply_.now(receipt_of(state_, state_.orders().of_hold(number)));
+  reply_.now(receipt_of(event_, state_.orders().of_hold(number)));
 }
 
-api::Order Read::describe_order(api::OrderId id) const {
+api::Order Read::describe_order(OrderNumber id) const {
   const Order& order = state_.orders()[id];
-  return {.id = id,
+  return {.id = event_.id_of(id),
           .buyer = order.buyer,
           .reference = order.reference,
           .time = order.time,
@@ -92,21 +97,20 @@ api::Order Read::describe_order(api::OrderId id) const {
           .refunded_total = state_.layout().price_of(order.refunded)};
 }
 
-void Read::run(const api::ReadOrder& command) const {
-  if (!state_.orders().has(command.order)) return reply_.now(Status::kUnknownOrder);
-  if (state_.orders()[command.order].payload_size == 0) {
-    return reply_.now(describe_order(command.order));
-  }
-  reply_.later(
-      [bare = describe_order(command.order), event = event_.id(), view = event_.store().view()] {
-        api::Order order = bare;
-        order.payload = fetch_payload(*view, event, order.id);
-        return order;
-      });
+void Read::read_order(OrderNumber id) const {
+  if (id == 0) return reply_.now(Status::kUnknownOrder);
+  if (state_.orders()[id].payload_size == 0) return reply_.now(describe_order(id));
+  reply_.later([bare = describe_order(id), id, event = event_.id(), view = event_.store().view()] {
+    api::Order order = bare;
+    order.payload = fetch_payload(*view, event, id);
+    return order;
+  });
 }
 
+void Read::run(const api::ReadOrder& command) const { read_order(event_.order_of(command.order)); }
+
 void Read::run(const api::FindOrder& command) const {
-  run(api::ReadOrder{state_.orders().of_reference(command.reference)});
+  read_order(state_.orders().of_reference(command.reference));
 }
 
 void Read::run(const api::ReadBuyer& command) const {
@@ -116,27 +120,33 @@ void Read::run(const api::ReadBuyer& command) const {
        slot = state_.holds()[slot].older) {
     info.holds.push_back(describe_hold(slot));
   }
-  for (api::OrderId id = buyer.newest_order; id != 0 && info.orders.size() < api::kMaxItemsPerPage;
+  for (OrderNumber id = buyer.newest_order; id != 0 && info.orders.size() < api::kMaxItemsPerPage;
        id = state_.orders()[id].older) {
-    info.orders.push_back(id);
+    info.orders.push_back(event_.id_of(id));
   }
   reply_.now(info);
 }
 
 void Read::run(const api::ReadChanges& command) const {
-  const api::Cursor after = command.after;
-  const api::Cursor newest = event_.journal().cursor();
+  const Numbering& numbering = event_.numbering();
+  const uint64_t after = numbering.count_of(Numbering::kChanges, command.after);
+  const uint64_t newest = event_.journal().cursor();
   if (command.limit == 0 || after > newest) return reply_.now(Status::kInvalid);
-  if (newest - after > api::kFeedRetention) return reply_.now(Status::kCursorTooOld);
-  if (after == newest) return reply_.now(api::ChangePage{{}, after});
+  const bool lost = after == 0 && command.after != 0;
+  if (lost || newest - after > api::kFeedRetention) return reply_.now(Status::kCursorTooOld);
+  if (after == newest) return reply_.now(api::ChangePage{{}, command.after});
 
-  const uint64_t count = std::min<uint64_t>({command.limit, api::kMaxItemsPerPage, newest - after});
+  const uint64_t count = std::min<uint64_t>({command.limit, api::kMaxItemsPerPage, newest - after,
+                                             numbering.unbroken_after(Numbering::kChanges, after)});
   JournalView view = event_.journal().view_after(after);
   const bool needs_disk = view.pages != nullptr;
-  auto read_page = [view = std::move(view), after, count, hold_ms = state_.layout().terms.hold_ms] {
-    api::ChangePage page{{}, after + count};
+  auto read_page = [view = std::move(view), after, count, numbering,
+                    hold_ms = state_.layout().terms.hold_ms] {
+    api::ChangePage page{{}, numbering.number_of(Numbering::kChanges, after + count)};
     view.read(after, [&](UnixMs time, const record::Record& record) {
-      page.changes.push_back(std::visit(ToChange{time, hold_ms}, record));
+      Change& change = page.changes.emplace_back(std::visit(ToChange{time, hold_ms}, record));
+      change.hold_number = numbering.number_of(Numbering::kHolds, change.hold_number);
+      change.order = numbering.number_of(Numbering::kOrders, change.order);
       return page.changes.size() < count;
     });
     expect_intact(page.changes.size() == count, "a journal that ends early");
@@ -148,23 +158,24 @@ void Read::run(const api::ReadChanges& command) const {
 
 void Read::run(const api::ExportOrders& command) const {
   if (command.limit == 0) return reply_.now(Status::kInvalid);
-  const uint64_t last =
-      std::min<uint64_t>(uint64_t{command.after} + std::min(command.limit, api::kMaxOrdersPerPage),
-                         state_.orders().count());
+  const uint64_t count = state_.orders().count();
+  const uint64_t after =
+      std::min(count, event_.numbering().count_through(Numbering::kOrders, command.after));
+  const uint64_t last = std::min(count, after + std::min(command.limit, api::kMaxOrdersPerPage));
   api::OrderPage bare;
   std::vector<size_t> to_fetch;
-  for (uint64_t id = uint64_t{command.after} + 1; id <= last; ++id) {
+  for (uint64_t id = after + 1; id <= last; ++id) {
     if (command.with_payloads && state_.orders()[id].payload_size > 0) {
       to_fetch.push_back(bare.orders.size());
     }
     bare.orders.push_back(describe_order(id));
   }
   if (to_fetch.empty()) return reply_.now(bare);
-  reply_.later([bare = std::move(bare), to_fetch = std::move(to_fetch), event = event_.id(),
+  reply_.later([bare = std::move(bare), to_fetch = std::move(to_fetch), after, event = event_.id(),
                 view = event_.store().view()] {
     api::OrderPage page = bare;
     for (const size_t at : to_fetch) {
-      page.orders[at].payload = fetch_payload(*view, event, page.orders[at].id);
+      page.orders[at].payload = fetch_payload(*view, event, after + 1 + at);
     }
     return page;
   });

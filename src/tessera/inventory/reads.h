@@ -20,7 +20,7 @@ struct Reply {
     if constexpr (std::same_as<T, api::Result>) {
       Writer(buffer).put(result);
     } else {
-      Writer(buffer).put(kTagOf<api::Result, T>, result);
+      Writer(buffer).put(tagged<api::Result>(result));
     }
     sink.answer(stamp, buffer);
   }
@@ -53,8 +53,9 @@ class Read {
 
  private:
   [[nodiscard]] api::HoldInfo describe_hold(Slot slot) const;
+  void read_order(OrderNumber id) const;
   // Without its payload.
-  [[nodiscard]] api::Order describe_order(api::OrderId id) const;
+  [[nodiscard]] api::Order describe_order(OrderNumber id) const;
 
   const Event& event_;
   const EventState& state_;

@@ -35,14 +35,14 @@ struct Expired {
 struct Sold {
   HoldNumber hold = 0;
   api::Places places;
-  api::OrderId order = 0;
+  OrderNumber order = 0;
   std::string_view reference;
   uint32_t payload_size = 0;
   Checksum payload_checksum;
 };
 
 struct Refunded {
-  api::OrderId order = 0;
+  OrderNumber order = 0;
   api::Places places;
 };
 
@@ -59,8 +59,13 @@ struct Paused {
   bool paused = false;
 };
 
+// Log time stepped back by this much.
+struct Rewound {
+  uint64_t ms = 0;
+};
+
 // The order is the encoding. The views point into a command or a page.
-using Record =
-    std::variant<Held, Extended, Released, Expired, Sold, Refunded, Blocked, Unblocked, Paused>;
+using Record = std::variant<Held, Extended, Released, Expired, Sold, Refunded, Blocked, Unblocked,
+                            Paused, Rewound>;
 
 }  // namespace tessera::inventory::record

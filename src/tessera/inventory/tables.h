@@ -3,26 +3,29 @@
 
 #include "tessera/api/types.h"
 #include "tessera/base/codec.h"
+#include "tessera/inventory/holds.h"
 #include "tessera/store/store.h"
 
 namespace tessera::inventory {
 
-// Covers every table below.
-constexpr uint8_t kFormatVersion = 1;
+// Covers every table below. What format 1 wrote is read as it is.
+constexpr uint8_t kFormatVersion = 2;
 
 enum Tables : store::Table {
   // Global.
   kFormatTable = 0,     // -> kFormatVersion
   kEventsTable = 1,     // event ID -> whether it is archived
-  kCatalogueTable = 2,  // event ID -> api::EventEntry
+  kCatalogueTable = 2,  // event ID -> its entry in the catalogue
+  kGroupTable = 7,      // -> the log time, and what restores have left
   // Under each event.
   kManifestTable = 3,  // -> the packed manifest
   kImageTable = 4,     // -> the journal's index and the event's state, at some cursor
   kJournalTable = 5,   // the cursor at a page's end -> the page
   kPayloadTable = 6,   // order ID -> the purchase's payload, unless it is empty
+  kLeapsTable = 8,     // -> the leaps of its Numbering, if there are any
 };
 
-inline store::Key payload_key(api::EventId event, api::OrderId order) {
+inline store::Key payload_key(api::EventId event, OrderNumber order) {
   return store::Key::of_event(event, kPayloadTable).add(order);
 }
 

@@ -1,13 +1,15 @@
 #pragma once
 
 #include <boost/mp11/algorithm.hpp>
-#include <cstdint>
+
+#include "tessera/base/codec.h"
 
 namespace tessera::inventory {
 
-// This tag followed by a T encodes as Variant{T} does, without the copy that building one takes.
+// Encodes as Variant{value} does, without the copy that building one takes.
 template <class Variant, class T>
-requires boost::mp11::mp_contains<Variant, T>::value constexpr uint8_t kTagOf =
-    boost::mp11::mp_find<Variant, T>::value;
+requires boost::mp11::mp_contains<Variant, T>::value codec::Alternative<T> tagged(const T& value) {
+  return {boost::mp11::mp_find<Variant, T>::value, value};
+}
 
 }  // namespace tessera::inventory

@@ -17,8 +17,32 @@ Status refusal_for(const Holds& holds, HoldNumber number) {
   return fate == Fate::kExpired ? Status::kExpired : Status::kReleased;
 }
 
-api::Purchased receipt_of(const EventState& state, api::OrderId order) {
-  return {order, state.layout().price_of(state.orders()[order].places)};
+Result receipt_of(const Event& event, OrderNumber number) {
+  const Order& order = event.state().orders()[number];
+  const Layout& layout = event.state().layout();
+  if (order.refunded == order.places) return api::OrderRefunded{event.id_of(number)};
+  return api::Purchased{
+      event.id_of(number),
+      layout.price_of(order.places),
+      {static_cast<uint32_t>(count_of(order.refunded)), layout.price_of(order.refunded)}};
+}
+
+Status check_archive(const Event& event, const api::Archive& command, UnixMs now) {
+  const EventState& state = event.state();
+  if (command.force && command.last_order == 0) return Status::kOk;
+  if (!command.force && state.sale_at(now) == api::SaleState::kOpen) return Status::kSaleOpen;
+  if (!command.force && state.holds().live() > 0) return Status::kHoldsLive;
+  return command.last_order == event.id_of(state.orders().count()) ? Status::kOk
+                                                                   : Status::kOrdersUnseen;
+}
+
+api::Purchased Write::first_receipt_of(OrderNumber order) const {
+  return {event_.id_of(order), state_.layout().price_of(state_.orders()[order].places)};
+}
+
+Status Write::too_few(FreeSeats::Filter filter) const {
+  const bool has_seats = request_.format == 1 || state_.stock().free_seats().has_seats(filter);
+  return has_seats ? Status::kSoldOut : Status::kNoSeats;
 }
 
 Status Write::check_sale() const {
@@ -60,9 +84,8 @@ Result Write::run(api::HoldBest& command) {
   }
   if (const Status sale = check_sale(); sale != Status::kOk) return sale;
   const FreeSeats& free = state_.stock().free_seats();
-  if (free.count() < count) return Status::kSoldOut;
-
   const FreeSeats::Filter filter{command.section, command.tier};
+  if (free.count() < count) return too_few(filter);
   if (const std::optional<api::SeatNumber> first = free.best(count, filter)) {
     places.seats.push_back({*first, count});
   } else {
@@ -70,7 +93,7 @@ Result Write::run(api::HoldBest& command) {
     const bool all_seats = !filter.section && !filter.tier;
     if (all_seats && !command.allow_split) return Status::kNoAdjacent;
     places.seats = free.lowest(count, filter);
-    if (count_of(places.seats) < count) return Status::kSoldOut;
+    if (count_of(places.seats) < count) return too_few(filter);
     if (!command.allow_split) return Status::kNoAdjacent;
   }
   return grant(command.buyer, places);
@@ -89,13 +112,13 @@ Result Write::grant(api::BuyerId buyer, api::Places& places) {
   const HoldNumber number = state_.holds().issued() + 1;
   event_.commit(now_, record::Held{number, buyer, places});
   const api::Money total = layout.price_of(places);
-  return api::Held{cipher_.id_of(event_.id(), number, event_.upcoming_ids()), std::move(places),
-                   total, layout.terms.hold_ms};
+  return api::Held{event_.new_id_of(number, cipher_), std::move(places), total,
+                   layout.terms.hold_ms};
 }
 
 Result Write::run(api::Extend& command) {
   const Holds& holds = state_.holds();
-  const HoldNumber number = cipher_.number_of(event_.id(), command.hold);
+  const HoldNumber number = event_.hold_of(command.hold, cipher_);
   const Slot slot = holds.find(number);
   if (slot == kNoSlot) return refusal_for(holds, number);
 
@@ -110,7 +133,7 @@ Result Write::run(api::Extend& command) {
 Result Write::run(api::Release& command) {
   if (command.part && !normalize(*command.part)) return Status::kInvalid;
   const Holds& holds = state_.holds();
-  const HoldNumber number = cipher_.number_of(event_.id(), command.hold);
+  const HoldNumber number = event_.hold_of(command.hold, cipher_);
   const Slot slot = holds.find(number);
   if (slot == kNoSlot) return refusal_for(holds, number);
 
@@ -124,33 +147,35 @@ Result Write::run(api::Purchase& command) {
   if (command.reference.size() > api::kMaxReferenceBytes) return Status::kInvalid;
   const Holds& holds = state_.holds();
   const Orders& orders = state_.orders();
-  const HoldNumber number = cipher_.number_of(event_.id(), command.hold);
+  const HoldNumber number = event_.hold_of(command.hold, cipher_);
   const Slot slot = holds.find(number);
   if (slot == kNoSlot) {
     const Status refusal = refusal_for(holds, number);
     if (refusal != Status::kAlreadyPurchased) return refusal;
-    return receipt_of(state_, orders.of_hold(number));
+    const OrderNumber order = orders.of_hold(number);
+    return request_.format == 1 ? first_receipt_of(order) : receipt_of(event_, order);
   }
   if (orders.of_reference(command.reference) != 0) return Status::kReferenceTaken;
 
-  const api::OrderId order = orders.count() + 1;
+  const OrderNumber order = orders.count() + 1;
   const ByteView payload = request_.payload;
   if (!payload.empty()) event_.store().put(payload_key(event_.id(), order), payload);
-  event_.commit(now_,
-                record::Sold{number, holds[slot].places, order, command.reference,
-                             static_cast<uint32_t>(payload.size()), request_.payload_checksum});
-  return receipt_of(state_, order);
+  event_.commit(now_, record::Sold{number, holds[slot].places, order, command.reference,
+                                   static_cast<uint32_t>(payload.size()),
+                                   request_.format == 1 ? request_.payload_checksum : Checksum{}});
+  return first_receipt_of(order);
 }
 
 Result Write::run(api::Refund& command) {
   if (command.part && !normalize(*command.part)) return Status::kInvalid;
-  if (!state_.orders().has(command.order)) return Status::kUnknownOrder;
-  const Order& order = state_.orders()[command.order];
+  const OrderNumber number = event_.order_of(command.order);
+  if (number == 0) return Status::kUnknownOrder;
+  const Order& order = state_.orders()[number];
   if (command.part && !includes(order.places, *command.part)) return Status::kNotInOrder;
 
   const api::Places freed = without(command.part ? *command.part : order.places, order.refunded);
   const uint32_t count = count_of(freed);
-  if (count > 0) event_.commit(now_, record::Refunded{command.order, freed});
+  if (count > 0) event_.commit(now_, record::Refunded{number, freed});
   return api::Refunded{count, state_.layout().price_of(freed)};
 }
 

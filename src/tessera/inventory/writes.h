@@ -8,7 +8,10 @@ namespace tessera::inventory {
 
 // Why a hold is not live.
 api::Status refusal_for(const Holds& holds, HoldNumber number);
-api::Purchased receipt_of(const EventState& state, api::OrderId order);
+// What became of a hold that was bought.
+api::Result receipt_of(const Event& event, OrderNumber order);
+// Why the event may not be archived, or kOk.
+api::Status check_archive(const Event& event, const api::Archive& command, UnixMs now);
 
 // The rules for one write to one event: each run() decides, and commits records if it agrees. Holds
 // that are due must have expired already. Commands are taken apart.
@@ -31,6 +34,9 @@ class Write {
 
  private:
   [[nodiscard]] api::Status check_sale() const;
+  // Too few of the seats that pass the filter are free.
+  [[nodiscard]] api::Status too_few(FreeSeats::Filter filter) const;
+  [[nodiscard]] api::Purchased first_receipt_of(OrderNumber order) const;
   api::Result hold_named(api::BuyerId buyer, api::Places places);
   // The seats are known to be free.
   api::Result grant(api::BuyerId buyer, api::Places& places);

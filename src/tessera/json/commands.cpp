@@ -11,7 +11,9 @@ using Find = std::optional<uint16_t> (api::SeatIndex::*)(std::string_view) const
 uint16_t read_name(Fields& fields, std::string_view field, const api::SeatIndex& index, Find find) {
   const std::string_view name = fields.text(field);
   if (const auto found = (index.*find)(name)) return *found;
-  throw Error(fmt::format("the event has no {} {}", field, quote(name)), api::Status::kUnknownSeat);
+  const char* hint = index.find_pool(name) ? "; that is a pool of standing places" : "";
+  throw Error(fmt::format("the event has no {} {}{}", field, quote(name), hint),
+              api::Status::kUnknownSeat);
 }
 
 api::Standing read_standing(Fields& fields, const api::SeatIndex& index) {
@@ -64,6 +66,10 @@ api::Command read_hold(Fields& fields, const api::SeatIndex& index) {
 std::optional<api::Places> read_part(Fields& fields, const api::SeatIndex& index) {
   if (!fields.has("seats") && !fields.has("standing")) return std::nullopt;
   return api::Places{read_seats(fields, index), read_standing(fields, index)};
+}
+
+api::Archive read_archive(Fields& fields) {
+  return {parse_order(fields.text_or("last_order", "ord_0")), fields.flag("force")};
 }
 
 Bytes read_payload(Fields& fields) {

@@ -14,6 +14,8 @@ api::Command read_hold(Fields& fields, const api::SeatIndex& index);
 api::SeatRuns read_seats(Fields& fields, const api::SeatIndex& index);
 // From "seats" and "standing". Empty if neither is there, which means the whole hold or order.
 std::optional<api::Places> read_part(Fields& fields, const api::SeatIndex& index);
+api::Archive read_archive(Fields& fields);
+
 // From "payload" or "payload_base64".
 Bytes read_payload(Fields& fields);
 

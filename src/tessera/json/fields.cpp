@@ -3,8 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <boost/json/monotonic_resource.hpp>
-#include <boost/json/parse.hpp>
 
 namespace tessera::json {
 namespace {
@@ -15,16 +13,6 @@ const Object& object_at(const Value& value, std::string_view path) {
 }
 
 }  // namespace
-
-Value parse(std::string_view text) {
-  if (text.empty()) return Object{};
-  boost::json::error_code error;
-  Value value = boost::json::parse(
-      text, error,
-      boost::json::make_shared_resource<boost::json::monotonic_resource>(text.size() + 512));
-  if (error) throw Error("the body is not JSON: " + error.message());
-  return value;
-}
 
 Fields::Fields(const Value& value, Source source, std::string path)
     : object_(object_at(value, path)), source_(source), path_(std::move(path)) {}

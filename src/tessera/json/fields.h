@@ -12,7 +12,7 @@ using Value = boost::json::value;
 using Object = boost::json::object;
 using Array = boost::json::array;
 
-// Empty text is an empty object.
+// Empty text is an empty object. A name that an object has twice is an error.
 Value parse(std::string_view text);
 
 // A view of one object. Unknown fields and nulls are errors: if either meant "absent", a slip in

@@ -18,8 +18,9 @@ constexpr size_t kFirstBlockBytes = 2 * kKiB;
 constexpr size_t kManyItems = 1000;
 
 constexpr std::array kSaleStates{"open", "not_open", "closed", "paused"};
-constexpr std::array kChangeKinds{"held",     "extended", "released",  "expired", "sold",
-                                  "refunded", "blocked",  "unblocked", "paused",  "resumed"};
+constexpr std::array kChangeKinds{"held",   "extended", "released", "expired",
+                                  "sold",   "refunded", "blocked",  "unblocked",
+                                  "paused", "resumed",  "rewound"};
 constexpr std::string_view kSeatLetters = "fhsb";
 // The letters of the four seats in each value of a map's byte.
 constexpr auto kLettersOfByte = [] {
@@ -116,6 +117,12 @@ class ResultWriter {
   void operator()(Object& out, const api::Purchased& purchased) const {
     out["order"] = order_text(purchased.order);
     out["total"] = purchased.total;
+    if (purchased.refunded.places > 0)
+      (*this)(out["refunded"].emplace_object(), purchased.refunded);
+  }
+
+  void operator()(Object& out, const api::OrderRefunded& refunded) const {
+    out["order"] = order_text(refunded.order);
   }
 
   void operator()(Object& out, const api::Refunded& refunded) const {
@@ -276,13 +283,14 @@ void write_change(Object& out, const api::Change& change, api::Cursor cursor,
   if (change.hold_number != 0) out["hold_number"] = std::to_string(change.hold_number);
   if (change.order != 0) out["order"] = order_text(change.order);
   if (change.deadline != 0) out["expires_at"] = time_text(change.deadline);
+  if (change.rewound_ms != 0) out["rewound_ms"] = change.rewound_ms;
 }
 
 bool has_labels(const api::Result& result) {
   return std::visit(
       []<class T>(const T&) {
         return !api::OneOf<T, api::Status, api::Extended, api::Purchased, api::Refunded,
-                           api::EventEntry, api::EventPage>;
+                           api::OrderRefunded, api::EventEntry, api::EventPage>;
       },
       result);
 }

@@ -17,6 +17,12 @@ void Clients::drop_event(uint64_t event) {
   if (const auto dropped = events_.extract(event)) size_ -= dropped.mapped().size();
 }
 
+void Clients::rewind(uint32_t seconds) {
+  for (auto& [event, clients] : events_) {
+    for (auto& [id, client] : clients) client.last_used_s -= seconds;
+  }
+}
+
 void Clients::start_sweep() {
   if (!unswept_.empty()) return;
   for (const auto& [event, clients] : events_) unswept_.push_back(event);

@@ -47,6 +47,9 @@ class Clients {
   // Does a few microseconds of that pass. It keeps the clients that are in either journal.
   void sweep(uint32_t now_s, const Journal& even, const Journal& odd);
 
+  // Log time has stepped back by this much, and nobody has been idle for it.
+  void rewind(uint32_t seconds);
+
   [[nodiscard]] size_t size() const { return size_; }
 
  private:

@@ -45,7 +45,8 @@ Results::Results(store::Store& store, Bytes id_reused, ByteView secret, ClientLi
 }
 
 void Results::begin_entry(UnixMs time) {
-  now_s_ = static_cast<uint32_t>(time / 1000);
+  const uint32_t before_s = std::exchange(now_s_, static_cast<uint32_t>(time / 1000));
+  if (now_s_ < before_s) clients_.rewind(before_s - now_s_);
   clients_.sweep(now_s_, *journals_[0], *journals_[1]);
 }
 

@@ -242,6 +242,23 @@ std::optional<SavedOutcome> load_outcome(const store::View& view, const Caller& 
   return found;
 }
 
+void scan_results(const store::View& view,
+                  absl::FunctionRef<bool(uint64_t event, ByteView result)> visit) {
+  bool going = true;
+  view.scan(Key::global(kEvents), {}, [&](ByteView suffix, ByteView /*nothing*/) {
+    const uint64_t event = store::number_in(suffix);
+    for (const store::Table table : {kPages, kKeys}) {
+      if (!going) break;
+      view.scan(Key::of_event(event, table), {}, [&](ByteView /*caller*/, ByteView page) {
+        walk(page, 0,
+             [&](uint64_t, const Outcome& kept) { return going = visit(event, kept.result); });
+        return going;
+      });
+    }
+    return going;
+  });
+}
+
 Seen load_seen(const store::View& view, const Caller& caller) {
   auto gaps = load<Gaps>(view, key_of(kClients, caller));
   if (!gaps) return {};

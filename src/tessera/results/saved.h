@@ -1,6 +1,8 @@
 // How results lie in the store. See docs/state.md. Any of these may wait for the disk.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "tessera/ports/service.h"
 #include "tessera/results/journal.h"
 #include "tessera/results/roster.h"
@@ -39,6 +41,9 @@ void unlist_event(uint64_t event, store::Store& store);
 // Counter 0 finds a free-form key.
 std::optional<SavedOutcome> load_outcome(const store::View& view, const Caller& caller,
                                          uint64_t counter);
+// Visits the results of every event, until told to stop.
+void scan_results(const store::View& view,
+                  absl::FunctionRef<bool(uint64_t event, ByteView result)> visit);
 Seen load_seen(const store::View& view, const Caller& caller);
 void load_roster(const store::View& view, Roster& roster);
 Checksum load_digest(const store::View& view);

@@ -8,12 +8,14 @@
 
 #include "tessera/admin/names.h"
 #include "tessera/config/address.h"
+#include "tessera/config/cluster_id.h"
 #include "tessera/config/layout.h"
 #include "tessera/os/signals.h"
 #include "tessera/server/announcer.h"
 #include "tessera/server/founders.h"
 #include "tessera/server/life.h"
 #include "tessera/server/marks_folder.h"
+#include "tessera/service/key_check.h"
 
 namespace tessera::server {
 namespace {
@@ -112,6 +114,10 @@ void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
 void serve(const Options& options) {
   const net::Descriptor stop = catch_stop_signals();
   start_logging(options);
+  if (const auto& key = options.keys.service;
+      key && config::is_founded_with_another(options.cluster.id, *key)) {
+    throw service::WrongKey();
+  }
   StatusBoard board;
   const std::unique_ptr<http::Server> monitor = start_monitor(options, board);
   spdlog::info("starting {}, with data in {}", admin::name_of(options.build),

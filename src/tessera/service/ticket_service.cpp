@@ -4,6 +4,7 @@
 #include "tessera/base/codec.h"
 #include "tessera/inventory/inventory.h"
 #include "tessera/results/results.h"
+#include "tessera/service/key_check.h"
 
 namespace tessera::service {
 
@@ -13,11 +14,24 @@ struct TicketService::Parts {
         ForEach for_each)
       : store(backend),
         inventory(store, group, secret, for_each),
-        results(store, encode(api::Result{api::Status::kIdReused}), secret) {}
+        results(store, encode(api::Result{api::Status::kIdReused}), secret),
+        key(fingerprint_of(secret)) {
+    check_key(store, inventory, secret);
+    // Format 1 kept the time only in replication's record, which began like this.
+    Index index{};
+    Term term{};
+    UnixMs time = 0;
+    const Bytes meta = backend->meta().value_or(Bytes());
+    if (Reader(meta).get(index, term, time)) inventory.assume_time(time);
+  }
 
   store::Store store;
   inventory::Inventory inventory;
   results::Results results;
+  Checksum key;
+  // A restart or an install may have cut the wiping of the log short, or have come before it.
+  bool erased = inventory.has_erased();
+  uint64_t shreddings = 0;
   Bytes result;  // Kept for its memory.
   Index index{};
   api::EventId written = api::kCatalogue;  // By this entry's last write.
@@ -53,6 +67,7 @@ void TicketService::write(const Request& request, Stamp stamp, AnswerSink& sink)
   if (parts.inventory.is_archived(request.scope)) {
     Writer(parts.result).put(api::Result{api::Status::kEventArchived});
     sink.answer(stamp, parts.result);
+    parts.erased |= request.payload_size > 0;
     return;
   }
   parts.results.apply(request, stamp, sink, [&] {
@@ -72,9 +87,17 @@ void TicketService::read(const Request& request, Stamp stamp, AnswerSink& sink) 
 Checksum TicketService::sample_state() {
   // The seats of a large event take some microseconds.
   constexpr uint64_t kEntriesPerLookAtSeats = 16;
-  const Checksum outcomes = parts_->results.digest();
+  // With the key, so that a replica which starts empty under another differs at its first entry.
+  const Checksum outcomes{parts_->results.digest().value + parts_->key.value};
   if (number(parts_->index) % kEntriesPerLookAtSeats != 0) return outcomes;
   return {outcomes.value + parts_->inventory.digest_of_seats(parts_->written).value};
+}
+
+bool TicketService::take_erasures() {
+  Parts& parts = *parts_;
+  parts.store.tidy();
+  const uint64_t before = std::exchange(parts.shreddings, parts.store.shreddings());
+  return std::exchange(parts.erased, false) || parts.shreddings != before;
 }
 
 store::CheckpointJob TicketService::freeze(Bytes meta) {
@@ -88,6 +111,12 @@ bool TicketService::install(const Snapshot& snapshot) {
   parts_ = std::make_unique<Parts>(backend_, group_, secret_, for_each_);
   return true;
 }
+
+void TicketService::note_restore(UnixMs now, uint64_t newest_event) {
+  parts_->inventory.note_restore(now, newest_event);
+}
+
+uint64_t TicketService::newest_event() const { return parts_->inventory.newest_event(); }
 
 Checksum TicketService::state_digest() {
   return checksum_of(encode(parts_->inventory.digest(), parts_->results.digest()));

@@ -24,7 +24,7 @@ class TicketService final : public Service {
  public:
   // Loads the backend's newest durable checkpoint. `secret` keys the hold IDs: it is the same on
   // every replica of the group for good, and unknown to buyers. `for_each` loads the events, here
-  // and at each install.
+  // and at each install. Both throw WrongKey for a state that was made under another secret.
   TicketService(std::shared_ptr<store::Backend> backend, GroupId group, ByteView secret,
                 ForEach for_each = in_turn);
   ~TicketService() override;
@@ -34,6 +34,7 @@ class TicketService final : public Service {
   void write(const Request& request, Stamp stamp, AnswerSink& sink) override;
   void read(const Request& request, Stamp stamp, AnswerSink& sink) override;
   Checksum sample_state() override;
+  bool take_erasures() override;
 
   // Call between entries, once the last job has returned. The job makes the state as of now
   // durable, atomically with `meta`, while later entries are applied. It may outlive the service.
@@ -41,6 +42,10 @@ class TicketService final : public Service {
   // Replaces the state with the backend's staged files, or returns false if they are damaged and
   // keeps it. It waits for the disk. No checkpoint's job may be pending.
   [[nodiscard]] bool install(const Snapshot& snapshot);
+
+  // As in inventory::Inventory. A checkpoint must follow.
+  void note_restore(UnixMs now, uint64_t newest_event);
+  [[nodiscard]] uint64_t newest_event() const;
 
   // Equal on all replicas that have applied the same entries, whatever their checkpoints,
   // restarts and installs. Call between entries. It takes about a millisecond for each large

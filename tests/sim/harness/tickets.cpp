@@ -18,10 +18,14 @@ constexpr uint32_t kBuyers = 60;
 
 class TicketMachine final : public StateMachine {
  public:
-  explicit TicketMachine(std::shared_ptr<store::Backend> backend)
-      : service_(std::move(backend), 0, bytes_of("the simulator's secret")) {}
+  TicketMachine(std::shared_ptr<store::Backend> backend, std::map<Index, UnixMs>& entry_times)
+      : service_(std::move(backend), 0, bytes_of("the simulator's secret")),
+        entry_times_(entry_times) {}
 
-  void begin_entry(Index index, UnixMs time) override { service_.begin_entry(index, time); }
+  void begin_entry(Index index, UnixMs time) override {
+    entry_times_[index] = time;
+    service_.begin_entry(index, time);
+  }
   void write(const Request& request, Stamp stamp, AnswerSink& sink) override {
     service_.write(request, stamp, sink);
   }
@@ -35,6 +39,7 @@ class TicketMachine final : public StateMachine {
 
  private:
   service::TicketService service_;
+  std::map<Index, UnixMs>& entry_times_;
 };
 
 }  // namespace
@@ -53,7 +58,7 @@ Operation Tickets::creation(Duration hold_time) {
 }
 
 std::unique_ptr<StateMachine> Tickets::open(std::shared_ptr<store::Backend> backend) {
-  return std::make_unique<TicketMachine>(std::move(backend));
+  return std::make_unique<TicketMachine>(std::move(backend), entry_times_);
 }
 
 Operation Tickets::next(Random& random) { return operation(next_command(random)); }
@@ -125,7 +130,13 @@ void Tickets::verify(const History& history) const {
                      attempt.stamp, attempt.result});
   }
   recorder.flush();
-  const check::Verdict verdict = check::check(spool, 1);
+  std::vector<check::Rewind> rewinds;
+  UnixMs before = 0;
+  for (const auto& [index, time] : entry_times_) {
+    if (time < before) rewinds.push_back({0, index, before, time});
+    before = time;
+  }
+  const check::Verdict verdict = check::check(spool, 1, rewinds);
   require(verdict.ok(), "model: {}", fmt::join(verdict.examples, "\n  "));
 }
 

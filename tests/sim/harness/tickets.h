@@ -1,6 +1,8 @@
 // The production service under a small, crowded on-sale, verified by the benchmark's checker.
 #pragma once
 
+#include <map>
+
 #include "sim/harness/workload.h"
 #include "tessera/api/command.h"
 
@@ -28,6 +30,7 @@ class Tickets final : public Workload {
   api::Command next_command(Random& random);
 
   Duration hold_time_;
+  std::map<Index, UnixMs> entry_times_;  // As any replica applied them.
   // Only its own, so that it leaves alone what a script buys.
   std::vector<api::HoldId> holds_{{1}};
   std::vector<api::OrderId> orders_{0};

@@ -1,0 +1,88 @@
+#include <algorithm>
+#include <boost/json/basic_parser_impl.hpp>
+#include <boost/json/monotonic_resource.hpp>
+#include <boost/json/value_stack.hpp>
+
+#include "tessera/json/fields.h"
+
+namespace tessera::json {
+namespace {
+
+using boost::json::error_code;
+using boost::json::string_view;
+
+// Builds the value as Boost's own parser does. That one keeps the last of a repeated name, and a
+// proxy that checked the request may have looked at the first.
+class Builder {
+ public:
+  static constexpr size_t max_object_size = Object::max_size();
+  static constexpr size_t max_array_size = Array::max_size();
+  static constexpr size_t max_key_size = boost::json::string::max_size();
+  static constexpr size_t max_string_size = max_key_size;
+
+  explicit Builder(size_t text_bytes) {
+    stack_.reset(
+        boost::json::make_shared_resource<boost::json::monotonic_resource>(text_bytes + 512));
+  }
+  Value release() { return stack_.release(); }
+
+  bool on_key_part(string_view part, size_t, error_code&) { return name_ += part, true; }
+  bool on_key(string_view part, size_t, error_code&) {
+    stack_.push_key(name_ += part);
+    names_.push_back(std::exchange(name_, {}));
+    return true;
+  }
+  bool on_object_end(size_t members, error_code&) {
+    const auto first = names_.end() - static_cast<ptrdiff_t>(members);
+    std::sort(first, names_.end());
+    if (const auto twice = std::adjacent_find(first, names_.end()); twice != names_.end()) {
+      throw Error("the field " + quote(*twice) + " is given twice");
+    }
+    names_.erase(first, names_.end());
+    return stack_.push_object(members), true;
+  }
+  bool on_array_end(size_t items, error_code&) { return stack_.push_array(items), true; }
+  bool on_string_part(string_view part, size_t, error_code&) {
+    return stack_.push_chars(part), true;
+  }
+  bool on_string(string_view part, size_t, error_code&) { return stack_.push_string(part), true; }
+  bool on_int64(int64_t number, string_view, error_code&) {
+    return stack_.push_int64(number), true;
+  }
+  bool on_uint64(uint64_t number, string_view, error_code&) {
+    return stack_.push_uint64(number), true;
+  }
+  bool on_double(double number, string_view, error_code&) {
+    return stack_.push_double(number), true;
+  }
+  bool on_bool(bool flag, error_code&) { return stack_.push_bool(flag), true; }
+  bool on_null(error_code&) { return stack_.push_null(), true; }
+
+  static bool on_document_begin(error_code&) { return true; }
+  static bool on_document_end(error_code&) { return true; }
+  static bool on_object_begin(error_code&) { return true; }
+  static bool on_array_begin(error_code&) { return true; }
+  static bool on_number_part(string_view, error_code&) { return true; }
+  static bool on_comment_part(string_view, error_code&) { return true; }
+  static bool on_comment(string_view, error_code&) { return true; }
+
+ private:
+  boost::json::value_stack stack_;
+  std::string name_;
+  std::vector<std::string> names_;  // Of the objects that are open.
+};
+
+}  // namespace
+
+Value parse(std::string_view text) {
+  if (text.empty()) return Object{};
+  boost::json::basic_parser<Builder> parser({}, text.size());
+  error_code error;
+  if (parser.write_some(false, text.data(), text.size(), error) < text.size() && !error) {
+    error = boost::json::error::extra_data;
+  }
+  if (error) throw Error("the body is not JSON: " + error.message());
+  return parser.handler().release();
+}
+
+}  // namespace tessera::json
