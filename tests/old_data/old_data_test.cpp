@@ -59,7 +59,7 @@ class OldData : public testing::TestWithParam<const char*> {
       const auto identity = value_of(storage::read_identity(disk, data_folder(id)));
       const fs::path file = storage::mark_file(folder_ / "marks", identity.owner);
       const storage::Mark mark = value_of(storage::Mark::open(disk, file, life_of(identity)));
-      EXPECT_EQ(mark.origin(), storage::Mark::Origin::kCopy);
+      EXPECT_TRUE(mark.is_copy());
       const auto birth = value_of(decode<storage::Birth>(value_of(storage::read_wrapped(
           *disk.open(file), 2 * disk.block_bytes(), storage::Magic::kMark, disk.block_bytes()))));
       EXPECT_EQ(birth.inode == record_.inode && birth.time_ns == record_.birth_ns, id == 0);

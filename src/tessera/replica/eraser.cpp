@@ -1,7 +1,5 @@
 #include "tessera/replica/eraser.h"
 
-#include "tessera/base/hooks.h"
-
 namespace tessera::replica {
 namespace {
 
@@ -48,7 +46,6 @@ void Eraser::poll(Index trimmed_for) {
     wiped_through_.reset();
   } else if (wiped_through_ && trimmed_for == log_.last()) {
     // No later entry may come to show that the log follows on from the checkpoint.
-    TESSERA_MARK("idle log restarted");
     disk_.append(RecordKind::kRestart, trimmed_for, {});
     disk_.trim(trimmed_for);
     wiped_through_.reset();
