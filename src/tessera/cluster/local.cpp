@@ -50,8 +50,11 @@ LocalCluster::LocalCluster(LocalOptions options) : parts_(std::make_unique<Parts
   if (fs::exists(chosen.folder) && !fs::is_empty(chosen.folder)) {
     throw std::runtime_error(chosen.folder.string() + " is not empty");
   }
-  parts.cluster = found_cluster(
-      config_file(), parts.ports.lease_groups(chosen.groups, chosen.replicas), chosen.settings);
+  parts.cluster = found_cluster(config_file(),
+                                chosen.named_groups.empty()
+                                    ? parts.ports.lease_groups(chosen.groups, chosen.replicas)
+                                    : chosen.named_groups,
+                                chosen.settings);
   parts.founded = true;
   parts.keys =
       config::load_keys(config::default_key_folder(config_file()), config::Holder::kReplica);
@@ -82,7 +85,7 @@ void LocalCluster::start(Target target, const std::vector<std::string>& flags) {
   if (options.power_cuts) launch.arguments.emplace_back("--hold-unsynced-writes");
   launch.arguments.insert(launch.arguments.end(), flags.begin(), flags.end());
   parts_->replicas.erase(target);
-  parts_->replicas.try_emplace(target, launch);
+  parts_->replicas.try_emplace(target, options.place ? options.place(target, launch) : launch);
 }
 
 void LocalCluster::kill(Target target) { parts_->replicas.erase(target); }

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "tessera/admin/client.h"
+#include "tessera/cluster/process.h"
 
 namespace tessera::cluster {
 
@@ -23,6 +25,9 @@ struct LocalOptions {
   // Otherwise the marks are in `folder` too, so that nothing is left behind.
   bool default_marks = false;
   bool keep_files = false;  // Otherwise the destructor removes `folder`.
+  // For machines other than loopback: their groups, and how a replica is started on its own.
+  std::vector<config::Group> named_groups;
+  std::function<Launch(Target, Launch)> place;
 };
 
 // The processes die with this object, and with the process that made it. Any thread may make it
