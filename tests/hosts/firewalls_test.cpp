@@ -75,7 +75,9 @@ TEST_F(Firewalls, AClientBehindForwardedPortsOutlastsARebuiltReplica) {
   await_ready(all);
   EXPECT_NE(status(e).incarnation, Incarnation::kFounder);
   inject({a}, {.mute_to_clients = true});  // So the others must know where to answer.
+  const Instant muted = net::now();
   for (int i = 0; i < 20; ++i) result_of<api::Availability>(web.call(read));
+  EXPECT_LT((net::now() - muted) / 1s, 20) << "each read waited for its body to be given up";
   heal({a});
   expect_commands_to_work(file);
 }

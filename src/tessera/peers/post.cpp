@@ -33,7 +33,8 @@ void Post::to_client(const wire::Origin& origin, Run run, wire::ClientNews news,
                                 pressure_.high(), members_since_};
   head_.clear();
   Writer(head_).put(wire::ToClient{feedback, run, std::move(news)});
-  network_.send({&origin.address, 1}, origin.reply_key(), head_, bytes);
+  const Address to = network_.client_address(run, origin.from_operator, origin.address);
+  network_.send({&to, 1}, origin.reply_key(), head_, bytes);
 }
 
 }  // namespace tessera::peers

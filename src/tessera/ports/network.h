@@ -25,6 +25,12 @@ class Network {
   // What the paths to all of the group's replicas carry, and at least kMinDatagramBytes. It may
   // change between polls. A larger datagram still arrives, but in slices, so it is lost more often.
   [[nodiscard]] virtual size_t datagram_bytes() const { return kMaxDatagramBytes; }
+  // Where this host last heard that client, or else `reported`. Through NAT, or with several
+  // addresses, a client is not where another replica saw it.
+  [[nodiscard]] virtual Address client_address(Run /*run*/, bool /*is_operator*/,
+                                               Address reported) const {
+    return reported;
+  }
 };
 
 }  // namespace tessera

@@ -77,6 +77,9 @@ bool Link::receive(Port port, Handler handle) {
       // An ask on the data port would be answered from the other.
       if (port == Port::kControl || datagram.key != KeyKind::kOperator) handle(datagram);
     } else if (!faults_ || faults_->lets_in(datagram.from, datagram.key)) {
+      if (datagram.key != KeyKind::kReplica) {
+        clients_.note({datagram.run, datagram.key == KeyKind::kOperator}, datagram.from);
+      }
       handle(datagram);
     } else {
       ++faulted_;

@@ -19,6 +19,9 @@ class Link final : public Network {
 
   void send(std::span<const Address> to, KeyKind key, ByteView head, ByteView tail) override;
   [[nodiscard]] size_t datagram_bytes() const override { return datagram_bytes_; }
+  [[nodiscard]] Address client_address(Run run, bool is_operator, Address reported) const override {
+    return clients_.find({run, is_operator}, reported);
+  }
   // `leading` says whether what was queued since the last flush counts as a leader's.
   void flush(bool leading);
   // Takes a bounded batch. Returns whether more may be waiting.
@@ -53,6 +56,7 @@ class Link final : public Network {
   net::Endpoint data_;
   net::Endpoint control_;
   bool deep_buffer_;
+  net::Recent<std::pair<Run, bool>, Address> clients_;
   std::vector<Address> peers_;
   size_t datagram_bytes_ = kMaxDatagramBytes;
   uint64_t path_changes_ = 0;
