@@ -112,7 +112,9 @@ client::Reply SaleSession::require_done(client::Reply reply) {
     if (reply.cause == client::Cause::kShed) {
       fail(unknown, "overloaded", "The event's group is past its capacity", {});
     }
-    fail(unknown, "timed_out", "The event's group did not answer in time", {});
+    json::Object why = json::make_object();
+    if (!reply.detail.empty()) why["detail"] = json::utf8_only(reply.detail);
+    fail(unknown, "timed_out", "The event's group did not answer in time", std::move(why));
   }
   const api::Status status = api::status_of(*reply.result);
   if (reply.cause == client::Cause::kRejected) refuse(status, reply.detail);

@@ -48,6 +48,9 @@ struct EmbeddedClient::Parts {
     free_slots.push_back(slot);
     Reply reply = judge(completion, call.id, call.fresh, call.harmless);
     if (reply.is(api::Status::kEventArchived)) events[call.event].archived = true;
+    if (reply.cause == Cause::kTimedOut) {
+      reply.detail = routes.explain_silence(api::group_of(call.event));
+    }
     call.done(std::move(reply));
   }
 

@@ -68,7 +68,7 @@ struct Reply {
   Stamp stamp;  // For kAnswered.
   // For kAnswered (unless a newer server sent a kind unknown here), and a Status for kRejected.
   std::optional<api::Result> result;
-  std::string detail;  // For kRejected: what is wrong, for a person.
+  std::string detail;  // For a person: why it was rejected, or timed out if that is known.
   ByteView encoded;    // The result as it came. It lasts for the callback only.
 
   [[nodiscard]] bool is(api::Status status) const { return result && status_of(*result) == status; }
