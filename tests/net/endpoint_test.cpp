@@ -64,6 +64,36 @@ TEST_F(Endpoints, AReceiverThatCannotBeSentToDoesNotHoldUpTheOthers) {
   EXPECT_EQ(sender.sent().unsent, 3);
 }
 
+TEST_F(Endpoints, AMessageOverTheLimitArrivesWholeInSmallDatagrams) {
+  Endpoint sender(keyring_, {.max_datagram_bytes = kMinDatagramBytes});
+  Endpoint receiver = make();
+  const Address to = receiver.socket().address();
+  Bytes message(kMaxDatagramBytes - kSealBytes);
+  std::ranges::generate(message, std::mt19937(1));
+  sender.send(0, {&to, 1}, KeyKind::kSale, ByteView(message).first(9),
+              ByteView(message).subspan(9));
+  sender.flush();
+  EXPECT_GE(sender.sent().datagrams * kMinDatagramBytes, sender.sent().bytes);
+  EXPECT_EQ(take(receiver, sender.sent().datagrams), std::vector<Bytes>{message});
+}
+
+TEST_F(Endpoints, OneOnEveryAddressAnswersFromTheOneThatWasAsked) {
+  const uint16_t port = make().socket().address().port;
+  Endpoint server(keyring_, {.local = {0, port}, .accepts = {KeyKind::kSale}});
+  Endpoint caller = make();
+  const Address asked{config::kLoopback + 8, port};
+  const Address back = caller.socket().address();
+  caller.send(0, {&asked, 1}, KeyKind::kSale, bytes_of("?"), {});
+  caller.flush();
+  take(server, 1);
+  server.send(0, {&back, 1}, KeyKind::kSale, bytes_of("!"), {});
+  server.flush();
+  Address answered;
+  wait_readable(caller.socket().fd(), now() + 10s);
+  caller.receive(1, [&](GroupId /*group*/, const Datagram& in) { answered = in.from; });
+  EXPECT_EQ(answered, asked);
+}
+
 TEST_F(Endpoints, CountsAndDropsWhatIsNotAuthentic) {
   Endpoint receiver = make();
   const Socket stranger({config::kLoopback, 0}, kMiB);

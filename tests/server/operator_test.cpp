@@ -1,29 +1,15 @@
 // The operator's commands, as a user types them.
-#include <sys/socket.h>
-
 #include <boost/json.hpp>
 
+#include "server/http_get.h"
 #include "server/rig.h"
 #include "tessera/cluster/ports.h"
-#include "tessera/config/address.h"
-#include "tessera/net/socket.h"
+#include "tessera/net/endpoint.h"
 
 namespace tessera {
 namespace {
 
 namespace fs = std::filesystem;
-
-// The whole response, head included. Empty if nothing listens.
-std::string http_get(Address replica, const std::string& path) {
-  const net::Descriptor connection(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket");
-  const sockaddr_in to = net::to_sockaddr({replica.ip, config::http_port_of(replica)});
-  if (connect(connection.get(), reinterpret_cast<const sockaddr*>(&to), sizeof to) != 0) return {};
-  const std::string request = "GET " + path + " HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n";
-  send(connection.get(), request.data(), request.size(), MSG_NOSIGNAL);
-  std::string response(64 * kKiB, '\0');
-  const ssize_t size = recv(connection.get(), response.data(), response.size(), MSG_WAITALL);
-  return response.substr(0, std::max<ssize_t>(size, 0));
-}
 
 TEST_F(Sale, StatusTellsHealthyFromDegradedFromDown) {
   EXPECT_TRUE(mentions(run({"status"}).output, "leader"));
@@ -46,6 +32,82 @@ TEST_F(Sale, ReadinessFollowsTheGroupAndLivenessDoesNot) {
   inject(target, admin::kIsolated);
   EXPECT_TRUE(eventually([&] { return http_get(address, "/readyz").starts_with("HTTP/1.1 503"); }));
   EXPECT_TRUE(http_get(address, "/livez").starts_with("HTTP/1.1 200"));
+}
+
+TEST_F(Sale, StatusAndMetricsNameTheBuild) {
+  const admin::Build build = status(leader()).build;
+  const std::string name = build.version + " (" + build.commit + ")";
+  EXPECT_FALSE(build.version.empty() || build.commit.empty());
+  EXPECT_EQ(run_tessera({"--version"}).output, name + "\n");
+  EXPECT_TRUE(mentions(run({"status"}).output, name));
+  EXPECT_TRUE(mentions(http_get(cluster_.admin().address_of(leader()), "/metrics"),
+                       "commit=\"" + build.commit + "\"} 1"));
+}
+
+TEST_F(Sale, StatusShowsAWrongClockAndALogThatIsAhead) {
+  constexpr int64_t kDayMs = 86'400'000;
+  const Target late = follower();
+  inject(late, {.clock_offset_ms = -kDayMs});
+  const Ran one = run({"status"});
+  EXPECT_EQ(one.code, 2);
+  EXPECT_TRUE(mentions(one.output, "its clock is 24h behind")) << one.output;
+
+  for (const Target target : all()) inject(target, {.clock_offset_ms = kDayMs});
+  EXPECT_TRUE(eventually([&] {
+    web_.call({event_, api::ReadAvailability{}});
+    return mentions(run({"status"}).output, "its log's time is 24h ahead");
+  }));
+  for (const Target target : all()) inject(target, {});
+  EXPECT_TRUE(eventually([&] { return run({"status"}).code == 0; }));
+}
+
+// What a later release would send, and how it would answer.
+TEST_F(Sale, AnotherWireVersionIsNamedOnBothSides) {
+  const net::Keyring keyring{cluster_.config().id, cluster_.keys()};
+  net::Sealer later(keyring, 0, kWireVersion + 1);
+  const auto send = [&](const net::Socket& from, Address to, KeyKind key) {
+    Bytes sealed(kSealBytes + 1);
+    later.seal(0, key, Bytes{255}, {}, sealed);
+    const sockaddr_in name = net::to_sockaddr(to);
+    sendto(from.fd(), sealed.data(), sealed.size(), 0, reinterpret_cast<const sockaddr*>(&name),
+           sizeof name);
+  };
+  const std::string mismatch = "speaks wire version " + std::to_string(kWireVersion + 1);
+  const Target target = follower();
+  net::Endpoint caller(keyring, {.accepts = {KeyKind::kSaleReply}});
+  for (int i = 0; i < 20; ++i) {
+    send(caller.socket(), cluster_.admin().address_of(target), KeyKind::kSale);
+  }
+  ASSERT_TRUE(eventually([&] { return status(target).host.datagrams_of_other_versions == 20; }));
+  const std::string log = config::read_text(cluster_.log_file(target));
+  ASSERT_TRUE(mentions(log, mismatch));
+  EXPECT_EQ(log.find(mismatch), log.rfind(mismatch));
+  caller.receive(1, [](GroupId /*group*/, const Datagram& /*datagram*/) {});
+  EXPECT_GT(caller.received().datagrams, 0) << "the caller was not told";
+
+  for (const Target replica : all()) cluster_.kill(replica);
+  const Address address = cluster_.admin().address_of(target);
+  std::array<net::Socket, 2> ports{{{address, kMiB}, {control_of(address), kMiB}}};
+  const std::jthread upgraded([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(5ms)) {
+      ports[0].receive(1,
+                       [&](Address from, ByteView) { send(ports[0], from, KeyKind::kSaleReply); });
+      ports[1].receive(
+          1, [&](Address from, ByteView) { send(ports[1], from, KeyKind::kOperatorReply); });
+    }
+  });
+  EXPECT_TRUE(mentions(run({"status"}).output, mismatch));
+  EXPECT_TRUE(mentions(web_.call({event_, api::ReadAvailability{}, {}, {}, 1s}).detail, mismatch));
+  EXPECT_TRUE(
+      mentions(run({"order", "show", "--reference", "x", "--timeout", "1s"}).output, mismatch));
+}
+
+TEST_F(Sale, ReplaceRefusesANameThatTheGroupCannotRecord) {
+  const std::string before = config::read_text(cluster_.config_file());
+  const Ran refused = run({"replace", "-g", "0", "-r", "1", std::string(96, 'a') + ":7000"});
+  EXPECT_EQ(refused.code, 1);
+  EXPECT_TRUE(mentions(refused.output, "has 101 bytes")) << refused.output;
+  EXPECT_EQ(config::read_text(cluster_.config_file()), before);
 }
 
 TEST_F(Sale, HandOverGoesToTheNamedReplica) {
