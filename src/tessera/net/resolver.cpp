@@ -54,10 +54,10 @@ struct Resolver::Shared {
       lock.lock();
       Host& host = hosts[name];
       if (found.ips.empty()) found.ips = host.known.ips;
-      if (!host.known.ips.empty()) {  // A name server may rotate its answers.
-        std::ranges::stable_partition(found.ips,
-                                      [&](uint32_t ip) { return ip == host.known.ips[0]; });
-      }
+      // A name server may rotate its answers.
+      const auto in_use =
+          std::ranges::find(found.ips, host.known.ips.empty() ? 0 : host.known.ips[0]);
+      if (in_use != found.ips.end()) std::iter_swap(found.ips.begin(), in_use);
       host = {std::move(found), os::now()};
     }
     --threads;
