@@ -3,6 +3,7 @@
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/value_stack.hpp>
 
+#include "tessera/api/limits.h"
 #include "tessera/json/fields.h"
 
 namespace tessera::json {
@@ -11,13 +12,18 @@ namespace {
 using boost::json::error_code;
 using boost::json::string_view;
 
+// A value takes tens of times the two bytes that it may be written in. The largest manifest, with
+// a row for each seat, has five values for each.
+constexpr size_t kMaxValues = size_t{6} * api::kMaxSeats;
+
 // Builds the value as Boost's own parser does. That one keeps the last of a repeated name, and a
 // proxy that checked the request may have looked at the first.
 class Builder {
  public:
   static constexpr size_t max_object_size = Object::max_size();
   static constexpr size_t max_array_size = Array::max_size();
-  static constexpr size_t max_key_size = boost::json::string::max_size();
+  // Far more than any field may have, so that its own check gives the message.
+  static constexpr size_t max_key_size = 1 * kMiB;
   static constexpr size_t max_string_size = max_key_size;
 
   explicit Builder(size_t text_bytes) {
@@ -39,24 +45,26 @@ class Builder {
       throw Error("the field " + quote(*twice) + " is given twice");
     }
     names_.erase(first, names_.end());
-    return stack_.push_object(members), true;
+    return stack_.push_object(members), count_value();
   }
-  bool on_array_end(size_t items, error_code&) { return stack_.push_array(items), true; }
+  bool on_array_end(size_t items, error_code&) { return stack_.push_array(items), count_value(); }
   bool on_string_part(string_view part, size_t, error_code&) {
     return stack_.push_chars(part), true;
   }
-  bool on_string(string_view part, size_t, error_code&) { return stack_.push_string(part), true; }
+  bool on_string(string_view part, size_t, error_code&) {
+    return stack_.push_string(part), count_value();
+  }
   bool on_int64(int64_t number, string_view, error_code&) {
-    return stack_.push_int64(number), true;
+    return stack_.push_int64(number), count_value();
   }
   bool on_uint64(uint64_t number, string_view, error_code&) {
-    return stack_.push_uint64(number), true;
+    return stack_.push_uint64(number), count_value();
   }
   bool on_double(double number, string_view, error_code&) {
-    return stack_.push_double(number), true;
+    return stack_.push_double(number), count_value();
   }
-  bool on_bool(bool flag, error_code&) { return stack_.push_bool(flag), true; }
-  bool on_null(error_code&) { return stack_.push_null(), true; }
+  bool on_bool(bool flag, error_code&) { return stack_.push_bool(flag), count_value(); }
+  bool on_null(error_code&) { return stack_.push_null(), count_value(); }
 
   static bool on_document_begin(error_code&) { return true; }
   static bool on_document_end(error_code&) { return true; }
@@ -67,6 +75,12 @@ class Builder {
   static bool on_comment(string_view, error_code&) { return true; }
 
  private:
+  bool count_value() {
+    if (++values_ <= kMaxValues) return true;
+    throw Error("the body has more than " + std::to_string(kMaxValues) + " values");
+  }
+
+  size_t values_ = 0;
   boost::json::value_stack stack_;
   std::string name_;
   std::vector<std::string> names_;  // Of the objects that are open.
