@@ -75,6 +75,13 @@ TEST(Import, StandingPlacesBecomePools) {
   EXPECT_SAYS("section,standing\nFloor,5\nFloor,6\n", "line 3: \"Floor\" already has");
 }
 
+TEST(Import, PoolsPastTheLimitAreNotCollected) {
+  std::string text = "section,standing\n";
+  for (size_t pool = 0; pool < 2 * kMaxProblems; ++pool) text += std::to_string(pool) + ",1\n";
+  EXPECT_SAYS(text, "line 258: an event has at most 256 pools");
+  EXPECT_SAYS(text, "the rest was not read");
+}
+
 TEST(Import, ATotalIsNotSoldAsAPool) {
   EXPECT_SAYS("section,standing\nFloor,5\nGrand Total,5\n", "line 3: this looks like a total");
 }

@@ -236,6 +236,9 @@ class Draft {
       throw BadLine(
           fmt::format("{} already has standing places, on line {}", quoted(pool.name), pool.line));
     }
+    if (pools_.items().size() > api::kMaxPools) {
+      throw BadLine(fmt::format("an event has at most {} pools of standing places", api::kMaxPools));
+    }
     pool.value = {pool.name, tier_of(line), capacity};
   }
 
