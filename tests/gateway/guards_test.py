@@ -1,24 +1,20 @@
 """Wrong tokens and keys, slow, oversized and malformed requests, and TLS."""
 
+import calendar
 import json
 import re
 import shutil
 import socket
 import ssl
-import subprocess
 import time
 import unittest
 from contextlib import ExitStack, closing
 from urllib.parse import urlsplit
 
 import contract
-from harness import PATIENCE_S, Caller, ClusterTest, eventually, seats, tessera
+from harness import PATIENCE_S, Caller, ClusterTest, connect, eventually, seats, tessera
 
 HEALTH = b"GET /healthz HTTP/1.1\r\nHost: t\r\n\r\n"
-
-
-def connect(caller: Caller) -> socket.socket:
-    return socket.create_connection(("127.0.0.1", urlsplit(caller.url).port or 0), PATIENCE_S)
 
 
 def read_to_end(peer: socket.socket) -> bytes:
@@ -154,14 +150,72 @@ class Guards(ClusterTest):
 
     def test_too_many_connections_get_429(self) -> None:
         with self.gateway("--max-connections", 2) as (caller, _):
-            with connect(caller), connect(caller):
-                answer = caller.get("/healthz")
+            with closing(caller.connect()) as one, closing(caller.connect()) as other:
+                for connection in (one, other):
+                    connection.request("GET", self.event, headers=caller.headers())
+                    connection.getresponse().read()
+                answer = caller.get(self.event)
                 self.assertEqual(answer.problem, (429, "too_many_connections", "unknown"))
                 self.assertEqual(answer.headers["Retry-After"], "1")
-            eventually(lambda: caller.get("/healthz").status == 200)
+                self.assertEqual(caller.get("/healthz").status, 200)
+            eventually(lambda: caller.get(self.event).status == 200)
+
+    def test_peers_without_a_token_make_way(self) -> None:
+        with self.gateway("--max-connections", 2) as (caller, _), ExitStack() as peers:
+            known = peers.enter_context(closing(caller.connect()))
+            known.request("GET", self.event, headers=caller.headers())
+            known.getresponse().read()
+            strangers = [peers.enter_context(connect(caller)) for _ in range(3)]
+            strangers[1].sendall(b"GET /")
+            strangers[2].sendall(HEALTH)
+            self.assertIn(b"200 OK", strangers[2].recv(1000))
+            for _number in range(400):
+                peers.enter_context(connect(caller))
+            for path in ("/healthz", self.event):
+                self.assertEqual(caller.get(path).status, 200)
+            for stranger in (strangers[0], strangers[2]):
+                self.assertEqual(read_to_end(stranger), b"")
+            known.request("GET", self.event, headers=caller.headers())
+            self.assertEqual(known.getresponse().status, 200)
+
+    def test_silent_peers_do_not_use_up_the_descriptors(self) -> None:
+        with self.gateway(limit="--nofile=400") as (caller, _), ExitStack() as peers:
+            for _number in range(500):
+                peers.enter_context(connect(caller))
+            self.assertEqual(caller.get(self.event).status, 200)
+
+    def test_every_answer_has_a_date(self) -> None:
+        for path in (self.event, "/healthz", "/v2"):
+            date = self.sale.get(path).headers["Date"]
+            self.assertRegex(date, r"^\w{3}, \d\d \w{3} \d{4} \d\d:\d\d:\d\d GMT$")
+            when = calendar.timegm(time.strptime(date[5:], "%d %b %Y %H:%M:%S GMT"))
+            self.assertAlmostEqual(when, time.time(), delta=PATIENCE_S)
+
+    def test_targets_and_hosts(self) -> None:
+        rest = f"Authorization: Bearer {self.sale.token}\r\nConnection: close\r\n\r\n"
+        for start, status in [
+            (f"GET http://t:80{self.event}/changes?limit=1 HTTP/1.1\r\nHost: t", 200),
+            ("GET HTTPS://[::1] HTTP/1.1\r\nHost: [::1]:443", 200),
+            ("GET http://t/v1/events?limit=x HTTP/1.1\r\nHost: t", 400),
+            ("GET ftp://t/healthz HTTP/1.1\r\nHost: t", 400),
+            ("GET /healthz HTTP/1.0", 200),
+            ("GET /healthz HTTP/1.1", 400),
+            ("GET /healthz HTTP/1.1\r\nHost: t\r\nHost: t", 400),
+            ("GET /healthz HTTP/1.0\r\nHost: t\r\nHost: u", 400),
+            ("GET /healthz HTTP/1.1\r\nHost: t, u", 400),
+        ]:
+            answer = self.send(f"{start}\r\n{rest}".encode())
+            self.assertEqual(int(answer.split()[1]), status, start)
+
+    def test_another_method_gets_405_and_the_right_ones(self) -> None:
+        for target, allowed in [("/", "GET, HEAD"), ("/healthz", "GET, HEAD"),
+                                (f"{self.event}/holds", "POST"), ("*", "GET, POST, HEAD")]:
+            text = self.send(f"OPTIONS {target} HTTP/1.1\r\nHost: t\r\n\r\n".encode())
+            self.assertEqual(refusal(text), (405, "wrong_method"))
+            self.assertIn(f"\r\nAllow: {allowed}\r\n".encode(), text)
 
     def test_pipelining_continue_chunks_and_head(self) -> None:
-        last = b"HEAD /healthz HTTP/1.1\r\nConnection: close\r\n\r\n"
+        last = b"HEAD /healthz HTTP/1.1\r\nHost: t\r\nConnection: close\r\n\r\n"
         text = self.send(HEALTH * 50 + last)
         self.assertEqual((text.count(b" 200 OK"), text.count(b'"ok"')), (51, 50))
         with connect(self.sale) as peer:
@@ -173,14 +227,38 @@ class Guards(ClusterTest):
                 time.sleep(0.02)
             self.assertIn(b"buyer is required", read_to_end(peer))
 
+    def test_tls_ends_with_close_notify(self) -> None:
+        flags, context = self.make_certificate()
+        context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+        doomed = self.create()
+        flags += ["--idle-timeout-ms", 1000]
+        with self.gateway(*flags) as (caller, child), ExitStack() as peers:
+            def ask(request: str) -> ssl.SSLSocket:
+                peer = peers.enter_context(context.wrap_socket(
+                    connect(caller), server_hostname="127.0.0.1", suppress_ragged_eofs=False))
+                peer.sendall(f"{request}\r\nHost: t\r\n"
+                             f"Authorization: Bearer {self.sale.token}\r\n\r\n".encode())
+                self.assertTrue(peer.recv(4).startswith(b"HTTP"))
+                return peer
+
+            for request in ("GET /healthz HTTP/1.0", "GET /v2 HTTP/1.1", "GET /healthz HTTP/1.1"):
+                self.assertTrue(read_to_end(ask(request)).endswith(b"}\n"))
+            leaving = ask("GET /healthz HTTP/1.1")
+            leaving.recv(1000)
+            leaving.unwrap()
+            ended, stopped = (ask(f"GET {event}/changes/stream HTTP/1.1")
+                              for event in (doomed, self.event))
+            self.operator.post(f"{doomed}/pause")
+            self.assertEqual(self.operator.post(f"{doomed}/archive").status, 200)
+            self.assertIn(b"event_archived", read_to_end(ended))
+            child.terminate()
+            self.assertIn(b"retry:", read_to_end(stopped))
+
     def test_tls(self) -> None:
-        key, certificate = self.folder / "tls.key", self.folder / "tls.crt"
-        subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=t",
-                        "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", str(key), "-out",
-                        str(certificate)], check=True, capture_output=True)
-        flags = ("--tls-cert", certificate, "--tls-key", key, "--request-timeout-ms", 2000)
-        with self.gateway(*flags) as (caller, _), connect(caller) as stalled:
-            caller.tls = ssl.create_default_context(cafile=certificate)
+        flags, context = self.make_certificate()
+        with self.gateway(*flags, "--request-timeout-ms", 2000) as (caller, _), \
+                connect(caller) as stalled:
+            caller.tls = context
             self.assertTrue(caller.url.startswith("https://127.0.0.1:"))
             self.assertEqual(caller.get(self.event).status, 200)
             with closing(Caller(caller.url, None).connect()) as plain, self.assertRaises(Exception):

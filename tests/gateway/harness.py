@@ -4,6 +4,7 @@ import http.client
 import json
 import os
 import signal
+import socket
 import ssl
 import subprocess
 import tempfile
@@ -114,6 +115,10 @@ class Caller:
                 yield read_messages(response)
 
 
+def connect(caller: Caller) -> socket.socket:
+    return socket.create_connection(("127.0.0.1", urlsplit(caller.url).port or 0), PATIENCE_S)
+
+
 def read_messages(response: http.client.HTTPResponse) -> Iterator[dict[str, Any]]:
     message: dict[str, Any] = {}
     for line in response:
@@ -157,9 +162,11 @@ class ClusterTest(unittest.TestCase):
         return ["gateway", "-c", config, "--threads", threads, *flags]
 
     @contextmanager
-    def gateway(self, *flags: Any, **more: Any) -> Iterator[tuple[Caller, "subprocess.Popen[str]"]]:
+    def gateway(self, *flags: Any, limit: str | None = None,
+                **more: Any) -> Iterator[tuple[Caller, "subprocess.Popen[str]"]]:
         """Another gateway. It must stop cleanly, unless the test has killed it."""
         command = [BIN / "tessera", *self.gateway_command("--port", 0, *flags, **more)]
+        command = ["prlimit", limit, *command] if limit else command
         with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True) as child:
             assert child.stdout
             try:
@@ -167,6 +174,15 @@ class ClusterTest(unittest.TestCase):
             finally:
                 child.terminate()
         self.assertIn(child.returncode, (0, -signal.SIGKILL))
+
+    def make_certificate(self) -> tuple[list[Any], ssl.SSLContext]:
+        """A gateway's flags for TLS, and a context that trusts it."""
+        key, certificate = self.folder / "tls.key", self.folder / "tls.crt"
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=t",
+                        "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", str(key), "-out",
+                        str(certificate)], check=True, capture_output=True)
+        flags = ["--tls-cert", certificate, "--tls-key", key]
+        return flags, ssl.create_default_context(cafile=certificate)
 
     def signal_replica(self, group: int, replica: int, number: int) -> None:
         os.kill(int((self.folder / f"run/g{group}-r{replica}.pid").read_text().split()[0]), number)

@@ -46,6 +46,10 @@ void run(GatewayFlags& flags) {
   }
 
   const auto server = gateway::start(options);
+  if (server->max_connections() < options.server.limits.max_connections) {
+    fmt::print(stderr, "the limits on open files and memory allow only {} connections\n",
+               server->max_connections());
+  }
   fmt::print("gateway listening on {}\n", server->url());
   std::fflush(stdout);
   if (!flags.url_file.empty()) config::replace_text(flags.url_file, server->url() + "\n");
@@ -76,7 +80,9 @@ void add_gateway_command(CLI::App& app) {
   command.add_option("--threads", server.threads, "I/O threads")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
-  command.add_option("--max-connections", server.limits.max_connections, "Past this, 429")
+  command
+      .add_option("--max-connections", server.limits.max_connections,
+                  "With a token; past this, 429")
       ->check(CLI::Range(1, 1'000'000))
       ->capture_default_str();
   add_duration(command, "--request-timeout-ms", server.limits.request_timeout,

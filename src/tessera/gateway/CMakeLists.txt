@@ -1,5 +1,3 @@
-find_package(Boost 1.81 REQUIRED COMPONENTS url GLOBAL)
-
 tessera_module(gateway
   USES admin api client config http json manifest
   PRIVATE_LIBS Boost::url OpenSSL::Crypto absl::strings fmt::fmt)

@@ -36,12 +36,18 @@ std::string_view type_of(std::string_view name) {
 std::optional<http::Response> find_asset(std::string_view name) {
   const auto* found = std::ranges::find(kAssets, name.empty() ? "index.html" : name, &Asset::name);
   if (found == kAssets.end()) return std::nullopt;
+  static const auto texts = [] {
+    std::array<http::SharedText, kAssets.size()> all;
+    std::ranges::transform(kAssets, all.begin(),
+                           [](const Asset& asset) { return http::share(std::string(asset.text)); });
+    return all;
+  }();
   return http::Response{.content_type = type_of(found->name),
-                        .body = std::string(found->text),
                         .headers = {{"Content-Security-Policy", std::string(kPolicy)},
                                     {"X-Content-Type-Options", "nosniff"},
                                     {"Referrer-Policy", "no-referrer"},
-                                    {"Cache-Control", "no-cache"}}};
+                                    {"Cache-Control", "no-cache"}},
+                        .shared_rest = texts.at(found - kAssets.begin())};
 }
 
 }  // namespace tessera::gateway

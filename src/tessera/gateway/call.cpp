@@ -5,6 +5,12 @@
 namespace tessera::gateway {
 namespace {
 
+// Past these, reading a body or writing an answer can take more than some 30 MB.
+constexpr size_t kHugeBodyBytes = 1 * kMiB;
+constexpr size_t kHugeItems = 32'000;
+// About what an item of a reply takes until it is written.
+constexpr size_t kItemBytes = 64;
+
 std::optional<Problem> problem_in(const std::function<void()>& work) {
   try {
     work();
@@ -33,12 +39,30 @@ client::Request build_request(const Call& call) {
 }
 
 // The read gives only the stamp, and the news that the event is still there.
-http::Response render_manifest(const Event& event, json::Object body, Stamp stamp) {
+http::Response render_manifest(const SharedEvent& event, json::Object body, Stamp stamp) {
   json::write_stamp(body, stamp);
   http::Response response = json_response(200, body);
-  response.body.insert(response.body.rfind('}'), R"(,"manifest":)" + event.manifest_text());
+  response.body.replace(response.body.rfind('}'), std::string::npos, R"(,"manifest":)");
+  response.shared_rest = {event, &event->manifest_text()};
   return response;
 }
+
+// Without a lane, the work runs here and now.
+void attempt_in(std::optional<http::Lane> lane, const SharedCall& call, std::function<void()> work,
+                std::function<void()> then) {
+  const auto finish = [](const Call& call, const std::optional<Problem>& problem,
+                         const std::function<void()>& then) {
+    if (problem) return call.exchange->respond(to_response(*problem));
+    then();
+  };
+  if (!lane) return finish(*call, problem_in(work), then);
+  auto problem = std::make_shared<std::optional<Problem>>();
+  call->services.loop.offload(
+      [problem, work = std::move(work)] { *problem = problem_in(work); },
+      [finish, call, problem, then = std::move(then)] { finish(*call, *problem, then); }, *lane);
+}
+
+http::Lane lane_for(bool huge) { return huge ? http::Lane::kSingleFile : http::Lane::kWide; }
 
 }  // namespace
 
@@ -46,12 +70,15 @@ http::Response render(const Call& call, const client::Reply& reply) {
   json::Object body = json::make_object();
   if (call.event) body["event"] = json::event_text(call.event->id);
   if (reply.get<api::PackedManifest>() != nullptr) {
-    return render_manifest(*call.event, std::move(body), reply.stamp);
+    return render_manifest(call.event, std::move(body), reply.stamp);
   }
   if (reply.stamp != Stamp{} && reply.result) {
     json::write_result(body, *reply.result, reply.stamp, call.event ? &call.event->index : nullptr);
     if (api::status_of(*reply.result) == api::Status::kOk) {
-      return json_response(call.route.success, body);
+      http::Response response = json_response(call.route.success, body);
+      // A read's answer is counted at once, since it may wait for its thread or have many takers.
+      if (call.is_write() || put_in(&call.services.rooms.reads, response)) return response;
+      return to_response(problem_of(http::Fault::kNoRoom));
     }
   }
   Problem problem = problem_of(reply, call.key.has_value());
@@ -61,16 +88,9 @@ http::Response render(const Call& call, const client::Reply& reply) {
 
 void attempt(const SharedCall& call, bool heavy, std::function<void()> work,
              std::function<void()> then) {
-  const auto finish = [](const Call& call, const std::optional<Problem>& problem,
-                         const std::function<void()>& then) {
-    if (problem) return call.exchange->respond(to_response(*problem));
-    then();
-  };
-  if (!heavy) return finish(*call, problem_in(work), then);
-  auto problem = std::make_shared<std::optional<Problem>>();
-  call->services.loop.offload(
-      [problem, work = std::move(work)] { *problem = problem_in(work); },
-      [finish, call, problem, then = std::move(then)] { finish(*call, *problem, then); });
+  std::optional<http::Lane> lane;
+  if (heavy) lane = lane_for(call->exchange->request().body.size() > kHugeBodyBytes);
+  attempt_in(lane, call, std::move(work), std::move(then));
 }
 
 void with_event(const SharedCall& call, std::function<void()> then) {
@@ -83,12 +103,25 @@ void with_event(const SharedCall& call, std::function<void()> then) {
 }
 
 void answer(const SharedCall& call, client::Reply&& reply) {
-  const bool heavy = reply.result && json::is_large(*reply.result);
-  auto state = std::make_shared<std::pair<client::Reply, http::Response>>();
-  state->first = std::move(reply);
-  attempt(
-      call, heavy, [call, state] { state->second = render(*call, state->first); },
-      [call, state] { call->exchange->respond(state->second); });
+  struct Answer {
+    client::Reply reply;
+    http::Claim waiting;
+    http::Response response;
+  };
+  // A write has taken effect, so its answer is not turned away here.
+  http::Claim waiting(call->is_write() ? nullptr : &call->services.rooms.backlog);
+  std::optional<http::Lane> lane;
+  if (reply.result && json::is_large(*reply.result)) {
+    const size_t items = json::items_in(*reply.result);
+    if (!waiting.grow_to(std::min(items, 2 * kHugeItems) * kItemBytes)) {
+      return call->exchange->respond(to_response(problem_of(http::Fault::kNoRoom)));
+    }
+    lane = lane_for(items > kHugeItems);
+  }
+  auto state = std::make_shared<Answer>(Answer{std::move(reply), std::move(waiting)});
+  attempt_in(
+      lane, call, [call, state] { state->response = render(*call, state->reply); },
+      [call, state] { call->exchange->respond(std::move(state->response)); });
 }
 
 void answer_unsent(const SharedCall& call, client::Reply reply) {

@@ -3,6 +3,7 @@
 
 #include "tessera/gateway/events.h"
 #include "tessera/gateway/problems.h"
+#include "tessera/gateway/rooms.h"
 #include "tessera/gateway/tokens.h"
 
 namespace tessera::gateway {
@@ -28,6 +29,7 @@ struct Services {
   EventFinder& events;
   Feeds& feeds;
   SeatMaps& seat_maps;
+  Rooms& rooms;
 };
 
 // What a command is built from.

@@ -19,7 +19,7 @@ const std::string& Event::manifest_text() const {
   std::call_once(manifest_written_, [this] {
     json::Object manifest = json::make_object();
     json::write_manifest(manifest, index.manifest());
-    manifest_text_ = json::to_text(manifest);
+    manifest_text_ = json::to_text(manifest) + "}\n";
   });
   return manifest_text_;
 }

@@ -14,7 +14,8 @@ class Event {
  public:
   Event(api::EventId id, api::SeatIndex index) : id(id), index(std::move(index)) {}
 
-  // The manifest as JSON. Only the first call takes long. Any thread may call it.
+  // The manifest as JSON, and the end of an answer whose last field it is, so that all readers
+  // share it. Only the first call takes long. Any thread may call it.
   const std::string& manifest_text() const;
 
   const api::EventId id;

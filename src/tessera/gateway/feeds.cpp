@@ -7,6 +7,11 @@
 namespace tessera::gateway {
 namespace {
 
+// A page ends with the change that takes it past this, or past kSmallBytes if there is no room.
+constexpr size_t kPageBytes = 256 * kKiB;
+// About as many changes of two seats as fill a small page.
+constexpr uint32_t kSmallPageChanges = 16;
+
 // A browser that reconnects repeats the first URL, so the header wins.
 std::optional<api::Cursor> read_start(const Call& call) {
   std::optional<api::Cursor> after;
@@ -42,8 +47,11 @@ void serve_stream(const SharedCall& call) {
   });
 }
 
-Feeds::Feeds(http::Loop& loop, Backend& backend)
-    : loop_(loop), backend_(backend), alarm_(loop.make_alarm([this] { read_due(); })) {}
+Feeds::Feeds(http::Loop& loop, Backend& backend, http::Room& room)
+    : loop_(loop),
+      backend_(backend),
+      room_(room),
+      alarm_(loop.make_alarm([this] { read_due(); })) {}
 
 void Feeds::open(const SharedCall& call, api::Cursor after) {
   http::Response head{.content_type = "text/event-stream",
@@ -79,8 +87,13 @@ void Feeds::read_due() {
     place = waiting_.erase(place);
     std::erase_if(audience->viewers, [](const Viewer& one) { return !one.exchange->is_open(); });
     if (audience->viewers.empty()) continue;
+    audience->claim = http::Claim(&room_);
+    const bool has_room = audience->claim.grow_to(kPageBytes);
+    audience->page_bytes = has_room ? kPageBytes : http::kSmallBytes;
+    audience->changes_asked =
+        has_room ? audience->viewers.front().worth_reading : kSmallPageChanges;
     backend_.submit(
-        {audience->event->id, api::ReadChanges{audience->cursor}},
+        {audience->event->id, api::ReadChanges{audience->cursor, audience->changes_asked}},
         [this, audience](client::Reply&& reply) { on_reply(audience, std::move(reply)); });
   }
 }
@@ -93,8 +106,14 @@ Feeds::Delivery Feeds::render(const Audience& audience, const client::Reply& rep
       json::Object data = json::make_object();
       json::write_change(data, change, ++delivery.next, audience.event->index);
       delivery.text += fmt::format("id: {}\ndata: {}\n\n", delivery.next, json::to_text(data));
+      if (delivery.text.size() >= audience.page_bytes) break;
     }
-    delivery.more = page->changes.size() == api::kMaxItemsPerPage;
+    const size_t written = page->changes.size() - (page->next - delivery.next);
+    delivery.more = written < page->changes.size() || written == audience.changes_asked;
+    if (written > 0) {
+      delivery.worth_reading =
+          std::min<size_t>(1 + written * kPageBytes / delivery.text.size(), api::kMaxItemsPerPage);
+    }
   } else if (reply.result) {
     delivery.text = fmt::format("event: problem\ndata: {}\n\n",
                                 json::to_text(to_json(problem_of(reply, false))));
@@ -104,27 +123,31 @@ Feeds::Delivery Feeds::render(const Audience& audience, const client::Reply& rep
 }
 
 void Feeds::on_reply(const std::shared_ptr<Audience>& audience, client::Reply reply) {
-  if (!reply.result || !json::is_large(*reply.result)) {
+  // A small page is quickly written, and has no room in which to wait.
+  if (!reply.result || audience->page_bytes < kPageBytes || !json::is_large(*reply.result)) {
     return deliver(*audience, render(*audience, reply));
   }
   auto delivery = std::make_shared<Delivery>();
   loop_.offload(
       [audience, delivery, reply = std::move(reply)] { *delivery = render(*audience, reply); },
-      [this, audience, delivery] { deliver(*audience, *delivery); });
+      [this, audience, delivery] { deliver(*audience, std::move(*delivery)); });
 }
 
-void Feeds::deliver(const Audience& audience, const Delivery& delivery) {
+void Feeds::deliver(Audience& audience, Delivery delivery) {
   const Instant now = os::now();
+  const bool quiet = delivery.text.empty();
+  const http::SharedText text =
+      share(quiet ? ":\n\n" : std::move(delivery.text), std::move(audience.claim));
   for (const Viewer& viewer : audience.viewers) {
-    if (delivery.text.empty() && now < viewer.last_write + kHeartbeatInterval) {
+    if (quiet && now < viewer.last_write + kHeartbeatInterval) {
       wait(viewer, audience.event, delivery.next, false);
       continue;
     }
     viewer.exchange->write_stream(
-        delivery.text.empty() ? ":\n\n" : delivery.text,
-        [this, viewer = Viewer{viewer.exchange, now}, event = audience.event, next = delivery.next,
-         more = delivery.more, last = delivery.last] {
-          if (!last) wait(viewer, event, next, more);
+        text,
+        [this, viewer = Viewer{viewer.exchange, now, delivery.worth_reading},
+         event = audience.event, next = delivery.next, more = delivery.more, last = delivery.last] {
+          last ? viewer.exchange->end_stream() : wait(viewer, event, next, more);
         });
   }
 }

@@ -11,14 +11,14 @@ void serve_stream(const SharedCall& call);
 
 // One thread's open streams. Viewers of an event who are at the same cursor share one read, so
 // those who keep up cost the cluster no more than one does. Nothing is queued for a slow viewer:
-// its cursor just falls behind.
+// it holds one page, and its cursor just falls behind.
 class Feeds {
  public:
   static constexpr Duration kPollInterval = 100ms;
   // Keeps proxies from closing a quiet stream, and finds out that a viewer has gone.
   static constexpr Duration kHeartbeatInterval = 5s;
 
-  Feeds(http::Loop& loop, Backend& backend);
+  Feeds(http::Loop& loop, Backend& backend, http::Room& room);
 
   void open(const SharedCall& call, api::Cursor after);
 
@@ -26,17 +26,22 @@ class Feeds {
   struct Viewer {
     std::shared_ptr<http::Exchange> exchange;
     Instant last_write;
+    uint32_t worth_reading = api::kMaxItemsPerPage;  // Fewer while changes are long.
   };
   struct Audience {
     SharedEvent event;
     api::Cursor cursor = 0;
     Instant due = kNever;
     std::vector<Viewer> viewers;
+    http::Claim claim;  // For its page, from the read until the last viewer has it.
+    size_t page_bytes = 0;
+    uint32_t changes_asked = 0;
   };
   struct Delivery {
     std::string text;
     api::Cursor next = 0;
-    bool more = false;  // The page was full.
+    uint32_t worth_reading = api::kMaxItemsPerPage;
+    bool more = false;  // The page was full, or was cut short.
     bool last = false;
   };
 
@@ -44,10 +49,11 @@ class Feeds {
   void wait(Viewer viewer, const SharedEvent& event, api::Cursor cursor, bool at_once);
   void read_due();
   void on_reply(const std::shared_ptr<Audience>& audience, client::Reply reply);
-  void deliver(const Audience& audience, const Delivery& delivery);
+  void deliver(Audience& audience, Delivery delivery);
 
   http::Loop& loop_;
   Backend& backend_;
+  http::Room& room_;
   std::unique_ptr<http::Alarm> alarm_;
   std::map<std::pair<api::EventId, api::Cursor>, Audience> waiting_;  // Bounded by connections.
 };

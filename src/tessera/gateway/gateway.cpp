@@ -9,9 +9,16 @@
 #include "tessera/gateway/routes.h"
 #include "tessera/gateway/seat_maps.h"
 #include "tessera/gateway/target.h"
+#include "tessera/os/memory.h"
 
 namespace tessera::gateway {
 namespace {
+
+// Labels, which can be read again, get at most a quarter of the memory that there is.
+size_t seats_to_cache() {
+  constexpr size_t kBytesPerSeat = 64;
+  return std::min(EventCache::kMaxSeats, os::usable_memory_bytes() / 4 / kBytesPerSeat);
+}
 
 struct Shared {
   explicit Shared(Options given) : options(std::move(given)) {
@@ -19,7 +26,8 @@ struct Shared {
   }
 
   const Options options;
-  EventCache events;
+  Rooms rooms;
+  EventCache events{seats_to_cache()};
   std::unique_ptr<ClusterView> cluster;
 };
 
@@ -48,17 +56,19 @@ RequestId read_key(std::string key) {
 }
 
 // What needs no token.
-std::optional<http::Response> find_public(std::string_view method, const Target& target) {
-  if (method != "GET" || target.segments.size() > 1) return std::nullopt;
+std::optional<http::Response> find_public(const Target& target) {
+  if (target.segments.size() > 1) return std::nullopt;
   const std::string name = target.segments.empty() ? "" : target.segments.front();
   if (name == "healthz") return json_response(200, {{"status", "ok"}});
   return find_asset(name);
 }
 
-http::Response refuse_path(const Match& found) {
-  if (found.allowed.empty()) return to_response(no_such_path());
+// `allowed` are the methods that the path does take.
+http::Response refuse_path(std::string allowed) {
+  if (allowed.empty()) return to_response(no_such_path());
+  if (allowed.find("GET") != std::string::npos) allowed += ", HEAD";
   http::Response response = to_response(wrong_method());
-  response.headers.push_back({"Allow", found.allowed});
+  response.headers.push_back({"Allow", std::move(allowed)});
   return response;
 }
 
@@ -69,11 +79,11 @@ class Handler final : public http::Handler {
         sale_(make_backend(loop, shared_->options, KeyKind::kSale)),
         operators_(make_backend(loop, shared_->options, KeyKind::kOperator)),
         events_(shared_->events, *sale_, loop),
-        feeds_(loop, *sale_),
+        feeds_(loop, *sale_, shared_->rooms.feeds),
         seat_maps_(loop, options_for(shared_->options, KeyKind::kSale),
                    shared_->options.call_timeout),
         services_{loop,    *sale_, operators_.get(), shared_->cluster.get(),
-                  events_, feeds_, seat_maps_} {}
+                  events_, feeds_, seat_maps_,       shared_->rooms} {}
 
   // The clients' last callbacks use the other members.
   ~Handler() override {
@@ -82,21 +92,26 @@ class Handler final : public http::Handler {
   }
 
   // Only a caller with the right token gets to send a body.
-  std::variant<size_t, http::Response> admit(const http::Request& head) override {
+  std::variant<http::Admission, http::Response> admit(const http::Request& head) override {
+    if (head.method == "OPTIONS" && head.target == "*") return refuse_path("GET, POST");
     try {
       const Target target = parse_target(head.target);
       const Match found = match(head.method, target.segments);
       if (found.route == nullptr) {
-        if (find_public(head.method, target)) return size_t{0};
-        return refuse_path(found);
+        if (!find_public(target)) return refuse_path(found.allowed);
+        if (head.method != "GET") return refuse_path("GET");
+        return http::Admission{};
       }
       const Role role = shared_->options.tokens.role_of(head.authorization);
       const bool is_write = head.method != "GET";
       const bool keyed = is_write && head.idempotency_key;
       if (role == Role::kAnyone) return to_response(unauthorized(keyed));
       if (role < found.route->role) return to_response(forbidden(keyed));
-      if (!is_write) return size_t{0};
-      return found.route->role == Role::kOperator ? kMaxOperatorBodyBytes : kMaxSaleBodyBytes;
+      Rooms& rooms = shared_->rooms;
+      if (!is_write) return http::Admission{0, true, &rooms.reads};
+      return found.route->role == Role::kOperator
+                 ? http::Admission{kMaxOperatorBodyBytes, true, &rooms.uploads}
+                 : http::Admission{kMaxSaleBodyBytes, true, &rooms.sales};
     } catch (const json::Error& error) {
       return to_response(problem_of(error.status(), error.what()));
     }
@@ -106,7 +121,7 @@ class Handler final : public http::Handler {
     const http::Request& request = exchange->request();
     Target target = parse_target(request.target);
     Match found = match(request.method, target.segments);
-    if (found.route == nullptr) return exchange->respond(*find_public(request.method, target));
+    if (found.route == nullptr) return exchange->respond(*find_public(target));
 
     auto call = std::make_shared<Call>(Call{services_, *found.route, std::move(exchange),
                                             std::move(found.reference), std::move(found.item),
@@ -137,7 +152,7 @@ class Handler final : public http::Handler {
 
 std::unique_ptr<http::Server> start(Options options) {
   const auto shared = std::make_shared<Shared>(std::move(options));
-  return std::make_unique<http::Server>(shared->options.server, [&](http::Loop& loop) {
+  return std::make_unique<http::Server>(shared->options.server, [shared](http::Loop& loop) {
     return std::make_unique<Handler>(shared, loop);
   });
 }

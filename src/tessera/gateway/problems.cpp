@@ -45,6 +45,8 @@ Problem problem_of(http::Fault fault) {
       return {408, "too_slow", "The request did not arrive in time", "", true};
     case http::Fault::kTooManyConnections:
       return {429, "too_many_connections", "The gateway has no room for a connection", "", true};
+    case http::Fault::kNoRoom:
+      return {429, "overloaded", "The gateway has no room for so large a body or answer", "", true};
     case http::Fault::kMalformed:
       break;
   }

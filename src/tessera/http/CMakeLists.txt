@@ -1,1 +1,3 @@
-tessera_module(http USES os PRIVATE_LIBS OpenSSL::SSL Threads::Threads fmt::fmt)
+find_package(Boost 1.81 REQUIRED COMPONENTS url GLOBAL)
+
+tessera_module(http USES os PRIVATE_LIBS Boost::url OpenSSL::SSL Threads::Threads fmt::fmt)

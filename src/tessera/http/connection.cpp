@@ -1,12 +1,8 @@
 #include "tessera/http/connection.h"
 
-#include <boost/beast/core/buffers_range.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/http/empty_body.hpp>
-#include <boost/beast/http/parser.hpp>
-#include <boost/beast/http/serializer.hpp>
-#include <boost/beast/http/string_body.hpp>
 
+#include "tessera/http/head.h"
 #include "tessera/os/clock.h"
 
 namespace tessera::http {
@@ -15,78 +11,51 @@ namespace {
 namespace beast = boost::beast;
 using beast::http::field;
 using boost::system::error_code;
-using Parser = beast::http::request_parser<beast::http::string_body>;
 
 constexpr size_t kReadBytes = 4 * kKiB;
 // Beast throws on a field of 64 KiB, and puts no limit on trailers, so it never gets that much.
 constexpr size_t kBodyReadBytes = 48 * kKiB;
 static_assert(kMaxHeadBytes + kBodyReadBytes < UINT16_MAX - 2);
-// An output buffer that grew past this is not kept for the next answer.
-constexpr size_t kKeptOutputBytes = 16 * kKiB;
 // Closing with input unread resets the connection, which can destroy a refusal on its way.
 constexpr Duration kLingerTime = 1s;
 
-std::optional<std::string_view> find_field(const beast::http::fields& fields,
-                                           std::string_view name) {
-  const auto found = fields.find(name);
-  if (found == fields.end()) return std::nullopt;
-  return found->value();
-}
-
-// Whether a proxy in front could read this head differently than we do.
-bool is_ambiguous(const Parser& parser) {
-  const auto& head = parser.get();
-  return head.count(field::transfer_encoding) != (parser.chunked() ? 1 : 0) ||
-         head.count(field::authorization) > 1 || head.count("Idempotency-Key") > 1;
-}
-
-// Without a `length`, the body runs until the connection closes.
-void append_head(std::string& out, const Response& response, std::optional<size_t> length,
-                 bool keep_alive, unsigned version) {
-  beast::http::response<beast::http::empty_body> head;
-  head.version(version);
-  head.result(response.status);
-  if (!response.content_type.empty()) head.insert(field::content_type, response.content_type);
-  if (length) head.content_length(*length);
-  for (const Header& header : response.headers) head.insert(header.name, header.value);
-  head.keep_alive(keep_alive);
-  const beast::http::fields::writer writer(head, version, response.status);
-  const auto parts = writer.get();
-  for (const auto part : beast::buffers_range_ref(parts)) {
-    out.append(static_cast<const char*>(part.data()), part.size());
-  }
-}
-
 class Connection final : public Exchange,
                          public TransportListener,
-                         public Drainable,
+                         public Closable,
                          public std::enable_shared_from_this<Connection> {
  public:
-  Connection(Site& site, std::unique_ptr<Transport> transport, bool surplus)
+  Connection(Site& site, std::unique_ptr<Transport> transport, Places::Ticket ticket)
       : site_(site),
         transport_(std::move(transport)),
         alarm_(site.loop.make_alarm([this] { on_alarm(); })),
-        surplus_(surplus) {
-    site_.connections.insert(this);
+        ticket_(ticket) {
+    site_.connections.emplace(ticket_, this);
   }
 
   ~Connection() override {
-    site_.connections.erase(this);
+    site_.connections.erase(ticket_);
+    site_.places.leave(ticket_, known_);
     site_.on_closed();
   }
 
   void start() {
-    enter(State::kStarting, surplus_ ? kLingerTime : site_.limits.request_timeout);
+    enter(State::kStarting, site_.limits.request_timeout);
     transport_->start(shared_from_this());
   }
 
   Request& request() override { return request_; }
-  [[nodiscard]] bool is_open() const override { return state_ != State::kClosed; }
+  [[nodiscard]] bool is_open() const override { return state_ < State::kFinishing; }
 
-  void respond(const Response& response) override {
+  void respond(Response response) override {
     if (!is_open()) return;
-    append_head(output_, response, response.body.size(), keep_alive_ && !draining_, version_);
-    if (!head_only_) output_ += response.body;
+    drop_body();
+    if (!put_in(room_, response)) response = site_.handler->describe(Fault::kNoRoom);
+    const size_t rest = response.shared_rest ? response.shared_rest->size() : 0;
+    append_head(output_, response, response.body.size() + rest, keep_alive_ && !draining_, version_);
+    if (!head_only_) {
+      output_ += response.body;
+      shared_output_ = std::move(response.shared_rest);
+    }
     write(State::kAnswering);
   }
 
@@ -95,24 +64,40 @@ class Connection final : public Exchange,
     keep_alive_ = false;
     append_head(output_, head, std::nullopt, false, version_);
     if (head_only_ || draining_) return write(State::kAnswering);
-    write_stream(std::move(head.body), std::move(written));
+    write_stream(share(std::move(head.body)), std::move(written));
   }
 
-  void write_stream(std::string text, std::function<void()> written) override {
+  void write_stream(SharedText text, std::function<void()> written) override {
     if (!is_open()) return;
-    output_ += text;
+    shared_output_ = std::move(text);
     written_ = std::move(written);
     write(State::kStreaming);
   }
 
+  void end_stream() override {
+    if (is_open()) finish(Linger::kNo);
+  }
+
   void drain() override {
     draining_ = true;
-    if (state_ == State::kStarting || state_ == State::kIdle || state_ == State::kStreaming) {
-      close();
+    if (state_ == State::kStarting) return close();
+    if (state_ == State::kIdle || (state_ == State::kStreaming && !written_)) {
+      finish(Linger::kNo);
+    } else if (state_ == State::kStreaming) {
+      enter(State::kStreaming, kLingerTime);
     }
   }
 
+  void close() override {
+    const auto self = shared_from_this();  // `written_` may hold the last other reference.
+    enter(State::kClosed, std::nullopt);
+    error_code ignored;
+    transport_->socket().close(ignored);
+    written_ = nullptr;
+  }
+
  private:
+  enum class Linger { kNo, kYes };
   enum class State {
     kStarting,
     kIdle,
@@ -121,6 +106,7 @@ class Connection final : public Exchange,
     kHandling,
     kAnswering,
     kStreaming,
+    kFinishing,
     kLingering,
     kClosed,
   };
@@ -133,13 +119,13 @@ class Connection final : public Exchange,
 
   void on_alarm() {
     if (os::now() < deadline_) return alarm_->ring_by(deadline_);
+    if (state_ == State::kIdle) return finish(Linger::kNo);
     if (state_ != State::kReading) return close();
-    refuse(site_.handler->describe(Fault::kTooSlow));
+    refuse(Fault::kTooSlow);
   }
 
   void on_started(bool ok) override {
     if (!ok || !is_open()) return close();
-    if (surplus_) return refuse(site_.handler->describe(Fault::kTooManyConnections));
     await_request();
   }
 
@@ -151,7 +137,6 @@ class Connection final : public Exchange,
     // The real limit depends on the head.
     parser_->body_limit(std::numeric_limits<uint64_t>::max());
     head_bytes_ = 0;
-    if (input_.capacity() > kBodyReadBytes) input_.shrink_to_fit();
     if (input_.size() > 0) return begin_request();
     enter(State::kIdle, site_.limits.idle_timeout);
     read(kReadBytes);
@@ -167,10 +152,17 @@ class Connection final : public Exchange,
     transport_->read_some(input_.prepare(bytes), shared_from_this());
   }
 
+  void discard() {
+    thread_local std::array<char, kBodyReadBytes> nowhere;
+    if (std::exchange(reading_, true)) return;
+    transport_->read_some(boost::asio::buffer(nowhere), shared_from_this());
+  }
+
   void on_read(bool ok, size_t bytes) override {
     reading_ = false;
-    if (!ok) return close();
-    if (state_ == State::kLingering) return read(kBodyReadBytes);
+    if (state_ == State::kFinishing) return;
+    if (!ok) return state_ == State::kIdle ? finish(Linger::kNo) : close();
+    if (state_ == State::kLingering) return discard();
     input_.commit(bytes);
     if (state_ == State::kIdle) return begin_request();
     if (state_ == State::kReading) parse();
@@ -189,47 +181,61 @@ class Connection final : public Exchange,
       }
       if (error == beast::http::error::need_more) {
         if (input_.size() > kMaxHeadBytes) return refuse(Fault::kHeadTooLarge);
-        return read(parser_->get().body().size() > kReadBytes ? kBodyReadBytes : kReadBytes);
+        const size_t so_far = parser_->get().body().size();
+        // A body of unknown length grows by doubling.
+        if (parser_->chunked() && !make_room(2 * so_far)) return refuse(Fault::kNoRoom);
+        return read(std::clamp(so_far, kReadBytes, kBodyReadBytes));
       }
       if (error == beast::http::error::body_limit) return refuse(Fault::kBodyTooLarge);
       if (error) return refuse(Fault::kMalformed);
       if (!had_head && parser_->is_header_done() && !accept_head()) return;
     }
     request_.body = std::move(parser_->get().body());
+    if (input_.capacity() > kMaxHeadBytes) input_.shrink_to_fit();
     enter(State::kHandling, std::nullopt);
     site_.handler->handle(shared_from_this());
   }
 
-  void read_head() {
-    const auto& head = parser_->get();
-    version_ = head.version();
-    keep_alive_ = parser_->keep_alive();
-    head_only_ = head.method() == beast::http::verb::head;
-    request_.method = head_only_ ? "GET" : head.method_string();
-    request_.target = head.target();
-    request_.authorization = head[field::authorization];
-    request_.content_type = head[field::content_type];
-    request_.idempotency_key = find_field(head, "Idempotency-Key");
-    request_.last_event_id = find_field(head, "Last-Event-ID");
+  // For a body of this size, and for the reads that bring it.
+  bool make_room(size_t bytes) {
+    return bytes <= kSmallBytes || body_claim_.grow_to(bytes + std::min(bytes, kBodyReadBytes));
+  }
+
+  void drop_body() {
+    std::string().swap(request_.body);
+    std::string().swap(parser_->get().body());
+    body_claim_.set(0);
+    if (!reading_ && input_.capacity() > kMaxHeadBytes) input_.shrink_to_fit();
+  }
+
+  std::optional<Fault> take_terms(const Admission& terms, uint64_t declared) {
+    if (declared > terms.max_body_bytes) return Fault::kBodyTooLarge;
+    if (terms.known && !known_) {
+      known_ = site_.places.make_known(ticket_);
+      if (!known_) return Fault::kTooManyConnections;
+    }
+    room_ = terms.room;
+    body_claim_ = Claim(room_);
+    if (!make_room(declared)) return Fault::kNoRoom;
+    return std::nullopt;
   }
 
   // Returns whether to go straight on to the body.
   bool accept_head() {
-    read_head();
-    if (is_ambiguous(*parser_)) {
-      refuse(Fault::kMalformed);
-      return false;
-    }
-    auto verdict = site_.handler->admit(request_);
+    version_ = parser_->get().version();
+    keep_alive_ = parser_->keep_alive();
+    head_only_ = parser_->get().method() == beast::http::verb::head;
+    auto verdict = read_head(*parser_, request_) ? site_.handler->admit(request_)
+                                                 : site_.handler->describe(Fault::kMalformed);
     const uint64_t declared = parser_->content_length().value_or(0);
-    if (const auto* limit = std::get_if<size_t>(&verdict); limit != nullptr && declared > *limit) {
-      verdict = site_.handler->describe(Fault::kBodyTooLarge);
+    if (const auto* terms = std::get_if<Admission>(&verdict)) {
+      if (const auto fault = take_terms(*terms, declared)) verdict = site_.handler->describe(*fault);
     }
     if (auto* refusal = std::get_if<Response>(&verdict)) {
-      refuse(*refusal);
+      refuse(std::move(*refusal));
       return false;
     }
-    const size_t limit = std::get<size_t>(verdict);
+    const size_t limit = std::get<Admission>(verdict).max_body_bytes;
     parser_->body_limit(limit);
     deadline_ += 1s * ((parser_->chunked() ? limit : declared) / kBodyBytesPerExtraSecond);
     if (parser_->is_done() || !beast::iequals(parser_->get()[field::expect], "100-continue")) {
@@ -237,53 +243,54 @@ class Connection final : public Exchange,
     }
     append_head(output_, {.status = 100}, std::nullopt, true, version_);
     state_ = State::kInviting;
-    transport_->write_all(boost::asio::buffer(output_), shared_from_this());
+    transport_->write_all({boost::asio::buffer(output_)}, shared_from_this());
     return false;
   }
 
   void refuse(Fault fault) { refuse(site_.handler->describe(fault)); }
 
   // The rest of the request stays unread, so no other can follow it.
-  void refuse(const Response& response) {
+  void refuse(Response response) {
     keep_alive_ = false;
-    respond(response);
+    room_ = nullptr;
+    respond(std::move(response));
   }
 
   void write(State state) {
-    enter(state, site_.limits.request_timeout + 1s * (output_.size() / kBodyBytesPerExtraSecond));
-    transport_->write_all(boost::asio::buffer(output_), shared_from_this());
+    const std::string_view rest = shared_output_ ? std::string_view(*shared_output_) : "";
+    enter(state, site_.limits.request_timeout + 1s * (rest.size() / kBodyBytesPerExtraSecond));
+    transport_->write_all({boost::asio::buffer(output_), boost::asio::buffer(rest)},
+                          shared_from_this());
   }
 
   void on_written(bool ok) override {
-    if (!ok || !is_open()) return close();
     output_.clear();
-    if (output_.capacity() > kKeptOutputBytes) output_.shrink_to_fit();
+    shared_output_ = nullptr;
+    if (!ok || !is_open()) return close();
     if (state_ == State::kInviting) {
       state_ = State::kReading;
       parse();
     } else if (state_ == State::kStreaming) {
       deadline_ = kNever;
-      std::exchange(written_, nullptr)();
+      const auto written = std::exchange(written_, nullptr);
+      draining_ ? finish(Linger::kNo) : written();
     } else if (keep_alive_ && !draining_) {
       await_request();
     } else {
-      linger();
+      finish(Linger::kYes);
     }
   }
 
-  void linger() {
-    error_code ignored;
-    transport_->socket().shutdown(Socket::shutdown_send, ignored);
-    enter(State::kLingering, kLingerTime);
-    read(kReadBytes);
+  void finish(Linger linger) {
+    linger_ = linger;
+    enter(State::kFinishing, kLingerTime);
+    transport_->finish(shared_from_this());
   }
 
-  void close() {
-    const auto self = shared_from_this();  // `written_` may hold the last other reference.
-    enter(State::kClosed, std::nullopt);
-    error_code ignored;
-    transport_->socket().close(ignored);
-    written_ = nullptr;
+  void on_finished() override {
+    if (linger_ == Linger::kNo || state_ == State::kClosed) return close();
+    enter(State::kLingering, kLingerTime);
+    discard();
   }
 
   Site& site_;
@@ -291,7 +298,9 @@ class Connection final : public Exchange,
   std::unique_ptr<Alarm> alarm_;
   State state_ = State::kStarting;
   Instant deadline_ = kNever;
-  const bool surplus_;
+  const Places::Ticket ticket_;
+  bool known_ = false;
+  Linger linger_ = Linger::kNo;
   bool draining_ = false;
   bool reading_ = false;
 
@@ -299,18 +308,21 @@ class Connection final : public Exchange,
   std::optional<Parser> parser_;
   size_t head_bytes_ = 0;
   Request request_;
+  Room* room_ = nullptr;
+  Claim body_claim_;
   unsigned version_ = 11;
   bool keep_alive_ = false;
   bool head_only_ = false;
 
-  std::string output_;
+  std::string output_;  // A head, and a small body.
+  SharedText shared_output_;
   std::function<void()> written_;
 };
 
 }  // namespace
 
-void serve_connection(Site& site, std::unique_ptr<Transport> transport, bool surplus) {
-  std::make_shared<Connection>(site, std::move(transport), surplus)->start();
+void serve_connection(Site& site, std::unique_ptr<Transport> transport, Places::Ticket ticket) {
+  std::make_shared<Connection>(site, std::move(transport), ticket)->start();
 }
 
 }  // namespace tessera::http

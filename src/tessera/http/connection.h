@@ -1,17 +1,19 @@
 // One peer's connection: reads a request, hands it over, writes the answer, and repeats.
 #pragma once
 
-#include <unordered_set>
+#include <unordered_map>
 
+#include "tessera/http/places.h"
 #include "tessera/http/server.h"
 #include "tessera/http/transport.h"
 
 namespace tessera::http {
 
-class Drainable {
+class Closable {
  public:
-  virtual ~Drainable() = default;
-  // Closes now, or after the answer to the request in hand.
+  virtual ~Closable() = default;
+  virtual void close() = 0;
+  // Closes in good order: now, or after the answer to the request in hand.
   virtual void drain() = 0;
 };
 
@@ -19,12 +21,12 @@ class Drainable {
 struct Site {
   Loop& loop;
   Limits limits;
+  Places& places;
   std::function<void()> on_closed;
   Handler* handler = nullptr;
-  std::unordered_set<Drainable*> connections;
+  std::unordered_map<Places::Ticket, Closable*> connections;
 };
 
-// If `surplus`, the connection is only told that there are too many.
-void serve_connection(Site& site, std::unique_ptr<Transport> transport, bool surplus);
+void serve_connection(Site& site, std::unique_ptr<Transport> transport, Places::Ticket ticket);
 
 }  // namespace tessera::http

@@ -67,8 +67,9 @@ void EventLoop::watch(int fd, std::function<void()> ready) {
   keep_watching(std::make_shared<Watch>(Watch{{context_, ::dup(fd)}, std::move(ready)}));
 }
 
-void EventLoop::offload(std::function<void()> work, std::function<void()> then) {
-  asio::post(background_, [this, work = std::move(work), then = std::move(then)]() mutable {
+void EventLoop::offload(std::function<void()> work, std::function<void()> then, Lane lane) {
+  asio::thread_pool& threads = lane == Lane::kWide ? background_.wide : background_.single_file;
+  asio::post(threads, [this, work = std::move(work), then = std::move(then)]() mutable {
     work();
     // Whatever the two hold is released on the loop's thread.
     post([work = std::move(work), then = std::move(then)] { then(); });

@@ -17,12 +17,13 @@ class Exchange {
 
   virtual Request& request() = 0;
   // Call either this or `open_stream`, once.
-  virtual void respond(const Response& response) = 0;
+  virtual void respond(Response response) = 0;
 
-  // Starts an answer that lasts until the last owner lets go of the exchange. `written` runs once
-  // the kernel has the bytes, and never if the peer has gone. One write at a time.
+  // Starts an answer that lasts until `end_stream`. `written` runs once the kernel has the bytes,
+  // and never if the peer has gone. One step at a time.
   virtual void open_stream(Response head, std::function<void()> written) = 0;
-  virtual void write_stream(std::string text, std::function<void()> written) = 0;
+  virtual void write_stream(SharedText text, std::function<void()> written) = 0;
+  virtual void end_stream() = 0;
   [[nodiscard]] virtual bool is_open() const = 0;
 };
 
@@ -33,6 +34,9 @@ class Alarm {
   // Rings at `when` or sooner: an earlier setting that has not rung yet stays.
   virtual void ring_by(Instant when) = 0;
 };
+
+// Where work runs in the background. Work that needs over some 30 MB goes in single file.
+enum class Lane { kWide, kSingleFile };
 
 // One I/O thread. Every callback but `work` runs on it.
 class Loop {
@@ -45,7 +49,18 @@ class Loop {
   // Calls `ready` whenever `fd` has input, for the life of the loop.
   virtual void watch(int fd, std::function<void()> ready) = 0;
   // Runs `work` on a background thread, so that it delays no other request, and then `then`.
-  virtual void offload(std::function<void()> work, std::function<void()> then) = 0;
+  virtual void offload(std::function<void()> work, std::function<void()> then, Lane lane) = 0;
+  void offload(std::function<void()> work, std::function<void()> then) {
+    offload(std::move(work), std::move(then), Lane::kWide);
+  }
+};
+
+// The terms on which a request may go on.
+struct Admission {
+  size_t max_body_bytes = 0;
+  // It has shown who it is. Until a request has, its connection gives way to newer ones.
+  bool known = false;
+  Room* room = nullptr;  // For its body and its answer, unless they are small.
 };
 
 // Each I/O thread has its own.
@@ -53,8 +68,8 @@ class Handler {
  public:
   virtual ~Handler() = default;
 
-  // Sees the head alone. Returns the most bytes of body to accept, or a refusal.
-  virtual std::variant<size_t, Response> admit(const Request& head) = 0;
+  // Sees the head alone, and may refuse the request.
+  virtual std::variant<Admission, Response> admit(const Request& head) = 0;
   virtual void handle(std::shared_ptr<Exchange> exchange) = 0;
   virtual Response describe(Fault fault) = 0;
 };

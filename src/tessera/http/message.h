@@ -7,12 +7,15 @@
 #include <string>
 #include <string_view>
 
+#include "tessera/base/bytes.h"
+#include "tessera/http/room.h"
+
 namespace tessera::http {
 
 // The views last until the request is answered.
 struct Request {
   std::string_view method;  // A HEAD arrives as a GET, and the answer's body is dropped.
-  std::string_view target;
+  std::string_view target;  // Without the scheme and the host, if it had them.
   std::string_view authorization;
   std::string_view content_type;
   std::optional<std::string_view> idempotency_key;
@@ -30,9 +33,29 @@ struct Response {
   std::string_view content_type;  // A literal.
   std::string body;
   absl::InlinedVector<Header, 2> headers;
+  SharedText shared_rest;  // Follows `body`. Whoever made it has counted its memory.
 };
 
-// Why the server turned a request away before any handler saw it whole.
-enum class Fault { kMalformed, kHeadTooLarge, kBodyTooLarge, kTooSlow, kTooManyConnections };
+// A body or an answer up to this size needs no room, so a sale's requests never compete for any.
+constexpr size_t kSmallBytes = 4 * kKiB;
+
+// Moves a large body into the room, where any number of answers can share it. False if it is full.
+[[nodiscard]] inline bool put_in(Room* room, Response& response) {
+  if (response.body.size() <= kSmallBytes || response.shared_rest) return true;
+  Claim claim(room);
+  if (!claim.grow_to(response.body.size())) return false;
+  response.shared_rest = share(std::exchange(response.body, {}), std::move(claim));
+  return true;
+}
+
+// Why the server turned a request away. Only kNoRoom can come after a handler has seen it whole.
+enum class Fault {
+  kMalformed,
+  kHeadTooLarge,
+  kBodyTooLarge,
+  kTooSlow,
+  kTooManyConnections,
+  kNoRoom,  // For its body, or for its answer.
+};
 
 }  // namespace tessera::http

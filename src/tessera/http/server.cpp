@@ -1,6 +1,7 @@
 #include "tessera/http/server.h"
 
 #include <fmt/core.h>
+#include <netinet/tcp.h>
 #include <sys/resource.h>
 
 #include <atomic>
@@ -12,6 +13,7 @@
 #include "tessera/http/connection.h"
 #include "tessera/http/event_loop.h"
 #include "tessera/os/clock.h"
+#include "tessera/os/memory.h"
 
 namespace tessera::http {
 namespace {
@@ -19,25 +21,34 @@ namespace {
 namespace asio = boost::asio;
 using boost::system::error_code;
 
-// Past the limit, this many more peers at a time are told so. The rest wait in the kernel.
-constexpr size_t kSurplusConnections = 64;
-constexpr Duration kAcceptPause = 20ms;
-constexpr size_t kBackgroundThreads = 4;
+constexpr size_t kSparePlaces = 256;
+// Connections that have been evicted and not closed yet. Past this, new ones wait in the kernel.
+constexpr size_t kMaxLeaving = 64;
+constexpr Duration kAcceptPause = 5ms;
+// The kernel would otherwise take megabytes for a peer that has stopped reading. Bytes that are on
+// their way don't count, so a long path stays full.
+constexpr int kMaxUnsentBytes = 64 * kKiB;
 
-// Most systems start a process with room for only 1,024 descriptors.
-void raise_descriptor_limit() {
+// How many connections may be open, in a quarter of the memory. Most systems start a process with
+// room for only 1,024 descriptors, so this raises that as far as it may.
+size_t count_places(const ServerOptions& options) {
   rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  // For the loops, and the handlers' own sockets and files.
+  const size_t others = std::min(kMaxLeaving + 64 + 16 * options.threads, limit.rlim_max / 2);
+  const size_t bytes_each = options.key_file.empty() ? kConnectionBytes : kTlsConnectionBytes;
+  return std::min({options.limits.max_connections + kSparePlaces, limit.rlim_max - others,
+                   os::usable_memory_bytes() / 4 / bytes_each});
 }
 
 // An I/O thread with its handler and its connections.
 class Worker {
  public:
-  Worker(asio::thread_pool& background, const Limits& limits, std::atomic<size_t>& open,
+  Worker(Background& background, const Limits& limits, Places& places, std::atomic<size_t>& open,
          const HandlerFactory& make_handler)
-      : loop_(background), site_{loop_, limits}, handler_(make_handler(loop_)) {
+      : loop_(background), site_{loop_, limits, places}, handler_(make_handler(loop_)) {
     site_.handler = handler_.get();
     site_.on_closed = [this, &open] {
       --open;
@@ -58,8 +69,17 @@ class Worker {
   void drain() {
     loop_.post([this] {
       draining_ = true;
-      for (Drainable* connection : std::unordered_set(site_.connections)) connection->drain();
+      for (const auto& [ticket, connection] : std::unordered_map(site_.connections)) {
+        connection->drain();
+      }
       stop_if_drained();
+    });
+  }
+
+  void evict(Places::Ticket ticket) {
+    loop_.post([this, ticket] {
+      const auto found = site_.connections.find(ticket);
+      if (found != site_.connections.end()) found->second->close();
     });
   }
 
@@ -82,13 +102,22 @@ class Worker {
 struct Server::Parts {
   Parts(const ServerOptions& options, const HandlerFactory& make_handler)
       : options(options),
+        make_handler(make_handler),
         make_transport(uses_tls() ? tls_transports(options.certificate_file, options.key_file)
-                                  : plain_transports()) {
+                                  : plain_transports()),
+        place_count(count_places(options)),
+        places(max_known(), place_count - max_known()) {
     for (size_t i = 0; i < options.threads; ++i) {
-      workers.push_back(std::make_unique<Worker>(background, options.limits, open, make_handler));
+      workers.push_back(
+          std::make_unique<Worker>(background, options.limits, places, open, make_handler));
     }
     listen();
     pause = workers.front()->loop().make_alarm([this] { accept(); });
+  }
+
+  [[nodiscard]] size_t max_known() const {
+    return std::min(options.limits.max_connections,
+                    place_count - std::min(kSparePlaces, place_count / 4));
   }
 
   [[nodiscard]] bool uses_tls() const {
@@ -113,17 +142,20 @@ struct Server::Parts {
   // Deals connections out in turn, which spreads them more evenly than SO_REUSEPORT's hash.
   void accept() {
     if (!acceptor->is_open()) return;
-    if (open >= options.limits.max_connections + kSurplusConnections) {
+    if (open >= place_count + kMaxLeaving) {
       return pause->ring_by(os::now() + kAcceptPause);
     }
     Worker& worker = *workers[accepted++ % workers.size()];
     acceptor->async_accept(worker.loop().context(), [this, &worker](error_code error, Socket peer) {
       if (error || !acceptor->is_open()) return pause->ring_by(os::now() + kAcceptPause);
       peer.set_option(asio::ip::tcp::no_delay(true), error);
-      const bool surplus = ++open > options.limits.max_connections;
+      setsockopt(peer.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes,
+                 sizeof kMaxUnsentBytes);
+      ++open;
+      const auto ticket = places.enter([&worker](Places::Ticket own) { worker.evict(own); });
       asio::post(worker.loop().context(),
-                 [this, &worker, surplus, peer = std::move(peer)]() mutable {
-                   serve_connection(worker.site(), make_transport(std::move(peer)), surplus);
+                 [this, &worker, ticket, peer = std::move(peer)]() mutable {
+                   serve_connection(worker.site(), make_transport(std::move(peer)), ticket);
                  });
       accept();
     });
@@ -141,8 +173,11 @@ struct Server::Parts {
   }
 
   const ServerOptions options;
+  const HandlerFactory make_handler;
   const TransportFactory make_transport;
-  asio::thread_pool background{kBackgroundThreads};
+  const size_t place_count;
+  Places places;
+  Background background;
   std::atomic<size_t> open = 0;
   std::vector<std::unique_ptr<Worker>> workers;
   std::optional<asio::ip::tcp::acceptor> acceptor;
@@ -152,7 +187,6 @@ struct Server::Parts {
 };
 
 Server::Server(const ServerOptions& options, const HandlerFactory& make_handler) {
-  raise_descriptor_limit();
   parts_ = std::make_unique<Parts>(options, make_handler);
   parts_->accept();
   for (const auto& worker : parts_->workers) worker->start();
@@ -162,10 +196,13 @@ Server::~Server() {
   parts_->stop_accepting();
   for (const auto& worker : parts_->workers) worker->drain();
   for (const auto& worker : parts_->workers) worker->join();
-  parts_->background.join();
+  parts_->background.wide.join();
+  parts_->background.single_file.join();
 }
 
 uint16_t Server::port() const { return parts_->endpoint.port(); }
+
+size_t Server::max_connections() const { return parts_->max_known(); }
 
 std::string Server::url() const {
   const auto address = parts_->endpoint.address();

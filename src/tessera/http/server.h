@@ -10,7 +10,12 @@ constexpr size_t kMaxHeadBytes = 8 * kKiB;
 // A large body earns this much more time than `request_timeout`.
 constexpr size_t kBodyBytesPerExtraSecond = 256 * kKiB;
 
+// The most that a connection takes outside the rooms. Asio's buffers are most of the second.
+constexpr size_t kConnectionBytes = 32 * kKiB;
+constexpr size_t kTlsConnectionBytes = 128 * kKiB;
+
 struct Limits {
+  // Those that are known: see Places. Fewer if descriptors or memory are short.
   size_t max_connections = 10'000;
   // For a request from its first byte to its last, for a TLS handshake, and for a write.
   Duration request_timeout = 10s;
@@ -32,12 +37,14 @@ using HandlerFactory = std::function<std::unique_ptr<Handler>(Loop&)>;
 class Server {
  public:
   // Listens and starts its threads. Throws std::runtime_error with a message for the operator.
+  // What `make_handler` owns outlives the handlers, and any work that they leave on a loop.
   Server(const ServerOptions& options, const HandlerFactory& make_handler);
   // Stops accepting, ends streams, and waits for the requests in hand to be answered.
   ~Server();
 
   [[nodiscard]] uint16_t port() const;
   [[nodiscard]] std::string url() const;
+  [[nodiscard]] size_t max_connections() const;
 
  private:
   struct Parts;

@@ -245,7 +245,7 @@ size_t count_items(const T& part) {
   }
   if constexpr (api::OneOf<T, api::Availability>) return part.sections.size();
   if constexpr (api::OneOf<T, api::SeatMap>) return part.seat_count / 256;
-  if constexpr (api::OneOf<T, api::PackedManifest>) return api::kMaxSeats;
+  if constexpr (api::OneOf<T, api::PackedManifest>) return kManyItems + 1 + part.bytes.size() / 64;
   if constexpr (api::OneOf<T, api::BuyerInfo>) return sum(part.holds);
   if constexpr (api::OneOf<T, api::OrderPage>) return sum(part.orders);
   if constexpr (api::OneOf<T, api::ChangePage>) return sum(part.changes);
@@ -295,9 +295,11 @@ bool has_labels(const api::Result& result) {
       result);
 }
 
-bool is_large(const api::Result& result) {
-  return std::visit([](const auto& held) { return count_items(held); }, result) > kManyItems;
+size_t items_in(const api::Result& result) {
+  return std::visit([](const auto& held) { return count_items(held); }, result);
 }
+
+bool is_large(const api::Result& result) { return items_in(result) > kManyItems; }
 
 std::string to_text(const Object& object) { return boost::json::serialize(object); }
 

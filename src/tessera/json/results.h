@@ -21,6 +21,8 @@ void write_change(Object& out, const api::Change& change, api::Cursor cursor,
 
 // Whether writing it could take longer than about a millisecond.
 bool is_large(const api::Result& result);
+// The measure of that: seats and entries, or as many as take about the same work and memory.
+size_t items_in(const api::Result& result);
 
 std::string to_text(const Object& object);
 

@@ -25,8 +25,8 @@ class Monitor final : public http::Handler {
                                   options.build.commit)),
         board_(board) {}
 
-  std::variant<size_t, http::Response> admit(const http::Request& head) override {
-    if (head.method == "GET") return size_t{0};
+  std::variant<http::Admission, http::Response> admit(const http::Request& head) override {
+    if (head.method == "GET") return http::Admission{};
     http::Response refusal = plain(405, "only GET is allowed\n");
     refusal.headers.push_back({"Allow", "GET, HEAD"});
     return refusal;
@@ -37,9 +37,8 @@ class Monitor final : public http::Handler {
     exchange->respond(answer(target.substr(0, target.find('?'))));
   }
 
-  http::Response describe(http::Fault fault) override {
-    return fault == http::Fault::kTooManyConnections ? plain(503, "too many connections\n")
-                                                     : plain(400, "bad request\n");
+  http::Response describe(http::Fault /*fault*/) override {
+    return plain(400, "bad request\n");
   }
 
  private:
