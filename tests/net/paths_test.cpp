@@ -11,6 +11,7 @@ namespace tessera::net {
 namespace {
 
 constexpr uint32_t kHost = 1;
+constexpr Duration kSoon = 310ms;
 
 class OnePath : public testing::Test {
  protected:
@@ -42,34 +43,47 @@ class OnePath : public testing::Test {
   Paths paths_{[this](uint32_t /*ip*/) { return route_; }, 7};
 };
 
-TEST_F(OnePath, ANarrowOneIsFoundWithoutWaitingForATimer) {
+TEST_F(OnePath, ANarrowOneIsFoundSoon) {
   carries_ = 1450;
-  send_for(1ms);
+  send_for(kSoon);
   EXPECT_EQ(limit(), 1422);
 }
 
 TEST_F(OnePath, ItIsFollowedDownAndUpAgain) {
   for (const size_t carried : {8972, 1472, 548, 4048, 8972}) {
     carries_ = carried;
-    send_for(1500ms);
+    send_for(4s);
     EXPECT_EQ(limit(), carried);
   }
 }
 
-TEST_F(OnePath, TheRouteIsReadAgain) {
-  for (const size_t routed : {1372, 8972, 1372}) {
-    route_ = routed;
-    send_for(1500ms);
-    EXPECT_EQ(limit(), routed);
-  }
+TEST_F(OnePath, ItsRouteIsFollowedDownAndUpAgain) {
+  send_for(kSoon);
+  route_ = 1372;
+  paths_.on_refused(kHost);
+  EXPECT_EQ(limit(), 1372);
+  route_ = 8972;
+  send_for(65s);
+  EXPECT_EQ(limit(), 8972);
 }
 
-TEST_F(OnePath, ALargerDatagramThanAnyBeforeIsCheckedAtOnce) {
+TEST_F(OnePath, ALargerDatagramThanAnyBeforeIsCheckedSoon) {
   carries_ = 1472;
-  send_for(10ms, 600);
+  send_for(kSoon, 600);
   EXPECT_EQ(limit(), 8972);
-  send_for(1ms, 3000);
+  send_for(kSoon, 3000);
   EXPECT_EQ(limit(), 1472);
+}
+
+TEST(ManyPaths, ThatBeginTogetherAreNotCheckedTogether) {
+  Paths paths([](uint32_t /*ip*/) { return 1472; }, 7);
+  for (Instant now{1h}; now < Instant{1h + 10s}; now += 5ms) {
+    std::vector<PathProbe> echoes;
+    const auto probe = [&](const PathProbe& sent) { echoes.push_back(sent); };
+    for (uint32_t host = 1; host <= 1000; ++host) paths.on_sent(host, 1400, now, probe);
+    ASSERT_LT(echoes.size(), 100);
+    for (const PathProbe& echo : std::exchange(echoes, {})) paths.on_echo(echo, now, probe);
+  }
 }
 
 TEST_F(OnePath, NeitherLossNorADeadHostNarrowsIt) {
@@ -86,12 +100,12 @@ TEST_F(OnePath, ASoundOneCostsAProbeASecondAtMostAndFewerWhenQuiet) {
   send_for(100s);
   EXPECT_LE(std::exchange(probes_, 0), 101);
   send_for(1000s, 8000, 1s);
-  EXPECT_LE(probes_, 1000 / 16 + 1);
+  EXPECT_LE(probes_, 1000 / 32 + 1);
 }
 
 TEST_F(OnePath, AnEchoOfAnotherCheckProvesNothing) {
   carries_ = 1472;
-  send_for(1ms);
+  send_for(kSoon);
   paths_.on_echo({kHost, 7, 1, 8972}, now_, [](const PathProbe& /*probe*/) {});
   EXPECT_EQ(limit(), 1472);
 }

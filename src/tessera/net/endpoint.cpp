@@ -77,6 +77,11 @@ void Endpoint::send(GroupId group, std::span<const Address> to, KeyKind key, Byt
   }
 }
 
+void Endpoint::flush() {
+  outbox_.flush();
+  for (const uint32_t ip : outbox_.take_narrow_routes()) paths_.on_refused(ip);
+}
+
 void Endpoint::send_slices(GroupId group, std::span<const Address> to, KeyKind key, ByteView head,
                            ByteView tail) {
   Bytes whole = copy_of(head);

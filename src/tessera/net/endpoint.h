@@ -44,7 +44,7 @@ class Endpoint {
 
   // As Network::send.
   void send(GroupId group, std::span<const Address> to, KeyKind key, ByteView head, ByteView tail);
-  void flush() { outbox_.flush(); }
+  void flush();
   // As Socket::receive, for authentic messages only. It may queue answers, so flush afterwards.
   bool receive(size_t max_reads, Handler handle);
 

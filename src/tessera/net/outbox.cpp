@@ -2,6 +2,7 @@
 
 #include <netinet/udp.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
 
@@ -88,13 +89,21 @@ void Outbox::lay_out() {
   }
 }
 
+// By errno.
+void Outbox::count_refusal(const msghdr& refused) {
+  sent_.unsent += refused.msg_iovlen;
+  if (errno != EMSGSIZE) return;
+  const uint32_t ip = ntohl(static_cast<const sockaddr_in*>(refused.msg_name)->sin_addr.s_addr);
+  if (std::ranges::count(narrow_routes_, ip) == 0) narrow_routes_.push_back(ip);
+}
+
 // The kernel refuses GSO on a device without checksum offload, and on a route whose MTU shrank.
 void Outbox::send_singly(int fd, msghdr train) {
   const std::span datagrams(train.msg_iov, std::exchange(train.msg_iovlen, 1));
   train.msg_controllen -= kSegmentBytes;
   for (iovec& datagram : datagrams) {
     train.msg_iov = &datagram;
-    if (sendmsg(fd, &train, 0) < 0) ++sent_.unsent;
+    if (sendmsg(fd, &train, 0) < 0) count_refusal(train);
   }
 }
 
@@ -126,7 +135,7 @@ void Outbox::flush() {
     if (!full && refused.msg_iovlen > 1) {
       send_singly(fd, refused);
     } else {
-      sent_.unsent += refused.msg_iovlen;
+      count_refusal(refused);
     }
   }
   used_ = 0;

@@ -32,6 +32,9 @@ class Outbox {
   void address_alone_to(Address to);
   void flush();
 
+  // The hosts whose routes have refused a datagram as too large, since the last call.
+  std::vector<uint32_t> take_narrow_routes() { return std::exchange(narrow_routes_, {}); }
+
   [[nodiscard]] const Sent& sent() const { return sent_; }
 
  private:
@@ -57,6 +60,7 @@ class Outbox {
   };
 
   void lay_out();
+  void count_refusal(const msghdr& refused);
   void send_singly(int fd, msghdr train);
 
   const Socket& socket_;
@@ -69,6 +73,7 @@ class Outbox {
   absl::flat_hash_map<uint64_t, uint32_t> last_train_;  // By receiver.
   std::vector<iovec> vectors_;
   std::vector<mmsghdr> headers_;
+  std::vector<uint32_t> narrow_routes_;
   Sent sent_;
 };
 

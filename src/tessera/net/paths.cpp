@@ -13,11 +13,18 @@ constexpr std::array<uint32_t, 11> kRungs{32768, 16384, 8972, 8868, 4048, 1472,
 constexpr uint32_t kDoubtsToNarrow = 4;
 // A path is checked again once the large datagrams since its last check, times the time, come to
 // this. So a busy path that narrows is soon found, and a quiet one costs few probes.
-constexpr Duration kCheckProduct = 256s;
+constexpr Duration kCheckProduct = 1024s;
 constexpr Duration kLeastCheckGap = 1s;
+// A check that is due waits at random, longer if it is only routine. When
+// a rush begins, or clients have started together, their checks would otherwise come all at once.
+constexpr Duration kLeastSpread = 300ms;
+constexpr Duration kMostSpread = 2s;
+// Longer than the gap between two tries of a datagram that does not get through.
+constexpr Duration kLull = 5s;
 // For a round that gets no echo at all, as from a host that is down.
 constexpr Duration kFirstPatience = 200ms;
 constexpr Duration kLongestPatience = 2s;
+constexpr Duration kRouteGap = 60s;
 // Past this many hosts, all are forgotten and found again.
 constexpr size_t kMaxPaths = 65536;
 
@@ -53,12 +60,23 @@ void Paths::on_sent(uint32_t ip, size_t bytes, Instant now, SendProbe send) {
     check.patience = std::min(2 * check.patience, kLongestPatience);
   } else {
     const bool stale = since >= std::max(kLeastCheckGap, kCheckProduct / path.sent);
-    if (std::min<size_t>(bytes, path.limit) <= path.proven && !stale) return;
+    const bool proven = std::min<size_t>(bytes, path.limit) <= path.proven;
+    if (proven && !stale) return;
+    const Duration spread = proven ? kMostSpread : kLeastSpread;
+    if (path.check_at > now + spread || path.check_at < now - kLull) {
+      path.check_at = now + Duration(random_() % spread.count());
+    }
+    if (now < path.check_at) return;
+    path.check_at = kNever;
     // With room to spare, so that growing datagrams cause few checks.
-    check = {.id = ++last_check_,
-             .wanted = std::max<uint32_t>(2 * bytes, path.proven),
-             .patience = kFirstPatience};
-    read_route(ip, path);
+    check = {
+        .id = ++last_check_,
+        .wanted = std::clamp<uint32_t>(2 * bytes, std::min(path.proven, path.limit), path.limit),
+        .patience = kFirstPatience};
+    if (now >= path.route_due) {  // Nothing else tells that a route has widened.
+      if (path.route_due != Instant{}) read_route(ip, path);
+      path.route_due = now + kRouteGap;
+    }
   }
   send_round(ip, path, now, send);
 }

@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <functional>
+#include <random>
 
 #include "tessera/base/time.h"
 
@@ -32,13 +33,15 @@ class Paths {
 
   // `seed` must differ from run to run, so that an old echo proves nothing.
   Paths(RouteBytes route_bytes, uint64_t seed)
-      : route_bytes_(std::move(route_bytes)), last_check_(seed) {}
+      : route_bytes_(std::move(route_bytes)), last_check_(seed), random_(seed) {}
 
   // The largest datagram to send there.
   size_t limit(uint32_t ip) { return find(ip).limit; }
   // Call after sending a datagram of more than kFloorBytes.
   void on_sent(uint32_t ip, size_t bytes, Instant now, SendProbe send);
   void on_echo(const PathProbe& echo, Instant now, SendProbe send);
+  // The kernel has refused a datagram as too large for the route.
+  void on_refused(uint32_t ip) { read_route(ip, find(ip)); }
 
   // Grows whenever a limit changes.
   [[nodiscard]] uint64_t changes() const { return changes_; }
@@ -58,6 +61,8 @@ class Paths {
     uint32_t proven = 0;
     uint32_t sent = 0;  // Large datagrams since the last probe.
     Instant probed;
+    Instant route_due;
+    Instant check_at = kNever;  // Once one is due.
     Check check;
   };
 
@@ -69,6 +74,7 @@ class Paths {
   RouteBytes route_bytes_;
   absl::flat_hash_map<uint32_t, Path> paths_;
   uint64_t last_check_;
+  std::minstd_rand random_;
   uint64_t changes_ = 0;
 };
 

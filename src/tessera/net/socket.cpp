@@ -147,6 +147,7 @@ Socket::Socket(Address local, size_t buffer_bytes)
     set_option(fd(), SOL_SOCKET, SO_SNDBUF, size);
   }
   set_option(fd(), SOL_UDP, UDP_GRO, 1);
+  set_option(fd(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);  // It never fragments.
   if (local.ip == 0 && local.port != 0) set_option(fd(), IPPROTO_IP, IP_PKTINFO, 1);
   if (!bind_to(fd(), local)) {
     const int error = errno;
@@ -174,6 +175,7 @@ std::optional<Descriptor> Socket::open_twin() const {
   const bool first = get_option<int>(fd(), SOL_SOCKET, SO_REUSEPORT) == 0;
   if (first) set_option(fd(), SOL_SOCKET, SO_REUSEPORT, 1);
   set_option(twin.get(), SOL_SOCKET, SO_REUSEPORT, 1);
+  set_option(twin.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   const bool bound = bind_to(twin.get(), address());
   // The port keeps this rule: every arrival goes to its oldest socket.
   sock_filter oldest = BPF_STMT(BPF_RET | BPF_K, 0);
