@@ -50,6 +50,9 @@ paths:
                     tier: {type: string}
                     allow_split: {type: boolean, default: false}
                 standing: {$ref: "#/components/schemas/StandingCount"}
+                channel:
+                  type: string
+                  description: All the places come from this channel, within its own window
                 payload: {$ref: "#/components/schemas/Payload"}
                 payload_base64: {$ref: "#/components/schemas/PayloadBase64"}
       responses:
@@ -225,14 +228,26 @@ paths:
       summary: Read the state of the sale, and totals by section, tier and pool
       responses:
         "200":
-          description: Standing places count in `total`, `tiers` and `pools`
+          description: >
+            Standing places count in `total`, `tiers` and `pools`. Those are as the general sale
+            sees them, so a channel's free places count as blocked.
           content:
             application/json:
               schema:
                 allOf: [$ref: "#/components/schemas/Answer"]
-                required: [sale, terms, total, sections, tiers, pools]
+                required: [sale, terms, total, sections, tiers, pools, revision, channels]
                 properties:
-                  sale: {type: string, enum: [open, not_open, closed, paused]}
+                  sale: {$ref: "#/components/schemas/SaleState"}
+                  revision: {$ref: "#/components/schemas/Revision"}
+                  channels:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, sale, free]
+                      properties:
+                        name: {type: string}
+                        sale: {$ref: "#/components/schemas/SaleState"}
+                        free: {type: integer}
                   terms: {$ref: "#/components/schemas/Terms"}
                   total: {$ref: "#/components/schemas/Counts"}
                   sections: {$ref: "#/components/schemas/NamedCounts"}
@@ -248,13 +263,14 @@ paths:
       summary: Read the event's seats, prices and terms
       responses:
         "200":
-          description: It never changes, so read it once
+          description: Read it again when the event's `revision` changes
           content:
             application/json:
               schema:
                 allOf: [$ref: "#/components/schemas/Answer"]
-                required: [manifest]
+                required: [manifest, revision]
                 properties:
+                  revision: {$ref: "#/components/schemas/Revision"}
                   manifest: {$ref: "#/components/schemas/Manifest"}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -264,6 +280,11 @@ paths:
       operationId: getSeatMap
       tags: [reads]
       summary: Read the state of every seat
+      parameters:
+        - name: channel
+          in: query
+          description: Show as free what a hold in this channel could get. The feed has no such view.
+          schema: {type: string}
       responses:
         "200":
           description: The changes after `cursor` are exactly what the map lacks
@@ -271,8 +292,9 @@ paths:
             application/json:
               schema:
                 allOf: [$ref: "#/components/schemas/Answer"]
-                required: [cursor, states, pools]
+                required: [cursor, revision, states, pools]
                 properties:
+                  revision: {$ref: "#/components/schemas/Revision"}
                   cursor: {$ref: "#/components/schemas/Decimal"}
                   states:
                     type: string
@@ -408,13 +430,14 @@ paths:
         "201": {$ref: "#/components/responses/Created"}
         default: {$ref: "#/components/responses/Problem"}
 
-  /v1/events/{event}/block:
+  /v1/events/{event}/amend:
     parameters: [$ref: "#/components/parameters/Event"]
     post:
-      operationId: blockSeats
+      operationId: amendEvent
       tags: [operator]
       security: [operator: []]
-      summary: Take free seats off sale
+      summary: Change the terms, prices or expected demand
+      description: It changes only what is given. Live holds keep their prices and deadlines.
       parameters: [$ref: "#/components/parameters/Key"]
       requestBody:
         required: true
@@ -422,13 +445,194 @@ paths:
           application/json:
             schema:
               type: object
-              required: [seats]
+              additionalProperties: false
+              properties:
+                opens_at: {$ref: "#/components/schemas/TimeOrNone"}
+                closes_at: {$ref: "#/components/schemas/TimeOrNone"}
+                hold_ms: {type: integer}
+                max_hold_ms: {type: integer, description: 0 is twice `hold_ms`}
+                max_per_buyer: {type: integer, description: 0 is no limit}
+                expected_demand: {type: integer}
+                prices:
+                  type: array
+                  items:
+                    type: object
+                    required: [tier, price]
+                    additionalProperties: false
+                    properties:
+                      tier: {type: string}
+                      price: {$ref: "#/components/schemas/Money"}
+      responses:
+        "200":
+          description: Amended
+          content: {application/json: {schema: {$ref: "#/components/schemas/Amended"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/rename:
+    parameters: [$ref: "#/components/parameters/Event"]
+    post:
+      operationId: renameEvent
+      tags: [operator]
+      security: [operator: []]
+      summary: Give the event another name
+      description: Its former names go on finding it, and stay taken, until it is archived.
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              additionalProperties: false
+              properties:
+                name: {type: string, minLength: 1, maxLength: 200}
+      responses:
+        "200": {$ref: "#/components/responses/Created"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/seats:
+    parameters: [$ref: "#/components/parameters/Event"]
+    post:
+      operationId: addSeats
+      tags: [operator]
+      security: [operator: []]
+      summary: Add the seats and standing places that a manifest has and the event lacks
+      description: >
+        The manifest may be the whole venue or only what is new, and a pool's capacity is its
+        new total. Nothing is removed or changed, and its terms are ignored.
+      parameters: [$ref: "#/components/parameters/Key", $ref: "#/components/parameters/DryRun"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [manifest]
+              additionalProperties: false
+              properties:
+                manifest: {$ref: "#/components/schemas/Manifest"}
+      responses:
+        "200": {$ref: "#/components/responses/Added"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/imports:
+    parameters: [$ref: "#/components/parameters/Event"]
+    post:
+      operationId: importSeats
+      tags: [operator]
+      security: [operator: []]
+      summary: The same from a spreadsheet
+      description: >
+        A tier that the event has needs no price. A parameter `price.TIER` replaces the file's
+        price of that tier, in minor units.
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/DryRun"
+        - {name: default_price, in: query, schema: {$ref: "#/components/schemas/Money"}}
+        - {name: encoding, in: query, schema: {type: string, default: utf-8}}
+      requestBody:
+        required: true
+        content: {text/csv: {schema: {type: string}}}
+      responses:
+        "200": {$ref: "#/components/responses/Added"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/channels/{channel}:
+    parameters: [$ref: "#/components/parameters/Event", $ref: "#/components/parameters/Channel"]
+    post:
+      operationId: setAside
+      tags: [operator]
+      security: [operator: []]
+      summary: Set places aside for a channel, or change its window
+      description: >
+        A new name makes a channel. Only a hold that names it gets its places. Those that are held
+        or sold stay with their buyers, and come back to it. `areas` pass over the seats of other
+        channels, and `seats` do not.
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
               additionalProperties: false
               properties:
                 seats: {$ref: "#/components/schemas/SeatLabels"}
-                reason: {type: string, maxLength: 200}
+                areas: {$ref: "#/components/schemas/Areas"}
+                standing:
+                  type: array
+                  description: The channel's new total in each of these pools
+                  items: {$ref: "#/components/schemas/StandingCount"}
+                opens_at: {$ref: "#/components/schemas/TimeOrNone"}
+                closes_at: {$ref: "#/components/schemas/TimeOrNone"}
+      responses:
+        "200": {$ref: "#/components/responses/Covered"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/channels/{channel}/open:
+    parameters: [$ref: "#/components/parameters/Event", $ref: "#/components/parameters/Channel"]
+    post:
+      operationId: openChannel
+      tags: [operator]
+      security: [operator: []]
+      summary: Give a channel's places to the general sale
+      description: Without `seats` and `areas` it gives all of them, and the channel ends.
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                seats: {$ref: "#/components/schemas/SeatLabels"}
+                areas: {$ref: "#/components/schemas/Areas"}
+      responses:
+        "200": {$ref: "#/components/responses/Covered"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/orders/{order}/erase-payload:
+    parameters: [$ref: "#/components/parameters/Event", $ref: "#/components/parameters/Order"]
+    post:
+      operationId: erasePayload
+      tags: [operator]
+      security: [operator: []]
+      summary: Delete an order's payload for good, and keep the sale
+      parameters: [$ref: "#/components/parameters/Key"]
       responses:
         "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/events/{event}/block:
+    parameters: [$ref: "#/components/parameters/Event"]
+    post:
+      operationId: blockSeats
+      tags: [operator]
+      security: [operator: []]
+      summary: Take places off sale
+      description: >
+        Of `areas` and `pools` it takes the free places now. The others stay with their buyers,
+        and are blocked if they come free.
+      parameters: [$ref: "#/components/parameters/Key"]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                seats: {$ref: "#/components/schemas/SeatLabels"}
+                areas: {$ref: "#/components/schemas/Areas"}
+                pools: {type: array, items: {type: string}}
+                even_taken:
+                  type: boolean
+                  default: false
+                  description: The same for `seats`, which must otherwise be free
+                reason: {type: string, maxLength: 200}
+      responses:
+        "200": {$ref: "#/components/responses/Covered"}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/events/{event}/unblock:
@@ -437,7 +641,7 @@ paths:
       operationId: unblockSeats
       tags: [operator]
       security: [operator: []]
-      summary: Put blocked seats back on sale
+      summary: Put blocked places back on sale
       parameters: [$ref: "#/components/parameters/Key"]
       requestBody:
         required: true
@@ -445,10 +649,11 @@ paths:
           application/json:
             schema:
               type: object
-              required: [seats]
               additionalProperties: false
               properties:
                 seats: {$ref: "#/components/schemas/SeatLabels"}
+                areas: {$ref: "#/components/schemas/Areas"}
+                pools: {type: array, items: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}
@@ -469,8 +674,17 @@ paths:
             application/json:
               schema:
                 allOf: [$ref: "#/components/schemas/Answer"]
-                required: [blocks]
+                required: [blocks, pools]
                 properties:
+                  pools:
+                    type: array
+                    description: All that are blocked, on every page
+                    items:
+                      type: object
+                      required: [pool, reason]
+                      properties:
+                        pool: {type: string}
+                        reason: {type: string}
                   blocks:
                     type: array
                     items:
@@ -612,8 +826,11 @@ components:
       name: event
       in: path
       required: true
-      description: The event's name or ID
+      description: >
+        The event's name or ID. If an archived event had the name before, a write with a key, and
+        archiving, need the ID.
       schema: {type: string}
+    Channel: {name: channel, in: path, required: true, schema: {type: string, maxLength: 64}}
     Hold: {name: hold, in: path, required: true, schema: {$ref: "#/components/schemas/HoldId"}}
     Order: {name: order, in: path, required: true, schema: {$ref: "#/components/schemas/OrderId"}}
     Key:
@@ -624,7 +841,7 @@ components:
     DryRun:
       name: dry_run
       in: query
-      description: Check the manifest and create nothing
+      description: Check the manifest and change nothing
       schema: {type: boolean, default: false}
 
   requestBodies:
@@ -651,6 +868,59 @@ components:
         application/json:
           schema:
             allOf: [$ref: "#/components/schemas/Answer", $ref: "#/components/schemas/Order"]
+    Covered:
+      description: Done. A block of free `seats` alone has no counts.
+      content:
+        application/json:
+          schema:
+            allOf: [$ref: "#/components/schemas/Answer"]
+            properties:
+              places: {type: integer, description: How many it covers}
+              taken: {type: integer, description: How many of those are held or sold}
+    Added:
+      description: What was added, or for a dry run the difference
+      content:
+        application/json:
+          schema:
+            oneOf:
+              - $ref: "#/components/schemas/Amended"
+              - type: object
+                required: [dry_run, added_seats, added_standing, rows, pools, ignored_columns]
+                properties:
+                  event: {$ref: "#/components/schemas/EventId"}
+                  dry_run: {type: boolean}
+                  added_seats: {type: integer}
+                  added_standing: {type: integer}
+                  seats_already_there: {type: integer}
+                  of_which_listed_otherwise:
+                    type: integer
+                    description: With another tier, price or channel. They stay as they are.
+                  seats_not_listed: {type: integer, description: They stay too}
+                  rows:
+                    type: array
+                    description: The first 1,000 runs of new seats
+                    items:
+                      type: object
+                      properties:
+                        section: {type: string}
+                        row: {type: string}
+                        first: {type: string}
+                        last: {type: string}
+                        count: {type: integer}
+                        tier: {type: string}
+                        price: {$ref: "#/components/schemas/Money"}
+                  pools:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: {type: string}
+                        before: {type: integer}
+                        capacity: {type: integer}
+                        tier: {type: string}
+                        price: {$ref: "#/components/schemas/Money"}
+                  channels: {$ref: "#/components/schemas/ChannelSummaries"}
+                  ignored_columns: {type: array, items: {type: string}}
     Created:
       description: The event is ready to sell
       content:
@@ -671,6 +941,7 @@ components:
               standing: {type: integer}
               tiers: {type: array, items: {$ref: "#/components/schemas/Tier"}}
               decimals: {type: integer}
+              channels: {$ref: "#/components/schemas/ChannelSummaries"}
               ignored_columns: {type: array, items: {type: string}}
     Problem:
       description: An error, as in RFC 9457
@@ -687,6 +958,11 @@ components:
       description: It can't be guessed. Whoever has it can buy or release the hold.
     OrderId: {type: string, pattern: "^ord_[0-9]+$"}
     Time: {type: string, format: date-time}
+    TimeOrNone:
+      description: With `none` an event has no such limit, and a channel has the event's
+      anyOf: [$ref: "#/components/schemas/Time", {type: string, enum: [none]}]
+    Revision: {type: integer, description: Counts the changes of the event's manifest}
+    SaleState: {type: string, enum: [open, not_open, closed, paused]}
     Money: {type: integer, format: int64, minimum: 0, description: In minor units}
     Payload:
       type: string
@@ -720,6 +996,7 @@ components:
                  no_adjacent, over_limit, unknown_hold, expired, released, already_purchased,
                  not_in_hold, reference_taken, unknown_order, not_in_order, cursor_too_old,
                  no_seats, order_refunded, placed_otherwise, sale_open, holds_live, orders_unseen,
+                 unknown_channel, mismatch, too_many, name_reused,
                  invalid_manifest, unauthorized, no_such_path, wrong_method, malformed_http,
                  head_too_large, body_too_large, too_slow, too_many_connections, overloaded,
                  timed_out, internal_error]
@@ -755,6 +1032,34 @@ components:
           section: {type: string}
           row: {type: string}
           seat: {type: string}
+    Areas:
+      type: array
+      description: Whole sections or rows
+      items:
+        type: object
+        required: [section]
+        additionalProperties: false
+        properties:
+          section: {type: string}
+          row: {type: string}
+    Amended:
+      allOf: [$ref: "#/components/schemas/Answer"]
+      required: [revision, added_seats, added_standing]
+      properties:
+        revision: {$ref: "#/components/schemas/Revision"}
+        added_seats: {type: integer}
+        added_standing: {type: integer}
+    ChannelSummaries:
+      type: array
+      items:
+        type: object
+        required: [name, seats, standing]
+        properties:
+          name: {type: string}
+          seats: {type: integer}
+          standing: {type: array, items: {$ref: "#/components/schemas/StandingCount"}}
+          opens_at: {$ref: "#/components/schemas/Time"}
+          closes_at: {$ref: "#/components/schemas/Time"}
     StandingCount:
       type: object
       required: [pool, count]
@@ -841,6 +1146,7 @@ components:
         purchased_at: {$ref: "#/components/schemas/Time"}
         refunded: {$ref: "#/components/schemas/Places"}
         payload: {type: string, description: The purchase's payload if it is UTF-8}
+        erased: {type: boolean, description: Its payload has been erased}
         payload_base64: {$ref: "#/components/schemas/PayloadBase64"}
     Change:
       description: It names no buyer and no hold ID
@@ -851,7 +1157,10 @@ components:
         kind:
           type: string
           enum: [held, extended, released, expired, sold, refunded, blocked, unblocked, paused,
-                 resumed, rewound]
+                 resumed, rewound, amended, erased]
+        revision:
+          $ref: "#/components/schemas/Revision"
+          description: For `amended`. Read the manifest and the map again.
         time: {$ref: "#/components/schemas/Time"}
         standing: {$ref: "#/components/schemas/Standing"}
         hold_number:
@@ -914,7 +1223,7 @@ components:
         tiers: {type: array, items: {$ref: "#/components/schemas/Tier"}}
         sections:
           type: array
-          description: Best first
+          description: Best first. Added seats come last, in further parts with their sections' names.
           items:
             type: object
             required: [name, rows]
@@ -951,6 +1260,18 @@ components:
           default: 2
           description: The currency's, which says how to show a price. 0 for yen
         terms: {$ref: "#/components/schemas/Terms"}
+        channels:
+          type: array
+          items:
+            type: object
+            required: [name]
+            additionalProperties: false
+            properties:
+              name: {type: string}
+              runs: {$ref: "#/components/schemas/SeatRuns/properties/runs"}
+              standing: {type: array, items: {$ref: "#/components/schemas/StandingCount"}}
+              opens_at: {$ref: "#/components/schemas/Time"}
+              closes_at: {$ref: "#/components/schemas/Time"}
 
     Replica:
       type: object

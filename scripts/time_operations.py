@@ -89,6 +89,31 @@ def sell(timer: Timer, name: str, party: int, payload: str) -> None:
     run("refund", f"{event}/orders/{order}/refund", {}, "refund", name, order)
 
 
+def correct(timer: Timer, name: str, section: str, sheet: Path) -> None:
+    event, run = f"events/{name}", timer.run
+    run("amend", f"{event}/amend", {"prices": [{"tier": "P5000", "price": 6000}]},
+        "event", "amend", name, "--price", "P5000=60")
+    best = {"buyer": "1", "best": {"count": 2}}
+    hold_best = ("hold", name, "--buyer", "1", "--best", "2")
+    run("next hold", f"{event}/holds", best, *hold_best)
+    run("rename", f"{event}/rename", {"name": f"{name}-2"}, "event", "rename", name, f"{name}-2")
+    with tempfile.NamedTemporaryFile(suffix=".csv") as grown:
+        text = sheet.read_bytes() + b"".join(b"S0,new,%d,,70\n" % seat for seat in range(100))
+        grown.write(text)
+        grown.flush()
+        adding = ("event", "add-seats", name, "--csv", grown.name)
+        run("add seats, dry run", f"{event}/imports?dry_run=true", text, *adding, "--dry-run")
+        run("add seats", f"{event}/imports", text, *adding)
+    area, chosen = {"areas": [{"section": section}]}, ("--seats", section)
+    run("set aside", f"{event}/channels/fans", area, "event", "set-aside", name, "fans", *chosen)
+    for row in ("next hold in it", "hold in it"):
+        run(row, f"{event}/holds", best | {"channel": "fans"}, *hold_best, "--channel", "fans")
+    run("open channel", f"{event}/channels/fans/open", {}, "event", "open-channel", name, "fans")
+    run("block by name", f"{event}/block", area, "event", "block", name, *chosen, "--reason", "r")
+    run("erase payload", f"{event}/orders/ord_1/erase-payload", {},
+        "event", "erase-payload", name, "ord_1")
+
+
 def life_of_an_event(timer: Timer, size: str, sheet: Path) -> None:
     sections, rows, seats, party, payload_bytes = SIZES[size]
     name, run = str(uuid.uuid4()), timer.run
@@ -109,6 +134,7 @@ def life_of_an_event(timer: Timer, size: str, sheet: Path) -> None:
     run("unblock", f"{event}/unblock", section, "event", "unblock", *chosen)
     for verb in ("pause", "resume"):
         run(verb, f"{event}/{verb}", {}, "event", verb, name)
+    correct(timer, name, f"S{sections - 1}", sheet)
     run("list events", "events", None, "event", "list")
     run("archive", f"{event}/archive", {"force": True}, "event", "archive", name, "--yes",
         "--force")

@@ -95,7 +95,7 @@ TEST(Manifests, EachFaultIsNamed) {
   using Fault = std::pair<std::string, std::function<void(Manifest&)>>;
   const std::vector<Fault> faults = {
       {"seat '1' appears twice", [](Manifest& m) { m.sections[0].rows[1].label = "1"; }},
-      {"section 'S1' appears twice", [](Manifest& m) { m.sections[1].name = "S1"; }},
+      {"seat '1' appears twice", [](Manifest& m) { m.sections[1].name = "S1"; }},
       {"has no rows", [](Manifest& m) { m.sections[0].rows.clear(); }},
       {"has no seats", [](Manifest& m) { m.sections[0].rows[0].seats.clear(); }},
       {"1 to 64 bytes", [](Manifest& m) { m.sections[0].rows[0].seats[0].clear(); }},

@@ -57,9 +57,13 @@ class Secrets : public Sale {
 TEST_F(Secrets, ErasedPayloadsReachNoBackupAndLeaveAnIdleCluster) {
   const api::EventId gone = create("gone");
   buy_with(gone, "Ada Lovelace");
+  const std::vector<api::OrderId> forgotten = buy_with(event_, "Ada Lovelace");
   buy(150, 16'000);  // So that some segments are trimmed, and lie unused.
   checkpoint();
   buy_with(gone, "Ada Lovelace");
+  for (const api::OrderId order : forgotten) {
+    ASSERT_EQ(staff_.call({event_, api::ErasePayload{order}}).outcome, client::Outcome::kDone);
+  }
   const Target down = follower();
   cluster_.kill(down);
   ASSERT_EQ(staff_.archive_event(gone, {.force = true}).outcome, client::Outcome::kDone);

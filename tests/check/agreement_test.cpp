@@ -12,6 +12,7 @@ namespace {
 TEST(Agreement, TheServicePassesWithEveryKindOfAnswer) {
   std::set<api::Status> statuses;
   std::set<size_t> kinds;
+  std::set<size_t> done;
   for (uint64_t seed = 0; seed < 100; ++seed) {
     const History history = random_history(seed, 3000);
     const Verdict verdict = history.check();
@@ -20,10 +21,13 @@ TEST(Agreement, TheServicePassesWithEveryKindOfAnswer) {
     for (const Try& call : history.calls) {
       statuses.insert(status_of(call.result));
       kinds.insert(call.result.index());
+      if (status_of(call.result) == api::Status::kOk) done.insert(call.command.index());
     }
   }
+  EXPECT_EQ(done.size(), std::variant_size_v<api::Command>);
   EXPECT_EQ(kinds.size(), std::variant_size_v<api::Result>);
-  EXPECT_EQ(statuses.size(), api::kStatusCount - 1);  // All but cursor_too_old.
+  EXPECT_EQ(statuses.size(),
+            api::kStatusCount - 3);  // All but cursor_too_old, too_many and name_reused.
 }
 
 TEST(Agreement, AnyFlippedBitInAnAnswerIsCaught) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <random>
 
+#include "tessera/api/addition.h"
 #include "tessera/base/check.h"
 #include "tessera/service/ticket_service.h"
 #include "tessera/store/memory_backend.h"
@@ -12,7 +13,7 @@ namespace {
 
 class RandomSale : AnswerSink {
  public:
-  explicit RandomSale(uint64_t seed) : random_(seed) { restart(); }
+  explicit RandomSale(uint64_t seed) : random_(seed), corrects_(seed % 4 != 0) { restart(); }
 
   History run(size_t calls) {
     while (history_.calls.size() < calls) {
@@ -59,9 +60,67 @@ class RandomSale : AnswerSink {
         }
       }
     }
+    if (one_in(4)) manifest.sections[2].name = manifest.sections[0].name + (one_in(9) ? "" : "b");
+    if (one_in(3))
+      manifest.channels.push_back({draw_channel(), {{below(9), 1 + below(5)}}, {{0, below(9)}}});
     manifest.terms = {below(12), 100 + below(500), one_in(2) ? 0 : 700U, history_.time + below(200),
                       one_in(2) ? 0 : history_.time + 5000};
     return manifest;
+  }
+
+  // Much of it is in the event already.
+  api::Manifest draw_addition() {
+    api::Manifest manifest = draw_manifest();
+    manifest.sections.resize(1);
+    manifest.sections[0].name = "S" + std::to_string(below(5));
+    manifest.pools[0].capacity += below(9);
+    if (one_in(3)) manifest.pools[1].name += "s";
+    if (one_in(3)) manifest.tiers[1].name += "er";
+    if (!one_in(5)) manifest.tiers[0].price = api::kPriceAsItIs;
+    return manifest;
+  }
+
+  std::string draw_channel() {
+    return one_in(30) ? "" : std::string(1, static_cast<char>('a' + below(3)));
+  }
+  std::optional<UnixMs> draw_time() {
+    return maybe<UnixMs>(one_in(3) ? 0 : history_.time - 300 + below(900));
+  }
+
+  std::vector<api::Area> draw_areas() {
+    std::vector<api::Area> areas;
+    while (one_in(3))
+      areas.push_back({static_cast<uint16_t>(below(4)), one_in(4) ? "" : std::to_string(below(4))});
+    return areas;
+  }
+
+  std::vector<uint16_t> draw_pools() {
+    std::vector<uint16_t> pools;
+    while (one_in(6)) pools.push_back(below(3));
+    return pools;
+  }
+
+  api::Command draw_correction(api::OrderId order) {
+    const api::SeatRuns seats = one_in(2) ? draw_seats() : api::SeatRuns{};
+    const uint32_t kind = below(100);
+    if (kind < 12) return api::Block{seats, "off", draw_areas(), draw_pools(), one_in(2)};
+    if (kind < 35)
+      return api::Unblock{one_in(4) ? seats : api::SeatRuns{}, draw_areas(), draw_pools()};
+    if (kind < 45) return api::AddSeats{one_in(20) ? Bytes{1} : pack(draw_addition())};
+    if (kind < 55) return api::ErasePayload{order};
+    if (kind < 65)
+      return api::OpenChannel{draw_channel(), one_in(2) ? seats : api::SeatRuns{}, draw_areas()};
+    if (kind < 85) {
+      api::SetAside aside{draw_channel(), seats,
+                          draw_areas(),   {},
+                          draw_time(),    one_in(4) ? draw_time() : std::nullopt};
+      while (one_in(2)) aside.standing.push_back({static_cast<uint16_t>(below(3)), below(7)});
+      return aside;
+    }
+    api::Amend amend{maybe(below(12)), maybe<uint64_t>(below(600)), maybe<uint64_t>(below(2) * 700),
+                     draw_time(), maybe<UnixMs>(0)};
+    while (one_in(2)) amend.prices.push_back({static_cast<uint16_t>(below(3)), below(9000)});
+    return amend;
   }
 
   api::SeatRuns draw_seats() {
@@ -97,6 +156,8 @@ class RandomSale : AnswerSink {
     const api::Held held = draw_from(holds_[event]);
     const api::Order order = draw_from(orders_[event]);
     const api::BuyerId buyer = below(20);
+    if (corrects_ && one_in(8)) return draw_correction(order.id);
+    const std::string channel = corrects_ && one_in(3) ? draw_channel() : "";
     const uint32_t kind = below(100);
     if (kind < 25) {
       return api::HoldBest{buyer,
@@ -104,10 +165,11 @@ class RandomSale : AnswerSink {
                            maybe<uint16_t>(below(4)),
                            maybe<uint16_t>(below(3)),
                            one_in(3),
-                           draw_standing()};
+                           draw_standing(),
+                           channel};
     }
-    if (kind < 38) return api::HoldSeats{buyer, draw_seats(), draw_standing()};
-    if (kind < 44) return api::HoldStanding{buyer, draw_standing()};
+    if (kind < 38) return api::HoldSeats{buyer, draw_seats(), draw_standing(), channel};
+    if (kind < 44) return api::HoldStanding{buyer, draw_standing(), channel};
     if (kind < 51) return api::Extend{held.hold, one_in(9) ? UINT64_MAX : below(900)};
     if (kind < 63) return api::Release{held.hold, draw_part(held.places)};
     if (kind < 74) return api::Purchase{held.hold, draw_reference()};
@@ -125,22 +187,24 @@ class RandomSale : AnswerSink {
   }
 
   api::Command draw_read(api::EventId event) {
-    const std::array<api::Command, 10> reads = {api::ReadAvailability{},
-                                                api::ReadSeatMap{},
-                                                api::ReadManifest{},
-                                                api::ReadHold{draw_from(holds_[event]).hold},
-                                                api::ReadOrder{below(20)},
-                                                api::FindOrder{draw_reference()},
-                                                api::ReadBuyer{below(21)},
-                                                api::ReadChanges{below(200), below(40)},
-                                                api::ExportOrders{below(10), below(8), one_in(2)},
-                                                api::ReadBlocks{below(40)}};
+    const std::array<api::Command, 10> reads = {
+        api::ReadAvailability{},
+        api::ReadSeatMap{one_in(2) ? draw_channel() : ""},
+        api::ReadManifest{maybe(below(3))},
+        api::ReadHold{draw_from(holds_[event]).hold},
+        api::ReadOrder{below(20)},
+        api::FindOrder{draw_reference()},
+        api::ReadBuyer{below(21)},
+        api::ReadChanges{below(one_in(2) ? 200 : 30), below(one_in(2) ? 40 : 999)},
+        api::ExportOrders{below(10), below(8), one_in(2)},
+        api::ReadBlocks{below(40)}};
     return reads.at(below(reads.size()));
   }
 
   api::Command draw_catalogue_command() {
     const std::string name(below(6), 'n');
-    const std::array<api::Command, 4> commands = {
+    const std::array<api::Command, 5> commands = {
+        api::AmendEntry{api::event_id(below(6), below(2)), maybe(name), maybe<uint64_t>(below(9))},
         api::ReserveEvent{name,
                           {below(2)},
                           below(9),
@@ -205,6 +269,7 @@ class RandomSale : AnswerSink {
   void defer(LateAnswer late) override { answer_ = late(); }
 
   std::mt19937_64 random_;
+  bool corrects_;
   std::shared_ptr<store::Backend> backend_ = std::make_shared<store::MemoryBackend>();
   std::unique_ptr<service::TicketService> service_;
   Instant clock_{1h};

@@ -19,6 +19,7 @@ class Operations(ClusterTest):
         self.sell()
         self.operate()
         self.import_venue()
+        self.correct()
         promised = {
             (operation["operationId"], status)
             for operation in contract.OPERATIONS.values()
@@ -100,6 +101,34 @@ class Operations(ClusterTest):
         for group in operator.get("/v1/cluster")["groups"]:
             self.assertEqual(len(group["replicas"]), 3)
         self.assertEqual(operator.get("/healthz")["status"], "ok")
+
+    def correct(self) -> None:
+        event, operator = self.create(), self.operator
+        hold = self.sale.post(f"{event}/holds", {"buyer": "1", "seats": seats(1)})["hold"]
+        order = self.sale.post(f"{event}/holds/{hold}/purchase", {"payload": "Ada"})["order"]
+        operator.post(f"{event}/orders/{order}/erase-payload")
+        erased = self.sale.get(f"{event}/orders/{order}")
+        self.assertEqual((erased["erased"], "payload" in erased.body), (True, False))
+
+        self.assertEqual(operator.post(f"{event}/amend", {"closes_at": "none"})["revision"], 0)
+        self.assertEqual(operator.post(f"{event}/rename", {"name": "other"})["name"], "other")
+        more = small_manifest()
+        more["sections"][0]["name"] = "Circle"
+        self.assertEqual(operator.post(f"{event}/seats", {"manifest": more})["added_seats"], 20)
+        sheet = "section,row,seat,tier\nCircle,Z,1,full\n"
+        self.assertEqual(operator.post(f"{event}/imports", sheet)["added_seats"], 1)
+
+        aside = {"areas": [{"section": "Circle"}], "standing": [{"pool": "Floor", "count": 9}]}
+        self.assertEqual(operator.post(f"{event}/channels/fans", aside)["places"], 30)
+        self.assertEqual(self.sale.get(event)["channels"],
+                         [{"name": "fans", "sale": "open", "free": 30}])
+        operator.post(f"{event}/channels/fans/open")
+        row = {"areas": [{"section": "Stalls", "row": "A"}], "pools": ["Floor"]}
+        blocked = operator.post(f"{event}/block", row | {"reason": "leak"})
+        self.assertEqual((blocked["places"], blocked["taken"]), (1010, 1))
+        self.assertEqual(operator.get(f"{event}/blocks")["pools"][0]["reason"], "leak")
+        operator.post(f"{event}/unblock", row)
+        self.assertEqual(self.sale.get(event)["total"]["blocked"], 0)
 
     def import_venue(self) -> None:
         sheet = "\ufeffSECTION;Row;Seat;Tier;Note\r\nS;A;1;Top seat;x\r\nS;A;2;Top seat;\r\n"

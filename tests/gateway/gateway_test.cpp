@@ -15,19 +15,19 @@ SharedEvent event_of(api::EventId id, uint32_t seats) {
 
 TEST(EventCache, DropsWhatWasUsedLongestAgo) {
   EventCache cache(2'500);
-  cache.insert("a", event_of(1, 1'000));
-  cache.insert("b", event_of(2, 1'000));
-  ASSERT_TRUE(cache.find("a"));
-  cache.insert("c", event_of(3, 1'000));
-  EXPECT_TRUE(cache.find("a"));
-  EXPECT_FALSE(cache.find("b"));
-  EXPECT_TRUE(cache.find("c"));
+  cache.insert(event_of(1, 1'000));
+  cache.insert(event_of(2, 1'000));
+  ASSERT_TRUE(cache.find(1));
+  cache.insert(event_of(3, 1'000));
+  EXPECT_TRUE(cache.find(1));
+  EXPECT_FALSE(cache.find(2));
+  EXPECT_TRUE(cache.find(3));
 }
 
 TEST(EventCache, KeepsTheFirstOfTwoCopies) {
   EventCache cache;
-  const SharedEvent first = cache.insert("a", event_of(1, 10));
-  EXPECT_EQ(cache.insert("a", event_of(1, 10)), first);
+  const SharedEvent first = cache.insert(event_of(1, 10));
+  EXPECT_EQ(cache.insert(event_of(1, 10)), first);
 }
 
 TEST(Problems, OverloadIs429WithRetryAfter) {

@@ -55,6 +55,18 @@ class Page(PageTest):
         self.see("#message", "Stalls, row A, seat 1 is not available")
         self.assertEqual(self.find("#basket").text, "")
 
+    def test_added_seats_and_new_prices_appear_without_a_reload(self) -> None:
+        event = self.create()
+        self.open(self.operator, event)
+        self.operator.post(f"{event}/block", {"areas": [{"section": "Stalls"}]})
+        eventually(lambda: self.spot("blocked"))
+        self.operator.post(f"{event}/amend", {"prices": [{"tier": "full", "price": 7000}]})
+        self.operator.post(f"{event}/imports", "section,row,seat,tier\nStalls,C,1,full\n")
+        self.click_seat("free")
+        self.see("#basket", "Stalls, row C, seat 1")
+        self.see("#total", "70.00")
+        self.assertEqual(self.complaints(), [])
+
     def test_a_double_click_on_hold_only_holds(self) -> None:
         event = self.create()
         self.open(self.sale, event)

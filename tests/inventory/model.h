@@ -15,7 +15,7 @@ class Model {
 
   void advance(UnixMs now);
   // A granted hold takes `new_id`, since the model cannot know it. Nothing for a command that is
-  // not about one event's sale.
+  // not about one event's sale, and for corrections, which the checker's model covers.
   std::optional<api::Result> call(const api::Command& command, api::HoldId new_id,
                                   std::string_view payload);
 

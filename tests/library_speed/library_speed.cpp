@@ -8,7 +8,7 @@
 #include <random>
 #include <sstream>
 
-#include "tessera/api/seat_index.h"
+#include "tessera/api/addition.h"
 #include "tessera/client/client.h"
 #include "tessera/manifest/import.h"
 
@@ -91,6 +91,33 @@ class Life {
     timed("unblock", [&] { return ask<api::Status>(api::Unblock{section()}, event_); });
     run<api::Status>("pause", api::Pause{});
     run<api::Status>("resume", api::Resume{});
+  }
+
+  void correct(const std::string& csv) {
+    run<api::Amended>("amend", api::Amend{.prices = {{1, 6000}}});
+    run<api::Held>("next hold", api::HoldBest{kBuyer, 2});
+    timed("rename", [&] {
+      return ask<api::EventEntry>(api::AmendEntry{event_, std::to_string(event_)}, api::kCatalogue);
+    });
+    std::string grown = csv;
+    for (int seat = 0; seat < 100; ++seat) grown += fmt::format("S0,new,{},,70\n", seat);
+    timed("add seats, dry run", [&] {
+      return difference(api::SeatIndex(read_manifest()), manifest::import_csv(grown).manifest);
+    });
+    timed("add seats", [&] {
+      return ask<api::Amended>(api::AddSeats{pack(manifest::import_csv(grown).manifest)}, event_);
+    });
+    const api::Area last{static_cast<uint16_t>(index_->manifest().sections.size() - 1)};
+    run<api::Covered>("set aside", api::SetAside{"fans", {}, {last}});
+    for (const auto* row : {"next hold in it", "hold in it"}) {
+      run<api::Held>(row, api::HoldBest{.buyer = kBuyer, .count = 2, .channel = "fans"});
+    }
+    run<api::Covered>("open channel", api::OpenChannel{"fans"});
+    run<api::Covered>("block by name", api::Block{{}, "r", {last}});
+    run<api::Status>("erase payload", api::ErasePayload{1});
+  }
+
+  void end() {
     timed("list events", [&] { return ask<api::EventPage>(api::ListEvents{}, api::kCatalogue); });
     timed("archive",
           [&] { return result_of<api::Status>(client_.archive_event(event_, {.force = true})); });
@@ -144,6 +171,8 @@ int main(int argc, char** argv) try {
     life.sell(std::stoi(argv[3]), Bytes(std::stoul(argv[4]), 'x'));
     life.look();
     life.operate();
+    life.correct(csv.str());
+    life.end();
   }
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());

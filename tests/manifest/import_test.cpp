@@ -167,5 +167,18 @@ TEST(Import, DamagedFilesGiveProblemsOrAValidManifest) {
   }
 }
 
+TEST(Channels, AColumnSetsThemAndAnAccessiblePlaceIsInNoOther) {
+  const Import import = import_csv(
+      "Section,Row,Seat,Standing,Price,Channel,Accessible\n"
+      "S,A,1,,5,Presale,YES\nS,B,1,,5,Public,no\nS,A,2,,5,Presale,\nS,B,2,,5,Accessible,\n"
+      "Floor,,,90,5,,\nFloor,,,10,5,Presale,\n");
+  ASSERT_TRUE(import.problems.empty()) << describe(import.problems[0]);
+  EXPECT_EQ(import.manifest.pools.at(0).capacity, 100);
+  EXPECT_EQ(import.manifest.channels,
+            (std::vector<api::Channel>{{"accessible", {{0, 1}, {3, 1}}},
+                                       {"Presale", {{1, 1}}, {{0, 10}}}}));
+  EXPECT_EQ(import_csv("section,row,seat,price,accessible\nS,A,1,5,ja\n").problems.at(0).line, 2);
+}
+
 }  // namespace
 }  // namespace tessera::manifest

@@ -208,5 +208,36 @@ TEST_F(OnSale, FormulasAndEscapesInLabelsAreHarmless) {
   EXPECT_EQ(run("order odd ord_1").out.find('\x1b'), std::string::npos);
 }
 
+TEST_F(OnSale, AnEventIsCorrectedWhileItSells) {
+  const std::string hold = field("hold", "hold gala --buyer 1 --seats Stalls A 1 2");
+  EXPECT_EQ(
+      ask("event amend gala --price Premium=99 --hold-time 5m --expected-demand 7").at("revision"),
+      1);
+  ask("buy gala " + hold + " --payload Ada");
+  EXPECT_HAS(run("event export gala").out, R"("Premium","8950","sold")");
+  ask("event erase-payload gala ord_1");
+  EXPECT_EQ(ask("order gala ord_1").at("erased"), true);
+
+  write("more.csv", "section,row,first,last,tier\nStalls,A,1,14,Premium\n");
+  EXPECT_HAS(run("event add-seats gala --csv more.csv --dry-run").out, "Stalls   A    13     14");
+  EXPECT_EQ(ask("event add-seats gala --csv more.csv").at("added_seats"), 2);
+  EXPECT_EQ(
+      ask("event set-aside gala house --seats Stalls A 13 14 --standing Floor 5").at("places"), 7);
+  EXPECT_EQ(ask("hold gala --buyer 2 --best 2 --channel house").at("total"), 19800);
+  EXPECT_EQ(ask("event open-channel gala house").at("taken"), 2);
+  EXPECT_EQ(ask("event block gala --seats Stalls A --reason leak").at("taken"), 4);
+  ask("refund gala ord_1");
+  EXPECT_EQ(ask("availability gala").at_pointer("/total/blocked"), 12);
+
+  EXPECT_EQ(field("name", "event rename gala premiere"), "premiere");
+  ask("event archive gala --yes --force");
+  const std::string next = field("event", "event create gala --grid 1x1x9");
+  EXPECT_EQ(field("code", "hold gala --buyer 1 --best 1 --key retry", 3), "name_reused");
+  EXPECT_TRUE(ask("event block " + next + " --reason none", 2).as_object().contains("detail"));
+  EXPECT_EQ(refusal("event archive gala --yes --force"), "name_reused");
+  ask("hold gala --buyer 1 --best 1");
+  ask("hold " + next + " --buyer 1 --best 1 --key retry");
+}
+
 }  // namespace
 }  // namespace tessera

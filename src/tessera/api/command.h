@@ -14,25 +14,31 @@ namespace tessera::api {
 
 // Gives Held.
 struct HoldSeats {
+  static constexpr size_t kFirstFields = 3;
   BuyerId buyer = 0;
   SeatRuns seats;
   Standing standing;
+  std::string channel;  // All its places come from there. Empty: the general sale.
 };
 
 // Gives Held.
 struct HoldBest {
+  static constexpr size_t kFirstFields = 6;
   BuyerId buyer = 0;
   uint16_t count = 0;
   std::optional<uint16_t> section;
   std::optional<uint16_t> tier;
   bool allow_split = false;
   Standing standing;
+  std::string channel;
 };
 
 // Gives Held.
 struct HoldStanding {
+  static constexpr size_t kFirstFields = 2;
   BuyerId buyer = 0;
   Standing standing;
+  std::string channel;
 };
 
 // Asks for a deadline `for_ms` after the request's log time. Gives Extended.
@@ -66,9 +72,15 @@ struct Refund {
 // Gives Availability.
 struct ReadAvailability {};
 // Gives SeatMap.
-struct ReadSeatMap {};
+struct ReadSeatMap {
+  static constexpr size_t kFirstFields = 0;
+  std::string channel;  // Only what a hold in this channel could get is shown as free.
+};
 // Gives PackedManifest.
-struct ReadManifest {};
+struct ReadManifest {
+  static constexpr size_t kFirstFields = 0;
+  std::optional<Revision> known;  // If it is still the newest, the result has no bytes.
+};
 
 // Gives HoldInfo while the hold is live, and Purchased once it is an order.
 struct ReadHold {
@@ -103,13 +115,23 @@ struct CreateEvent {
   Bytes packed_manifest;  // From pack().
 };
 
-// Gives Status::kOk, as do the next three.
+// Gives Status::kOk, or Covered if it has areas or pools or even_taken.
 struct Block {
+  static constexpr size_t kFirstFields = 2;
   SeatRuns seats;
   std::string reason;
+  // Of these it takes the free places now, and the others when they come free.
+  std::vector<Area> areas;
+  std::vector<uint16_t> pools;
+  bool even_taken = false;  // The same for `seats`, which must otherwise be free.
 };
+// Gives Status::kOk, as do the next two.
 struct Unblock {
+  static constexpr size_t kFirstFields = 1;
   SeatRuns seats;
+  // Whatever is blocked in these.
+  std::vector<Area> areas;
+  std::vector<uint16_t> pools;
 };
 struct Pause {};
 struct Resume {};
@@ -133,6 +155,56 @@ struct ReadBlocks {
   SeatNumber from = 0;
 };
 
+struct TierPrice {
+  uint16_t tier = 0;
+  Money price = 0;
+};
+
+// Changes what it names, as in Terms, for holds from now on. Gives Amended.
+struct Amend {
+  std::optional<uint32_t> max_per_buyer;
+  std::optional<uint64_t> hold_ms;
+  std::optional<uint64_t> max_hold_ms;
+  std::optional<UnixMs> opens_at;
+  std::optional<UnixMs> closes_at;
+  std::vector<TierPrice> prices;
+};
+
+inline Terms amended(const Terms& old, const Amend& amend) {
+  return {amend.max_per_buyer.value_or(old.max_per_buyer), amend.hold_ms.value_or(old.hold_ms),
+          amend.max_hold_ms.value_or(old.max_hold_ms), amend.opens_at.value_or(old.opens_at),
+          amend.closes_at.value_or(old.closes_at)};
+}
+
+// Adds the places that the event lacks; see api/addition.h. Gives Amended.
+struct AddSeats {
+  Bytes packed_manifest;
+};
+
+// Puts places in a channel, and makes it if it is new. Those that are held or sold come back to it.
+// Gives Covered.
+struct SetAside {
+  std::string channel;
+  SeatRuns seats;                  // Also from other channels.
+  std::vector<Area> areas;         // Only their seats that are in no channel.
+  std::vector<Share> standing;     // The channel's new total in each of these pools.
+  std::optional<UnixMs> opens_at;  // As in Channel.
+  std::optional<UnixMs> closes_at;
+};
+
+// Gives the channel's seats among these to the general sale. With none named it gives all its
+// places, and ends the channel. Gives Covered.
+struct OpenChannel {
+  std::string channel;
+  SeatRuns seats;
+  std::vector<Area> areas;
+};
+
+// Gives Status::kOk.
+struct ErasePayload {
+  OrderId order = 0;
+};
+
 // ---- The catalogue: scope kCatalogue. Its writes are for operators only. ----
 
 // The first step of creation. Gives EventEntry.
@@ -151,6 +223,13 @@ struct RetireEvent {
   EventId event = 0;
 };
 
+// An event's former names go on finding it, until it is retired. Gives EventEntry.
+struct AmendEntry {
+  EventId event = 0;
+  std::optional<std::string> name;
+  std::optional<uint64_t> expected_demand;
+};
+
 // Gives EventEntry.
 struct FindEvent {
   std::string name;
@@ -167,7 +246,8 @@ using Command =
     std::variant<HoldSeats, HoldBest, HoldStanding, Extend, Release, Purchase, Refund,
                  ReadAvailability, ReadSeatMap, ReadManifest, ReadHold, ReadOrder, FindOrder,
                  ReadBuyer, ReadChanges, CreateEvent, Block, Unblock, Pause, Resume, Archive,
-                 ExportOrders, ReadBlocks, ReserveEvent, RetireEvent, FindEvent, ListEvents>;
+                 ExportOrders, ReadBlocks, ReserveEvent, RetireEvent, FindEvent, ListEvents, Amend,
+                 AddSeats, SetAside, OpenChannel, ErasePayload, AmendEntry>;
 
 // How many of them format 1 had.
 constexpr uint8_t kCommandsOfFormat1 = 27;
@@ -181,9 +261,10 @@ concept ReadCommand =
           ReadChanges, ExportOrders, ReadBlocks, FindEvent, ListEvents>;
 template <class T>
 concept OperatorCommand = OneOf<T, CreateEvent, Block, Unblock, Pause, Resume, Archive,
-                                ExportOrders, ReadBlocks, ReserveEvent, RetireEvent>;
+                                ExportOrders, ReadBlocks, ReserveEvent, RetireEvent, Amend,
+                                AddSeats, SetAside, OpenChannel, ErasePayload, AmendEntry>;
 template <class T>
-concept CatalogueCommand = OneOf<T, ReserveEvent, RetireEvent, FindEvent, ListEvents>;
+concept CatalogueCommand = OneOf<T, ReserveEvent, RetireEvent, AmendEntry, FindEvent, ListEvents>;
 
 template <class T>
 constexpr RequestKind kKindOf = ReadCommand<T>              ? RequestKind::kRead
@@ -199,6 +280,10 @@ inline bool is_urgent(const Command& command) { return std::holds_alternative<Pu
 inline bool is_operator_only(const Command& command) {
   return std::visit([]<class T>(const T&) { return OperatorCommand<T>; }, command);
 }
+inline bool is_for_catalogue(const Command& command) {
+  return std::visit([]<class T>(const T&) { return CatalogueCommand<T>; }, command);
+}
+
 // Such as "hold_best".
 std::string_view name_of(const Command& command);
 

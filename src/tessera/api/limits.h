@@ -28,6 +28,17 @@ constexpr size_t kMaxReasonBytes = 200;
 constexpr size_t kMaxManifestBytes = 16 * kMiB;
 constexpr size_t kMaxPackedManifestBytes = kMaxCommandBytes - 16;
 
+// Each has an index of its free seats.
+constexpr size_t kMaxChannels = 32;
+// Every revision of an event keeps its prices, for the holds and orders of its time. Each counts as
+// its tiers plus kRevisionWeight, so an event of ten tiers can be amended 7,000 times.
+constexpr size_t kMaxRevisionWeight = 100'000;
+constexpr size_t kRevisionWeight = 4;
+// The packed manifest and the plain encodings of all that is added to it, so that it can be read.
+constexpr size_t kMaxGrownManifestBytes = 3 * kMiB;
+// That one event has had.
+constexpr size_t kMaxNames = 100;
+
 // Seats and standing together.
 constexpr uint32_t kMaxPlacesPerHold = 256;
 // The search keeps one bit for each length of free stretch, and must tell a party plus two apart.

@@ -10,11 +10,12 @@ namespace {
 
 constexpr uint8_t kManifestVersion = 1;
 
-// What is packed and what identifies it. The decimals come last, and only if they are not the usual
-// ones, so that a manifest that is stored without them keeps its identity.
+// What is packed and what identifies it. The decimals and the channels come last, and only
+// if they are needed, so that a manifest that is stored without them keeps its identity.
 Bytes content_of(const Manifest& manifest) {
   Bytes content = encode(manifest);
-  if (manifest.decimals == kUsualDecimals) content.pop_back();
+  if (!manifest.channels.empty()) return content;
+  content.resize(content.size() - (manifest.decimals == kUsualDecimals ? 2 : 1));
   return content;
 }
 
@@ -50,6 +51,7 @@ std::optional<Manifest> unpack(ByteView packed) {
     return std::nullopt;
   }
   if (reader.done() || (reader.get(manifest.decimals) && reader.done())) return manifest;
+  if (reader.get(manifest.channels) && reader.done()) return manifest;
   return std::nullopt;
 }
 

@@ -26,6 +26,7 @@ struct Row {
   bool operator==(const Row&) const = default;
 };
 
+// Several of one name are parts of one section. That is how seats are added without renumbering.
 struct Section {
   std::string name;
   std::vector<Row> rows;  // Best first.
@@ -48,6 +49,16 @@ struct Terms {
   bool operator==(const Terms&) const = default;
 };
 
+// Places that only a hold which names the channel can get.
+struct Channel {
+  std::string name;
+  SeatRuns seats;               // Ascending.
+  std::vector<Share> standing;  // By pool, ascending.
+  UnixMs opens_at = 0;          // 0: as the event does.
+  UnixMs closes_at = 0;         // The same.
+  bool operator==(const Channel&) const = default;
+};
+
 constexpr uint8_t kUsualDecimals = 2;
 
 // Commands name sections, tiers and pools by their place in these lists, from 0.
@@ -57,11 +68,13 @@ struct Manifest {
   std::vector<Pool> pools;
   Terms terms;
   uint8_t decimals = kUsualDecimals;  // The currency's. It only says how to show a price.
+  std::vector<Channel> channels;
   bool operator==(const Manifest&) const = default;
 };
 
 // What is wrong with the manifest, one sentence each and at most 100. Empty if it is valid.
 std::vector<std::string> validate(const Manifest& manifest);
+std::vector<std::string> validate(const Terms& terms);
 // The same without the check on its packed size, which depends on the version of the compressor
 // and so must not decide anything on a replica.
 std::vector<std::string> validate_content(const Manifest& manifest);

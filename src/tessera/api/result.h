@@ -14,15 +14,19 @@ namespace tessera::api {
 
 // A refusal, with Status::kConflict.
 struct Conflict {
+  static constexpr size_t kFirstFields = 1;
   SeatRuns seats;  // Every named seat that stood in the way.
+  Revision revision = 0;
   bool operator==(const Conflict&) const = default;
 };
 
 struct Held {
+  static constexpr size_t kFirstFields = 4;
   HoldId hold;
   Places places;
   Money total = 0;
   uint64_t expires_in_ms = 0;  // The deadline is the answer's log time plus this.
+  Revision revision = 0;       // The hold keeps its prices and hold times, and so does its order.
   bool operator==(const Held&) const = default;
 };
 
@@ -62,23 +66,36 @@ struct Counts {
 
 enum class SaleState : uint8_t { kOpen, kNotOpen, kClosed, kPaused };
 
-// The lists follow the manifest's. Standing places count in `total`, `tiers` and `pools`.
+struct ChannelStock {
+  std::string name;
+  SaleState sale = SaleState::kOpen;
+  uint32_t free = 0;
+  bool operator==(const ChannelStock&) const = default;
+};
+
+// The lists follow the manifest's. Standing places count in `total`, `tiers` and `pools`. All but
+// `channels` is the general sale's view, in which a channel's free places are blocked.
 struct Availability {
+  static constexpr size_t kFirstFields = 5;
   SaleState sale = SaleState::kOpen;
   Counts total;
   std::vector<Counts> sections;
   std::vector<Counts> tiers;
   std::vector<Counts> pools;
+  Revision revision = 0;
+  std::vector<ChannelStock> channels;  // By name.
   bool operator==(const Availability&) const = default;
 };
 
 enum class SeatState : uint8_t { kFree, kHeld, kSold, kBlocked };
 
 struct SeatMap {
+  static constexpr size_t kFirstFields = 4;
   Cursor cursor = 0;  // ReadChanges after this gives exactly what the map lacks.
   uint32_t seat_count = 0;
   Bytes states;  // Two bits a seat, lowest bits first.
   std::vector<Counts> pools;
+  Revision revision = 0;
   bool operator==(const SeatMap&) const = default;
 };
 // The seat must be below the map's count.
@@ -87,20 +104,25 @@ inline SeatState state_of(const SeatMap& map, SeatNumber seat) {
 }
 
 struct PackedManifest {
-  Bytes bytes;  // For unpack().
+  static constexpr size_t kFirstFields = 1;
+  Bytes bytes;  // For unpack(). It has every amendment.
+  PastPrices past_prices;
   bool operator==(const PackedManifest&) const = default;
 };
 
 struct HoldInfo {
+  static constexpr size_t kFirstFields = 5;
   HoldId hold;
   BuyerId buyer = 0;
   Places places;
   Money total = 0;
   UnixMs deadline = 0;
+  Revision revision = 0;
   bool operator==(const HoldInfo&) const = default;
 };
 
 struct Order {
+  static constexpr size_t kFirstFields = 9;
   OrderId id = 0;
   BuyerId buyer = 0;
   std::string reference;
@@ -110,6 +132,8 @@ struct Order {
   Places refunded;
   Money refunded_total = 0;
   Bytes payload;
+  Revision revision = 0;
+  bool payload_erased = false;
   bool operator==(const Order&) const = default;
 };
 
@@ -139,6 +163,8 @@ enum class ChangeKind : uint8_t {
   kPaused,
   kResumed,
   kRewound,  // The clocks were set back, and the deadlines of all live holds with them.
+  kAmended,  // The manifest has changed. It may have more places, which a map then lacks.
+  kErased,   // An order's payload.
 };
 
 // It names no buyer and no hold ID, so a feed can be shown to anyone. Unused fields are zero.
@@ -150,6 +176,7 @@ struct Change {
   OrderId order = 0;         // For kSold and kRefunded.
   UnixMs deadline = 0;       // For kHeld and kExtended.
   uint64_t rewound_ms = 0;   // For kRewound.
+  Revision revision = 0;     // Its hold's or order's, the new one for kAmended, or else the newest.
   bool operator==(const Change&) const = default;
 };
 
@@ -166,18 +193,45 @@ struct BlockedRun {
   bool operator==(const BlockedRun&) const = default;
 };
 
-// Ascending. An empty page is the end.
+struct BlockedPool {
+  uint16_t pool = 0;
+  std::string reason;
+  bool operator==(const BlockedPool&) const = default;
+};
+
+// Ascending. A page without runs is the end.
 struct BlockPage {
+  static constexpr size_t kFirstFields = 1;
   std::vector<BlockedRun> runs;
+  Revision revision = 0;
+  std::vector<BlockedPool> pools;  // All of them, on every page.
   bool operator==(const BlockPage&) const = default;
 };
 
+struct Amended {
+  Revision revision = 0;  // As it was, if nothing changed.
+  uint32_t seats = 0;     // Added.
+  uint32_t standing = 0;
+  bool operator==(const Amended&) const = default;
+};
+
+// How many places a command named, and how many of those stay with their buyers for now.
+struct Covered {
+  uint32_t places = 0;
+  uint32_t taken = 0;
+  bool operator==(const Covered&) const = default;
+};
+
 struct EventEntry {
+  static constexpr size_t kFirstFields = 5;
   EventId event = 0;
   std::string name;
   Checksum manifest;
   uint64_t expected_demand = 0;
   bool retired = false;
+  // From FindEvent: an archived event had the name that was asked for. A write that may be a retry
+  // must then not go by that name.
+  bool name_reused = false;
   bool operator==(const EventEntry&) const = default;
 };
 
@@ -188,9 +242,13 @@ struct EventPage {
 };
 
 // The order is the encoding, so new ones go last.
-using Result = std::variant<Status, Conflict, Held, Extended, Purchased, Refunded, Availability,
-                            SeatMap, PackedManifest, HoldInfo, Order, BuyerInfo, OrderPage,
-                            ChangePage, BlockPage, EventEntry, EventPage, OrderRefunded>;
+using Result =
+    std::variant<Status, Conflict, Held, Extended, Purchased, Refunded, Availability, SeatMap,
+                 PackedManifest, HoldInfo, Order, BuyerInfo, OrderPage, ChangePage, BlockPage,
+                 EventEntry, EventPage, OrderRefunded, Amended, Covered>;
+
+// The oldest revision whose manifest has all the labels and prices for it.
+Revision revision_of(const Result& result);
 
 inline Status status_of(const Result& result) {
   if (const auto* status = std::get_if<Status>(&result)) return *status;

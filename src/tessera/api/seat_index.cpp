@@ -25,7 +25,8 @@ auto rank_of(const SeatLabel& label) {
 
 // Sorts the rows, then the seats within each row label: far fewer comparisons than one sort of all
 // the seats, which every command line would wait for.
-SeatIndex::SeatIndex(Manifest manifest) : manifest_(std::move(manifest)) {
+SeatIndex::SeatIndex(Manifest manifest, PastPrices past_prices)
+    : manifest_(std::move(manifest)), past_prices_(std::move(past_prices)) {
   SeatNumber count = 0;
   for (const Section& section : manifest_.sections) {
     for (const Row& row : section.rows) {
@@ -52,12 +53,21 @@ SeatIndex::SeatIndex(Manifest manifest) : manifest_(std::move(manifest)) {
   }
 }
 
-std::optional<SeatNumber> SeatIndex::find(const SeatLabel& label) const {
+std::optional<SeatNumber> SeatIndex::at_or_after(const SeatLabel& label) const {
   const auto found = std::partition_point(by_label_.begin(), by_label_.end(), [&](SeatNumber seat) {
     return rank_of(label_of(seat)) < rank_of(label);
   });
-  if (found == by_label_.end() || label_of(*found) != label) return std::nullopt;
-  return *found;
+  return found == by_label_.end() ? std::nullopt : std::optional(*found);
+}
+
+std::optional<SeatNumber> SeatIndex::find(const SeatLabel& label) const {
+  const std::optional<SeatNumber> found = at_or_after(label);
+  return found && label_of(*found) == label ? found : std::nullopt;
+}
+
+bool SeatIndex::has_row(std::string_view section, std::string_view row) const {
+  const std::optional<SeatNumber> found = at_or_after({section, row, ""});
+  return found && label_of(*found).section == section && label_of(*found).row == row;
 }
 
 std::optional<uint16_t> SeatIndex::find_section(std::string_view name) const {
@@ -75,10 +85,6 @@ std::optional<uint16_t> SeatIndex::find_pool(std::string_view name) const {
 SeatLabel SeatIndex::label_of(SeatNumber seat) const {
   const RowStart& start = row_of(seat);
   return {start.section->name, start.row->label, start.row->seats[seat - start.first]};
-}
-
-const Tier& SeatIndex::tier_of(SeatNumber seat) const {
-  return manifest_.tiers[row_of(seat).row->tier];
 }
 
 const SeatIndex::RowStart& SeatIndex::row_of(SeatNumber seat) const {

@@ -11,12 +11,12 @@ struct SeatLabel {
   auto operator<=>(const SeatLabel&) const = default;
 };
 
-// Turns labels into seat numbers and back, on the caller's side. A manifest never changes, so one
-// ReadManifest serves for an event's whole life. Safe to share between threads.
+// Turns labels into seat numbers and back, on the caller's side. Seats keep their numbers, so one
+// ReadManifest serves until a result has a later revision. Safe to share between threads.
 class SeatIndex {
  public:
   // The manifest must be valid.
-  explicit SeatIndex(Manifest manifest);
+  explicit SeatIndex(Manifest manifest, PastPrices past_prices = {});
   // A copy's views would point into the original.
   SeatIndex(const SeatIndex&) = delete;
   SeatIndex& operator=(const SeatIndex&) = delete;
@@ -25,16 +25,25 @@ class SeatIndex {
   ~SeatIndex() = default;
 
   [[nodiscard]] const Manifest& manifest() const { return manifest_; }
+  [[nodiscard]] Revision revision() const { return past_prices_.size(); }
+  // The revision must be at most this index's, and must have had the tier.
+  [[nodiscard]] Money price_of(uint16_t tier, Revision at) const {
+    return at == revision() ? manifest_.tiers.at(tier).price : past_prices_.at(at).at(tier);
+  }
   [[nodiscard]] uint32_t seat_count() const { return by_label_.size(); }
 
   [[nodiscard]] std::optional<SeatNumber> find(const SeatLabel& label) const;
+  [[nodiscard]] bool has_row(std::string_view section, std::string_view row) const;
   [[nodiscard]] std::optional<uint16_t> find_section(std::string_view name) const;
   [[nodiscard]] std::optional<uint16_t> find_tier(std::string_view name) const;
   [[nodiscard]] std::optional<uint16_t> find_pool(std::string_view name) const;
 
   // These need a seat below seat_count(). The views last as long as the index.
   [[nodiscard]] SeatLabel label_of(SeatNumber seat) const;
-  [[nodiscard]] const Tier& tier_of(SeatNumber seat) const;
+  [[nodiscard]] const Tier& tier_of(SeatNumber seat) const {
+    return manifest_.tiers[tier_number_of(seat)];
+  }
+  [[nodiscard]] uint16_t tier_number_of(SeatNumber seat) const { return row_of(seat).row->tier; }
 
  private:
   struct RowStart {
@@ -42,9 +51,11 @@ class SeatIndex {
     const Section* section;
     const Row* row;
   };
+  [[nodiscard]] std::optional<SeatNumber> at_or_after(const SeatLabel& label) const;
   [[nodiscard]] const RowStart& row_of(SeatNumber seat) const;
 
   Manifest manifest_;
+  PastPrices past_prices_;
   std::vector<RowStart> rows_;
   std::vector<SeatNumber> by_label_;
 };

@@ -11,7 +11,7 @@
   X(kIdReused, id_reused, "This request ID was first used with other content")                    \
   X(kUnknownEvent, unknown_event, "There is no such event")                                       \
   X(kEventArchived, event_archived, "The event has been archived")                                \
-  X(kNameTaken, name_taken, "An event of this name has another manifest")                         \
+  X(kNameTaken, name_taken, "Another event, or one with another manifest, has this name")         \
   X(kEventExists, event_exists, "This event was created with another manifest")                   \
   X(kUnknownSeat, unknown_seat, "The event has no such seat, section, tier or pool")              \
   X(kNotOpen, not_open, "The sale has not opened")                                                \
@@ -37,7 +37,12 @@
     "This event exists, in another group or with another expected demand")                        \
   X(kSaleOpen, sale_open, "The sale is open; pause it first")                                     \
   X(kHoldsLive, holds_live, "Some holds are live and can still be bought; let them end first")    \
-  X(kOrdersUnseen, orders_unseen, "Export the orders, and name the last one that the export has")
+  X(kOrdersUnseen, orders_unseen, "Export the orders, and name the last one that the export has") \
+  X(kUnknownChannel, unknown_channel, "The event has no such channel")                            \
+  X(kMismatch, mismatch, "These places cannot be added to the event; a dry run says why")         \
+  X(kTooMany, too_many, "The event has as many channels, amendments or names as it may")          \
+  X(kNameReused, name_reused,                                                                     \
+    "An archived event had this name, and a retry could be meant for it; new work needs the ID")
 
 namespace tessera::api {
 
@@ -47,7 +52,7 @@ enum class Status : uint8_t {
   TESSERA_STATUSES(TESSERA_ENUMERATOR)
 #undef TESSERA_ENUMERATOR
 };
-constexpr size_t kStatusCount = static_cast<size_t>(Status::kOrdersUnseen) + 1;
+constexpr size_t kStatusCount = static_cast<size_t>(Status::kNameReused) + 1;
 
 // Such as "sold_out". A number outside the enum gives "unrecognised".
 std::string_view name_of(Status status);

@@ -3,6 +3,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <string>
 #include <vector>
 
 #include "tessera/wire/ids.h"
@@ -54,6 +55,27 @@ struct Places {
   SeatRuns seats;
   Standing standing;
   bool operator==(const Places&) const = default;
+};
+
+// Counts an event's amendments. It says which prices a result has, and that its seats are in every
+// manifest of that revision or a later one.
+using Revision = uint32_t;
+
+// By revision and then tier, for all revisions but the newest.
+using PastPrices = std::vector<std::vector<Money>>;
+
+// A section, or one row of it, by name.
+struct Area {
+  uint16_t section = 0;
+  std::string row;  // Empty: all its rows.
+  bool operator==(const Area&) const = default;
+};
+
+// Some of a pool's places.
+struct Share {
+  uint16_t pool = 0;
+  uint32_t count = 0;
+  bool operator==(const Share&) const = default;
 };
 
 inline uint64_t count_of(const SeatRuns& seats) {

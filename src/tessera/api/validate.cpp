@@ -1,3 +1,4 @@
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
@@ -19,7 +20,7 @@ class Validator {
 
   std::vector<std::string> run() && {
     check_names("tier", manifest_.tiers, kMaxTiers);
-    check_names("section", manifest_.sections, kMaxSections);
+    check_names("channel", manifest_.channels, kMaxChannels);
     check_names("pool", manifest_.pools, kMaxPools);
     for (const Tier& tier : manifest_.tiers) {
       if (tier.price > kMaxPrice) report("tier '{}' costs more than {}", tier.name, kMaxPrice);
@@ -27,10 +28,16 @@ class Validator {
     if (manifest_.decimals > kMaxDecimals) {
       report("a currency has at most {} decimals", kMaxDecimals);
     }
-    for (const Section& section : manifest_.sections) check_section(section);
+    check_sections();
     for (const Pool& pool : manifest_.pools) check_pool(pool);
     check_terms(manifest_.terms);
     check_size();
+    if (problems_.empty()) check_channels();
+    return std::move(problems_);
+  }
+
+  std::vector<std::string> run_on_terms() && {
+    check_terms(manifest_.terms);
     return std::move(problems_);
   }
 
@@ -57,9 +64,23 @@ class Validator {
     }
   }
 
-  void check_section(const Section& section) {
+  using Labels = absl::flat_hash_set<std::pair<std::string_view, std::string_view>>;
+
+  void check_sections() {
+    if (manifest_.sections.size() > kMaxSections)
+      report("there are more than {} sections", kMaxSections);
+    absl::flat_hash_map<std::string_view, std::vector<const Section*>> parts;
+    for (const Section& section : manifest_.sections) parts[section.name].push_back(&section);
+    for (const Section& section : manifest_.sections) {
+      Labels labels;
+      for (const Section* part : std::exchange(parts[section.name], {}))
+        check_section(*part, labels);
+    }
+  }
+
+  void check_section(const Section& section, Labels& labels) {
+    check_label("section", section.name);
     if (section.rows.empty()) report("section '{}' has no rows", section.name);
-    absl::flat_hash_set<std::pair<std::string_view, std::string_view>> labels;
     for (const Row& row : section.rows) {
       check_label("row", row.label);
       if (row.seats.empty()) report("section '{}' row '{}' has no seats", section.name, row.label);
@@ -94,6 +115,31 @@ class Validator {
     }
   }
 
+  void check_channels() {
+    std::vector<SeatRun> runs;
+    std::vector<uint64_t> shared(manifest_.pools.size());
+    for (const Channel& channel : manifest_.channels) {
+      runs.insert(runs.end(), channel.seats.begin(), channel.seats.end());
+      if (channel.closes_at != 0 && channel.closes_at <= channel.opens_at) {
+        report("channel '{}' must close after it opens", channel.name);
+      }
+      size_t next_pool = 0;
+      for (const auto [pool, count] : channel.standing) {
+        if (pool < std::exchange(next_pool, pool + 1) || pool >= shared.size() ||
+            (shared[pool] += count) > manifest_.pools[pool].capacity) {
+          report("channel '{}' has standing places that are not there for it", channel.name);
+        }
+      }
+    }
+    std::ranges::sort(runs);
+    uint64_t end = 0;
+    for (const SeatRun run : runs) {
+      if (run.first < end) return report("a seat is in two channels");
+      end = uint64_t{run.first} + run.count;
+      if (run.count == 0 || end > seats_) return report("a channel has seats that are not there");
+    }
+  }
+
   void check_size() {
     if (seats_ + standing_ == 0) report("there is nothing to sell");
     if (seats_ > kMaxSeats) report("there are more than {} seats", kMaxSeats);
@@ -110,6 +156,10 @@ class Validator {
 
 std::vector<std::string> validate_content(const Manifest& manifest) {
   return Validator(manifest).run();
+}
+
+std::vector<std::string> validate(const Terms& terms) {
+  return Validator({.terms = terms}).run_on_terms();
 }
 
 std::vector<std::string> validate(const Manifest& manifest) {

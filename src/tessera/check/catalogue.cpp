@@ -10,6 +10,7 @@ using api::Status;
 Result Catalogue::apply(const api::Command& command, const Result& got) {
   if (const auto* typed = std::get_if<api::ReserveEvent>(&command)) return reserve(*typed, got);
   if (const auto* typed = std::get_if<api::RetireEvent>(&command)) return retire(*typed, got);
+  if (const auto* typed = std::get_if<api::AmendEntry>(&command)) return amend(*typed, got);
   if (const auto* typed = std::get_if<api::FindEvent>(&command)) return find(*typed, got);
   if (const auto* typed = std::get_if<api::ListEvents>(&command)) return list(*typed, got);
   return Status::kInvalid;
@@ -22,11 +23,11 @@ Result Catalogue::reserve(const api::ReserveEvent& command, const Result& got) {
   }
   const auto* entry = std::get_if<api::EventEntry>(&got);
   if (entry != nullptr) learn(*entry);
-  const auto known = ids_.find(command.name);
-  if (known == ids_.end()) {
+  const api::EventEntry* known = bearer_of(command.name);
+  if (known == nullptr || known->retired) {
     return got == Result(Status::kPlacedOtherwise) ? Status::kPlacedOtherwise : Status::kNameTaken;
   }
-  const api::EventEntry& held = entries_[known->second];
+  const api::EventEntry& held = *known;
   Digest& digest = digests_[held.event];
   // Entries do not show their digests, so an unknown one may explain a refusal.
   const bool other_digest =
@@ -48,11 +49,37 @@ Result Catalogue::retire(const api::RetireEvent& command, const Result& got) {
                                                                : Status::kUnknownEvent;
 }
 
+Result Catalogue::amend(const api::AmendEntry& command, const Result& got) {
+  if (command.name && (command.name->empty() || command.name->size() > api::kMaxNameBytes))
+    return Status::kInvalid;
+  if (!entries_.contains(command.event)) {
+    const auto* entry = std::get_if<api::EventEntry>(&got);
+    if (entry == nullptr) return got;
+    learn(*entry);
+    if (!entries_.contains(command.event)) return Status::kNameTaken;
+  }
+  api::EventEntry& entry = entries_[command.event];
+  if (entry.retired) return Status::kEventArchived;
+  if (command.name) {
+    const api::EventEntry* bearer = bearer_of(*command.name);
+    if (bearer != nullptr && bearer != &entry && !bearer->retired) return Status::kNameTaken;
+    // It may have had other names, and so may others, before the record began.
+    if (bearer != &entry && (got == Result(Status::kNameTaken) || got == Result(Status::kTooMany)))
+      return got;
+    bearers_[entry.name = *command.name].insert(entry.event);
+  }
+  entry.expected_demand = command.expected_demand.value_or(entry.expected_demand);
+  return entry;
+}
+
 Result Catalogue::find(const api::FindEvent& command, const Result& got) {
-  if (const auto* entry = std::get_if<api::EventEntry>(&got)) learn(*entry);
-  const auto known = ids_.find(command.name);
-  if (known == ids_.end()) return Status::kUnknownEvent;
-  return entries_[known->second];
+  const auto* found = std::get_if<api::EventEntry>(&got);
+  if (found != nullptr) learn(*found);
+  const api::EventEntry* known = bearer_of(command.name);
+  if (known == nullptr) return Status::kUnknownEvent;
+  api::EventEntry entry = *known;
+  entry.name_reused = bearers_[command.name].size() > 1 || (found != nullptr && found->name_reused);
+  return entry;
 }
 
 Result Catalogue::list(const api::ListEvents& command, const Result& got) {
@@ -70,10 +97,21 @@ Result Catalogue::list(const api::ListEvents& command, const Result& got) {
 }
 
 // An entry that contradicts a known one is not learned, so its answer will not match.
-void Catalogue::learn(const api::EventEntry& entry) {
-  if (entries_.contains(entry.event) || ids_.contains(entry.name)) return;
-  entries_[entry.event] = entry;
-  ids_[entry.name] = entry.event;
+void Catalogue::learn(api::EventEntry entry) {
+  const api::EventEntry* bearer = bearer_of(entry.name);
+  if (entries_.contains(entry.event) || (bearer != nullptr && !bearer->retired && !entry.retired))
+    return;
+  entry.name_reused = false;
+  bearers_[entry.name].insert(entry.event);
+  entries_[entry.event] = std::move(entry);
+}
+
+api::EventEntry* Catalogue::bearer_of(const std::string& name) {
+  api::EventEntry* bearer = nullptr;
+  for (const api::EventId event : bearers_[name]) {
+    if (bearer == nullptr || bearer->retired) bearer = &entries_[event];
+  }
+  return bearer;
 }
 
 }  // namespace tessera::check

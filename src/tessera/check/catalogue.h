@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "tessera/api/command.h"
 #include "tessera/api/result.h"
@@ -18,13 +19,16 @@ class Catalogue {
  private:
   api::Result reserve(const api::ReserveEvent& command, const api::Result& got);
   api::Result retire(const api::RetireEvent& command, const api::Result& got);
+  api::Result amend(const api::AmendEntry& command, const api::Result& got);
   api::Result find(const api::FindEvent& command, const api::Result& got);
   api::Result list(const api::ListEvents& command, const api::Result& got);
-  void learn(const api::EventEntry& entry);
+  void learn(api::EventEntry entry);
+  // The one that is not retired, or else the newest.
+  api::EventEntry* bearer_of(const std::string& name);
 
   std::map<api::EventId, api::EventEntry> entries_;
-  std::map<std::string, api::EventId> ids_;
-  std::map<api::EventId, Digest> digests_;  // From the reservations that succeeded.
+  std::map<std::string, std::set<api::EventId>> bearers_;  // All that have had the name.
+  std::map<api::EventId, Digest> digests_;                 // From the reservations that succeeded.
 };
 
 }  // namespace tessera::check

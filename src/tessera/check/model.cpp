@@ -15,7 +15,7 @@ api::Result Model::apply(const Recorded& call) {
   if (event_ == api::kCatalogue) {
     return catalogue_.apply(*command, decode<api::Result>(call.result).value_or(Status::kInvalid));
   }
-  if (std::visit([]<class T>(const T&) { return api::CatalogueCommand<T>; }, *command)) {
+  if (is_for_catalogue(*command)) {
     return Status::kInvalid;
   }
   if (const auto* creation = std::get_if<api::CreateEvent>(&*command)) return create(*creation);
@@ -23,7 +23,10 @@ api::Result Model::apply(const Recorded& call) {
 
   Circumstances circumstances{call.stamp.time, call.payload};
   if (!call.result_is_digest && holds<api::Held, api::Result>(call.result)) {
-    (void)Reader(call.result.subspan(1)).get(circumstances.new_hold);
+    (void)Reader(call.result.subspan(call.result[0] < codec::kExtendedTag
+                                         ? 1
+                                         : std::min<size_t>(2, call.result.size())))
+        .get(circumstances.new_hold);
     // An ID that was given out before must not match.
     while (sale_->has_issued(circumstances.new_hold)) ++circumstances.new_hold.value;
   }

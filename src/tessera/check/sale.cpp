@@ -27,10 +27,13 @@ api::Standing standing(uint16_t pool, int count) {
 }  // namespace
 
 Sale::Sale(const api::Manifest& manifest, Bytes packed_manifest, bool keep_feed)
-    : venue_(manifest),
-      terms_(manifest.terms),
+    : editions_{{manifest.terms}},
       packed_manifest_(std::move(packed_manifest)),
-      keep_feed_(keep_feed) {}
+      keep_feed_(keep_feed) {
+  for (const api::Tier& tier : manifest.tiers) editions_[0].prices.push_back(tier.price);
+  venue_.grow(manifest);
+  for (const api::Channel& channel : manifest.channels) set_aside(channel);
+}
 
 Result Sale::apply(const api::Command& command, const Circumstances& circumstances) {
   at_ = circumstances;
@@ -52,8 +55,9 @@ void Sale::expire_holds() {
     Hold& hold = holds_[number - 1];
     if (hold.status != Status::kOk || hold.info.deadline != deadline) continue;
     hold.status = Status::kExpired;
-    give_back(hold.info.buyer, hold.info.places, SeatState::kHeld);
-    note({ChangeKind::kExpired, deadline, hold.info.places, number});
+    give_back(
+        hold.info.buyer, hold.channel, SeatState::kHeld,
+        {ChangeKind::kExpired, deadline, hold.info.places, number, 0, 0, 0, hold.info.revision});
   }
 }
 
@@ -72,17 +76,27 @@ void Sale::rewind(UnixMs from, UnixMs to) {
     note({.kind = ChangeKind::kRewound, .time = to, .rewound_ms = from - to});
 }
 
-api::SaleState Sale::sale_state() const {
-  if (at_.now < terms_.opens_at) return api::SaleState::kNotOpen;
-  if (terms_.closes_at != 0 && at_.now >= terms_.closes_at) return api::SaleState::kClosed;
+const Sale::Channel* Sale::channel_named(const std::string& name) const {
+  static const Channel kGeneralSale;
+  if (name.empty()) return &kGeneralSale;
+  return channels_.contains(name) ? &channels_.at(name) : nullptr;
+}
+
+api::SaleState Sale::sale_state(const Channel& channel) const {
+  const api::Terms& terms = editions_.back().terms;
+  if (at_.now < (channel.opens_at != 0 ? channel.opens_at : terms.opens_at))
+    return api::SaleState::kNotOpen;
+  const UnixMs closes_at = channel.closes_at != 0 ? channel.closes_at : terms.closes_at;
+  if (closes_at != 0 && at_.now >= closes_at) return api::SaleState::kClosed;
   return paused_ ? api::SaleState::kPaused : api::SaleState::kOpen;
 }
 
-Status Sale::may_hold(const Places& places) const {
+Status Sale::may_hold(const Places& places, const Channel* channel) const {
   if (!venue_.has(places)) return Status::kUnknownSeat;
+  if (channel == nullptr) return Status::kUnknownChannel;
   constexpr std::array kBySaleState = {Status::kOk, Status::kNotOpen, Status::kClosed,
                                        Status::kPaused};
-  return kBySaleState.at(static_cast<size_t>(sale_state()));
+  return kBySaleState.at(static_cast<size_t>(sale_state(*channel)));
 }
 
 Result Sale::run(const api::HoldSeats& command) {
@@ -90,10 +104,12 @@ Result Sale::run(const api::HoldSeats& command) {
   if (!places || places->seats.empty() || count_of(*places) > api::kMaxPlacesPerHold) {
     return Status::kInvalid;
   }
-  if (const Status status = may_hold(*places); status != Status::kOk) return status;
-  api::SeatRuns taken = seats_not_in(SeatState::kFree, places->seats);
-  if (!taken.empty()) return api::Conflict{std::move(taken)};
-  return grant(command.buyer, *places);
+  const Channel* channel = channel_named(command.channel);
+  if (const Status status = may_hold(*places, channel); status != Status::kOk) return status;
+  api::SeatRuns taken =
+      seats_where(places->seats, [&](const auto& seat) { return !seat.free_in(channel->number); });
+  if (!taken.empty()) return api::Conflict{std::move(taken), revision()};
+  return grant(command.buyer, *places, *channel);
 }
 
 Result Sale::run(const api::HoldBest& command) {
@@ -103,60 +119,66 @@ Result Sale::run(const api::HoldBest& command) {
   }
   Places places{.standing = standing(command.standing.pool, command.standing.count)};
   if (!venue_.has_section_and_tier(command)) return Status::kUnknownSeat;
-  if (const Status status = may_hold(places); status != Status::kOk) return status;
-  if (venue_.free_seats(command) < command.count) {
+  const Channel* channel = channel_named(command.channel);
+  if (const Status status = may_hold(places, channel); status != Status::kOk) return status;
+  if (venue_.free_seats(command, channel->number) < command.count) {
     return venue_.has_seats(command) ? Status::kSoldOut : Status::kNoSeats;
   }
-  if (const auto first = venue_.best_adjacent(command)) {
+  if (const auto first = venue_.best_adjacent(command, channel->number)) {
     places.seats = {{*first, command.count}};
   } else if (command.allow_split) {
-    places.seats = venue_.lowest_free(command);
+    places.seats = venue_.lowest_free(command, channel->number);
   } else {
     return Status::kNoAdjacent;
   }
-  return grant(command.buyer, places);
+  return grant(command.buyer, places, *channel);
 }
 
 Result Sale::run(const api::HoldStanding& command) {
   const Places places{.standing = command.standing};
   if (count_of(places) == 0 || count_of(places) > api::kMaxPlacesPerHold) return Status::kInvalid;
-  if (const Status status = may_hold(places); status != Status::kOk) return status;
-  return grant(command.buyer, places);
+  const Channel* channel = channel_named(command.channel);
+  if (const Status status = may_hold(places, channel); status != Status::kOk) return status;
+  return grant(command.buyer, places, *channel);
 }
 
 // The seats are free.
-Result Sale::grant(api::BuyerId buyer_id, const Places& places) {
+Result Sale::grant(api::BuyerId buyer_id, const Places& places, const Channel& channel) {
+  const api::Terms& terms = editions_.back().terms;
   const auto [pool, standing_count] = places.standing;
-  if (standing_count > 0 && venue_.free_standing(pool) < standing_count) return Status::kSoldOut;
+  if (standing_count > 0 && venue_.pools()[pool].seen_by(channel.number).free < standing_count)
+    return Status::kSoldOut;
   Buyer& buyer = buyers_[buyer_id];
-  if (terms_.max_per_buyer != 0 && buyer.places + count_of(places) > terms_.max_per_buyer) {
+  if (terms.max_per_buyer != 0 && buyer.places + count_of(places) > terms.max_per_buyer) {
     return Status::kOverLimit;
   }
-  const UnixMs deadline = at_.now + terms_.hold_ms;
-  const api::Money total = venue_.price(places);
-  holds_.push_back({.info = {at_.new_hold, buyer_id, places, total, deadline},
+  const UnixMs deadline = at_.now + terms.hold_ms;
+  const api::Money total = price_of(places, revision());
+  holds_.push_back({.info = {at_.new_hold, buyer_id, places, total, deadline, revision()},
                     .created = at_.now,
-                    .buyers_previous = buyer.newest_hold});
+                    .buyers_previous = buyer.newest_hold,
+                    .channel = channel.number});
   const auto number = static_cast<uint32_t>(holds_.size());
   buyer.newest_hold = number;
   buyer.places += count_of(places);
   hold_numbers_[at_.new_hold.value] = number;
   deadlines_.emplace(deadline, number);
-  venue_.move(places, SeatState::kFree, SeatState::kHeld);
-  note({ChangeKind::kHeld, at_.now, places, number, 0, deadline});
-  return api::Held{at_.new_hold, places, total, terms_.hold_ms};
+  venue_.claim(places, channel.number, SeatState::kFree, SeatState::kHeld);
+  note({ChangeKind::kHeld, at_.now, places, number, 0, deadline, 0, revision()});
+  return api::Held{at_.new_hold, places, total, terms.hold_ms, revision()};
 }
 
 Result Sale::run(const api::Extend& command) {
   const uint32_t number = number_of(command.hold);
   if (status_of(number) != Status::kOk) return status_of(number);
   Hold& hold = holds_[number - 1];
-  const uint64_t cap_ms = terms_.max_hold_ms != 0 ? terms_.max_hold_ms : 2 * terms_.hold_ms;
+  const api::Terms& terms = editions_[hold.info.revision].terms;
+  const uint64_t cap_ms = terms.max_hold_ms != 0 ? terms.max_hold_ms : 2 * terms.hold_ms;
   const UnixMs wanted = std::min(at_.now + std::min(command.for_ms, cap_ms), hold.created + cap_ms);
   if (wanted > hold.info.deadline) {
     hold.info.deadline = wanted;
     deadlines_.emplace(wanted, number);
-    note({ChangeKind::kExtended, at_.now, {}, number, 0, wanted});
+    note({ChangeKind::kExtended, at_.now, {}, number, 0, wanted, 0, hold.info.revision});
   }
   return api::Extended{hold.info.deadline - at_.now};
 }
@@ -173,10 +195,10 @@ Result Sale::run(const api::Release& command) {
 
   held = {without(held.seats, freed.seats),
           standing(held.standing.pool, held.standing.count - freed.standing.count)};
-  hold.info.total = venue_.price(held);
+  hold.info.total = price_of(held, hold.info.revision);
   if (count_of(held) == 0) hold.status = Status::kReleased;
-  give_back(hold.info.buyer, freed, SeatState::kHeld);
-  note({ChangeKind::kReleased, at_.now, freed, number});
+  give_back(hold.info.buyer, hold.channel, SeatState::kHeld,
+            {ChangeKind::kReleased, at_.now, freed, number, 0, 0, 0, hold.info.revision});
   return Status::kOk;
 }
 
@@ -199,10 +221,13 @@ Result Sale::run(const api::Purchase& command) {
                 .time = at_.now,
                 .places = hold.info.places,
                 .total = hold.info.total,
-                .payload = payload_token(at_.payload)},
-       .buyers_previous = std::exchange(buyers_[hold.info.buyer].newest_order, hold.order)});
-  venue_.move(hold.info.places, SeatState::kHeld, SeatState::kSold);
-  note({ChangeKind::kSold, at_.now, hold.info.places, number, hold.order});
+                .payload = payload_token(at_.payload),
+                .revision = hold.info.revision},
+       .buyers_previous = std::exchange(buyers_[hold.info.buyer].newest_order, hold.order),
+       .channel = hold.channel});
+  venue_.claim(hold.info.places, hold.channel, SeatState::kHeld, SeatState::kSold);
+  note(
+      {ChangeKind::kSold, at_.now, hold.info.places, number, hold.order, 0, 0, hold.info.revision});
   return api::Purchased{hold.order, hold.info.total};
 }
 
@@ -229,56 +254,10 @@ Result Sale::run(const api::Refund& command) {
       without(without(order.places.seats, order.refunded.seats), freed.seats);
   order.refunded = {without(order.places.seats, kept),
                     standing(pool, order.refunded.standing.count + freed.standing.count)};
-  order.refunded_total = venue_.price(order.refunded);
-  give_back(order.buyer, freed, SeatState::kSold);
-  note({ChangeKind::kRefunded, at_.now, freed, 0, order.id});
-  return api::Refunded{static_cast<uint32_t>(count_of(freed)), venue_.price(freed)};
-}
-
-Result Sale::run(const api::Block& command) {
-  if (command.reason.size() > api::kMaxReasonBytes) return Status::kInvalid;
-  Result result =
-      move_seats(command.seats, SeatState::kFree, SeatState::kBlocked, ChangeKind::kBlocked);
-  if (api::status_of(result) != Status::kOk) return result;
-  for (const auto [first, count] : command.seats) {
-    block_of_seat_.resize(std::max<size_t>(block_of_seat_.size(), first + count));
-    std::fill_n(block_of_seat_.begin() + first, count, block_reasons_.size());
-  }
-  block_reasons_.push_back(command.reason);
-  return result;
-}
-
-Result Sale::run(const api::Unblock& command) {
-  return move_seats(command.seats, SeatState::kBlocked, SeatState::kFree, ChangeKind::kUnblocked);
-}
-
-Result Sale::move_seats(const api::SeatRuns& runs, SeatState from, SeatState to, ChangeKind kind) {
-  const auto places = tidy_part({runs});
-  if (!places) return Status::kInvalid;
-  if (!venue_.has(*places)) return Status::kUnknownSeat;
-  api::SeatRuns in_the_way = seats_not_in(from, places->seats);
-  if (!in_the_way.empty()) return api::Conflict{std::move(in_the_way)};
-  venue_.move(*places, from, to);
-  for (const api::SeatRun run : places->seats) note({kind, at_.now, {{run}}});
-  return Status::kOk;
-}
-
-Result Sale::run(const api::Pause& /*command*/) { return set_paused(true); }
-Result Sale::run(const api::Resume& /*command*/) { return set_paused(false); }
-
-Result Sale::run(const api::Archive& command) {
-  if (!command.force) {
-    if (sale_state() == api::SaleState::kOpen) return Status::kSaleOpen;
-    if (venue_.totals().total.held > 0) return Status::kHoldsLive;
-  }
-  const bool seen = command.last_order == orders_.size();
-  return seen || (command.force && command.last_order == 0) ? Status::kOk : Status::kOrdersUnseen;
-}
-
-Result Sale::set_paused(bool paused) {
-  if (paused != paused_) note({paused ? ChangeKind::kPaused : ChangeKind::kResumed, at_.now});
-  paused_ = paused;
-  return Status::kOk;
+  order.refunded_total = price_of(order.refunded, order.revision);
+  give_back(order.buyer, orders_[order.id - 1].channel, SeatState::kSold,
+            {ChangeKind::kRefunded, at_.now, freed, 0, order.id, 0, 0, order.revision});
+  return api::Refunded{static_cast<uint32_t>(count_of(freed)), price_of(freed, order.revision)};
 }
 
 // 0 for a hold that was never issued.
@@ -291,16 +270,29 @@ Status Sale::status_of(uint32_t hold_number) const {
   return hold_number == 0 ? Status::kUnknownHold : holds_[hold_number - 1].status;
 }
 
-void Sale::give_back(api::BuyerId buyer, const Places& places, SeatState from) {
+void Sale::give_back(api::BuyerId buyer, ChannelNumber channel, SeatState from,
+                     const api::Change& change) {
+  const Places& places = change.places;
   buyers_[buyer].places -= count_of(places);
-  venue_.move(places, from, SeatState::kFree);
+  if (std::ranges::none_of(channels_,
+                           [&](const auto& named) { return named.second.number == channel; }))
+    channel = 0;
+  venue_.claim(places, channel, from, SeatState::kFree);
+  note(change);
+
+  Places withheld{seats_where(places.seats, [](const auto& seat) { return !seat.free_in(0); })};
+  if (places.standing.count > 0 && (channel != 0 || venue_.pools()[places.standing.pool].blocked)) {
+    withheld.standing = places.standing;
+  }
+  if (count_of(withheld) > 0) note({ChangeKind::kBlocked, change.time, withheld});
 }
 
-api::SeatRuns Sale::seats_not_in(SeatState state, const api::SeatRuns& runs) const {
+api::SeatRuns Sale::seats_where(const api::SeatRuns& runs,
+                                const std::function<bool(const Venue::Seat&)>& test) const {
   api::SeatRuns others;
   for (const api::SeatRun run : runs) {
     for (api::SeatNumber seat = run.first; seat < run.first + run.count; ++seat) {
-      if (venue_.state(seat) != state) api::append_run(others, {seat, 1});
+      if (test(venue_.seats()[seat])) api::append_run(others, {seat, 1});
     }
   }
   return others;

@@ -44,16 +44,28 @@ class Sale {
     api::Status status = api::Status::kOk;  // While live, and then why it is not.
     api::OrderId order = 0;
     uint32_t buyers_previous = 0;
+    ChannelNumber channel = 0;
   };
   struct Order {
     api::Order info;
     api::OrderId buyers_previous = 0;
+    ChannelNumber channel = 0;
     bool read_back = false;
   };
   struct Buyer {
     uint32_t places = 0;
     uint32_t newest_hold = 0;
     api::OrderId newest_order = 0;
+  };
+  struct Channel {
+    ChannelNumber number = 0;
+    UnixMs opens_at = 0;
+    UnixMs closes_at = 0;
+    std::map<uint16_t, uint32_t> shares;
+  };
+  struct Edition {
+    api::Terms terms;
+    std::vector<api::Money> prices;
   };
   using Deadline = std::pair<UnixMs, uint32_t>;  // And the hold's number.
 
@@ -65,6 +77,12 @@ class Sale {
   api::Result run(const api::Release& command);
   api::Result run(const api::Purchase& command);
   api::Result run(const api::Refund& command);
+  // In sale_corrections.cpp.
+  api::Result run(const api::Amend& command);
+  api::Result run(const api::AddSeats& command);
+  api::Result run(const api::SetAside& command);
+  api::Result run(const api::OpenChannel& command);
+  api::Result run(const api::ErasePayload& command);
   api::Result run(const api::Block& command);
   api::Result run(const api::Unblock& command);
   api::Result run(const api::Pause& command);
@@ -84,20 +102,53 @@ class Sale {
 
   void expire_holds();
   [[nodiscard]] api::Result receipt_of(api::OrderId id) const;
-  [[nodiscard]] api::SaleState sale_state() const;
-  [[nodiscard]] api::Status may_hold(const api::Places& places) const;
-  api::Result grant(api::BuyerId buyer, const api::Places& places);
+  // An empty name finds the general sale. Null if there is none.
+  [[nodiscard]] const Channel* channel_named(const std::string& name) const;
+  [[nodiscard]] api::SaleState sale_state(const Channel& channel) const;
+  [[nodiscard]] api::Status may_hold(const api::Places& places, const Channel* channel) const;
+  api::Result grant(api::BuyerId buyer, const api::Places& places, const Channel& channel);
   [[nodiscard]] uint32_t number_of(api::HoldId hold) const;
   [[nodiscard]] api::Status status_of(uint32_t hold_number) const;
-  void give_back(api::BuyerId buyer, const api::Places& places, api::SeatState from);
-  api::Result move_seats(const api::SeatRuns& runs, api::SeatState from, api::SeatState to,
-                         api::ChangeKind kind);
-  [[nodiscard]] api::SeatRuns seats_not_in(api::SeatState state, const api::SeatRuns& runs) const;
+  // Notes the change, which has the places.
+  void give_back(api::BuyerId buyer, ChannelNumber channel, api::SeatState from,
+                 const api::Change& change);
+  [[nodiscard]] api::SeatRuns seats_where(
+      const api::SeatRuns& runs, const std::function<bool(const Venue::Seat&)>& test) const;
+  [[nodiscard]] api::SeatRuns all_seats() const {
+    return {{0, static_cast<uint32_t>(venue_.seats().size())}};
+  }
+  [[nodiscard]] api::Revision revision() const { return editions_.size() - 1; }
+  [[nodiscard]] api::Money price_of(const api::Places& places, api::Revision at) const {
+    return venue_.price(places, editions_[at].prices);
+  }
+
+  struct Selection {
+    api::Status status = api::Status::kOk;
+    api::SeatRuns named;
+    api::SeatRuns in_areas;
+    api::SeatRuns all;
+  };
+  Selection select(const api::SeatRuns& seats, const std::vector<api::Area>& areas,
+                   std::vector<uint16_t> pools);
+  [[nodiscard]] api::Covered cover(const api::SeatRuns& seats) const;
+  // Its places, without the prices, terms and channels of the moment.
+  api::Manifest& places();
+  api::Manifest manifest();
+  [[nodiscard]] bool may_revise(size_t times, size_t tiers) const;
+  void revise(Edition edition);
+  // Runs `change`, and notes what the general sale sees of it.
+  void show(const std::function<void()>& change);
+  void reblock(const api::SeatRuns& seats, const std::vector<uint16_t>& pools, bool blocked);
+  void set_aside(const api::Channel& added);
   api::Result set_paused(bool paused);
   void note(api::Change change);
 
   Venue venue_;
-  api::Terms terms_;
+  std::vector<Edition> editions_;  // By revision.
+  std::map<std::string, Channel> channels_;
+  ChannelNumber channels_made_ = 0;
+  std::optional<api::Manifest> places_;  // Unpacked when it is first needed.
+  size_t added_bytes_ = 0;
   Bytes packed_manifest_;
   bool keep_feed_;
   Circumstances at_;
@@ -110,6 +161,7 @@ class Sale {
   std::priority_queue<Deadline, std::vector<Deadline>, std::greater<>> deadlines_;
   std::vector<std::string> block_reasons_;  // One for each Block command.
   std::vector<uint32_t> block_of_seat_;     // Means something while the seat is blocked.
+  std::map<uint16_t, std::string> pool_reasons_;
   api::Cursor cursor_ = 0;
   std::deque<api::Change> feed_;  // The newest kFeedRetention.
 };

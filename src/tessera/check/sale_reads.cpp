@@ -14,18 +14,32 @@ uint64_t Sale::orders_read_back() const {
 
 Result Sale::run(const api::ReadAvailability& /*command*/) {
   api::Availability availability = venue_.totals();
-  availability.sale = sale_state();
+  availability.sale = sale_state({});
+  availability.revision = revision();
+  for (const auto& [name, channel] : channels_) {
+    uint32_t free = venue_.free_seats({}, channel.number);
+    for (const Venue::Pool& pool : venue_.pools()) free += pool.seen_by(channel.number).free;
+    availability.channels.push_back({name, sale_state(channel), free});
+  }
   return availability;
 }
 
-Result Sale::run(const api::ReadSeatMap& /*command*/) {
-  api::SeatMap map = venue_.seat_map();
+Result Sale::run(const api::ReadSeatMap& command) {
+  const Channel* channel = channel_named(command.channel);
+  if (channel == nullptr) return Status::kUnknownChannel;
+  api::SeatMap map = venue_.seat_map(channel->number);
   map.cursor = cursor_;
+  map.revision = revision();
   return map;
 }
 
-Result Sale::run(const api::ReadManifest& /*command*/) {
-  return api::PackedManifest{packed_manifest_};
+Result Sale::run(const api::ReadManifest& command) {
+  api::PackedManifest result;
+  if (command.known != revision())
+    result.bytes = revision() == 0 ? packed_manifest_ : pack(manifest());
+  for (api::Revision past = 0; past < revision(); ++past)
+    result.past_prices.push_back(editions_[past].prices);
+  return result;
 }
 
 Result Sale::run(const api::ReadHold& command) {
@@ -72,7 +86,13 @@ Result Sale::run(const api::ReadChanges& command) {
   if (following > api::kFeedRetention) return Status::kCursorTooOld;
   const auto count = std::min<uint64_t>({following, command.limit, api::kMaxItemsPerPage});
   const auto first = feed_.end() - static_cast<int64_t>(following);
-  return api::ChangePage{{first, first + static_cast<int64_t>(count)}, command.after + count};
+  api::ChangePage page{{first, first + static_cast<int64_t>(count)}, command.after + count};
+  for (api::Change& change : page.changes) {
+    const bool has_own =
+        change.kind <= api::ChangeKind::kRefunded || change.kind == api::ChangeKind::kAmended;
+    if (!has_own) change.revision = revision();
+  }
+  return page;
 }
 
 Result Sale::run(const api::ExportOrders& command) {
@@ -89,9 +109,10 @@ Result Sale::run(const api::ExportOrders& command) {
 
 Result Sale::run(const api::ReadBlocks& command) {
   const auto blocked = [this](size_t seat) {
-    return seat < block_of_seat_.size() && venue_.state(seat) == api::SeatState::kBlocked;
+    return seat < block_of_seat_.size() && venue_.seats()[seat].blocked;
   };
-  api::BlockPage page;
+  api::BlockPage page{.revision = revision()};
+  for (const auto& [pool, reason] : pool_reasons_) page.pools.push_back({pool, reason});
   for (api::SeatNumber first = 0, end = 0;
        first < block_of_seat_.size() && page.runs.size() < api::kMaxItemsPerPage; first = end) {
     end = first + 1;

@@ -10,170 +10,204 @@ namespace {
 using api::SeatNumber;
 using api::SeatState;
 
-uint32_t& count_in(api::Counts& counts, SeatState state) {
-  return *std::array{&counts.free, &counts.held, &counts.sold, &counts.blocked}.at(
-      static_cast<size_t>(state));
-}
+constexpr std::array kCounts{&api::Counts::free, &api::Counts::held, &api::Counts::sold,
+                             &api::Counts::blocked};
 
-void shift(std::initializer_list<api::Counts*> all, SeatState from, SeatState to, uint32_t places) {
-  for (api::Counts* counts : all) {
-    count_in(*counts, from) -= places;
-    count_in(*counts, to) += places;
-  }
+uint32_t& count_in(api::Counts& counts, SeatState state) {
+  return counts.*kCounts.at(static_cast<size_t>(state));
 }
 
 }  // namespace
 
-Venue::Venue(const api::Manifest& manifest) : tiers_(manifest.tiers.size()) {
+void Venue::grow(const api::Manifest& manifest) {
   totals_.sections.resize(manifest.sections.size());
-  totals_.tiers.resize(tiers_.size());
-  for (size_t tier = 0; tier < tiers_.size(); ++tier) {
-    tiers_[tier].price = manifest.tiers[tier].price;
-    tiers_[tier].free_by_section.resize(manifest.sections.size());
-  }
-  SeatNumber next = 0;
-  for (size_t section = 0; section < manifest.sections.size(); ++section) {
-    section_starts_.push_back(next);
-    for (const api::Row& row : manifest.sections[section].rows) {
-      const auto seats = static_cast<uint32_t>(row.seats.size());
-      row_of_seat_.resize(next + seats, rows_.size());
-      rows_.push_back({next, next + seats, static_cast<uint16_t>(section), row.tier});
-      next += seats;
-      totals_.total.free += seats;
-      totals_.sections[section].free += seats;
-      totals_.tiers[row.tier].free += seats;
+  totals_.tiers.resize(manifest.tiers.size());
+  for (size_t number = sections_.size(); number < manifest.sections.size(); ++number) {
+    const api::Section& section = manifest.sections[number];
+    const auto named = std::ranges::find(manifest.sections, section.name, &api::Section::name);
+    const auto start = static_cast<SeatNumber>(seats_.size());
+    sections_.push_back({start, start, static_cast<uint16_t>(named - manifest.sections.begin())});
+    for (const api::Row& row : section.rows) {
+      const auto count = static_cast<uint32_t>(row.seats.size());
+      const SeatNumber first = std::exchange(sections_.back().end, sections_.back().end + count);
+      seats_.resize(first + count, {static_cast<uint32_t>(rows_.size())});
+      rows_.push_back({first, first + count, static_cast<uint16_t>(number), row.tier});
+      for (api::Counts* counts :
+           {&totals_.total, &totals_.sections[number], &totals_.tiers[row.tier]})
+        counts->free += count;
+      list_stretches(rows_.back(), true);
     }
   }
-  section_starts_.push_back(next);
-  map_.seat_count = next;
-  map_.states.resize((next + 3) / 4);
-  for (const Row& row : rows_) list_stretches(row, true);
 
-  for (const api::Pool& pool : manifest.pools) {
-    tier_of_pool_.push_back(pool.tier);
-    totals_.pools.push_back({.free = pool.capacity});
-    totals_.total.free += pool.capacity;
-    totals_.tiers[pool.tier].free += pool.capacity;
+  totals_.pools.resize(manifest.pools.size());
+  pools_.resize(manifest.pools.size());
+  for (size_t number = 0; number < pools_.size(); ++number) {
+    pools_[number].tier = manifest.pools[number].tier;
+    change(number, [&](Pool& pool) {
+      pool.untaken[0] += manifest.pools[number].capacity - pool.capacity;
+      pool.capacity = manifest.pools[number].capacity;
+    });
   }
 }
 
 bool Venue::has(const api::Places& places) const {
-  const auto exists = [this](api::SeatRun run) { return run.first + run.count <= map_.seat_count; };
+  const auto exists = [this](api::SeatRun run) { return run.first + run.count <= seats_.size(); };
   return std::ranges::all_of(places.seats, exists) &&
-         (places.standing.count == 0 || places.standing.pool < tier_of_pool_.size());
+         (places.standing.count == 0 || places.standing.pool < pools_.size());
 }
 
 bool Venue::has_section_and_tier(const api::HoldBest& wish) const {
-  return (!wish.section || *wish.section < totals_.sections.size()) &&
-         (!wish.tier || *wish.tier < tiers_.size());
+  return (!wish.section || *wish.section < sections_.size()) &&
+         (!wish.tier || *wish.tier < totals_.tiers.size());
 }
 
-api::Money Venue::price(const api::Places& places) const {
+api::Money Venue::price(const api::Places& places, const std::vector<api::Money>& prices) const {
   api::Money total = 0;
   for (const api::SeatRun run : places.seats) {
     for (SeatNumber seat = run.first; seat < run.first + run.count; ++seat) {
-      total += tiers_[rows_[row_of_seat_[seat]].tier].price;
+      total += prices[rows_[seats_[seat].row].tier];
     }
   }
   const auto [pool, count] = places.standing;
-  return count == 0 ? total : total + count * tiers_[tier_of_pool_[pool]].price;
+  return count == 0 ? total : total + count * prices[pools_[pool].tier];
+}
+
+bool Venue::suits(const Row& row, const api::HoldBest& wish) const {
+  return wish.tier.value_or(row.tier) == row.tier &&
+         (!wish.section || sections_[*wish.section].named_as == sections_[row.section].named_as);
 }
 
 bool Venue::has_seats(const api::HoldBest& wish) const {
-  return std::ranges::any_of(rows_, [&](const Row& row) {
-    return wish.section.value_or(row.section) == row.section &&
-           wish.tier.value_or(row.tier) == row.tier;
-  });
+  return std::ranges::any_of(rows_, [&](const Row& row) { return suits(row, wish); });
 }
 
-uint32_t Venue::free_seats(const api::HoldBest& wish) const {
-  uint32_t free = 0;
-  for (size_t tier = 0; tier < tiers_.size(); ++tier) {
-    if (wish.tier.value_or(tier) != tier) continue;
-    free += wish.section ? tiers_[tier].free_by_section[*wish.section] : tiers_[tier].free_seats;
+template <class Visit>
+void Venue::for_each_offer(const api::HoldBest& wish, ChannelNumber channel, Visit visit) const {
+  for (const auto& [key, offer] : offers_) {
+    if (key.first == channel && wish.tier.value_or(key.second) == key.second) visit(offer);
   }
+}
+
+uint32_t Venue::free_seats(const api::HoldBest& wish, ChannelNumber channel) const {
+  uint32_t free = 0;
+  for_each_offer(wish, channel, [&](const Offer& offer) {
+    if (!wish.section) {
+      free += offer.seats;
+    } else if (const size_t name = sections_[*wish.section].named_as;
+               name < offer.by_section.size()) {
+      free += offer.by_section[name];
+    }
+  });
   return free;
 }
 
-std::pair<SeatNumber, SeatNumber> Venue::range_of(const api::HoldBest& wish) const {
-  if (!wish.section) return {0, map_.seat_count};
-  return {section_starts_[*wish.section], section_starts_[*wish.section + 1]};
-}
-
-std::optional<SeatNumber> Venue::best_adjacent(const api::HoldBest& wish) const {
-  const auto [first, end] = range_of(wish);
-  SeatNumber neat = end;
-  SeatNumber stranding = end;
-  for (size_t tier = 0; tier < tiers_.size(); ++tier) {
-    if (wish.tier.value_or(tier) != tier) continue;
-    for (uint32_t length = wish.count; length <= tiers_[tier].longest; ++length) {
-      const auto& starts = tiers_[tier].stretches.at(length);
-      const auto start = first == 0 ? starts.begin() : starts.lower_bound(first);
-      SeatNumber& best = length == wish.count + 1U ? stranding : neat;
-      if (start != starts.end()) best = std::min(best, *start);
+std::optional<SeatNumber> Venue::best_adjacent(const api::HoldBest& wish,
+                                               ChannelNumber channel) const {
+  std::optional<SeatNumber> neat;
+  std::optional<SeatNumber> stranding;
+  const auto search = [&](SeatNumber first, SeatNumber end) {
+    for_each_offer(wish, channel, [&](const Offer& offer) {
+      for (uint32_t length = wish.count; length <= offer.longest; ++length) {
+        const auto& starts = offer.stretches.at(length);
+        const auto start = first == 0 ? starts.begin() : starts.lower_bound(first);
+        std::optional<SeatNumber>& best = length == wish.count + 1U ? stranding : neat;
+        if (start != starts.end() && *start < std::min(end, best.value_or(end))) best = *start;
+      }
+    });
+  };
+  if (!wish.section) {
+    search(0, seats_.size());
+  } else {
+    for (const Section& part : sections_) {
+      if (part.named_as == sections_[*wish.section].named_as) search(part.first, part.end);
     }
   }
-  if (neat < end) return neat;
-  if (stranding < end) return stranding;
-  return std::nullopt;
+  return neat ? neat : stranding;
 }
 
-api::SeatRuns Venue::lowest_free(const api::HoldBest& wish) const {
+api::SeatRuns Venue::lowest_free(const api::HoldBest& wish, ChannelNumber channel) const {
   api::SeatRuns seats;
-  auto [seat, end] = range_of(wish);
-  for (uint32_t found = 0; seat < end && found < wish.count; ++seat) {
-    const uint16_t tier = rows_[row_of_seat_[seat]].tier;
-    if (state(seat) != SeatState::kFree || wish.tier.value_or(tier) != tier) continue;
+  for (uint32_t seat = 0, found = 0; seat < seats_.size() && found < wish.count; ++seat) {
+    if (!seats_[seat].free_in(channel) || !suits(rows_[seats_[seat].row], wish)) continue;
     api::append_run(seats, {seat, 1});
     ++found;
   }
   return seats;
 }
 
-void Venue::move(const api::Places& places, SeatState from, SeatState to) {
-  for (const api::SeatRun run : places.seats) {
+void Venue::change(const api::SeatRuns& runs, const std::function<void(Seat&)>& edit) {
+  for (const api::SeatRun run : runs) {
     for (SeatNumber seat = run.first; seat < run.first + run.count;) {
-      const Row& row = rows_[row_of_seat_[seat]];
-      const SeatNumber end = std::min(row.end, run.first + run.count);
-      shift({&totals_.total, &totals_.sections[row.section], &totals_.tiers[row.tier]}, from, to,
-            end - seat);
+      const Row& row = rows_[seats_[seat].row];
       list_stretches(row, false);
-      for (; seat < end; ++seat) {
-        TESSERA_CHECK(state(seat) == from);
-        map_.states[seat / 4] ^= (static_cast<int>(from) ^ static_cast<int>(to)) << (seat % 4 * 2);
+      for (; seat < std::min(row.end, run.first + run.count); ++seat) {
+        const SeatState before = seats_[seat].seen_by(0);
+        edit(seats_[seat]);
+        for (api::Counts* counts :
+             {&totals_.total, &totals_.sections[row.section], &totals_.tiers[row.tier]}) {
+          --count_in(*counts, before);
+          ++count_in(*counts, seats_[seat].seen_by(0));
+        }
       }
       list_stretches(row, true);
     }
   }
-  if (const auto [pool, count] = places.standing; count > 0) {
-    shift({&totals_.total, &totals_.pools[pool], &totals_.tiers[tier_of_pool_[pool]]}, from, to,
-          count);
+}
+
+void Venue::change(uint16_t pool, const std::function<void(Pool&)>& edit) {
+  edit(pools_[pool]);
+  const api::Counts before = std::exchange(totals_.pools[pool], pools_[pool].seen_by(0));
+  for (api::Counts* counts : {&totals_.total, &totals_.tiers[pools_[pool].tier]}) {
+    for (const auto count : kCounts) counts->*count += totals_.pools[pool].*count - before.*count;
   }
 }
 
-api::SeatMap Venue::seat_map() const {
-  api::SeatMap map = map_;
-  map.pools = totals_.pools;
+void Venue::claim(const api::Places& places, ChannelNumber channel, SeatState from, SeatState to) {
+  change(places.seats, [&](Seat& seat) { TESSERA_CHECK(std::exchange(seat.claim, to) == from); });
+  if (places.standing.count == 0) return;
+  change(places.standing.pool, [&](Pool& pool) {
+    const auto count_for = [&](SeatState state) -> uint32_t& {
+      return state == SeatState::kFree   ? pool.untaken[channel]
+             : state == SeatState::kHeld ? pool.held
+                                         : pool.sold;
+    };
+    count_for(from) -= places.standing.count;
+    count_for(to) += places.standing.count;
+  });
+}
+
+api::SeatMap Venue::seat_map(ChannelNumber asker) const {
+  api::SeatMap map{.seat_count = static_cast<uint32_t>(seats_.size()),
+                   .states = Bytes((seats_.size() + 3) / 4)};
+  for (SeatNumber seat = 0; seat < map.seat_count; ++seat) {
+    map.states[seat / 4] |= static_cast<int>(seats_[seat].seen_by(asker)) << (seat % 4 * 2);
+  }
+  for (const Pool& pool : pools_) map.pools.push_back(pool.seen_by(asker));
   return map;
 }
 
-// Enters the row's free seats in its tier's lists and counts, or takes them out.
+// Enters the row's free seats in their offers, or takes them out.
 void Venue::list_stretches(const Row& row, bool listed) {
-  Tier& tier = tiers_[row.tier];
-  for (SeatNumber seat = row.first; seat < row.end; ++seat) {
+  for (SeatNumber seat = row.first; seat < row.end;) {
     const SeatNumber start = seat;
-    while (seat < row.end && state(seat) == SeatState::kFree) ++seat;
+    const ChannelNumber channel = seats_[start].channel;
+    while (seat < row.end && seats_[seat].free_in(channel)) ++seat;
     const uint32_t length = seat - start;
-    if (length == 0) continue;
-    auto& starts = tier.stretches.at(std::min(length, kLong));
+    if (length == 0) {
+      ++seat;
+      continue;
+    }
+    Offer& offer = offers_[{channel, row.tier}];
+    auto& starts = offer.stretches.at(std::min(length, kLong));
     if (listed) {
       starts.insert(start);
-      tier.longest = std::max(tier.longest, std::min(length, kLong));
+      offer.longest = std::max(offer.longest, std::min(length, kLong));
     } else {
       starts.erase(start);
     }
-    tier.free_seats += listed ? length : -length;
-    tier.free_by_section[row.section] += listed ? length : -length;
+    offer.by_section.resize(sections_.size());
+    offer.seats += listed ? length : -length;
+    offer.by_section[sections_[row.section].named_as] += listed ? length : -length;
   }
 }
 

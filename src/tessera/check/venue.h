@@ -1,37 +1,78 @@
-// The model's places: the state of each seat, the totals, and the choice of best seats.
+// The model's places: the state of each, the totals, and the choice of best seats.
 #pragma once
 
 #include <absl/container/btree_set.h>
+
+#include <functional>
+#include <map>
 
 #include "tessera/api/command.h"
 #include "tessera/api/result.h"
 
 namespace tessera::check {
 
+// Counts a model's channels from 1, and is never used again. 0 is the general sale.
+using ChannelNumber = uint32_t;
+
 class Venue {
  public:
-  // The manifest must be valid.
-  explicit Venue(const api::Manifest& manifest);
+  struct Seat {
+    uint32_t row = 0;
+    api::SeatState claim = api::SeatState::kFree;  // Free, held or sold.
+    bool blocked = false;
+    ChannelNumber channel = 0;
+
+    [[nodiscard]] bool taken() const { return claim != api::SeatState::kFree; }
+    [[nodiscard]] bool free_in(ChannelNumber asker) const {
+      return !taken() && !blocked && channel == asker;
+    }
+    [[nodiscard]] api::SeatState seen_by(ChannelNumber asker) const {
+      return taken() || free_in(asker) ? claim : api::SeatState::kBlocked;
+    }
+  };
+  struct Pool {
+    uint16_t tier = 0;
+    uint32_t capacity = 0;
+    uint32_t held = 0;
+    uint32_t sold = 0;
+    bool blocked = false;
+    std::map<ChannelNumber, uint32_t> untaken;
+
+    [[nodiscard]] uint32_t untaken_in(ChannelNumber channel) const {
+      return untaken.contains(channel) ? untaken.at(channel) : 0;
+    }
+    [[nodiscard]] api::Counts seen_by(ChannelNumber asker) const {
+      const uint32_t free = blocked ? 0 : untaken_in(asker);
+      return {free, held, sold, capacity - free - held - sold};
+    }
+  };
+
+  // Takes in the places that it lacks. The manifest must be valid, and begin as the last one did.
+  void grow(const api::Manifest& manifest);
 
   [[nodiscard]] bool has(const api::Places& places) const;
   [[nodiscard]] bool has_section_and_tier(const api::HoldBest& wish) const;
-
+  [[nodiscard]] const std::vector<Seat>& seats() const { return seats_; }
+  [[nodiscard]] const std::vector<Pool>& pools() const { return pools_; }
   // The rest take only places, sections and tiers that the venue has.
-  [[nodiscard]] api::SeatState state(api::SeatNumber seat) const { return state_of(map_, seat); }
-  [[nodiscard]] api::Money price(const api::Places& places) const;
-  [[nodiscard]] uint32_t free_standing(uint16_t pool) const { return totals_.pools[pool].free; }
+  [[nodiscard]] api::Money price(const api::Places& places,
+                                 const std::vector<api::Money>& prices) const;
   // Whether any seat, free or not, is in the section and tier.
   [[nodiscard]] bool has_seats(const api::HoldBest& wish) const;
-  [[nodiscard]] uint32_t free_seats(const api::HoldBest& wish) const;
-  [[nodiscard]] std::optional<api::SeatNumber> best_adjacent(const api::HoldBest& wish) const;
-  [[nodiscard]] api::SeatRuns lowest_free(const api::HoldBest& wish) const;
+  [[nodiscard]] uint32_t free_seats(const api::HoldBest& wish, ChannelNumber channel) const;
+  [[nodiscard]] std::optional<api::SeatNumber> best_adjacent(const api::HoldBest& wish,
+                                                             ChannelNumber channel) const;
+  [[nodiscard]] api::SeatRuns lowest_free(const api::HoldBest& wish, ChannelNumber channel) const;
 
-  // All of the places must be in the state `from`.
-  void move(const api::Places& places, api::SeatState from, api::SeatState to);
+  void change(const api::SeatRuns& runs, const std::function<void(Seat&)>& edit);
+  void change(uint16_t pool, const std::function<void(Pool&)>& edit);
+  // The places must have the claim `from`. Standing ones leave or join the channel.
+  void claim(const api::Places& places, ChannelNumber channel, api::SeatState from,
+             api::SeatState to);
 
-  // Their sale state and cursor are not filled in.
+  // Only their counts and states are filled in.
   [[nodiscard]] const api::Availability& totals() const { return totals_; }
-  [[nodiscard]] api::SeatMap seat_map() const;
+  [[nodiscard]] api::SeatMap seat_map(ChannelNumber asker) const;
 
  private:
   // Stretches this long or longer suit every party alike.
@@ -43,26 +84,32 @@ class Venue {
     uint16_t section = 0;
     uint16_t tier = 0;
   };
-  struct Tier {
-    api::Money price = 0;
-    uint32_t free_seats = 0;
-    std::vector<uint32_t> free_by_section;
-    uint32_t longest = 0;  // No stretch is longer.
+  struct Section {
+    api::SeatNumber first = 0;
+    api::SeatNumber end = 0;
+    uint16_t named_as = 0;  // The first with its name.
+  };
+  // The seats of one tier that are free in one channel.
+  struct Offer {
+    uint32_t seats = 0;
+    std::vector<uint32_t> by_section;  // Under `named_as`.
+    uint32_t longest = 0;              // No stretch is longer.
     // The first seats of its stretches, by their length up to kLong.
     std::array<absl::btree_set<api::SeatNumber>, kLong + 1> stretches;
   };
 
   void list_stretches(const Row& row, bool listed);
-  [[nodiscard]] std::pair<api::SeatNumber, api::SeatNumber> range_of(
-      const api::HoldBest& wish) const;
+  [[nodiscard]] bool suits(const Row& row, const api::HoldBest& wish) const;
+  // Calls visit(offer) for each that suits the wish.
+  template <class Visit>
+  void for_each_offer(const api::HoldBest& wish, ChannelNumber channel, Visit visit) const;
 
+  std::vector<Seat> seats_;
   std::vector<Row> rows_;
-  std::vector<uint32_t> row_of_seat_;
-  std::vector<api::SeatNumber> section_starts_;  // And the end of the last.
-  std::vector<Tier> tiers_;
-  std::vector<uint16_t> tier_of_pool_;
+  std::vector<Section> sections_;
+  std::vector<Pool> pools_;
+  std::map<std::pair<ChannelNumber, uint16_t>, Offer> offers_;
   api::Availability totals_;
-  api::SeatMap map_;
 };
 
 }  // namespace tessera::check

@@ -1,5 +1,6 @@
 // `tessera event`: what an operator does with an event.
 #include "tessera/cli/commands.h"
+#include "tessera/cli/event_corrections.h"
 #include "tessera/cli/event_create.h"
 #include "tessera/cli/sale_input.h"
 #include "tessera/cli/sale_output.h"
@@ -13,16 +14,19 @@ namespace {
 using Kind = SaleSession::Kind;
 
 // Joins the lists that the pages have under `name`. `read` gives the next page, or an empty one.
+// Blocked pools are the same on every page.
 void print_pages(SaleSession& session, std::string_view name,
                  const std::function<client::Reply()>& read) {
   json::Array all;
   while (true) {
     const json::Object page = session.to_json(read());
     const json::Array& items = page.at(name).as_array();
-    if (items.empty()) break;
     all.insert(all.end(), items.begin(), items.end());
+    if (!items.empty()) continue;
+    json::Object whole{{name, all}};
+    if (const json::Value* pools = page.if_contains("pools")) whole["pools"] = *pools;
+    return session.print(whole);
   }
-  session.print(json::Object{{name, all}});
 }
 
 void list_events(SaleSession& session) {
@@ -60,7 +64,7 @@ void show_manifest(SaleSession& session) {
 // A page at a time, so that any number of orders fits in memory.
 void export_orders(SaleSession& session, bool byte_order_mark) {
   if (byte_order_mark && session.wants_json()) throw json::Error("--bom is for CSV, not --json");
-  const api::SeatIndex& index = session.index();
+  session.index();  // So that a refusal comes before any output.
   if (byte_order_mark) write_output("\xEF\xBB\xBF");
   if (!session.wants_json()) write_output(order_csv_header());
   for (api::OrderId after = 0;;) {
@@ -74,7 +78,8 @@ void export_orders(SaleSession& session, bool byte_order_mark) {
       for (const json::Value& order : page.at("orders").as_array())
         session.print(order.as_object());
     } else {
-      for (const api::Order& order : orders) write_output(order_csv(order, index));
+      for (const api::Order& order : orders)
+        write_output(order_csv(order, session.index_for(reply)));
     }
   }
 }
@@ -86,40 +91,13 @@ void add_archive(CLI::App& event) {
       event, "archive", "Delete the event's holds and orders for good; pause and export first",
       Kind::kPlain, KeyKind::kOperator, [=](SaleSession& session) {
         const api::Archive archive{json::parse_order(*last_order), *force};
-        session.print(session.require_done(
-            session.client().archive_event(session.event(), archive, session.timeout())));
+        session.print(session.require_done(session.client().archive_event(
+            session.event(/*may_be_retry=*/true), archive, session.timeout())));
       });
   command.add_flag("--yes")->description("Confirms the deletion")->required();
   command.add_option("--last-order", *last_order, "The last order in your export");
   command.add_flag("--force", *force,
                    "Even while it sells, and without --last-order even if it has orders");
-}
-
-api::SeatRuns seats_of(SaleSession& session, PlaceFlags places) {
-  places.spell_out(session.index().manifest());
-  const json::Value value = places.to_json();
-  json::Fields fields(value);
-  return json::read_seats(fields, session.index());
-}
-
-void add_blocking(CLI::App& event) {
-  constexpr const char* kSeatsHelp = "Seats; without any, the whole row or section";
-  const auto places = std::make_shared<PlaceFlags>();
-  const auto reason = std::make_shared<std::string>();
-  CLI::App& block = SaleSession::add(event, "block", "Take free seats off sale", Kind::kKeyed,
-                                     KeyKind::kOperator, [=](SaleSession& session) {
-                                       session.run(api::Block{seats_of(session, *places), *reason});
-                                     });
-  places->add_seats_to(block, kSeatsHelp);
-  block.add_option("--reason", *reason, "Why")->required();
-
-  CLI::App& unblock = SaleSession::add(
-      event, "unblock", "Put blocked seats back on sale", Kind::kKeyed, KeyKind::kOperator,
-      [=](SaleSession& session) { session.run(api::Unblock{seats_of(session, *places)}); });
-  places->add_seats_to(unblock, kSeatsHelp);
-
-  SaleSession::add(event, "blocks", "List blocked seats", Kind::kPlain, KeyKind::kOperator,
-                   list_blocks);
 }
 
 }  // namespace
@@ -135,7 +113,9 @@ void add_event_commands(CLI::App& app) {
                    [](SaleSession& session) { session.run(api::Pause{}); });
   SaleSession::add(event, "resume", "Allow new holds again", Kind::kKeyed, KeyKind::kOperator,
                    [](SaleSession& session) { session.run(api::Resume{}); });
-  add_blocking(event);
+  add_corrections(event);
+  SaleSession::add(event, "blocks", "List blocked places", Kind::kPlain, KeyKind::kOperator,
+                   list_blocks);
   const auto bom = std::make_shared<bool>();
   SaleSession::add(event, "export", "Print all orders as CSV, or with --json one on each line",
                    Kind::kPlain, KeyKind::kOperator,

@@ -31,13 +31,14 @@ struct Flags {
   bool list_seats = false;
 };
 
-manifest::ImportOptions options_of(const Flags& flags) {
-  manifest::ImportOptions options{
-      .terms = {flags.max_per_buyer, to_ms(flags.hold_time), to_ms(flags.max_hold_time),
-                flags.opens_at ? json::parse_time(*flags.opens_at, "--opens-at") : 0,
-                flags.closes_at ? json::parse_time(*flags.closes_at, "--closes-at") : 0},
-      .decimals = flags.decimals,
-      .encoding = flags.encoding};
+manifest::ImportOptions options_for_creation(const Flags& flags) {
+  return {.terms = {flags.max_per_buyer, to_ms(flags.hold_time), to_ms(flags.max_hold_time),
+                    flags.opens_at ? json::parse_time(*flags.opens_at, "--opens-at") : 0,
+                    flags.closes_at ? json::parse_time(*flags.closes_at, "--closes-at") : 0},
+          .decimals = flags.decimals};
+}
+
+void read_prices(const Flags& flags, manifest::ImportOptions& options) {
   for (const std::string& text : flags.prices) {
     const size_t equals = text.rfind('=');
     const api::Money price = manifest::parse_price(text.substr(equals + 1), decimals_of(options));
@@ -47,7 +48,6 @@ manifest::ImportOptions options_of(const Flags& flags) {
       options.prices[text.substr(0, equals)] = price;
     }
   }
-  return options;
 }
 
 manifest::Import grid_of(const Flags& flags, const manifest::ImportOptions& options) {
@@ -69,9 +69,10 @@ manifest::Import grid_of(const Flags& flags, const manifest::ImportOptions& opti
   return import;
 }
 
-manifest::Import import_of(const Flags& flags) {
+manifest::Import import_of(const Flags& flags, manifest::ImportOptions options) {
   try {
-    const manifest::ImportOptions options = options_of(flags);
+    options.encoding = flags.encoding;
+    read_prices(flags, options);
     if (!flags.grid.empty()) return grid_of(flags, options);
     if (flags.csv.empty()) throw json::Error("give --csv or --grid");
     return manifest::import_csv(read_input(flags.csv, manifest::kMaxCsvBytes), options);
@@ -80,16 +81,52 @@ manifest::Import import_of(const Flags& flags) {
   }
 }
 
+void refuse_if_any(SaleSession& session, const std::vector<manifest::Problem>& problems) {
+  if (problems.empty()) return;
+  json::Array errors;
+  for (const auto& [line, message] : problems) {
+    errors.push_back(json::Object{{"line", line}, {"message", json::utf8_only(message)}});
+  }
+  session.refuse(api::Status::kInvalid, "the manifest has errors", {{"errors", errors}});
+}
+
+void put_ignored_columns(json::Object& out, const manifest::Import& import) {
+  if (import.ignored_columns.empty()) return;
+  out["ignored_columns"] =
+      json::Array(import.ignored_columns.begin(), import.ignored_columns.end());
+}
+
+void add_seats(SaleSession& session, const Flags& flags) {
+  const api::SeatIndex& event = session.index();
+  const manifest::Import import =
+      import_of(flags, manifest::options_for_adding_to(event.manifest()));
+  refuse_if_any(session, import.problems);
+  json::Object out{{"dry_run", true}};
+  if (!flags.dry_run) {
+    // It is sent even if it seems to have problems, since it may be the retry of one that had none.
+    const client::Reply reply = session.try_call(api::AddSeats{api::pack(import.manifest)});
+    if (!reply.is(api::Status::kMismatch)) {
+      out = session.to_json(session.require_done(reply));
+      put_ignored_columns(out, import);
+      return session.print(out);
+    }
+  }
+  const api::Difference difference = api::difference(event, import.manifest);
+  if (!flags.dry_run || !difference.problems.empty()) {
+    json::Array errors;
+    for (const std::string& problem : difference.problems)
+      errors.push_back(json::Object{{"message", json::utf8_only(problem)}});
+    session.refuse(api::Status::kMismatch, "the file does not fit the event", {{"errors", errors}});
+  }
+  json::write_difference(out, difference, event.manifest());
+  put_ignored_columns(out, import);
+  session.print(out);
+}
+
 void create(SaleSession& session, const Flags& flags) {
   if (json::parse_event(flags.name)) throw json::Error("an event's name must not look like an ID");
-  const manifest::Import import = import_of(flags);
-  if (!import.problems.empty()) {
-    json::Array errors;
-    for (const auto& [line, message] : import.problems) {
-      errors.push_back(json::Object{{"line", line}, {"message", json::utf8_only(message)}});
-    }
-    session.refuse(api::Status::kInvalid, "the manifest has errors", {{"errors", errors}});
-  }
+  const manifest::Import import = import_of(flags, options_for_creation(flags));
+  refuse_if_any(session, import.problems);
 
   json::Object out;
   if (!flags.dry_run) {
@@ -97,12 +134,21 @@ void create(SaleSession& session, const Flags& flags) {
         {flags.name, import.manifest, flags.expected_demand, flags.group, session.timeout()})));
   }
   json::write_summary(out, import.manifest);
-  if (!import.ignored_columns.empty()) {
-    out["ignored_columns"] =
-        json::Array(import.ignored_columns.begin(), import.ignored_columns.end());
-  }
+  put_ignored_columns(out, import);
   if (flags.list_seats) out["rows"] = rows_of(import.manifest);
   session.print(out);
+}
+
+// Returns --csv.
+CLI::Option* add_sheet_flags(CLI::App& command, Flags& flags) {
+  auto* csv =
+      command.add_option("--csv", flags.csv, "A venue's spreadsheet, or - for standard input");
+  command.add_option("--price", flags.prices, "TIER=49.50, or 49.50 for places that have no price")
+      ->allow_extra_args(false);
+  command.add_option("--encoding", flags.encoding, "The spreadsheet's, such as windows-1252")
+      ->capture_default_str()
+      ->needs(csv);
+  return csv;
 }
 
 }  // namespace
@@ -113,19 +159,12 @@ void add_event_create(CLI::App& event) {
                                        SaleSession::Kind::kCatalogue, KeyKind::kOperator,
                                        [flags](SaleSession& session) { create(session, *flags); });
   command.add_option("name", flags->name, "The event's name")->required();
-  auto* csv =
-      command.add_option("--csv", flags->csv, "A venue's spreadsheet, or - for standard input");
+  auto* csv = add_sheet_flags(command, *flags);
   auto* grid = command.add_option("--grid", flags->grid, "A plain venue: SECTIONSxROWSxSEATS")
                    ->excludes(csv);
   command.add_option("--standing", flags->standing, "Standing places beside the grid")->needs(grid);
-  command
-      .add_option("--price", flags->prices, "TIER=49.50, or 49.50 for places that have no price")
-      ->allow_extra_args(false);
   command.add_option("--decimals", flags->decimals, "The currency's (default: 2)")
       ->check(CLI::Range(api::kMaxDecimals));
-  command.add_option("--encoding", flags->encoding, "The spreadsheet's, such as windows-1252")
-      ->capture_default_str()
-      ->needs(csv);
   command.add_option("--max-per-buyer", flags->max_per_buyer,
                      "Held and sold places (default: no limit)");
   add_duration(command, "--hold-time", flags->hold_time, "How long a hold lasts");
@@ -138,6 +177,13 @@ void add_event_create(CLI::App& event) {
   command.add_option("--group", flags->group, "Put it in this group");
   command.add_flag("--dry-run", flags->dry_run, "Only check the venue; needs no cluster");
   command.add_flag("--list-seats", flags->list_seats, "Also print every row's seats");
+
+  CLI::App& adding = SaleSession::add(
+      event, "add-seats", "Add the places that a spreadsheet has and the event lacks",
+      SaleSession::Kind::kKeyed, KeyKind::kOperator,
+      [flags](SaleSession& session) { add_seats(session, *flags); });
+  add_sheet_flags(adding, *flags)->required();
+  adding.add_flag("--dry-run", flags->dry_run, "Only show the difference");
 }
 
 }  // namespace tessera::cli

@@ -4,7 +4,7 @@
 
 namespace tessera::cli {
 
-// Adds `create` under `tessera event`.
+// Adds `create` and `add-seats` under `tessera event`.
 void add_event_create(CLI::App& event);
 
 }  // namespace tessera::cli

@@ -20,6 +20,7 @@ struct Flags {
   std::optional<uint16_t> best;
   std::optional<std::string> section;
   std::optional<std::string> tier;
+  std::optional<std::string> channel;
   bool split = false;
   Duration extension{};
   std::string reference;
@@ -38,6 +39,7 @@ CLI::App& add(CLI::App& app, const std::shared_ptr<Flags>& flags, const char* na
 void hold(SaleSession& session, const Flags& flags) {
   json::Object request = flags.places.to_json();
   request["buyer"] = flags.subject;
+  if (flags.channel) request["channel"] = *flags.channel;
   if (flags.best) {
     json::Object best{{"count", *flags.best}, {"allow_split", flags.split}};
     if (flags.section) best["section"] = *flags.section;
@@ -99,8 +101,8 @@ void show_availability(SaleSession& session, const Flags& /*flags*/) {
   session.run(api::ReadAvailability{});
 }
 
-void show_map(SaleSession& session, const Flags& /*flags*/) {
-  const client::Reply reply = session.call(api::ReadSeatMap{});
+void show_map(SaleSession& session, const Flags& flags) {
+  const client::Reply reply = session.call(api::ReadSeatMap{flags.channel.value_or("")});
   json::Object map = session.to_json(reply);
   if (!session.wants_json())
     map["states"] = rows_of(session.index().manifest(), reply.get<api::SeatMap>());
@@ -112,10 +114,11 @@ void show_changes(SaleSession& session, const Flags& flags) {
   for (api::Cursor cursor = json::parse_decimal(flags.cursor, "the cursor");;) {
     const client::Reply reply = session.call(api::ReadChanges{cursor});
     const auto& [changes, next] = *reply.get<api::ChangePage>();
+    const api::SeatIndex& index = session.index_for(reply);
     cursor = next - changes.size();
     for (const api::Change& change : changes) {
       json::Object object;
-      json::write_change(object, change, ++cursor, session.index());
+      json::write_change(object, change, ++cursor, index);
       session.print(session.wants_json() ? object : json::Object{{"change", object}});
     }
     if (changes.empty() && !flags.follow) return;
@@ -129,6 +132,7 @@ void add_writes(CLI::App& app, const std::shared_ptr<Flags>& flags) {
   command->add_option("--buyer", flags->subject, "The buyer's number")->required();
   flags->places.add_seats_to(*command, "Exactly these seats; repeat it for more rows");
   flags->places.add_standing_to(*command, "Standing places, alone or with seats");
+  command->add_option("--channel", flags->channel, "Take the places from this channel");
   auto* best = command->add_option("--best", flags->best, "This many of the best adjacent seats");
   command->add_option("--section", flags->section, "Search this section only")->needs(best);
   command->add_option("--tier", flags->tier, "Search this tier only")->needs(best);
@@ -169,7 +173,8 @@ void add_reads(CLI::App& app, const std::shared_ptr<Flags>& flags) {
   add(app, flags, "availability", "Show totals by section and tier", Kind::kPlain,
       show_availability);
   add(app, flags, "map", "Show every seat: . free, h held, s sold, x blocked", Kind::kPlain,
-      show_map);
+      show_map)
+      .add_option("--channel", flags->channel, "As a hold in this channel finds them");
 
   command = &add(app, flags, "changes", "List changes, oldest first", Kind::kPlain, show_changes);
   command->add_option("--after", flags->cursor, "A cursor, from a change or from the map");

@@ -48,32 +48,14 @@ void PlaceFlags::add_standing_to(CLI::App& command, const std::string& help) {
   command.add_option("--standing", standing, help)->option_text("POOL COUNT");
 }
 
-void PlaceFlags::spell_out(const api::Manifest& manifest) {
-  for (const std::vector<std::string>& given : std::exchange(seats, {})) {
-    if (given.empty() || given.size() > 2) {
-      seats.push_back(given);
-      continue;
-    }
-    const size_t rows_before = seats.size();
-    for (const api::Section& section : manifest.sections) {
-      for (const api::Row& row : section.rows) {
-        if (section.name != given[0] || (given.size() == 2 && row.label != given[1])) continue;
-        seats.push_back({section.name, row.label});
-        seats.back().insert(seats.back().end(), row.seats.begin(), row.seats.end());
-      }
-    }
-    if (seats.size() == rows_before) {
-      throw json::Error("the event has no " +
-                            (given.size() == 2 ? "row " + json::quote(given[1]) + " in " : "") +
-                            "section " + json::quote(given[0]),
-                        api::Status::kUnknownSeat);
-    }
-  }
-}
-
-json::Object PlaceFlags::to_json() const {
+json::Object PlaceFlags::to_json(bool areas) const {
   json::Array list;
+  json::Array whole;
   for (const std::vector<std::string>& row : seats) {
+    if (areas && row.size() == 1) whole.push_back(json::Object{{"section", row[0]}});
+    if (areas && row.size() == 2)
+      whole.push_back(json::Object{{"section", row[0]}, {"row", row[1]}});
+    if (areas && !row.empty() && row.size() < 3) continue;
     if (row.size() < 3) throw json::Error("--seats takes a section, a row and at least one seat");
     for (const std::string& seat : std::span(row).subspan(2)) {
       list.push_back(json::Object{{"section", row[0]}, {"row", row[1]}, {"seat", seat}});
@@ -81,6 +63,7 @@ json::Object PlaceFlags::to_json() const {
   }
   json::Object object;
   if (!list.empty()) object["seats"] = std::move(list);
+  if (!whole.empty()) object["areas"] = std::move(whole);
   if (standing) {
     object["standing"] = json::Object{
         {"pool", standing->first}, {"count", json::parse_decimal(standing->second, "the count")}};

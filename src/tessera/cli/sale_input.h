@@ -23,10 +23,9 @@ struct PlaceFlags {
 
   void add_seats_to(CLI::App& command, const std::string& help);
   void add_standing_to(CLI::App& command, const std::string& help);
-  // Replaces each section or row that names no seat with all of its seats.
-  void spell_out(const api::Manifest& manifest);
   // As the gateway would get them, so that both read labels with the same code.
-  [[nodiscard]] json::Object to_json() const;
+  // With `areas`, a section or a row may come without seats.
+  [[nodiscard]] json::Object to_json(bool areas = false) const;
 };
 
 }  // namespace tessera::cli

@@ -100,6 +100,7 @@ json::Array rows_of(const api::Manifest& manifest, const api::SeatMap* map) {
   api::SeatNumber next = 0;
   for (const api::Section& section : manifest.sections) {
     for (const api::Row& row : section.rows) {
+      if (map != nullptr && next == map->seat_count) return rows;  // The rest came after the map.
       std::string seats = map == nullptr ? absl::StrJoin(row.seats, " ") : "";
       for (size_t i = 0; map != nullptr && i < row.seats.size(); ++i) {
         seats += kMarks.at(static_cast<size_t>(state_of(*map, next++)));
@@ -121,20 +122,21 @@ std::string order_csv_header() {
 
 std::string order_csv(const api::Order& order, const api::SeatIndex& index) {
   std::string lines;
-  const auto add = [&](const api::SeatLabel& label, const api::Tier& tier, bool refunded) {
+  const auto add = [&](const api::SeatLabel& label, uint16_t tier, bool refunded) {
     lines += manifest::csv_line(std::array<std::string, 10>{
         json::order_text(order.id), json::utf8_only(order.reference), std::to_string(order.buyer),
         json::time_text(order.time), json::utf8_only(label.section), json::utf8_only(label.row),
-        json::utf8_only(label.seat), json::utf8_only(tier.name), std::to_string(tier.price),
-        refunded ? "refunded" : "sold"});
+        json::utf8_only(label.seat), json::utf8_only(index.manifest().tiers[tier].name),
+        std::to_string(index.price_of(tier, order.revision)), refunded ? "refunded" : "sold"});
   };
   const std::vector<api::SeatNumber> refunded = api::numbers_of(order.refunded.seats);
   for (const api::SeatNumber seat : api::numbers_of(order.places.seats)) {
-    add(index.label_of(seat), index.tier_of(seat), std::ranges::binary_search(refunded, seat));
+    add(index.label_of(seat), index.tier_number_of(seat),
+        std::ranges::binary_search(refunded, seat));
   }
   for (uint32_t place = 0; place < order.places.standing.count; ++place) {
     const api::Pool& pool = index.manifest().pools.at(order.places.standing.pool);
-    add({pool.name}, index.manifest().tiers[pool.tier], place < order.refunded.standing.count);
+    add({pool.name}, pool.tier, place < order.refunded.standing.count);
   }
   return lines;
 }

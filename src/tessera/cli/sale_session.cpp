@@ -63,44 +63,67 @@ client::Client& SaleSession::client() {
   return *client_;
 }
 
-api::EventId SaleSession::event() {
+api::EventId SaleSession::event(bool may_be_retry) {
   if (!event_) event_ = json::parse_event(event_text_);
   if (!event_) {
     const client::Reply reply =
         require_done(client().call({.command = api::FindEvent{event_text_}, .timeout = timeout_}));
-    event_ = std::get<api::EventEntry>(reply.result.value()).event;
+    const auto& entry = std::get<api::EventEntry>(reply.result.value());
+    event_ = entry.event;
+    if (entry.name_reused && (may_be_retry || !key_.empty())) {
+      constexpr api::Status kStatus = api::Status::kNameReused;
+      // An earlier try with this key may have reached the archived event.
+      fail(!key_.empty(), api::name_of(kStatus), api::meaning_of(kStatus),
+           {{"event", json::event_text(entry.event)}});
+    }
+    name_reused_ = entry.name_reused;
   }
   return *event_;
 }
 
-const Bytes& SaleSession::packed_manifest() {
+const api::PackedManifest& SaleSession::packed_manifest() {
   if (!packed_manifest_) {
     const client::Reply reply = require_done(
         client().call({.event = event(), .command = api::ReadManifest{}, .timeout = timeout_}));
-    packed_manifest_ = std::get<api::PackedManifest>(reply.result.value()).bytes;
+    packed_manifest_ = std::get<api::PackedManifest>(reply.result.value());
   }
   return *packed_manifest_;
 }
 
 const api::SeatIndex& SaleSession::index() {
-  if (!index_) index_.emplace(api::unpack(packed_manifest()).value());
+  if (!index_)
+    index_.emplace(api::unpack(packed_manifest().bytes).value(), packed_manifest().past_prices);
   return *index_;
 }
 
-client::Reply SaleSession::call(api::Command command) {
+const api::SeatIndex& SaleSession::index_for(const client::Reply& reply) {
+  if (revision_of(reply.result.value()) > packed_manifest().past_prices.size()) {
+    packed_manifest_.reset();
+    index_.reset();
+  }
+  return index();
+}
+
+RequestId SaleSession::request_id() {
+  if (key_.empty()) key_ = random_key();
+  return client::id_from_key(key_);
+}
+
+client::Reply SaleSession::try_call(api::Command command) {
   client::Request request{.command = std::move(command), .timeout = timeout_};
-  if (kind_ != Kind::kCatalogue) {
-    // First, so that nothing can fail between a write and the showing of its answer. Unpacking it
+  const bool for_catalogue = api::is_for_catalogue(request.command);
+  if (!for_catalogue) {
+    // First, so that little can fail between a write and the showing of its answer. Unpacking it
     // takes as long as all the rest, so that waits until a label is needed.
     packed_manifest();
     request.event = event();
   }
   if (kind_ == Kind::kKeyed) {
-    if (key_.empty()) key_ = random_key();
-    request.id = client::id_from_key(key_);
+    const api::EventId about = event();
+    request.id = for_catalogue ? client::id_in_catalogue(about, request_id()) : request_id();
     request.payload = copy_of(bytes_of(payload_));
   }
-  return require_done(client().call(std::move(request)));
+  return client().call(std::move(request));
 }
 
 client::Reply SaleSession::require_done(client::Reply reply) {
@@ -128,7 +151,8 @@ client::Reply SaleSession::require_done(client::Reply reply) {
 json::Object SaleSession::to_json(const client::Reply& reply) {
   json::Object object = json::make_object();
   const api::Result& result = reply.result.value();
-  json::write_result(object, result, reply.stamp, json::has_labels(result) ? &index() : nullptr);
+  json::write_result(object, result, reply.stamp,
+                     json::has_labels(result) ? &index_for(reply) : nullptr);
   return object;
 }
 
@@ -144,6 +168,7 @@ void SaleSession::refuse(api::Status status, const std::string& detail, json::Ob
 void SaleSession::fail(bool unknown, std::string_view code, std::string_view title,
                        json::Object extra) const {
   if (unknown && !key_.empty()) extra["key"] = json::utf8_only(key_);
+  if (unknown && name_reused_) extra["event"] = json::event_text(event_.value_or(0));
   if (json_) {
     json::Object problem{
         {"outcome", unknown ? "unknown" : "not_done"}, {"code", code}, {"title", title}};
@@ -152,8 +177,11 @@ void SaleSession::fail(bool unknown, std::string_view code, std::string_view tit
   } else {
     fmt::print(stderr, "{}: {} ({})\n{}", unknown ? "Outcome unknown" : "Not done", title, code,
                to_plain_text(extra));
-    if (extra.contains("key"))
-      fmt::print(stderr, "To learn the outcome, repeat the command with that --key.\n");
+    const bool for_good = code == api::name_of(api::Status::kEventArchived) ||
+                          code == api::name_of(api::Status::kNameReused);
+    if (extra.contains("key") && !for_good)
+      fmt::print(stderr, "To learn the outcome, repeat the command with that --key{}.\n",
+                 name_reused_ ? " and event" : "");
   }
   throw CLI::RuntimeError(unknown ? kExitUnknown : kExitNotDone);
 }

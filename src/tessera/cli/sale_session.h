@@ -30,16 +30,21 @@ class SaleSession {
   static CLI::App& add(CLI::App& parent, const std::string& name, const std::string& help,
                        Kind kind, KeyKind role, std::function<void(SaleSession&)> action);
 
-  // These two ask the cluster, once.
-  api::EventId event();
+  // These ask the cluster, once. `may_be_retry` refuses a name that an archived event had.
+  api::EventId event(bool may_be_retry = false);
   const api::SeatIndex& index();
+  // This one asks again if the event has been amended since. That ends the last index's life.
+  const api::SeatIndex& index_for(const client::Reply& reply);
+  // Of a keyed command, which is then taken to have been sent.
+  RequestId request_id();
 
   client::Client& client();
   [[nodiscard]] Duration timeout() const { return timeout_; }
   [[nodiscard]] bool wants_json() const { return json_; }
 
-  // Sends the command to the event, or to the catalogue for Kind::kCatalogue.
-  client::Reply call(api::Command command);
+  // Sends the command to the event, or to the catalogue if it is one of those.
+  client::Reply call(api::Command command) { return require_done(try_call(std::move(command))); }
+  client::Reply try_call(api::Command command);
   // Gives back a reply that is done.
   client::Reply require_done(client::Reply reply);
   [[nodiscard]] json::Object to_json(const client::Reply& reply);
@@ -52,7 +57,7 @@ class SaleSession {
                            json::Object extra = {}) const;
 
  private:
-  const Bytes& packed_manifest();
+  const api::PackedManifest& packed_manifest();
   [[noreturn]] void fail(bool unknown, std::string_view code, std::string_view title,
                          json::Object extra) const;
 
@@ -66,7 +71,8 @@ class SaleSession {
   std::string payload_;
   std::unique_ptr<client::Client> client_;
   std::optional<api::EventId> event_;
-  std::optional<Bytes> packed_manifest_;
+  bool name_reused_ = false;
+  std::optional<api::PackedManifest> packed_manifest_;
   std::optional<api::SeatIndex> index_;
 };
 

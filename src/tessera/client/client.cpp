@@ -90,6 +90,11 @@ Reply Client::create_event(NewEvent event) {
       [&](Callback done) { parts_->client.create_event(std::move(event), std::move(done)); });
 }
 
+Reply Client::amend_event(Amendment amendment) {
+  return parts_->block_on(
+      [&](Callback done) { parts_->client.amend_event(std::move(amendment), std::move(done)); });
+}
+
 Reply Client::archive_event(api::EventId event, api::Archive archive, Duration timeout) {
   return parts_->block_on([&](Callback done) {
     parts_->client.archive_event(event, archive, std::move(done), timeout);

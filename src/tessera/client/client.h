@@ -22,6 +22,7 @@ class Client {
   // These block. They are as in EmbeddedClient.
   Reply call(Request request);
   Reply create_event(NewEvent event);
+  Reply amend_event(Amendment amendment);
   Reply archive_event(api::EventId event, api::Archive archive, Duration timeout = kDefaultTimeout);
   Reply archive_event(api::EventId event, Duration timeout = kDefaultTimeout) {
     return archive_event(event, {}, timeout);

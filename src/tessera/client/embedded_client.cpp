@@ -178,6 +178,26 @@ void EmbeddedClient::create_event(PackedEvent event, Callback done) {
       });
 }
 
+void EmbeddedClient::amend_event(Amendment amendment, Callback done) {
+  Request first{amendment.event, std::move(amendment.amend), {}, amendment.id, amendment.timeout};
+  submit(std::move(first), [this, amendment, done = std::move(done)](Reply&& amended) mutable {
+    if (amended.outcome != Outcome::kDone || !amendment.expected_demand)
+      return done(std::move(amended));
+    amended.encoded = {};
+    Request second{.command = api::AmendEntry{amendment.event, {}, amendment.expected_demand},
+                   .id = id_in_catalogue(amendment.event, amended.id),
+                   .timeout = amendment.timeout};
+    submit(std::move(second),
+           [amended = std::move(amended), done = std::move(done)](Reply&& noted) mutable {
+             if (noted.outcome == Outcome::kDone) return done(std::move(amended));
+             // The first step has taken effect, unless it too was a repeat.
+             if (!noted.is(api::Status::kIdReused)) noted.outcome = Outcome::kUnknown;
+             noted.id = amended.id;
+             done(std::move(noted));
+           });
+  });
+}
+
 void EmbeddedClient::archive_event(api::EventId event, api::Archive archive, Callback done,
                                    Duration timeout) {
   submit({.event = event, .command = archive, .timeout = timeout},

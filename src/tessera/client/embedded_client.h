@@ -29,6 +29,8 @@ class EmbeddedClient {
   // Reserves the name and a group, then creates the event there. Gives EventEntry.
   void create_event(NewEvent event, Callback done);
   void create_event(PackedEvent event, Callback done);
+  // Amends the event, then its expected demand if that is given. Gives Amended.
+  void amend_event(Amendment amendment, Callback done);
   // Archives the event, then retires it from the catalogue. Safe to repeat. Gives Status::kOk.
   void archive_event(api::EventId event, api::Archive archive, Callback done,
                      Duration timeout = kDefaultTimeout);

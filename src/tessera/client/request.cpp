@@ -3,12 +3,17 @@
 #include <array>
 
 #include "tessera/base/check.h"
+#include "tessera/base/codec.h"
 
 namespace tessera::client {
 
 RequestId id_from_key(std::string_view key) {
   const Digest digest = digest_of(bytes_of(key));
   return {.client = {digest.words[0], digest.words[1]}, .counter = 0};
+}
+
+RequestId id_in_catalogue(api::EventId event, RequestId id) {
+  return id_from_key(text_of(encode(event, id)));
 }
 
 PackedEvent pack_event(NewEvent event) {

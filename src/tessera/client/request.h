@@ -44,6 +44,18 @@ struct PackedEvent {
 // The manifest must have passed api::validate.
 PackedEvent pack_event(NewEvent event);
 
+// Its terms and prices are in the event's log, and its expected demand is in the catalogue's.
+struct Amendment {
+  api::EventId event = 0;
+  api::Amend amend;
+  std::optional<uint64_t> expected_demand;
+  std::optional<RequestId> id;         // For both steps.
+  Duration timeout = kDefaultTimeout;  // For each.
+};
+
+// The ID in the catalogue, which all events share, for one that is unique only within the event.
+RequestId id_in_catalogue(api::EventId event, RequestId id);
+
 enum class Outcome : uint8_t {
   kDone,
   kNotDone,  // Certainly not: it was refused, or its ID never left this process.

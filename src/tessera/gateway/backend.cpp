@@ -22,6 +22,12 @@ void Backend::create_event(client::PackedEvent event, client::Callback done) {
   poll_soon();
 }
 
+void Backend::amend_event(client::Amendment amendment, client::Callback done) {
+  amendment.timeout = timeout_;
+  client_.amend_event(std::move(amendment), std::move(done));
+  poll_soon();
+}
+
 void Backend::archive_event(api::EventId event, api::Archive archive, client::Callback done) {
   client_.archive_event(event, archive, std::move(done), timeout_);
   poll_soon();

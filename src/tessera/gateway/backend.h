@@ -12,6 +12,7 @@ class Backend {
 
   void submit(client::Request request, client::Callback done);
   void create_event(client::PackedEvent event, client::Callback done);
+  void amend_event(client::Amendment amendment, client::Callback done);
   void archive_event(api::EventId event, api::Archive archive, client::Callback done);
 
  private:

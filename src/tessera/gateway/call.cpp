@@ -28,18 +28,23 @@ client::Request build_request(const Call& call) {
   if (call.is_write()) {
     const json::Value parsed = json::parse(call.exchange->request().body);
     json::Fields body(parsed);
-    request.command = call.route.build({body, call.item, call.event->index});
+    request.command = call.route.build({body, call.item, call.event->id, call.event->index});
     request.payload = json::read_payload(body);
     body.finish();
   } else {
-    request.command = call.route.build({query, call.item, call.event->index});
+    request.command = call.route.build({query, call.item, call.event->id, call.event->index});
   }
   query.finish();
+  if (api::is_for_catalogue(request.command)) {
+    if (request.id) request.id = client::id_in_catalogue(request.event, *request.id);
+    request.event = api::kCatalogue;
+  }
   return request;
 }
 
-// The read gives only the stamp, and the news that the event is still there.
+// The read has given the stamp, and the news that the event is still there.
 http::Response render_manifest(const SharedEvent& event, json::Object body, Stamp stamp) {
+  body["revision"] = event->index.revision();
   json::write_stamp(body, stamp);
   http::Response response = json_response(200, body);
   response.body.replace(response.body.rfind('}'), std::string::npos, R"(,"manifest":)");
@@ -50,16 +55,58 @@ http::Response render_manifest(const SharedEvent& event, json::Object body, Stam
 // Without a lane, the work runs here and now.
 void attempt_in(std::optional<http::Lane> lane, const SharedCall& call, std::function<void()> work,
                 std::function<void()> then) {
-  const auto finish = [](const Call& call, const std::optional<Problem>& problem,
+  const auto finish = [](const SharedCall& call, const std::optional<Problem>& problem,
                          const std::function<void()>& then) {
-    if (problem) return call.exchange->respond(to_response(*problem));
-    then();
+    if (!problem) return then();
+    if (problem->code != api::name_of(api::Status::kUnknownSeat) || call->has_newest) {
+      return call->exchange->respond(to_response(*problem));
+    }
+    // The label may have been added since.
+    with_revision(call, EventFinder::kNewest, [call] { call->route.serve(call); });
   };
-  if (!lane) return finish(*call, problem_in(work), then);
+  if (!lane) return finish(call, problem_in(work), then);
   auto problem = std::make_shared<std::optional<Problem>>();
   call->services.loop.offload(
       [problem, work = std::move(work)] { *problem = problem_in(work); },
-      [finish, call, problem, then = std::move(then)] { finish(*call, *problem, then); }, *lane);
+      [finish, call, problem, then = std::move(then)] { finish(call, *problem, then); }, *lane);
+}
+
+void with_named(const SharedCall& call, Named named, std::function<void()> then) {
+  if (named.reused && call->key) return call->exchange->respond(name_reused(named.event, true));
+  call->services.events.find(
+      named.event, 0, [call, then = std::move(then)](SharedEvent event, const client::Reply& why) {
+        if (!event) return answer_unsent(call, why);
+        call->event = std::move(event);
+        then();
+      });
+}
+
+// Its event has been archived, so the name may have gone to another.
+void ask_for_name_again(const SharedCall& call, const client::Reply& archived) {
+  call->services.events.find_id(call->reference,
+                                [call, before = std::exchange(call->recalled, {}), archived](
+                                    std::optional<Named> named, const client::Reply&) {
+                                  if (!named || named->event == before)
+                                    return answer(call, client::Reply(archived));
+                                  call->event = nullptr;
+                                  call->has_newest = false;
+                                  with_named(call, *named, [call] { call->route.serve(call); });
+                                });
+}
+
+void fetch_labels(const SharedCall& call, client::Reply&& reply) {
+  const api::Revision needed = api::revision_of(reply.result.value_or(api::Result{}));
+  call->services.events.find(
+      call->event->id, needed,
+      [call, reply = std::move(reply)](SharedEvent event, client::Reply why) mutable {
+        if (event) {
+          call->event = std::move(event);
+          return answer(call, std::move(reply));
+        }
+        why.outcome = client::Outcome::kUnknown;  // It was done, but there is no telling what.
+        why.stamp = {};
+        call->exchange->respond(render(*call, why));
+      });
 }
 
 http::Lane lane_for(bool huge) { return huge ? http::Lane::kSingleFile : http::Lane::kWide; }
@@ -94,15 +141,36 @@ void attempt(const SharedCall& call, bool heavy, std::function<void()> work,
 }
 
 void with_event(const SharedCall& call, std::function<void()> then) {
+  if (call->event) return then();
+  if (const std::optional<Named> named = call->services.events.recall(call->reference)) {
+    call->recalled = named->event;
+    return with_named(call, *named, std::move(then));
+  }
+  call->services.events.find_id(
+      call->reference,
+      [call, then = std::move(then)](std::optional<Named> named, const client::Reply& why) {
+        named ? with_named(call, *named, then) : answer_unsent(call, why);
+      });
+}
+
+void with_revision(const SharedCall& call, api::Revision least, std::function<void()> then) {
   call->services.events.find(
-      call->reference, [call, then = std::move(then)](SharedEvent event, const client::Reply& why) {
+      call->event->id, least,
+      [call, least, then = std::move(then)](SharedEvent event, const client::Reply& why) {
         if (!event) return answer_unsent(call, why);
         call->event = std::move(event);
+        call->has_newest |= least == EventFinder::kNewest;
         then();
       });
 }
 
 void answer(const SharedCall& call, client::Reply&& reply) {
+  if (call->recalled && reply.is(api::Status::kEventArchived))
+    return ask_for_name_again(call, reply);
+  if (call->event && reply.result &&
+      api::revision_of(*reply.result) > call->event->index.revision()) {
+    return fetch_labels(call, std::move(reply));
+  }
   struct Answer {
     client::Reply reply;
     http::Claim waiting;

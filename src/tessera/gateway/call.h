@@ -36,6 +36,7 @@ struct Services {
 struct Input {
   json::Fields& fields;  // A write's body, or a read's query.
   std::string_view item;
+  api::EventId event = 0;
   const api::SeatIndex& index;
 };
 
@@ -57,6 +58,9 @@ struct Call {
   json::Value query;
   std::optional<RequestId> key;  // Set for a write with an Idempotency-Key.
   SharedEvent event;             // Set by with_event.
+  // The event that its name had when it was last looked up, if it has not been for this call.
+  std::optional<api::EventId> recalled;
+  bool has_newest = false;  // `event` was read after the call came.
 
   [[nodiscard]] bool is_write() const { return route.method != "GET"; }
   [[nodiscard]] json::Fields query_fields() const {
@@ -70,8 +74,10 @@ struct Call {
 void attempt(const SharedCall& call, bool heavy, std::function<void()> work,
              std::function<void()> then);
 void with_event(const SharedCall& call, std::function<void()> then);
+// Replaces the call's event with one of at least this revision.
+void with_revision(const SharedCall& call, api::Revision least, std::function<void()> then);
 
-// The reply's result, or what went wrong.
+// The reply's result, or what went wrong. The call's event must have the result's revision.
 http::Response render(const Call& call, const client::Reply& reply);
 // Answers with that.
 void answer(const SharedCall& call, client::Reply&& reply);

@@ -47,9 +47,10 @@ void serve_stream(const SharedCall& call) {
   });
 }
 
-Feeds::Feeds(http::Loop& loop, Backend& backend, http::Room& room)
+Feeds::Feeds(http::Loop& loop, Backend& backend, EventFinder& events, http::Room& room)
     : loop_(loop),
       backend_(backend),
+      events_(events),
       room_(room),
       alarm_(loop.make_alarm([this] { read_due(); })) {}
 
@@ -69,7 +70,8 @@ void Feeds::wait(Viewer viewer, const SharedEvent& event, api::Cursor cursor, bo
   // On a common beat, so that audiences merge.
   const Instant beat = now + kPollInterval - now.time_since_epoch() % kPollInterval;
   Audience& audience = waiting_[{event->id, cursor}];
-  audience.event = event;
+  if (!audience.event || audience.event->index.revision() < event->index.revision())
+    audience.event = event;
   audience.cursor = cursor;
   audience.due = std::min(audience.due, at_once ? now : beat);
   audience.viewers.push_back(std::move(viewer));
@@ -123,6 +125,16 @@ Feeds::Delivery Feeds::render(const Audience& audience, const client::Reply& rep
 }
 
 void Feeds::on_reply(const std::shared_ptr<Audience>& audience, client::Reply reply) {
+  const api::Revision needed = reply.result ? api::revision_of(*reply.result) : 0;
+  if (needed > audience->event->index.revision()) {
+    // The page has no room in which to wait, so it is read again.
+    return events_.find(audience->event->id, needed,
+                        [this, audience](const SharedEvent& event, const client::Reply& why) {
+                          if (!event) return deliver(*audience, render(*audience, why));
+                          for (const Viewer& viewer : audience->viewers)
+                            wait(viewer, event, audience->cursor, true);
+                        });
+  }
   // A small page is quickly written, and has no room in which to wait.
   if (!reply.result || audience->page_bytes < kPageBytes || !json::is_large(*reply.result)) {
     return deliver(*audience, render(*audience, reply));

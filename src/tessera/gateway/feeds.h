@@ -18,7 +18,7 @@ class Feeds {
   // Keeps proxies from closing a quiet stream, and finds out that a viewer has gone.
   static constexpr Duration kHeartbeatInterval = 5s;
 
-  Feeds(http::Loop& loop, Backend& backend, http::Room& room);
+  Feeds(http::Loop& loop, Backend& backend, EventFinder& events, http::Room& room);
 
   void open(const SharedCall& call, api::Cursor after);
 
@@ -53,6 +53,7 @@ class Feeds {
 
   http::Loop& loop_;
   Backend& backend_;
+  EventFinder& events_;
   http::Room& room_;
   std::unique_ptr<http::Alarm> alarm_;
   std::map<std::pair<api::EventId, api::Cursor>, Audience> waiting_;  // Bounded by connections.

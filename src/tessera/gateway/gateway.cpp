@@ -79,7 +79,7 @@ class Handler final : public http::Handler {
         sale_(make_backend(loop, shared_->options, KeyKind::kSale)),
         operators_(make_backend(loop, shared_->options, KeyKind::kOperator)),
         events_(shared_->events, *sale_, loop),
-        feeds_(loop, *sale_, shared_->rooms.feeds),
+        feeds_(loop, *sale_, events_, shared_->rooms.feeds),
         seat_maps_(loop, options_for(shared_->options, KeyKind::kSale),
                    shared_->options.call_timeout),
         services_{loop,    *sale_, operators_.get(), shared_->cluster.get(),

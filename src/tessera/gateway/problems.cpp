@@ -14,6 +14,7 @@ unsigned http_status_of(api::Status status) {
     case kUnknownEvent:
     case kUnknownHold:
     case kUnknownOrder:
+    case kUnknownChannel:
       return 404;
     case kEventArchived:
     case kExpired:
@@ -117,6 +118,12 @@ http::Response to_response(const Problem& problem, const json::Object& extra) {
     response.headers.push_back({"Retry-After", "1"});
   }
   return response;
+}
+
+http::Response name_reused(api::EventId event, bool keyed) {
+  Problem problem = problem_of(api::Status::kNameReused);
+  problem.unknown = keyed;  // An earlier try may have reached the archived event.
+  return to_response(problem, {{"event", json::event_text(event)}});
 }
 
 http::Response json_response(unsigned status, const json::Object& body) {

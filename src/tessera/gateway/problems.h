@@ -32,6 +32,8 @@ Problem internal_error(std::string detail);
 // `extra` holds more members, such as the seats of a conflict.
 json::Object to_json(const Problem& problem, const json::Object& extra = {});
 http::Response to_response(const Problem& problem, const json::Object& extra = {});
+// `event` has the name now.
+http::Response name_reused(api::EventId event, bool keyed);
 http::Response json_response(unsigned status, const json::Object& body);
 
 }  // namespace tessera::gateway

@@ -21,7 +21,13 @@ Command read_hold(Input in) { return api::ReadHold{json::parse_hold(in.item)}; }
 Command read_order(Input in) { return api::ReadOrder{json::parse_order(in.item)}; }
 Command find_order(Input in) { return api::FindOrder{std::string(in.item)}; }
 Command read_buyer(Input in) { return api::ReadBuyer{json::parse_decimal(in.item, "buyer")}; }
-Command unblock(Input in) { return api::Unblock{json::read_seats(in.fields, in.index)}; }
+Command read_manifest(Input in) { return api::ReadManifest{in.index.revision()}; }
+Command block(Input in) { return json::read_block(in.fields, in.index); }
+Command unblock(Input in) { return json::read_unblock(in.fields, in.index); }
+Command set_aside(Input in) { return json::read_set_aside(in.item, in.fields, in.index); }
+Command open_channel(Input in) { return json::read_open_channel(in.item, in.fields, in.index); }
+Command erase_payload(Input in) { return api::ErasePayload{json::parse_order(in.item)}; }
+Command rename(Input in) { return api::AmendEntry{in.event, json::read_event_name(in.fields)}; }
 
 Command extend(Input in) {
   return api::Extend{json::parse_hold(in.item), in.fields.number<uint64_t>("for_ms")};
@@ -37,11 +43,6 @@ Command purchase(Input in) {
 
 Command refund(Input in) {
   return api::Refund{json::parse_order(in.item), json::read_part(in.fields, in.index)};
-}
-
-Command block(Input in) {
-  return api::Block{json::read_seats(in.fields, in.index),
-                    std::string(in.fields.text_or("reason", ""))};
 }
 
 Command read_blocks(Input in) {
@@ -72,7 +73,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/events/{event}/orders/{order}/refund", kSale, kCommand, refund},
     {"GET", "/v1/events/{event}", kSale, kCommand, plain<api::ReadAvailability>},
     {"GET", "/v1/events/{event}/seat-map", kSale, serve_seat_map},
-    {"GET", "/v1/events/{event}/manifest", kSale, kCommand, plain<api::ReadManifest>},
+    {"GET", "/v1/events/{event}/manifest", kSale, kCommand, read_manifest},
     {"GET", "/v1/events/{event}/holds/{hold}", kSale, kCommand, read_hold},
     {"GET", "/v1/events/{event}/orders/{order}", kSale, kCommand, read_order},
     {"GET", "/v1/events/{event}/references/{reference}", kSale, kCommand, find_order},
@@ -82,6 +83,13 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/events", kSale, serve_list},
     {"POST", "/v1/events", kOperator, serve_create, nullptr, 201},
     {"POST", "/v1/imports", kOperator, serve_import, nullptr, 201},
+    {"POST", "/v1/events/{event}/amend", kOperator, serve_amend},
+    {"POST", "/v1/events/{event}/rename", kOperator, kCommand, rename},
+    {"POST", "/v1/events/{event}/seats", kOperator, serve_add_seats},
+    {"POST", "/v1/events/{event}/imports", kOperator, serve_import_seats},
+    {"POST", "/v1/events/{event}/channels/{channel}", kOperator, kCommand, set_aside},
+    {"POST", "/v1/events/{event}/channels/{channel}/open", kOperator, kCommand, open_channel},
+    {"POST", "/v1/events/{event}/orders/{order}/erase-payload", kOperator, kCommand, erase_payload},
     {"POST", "/v1/events/{event}/block", kOperator, kCommand, block},
     {"POST", "/v1/events/{event}/unblock", kOperator, kCommand, unblock},
     {"POST", "/v1/events/{event}/pause", kOperator, kCommand, plain<api::Pause>},

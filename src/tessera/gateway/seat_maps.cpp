@@ -1,14 +1,40 @@
 #include "tessera/gateway/seat_maps.h"
 
+#include "tessera/json/commands.h"
 #include "tessera/os/clock.h"
 
 namespace tessera::gateway {
 
+namespace {
+
+void answer_all(const std::vector<SharedCall>& calls, const client::Reply& reply) {
+  const auto* map = reply.get<api::SeatMap>();
+  if (map == nullptr) {
+    for (const SharedCall& call : calls) answer(call, client::Reply(reply));
+    return;
+  }
+  Call& first = *calls.front();
+  first.services.events.find(first.event->id, map->revision,
+                             [calls, reply](SharedEvent event, const client::Reply& why) {
+                               if (!event) return answer_all(calls, why);
+                               calls.front()->event = std::move(event);
+                               const http::Response response = render(*calls.front(), reply);
+                               for (const SharedCall& call : calls)
+                                 call->exchange->respond(response);
+                             });
+}
+
+}  // namespace
+
 void serve_seat_map(const SharedCall& call) {
   with_event(call, [call] {
-    attempt(
-        call, false, [&] { call->query_fields().finish(); },
-        [&] { call->services.seat_maps.serve(call); });
+    std::string channel;
+    const auto read = [&] {
+      json::Fields query = call->query_fields();
+      channel = json::read_channel(query);
+      query.finish();
+    };
+    attempt(call, false, read, [&] { call->services.seat_maps.serve(call, std::move(channel)); });
   });
 }
 
@@ -16,9 +42,10 @@ SeatMaps::SeatMaps(http::Loop& loop, client::Options options, Duration timeout)
     : alarm_(loop.make_alarm([this] { read_due(); })),
       backend_(loop, std::move(options), timeout) {}
 
-void SeatMaps::serve(const SharedCall& call) {
-  std::vector<SharedCall>& calls = waiting_[call->event->id];
-  if (calls.empty()) turns_.push_back(call->event->id);
+void SeatMaps::serve(const SharedCall& call, std::string channel) {
+  const Map map{call->event->id, std::move(channel)};
+  std::vector<SharedCall>& calls = waiting_[map];
+  if (calls.empty()) turns_.push_back(map);
   calls.push_back(call);
   read_due();
 }
@@ -29,11 +56,9 @@ void SeatMaps::read_due() {
     std::vector<SharedCall> calls = std::move(waiting_.extract(turns_.front()).mapped());
     next_read_ =
         now + duration_cast<Duration>(kPausePerSeat * calls.front()->event->index.seat_count());
-    backend_.submit({turns_.front(), api::ReadSeatMap{}},
-                    [calls = std::move(calls)](client::Reply&& reply) {
-                      const http::Response response = render(*calls.front(), reply);
-                      for (const SharedCall& call : calls) call->exchange->respond(response);
-                    });
+    backend_.submit(
+        {turns_.front().first, api::ReadSeatMap{turns_.front().second}},
+        [calls = std::move(calls)](client::Reply&& reply) { answer_all(calls, reply); });
   }
   if (!turns_.empty()) alarm_->ring_by(next_read_);
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "tessera/gateway/call.h"
 
@@ -20,16 +21,18 @@ class SeatMaps {
   SeatMaps(http::Loop& loop, client::Options options, Duration timeout);
 
   // The call must have its event.
-  void serve(const SharedCall& call);
+  void serve(const SharedCall& call, std::string channel);
 
  private:
+  using Map = std::pair<api::EventId, std::string>;  // With its channel.
+
   void read_due();
 
   std::unique_ptr<http::Alarm> alarm_;
   Instant next_read_;
   // Both are bounded by the connections.
-  std::deque<api::EventId> turns_;
-  std::unordered_map<api::EventId, std::vector<SharedCall>> waiting_;
+  std::deque<Map> turns_;
+  std::map<Map, std::vector<SharedCall>> waiting_;
   Backend backend_;
 };
 

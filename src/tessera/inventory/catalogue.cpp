@@ -28,8 +28,21 @@ void Catalogue::add(Entry entry) {
     loads_[group].demand += entry.expected_demand;
     ++loads_[group].events;
   }
-  by_name_[entry.name] = entries_.size();
+  by_name_[entry.name].push_back(entries_.size());
+  for (const std::string& name : entry.former_names) by_name_[name].push_back(entries_.size());
   entries_.push_back(std::move(entry));
+}
+
+const Catalogue::Entry* Catalogue::bearer_of(const std::string& name) const {
+  const auto known = by_name_.find(name);
+  if (known == by_name_.end()) return nullptr;
+  return &entries_[std::ranges::max(
+      known->second, {}, [&](size_t at) { return std::pair(!entries_[at].retired, at); })];
+}
+
+Catalogue::Entry* Catalogue::find(api::EventId event) {
+  const auto entry = std::ranges::lower_bound(entries_, event, {}, &Entry::event);
+  return entry == entries_.end() || entry->event != event ? nullptr : &*entry;
 }
 
 void Catalogue::save(const Entry& entry) {
@@ -54,8 +67,9 @@ Result Catalogue::reserve(const api::ReserveEvent& command, uint8_t format, uint
       command.group.value_or(0) >= command.group_count) {
     return Status::kInvalid;
   }
-  if (const auto known = by_name_.find(command.name); known != by_name_.end()) {
-    const Entry& entry = entries_[known->second];
+  if (const Entry* known = bearer_of(command.name);
+      known != nullptr && (!known->retired || format == 1)) {
+    const Entry& entry = *known;
     // Where either has no digest, CreateEvent still compares the manifests' own.
     const bool have_digests = entry.digest != Digest{} && command.digest != Digest{};
     if (entry.manifest != command.manifest || (have_digests && entry.digest != command.digest)) {
@@ -78,9 +92,8 @@ Result Catalogue::reserve(const api::ReserveEvent& command, uint8_t format, uint
 }
 
 Result Catalogue::run(const api::RetireEvent& command) {
-  const auto entry = std::partition_point(entries_.begin(), entries_.end(),
-                                          [&](const auto& at) { return at.event < command.event; });
-  if (entry == entries_.end() || entry->event != command.event) return Status::kUnknownEvent;
+  Entry* entry = find(command.event);
+  if (entry == nullptr) return Status::kUnknownEvent;
   if (entry->retired) return Status::kOk;
   entry->retired = true;
   Load& load = loads_[api::group_of(entry->event)];
@@ -90,10 +103,36 @@ Result Catalogue::run(const api::RetireEvent& command) {
   return Status::kOk;
 }
 
+Result Catalogue::run(const api::AmendEntry& command) {
+  if (command.name && (command.name->empty() || command.name->size() > api::kMaxNameBytes))
+    return Status::kInvalid;
+  Entry* entry = find(command.event);
+  if (entry == nullptr) return Status::kUnknownEvent;
+  if (entry->retired) return Status::kEventArchived;
+  if (command.name && *command.name != entry->name) {
+    const Entry* bearer = bearer_of(*command.name);
+    if (bearer != entry) {
+      if (bearer != nullptr && !bearer->retired) return Status::kNameTaken;
+      if (entry->former_names.size() + 1 == api::kMaxNames) return Status::kTooMany;
+      by_name_[*command.name].push_back(entry - entries_.data());
+    }
+    std::erase(entry->former_names, *command.name);
+    entry->former_names.push_back(std::exchange(entry->name, *command.name));
+  }
+  Load& load = loads_[api::group_of(entry->event)];
+  load.demand -= entry->expected_demand;
+  entry->expected_demand = command.expected_demand.value_or(entry->expected_demand);
+  load.demand += entry->expected_demand;
+  save(*entry);
+  return entry->shown();
+}
+
 Result Catalogue::run(const api::FindEvent& command) const {
-  const auto known = by_name_.find(command.name);
-  if (known == by_name_.end()) return Status::kUnknownEvent;
-  return entries_[known->second].shown();
+  const Entry* bearer = bearer_of(command.name);
+  if (bearer == nullptr) return Status::kUnknownEvent;
+  api::EventEntry shown = bearer->shown();
+  shown.name_reused = by_name_.at(command.name).size() > 1;
+  return shown;
 }
 
 Result Catalogue::run(const api::ListEvents& command) const {

@@ -17,6 +17,7 @@ class Catalogue {
   // `serial` is where a restore has made the events' serial numbers go on from, or 0.
   api::Result reserve(const api::ReserveEvent& command, uint8_t format, uint64_t serial);
   api::Result run(const api::RetireEvent& command);
+  api::Result run(const api::AmendEntry& command);
   [[nodiscard]] api::Result run(const api::FindEvent& command) const;
   [[nodiscard]] api::Result run(const api::ListEvents& command) const;
 
@@ -33,6 +34,7 @@ class Catalogue {
     uint64_t expected_demand = 0;
     bool retired = false;
     Digest digest;
+    std::vector<std::string> former_names;
 
     [[nodiscard]] api::EventEntry shown() const {
       return {event, name, manifest, expected_demand, retired};
@@ -44,12 +46,15 @@ class Catalogue {
   };
 
   [[nodiscard]] GroupId place(const api::ReserveEvent& command) const;
+  // The event that is not retired, or else the newest. Null if none has had the name.
+  [[nodiscard]] const Entry* bearer_of(const std::string& name) const;
+  Entry* find(api::EventId event);
   void add(Entry entry);
   void save(const Entry& entry);
 
   store::Store& store_;
-  std::vector<Entry> entries_;  // In the order of their IDs.
-  absl::flat_hash_map<std::string, size_t> by_name_;
+  std::vector<Entry> entries_;                                     // In the order of their IDs.
+  absl::flat_hash_map<std::string, std::vector<size_t>> by_name_;  // All that have had it.
   std::vector<Load> loads_;  // By group. Those past the end have none.
 };
 

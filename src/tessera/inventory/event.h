@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tessera/api/addition.h"
 #include "tessera/inventory/event_state.h"
 #include "tessera/inventory/hold_cipher.h"
 #include "tessera/inventory/journal.h"
@@ -7,8 +8,9 @@
 
 namespace tessera::inventory {
 
-// An event's state, and its copy in the store: the manifest, an occasional image, and the journal.
-// Saving happens as the sale goes, so a checkpoint only has to flush the journal's last page.
+// An event's state, and its copy in the store: the manifest and what was added to it, an occasional
+// image, and the journal. Saving happens as the sale goes, so a checkpoint only has to flush the
+// journal's last page.
 class Event {
  public:
   // Fresh. Follow with create or load.
@@ -52,7 +54,26 @@ class Event {
     journal_.append(time, record);
     if (journal_.cursor() >= next_image_check_) consider_image();
   }
+  // For a record that frees places of the hold or of its order. It also tells the feed of those
+  // that do not go back to the general sale.
+  template <class Record>
+  void commit_freeing(UnixMs time, const Record& record, HoldNumber hold) {
+    if (!state_.stock().has_homes()) return commit(time, record);
+    const ChannelId origin = state_.channels().origin_of(hold);
+    commit(time, record);
+    show_withheld(time, record.places, origin);
+  }
   void flush() { journal_.flush(); }
+
+  // What it was created with.
+  [[nodiscard]] const Layout& first_layout() const { return *venue_->first_layout; }
+  // Gives the manifest as it is now. That takes milliseconds, and any thread may do it later.
+  [[nodiscard]] std::function<api::Manifest()> manifest() const;
+  // The same, packed. The work is done once for each revision.
+  [[nodiscard]] std::function<const Bytes&()> packed_manifest() const;
+  [[nodiscard]] bool has_room_for(const api::Addition& addition) const;
+  // `manifest` has the addition already. A record of the new revision must follow.
+  void grow(const api::Addition& addition, const api::Manifest& manifest);
 
   // Expires the hold that is due first. False if none is due.
   bool expire_one(UnixMs now);
@@ -61,6 +82,7 @@ class Event {
   [[nodiscard]] std::optional<UnixMs> next_expiry(UnixMs now) const;
 
  private:
+  void show_withheld(UnixMs time, const api::Places& freed, ChannelId origin);
   void consider_image();
   void save_image();
 
@@ -72,6 +94,14 @@ class Event {
   Journal journal_;
   Numbering numbering_;
   HoldCipher::Upcoming upcoming_ids_;
+  struct Packing;
+  // Apart, since every request loads all of the above into the cache.
+  struct Venue {
+    std::shared_ptr<const Layout> first_layout;
+    std::vector<Bytes> additions;  // Encoded.
+    std::shared_ptr<Packing> packing;
+  };
+  std::unique_ptr<Venue> venue_;
 };
 
 }  // namespace tessera::inventory

@@ -10,7 +10,9 @@ namespace {
 using api::SeatState;
 
 struct SavedHold {
-  record::Held held;
+  HoldNumber hold = 0;
+  api::BuyerId buyer = 0;
+  api::Places places;
   UnixMs first_deadline = 0;
   uint64_t extended_ms = 0;
 };
@@ -18,17 +20,44 @@ struct SavedHold {
 }  // namespace
 
 EventState::EventState(std::shared_ptr<const Layout> layout)
-    : layout_(std::move(layout)), stock_(*layout_) {}
+    : layout_(std::move(layout)), stock_(*layout_) {
+  set_revisions(layout_->revisions);
+}
 
-api::SaleState EventState::sale_at(UnixMs time) const {
-  const api::Terms& terms = layout_->terms;
-  if (time < terms.opens_at) return api::SaleState::kNotOpen;
-  if (terms.closes_at != 0 && time >= terms.closes_at) return api::SaleState::kClosed;
+void EventState::begin_channels() {
+  for (const api::Channel& channel : layout_->channels)
+    seldom_->channels.set_aside(seldom_->channels.unused_id(), channel, stock_);
+}
+
+void EventState::grow(std::shared_ptr<const Layout> layout) {
+  stock_ = Stock(*layout, stock_);
+  layout_ = std::move(layout);
+}
+
+void EventState::set_revisions(std::shared_ptr<const Revisions> revisions) {
+  seldom_->revisions = std::move(revisions);
+  revision_ = seldom_->revisions->size() - 1;
+  newest_ = &seldom_->revisions->back();
+}
+
+void EventState::revise(const api::Terms& terms, std::vector<api::Money> prices) {
+  auto longer = std::make_shared<Revisions>(*seldom_->revisions);
+  longer->push_back({holds_.issued(), terms, std::move(prices)});
+  set_revisions(std::move(longer));
+}
+
+api::SaleState EventState::sale_at(UnixMs time, UnixMs opens_at, UnixMs closes_at) const {
+  if (opens_at == 0) opens_at = newest_->terms.opens_at;
+  if (closes_at == 0) closes_at = newest_->terms.closes_at;
+  if (time < opens_at) return api::SaleState::kNotOpen;
+  if (closes_at != 0 && time >= closes_at) return api::SaleState::kClosed;
   return paused_ ? api::SaleState::kPaused : api::SaleState::kOpen;
 }
 
 Slot EventState::add_hold(const record::Held& held, UnixMs deadline) {
-  stock_.move(held.places, SeatState::kFree, SeatState::kHeld);
+  stock_.take(held.places, held.channel, SeatState::kHeld);
+  if (held.channel != kGeneralSale && held.places.standing.count > 0)
+    seldom_->channels.set_origin(held.hold, held.channel);
   const Slot slot = holds_.add(held.hold, deadline);
   Buyer& buyer = buyers_.enter(held.buyer);
   buyer.places += count_of(held.places);
@@ -56,7 +85,9 @@ void EventState::end_hold(Slot slot, Fate fate, Buyer& buyer) {
 
 void EventState::free_hold(Slot slot, Fate fate) {
   const Hold& hold = holds_[slot];
-  stock_.move(hold.places, SeatState::kHeld, SeatState::kFree);
+  const ChannelId origin = origin_of(hold.number);
+  stock_.give_back(hold.places, origin, SeatState::kHeld);
+  if (origin != kGeneralSale) seldom_->channels.forget_origin(hold.number);
   Buyer& buyer = buyers_.at(hold.buyer);
   buyer.places -= count_of(hold.places);
   end_hold(slot, fate, buyer);
@@ -64,7 +95,7 @@ void EventState::free_hold(Slot slot, Fate fate) {
 }
 
 void EventState::apply(UnixMs time, const record::Held& held) {
-  add_hold(held, time + layout_->terms.hold_ms);
+  add_hold(held, time + newest_->terms.hold_ms);
 }
 
 void EventState::apply(UnixMs /*time*/, const record::Extended& extended) {
@@ -75,7 +106,7 @@ void EventState::apply(UnixMs /*time*/, const record::Released& released) {
   const Slot slot = live_slot(released.hold);
   Hold& hold = holds_[slot];
   if (released.places == hold.places) return free_hold(slot, Fate::kReleased);
-  stock_.move(released.places, SeatState::kHeld, SeatState::kFree);
+  stock_.give_back(released.places, origin_of(hold.number), SeatState::kHeld);
   buyers_.at(hold.buyer).places -= count_of(released.places);
   hold.places = without(hold.places, released.places);
 }
@@ -87,7 +118,7 @@ void EventState::apply(UnixMs /*time*/, const record::Expired& expired) {
 void EventState::apply(UnixMs time, const record::Sold& sold) {
   const Slot slot = live_slot(sold.hold);
   const api::BuyerId owner = holds_[slot].buyer;
-  stock_.move(sold.places, SeatState::kHeld, SeatState::kSold);
+  stock_.sell(sold.places);
   Buyer& buyer = buyers_.at(owner);
   buyer.newest_order = orders_.add({.hold = sold.hold,
                                     .buyer = owner,
@@ -103,25 +134,25 @@ void EventState::apply(UnixMs time, const record::Sold& sold) {
 
 void EventState::apply(UnixMs /*time*/, const record::Refunded& refunded) {
   Order& order = orders_[refunded.order];
-  stock_.move(refunded.places, SeatState::kSold, SeatState::kFree);
+  stock_.give_back(refunded.places, origin_of(order.hold), SeatState::kSold);
   buyers_.at(order.buyer).places -= count_of(refunded.places);
   order.refunded = joined(std::move(order.refunded), refunded.places);
 }
 
 void EventState::apply(UnixMs /*time*/, const record::Blocked& blocked) {
-  stock_.move({{blocked.seats}}, SeatState::kFree, SeatState::kBlocked);
-  blocks_[blocked.seats.first] = {blocked.seats, std::string(blocked.reason)};
+  stock_.set_blocked(blocked.seats, true);
+  seldom_->blocks[blocked.seats.first] = {blocked.seats, std::string(blocked.reason)};
 }
 
 void EventState::apply(UnixMs /*time*/, const record::Unblocked& unblocked) {
-  stock_.move({{unblocked.seats}}, SeatState::kBlocked, SeatState::kFree);
+  stock_.set_blocked(unblocked.seats, false);
   const api::SeatNumber end = unblocked.seats.first + unblocked.seats.count;
   for (api::SeatNumber at = unblocked.seats.first; at < end;) {
-    const auto covering = std::prev(blocks_.upper_bound(at));
+    const auto covering = std::prev(seldom_->blocks.upper_bound(at));
     const api::BlockedRun old = std::move(covering->second);
-    blocks_.erase(covering);
+    seldom_->blocks.erase(covering);
     for (const api::SeatRun rest : without(api::SeatRuns{old.seats}, {unblocked.seats})) {
-      blocks_[rest.first] = {rest, old.reason};
+      seldom_->blocks[rest.first] = {rest, old.reason};
     }
     at = old.seats.first + old.seats.count;
   }
@@ -133,16 +164,56 @@ void EventState::apply(UnixMs /*time*/, const record::Rewound& rewound) {
   holds_.rewind(rewound.ms);
 }
 
+void EventState::apply(UnixMs time, const record::Reblocked& reblocked) {
+  for (const api::SeatRun run : reblocked.seats) {
+    reblocked.blocked ? apply(time, record::Blocked{run, reblocked.reason})
+                      : apply(time, record::Unblocked{run});
+  }
+  for (const uint16_t pool : reblocked.pools) {
+    stock_.set_pool_blocked(pool, reblocked.blocked);
+    seldom_->blocked_pools[pool] = reblocked.reason;
+    if (!reblocked.blocked) seldom_->blocked_pools.erase(pool);
+  }
+}
+
+void EventState::apply(UnixMs /*time*/, const record::Amended& amended) {
+  revise(amended.terms, amended.prices);
+}
+
+void EventState::apply(UnixMs /*time*/, const record::SetAside& set_aside) {
+  seldom_->channels.set_aside(set_aside.id, set_aside.channel, stock_);
+  revise(newest_->terms, newest_->prices);
+}
+
+void EventState::apply(UnixMs /*time*/, const record::Opened& opened) {
+  for (const api::SeatRun run : opened.seats) stock_.set_channel(run, kGeneralSale);
+  if (opened.ends) seldom_->channels.end(opened.id, stock_);
+  revise(newest_->terms, newest_->prices);
+}
+
+void EventState::apply(UnixMs /*time*/, const record::Erased& erased) {
+  orders_[erased.order].payload_size = 0;
+  orders_[erased.order].payload_checksum = {};
+  seldom_->erased.insert(erased.order);
+}
+
 void EventState::write_image(Writer& image) const {
   image.put(paused_, holds_.issued(), holds_.fates(), holds_.live());
   holds_.for_each([&](const Hold& hold) {
     const UnixMs first = holds_.first_deadline(hold);
-    image.put(SavedHold{{hold.number, hold.buyer, hold.places}, first, hold.deadline - first});
+    image.put(SavedHold{hold.number, hold.buyer, hold.places, first, hold.deadline - first});
   });
   image.put(orders_.count());
   for (OrderNumber id = 1; id <= orders_.count(); ++id) image.put(orders_[id]);
-  image.put(blocks_.size());
-  for (const auto& [first, block] : blocks_) image.put(block);
+  image.put(seldom_->blocks.size());
+  for (const auto& [first, block] : seldom_->blocks) image.put(block);
+
+  image.put(*seldom_->revisions, seldom_->blocked_pools.size());
+  for (const auto& [pool, reason] : seldom_->blocked_pools)
+    image.put(api::BlockedPool{pool, reason});
+  image.put(seldom_->erased.size());
+  for (const OrderNumber order : seldom_->erased) image.put(order);
+  seldom_->channels.write_image(image, stock_, layout_->seat_count);
 }
 
 void EventState::read_image(Reader& image) {
@@ -155,24 +226,37 @@ void EventState::read_image(Reader& image) {
 
   holds_ = Holds(issued, std::move(fates));
   std::sort(holds.begin(), holds.end(),
-            [](const SavedHold& a, const SavedHold& b) { return a.held.hold < b.held.hold; });
+            [](const SavedHold& a, const SavedHold& b) { return a.hold < b.hold; });
   for (const SavedHold& saved : holds) {
-    const Slot slot = add_hold(saved.held, saved.first_deadline);
+    const Slot slot = add_hold({saved.hold, saved.buyer, saved.places}, saved.first_deadline);
     if (saved.extended_ms > 0) holds_.extend(slot, saved.first_deadline + saved.extended_ms);
   }
   for (Order& order : orders) {
     const api::Places kept = without(order.places, order.refunded);
-    stock_.move(kept, SeatState::kFree, SeatState::kSold);
+    stock_.take(kept, kGeneralSale, SeatState::kSold);
     Buyer& buyer = buyers_.enter(order.buyer);
     buyer.places += count_of(kept);
     buyer.newest_order = orders_.add(std::move(order));
   }
   for (const api::BlockedRun& block : blocks) apply(0, record::Blocked{block.seats, block.reason});
+  if (image.done()) return;  // Format 1 ends here.
+
+  Revisions revisions;
+  std::vector<api::BlockedPool> pools;
+  std::vector<OrderNumber> erased;
+  expect_intact(image.get(revisions, pools, erased) && !revisions.empty(), "an event's image");
+  if (revisions.size() > 1) set_revisions(std::make_shared<const Revisions>(std::move(revisions)));
+  for (const auto& [pool, reason] : pools) apply(0, record::Reblocked{true, {}, {pool}, reason});
+  seldom_->erased.insert(erased.begin(), erased.end());
+  seldom_->channels.read_image(image, stock_);
 }
 
 size_t EventState::image_weight() const {
   constexpr size_t kFatesPerHold = 64;  // They take as many bytes as one live hold.
-  return holds_.live() + orders_.count() + blocks_.size() + holds_.issued() / kFatesPerHold;
+  constexpr size_t kSeatsPerHold = 16;  // Listing the channels' seats looks at every one.
+  return holds_.live() + orders_.count() + seldom_->blocks.size() +
+         holds_.issued() / kFatesPerHold + revision_ +
+         (seldom_->channels.by_name().empty() ? 0 : layout_->seat_count / kSeatsPerHold);
 }
 
 }  // namespace tessera::inventory

@@ -4,6 +4,7 @@
 
 #include "tessera/base/codec.h"
 #include "tessera/inventory/buyers.h"
+#include "tessera/inventory/channels.h"
 #include "tessera/inventory/orders.h"
 #include "tessera/inventory/record.h"
 #include "tessera/inventory/stock.h"
@@ -22,10 +23,40 @@ class EventState {
   [[nodiscard]] const Stock& stock() const { return stock_; }
   [[nodiscard]] const Holds& holds() const { return holds_; }
   [[nodiscard]] const Orders& orders() const { return orders_; }
-  [[nodiscard]] const Blocks& blocks() const { return blocks_; }
+  [[nodiscard]] const Blocks& blocks() const { return seldom_->blocks; }
   [[nodiscard]] bool paused() const { return paused_; }
-  [[nodiscard]] api::SaleState sale_at(UnixMs time) const;
+  [[nodiscard]] const Channels& channels() const { return seldom_->channels; }
+  [[nodiscard]] const auto& blocked_pools() const { return seldom_->blocked_pools; }
+  [[nodiscard]] const auto& erased() const { return seldom_->erased; }
+  // Where the standing places of a hold, or of its order, go back to.
+  [[nodiscard]] ChannelId origin_of(HoldNumber hold) const {
+    return stock_.has_homes() ? channels().origin_of(hold) : kGeneralSale;
+  }
+  // A time of 0 stands for the event's own.
+  [[nodiscard]] api::SaleState sale_at(UnixMs time, UnixMs opens_at = 0,
+                                       UnixMs closes_at = 0) const;
   [[nodiscard]] const Buyers& buyers() const { return buyers_; }
+
+  [[nodiscard]] const std::shared_ptr<const Revisions>& revisions() const {
+    return seldom_->revisions;
+  }
+  [[nodiscard]] api::Revision revision() const { return revision_; }
+  [[nodiscard]] const Revision& newest() const { return *newest_; }
+  [[nodiscard]] api::Revision revision_of(HoldNumber hold) const {
+    return hold > newest_->holds_before ? revision_
+                                        : inventory::revision_of(hold, *seldom_->revisions);
+  }
+  // What the hold was granted on.
+  [[nodiscard]] const Revision& terms_of(HoldNumber hold) const {
+    return hold > newest_->holds_before ? *newest_ : (*seldom_->revisions)[revision_of(hold)];
+  }
+  [[nodiscard]] api::Money price_of(const api::Places& places, HoldNumber hold) const {
+    return layout_->price_of(places, terms_of(hold));
+  }
+
+  // No record stands for these two, so they come before any that depends on them.
+  void begin_channels();
+  void grow(std::shared_ptr<const Layout> layout);
 
   void apply(UnixMs time, const record::Held& held);
   void apply(UnixMs time, const record::Extended& extended);
@@ -37,9 +68,15 @@ class EventState {
   void apply(UnixMs time, const record::Unblocked& unblocked);
   void apply(UnixMs time, const record::Paused& paused);
   void apply(UnixMs time, const record::Rewound& rewound);
+  void apply(UnixMs /*time*/, const record::Shown& /*shown*/) {}
+  void apply(UnixMs time, const record::Reblocked& reblocked);
+  void apply(UnixMs time, const record::Amended& amended);
+  void apply(UnixMs time, const record::SetAside& set_aside);
+  void apply(UnixMs time, const record::Opened& opened);
+  void apply(UnixMs time, const record::Erased& erased);
 
-  // An image is the holds, orders and blocks; the rest follows from them. Equal states give equal
-  // bytes.
+  // An image is the holds, orders, blocks, revisions and channels; the rest follows from them.
+  // Equal states give equal bytes.
   void write_image(Writer& image) const;
   // Into a fresh state.
   void read_image(Reader& image);
@@ -52,13 +89,26 @@ class EventState {
   void end_hold(Slot slot, Fate fate, Buyer& buyer);
   void free_hold(Slot slot, Fate fate);
 
+  void set_revisions(std::shared_ptr<const Revisions> revisions);
+  void revise(const api::Terms& terms, std::vector<api::Money> prices);
+
   bool paused_ = false;
+  api::Revision revision_ = 0;
+  const Revision* newest_ = nullptr;
   std::shared_ptr<const Layout> layout_;
   Stock stock_;
   Buyers buyers_;
   Holds holds_;
   Orders orders_;
-  Blocks blocks_;
+  // Apart, since every request loads all of the above into the cache.
+  struct Seldom {
+    Channels channels;
+    Blocks blocks;
+    absl::btree_map<uint16_t, std::string> blocked_pools;  // With their reasons.
+    absl::btree_set<OrderNumber> erased;
+    std::shared_ptr<const Revisions> revisions;
+  };
+  std::unique_ptr<Seldom> seldom_ = std::make_unique<Seldom>();
 };
 
 }  // namespace tessera::inventory

@@ -16,18 +16,15 @@ class FreeSeats {
     std::optional<uint16_t> tier;
   };
 
-  // All start free. The layout must outlive this.
-  explicit FreeSeats(const Layout& layout);
+  // All start free, or none. The layout must outlive this.
+  FreeSeats(const Layout& layout, bool free);
 
   // Takes the piece's seats if they are free, and frees them if they are taken.
   void flip(uint32_t strip, api::SeatRun piece);
 
   [[nodiscard]] uint32_t count() const { return count_; }
   // Whether any seat passes the filter, free or not.
-  [[nodiscard]] bool has_seats(Filter filter) const {
-    const Range range = range_of(filter);
-    return range.begin < range.end;
-  }
+  [[nodiscard]] bool has_seats(Filter filter) const;
   // The first seat of the best `count` that adjoin. `count` is from 1 to api::kMaxParty.
   [[nodiscard]] std::optional<api::SeatNumber> best(uint32_t count, Filter filter) const;
   // The lowest-numbered free seats: `count` of them, or all if there are fewer.
@@ -45,7 +42,11 @@ class FreeSeats {
     uint32_t begin;
     uint32_t end;
   };
-  [[nodiscard]] Range range_of(Filter filter) const;
+
+  // Calls visit(range) for each part of the section, or once without one, until it returns true.
+  template <class Visit>
+  bool any_range(Filter filter, Visit visit) const;
+  [[nodiscard]] Range range_in_tier(uint32_t begin, uint32_t end, uint16_t tier) const;
   // Takes from the range the first strip in which a stretch of a wanted length starts.
   std::optional<uint32_t> next_strip(Range& range, uint64_t lengths) const;
   // Calls visit(stretch) for those that start in the strip, until it returns false. Lengths stop
@@ -55,7 +56,7 @@ class FreeSeats {
   [[nodiscard]] bool continues(uint32_t strip) const;
   void index(uint32_t strip);
 
-  const Layout& layout_;
+  const Layout* layout_;
   uint32_t count_;
   std::vector<uint64_t> free_;
   MaskTree in_order_;

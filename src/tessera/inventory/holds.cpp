@@ -29,6 +29,15 @@ Slot Holds::next_due() const {
 }
 
 Slot Holds::add(HoldNumber number, UnixMs deadline) {
+  if (deadline < std::exchange(last_deadline_, deadline)) {
+    // The queue's deadlines ascend, so those that are overtaken are at its end.
+    for (size_t at = queue_.size(); at-- > 0 && !queue_.empty();) {
+      const Slot queued = queue_[at];
+      if (queued == kNoSlot) continue;
+      if (slots_[queued].deadline <= deadline) break;
+      extend(queued, slots_[queued].deadline);
+    }
+  }
   const Slot slot = first_free_ == kNoSlot ? slots_.size() : first_free_;
   Hold& hold = first_free_ == kNoSlot ? slots_.push_back({}) : slots_[slot];
   first_free_ = hold.older;
@@ -80,6 +89,7 @@ void Holds::rewind(uint64_t ms) {
   for (const Slot slot : queue_) {
     if (slot != kNoSlot) slots_[slot].deadline -= ms;
   }
+  last_deadline_ -= std::min(ms, last_deadline_);
   extended_due_.clear();
   for (auto& [number, extension] : extended_) {
     extension.first_deadline -= ms;

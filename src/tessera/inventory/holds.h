@@ -35,7 +35,8 @@ enum class Fate : uint8_t { kLive, kExpired, kReleased, kPurchased };
 // An event's holds: a cache line for each live one, and two bits for each that has ended.
 //
 // Holds that were never extended fall due in the order of their numbers, so one queue serves both
-// to find them and to expire them. Extended ones leave that queue for a sorted set.
+// to find them and to expire them. Extended ones leave that queue for a sorted set, and so do those
+// that a later hold overtakes after the hold time was shortened.
 class Holds {
  public:
   Holds() = default;
@@ -58,7 +59,7 @@ class Holds {
   // The live hold with the earliest deadline, the oldest among equals, or kNoSlot.
   [[nodiscard]] Slot next_due() const;
 
-  // Numbers ascend, and deadlines never descend. The caller fills in the rest.
+  // Numbers ascend. The caller fills in the rest.
   Slot add(HoldNumber number, UnixMs deadline);
   void extend(Slot slot, UnixMs deadline);
   void end(Slot slot, Fate fate);
@@ -70,16 +71,22 @@ class Holds {
   void prefetch_add() const;
   void prefetch_find(HoldNumber number) const;
 
-  // In an order that is the same on every replica.
+  // In the order of their numbers.
   template <class Visit>
   void for_each(Visit visit) const {
     constexpr size_t kPrefetchDistance = 32;
+    std::vector<std::pair<HoldNumber, Slot>> others;
+    for (const auto& [number, extension] : extended_) others.emplace_back(number, extension.slot);
+    std::sort(others.begin(), others.end());
+    auto other = others.begin();
     for (size_t at = 0; at < queue_.size(); ++at) {
+      for (; other != others.end() && other->first < queue_start_ + at; ++other)
+        visit(slots_[other->second]);
       const Slot ahead = queue_[std::min(at + kPrefetchDistance, queue_.size() - 1)];
       if (ahead != kNoSlot) prefetch(&slots_[ahead]);
       if (queue_[at] != kNoSlot) visit(slots_[queue_[at]]);
     }
-    for (const auto& [deadline, number] : extended_due_) visit((*this)[find(number)]);
+    for (; other != others.end(); ++other) visit(slots_[other->second]);
   }
 
  private:
@@ -98,6 +105,7 @@ class Holds {
   // By number, from queue_start_. kNoSlot marks a gap, and is never at the front.
   boost::circular_buffer<Slot> queue_;
   HoldNumber queue_start_ = 0;
+  UnixMs last_deadline_ = 0;  // None in the queue is later.
   Bytes fates_;
   absl::flat_hash_map<HoldNumber, Extension> extended_;
   absl::btree_set<std::pair<UnixMs, HoldNumber>> extended_due_;

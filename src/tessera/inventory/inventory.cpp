@@ -5,6 +5,7 @@
 #include <queue>
 
 #include "tessera/inventory/catalogue.h"
+#include "tessera/inventory/corrections.h"
 #include "tessera/inventory/lookahead.h"
 #include "tessera/inventory/reads.h"
 #include "tessera/inventory/writes.h"
@@ -65,7 +66,6 @@ class Inventory::Impl {
       lookahead_.run();
       std::erase_if(due_, [&](Tracked* tracked) {
         if (tracked->event.expire_one(now)) return false;
-        tracked->has_alarm = false;
         tend(*tracked, now);
         return true;
       });
@@ -126,7 +126,14 @@ class Inventory::Impl {
   [[nodiscard]] bool is_live(EventId id) const { return events_.contains(id); }
   [[nodiscard]] bool is_archived(EventId id) const { return archived_.contains(id); }
 
-  [[nodiscard]] bool has_erased() const { return !archived_.empty(); }
+  [[nodiscard]] bool has_erased(EventId id) const {
+    const auto found = events_.find(id);
+    return found != events_.end() && !found->second->event.state().erased().empty();
+  }
+  [[nodiscard]] bool has_erased() const {
+    return !archived_.empty() ||
+           std::ranges::any_of(events_, [&](const auto& live) { return has_erased(live.first); });
+  }
   [[nodiscard]] EventId newest_event() const { return catalogue_.newest(); }
 
   [[nodiscard]] bool has_issued(EventId id, api::HoldId hold) const {
@@ -148,9 +155,9 @@ class Inventory::Impl {
   struct alignas(kCacheLineBytes) Tracked {
     Tracked(store::Store& store, EventId id, std::shared_ptr<const Layout> layout)
         : event(store, id, std::move(layout)) {}
-    Event event;             // First, so that it lies in as few cache lines as it can.
-    bool has_alarm = false;  // It is in alarms_, once.
-    bool unsaved = false;    // It is in unsaved_, once.
+    Event event;                  // First, so that it lies in as few cache lines as it can.
+    std::optional<UnixMs> alarm;  // Its other items in alarms_ are void.
+    bool unsaved = false;         // It is in unsaved_, once.
   };
   using Alarm = std::pair<UnixMs, EventId>;
 
@@ -195,7 +202,7 @@ class Inventory::Impl {
     } else if constexpr (api::CatalogueCommand<T>) {
       return catalogue_.run(command);
     } else if constexpr (std::same_as<T, api::CreateEvent>) {
-      return create(request.scope, command.packed_manifest, now);
+      return create(request.scope, command.packed_manifest, request.format, now);
     } else if constexpr (std::same_as<T, api::Archive>) {
       command.force |= request.format == 1;
       return archive(request.scope, command, now);
@@ -206,10 +213,20 @@ class Inventory::Impl {
 
   template <class T>
   Result apply_to(Tracked* tracked, T& command, const Request& request, UnixMs now) {
-    Result result = tracked == nullptr ? Status::kUnknownEvent
-                                       : Write(tracked->event, cipher_, request, now).run(command);
+    Result result =
+        tracked == nullptr ? Status::kUnknownEvent : run(*tracked, command, request, now);
     if (tracked != nullptr) tend(*tracked, now);
     return result;
+  }
+
+  template <class T>
+  Result run(Tracked& tracked, T& command, const Request& request, UnixMs now) {
+    if constexpr (api::OperatorCommand<T>) {
+      tracked.alarm.reset();  // A shorter hold time needs an earlier one.
+      return Correction(tracked.event, now).run(command);
+    } else {
+      return Write(tracked.event, cipher_, request, now).run(command);
+    }
   }
 
   void leap(UnixMs now) {
@@ -224,7 +241,7 @@ class Inventory::Impl {
     for (auto& [id, tracked] : events_) {
       if (tracked->event.state().holds().live() > 0)
         tracked->event.commit(now, record::Rewound{ms});
-      tracked->has_alarm = false;
+      tracked->alarm.reset();
       tend(*tracked, now);
     }
   }
@@ -232,7 +249,11 @@ class Inventory::Impl {
   // Tops up due_ with events whose alarms have rung. False if it stays empty.
   bool gather_due(UnixMs now) {
     while (due_.size() < kEventsExpiredTogether && !alarms_.empty() && alarms_.top().first <= now) {
-      if (Tracked* tracked = find(alarms_.top().second)) due_.push_back(tracked);
+      if (Tracked* tracked = find(alarms_.top().second);
+          tracked != nullptr && tracked->alarm == alarms_.top().first) {
+        tracked->alarm.reset();
+        due_.push_back(tracked);
+      }
       alarms_.pop();
     }
     return !due_.empty();
@@ -241,7 +262,7 @@ class Inventory::Impl {
   // Notes the work that a change may have left: an expiry to wait for, and a page to save.
   void tend(Tracked& tracked, UnixMs now) {
     Event& event = tracked.event;
-    if (!tracked.has_alarm) {
+    if (!tracked.alarm) {
       if (const std::optional<UnixMs> next = event.next_expiry(now)) set_alarm(tracked, *next);
     }
     if (!tracked.unsaved && !event.journal().flushed()) {
@@ -251,7 +272,7 @@ class Inventory::Impl {
   }
 
   void set_alarm(Tracked& tracked, UnixMs time) {
-    tracked.has_alarm = true;
+    tracked.alarm = time;
     alarms_.emplace(time, tracked.event.id());
   }
 
@@ -271,12 +292,12 @@ class Inventory::Impl {
     set_alarm(add(id, std::move(layout)), 0);
   }
 
-  Status create(EventId id, ByteView packed_manifest, UnixMs now) {
+  Status create(EventId id, ByteView packed_manifest, uint8_t format, UnixMs now) {
     if (api::group_of(id) != group_ || id == api::event_id(0, group_)) return Status::kInvalid;
     std::shared_ptr<const Layout> layout = layouts_.get(packed_manifest);
-    if (!layout) return Status::kInvalid;
+    if (!layout || (format == 1 && !layout->fits_format_1)) return Status::kInvalid;
     if (const Tracked* known = find(id)) {
-      const bool same = known->event.state().layout().digest == layout->digest;
+      const bool same = known->event.first_layout().digest == layout->digest;
       return same ? Status::kOk : Status::kEventExists;
     }
     Event& event = add(id, std::move(layout)).event;
@@ -372,6 +393,7 @@ void Inventory::save() { impl_->save(); }
 Checksum Inventory::digest() const { return impl_->digest(); }
 Checksum Inventory::digest_of_seats(EventId event) const { return impl_->digest_of_seats(event); }
 bool Inventory::has_erased() const { return impl_->has_erased(); }
+bool Inventory::has_erased(EventId event) const { return impl_->has_erased(event); }
 EventId Inventory::newest_event() const { return impl_->newest_event(); }
 bool Inventory::has_issued(EventId event, api::HoldId hold) const {
   return impl_->has_issued(event, hold);

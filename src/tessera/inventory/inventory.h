@@ -49,8 +49,9 @@ class Inventory {
   [[nodiscard]] bool is_live(api::EventId event) const;
   [[nodiscard]] bool is_archived(api::EventId event) const;
   [[nodiscard]] bool has_issued(api::EventId event, api::HoldId hold) const;
-  // Whether it has ever deleted a payload.
+  // Whether it has ever deleted a payload, and whether a live event has.
   [[nodiscard]] bool has_erased() const;
+  [[nodiscard]] bool has_erased(api::EventId event) const;
   // In the catalogue, or 0.
   [[nodiscard]] api::EventId newest_event() const;
 

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "tessera/base/codec.h"
+
 namespace tessera::inventory {
 namespace {
 
@@ -22,6 +24,7 @@ void add_row(Layout& layout, uint16_t section, const api::Row& row) {
       layout.strip_near.push_back(strips.size() - 1);
     }
   }
+  Writer(layout.parts[section].rows).put(row.label, length);
   layout.unsold.total.free += length;
   layout.unsold.sections[section].free += length;
   layout.unsold.tiers[row.tier].free += length;
@@ -30,9 +33,22 @@ void add_row(Layout& layout, uint16_t section, const api::Row& row) {
 }  // namespace
 
 Layout::Layout(const api::Manifest& manifest, ByteView packed_manifest)
-    : terms(manifest.terms), digest(manifest_digest(manifest)), packed(copy_of(packed_manifest)) {
-  if (terms.max_hold_ms == 0) terms.max_hold_ms = 2 * terms.hold_ms;
-  for (const api::Tier& tier : manifest.tiers) prices.push_back(tier.price);
+    : channels(manifest.channels),
+      digest(manifest_digest(manifest)),
+      packed(copy_of(packed_manifest)) {
+  Revision first{.terms = manifest.terms};
+  for (const api::Tier& tier : manifest.tiers) first.prices.push_back(tier.price);
+  revisions = std::make_shared<const Revisions>(1, std::move(first));
+
+  absl::flat_hash_map<std::string_view, uint16_t> last_parts;
+  for (const api::Section& section : manifest.sections) {
+    const uint16_t number = parts.size();
+    uint16_t& last = last_parts.try_emplace(section.name, number).first->second;
+    parts.push_back({last == number ? number : parts[last].first});
+    if (last != number) parts[std::exchange(last, number)].next = number;
+  }
+  fits_format_1 = last_parts.size() == parts.size() && channels.empty() &&
+                  manifest.decimals == api::kUsualDecimals;
   unsold.tiers.resize(manifest.tiers.size());
   unsold.sections.resize(manifest.sections.size());
 
@@ -62,7 +78,23 @@ bool Layout::has(const api::Places& places) const {
          places.seats.back().first + places.seats.back().count <= seat_count;
 }
 
-api::Money Layout::price_of(const api::Places& places) const {
+api::SeatRuns Layout::seats_of(const api::Area& area) const {
+  api::SeatRuns seats;
+  if (area.section >= parts.size()) return seats;
+  uint16_t section = parts[area.section].first;
+  do {
+    Reader rows(parts[section].rows);
+    std::string_view label;
+    api::SeatRun run{strips[section_starts[section]].first};
+    for (; !rows.done() && rows.get(label, run.count); run.first += run.count) {
+      if (area.row.empty() || area.row == label) append_run(seats, run);
+    }
+  } while ((section = parts[section].next) != 0);
+  return seats;
+}
+
+api::Money Layout::price_of(const api::Places& places, const Revision& revision) const {
+  const std::vector<api::Money>& prices = revision.prices;
   api::Money total = 0;
   for_each_piece(places.seats, [&](uint32_t strip, api::SeatRun piece) {
     total += prices[strips[strip].tier] * piece.count;

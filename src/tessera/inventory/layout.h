@@ -7,6 +7,7 @@
 
 #include "tessera/api/manifest.h"
 #include "tessera/api/result.h"
+#include "tessera/inventory/revisions.h"
 
 namespace tessera::inventory {
 
@@ -28,14 +29,17 @@ constexpr uint64_t bits_of(uint32_t offset, uint32_t count) {
   return ~uint64_t{0} >> (kStripSeats - count) << offset;
 }
 
-// What the sale needs of a manifest: no labels. It never changes.
+// What the sale needs of a manifest, which is no seat's label. It never changes: an event that
+// gains places gets a new one.
 struct Layout {
   // The manifest must be valid.
   Layout(const api::Manifest& manifest, ByteView packed_manifest);
 
   // Whether the event has these canonical places.
   [[nodiscard]] bool has(const api::Places& places) const;
-  [[nodiscard]] api::Money price_of(const api::Places& places) const;
+  [[nodiscard]] api::Money price_of(const api::Places& places, const Revision& revision) const;
+  // Canonical. Empty if there is no such area.
+  [[nodiscard]] api::SeatRuns seats_of(const api::Area& area) const;
 
   // Calls visit(strip's number, seats in it) for each piece of the runs, in order.
   template <class Visit>
@@ -52,15 +56,24 @@ struct Layout {
     }
   }
 
-  api::Terms terms;  // With max_hold_ms filled in.
+  // One of several sections with the same name, or the only one.
+  struct Part {
+    uint16_t first = 0;  // Of that name.
+    uint16_t next = 0;   // 0: none.
+    Bytes rows;          // Each row's label and length, encoded.
+  };
   uint32_t seat_count = 0;
   std::vector<Strip> strips;
   std::vector<uint32_t> strip_near;      // The strip of every 64th seat.
   std::vector<uint32_t> section_starts;  // Each section's first strip, and then the end.
   std::vector<uint32_t> by_tier;         // The strips, sorted by tier and then by number.
-  std::vector<api::Money> prices;
   std::vector<uint16_t> pool_tiers;
   api::Availability unsold;
+  std::vector<Part> parts;  // By section.
+  // These two are only what an event begins with.
+  std::shared_ptr<const Revisions> revisions;
+  std::vector<api::Channel> channels;
+  bool fits_format_1 = true;
   Digest digest;
   Bytes packed;
 };

@@ -12,37 +12,78 @@ using api::Status;
 // What the feed shows of a record.
 struct ToChange {
   UnixMs time;
-  uint64_t hold_ms;
+  const Revisions& revisions;
+
+  [[nodiscard]] Change plain(ChangeKind kind, const api::Places& places = {}) const {
+    return {.kind = kind,
+            .time = time,
+            .places = places,
+            .revision = static_cast<api::Revision>(revisions.size() - 1)};
+  }
+  [[nodiscard]] Change of_hold(ChangeKind kind, HoldNumber hold, const api::Places& places) const {
+    return {.kind = kind,
+            .time = time,
+            .places = places,
+            .hold_number = hold,
+            .revision = revision_of(hold, revisions)};
+  }
 
   Change operator()(const record::Held& held) const {
-    return {ChangeKind::kHeld, time, held.places, held.hold, 0, time + hold_ms};
+    Change change = of_hold(ChangeKind::kHeld, held.hold, held.places);
+    change.deadline = time + revisions[change.revision].terms.hold_ms;
+    return change;
   }
   Change operator()(const record::Extended& extended) const {
-    return {ChangeKind::kExtended, time, {}, extended.hold, 0, extended.deadline};
+    Change change = of_hold(ChangeKind::kExtended, extended.hold, {});
+    change.deadline = extended.deadline;
+    return change;
   }
   Change operator()(const record::Released& released) const {
-    return {ChangeKind::kReleased, time, released.places, released.hold};
+    return of_hold(ChangeKind::kReleased, released.hold, released.places);
   }
   Change operator()(const record::Expired& expired) const {
-    return {ChangeKind::kExpired, time, expired.places, expired.hold};
+    return of_hold(ChangeKind::kExpired, expired.hold, expired.places);
   }
   Change operator()(const record::Sold& sold) const {
-    return {ChangeKind::kSold, time, sold.places, sold.hold, sold.order};
+    Change change = of_hold(ChangeKind::kSold, sold.hold, sold.places);
+    change.order = sold.order;
+    return change;
   }
   Change operator()(const record::Refunded& refunded) const {
-    return {ChangeKind::kRefunded, time, refunded.places, 0, refunded.order};
+    return {.kind = ChangeKind::kRefunded,
+            .time = time,
+            .places = refunded.places,
+            .order = refunded.order,
+            .revision = refunded.revision};
   }
   Change operator()(const record::Blocked& blocked) const {
-    return {ChangeKind::kBlocked, time, {{blocked.seats}}};
+    return plain(ChangeKind::kBlocked, {{blocked.seats}});
   }
   Change operator()(const record::Unblocked& unblocked) const {
-    return {ChangeKind::kUnblocked, time, {{unblocked.seats}}};
+    return plain(ChangeKind::kUnblocked, {{unblocked.seats}});
+  }
+  Change operator()(const record::Shown& shown) const {
+    return plain(shown.blocked ? ChangeKind::kBlocked : ChangeKind::kUnblocked, shown.places);
+  }
+  Change operator()(const record::Reblocked& reblocked) const {
+    return (*this)(record::Shown{{}, reblocked.blocked});
   }
   Change operator()(const record::Paused& paused) const {
-    return {paused.paused ? ChangeKind::kPaused : ChangeKind::kResumed, time};
+    return plain(paused.paused ? ChangeKind::kPaused : ChangeKind::kResumed);
   }
   Change operator()(const record::Rewound& rewound) const {
-    return {.kind = ChangeKind::kRewound, .time = time, .rewound_ms = rewound.ms};
+    Change change = plain(ChangeKind::kRewound);
+    change.rewound_ms = rewound.ms;
+    return change;
+  }
+  Change operator()(const record::Erased& erased) const {
+    Change change = plain(ChangeKind::kErased);
+    change.order = erased.order;
+    return change;
+  }
+  template <api::OneOf<record::Amended, record::SetAside, record::Opened> Record>
+  Change operator()(const Record& amended) const {
+    return {.kind = ChangeKind::kAmended, .time = time, .revision = amended.revision};
   }
 };
 
@@ -55,25 +96,45 @@ Bytes fetch_payload(const store::View& view, api::EventId event, OrderNumber ord
 void Read::run(const api::ReadAvailability& /*command*/) const {
   api::Availability availability = state_.stock().totals();
   availability.sale = state_.sale_at(reply_.stamp.time);
+  availability.revision = state_.revision();
+  for (const auto& [name, channel] : state_.channels().by_name()) {
+    uint32_t free = state_.stock().free_seats(channel.id).count();
+    for (const auto& [pool, count] : channel.shares)
+      free += state_.stock().free_standing(pool, channel.id);
+    availability.channels.push_back(
+        {name, state_.sale_at(reply_.stamp.time, channel.opens_at, channel.closes_at), free});
+  }
   reply_.now(availability);
 }
 
-void Read::run(const api::ReadSeatMap& /*command*/) const {
-  const Stock& stock = state_.stock();
-  const api::Cursor cursor =
-      event_.numbering().number_of(Numbering::kChanges, event_.journal().cursor());
-  reply_.now(api::SeatMap{cursor, state_.layout().seat_count, copy_of(stock.states()),
-                          stock.totals().pools});
+void Read::run(const api::ReadSeatMap& command) const {
+  const Channels::Channel* channel = state_.channels().find(command.channel);
+  if (channel == nullptr) return reply_.now(Status::kUnknownChannel);
+  api::SeatMap map = state_.stock().map_for(channel->id);
+  map.cursor = event_.numbering().number_of(Numbering::kChanges, event_.journal().cursor());
+  map.revision = state_.revision();
+  reply_.now(map);
 }
 
-void Read::run(const api::ReadManifest& /*command*/) const {
-  reply_.now(api::PackedManifest{state_.layout().packed});
+void Read::run(const api::ReadManifest& command) const {
+  api::PackedManifest result;
+  for (api::Revision past = 0; past < state_.revision(); ++past)
+    result.past_prices.push_back((*state_.revisions())[past].prices);
+  if (command.known == state_.revision()) return reply_.now(result);
+  if (state_.revision() == 0) return reply_.now(api::PackedManifest{event_.first_layout().packed});
+  reply_.later([bare = std::move(result), packed = event_.packed_manifest()]() -> api::Result {
+    const api::PackedManifest whole{packed(), bare.past_prices};
+    // Only a manifest that was close to its limit from the start can have grown so far.
+    if (encode(whole).size() >= kMaxResultBytes) return Status::kTooMany;
+    return whole;
+  });
 }
 
 api::HoldInfo Read::describe_hold(Slot slot) const {
   const Hold& hold = state_.holds()[slot];
-  return {event_.id_of(hold.number, cipher_), hold.buyer, hold.places,
-          state_.layout().price_of(hold.places), hold.deadline};
+  return {
+      event_.id_of(hold.number, cipher_),        hold.buyer,    hold.places,
+      state_.price_of(hold.places, hold.number), hold.deadline, state_.revision_of(hold.number)};
 }
 
 void Read::run(const api::ReadHold& command) const {
@@ -92,9 +153,11 @@ api::Order Read::describe_order(OrderNumber id) const {
           .reference = order.reference,
           .time = order.time,
           .places = order.places,
-          .total = state_.layout().price_of(order.places),
+          .total = state_.price_of(order.places, order.hold),
           .refunded = order.refunded,
-          .refunded_total = state_.layout().price_of(order.refunded)};
+          .refunded_total = state_.price_of(order.refunded, order.hold),
+          .revision = state_.revision_of(order.hold),
+          .payload_erased = state_.erased().contains(id)};
 }
 
 void Read::read_order(OrderNumber id) const {
@@ -141,10 +204,10 @@ void Read::run(const api::ReadChanges& command) const {
   JournalView view = event_.journal().view_after(after);
   const bool needs_disk = view.pages != nullptr;
   auto read_page = [view = std::move(view), after, count, numbering,
-                    hold_ms = state_.layout().terms.hold_ms] {
+                    revisions = state_.revisions()] {
     api::ChangePage page{{}, numbering.number_of(Numbering::kChanges, after + count)};
     view.read(after, [&](UnixMs time, const record::Record& record) {
-      Change& change = page.changes.emplace_back(std::visit(ToChange{time, hold_ms}, record));
+      Change& change = page.changes.emplace_back(std::visit(ToChange{time, *revisions}, record));
       change.hold_number = numbering.number_of(Numbering::kHolds, change.hold_number);
       change.order = numbering.number_of(Numbering::kOrders, change.order);
       return page.changes.size() < count;
@@ -182,7 +245,8 @@ void Read::run(const api::ExportOrders& command) const {
 }
 
 void Read::run(const api::ReadBlocks& command) const {
-  api::BlockPage page;
+  api::BlockPage page{.revision = state_.revision()};
+  for (const auto& [pool, reason] : state_.blocked_pools()) page.pools.push_back({pool, reason});
   for (auto at = state_.blocks().lower_bound(command.from);
        at != state_.blocks().end() && page.runs.size() < api::kMaxItemsPerPage; ++at) {
     page.runs.push_back(at->second);

@@ -45,6 +45,15 @@ api::SeatRuns without(const api::SeatRuns& seats, const api::SeatRuns& removed) 
   return rest;
 }
 
+api::SeatRuns either(api::SeatRuns seats, const api::SeatRuns& more) {
+  const api::SeatRuns added = without(more, seats);
+  const auto middle = seats.insert(seats.end(), added.begin(), added.end());
+  std::inplace_merge(seats.begin(), middle, seats.end());
+  api::SeatRuns joined;
+  for (const api::SeatRun run : seats) append_run(joined, run);
+  return joined;
+}
+
 api::Places without(const api::Places& places, const api::Places& removed) {
   api::Places rest{without(places.seats, removed.seats)};
   if (places.standing.count > removed.standing.count) {

@@ -12,6 +12,7 @@ namespace tessera::inventory {
 
 // These take and give canonical places. Standing, where both have it, is of the same pool.
 api::SeatRuns without(const api::SeatRuns& seats, const api::SeatRuns& removed);
+api::SeatRuns either(api::SeatRuns seats, const api::SeatRuns& more);
 // Standing stops at zero.
 api::Places without(const api::Places& places, const api::Places& removed);
 // The two share no seat.

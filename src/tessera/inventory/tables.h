@@ -18,11 +18,12 @@ enum Tables : store::Table {
   kCatalogueTable = 2,  // event ID -> its entry in the catalogue
   kGroupTable = 7,      // -> the log time, and what restores have left
   // Under each event.
-  kManifestTable = 3,  // -> the packed manifest
-  kImageTable = 4,     // -> the journal's index and the event's state, at some cursor
-  kJournalTable = 5,   // the cursor at a page's end -> the page
-  kPayloadTable = 6,   // order ID -> the purchase's payload, unless it is empty
-  kLeapsTable = 8,     // -> the leaps of its Numbering, if there are any
+  kManifestTable = 3,   // -> the packed manifest
+  kImageTable = 4,      // -> the journal's index and the event's state, at some cursor
+  kJournalTable = 5,    // the cursor at a page's end -> the page
+  kPayloadTable = 6,    // order ID -> the purchase's payload, unless it is empty
+  kLeapsTable = 8,      // -> the leaps of its Numbering, if there are any
+  kAdditionsTable = 9,  // their count so far -> an api::Addition
 };
 
 inline store::Key payload_key(api::EventId event, OrderNumber order) {

@@ -6,7 +6,6 @@
 namespace tessera::inventory {
 
 using api::Result;
-using api::SeatState;
 using api::Status;
 
 Status refusal_for(const Holds& holds, HoldNumber number) {
@@ -19,25 +18,19 @@ Status refusal_for(const Holds& holds, HoldNumber number) {
 
 Result receipt_of(const Event& event, OrderNumber number) {
   const Order& order = event.state().orders()[number];
-  const Layout& layout = event.state().layout();
+  const auto price_of = [&](const api::Places& places) {
+    return event.state().price_of(places, order.hold);
+  };
   if (order.refunded == order.places) return api::OrderRefunded{event.id_of(number)};
   return api::Purchased{
       event.id_of(number),
-      layout.price_of(order.places),
-      {static_cast<uint32_t>(count_of(order.refunded)), layout.price_of(order.refunded)}};
+      price_of(order.places),
+      {static_cast<uint32_t>(count_of(order.refunded)), price_of(order.refunded)}};
 }
 
-Status check_archive(const Event& event, const api::Archive& command, UnixMs now) {
-  const EventState& state = event.state();
-  if (command.force && command.last_order == 0) return Status::kOk;
-  if (!command.force && state.sale_at(now) == api::SaleState::kOpen) return Status::kSaleOpen;
-  if (!command.force && state.holds().live() > 0) return Status::kHoldsLive;
-  return command.last_order == event.id_of(state.orders().count()) ? Status::kOk
-                                                                   : Status::kOrdersUnseen;
-}
-
-api::Purchased Write::first_receipt_of(OrderNumber order) const {
-  return {event_.id_of(order), state_.layout().price_of(state_.orders()[order].places)};
+api::Purchased Write::first_receipt_of(OrderNumber number) const {
+  const Order& order = state_.orders()[number];
+  return {event_.id_of(number), state_.price_of(order.places, order.hold)};
 }
 
 Status Write::too_few(FreeSeats::Filter filter) const {
@@ -45,28 +38,36 @@ Status Write::too_few(FreeSeats::Filter filter) const {
   return has_seats ? Status::kSoldOut : Status::kNoSeats;
 }
 
-Status Write::check_sale() const {
+Status Write::refusal_in(api::SaleState sale) {
   // In the order of SaleState.
   constexpr std::array kStatuses = {Status::kOk, Status::kNotOpen, Status::kClosed,
                                     Status::kPaused};
-  return kStatuses[static_cast<size_t>(state_.sale_at(now_))];
+  return kStatuses[static_cast<size_t>(sale)];
+}
+
+Status Write::check_channel(std::string_view channel) {
+  const Channels::Channel* found = state_.channels().find(channel);
+  if (found == nullptr) return Status::kUnknownChannel;
+  channel_ = found->id;
+  return refusal_in(state_.sale_at(now_, found->opens_at, found->closes_at));
 }
 
 Result Write::run(api::HoldSeats& command) {
   if (command.seats.empty()) return Status::kInvalid;
-  return hold_named(command.buyer, {std::move(command.seats), command.standing});
+  return hold_named(command.buyer, {std::move(command.seats), command.standing}, command.channel);
 }
 
 Result Write::run(api::HoldStanding& command) {
-  return hold_named(command.buyer, {{}, command.standing});
+  return hold_named(command.buyer, {{}, command.standing}, command.channel);
 }
 
-Result Write::hold_named(api::BuyerId buyer, api::Places places) {
+Result Write::hold_named(api::BuyerId buyer, api::Places places, std::string_view channel) {
   if (!normalize(places) || count_of(places) > api::kMaxPlacesPerHold) return Status::kInvalid;
   if (!state_.layout().has(places)) return Status::kUnknownSeat;
-  if (const Status sale = check_sale(); sale != Status::kOk) return sale;
-  api::SeatRuns taken = state_.stock().not_in(SeatState::kFree, places.seats);
-  if (!taken.empty()) return api::Conflict{std::move(taken)};
+  if (const Status sale = check_sale(channel); sale != Status::kOk) return sale;
+  api::SeatRuns taken = Stock::where(
+      places.seats, [&](api::SeatNumber seat) { return !state_.stock().is_free(seat, channel_); });
+  if (!taken.empty()) return api::Conflict{std::move(taken), state_.revision()};
   return grant(buyer, places);
 }
 
@@ -79,11 +80,11 @@ Result Write::run(api::HoldBest& command) {
     return Status::kInvalid;
   }
   if (!layout.has(places) || command.section >= layout.unsold.sections.size() ||
-      command.tier >= layout.prices.size()) {
+      command.tier >= layout.unsold.tiers.size()) {
     return Status::kUnknownSeat;
   }
-  if (const Status sale = check_sale(); sale != Status::kOk) return sale;
-  const FreeSeats& free = state_.stock().free_seats();
+  if (const Status sale = check_sale(command.channel); sale != Status::kOk) return sale;
+  const FreeSeats& free = state_.stock().free_seats(channel_);
   const FreeSeats::Filter filter{command.section, command.tier};
   if (free.count() < count) return too_few(filter);
   if (const std::optional<api::SeatNumber> first = free.best(count, filter)) {
@@ -100,20 +101,21 @@ Result Write::run(api::HoldBest& command) {
 }
 
 Result Write::grant(api::BuyerId buyer, api::Places& places) {
-  const Layout& layout = state_.layout();
+  const Revision& newest = state_.newest();
   const api::Standing standing = places.standing;
-  if (standing.count > 0 && state_.stock().totals().pools[standing.pool].free < standing.count) {
+  if (standing.count > 0 &&
+      state_.stock().free_standing(standing.pool, channel_) < standing.count) {
     return Status::kSoldOut;
   }
-  const uint32_t limit = layout.terms.max_per_buyer;
+  const uint32_t limit = newest.terms.max_per_buyer;
   if (limit != 0 && state_.buyers().get(buyer).places + count_of(places) > limit) {
     return Status::kOverLimit;
   }
   const HoldNumber number = state_.holds().issued() + 1;
-  event_.commit(now_, record::Held{number, buyer, places});
-  const api::Money total = layout.price_of(places);
+  event_.commit(now_, record::Held{number, buyer, places, channel_});
+  const api::Money total = state_.layout().price_of(places, newest);
   return api::Held{event_.new_id_of(number, cipher_), std::move(places), total,
-                   layout.terms.hold_ms};
+                   newest.terms.hold_ms, state_.revision()};
 }
 
 Result Write::run(api::Extend& command) {
@@ -122,9 +124,9 @@ Result Write::run(api::Extend& command) {
   const Slot slot = holds.find(number);
   if (slot == kNoSlot) return refusal_for(holds, number);
 
-  const api::Terms& terms = state_.layout().terms;
+  const Revision& granted = state_.terms_of(number);
   const Hold& hold = holds[slot];
-  const UnixMs cap = holds.first_deadline(hold) - terms.hold_ms + terms.max_hold_ms;
+  const UnixMs cap = holds.first_deadline(hold) - granted.terms.hold_ms + granted.max_hold_ms();
   const UnixMs deadline = now_ + std::min(command.for_ms, cap - now_);
   if (deadline > hold.deadline) event_.commit(now_, record::Extended{number, deadline});
   return api::Extended{hold.deadline - now_};
@@ -139,7 +141,8 @@ Result Write::run(api::Release& command) {
 
   const api::Places& held = holds[slot].places;
   if (command.part && !includes(held, *command.part)) return Status::kNotInHold;
-  event_.commit(now_, record::Released{number, command.part ? *command.part : held});
+  event_.commit_freeing(now_, record::Released{number, command.part ? *command.part : held},
+                        number);
   return Status::kOk;
 }
 
@@ -175,41 +178,11 @@ Result Write::run(api::Refund& command) {
 
   const api::Places freed = without(command.part ? *command.part : order.places, order.refunded);
   const uint32_t count = count_of(freed);
-  if (count > 0) event_.commit(now_, record::Refunded{number, freed});
-  return api::Refunded{count, state_.layout().price_of(freed)};
-}
-
-std::optional<Result> Write::check_seats(api::Places& places, SeatState expected) const {
-  if (!normalize(places)) return Status::kInvalid;
-  if (!state_.layout().has(places)) return Status::kUnknownSeat;
-  api::SeatRuns others = state_.stock().not_in(expected, places.seats);
-  if (!others.empty()) return api::Conflict{std::move(others)};
-  return std::nullopt;
-}
-
-Result Write::run(api::Block& command) {
-  if (command.reason.size() > api::kMaxReasonBytes) return Status::kInvalid;
-  api::Places places{std::move(command.seats)};
-  if (std::optional<Result> refusal = check_seats(places, SeatState::kFree)) return *refusal;
-  for (const api::SeatRun run : places.seats) {
-    event_.commit(now_, record::Blocked{run, command.reason});
+  if (count > 0) {
+    event_.commit_freeing(now_, record::Refunded{number, freed, state_.revision_of(order.hold)},
+                          order.hold);
   }
-  return Status::kOk;
-}
-
-Result Write::run(api::Unblock& command) {
-  api::Places places{std::move(command.seats)};
-  if (std::optional<Result> refusal = check_seats(places, SeatState::kBlocked)) return *refusal;
-  for (const api::SeatRun run : places.seats) event_.commit(now_, record::Unblocked{run});
-  return Status::kOk;
-}
-
-Result Write::run(api::Pause& /*command*/) { return set_paused(true); }
-Result Write::run(api::Resume& /*command*/) { return set_paused(false); }
-
-Result Write::set_paused(bool paused) {
-  if (state_.paused() != paused) event_.commit(now_, record::Paused{paused});
-  return Status::kOk;
+  return api::Refunded{count, state_.price_of(freed, order.hold)};
 }
 
 }  // namespace tessera::inventory

@@ -10,11 +10,9 @@ namespace tessera::inventory {
 api::Status refusal_for(const Holds& holds, HoldNumber number);
 // What became of a hold that was bought.
 api::Result receipt_of(const Event& event, OrderNumber order);
-// Why the event may not be archived, or kOk.
-api::Status check_archive(const Event& event, const api::Archive& command, UnixMs now);
 
-// The rules for one write to one event: each run() decides, and commits records if it agrees. Holds
-// that are due must have expired already. Commands are taken apart.
+// The rules for one write of a buyer to one event: each run() decides, and commits records if it
+// agrees. Holds that are due must have expired already. Commands are taken apart.
 class Write {
  public:
   Write(Event& event, const HoldCipher& cipher, const Request& request, UnixMs now)
@@ -27,28 +25,27 @@ class Write {
   api::Result run(api::Release& command);
   api::Result run(api::Purchase& command);
   api::Result run(api::Refund& command);
-  api::Result run(api::Block& command);
-  api::Result run(api::Unblock& command);
-  api::Result run(api::Pause& command);
-  api::Result run(api::Resume& command);
 
  private:
-  [[nodiscard]] api::Status check_sale() const;
+  // Also finds the channel.
+  [[nodiscard]] api::Status check_sale(std::string_view channel) {
+    return channel.empty() ? refusal_in(state_.sale_at(now_)) : check_channel(channel);
+  }
+  [[nodiscard]] api::Status check_channel(std::string_view channel);
+  static api::Status refusal_in(api::SaleState sale);
   // Too few of the seats that pass the filter are free.
   [[nodiscard]] api::Status too_few(FreeSeats::Filter filter) const;
   [[nodiscard]] api::Purchased first_receipt_of(OrderNumber order) const;
-  api::Result hold_named(api::BuyerId buyer, api::Places places);
+  api::Result hold_named(api::BuyerId buyer, api::Places places, std::string_view channel);
   // The seats are known to be free.
   api::Result grant(api::BuyerId buyer, api::Places& places);
-  // A refusal, unless the seats are well formed, known and all in the given state.
-  std::optional<api::Result> check_seats(api::Places& places, api::SeatState expected) const;
-  api::Result set_paused(bool paused);
 
   Event& event_;
   const EventState& state_;
   const HoldCipher& cipher_;
   const Request& request_;
   UnixMs now_;
+  ChannelId channel_ = kGeneralSale;
 };
 
 }  // namespace tessera::inventory

@@ -3,6 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>
 
+#include <algorithm>
+
 namespace tessera::json {
 namespace {
 
@@ -23,6 +25,54 @@ api::Standing read_standing(Fields& fields, const api::SeatIndex& index) {
     standing.count = inner.number<uint16_t>("count");
   });
   return standing;
+}
+
+// These lists are sorted, so that a retry may give them in any order.
+std::vector<api::Area> read_areas(Fields& fields, const api::SeatIndex& index) {
+  std::vector<api::Area> areas;
+  fields.each("areas", [&](Fields& inner) {
+    const uint16_t section = read_name(inner, "section", index, &api::SeatIndex::find_section);
+    const std::string_view row = inner.text_or("row", "");
+    if (inner.has("row") && !index.has_row(inner.text("section"), row)) {
+      throw Error(fmt::format("the event has no row {} in section {}", quote(row),
+                              quote(inner.text("section"))),
+                  api::Status::kUnknownSeat);
+    }
+    areas.push_back({section, std::string(row)});
+  });
+  std::ranges::sort(areas, {},
+                    [](const api::Area& area) { return std::tie(area.section, area.row); });
+  return areas;
+}
+
+template <class Command>
+Command with_some_places(Command command) {
+  if (command.seats.empty() && command.areas.empty() && command.pools.empty()) {
+    throw Error("name some seats, a row, a section or a pool");
+  }
+  return command;
+}
+
+std::vector<uint16_t> read_pools(Fields& fields, const api::SeatIndex& index) {
+  std::vector<uint16_t> pools;
+  if (!fields.has("pools")) return pools;
+  for (const std::string& name : fields.texts("pools")) {
+    const std::optional<uint16_t> pool = index.find_pool(name);
+    if (!pool) throw Error("the event has no pool " + quote(name), api::Status::kUnknownSeat);
+    pools.push_back(*pool);
+  }
+  std::ranges::sort(pools);
+  return pools;
+}
+
+template <class T>
+std::optional<T> number_if_given(Fields& fields, std::string_view name) {
+  return fields.has(name) ? std::optional(fields.number<T>(name)) : std::nullopt;
+}
+
+std::optional<UnixMs> time_if_given(Fields& fields, std::string_view name) {
+  if (!fields.has(name)) return std::nullopt;
+  return fields.text(name) == "none" ? 0 : fields.time(name);
 }
 
 }  // namespace
@@ -46,12 +96,14 @@ api::Command read_hold(Fields& fields, const api::SeatIndex& index) {
   const api::BuyerId buyer = fields.id("buyer");
   const api::Standing standing = read_standing(fields, index);
   if (fields.has("seats") && fields.has("best")) throw Error("give seats or best, not both");
-  if (fields.has("seats")) return api::HoldSeats{buyer, read_seats(fields, index), standing};
+  std::string channel = read_channel(fields);
+  if (fields.has("seats"))
+    return api::HoldSeats{buyer, read_seats(fields, index), standing, std::move(channel)};
   if (!fields.has("best")) {
     if (!fields.has("standing")) throw Error("a hold needs seats, best or standing");
-    return api::HoldStanding{buyer, standing};
+    return api::HoldStanding{buyer, standing, std::move(channel)};
   }
-  api::HoldBest hold{.buyer = buyer, .standing = standing};
+  api::HoldBest hold{.buyer = buyer, .standing = standing, .channel = std::move(channel)};
   fields.object("best", [&](Fields& best) {
     hold.count = best.number<uint16_t>("count");
     hold.allow_split = best.flag("allow_split");
@@ -66,6 +118,85 @@ api::Command read_hold(Fields& fields, const api::SeatIndex& index) {
 std::optional<api::Places> read_part(Fields& fields, const api::SeatIndex& index) {
   if (!fields.has("seats") && !fields.has("standing")) return std::nullopt;
   return api::Places{read_seats(fields, index), read_standing(fields, index)};
+}
+
+api::Block read_block(Fields& fields, const api::SeatIndex& index) {
+  return with_some_places(
+      api::Block{read_seats(fields, index), std::string(fields.text_or("reason", "")),
+                 read_areas(fields, index), read_pools(fields, index), fields.flag("even_taken")});
+}
+
+api::Unblock read_unblock(Fields& fields, const api::SeatIndex& index) {
+  return with_some_places(api::Unblock{read_seats(fields, index), read_areas(fields, index),
+                                       read_pools(fields, index)});
+}
+
+api::SetAside read_set_aside(std::string_view channel, Fields& fields,
+                             const api::SeatIndex& index) {
+  if (channel.size() > api::kMaxLabelBytes || utf8_only(channel) != channel) {
+    throw Error(fmt::format("a channel's name has up to {} bytes of UTF-8", api::kMaxLabelBytes));
+  }
+  api::SetAside command{std::string(channel),
+                        read_seats(fields, index),
+                        read_areas(fields, index),
+                        {},
+                        time_if_given(fields, "opens_at"),
+                        time_if_given(fields, "closes_at")};
+  fields.each("standing", [&](Fields& share) {
+    command.standing.push_back({read_name(share, "pool", index, &api::SeatIndex::find_pool),
+                                share.number<uint32_t>("count")});
+  });
+  std::ranges::sort(command.standing, {}, &api::Share::pool);
+  return command;
+}
+
+api::OpenChannel read_open_channel(std::string_view channel, Fields& fields,
+                                   const api::SeatIndex& index) {
+  api::OpenChannel command{std::string(channel), read_seats(fields, index),
+                           read_areas(fields, index)};
+  // An empty list is more likely a slip than a wish for everything.
+  if ((fields.has("seats") || fields.has("areas")) && command.seats.empty() &&
+      command.areas.empty()) {
+    throw Error("name some seats or areas, or leave both out to open the whole channel");
+  }
+  return command;
+}
+
+api::Amend read_amend(Fields& fields, const api::SeatIndex& index) {
+  api::Amend amend{number_if_given<uint32_t>(fields, "max_per_buyer"),
+                   number_if_given<uint64_t>(fields, "hold_ms"),
+                   number_if_given<uint64_t>(fields, "max_hold_ms"),
+                   time_if_given(fields, "opens_at"), time_if_given(fields, "closes_at")};
+  fields.each("prices", [&](Fields& price) {
+    amend.prices.push_back({read_name(price, "tier", index, &api::SeatIndex::find_tier),
+                            price.number<api::Money>("price")});
+  });
+  std::ranges::sort(amend.prices, {}, &api::TierPrice::tier);
+  if (std::ranges::adjacent_find(amend.prices, {}, &api::TierPrice::tier) != amend.prices.end()) {
+    throw Error("a tier is given two prices");
+  }
+  return amend;
+}
+
+std::string explain_invalid(const api::Amend& amend, const api::SeatIndex& index) {
+  const std::vector<std::string> problems = api::validate(amended(index.manifest().terms, amend));
+  return problems.empty() ? fmt::format("a price is at most {}", api::kMaxPrice) : problems.front();
+}
+
+std::string read_event_name(Fields& fields) {
+  std::string name(fields.text("name"));
+  if (name.empty() || name.size() > api::kMaxNameBytes || utf8_only(name) != name) {
+    throw Error(fmt::format("name must be 1 to {} bytes of UTF-8", api::kMaxNameBytes));
+  }
+  if (parse_event(name)) throw Error("name must not look like an event's ID");
+  return name;
+}
+
+std::string read_channel(Fields& fields) {
+  const std::string_view channel = fields.text_or("channel", "");
+  if (channel.empty() && fields.has("channel"))
+    throw Error("channel is empty; leave it out for the general sale");
+  return std::string(channel);
 }
 
 api::Archive read_archive(Fields& fields) {

@@ -1,7 +1,7 @@
 // A manifest's JSON form, in which tiers go by name. What is written can be read back.
 #pragma once
 
-#include "tessera/api/manifest.h"
+#include "tessera/api/addition.h"
 #include "tessera/json/fields.h"
 
 namespace tessera::json {
@@ -15,5 +15,7 @@ void write_manifest(Object& out, const api::Manifest& manifest);
 void write_terms(Object& out, const api::Terms& terms);
 // Counts of sections, seats and standing places, and the tiers: what a dry run shows.
 void write_summary(Object& out, const api::Manifest& manifest);
+// What adding to the event would do, but for the problems.
+void write_difference(Object& out, const api::Difference& difference, const api::Manifest& event);
 
 }  // namespace tessera::json

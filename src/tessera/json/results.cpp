@@ -4,6 +4,7 @@
 
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/serialize.hpp>
+#include <unordered_map>
 
 #include "tessera/api/command.h"
 #include "tessera/base/check.h"
@@ -18,9 +19,9 @@ constexpr size_t kFirstBlockBytes = 2 * kKiB;
 constexpr size_t kManyItems = 1000;
 
 constexpr std::array kSaleStates{"open", "not_open", "closed", "paused"};
-constexpr std::array kChangeKinds{"held",   "extended", "released", "expired",
-                                  "sold",   "refunded", "blocked",  "unblocked",
-                                  "paused", "resumed",  "rewound"};
+constexpr std::array kChangeKinds{"held",     "extended", "released",  "expired", "sold",
+                                  "refunded", "blocked",  "unblocked", "paused",  "resumed",
+                                  "rewound",  "amended",  "erased"};
 constexpr std::string_view kSeatLetters = "fhsb";
 // The letters of the four seats in each value of a map's byte.
 constexpr auto kLettersOfByte = [] {
@@ -41,49 +42,65 @@ void write_counts(Object& out, const api::Counts& counts) {
 template <class Named>
 void put_counts(Object& out, std::string_view name, const std::vector<api::Counts>& all,
                 const std::vector<Named>& named) {
-  size_t place = 0;
-  put_objects(out, name, all, [&](Object& item, const api::Counts& counts) {
-    item["name"] = utf8_only(named.at(place++).name);
-    write_counts(item, counts);
+  // The parts of a section have one name, and are shown as one.
+  std::vector<std::pair<std::string_view, api::Counts>> sums;
+  std::unordered_map<std::string_view, size_t> places;
+  for (size_t at = 0; at < all.size(); ++at) {
+    const auto [place, added] = places.try_emplace(named.at(at).name, sums.size());
+    if (added) sums.emplace_back(place->first, api::Counts{});
+    api::Counts& sum = sums[place->second].second;
+    sum = {sum.free + all[at].free, sum.held + all[at].held, sum.sold + all[at].sold,
+           sum.blocked + all[at].blocked};
+  }
+  put_objects(out, name, sums, [&](Object& item, const auto& sum) {
+    item["name"] = utf8_only(sum.first);
+    write_counts(item, sum.second);
   });
 }
 
-void put_seats(Object& out, const api::SeatRuns& seats, const api::SeatIndex& index) {
+// The event's labels, with the prices of one revision.
+struct Labels {
+  const api::SeatIndex& index;
+  api::Revision revision;
+};
+
+void put_tier(Object& out, uint16_t tier, Labels labels) {
+  out["tier"] = utf8_only(labels.index.manifest().tiers[tier].name);
+  out["price"] = labels.index.price_of(tier, labels.revision);
+}
+
+void put_seats(Object& out, const api::SeatRuns& seats, Labels labels) {
   put_objects(out, "seats", api::numbers_of(seats), [&](Object& item, api::SeatNumber seat) {
-    const api::SeatLabel label = index.label_of(seat);
-    const api::Tier& tier = index.tier_of(seat);
+    const api::SeatLabel label = labels.index.label_of(seat);
     item.reserve(5);
     item["section"] = utf8_only(label.section);
     item["row"] = utf8_only(label.row);
     item["seat"] = utf8_only(label.seat);
-    item["tier"] = utf8_only(tier.name);
-    item["price"] = tier.price;
+    put_tier(item, labels.index.tier_number_of(seat), labels);
   });
 }
 
-void put_standing(Object& out, api::Standing standing, const api::SeatIndex& index) {
+void put_standing(Object& out, api::Standing standing, Labels labels) {
   if (standing.count == 0) return;
-  const api::Pool& pool = index.manifest().pools.at(standing.pool);
-  const api::Tier& tier = index.manifest().tiers[pool.tier];
+  const api::Pool& pool = labels.index.manifest().pools.at(standing.pool);
   Object& item = out["standing"].emplace_object();
   item["pool"] = utf8_only(pool.name);
   item["count"] = standing.count;
-  item["tier"] = utf8_only(tier.name);
-  item["price"] = tier.price;
+  put_tier(item, pool.tier, labels);
 }
 
-void put_places(Object& out, const api::Places& places, const api::SeatIndex& index) {
-  put_seats(out, places.seats, index);
-  put_standing(out, places.standing, index);
+void put_places(Object& out, const api::Places& places, Labels labels) {
+  put_seats(out, places.seats, labels);
+  put_standing(out, places.standing, labels);
 }
 
 // A block can cover a whole stadium, so labels come only for as many seats as a hold can have.
-void put_runs(Object& out, const api::SeatRuns& seats, const api::SeatIndex& index) {
+void put_runs(Object& out, const api::SeatRuns& seats, Labels labels) {
   put_objects(out, "runs", seats, [](Object& item, api::SeatRun run) {
     item["first"] = run.first;
     item["count"] = run.count;
   });
-  if (api::count_of(seats) <= api::kMaxPlacesPerHold) put_seats(out, seats, index);
+  if (api::count_of(seats) <= api::kMaxPlacesPerHold) put_seats(out, seats, labels);
 }
 
 void put_payload(Object& out, ByteView payload) {
@@ -100,12 +117,12 @@ class ResultWriter {
   void operator()(Object& /*out*/, api::Status /*status*/) const {}
 
   void operator()(Object& out, const api::Conflict& conflict) const {
-    put_seats(out, conflict.seats, index());
+    put_seats(out, conflict.seats, {index(), conflict.revision});
   }
 
   void operator()(Object& out, const api::Held& held) const {
     out["hold"] = hold_text(held.hold);
-    put_places(out, held.places, index());
+    put_places(out, held.places, {index(), held.revision});
     out["total"] = held.total;
     out["expires_at"] = time_text(stamp_.time + held.expires_in_ms);
   }
@@ -138,10 +155,18 @@ class ResultWriter {
     put_counts(out, "sections", availability.sections, manifest.sections);
     put_counts(out, "tiers", availability.tiers, manifest.tiers);
     put_counts(out, "pools", availability.pools, manifest.pools);
+    out["revision"] = availability.revision;
+    put_objects(out, "channels", availability.channels,
+                [](Object& item, const api::ChannelStock& channel) {
+                  item["name"] = utf8_only(channel.name);
+                  item["sale"] = kSaleStates.at(static_cast<size_t>(channel.sale));
+                  item["free"] = channel.free;
+                });
   }
 
   void operator()(Object& out, const api::SeatMap& map) const {
     out["cursor"] = std::to_string(map.cursor);
+    out["revision"] = map.revision;
     boost::json::string& states = out["states"].emplace_string();
     states.resize(4 * map.states.size());
     char* letters = states.data();
@@ -159,7 +184,7 @@ class ResultWriter {
   void operator()(Object& out, const api::HoldInfo& hold) const {
     out["hold"] = hold_text(hold.hold);
     out["buyer"] = std::to_string(hold.buyer);
-    put_places(out, hold.places, index());
+    put_places(out, hold.places, {index(), hold.revision});
     out["total"] = hold.total;
     out["expires_at"] = time_text(hold.deadline);
   }
@@ -169,12 +194,13 @@ class ResultWriter {
     out["buyer"] = std::to_string(order.buyer);
     out["reference"] = utf8_only(order.reference);
     out["purchased_at"] = time_text(order.time);
-    put_places(out, order.places, index());
+    put_places(out, order.places, {index(), order.revision});
     out["total"] = order.total;
     Object& refunded = out["refunded"].emplace_object();
-    put_places(refunded, order.refunded, index());
+    put_places(refunded, order.refunded, {index(), order.revision});
     refunded["total"] = order.refunded_total;
     put_payload(out, order.payload);
+    if (order.payload_erased) out["erased"] = true;
   }
 
   void operator()(Object& out, const api::BuyerInfo& buyer) const {
@@ -199,12 +225,27 @@ class ResultWriter {
 
   void operator()(Object& out, const api::BlockPage& page) const {
     put_objects(out, "blocks", page.runs, [&](Object& item, const api::BlockedRun& run) {
-      put_runs(item, {run.seats}, index());
+      put_runs(item, {run.seats}, {index(), page.revision});
       item["reason"] = utf8_only(run.reason);
+    });
+    put_objects(out, "pools", page.pools, [&](Object& item, const api::BlockedPool& blocked) {
+      item["pool"] = utf8_only(index().manifest().pools.at(blocked.pool).name);
+      item["reason"] = utf8_only(blocked.reason);
     });
     if (page.runs.empty()) return;
     const api::SeatRun last = page.runs.back().seats;
     out["next"] = std::to_string(last.first + last.count);
+  }
+
+  void operator()(Object& out, const api::Amended& amended) const {
+    out["revision"] = amended.revision;
+    out["added_seats"] = amended.seats;
+    out["added_standing"] = amended.standing;
+  }
+
+  void operator()(Object& out, const api::Covered& covered) const {
+    out["places"] = covered.places;
+    out["taken"] = covered.taken;
   }
 
   void operator()(Object& out, const api::EventEntry& entry) const {
@@ -278,8 +319,9 @@ void write_change(Object& out, const api::Change& change, api::Cursor cursor,
   out["cursor"] = std::to_string(cursor);
   out["kind"] = kChangeKinds.at(static_cast<size_t>(change.kind));
   out["time"] = time_text(change.time);
-  put_runs(out, change.places.seats, index);
-  put_standing(out, change.places.standing, index);
+  put_runs(out, change.places.seats, {index, change.revision});
+  put_standing(out, change.places.standing, {index, change.revision});
+  if (change.kind == api::ChangeKind::kAmended) out["revision"] = change.revision;
   if (change.hold_number != 0) out["hold_number"] = std::to_string(change.hold_number);
   if (change.order != 0) out["order"] = order_text(change.order);
   if (change.deadline != 0) out["expires_at"] = time_text(change.deadline);
@@ -290,7 +332,8 @@ bool has_labels(const api::Result& result) {
   return std::visit(
       []<class T>(const T&) {
         return !api::OneOf<T, api::Status, api::Extended, api::Purchased, api::Refunded,
-                           api::OrderRefunded, api::EventEntry, api::EventPage>;
+                           api::OrderRefunded, api::Amended, api::Covered, api::EventEntry,
+                           api::EventPage>;
       },
       result);
 }

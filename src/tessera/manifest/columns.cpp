@@ -43,6 +43,8 @@ constexpr auto kNames = std::to_array<Names>({
     {kTier, "tier pricetier pricelevel category", ""},
     {kPrice, "price", "ticketprice seatprice facevalue"},
     {kMinorPrice, "priceminor pricecents", ""},
+    {kChannel, "channel saleschannel", ""},
+    {kAccessible, "accessible", "wheelchair accessibility accessibleseat"},
     {kStanding, "standing capacity", "standingplaces standingcapacity"},
 });
 

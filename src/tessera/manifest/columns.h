@@ -20,6 +20,8 @@ enum class Column : uint8_t {
   kTier,
   kPrice,
   kMinorPrice,
+  kChannel,
+  kAccessible,
   kStanding,
 };
 constexpr size_t kColumnCount = static_cast<size_t>(Column::kStanding) + 1;

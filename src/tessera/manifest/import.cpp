@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "tessera/api/addition.h"
 #include "tessera/manifest/cells.h"
 #include "tessera/manifest/labels.h"
 #include "tessera/manifest/text.h"
@@ -43,6 +44,26 @@ bool is_total(std::string_view section) {
   const std::string name = likeness(section);
   return std::ranges::count(kNames, name) > 0 || name.ends_with(" total") ||
          name.starts_with("total ");
+}
+
+// Empty for the general sale. An accessible place is never part of another channel's best seats.
+std::string_view channel_in(const Line& line) {
+  constexpr auto kNone =
+      std::to_array<std::string_view>({"", "-", "n/a", "none", "no", "n", "false", "0"});
+  constexpr auto kYes = std::to_array<std::string_view>(
+      {"yes", "y", "true", "1", "x", "✓", "accessible", "wheelchair", "companion"});
+  constexpr auto kGeneral =
+      std::to_array<std::string_view>({"public", "general", "general sale", "open"});
+  if (line[Column::kAccessible].empty() && line[Column::kChannel].empty()) return {};
+  const std::string accessible = likeness(line[Column::kAccessible]);
+  if (std::ranges::count(kYes, accessible) > 0) return "accessible";
+  if (std::ranges::count(kNone, accessible) == 0) {
+    throw BadLine(fmt::format("the accessible cell {} is neither yes nor no",
+                              quoted(line[Column::kAccessible])));
+  }
+  const std::string channel = likeness(line[Column::kChannel]);
+  if (std::ranges::count(kNone, channel) + std::ranges::count(kGeneral, channel) > 0) return {};
+  return channel == "accessible" ? "accessible" : line[Column::kChannel];
 }
 
 // Things by name, in order of first appearance. Names that look alike are nearly always one name
@@ -92,6 +113,7 @@ struct RowDraft {
   std::vector<Stretch> stretches;
   std::optional<std::string> open_run;  // The `run` cell, while single seats may join the last.
   absl::flat_hash_map<std::string, size_t> line_of_seat;
+  absl::flat_hash_map<std::string, size_t> channel_of_seat;  // Only for those that have one.
 };
 
 void append_runs(Stretch&& stretch, std::vector<api::Row>& runs) {
@@ -182,11 +204,24 @@ class Draft {
       if (std::ranges::count(manifest.tiers, name, &api::Tier::name) > 0) continue;
       import.problems.push_back({0, fmt::format("the file has no tier {} to price", quoted(name))});
     }
+    for (const auto& [name, line, shares] : channels_.items()) {
+      api::Channel& channel = manifest.channels.emplace_back(api::Channel{name});
+      for (const auto& [pool, count] : shares) channel.standing.push_back({pool, count});
+    }
+    api::SeatNumber number = 0;
     for (auto& [name, line, rows] : sections_.items()) {
       std::vector<api::Row>& runs = manifest.sections.emplace_back(api::Section{name}).rows;
       review_labels(rows, import);
       for (auto& row : rows.items()) {
-        for (Stretch& stretch : row.value.stretches) append_runs(std::move(stretch), runs);
+        for (Stretch& stretch : row.value.stretches) {
+          for (const std::string& seat : stretch.row.seats) {
+            const auto channel = row.value.channel_of_seat.find(seat);
+            if (channel != row.value.channel_of_seat.end())
+              append_run(manifest.channels[channel->second].seats, {number, 1});
+            ++number;
+          }
+          append_runs(std::move(stretch), runs);
+        }
       }
     }
     for (auto& item : pools_.items()) manifest.pools.push_back(std::move(item.value));
@@ -222,6 +257,16 @@ class Draft {
     return tier;
   }
 
+  std::optional<size_t> channel_of(const Line& line) {
+    const std::string_view name = channel_in(line);
+    if (name.empty()) return std::nullopt;
+    const size_t channel = channels_.find_or_add("channel", name, line.number);
+    if (channel >= api::kMaxChannels)
+      throw BadLine(fmt::format("an event has at most {} channels", api::kMaxChannels));
+    return channel;
+  }
+
+  // A pool has a line for each of its channels.
   void add_pool(const Line& line) {
     const uint32_t capacity =
         parse_count("number of standing places", line[Column::kStanding], api::kMaxStanding);
@@ -231,15 +276,24 @@ class Draft {
           "give a first seat and a count, and for standing places leave the row empty",
           capacity));
     }
-    auto& pool = pools_.at("section", line[Column::kSection], line.number);
-    if (pool.line != line.number) {
-      throw BadLine(
-          fmt::format("{} already has standing places, on line {}", quoted(pool.name), pool.line));
+    const size_t number = pools_.find_or_add("section", line[Column::kSection], line.number);
+    auto& pool = pools_.items()[number];
+    const std::optional<size_t> channel = channel_of(line);
+    if (const auto [first, added] = pool_lines_.try_emplace({number, channel}, line.number);
+        !added) {
+      throw BadLine(fmt::format("{} already has standing places, on line {}", quoted(pool.name),
+                                first->second));
     }
     if (pools_.items().size() > api::kMaxPools) {
-      throw BadLine(fmt::format("an event has at most {} pools of standing places", api::kMaxPools));
+      throw BadLine(
+          fmt::format("an event has at most {} pools of standing places", api::kMaxPools));
     }
-    pool.value = {pool.name, tier_of(line), capacity};
+    const uint16_t tier = tier_of(line);
+    if (pool.value.capacity > 0 && pool.value.tier != tier) {
+      throw BadLine(fmt::format("{} has another tier on line {}", quoted(pool.name), pool.line));
+    }
+    pool.value = {pool.name, tier, pool.value.capacity + capacity};
+    if (channel) channels_.items()[*channel].value[number] = capacity;
   }
 
   void add_seats(const Line& line) {
@@ -251,6 +305,7 @@ class Draft {
     auto& section = sections_.at("section", line[Column::kSection], line.number);
     auto& [row_name, first_line, row] = section.value.at("row", line[Column::kRow], line.number);
     const uint16_t tier = tier_of(line);
+    const std::optional<size_t> channel = channel_of(line);
     for (const Column column : {Column::kSeat, Column::kFirstSeat, Column::kSeatRange}) {
       if (!line[column].empty()) label("seat", line[column]);
     }
@@ -272,6 +327,7 @@ class Draft {
                                   quoted(line[Column::kSection]), quoted(line[Column::kRow]),
                                   quoted(seat), first->second));
       }
+      if (channel) row.channel_of_seat[seat] = *channel;
       row.stretches.back().row.seats.push_back(std::move(seat));
     }
   }
@@ -280,10 +336,16 @@ class Draft {
   Named<Named<RowDraft>> sections_;
   Named<std::optional<api::Money>> tiers_;
   Named<api::Pool> pools_;
+  Named<std::map<uint16_t, uint32_t>> channels_;  // With their shares of the pools.
+  std::map<std::pair<size_t, std::optional<size_t>>, size_t> pool_lines_;  // By pool and channel.
   size_t seats_ = 0;
 };
 
 }  // namespace
+
+ImportOptions options_for_adding_to(const api::Manifest& event) {
+  return {.default_price = api::kPriceAsItIs, .decimals = event.decimals};
+}
 
 std::string describe(const Problem& problem) {
   return problem.line == 0 ? problem.message

@@ -28,6 +28,9 @@ inline unsigned decimals_of(const ImportOptions& options) {
   return options.decimals.value_or(api::kUsualDecimals);
 }
 
+// For a file whose places are to be added to the event. Its tiers then need no prices.
+ImportOptions options_for_adding_to(const api::Manifest& event);
+
 struct Problem {
   size_t line = 0;  // From 1, or 0 for the file as a whole.
   std::string message;

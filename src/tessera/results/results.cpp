@@ -8,11 +8,12 @@ namespace tessera::results {
 struct Results::Repeat {
   Stamp stamp;
   Checksum content;
-  Checksum unkeyed_content;  // It matches only an outcome that format 1 stored.
+  const Request& request;
   ByteView id_reused;
 
+  // The unkeyed content matches only an outcome that format 1 stored.
   [[nodiscard]] Outcome outcome_after(const Outcome& first) const {
-    return first.content == content || first.content == unkeyed_content
+    return first.content == content || first.content == unkeyed_content_of(request)
                ? first
                : Outcome{stamp, content, id_reused};
   }
@@ -77,8 +78,7 @@ void Results::apply(const Request& request, Stamp stamp, AnswerSink& sink,
                     absl::FunctionRef<ByteView()> execute) {
   const Caller caller{request.scope, request.id.client};
   const uint64_t counter = request.id.counter;
-  const Repeat repeat{stamp, content_key_.content_of(request), unkeyed_content_of(request),
-                      id_reused_};
+  const Repeat repeat{stamp, content_key_.content_of(request), request, id_reused_};
   Client* const client = counter != 0 ? &client_of(caller) : nullptr;
   if (!TESSERA_PLANTED("no_duplicate_check") &&
       (client != nullptr ? answer_counter(caller, *client, counter, repeat, sink)
@@ -146,12 +146,13 @@ bool Results::answer_counter(const Caller& caller, const Client& client, uint64_
     return saved && send(repeat.outcome_after(*saved), sink);
   }
   TESSERA_MARK("old_result_deferred");
-  sink.defer([view = store_.durable_view(), caller, counter, repeat, id_reused = id_reused_] {
+  sink.defer([view = store_.durable_view(), caller, counter, stamp = repeat.stamp,
+              content = repeat.content, command = copy_of(repeat.request.command),
+              payload = repeat.request.payload_checksum, id_reused = id_reused_] {
     const auto saved = load_outcome(*view, caller, counter);
     if (!saved) throw store::Damaged("a stored result is missing");
-    const Outcome outcome =
-        Repeat{repeat.stamp, repeat.content, repeat.unkeyed_content, id_reused}.outcome_after(
-            *saved);
+    const Request request{.command = command, .payload_checksum = payload};
+    const Outcome outcome = Repeat{stamp, content, request, id_reused}.outcome_after(*saved);
     return Answer{outcome.stamp, copy_of(outcome.result)};
   });
   return true;

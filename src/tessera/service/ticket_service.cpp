@@ -74,6 +74,10 @@ void TicketService::write(const Request& request, Stamp stamp, AnswerSink& sink)
     parts.inventory.write(request, stamp, parts.result);
     return ByteView(parts.result);
   });
+  // The retry of a purchase may have put an erased payload in the log again.
+  if (request.kind == RequestKind::kKeptPayload && parts.result.empty()) {
+    parts.erased |= parts.inventory.has_erased(request.scope);
+  }
   // Only an operator can have archived it, which spares all other requests this look-up.
   if (request.from_operator && parts.inventory.is_archived(request.scope)) {
     parts.results.forget_event(request.scope);

@@ -71,13 +71,16 @@ function apply(batch) {
 }
 
 // A map and the changes after its cursor are the whole truth, so every recovery starts there.
-async function followMap(path, signal, working) {
+async function followMap(event, revision, signal, working) {
+  const path = `events/${event}`;
   const snapshot = await get(`${path}/seat-map`, signal);
+  if (snapshot.revision !== revision) return watchEvent(event);  // Its seats or prices have changed.
   const clockOffset = Date.now() - Date.parse(snapshot.time);
   map.states = [...snapshot.states];
   map.redraw();
   working();
   for await (const batch of changes(path, snapshot.cursor, signal)) {
+    if (batch.some(({kind}) => kind === 'amended')) return;
     apply(batch);
     if (Date.now() - clockOffset - Date.parse(batch.at(-1)?.time) > kMaxLagMs) return;
   }
@@ -144,10 +147,10 @@ function watchEvent(event) {
   showLink('loading', false);
   showNote('Loading…');
   repeat(async () => {
-    const {manifest} = await get(`${path}/manifest`, signal);
+    const {manifest, revision} = await get(`${path}/manifest`, signal);
     showEvent(saleOf(event, manifest), manifest);
     showNote(manifest.sections.length > 0 ? '' : 'This event has standing places only.');
-    repeat((working) => followMap(path, signal, working), 200, signal);
+    repeat((working) => followMap(event, revision, signal, working), 200, signal);
     repeat(() => readTotals(path, signal).catch((error) => {
       if (!signal.aborted) showLink('offline', false);
       throw error;

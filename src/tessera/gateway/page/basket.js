@@ -26,8 +26,9 @@ export class Basket {
   open(sale, manifest) {
     this.sale = sale;
     const area = (text, value) => new Option(text, JSON.stringify(value));
+    const sections = new Set(manifest.sections.map(({name}) => name));
     $('area').replaceChildren(area('Any section', {}),
-                              ...manifest.sections.map(({name}) => area(name, {section: name})),
+                              ...[...sections].map((name) => area(name, {section: name})),
                               ...manifest.pools.map(({name}) => area(`${name} (standing)`, {pool: name})));
     this.show();
   }

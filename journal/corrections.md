@@ -1,0 +1,25 @@
+# Changing an event that sells
+
+**Problem.** Everything rested on a manifest that never changed: stored results hold seat numbers, gateways cached labels for good, a total
+was worked out from the tiers each time it was asked for, and holds expired in the order of their numbers.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Where do added seats go? | At the end, in a further part of their section | In their place. That renumbers seats which stored results, the feed and callers hold |
+| How does a hold keep its price? | Each revision records how many holds came before it, so a hold's number finds its prices | A price in each hold, which fills its cache line already, and in each order |
+| How does a gateway learn of a change? | Each result names the revision that it needs, and an unknown label causes one cheap read | A time to live, within which it would show wrong prices |
+| A shorter hold time? | The first hold that overtakes others moves those to the sorted set, once | Putting new holds there, which slows the sale for as long as the old hold time |
+| How do a channel's free places look? | Blocked. A release is followed by a `blocked` change | Free, or a fifth state. Either misleads every program that draws a map today |
+| Who works out the difference? | The replica, from the whole file | The caller. Its retry would find nothing new, send other bytes, and get `id_reused` |
+
+The last costs the apply thread. Adding a whole file of 249,600 seats held up the group for 193 to 277 ms while each seat was searched for. Trying the
+next seat first, and checking only the limits of the result, made that 74 to 98 ms.
+
+**A name that is used again.** A gateway finds the event by name, and only then is the key looked up, in that event. So a late retry would reach
+the next event of the name as a new request. Keeping the archived event's keys, at 8 to 30 bytes each for good, fails anyway: a first try that timed out
+before it was logged leaves no key. Nothing in a request tells the two apart, so a keyed write under a reused name is refused, and needs the ID.
+A renamed event keeps its old names for the same reason, which also means that a cached name is wrong only once its event says that it is archived.
+
+**Cost to the sale.** By callgrind on `service_speed 400000 50 8`, the first version took 290 more instructions a request, of 3,020. A search that carried
+its section's next part took 80 of them, and prefetching the larger event 63. Both went, with the seldom-used state behind a pointer. [Timings](../docs/timings.md#corrections)
+has what is left.
