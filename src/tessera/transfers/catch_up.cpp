@@ -21,6 +21,17 @@ constexpr Duration kCallLasts = 1s;
 
 }  // namespace
 
+CatchUp::Phase CatchUp::phase() const {
+  if (priority_ == Priority::kEntries) return Phase::kEntriesFirst;
+  if (std::holds_alternative<Installing>(snapshot_)) return Phase::kInstalling;
+  if (std::holds_alternative<SnapshotFetch>(snapshot_)) return Phase::kSnapshot;
+  return context_.hollow ? Phase::kNeedsSnapshot : Phase::kEntries;
+}
+
+void CatchUp::drop_fetch() {
+  if (fetch() != nullptr) snapshot_ = std::monostate{};
+}
+
 std::optional<Index> CatchUp::best_commit() const {
   // Chasing a peer that is further on, but out of reach, would keep a new leader from its quorum.
   const ReplicaId leader = context_.leader;
@@ -38,9 +49,12 @@ std::optional<Index> CatchUp::best_commit() const {
 }
 
 Index CatchUp::keep_after() const {
-  if (installing_) return *installing_;
+  if (const auto* installing = std::get_if<Installing>(&snapshot_)) return installing->index;
   // Until the snapshot's index is known, everything is asked to stay.
-  return snapshot_ ? snapshot_->index().value_or(Index{}) : taken_;
+  if (const auto* fetch = std::get_if<SnapshotFetch>(&snapshot_)) {
+    return fetch->index().value_or(Index{});
+  }
+  return taken_;
 }
 
 void CatchUp::restart_at(Index next) {
@@ -54,11 +68,8 @@ bool CatchUp::on_foothold(ReplicaId leader, Term term, const wire::Foothold& foo
   const std::optional<CheckpointMeta>& point = foothold.point;
   if (point && (point->membership.size() != context_.size() || point->term > term)) return false;
   if (term != context_.term || node_.follower() == nullptr) return true;
-  if (context_.now > called_until_) {
-    called_since_ = context_.now;
-    last_when_called_ = log_.last();
-  }
-  called_until_ = context_.now + kCallLasts;
+  if (context_.now > calls_.until) calls_ = {.since = context_.now, .last_then = log_.last()};
+  calls_.until = context_.now + kCallLasts;
   // One that is too few entries behind for a catch-up may still need seconds to repair them.
   if (point && (context_.catching_up || (starved && !log_.reaches(*point)))) {
     take_foothold(leader, *point);
@@ -67,18 +78,20 @@ bool CatchUp::on_foothold(ReplicaId leader, Term term, const wire::Foothold& foo
 }
 
 bool CatchUp::out_of_time(Index goal) const {
-  const Duration waited = context_.now - called_since_;
+  const Duration waited = context_.now - calls_.since;
   if (waited >= kEntriesPatience || context_.now >= roster_.commit_moved() + kLongestStandstill)
     return true;
   // On a full link the pace will not rise, so there is no point in waiting if twice it falls short.
   return waited >= kPaceShows && roster_.crowding().lasting() &&
-         2 * lead(log_.last(), last_when_called_) * (kEntriesPatience / 1ms) <
-             lead(goal, last_when_called_) * (waited / 1ms);
+         2 * lead(log_.last(), calls_.last_then) * (kEntriesPatience / 1ms) <
+             lead(goal, calls_.last_then) * (waited / 1ms);
 }
 
 void CatchUp::take_foothold(ReplicaId leader, const CheckpointMeta& point) {
   const bool reached = log_.reaches(point);
-  const bool fetches_state = context_.catching_up && (snapshot_ || installing_ || context_.hollow);
+  const bool fetches_state =
+      context_.catching_up &&
+      (context_.hollow || !std::holds_alternative<std::monostate>(snapshot_));
   if (!reached && !fetches_state && !out_of_time(point.index)) return;
   node_.follower()->drop_window();
   if (!state_.skip_to(point)) return;
@@ -86,15 +99,15 @@ void CatchUp::take_foothold(ReplicaId leader, const CheckpointMeta& point) {
     TESSERA_MARK("foothold taken");
     snapshot_due_ = context_.now + kLongestSnapshotDelay;
     context_.observer.note("the group needs this replica, so it goes on ahead of its state");
-    if (!snapshot_ || entries_first_) restart_at(point.index + 1);
+    if (phase() != Phase::kSnapshot) restart_at(point.index + 1);
     decide(*node_.follower());  // Entries may follow in this turn.
-  } else if (snapshot_ && !context_.hollow) {
+  } else if (fetch() != nullptr && !context_.hollow) {
     shunned_until_[leader] = {};  // It has the entries after the point.
   }
 }
 
 Index CatchUp::have(const consensus::Follower& follower) const {
-  const bool fetching = context_.hollow ? entries_first_ : context_.catching_up;
+  const bool fetching = context_.hollow ? phase() == Phase::kEntriesFirst : context_.catching_up;
   return fetching ? std::max(taken_, context_.commit) : follower.plausible();
 }
 
@@ -106,16 +119,15 @@ bool CatchUp::trails_unheard_leader(Index held, Index goal) {
     others_led |= roster_.alive(id) && leader < context_.size() && !roster_.alive(leader);
   }
   if (context_.leader != kNoReplica || !others_led || context_.hollow) {
-    round_goal_ = {};
-    round_due_ = kNever;
-  } else if (round_due_ == kNever || held < round_goal_) {
+    round_ = {};
+  } else if (round_.due == kNever || held < round_.goal) {
     // If that leader has died, the others notice within this time.
-    round_due_ = context_.now + 2 * context_.settings.election_timeout;
-  } else if (context_.now >= round_due_ && held < goal) {
+    round_.due = context_.now + 2 * context_.settings.election_timeout;
+  } else if (context_.now >= round_.due && held < goal) {
     TESSERA_MARK("catch-up with no leader heard");
-    round_goal_ = goal;
+    round_.goal = goal;
   }
-  return held < std::min(round_goal_, goal);
+  return held < std::min(round_.goal, goal);
 }
 
 void CatchUp::decide(consensus::Follower& follower) {
@@ -123,20 +135,19 @@ void CatchUp::decide(consensus::Follower& follower) {
   const std::optional<Index> heard = best_commit();
   if (!heard) return;  // Their statuses may only be queued behind the pieces.
   const Index goal = *heard;
-  const uint64_t behind = lead(goal, held);
+  behind_ = lead(goal, held);
   const ReplicaId guide = context_.leader != kNoReplica ? context_.leader : context_.witness;
-  const bool out_of_reach = behind > 0 && guide != kNoReplica && roster_[guide].status.base > held;
+  const bool out_of_reach = behind_ > 0 && guide != kNoReplica && roster_[guide].status.base > held;
   const uint64_t limit = context_.settings.catch_up_entries;
-  far_behind_ = behind > 4 * limit;
   const bool wanted = trails_unheard_leader(held, goal) || out_of_reach ||
-                      behind > (context_.catching_up ? limit / 8 : limit);
+                      behind_ > (context_.catching_up ? limit / 8 : limit);
   if (wanted == context_.catching_up) return;
   context_.catching_up = wanted;
   follower.drop_window();
   if (context_.hollow) return;
   context_.observer.note(wanted ? "catching up" : "caught up");
   if (wanted) TESSERA_MARK("catch-up started");
-  snapshot_.reset();
+  drop_fetch();
   restart_at(held + 1);
 }
 
@@ -200,10 +211,10 @@ bool CatchUp::offers_entries(const wire::Status& peer) const {
 }
 
 // Not from a peer that had just failed when the snapshot began, or a long one would never end.
-bool CatchUp::entries_turned_up() const {
+bool CatchUp::entries_turned_up(const SnapshotFetch& fetch) const {
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     if (id != context_.id && roster_.alive(id) && offers_entries(roster_[id].status) &&
-        shunned_until_[id] <= snapshot_->began()) {
+        shunned_until_[id] <= fetch.began()) {
       return true;
     }
   }
@@ -240,7 +251,9 @@ void CatchUp::fetch_entries(consensus::Follower& follower, bool room) {
     slots_.fetch(source, wire::EntriesChunk{next_, count});
     next_ = next_ + count;
   }
-  if (slots_.used() == 0 && slots_.has_free() && !entries_first_) begin_snapshot(entries_on_offer);
+  if (slots_.used() == 0 && slots_.has_free() && phase() == Phase::kEntries) {
+    begin_snapshot(entries_on_offer);
+  }
 }
 
 void CatchUp::begin_snapshot(bool entries_on_offer) {
@@ -248,12 +261,11 @@ void CatchUp::begin_snapshot(bool entries_on_offer) {
   if (source == kNoReplica) return;
   context_.observer.note("fetching a snapshot");
   const bool last_resort = !trusted(source) && !entries_on_offer;
-  snapshot_.emplace(context_, roster_, slots_, snapshots_, source, last_resort);
+  snapshot_.emplace<SnapshotFetch>(context_, roster_, slots_, snapshots_, source, last_resort);
 }
 
-void CatchUp::fetch_snapshot() {
-  auto staged =
-      context_.hollow ? snapshot_->poll(log_.base(), context_.commit) : snapshot_->poll({}, {});
+void CatchUp::fetch_snapshot(SnapshotFetch& fetch) {
+  auto staged = context_.hollow ? fetch.poll(log_.base(), context_.commit) : fetch.poll({}, {});
   if (!staged) return;
   if (staged->second.excludes(context_.commit, log_.chain_at(context_.commit))) {
     context_.split = context_.commit;
@@ -261,7 +273,7 @@ void CatchUp::fetch_snapshot() {
   }
   const Index index = staged->second.index;
   const auto installed = [this] {
-    installing_.reset();
+    snapshot_ = std::monostate{};
     if (consensus::Follower* follower = node_.follower()) follower->drop_window();
     restart_at(context_.commit + 1);
   };
@@ -270,9 +282,10 @@ void CatchUp::fetch_snapshot() {
         !state_.install(std::move(staged->first), std::move(staged->second), installed)) {
       return;
     }
-    installing_ = index;
+    snapshot_ = Installing{index};
+  } else {
+    drop_fetch();
   }
-  snapshot_.reset();
   restart_at(context_.commit + 1);
 }
 
@@ -287,49 +300,51 @@ bool CatchUp::in_reach(const consensus::Follower& follower) const {
 
 // The quorum waits for a hollow replica's entries, but not for its snapshot.
 void CatchUp::share_slots(const consensus::Follower* follower) {
-  const bool called = context_.hollow && context_.catching_up && context_.now <= called_until_;
+  const bool called = context_.hollow && context_.catching_up && context_.now <= calls_.until;
   const bool wanted = called && follower != nullptr && in_reach(*follower);
-  if (std::exchange(entries_first_, wanted) == wanted) return;
+  const Priority priority = wanted ? Priority::kEntries : Priority::kState;
+  if (std::exchange(priority_, priority) == priority) return;
   if (wanted) TESSERA_MARK("snapshot paused for entries");
   restart_at((follower != nullptr ? follower->plausible() : context_.commit) + 1);
-  if (snapshot_) snapshot_->rewind();
+  if (fetch() != nullptr) fetch()->rewind();
 }
 
-void CatchUp::review_snapshot() {
-  if (!snapshot_->viable() && !TESSERA_PLANTED("no_transfer_fencing")) {
+void CatchUp::review_snapshot(const SnapshotFetch& fetch) {
+  if (!fetch.viable() && !TESSERA_PLANTED("no_transfer_fencing")) {
     TESSERA_MARK("snapshot source lost");
-    shunned_until_[snapshot_->source()] = context_.now + kShunTime;
-  } else if (!context_.hollow && entries_turned_up()) {
+    shunned_until_[fetch.source()] = context_.now + kShunTime;
+  } else if (!context_.hollow && entries_turned_up(fetch)) {
     TESSERA_MARK("snapshot given up for entries");
   } else {
     return;
   }
-  snapshot_.reset();
+  drop_fetch();
   restart_at(next_);
 }
 
 void CatchUp::poll(bool room, bool starved) {
   consensus::Follower* follower = node_.follower();
-  if (follower != nullptr && (!installing_ || context_.hollow)) decide(*follower);
+  const bool installing = std::holds_alternative<Installing>(snapshot_);
+  if (follower != nullptr && (!installing || context_.hollow)) decide(*follower);
   share_slots(follower);
-  slots_.give_way(starved && context_.hollow && !entries_first_);
+  slots_.give_way(starved && context_.hollow && phase() != Phase::kEntriesFirst);
   // Only a follower catches up, but a hollow replica may also stand and lead.
-  if ((installing_ && !entries_first_) || !context_.lags()) return;
+  if (phase() == Phase::kInstalling || !context_.lags()) return;
 
   if (const auto failure = slots_.poll()) {
     restart_at(taken_ + 1);
-    if (snapshot_ && !entries_first_) snapshot_->resume(failure->refused);
+    if (phase() == Phase::kSnapshot) fetch()->resume(failure->refused);
     if (failure->timed_out) shunned_until_[failure->source] = context_.now + kShunTime;
   }
   next_ = std::max(next_, context_.commit + 1);
-  if (snapshot_ && !entries_first_) review_snapshot();
-  if (entries_first_ || (!snapshot_ && !context_.hollow)) {
+  if (phase() == Phase::kSnapshot) review_snapshot(*fetch());
+  if (phase() == Phase::kEntries || phase() == Phase::kEntriesFirst) {
     if (follower != nullptr) fetch_entries(*follower, room);
-  } else if (!snapshot_ &&
+  } else if (phase() == Phase::kNeedsSnapshot &&
              (context_.commit > log_.base() || !room || context_.due(snapshot_due_))) {
     begin_snapshot(false);
   }
-  if (snapshot_ && !entries_first_) fetch_snapshot();
+  if (phase() == Phase::kSnapshot) fetch_snapshot(*fetch());
 }
 
 }  // namespace tessera::transfers

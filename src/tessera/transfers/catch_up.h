@@ -1,5 +1,7 @@
 #pragma once
 
+#include <variant>
+
 #include "tessera/consensus/node.h"
 #include "tessera/transfers/snapshot_fetch.h"
 
@@ -38,9 +40,45 @@ class CatchUp {
   // Peers should keep the entries after this one.
   [[nodiscard]] Index keep_after() const;
   // Whether live bodies would be stale before their entries got here.
-  [[nodiscard]] bool far_behind() const { return far_behind_; }
+  [[nodiscard]] bool far_behind() const { return behind_ > 4 * context_.settings.catch_up_entries; }
 
  private:
+  // What a replica that lags is doing about it.
+  enum class Phase {
+    kEntries,        // Fetching entries, for as long as a peer has them.
+    kNeedsSnapshot,  // Hollow, and yet to begin a snapshot.
+    kSnapshot,       // Fetching one.
+    kInstalling,
+    kEntriesFirst,  // Hollow, and the quorum waits for its entries. Any snapshot has made way.
+  };
+
+  // How far a snapshot has got. It keeps its place during kEntriesFirst.
+  struct Installing {
+    Index index;
+  };
+  using SnapshotStage = std::variant<std::monostate, SnapshotFetch, Installing>;
+
+  // What a hollow replica uses its slots for.
+  enum class Priority { kState, kEntries };
+
+  // The latest unbroken run of the leader's calls for this replica.
+  struct Calls {
+    Instant since;
+    Index last_then{};  // The end of the log at `since`.
+    Instant until = Instant::min();
+  };
+
+  // While others follow a leader that is not heard here, it fetches their entries in rounds.
+  struct Round {
+    Instant due = kNever;
+    Index goal{};
+  };
+
+  [[nodiscard]] Phase phase() const;
+  // Null unless one is being fetched.
+  [[nodiscard]] SnapshotFetch* fetch() { return std::get_if<SnapshotFetch>(&snapshot_); }
+  // An install can't be called off.
+  void drop_fetch();
   // Empty if nobody is heard.
   [[nodiscard]] std::optional<Index> best_commit() const;
   // Whether the leader has waited long enough for this replica to fetch the entries up to `goal`.
@@ -59,12 +97,12 @@ class CatchUp {
   [[nodiscard]] ReplicaId pick_source(Able able);
   void fetch_entries(consensus::Follower& follower, bool room);
   [[nodiscard]] bool offers_entries(const wire::Status& peer) const;
-  [[nodiscard]] bool entries_turned_up() const;
+  [[nodiscard]] bool entries_turned_up(const SnapshotFetch& fetch) const;
   [[nodiscard]] ReplicaId snapshot_source();
   [[nodiscard]] bool trusted(ReplicaId id) const { return shunned_until_[id] <= context_.now; }
   void begin_snapshot(bool entries_on_offer);
-  void review_snapshot();
-  void fetch_snapshot();
+  void review_snapshot(const SnapshotFetch& fetch);
+  void fetch_snapshot(SnapshotFetch& fetch);
   void share_slots(const consensus::Follower* follower);
 
   peers::Context& context_;
@@ -80,17 +118,11 @@ class CatchUp {
   // The next chunks are sized by the last. Its entries may have been unusually small.
   size_t entry_bytes_ = 1;
   uint32_t most_entries_ = 8;
-  std::optional<SnapshotFetch> snapshot_;
-  std::optional<Index> installing_;
-  bool far_behind_ = false;
-  bool entries_first_ = false;  // It is hollow, and any snapshot has made way for entries.
-  // While others follow a leader that is not heard here, it fetches their entries in rounds.
-  Instant round_due_ = kNever;
-  Index round_goal_{};
-  // The latest unbroken run of the leader's calls.
-  Instant called_since_;
-  Index last_when_called_{};
-  Instant called_until_ = Instant::min();
+  uint64_t behind_ = 0;  // Entries, when last compared with the peers.
+  SnapshotStage snapshot_;
+  Priority priority_ = Priority::kState;
+  Calls calls_;
+  Round round_;
   // After a foothold the link is left to the entries until one commits, but no longer than this.
   Instant snapshot_due_ = Instant::min();
   ReplicaId last_source_ = 0;
