@@ -186,8 +186,4 @@ Address Client::address_of(Target target) const {
   return parts_->atlas.resolve(parts_->name_of(target));
 }
 
-std::string Client::name_problem(Target target) const {
-  return parts_->atlas.problem_with(parts_->name_of(target));
-}
-
 }  // namespace tessera::admin

@@ -59,8 +59,6 @@ class Client {
   [[nodiscard]] const config::Cluster& cluster() const;
   // Zero while its name does not resolve.
   [[nodiscard]] Address address_of(Target target) const;
-  // A sentence that says why it does not, or nothing.
-  [[nodiscard]] std::string name_problem(Target target) const;
 
  private:
   struct Call {
