@@ -21,5 +21,11 @@ before it was logged leaves no key. Nothing in a request tells the two apart, so
 A renamed event keeps its old names for the same reason, which also means that a cached name is wrong only once its event says that it is archived.
 
 **Cost to the sale.** By callgrind on `service_speed 400000 50 8`, the first version took 290 more instructions a request, of 3,020. A search that carried
-its section's next part took 80 of them, and prefetching the larger event 63. Both went, with the seldom-used state behind a pointer. [Timings](../docs/timings.md#corrections)
-has what is left.
+its section's next part took 80 of them, and prefetching the larger event 63. Both went, with the seldom-used state behind a pointer. 130 are left, mostly in decoding the longer commands.
+That is less than the machine's noise:
+
+| | Commit 14945a9 | With corrections |
+|---|---|---|
+| `service_speed 6000000 50 80`, µs to apply a request, seven runs in turn | 1.31 (1.17 to 1.45) | 1.32 (1.12 to 1.55) |
+| `inventory_benchmark`, `onsale`, ns a request, six runs side by side on pinned cores | 810 (586 to 918) | 780 (659 to 960) |
+| The same, three runs in turn, not pinned | 827, 864, 959 | 929, 942, 953 |
