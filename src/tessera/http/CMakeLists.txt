@@ -1,3 +1,3 @@
 find_package(Boost 1.81 REQUIRED COMPONENTS url GLOBAL)
 
-tessera_module(http USES os PRIVATE_LIBS Boost::url OpenSSL::SSL Threads::Threads fmt::fmt)
+tessera_module(http USES net os PRIVATE_LIBS Boost::url OpenSSL::SSL Threads::Threads fmt::fmt)

@@ -3,9 +3,10 @@
 
 #include <unordered_map>
 
+#include "tessera/http/event_loop.h"
 #include "tessera/http/places.h"
 #include "tessera/http/server.h"
-#include "tessera/http/transport.h"
+#include "tessera/http/stream.h"
 
 namespace tessera::http {
 
@@ -19,14 +20,20 @@ class Closable {
 
 // What the connections of one thread share. It outlives them.
 struct Site {
-  Loop& loop;
+  EventLoop& loop;
   Limits limits;
   Places& places;
-  std::function<void()> on_closed;
+  const Tls* tls = nullptr;
+  // A connection keeps its place until its handler has let go of it, and then this runs.
+  std::function<void()> on_gone;
   Handler* handler = nullptr;
-  std::unordered_map<Places::Ticket, Closable*> connections;
+  std::unordered_map<Places::Ticket, std::shared_ptr<Closable>> open;
+  // Most requests are read, and most answers written, in one go. Only what is left over is copied
+  // to its connection, so these stay in the cache.
+  std::string input;
+  std::string output;
 };
 
-void serve_connection(Site& site, std::unique_ptr<Transport> transport, Places::Ticket ticket);
+void serve_connection(Site& site, os::Descriptor socket, Places::Ticket ticket);
 
 }  // namespace tessera::http

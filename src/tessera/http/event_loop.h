@@ -1,25 +1,41 @@
 #pragma once
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/thread_pool.hpp>
+#include <set>
 
 #include "tessera/http/handler.h"
+#include "tessera/net/mailbox.h"
 
 namespace tessera::http {
 
-// The threads that all loops share.
-struct Background {
-  static constexpr size_t kWideThreads = 3;
-  boost::asio::thread_pool wide{kWideThreads};
-  boost::asio::thread_pool single_file{1};
+// Hears of a descriptor's epoll events.
+class Watcher {
+ public:
+  virtual ~Watcher() = default;
+  virtual void on_ready(uint32_t events) = 0;
 };
 
-// A Loop on Boost.Asio. Its owner runs `context()` on one thread.
+// The threads that all loops share. Its end waits for their work.
+class Background {
+ public:
+  Background();
+  ~Background();
+  void run(std::function<void()> work, Lane lane);
+
+ private:
+  struct Threads;
+  std::unique_ptr<Threads> threads_;
+};
+
+// A Loop on epoll. It says when a socket is ready, and so needs no buffer for one that is not.
 class EventLoop final : public Loop {
  public:
-  explicit EventLoop(Background& background) : background_(background) {}
+  // Without a `background`, nothing may be offloaded.
+  explicit EventLoop(Background* background = nullptr);
 
-  boost::asio::io_context& context() { return context_; }
+  // Tells each change of the socket, until it is closed. The watcher must outlast that turn.
+  void add(int socket, Watcher& watcher);
+  // Sleeps until there is something to do, or until `until`, and does what is ready.
+  void turn(Instant until);
 
   void post(std::function<void()> task) override;
   std::unique_ptr<Alarm> make_alarm(std::function<void()> ring) override;
@@ -27,8 +43,18 @@ class EventLoop final : public Loop {
   void offload(std::function<void()> work, std::function<void()> then, Lane lane) override;
 
  private:
-  Background& background_;
-  boost::asio::io_context context_{1};
+  class Timer;
+
+  void add(int fd, uint32_t events, Watcher& watcher);
+  void take_events();
+  void ring_alarms();
+
+  Background* background_;
+  os::Descriptor epoll_;
+  bool more_events_ = false;
+  std::vector<std::unique_ptr<Watcher>> watches_;
+  std::set<std::pair<Instant, Timer*>> timers_;
+  net::Mailbox mailbox_;  // Last, because its tasks may hold alarms.
 };
 
 }  // namespace tessera::http

@@ -25,6 +25,9 @@ class Exchange {
   virtual void write_stream(SharedText text, std::function<void()> written) = 0;
   virtual void end_stream() = 0;
   [[nodiscard]] virtual bool is_open() const = 0;
+  // The peer has gone, or else has closed only its own side and still listens: TCP does not say
+  // which. Any thread may call it.
+  [[nodiscard]] virtual bool has_hung_up() const = 0;
 };
 
 // An alarm on a loop. Destroying it cancels it.
@@ -61,6 +64,7 @@ struct Admission {
   // It has shown who it is. Until a request has, its connection gives way to newer ones.
   bool known = false;
   Room* room = nullptr;  // For its body and its answer, unless they are small.
+  size_t operation = 0;  // For Handler::count.
 };
 
 // Each I/O thread has its own.
@@ -72,6 +76,8 @@ class Handler {
   virtual std::variant<Admission, Response> admit(const Request& head) = 0;
   virtual void handle(std::shared_ptr<Exchange> exchange) = 0;
   virtual Response describe(Fault fault) = 0;
+  // Sees each answer as it is written. The operation is 0 for a request that was not admitted.
+  virtual void count(size_t /*operation*/, const Response& /*answer*/, Duration /*wait*/) {}
 };
 
 }  // namespace tessera::http

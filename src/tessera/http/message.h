@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "tessera/base/bytes.h"
+#include "tessera/base/time.h"
 #include "tessera/http/room.h"
 
 namespace tessera::http {
@@ -21,6 +22,7 @@ struct Request {
   std::optional<std::string_view> idempotency_key;
   std::optional<std::string_view> last_event_id;
   std::string body;
+  Instant arrived;  // When its first bytes were read.
 };
 
 struct Header {
@@ -32,8 +34,13 @@ struct Response {
   unsigned status = 200;
   std::string_view content_type;  // A literal.
   std::string body;
-  absl::InlinedVector<Header, 2> headers;
-  SharedText shared_rest;  // Follows `body`. Whoever made it has counted its memory.
+  absl::InlinedVector<Header, 3> headers;
+  SharedText shared_rest;           // Follows `body`. Whoever made it has counted its memory.
+  std::string_view outcome = "ok";  // A literal, for Handler::count.
+
+  [[nodiscard]] size_t size() const {
+    return body.size() + (shared_rest ? shared_rest->size() : 0);
+  }
 };
 
 // A body or an answer up to this size needs no room, so a sale's requests never compete for any.

@@ -5,26 +5,24 @@
 #include <sys/resource.h>
 
 #include <atomic>
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/post.hpp>
+#include <boost/asio/ip/tcp.hpp>
 #include <future>
 #include <thread>
 
 #include "tessera/http/connection.h"
-#include "tessera/http/event_loop.h"
 #include "tessera/os/clock.h"
 #include "tessera/os/memory.h"
 
 namespace tessera::http {
 namespace {
 
-namespace asio = boost::asio;
-using boost::system::error_code;
+using Endpoint = boost::asio::ip::tcp::endpoint;
 
 constexpr size_t kSparePlaces = 256;
 // Connections that have been evicted and not closed yet. Past this, new ones wait in the kernel.
 constexpr size_t kMaxLeaving = 64;
 constexpr Duration kAcceptPause = 5ms;
+constexpr int kAcceptsAtOnce = 64;
 // The kernel would otherwise take megabytes for a peer that has stopped reading. Bytes that are on
 // their way don't count, so a long path stays full.
 constexpr int kMaxUnsentBytes = 64 * kKiB;
@@ -43,76 +41,91 @@ size_t count_places(const ServerOptions& options) {
                    os::usable_memory_bytes() / 4 / bytes_each});
 }
 
+// Gives `at` the port that it got. Throws std::system_error.
+os::Descriptor listen_at(Endpoint& at) {
+  os::Descriptor listener(
+      socket(at.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket");
+  const int fd = listener.get();
+  const int on = 1;
+  setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  socklen_t size = at.size();
+  if (bind(fd, at.data(), size) != 0 || listen(fd, SOMAXCONN) != 0 ||
+      getsockname(fd, at.data(), &size) != 0) {
+    throw std::system_error(errno, std::generic_category());
+  }
+  return listener;
+}
+
 // An I/O thread with its handler and its connections.
 class Worker {
  public:
-  Worker(Background& background, const Limits& limits, Places& places, std::atomic<size_t>& open,
-         const HandlerFactory& make_handler)
-      : loop_(background), site_{loop_, limits, places}, handler_(make_handler(loop_)) {
+  Worker(Background& background, const Limits& limits, Places& places, const Tls* tls,
+         std::atomic<size_t>& open, const HandlerFactory& make_handler)
+      : loop_(&background), site_{loop_, limits, places, tls}, handler_(make_handler(loop_)) {
     site_.handler = handler_.get();
-    site_.on_closed = [this, &open] {
-      --open;
-      stop_if_drained();
+    site_.on_gone = [&open] {
+      if (--open == 0) open.notify_all();
     };
   }
 
   EventLoop& loop() { return loop_; }
-  Site& site() { return site_; }
 
   void start() {
     thread_ = std::thread([this] {
-      const auto busy = asio::make_work_guard(loop_.context());
-      loop_.context().run();
+      net::sharpen_timers();
+      while (!stopping_) loop_.turn(kNever);
     });
+  }
+
+  void serve(int socket, Places::Ticket ticket) {
+    loop_.post([this, socket, ticket] { serve_connection(site_, {socket, "accept"}, ticket); });
   }
 
   void drain() {
     loop_.post([this] {
-      draining_ = true;
-      for (const auto& [ticket, connection] : std::unordered_map(site_.connections)) {
-        connection->drain();
-      }
-      stop_if_drained();
+      for (const auto& [ticket, connection] : std::unordered_map(site_.open)) connection->drain();
     });
   }
 
   void evict(Places::Ticket ticket) {
     loop_.post([this, ticket] {
-      const auto found = site_.connections.find(ticket);
-      if (found != site_.connections.end()) found->second->close();
+      const auto found = site_.open.find(ticket);
+      if (found != site_.open.end()) found->second->close();
     });
   }
 
-  void join() { thread_.join(); }
-
- private:
-  void stop_if_drained() {
-    if (draining_ && site_.connections.empty()) loop_.context().stop();
+  void stop() {
+    loop_.post([this] { stopping_ = true; });
+    thread_.join();
   }
 
+ private:
   EventLoop loop_;
   Site site_;
   std::unique_ptr<Handler> handler_;
-  bool draining_ = false;
+  bool stopping_ = false;
   std::thread thread_;
 };
 
 }  // namespace
 
-struct Server::Parts {
+struct Server::Parts final : Watcher {
   Parts(const ServerOptions& options, const HandlerFactory& make_handler)
       : options(options),
         make_handler(make_handler),
-        make_transport(uses_tls() ? tls_transports(options.certificate_file, options.key_file)
-                                  : plain_transports()),
         place_count(count_places(options)),
         places(max_known(), place_count - max_known()) {
-    for (size_t i = 0; i < options.threads; ++i) {
-      workers.push_back(
-          std::make_unique<Worker>(background, options.limits, places, open, make_handler));
+    if (!options.certificate_file.empty() || !options.key_file.empty()) {
+      tls = Tls::for_server(options.certificate_file, options.key_file);
     }
     listen();
-    pause = workers.front()->loop().make_alarm([this] { accept(); });
+    for (size_t i = 0; i < options.threads; ++i) {
+      workers.push_back(std::make_unique<Worker>(background, options.limits, places,
+                                                 tls ? &*tls : nullptr, open, make_handler));
+    }
+    EventLoop& loop = workers.front()->loop();
+    loop.add(listener.get(), *this);
+    pause = loop.make_alarm([this] { accept(); });
   }
 
   [[nodiscard]] size_t max_known() const {
@@ -120,84 +133,73 @@ struct Server::Parts {
                     place_count - std::min(kSparePlaces, place_count / 4));
   }
 
-  [[nodiscard]] bool uses_tls() const {
-    return !options.certificate_file.empty() || !options.key_file.empty();
-  }
-
   void listen() {
+    boost::system::error_code error;
+    endpoint = {boost::asio::ip::make_address(options.address, error), options.port};
     try {
-      const asio::ip::tcp::endpoint wanted(asio::ip::make_address(options.address), options.port);
-      if (!wanted.address().is_loopback() && !uses_tls() && !options.allow_plain_http) {
+      if (error) throw std::system_error(error);
+      if (!endpoint.address().is_loopback() && !tls && !options.allow_plain_http) {
         throw std::runtime_error(fmt::format(
             "{} is not loopback, so it needs TLS, or plain HTTP must be allowed", options.address));
       }
-      acceptor.emplace(workers.front()->loop().context(), wanted);
-      endpoint = acceptor->local_endpoint();
-    } catch (const boost::system::system_error& error) {
+      listener = listen_at(endpoint);
+    } catch (const std::system_error& failure) {
       throw std::runtime_error(fmt::format("cannot listen on {}:{}: {}", options.address,
-                                           options.port, error.code().message()));
+                                           options.port, failure.code().message()));
     }
   }
 
+  void on_ready(uint32_t /*events*/) override { accept(); }
+
   // Deals connections out in turn, which spreads them more evenly than SO_REUSEPORT's hash.
   void accept() {
-    if (!acceptor->is_open()) return;
-    if (open >= place_count + kMaxLeaving) {
-      return pause->ring_by(os::now() + kAcceptPause);
-    }
-    Worker& worker = *workers[accepted++ % workers.size()];
-    acceptor->async_accept(worker.loop().context(), [this, &worker](error_code error, Socket peer) {
-      if (error || !acceptor->is_open()) return pause->ring_by(os::now() + kAcceptPause);
-      peer.set_option(asio::ip::tcp::no_delay(true), error);
-      setsockopt(peer.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes,
-                 sizeof kMaxUnsentBytes);
+    if (listener.get() < 0) return;
+    for (int i = 0; i < kAcceptsAtOnce; ++i) {
+      if (open >= place_count + kMaxLeaving) return pause->ring_by(os::now() + kAcceptPause);
+      const int peer = accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+      if (peer < 0) return pause->ring_by(errno == EAGAIN ? kNever : os::now() + kAcceptPause);
+      setsockopt(peer, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes, sizeof kMaxUnsentBytes);
       ++open;
-      const auto ticket = places.enter([&worker](Places::Ticket own) { worker.evict(own); });
-      asio::post(worker.loop().context(),
-                 [this, &worker, ticket, peer = std::move(peer)]() mutable {
-                   serve_connection(worker.site(), make_transport(std::move(peer)), ticket);
-                 });
-      accept();
-    });
+      Worker& worker = *workers[accepted++ % workers.size()];
+      worker.serve(peer, places.enter([&worker](Places::Ticket own) { worker.evict(own); }));
+    }
+    pause->ring_by(os::now() + 1us);
   }
 
   void stop_accepting() {
     std::promise<void> stopped;
-    EventLoop& loop = workers.front()->loop();
-    loop.post([&] {
-      acceptor->close();
-      // The cancelled accept holds another worker's socket, so it must end first.
-      loop.post([&] { stopped.set_value(); });
+    workers.front()->loop().post([&] {
+      listener = {};
+      stopped.set_value();
     });
     stopped.get_future().wait();
   }
 
   const ServerOptions options;
   const HandlerFactory make_handler;
-  const TransportFactory make_transport;
   const size_t place_count;
   Places places;
-  Background background;
+  std::optional<Tls> tls;
   std::atomic<size_t> open = 0;
   std::vector<std::unique_ptr<Worker>> workers;
-  std::optional<asio::ip::tcp::acceptor> acceptor;
-  asio::ip::tcp::endpoint endpoint;
+  Background background;  // After the workers, because its last work posts to their loops.
+  os::Descriptor listener;
+  Endpoint endpoint;
   std::unique_ptr<Alarm> pause;
   size_t accepted = 0;
 };
 
 Server::Server(const ServerOptions& options, const HandlerFactory& make_handler) {
   parts_ = std::make_unique<Parts>(options, make_handler);
-  parts_->accept();
   for (const auto& worker : parts_->workers) worker->start();
 }
 
 Server::~Server() {
   parts_->stop_accepting();
   for (const auto& worker : parts_->workers) worker->drain();
-  for (const auto& worker : parts_->workers) worker->join();
-  parts_->background.wide.join();
-  parts_->background.single_file.join();
+  // Every loop runs until all are done, since one thread's requests may need another's.
+  while (const size_t open = parts_->open) parts_->open.wait(open);
+  for (const auto& worker : parts_->workers) worker->stop();
 }
 
 uint16_t Server::port() const { return parts_->endpoint.port(); }
@@ -206,7 +208,7 @@ size_t Server::max_connections() const { return parts_->max_known(); }
 
 std::string Server::url() const {
   const auto address = parts_->endpoint.address();
-  return fmt::format("{}://{}:{}", parts_->uses_tls() ? "https" : "http",
+  return fmt::format("{}://{}:{}", parts_->tls ? "https" : "http",
                      address.is_v6() ? "[" + address.to_string() + "]" : address.to_string(),
                      port());
 }

@@ -1,4 +1,5 @@
-// An HTTP/1.1 server on Boost.Beast, with TLS, and with a bound on everything a peer can use up.
+// An HTTP/1.1 server on Boost.Beast's parser, with TLS, and with a bound on everything a peer can
+// use up.
 #pragma once
 
 #include "tessera/base/bytes.h"
@@ -10,7 +11,7 @@ constexpr size_t kMaxHeadBytes = 8 * kKiB;
 // A large body earns this much more time than `request_timeout`.
 constexpr size_t kBodyBytesPerExtraSecond = 256 * kKiB;
 
-// The most that a connection takes outside the rooms. Asio's buffers are most of the second.
+// The most that a connection takes outside the rooms. A handshake is most of the second.
 constexpr size_t kConnectionBytes = 32 * kKiB;
 constexpr size_t kTlsConnectionBytes = 128 * kKiB;
 
