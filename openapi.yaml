@@ -9,6 +9,9 @@ info:
     takes effect at most once and gets the original answer. An error's `outcome` is `not_done`
     or `unknown`; after `unknown`, or no answer at all, retry with the same key.
 
+    An answer that the cluster gave about an event has the header `Tessera-Group`, with the number
+    of the event's group. A load balancer may route by it.
+
     Money is in minor units. IDs are strings. Unknown fields and nulls in requests are errors.
 servers:
   - url: http://127.0.0.1:8080
@@ -796,6 +799,17 @@ paths:
                         group: {type: integer}
                         leader: {type: [integer, "null"]}
                         replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [reads]
+      summary: This gateway's counts and waits, for Prometheus
+      responses:
+        "200":
+          description: In the text format, version 0.0.4
+          content: {"text/plain; version=0.0.4; charset=utf-8": {schema: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /healthz:

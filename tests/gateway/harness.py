@@ -93,8 +93,9 @@ class Caller:
             connection.request(method, path, sent, headers)
             response = connection.getresponse()
             text = response.read()
-        got = json.loads(text)
-        contract.check(method, path, body, response.status, response.headers["Content-Type"], got)
+        content_type = response.headers["Content-Type"]
+        got = text.decode() if content_type.startswith("text/plain") else json.loads(text)
+        contract.check(method, path, body, response.status, content_type, got)
         return Answer(response.status, response.headers, text, got)
 
     def get(self, path: str) -> Answer:
@@ -102,6 +103,12 @@ class Caller:
 
     def post(self, path: str, body: Any = None, key: str | None = None) -> Answer:
         return self.call("POST", path, body, key)
+
+    def metrics(self) -> dict[str, float]:
+        """By name and labels, as they are written."""
+        lines = self.get("/metrics").body.splitlines()
+        samples = (line.rpartition(" ") for line in lines if not line.startswith("#"))
+        return {name: float(value) for name, _, value in samples}
 
     @contextmanager
     def stream(self, path: str, last_id: str | None = None) -> Iterator[Iterator[dict[str, Any]]]:

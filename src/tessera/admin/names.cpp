@@ -1,7 +1,10 @@
 #include "tessera/admin/names.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 namespace tessera::admin {
 namespace {
@@ -58,6 +61,21 @@ std::vector<Figure> figures_of(const Status& status) {
   TESSERA_HOST_COUNTERS(TESSERA_FIGURE)
 #undef TESSERA_FIGURE
   return figures;
+}
+
+std::string metric_lines(std::string_view name, std::string_view labels,
+                         const WaitHistogram& waits) {
+  std::string text;
+  uint64_t count = 0;
+  for (size_t bucket = 0; bucket < waits.counts.size(); ++bucket) {
+    count += waits.counts[bucket];
+    const double bound =
+        bucket + 1 < waits.counts.size() ? WaitHistogram::bound_us(bucket) / 1e6 : INFINITY;
+    text += fmt::format("{}_bucket{{{},le=\"{}\"}} {}\n", name, labels,
+                        std::isinf(bound) ? "+Inf" : fmt::to_string(bound), count);
+  }
+  return text + fmt::format("{0}_sum{{{1}}} {2}\n{0}_count{{{1}}} {3}\n", name, labels,
+                            waits.sum_us / 1e6, count);
 }
 
 }  // namespace tessera::admin

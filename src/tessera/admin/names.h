@@ -2,6 +2,7 @@
 #pragma once
 
 #include "tessera/admin/messages.h"
+#include "tessera/base/wait_histogram.h"
 
 namespace tessera::admin {
 
@@ -17,5 +18,9 @@ struct Figure {
 };
 
 std::vector<Figure> figures_of(const Status& status);
+
+// One series of a Prometheus histogram, in seconds.
+std::string metric_lines(std::string_view name, std::string_view labels,
+                         const WaitHistogram& waits);
 
 }  // namespace tessera::admin

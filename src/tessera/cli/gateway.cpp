@@ -12,7 +12,7 @@
 namespace tessera::cli {
 namespace {
 
-// More threads make smaller bodies, and so more work for the replicas.
+// As many as one group can keep busy.
 constexpr size_t kMaxDefaultThreads = 8;
 
 size_t default_threads() { return std::min<size_t>(os::usable_cores(), kMaxDefaultThreads); }
@@ -22,6 +22,7 @@ struct GatewayFlags {
   gateway::Options options{.server = {.port = gateway::kDefaultPort, .threads = default_threads()}};
   bool sale_only = false;
   std::string url_file;
+  std::vector<double> loss;
 };
 
 void add_duration(CLI::App& command, const std::string& name, Duration& value,
@@ -39,6 +40,10 @@ void run(GatewayFlags& flags) {
   const std::filesystem::path keys = flags.cluster.key_folder();
   gateway::Options& options = flags.options;
   options.client = client::load_options(flags.cluster.file, KeyKind::kSale, keys);
+  net::Loss& loss = options.client.loss;
+  const std::array parts{&loss.rate, &loss.burst, &loss.shared, &loss.duplicate};
+  for (size_t i = 0; i < flags.loss.size(); ++i) *parts.at(i) = flags.loss[i];
+  loss.seed = config::random_uid().low;
   options.tokens.sale = config::load_tokens(keys, config::Holder::kSale);
   if (!flags.sale_only) {
     options.tokens.operators = config::load_tokens(keys, config::Holder::kOperator);
@@ -90,6 +95,12 @@ void add_gateway_command(CLI::App& app) {
   add_duration(command, "--idle-timeout-ms", server.limits.idle_timeout, "Between requests");
   add_duration(command, "--call-timeout-ms", flags->options.call_timeout,
                "For the cluster to answer");
+  command
+      .add_option("--inject-loss", flags->loss, "For benchmarks: as a workload's `network` keys")
+      ->type_name("LOSS[,BURST,SHARED,DUPLICATE]")
+      ->delimiter(',')
+      ->expected(1, 4)
+      ->check(CLI::NonNegativeNumber);
   command.callback([flags] { run(*flags); });
 }
 

@@ -47,6 +47,7 @@ struct EmbeddedClient::Parts {
     const Open call = std::exchange(open[slot], {});
     free_slots.push_back(slot);
     Reply reply = judge(completion, call.id, call.fresh, call.harmless);
+    reply.group = api::group_of(call.event);
     if (reply.is(api::Status::kEventArchived)) events[call.event].archived = true;
     if (reply.cause == Cause::kTimedOut) {
       reply.detail = routes.explain_silence(api::group_of(call.event));

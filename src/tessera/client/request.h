@@ -77,7 +77,8 @@ struct Reply {
   Outcome outcome = Outcome::kUnknown;
   Cause cause = Cause::kTimedOut;
   RequestId id;
-  Stamp stamp;  // For kAnswered.
+  Stamp stamp;        // For kAnswered.
+  GroupId group = 0;  // Where it was sent last, unless it was rejected.
   // For kAnswered (unless a newer server sent a kind unknown here), and a Status for kRejected.
   std::optional<api::Result> result;
   std::string detail;  // For a person: why it was rejected, or timed out if that is known.

@@ -1,46 +1,132 @@
 #include "tessera/gateway/backend.h"
 
-namespace tessera::gateway {
+#include <algorithm>
+#include <thread>
 
-Backend::Backend(http::Loop& loop, client::Options options, Duration timeout)
-    : loop_(loop),
-      timeout_(timeout),
-      alarm_(loop.make_alarm([this] { poll(true); })),
-      client_(std::move(options)) {
-  loop.watch(client_.fd(), [this] { poll(true); });
+#include "tessera/http/event_loop.h"
+
+namespace tessera::gateway {
+namespace {
+
+// For comparing designs: each (a client for each thread), home (a group's calls are handed to one
+// I/O thread), thread (to a thread of its own), or any (any thread does the work).
+const std::string_view kDesign = getenv("TESSERA_SENDERS") ? getenv("TESSERA_SENDERS") : "any";
+
+void host(Sender& sender, http::Loop& loop) {
+  auto alarm = std::make_shared<std::unique_ptr<http::Alarm>>();
+  const auto work = [&sender, alarm](bool readable) {
+    Errands none;
+    sender.woken = false;
+    (*alarm)->ring_by(sender.work(none, readable));
+  };
+  *alarm = loop.make_alarm([work] { work(true); });
+  loop.watch(sender.fd(), [work] { work(true); });
+  sender.wake = [&loop, work] { loop.post([work] { work(false); }); };
+}
+
+}  // namespace
+
+GroupId Homes::of(api::EventId event) const {
+  const auto found = moved_.find(event);
+  return found == moved_.end() ? api::group_of(event) : found->second;
+}
+
+void Homes::note(api::EventId event, GroupId group) {
+  if (group == of(event)) return;
+  if (moved_.size() == kMaxMoved) moved_.clear();
+  moved_[event] = group;
+}
+
+Backend::Backend(Station& station, Senders& senders) : station_(station) {
+  for (Sender& sender : senders) {
+    const bool watches = links_.size() % station.threads == station.thread;
+    Link& link = links_.emplace_back(Link{sender});
+    link.alarm = station.loop.make_alarm([&link] { work(link, true); });
+    if (!watches) continue;
+    if (kDesign == "home") {
+      host(sender, station.loop);
+    } else if (kDesign == "thread") {
+      auto* loop = new http::EventLoop();
+      host(sender, *loop);
+      std::thread([loop] {
+        net::sharpen_timers();
+        for (;;) loop->turn(kNever);
+      }).detach();
+    } else {
+      station.loop.watch(sender.fd(), [&link] { work(link, true); });
+    }
+  }
+}
+
+void Backend::work(Link& link, bool readable) {
+  if (link.sender.wake) return link.sender.leave(link.leaving);
+  link.alarm->ring_by(link.sender.work(link.leaving, readable));
+}
+
+Errand& Backend::add(api::EventId event, client::Callback done) {
+  Link& link =
+      links_[(kDesign == "each" ? station_.thread : station_.homes.of(event)) % links_.size()];
+  if (link.leaving.empty()) {
+    station_.loop.post([&link] {
+      if (!link.leaving.empty()) work(link, false);
+    });
+  }
+  Errand& errand = *link.leaving.emplace_back(std::make_unique<Errand>());
+  errand.origin = this;
+  errand.request.event = event;
+  errand.done = std::move(done);
+  return errand;
 }
 
 void Backend::submit(client::Request request, client::Callback done) {
-  request.timeout = timeout_;
-  client_.submit(std::move(request), std::move(done));
-  poll_soon();
+  request.timeout = station_.timeout;
+  Errand& errand = add(request.event, std::move(done));
+  errand.request = std::move(request);
 }
 
 void Backend::create_event(client::PackedEvent event, client::Callback done) {
-  event.timeout = timeout_;
-  client_.create_event(std::move(event), std::move(done));
-  poll_soon();
+  event.timeout = station_.timeout;
+  add(api::kCatalogue, std::move(done)).steps = [event = std::move(event)](auto& client,
+                                                                           auto finish) mutable {
+    client.create_event(std::move(event), std::move(finish));
+  };
 }
 
 void Backend::amend_event(client::Amendment amendment, client::Callback done) {
-  amendment.timeout = timeout_;
-  client_.amend_event(std::move(amendment), std::move(done));
-  poll_soon();
+  amendment.timeout = station_.timeout;
+  add(amendment.event, std::move(done)).steps = [amendment](auto& client, auto finish) {
+    client.amend_event(amendment, std::move(finish));
+  };
 }
 
 void Backend::archive_event(api::EventId event, api::Archive archive, client::Callback done) {
-  client_.archive_event(event, archive, std::move(done), timeout_);
-  poll_soon();
+  add(event, std::move(done)).steps = [=, timeout = station_.timeout](auto& client, auto finish) {
+    client.archive_event(event, archive, std::move(finish), timeout);
+  };
 }
 
-void Backend::poll_soon() {
-  if (std::exchange(poll_posted_, true)) return;
-  loop_.post([this] {
-    poll_posted_ = false;
-    poll(false);
-  });
+void Backend::take_back(Errands& errands) {
+  std::unique_lock lock(mutex_);
+  const bool first = returned_.empty();
+  std::ranges::move(errands, std::back_inserter(returned_));
+  lock.unlock();
+  errands.clear();
+  if (first) station_.loop.post([this] { deliver(); });
 }
 
-void Backend::poll(bool readable) { alarm_->ring_by(client_.poll(readable)); }
+void Backend::deliver() {
+  {
+    const std::lock_guard lock(mutex_);
+    delivering_.swap(returned_);
+  }
+  for (std::unique_ptr<Errand>& errand : delivering_) {
+    if (!errand->steps && errand->reply.cause == client::Cause::kAnswered) {
+      station_.homes.note(errand->request.event, errand->reply.group);
+    }
+    errand->done(std::move(errand->reply));
+    errand.reset();
+  }
+  delivering_.clear();
+}
 
 }  // namespace tessera::gateway

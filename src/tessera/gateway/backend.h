@@ -1,14 +1,43 @@
 #pragma once
 
-#include "tessera/client/embedded_client.h"
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "tessera/gateway/sender.h"
 #include "tessera/http/handler.h"
 
 namespace tessera::gateway {
 
-// A client that runs on an I/O thread's loop. Requests that arrive in one turn leave in one body.
-class Backend {
+// A group's calls all go through one of them, so several groups can keep several threads busy.
+using Senders = std::deque<Sender>;
+
+// Where one thread last found each event. A wrong guess costs only time.
+class Homes {
  public:
-  Backend(http::Loop& loop, client::Options options, Duration timeout);
+  [[nodiscard]] GroupId of(api::EventId event) const;
+  void note(api::EventId event, GroupId group);
+
+ private:
+  // Past this, all are found again.
+  static constexpr size_t kMaxMoved = 100'000;
+  absl::flat_hash_map<api::EventId, GroupId> moved_;
+};
+
+// What the backends of one I/O thread share.
+struct Station {
+  http::Loop& loop;
+  size_t thread = 0;  // Of `threads`.
+  size_t threads = 1;
+  Duration timeout{};
+  Homes homes;
+};
+
+// One I/O thread's way to a set of senders. The calls of one turn go over together.
+class Backend final : public Origin {
+ public:
+  // The threads' backends divide the senders' sockets among them.
+  Backend(Station& station, Senders& senders);
 
   void submit(client::Request request, client::Callback done);
   void create_event(client::PackedEvent event, client::Callback done);
@@ -16,14 +45,22 @@ class Backend {
   void archive_event(api::EventId event, api::Archive archive, client::Callback done);
 
  private:
-  void poll_soon();
-  void poll(bool readable);
+  struct Link {
+    Sender& sender;
+    Errands leaving;
+    std::unique_ptr<http::Alarm> alarm;
+  };
 
-  http::Loop& loop_;
-  const Duration timeout_;
-  std::unique_ptr<http::Alarm> alarm_;
-  bool poll_posted_ = false;
-  client::EmbeddedClient client_;  // Last, because its destructor runs callbacks.
+  Errand& add(api::EventId event, client::Callback done);
+  static void work(Link& link, bool readable);
+  void take_back(Errands& errands) override;
+  void deliver();
+
+  Station& station_;
+  std::deque<Link> links_;
+  Errands delivering_;
+  std::mutex mutex_;
+  Errands returned_;
 };
 
 }  // namespace tessera::gateway

@@ -113,6 +113,12 @@ http::Lane lane_for(bool huge) { return huge ? http::Lane::kSingleFile : http::L
 
 }  // namespace
 
+void Call::respond(http::Response response) const {
+  if (event)
+    response.headers.push_back({"Tessera-Group", std::to_string(services.homes.of(event->id))});
+  exchange->respond(std::move(response));
+}
+
 http::Response render(const Call& call, const client::Reply& reply) {
   json::Object body = json::make_object();
   if (call.event) body["event"] = json::event_text(call.event->id);
@@ -189,7 +195,7 @@ void answer(const SharedCall& call, client::Reply&& reply) {
   auto state = std::make_shared<Answer>(Answer{std::move(reply), std::move(waiting)});
   attempt_in(
       lane, call, [call, state] { state->response = render(*call, state->reply); },
-      [call, state] { call->exchange->respond(std::move(state->response)); });
+      [call, state] { call->respond(std::move(state->response)); });
 }
 
 void answer_unsent(const SharedCall& call, client::Reply reply) {

@@ -17,6 +17,7 @@ constexpr size_t kMaxKeyBytes = 255;
 struct Call;
 class ClusterView;
 class Feeds;
+class Metrics;
 class SeatMaps;
 using SharedCall = std::shared_ptr<Call>;
 
@@ -30,6 +31,8 @@ struct Services {
   Feeds& feeds;
   SeatMaps& seat_maps;
   Rooms& rooms;
+  const Homes& homes;
+  const Metrics& metrics;
 };
 
 // What a command is built from.
@@ -63,6 +66,8 @@ struct Call {
   bool has_newest = false;  // `event` was read after the call came.
 
   [[nodiscard]] bool is_write() const { return route.method != "GET"; }
+  // For what the cluster has said. It adds the hint for load balancers.
+  void respond(http::Response response) const;
   [[nodiscard]] json::Fields query_fields() const {
     return json::Fields(query, json::Fields::Source::kQuery);
   }

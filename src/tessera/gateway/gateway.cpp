@@ -6,6 +6,7 @@
 #include "tessera/gateway/assets.h"
 #include "tessera/gateway/cluster_view.h"
 #include "tessera/gateway/feeds.h"
+#include "tessera/gateway/metrics.h"
 #include "tessera/gateway/routes.h"
 #include "tessera/gateway/seat_maps.h"
 #include "tessera/gateway/target.h"
@@ -20,27 +21,32 @@ size_t seats_to_cache() {
   return std::min(EventCache::kMaxSeats, os::usable_memory_bytes() / 4 / kBytesPerSeat);
 }
 
+Senders make_senders(client::Options options, KeyKind role, size_t count) {
+  options.role = role;
+  Senders senders;
+  for (; senders.size() < count; ++options.loss.seed) senders.emplace_back(options);
+  return senders;
+}
+
 struct Shared {
   explicit Shared(Options given) : options(std::move(given)) {
-    if (!options.tokens.operators.empty()) cluster = std::make_unique<ClusterView>(options.client);
+    if (options.tokens.operators.empty()) return;
+    operators = make_senders(options.client, KeyKind::kOperator, 1);
+    cluster = std::make_unique<ClusterView>(options.client);
   }
 
   const Options options;
   Rooms rooms;
   EventCache events{seats_to_cache()};
+  Senders sale = make_senders(options.client, KeyKind::kSale, options.server.threads);
+  // A body's answers travel together, and a hold would wait for every datagram of a map.
+  Senders seat_maps = make_senders(options.client, KeyKind::kSale, 1);
+  Senders operators;
   std::unique_ptr<ClusterView> cluster;
+  Metrics metrics{
+      options.server.threads, {&sale, &seat_maps, &operators}, options.client.loss.rate};
+  size_t handlers = 0;
 };
-
-client::Options options_for(const Options& options, KeyKind role) {
-  client::Options client = options.client;
-  client.role = role;
-  return client;
-}
-
-std::unique_ptr<Backend> make_backend(http::Loop& loop, const Options& options, KeyKind role) {
-  if (role == KeyKind::kOperator && options.tokens.operators.empty()) return nullptr;
-  return std::make_unique<Backend>(loop, options_for(options, role), options.call_timeout);
-}
 
 // The IETF draft puts the key in quotes, with escapes, and most callers don't. Both mean the same
 // key.
@@ -76,20 +82,23 @@ class Handler final : public http::Handler {
  public:
   Handler(std::shared_ptr<Shared> shared, http::Loop& loop)
       : shared_(std::move(shared)),
-        sale_(make_backend(loop, shared_->options, KeyKind::kSale)),
-        operators_(make_backend(loop, shared_->options, KeyKind::kOperator)),
-        events_(shared_->events, *sale_, loop),
-        feeds_(loop, *sale_, events_, shared_->rooms.feeds),
-        seat_maps_(loop, options_for(shared_->options, KeyKind::kSale),
-                   shared_->options.call_timeout),
-        services_{loop,    *sale_, operators_.get(), shared_->cluster.get(),
-                  events_, feeds_, seat_maps_,       shared_->rooms} {}
-
-  // The clients' last callbacks use the other members.
-  ~Handler() override {
-    operators_.reset();
-    sale_.reset();
-  }
+        station_{loop, shared_->handlers++, shared_->options.server.threads,
+                 shared_->options.call_timeout},
+        sale_(station_, shared_->sale),
+        operators_(station_, shared_->operators),
+        events_(shared_->events, sale_, loop),
+        feeds_(loop, sale_, events_, shared_->rooms.feeds),
+        seat_maps_(station_, shared_->seat_maps),
+        services_{loop,
+                  sale_,
+                  shared_->cluster ? &operators_ : nullptr,
+                  shared_->cluster.get(),
+                  events_,
+                  feeds_,
+                  seat_maps_,
+                  shared_->rooms,
+                  station_.homes,
+                  shared_->metrics} {}
 
   // Only a caller with the right token gets to send a body.
   std::variant<http::Admission, http::Response> admit(const http::Request& head) override {
@@ -108,10 +117,10 @@ class Handler final : public http::Handler {
       if (role == Role::kAnyone) return to_response(unauthorized(keyed));
       if (role < found.route->role) return to_response(forbidden(keyed));
       Rooms& rooms = shared_->rooms;
-      if (!is_write) return http::Admission{0, true, &rooms.reads};
+      if (!is_write) return http::Admission{0, true, &rooms.reads, found.operation};
       return found.route->role == Role::kOperator
-                 ? http::Admission{kMaxOperatorBodyBytes, true, &rooms.uploads}
-                 : http::Admission{kMaxSaleBodyBytes, true, &rooms.sales};
+                 ? http::Admission{kMaxOperatorBodyBytes, true, &rooms.uploads, found.operation}
+                 : http::Admission{kMaxSaleBodyBytes, true, &rooms.sales, found.operation};
     } catch (const json::Error& error) {
       return to_response(problem_of(error.status(), error.what()));
     }
@@ -138,10 +147,15 @@ class Handler final : public http::Handler {
 
   http::Response describe(http::Fault fault) override { return to_response(problem_of(fault)); }
 
+  void count(size_t operation, const http::Response& answer, Duration wait) override {
+    shared_->metrics.count(station_.thread, operation, answer, wait);
+  }
+
  private:
   std::shared_ptr<Shared> shared_;
-  std::unique_ptr<Backend> sale_;
-  std::unique_ptr<Backend> operators_;
+  Station station_;
+  Backend sale_;
+  Backend operators_;
   EventFinder events_;
   Feeds feeds_;
   SeatMaps seat_maps_;

@@ -113,6 +113,7 @@ json::Object to_json(const Problem& problem, const json::Object& extra) {
 http::Response to_response(const Problem& problem, const json::Object& extra) {
   http::Response response = json_response(problem.status, to_json(problem, extra));
   response.content_type = "application/problem+json";
+  response.outcome = problem.code;
   if (problem.status == 401) response.headers.push_back({"WWW-Authenticate", "Bearer"});
   if (problem.status == 429 || problem.status == 504) {
     response.headers.push_back({"Retry-After", "1"});

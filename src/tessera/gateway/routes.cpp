@@ -3,6 +3,7 @@
 #include "tessera/gateway/catalogue.h"
 #include "tessera/gateway/cluster_view.h"
 #include "tessera/gateway/feeds.h"
+#include "tessera/gateway/metrics.h"
 #include "tessera/gateway/seat_maps.h"
 #include "tessera/json/commands.h"
 
@@ -81,6 +82,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/events/{event}/changes", kSale, kCommand, read_changes},
     {"GET", "/v1/events/{event}/changes/stream", kSale, serve_stream},
     {"GET", "/v1/events", kSale, serve_list},
+    {"GET", "/metrics", kSale, serve_metrics},
     {"POST", "/v1/events", kOperator, serve_create, nullptr, 201},
     {"POST", "/v1/imports", kOperator, serve_import, nullptr, 201},
     {"POST", "/v1/events/{event}/amend", kOperator, serve_amend},
@@ -130,11 +132,14 @@ Match match(std::string_view method, std::span<const std::string> segments) {
     const auto parameters = fit(route.path, segments);
     if (!parameters) continue;
     if (route.method == method) {
-      return {&route, std::string(parameters->reference), std::string(parameters->item)};
+      const auto operation = static_cast<size_t>(&route - kRoutes.data()) + 1;
+      return {&route, operation, std::string(parameters->reference), std::string(parameters->item)};
     }
     found.allowed.append(found.allowed.empty() ? "" : ", ").append(route.method);
   }
   return found;
 }
+
+const Route& route_of(size_t operation) { return kRoutes.at(operation - 1); }
 
 }  // namespace tessera::gateway

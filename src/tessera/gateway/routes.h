@@ -7,6 +7,7 @@ namespace tessera::gateway {
 
 struct Match {
   const Route* route = nullptr;
+  size_t operation = 0;   // The route's number, from 1.
   std::string reference;  // As in Call.
   std::string item;
   std::string allowed;  // Without a route: the methods that the path does take, if any.
@@ -14,5 +15,6 @@ struct Match {
 
 // `segments` are the path's, decoded.
 Match match(std::string_view method, std::span<const std::string> segments);
+const Route& route_of(size_t operation);
 
 }  // namespace tessera::gateway

@@ -19,8 +19,7 @@ void answer_all(const std::vector<SharedCall>& calls, const client::Reply& reply
                                if (!event) return answer_all(calls, why);
                                calls.front()->event = std::move(event);
                                const http::Response response = render(*calls.front(), reply);
-                               for (const SharedCall& call : calls)
-                                 call->exchange->respond(response);
+                               for (const SharedCall& call : calls) call->respond(response);
                              });
 }
 
@@ -38,9 +37,8 @@ void serve_seat_map(const SharedCall& call) {
   });
 }
 
-SeatMaps::SeatMaps(http::Loop& loop, client::Options options, Duration timeout)
-    : alarm_(loop.make_alarm([this] { read_due(); })),
-      backend_(loop, std::move(options), timeout) {}
+SeatMaps::SeatMaps(Station& station, Senders& senders)
+    : alarm_(station.loop.make_alarm([this] { read_due(); })), backend_(station, senders) {}
 
 void SeatMaps::serve(const SharedCall& call, std::string channel) {
   const Map map{call->event->id, std::move(channel)};

@@ -16,9 +16,7 @@ class SeatMaps {
   // The pause after a read, for each seat of the event: 4 ms for the largest.
   static constexpr std::chrono::nanoseconds kPausePerSeat{16};
 
-  // It has a client of its own, because a body's answers travel together, and a hold would wait
-  // for every datagram of a map.
-  SeatMaps(http::Loop& loop, client::Options options, Duration timeout);
+  SeatMaps(Station& station, Senders& senders);
 
   // The call must have its event.
   void serve(const SharedCall& call, std::string channel);

@@ -80,7 +80,7 @@ void EventLoop::add(int socket, Watcher& watcher) {
 }
 
 void EventLoop::watch(int fd, std::function<void()> ready) {
-  add(fd, EPOLLIN, *watches_.emplace_back(std::make_unique<Watch>(std::move(ready))));
+  add(fd, EPOLLIN | EPOLLET, *watches_.emplace_back(std::make_unique<Watch>(std::move(ready))));
 }
 
 void EventLoop::turn(Instant until) {

@@ -49,7 +49,7 @@ class Loop {
   // Runs `task` after the work that is ready now. Any thread may call it.
   virtual void post(std::function<void()> task) = 0;
   virtual std::unique_ptr<Alarm> make_alarm(std::function<void()> ring) = 0;
-  // Calls `ready` whenever `fd` has input, for the life of the loop.
+  // Calls `ready` each time that `fd` gets more input, for the life of the loop.
   virtual void watch(int fd, std::function<void()> ready) = 0;
   // Runs `work` on a background thread, so that it delays no other request, and then `then`.
   virtual void offload(std::function<void()> work, std::function<void()> then, Lane lane) = 0;
