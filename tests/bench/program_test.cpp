@@ -132,6 +132,46 @@ TEST_F(Program, SharesMergeAndOneClusterTakesSeveralRuns) {
   }
 }
 
+TEST_F(Program, ChecksEveryAnswerThroughGatewaysWhileLeadersFail) {
+  const Ran ran = bench(
+      "--groups 2 --gateways 2 --gateway-threads 3 --by-group --setting log_bytes=16777216 "
+      "--set duration_s=5 --set inventory.replace_at_sold=0.3 --set traffic.retry_after_ms=200 "
+      "--set traffic.repeat_share=0.1 --set traffic.repeat_altered_share=0.5 "
+      "--set traffic.client_lifetime_s=0.5 --set after_hold.refund_share=0.2 "
+      "--set mix.read_order=0.1 --set mix.hold_standing=0.1 "
+      R"(--set 'fault=[{at_s=1, for_s=1, action="kill", target="leader", group="all"}]')");
+  ASSERT_EQ(ran.code, 0) << ran.output;
+  EXPECT_TRUE(cleaned_up());
+  EXPECT_GT(number("/check/checked"), number("/answered"));
+  EXPECT_EQ(number("/gateways/measured"), 2);
+  EXPECT_EQ(number("/gateways/bad_answers"), 0);
+  for (const char* field :
+       {"/outcomes/purchased", "/outcomes/refunded", "/outcomes/order_read", "/outcomes/repeated",
+        "/outcomes/availability_read", "/outcomes/id_reused", "/elections", "/gateways/cpu_s",
+        "/client_traffic/bodies"}) {
+    EXPECT_GT(number(field), 0) << field;
+  }
+}
+
+TEST_F(Program, EachShareStartsItsOwnGateway) {
+  const std::string config = start_cluster();
+  cluster::PortLeases ports;
+  const uint16_t port = config::parse_name(ports.lease_group(3).names.front()).port;
+  const auto share = [&](int rank) {
+    return bench(fmt::format(
+        "--config {} --share {}/2 --port {} --set duration_s=2 --gateways 1 --gateway-threads 2",
+        config, rank, port));
+  };
+  std::future<Ran> second = std::async(std::launch::async, share, 1);
+  const Ran first = share(0);
+  ASSERT_EQ(first.code, 0) << first.output;
+  ASSERT_EQ(second.get().code, 0);
+  EXPECT_NEAR(number("/offered"), 3000, 300);
+  EXPECT_GT(number("/check/checked"), number("/answered"));
+  EXPECT_EQ(number("/gateways/measured"), 2);
+  EXPECT_TRUE(cleaned_up());
+}
+
 TEST_F(Program, AnswersThatTheRecordCannotExplainFailTheRun) {
   const std::string config = start_cluster();
   std::future<Ran> running = std::async(
@@ -157,6 +197,7 @@ TEST_F(Program, RejectsBadInputBeforeStartingAnything) {
       {"--groups 1 --set traffic.speed=1", "traffic.speed is an unknown key"},
       {"--groups 1 --setting warp=9", "warp"},
       {"--groups 0", "--groups"},
+      {"--groups 1 --by-group", "need --gateways"},
       {"", "give --groups"},
       {"--config none.toml --share 2/2", "below N"},
       {R"(--groups 1 --set 'fault=[{at_s=1, action="restart_group", group=1}]')", "names group 1"},

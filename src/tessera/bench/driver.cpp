@@ -8,6 +8,7 @@
 #include <ctime>
 
 #include "tessera/bench/flights.h"
+#include "tessera/net/poll.h"
 #include "tessera/workload/arrivals.h"
 
 namespace tessera::bench {
@@ -24,6 +25,7 @@ constexpr Duration kMailInterval = 50ms;
 
 // Leaves a thread idle most of the time, even with small datagrams.
 constexpr double kRatePerThread = 25'000;
+constexpr double kHttpRatePerThread = 20'000;
 // Below this rate from one client to one group, most requests leave alone, at five times the cost.
 constexpr double kLoneRatePerChannel = 400;
 constexpr double kLoneRatePerThread = 5'000;
@@ -65,15 +67,13 @@ std::vector<Part> divide_load(const Plan& plan, unsigned cores) {
       workload::zipf_shares(workload.clients, workload.traffic.client_zipf);
   std::vector<double> mine;
   for (size_t i = plan.share.rank; i < all.size(); i += plan.share.count) mine.push_back(all[i]);
-  const double peak_rate =
-      plan.rate_per_s *
-      std::ranges::max(workload.traffic.shape, {}, &workload::Pair::second).second;
-
-  const double rate = peak_rate * sum_of(mine);
+  const double rate = plan.peak_rate_per_s() * sum_of(mine);
   const double lone_rate =
       std::min(rate, mine.size() * plan.cluster.groups.size() * kLoneRatePerChannel);
-  const auto needed = static_cast<size_t>(std::ceil(std::max(
-      {rate / kRatePerThread, lone_rate / kLoneRatePerThread, mine.size() / kClientsPerThread})));
+  const auto needed = static_cast<size_t>(std::ceil(
+      plan.gateways.urls.empty() ? std::max({rate / kRatePerThread, lone_rate / kLoneRatePerThread,
+                                             mine.size() / kClientsPerThread})
+                                 : rate / kHttpRatePerThread));
   const size_t threads = plan.threads > 0 ? std::min<size_t>(plan.threads, mine.size())
                                           : std::min({needed, mine.size() / 2, size_t{cores} / 2});
   std::vector<Part> parts(std::max<size_t>(threads, 1));
@@ -109,7 +109,7 @@ class Driver::Loop {
     const uint64_t cpu_before_us = thread_cpu_us();
     offer_load();
     tally_.cpu_us = thread_cpu_us() - cpu_before_us;
-    tally_.traffic = flights_.web_tier().traffic();
+    flights_.web_tier().report(tally_);
     settle_the_rest();
     recorder_.flush();
     finished_ = true;

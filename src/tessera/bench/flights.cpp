@@ -12,13 +12,6 @@ constexpr size_t kMaxRetriesPerTurn = 1024;
 // By the time that its timer is due, a flight has left the cache.
 constexpr size_t kPrefetchAhead = 8;
 
-client::Options options_with_loss(const Plan& plan) {
-  const workload::Network& network = plan.workload.network;
-  client::Options options = plan.client_options(KeyKind::kSale);
-  options.loss = {network.loss, network.loss_burst, network.shared_loss, network.duplicate};
-  return options;
-}
-
 // Only a purchase's payload is ever read back. Of the others the check needs to know just whether
 // two are equal, and their seeds say that without another pass over the bytes.
 Checksum payload_mark(const Request& request, ByteView payload) {
@@ -34,8 +27,12 @@ Flights::Flights(const Plan& plan, const std::vector<double>& client_shares, Lin
       traffic_(plan.workload.traffic),
       links_(links),
       random_(random),
-      web_tier_(options_with_loss(plan), client_shares, workload::Random(random_.next())) {
-  if (traffic_.client_max_in_flight) backlogs_.resize(web_tier_.size());
+      web_tier_(plan.gateways.urls.empty()
+                    ? make_library_tier(plan, client_shares, workload::Random(random_.next()))
+                    : make_http_tier(plan, client_shares, workload::Random(random_.next()),
+                                     links.tally.gateways)) {
+  web_tier_->prepare();
+  if (traffic_.client_max_in_flight) backlogs_.resize(web_tier_->size());
 }
 
 Flights::FlightId Flights::open(const Request& request, Instant intended, bool settling) {
@@ -54,7 +51,8 @@ Flights::FlightId Flights::open(const Request& request, Instant intended, bool s
 void Flights::offer(const Request& request, Instant intended, Instant now) {
   links_.ledger.open(request.event, request.slot);
   const FlightId id = open(request, intended, false);
-  dispatch(id, request.repeat ? web_tier_.draw_other_than(request.client) : web_tier_.draw(), now);
+  dispatch(id, request.repeat ? web_tier_->draw_other_than(request.client) : web_tier_->draw(),
+           now);
   plan_retry(id, now);
 }
 
@@ -62,7 +60,7 @@ void Flights::settle(const Request& request, Instant now) {
   const FlightId id = open(request, now, true);
   flights_[id].in_doubt = true;
   flights_[id].holders = 1;
-  send(id, web_tier_.draw(), now, plan_.timeout);
+  send(id, web_tier_->draw(), now, plan_.timeout);
 }
 
 void Flights::dispatch(FlightId id, uint16_t client, Instant now) {
@@ -89,7 +87,7 @@ void Flights::send(FlightId id, uint16_t client, Instant now, Duration timeout) 
   const auto after_us =
       static_cast<uint32_t>(std::min<int64_t>((now - flight.intended).count(), UINT32_MAX));
   const RequestId assigned =
-      web_tier_.submit(client, std::move(call), [this, id, after_us](client::Reply&& reply) {
+      web_tier_->submit(client, std::move(call), [this, id, after_us](client::Reply&& reply) {
         on_reply(id, flights_[id].intended + Duration(after_us), reply);
       });
   if (request.writes() && !request.has_id()) {
@@ -107,7 +105,7 @@ void Flights::send_backlogs(Instant now) {
       if (left <= 0s || flights_[id].answered) {
         flights_[id].last_ended = now;
         release(id);
-      } else if (web_tier_.open_calls(client) < limit) {
+      } else if (web_tier_->open_calls(client) < limit) {
         send(id, client, now, left);
       } else {
         break;
@@ -133,7 +131,7 @@ void Flights::send_retries(Instant now) {
     if (Flight& flight = flights_[id]; !flight.answered) {
       ++flight.retries;
       ++links_.tally.retries;
-      dispatch(id, web_tier_.draw_other_than(flight.request.client), now);
+      dispatch(id, web_tier_->draw_other_than(flight.request.client), now);
       plan_retry(id, now);
     }
     release(id);
@@ -141,8 +139,8 @@ void Flights::send_retries(Instant now) {
 }
 
 void Flights::replace_a_client(Instant now) {
-  const auto client = static_cast<uint16_t>(random_.below(web_tier_.size()));
-  web_tier_.replace(client);
+  const auto client = static_cast<uint16_t>(random_.below(web_tier_->size()));
+  web_tier_->replace(client);
   ++links_.tally.clients_replaced;
   for (const FlightId id : std::exchange(orphans_, {})) {
     // Without the second test, short lives would keep a request going for as long as an outage.
@@ -155,12 +153,12 @@ void Flights::replace_a_client(Instant now) {
 
 void Flights::poll(Instant now) {
   send_retries(now);
-  web_tier_.poll(now);
+  web_tier_->poll(now);
   send_backlogs(now);
 }
 
 void Flights::wait(Instant until) {
-  web_tier_.wait(retry_timers_.empty() ? until : std::min(until, retry_timers_.front().time));
+  web_tier_->wait(retry_timers_.empty() ? until : std::min(until, retry_timers_.front().time));
 }
 
 void Flights::on_reply(FlightId id, Instant sent, const client::Reply& reply) {

@@ -38,7 +38,7 @@ class Flights {
   [[nodiscard]] size_t offered_open() const { return offered_open_; }
   [[nodiscard]] size_t settling() const { return settling_; }
   [[nodiscard]] Duration total_wait() const { return total_wait_; }
-  [[nodiscard]] const WebTier& web_tier() const { return web_tier_; }
+  [[nodiscard]] const WebTier& web_tier() const { return *web_tier_; }
 
  private:
   using FlightId = uint32_t;
@@ -84,7 +84,7 @@ class Flights {
   size_t settling_ = 0;
   Duration total_wait_{};
   Bytes command_;
-  WebTier web_tier_;  // Last, because its clients call back as they close.
+  std::unique_ptr<WebTier> web_tier_;  // Last, because its clients call back as they close.
 };
 
 }  // namespace tessera::bench

@@ -157,6 +157,19 @@ void add_clients_view(json::object& report, const Plan& plan, const Results& res
   report["generator"] = {{"lag_ms", quantiles(tally.lag)}, {"cpu_s", tally.cpu_us / 1e6}};
 }
 
+json::object gateways_of(const Plan& plan, const GatewayTally::Counts& counts) {
+  const Gateways& gateways = plan.gateways;
+  return {{"count", gateways.urls.size() * (gateways.shared ? 1 : plan.share.count)},
+          {"tls", gateways.urls.front().starts_with("https")},
+          {"by_group", gateways.by_group},
+          {"measured", counts.measured},
+          {"cpu_s", counts.cpu_us / 1e6},
+          {"requests_per_cpu_s", 1e6 * share(counts.requests, counts.cpu_us)},
+          {"held_up", counts.held_up},
+          {"cut_off", counts.cut_off},
+          {"bad_answers", counts.bad_answers}};
+}
+
 void add_replicas_view(json::object& report, const std::vector<ReplicaUsage>& replicas) {
   ReplicaUsage all;
   uint64_t stall_us = 0;
@@ -194,6 +207,8 @@ json::object make_report(const Plan& plan, const Results& results) {
   add_conditions(report, plan, results);
   add_clients_view(report, plan, results);
   add_replicas_view(report, results.replicas);
+  if (!plan.gateways.urls.empty())
+    report["gateways"] = gateways_of(plan, results.tally.gateways.counts);
   report["faults"] = list_of(results.strikes, fault_of);
   report["replicas"] = list_of(results.replicas, replica_of);
   report["groups"] = groups_of(results.tally, plan.cluster.groups.size(), plan.workload.duration);

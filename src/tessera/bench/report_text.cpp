@@ -83,6 +83,18 @@ std::string replicas_line(const json::value& report) {
   return line + fmt::format("; {:.2f} copies of a payload", number(report, "/payload_copies"));
 }
 
+std::string gateways_line(const json::value& report) {
+  const auto at = [&](std::string_view pointer) { return number(report, pointer); };
+  std::string line =
+      fmt::format("{:.0f} of {:.0f} measured: {:.2f} cores, {:.0f} requests/s a core",
+                  at("/gateways/measured"), at("/gateways/count"),
+                  at("/gateways/cpu_s") / at("/duration_s"), at("/gateways/requests_per_cpu_s"));
+  if (at("/gateways/cut_off") > 0)
+    line += fmt::format("; {:.0f} tries cut off", at("/gateways/cut_off"));
+  if (at("/gateways/held_up") == 0) return line;
+  return line + fmt::format("; {:.0f} tries WAITED FOR A CONNECTION", at("/gateways/held_up"));
+}
+
 std::string verdict_lines(const json::value& report) {
   const json::value& check = report.at("check");
   std::string lines;
@@ -135,6 +147,7 @@ std::string summary_of(const json::object& object) {
                    "transfer stall {:.0f} ms",
                    struck, faults.size(), at("/elections"), at("/longest_silence_ms"),
                    at("/longest_transfer_stall_ms")));
+  if (object.contains("gateways")) line("gateways", gateways_line(report));
   line("generator",
        fmt::format("{}: p99 lag {:.2f} ms, {:.2f} cores",
                    report.at("valid").as_bool() ? "kept up" : "FELL BEHIND, run void",

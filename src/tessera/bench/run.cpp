@@ -5,6 +5,7 @@
 
 #include "tessera/base/codec.h"
 #include "tessera/bench/driver.h"
+#include "tessera/bench/gateways.h"
 #include "tessera/bench/programme.h"
 #include "tessera/bench/replicas.h"
 #include "tessera/check/checker.h"
@@ -96,7 +97,16 @@ class Share {
     }
     follow(broadcast(exchange_, programme_ ? programme_->open() : Bulletin{}));
     for (Driver& driver : drivers_) driver.wait_prepared();
+    if (!plan_.gateways.urls.empty()) warm_gateways(plan_, events_to_warm());
     results_.datagram_bytes = steward_.datagram_bytes();
+  }
+
+  [[nodiscard]] std::vector<api::EventId> events_to_warm() const {
+    std::vector<api::EventId> events;
+    for (uint32_t slot = 0; slot < lineup_.size(); ++slot) {
+      if (mine(slot) || !plan_.gateways.shared) events.push_back(lineup_[slot]);
+    }
+    return events;
   }
 
   void agree_on_start() {
@@ -121,6 +131,8 @@ class Share {
     Task<void> watch([this](const std::stop_token& stop) {
       if (first()) watch_usage(plan_, start_, book_, stop);
     });
+    Task<Tally> gateways(
+        [this](const std::stop_token& stop) { return watch_gateways(plan_, start_, stop); });
     Task<std::vector<Strike>> faults([this](const std::stop_token& stop) { return inject(stop); });
     for (bool finished = false; !finished;) {
       const auto pulses_past = std::max<int64_t>((net::now() - start_) / kPulseInterval, 0);
@@ -136,6 +148,7 @@ class Share {
       finished = bulletin.finished;
     }
     for (Driver& driver : drivers_) results_.tally.merge(driver.finish());
+    results_.tally.merge(gateways.get());
     results_.tally = gather_sum(exchange_, std::move(results_.tally));
     watch.get();
     results_.replicas = book_.usage();
@@ -207,6 +220,8 @@ class Share {
     std::vector<std::string>& problems = results_.problems;
     problems.insert(problems.end(), verdict.examples.begin(), verdict.examples.end());
     if (!verdict.ok() && verdict.examples.empty()) problems.emplace_back("the record has flaws");
+    const std::vector<std::string>& bad_answers = results_.tally.gateways.examples;
+    problems.insert(problems.end(), bad_answers.begin(), bad_answers.end());
     if (verdict.orders_read_back != verdict.orders) {
       problems.push_back(fmt::format("only {} of {} orders were read back",
                                      verdict.orders_read_back, verdict.orders));

@@ -13,15 +13,6 @@ namespace {
 constexpr Duration kRetryPause = 50ms;
 constexpr size_t kOrderBytesBesidePayload = 64;
 
-api::Manifest manifest_of(const workload::Inventory& inventory) {
-  api::Manifest manifest =
-      api::grid_manifest(inventory.seats() > 0 ? inventory.sections : 0, inventory.rows,
-                         inventory.seats_per_row, inventory.standing);
-  manifest.terms.max_per_buyer = inventory.max_per_buyer;
-  manifest.terms.hold_ms = inventory.hold_ttl / 1ms;
-  return manifest;
-}
-
 // The catalogue has a history that this run did not see. A retried archive cannot be settled, and
 // no call follows it.
 bool belongs_in_record(api::EventId event, const api::Command& command) {

@@ -102,6 +102,7 @@ void Tally::merge(const Tally& other) {
   settled += other.settled;
   cpu_us += other.cpu_us;
   add_fields(traffic, other.traffic);
+  gateways.merge(other.gateways);
 }
 
 uint64_t Tally::answered() const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "tessera/api/result.h"
+#include "tessera/bench/gateway_tally.h"
 #include "tessera/bench/histogram.h"
 #include "tessera/bench/request.h"
 #include "tessera/channel/channel.h"
@@ -69,6 +70,7 @@ struct Tally {
   uint64_t settled = 0;  // Unknown outcomes that were learned afterwards.
   uint64_t cpu_us = 0;
   channel::Traffic traffic;
+  GatewayTally gateways;
 
   // Takes each offered request once.
   void count(const Ending& ending);

@@ -5,9 +5,11 @@
 
 #include "tessera/bench/report.h"
 #include "tessera/bench/run.h"
+#include "tessera/cli/bench_gateways.h"
 #include "tessera/cli/commands.h"
 #include "tessera/cli/heap.h"
 #include "tessera/client/embedded_client.h"
+#include "tessera/config/layout.h"
 #include "tessera/config/settings.h"
 #include "tessera/os/cores.h"
 #include "tessera/os/memory.h"
@@ -36,6 +38,7 @@ struct Flags {
   // Unlike /tmp, it is on a real disk.
   std::string dir = "/var/tmp";
   std::vector<std::string> settings;
+  BenchGateways gateways;
 
   size_t groups = 0;
   bool keep = false;
@@ -81,9 +84,11 @@ void add_common_flags(CLI::App& command, Flags& flags) {
   command.add_option("--timeout", flags.timeout_s, "Seconds until a request counts as unanswered")
       ->check(between(0.001, 600))
       ->capture_default_str();
+  flags.gateways.add_to(command);
 }
 
 bench::Plan plan_of(const Flags& flags, workload::Workload workload) {
+  flags.gateways.validate();
   bench::Plan plan{.workload = std::move(workload), .rate_per_s = flags.rate};
   plan.share = flags.exchange;
   std::tie(plan.share.rank, plan.share.count) = flags.share;
@@ -129,7 +134,9 @@ bench::Results run_on_fresh_cluster(const Flags& flags, bench::Plan& plan) {
     plan.cluster = cluster.config();
     plan.keys = cluster.keys();
   });
-  return bench::run(plan, &testbed);
+  const std::filesystem::path config = config::cluster_file_in(options.folder);
+  return flags.gateways.run(plan, &testbed,
+                            {config, config::default_key_folder(config), options.folder});
 }
 
 bench::Results run_on_running_cluster(const Flags& flags, bench::Plan& plan) {
@@ -154,7 +161,9 @@ bench::Results run_on_running_cluster(const Flags& flags, bench::Plan& plan) {
       checksum_of(encode(plan.cluster.id, workload.name, workload.seed, flags.overrides,
                          flags.settings, std::bit_cast<uint64_t>(flags.rate)))
           .value;
-  return bench::run(plan, nullptr);
+  const std::filesystem::path keys = flags.keys.empty() ? config::default_key_folder(flags.config)
+                                                        : std::filesystem::path(flags.keys);
+  return flags.gateways.run(plan, nullptr, {flags.config, keys, flags.dir});
 }
 
 void write_report(const std::string& file, std::string_view text, std::ios::openmode mode) {
@@ -214,6 +223,13 @@ void add_bench(CLI::App& app) {
       ->type_name("I/N")
       ->delimiter('/')
       ->needs(config);
+  command
+      .add_option("--gateway", flags->gateways.urls, "Send the load through these running gateways")
+      ->type_name("URL,...")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->needs(config)
+      ->excludes("--gateways", "--gateway-threads", "--tls-key", "--setting");
   command.add_option("--first-host", flags->exchange.first_host, "Where share 0 runs")
       ->capture_default_str();
   command.add_option("--port", flags->exchange.port, "Share I listens on this TCP port plus I")
@@ -225,6 +241,10 @@ void add_bench(CLI::App& app) {
     if (flags->groups == 0 && flags->config.empty()) {
       throw std::runtime_error(
           "give --groups G for a local cluster, or --config for a running one");
+    }
+    if (flags->gateways.local > 0 && !flags->config.empty() && !flags->settings.empty()) {
+      throw std::runtime_error(
+          "gateways take their settings from the cluster file, not from --setting");
     }
     run_and_report(*flags, plan_of(*flags, std::move(workload)));
   });
