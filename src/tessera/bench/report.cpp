@@ -207,8 +207,9 @@ json::object make_report(const Plan& plan, const Results& results) {
   add_conditions(report, plan, results);
   add_clients_view(report, plan, results);
   add_replicas_view(report, results.replicas);
-  if (!plan.gateways.urls.empty())
+  if (!plan.gateways.urls.empty()) {
     report["gateways"] = gateways_of(plan, results.tally.gateways.counts);
+  }
   report["faults"] = list_of(results.strikes, fault_of);
   report["replicas"] = list_of(results.replicas, replica_of);
   report["groups"] = groups_of(results.tally, plan.cluster.groups.size(), plan.workload.duration);

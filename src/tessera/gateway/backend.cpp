@@ -1,30 +1,8 @@
 #include "tessera/gateway/backend.h"
 
 #include <algorithm>
-#include <thread>
-
-#include "tessera/http/event_loop.h"
 
 namespace tessera::gateway {
-namespace {
-
-// For comparing designs: each (a client for each thread), home (a group's calls are handed to one
-// I/O thread), thread (to a thread of its own), or any (any thread does the work).
-const std::string_view kDesign = getenv("TESSERA_SENDERS") ? getenv("TESSERA_SENDERS") : "any";
-
-void host(Sender& sender, http::Loop& loop) {
-  auto alarm = std::make_shared<std::unique_ptr<http::Alarm>>();
-  const auto work = [&sender, alarm](bool readable) {
-    Errands none;
-    sender.woken = false;
-    (*alarm)->ring_by(sender.work(none, readable));
-  };
-  *alarm = loop.make_alarm([work] { work(true); });
-  loop.watch(sender.fd(), [work] { work(true); });
-  sender.wake = [&loop, work] { loop.post([work] { work(false); }); };
-}
-
-}  // namespace
 
 GroupId Homes::of(api::EventId event) const {
   const auto found = moved_.find(event);
@@ -42,30 +20,16 @@ Backend::Backend(Station& station, Senders& senders) : station_(station) {
     const bool watches = links_.size() % station.threads == station.thread;
     Link& link = links_.emplace_back(Link{sender});
     link.alarm = station.loop.make_alarm([&link] { work(link, true); });
-    if (!watches) continue;
-    if (kDesign == "home") {
-      host(sender, station.loop);
-    } else if (kDesign == "thread") {
-      auto* loop = new http::EventLoop();
-      host(sender, *loop);
-      std::thread([loop] {
-        net::sharpen_timers();
-        for (;;) loop->turn(kNever);
-      }).detach();
-    } else {
-      station.loop.watch(sender.fd(), [&link] { work(link, true); });
-    }
+    if (watches) station.loop.watch(sender.fd(), [&link] { work(link, true); });
   }
 }
 
 void Backend::work(Link& link, bool readable) {
-  if (link.sender.wake) return link.sender.leave(link.leaving);
   link.alarm->ring_by(link.sender.work(link.leaving, readable));
 }
 
 Errand& Backend::add(api::EventId event, client::Callback done) {
-  Link& link =
-      links_[(kDesign == "each" ? station_.thread : station_.homes.of(event)) % links_.size()];
+  Link& link = links_[station_.homes.of(event) % links_.size()];
   if (link.leaving.empty()) {
     station_.loop.post([&link] {
       if (!link.leaving.empty()) work(link, false);

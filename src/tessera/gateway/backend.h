@@ -9,9 +9,6 @@
 
 namespace tessera::gateway {
 
-// A group's calls all go through one of them, so several groups can keep several threads busy.
-using Senders = std::deque<Sender>;
-
 // Where one thread last found each event. A wrong guess costs only time.
 class Homes {
  public:

@@ -114,8 +114,9 @@ http::Lane lane_for(bool huge) { return huge ? http::Lane::kSingleFile : http::L
 }  // namespace
 
 void Call::respond(http::Response response) const {
-  if (event)
+  if (event) {
     response.headers.push_back({"Tessera-Group", std::to_string(services.homes.of(event->id))});
+  }
   exchange->respond(std::move(response));
 }
 

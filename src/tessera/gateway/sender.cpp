@@ -6,15 +6,6 @@
 
 namespace tessera::gateway {
 
-void Sender::leave(Errands& errands) {
-  {
-    const std::lock_guard lock(mutex_);
-    std::ranges::move(errands, std::back_inserter(waiting_));
-    errands.clear();
-  }
-  if (!woken.exchange(true)) wake();
-}
-
 Instant Sender::work(Errands& errands, bool readable) {
   std::unique_lock lock(mutex_);
   std::ranges::move(errands, std::back_inserter(waiting_));

@@ -1,6 +1,7 @@
 // One client that all of a gateway's threads share, so that a group sees one sender.
 #pragma once
 
+#include <deque>
 #include <mutex>
 #include <thread>
 
@@ -41,9 +42,6 @@ class Sender {
   Instant work(Errands& errands, bool readable);
   // What it had sent by the end of its last turn.
   [[nodiscard]] channel::Traffic traffic() const;
-  void leave(Errands& errands);
-  std::function<void()> wake;
-  std::atomic<bool> woken = false;
 
  private:
   Instant take_turn(bool readable);
@@ -63,5 +61,8 @@ class Sender {
   std::vector<std::pair<Origin*, Errands>> finished_;
   client::EmbeddedClient client_;  // Last, because its destructor runs callbacks.
 };
+
+// A group's calls all go through one of them, so several groups can keep several threads busy.
+using Senders = std::deque<Sender>;
 
 }  // namespace tessera::gateway
