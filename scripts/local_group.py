@@ -1,0 +1,64 @@
+"""One group of replicas on this machine, which a script starts and stops one by one."""
+
+import os
+import subprocess
+import sys
+import time
+import tomllib
+import urllib.request
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+TESSERA = Path(os.environ.get("TESSERA", ROOT / "build/bin/tessera"))
+ONE_GROUP = ["inventory.events=80", "users=8000000", "clients=16"]
+REPLICAS = 5
+LONGEST_START_S = 120
+
+
+class Group:
+    """Five replicas with the default settings, which `cluster up` would lower."""
+
+    def __init__(self, folder: Path, settings: list[str]) -> None:
+        self.folder = folder
+        self.config = folder / "cluster.toml"
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        # Keeps the marks out of the machine's own state directory.
+        self.environment = {**os.environ, "XDG_STATE_HOME": str(folder.parent / "home")}
+        defaults = [f"log_bytes={1024 << 20}", f"warm_bytes={1792 << 20}"]
+        flags = ["--gateway-port=0", *(f"--set={setting}" for setting in defaults + settings)]
+        try:
+            subprocess.run([TESSERA, "cluster", "up", folder, *flags], check=True,
+                           stdout=subprocess.DEVNULL, env=self.environment)
+        finally:
+            subprocess.run([TESSERA, "cluster", "down", folder], stdout=subprocess.DEVNULL)
+        self.addresses = tomllib.loads(self.config.read_text())["group"][0]["replicas"]
+
+    def start(self, replica: int, cores: str | None = None) -> None:
+        command = ["taskset", "-c", cores] if cores else []
+        command += [str(TESSERA), "serve", "-c", str(self.config), "-g", "0", "-r", str(replica)]
+        with open(self.log_of(replica), "ab") as log:
+            self.processes[replica] = subprocess.Popen(command, stderr=log, env=self.environment)
+
+    def log_of(self, replica: int) -> Path:
+        return self.folder / f"logs/g0-r{replica}.log"
+
+    def stop(self, replica: int) -> None:
+        process = self.processes.pop(replica)
+        process.terminate()
+        process.wait()
+
+    def close(self) -> None:
+        for process in self.processes.values():
+            process.kill()
+            process.wait()
+
+    def await_ready(self, replica: int) -> None:
+        host, port = self.addresses[replica].split(":")
+        deadline = time.monotonic() + LONGEST_START_S
+        while time.monotonic() < deadline:
+            try:
+                with urllib.request.urlopen(f"http://{host}:{int(port) + 2}/readyz", timeout=5):
+                    return
+            except OSError:
+                time.sleep(0.02)
+        sys.exit(f"Replica {replica} did not become ready")
