@@ -68,10 +68,25 @@ class LogReader {
       return;
     }
     const auto file = disk_.open(folder_ / segment.file);
-    if (buffer_.size() < file->size()) buffer_ = AlignedBuffer(file->size(), disk_.block_bytes());
-    const ByteView bytes = buffer_.span().first(file->read(0, buffer_.span()));
+    const uint64_t size = file->size();
+    if (buffer_.size() < size) buffer_ = AlignedBuffer(size, disk_.block_bytes());
+    // The log seldom fills its last segment, so it is read only as far as the frames go.
+    uint64_t have = 0;
+    const auto next_bytes = [&](uint64_t wanted) {
+      const uint64_t begin = std::min(segment.used_bytes, size);
+      const uint64_t end = begin + std::min(wanted, size - begin);
+      if (have < end) {
+        const uint64_t more =
+            std::min(round_up(end - have, kBulkPieceBytes), buffer_.size() - have);
+        have += file->read(have, buffer_.span().subspan(have, more));
+      }
+      return ByteView(buffer_.span()).first(have).subspan(std::min(begin, have));
+    };
     while (log_.problem.empty()) {
-      const ByteView rest = bytes.subspan(std::min<size_t>(segment.used_bytes, bytes.size()));
+      Envelope envelope;
+      const bool framed =
+          Reader(next_bytes(kFrameOverheadBytes)).get(envelope) && envelope.magic == Magic::kFrame;
+      const ByteView rest = next_bytes(framed ? envelope.size : 0);
       if (!read_frame(rest, segment) && !read_carried(segment)) break;
     }
     // A segment is synced before the next one begins, so a break between two is never a torn tail.
