@@ -177,7 +177,7 @@ TEST_F(Damage, AnotherVersionOrASecondUserIsNotTakenForDamage) {
     copy_afresh();
     ASSERT_TRUE(rocksdb::DB::Open({}, temp_ / "copy/1", &db).ok());
     const std::unique_ptr<rocksdb::DB> owner(db);
-    ASSERT_TRUE(db->Put({}, text_of(Key::global(255).bytes()), "\x03").ok());
+    ASSERT_TRUE(db->Put({}, text_of(Key::global(255).bytes()), "\x04").ok());
   }
   EXPECT_THROW(open_rocks_backend(temp_ / "copy"), DiskError);
 }

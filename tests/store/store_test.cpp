@@ -94,6 +94,18 @@ TEST_P(StoreTest, EveryViewKeepsMatchingTheModelOfItsMoment) {
   for (const auto& [view, then] : moments) expect_holds(*view, then);
 }
 
+TEST_P(StoreTest, AViewInKeyOrderHoldsTheSameInAnyOrder) {
+  const auto backend = make("a");
+  Store store(backend);
+  Model model;
+  for (uint8_t round = 0; round < 12; ++round) {
+    for (int i = 0; i < 20; ++i) write_at_random(store, model, random_);
+    store.put(Key::of_event(kEvents[round % kEvents.size()], 2), {});
+    store.freeze({round})();
+    expect_holds(*backend->view()->in_key_order({{0, 2}}), model);
+  }
+}
+
 TEST_P(StoreTest, KeepsExactlyWhatAFinishedJobCovered) {
   const auto backend = make("a");
   EXPECT_EQ(backend->meta(), std::nullopt);

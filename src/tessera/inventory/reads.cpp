@@ -237,9 +237,15 @@ void Read::run(const api::ExportOrders& command) const {
   reply_.later([bare = std::move(bare), to_fetch = std::move(to_fetch), after, event = event_.id(),
                 view = event_.store().view()] {
     api::OrderPage page = bare;
-    for (const size_t at : to_fetch) {
-      page.orders[at].payload = fetch_payload(*view, event, after + 1 + at);
-    }
+    auto next = to_fetch.begin();
+    const store::Key first = payload_key(event, after + 1 + *next);
+    view->scan(store::Key::of_event(event, kPayloadTable), first.bytes().last(sizeof after),
+               [&](ByteView order, ByteView payload) {
+                 if (store::number_in(order) != after + 1 + *next) return false;
+                 page.orders[*next].payload = copy_of(payload);
+                 return ++next != to_fetch.end();
+               });
+    expect_intact(next == to_fetch.end(), "a lost payload");
     return page;
   });
 }

@@ -26,6 +26,8 @@ enum Tables : store::Table {
   kAdditionsTable = 9,  // their count so far -> an api::Addition
 };
 
+static_assert(kPayloadTable == store::kBulkTable);
+
 inline store::Key payload_key(api::EventId event, OrderNumber order) {
   return store::Key::of_event(event, kPayloadTable).add(order);
 }

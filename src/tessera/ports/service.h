@@ -50,7 +50,8 @@ class Service {
 struct SnapshotFile {
   std::string name;  // Without a folder.
   uint64_t size = 0;
-  // The same name, from the same run of the same replica, always has the same content.
+  // The same name, from the same run of the same replica, always has the same content, though
+  // the file may grow.
   bool immutable = false;
   bool operator==(const SnapshotFile&) const = default;
 };

@@ -2,7 +2,6 @@
 
 #define XXH_STATIC_LINKING_ONLY
 #include "tessera/base/xxh3.h"
-#include "tessera/rocks/files.h"
 
 namespace tessera::store {
 namespace {
@@ -40,14 +39,14 @@ std::shared_ptr<rocksdb::FileChecksumGenFactory> xxh3_file_checksums() {
   return std::make_shared<Factory>();
 }
 
-std::string xxh3_of_file(const std::filesystem::path& file) {
+std::string xxh3_of_file(const std::filesystem::path& file, DirectReader* direct) {
   const uint64_t size = size_of(file);
-  Bytes buffer(std::min<uint64_t>(size, kMiB));
+  Bytes buffer(direct != nullptr ? 0 : std::min(size, kReadPieceBytes));
   Generator sum;
-  for (uint64_t at = 0; at < size; at += buffer.size()) {
-    buffer.resize(std::min<uint64_t>(buffer.size(), size - at));
-    read_into(file, at, buffer);
-    sum.Update(text_of(buffer).data(), buffer.size());
+  for (uint64_t at = 0; at < size; at += kReadPieceBytes) {
+    const size_t bytes = std::min(size - at, kReadPieceBytes);
+    if (direct == nullptr) read_into(file, at, {buffer.data(), bytes});
+    sum.Update(text_of(direct != nullptr ? direct->read(file, at, bytes) : buffer).data(), bytes);
   }
   return sum.GetChecksum();
 }

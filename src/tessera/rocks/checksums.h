@@ -2,14 +2,15 @@
 
 #include <rocksdb/file_checksum.h>
 
-#include <filesystem>
+#include "tessera/rocks/files.h"
 
 namespace tessera::store {
 
 // Whole-file checksums for RocksDB to keep in its manifest. Its own CRC is several times slower in
 // a portable build, and every byte is summed when it is written and again at each start.
 std::shared_ptr<rocksdb::FileChecksumGenFactory> xxh3_file_checksums();
-// The same checksum, of a file as it is now. Throws Error.
-std::string xxh3_of_file(const std::filesystem::path& file);
+// The same checksum, of a file as it is now. Without `direct`, that leaves the file in the page
+// cache. Throws Error.
+std::string xxh3_of_file(const std::filesystem::path& file, DirectReader* direct);
 
 }  // namespace tessera::store

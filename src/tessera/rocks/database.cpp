@@ -1,21 +1,22 @@
 #include "tessera/rocks/database.h"
 
-#include <rocksdb/perf_level.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <future>
 
 #include "tessera/base/codec.h"
 #include "tessera/base/prefetch.h"
 #include "tessera/rocks/checksums.h"
 #include "tessera/rocks/files.h"
 #include "tessera/rocks/status.h"
-#include "tessera/store/batch.h"
+#include "tessera/rocks/view.h"
 
 namespace tessera::store {
 namespace {
 
 // Covers the keys and values of the store, the results and the inventory.
-constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kFormatVersion = 3;
 // Global: the format version, then a Header.
 constexpr Table kHeader = 255;
 
@@ -26,12 +27,11 @@ struct Header {
 };
 // Once sorted, a batch's writes are scattered over its memory.
 constexpr size_t kWritesAhead = 8;
-
-rocksdb::Slice slice_of(ByteView bytes) { return text_of(bytes); }
-ByteView bytes_in(const rocksdb::Slice& slice) { return bytes_of(slice.ToStringView()); }
-
-// RocksDB counts every comparison for each thread, until that thread tells it not to.
-void count_nothing() { rocksdb::SetPerfLevel(rocksdb::kDisable); }
+// A start reads the tables and the newest blob files again, to load the state. So this much of
+// them is verified through the page cache.
+constexpr uint64_t kCachedBytes = 256 * kMiB;
+// With the log's, that makes three reads under way. More would hold up other replicas on the disk.
+constexpr size_t kVerifyingThreads = 2;
 
 std::unique_ptr<rocksdb::DB> open(const std::filesystem::path& directory,
                                   const rocksdb::Options& options) {
@@ -69,89 +69,75 @@ Header read_header(rocksdb::DB& db) {
   return header;
 }
 
-rocksdb::Status add(const Batch::Write& write, rocksdb::WriteBatch& writes, Reclaimer& reclaimer) {
-  if (write.action == Batch::Action::kPut) return writes.Put(write.key(), write.value());
-  if (write.action == Batch::Action::kErase) return writes.Delete(write.key());
-  const std::string end = end_of_prefix(write.key());
-  reclaimer.before_erase({write.key(), end});
-  return writes.DeleteRange(write.key(), end);
-}
+using Writes = std::vector<const Batch::Write*>;
+
+// A commit's writes, without those that a drop follows. Writes to one key keep their order.
+struct Sorted {
+  Writes drops;
+  std::vector<Writes> bulk;  // By event.
+  Writes others;
+  size_t other_bytes = 0;
+};
 
 // A table's keys mostly come in order, but the events' are interleaved, and the memtable takes keys
-// much faster in order. Writes to one key keep their order, and none passes an erased range.
-auto by_table(std::span<const Batch* const> batches) {
-  using Prefix = std::array<char, Key::kEventBytes + 1>;
-  std::vector<std::pair<Prefix, const Batch::Write*>> writes;
-  size_t sorted = 0;
-  const auto sort_the_rest = [&] {
-    std::stable_sort(writes.begin() + sorted, writes.end(), [](const auto& a, const auto& b) {
-      return std::memcmp(a.first.data(), b.first.data(), sizeof(Prefix)) < 0;
-    });
+// much faster in order.
+Sorted sort_by_table(std::span<const Batch* const> batches) {
+  struct Placed {
+    __uint128_t prefix;  // The key's first bytes, as far as its table.
+    const Batch::Write* write;
   };
+  Sorted sorted;
+  std::vector<Placed> others;
+  absl::flat_hash_map<uint64_t, Writes> bulk;
+  absl::flat_hash_map<uint64_t, size_t> dropped_before;  // A place in `others`.
   for (const Batch* batch : batches) {
     for (const auto* write = batch->first(); write != nullptr; write = write->next) {
+      const ByteView key = bytes_of(write->key());
       if (write->action == Batch::Action::kErasePrefix) {
-        sort_the_rest();
-        sorted = writes.size() + 1;
+        sorted.drops.push_back(write);
+        bulk.erase(number_in(key, 1));
+        dropped_before[number_in(key, 1)] = others.size();
+      } else if (is_bulk(write->key())) {
+        bulk[number_in(key, 1)].push_back(write);
+      } else {
+        __uint128_t prefix = 0;
+        for (size_t at = 0; at <= Key::kEventBytes; ++at) {
+          prefix = prefix << 8 | (at < key.size() ? key[at] : 0);
+        }
+        others.push_back({prefix, write});
+        sorted.other_bytes += sizeof *write + write->key_size + write->value_size;
       }
-      Prefix& table = writes.emplace_back(Prefix{}, write).first;
-      write->key().copy(table.data(), table.size());
     }
   }
-  sort_the_rest();
-  return writes;
+  for (size_t at = 0; at < others.size() && !dropped_before.empty(); ++at) {
+    const bool global = others[at].prefix >> 8 * Key::kEventBytes == 0;
+    const auto drop = dropped_before.find(static_cast<uint64_t>(others[at].prefix >> 8));
+    if (!global && drop != dropped_before.end() && at < drop->second) others[at].write = nullptr;
+  }
+  std::ranges::stable_sort(others, {}, &Placed::prefix);
+  for (const Placed& placed : others) {
+    if (placed.write != nullptr) sorted.others.push_back(placed.write);
+  }
+  for (auto& [event, writes] : bulk) sorted.bulk.push_back(std::move(writes));
+  std::ranges::sort(sorted.bulk, {}, [](const Writes& writes) { return writes[0]->key(); });
+  return sorted;
 }
 
 // Left to itself the buffer would double, and it is the largest that a replica has.
-void make_room(rocksdb::WriteBatch& writes, std::span<const Batch* const> batches) {
-  size_t bytes = 0;
-  for (const Batch* batch : batches) bytes += batch->bytes();
-  if (writes.Data().capacity() >= bytes) return;
-  writes = rocksdb::WriteBatch();  // First, so that the new buffer can take the old one's place.
-  writes = rocksdb::WriteBatch(bytes + bytes / 16);
+void make_room(rocksdb::WriteBatch& batch, size_t bytes) {
+  if (batch.Data().capacity() >= bytes) return;
+  batch = rocksdb::WriteBatch();  // First, so that the new buffer can take the old one's place.
+  batch = rocksdb::WriteBatch(bytes + bytes / 4);
 }
 
-class RocksView final : public View {
- public:
-  explicit RocksView(std::shared_ptr<rocksdb::DB> db) : db_(std::move(db)) {
-    options_.snapshot = db_->GetSnapshot();
+void add(const Writes& writes, rocksdb::WriteBatch& batch) {
+  for (size_t at = 0; at < writes.size(); ++at) {
+    prefetch(writes[std::min(at + kWritesAhead, writes.size() - 1)], 2 * kCacheLineBytes);
+    const Batch::Write& write = *writes[at];
+    throw_if_failed(write.action == Batch::Action::kPut ? batch.Put(write.key(), write.value())
+                                                        : batch.Delete(write.key()));
   }
-  ~RocksView() override { db_->ReleaseSnapshot(options_.snapshot); }
-
-  [[nodiscard]] std::optional<Bytes> get(const Key& key) const override {
-    rocksdb::PinnableSlice value;
-    if (!find(slice_of(key.bytes()), value)) return std::nullopt;
-    return copy_of(bytes_in(value));
-  }
-
-  // Before RocksDB 8.5, an iterator that heeds erased ranges can skip a damaged file and report no
-  // error. So this one ignores them, and a lookup says whether each key is still there.
-  void scan(const Key& prefix, ByteView from, const Visitor& visit) const override {
-    const std::string end = end_of_prefix(text_of(prefix.bytes()));
-    const rocksdb::Slice bound(end);
-    rocksdb::ReadOptions options = options_;
-    options.iterate_upper_bound = &bound;
-    options.ignore_range_deletions = true;
-    const std::unique_ptr<rocksdb::Iterator> pair(db_->NewIterator(options));
-    for (pair->Seek(slice_of(Key(prefix).add(from).bytes())); pair->Valid(); pair->Next()) {
-      const ByteView suffix = bytes_in(pair->key()).subspan(prefix.bytes().size());
-      rocksdb::PinnableSlice value;
-      if (find(pair->key(), value) && !visit(suffix, bytes_in(value))) return;
-    }
-    throw_if_failed(pair->status());
-  }
-
- private:
-  bool find(const rocksdb::Slice& key, rocksdb::PinnableSlice& value) const {
-    count_nothing();
-    const auto status = db_->Get(options_, db_->DefaultColumnFamily(), key, &value);
-    if (!status.IsNotFound()) throw_if_failed(status);
-    return status.ok();
-  }
-
-  std::shared_ptr<rocksdb::DB> db_;
-  rocksdb::ReadOptions options_;
-};
+}
 
 // RocksDB's files never change, but for the manifest, which only grows. So holding off their
 // deletion freezes a checkpoint without copying it.
@@ -168,8 +154,13 @@ class KeptFiles {
 
 class RocksExport final : public Export {
  public:
-  RocksExport(std::shared_ptr<rocksdb::DB> db, std::string name_prefix)
-      : db_(std::move(db)), name_prefix_(std::move(name_prefix)) {}
+  RocksExport(std::shared_ptr<rocksdb::DB> db, const Volumes& volumes, std::string name_prefix)
+      : db_(std::move(db)), volumes_(volumes.pin()), name_prefix_(std::move(name_prefix)) {
+    for (const auto& [number, volume] : volumes.list()) {
+      snapshot_.files.push_back(
+          {name_prefix_ + volume_path({}, number).string(), volume.size, true});
+    }
+  }
 
   void list(Bytes meta) {
     snapshot_.meta = std::move(meta);
@@ -187,7 +178,8 @@ class RocksExport final : public Export {
   [[nodiscard]] const Snapshot& snapshot() const override { return snapshot_; }
 
   [[nodiscard]] Bytes read(const std::string& file, uint64_t offset, uint32_t size) const override {
-    return read_at(path_of(file.substr(name_prefix_.size())), offset, size);
+    const std::lock_guard lock(mutex_);
+    return copy_of(reader_.read(path_of(file.substr(name_prefix_.size())), offset, size));
   }
 
  private:
@@ -197,8 +189,11 @@ class RocksExport final : public Export {
 
   std::shared_ptr<rocksdb::DB> db_;
   KeptFiles kept_{*db_};
+  Janitor::Pin volumes_;
   std::string name_prefix_;
   Snapshot snapshot_;
+  mutable std::mutex mutex_;
+  mutable DirectReader reader_{kReadPieceBytes};
 };
 
 }  // namespace
@@ -209,11 +204,13 @@ Database::Database(std::filesystem::path directory, std::shared_ptr<const Tuning
     throw Damaged("the checkpoint is damaged: " + directory_.string() + " has no CURRENT file");
   }
   db_ = open(directory_, tuning_->options());
+  volumes_.emplace(*db_, tuning_->choices().hold_unsynced_writes);
   reclaimer_.emplace(*db_);
 }
 
 Database::~Database() {
   reclaimer_.reset();
+  volumes_.reset();
   db_ = nullptr;
   std::error_code ignored;  // The next start removes what is left.
   if (doomed_) std::filesystem::remove_all(directory_, ignored);
@@ -226,44 +223,81 @@ void Database::create(const std::filesystem::path& directory, const Tuning& tuni
   write_durably(*open(directory, options), writes, {.holds_shredded = false});
 }
 
-void Database::verify() {
+Janitor::Chores Database::verify() {
   const KeptFiles kept(*db_);
   std::vector<rocksdb::LiveFileStorageInfo> files;
   throw_if_failed(db_->GetLiveFilesStorageInfo(
       {.include_checksum_info = true, .wal_size_for_flush = UINT64_MAX}, &files));
-  // Newest first, since those are what a starting replica is about to read.
-  std::ranges::sort(files, std::greater(), &rocksdb::LiveFileStorageInfo::file_number);
-  for (const auto& file : files) {
-    if (!is_data_file(file.relative_filename) || file.file_checksum.empty()) continue;
-    const std::filesystem::path path = directory_ / file.relative_filename;
-    if (xxh3_of_file(path) != file.file_checksum) {
-      throw Damaged("the checkpoint is damaged: " + path.string() + " has the wrong checksum");
-    }
+  std::erase_if(files, [](const auto& file) {
+    return !is_data_file(file.relative_filename) || file.file_checksum.empty();
+  });
+  std::ranges::sort(files, std::greater(), [](const auto& file) {
+    return std::pair(file.file_type == rocksdb::kTableFile, file.file_number);
+  });
+
+  std::vector<std::function<void(DirectReader&)>> checks;
+  for (uint64_t before = 0; const auto& file : files) {
+    checks.emplace_back([this, &file, cached = before < kCachedBytes](DirectReader& direct) {
+      const std::filesystem::path path = directory_ / file.relative_filename;
+      if (xxh3_of_file(path, cached ? nullptr : &direct) != file.file_checksum) {
+        throw Damaged("the checkpoint is damaged: " + path.string() + " has the wrong checksum");
+      }
+    });
+    before += file.size;
   }
+  Janitor::Chores unwiped;
+  for (const auto& [volume, unused] : volumes_->list()) {
+    checks.emplace_back([this, number = volume, &places = unwiped.wipes[volume]](auto& direct) {
+      places = volumes_->verify(number, direct);
+    });
+  }
+
+  std::atomic<size_t> next = 0;
+  std::array<std::future<void>, kVerifyingThreads> threads;
+  for (std::future<void>& thread : threads) {
+    thread = std::async(std::launch::async, [&] {
+      DirectReader direct(kReadPieceBytes);
+      for (size_t at = next++; at < checks.size(); at = next++) checks[at](direct);
+    });
+  }
+  for (std::future<void>& thread : threads) thread.get();
+  std::erase_if(unwiped.wipes, [](const auto& volume) { return volume.second.empty(); });
+  return unwiped;
 }
 
 void Database::commit(std::span<const Batch* const> batches, ByteView meta) {
   count_nothing();
+  const Sorted sorted = sort_by_table(batches);
   writes_.Clear();
-  make_room(writes_, batches);
-  const auto sorted = by_table(batches);
-  for (size_t at = 0; at < sorted.size(); ++at) {
-    prefetch(sorted[std::min(at + kWritesAhead, sorted.size() - 1)].second, 2 * kCacheLineBytes);
-    throw_if_failed(add(*sorted[at].second, writes_, *reclaimer_));
+  make_room(writes_, sorted.other_bytes);
+  for (const Batch::Write* drop : sorted.drops) {
+    const uint64_t event = number_in(bytes_of(drop->key()), 1);
+    const std::string end = end_of_prefix(drop->key());
+    reclaimer_->before_erase({drop->key(), end});
+    throw_if_failed(writes_.DeleteRange(drop->key(), end));
+    throw_if_failed(writes_.Put(slice_of(Key::global(kDroppedTable).add(event).bytes()), {}));
+    volumes_->drop(event, writes_);
   }
+  add(volumes_->write(sorted.bulk, writes_), writes_);
+  add(sorted.others, writes_);
   const bool shreds = std::ranges::any_of(batches, &Batch::shreds);
   write_durably(*db_, writes_, {copy_of(meta), shreds || reclaimer_->holds_shredded()});
   if (shreds) reclaimer_->note_shredded();
   reclaimer_->after_commit();
+  volumes_->after_commit();
 }
 
-void Database::resume_shredding() {
+void Database::resume(const Janitor::Chores& unwiped) {
   if (read_header(*db_).holds_shredded) reclaimer_->note_shredded();
+  came_unwiped_ = !unwiped.wipes.empty();
+  volumes_->resume(unwiped);
 }
 
 bool Database::purge() {
+  volumes_->finish_chores();
   Header header = read_header(*db_);
-  if (!std::exchange(header.holds_shredded, false)) return false;
+  if (!std::exchange(header.holds_shredded, false)) return std::exchange(came_unwiped_, false);
+  came_unwiped_ = false;
   reclaimer_->rewrite_now();
   writes_.Clear();
   write_durably(*db_, writes_, header);
@@ -273,12 +307,12 @@ bool Database::purge() {
 std::optional<Bytes> Database::meta() const { return read_header(*db_).meta; }
 
 std::shared_ptr<const View> Database::view() {
-  return std::make_shared<RocksView>(std::shared_ptr<rocksdb::DB>(shared_from_this(), db_.get()));
+  return view_of({shared_from_this(), db_.get()}, volumes_->pin());
 }
 
 std::shared_ptr<const Export> Database::export_files(const std::string& name_prefix) {
   auto frozen = std::make_shared<RocksExport>(
-      std::shared_ptr<rocksdb::DB>(shared_from_this(), db_.get()), name_prefix);
+      std::shared_ptr<rocksdb::DB>(shared_from_this(), db_.get()), *volumes_, name_prefix);
   frozen->list(meta().value_or(Bytes()));
   return frozen;
 }

@@ -6,6 +6,7 @@
 
 #include "tessera/rocks/reclaimer.h"
 #include "tessera/rocks/tuning.h"
+#include "tessera/rocks/volumes.h"
 #include "tessera/store/backend.h"
 
 namespace tessera::store {
@@ -19,10 +20,12 @@ class Database : public std::enable_shared_from_this<Database> {
   // Makes a directory that holds no checkpoint.
   static void create(const std::filesystem::path& directory, const Tuning& tuning);
 
-  // Reads every file, and throws Damaged unless it is as it was written.
-  void verify();
-  // Has what the files hold of shredded values rewritten in time. The files must be verified.
-  void resume_shredding();
+  // Reads every file, and throws Damaged unless it is as it was written. Returns what the volumes
+  // still hold of erased values.
+  Janitor::Chores verify();
+  // Has that, and what the other files hold of shredded values, removed in time. It comes before
+  // the first commit.
+  void resume(const Janitor::Chores& unwiped);
   // Removes the directory once the last owner is gone.
   void remove_when_closed() { doomed_ = true; }
 
@@ -39,6 +42,8 @@ class Database : public std::enable_shared_from_this<Database> {
   std::shared_ptr<const Tuning> tuning_;
   std::unique_ptr<rocksdb::DB> db_;
   rocksdb::WriteBatch writes_;  // Kept for its memory.
+  std::optional<Volumes> volumes_;
+  bool came_unwiped_ = false;
   std::optional<Reclaimer> reclaimer_;
   std::atomic<bool> doomed_ = false;
 };

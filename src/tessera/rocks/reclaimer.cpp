@@ -28,11 +28,8 @@ constexpr double kMostPatience = 1.0;
 // On a disk that will soon have no room for a rewrite, this share is enough.
 constexpr double kPatienceWhenTight = 0.2;
 
-// Shredded values wait as long as the files take at this rate, so that a stream of erasures costs
-// the disk no more than it. The least wait spares programs that open a state only briefly.
-constexpr uint64_t kShreddingBytesPerS = 2 * kMiB;
+// Spares programs that open a state only briefly.
 constexpr Duration kLeastShreddingWait = 5s;
-constexpr Duration kLongestShreddingWait = 1h;
 constexpr Duration kDueCheckPeriod = 1s;
 
 }  // namespace

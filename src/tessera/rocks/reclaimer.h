@@ -9,9 +9,15 @@
 #include <random>
 #include <thread>
 
+#include "tessera/base/bytes.h"
 #include "tessera/base/time.h"
 
 namespace tessera::store {
+
+// Shredded values wait as long as their files take at this rate, so that a stream of erasures costs
+// the disk no more than it.
+constexpr uint64_t kShreddingBytesPerS = 2 * kMiB;
+constexpr Duration kLongestShreddingWait = 1h;
 
 // Rewrites the live data in the background, to be rid of what was erased: when that takes much
 // space, and within a bounded time if it was shredded. RocksDB would drop it only once a compaction

@@ -15,15 +15,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-template <class Work>
-auto reporting_disk_errors(Work work) {
-  try {
-    return work();
-  } catch (const fs::filesystem_error& error) {
-    throw DiskError(error.what());
-  }
-}
-
 // An exported name is the directory's number, a dash and RocksDB's name, since file numbers repeat
 // after an install. Gives the last part, or nothing for any other name.
 std::optional<std::string> rocks_name_of(const std::string& exported) {
@@ -65,14 +56,14 @@ class RocksBackend final : public Backend {
     publish();
   }
 
-  void verify() { database_->verify(); }
+  Janitor::Chores verify() { return database_->verify(); }
 
-  void remove_leftovers() {
+  void remove_leftovers(const Janitor::Chores& unwiped) {
     for (const uint64_t old : generations_in(directory_)) {
       if (old != generation_) fs::remove_all(path_of(old));
     }
     fs::remove_all(staged());
-    database_->resume_shredding();
+    database_->resume(unwiped);
   }
 
   [[nodiscard]] std::optional<Bytes> meta() const override {
@@ -87,7 +78,7 @@ class RocksBackend final : public Backend {
 
   void commit(std::span<const Batch* const> batches, ByteView meta) override {
     const std::lock_guard lock(database_mutex_);
-    database_->commit(batches, meta);
+    reporting_disk_errors([&] { database_->commit(batches, meta); });
     publish();
   }
 
@@ -116,13 +107,14 @@ class RocksBackend final : public Backend {
   [[nodiscard]] bool install(const Snapshot& snapshot) override {
     const std::scoped_lock lock(staged_mutex_, database_mutex_);
     return reporting_disk_errors([&] {
-      if (!arrange_staged(snapshot) || !staged_is_sound(snapshot)) {
+      auto unwiped = arrange_staged(snapshot) ? verify_staged(snapshot) : std::nullopt;
+      if (!unwiped) {
         fs::remove_all(staged());
         return false;
       }
       promote_staged();
+      database_->resume(*unwiped);
       publish();
-      database_->resume_shredding();
       return true;
     });
   }
@@ -156,14 +148,16 @@ class RocksBackend final : public Backend {
     return true;
   }
 
-  bool staged_is_sound(const Snapshot& snapshot) {
+  // Empty if they are damaged.
+  std::optional<Janitor::Chores> verify_staged(const Snapshot& snapshot) {
     try {
       Database candidate(staged(), tuning_);
-      candidate.verify();
+      Janitor::Chores unwiped = candidate.verify();
       // RocksDB takes a damaged end of the manifest for a torn write, and opens an older state.
-      return candidate.meta().value_or(Bytes()) == snapshot.meta;
+      if (candidate.meta().value_or(Bytes()) != snapshot.meta) return std::nullopt;
+      return unwiped;
     } catch (const Damaged&) {
-      return false;
+      return std::nullopt;
     }
   }
 
@@ -204,12 +198,11 @@ std::shared_ptr<Backend> open_rocks_backend(const fs::path& directory, const Roc
                                             const BackendReader& meanwhile) {
   const auto backend =
       reporting_disk_errors([&] { return std::make_shared<RocksBackend>(directory, options); });
-  std::future<void> verified = std::async(std::launch::async, [&] {
-    if (options.verify_at_open) backend->verify();
+  std::future<Janitor::Chores> verified = std::async(std::launch::async, [&] {
+    return options.verify_at_open ? backend->verify() : Janitor::Chores();
   });
   if (meanwhile) meanwhile(backend);
-  verified.get();
-  reporting_disk_errors([&] { backend->remove_leftovers(); });
+  reporting_disk_errors([&] { backend->remove_leftovers(verified.get()); });
   return backend;
 }
 

@@ -2,9 +2,13 @@
 
 #include <rocksdb/status.h>
 
+#include "tessera/base/bytes.h"
 #include "tessera/store/error.h"
 
 namespace tessera::store {
+
+inline rocksdb::Slice slice_of(ByteView bytes) { return text_of(bytes); }
+inline ByteView bytes_in(const rocksdb::Slice& slice) { return bytes_of(slice.ToStringView()); }
 
 inline void throw_if_failed(const rocksdb::Status& status) {
   if (status.ok()) return;

@@ -81,7 +81,8 @@ void spare_the_disk(rocksdb::Options& options) {
 
 }  // namespace
 
-Tuning::Tuning(const std::filesystem::path& directory, const RocksOptions& choices) {
+Tuning::Tuning(const std::filesystem::path& directory, const RocksOptions& choices)
+    : choices_(choices) {
   env_ = rocksdb::NewCompositeEnv(std::make_shared<PrivateFiles>(
       choices.hold_unsynced_writes ? file_system_holding_writes()
                                    : rocksdb::FileSystem::Default()));

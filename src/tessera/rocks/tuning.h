@@ -13,8 +13,10 @@ class Tuning {
   // For databases within `directory`, which exists.
   Tuning(const std::filesystem::path& directory, const RocksOptions& choices);
   [[nodiscard]] const rocksdb::Options& options() const { return options_; }
+  [[nodiscard]] const RocksOptions& choices() const { return choices_; }
 
  private:
+  RocksOptions choices_;
   std::unique_ptr<rocksdb::Env> env_;
   rocksdb::Options options_;
 };

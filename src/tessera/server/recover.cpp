@@ -5,6 +5,7 @@
 #include <future>
 
 #include "tessera/base/codec.h"
+#include "tessera/os/clock.h"
 #include "tessera/rocks/rocks_backend.h"
 #include "tessera/server/side_by_side.h"
 
@@ -67,33 +68,46 @@ storage::VoterReaders voter_readers(ReplicaId place) {
 Recovered recover(storage::DataDirectory& directory, const Options& options) {
   const std::optional<config::Secret>& secret = options.keys.service;
   if (!secret) throw std::invalid_argument("a replica needs the service key");
-  // Loading takes processor time. Verifying and the log take the disk's, so they go in turn:
-  // together they would hold up the syncs of any other replica on it.
-  std::future<std::unique_ptr<service::TicketService>> loading;
+  const Instant began = os::now();
+  const auto so_far = [began] { return std::chrono::duration<double>(os::now() - began).count(); };
+  // Three things go on at once: verifying the state's files, loading it, and reading the log.
+  double loaded_s = 0;
   const auto load = [&](const std::shared_ptr<store::Backend>& opened) {
-    return std::make_unique<service::TicketService>(opened, options.group, *secret, side_by_side);
+    auto service =
+        std::make_unique<service::TicketService>(opened, options.group, *secret, side_by_side);
+    loaded_s = so_far();
+    return service;
   };
-  auto backend = store::open_rocks_backend(
-      directory.state_folder(), {.hold_unsynced_writes = options.hold_unsynced_writes},
-      [&](const auto& opened) { loading = std::async(std::launch::async, load, opened); });
-
-  const std::optional<Bytes> meta = backend->meta();
-  const CheckpointMeta checkpoint =
-      meta ? meta_or_rejoin(*meta)
-           : CheckpointMeta{.membership = founding_membership(options.group_size())};
-  replica::Recovery recovery(checkpoint);
-  storage::OpenedLog log = directory.open_log([&](RecordKind kind, Index index, ByteView record) {
-    return recovery.add(kind, index, record);
-  });
+  std::future<std::unique_ptr<service::TicketService>> loading;
+  std::optional<replica::Recovery> recovery;
+  storage::OpenedLog log;
+  double log_read_s = 0;
+  const auto load_and_read_log = [&](const std::shared_ptr<store::Backend>& opened) {
+    loading = std::async(std::launch::async, load, opened);
+    const std::optional<Bytes> meta = opened->meta();
+    recovery.emplace(meta
+                         ? meta_or_rejoin(*meta)
+                         : CheckpointMeta{.membership = founding_membership(options.group_size())});
+    log = directory.open_log(std::bind_front(&replica::Recovery::add, &*recovery));
+    log_read_s = so_far();
+  };
+  auto backend = store::open_rocks_backend(directory.state_folder(),
+                                           {.hold_unsynced_writes = options.hold_unsynced_writes},
+                                           load_and_read_log);
+  const double verified_s = so_far();
   // First, since a state of another version must stop the replica, and not be set aside.
   auto service = loading.get();
   if (!log.parts) throw MustRejoin(log.problem);
-  if (!recovery.finish())
+  if (!recovery->finish())
     throw MustRejoin("entries are missing between the checkpoint and the log");
   if (log.torn_tail) spdlog::info("dropped a write that was cut short and never acknowledged");
-  spdlog::info("recovered from the checkpoint at index {}", number(checkpoint.index));
-  return {std::move(backend), std::move(service), checkpoint.index, std::move(log.parts),
-          std::move(recovery)};
+  const Index checkpoint = recovery->checkpoint().index;
+  spdlog::info(
+      "recovered from the checkpoint at index {}: log read after {:.2f} s, all files verified "
+      "after {:.2f} s, state loaded after {:.2f} s",
+      number(checkpoint), log_read_s, verified_s, loaded_s);
+  return {std::move(backend), std::move(service), checkpoint, std::move(log.parts),
+          std::move(*recovery)};
 }
 
 }  // namespace tessera::server

@@ -4,8 +4,8 @@
 
 #include <optional>
 
+#include "tessera/base/aligned_buffer.h"
 #include "tessera/base/checksum.h"
-#include "tessera/storage/aligned_buffer.h"
 #include "tessera/storage/disk.h"
 
 namespace tessera::storage {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "tessera/storage/aligned_buffer.h"
+#include "tessera/base/aligned_buffer.h"
 
 namespace tessera::storage {
 

@@ -8,8 +8,8 @@
 
 #include <algorithm>
 
+#include "tessera/base/aligned_buffer.h"
 #include "tessera/os/descriptor.h"
-#include "tessera/storage/aligned_buffer.h"
 
 namespace tessera::storage {
 namespace {

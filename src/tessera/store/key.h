@@ -11,6 +11,15 @@ namespace tessera::store {
 // Names a kind of record. The inventory owns 0 to 127, results and the store the rest.
 using Table = uint8_t;
 
+struct TableRange {
+  Table first = 0;
+  Table last = 0;
+};
+
+// Under each event, for large values that are put in the order of their numbers and seldom change.
+// A key is one number. A backend can then write each value once, and spend no key of its own on it.
+constexpr Table kBulkTable = 6;
+
 // A key, or a prefix of keys. Keys sort by event, then table, then by their parts in turn.
 //
 //   Key::of_event(event, kOrders).add(order_number)
@@ -46,6 +55,11 @@ class Key {
   Key() = default;
   absl::InlinedVector<uint8_t, 56> bytes_;
 };
+
+inline bool is_bulk(std::string_view key) {
+  return key.size() == Key::kEventBytes + 1 + sizeof(uint64_t) && key[0] == 1 &&
+         key[Key::kEventBytes] == kBulkTable;
+}
 
 // Reads back a number that Key::add wrote at `offset`.
 inline uint64_t number_in(ByteView key, size_t offset = 0) {

@@ -32,6 +32,13 @@ class View {
   [[nodiscard]] virtual std::optional<Bytes> get(const Key& key) const = 0;
   // Visits in key order the keys that start with `prefix`, and whose suffix is at least `from`.
   virtual void scan(const Key& prefix, ByteView from, const Visitor& visit) const = 0;
+
+  // The same contents, for one thread that reads these tables of many events. It is quickest if
+  // the reads within each range ascend. A visitor must not read it, and it must not outlive this.
+  [[nodiscard]] virtual std::shared_ptr<const View> in_key_order(
+      std::initializer_list<TableRange> /*tables*/) const {
+    return {std::shared_ptr<void>(), this};
+  }
 };
 
 // Makes one frozen batch durable. Call it once, on any thread. It throws Error.

@@ -26,6 +26,23 @@ int step(long call, Arguments... arguments) {
   return -1;
 }
 
+// Gives the janitor a volume to wipe and one to delete, and waits for it.
+void shred_a_volume(const std::shared_ptr<tessera::store::Backend>& backend, uint8_t round) {
+  using namespace tessera::store;
+  {
+    Store store(backend);
+    for (const auto& [number, value] : bulk_at(round)) {
+      for (const uint64_t event : {3, 4})
+        store.put(Key::of_event(event, kBulkTable).add(number), value);
+    }
+    store.freeze({round})();
+    store.drop_event(3);
+    store.erase(Key::of_event(4, kBulkTable).add(bulk_at(round).begin()->first));
+    store.freeze({round})();
+  }
+  backend->purge();
+}
+
 }  // namespace
 
 // These replace the C library's, for RocksDB too.
@@ -54,6 +71,7 @@ int main(int count, char** arguments) {
         TESSERA_CHECK(backend->install(stage_copy(*source, *backend)));
       } else {
         commit_round(backend, round);
+        if (round == 1) shred_a_volume(backend, round);
       }
       std::cout << round << std::endl;
     }

@@ -5,7 +5,7 @@
 
 #include "tessera/base/bytes.h"
 
-namespace tessera::storage {
+namespace tessera {
 
 constexpr uint64_t round_up(uint64_t size, uint64_t block_bytes) {
   return (size + block_bytes - 1) / block_bytes * block_bytes;
@@ -33,4 +33,4 @@ class AlignedBuffer {
   std::unique_ptr<uint8_t, Free> data_{nullptr, Free{}};
 };
 
-}  // namespace tessera::storage
+}  // namespace tessera

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <filesystem>
+#include <map>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "tessera/base/time.h"
+
+namespace tessera::store {
+
+// Deletes volumes and zeroes places in them, in the background, once no view can read those.
+class Janitor {
+ public:
+  struct Place {
+    uint64_t offset = 0;
+    uint64_t size = 0;
+  };
+  // By volume.
+  struct Chores {
+    std::vector<uint64_t> deletions;
+    std::map<uint64_t, std::vector<Place>> wipes;
+  };
+  // While one is held, the chores that were added after it was made must wait.
+  using Pin = std::shared_ptr<const void>;
+
+  explicit Janitor(std::filesystem::path directory);
+  // Leaves the chores to the next start, which finds them by itself. No pin may be left.
+  ~Janitor();
+
+  // One thread at a time calls these.
+  [[nodiscard]] Pin pin() const { return era_; }
+  // Throws if an earlier chore has failed.
+  void add(Chores chores);
+  // For chores that no view can notice.
+  void add_due(const Chores& chores);
+  // Waits for the chores that no pin holds back, and has them done without rests.
+  void finish();
+
+ private:
+  struct Era;
+
+  void run();
+  void wipe(uint64_t volume, const std::vector<Place>& places) const;
+
+  std::filesystem::path directory_;
+  std::shared_ptr<Era> era_;
+
+  std::mutex mutex_;  // For the rest.
+  std::condition_variable changed_;
+  Chores due_;
+  std::deque<uint64_t> wiping_order_;  // May name volumes that have been deleted since.
+  bool busy_ = false;
+  bool hurried_ = false;
+  bool stopped_ = false;
+  std::exception_ptr failure_;
+  std::thread thread_{[this] { run(); }};
+};
+
+}  // namespace tessera::store
