@@ -42,9 +42,18 @@ class Inventory::Impl {
       }
       return true;
     });
-    for (const EventId id : live) add_unloaded(*view, id);
+    std::vector<std::unique_ptr<Tracked>> loaded(live.size());
+    const std::shared_ptr<const store::View> saved = store.durable_view();
     // Events share only their layouts, which never change.
-    for_each(live.size(), [&](size_t at) { find(live[at])->event.load(*view); });
+    for_each_stretch(for_each, live.size(), [&](size_t begin, size_t end) {
+      const auto ordered =
+          saved->in_key_order({{kManifestTable, kJournalTable}, {kLeapsTable, kAdditionsTable}});
+      for (size_t at = begin; at < end; ++at) loaded[at] = load(*ordered, live[at]);
+    });
+    events_.reserve(live.size());
+    for (size_t at = 0; at < live.size(); ++at) {
+      set_alarm(*(events_[live[at]] = std::move(loaded[at])), 0);
+    }
   }
 
   void assume_time(UnixMs time) { own_.time = own_.time.value_or(time); }
@@ -285,11 +294,14 @@ class Inventory::Impl {
     return *(events_[id] = std::make_unique<Tracked>(store_, id, std::move(layout)));
   }
 
-  void add_unloaded(const store::View& view, EventId id) {
+  // Any threads may call it at once.
+  std::unique_ptr<Tracked> load(const store::View& view, EventId id) {
     std::shared_ptr<const Layout> layout =
         layouts_.get(get_stored(view, store::Key::of_event(id, kManifestTable), "a lost manifest"));
     expect_intact(layout != nullptr, "a manifest");
-    set_alarm(add(id, std::move(layout)), 0);
+    auto tracked = std::make_unique<Tracked>(store_, id, std::move(layout));
+    tracked->event.load(view);
+    return tracked;
   }
 
   Status create(EventId id, ByteView packed_manifest, uint8_t format, UnixMs now) {

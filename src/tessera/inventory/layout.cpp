@@ -106,18 +106,22 @@ api::Money Layout::price_of(const api::Places& places, const Revision& revision)
 }
 
 std::shared_ptr<const Layout> Layouts::get(ByteView packed_manifest) {
+  const Digest digest = digest_of(packed_manifest);
+  std::unique_lock lock(mutex_);
   if (by_digest_.size() >= sweep_at_) {
     absl::erase_if(by_digest_, [](const auto& item) { return item.second.expired(); });
     sweep_at_ = 2 * by_digest_.size() + 1;
   }
-  std::weak_ptr<const Layout>& known = by_digest_[digest_of(packed_manifest).words];
-  std::shared_ptr<const Layout> layout = known.lock();
-  if (layout) return layout;
+  if (std::shared_ptr<const Layout> known = by_digest_[digest.words].lock()) return known;
+  lock.unlock();
 
   const std::optional<api::Manifest> manifest = api::unpack(packed_manifest);
   if (!manifest || !validate_content(*manifest).empty()) return nullptr;
-  layout = std::make_shared<Layout>(*manifest, packed_manifest);
-  known = layout;
+  auto layout = std::make_shared<const Layout>(*manifest, packed_manifest);
+  lock.lock();
+  std::weak_ptr<const Layout>& shared = by_digest_[digest.words];
+  if (std::shared_ptr<const Layout> known = shared.lock()) return known;
+  shared = layout;
   return layout;
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <mutex>
 
 #include "tessera/api/manifest.h"
 #include "tessera/api/result.h"
@@ -81,10 +82,11 @@ struct Layout {
 // Lets the events of one venue share a layout, which saves unpacking it and keeps it in cache.
 class Layouts {
  public:
-  // Null unless the bytes are a valid manifest.
+  // Null unless the bytes are a valid manifest. Any threads may call it at once.
   std::shared_ptr<const Layout> get(ByteView packed_manifest);
 
  private:
+  std::mutex mutex_;
   absl::flat_hash_map<std::array<uint64_t, 3>, std::weak_ptr<const Layout>> by_digest_;
   size_t sweep_at_ = 0;
 };
