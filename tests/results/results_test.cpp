@@ -56,7 +56,7 @@ class ResultsTest : public testing::Test {
   }
 
   std::shared_ptr<store::Backend> backend_ = std::make_shared<store::MemoryBackend>();
-  ClientLimits limits_;
+  ClientLimits limits_{.shelf_bytes = 0};
   uint8_t format_ = kLogFormat;
   std::unique_ptr<store::Store> store_;
   std::unique_ptr<Results> results_;
@@ -69,7 +69,7 @@ class ResultsTest : public testing::Test {
 bool same(const Answer& a, const Answer& b) { return a.stamp == b.stamp && a.result == b.result; }
 
 TEST_F(ResultsTest, MatchesAPlainMapThroughCheckpointsEvictionsAndRestarts) {
-  limits_ = {.idle_s = 1, .max_resident = 20};
+  limits_ = {.idle_s = 1, .max_resident = 20, .shelf_bytes = 64 * kKiB};
   restart();
   std::mt19937_64 random(1);
   std::map<std::array<uint64_t, 3>, Answer> firsts;
@@ -112,6 +112,70 @@ TEST_F(ResultsTest, AnOldResultIsFetchedLateAndOutlivesItsEventAndTheService) {
   age();
   restart();
   EXPECT_TRUE(same(late(), first));
+}
+
+TEST_F(ResultsTest, TheNewestSavedResultsNeedNoFetch) {
+  limits_.shelf_bytes = 100 * kKiB;
+  restart();
+  std::vector<Answer> answers;
+  for (uint64_t counter = 1; counter <= 20'000; ++counter) {
+    answers.push_back(send(1, 1, counter));
+    if (counter % 1000 == 0) age();
+  }
+  for (uint64_t counter = 1; counter <= answers.size(); counter += 7) {
+    ASSERT_TRUE(same(send(1, 1, counter), answers[counter - 1])) << counter;
+    if (counter <= 10'000 || counter > 15'000) {
+      ASSERT_EQ(sink_.late != nullptr, counter <= 10'000) << counter;
+    }
+  }
+  EXPECT_EQ(send(1, 1, 19'000, "other").result, kReused);
+}
+
+TEST_F(ResultsTest, AnEventThatIsUsedAgainGetsNoResultFromBeforeItsDrop) {
+  limits_.shelf_bytes = kMiB;
+  restart();
+  send(2, 1, 1);
+  send(2, 1, 2);
+  age();
+  store_->drop_event(2);
+  results_->forget_event(2);
+  age();
+  // The gap is too old to be listed, so the stored results decide.
+  for (uint64_t gaps = 1; gaps <= Seen::kMaxGaps + 1; ++gaps) send(2, 1, 1 + 2 * gaps);
+  const auto before = runs_;
+  send(2, 1, 2);
+  EXPECT_EQ(runs_, before + 1);
+}
+
+TEST_F(ResultsTest, AStartKnowsTheRecentClientsAndTheirGaps) {
+  for (const uint64_t counter : {1, 2, 5}) send(1, 1, counter);
+  age();
+  send(1, 1, 6);
+  send(1, 2, 1);
+  age();
+  restart();
+  EXPECT_EQ(results_->resident_clients(), 2);
+  for (const uint64_t counter : {1, 2, 5, 6}) send(1, 1, counter);
+  send(1, 2, 1);
+  EXPECT_EQ(runs_, 5);
+  for (const uint64_t counter : {3, 4, 7}) send(1, 1, counter);
+  EXPECT_EQ(runs_, 8);
+}
+
+TEST_F(ResultsTest, AStartTakesNoMoreClientsThanFitAndNoneOfADroppedEvent) {
+  limits_.max_resident = 10;
+  restart();
+  for (uint64_t client = 0; client < 30; ++client) {
+    send(client % 2, client, 1);
+    age();
+  }
+  store_->drop_event(1);
+  results_->forget_event(1);
+  age();
+  restart();
+  EXPECT_EQ(results_->resident_clients(), 5);
+  for (uint64_t client = 0; client < 30; ++client) send(client % 2, client, 1);
+  EXPECT_EQ(runs_, 45);
 }
 
 struct CountingView final : store::View {

@@ -9,7 +9,8 @@ namespace tessera::results {
 struct Client {
   Seen seen;
   std::array<Journal::Hint, 2> hints{};  // Into the even and the odd journal.
-  uint32_t last_used_s = 0;              // Log time.
+  uint32_t last_used_s = 0;              // Log time, or 0 if not since it was restored.
+  bool gaps_unread = false;  // `seen` has only the highest counter, and the store has the rest.
 };
 
 struct ClientLimits {
@@ -19,6 +20,8 @@ struct ClientLimits {
   size_t max_resident = 2'000'000;
   // For the roster. Some 100 million callers fit.
   size_t roster_bytes = 256 * kMiB;
+  // For the newest saved outcomes. Some ten million fit, or three million with free-form keys.
+  size_t shelf_bytes = 256 * kMiB;
 };
 
 // The clients that are in memory, by event. It is only a cache: replicas need not agree on it.
@@ -40,6 +43,10 @@ class Clients {
     if (event != events_.end()) prefetch_key(event->second, caller.client);
   }
   Client& add(const Caller& caller, Seen seen);
+  // From a roll. A client that is here already stays as it is.
+  void restore(const Caller& caller, uint64_t highest, bool has_gaps);
+  // They have no event in common.
+  void merge(Clients other);
   void drop_event(uint64_t event);
 
   // Starts a pass over all clients, unless one is under way.
@@ -50,6 +57,7 @@ class Clients {
   // Log time has stepped back by this much, and nobody has been idle for it.
   void rewind(uint32_t seconds);
 
+  [[nodiscard]] const ClientLimits& limits() const { return limits_; }
   [[nodiscard]] size_t size() const { return size_; }
 
  private:
@@ -57,6 +65,8 @@ class Clients {
   // Two levels, so that no table is large enough for its growth to hold up apply.
   absl::flat_hash_map<uint64_t, absl::flat_hash_map<Uid, Client>> events_;
   size_t size_ = 0;
+  // What a restored client counts as last used at: the time of the first sweep.
+  std::optional<uint32_t> began_s_;
   std::vector<uint64_t> unswept_;
 };
 

@@ -34,14 +34,17 @@ bool send(const Outcome& outcome, AnswerSink& sink) {
 
 }  // namespace
 
-Results::Results(store::Store& store, Bytes id_reused, ByteView secret, ClientLimits limits)
+Results::Results(store::Store& store, Bytes id_reused, ByteView secret, ClientLimits limits,
+                 ForEach for_each)
     : store_(store),
       id_reused_(std::move(id_reused)),
       content_key_(secret),
       clients_(limits),
+      rolls_(std::make_shared<Rolls>(*store.durable_view(), clients_, for_each)),
+      shelves_(limits.shelf_bytes),
       roster_(limits.roster_bytes),
       digest_(load_digest(*store.durable_view())) {
-  load_roster(*store.durable_view(), roster_);
+  load_roster(*store.durable_view(), roster_, for_each);
   for (auto& journal : journals_) journal = std::make_shared<Journal>(store.pool());
 }
 
@@ -99,7 +102,9 @@ void Results::apply(const Request& request, Stamp stamp, AnswerSink& sink,
 }
 
 void Results::forget_event(uint64_t event) {
+  forgotten_.push_back(event);
   clients_.drop_event(event);
+  shelves_.drop_event(event);
   roster_.drop_event(event);
   unlist_event(event, store_);
 }
@@ -117,6 +122,9 @@ Client& Results::client_of(const Caller& caller) {
     const bool saved = may_be_known(caller, /*free_form=*/false);
     client = &clients_.add(caller, saved ? load_seen(*store_.durable_view(), caller) : Seen());
   }
+  if (std::exchange(client->gaps_unread, false)) {
+    client->seen = Seen(client->seen.highest(), load_gaps(*store_.durable_view(), caller));
+  }
   client->last_used_s = now_s_;
   return *client;
 }
@@ -128,6 +136,7 @@ bool Results::answer_key(const Caller& key, const Repeat& repeat, AnswerSink& si
       return send(repeat.outcome_after(record->outcome()), sink);
     }
   }
+  if (const auto shelved = shelves_.find(key, 0)) return send(repeat.outcome_after(*shelved), sink);
   const auto saved = load_outcome(*store_.durable_view(), key, 0);
   return saved && send(repeat.outcome_after(*saved), sink);
 }
@@ -140,6 +149,9 @@ bool Results::answer_counter(const Caller& caller, const Client& client, uint64_
     if (const auto* record = journals_[i]->find(client.hints[i], counter)) {
       return send(repeat.outcome_after(record->outcome()), sink);
     }
+  }
+  if (const auto shelved = shelves_.find(caller, counter)) {
+    return send(repeat.outcome_after(*shelved), sink);
   }
   if (verdict == Seen::Verdict::kUnsure) {
     const auto saved = load_outcome(*store_.durable_view(), caller, counter);
@@ -173,9 +185,14 @@ std::function<void(store::Batch&)> Results::freeze() {
   open_ ^= 1;
   journals_[open_]->clear();
   clients_.start_sweep();
-  return [saver = saver_, frozen, before = store_.durable_view(),
-          digest = digest_](store::Batch& batch) {
+  Shelves::Turn turn = shelves_.turn(forgotten_);
+  return [saver = saver_, rolls = rolls_, frozen, before = store_.durable_view(), digest = digest_,
+          forgotten = std::exchange(forgotten_, {}),
+          shelves = std::move(turn)](store::Batch& batch) mutable {
+    shelves.old.clear();
     saver->save(*frozen, *before, batch);
+    shelve(batch, *shelves.empty);
+    rolls->save(*frozen, forgotten, batch);
     save_digest(digest, batch);
   };
 }

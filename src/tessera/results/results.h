@@ -6,17 +6,20 @@
 #include "tessera/ports/service.h"
 #include "tessera/results/clients.h"
 #include "tessera/results/content.h"
+#include "tessera/results/roll.h"
 #include "tessera/results/roster.h"
 #include "tessera/results/saved.h"
 #include "tessera/store/store.h"
 
 namespace tessera::results {
 
-// One thread calls it. The last two checkpoint periods are in memory, and the rest in the store.
+// One thread calls it. The last two checkpoint periods are in journals, and the rest in the store.
+// The newest of those are on shelves too.
 class Results {
  public:
   // `id_reused` is the result for a known ID with other content. No caller knows `secret`.
-  Results(store::Store& store, Bytes id_reused, ByteView secret, ClientLimits limits = {});
+  Results(store::Store& store, Bytes id_reused, ByteView secret, ClientLimits limits = {},
+          ForEach for_each = in_turn);
 
   void begin_entry(UnixMs time);
   // As Service::expect.
@@ -50,6 +53,9 @@ class Results {
   Bytes id_reused_;
   ContentKey content_key_;
   Clients clients_;
+  std::shared_ptr<Rolls> rolls_;
+  std::vector<uint64_t> forgotten_;  // Since the last freeze.
+  Shelves shelves_;
   Roster roster_;
   // They take turns. The frozen one is cleared at the next freeze, when the store surely has it.
   std::array<std::shared_ptr<Journal>, 2> journals_;

@@ -1,6 +1,7 @@
 #include "tessera/results/saved.h"
 
 #include <algorithm>
+#include <mutex>
 
 #include "tessera/base/codec.h"
 #include "tessera/base/prefetch.h"
@@ -177,7 +178,7 @@ Gaps Saver::gaps_before(const Journal::Series& series, const store::View& before
   if (!series.had_gaps) return {};
   const auto written = last_written_.find(series.caller);
   if (written != last_written_.end()) return decode_saved<Gaps>(written->second);
-  return load<Gaps>(before, key_of(kClients, series.caller)).value_or(Gaps());
+  return load_gaps(before, series.caller);
 }
 
 void Saver::save_series(const Journal& journal, const store::View& before, store::Batch& batch) {
@@ -214,6 +215,21 @@ void Saver::save(const Journal& journal, const store::View& before, store::Batch
 
 void unlist_event(uint64_t event, store::Store& store) {
   store.erase(Key::global(kEvents).add(event));
+}
+
+void shelve(const store::Batch& batch, Shelf& shelf) {
+  for (const auto* write = batch.first(); write != nullptr; write = write->next) {
+    const ByteView key = bytes_of(write->key());
+    if (key[0] == 0 || (key[Key::kEventBytes] != kPages && key[Key::kEventBytes] != kKeys)) {
+      continue;
+    }
+    const auto part = [&](size_t at) {
+      return store::number_in(key, Key::kEventBytes + 1 + 8 * at);
+    };
+    shelf.add({store::number_in(key, 1), {part(0), part(1)}},
+              key[Key::kEventBytes] == kPages ? ~part(2) : 0, bytes_of(write->value()));
+  }
+  shelf.index();
 }
 
 void save_digest(Checksum digest, store::Batch& batch) {
@@ -271,16 +287,28 @@ Seen load_seen(const store::View& view, const Caller& caller) {
   return {highest, std::move(*gaps)};
 }
 
-void load_roster(const store::View& view, Roster& roster) {
+Gaps load_gaps(const store::View& view, const Caller& caller) {
+  return load<Gaps>(view, key_of(kClients, caller)).value_or(Gaps());
+}
+
+void load_roster(const store::View& view, Roster& roster, ForEach for_each) {
+  std::vector<uint64_t> events;
   view.scan(Key::global(kEvents), {}, [&](ByteView suffix, ByteView /*nothing*/) {
-    const uint64_t event = store::number_in(suffix);
-    view.scan(Key::of_event(event, kNewcomers), {}, [&](ByteView /*name*/, ByteView list) {
-      for (const Checksum fingerprint : decode_saved<std::vector<Checksum>>(list)) {
-        roster.add(event, fingerprint.value);
-      }
-      return true;
-    });
+    events.push_back(store::number_in(suffix));
     return true;
+  });
+  std::mutex mutex;
+  for_each_stretch(for_each, events.size(), [&](size_t begin, size_t end) {
+    const auto ordered = view.in_key_order({{kNewcomers, kNewcomers}});
+    for (const uint64_t event : std::span(events).subspan(begin, end - begin)) {
+      ordered->scan(Key::of_event(event, kNewcomers), {}, [&](ByteView /*name*/, ByteView list) {
+        const std::lock_guard lock(mutex);
+        for (const Checksum fingerprint : decode_saved<std::vector<Checksum>>(list)) {
+          roster.add(event, fingerprint.value);
+        }
+        return true;
+      });
+    }
   });
 }
 

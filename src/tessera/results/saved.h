@@ -3,10 +3,12 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "tessera/base/for_each.h"
 #include "tessera/ports/service.h"
 #include "tessera/results/journal.h"
 #include "tessera/results/roster.h"
 #include "tessera/results/seen.h"
+#include "tessera/results/shelves.h"
 #include "tessera/store/batch.h"
 #include "tessera/store/store.h"
 
@@ -34,6 +36,8 @@ class Saver {
   EncodedGaps last_written_;
 };
 
+// Copies the pages that a Saver has put in the batch.
+void shelve(const store::Batch& batch, Shelf& shelf);
 void save_digest(Checksum digest, store::Batch& batch);
 // Erases the one key that Store::drop_event leaves.
 void unlist_event(uint64_t event, store::Store& store);
@@ -45,7 +49,8 @@ std::optional<SavedOutcome> load_outcome(const store::View& view, const Caller& 
 void scan_results(const store::View& view,
                   absl::FunctionRef<bool(uint64_t event, ByteView result)> visit);
 Seen load_seen(const store::View& view, const Caller& caller);
-void load_roster(const store::View& view, Roster& roster);
+Gaps load_gaps(const store::View& view, const Caller& caller);
+void load_roster(const store::View& view, Roster& roster, ForEach for_each);
 Checksum load_digest(const store::View& view);
 
 }  // namespace tessera::results

@@ -14,7 +14,7 @@ struct TicketService::Parts {
         ForEach for_each)
       : store(backend),
         inventory(store, group, secret, for_each),
-        results(store, encode(api::Result{api::Status::kIdReused}), secret),
+        results(store, encode(api::Result{api::Status::kIdReused}), secret, {}, for_each),
         key(fingerprint_of(secret)) {
     check_key(store, inventory, secret);
     // Format 1 kept the time only in replication's record, which began like this.
