@@ -133,6 +133,16 @@ TEST(SeatIndex, TreatsLabelsAsOpaqueText) {
   EXPECT_FALSE(index.find_section("Circle"));
 }
 
+TEST(SeatIndex, FindsEveryOneOfTheMostRows) {
+  // So many that some of their names share a hash.
+  const SeatIndex index(grid_manifest(500, 500, 1));
+  for (SeatNumber seat = 0; seat < index.seat_count(); ++seat) {
+    const std::string section = "S" + std::to_string(seat / 500 + 1);
+    ASSERT_EQ(index.find({section, std::to_string(seat % 500 + 1), "1"}), seat);
+    ASSERT_FALSE(index.has_row(section, std::to_string(seat % 500 + 501)));
+  }
+}
+
 TEST(SeatIndex, FindsEverySeatOfRowsNumberedEitherWay) {
   Manifest manifest = grid_manifest(2, 12, 120);
   std::ranges::reverse(manifest.sections[1].rows[3].seats);

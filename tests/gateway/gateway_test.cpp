@@ -2,6 +2,7 @@
 
 #include "tessera/gateway/events.h"
 #include "tessera/gateway/problems.h"
+#include "tessera/gateway/target.h"
 
 namespace tessera::gateway {
 namespace {
@@ -28,6 +29,12 @@ TEST(EventCache, KeepsTheFirstOfTwoCopies) {
   EventCache cache;
   const SharedEvent first = cache.insert(event_of(1, 10));
   EXPECT_EQ(cache.insert(event_of(1, 10)), first);
+}
+
+TEST(Target, APathMeansTheSameWithAQueryAsWithout) {
+  for (const std::string path : {"/", "/a", "/a/", "//a", "/a//b", "/./a", "/v1/evt_1/seat-map"}) {
+    EXPECT_EQ(parse_target(path).segments, parse_target(path + "?x=1").segments) << path;
+  }
 }
 
 TEST(Problems, OverloadIs429WithRetryAfter) {

@@ -54,6 +54,10 @@ TEST(Scalars, ANumberIsAnEventsName) {
 
 TEST(Scalars, TimesNeedAnOffset) {
   EXPECT_EQ(time_text(parse_time("2031-05-01T10:00:00+02:00", "t")), "2031-05-01T08:00:00.000Z");
+  for (const char* text :
+       {"1970-01-01T00:00:00.001Z", "2032-02-29T23:59:07.090Z", "9999-12-31T23:59:59.999Z"}) {
+    EXPECT_EQ(time_text(parse_time(text, "t")), text);
+  }
   EXPECT_THROW(parse_time("2031-05-01T10:00:00", "t"), Error);
   EXPECT_THROW(parse_time("infinite-future", "t"), Error);
   EXPECT_THROW(parse_time("1969-01-01T00:00:00Z", "t"), Error);

@@ -17,8 +17,10 @@ std::optional<uint16_t> find_name(const std::vector<Item>& items, std::string_vi
 
 // Shorter labels first, so that seats numbered 1, 2, ... 10, 11 need no sorting.
 auto rank_of(std::string_view seat) { return std::pair(seat.size(), seat); }
-auto rank_of(const SeatLabel& label) {
-  return std::tuple(label.section, label.row, rank_of(label.seat));
+
+uint32_t hash_of(std::string_view section, std::string_view row) {
+  const std::hash<std::string_view> hash;
+  return hash(section) * 31 + hash(row);
 }
 
 }  // namespace
@@ -32,6 +34,7 @@ SeatIndex::SeatIndex(Manifest manifest, PastPrices past_prices)
     for (const Row& row : section.rows) {
       rows_.push_back({count, &section, &row});
       count += row.seats.size();
+      signposts_.resize((count + kSeatsPerSignpost - 1) / kSeatsPerSignpost, rows_.size() - 1);
     }
   }
   const auto name_of = [](const RowStart& start) {
@@ -48,26 +51,39 @@ SeatIndex::SeatIndex(Manifest manifest, PastPrices past_prices)
     if (i + 1 < sorted.size() && name_of(sorted[i + 1]) == name_of(sorted[i])) continue;
     const auto rank = [](const auto& seat) { return rank_of(seat.first); };
     if (!std::ranges::is_sorted(seats, {}, rank)) std::ranges::sort(seats, {}, rank);
+    const uint32_t begin = by_label_.size();
     for (const auto& seat : seats) by_label_.push_back(seat.second);
+    named_rows_.push_back({hash_of(sorted[i].section->name, sorted[i].row->label), begin,
+                           static_cast<uint32_t>(by_label_.size())});
     seats.clear();
   }
+  named_rows_.shrink_to_fit();
+  std::ranges::sort(named_rows_, {}, &NamedRow::hash);
 }
 
-std::optional<SeatNumber> SeatIndex::at_or_after(const SeatLabel& label) const {
-  const auto found = std::partition_point(by_label_.begin(), by_label_.end(), [&](SeatNumber seat) {
-    return rank_of(label_of(seat)) < rank_of(label);
-  });
-  return found == by_label_.end() ? std::nullopt : std::optional(*found);
+std::span<const SeatNumber> SeatIndex::seats_in(std::string_view section,
+                                                std::string_view row) const {
+  const uint32_t hash = hash_of(section, row);
+  for (auto named = std::ranges::lower_bound(named_rows_, hash, {}, &NamedRow::hash);
+       named != named_rows_.end() && named->hash == hash; ++named) {
+    const RowStart& start = row_of(by_label_[named->begin]);
+    if (start.section->name == section && start.row->label == row) {
+      return std::span(by_label_).subspan(named->begin, named->end - named->begin);
+    }
+  }
+  return {};
 }
 
 std::optional<SeatNumber> SeatIndex::find(const SeatLabel& label) const {
-  const std::optional<SeatNumber> found = at_or_after(label);
-  return found && label_of(*found) == label ? found : std::nullopt;
+  const std::span<const SeatNumber> seats = seats_in(label.section, label.row);
+  const auto rank = [&](SeatNumber seat) { return rank_of(label_of(seat).seat); };
+  const auto found = std::ranges::lower_bound(seats, rank_of(label.seat), {}, rank);
+  if (found == seats.end() || rank(*found) != rank_of(label.seat)) return std::nullopt;
+  return *found;
 }
 
 bool SeatIndex::has_row(std::string_view section, std::string_view row) const {
-  const std::optional<SeatNumber> found = at_or_after({section, row, ""});
-  return found && label_of(*found).section == section && label_of(*found).row == row;
+  return !seats_in(section, row).empty();
 }
 
 std::optional<uint16_t> SeatIndex::find_section(std::string_view name) const {
@@ -89,8 +105,9 @@ SeatLabel SeatIndex::label_of(SeatNumber seat) const {
 
 const SeatIndex::RowStart& SeatIndex::row_of(SeatNumber seat) const {
   TESSERA_CHECK(seat < seat_count());
-  return *std::prev(std::partition_point(
-      rows_.begin(), rows_.end(), [&](const RowStart& start) { return start.first <= seat; }));
+  size_t row = signposts_[seat / kSeatsPerSignpost];
+  while (row + 1 < rows_.size() && rows_[row + 1].first <= seat) ++row;
+  return rows_[row];
 }
 
 }  // namespace tessera::api

@@ -51,13 +51,25 @@ class SeatIndex {
     const Section* section;
     const Row* row;
   };
-  [[nodiscard]] std::optional<SeatNumber> at_or_after(const SeatLabel& label) const;
+  // The seats of all the rows with one name, as a part of `by_label_`.
+  struct NamedRow {
+    uint32_t hash;
+    uint32_t begin;
+    uint32_t end;
+  };
+  // A gateway has too many venues for its cache, so a lookup costs what it touches.
+  static constexpr SeatNumber kSeatsPerSignpost = 16;
+
+  [[nodiscard]] std::span<const SeatNumber> seats_in(std::string_view section,
+                                                     std::string_view row) const;
   [[nodiscard]] const RowStart& row_of(SeatNumber seat) const;
 
   Manifest manifest_;
   PastPrices past_prices_;
   std::vector<RowStart> rows_;
+  std::vector<uint32_t> signposts_;  // The row of every so many seats.
   std::vector<SeatNumber> by_label_;
+  std::vector<NamedRow> named_rows_;  // By hash.
 };
 
 }  // namespace tessera::api

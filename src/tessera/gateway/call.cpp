@@ -1,5 +1,7 @@
 #include "tessera/gateway/call.h"
 
+#include <absl/functional/function_ref.h>
+
 #include "tessera/json/commands.h"
 
 namespace tessera::gateway {
@@ -11,7 +13,7 @@ constexpr size_t kHugeItems = 32'000;
 // About what an item of a reply takes until it is written.
 constexpr size_t kItemBytes = 64;
 
-std::optional<Problem> problem_in(const std::function<void()>& work) {
+std::optional<Problem> problem_in(absl::FunctionRef<void()> work) {
   try {
     work();
     return std::nullopt;
@@ -52,23 +54,38 @@ http::Response render_manifest(const SharedEvent& event, json::Object body, Stam
   return response;
 }
 
-// Without a lane, the work runs here and now.
-void attempt_in(std::optional<http::Lane> lane, const SharedCall& call, std::function<void()> work,
-                std::function<void()> then) {
-  const auto finish = [](const SharedCall& call, const std::optional<Problem>& problem,
-                         const std::function<void()>& then) {
-    if (!problem) return then();
-    if (problem->code != api::name_of(api::Status::kUnknownSeat) || call->has_newest) {
-      return call->exchange->respond(to_response(*problem));
+void fail(const SharedCall& call, const Problem& problem) {
+  if (problem.code != api::name_of(api::Status::kUnknownSeat) || call->has_newest) {
+    return call->exchange->respond(to_response(problem));
+  }
+  // The label may have been added since.
+  with_revision(call, EventFinder::kNewest, [call] { call->route.serve(call); });
+}
+
+// Gives `then` what `work` returns. Without a lane that is here and now, and allocates nothing.
+// The call outlasts both.
+template <class Work, class Then>
+void attempt_in(std::optional<http::Lane> lane, const SharedCall& call, Work work, Then then) {
+  struct Attempt {
+    void run() {
+      problem = problem_in([this] { result = work(); });
     }
-    // The label may have been added since.
-    with_revision(call, EventFinder::kNewest, [call] { call->route.serve(call); });
+    void finish(const SharedCall& call) {
+      problem ? fail(call, *problem) : then(std::move(result));
+    }
+
+    Work work;
+    Then then;
+    std::invoke_result_t<Work&> result{};
+    std::optional<Problem> problem;
   };
-  if (!lane) return finish(call, problem_in(work), then);
-  auto problem = std::make_shared<std::optional<Problem>>();
-  call->services.loop.offload(
-      [problem, work = std::move(work)] { *problem = problem_in(work); },
-      [finish, call, problem, then = std::move(then)] { finish(call, *problem, then); }, *lane);
+  Attempt here{std::move(work), std::move(then)};
+  if (!lane) {
+    here.run();
+    return here.finish(call);
+  }
+  const auto away = std::make_shared<Attempt>(std::move(here));
+  call->services.loop.offload([away] { away->run(); }, [away, call] { away->finish(call); }, *lane);
 }
 
 void with_named(const SharedCall& call, Named named, std::function<void()> then) {
@@ -111,6 +128,11 @@ void fetch_labels(const SharedCall& call, client::Reply&& reply) {
 
 http::Lane lane_for(bool huge) { return huge ? http::Lane::kSingleFile : http::Lane::kWide; }
 
+std::optional<http::Lane> lane_for_body(const Call& call, bool heavy) {
+  if (!heavy) return std::nullopt;
+  return lane_for(call.exchange->request().body.size() > kHugeBodyBytes);
+}
+
 }  // namespace
 
 void Call::respond(http::Response response) const {
@@ -142,9 +164,10 @@ http::Response render(const Call& call, const client::Reply& reply) {
 
 void attempt(const SharedCall& call, bool heavy, std::function<void()> work,
              std::function<void()> then) {
-  std::optional<http::Lane> lane;
-  if (heavy) lane = lane_for(call->exchange->request().body.size() > kHugeBodyBytes);
-  attempt_in(lane, call, std::move(work), std::move(then));
+  attempt_in(
+      lane_for_body(*call, heavy), call,
+      [work = std::move(work)] { return work(), std::monostate(); },
+      [then = std::move(then)](std::monostate) { then(); });
 }
 
 void with_event(const SharedCall& call, std::function<void()> then) {
@@ -178,11 +201,6 @@ void answer(const SharedCall& call, client::Reply&& reply) {
       api::revision_of(*reply.result) > call->event->index.revision()) {
     return fetch_labels(call, std::move(reply));
   }
-  struct Answer {
-    client::Reply reply;
-    http::Claim waiting;
-    http::Response response;
-  };
   // A write has taken effect, so its answer is not turned away here.
   http::Claim waiting(call->is_write() ? nullptr : &call->services.rooms.backlog);
   std::optional<http::Lane> lane;
@@ -193,10 +211,12 @@ void answer(const SharedCall& call, client::Reply&& reply) {
     }
     lane = lane_for(items > kHugeItems);
   }
-  auto state = std::make_shared<Answer>(Answer{std::move(reply), std::move(waiting)});
   attempt_in(
-      lane, call, [call, state] { state->response = render(*call, state->reply); },
-      [call, state] { call->respond(std::move(state->response)); });
+      lane, call,
+      [call = call.get(), reply = std::move(reply), waiting = std::move(waiting)] {
+        return render(*call, reply);
+      },
+      [call = call.get()](http::Response response) { call->respond(std::move(response)); });
 }
 
 void answer_unsent(const SharedCall& call, client::Reply reply) {
@@ -208,15 +228,14 @@ void answer_unsent(const SharedCall& call, client::Reply reply) {
 
 void serve_command(const SharedCall& call) {
   with_event(call, [call] {
-    auto request = std::make_shared<client::Request>();
-    attempt(
-        call, call->exchange->request().body.size() > kMaxSaleBodyBytes,
-        [call, request] { *request = build_request(*call); },
-        [call, request] {
+    const bool heavy = call->exchange->request().body.size() > kMaxSaleBodyBytes;
+    attempt_in(
+        lane_for_body(*call, heavy), call, [call = call.get()] { return build_request(*call); },
+        [call](client::Request request) {
           const Services& services = call->services;
           Backend& backend =
               call->route.role == Role::kOperator ? *services.operators : services.sale;
-          backend.submit(std::move(*request),
+          backend.submit(std::move(request),
                          [call](client::Reply&& reply) { answer(call, std::move(reply)); });
         });
   });

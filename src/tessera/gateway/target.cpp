@@ -1,13 +1,33 @@
 #include "tessera/gateway/target.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
 #include <boost/url/parse.hpp>
 
 namespace tessera::gateway {
+namespace {
+
+// A path with nothing to check or decode, as a sale's are.
+bool is_plain(std::string_view text) {
+  return text.size() > 1 && text[0] == '/' && text[1] != '/' &&
+         std::ranges::all_of(text, [](char letter) {
+           return absl::ascii_isalnum(letter) || letter == '/' || letter == '_' || letter == '-';
+         });
+}
+
+}  // namespace
 
 Target parse_target(std::string_view text) {
+  Target target;
+  if (is_plain(text)) {
+    for (const auto segment : absl::StrSplit(absl::string_view(&text[1], text.size() - 1), '/')) {
+      target.segments.emplace_back(segment);
+    }
+    return target;
+  }
   const auto url = boost::urls::parse_origin_form(text);
   if (!url) throw json::Error("the path or the query has characters that must be percent-encoded");
-  Target target;
   for (const auto segment : url->encoded_segments()) target.segments.push_back(segment.decode());
   boost::urls::encoding_opts form;
   form.space_as_plus = true;

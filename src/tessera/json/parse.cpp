@@ -1,4 +1,7 @@
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
+#include <array>
 #include <boost/json/basic_parser_impl.hpp>
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/value_stack.hpp>
@@ -39,9 +42,9 @@ class Builder {
     return true;
   }
   bool on_object_end(size_t members, error_code&) {
-    const auto first = names_.end() - static_cast<ptrdiff_t>(members);
+    auto* const first = names_.end() - static_cast<ptrdiff_t>(members);
     std::sort(first, names_.end());
-    if (const auto twice = std::adjacent_find(first, names_.end()); twice != names_.end()) {
+    if (auto* const twice = std::adjacent_find(first, names_.end()); twice != names_.end()) {
       throw Error("the field " + quote(*twice) + " is given twice");
     }
     names_.erase(first, names_.end());
@@ -81,9 +84,11 @@ class Builder {
   }
 
   size_t values_ = 0;
-  boost::json::value_stack stack_;
+  // A sale's request needs no more than the stack and the names start with.
+  alignas(Value) std::array<unsigned char, 32 * sizeof(Value)> first_values_;
+  boost::json::value_stack stack_{{}, first_values_.data(), first_values_.size()};
   std::string name_;
-  std::vector<std::string> names_;  // Of the objects that are open.
+  absl::InlinedVector<std::string, 8> names_;  // Of the objects that are open.
 };
 
 }  // namespace

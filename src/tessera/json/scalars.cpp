@@ -31,8 +31,21 @@ std::string hold_text(api::HoldId hold) { return fmt::format("hold_{:016x}", hol
 std::string order_text(api::OrderId order) { return fmt::format("ord_{}", order); }
 
 std::string time_text(UnixMs time) {
-  const auto moment = absl::FromUnixMillis(static_cast<int64_t>(std::min(time, kLastTime)));
-  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", moment, absl::UTCTimeZone());
+  // Abseil's FormatTime takes several times as long, and most answers have two times.
+  const UnixMs ms = std::min(time, kLastTime);
+  const absl::CivilSecond at = absl::CivilSecond() + static_cast<int64_t>(ms / 1000);
+  std::string text = "0000-00-00T00:00:00.000Z";
+  const auto put = [&](size_t end, uint64_t number) {
+    for (; number > 0; number /= 10) text[--end] = static_cast<char>('0' + number % 10);
+  };
+  put(4, at.year());
+  put(7, at.month());
+  put(10, at.day());
+  put(13, at.hour());
+  put(16, at.minute());
+  put(19, at.second());
+  put(23, ms % 1000);
+  return text;
 }
 
 std::optional<api::EventId> parse_event(std::string_view text) {
@@ -67,6 +80,9 @@ UnixMs parse_time(std::string_view text, std::string_view what) {
 }
 
 std::string utf8_only(std::string_view text) {
+  if (std::ranges::all_of(text, [](unsigned char byte) { return byte < 0x80; })) {
+    return std::string(text);
+  }
   return boost::locale::conv::utf_to_utf<char>(text.data(), text.data() + text.size());
 }
 
