@@ -9,6 +9,8 @@ namespace {
 
 // A page ends with the change that takes it past this, or past kSmallBytes if there is no room.
 constexpr size_t kPageBytes = 256 * kKiB;
+// For viewers who are behind, while there is room to spare. Each page costs a round trip.
+constexpr size_t kCatchUpPageBytes = 2 * kMiB;
 // About as many changes of two seats as fill a small page.
 constexpr uint32_t kSmallPageChanges = 16;
 
@@ -73,6 +75,7 @@ void Feeds::wait(Viewer viewer, const SharedEvent& event, api::Cursor cursor, bo
   if (!audience.event || audience.event->index.revision() < event->index.revision())
     audience.event = event;
   audience.cursor = cursor;
+  audience.behind |= at_once && viewer.change_bytes > 1;
   audience.due = std::min(audience.due, at_once ? now : beat);
   audience.viewers.push_back(std::move(viewer));
   alarm_->ring_by(audience.due);
@@ -90,10 +93,13 @@ void Feeds::read_due() {
     std::erase_if(audience->viewers, [](const Viewer& one) { return !one.exchange->is_open(); });
     if (audience->viewers.empty()) continue;
     audience->claim = http::Claim(&room_);
-    const bool has_room = audience->claim.grow_to(kPageBytes);
-    audience->page_bytes = has_room ? kPageBytes : http::kSmallBytes;
+    const bool hurry = audience->behind && room_.is_half_free();
+    const size_t wanted = hurry ? kCatchUpPageBytes : kPageBytes;
+    const bool has_room = audience->claim.grow_to(wanted);
+    audience->page_bytes = has_room ? wanted : http::kSmallBytes;
+    const size_t fitting = 1 + wanted / audience->viewers.front().change_bytes;
     audience->changes_asked =
-        has_room ? audience->viewers.front().worth_reading : kSmallPageChanges;
+        has_room ? std::min<size_t>(fitting, api::kMaxItemsPerPage) : kSmallPageChanges;
     backend_.submit(
         {audience->event->id, api::ReadChanges{audience->cursor, audience->changes_asked}},
         [this, audience](client::Reply&& reply) { on_reply(audience, std::move(reply)); });
@@ -112,10 +118,7 @@ Feeds::Delivery Feeds::render(const Audience& audience, const client::Reply& rep
     }
     const size_t written = page->changes.size() - (page->next - delivery.next);
     delivery.more = written < page->changes.size() || written == audience.changes_asked;
-    if (written > 0) {
-      delivery.worth_reading =
-          std::min<size_t>(1 + written * kPageBytes / delivery.text.size(), api::kMaxItemsPerPage);
-    }
+    if (written > 0) delivery.change_bytes = delivery.text.size() / written;
   } else if (reply.result) {
     delivery.text = fmt::format("event: problem\ndata: {}\n\n",
                                 json::to_text(to_json(problem_of(reply, false))));
@@ -157,8 +160,8 @@ void Feeds::deliver(Audience& audience, Delivery delivery) {
     }
     viewer.exchange->write_stream(
         text,
-        [this, viewer = Viewer{viewer.exchange, now, delivery.worth_reading},
-         event = audience.event, next = delivery.next, more = delivery.more, last = delivery.last] {
+        [this, viewer = Viewer{viewer.exchange, now, delivery.change_bytes}, event = audience.event,
+         next = delivery.next, more = delivery.more, last = delivery.last] {
           last ? viewer.exchange->end_stream() : wait(viewer, event, next, more);
         });
   }

@@ -26,12 +26,13 @@ class Feeds {
   struct Viewer {
     std::shared_ptr<http::Exchange> exchange;
     Instant last_write;
-    uint32_t worth_reading = api::kMaxItemsPerPage;  // Fewer while changes are long.
+    size_t change_bytes = 1;  // The mean in its last page, if it has had one.
   };
   struct Audience {
     SharedEvent event;
     api::Cursor cursor = 0;
     Instant due = kNever;
+    bool behind = false;  // One of them has taken a whole page, and there was more.
     std::vector<Viewer> viewers;
     http::Claim claim;  // For its page, from the read until the last viewer has it.
     size_t page_bytes = 0;
@@ -40,7 +41,7 @@ class Feeds {
   struct Delivery {
     std::string text;
     api::Cursor next = 0;
-    uint32_t worth_reading = api::kMaxItemsPerPage;
+    size_t change_bytes = 1;
     bool more = false;  // The page was full, or was cut short.
     bool last = false;
   };

@@ -12,6 +12,8 @@ class Room {
  public:
   explicit Room(size_t bytes) : bytes_(bytes) {}
 
+  [[nodiscard]] bool is_half_free() const { return taken_ <= bytes_ / 2; }
+
  private:
   friend class Claim;
   const size_t bytes_;
