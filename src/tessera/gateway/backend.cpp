@@ -19,20 +19,18 @@ Backend::Backend(Station& station, Senders& senders) : station_(station) {
   for (Sender& sender : senders) {
     const bool watches = links_.size() % station.threads == station.thread;
     Link& link = links_.emplace_back(Link{sender});
-    link.alarm = station.loop.make_alarm([&link] { work(link, true); });
-    if (watches) station.loop.watch(sender.fd(), [&link] { work(link, true); });
+    link.alarm = station.loop.make_alarm([&link] { work(link); });
+    if (watches) station.loop.watch(sender.fd(), [&link] { work(link); });
   }
 }
 
-void Backend::work(Link& link, bool readable) {
-  link.alarm->ring_by(link.sender.work(link.leaving, readable));
-}
+void Backend::work(Link& link) { link.alarm->ring_by(link.sender.work(link.leaving)); }
 
 Errand& Backend::add(api::EventId event, client::Callback done) {
   Link& link = links_[station_.homes.of(event) % links_.size()];
   if (link.leaving.empty()) {
     station_.loop.post([&link] {
-      if (!link.leaving.empty()) work(link, false);
+      if (!link.leaving.empty()) work(link);
     });
   }
   Errand& errand = *link.leaving.emplace_back(std::make_unique<Errand>());

@@ -49,7 +49,7 @@ class Backend final : public Origin {
   };
 
   Errand& add(api::EventId event, client::Callback done);
-  static void work(Link& link, bool readable);
+  static void work(Link& link);
   void take_back(Errands& errands) override;
   void deliver();
 

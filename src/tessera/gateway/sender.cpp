@@ -6,20 +6,18 @@
 
 namespace tessera::gateway {
 
-Instant Sender::work(Errands& errands, bool readable) {
+Instant Sender::work(Errands& errands) {
   std::unique_lock lock(mutex_);
   std::ranges::move(errands, std::back_inserter(waiting_));
   errands.clear();
-  readable_ |= readable;
   called_meanwhile_ = busy_;
   // Its alarm may be what has just rung.
   if (promiser_ == std::this_thread::get_id()) promised_ = kNever;
   if (std::exchange(busy_, true)) return kNever;
   starting_.swap(waiting_);
-  readable = std::exchange(readable_, false);
   lock.unlock();
 
-  const Instant next = take_turn(readable);
+  const Instant next = take_turn();
 
   const Instant now = os::now();
   lock.lock();
@@ -37,10 +35,11 @@ channel::Traffic Sender::traffic() const {
   return traffic_;
 }
 
-Instant Sender::take_turn(bool readable) {
+Instant Sender::take_turn() {
   for (std::unique_ptr<Errand>& errand : starting_) start(std::move(errand));
   starting_.clear();
-  const Instant next = client_.poll(readable);
+  // It always reads, so that answers don't wait for the one thread that watches the socket.
+  const Instant next = client_.poll(true);
   for (auto& [origin, errands] : finished_) {
     if (!errands.empty()) origin->take_back(errands);
   }

@@ -38,19 +38,18 @@ class Sender {
 
   // Some thread must call `work` whenever this gets input.
   [[nodiscard]] int fd() const { return client_.fd(); }
-  // Takes the errands, and returns when this thread must call again, with `readable`.
-  Instant work(Errands& errands, bool readable);
+  // Takes the errands, and returns when this thread must call again.
+  Instant work(Errands& errands);
   // What it had sent by the end of its last turn.
   [[nodiscard]] channel::Traffic traffic() const;
 
  private:
-  Instant take_turn(bool readable);
+  Instant take_turn();
   void start(std::unique_ptr<Errand> errand);
 
   mutable std::mutex mutex_;
   channel::Traffic traffic_;
   Errands waiting_;
-  bool readable_ = false;
   bool busy_ = false;
   bool called_meanwhile_ = false;
   std::thread::id promiser_;
