@@ -76,6 +76,8 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | Decision | In |
 |---|---|
 | Its threads and its parser | [gateway](gateway.md) |
+| How its threads share one client for each group | [gateway-senders](gateway-senders.md) |
+| Where its processor time goes | [gateway-cost](gateway-cost.md) |
 | How its memory is bounded | [gateway-memory](gateway-memory.md) |
 
 ## Tests and tools
