@@ -12,7 +12,8 @@ void store(std::unique_ptr<uint8_t[]>& buffer, uint32_t& size, uint32_t full_siz
 
 }  // namespace
 
-bool Content::add(const wire::BodyShape& shape, Digest digest, uint32_t offset, ByteView bytes) {
+bool Content::add(const wire::BodyShape& shape, std::optional<Digest> digest, uint32_t offset,
+                  ByteView bytes) {
   const size_t in_core =
       offset < shape.core_size ? std::min<size_t>(bytes.size(), shape.core_size - offset) : 0;
   if (!has_core_) store(core_, core_size_, shape.core_size, offset, bytes.first(in_core));
@@ -24,11 +25,11 @@ bool Content::add(const wire::BodyShape& shape, Digest digest, uint32_t offset, 
   return verify(shape, digest);
 }
 
-bool Content::verify(const wire::BodyShape& shape, Digest digest) {
+bool Content::verify(const wire::BodyShape& shape, std::optional<Digest> digest) {
   if (!has_core_) {
     if (!coverage_.covers({0, shape.core_size})) return true;
     const wire::CoreReader reader(core(), false);
-    if (digest_of(core()) != digest || !reader.valid() ||
+    if ((digest && digest_of(core()) != *digest) || !reader.valid() ||
         reader.header().extra_size != shape.extra_size) {
       clear();
       return false;

@@ -10,9 +10,10 @@ namespace tessera::bodies {
 // apply thread may read it.
 class Content {
  public:
-  // False if the bytes turn out not to match `digest`. Those are dropped.
-  [[nodiscard]] bool add(const wire::BodyShape& shape, Digest digest, uint32_t offset,
-                         ByteView bytes);
+  // False if the bytes turn out not to match `digest`. Those are dropped. There is none for a whole
+  // core that has been checked.
+  [[nodiscard]] bool add(const wire::BodyShape& shape, std::optional<Digest> digest,
+                         uint32_t offset, ByteView bytes);
   void clear();
   void drop_extra();
 
@@ -27,7 +28,7 @@ class Content {
   [[nodiscard]] size_t memory_bytes() const { return core_size_ + extra_size_; }
 
  private:
-  [[nodiscard]] bool verify(const wire::BodyShape& shape, Digest digest);
+  [[nodiscard]] bool verify(const wire::BodyShape& shape, std::optional<Digest> digest);
 
   // The sizes are of the buffers: zero until a part's first byte arrives.
   std::unique_ptr<uint8_t[]> core_;

@@ -79,8 +79,9 @@ BodyPtr Pool::expect(const wire::BodyId& id, const wire::Origin& origin) {
   return create({{id, {}}, origin, {}});
 }
 
-void Pool::fill(const BodyPtr& body, uint32_t offset, ByteView bytes) {
-  if (!body->content.add(body->ref.shape, body->ref.key.digest, offset, bytes)) {
+void Pool::fill(const BodyPtr& body, uint32_t offset, ByteView bytes, bool checked_core) {
+  const auto digest = checked_core ? std::nullopt : std::optional(body->ref.key.digest);
+  if (!body->content.add(body->ref.shape, digest, offset, bytes)) {
     ++context_.counters.malformed;
   }
   queue_if_orderable(body);

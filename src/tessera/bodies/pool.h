@@ -22,7 +22,7 @@ class Pool {
   BodyPtr admit(const wire::BodyRef& ref, bool urgent);
   // Notes a body of which only the ID is known. Null if it is here already, or the pool is full.
   BodyPtr expect(const wire::BodyId& id, const wire::Origin& origin);
-  void fill(const BodyPtr& body, uint32_t offset, ByteView bytes);
+  void fill(const BodyPtr& body, uint32_t offset, ByteView bytes, bool checked_core = false);
 
   // Pins the body for the entry at `index`, whether or not it has arrived.
   BodyPtr name(const wire::BodyRef& ref, Index index);

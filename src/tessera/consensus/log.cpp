@@ -67,7 +67,9 @@ EntryPtr RaftLog::hold(wire::Entry entry, Index index, bool live) {
 EntryPtr RaftLog::hold(wire::StoredEntry stored, Index index) {
   EntryPtr entry = hold(std::move(stored.entry), index, false);
   for (size_t i = 0; i < stored.cores.size(); ++i) {
-    if (!entry->held[i]->content.has_core()) pool_.fill(entry->held[i], 0, stored.cores[i]);
+    if (!entry->held[i]->content.has_core()) {
+      pool_.fill(entry->held[i], 0, stored.cores[i], /*checked_core=*/true);
+    }
   }
   return entry;
 }

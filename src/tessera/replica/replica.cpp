@@ -16,7 +16,7 @@ namespace {
 constexpr Duration kDrainTime = 60ms;
 
 consensus::EntryPtr hold_record(consensus::RaftLog& log, ByteView record, Index index) {
-  auto stored = wire::take_stored_entry(record);
+  auto stored = wire::take_checked_entry(record);
   TESSERA_CHECK(stored.has_value());
   return log.hold(std::move(*stored), index);
 }

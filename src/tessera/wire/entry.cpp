@@ -18,7 +18,7 @@ uint64_t Entry::hash_after(Chain previous) const {
   return digest_of(encode(previous, chain.era, term, time, replier, bodies, membership)).words[0];
 }
 
-std::optional<StoredEntry> take_stored_entry(ByteView& bytes) {
+std::optional<StoredEntry> take_checked_entry(ByteView& bytes) {
   if (bytes.empty() || bytes[0] != kEntryRecordStart) return format_1::take_stored_entry(bytes);
   StoredEntry stored;
   Reader reader(bytes.subspan(1));
@@ -28,7 +28,14 @@ std::optional<StoredEntry> take_stored_entry(ByteView& bytes) {
     if (bytes.size() < body.shape.core_size) return std::nullopt;
     stored.cores.push_back(bytes.first(body.shape.core_size));
     bytes = bytes.subspan(body.shape.core_size);
-    if (digest_of(stored.cores.back()) != body.key.digest) return std::nullopt;
+  }
+  return stored;
+}
+
+std::optional<StoredEntry> take_stored_entry(ByteView& bytes) {
+  std::optional<StoredEntry> stored = take_checked_entry(bytes);
+  for (size_t i = 0; stored && i < stored->cores.size(); ++i) {
+    if (digest_of(stored->cores[i]) != stored->entry.bodies[i].key.digest) return std::nullopt;
   }
   return stored;
 }

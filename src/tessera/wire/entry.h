@@ -35,6 +35,8 @@ struct StoredEntry {
 };
 // Takes one entry record off the front of `bytes`, and checks the cores' digests.
 std::optional<StoredEntry> take_stored_entry(ByteView& bytes);
+// The same, for a record that has passed that check before.
+std::optional<StoredEntry> take_checked_entry(ByteView& bytes);
 
 // A payload record is this, then the body's extra.
 struct StoredPayload {
