@@ -798,6 +798,26 @@ paths:
                       properties:
                         group: {type: integer}
                         leader: {type: [integer, "null"]}
+                        state:
+                          type: string
+                          enum: [open, draining, retiring, closed, retired]
+                          description: This and the load come from the leader. A retired group has only this
+                        events: {type: integer}
+                        leaving: {type: integer, description: Events that are moving to other groups}
+                        requests_per_s: {type: integer}
+                        bytes_per_s: {type: integer}
+                        hottest:
+                          type: array
+                          description: Up to ten events, busiest first
+                          items:
+                            type: object
+                            required: [event, requests_per_s, bytes_per_s, pinned]
+                            properties:
+                              event: {type: string}
+                              requests_per_s: {type: integer}
+                              bytes_per_s: {type: integer}
+                              pinned: {type: boolean}
+                              moving_to: {type: integer}
                         replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -1010,7 +1030,7 @@ components:
                  no_adjacent, over_limit, unknown_hold, expired, released, already_purchased,
                  not_in_hold, reference_taken, unknown_order, not_in_order, cursor_too_old,
                  no_seats, order_refunded, placed_otherwise, sale_open, holds_live, orders_unseen,
-                 unknown_channel, mismatch, too_many, name_reused,
+                 unknown_channel, mismatch, too_many, name_reused, group_closed,
                  invalid_manifest, unauthorized, no_such_path, wrong_method, malformed_http,
                  head_too_large, body_too_large, too_slow, too_many_connections, overloaded,
                  timed_out, internal_error]
@@ -1208,7 +1228,7 @@ components:
       properties:
         event: {$ref: "#/components/schemas/EventId"}
         name: {type: string}
-        group: {type: integer}
+        group: {type: integer, description: Where it is now. It lags a moment behind a move}
         expected_demand: {type: integer}
         archived: {type: boolean}
     Tier:

@@ -16,7 +16,7 @@ add_custom_target(check_layers ALL
 
 # What the simulator runs must not reach the operating system.
 block()
-  foreach(module replica channel service)
+  foreach(module replica routing service balance)
     tessera_modules_beneath(${module} beneath)
     if("os" IN_LIST beneath)
       message(FATAL_ERROR "The module ${module} must not use os")

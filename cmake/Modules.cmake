@@ -61,6 +61,10 @@ function(tessera_optimize_at_link name)
     # At -O3, GCC sees an overflow in every append to an empty vector.
     target_compile_options(tessera_${name} PRIVATE -O3 -flto -Wno-stringop-overflow)
     target_link_options(tessera_${name} INTERFACE -flto=auto -Wno-stringop-overflow)
+    # mold 1.10 aborts on a program that names such a library and uses none of it.
+    if(CMAKE_EXE_LINKER_FLAGS MATCHES "-fuse-ld=mold")
+      target_link_options(tessera_${name} INTERFACE -fuse-ld=bfd)
+    endif()
   endif()
 endfunction()
 

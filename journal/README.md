@@ -45,6 +45,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | How to save the inventory | [inventory-checkpoints](inventory-checkpoints.md) |
 | How to keep every result | [stored-results](stored-results.md) |
 | How to change an event that sells | [corrections](corrections.md) |
+| How to move an event that sells, and which | [moves](moves.md) |
 | What the CSV import refuses | [manifest-import](manifest-import.md) |
 | How to get payloads off the disk | [erasure](erasure.md) |
 | How a backup knows that it is complete | [backup-transport](backup-transport.md) |

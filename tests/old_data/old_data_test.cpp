@@ -1,5 +1,6 @@
 // Today's program on the files that each release wrote: five replicas' folders, and a backup.
 #include "old_data/sample.h"
+#include "tessera/cluster/founding.h"
 #include "tessera/cluster/ports.h"
 #include "tessera/cluster/replicas.h"
 #include "tessera/config/layout.h"
@@ -77,14 +78,15 @@ class OldData : public testing::TestWithParam<const char*> {
         config::load_cluster(file),
         config::load_keys(config::default_key_folder(file), config::Holder::kOperator));
     replicas_.clear();
-    for (const Target target : admin_->targets(0)) {
+    for (const Target target : admin_->all_targets()) {
       cluster::Launch launch = cluster::serve_launch(folder_, target);
       launch.program = TESSERA_PROGRAM;
       launch.arguments.insert(launch.arguments.end(), {"--marks", folder_ / "marks"});
       replicas_.push_back(std::make_unique<cluster::Child>(launch));
     }
-    cluster::wait_until_ready(*admin_, folder_, admin_->targets(0), 60s,
-                              [&](Target target) { return replicas_[target.replica]->running(); });
+    cluster::wait_until_ready(*admin_, folder_, admin_->all_targets(), 60s, [&](Target target) {
+      return replicas_[5 * target.group + target.replica]->running();
+    });
   }
 
   void expect_equal_states() {
@@ -157,6 +159,19 @@ TEST_P(OldData, ReplicasOpenWholeAndAgree) {
     value_of(admin_->call({0, id}, admin::Checkpoint{}, 30s).value);
   }
   start();
+  expect_the_same_answers();
+  expect_to_sell_on();
+}
+
+TEST_P(OldData, ItsEventsMoveToANewGroupWhole) {
+  move_in();
+  const fs::path file = config::cluster_file_in(folder_);
+  cluster::found_group(file, ports_.lease_group(3));
+  start();
+  const Ran ran = run_tessera({"group", "drain", "0", "--config", file});
+  ASSERT_EQ(ran.code, 0) << ran.output;
+  // These show the new group.
+  std::erase_if(record_.reads, [](const auto& read) { return mentions(read.output, "\"group\""); });
   expect_the_same_answers();
   expect_to_sell_on();
 }

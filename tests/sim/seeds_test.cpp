@@ -7,8 +7,8 @@
 #include <set>
 #include <sstream>
 
+#include "sim/cluster/move_seed.h"
 #include "sim/harness/hooks.h"
-#include "sim/harness/seed.h"
 
 namespace tessera::sim {
 namespace {
@@ -44,6 +44,9 @@ void expect_pass(uint64_t seed, const Hardship& hardship = {}) {
 TEST(Seeds, TheFixedSetPassesAndReachesEveryMark) {
   reached_marks().clear();
   for (uint64_t seed = 1; seed <= kFixedSeeds; ++seed) expect_pass(seed);
+  for (uint64_t seed = 1; seed <= kFixedSeeds; ++seed) {
+    EXPECT_EQ(run_move_seed(seed).violation, std::nullopt) << "seed " << seed << " with --moves";
+  }
   const std::set<std::string> marks = marks_in_the_source();
   ASSERT_FALSE(marks.empty());
   // Too rare for a random run. A script asserts each.

@@ -119,15 +119,16 @@ TEST_P(StoreTest, KeepsExactlyWhatAFinishedJobCovered) {
   expect_holds(*Store(backend).view(), model);
 }
 
-TEST_P(StoreTest, ADropCoversTheWritesOfItsCheckpointsFinish) {
+TEST_P(StoreTest, TheWritesOfACheckpointsFinishComeAfterItsDrops) {
   Store store(make("a"));
   store.put(Key::global(1), Bytes{7});
+  store.put(key_of(0, 2), Bytes{3});
   store.drop_event(0);
   store.freeze({}, [](Batch& batch) {
     batch.put(key_of(0, 1), Bytes{1});
     batch.put(key_of(255, 1), Bytes{2});
   })();
-  expect_holds(*store.view(), {{255, {{1, {2}}}}});
+  expect_holds(*store.view(), {{0, {{1, {1}}}}, {255, {{1, {2}}}}});
   EXPECT_EQ(store.view()->get(Key::global(1)), Bytes{7});
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <variant>
 
+#include "tessera/api/load.h"
 #include "tessera/base/checksum.h"
 #include "tessera/replica/replica.h"
 
@@ -53,6 +54,7 @@ struct Status {
   uint32_t datagram_bytes = 0;          // What the paths to all its peers carry.
   std::vector<std::string> unresolved;  // A sentence for each name.
   std::string file_problem;             // Why it has not taken its cluster file as that now stands.
+  api::GroupLoad load;
 };
 
 struct StateDigest {

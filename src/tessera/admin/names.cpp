@@ -51,6 +51,14 @@ std::vector<Figure> figures_of(const Status& status) {
       {"names_unresolved", "Names in its group that do not resolve", status.unresolved.size()},
       {"datagram_bytes", "The largest datagram that the paths to its peers carry",
        status.datagram_bytes},
+      {"group_requests_per_s", "What its group's events have lately been asked",
+       status.load.rate.requests_per_s},
+      {"group_bytes_per_s", "The commands and payloads of those requests",
+       status.load.rate.bytes_per_s},
+      {"group_events", "Events that sell in its group", status.load.events},
+      {"group_open", "0 once its group is being drained or retired",
+       status.load.state == api::GroupState::kOpen ? 1U : 0U},
+      {"group_arrivals", "Events that have ever moved to its group", status.load.arrivals, true},
   };
 #define TESSERA_FIGURE(name, help) \
   figures.push_back({#name, help, report.counters.name, is_total(#name)});

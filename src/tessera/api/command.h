@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "tessera/api/manifest.h"
+#include "tessera/api/placement.h"
 #include "tessera/wire/request.h"
 
 namespace tessera::api {
@@ -242,12 +243,13 @@ struct ListEvents {
 };
 
 // The order is the encoding, so new ones go last.
-using Command =
-    std::variant<HoldSeats, HoldBest, HoldStanding, Extend, Release, Purchase, Refund,
-                 ReadAvailability, ReadSeatMap, ReadManifest, ReadHold, ReadOrder, FindOrder,
-                 ReadBuyer, ReadChanges, CreateEvent, Block, Unblock, Pause, Resume, Archive,
-                 ExportOrders, ReadBlocks, ReserveEvent, RetireEvent, FindEvent, ListEvents, Amend,
-                 AddSeats, SetAside, OpenChannel, ErasePayload, AmendEntry>;
+using Command = std::variant<HoldSeats, HoldBest, HoldStanding, Extend, Release, Purchase, Refund,
+                             ReadAvailability, ReadSeatMap, ReadManifest, ReadHold, ReadOrder,
+                             FindOrder, ReadBuyer, ReadChanges, CreateEvent, Block, Unblock, Pause,
+                             Resume, Archive, ExportOrders, ReadBlocks, ReserveEvent, RetireEvent,
+                             FindEvent, ListEvents, Amend, AddSeats, SetAside, OpenChannel,
+                             ErasePayload, AmendEntry, MoveEvent, PinEvent, ReadPlacement, Locate,
+                             ReadGroup, SetGroupState, KeepForBackup, AvoidGroups, MoveStep>;
 
 // How many of them format 1 had.
 constexpr uint8_t kCommandsOfFormat1 = 27;
@@ -256,11 +258,18 @@ template <class T, class... Set>
 concept OneOf = (std::same_as<T, Set> || ...);
 
 template <class T>
-concept ReadCommand =
-    OneOf<T, ReadAvailability, ReadSeatMap, ReadManifest, ReadHold, ReadOrder, FindOrder, ReadBuyer,
-          ReadChanges, ExportOrders, ReadBlocks, FindEvent, ListEvents>;
+concept ReadCommand = OneOf<T, ReadAvailability, ReadSeatMap, ReadManifest, ReadHold, ReadOrder,
+                            FindOrder, ReadBuyer, ReadChanges, ExportOrders, ReadBlocks, FindEvent,
+                            ListEvents, ReadPlacement, Locate, ReadGroup>;
 template <class T>
-concept OperatorCommand = OneOf<T, CreateEvent, Block, Unblock, Pause, Resume, Archive,
+concept GroupCommand =
+    OneOf<T, Locate, ReadGroup, SetGroupState, KeepForBackup, AvoidGroups, MoveStep>;
+// Those of placement.h. The inventory knows nothing of them.
+template <class T>
+concept PlacementCommand = GroupCommand<T> || OneOf<T, MoveEvent, PinEvent, ReadPlacement>;
+template <class T>
+concept OperatorCommand = (PlacementCommand<T> && !std::same_as<T, Locate>) ||
+                          OneOf<T, CreateEvent, Block, Unblock, Pause, Resume, Archive,
                                 ExportOrders, ReadBlocks, ReserveEvent, RetireEvent, Amend,
                                 AddSeats, SetAside, OpenChannel, ErasePayload, AmendEntry>;
 template <class T>
@@ -276,7 +285,13 @@ inline RequestKind kind_of(const Command& command) {
   return std::visit([]<class T>(const T&) { return kKindOf<T>; }, command);
 }
 // Whether it goes first under overload.
-inline bool is_urgent(const Command& command) { return std::holds_alternative<Purchase>(command); }
+inline bool is_urgent(const Command& command) {
+  // A move relieves an overload. Only the bulk of its copy can wait.
+  constexpr size_t kBulkBytes = 4 * kKiB;
+  if (const auto* move = std::get_if<MoveStep>(&command)) return move->step.size() < kBulkBytes;
+  return std::holds_alternative<Purchase>(command) || std::holds_alternative<MoveEvent>(command) ||
+         std::holds_alternative<Locate>(command);
+}
 inline bool is_operator_only(const Command& command) {
   return std::visit([]<class T>(const T&) { return OperatorCommand<T>; }, command);
 }

@@ -6,6 +6,7 @@
 #include <string>
 #include <variant>
 
+#include "tessera/api/placement.h"
 #include "tessera/api/status.h"
 #include "tessera/api/types.h"
 #include "tessera/base/checksum.h"
@@ -232,6 +233,8 @@ struct EventEntry {
   // From FindEvent: an archived event had the name that was asked for. A write that may be a retry
   // must then not go by that name.
   bool name_reused = false;
+  std::optional<GroupId> moved_to;  // It lags a moment behind a move.
+  [[nodiscard]] GroupId group() const { return moved_to.value_or(group_of(event)); }
   bool operator==(const EventEntry&) const = default;
 };
 
@@ -242,10 +245,10 @@ struct EventPage {
 };
 
 // The order is the encoding, so new ones go last.
-using Result =
-    std::variant<Status, Conflict, Held, Extended, Purchased, Refunded, Availability, SeatMap,
-                 PackedManifest, HoldInfo, Order, BuyerInfo, OrderPage, ChangePage, BlockPage,
-                 EventEntry, EventPage, OrderRefunded, Amended, Covered>;
+using Result = std::variant<Status, Conflict, Held, Extended, Purchased, Refunded, Availability,
+                            SeatMap, PackedManifest, HoldInfo, Order, BuyerInfo, OrderPage,
+                            ChangePage, BlockPage, EventEntry, EventPage, OrderRefunded, Amended,
+                            Covered, Elsewhere, Located, Placement, GroupInfo, StepTaken>;
 
 // The oldest revision whose manifest has all the labels and prices for it.
 Revision revision_of(const Result& result);

@@ -42,7 +42,8 @@
   X(kMismatch, mismatch, "These places cannot be added to the event; a dry run says why")         \
   X(kTooMany, too_many, "The event has as many channels, amendments or names as it may")          \
   X(kNameReused, name_reused,                                                                     \
-    "An archived event had this name, and a retry could be meant for it; new work needs the ID")
+    "An archived event had this name, and a retry could be meant for it; new work needs the ID")  \
+  X(kGroupClosed, group_closed, "That group is down, draining or retired")
 
 namespace tessera::api {
 
@@ -52,7 +53,7 @@ enum class Status : uint8_t {
   TESSERA_STATUSES(TESSERA_ENUMERATOR)
 #undef TESSERA_ENUMERATOR
 };
-constexpr size_t kStatusCount = static_cast<size_t>(Status::kNameReused) + 1;
+constexpr size_t kStatusCount = static_cast<size_t>(Status::kGroupClosed) + 1;
 
 // Such as "sold_out". A number outside the enum gives "unrecognised".
 std::string_view name_of(Status status);

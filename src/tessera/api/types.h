@@ -10,7 +10,8 @@
 
 namespace tessera::api {
 
-// A request's scope. The low 16 bits are the event's group, and the rest counts from 1.
+// A request's scope. The low 16 bits are the group where the event was created, and the rest counts
+// from 1.
 using EventId = uint64_t;
 // The scope of the catalogue, which lives in group 0.
 constexpr EventId kCatalogue = 0;

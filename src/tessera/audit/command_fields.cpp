@@ -162,6 +162,22 @@ void put(Object& out, const api::ReserveEvent& command) {
   if (command.group) out["group"] = *command.group;
 }
 
+void put(Object& out, const api::MoveEvent& command) {
+  out = {{"to", command.to}, {"by_balancer", command.only_from.has_value()}};
+}
+
+void put(Object& out, const api::PinEvent& command) { out["pinned"] = command.pinned; }
+
+void put(Object& out, const api::SetGroupState& command) { out["state"] = name_of(command.state); }
+
+void put(Object& out, const api::KeepForBackup& command) { out["for_ms"] = command.for_ms; }
+
+void put(Object& out, const api::AvoidGroups& command) {
+  out["groups"] = json::Array(command.groups.begin(), command.groups.end());
+}
+
+void put(Object& out, const api::MoveStep& command) { out["bytes"] = command.step.size(); }
+
 void put(Object& out, const api::RetireEvent& command) {
   out["event"] = json::event_text(command.event);
 }

@@ -30,7 +30,8 @@ Contents read_contents(const Path& folder) {
   const Bytes bytes = store::read_at(file, 0, std::filesystem::file_size(file));
   const auto unwrapped = storage::unwrap(storage::Magic::kBackup, bytes);
   auto contents = unwrapped ? decode<Contents>(unwrapped->contents) : std::nullopt;
-  if (!contents || contents->groups.empty() || !std::ranges::all_of(contents->groups, is_sound)) {
+  if (!contents || contents->groups.empty() || contents->groups[0].retired() ||
+      !std::ranges::all_of(contents->groups, is_sound)) {
     throw std::runtime_error(file.string() + " is damaged");
   }
   return std::move(*contents);

@@ -16,6 +16,8 @@ struct SavedGroup {
   Snapshot snapshot;
   std::vector<Checksum> digests;  // One for each of the snapshot's files.
   config::Secret service_key{};   // Hold IDs depend on it.
+
+  [[nodiscard]] bool retired() const { return snapshot.meta.empty(); }
 };
 
 struct Contents {

@@ -7,6 +7,8 @@
 #include "tessera/cluster/founding.h"
 #include "tessera/config/layout.h"
 #include "tessera/inventory/numbering.h"
+#include "tessera/moves/custody.h"
+#include "tessera/moves/settlement.h"
 #include "tessera/os/clock.h"
 #include "tessera/rocks/rocks_backend.h"
 #include "tessera/service/ticket_service.h"
@@ -39,25 +41,37 @@ struct Loaded {
   std::unique_ptr<service::TicketService> service;
 };
 
-void verify_group(const Path& folder, GroupId group, const SavedGroup& saved, const Path& scratch) {
+std::vector<moves::Stake> verify_group(const Path& folder, GroupId group, const SavedGroup& saved,
+                                       const Path& scratch) {
   const DraftFolder copy(scratch / "tessera-verify");
   const Loaded loaded(folder, group, saved, copy.path());
+  return moves::stakes_of(loaded.service->custody().holdings());
 }
 
-}  // namespace
-
-void verify(const Path& folder, const Contents& contents, const Path& scratch) {
+std::vector<GroupId> groups_in(const Contents& contents) {
+  std::vector<GroupId> groups;
   for (size_t group = 0; group < contents.groups.size(); ++group) {
-    verify_group(folder, group, contents.groups[group], scratch);
+    if (!contents.groups[group].retired()) groups.push_back(group);
   }
+  return groups;
 }
 
-void purge(const Path& folder, GroupId group, SavedGroup& saved) {
+// Returns the group's stakes from before the rulings.
+std::vector<moves::Stake> rewrite(const Path& folder, GroupId group, SavedGroup& saved,
+                                  const std::vector<moves::Ruling>& rulings) {
+  std::vector<moves::Stake> stakes;
   {
     const DraftFolder copy(folder / "tessera-purge");
     Loaded loaded(folder, group, saved, copy.path());
+    stakes = moves::stakes_of(loaded.service->custody().holdings());
+    if (!rulings.empty()) {
+      moves::settle(loaded.service->custody().holdings(), rulings);
+      loaded.service->freeze(saved.snapshot.meta)();
+    }
     loaded.service = nullptr;
-    if (!loaded.backend->purge()) return;
+    // A group that has dealt with a move comes here again.
+    if (rulings.empty() && std::ranges::any_of(stakes, &moves::Stake::moved)) return stakes;
+    if (!loaded.backend->purge() && rulings.empty()) return stakes;
     const std::shared_ptr<const store::Export> clean = loaded.backend->export_newest();
     saved.snapshot = clean->snapshot();
     write_group(folder, group, saved, [&](uint32_t number, const TakePiece& take) {
@@ -68,14 +82,44 @@ void purge(const Path& folder, GroupId group, SavedGroup& saved) {
     });
   }
   verify_group(folder, group, saved, folder);
+  return stakes;
+}
+
+}  // namespace
+
+void verify(const Path& folder, const Contents& contents, const Path& scratch) {
+  std::map<api::EventId, GroupId> homes;
+  for (const GroupId group : groups_in(contents)) {
+    for (const moves::Stake& stake : verify_group(folder, group, contents.groups[group], scratch)) {
+      if (stake.kind != moves::Stake::kWhole || homes.emplace(stake.event, group).second) continue;
+      throw std::runtime_error(fmt::format("groups {} and {} both have event {}",
+                                           homes[stake.event], group, stake.event));
+    }
+  }
+}
+
+void finish(const Path& folder, Contents& contents) {
+  const std::vector<GroupId> groups = groups_in(contents);
+  std::vector<moves::Stake> stakes;
+  for (const GroupId group : groups) {
+    std::ranges::copy(rewrite(folder, group, contents.groups[group], {}),
+                      std::back_inserter(stakes));
+  }
+  const std::vector<moves::Ruling> rulings = moves::rule(std::move(stakes), groups);
+  if (rulings.empty()) return;
+  for (const GroupId group : groups) rewrite(folder, group, contents.groups[group], rulings);
 }
 
 config::Cluster restore(const Path& folder, const Contents& contents, const Path& cluster_folder,
                         std::vector<config::Group> groups, const Settings& settings) {
-  if (groups.size() != contents.groups.size()) {
-    throw std::runtime_error(
-        fmt::format("the backup has {} groups, not {}, and an event cannot change its group",
-                    contents.groups.size(), groups.size()));
+  const std::vector<GroupId> live = groups_in(contents);
+  if (groups.size() != live.size()) {
+    throw std::runtime_error(fmt::format(
+        "the backup has {} groups, not {}; add or retire groups once it has been restored",
+        live.size(), groups.size()));
+  }
+  for (size_t group = 0; group < contents.groups.size(); ++group) {
+    if (contents.groups[group].retired()) groups.insert(groups.begin() + group, {.retired = true});
   }
   // A founder without its state would vote for an empty history, so all appear at once.
   DraftFolder draft(cluster_folder);
@@ -85,17 +129,18 @@ config::Cluster restore(const Path& folder, const Contents& contents, const Path
   config::Cluster cluster = cluster::found_cluster(file, std::move(groups), settings, keys);
   const UnixMs now = os::wall_clock();
   uint64_t newest_event = 0;
-  for (size_t group = 0; group < cluster.groups.size(); ++group) {
+  for (const GroupId group : live) {
     const SavedGroup& saved = contents.groups[group];
     const size_t replicas = cluster.groups[group].names.size();
     CheckpointMeta meta = checkpoint_of(saved.snapshot);
-    meta.index = Index{inventory::leap_from(number(meta.index), now, inventory::kSlowLeapPerMs)};
+    const uint64_t last = number(meta.index);
     meta.membership = founding_membership(replicas);
     for (size_t id = 0; id < replicas; ++id) {
       const Path state = storage::state_folder_of(config::default_data_folder(file, group, id));
       const Loaded loaded(folder, group, saved, state);
       if (group == 0) newest_event = loaded.service->newest_event();
-      loaded.service->note_restore(now, newest_event);
+      const uint64_t lead = loaded.service->note_restore(now, newest_event);
+      meta.index = Index{inventory::leap_from(last + lead, now, inventory::kSlowLeapPerMs)};
       loaded.service->freeze(encode_meta(meta))();
     }
   }

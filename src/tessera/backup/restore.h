@@ -10,13 +10,14 @@ namespace tessera::backup {
 // under `scratch`.
 void verify(const Path& folder, const Contents& contents, const Path& scratch);
 
-// Verifies one group in the same way. If its files may hold erased payloads, it replaces them with
-// files that don't.
-void purge(const Path& folder, GroupId group, SavedGroup& saved);
+// Verifies a fresh copy in the same way. It rewrites the groups whose files may hold erased
+// payloads, or an event that was on the move, so that each event is in exactly one.
+void finish(const Path& folder, Contents& contents);
 
 // Writes a new cluster's folder as `tessera init` would, with founders that hold the backup's
 // state. The cluster has a new ID and new keys, but for the one behind hold IDs. It gives out no
 // position or ID that the old one, or an earlier restore, may have given out since the backup.
+// `groups` are for those that are not retired.
 config::Cluster restore(const Path& folder, const Contents& contents, const Path& cluster_folder,
                         std::vector<config::Group> groups, const Settings& settings);
 

@@ -177,6 +177,7 @@ void Flights::on_reply(FlightId id, Instant sent, const client::Reply& reply) {
                 .from_operator = false},
                reply);
 
+  if (reply.cause != client::Cause::kRejected) flight.group = reply.group;
   if (reply.cause != client::Cause::kAnswered || !reply.result) {
     flight.in_doubt |= reply.outcome == client::Outcome::kUnknown;
     flight.shed |= reply.cause == client::Cause::kShed;
@@ -194,7 +195,7 @@ void Flights::on_reply(FlightId id, Instant sent, const client::Reply& reply) {
 }
 
 void Flights::count(const Flight& flight, Outcome outcome) {
-  links_.tally.count({.group = api::group_of(flight.request.event),
+  links_.tally.count({.group = flight.group.value_or(api::group_of(flight.request.event)),
                       .outcome = outcome,
                       .purchase = flight.request.op == Op::kPurchase,
                       .was_shed = flight.shed,

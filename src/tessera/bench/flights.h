@@ -50,6 +50,7 @@ class Flights {
     uint16_t holders = 0;  // Tries, queues and timers that name it.
     uint16_t retries = 0;
     bool settling = false;
+    std::optional<GroupId> group;  // Of its last try.
     bool answered = false;
     bool shed = false;
     bool in_doubt = false;

@@ -27,6 +27,7 @@ struct Plan {
   workload::Workload workload;
   double rate_per_s = 0;  // Over all shares.
   config::Cluster cluster;
+  std::filesystem::path cluster_file;  // If set, the check also asks the groups that it has gained.
   config::Keys keys;
   Gateways gateways;
   check::ExchangeOptions share;

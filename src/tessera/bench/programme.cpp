@@ -23,10 +23,10 @@ void Programme::create(uint32_t slot, Duration at) {
   const std::optional<double> forecast = popularity_.forecast_share(slot, generation, at);
   // The outgoing event's demand still counts, so the catalogue would put its successor on top of
   // another group's full load.
-  std::optional<GroupId> group;
-  if (generation > 0) group = api::group_of(lineup_[slot]);
+  std::optional<api::EventId> beside;
+  if (generation > 0) beside = lineup_[slot];
   steward_.create(fmt::format("{}-{}-{}", name_prefix_, slot, generation),
-                  forecast ? 1 + static_cast<uint64_t>(*forecast * kWholeDemand) : 0, group,
+                  forecast ? 1 + static_cast<uint64_t>(*forecast * kWholeDemand) : 0, beside,
                   [this, slot](api::EventId event) {
                     created_.push_back({slot, event});
                   });

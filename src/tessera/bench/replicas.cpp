@@ -68,7 +68,7 @@ class Finder {
 void push_log(const Plan& plan, GroupId group, const std::stop_token& stop) {
   client::Client client(plan.client_options(KeyKind::kSale));
   while (sleep_until(net::now() + kPause, stop)) {
-    client.call({.event = api::event_id(1, group), .command = api::ReadHold{}, .timeout = 200ms});
+    client.call({.event = api::group_scope(group), .command = api::Locate{}, .timeout = 200ms});
   }
 }
 
@@ -221,6 +221,7 @@ Comparison compare_replicas(const Plan& plan, bool all_must_answer) {
   std::vector<std::future<Comparison>> groups;
   groups.reserve(plan.cluster.groups.size());
   for (size_t group = 0; group < plan.cluster.groups.size(); ++group) {
+    if (plan.cluster.groups[group].retired) continue;
     groups.push_back(std::async(std::launch::async, [&plan, group, all_must_answer] {
       return GroupComparison(plan, static_cast<GroupId>(group), all_must_answer).run();
     }));

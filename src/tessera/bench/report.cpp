@@ -3,6 +3,7 @@
 #include <boost/json.hpp>
 
 #include "tessera/bench/counting.h"
+#include "tessera/bench/moves.h"
 #include "tessera/config/settings.h"
 
 namespace tessera::bench {
@@ -212,7 +213,10 @@ json::object make_report(const Plan& plan, const Results& results) {
   }
   report["faults"] = list_of(results.strikes, fault_of);
   report["replicas"] = list_of(results.replicas, replica_of);
-  report["groups"] = groups_of(results.tally, plan.cluster.groups.size(), plan.workload.duration);
+  report["groups"] =
+      groups_of(results.tally, std::max(plan.cluster.groups.size(), results.tally.groups.size()),
+                plan.workload.duration);
+  add_moves(report, plan, results);
   return report;
 }
 

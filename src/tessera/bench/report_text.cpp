@@ -3,6 +3,7 @@
 #include <boost/json.hpp>
 #include <map>
 
+#include "tessera/bench/moves.h"
 #include "tessera/bench/report.h"
 
 namespace tessera::bench {
@@ -148,6 +149,7 @@ std::string summary_of(const json::object& object) {
                    struck, faults.size(), at("/elections"), at("/longest_silence_ms"),
                    at("/longest_transfer_stall_ms")));
   if (object.contains("gateways")) line("gateways", gateways_line(report));
+  if (report.at("groups").as_array().size() > 1) line("moves", moves_line(object));
   line("generator",
        fmt::format("{}: p99 lag {:.2f} ms, {:.2f} cores",
                    report.at("valid").as_bool() ? "kept up" : "FELL BEHIND, run void",

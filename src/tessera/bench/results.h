@@ -21,6 +21,7 @@ struct Results {
   uint64_t events_replaced = 0;
   std::vector<ReplicaUsage> replicas;
   std::vector<Strike> strikes;
+  std::vector<api::Arrival> moves;
 };
 
 }  // namespace tessera::bench

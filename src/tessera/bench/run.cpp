@@ -6,6 +6,7 @@
 #include "tessera/base/codec.h"
 #include "tessera/bench/driver.h"
 #include "tessera/bench/gateways.h"
+#include "tessera/bench/moves.h"
 #include "tessera/bench/programme.h"
 #include "tessera/bench/replicas.h"
 #include "tessera/check/checker.h"
@@ -96,6 +97,7 @@ class Share {
       drivers_.emplace_back(plan_, popularity_, std::move(part), spool_);
     }
     follow(broadcast(exchange_, programme_ ? programme_->open() : Bulletin{}));
+    first_event_ = std::ranges::min(lineup_);
     for (Driver& driver : drivers_) driver.wait_prepared();
     if (!plan_.gateways.urls.empty()) warm_gateways(plan_, events_to_warm());
     results_.datagram_bytes = steward_.datagram_bytes();
@@ -134,6 +136,13 @@ class Share {
     Task<Tally> gateways(
         [this](const std::stop_token& stop) { return watch_gateways(plan_, start_, stop); });
     Task<std::vector<Strike>> faults([this](const std::stop_token& stop) { return inject(stop); });
+    Task<void> moves([this](const std::stop_token& stop) {
+      const auto lineup = [this] {
+        const std::lock_guard lock(lineup_mutex_);
+        return lineup_;
+      };
+      if (first()) stir_events(plan_, start_, lineup, stop);
+    });
     for (bool finished = false; !finished;) {
       const auto pulses_past = std::max<int64_t>((net::now() - start_) / kPulseInterval, 0);
       const Duration at = (pulses_past + 1) * kPulseInterval;
@@ -151,6 +160,7 @@ class Share {
     results_.tally.merge(gateways.get());
     results_.tally = gather_sum(exchange_, std::move(results_.tally));
     watch.get();
+    moves.get();
     results_.replicas = book_.usage();
     note_failure([&] { results_.strikes = faults.get(); });
     if (programme_) results_.events_replaced = programme_->events_replaced();
@@ -208,6 +218,8 @@ class Share {
   }
 
   void judge() {
+    if (first()) note_failure([&] { results_.moves = read_arrivals(plan_, first_event_); });
+    results_.moves = broadcast(exchange_, results_.moves);
     Task<Comparison> comparison([this](const std::stop_token&) {
       if (!first()) return Comparison{};
       // This fails at once, and with its log, if a replica has died by itself.
@@ -216,7 +228,8 @@ class Share {
       }
       return compare_replicas(plan_, testbed_ != nullptr);
     });
-    const check::Verdict& verdict = results_.verdict = check::check(spool_, exchange_);
+    const check::Verdict& verdict = results_.verdict =
+        check::check(spool_, exchange_, 0, {}, results_.moves);
     std::vector<std::string>& problems = results_.problems;
     problems.insert(problems.end(), verdict.examples.begin(), verdict.examples.end());
     if (!verdict.ok() && verdict.examples.empty()) problems.emplace_back("the record has flaws");
@@ -256,6 +269,7 @@ class Share {
   UsageBook book_;
   std::mutex lineup_mutex_;  // The injector's thread reads the lineup.
   Lineup lineup_;
+  api::EventId first_event_ = 0;
   uint64_t lineup_version_ = 0;
   Instant start_;
   Pulse shown_;

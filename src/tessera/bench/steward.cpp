@@ -16,7 +16,8 @@ constexpr size_t kOrderBytesBesidePayload = 64;
 // The catalogue has a history that this run did not see. A retried archive cannot be settled, and
 // no call follows it.
 bool belongs_in_record(api::EventId event, const api::Command& command) {
-  return event != api::kCatalogue && !std::holds_alternative<api::Archive>(command);
+  return event != api::kCatalogue && !std::holds_alternative<api::Archive>(command) &&
+         !std::holds_alternative<api::ReadPlacement>(command);
 }
 
 }  // namespace
@@ -34,15 +35,23 @@ Steward::Steward(const Plan& plan, check::Spool& spool)
 
 size_t Steward::datagram_bytes() const { return client_.datagram_bytes(0); }
 
-void Steward::create(std::string name, uint64_t expected_demand, std::optional<GroupId> group,
+void Steward::create(std::string name, uint64_t expected_demand, std::optional<api::EventId> beside,
                      std::function<void(api::EventId)> done) {
-  api::ReserveEvent reserve{.name = std::move(name),
+  api::ReserveEvent command{.name = std::move(name),
                             .manifest = manifest_checksum_,
                             .expected_demand = expected_demand,
-                            .group = group,
                             .group_count = static_cast<GroupId>(plan_.cluster.groups.size()),
                             .digest = manifest_digest_};
-  ready_.push_back({api::kCatalogue, std::move(reserve),
+  if (!beside) return reserve(std::move(command), std::move(done));
+  ready_.push_back({*beside, api::ReadPlacement{},
+                    [this, command, done = std::move(done)](const api::Result& placed) mutable {
+                      command.group = std::get<api::Placement>(placed).group;
+                      reserve(command, done);
+                    }});
+}
+
+void Steward::reserve(api::ReserveEvent command, std::function<void(api::EventId)> done) {
+  ready_.push_back({api::kCatalogue, std::move(command),
                     [this, done = std::move(done)](const api::Result& reserved) {
                       const api::EventId event = std::get<api::EventEntry>(reserved).event;
                       ready_.push_back({event, api::CreateEvent{packed_manifest_},
@@ -95,8 +104,8 @@ void Steward::on_reply(Step step, Instant sent, const client::Reply& reply) {
         reply);
   }
   const auto fail = [&](std::string_view why) {
-    failure_ = fmt::format("{} in group {} failed: {}", api::name_of(step.command),
-                           api::group_of(step.event), why);
+    failure_ =
+        fmt::format("{} in group {} failed: {}", api::name_of(step.command), reply.group, why);
   };
   if (!reply.result) {
     if (ended >= step.give_up) return fail(client::name_of(reply.cause));

@@ -15,8 +15,8 @@ class Steward {
  public:
   Steward(const Plan& plan, check::Spool& spool);
 
-  // Names are reserved in the order of the calls.
-  void create(std::string name, uint64_t expected_demand, std::optional<GroupId> group,
+  // In the group that has `beside`. Without that, names are reserved in the order of the calls.
+  void create(std::string name, uint64_t expected_demand, std::optional<api::EventId> beside,
               std::function<void(api::EventId)> done);
   // Puts all the event's orders, with their payloads, in the record.
   void read_back(api::EventId event, bool then_archive);
@@ -40,6 +40,7 @@ class Steward {
     Instant give_up = kNever;
   };
 
+  void reserve(api::ReserveEvent command, std::function<void(api::EventId)> done);
   void read_page(api::EventId event, api::OrderId after, bool then_archive);
   void archive(api::EventId event);
   void send(Step step);

@@ -14,7 +14,7 @@ struct OpenCall : Call {
   [[nodiscard]] bool open() const { return static_cast<bool>(done); }
   [[nodiscard]] size_t bytes() const { return command.size() + payload.size() + kOverheadBytes; }
   void end(Ending ending, Stamp stamp = {}, ByteView result = {}) {
-    std::exchange(done, nullptr)({ending, sent, stamp, result});
+    std::exchange(done, nullptr)({ending, sent, stamp, result, this});
   }
 
   static constexpr size_t kOverheadBytes = 24;
@@ -46,6 +46,11 @@ class Backlog {
   void shed_hopeless(Instant now, Duration needed);
   // Ends the calls that were shed. Returns whether there were any.
   bool end_shed();
+  template <class Visit>
+  void for_each(Visit visit) {
+    for (OpenCall& call : urgent_) visit(call);
+    for (OpenCall& call : ordinary_) visit(call);
+  }
   // Ends the calls that are due by `now` with `ending`, and returns the earliest deadline left.
   Instant end_due(Instant now, Ending ending);
 

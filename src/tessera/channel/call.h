@@ -14,11 +14,14 @@ enum class Ending : uint8_t {
   kClosed,    // The channel closed first.
 };
 
+struct Call;
+
 struct Completion {
   Ending ending = Ending::kAnswered;
   bool sent = false;  // Whether this call ever left the process.
   Stamp stamp;
-  ByteView result;  // Lasts for the callback.
+  ByteView result;       // Lasts for the callback.
+  Call* call = nullptr;  // The callback may take it, to send it elsewhere.
 };
 
 // Within kMaxCommandBytes and kMaxPayloadBytes.

@@ -404,6 +404,14 @@ Instant Channel::poll(Instant now) {
                    parts.route.ask_at_doors(now)});
 }
 
+void Channel::expire(const std::function<bool(uint64_t scope)>& chosen) {
+  const auto hasten = [&](OpenCall& call) {
+    if (call.open() && chosen(call.scope)) parts_->next_deadline = call.deadline = {};
+  };
+  parts_->backlog.for_each(hasten);
+  for (auto& [sequence, flight] : parts_->flights) std::ranges::for_each(flight.calls, hasten);
+}
+
 void Channel::close() {
   parts_->backlog.end_shed();
   parts_->end_due(kNever, Ending::kClosed);

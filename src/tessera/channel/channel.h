@@ -46,6 +46,8 @@ class Channel {
   void on_datagram(const Datagram& datagram, Instant now);
   // Sends what is due. Returns when to poll again if nothing happens, or kNever when idle.
   Instant poll(Instant now);
+  // Has the next poll end the calls in these scopes with kTimedOut.
+  void expire(const std::function<bool(uint64_t scope)>& chosen);
   // Ends every open call with kClosed.
   void close();
 

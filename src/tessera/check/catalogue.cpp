@@ -25,6 +25,7 @@ Result Catalogue::reserve(const api::ReserveEvent& command, const Result& got) {
   if (entry != nullptr) learn(*entry);
   const api::EventEntry* known = bearer_of(command.name);
   if (known == nullptr || known->retired) {
+    if (command.group && got == Result(Status::kGroupClosed)) return got;
     return got == Result(Status::kPlacedOtherwise) ? Status::kPlacedOtherwise : Status::kNameTaken;
   }
   const api::EventEntry& held = *known;
@@ -34,7 +35,8 @@ Result Catalogue::reserve(const api::ReserveEvent& command, const Result& got) {
       command.digest != Digest{} &&
       (digest == Digest{} ? got == Result(Status::kNameTaken) : digest != command.digest);
   if (held.manifest != command.manifest || other_digest) return Status::kNameTaken;
-  if ((command.group && *command.group != api::group_of(held.event)) ||
+  if ((command.group && *command.group != api::group_of(held.event) &&
+       *command.group != held.group()) ||
       (command.expected_demand != 0 && command.expected_demand != held.expected_demand)) {
     return Status::kPlacedOtherwise;
   }
@@ -52,12 +54,9 @@ Result Catalogue::retire(const api::RetireEvent& command, const Result& got) {
 Result Catalogue::amend(const api::AmendEntry& command, const Result& got) {
   if (command.name && (command.name->empty() || command.name->size() > api::kMaxNameBytes))
     return Status::kInvalid;
-  if (!entries_.contains(command.event)) {
-    const auto* entry = std::get_if<api::EventEntry>(&got);
-    if (entry == nullptr) return got;
-    learn(*entry);
-    if (!entries_.contains(command.event)) return Status::kNameTaken;
-  }
+  const auto* shown = std::get_if<api::EventEntry>(&got);
+  if (shown != nullptr) learn(*shown);
+  if (!entries_.contains(command.event)) return shown == nullptr ? got : Status::kNameTaken;
   api::EventEntry& entry = entries_[command.event];
   if (entry.retired) return Status::kEventArchived;
   if (command.name) {
@@ -98,6 +97,8 @@ Result Catalogue::list(const api::ListEvents& command, const Result& got) {
 
 // An entry that contradicts a known one is not learned, so its answer will not match.
 void Catalogue::learn(api::EventEntry entry) {
+  // Moves are not in the record.
+  if (entries_.contains(entry.event)) entries_[entry.event].moved_to = entry.moved_to;
   const api::EventEntry* bearer = bearer_of(entry.name);
   if (entries_.contains(entry.event) || (bearer != nullptr && !bearer->retired && !entry.retired))
     return;

@@ -46,7 +46,11 @@ Findings merged(const std::vector<Findings>& parts) {
 
 }  // namespace
 
-Verdict check(Spool& spool, Exchange& exchange, unsigned threads, Rewinds rewinds) {
+Verdict check(Spool& spool, Exchange& exchange, unsigned threads, Rewinds rewinds,
+              std::vector<api::Arrival> arrivals) {
+  std::ranges::sort(arrivals, {}, [](const api::Arrival& arrival) {
+    return std::pair(arrival.event, arrival.first);
+  });
   std::vector<Findings> findings(threads == 0 ? os::usable_cores() : threads);
   exchange.measure_clocks();
 
@@ -57,7 +61,7 @@ Verdict check(Spool& spool, Exchange& exchange, unsigned threads, Rewinds rewind
     MarkWriter writer(marks);
     Verdict verdict;  // Local, so that threads don't count in one cache line.
     while (const auto event = events.next()) {
-      check_event(*event, spool.take(*event), exchange, rewinds, writer, verdict);
+      check_event(*event, spool.take(*event), exchange, rewinds, arrivals, writer, verdict);
     }
     writer.flush();
     findings[thread].verdict = verdict;
@@ -85,9 +89,9 @@ Verdict check(Spool& spool, Exchange& exchange, unsigned threads, Rewinds rewind
   return understand<Verdict>(exchange.broadcast(encode(all.verdict)));
 }
 
-Verdict check(Spool& spool, unsigned threads, Rewinds rewinds) {
+Verdict check(Spool& spool, unsigned threads, Rewinds rewinds, std::vector<api::Arrival> arrivals) {
   Exchange alone;
-  return check(spool, alone, threads, rewinds);
+  return check(spool, alone, threads, rewinds, std::move(arrivals));
 }
 
 }  // namespace tessera::check

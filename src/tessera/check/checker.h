@@ -6,6 +6,7 @@
 //   Verdict verdict = check(spool, exchange);
 #pragma once
 
+#include "tessera/api/placement.h"
 #include "tessera/check/exchange.h"
 #include "tessera/check/record.h"
 #include "tessera/check/rewind.h"
@@ -15,10 +16,12 @@ namespace tessera::check {
 
 // Checks the records of all the exchange's processes, and empties the spool. Every process calls
 // it and gets the same verdict. With 0 `threads` it uses one for each core. Log time may
-// step back at the `rewinds`, and nowhere else.
-Verdict check(Spool& spool, Exchange& exchange, unsigned threads = 0, Rewinds rewinds = {});
-
+// step back at the `rewinds`, and nowhere else. `arrivals` has the moves of the record's events, in
+// any order.
+Verdict check(Spool& spool, Exchange& exchange, unsigned threads = 0, Rewinds rewinds = {},
+              std::vector<api::Arrival> arrivals = {});
 // The same, for a process that made all the calls itself.
-Verdict check(Spool& spool, unsigned threads = 0, Rewinds rewinds = {});
+Verdict check(Spool& spool, unsigned threads = 0, Rewinds rewinds = {},
+              std::vector<api::Arrival> arrivals = {});
 
 }  // namespace tessera::check

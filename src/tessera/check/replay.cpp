@@ -36,8 +36,9 @@ bool same_content(const Recorded& a, const Recorded& b) {
 
 class EventCheck {
  public:
-  EventCheck(uint64_t event, Rewinds rewinds, MarkWriter& marks, Verdict& verdict)
-      : event_(event), rewinds_(rewinds), marks_(marks), verdict_(verdict) {}
+  EventCheck(uint64_t event, Rewinds rewinds, Arrivals arrivals, MarkWriter& marks,
+             Verdict& verdict)
+      : event_(event), itinerary_(event, arrivals, rewinds), marks_(marks), verdict_(verdict) {}
 
   void run(const std::vector<Chunk>& chunks, const Exchange& exchange) {
     unpack(chunks, exchange);
@@ -87,9 +88,9 @@ class EventCheck {
 
   void add_step(Recorded& call) { steps_.push_back({call.stamp.position, &call}); }
 
-  void add_mark(const Recorded& call) {
-    marks_.add(api::group_of(event_), {call.stamp, call.sent_us, call.ended_us});
-  }
+  static Mark mark_of(const Recorded& call) { return {call.stamp, call.sent_us, call.ended_us}; }
+
+  void add_mark(const Recorded& call) { itinerary_.add(mark_of(call), marks_, verdict_); }
 
   void report(Flaw flaw, const Recorded& call, std::string_view problem) {
     const std::string place = call.answered ? " at " + describe(call.stamp.position) : "";
@@ -158,9 +159,9 @@ class EventCheck {
       }
       add_mark(*steps_[i].call);
       const Position before = i == 0 ? 0 : steps_[i - 1].key;
-      for (const Rewind& rewind : between(rewinds_, api::group_of(event_), before, steps_[i].key)) {
-        model.rewind(rewind.from, rewind.to);
-      }
+      const std::vector<Rewind> rewinds = itinerary_.rewinds_between(before, steps_[i].key);
+      for (const Rewind& rewind : rewinds) model.rewind(rewind.from, rewind.to);
+      itinerary_.follow(mark_of(*steps_[i].call), !rewinds.empty(), verdict_);
       agrees = agrees && check_answer(model, *steps_[i].call);
     }
     if (const Sale* sale = model.sale()) {
@@ -191,7 +192,7 @@ class EventCheck {
   }
 
   const uint64_t event_;
-  Rewinds rewinds_;
+  Itinerary itinerary_;
   MarkWriter& marks_;
   Verdict& verdict_;
   std::vector<Recorded> calls_;
@@ -204,8 +205,8 @@ class EventCheck {
 }  // namespace
 
 void check_event(uint64_t event, const std::vector<Chunk>& chunks, const Exchange& exchange,
-                 Rewinds rewinds, MarkWriter& marks, Verdict& verdict) {
-  EventCheck(event, rewinds, marks, verdict).run(chunks, exchange);
+                 Rewinds rewinds, Arrivals arrivals, MarkWriter& marks, Verdict& verdict) {
+  EventCheck(event, rewinds, arrivals, marks, verdict).run(chunks, exchange);
 }
 
 }  // namespace tessera::check

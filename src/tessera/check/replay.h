@@ -2,13 +2,13 @@
 #pragma once
 
 #include "tessera/check/exchange.h"
-#include "tessera/check/order.h"
+#include "tessera/check/itinerary.h"
 
 namespace tessera::check {
 
 // The exchange tells the clocks of the chunks' origins. Each request's place in the log goes to
 // `marks`.
 void check_event(uint64_t event, const std::vector<Chunk>& chunks, const Exchange& exchange,
-                 Rewinds rewinds, MarkWriter& marks, Verdict& verdict);
+                 Rewinds rewinds, Arrivals arrivals, MarkWriter& marks, Verdict& verdict);
 
 }  // namespace tessera::check

@@ -40,7 +40,8 @@ Result Sale::apply(const api::Command& command, const Circumstances& circumstanc
   expire_holds();
   return std::visit(
       [this]<class T>(const T& typed) -> Result {
-        if constexpr (api::CatalogueCommand<T> || std::same_as<T, api::CreateEvent>) {
+        if constexpr (api::CatalogueCommand<T> || api::PlacementCommand<T> ||
+                      std::same_as<T, api::CreateEvent>) {
           return Status::kInvalid;
         } else {
           return run(typed);

@@ -18,6 +18,7 @@ namespace {
 
 void print_groups(const backup::Contents& contents) {
   for (size_t group = 0; group < contents.groups.size(); ++group) {
+    if (contents.groups[group].retired()) continue;
     const Snapshot& snapshot = contents.groups[group].snapshot;
     const CheckpointMeta checkpoint = backup::checkpoint_of(snapshot);
     uint64_t bytes = 0;
@@ -79,7 +80,10 @@ void add_restore(CLI::App& app) {
   command.callback([flags, &command] {
     const backup::Contents contents = backup::read_contents(flags->backup);
     InitFlags& init = flags->init;
-    if (command.count("--groups") == 0) init.founding.groups = contents.groups.size();
+    if (command.count("--groups") == 0) {
+      init.founding.groups =
+          std::ranges::count(contents.groups, false, &backup::SavedGroup::retired);
+    }
     cluster::PortLeases ports;
     const config::Cluster restored = backup::restore(
         flags->backup, contents, init.folder, init.groups(ports), init.founding.applied_to({}));

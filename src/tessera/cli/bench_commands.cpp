@@ -143,6 +143,7 @@ bench::Results run_on_running_cluster(const Flags& flags, bench::Plan& plan) {
   const client::Options options =
       client::load_options(flags.config, KeyKind::kOperator, flags.keys);
   plan.cluster = options.cluster;
+  plan.cluster_file = options.cluster_file;
   plan.keys = options.keys;
   plan.keys.sale = client::load_options(flags.config, KeyKind::kSale, flags.keys).keys.sale;
   const size_t datagram_bytes = client::EmbeddedClient(options).datagram_bytes(0);

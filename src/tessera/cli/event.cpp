@@ -2,6 +2,7 @@
 #include "tessera/cli/commands.h"
 #include "tessera/cli/event_corrections.h"
 #include "tessera/cli/event_create.h"
+#include "tessera/cli/placement.h"
 #include "tessera/cli/sale_input.h"
 #include "tessera/cli/sale_output.h"
 #include "tessera/cli/sale_session.h"
@@ -114,6 +115,7 @@ void add_event_commands(CLI::App& app) {
   SaleSession::add(event, "resume", "Allow new holds again", Kind::kKeyed, KeyKind::kOperator,
                    [](SaleSession& session) { session.run(api::Resume{}); });
   add_corrections(event);
+  add_event_placement(event);
   SaleSession::add(event, "blocks", "List blocked places", Kind::kPlain, KeyKind::kOperator,
                    list_blocks);
   const auto bom = std::make_shared<bool>();

@@ -40,6 +40,7 @@ class SaleSession {
 
   client::Client& client();
   [[nodiscard]] Duration timeout() const { return timeout_; }
+  [[nodiscard]] const std::string& cluster_file() const { return cluster_.file; }
   [[nodiscard]] bool wants_json() const { return json_; }
 
   // Sends the command to the event, or to the catalogue if it is one of those.
@@ -56,10 +57,11 @@ class SaleSession {
   [[noreturn]] void refuse(api::Status status, const std::string& detail,
                            json::Object extra = {}) const;
 
- private:
-  const api::PackedManifest& packed_manifest();
   [[noreturn]] void fail(bool unknown, std::string_view code, std::string_view title,
                          json::Object extra) const;
+
+ private:
+  const api::PackedManifest& packed_manifest();
 
   Kind kind_ = Kind::kPlain;
   KeyKind role_ = KeyKind::kSale;

@@ -8,6 +8,7 @@
 #include "tessera/admin/names.h"
 #include "tessera/cli/cluster_flags.h"
 #include "tessera/cli/commands.h"
+#include "tessera/cli/status_load.h"
 #include "tessera/config/address.h"
 #include "tessera/os/clock.h"
 
@@ -158,11 +159,26 @@ boost::json::object to_json(const Row& row) {
   return json;
 }
 
-void print_json(const std::vector<Row>& rows) {
+// As each group's newest leader has it.
+std::map<GroupId, api::GroupLoad> loads_in(const std::vector<Row>& rows) {
+  std::map<GroupId, api::GroupLoad> loads;
+  std::map<GroupId, Term> terms;
+  for (const Row& row : rows) {
+    const std::optional<admin::Status>& status = row.status.value;
+    if (!status || status->report.role != Role::kLeader ||
+        status->report.term < terms[row.target.group])
+      continue;
+    terms[row.target.group] = status->report.term;
+    loads[row.target.group] = status->load;
+  }
+  return loads;
+}
+
+void print_json(const std::vector<Row>& rows, const json::Array& groups) {
   boost::json::array replicas;
   for (const Row& row : rows) replicas.push_back(to_json(row));
-  const boost::json::object json{{"available", is_available(rows)},
-                                 {"replicas", std::move(replicas)}};
+  const boost::json::object json{
+      {"available", is_available(rows)}, {"replicas", std::move(replicas)}, {"groups", groups}};
   fmt::print("{}\n", boost::json::serialize(json));
 }
 
@@ -170,7 +186,8 @@ void print_json(const std::vector<Row>& rows) {
 
 void add_status(CLI::App& app) {
   const auto flags = std::make_shared<ClusterFlags>();
-  CLI::App& command = *app.add_subcommand("status", "Show every replica's role and progress");
+  CLI::App& command =
+      *app.add_subcommand("status", "Show every replica's role and progress, and the groups' load");
   command.footer(
       "Exits with 2 if a replica is not ready or has a warning, with 3 if a group has no majority, "
       "and with 4 if a replica has diverged.");
@@ -179,7 +196,8 @@ void add_status(CLI::App& app) {
       command.add_flag("--json")->description("Print JSON, with every counter");
   command.callback([flags, json] {
     const std::vector<Row> rows = survey(*flags);
-    json->count() > 0 ? print_json(rows) : print_table(rows);
+    const auto groups = describe_loads(loads_in(rows), *flags);
+    json->count() > 0 ? print_json(rows, groups) : (print_table(rows), print_loads(groups));
     if (const ExitCode code = verdict_on(rows); code != kAllWell) throw CLI::RuntimeError(code);
   });
 }

@@ -1,1 +1,1 @@
-tessera_module(client USES api channel net PRIVATE_LIBS Threads::Threads fmt::fmt)
+tessera_module(client USES api net routing PRIVATE_LIBS Threads::Threads fmt::fmt)

@@ -5,6 +5,7 @@
 #include "tessera/base/codec.h"
 #include "tessera/client/outcome.h"
 #include "tessera/client/routes.h"
+#include "tessera/client/survey.h"
 
 namespace tessera::client {
 namespace {
@@ -29,7 +30,9 @@ struct EmbeddedClient::Parts {
     bool harmless = false;
   };
 
-  explicit Parts(Options options) : routes(std::move(options)) {}
+  Parts(Options options, EmbeddedClient& owner)
+      : routes(std::move(options), std::bind_front(&Parts::complete, this)),
+        survey(std::bind_front(&EmbeddedClient::submit, &owner)) {}
 
   // Open calls live in recycled slots, so that what a channel keeps is too small to allocate.
   uint32_t remember(Open call) {
@@ -43,15 +46,13 @@ struct EmbeddedClient::Parts {
     return slot;
   }
 
-  void complete(uint32_t slot, const channel::Completion& completion) {
+  void complete(uint32_t slot, const channel::Completion& completion, GroupId group) {
     const Open call = std::exchange(open[slot], {});
     free_slots.push_back(slot);
     Reply reply = judge(completion, call.id, call.fresh, call.harmless);
-    reply.group = api::group_of(call.event);
     if (reply.is(api::Status::kEventArchived)) events[call.event].archived = true;
-    if (reply.cause == Cause::kTimedOut) {
-      reply.detail = routes.explain_silence(api::group_of(call.event));
-    }
+    reply.group = group;
+    if (reply.cause == Cause::kTimedOut) reply.detail = routes.explain_silence(group);
     call.done(std::move(reply));
   }
 
@@ -60,8 +61,11 @@ struct EmbeddedClient::Parts {
     if (auto reply = check_size("payload", request.payload.size(), kMaxPayloadBytes)) return reply;
     if (auto reply = check_size("command", command.size(), kMaxCommandBytes)) return reply;
     if (closed) return judge({.ending = channel::Ending::kClosed}, {}, fresh, false);
+    if (routes.router().can_reach(request.event)) return std::nullopt;
     const GroupId group = api::group_of(request.event);
-    if (routes.find(group) != nullptr) return std::nullopt;
+    if (routes.is_retired(group)) {
+      return rejection(api::Status::kGroupClosed, fmt::format("group {} has been retired", group));
+    }
     Reply reply = rejection(api::Status::kUnknownEvent,
                             fmt::format("this client's cluster file has no group {}", group));
     // Another client, with a newer file, may have sent this ID.
@@ -74,6 +78,7 @@ struct EmbeddedClient::Parts {
   }
 
   Routes routes;
+  Survey survey;
   struct Event {
     uint64_t counter = 0;
     bool archived = false;  // An answer has said so.
@@ -82,23 +87,21 @@ struct EmbeddedClient::Parts {
   std::vector<Open> open;
   std::vector<uint32_t> free_slots;
   std::vector<std::pair<Callback, Reply>> refused;  // Until the next poll.
-  bool submitted = false;                           // Since the current poll began.
   bool closed = false;
 };
 
 EmbeddedClient::EmbeddedClient(Options options)
-    : parts_(std::make_unique<Parts>(std::move(options))) {}
+    : parts_(std::make_unique<Parts>(std::move(options), *this)) {}
 
 EmbeddedClient::~EmbeddedClient() { close(); }
 
 void EmbeddedClient::close() {
-  if (!std::exchange(parts_->closed, true)) parts_->routes.close();
+  if (!std::exchange(parts_->closed, true)) parts_->routes.router().close();
   while (!parts_->refused.empty()) parts_->deliver_refusals();
 }
 
 RequestId EmbeddedClient::submit(Request request, Callback done) {
   Parts& parts = *parts_;
-  parts.submitted = true;
   const RequestKind kind = api::kind_of(request.command);
   const bool fresh = kind == RequestKind::kRead || !request.id;
   RequestId id = fresh ? RequestId{} : request.id.value_or(RequestId{});
@@ -121,17 +124,15 @@ RequestId EmbeddedClient::submit(Request request, Callback done) {
 
   const uint32_t slot = parts.remember({std::move(done), id, request.event, fresh, harmless});
   const Instant now = net::now();
-  channel::Call call{
-      .kind = kind,
-      .scope = request.event,
-      .id = id,
-      .command = std::move(command),
-      .payload = std::move(request.payload),
-      .urgent = api::is_urgent(request.command),
-      .deadline = now + std::clamp(request.timeout, Duration::zero(), kNever - now),
-      .done = [&parts, slot](const channel::Completion& end) { parts.complete(slot, end); },
-      .new_id = fresh};
-  parts.routes.find(api::group_of(request.event))->submit(std::move(call), now);
+  channel::Call call{.kind = kind,
+                     .scope = request.event,
+                     .id = id,
+                     .command = std::move(command),
+                     .payload = std::move(request.payload),
+                     .urgent = api::is_urgent(request.command),
+                     .deadline = now + std::clamp(request.timeout, Duration::zero(), kNever - now),
+                     .new_id = fresh};
+  parts.routes.router().submit(slot, std::move(call), now);
   return id;
 }
 
@@ -160,6 +161,13 @@ void EmbeddedClient::reserve_event(Request reserve, GroupId groups, Callback don
 }
 
 void EmbeddedClient::create_event(PackedEvent event, Callback done) {
+  parts_->survey.before(parts_->routes.group_count(),
+                        [this, event = std::move(event), done = std::move(done)]() mutable {
+                          place_event(std::move(event), std::move(done));
+                        });
+}
+
+void EmbeddedClient::place_event(PackedEvent event, Callback done) {
   const GroupId groups = event.reserve.group_count = parts_->routes.group_count();
   Request create{.command = std::move(event.create), .timeout = event.timeout};
   reserve_event(
@@ -216,10 +224,8 @@ void EmbeddedClient::archive_event(api::EventId event, api::Archive archive, Cal
 
 Instant EmbeddedClient::poll(bool readable) {
   parts_->deliver_refusals();
-  parts_->submitted = false;
   const Instant next = parts_->routes.poll(readable);
-  // A callback may have submitted to a channel that has already had its turn.
-  return parts_->submitted || !parts_->refused.empty() ? net::now() : next;
+  return parts_->refused.empty() ? next : net::now();
 }
 
 int EmbeddedClient::fd() const { return parts_->routes.fd(); }

@@ -55,6 +55,7 @@ class EmbeddedClient {
   [[nodiscard]] size_t datagram_bytes(GroupId group) const;
 
  private:
+  void place_event(PackedEvent event, Callback done);
   void reserve_event(Request reserve, GroupId groups, Callback done);
 
   struct Parts;

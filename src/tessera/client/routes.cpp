@@ -31,19 +31,17 @@ net::Endpoint Routes::open_endpoint() {
            }}};
 }
 
-class Routes::Route final : public Network {
+class Routes::Route final : public Network, private Directory {
  public:
-  Route(Routes& routes, GroupId group)
-      : endpoint_(routes.endpoint_),
+  Route(Routes& routes, GroupId group, size_t replicas)
+      : routes_(routes),
         group_(group),
-        directory_(routes.atlas_, group),
         datagram_bytes_(routes.datagram_bytes(group)),
-        channel_({endpoint_.run(), routes.uid_, routes.options_.role},
-                 routes.options_.cluster.settings, routes.atlas_.group(group).names.size(),
-                 directory_, *this) {}
+        channel_({routes.endpoint_.run(), routes.uid_, routes.options_.role},
+                 routes.options_.cluster.settings, replicas, *this, *this) {}
 
   void send(std::span<const Address> to, KeyKind key, ByteView head, ByteView tail) override {
-    endpoint_.send(group_, to, key, head, tail);
+    routes_.endpoint_.send(group_, to, key, head, tail);
   }
 
   [[nodiscard]] size_t datagram_bytes() const override { return datagram_bytes_; }
@@ -51,19 +49,28 @@ class Routes::Route final : public Network {
 
   channel::Channel& channel() { return channel_; }
 
+  bool retired = false;
+
  private:
-  net::Endpoint& endpoint_;
+  std::string name_of(ReplicaId id) override {
+    const std::vector<std::string> names = routes_.names_of(group_);
+    return id < names.size() ? names[id] : std::string();
+  }
+  Address resolve(const std::string& name) override { return routes_.atlas_.resolve(name); }
+
+  Routes& routes_;
   GroupId group_;
-  net::GroupDirectory directory_;
   size_t datagram_bytes_;
   channel::Channel channel_;
 };
 
-Routes::Routes(Options options)
+Routes::Routes(Options options, routing::Router::Listener listener)
     : options_(std::move(options)),
       uid_(options_.uid.value_or(config::random_uid())),
       atlas_(options_.cluster, {.file = options_.cluster_file}),
-      endpoint_(open_endpoint()) {
+      endpoint_(open_endpoint()),
+      routes_(atlas_.group_count()),
+      router_(*this, std::move(listener)) {
   atlas_.await_names();
 }
 
@@ -71,7 +78,7 @@ Routes::~Routes() = default;
 
 void Routes::follow_changes(Instant now) {
   if (now >= refresh_due_) {
-    atlas_.refresh();
+    group_count();
     refresh_due_ = now + kRefreshGap;
   }
   for (size_t group = 0; group < routes_.size(); ++group) {
@@ -82,26 +89,53 @@ void Routes::follow_changes(Instant now) {
 
 GroupId Routes::group_count() {
   atlas_.refresh();
-  return atlas_.group_count();
+  const size_t count = atlas_.group_count();
+  routes_.resize(std::max(routes_.size(), count));
+  for (size_t group = 0; group < count; ++group) {
+    if (routes_[group]) routes_[group]->retired = atlas_.group(group).retired;
+  }
+  return count;
+}
+
+bool Routes::is_retired(GroupId group) {
+  return group < atlas_.group_count() && atlas_.group(group).retired;
+}
+
+std::vector<std::string> Routes::names_of(GroupId group) const {
+  std::vector<std::string> names;
+  if (group < atlas_.group_count()) names = atlas_.group(group).names;
+  const auto learnt = learnt_.find(group);
+  return names.empty() && learnt != learnt_.end() ? learnt->second : names;
+}
+
+void Routes::learn(const api::GroupNames& names) {
+  if (names.replicas.empty() || names.replicas.size() > kMaxReplicas) return;
+  learnt_.try_emplace(names.group, names.replicas);
+  routes_.resize(std::max<size_t>(routes_.size(), names.group + 1));
 }
 
 channel::Channel* Routes::find(GroupId group) {
-  if (group < routes_.size() && routes_[group]) return &routes_[group]->channel();
-  if (group >= atlas_.group_count() && group >= group_count()) return nullptr;
-  if (group >= routes_.size()) routes_.resize(group + 1);
-  routes_[group] = std::make_unique<Route>(*this, group);
+  if (group < routes_.size() && routes_[group]) {
+    return routes_[group]->retired ? nullptr : &routes_[group]->channel();
+  }
+  if (group >= atlas_.group_count()) group_count();
+  const size_t replicas = is_retired(group) ? 0 : names_of(group).size();
+  if (replicas == 0) return nullptr;
+  routes_[group] = std::make_unique<Route>(*this, group, replicas);
   return &routes_[group]->channel();
 }
 
 size_t Routes::datagram_bytes(GroupId group) {
-  return std::clamp(endpoint_.datagram_bytes(atlas_.addresses(group)), kMinDatagramBytes,
+  std::vector<Address> addresses;
+  for (const std::string& name : names_of(group)) addresses.push_back(atlas_.resolve(name));
+  return std::clamp(endpoint_.datagram_bytes(addresses), kMinDatagramBytes,
                     options_.cluster.settings.max_datagram_bytes);
 }
 
 std::string Routes::explain_silence(GroupId group) {
   if (stranger_heard_ > net::now() - kStrangerRemembered) return net::describe(stranger_);
   std::string problems;
-  for (const std::string& name : atlas_.group(group).names) {
+  for (const std::string& name : names_of(group)) {
     const std::string problem = atlas_.problem_with(name);
     problems += problems.empty() || problem.empty() ? problem : "; " + problem;
   }
@@ -113,24 +147,15 @@ Instant Routes::poll(bool readable) {
   Instant next = kNever;
   if (readable) {
     const bool more = endpoint_.receive(kReadsPerPoll, [&](GroupId group, const Datagram& in) {
-      if (group < routes_.size() && routes_[group]) routes_[group]->channel().on_datagram(in, now);
+      router_.on_datagram(group, in, now);
     });
     now = net::now();
     if (more) next = now;
   }
   if (now >= refresh_due_ || path_changes_ != endpoint_.path_changes()) follow_changes(now);
-  // By number, because a callback may add a route.
-  for (size_t group = 0; group < routes_.size(); ++group) {
-    if (routes_[group]) next = std::min(next, routes_[group]->channel().poll(now));
-  }
+  next = std::min(next, router_.poll(now));
   endpoint_.flush();
   return next;
-}
-
-void Routes::close() {
-  for (const auto& route : routes_) {
-    if (route) route->channel().close();
-  }
 }
 
 channel::Traffic Routes::traffic() const {

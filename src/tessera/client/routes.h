@@ -2,28 +2,27 @@
 
 #include <memory>
 
-#include "tessera/channel/channel.h"
 #include "tessera/client/options.h"
 #include "tessera/net/atlas.h"
 #include "tessera/net/endpoint.h"
+#include "tessera/routing/router.h"
 
 namespace tessera::client {
 
-// One socket, and over it a channel to each group that has been used.
-class Routes {
+// One socket, over it a channel to each group that has been used, and the router over those.
+class Routes final : private routing::Channels {
  public:
   // Waits a little for the names, if this process has not asked for them before.
-  explicit Routes(Options options);
-  ~Routes();
+  Routes(Options options, routing::Router::Listener listener);
+  ~Routes() override;
 
-  // Null if there is no such group, even after a fresh look at the cluster file.
-  channel::Channel* find(GroupId group);
-  // Also takes a fresh look.
+  routing::Router& router() { return router_; }
+  // Takes a fresh look at the cluster file.
   GroupId group_count();
+  bool is_retired(GroupId group) override;
 
   // As EmbeddedClient::poll.
   Instant poll(bool readable);
-  void close();
 
   [[nodiscard]] int fd() const { return endpoint_.socket().fd(); }
   [[nodiscard]] Uid uid() const { return uid_; }
@@ -35,14 +34,22 @@ class Routes {
  private:
   class Route;
 
+  channel::Channel* find(GroupId group) override;
+  size_t bound() override { return routes_.size(); }
+  void learn(const api::GroupNames& names) override;
+
   net::Endpoint open_endpoint();
   void follow_changes(Instant now);
+  // From the cluster file, or else as another group gave them.
+  [[nodiscard]] std::vector<std::string> names_of(GroupId group) const;
 
   Options options_;
   Uid uid_;
   net::Atlas atlas_;
   net::Endpoint endpoint_;
   std::vector<std::unique_ptr<Route>> routes_;  // By group. Null until it is used.
+  std::map<GroupId, std::vector<std::string>> learnt_;
+  routing::Router router_;
   Instant refresh_due_;
   uint64_t path_changes_ = 0;
   net::Stranger stranger_;

@@ -32,7 +32,12 @@ void allow_only(const toml::table& table, std::initializer_list<std::string_view
 }
 
 Group parse_group(const toml::table& table) {
-  allow_only(table, {"replicas"});
+  allow_only(table, {"replicas", "retired"});
+  if (table.contains("retired")) {
+    if (table["retired"].value_exact<bool>() == true && table.size() == 1) return {.retired = true};
+    throw Error(fmt::format("a retired group has only retired = true, unlike that on line {}",
+                            table.source().begin.line));
+  }
   const toml::array* replicas = table["replicas"].as_array();
   if (replicas == nullptr || !replicas->is_homogeneous<std::string>()) {
     throw Error(fmt::format("the group on line {} needs replicas = [\"HOST:PORT\", ...]",
@@ -90,7 +95,8 @@ toml::table to_toml(const Cluster& cluster) {
   for (const Group& group : cluster.groups) {
     toml::array names;
     for (const std::string& name : group.names) names.push_back(name);
-    groups.push_back(toml::table{{"replicas", names}});
+    groups.push_back(group.retired ? toml::table{{"retired", true}}
+                                   : toml::table{{"replicas", names}});
   }
   return toml::table{{"version", kFileVersion},
                      {"id", to_hex(std::bit_cast<UidBytes>(cluster.id))},
@@ -108,6 +114,9 @@ FileStamp stamp_of(const std::filesystem::path& file) {
 }
 
 const std::string& name_of(const Cluster& cluster, size_t group, size_t replica) {
+  if (group < cluster.groups.size() && cluster.groups[group].names.empty()) {
+    throw Error(fmt::format("group {} has been retired", group));
+  }
   if (group >= cluster.groups.size() || replica >= cluster.groups[group].names.size()) {
     throw Error(fmt::format("the cluster file has no replica {} in group {}", replica, group));
   }
@@ -121,8 +130,10 @@ void validate(const Cluster& cluster) {
   if (cluster.settings.election_timeout < 3 * cluster.settings.heartbeat) {
     throw Error("election_timeout_ms must be at least three times heartbeat_ms");
   }
+  if (cluster.groups[0].retired) throw Error("group 0 has the catalogue, and cannot be retired");
   std::vector<std::pair<std::string, uint16_t>> all;
   for (const Group& group : cluster.groups) {
+    if (group.retired) continue;
     if (group.names.size() % 2 == 0 || group.names.size() > kMaxReplicas) {
       throw Error(fmt::format("a group has an odd number of replicas, up to {}, not {}",
                               kMaxReplicas, group.names.size()));

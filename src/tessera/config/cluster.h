@@ -15,6 +15,7 @@ constexpr size_t kMaxGroups = 1024;
 
 struct Group {
   std::vector<std::string> names;  // "HOST:PORT", by ReplicaId. net/atlas.h resolves them.
+  bool retired = false;            // The file then has no names for it.
 };
 
 // Changes whenever a file is written or replaced. Zero if there is no file.

@@ -4,6 +4,7 @@
 
 #include "tessera/admin/names.h"
 #include "tessera/json/build.h"
+#include "tessera/json/load.h"
 #include "tessera/os/clock.h"
 
 namespace tessera::gateway {
@@ -26,6 +27,7 @@ void write_group(json::Object& out, const config::Group& group,
   size_t id = 0;
   Term newest{};
   json::Value leader;
+  const api::GroupLoad* load = nullptr;
   json::put_objects(out, "replicas", group.names, [&](json::Object& item, const std::string& name) {
     const auto& status = statuses[id].value;
     item["replica"] = id;
@@ -36,10 +38,13 @@ void write_group(json::Object& out, const config::Group& group,
     if (status && status->report.role == tessera::Role::kLeader && status->report.term > newest) {
       newest = status->report.term;
       leader = id;
+      load = &status->load;
     }
     ++id;
   });
   out["leader"] = leader;
+  if (load != nullptr) json::write_load(out, *load);
+  if (group.retired) out["state"] = name_of(api::GroupState::kRetired);
   statuses = statuses.subspan(id);
 }
 

@@ -9,7 +9,14 @@ namespace tessera::inventory {
 using api::Result;
 using api::Status;
 
+// Longer than a client goes by one look at the groups.
+constexpr uint64_t kAvoidMs = 10'000;
+
 Catalogue::Catalogue(store::Store& store) : store_(store) {
+  if (const std::optional<Bytes> saved = store.view()->get(store::Key::global(kPlacingTable))) {
+    Reader reader(*saved);
+    groups_ = read_stored<Groups>(reader, "the catalogue's groups");
+  }
   store.view()->scan(store::Key::global(kCatalogueTable), {}, [&](ByteView /*id*/, ByteView value) {
     Reader reader(value);
     Entry entry;
@@ -21,13 +28,15 @@ Catalogue::Catalogue(store::Store& store) : store_(store) {
   });
 }
 
+void Catalogue::count(const Entry& entry, int times) {
+  if (entry.retired) return;
+  if (loads_.size() <= entry.group()) loads_.resize(entry.group() + 1);
+  loads_[entry.group()].demand += static_cast<__int128_t>(entry.expected_demand) * times;
+  loads_[entry.group()].events += times;
+}
+
 void Catalogue::add(Entry entry) {
-  const GroupId group = api::group_of(entry.event);
-  if (loads_.size() <= group) loads_.resize(group + 1);
-  if (!entry.retired) {
-    loads_[group].demand += entry.expected_demand;
-    ++loads_[group].events;
-  }
+  count(entry, 1);
   by_name_[entry.name].push_back(entries_.size());
   for (const std::string& name : entry.former_names) by_name_[name].push_back(entries_.size());
   entries_.push_back(std::move(entry));
@@ -49,11 +58,50 @@ void Catalogue::save(const Entry& entry) {
   store_.put(store::Key::global(kCatalogueTable).add(entry.event), encode(entry));
 }
 
-GroupId Catalogue::place(const api::ReserveEvent& command) const {
-  const auto rank_of = [&](GroupId group) -> std::pair<__uint128_t, __uint128_t> {
+void Catalogue::save_groups() { store_.put(store::Key::global(kPlacingTable), encode(groups_)); }
+
+void Catalogue::note_home(api::EventId event, GroupId group, uint64_t epoch) {
+  Entry* entry = find(event);
+  if (entry == nullptr || entry->epoch >= epoch) return;
+  count(*entry, -1);
+  entry->moved_to = group == api::group_of(event) ? std::nullopt : std::optional(group);
+  entry->epoch = epoch;
+  count(*entry, 1);
+  save(*entry);
+}
+
+void Catalogue::avoid(std::vector<GroupId> groups, UnixMs now) {
+  groups_.avoided = std::move(groups);
+  groups_.avoided_at = now;
+  save_groups();
+}
+
+void Catalogue::close(GroupId group) {
+  if (!is_closed(group)) groups_.closed.push_back(group);
+  save_groups();
+}
+
+std::vector<api::EventId> Catalogue::created_in(GroupId group) const {
+  std::vector<api::EventId> events;
+  for (const Entry& entry : entries_) {
+    if (!entry.retired && api::group_of(entry.event) == group) events.push_back(entry.event);
+  }
+  return events;
+}
+
+bool Catalogue::takes_events(GroupId group, UnixMs now) const {
+  const bool avoided =
+      now - groups_.avoided_at < kAvoidMs && std::ranges::count(groups_.avoided, group) > 0;
+  return !avoided && !is_closed(group);
+}
+
+// If no group takes events, one that is only avoided does.
+GroupId Catalogue::place(const api::ReserveEvent& command, UnixMs now) const {
+  const auto rank_of = [&](GroupId group) -> std::tuple<int, __uint128_t, __uint128_t> {
     const Load load = group < loads_.size() ? loads_[group] : Load{};
-    if (command.expected_demand == 0) return {load.events, load.demand};
-    return {load.demand, load.events};
+    const int unfit = takes_events(group, now) ? 0 : is_closed(group) ? 2 : 1;
+    if (command.expected_demand == 0) return {unfit, load.events, load.demand};
+    return {unfit, load.demand, load.events};
   };
   GroupId best = 0;
   for (GroupId group = 1; group < command.group_count; ++group) {
@@ -62,7 +110,8 @@ GroupId Catalogue::place(const api::ReserveEvent& command) const {
   return best;
 }
 
-Result Catalogue::reserve(const api::ReserveEvent& command, uint8_t format, uint64_t serial) {
+Result Catalogue::reserve(const api::ReserveEvent& command, uint8_t format, uint64_t serial,
+                          UnixMs now) {
   if (command.name.empty() || command.name.size() > api::kMaxNameBytes ||
       command.group.value_or(0) >= command.group_count) {
     return Status::kInvalid;
@@ -76,12 +125,14 @@ Result Catalogue::reserve(const api::ReserveEvent& command, uint8_t format, uint
       return Status::kNameTaken;
     }
     const bool as_asked =
-        (!command.group || *command.group == api::group_of(entry.event)) &&
+        (!command.group || *command.group == api::group_of(entry.event) ||
+         *command.group == entry.group()) &&
         (command.expected_demand == 0 || command.expected_demand == entry.expected_demand);
     if (!as_asked && format > 1) return Status::kPlacedOtherwise;
     return entry.shown();
   }
-  const GroupId group = command.group ? *command.group : place(command);
+  if (command.group && !takes_events(*command.group, now)) return Status::kGroupClosed;
+  const GroupId group = command.group ? *command.group : place(command, now);
   add({.event = api::event_id(std::max(serial, api::serial_of(newest())) + 1, group),
        .name = command.name,
        .manifest = command.manifest,
@@ -95,10 +146,8 @@ Result Catalogue::run(const api::RetireEvent& command) {
   Entry* entry = find(command.event);
   if (entry == nullptr) return Status::kUnknownEvent;
   if (entry->retired) return Status::kOk;
+  count(*entry, -1);
   entry->retired = true;
-  Load& load = loads_[api::group_of(entry->event)];
-  load.demand -= entry->expected_demand;
-  --load.events;
   save(*entry);
   return Status::kOk;
 }
@@ -119,10 +168,9 @@ Result Catalogue::run(const api::AmendEntry& command) {
     std::erase(entry->former_names, *command.name);
     entry->former_names.push_back(std::exchange(entry->name, *command.name));
   }
-  Load& load = loads_[api::group_of(entry->event)];
-  load.demand -= entry->expected_demand;
+  count(*entry, -1);
   entry->expected_demand = command.expected_demand.value_or(entry->expected_demand);
-  load.demand += entry->expected_demand;
+  count(*entry, 1);
   save(*entry);
   return entry->shown();
 }
@@ -146,6 +194,6 @@ Result Catalogue::run(const api::ListEvents& command) const {
   return page;
 }
 
-Checksum Catalogue::digest() const { return checksum_of(encode(entries_)); }
+Checksum Catalogue::digest() const { return checksum_of(encode(entries_, groups_)); }
 
 }  // namespace tessera::inventory

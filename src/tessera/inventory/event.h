@@ -64,6 +64,8 @@ class Event {
     show_withheld(time, record.places, origin);
   }
   void flush() { journal_.flush(); }
+  // The store then has all of it, and a load has nothing to replay.
+  void save_image();
 
   // What it was created with.
   [[nodiscard]] const Layout& first_layout() const { return *venue_->first_layout; }
@@ -71,6 +73,7 @@ class Event {
   [[nodiscard]] std::function<api::Manifest()> manifest() const;
   // The same, packed. The work is done once for each revision.
   [[nodiscard]] std::function<const Bytes&()> packed_manifest() const;
+  [[nodiscard]] size_t additions() const { return venue_->additions.size(); }
   [[nodiscard]] bool has_room_for(const api::Addition& addition) const;
   // `manifest` has the addition already. A record of the new revision must follow.
   void grow(const api::Addition& addition, const api::Manifest& manifest);
@@ -84,7 +87,6 @@ class Event {
  private:
   void show_withheld(UnixMs time, const api::Places& freed, ChannelId origin);
   void consider_image();
-  void save_image();
 
   api::EventId id_;
   store::Store& store_;

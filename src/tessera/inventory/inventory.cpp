@@ -35,7 +35,9 @@ class Inventory::Impl {
     std::vector<EventId> live;
     view->scan(store::Key::global(kEventsTable), {}, [&](ByteView id, ByteView value) {
       Reader reader(value);
-      if (read_stored<bool>(reader, "the list of events")) {
+      const auto presence = read_stored<Presence>(reader, "the list of events");
+      if (presence == Presence::kDormant) dormant_.insert(store::number_in(id));
+      if (presence == Presence::kArchived) {
         archived_.insert(store::number_in(id));
       } else {
         live.push_back(store::number_in(id));
@@ -63,7 +65,7 @@ class Inventory::Impl {
     own_.newest_restored = newest;
   }
 
-  void advance(UnixMs now) {
+  uint64_t advance(UnixMs now) {
     const UnixMs before = std::exchange(own_.time, now).value_or(now);
     // Two restores of a backup may be made together, but the second sells only after the first. So
     // the log's time sets them further apart, once it is more than a copy of the backup's.
@@ -79,6 +81,7 @@ class Inventory::Impl {
         return true;
       });
     }
+    return before - std::min(before, now);
   }
 
   void expect(std::span<const Request> requests) {
@@ -153,6 +156,8 @@ class Inventory::Impl {
   }
 
  private:
+  friend class Inventory;
+
   // What belongs to no event.
   struct Own {
     using Growable = void;
@@ -203,11 +208,15 @@ class Inventory::Impl {
     return Status::kOk;
   }
 
+  void leap_if_restored() {
+    if (own_.restored_at) leap(*own_.restored_at);
+  }
+
   template <class T>
   Result apply(T& command, const Request& request, UnixMs now) {
-    if (own_.restored_at) leap(*own_.restored_at);
+    leap_if_restored();
     if constexpr (std::same_as<T, api::ReserveEvent>) {
-      return catalogue_.reserve(command, request.format, own_.leapt_serial);
+      return catalogue_.reserve(command, request.format, own_.leapt_serial, now);
     } else if constexpr (api::CatalogueCommand<T>) {
       return catalogue_.run(command);
     } else if constexpr (std::same_as<T, api::CreateEvent>) {
@@ -248,7 +257,7 @@ class Inventory::Impl {
   void rewind(uint64_t ms, UnixMs now) {
     alarms_ = {};
     for (auto& [id, tracked] : events_) {
-      if (tracked->event.state().holds().live() > 0)
+      if (tracked->event.state().holds().live() > 0 && !dormant_.contains(id))
         tracked->event.commit(now, record::Rewound{ms});
       tracked->alarm.reset();
       tend(*tracked, now);
@@ -261,7 +270,7 @@ class Inventory::Impl {
       if (Tracked* tracked = find(alarms_.top().second);
           tracked != nullptr && tracked->alarm == alarms_.top().first) {
         tracked->alarm.reset();
-        due_.push_back(tracked);
+        if (!dormant_.contains(alarms_.top().second)) due_.push_back(tracked);
       }
       alarms_.pop();
     }
@@ -305,7 +314,9 @@ class Inventory::Impl {
   }
 
   Status create(EventId id, ByteView packed_manifest, uint8_t format, UnixMs now) {
-    if (api::group_of(id) != group_ || id == api::event_id(0, group_)) return Status::kInvalid;
+    // A repeat may come after the event has moved here.
+    if ((api::group_of(id) != group_ && !is_live(id)) || api::is_group_scope(id))
+      return Status::kInvalid;
     std::shared_ptr<const Layout> layout = layouts_.get(packed_manifest);
     if (!layout || (format == 1 && !layout->fits_format_1)) return Status::kInvalid;
     if (const Tracked* known = find(id)) {
@@ -315,7 +326,7 @@ class Inventory::Impl {
     Event& event = add(id, std::move(layout)).event;
     event.create();
     if (id <= own_.newest_restored) event.leap(now);
-    save_archived(id, false);
+    save_presence(id, Presence::kLive);
     return Status::kOk;
   }
 
@@ -325,15 +336,21 @@ class Inventory::Impl {
     if (const Status status = check_archive(tracked->event, command, now); status != Status::kOk) {
       return status;
     }
-    events_.erase(id);
-    archived_.insert(id);
-    store_.drop_event(id);
-    save_archived(id, true);
+    drop(id, /*archived=*/true);
     return Status::kOk;
   }
 
-  void save_archived(EventId id, bool archived) {
-    store_.put(store::Key::global(kEventsTable).add(id), encode(archived));
+  void drop(EventId id, bool archived) {
+    events_.erase(id);
+    dormant_.erase(id);
+    store_.drop_event(id);
+    if (!archived) return store_.erase(store::Key::global(kEventsTable).add(id));
+    archived_.insert(id);
+    save_presence(id, Presence::kArchived);
+  }
+
+  void save_presence(EventId id, Presence presence) {
+    store_.put(store::Key::global(kEventsTable).add(id), encode(presence));
   }
 
   store::Store& store_;
@@ -345,6 +362,7 @@ class Inventory::Impl {
   Layouts layouts_;
   absl::flat_hash_map<EventId, std::unique_ptr<Tracked>> events_;
   absl::flat_hash_set<EventId> archived_;
+  absl::flat_hash_set<EventId> dormant_;  // Among events_.
   // Both may still name events that have been archived since.
   std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
   std::vector<EventId> unsaved_;
@@ -357,7 +375,7 @@ void Inventory::Impl::write(const Request& request, UnixMs now, Bytes& result) {
   api::Command command;
   if (!parse(request, command)) return put(unreadable(request), result);
   const auto run = [&]<class T>(T& parsed) -> Result {
-    if constexpr (api::ReadCommand<T>) {
+    if constexpr (api::ReadCommand<T> || api::PlacementCommand<T>) {
       return unreadable(request);
     } else {
       const Status status = admit<T>(request);
@@ -372,7 +390,7 @@ void Inventory::Impl::read(const Request& request, Stamp stamp, AnswerSink& sink
   api::Command command;
   if (!parse(request, command)) return reply.now(unreadable(request));
   const auto run = [&]<class T>(const T& parsed) {
-    if constexpr (!api::ReadCommand<T>) {
+    if constexpr (!api::ReadCommand<T> || api::PlacementCommand<T>) {
       reply.now(unreadable(request));
     } else if (const Status status = admit<T>(request); status != Status::kOk) {
       reply.now(status);
@@ -391,7 +409,7 @@ Inventory::Inventory(store::Store& store, GroupId group, ByteView secret, ForEac
     : impl_(std::make_unique<Impl>(store, group, secret, for_each)) {}
 Inventory::~Inventory() = default;
 
-void Inventory::advance(UnixMs time) { impl_->advance(time); }
+uint64_t Inventory::advance(UnixMs time) { return impl_->advance(time); }
 void Inventory::expect(std::span<const Request> requests) { impl_->expect(requests); }
 void Inventory::write(const Request& request, Stamp stamp, Bytes& result) {
   impl_->write(request, stamp.time, result);
@@ -412,5 +430,51 @@ bool Inventory::has_issued(EventId event, api::HoldId hold) const {
 }
 bool Inventory::is_live(EventId event) const { return impl_->is_live(event); }
 bool Inventory::is_archived(EventId event) const { return impl_->is_archived(event); }
+
+UnixMs Inventory::time() const { return impl_->own_.time.value_or(0); }
+size_t Inventory::event_count() const { return impl_->events_.size(); }
+Catalogue& Inventory::catalogue() { return impl_->catalogue_; }
+void Inventory::drop(EventId event, bool archived) { impl_->drop(event, archived); }
+
+std::vector<EventId> Inventory::events() const {
+  std::vector<EventId> ids;
+  for (const auto& [id, tracked] : impl_->events_) ids.push_back(id);
+  return ids;
+}
+
+std::vector<EventId> Inventory::archived_events() const {
+  return {impl_->archived_.begin(), impl_->archived_.end()};
+}
+
+Event* Inventory::event(EventId event) {
+  Impl::Tracked* tracked = impl_->find(event);
+  if (tracked == nullptr) return nullptr;
+  if (!std::exchange(tracked->unsaved, true)) impl_->unsaved_.push_back(event);
+  return &tracked->event;
+}
+
+void Inventory::put_to_sleep(EventId event) {
+  impl_->leap_if_restored();
+  impl_->dormant_.insert(event);
+  impl_->save_presence(event, Presence::kDormant);
+}
+
+void Inventory::load_dormant(EventId event) {
+  put_to_sleep(event);
+  impl_->events_[event] = impl_->load(*impl_->store_.view(), event);
+}
+
+void Inventory::wake(EventId event, UnixMs was, UnixMs now) {
+  impl_->dormant_.erase(event);
+  impl_->save_presence(event, Presence::kLive);
+  Impl::Tracked& tracked = *impl_->find(event);
+  if (now < was && tracked.event.state().holds().live() > 0) {
+    tracked.event.commit(now, record::Rewound{was - now});
+  }
+  while (tracked.event.expire_one(now)) {
+  }
+  tracked.alarm.reset();
+  impl_->tend(tracked, now);
+}
 
 }  // namespace tessera::inventory

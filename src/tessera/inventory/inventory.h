@@ -9,6 +9,9 @@
 
 namespace tessera::inventory {
 
+class Catalogue;
+class Event;
+
 // One group's events, and in group 0 the catalogue. docs/inventory.md has the rules. It is
 // deterministic, belongs to one thread, and knows nothing of request IDs: every write that it is
 // given runs. A request's bytes are untrusted.
@@ -21,8 +24,8 @@ class Inventory {
   ~Inventory();
 
   // Expires the holds that are due. Comes before each entry's requests, whose stamps have this
-  // time. A time before the last moves the live holds back with it.
-  void advance(UnixMs time);
+  // time. A time before the last moves the live holds back with it, and it returns by how much.
+  uint64_t advance(UnixMs time);
   // The last time, for a state of format 1, which did not keep it. Any other state ignores this.
   void assume_time(UnixMs time);
   // The state is a backup's, and what followed it is lost. So numbers will leap before the next is
@@ -45,7 +48,7 @@ class Inventory {
   // The same for one event's seats and counts. Zero if it is not live.
   [[nodiscard]] Checksum digest_of_seats(api::EventId event) const;
 
-  // Created in this group, and not archived.
+  // In this group, and not archived.
   [[nodiscard]] bool is_live(api::EventId event) const;
   [[nodiscard]] bool is_archived(api::EventId event) const;
   [[nodiscard]] bool has_issued(api::EventId event, api::HoldId hold) const;
@@ -54,6 +57,24 @@ class Inventory {
   [[nodiscard]] bool has_erased(api::EventId event) const;
   // In the catalogue, or 0.
   [[nodiscard]] api::EventId newest_event() const;
+
+  // The rest is for moving events. No request may be given to one that is dormant.
+
+  [[nodiscard]] UnixMs time() const;
+  // Those that are live, or dormant. The order differs between replicas.
+  [[nodiscard]] std::vector<api::EventId> events() const;
+  [[nodiscard]] size_t event_count() const;
+  [[nodiscard]] std::vector<api::EventId> archived_events() const;
+  [[nodiscard]] Catalogue& catalogue();
+  // Null unless it is live or dormant. What is done to it gets saved.
+  [[nodiscard]] Event* event(api::EventId event);
+  void put_to_sleep(api::EventId event);
+  // Makes a dormant event of the copy that has been put in the store. It may wait for the disk.
+  void load_dormant(api::EventId event);
+  // Its time steps from `was` to `now`, as in advance.
+  void wake(api::EventId event, UnixMs was, UnixMs now);
+  // Calls Store::drop_event. Unless it is `archived`, nothing is left of the event.
+  void drop(api::EventId event, bool archived = false);
 
  private:
   class Impl;

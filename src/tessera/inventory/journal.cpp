@@ -14,7 +14,8 @@ void scan_pages(const store::View& view, api::EventId event, api::Cursor after,
             [&](ByteView /*end*/, ByteView page) { return visit(page); });
 }
 
-// Visits the page's records after the cursor, and moves it along. Returns whether to go on.
+}  // namespace
+
 bool read_page(ByteView page, api::Cursor& cursor, const RecordVisitor& visit) {
   Reader reader(page);
   auto at = read_stored<api::Cursor>(reader, "a journal page");
@@ -31,8 +32,6 @@ bool read_page(ByteView page, api::Cursor& cursor, const RecordVisitor& visit) {
   }
   return true;
 }
-
-}  // namespace
 
 void JournalView::read(api::Cursor after, const RecordVisitor& visit) const {
   bool more = true;

@@ -10,6 +10,9 @@ namespace tessera::inventory {
 // Gets a record and its time. Returns whether to go on.
 using RecordVisitor = std::function<bool(UnixMs time, const record::Record& record)>;
 
+// Visits the page's records after the cursor, and moves it along. Returns whether to go on.
+bool read_page(ByteView page, api::Cursor& cursor, const RecordVisitor& visit);
+
 // A journal at one moment. Any thread may read it.
 struct JournalView {
   api::EventId event = 0;

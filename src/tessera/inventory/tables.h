@@ -14,9 +14,10 @@ constexpr uint8_t kFormatVersion = 2;
 enum Tables : store::Table {
   // Global.
   kFormatTable = 0,     // -> kFormatVersion
-  kEventsTable = 1,     // event ID -> whether it is archived
+  kEventsTable = 1,     // event ID -> its Presence
   kCatalogueTable = 2,  // event ID -> its entry in the catalogue
   kGroupTable = 7,      // -> the log time, and what restores have left
+  kPlacingTable = 10,   // -> the groups where the catalogue places nothing
   // Under each event.
   kManifestTable = 3,   // -> the packed manifest
   kImageTable = 4,      // -> the journal's index and the event's state, at some cursor
@@ -27,6 +28,9 @@ enum Tables : store::Table {
 };
 
 static_assert(kPayloadTable == store::kBulkTable);
+
+// A dormant event is on its way to or from another group. Time stands still for it.
+enum class Presence : uint8_t { kLive, kArchived, kDormant };
 
 inline store::Key payload_key(api::EventId event, OrderNumber order) {
   return store::Key::of_event(event, kPayloadTable).add(order);

@@ -251,7 +251,7 @@ class ResultWriter {
   void operator()(Object& out, const api::EventEntry& entry) const {
     out["event"] = event_text(entry.event);
     out["name"] = utf8_only(entry.name);
-    out["group"] = api::group_of(entry.event);
+    out["group"] = entry.group();
     out["expected_demand"] = entry.expected_demand;
     out["archived"] = entry.retired;
   }
@@ -260,6 +260,18 @@ class ResultWriter {
     put_objects(out, "events", page.events, *this);
     if (!page.events.empty()) out["next"] = event_text(page.events.back().event);
   }
+
+  void operator()(Object& out, const api::Placement& placement) const {
+    out["group"] = placement.group;
+    out["pinned"] = placement.pinned;
+    if (placement.bound_for) out["moving_to"] = *placement.bound_for;
+    if (placement.problem != api::MoveProblem::kNone)
+      out["problem"] = meaning_of(placement.problem);
+  }
+
+  // These stay inside the clients and the replicas.
+  template <api::OneOf<api::Elsewhere, api::Located, api::GroupInfo, api::StepTaken> T>
+  void operator()(Object& /*out*/, const T& /*result*/) const {}
 
  private:
   [[nodiscard]] const api::SeatIndex& index() const {
@@ -333,7 +345,7 @@ bool has_labels(const api::Result& result) {
       []<class T>(const T&) {
         return !api::OneOf<T, api::Status, api::Extended, api::Purchased, api::Refunded,
                            api::OrderRefunded, api::Amended, api::Covered, api::EventEntry,
-                           api::EventPage>;
+                           api::EventPage, api::Placement>;
       },
       result);
 }

@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kPatience = 6s;  // The system tries a second name server after 5 s.
 constexpr Duration kPatienceWithMajority = 250ms;
 
-// Places are numbered by their order in the file, so groups may only be added.
+// Places are numbered by their order in the file, so groups may only be added or retired.
 void check_succeeds(const config::Cluster& fresh, const config::Cluster& known,
                     const std::filesystem::path& file) {
   const auto size = [](const config::Group& group) { return group.names.size(); };
@@ -56,6 +56,10 @@ void Atlas::refresh() {
   if (stamp == cluster_.stamp && file_problem_.empty()) return;
   try {
     config::Cluster fresh = config::load_cluster(options_.file);
+    for (size_t id = 0; id < std::min(fresh.groups.size(), cluster_.groups.size()); ++id) {
+      // Its own replicas, and calls that are on their way to it, still use its names.
+      if (fresh.groups[id].retired) fresh.groups[id].names = cluster_.groups[id].names;
+    }
     check_succeeds(fresh, cluster_, options_.file);
     for (const config::Group& group : fresh.groups) {
       for (const std::string& name : group.names) look_up(name);

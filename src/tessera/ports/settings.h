@@ -54,6 +54,12 @@ struct Settings {
   size_t transfer_chunk_bytes = 256 * kKiB;
   // A replica this many entries behind the commit fetches them in bulk.
   size_t catch_up_entries = 512;
+
+  // Events are moved to even out the groups' load, once a group serves this many requests.
+  bool balance = true;
+  size_t balance_above_per_s = 5000;
+  // What a group sends for its moves. A busy event grows by up to half of this while it is copied.
+  size_t move_bytes_per_s = 64 * kMiB;
 };
 
 }  // namespace tessera

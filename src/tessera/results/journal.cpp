@@ -30,8 +30,8 @@ auto first_at_least(const Journal::Series& series, uint64_t counter) {
 
 }  // namespace
 
-const Journal::Record* Journal::keep(const Outcome& outcome) {
-  uint8_t* const place = arena_.allocate(sizeof(Record) + outcome.result.size());
+const Journal::Record* Journal::keep(const Outcome& outcome, store::Arena& arena) {
+  uint8_t* const place = arena.allocate(sizeof(Record) + outcome.result.size());
   std::copy(outcome.result.begin(), outcome.result.end(), place + sizeof(Record));
   return new (place) Record{outcome.stamp, outcome.content, outcome.result.size()};
 }
@@ -72,7 +72,32 @@ void Journal::settle() {
 
 void Journal::add_key(const Caller& key, const Outcome& outcome) { keys_[key] = keep(outcome); }
 
+void Journal::forget(uint64_t event) {
+  forgotten_[event] = series_count_;
+  absl::erase_if(keys_, [&](const auto& key) { return key.first.event == event; });
+}
+
+bool Journal::is_void(size_t series) const {
+  if (forgotten_.empty()) return false;
+  const auto found = forgotten_.find(series_[series].caller.event);
+  return found != forgotten_.end() && series < found->second;
+}
+
+void Journal::list(uint64_t event, std::deque<Named>& records) const {
+  for (size_t number = 0; number < series_count_; ++number) {
+    const Series& series = series_[number];
+    if (series.caller.event != event || is_void(number)) continue;
+    for (const auto [counter, record] : series.records) {
+      records.push_back({{series.caller.client, counter}, record});
+    }
+  }
+  for (const auto& [key, record] : keys_) {
+    if (key.event == event) records.push_back({{key.client, 0}, record});
+  }
+}
+
 void Journal::clear() {
+  forgotten_.clear();
   arena_.clear();
   series_count_ = 0;
   ++generation_;

@@ -8,6 +8,7 @@
 #include "tessera/results/page.h"
 #include "tessera/results/seen.h"
 #include "tessera/store/arena.h"
+#include "tessera/wire/request.h"
 
 namespace tessera::results {
 
@@ -57,7 +58,16 @@ class Journal {
     uint32_t series = 0;
   };
 
-  explicit Journal(std::shared_ptr<store::ChunkPool> pool) : arena_(std::move(pool)) {}
+  struct Named {
+    RequestId id;
+    const Record* record;
+  };
+
+  // Given the journal that it replaces, that one's hints lapse.
+  explicit Journal(std::shared_ptr<store::ChunkPool> pool, const Journal* replaced = nullptr)
+      : arena_(std::move(pool)), generation_(replaced != nullptr ? replaced->generation_ + 1 : 1) {}
+
+  static const Record* keep(const Outcome& outcome, store::Arena& arena);
 
   // `seen` has the caller's counters before this one. Updates the hint.
   void add(const Caller& caller, Hint& hint, const Seen& seen, uint64_t counter,
@@ -65,6 +75,8 @@ class Journal {
   void add_key(const Caller& key, const Outcome& outcome);
   // Files the latest records in their series. Call it before another thread reads.
   void settle();
+  // Voids what it has of the event so far. The hints to that must be dropped.
+  void forget(uint64_t event);
   // Keeps its memory for the next use.
   void clear();
 
@@ -76,6 +88,11 @@ class Journal {
   [[nodiscard]] size_t series_count() const { return series_count_; }
   [[nodiscard]] const Series& series(size_t number) const { return series_[number]; }
   [[nodiscard]] const auto& keys() const { return keys_; }
+  // Each such event, with the number of series that there were.
+  [[nodiscard]] const auto& forgotten() const { return forgotten_; }
+  [[nodiscard]] bool is_void(size_t series) const;
+  // Appends all of the event's records. The journal must be settled.
+  void list(uint64_t event, std::deque<Named>& records) const;
 
  private:
   struct Unfiled {
@@ -84,16 +101,17 @@ class Journal {
     bool is_highest;
   };
 
-  const Record* keep(const Outcome& outcome);
+  const Record* keep(const Outcome& outcome) { return keep(outcome, arena_); }
   Hint start_series(const Caller& caller, const Seen& seen);
 
   store::Arena arena_;
   std::deque<Series> series_;  // Those past series_count_ are spares.
   size_t series_count_ = 0;
-  uint32_t generation_ = 1;
+  uint32_t generation_;
   // Filing a record takes two cache misses. Filing many at once overlaps them.
   std::vector<Unfiled> unfiled_;
   absl::flat_hash_map<Caller, const Record*> keys_;
+  absl::flat_hash_map<uint64_t, size_t> forgotten_;
 };
 
 }  // namespace tessera::results

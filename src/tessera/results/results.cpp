@@ -26,6 +26,8 @@ namespace {
 
 // With no more than these, finding each client twice costs more than it saves.
 constexpr size_t kClientsInCache = 8192;
+// Some 300 MB, and ten seconds of a whole group. A move that is further behind cannot catch up.
+constexpr size_t kMaxTrail = 4'000'000;
 
 bool send(const Outcome& outcome, AnswerSink& sink) {
   sink.answer(outcome.stamp, outcome.result);
@@ -90,6 +92,11 @@ void Results::apply(const Request& request, Stamp stamp, AnswerSink& sink,
   }
 
   const Outcome outcome{stamp, repeat.content, execute()};
+  keep(caller, client, counter, outcome);
+  send(outcome, sink);
+}
+
+void Results::keep(const Caller& caller, Client* client, uint64_t counter, const Outcome& outcome) {
   Journal& journal = *journals_[open_];
   if (client != nullptr) {
     journal.add(caller, client->hints[open_], client->seen, counter, outcome);
@@ -97,8 +104,12 @@ void Results::apply(const Request& request, Stamp stamp, AnswerSink& sink,
   } else {
     journal.add_key(caller, outcome);
   }
-  add_to_digest(request, outcome);
-  send(outcome, sink);
+  add_to_digest(caller, counter, outcome);
+  if (trails_.empty()) return;
+  if (const auto trail = trails_.find(caller.event); trail != trails_.end()) {
+    trail->second.add({caller.client, counter}, outcome);
+    if (trail->second.size() > kMaxTrail) trails_.erase(trail);
+  }
 }
 
 void Results::forget_event(uint64_t event) {
@@ -107,6 +118,48 @@ void Results::forget_event(uint64_t event) {
   shelves_.drop_event(event);
   roster_.drop_event(event);
   unlist_event(event, store_);
+  journals_[open_]->forget(event);
+  rewritten_[open_].insert(event);
+  stop_trail(event);
+}
+
+Trail Results::start_trail(uint64_t event, std::shared_ptr<const store::View> view) {
+  trails_.insert_or_assign(event, Trail(store_.pool()));
+  Trail trail(store_.pool());
+  journals_[open_]->settle();
+  trail.borrow(event, journals_[open_]);
+  // What it had before it was forgotten has come back since, with a copy.
+  if (!journals_[open_]->forgotten().contains(event) && !TESSERA_PLANTED("frozen_results_left")) {
+    trail.borrow_frozen(event, journals_[open_ ^ 1], frozen_digest_, std::move(view));
+  }
+  lent_ = {true, true};
+  return trail;
+}
+
+std::optional<Trail> Results::take_trail(uint64_t event) {
+  const auto trail = trails_.find(event);
+  if (trail == trails_.end()) return std::nullopt;
+  return std::exchange(trail->second, Trail(store_.pool()));
+}
+
+void Results::note_copied(uint64_t event, store::Table table, ByteView value) {
+  rewritten_[open_].insert(event);
+  enrol_copied(event, table, value, roster_, store_);
+}
+
+void Results::adopt(uint64_t event, const Streak& streak) {
+  const Caller caller{event, streak.first.client};
+  uint64_t counter = streak.first.counter;
+  Client* const client = counter != 0 ? &client_of(caller) : nullptr;
+  if (client == nullptr) may_be_known(caller, /*free_form=*/true);
+  for (PageReader page(streak.page); const auto outcome = page.next(); ++counter) {
+    keep(caller, client, counter, *outcome);
+  }
+}
+
+std::shared_ptr<const store::View> Results::saved_view(uint64_t event) {
+  const bool rewritten = rewritten_[0].contains(event) || rewritten_[1].contains(event);
+  return rewritten ? store_.view() : store_.durable_view();
 }
 
 bool Results::may_be_known(const Caller& caller, bool free_form) {
@@ -120,10 +173,10 @@ Client& Results::client_of(const Caller& caller) {
   Client* client = clients_.find(caller);
   if (client == nullptr) {
     const bool saved = may_be_known(caller, /*free_form=*/false);
-    client = &clients_.add(caller, saved ? load_seen(*store_.durable_view(), caller) : Seen());
+    client = &clients_.add(caller, saved ? load_seen(*saved_view(caller.event), caller) : Seen());
   }
   if (std::exchange(client->gaps_unread, false)) {
-    client->seen = Seen(client->seen.highest(), load_gaps(*store_.durable_view(), caller));
+    client->seen = Seen(client->seen.highest(), load_gaps(*saved_view(caller.event), caller));
   }
   client->last_used_s = now_s_;
   return *client;
@@ -137,7 +190,7 @@ bool Results::answer_key(const Caller& key, const Repeat& repeat, AnswerSink& si
     }
   }
   if (const auto shelved = shelves_.find(key, 0)) return send(repeat.outcome_after(*shelved), sink);
-  const auto saved = load_outcome(*store_.durable_view(), key, 0);
+  const auto saved = load_outcome(*saved_view(key.event), key, 0);
   return saved && send(repeat.outcome_after(*saved), sink);
 }
 
@@ -154,11 +207,11 @@ bool Results::answer_counter(const Caller& caller, const Client& client, uint64_
     return send(repeat.outcome_after(*shelved), sink);
   }
   if (verdict == Seen::Verdict::kUnsure) {
-    const auto saved = load_outcome(*store_.durable_view(), caller, counter);
+    const auto saved = load_outcome(*saved_view(caller.event), caller, counter);
     return saved && send(repeat.outcome_after(*saved), sink);
   }
   TESSERA_MARK("old_result_deferred");
-  sink.defer([view = store_.durable_view(), caller, counter, stamp = repeat.stamp,
+  sink.defer([view = saved_view(caller.event), caller, counter, stamp = repeat.stamp,
               content = repeat.content, command = copy_of(repeat.request.command),
               payload = repeat.request.payload_checksum, id_reused = id_reused_] {
     const auto saved = load_outcome(*view, caller, counter);
@@ -170,9 +223,9 @@ bool Results::answer_counter(const Caller& caller, const Client& client, uint64_
   return true;
 }
 
-void Results::add_to_digest(const Request& request, const Outcome& outcome) {
-  const std::array<uint64_t, 8> words{request.scope,          request.id.client.high,
-                                      request.id.client.low,  request.id.counter,
+void Results::add_to_digest(const Caller& caller, uint64_t counter, const Outcome& outcome) {
+  const std::array<uint64_t, 8> words{caller.event,           caller.client.high,
+                                      caller.client.low,      counter,
                                       outcome.stamp.position, outcome.stamp.time,
                                       outcome.content.value,  checksum_of(outcome.result).value};
   digest_ =
@@ -182,11 +235,18 @@ void Results::add_to_digest(const Request& request, const Outcome& outcome) {
 std::function<void(store::Batch&)> Results::freeze() {
   journals_[open_]->settle();
   const std::shared_ptr<const Journal> frozen = journals_[open_];
+  auto before = rewritten_[open_].empty() ? store_.durable_view() : store_.view();
   open_ ^= 1;
-  journals_[open_]->clear();
+  if (std::exchange(lent_[open_], false)) {
+    journals_[open_] = std::make_shared<Journal>(store_.pool(), journals_[open_].get());
+  } else {
+    journals_[open_]->clear();
+  }
+  rewritten_[open_].clear();
+  frozen_digest_ = digest_;
   clients_.start_sweep();
   Shelves::Turn turn = shelves_.turn(forgotten_);
-  return [saver = saver_, rolls = rolls_, frozen, before = store_.durable_view(), digest = digest_,
+  return [saver = saver_, rolls = rolls_, frozen, before = std::move(before), digest = digest_,
           forgotten = std::exchange(forgotten_, {}),
           shelves = std::move(turn)](store::Batch& batch) mutable {
     shelves.old.clear();

@@ -50,6 +50,12 @@ std::optional<T> load(const store::View& view, const Key& key) {
   return decode_saved<T>(*bytes);
 }
 
+void enrol(uint64_t event, ByteView newcomers, Roster& roster) {
+  for (const Checksum fingerprint : decode_saved<std::vector<Checksum>>(newcomers)) {
+    roster.add(event, fingerprint.value);
+  }
+}
+
 // Visits a page's counters and outcomes, until told to stop.
 template <class Visit>
 void walk(ByteView page, uint64_t first, Visit visit) {
@@ -185,7 +191,12 @@ void Saver::save_series(const Journal& journal, const store::View& before, store
   SortedSeries sorted;
   sorted.reserve(journal.series_count());
   for (size_t i = 0; i < journal.series_count(); ++i) {
-    sorted.emplace_back(journal.series(i).caller, &journal.series(i));
+    if (!journal.is_void(i)) sorted.emplace_back(journal.series(i).caller, &journal.series(i));
+  }
+  if (!journal.forgotten().empty()) {
+    absl::erase_if(last_written_, [&](const auto& gaps) {
+      return journal.forgotten().contains(gaps.first.event);
+    });
   }
   std::sort(sorted.begin(), sorted.end());
   Newcomers newcomers(batch, /*free_form=*/false);
@@ -230,6 +241,13 @@ void shelve(const store::Batch& batch, Shelf& shelf) {
               key[Key::kEventBytes] == kPages ? ~part(2) : 0, bytes_of(write->value()));
   }
   shelf.index();
+}
+
+void enrol_copied(uint64_t event, store::Table table, ByteView value, Roster& roster,
+                  store::Store& store) {
+  if (table != kNewcomers) return;
+  store.put(Key::global(kEvents).add(event), {});
+  enrol(event, value, roster);
 }
 
 void save_digest(Checksum digest, store::Batch& batch) {
@@ -303,9 +321,7 @@ void load_roster(const store::View& view, Roster& roster, ForEach for_each) {
     for (const uint64_t event : std::span(events).subspan(begin, end - begin)) {
       ordered->scan(Key::of_event(event, kNewcomers), {}, [&](ByteView /*name*/, ByteView list) {
         const std::lock_guard lock(mutex);
-        for (const Checksum fingerprint : decode_saved<std::vector<Checksum>>(list)) {
-          roster.add(event, fingerprint.value);
-        }
+        enrol(event, list, roster);
         return true;
       });
     }

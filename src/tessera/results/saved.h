@@ -41,6 +41,9 @@ void shelve(const store::Batch& batch, Shelf& shelf);
 void save_digest(Checksum digest, store::Batch& batch);
 // Erases the one key that Store::drop_event leaves.
 void unlist_event(uint64_t event, store::Store& store);
+// For each value that is copied from another store's tables for the event.
+void enrol_copied(uint64_t event, store::Table table, ByteView value, Roster& roster,
+                  store::Store& store);
 
 // Counter 0 finds a free-form key.
 std::optional<SavedOutcome> load_outcome(const store::View& view, const Caller& caller,

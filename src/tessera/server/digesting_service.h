@@ -35,6 +35,7 @@ class DigestingService final : public Service {
   [[nodiscard]] store::CheckpointJob freeze(Bytes meta) {
     return service_->freeze(std::move(meta));
   }
+  [[nodiscard]] moves::Custody& custody() { return service_->custody(); }
   [[nodiscard]] bool install(const Snapshot& snapshot);
   // As admin::GetDigest.
   void digest_at(Index index, DigestTaken taken);

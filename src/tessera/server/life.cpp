@@ -127,6 +127,7 @@ void Life::publish_status() {
     machine_.in_background([&directory = host_.directory] { directory.drop_set_aside(); });
   }
   link_.set_peers(status.report.addresses);
+  moving_.set_leading(replica_.leads() && status.report.ready);
   log_problems(status);
   host_.board.publish(std::move(status));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tessera/server/moving.h"
 #include "tessera/server/operator_desk.h"
 #include "tessera/server/recover.h"
 #include "tessera/storage/threaded_log.h"
@@ -42,6 +43,7 @@ class Life final : private Observer {
   storage::ThreadedLog log_;
   replica::Replica replica_;
   OperatorDesk desk_;
+  Moving moving_{host_, machine_, mailbox_};
 };
 
 }  // namespace tessera::server

@@ -12,6 +12,8 @@ namespace {
 // The replica's thread posts several times a second, and never blocks.
 constexpr Duration kStuckAfter = 10s;
 constexpr size_t kMaxConnections = 64;
+// Each is a time series for whoever collects them.
+constexpr size_t kEventsInMetrics = 10;
 
 http::Response plain(unsigned status, std::string text) {
   return {status, "text/plain; charset=utf-8", std::move(text)};
@@ -37,9 +39,7 @@ class Monitor final : public http::Handler {
     exchange->respond(answer(target.substr(0, target.find('?'))));
   }
 
-  http::Response describe(http::Fault /*fault*/) override {
-    return plain(400, "bad request\n");
-  }
+  http::Response describe(http::Fault /*fault*/) override { return plain(400, "bad request\n"); }
 
  private:
   [[nodiscard]] http::Response answer(std::string_view path) const {
@@ -59,6 +59,7 @@ class Monitor final : public http::Handler {
       const bool leads = posting->status.report.role == Role::kLeader;
       text += metric({"is_leader", "It leads its group", leads});
       for (const admin::Figure& figure : admin::figures_of(posting->status)) text += metric(figure);
+      text += hottest(posting->status.load);
     }
     return {200, "text/plain; version=0.0.4; charset=utf-8", std::move(text)};
   }
@@ -69,6 +70,19 @@ class Monitor final : public http::Handler {
                        fmt::format("tessera_{}{}", figure.name, figure.cumulative ? "_total" : ""),
                        figure.help, figure.cumulative ? "counter" : "gauge", labels_, more_labels,
                        figure.value);
+  }
+
+  [[nodiscard]] std::string hottest(const api::GroupLoad& load) const {
+    std::string text =
+        "# HELP tessera_event_requests_per_s What its group's busiest events have lately been "
+        "asked\n"
+        "# TYPE tessera_event_requests_per_s gauge\n";
+    const size_t shown = std::min(load.hottest.size(), kEventsInMetrics);
+    for (const api::EventLoad& event : std::span(load.hottest).first(shown)) {
+      text += fmt::format("tessera_event_requests_per_s{{{},event=\"evt_{}\"}} {}\n", labels_,
+                          event.event, event.rate.requests_per_s);
+    }
+    return text;
   }
 
   std::string labels_;

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "tessera/config/address.h"
+#include "tessera/moves/custody.h"
 
 namespace tessera::server {
 namespace {
@@ -33,6 +34,13 @@ admin::Answered<admin::Done> done_unless(bool refused, const char* why) {
 
 }  // namespace
 
+// The apply thread leaves the group's load here.
+struct OperatorDesk::Gauge {
+  std::mutex mutex;
+  api::GroupLoad load;
+  std::atomic<bool> asked = false;
+};
+
 OperatorDesk::OperatorDesk(const Host& host, Link& link, ThreadedMachine& machine,
                            replica::Replica& replica)
     : host_(host),
@@ -41,7 +49,19 @@ OperatorDesk::OperatorDesk(const Host& host, Link& link, ThreadedMachine& machin
       replica_(replica),
       backups_(machine, host.options.keys.service.value_or(config::Secret{})),
       responder_(host.options.replica, link.run(), link,
-                 std::bind_front(&OperatorDesk::dispatch, this)) {}
+                 std::bind_front(&OperatorDesk::dispatch, this)),
+      gauge_(std::make_shared<Gauge>()) {}
+
+void OperatorDesk::tidy(Instant now) {
+  backups_.close_idle(now);
+  if (gauge_->asked.exchange(true)) return;
+  machine_.visit([gauge = gauge_](moves::Custody& custody) {
+    api::GroupLoad load = custody.load(net::now());
+    const std::lock_guard lock(gauge->mutex);
+    gauge->load = std::move(load);
+    gauge->asked = false;
+  });
+}
 
 admin::Status OperatorDesk::status() const {
   rusage usage{};
@@ -60,6 +80,8 @@ admin::Status OperatorDesk::status() const {
                        .datagram_bytes = static_cast<uint32_t>(link_.datagram_bytes()),
                        .file_problem = host_.whereabouts.file_problem()};
   status.unresolved = host_.whereabouts.unresolved(status.report.membership);
+  const std::lock_guard lock(gauge_->mutex);
+  status.load = gauge_->load;
   return status;
 }
 

@@ -15,7 +15,7 @@ class OperatorDesk {
 
   void on_datagram(const Datagram& datagram, Instant now) { responder_.on_datagram(datagram, now); }
   // Call a few times a second.
-  void tidy(Instant now) { backups_.close_idle(now); }
+  void tidy(Instant now);
 
   [[nodiscard]] admin::Status status() const;
   // With the injected offset.
@@ -43,6 +43,8 @@ class OperatorDesk {
   BackupSource backups_;
   admin::Responder responder_;
   int64_t clock_offset_ms_ = 0;
+  struct Gauge;
+  std::shared_ptr<Gauge> gauge_;
 };
 
 }  // namespace tessera::server

@@ -28,6 +28,10 @@ class ThreadedMachine final : public Machine, public Snapshots {
   void install(Snapshot snapshot, std::function<void(bool)> done) override;
 
   void digest_at(Index index, DigestingService::DigestTaken taken);
+  // Runs `work` on the apply thread, between two entries. Unlike the rest, any thread may call it.
+  void visit(std::function<void(moves::Custody&)> work) {
+    apply_.post([this, work = std::move(work)] { work(service_.custody()); });
+  }
   // For disk work that nothing waits for.
   void in_background(Worker::Task task) { files_.post(std::move(task)); }
 

@@ -33,6 +33,7 @@ class Whereabouts final : public Directory {
 
   // A sentence for each name in use that does not resolve.
   std::vector<std::string> unresolved(const Membership& membership);
+  [[nodiscard]] std::vector<config::Group> groups() const;
   [[nodiscard]] std::string file_problem() const { return atlas_.file_problem(); }
 
  private:

@@ -1,2 +1,2 @@
-tessera_module(service USES inventory results)
+tessera_module(service USES moves)
 tessera_optimize_at_link(service)

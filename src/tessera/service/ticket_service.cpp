@@ -3,6 +3,7 @@
 #include "tessera/api/result.h"
 #include "tessera/base/codec.h"
 #include "tessera/inventory/inventory.h"
+#include "tessera/moves/custody.h"
 #include "tessera/results/results.h"
 #include "tessera/service/key_check.h"
 
@@ -15,6 +16,7 @@ struct TicketService::Parts {
       : store(backend),
         inventory(store, group, secret, for_each),
         results(store, encode(api::Result{api::Status::kIdReused}), secret, {}, for_each),
+        custody(store, inventory, results, group, secret),
         key(fingerprint_of(secret)) {
     check_key(store, inventory, secret);
     // Format 1 kept the time only in replication's record, which began like this.
@@ -28,9 +30,10 @@ struct TicketService::Parts {
   store::Store store;
   inventory::Inventory inventory;
   results::Results results;
+  moves::Custody custody;
   Checksum key;
   // A restart or an install may have cut the wiping of the log short, or have come before it.
-  bool erased = inventory.has_erased();
+  bool erased = inventory.has_erased() || !custody.holdings().residences.all().empty();
   uint64_t shreddings = 0;
   Bytes result;  // Kept for its memory.
   Index index{};
@@ -50,28 +53,46 @@ TicketService::~TicketService() = default;
 void TicketService::begin_entry(Index index, UnixMs time) {
   parts_->index = index;
   parts_->written = api::kCatalogue;
-  parts_->inventory.advance(time);
+  if (const uint64_t rewound_ms = parts_->inventory.advance(time))
+    parts_->custody.on_rewound(rewound_ms, time);
   parts_->results.begin_entry(time);
 }
 
 void TicketService::expect(std::span<const Request> requests) {
   parts_->results.expect(requests);
   parts_->inventory.expect(requests);
+  parts_->custody.count(requests);
 }
 
 void TicketService::write(const Request& request, Stamp stamp, AnswerSink& sink) {
   Parts& parts = *parts_;
   parts.result.clear();
   parts.written = request.scope;
+  // The first three answers are not stored.
+  if (!parts.custody.serves(request.scope, stamp) && request.format > 1) {
+    // This group will not hear if the payload is erased.
+    parts.erased |= request.kind == RequestKind::kKeptPayload;
+    if (!TESSERA_PLANTED("elsewhere_stored")) {
+      return sink.answer(stamp, encode(api::Result{parts.custody.whereabouts(request.scope)}));
+    }
+    return parts.results.apply(request, stamp, sink, [&] {
+      return ByteView(parts.result = encode(api::Result{parts.custody.whereabouts(request.scope)}));
+    });
+  }
   // The event's results went with it, so this goes for old IDs too, the archive's own included.
   if (parts.inventory.is_archived(request.scope)) {
-    Writer(parts.result).put(api::Result{api::Status::kEventArchived});
-    sink.answer(stamp, parts.result);
     parts.erased |= request.payload_size > 0;
-    return;
+    return sink.answer(stamp, encode(api::Result{api::Status::kEventArchived}));
   }
+  if (moves::Custody::is_step(request))
+    return sink.answer(stamp, encode(parts.custody.write(request, stamp)));
+
   parts.results.apply(request, stamp, sink, [&] {
-    parts.inventory.write(request, stamp, parts.result);
+    if (moves::Custody::claims(request)) [[unlikely]] {
+      parts.result = encode(parts.custody.write(request, stamp));
+    } else {
+      parts.inventory.write(request, stamp, parts.result);
+    }
     return ByteView(parts.result);
   });
   // The retry of a purchase may have put an erased payload in the log again.
@@ -81,11 +102,19 @@ void TicketService::write(const Request& request, Stamp stamp, AnswerSink& sink)
   // Only an operator can have archived it, which spares all other requests this look-up.
   if (request.from_operator && parts.inventory.is_archived(request.scope)) {
     parts.results.forget_event(request.scope);
+    parts.custody.on_archived(request.scope);
   }
 }
 
 void TicketService::read(const Request& request, Stamp stamp, AnswerSink& sink) {
-  parts_->inventory.read(request, stamp, sink);
+  moves::Custody& custody = parts_->custody;
+  if (!custody.serves(request.scope, stamp) && request.format > 1) {
+    sink.answer(stamp, encode(api::Result{custody.whereabouts(request.scope)}));
+  } else if (moves::Custody::claims(request)) {
+    custody.read(request, stamp, sink);
+  } else {
+    parts_->inventory.read(request, stamp, sink);
+  }
 }
 
 Checksum TicketService::sample_state() {
@@ -106,6 +135,7 @@ bool TicketService::take_erasures() {
 
 store::CheckpointJob TicketService::freeze(Bytes meta) {
   parts_->inventory.save();
+  parts_->custody.on_checkpoint();
   return parts_->store.freeze(std::move(meta), parts_->results.freeze());
 }
 
@@ -116,14 +146,18 @@ bool TicketService::install(const Snapshot& snapshot) {
   return true;
 }
 
-void TicketService::note_restore(UnixMs now, uint64_t newest_event) {
+moves::Custody& TicketService::custody() { return parts_->custody; }
+
+uint64_t TicketService::note_restore(UnixMs now, uint64_t newest_event) {
   parts_->inventory.note_restore(now, newest_event);
+  return parts_->custody.note_restore();
 }
 
 uint64_t TicketService::newest_event() const { return parts_->inventory.newest_event(); }
 
 Checksum TicketService::state_digest() {
-  return checksum_of(encode(parts_->inventory.digest(), parts_->results.digest()));
+  return checksum_of(encode(parts_->inventory.digest(), parts_->results.digest(),
+                            parts_->custody.holdings().residences.digest()));
 }
 
 }  // namespace tessera::service

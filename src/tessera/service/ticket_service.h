@@ -16,6 +16,10 @@
 #include "tessera/ports/service.h"
 #include "tessera/store/backend.h"
 
+namespace tessera::moves {
+class Custody;
+}
+
 namespace tessera::service {
 
 // One thread at a time calls it. Every call, job and LateAnswer may throw store::Damaged or
@@ -43,8 +47,11 @@ class TicketService final : public Service {
   // keeps it. It waits for the disk. No checkpoint's job may be pending.
   [[nodiscard]] bool install(const Snapshot& snapshot);
 
-  // As in inventory::Inventory. A checkpoint must follow.
-  void note_restore(UnixMs now, uint64_t newest_event);
+  // Call between entries. An install replaces it.
+  [[nodiscard]] moves::Custody& custody();
+
+  // As in inventory::Inventory and moves::Custody. A checkpoint must follow.
+  uint64_t note_restore(UnixMs now, uint64_t newest_event);
   [[nodiscard]] uint64_t newest_event() const;
 
   // Equal on all replicas that have applied the same entries, whatever their checkpoints,

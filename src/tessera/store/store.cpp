@@ -81,7 +81,7 @@ CheckpointJob Store::freeze(Bytes meta, std::function<void(Batch&)> finish) {
           meta = std::move(meta), finish = std::move(finish)] {
     Batch prepared(pool);
     if (finish) finish(prepared);
-    backend->commit(std::array<const Batch*, 2>{&prepared, batch.get()}, meta);
+    backend->commit(std::array<const Batch*, 2>{batch.get(), &prepared}, meta);
     committed->store(true);
   };
 }

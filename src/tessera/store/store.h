@@ -75,7 +75,7 @@ class Store {
 
   // Ends the open batch, in constant time. The last checkpoint's job must have returned.
   // `finish` runs first in the job, and may add writes that are too costly to prepare here. Those
-  // are ordered before the batch's own, and are readable only after the job.
+  // are ordered after the batch's own, and are readable only after the job.
   [[nodiscard]] CheckpointJob freeze(Bytes meta, std::function<void(Batch&)> finish = {});
 
   // For others whose memory turns over at checkpoints: what they give back, the job can use.

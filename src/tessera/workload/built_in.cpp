@@ -49,6 +49,7 @@ for_s = 2
 
 constexpr std::string_view kChaos = R"(
 name = "chaos"
+moves_per_s = 5
 duration_s = 60
 users = 1_000_000
 clients = 8

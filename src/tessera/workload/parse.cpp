@@ -191,6 +191,7 @@ Workload read_workload(const toml::table& root) {
   workload.duration = fields.need("duration_s", fields.time("duration_s", 1ms));
   workload.users = fields.need("users", fields.whole("users", {1, kMaxUsers}));
   workload.clients = fields.need("clients", fields.whole("clients", {1, kMaxClients}));
+  workload.moves_per_s = fields.number("moves_per_s", {0, 1000}).value_or(0);
   const Fields inventory = fields.table("inventory");
   const Fields traffic = fields.table("traffic");
   const Fields mix = fields.table("mix");

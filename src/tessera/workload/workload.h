@@ -110,6 +110,7 @@ struct Workload {
   AfterHold after_hold;
   Network network;
   std::vector<Fault> faults;  // In order of time.
+  double moves_per_s = 0;     // Of random events, beside the balancer's.
 };
 
 // The words that a file uses, in the order of each enum.

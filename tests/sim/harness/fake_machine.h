@@ -37,16 +37,22 @@ class FakeMachine final : public Machine, public Snapshots, private Service {
   void stage(std::string file, uint64_t offset, Bytes bytes, std::function<void()> done) override;
   void install(Snapshot snapshot, std::function<void(bool)> done) override;
 
+  // Runs `work` on the apply thread, between two entries.
+  void visit(std::function<void(StateMachine&)> work) {
+    apply_.push([this, work = std::move(work)] { work(*state_); });
+  }
   // Call before destroying the replica that the jobs belong to.
   void drop_jobs() { jobs_.clear(); }
   // As a fault in memory or in the code might.
   void skip_next_write() { skips_write_ = true; }
   [[nodiscard]] Checksum state_digest() { return state_->state_digest(); }
+  [[nodiscard]] StateMachine& state() { return *state_; }
   [[nodiscard]] size_t open_snapshots() const { return exports_.size(); }
   [[nodiscard]] bool checkpointing() const { return checkpointing_; }
 
  private:
   void begin_entry(Index index, UnixMs time) override;
+  void expect(std::span<const Request> requests) override { state_->expect(requests); }
   void write(const Request& request, Stamp stamp, AnswerSink& sink) override;
   void read(const Request& request, Stamp stamp, AnswerSink& sink) override;
   Checksum sample_state() override { return state_->sample_state(); }

@@ -169,6 +169,7 @@ void Node::announce_start(Instant until) {
 void Node::boot(std::string rejoin_reason) {
   Scheduler& scheduler = surroundings_.scheduler;
   scheduler.trace(1, "r{} starts on machine {}", id_, ip());
+  ++starts_;
   try {
     auto directory = std::make_unique<storage::DataDirectory>(
         disk_, storage::DirectoryOptions{kDataFolder, kMarksFolder, owner_of(id_),

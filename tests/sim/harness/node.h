@@ -52,6 +52,7 @@ class Node {
   void restore_with_mark(const Backup& backup, const storage::FakeDisk::Image& mark);
 
   [[nodiscard]] Backup backup() const;
+  [[nodiscard]] std::shared_ptr<store::MemoryBackend> checkpoint() const { return state_->clone(); }
   [[nodiscard]] storage::FakeDisk::Image mark() const;
   storage::FakeDisk& disk() { return disk_; }
   Paces& paces() { return paces_; }
@@ -67,6 +68,7 @@ class Node {
   [[nodiscard]] Ip ip() const { return address().ip; }
   [[nodiscard]] Incarnation incarnation() const { return incarnation_; }
   [[nodiscard]] bool up() const { return server_ != nullptr; }
+  [[nodiscard]] uint64_t starts() const { return starts_; }
   [[nodiscard]] bool running() const;
   // Its disk was harmed, and it has not been a ready voter since.
   [[nodiscard]] bool lost();
@@ -97,6 +99,7 @@ class Node {
   Duration clock_error_{};
   Duration start_time_{};
   std::unique_ptr<Process> starting_;
+  uint64_t starts_ = 0;
   bool lost_ = true;
   std::string diverged_;
   std::unique_ptr<Server> server_;

@@ -18,28 +18,37 @@ constexpr uint32_t kBuyers = 60;
 
 class TicketMachine final : public StateMachine {
  public:
-  TicketMachine(std::shared_ptr<store::Backend> backend, std::map<Index, UnixMs>& entry_times)
-      : service_(std::move(backend), 0, bytes_of("the simulator's secret")),
-        entry_times_(entry_times) {}
+  TicketMachine(std::shared_ptr<store::Backend> backend, GroupId group,
+                std::map<Index, UnixMs>& entry_times, const Tickets::Watcher& watcher)
+      : service_(std::move(backend), group, bytes_of(Tickets::kSecret)),
+        entry_times_(entry_times),
+        watcher_(watcher) {}
 
   void begin_entry(Index index, UnixMs time) override {
-    entry_times_[index] = time;
+    entry_times_[index_ = index] = time;
     service_.begin_entry(index, time);
   }
+  void expect(std::span<const Request> requests) override { service_.expect(requests); }
   void write(const Request& request, Stamp stamp, AnswerSink& sink) override {
     service_.write(request, stamp, sink);
   }
   void read(const Request& request, Stamp stamp, AnswerSink& sink) override {
     service_.read(request, stamp, sink);
   }
-  Checksum sample_state() override { return service_.sample_state(); }
+  Checksum sample_state() override {
+    if (watcher_) watcher_(index_, service_.custody());
+    return service_.sample_state();
+  }
   store::CheckpointJob freeze(Bytes meta) override { return service_.freeze(std::move(meta)); }
   bool install(const Snapshot& snapshot) override { return service_.install(snapshot); }
   Checksum state_digest() override { return service_.state_digest(); }
+  moves::Custody* custody() override { return &service_.custody(); }
 
  private:
   service::TicketService service_;
   std::map<Index, UnixMs>& entry_times_;
+  const Tickets::Watcher& watcher_;
+  Index index_{};
 };
 
 }  // namespace
@@ -58,7 +67,7 @@ Operation Tickets::creation(Duration hold_time) {
 }
 
 std::unique_ptr<StateMachine> Tickets::open(std::shared_ptr<store::Backend> backend) {
-  return std::make_unique<TicketMachine>(std::move(backend), entry_times_);
+  return std::make_unique<TicketMachine>(std::move(backend), group_, entry_times_, watcher_);
 }
 
 Operation Tickets::next(Random& random) { return operation(next_command(random)); }
@@ -119,6 +128,17 @@ void Tickets::learn(const Attempt& answered) {
 }
 
 void Tickets::verify(const History& history) const {
+  std::vector<check::Rewind> rewinds;
+  UnixMs before = 0;
+  for (const auto& [index, time] : entry_times_) {
+    if (time < before) rewinds.push_back({0, index, before, time});
+    before = time;
+  }
+  verify(history, rewinds, {});
+}
+
+void Tickets::verify(const History& history, check::Rewinds rewinds,
+                     std::vector<api::Arrival> arrivals) {
   check::Spool spool;
   check::Recorder recorder(spool);
   for (const Attempt& attempt : history) {
@@ -130,13 +150,7 @@ void Tickets::verify(const History& history) const {
                      attempt.stamp, attempt.result});
   }
   recorder.flush();
-  std::vector<check::Rewind> rewinds;
-  UnixMs before = 0;
-  for (const auto& [index, time] : entry_times_) {
-    if (time < before) rewinds.push_back({0, index, before, time});
-    before = time;
-  }
-  const check::Verdict verdict = check::check(spool, 1, rewinds);
+  const check::Verdict verdict = check::check(spool, 1, rewinds, std::move(arrivals));
   require(verdict.ok(), "model: {}", fmt::join(verdict.examples, "\n  "));
 }
 

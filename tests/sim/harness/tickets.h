@@ -5,6 +5,7 @@
 
 #include "sim/harness/workload.h"
 #include "tessera/api/command.h"
+#include "tessera/check/rewind.h"
 
 namespace tessera::sim {
 
@@ -14,7 +15,12 @@ class Tickets final : public Workload {
   // The first of a row that next() never asks for.
   static constexpr api::SeatNumber kSpareSeat = 144;
 
-  explicit Tickets(Duration hold_time) : hold_time_(hold_time) {}
+  static constexpr std::string_view kSecret = "the simulator's secret";
+  // Sees a replica's state after each entry.
+  using Watcher = std::function<void(Index, moves::Custody&)>;
+
+  explicit Tickets(Duration hold_time, GroupId group = 0, Watcher watcher = {})
+      : hold_time_(hold_time), group_(group), watcher_(std::move(watcher)) {}
 
   // An operation on kEvent, without an ID or a payload.
   static Operation operation(const api::Command& command);
@@ -25,11 +31,15 @@ class Tickets final : public Workload {
   Operation next(Random& random) override;
   void learn(const Attempt& answered) override;
   void verify(const History& history) const override;
+  api::Command next_command(Random& random);
+  // The same as verify, for several groups.
+  static void verify(const History& history, check::Rewinds rewinds,
+                     std::vector<api::Arrival> arrivals);
 
  private:
-  api::Command next_command(Random& random);
-
   Duration hold_time_;
+  GroupId group_;
+  Watcher watcher_;
   std::map<Index, UnixMs> entry_times_;  // As any replica applied them.
   // Only its own, so that it leaves alone what a script buys.
   std::vector<api::HoldId> holds_{{1}};

@@ -8,6 +8,10 @@
 #include "tessera/channel/call.h"
 #include "tessera/store/backend.h"
 
+namespace tessera::moves {
+class Custody;
+}
+
 namespace tessera::sim {
 
 struct Operation {
@@ -42,6 +46,8 @@ class StateMachine : public Service {
   virtual store::CheckpointJob freeze(Bytes meta) = 0;
   virtual bool install(const Snapshot& snapshot) = 0;
   virtual Checksum state_digest() = 0;
+  // Null for a service without events.
+  virtual moves::Custody* custody() { return nullptr; }
 };
 
 class Workload {

@@ -8,8 +8,8 @@
 #include <mutex>
 #include <thread>
 
+#include "sim/cluster/move_seed.h"
 #include "sim/harness/hooks.h"
-#include "sim/harness/seed.h"
 
 namespace tessera::sim {
 namespace {
@@ -23,6 +23,7 @@ struct Options {
   unsigned slow_syncs_ms = 0;
   bool narrow_links = false;
   unsigned slow_snapshots_ms = 0;
+  bool moves = false;
   bool marks = false;
   std::string bug;
 };
@@ -47,13 +48,14 @@ void name_the_seed(int signal) {
 
 void work(const Options& options, Totals& totals) {
   const PlantedBug bug(options.bug);
+  const Hardship hardship{options.slow_syncs_ms * 1ms, options.narrow_links,
+                          options.slow_snapshots_ms * 1ms};
   for (uint64_t offset = totals.taken++; offset < options.count; offset = totals.taken++) {
     const uint64_t seed = options.first + offset;
     last_words = fmt::format("seed {}: crashed\n", seed);
     reached_marks().clear();
-    const Outcome outcome = run_seed(
-        seed, options.verbosity,
-        {options.slow_syncs_ms * 1ms, options.narrow_links, options.slow_snapshots_ms * 1ms});
+    const Outcome outcome = options.moves ? run_move_seed(seed, options.verbosity)
+                                          : run_seed(seed, options.verbosity, hardship);
 
     const std::lock_guard lock(totals.mutex);
     ++totals.seeds;
@@ -97,6 +99,7 @@ int main(int argc, char** argv) {
   app.add_option("--slow-syncs", options.slow_syncs_ms, "Up to this many ms more for each sync");
   app.add_flag("--narrow-links", options.narrow_links, "Up to three replicas take in little");
   app.add_option("--slow-snapshots", options.slow_snapshots_ms, "Each takes this many ms");
+  app.add_flag("--moves", options.moves, "Several groups, with events moving between them");
   app.add_flag("--marks", options.marks, "Print how many seeds reached each mark");
   app.add_option("--plant", options.bug, "Plant this bug");
   CLI11_PARSE(app, argc, argv);

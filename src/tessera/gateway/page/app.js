@@ -174,6 +174,8 @@ async function listEvents(signal) {
   else if (!watching) watchEvent(menu.value);
 }
 
+const nameOfEvent = (id) => [...$('events').options].find((option) => option.value === id)?.text ?? id;
+
 function showSignIn(complaint) {
   signedIn.abort();
   watching?.abort();
@@ -193,7 +195,7 @@ function signIn() {
   $('main').hidden = $('sign-out').hidden = false;
   showEvent(null, kNoEvent);
   showNote('Loading…');
-  watchCluster($('groups'), $('cluster-note'), signal);
+  watchCluster($('groups'), $('cluster-note'), nameOfEvent, signal);
   repeat(() => listEvents(signal), kEventsPollMs, signal);
 }
 

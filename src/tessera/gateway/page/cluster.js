@@ -1,8 +1,9 @@
-// Each group's leader, rate and reply shares, from the growth of the replicas' counters.
+// Each group's leader, rate and reply shares, from the growth of the replicas' counters, and its hottest events.
 import {get, sleep} from './api.js';
 import {count, element} from './view.js';
 
 const kPollMs = 1000;
+const kHottestShown = 3;
 
 // A replica that restarted counts from 0 again.
 const growth = (now, before, counter) => now.run && now.run === before?.run ? now[counter] - before[counter] : 0;
@@ -16,7 +17,13 @@ function replicaRow(replica, share) {
   return row;
 }
 
-function groupCard(group, before, seconds) {
+function eventRow(event, nameOf) {
+  const note = event.moving_to === undefined ? (event.pinned ? ' (pinned)' : '') : ` → group ${event.moving_to}`;
+  return element('div', 'hot', element('span', '', nameOf(event.event) + note),
+                 element('b', '', `${count(event.requests_per_s)}/s`));
+}
+
+function groupCard(group, before, seconds, nameOf) {
   const grown = (counter) => group.replicas.map((replica, id) => growth(replica, before?.replicas[id], counter));
   const rate = seconds > 0 ? Math.max(...grown('requests')) / seconds : 0;
   // A quiet group shows its shares since the start.
@@ -24,19 +31,22 @@ function groupCard(group, before, seconds) {
   const total = replies.reduce((sum, part) => sum + part) || 1;
   const leader = group.leader === null ? element('span', 'bad', 'no leader')
                                        : element('span', '', `leader ${group.leader}`);
+  const state = (group.state ?? 'open') === 'open' ? '' : `, ${group.state}`;
   const card = element('div', 'card group',
-                       element('h3', '', `Group ${group.group}`, leader),
+                       element('h3', '', `Group ${group.group}${state}`, leader),
                        element('p', 'rate', count(rate), element('small', '', ' requests/s')),
-                       ...group.replicas.map((replica, id) => replicaRow(replica, replies[id] / total)));
+                       ...group.replicas.map((replica, id) => replicaRow(replica, replies[id] / total)),
+                       ...(group.hottest ?? []).slice(0, kHottestShown).map((event) => eventRow(event, nameOf)));
   return {card, rate};
 }
 
-export async function watchCluster(groups, note, signal) {
+export async function watchCluster(groups, note, nameOf, signal) {
   for (let before = null; !signal.aborted; await sleep(kPollMs)) {
     try {
       const now = await get('cluster');
       const seconds = (Date.parse(now.time) - Date.parse(before?.time)) / 1000;
-      const cards = now.groups.map((group, id) => groupCard(group, before?.groups[id], seconds));
+      const cards = now.groups.filter((group) => group.replicas.length > 0)
+                        .map((group) => groupCard(group, before?.groups[group.group], seconds, nameOf));
       groups.replaceChildren(...cards.map(({card}) => card));
       const rate = cards.reduce((sum, card) => sum + card.rate, 0);
       note.textContent = `${count(rate)} requests/s. Bars show each replica's share of replies.`;

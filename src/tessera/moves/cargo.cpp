@@ -1,0 +1,56 @@
+#include "tessera/moves/cargo.h"
+
+#include "tessera/base/codec.h"
+
+namespace tessera::moves {
+namespace {
+
+// A hold's, in a page.
+constexpr size_t kUsualOutcomeBytes = 32;
+
+}  // namespace
+
+Round::Round(api::EventId event, std::shared_ptr<const store::View> view,
+             const std::vector<inventory::KeyRange>& ranges, bool whole, results::Trail trail,
+             std::optional<Complete> complete)
+    : event_(event),
+      view_(std::move(view)),
+      ranges_(ranges.begin(), ranges.end()),
+      whole_(whole),
+      trail_(std::move(trail)),
+      complete_(complete),
+      is_last_(complete.has_value()) {}
+
+void Round::pack_range(size_t bytes, Bytes& crate) {
+  const inventory::KeyRange range = std::move(ranges_.front());
+  ranges_.pop_front();
+  view_->scan(store::Key::whole_event(event_), range.from, [&](ByteView suffix, ByteView value) {
+    if (!range.until.empty() && text_of(suffix) >= text_of(range.until)) return false;
+    Writer(crate).put(Item{Pair{suffix, value}});
+    if (crate.size() < bytes) return true;
+    ranges_.push_front({copy_of(suffix), range.until});
+    ranges_.front().from.push_back(0);
+    return false;
+  });
+}
+
+Bytes Round::pack(size_t bytes) {
+  Bytes crate;
+  while (crate.size() < bytes) {
+    if (!ranges_.empty()) {
+      pack_range(bytes, crate);
+    } else if (std::exchange(whole_, false)) {
+      Writer(crate).put(Item{Whole{}});
+    } else if (auto streaks = trail_.take((bytes - crate.size()) / kUsualOutcomeBytes + 64);
+               !streaks.empty()) {
+      for (results::Streak& streak : streaks) Writer(crate).put(Item{std::move(streak)});
+    } else {
+      if (complete_) Writer(crate).put(Item{*complete_});
+      complete_.reset();
+      break;
+    }
+  }
+  return crate;
+}
+
+}  // namespace tessera::moves

@@ -1,0 +1,3 @@
+tessera_test(moves USES client cluster json)
+target_compile_definitions(moves_test PRIVATE TESSERA_PROGRAM="$<TARGET_FILE:tessera>")
+add_dependencies(moves_test tessera)

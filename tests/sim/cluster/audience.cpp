@@ -1,0 +1,160 @@
+#include "sim/cluster/audience.h"
+
+#include "sim/harness/violation.h"
+
+namespace tessera::sim {
+namespace {
+constexpr size_t kMostOpen = 200;
+constexpr size_t kWritesAudited = 60;
+}  // namespace
+
+Audience::Audience(Cluster& cluster, const Shape& shape)
+    : cluster_(cluster), random_(cluster.random()), shape_(shape), buyers_(shape.callers) {
+  for (size_t buyer = 0; buyer < buyers_.size(); ++buyer) start(buyer);
+}
+
+void Audience::start(size_t buyer) {
+  buyers_[buyer] = {};
+  buyers_[buyer].caller =
+      std::make_unique<Caller>(cluster_, Cluster::kFirstClientIp + 1 + buyer,
+                               buyer == 0 ? KeyKind::kOperator : KeyKind::kSale,
+                               random_.chance(0.5) ? shape_.groups_in_old_file : cluster_.size());
+}
+
+void Audience::restart_one() {
+  const size_t buyer = random_.below(buyers_.size());
+  cluster_.scheduler().trace(1, "c{} dies", buyer);
+  for (const auto& [number, attempt] : buyers_[buyer].open) ended(*attempt);
+  start(buyer);
+}
+
+void Audience::put_one_to_sleep(Duration duration) {
+  const size_t buyer = random_.below(buyers_.size());
+  cluster_.scheduler().trace(1, "c{} sleeps", buyer);
+  buyers_[buyer].caller->process().pause();
+  cluster_.scheduler().after(duration, [this, buyer] {
+    if (random_.chance(0.5)) buyers_[buyer].caller->reread_file();
+    buyers_[buyer].caller->process().resume();
+  });
+}
+
+void Audience::create(api::EventId event) {
+  shoppers_.try_emplace(event, shape_.hold_time);
+  make_call(event, creation());
+}
+
+api::Command Audience::creation() const {
+  return decode<api::Command>(Tickets::creation(shape_.hold_time).command).value();
+}
+
+void Audience::set_buying(bool buying) {
+  if (!std::exchange(buying_, buying) && buying) burst();
+}
+
+void Audience::burst() {
+  if (!buying_) return;
+  const size_t calls = random_.skewed(1, 12);
+  for (size_t call = 0; call < calls && open_ < kMostOpen; ++call) {
+    if (random_.chance(0.15)) {
+      repeat_old_write();
+    } else {
+      const api::EventId event = events_[random_.skewed(0, events_.size() - 1)];
+      make_call(event, draw_command(event));
+    }
+  }
+  const Duration mean_gap(static_cast<int64_t>(1e6 * calls / shape_.calls_per_s));
+  cluster_.scheduler().after(random_.between(0us, 2 * mean_gap), [this] { burst(); });
+}
+
+// Beside the sale, what else an event takes with it.
+api::Command Audience::draw_command(api::EventId event) {
+  const api::SeatRuns seats{{static_cast<api::SeatNumber>(random_.below(200)), 2}};
+  switch (random_.below(80)) {
+    case 0:
+      return api::Block{seats, "house"};
+    case 1:
+      return api::Unblock{seats};
+    case 2:
+      return api::ErasePayload{random_.between(1, 4)};
+    case 3:
+      return api::Amend{.hold_ms = random_.between(100, 2000), .prices = {{0, random_.below(99)}}};
+    case 4:
+      return api::AddSeats{api::pack(api::grid_manifest(random_.between(4, 6), 6, 12, 30))};
+    case 5:
+      return api::SetAside{"fans", seats};
+    case 6:
+      return creation();
+    case 7:
+    case 8:
+      return api::ReadChanges{random_.below(40)};
+    default:
+      return shoppers_.at(event).next_command(random_);
+  }
+}
+
+void Audience::make_call(api::EventId event, const api::Command& command) {
+  const size_t buyer = random_.below(buyers_.size());
+  Operation operation = operation_on(event, command);
+  if (operation.writes()) {
+    operation.id =
+        random_.chance(0.2) ? RequestId{random_.uid()} : buyers_[buyer].caller->next_id(event);
+    operation.payload = random_.bytes(random_.skewed(0, shape_.most_payload_bytes));
+    if (!operation.payload.empty()) operation.payload_digest = digest_of(operation.payload);
+  }
+  begin(buyer, std::make_shared<const Operation>(std::move(operation)));
+}
+
+void Audience::repeat_old_write() {
+  const Attempt& old = history_[history_.size() - random_.skewed(1, history_.size())];
+  if (old.operation->writes()) begin(random_.below(buyers_.size()), old.operation);
+}
+
+void Audience::begin(size_t buyer, std::shared_ptr<const Operation> operation) {
+  if (operation->needs_operator) buyer = 0;
+  const size_t number = history_.size();
+  Attempt& attempt = history_.emplace_back(Attempt{std::move(operation), cluster_.now()});
+  ++open_;
+  buyers_[buyer].open[number] = &attempt;
+  buyers_[buyer].caller->call(
+      *attempt.operation, shape_.patience,
+      [this, buyer, number, &attempt](const channel::Completion& completion) {
+        buyers_[buyer].open.erase(number);
+        attempt.ending = completion.ending;
+        attempt.stamp = completion.stamp;
+        attempt.result = copy_of(completion.result);
+        cluster_.scheduler().trace(2, "c{} call {} to event {} ends: {} at {}", buyer, number,
+                                   attempt.operation->scope, static_cast<int>(attempt.ending),
+                                   attempt.stamp.position >> 16);
+        ended(attempt);
+      });
+}
+
+void Audience::ended(Attempt& attempt) {
+  attempt.ended = cluster_.now();
+  const api::EventId event = attempt.operation->scope;
+  if (attempt.answered()) {
+    --open_;
+    shoppers_.at(event).learn(attempt);
+    if (std::ranges::count(events_, event) == 0) events_.push_back(event);
+    return;
+  }
+  cluster_.scheduler().after(random_.between(0us, 50ms), [this, operation = attempt.operation] {
+    --open_;
+    begin(random_.below(buyers_.size()), operation);
+  });
+}
+
+void Audience::audit() {
+  for (size_t write = 0; write < kWritesAudited; ++write) {
+    const Attempt& old = random_.element(history_);
+    if (old.operation->writes()) begin(random_.below(buyers_.size()), old.operation);
+  }
+  for (const api::EventId event : events_) {
+    make_call(event, api::ReadSeatMap{});
+    make_call(event, api::ReadManifest{});
+    make_call(event, api::ReadChanges{});
+    make_call(event, api::ExportOrders{.with_payloads = true});
+  }
+}
+
+}  // namespace tessera::sim

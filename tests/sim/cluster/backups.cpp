@@ -1,0 +1,154 @@
+#include "sim/cluster/backups.h"
+
+#include "sim/harness/violation.h"
+#include "tessera/moves/settlement.h"
+#include "tessera/service/ticket_service.h"
+
+namespace tessera::sim {
+namespace {
+
+using Services = std::map<GroupId, service::TicketService>;
+using Copies = std::map<GroupId, std::shared_ptr<store::MemoryBackend>>;
+
+Services open_all(const Copies& copies) {
+  Services services;
+  for (const auto& [group, copy] : copies) {
+    services.try_emplace(group, copy, group, bytes_of(Tickets::kSecret));
+  }
+  return services;
+}
+
+void settle_all(const Copies& copies, const std::vector<GroupId>& groups) {
+  Services services = open_all(copies);
+  std::vector<moves::Stake> stakes;
+  for (auto& [group, service] : services) {
+    std::ranges::copy(moves::stakes_of(service.custody().holdings()), std::back_inserter(stakes));
+  }
+  try {
+    const std::vector<moves::Ruling> rulings = moves::rule(std::move(stakes), groups);
+    for (auto& [group, service] : services) {
+      moves::settle(service.custody().holdings(), rulings);
+      service.freeze(copies.at(group)->meta().value_or(Bytes()))();
+    }
+  } catch (const std::runtime_error& error) {
+    throw Violation(fmt::format("backup: {}", error.what()));
+  }
+}
+
+// Where a caller that knows nothing ends up.
+GroupId follow_trail(Services& services, api::EventId event) {
+  GroupId group = api::group_of(event);
+  for (size_t hop = 0; hop <= services.size(); ++hop) {
+    if (!services.contains(group)) group = api::kHeir;
+    const moves::Custody& custody = services.at(group).custody();
+    if (Stamp stamp; custody.serves(event, stamp)) break;
+    group = custody.whereabouts(event).group;
+  }
+  return group;
+}
+
+struct LastAnswer final : AnswerSink {
+  void answer(Stamp stamp, ByteView result) override { last = {stamp, copy_of(result)}; }
+  void defer(LateAnswer late) override { last = late(); }
+  Answer last;
+};
+
+bool answers_as_before(service::TicketService& service, const Attempt& attempt) {
+  const Operation& operation = *attempt.operation;
+  LastAnswer sink;
+  service.write({.kind = operation.kind,
+                 .from_operator = operation.needs_operator,
+                 .scope = operation.scope,
+                 .id = operation.id,
+                 .command = operation.command,
+                 .payload_size = static_cast<uint32_t>(operation.payload.size()),
+                 .payload_digest = operation.payload_digest,
+                 .payload = operation.payload},
+                {}, sink);
+  return sink.last.stamp == attempt.stamp && sink.last.result == attempt.result;
+}
+
+}  // namespace
+
+struct Backups::Backup {
+  uint64_t name = 0;
+  Instant began;
+  std::vector<api::EventId> events;
+  std::vector<GroupId> groups;
+  Copies copies;
+};
+
+void Backups::start() {
+  cluster_.scheduler().trace(1, "a backup begins");
+  ++under_way_;
+  const auto backup = std::make_shared<Backup>(
+      Backup{cluster_.random().next(), cluster_.now(), audience_.events(), cluster_.running()});
+  tell_all(backup, 60s, [this, backup] { copy_next(backup); });
+}
+
+void Backups::tell_all(const Ptr& backup, Duration keep_for, const Action& then) {
+  const auto left = std::make_shared<size_t>(backup->groups.size());
+  for (const GroupId group : backup->groups) {
+    chief_.insist(api::group_scope(group),
+                  api::KeepForBackup{backup->name, static_cast<uint32_t>(keep_for / 1ms)},
+                  [left, then](const std::optional<api::Result>&, Stamp) {
+                    if (--*left == 0) then();
+                  });
+  }
+}
+
+void Backups::copy_next(const Ptr& backup) {
+  if (backup->copies.size() == backup->groups.size()) {
+    restore(*backup);
+    return tell_all(backup, 0s, [this] { --under_way_; });
+  }
+  const GroupId group = backup->groups.rbegin()[std::ssize(backup->copies)];
+  cluster_.scheduler().after(cluster_.random().skewed(0us, 600ms), [this, backup, group] {
+    chief_.insist(api::group_scope(group), api::Locate{},
+                  [this, backup, group](const std::optional<api::Result>&, Stamp stamp) {
+                    copy(backup, group, Index{stamp.position >> 16});
+                  });
+  });
+}
+
+void Backups::copy(const Ptr& backup, GroupId group, Index confirmed) {
+  cluster_.repeat(20ms, [this, backup, group, confirmed] {
+    Node& node = cluster_.random().element(cluster_.group(group).nodes);
+    if (!node.running()) return true;
+    const std::shared_ptr<store::MemoryBackend> saved = node.checkpoint();
+    if (checkpoint_index(saved->meta()) < confirmed) {
+      node.tell([](replica::Replica& replica) { replica.checkpoint([] {}); });
+      return true;
+    }
+    cluster_.scheduler().trace(1, "the backup has group {}", group);
+    backup->copies[group] = saved;
+    copy_next(backup);
+    return false;
+  });
+}
+
+void Backups::restore(const Backup& backup) const {
+  settle_all(backup.copies, backup.groups);
+  Services services = open_all(backup.copies);
+  std::map<api::EventId, GroupId> homes;
+  for (auto& [group, service] : services) {
+    const moves::Holdings& holdings = service.custody().holdings();
+    require(holdings.residences.in_transit().empty(), "backup: group {} is in mid-move", group);
+    for (const api::EventId event : holdings.inventory.events()) {
+      require(homes.emplace(event, group).second, "backup: event {} is there twice", event);
+      require(follow_trail(services, event) == group, "backup: no trail leads to event {}", event);
+    }
+  }
+  for (const api::EventId event : backup.events) {
+    require(homes.contains(event), "backup: event {} is missing", event);
+  }
+  for (const Attempt& attempt : audience_.history()) {
+    if (!attempt.answered() || !attempt.operation->writes() || attempt.ended >= backup.began)
+      continue;
+    const api::EventId event = attempt.operation->scope;
+    require(answers_as_before(services.at(homes.at(event)), attempt),
+            "backup: event {} has lost its write at {}", event, attempt.stamp.position >> 16);
+  }
+}
+
+}  // namespace tessera::sim

@@ -1,0 +1,127 @@
+#include "sim/cluster/cluster.h"
+
+#include "sim/harness/violation.h"
+
+namespace tessera::sim {
+
+std::set<api::EventId> events_on_sale(moves::Custody& custody) {
+  std::set<api::EventId> events;
+  for (const api::EventId event : custody.holdings().inventory.events()) {
+    if (Stamp stamp; custody.serves(event, stamp)) events.insert(event);
+  }
+  return events;
+}
+
+Cluster::Group::Group(Cluster& cluster, GroupId id, size_t replicas)
+    : oracle(cluster.scheduler_, replicas),
+      service(0us, id, std::bind_front(&Cluster::watch, &cluster, id)) {
+  for (Ip place = 0; place < replicas; ++place) addresses.push_back({id * kBlock + place, 7000});
+  const Surroundings around{
+      cluster.scheduler_, cluster.fabric_, oracle, service, cluster.settings_, 0us};
+  for (size_t place = 0; place < replicas; ++place) {
+    Node& node = nodes.emplace_back(around, place, addresses);
+    node.found();
+    node.start();
+  }
+}
+
+Node* Cluster::Group::leader() {
+  Node* best = nullptr;
+  for (Node& node : nodes) {
+    if (!node.running() || !node.leads()) continue;
+    if (best == nullptr || node.report().term > best->report().term) best = &node;
+  }
+  return best;
+}
+
+moves::Custody* Cluster::Group::newest_state() {
+  for (Node& node : nodes) {
+    if (node.running() && node.report().applied == applied) return node.machine().state().custody();
+  }
+  return nullptr;
+}
+
+Cluster::Cluster(uint64_t seed, int verbosity, const Settings& settings, size_t groups,
+                 size_t replicas)
+    : settings_(settings),
+      scheduler_(seed, verbosity),
+      fabric_(scheduler_, settings.max_datagram_bytes) {
+  while (groups_.size() < groups) groups_.emplace_back(*this, size(), replicas);
+}
+
+void Cluster::watch(GroupId id, Index index, moves::Custody& custody) {
+  Group& group = groups_[id];
+  if (index <= group.applied) return;
+  group.applied = index;
+  group.selling.clear();
+  const std::set<api::EventId> selling = events_on_sale(custody);
+  for (const api::EventId event : selling) {
+    const std::optional<GroupId> other = seller_of(event);
+    require(!other, "one seller: groups {} and {} both sell event {}", id, other.value_or(0),
+            event);
+  }
+  group.selling = selling;
+
+  moves::Holdings& holdings = custody.holdings();
+  group.state = holdings.residences.own().state;
+  if (group.arrivals == holdings.residences.own().arrivals) return;
+  for (const api::Arrival& arrival :
+       moves::Residences::read_arrivals(*holdings.store.view(), group.arrivals)) {
+    scheduler_.trace(1, "event {} arrives in group {} from {}", arrival.event, id, arrival.from);
+    arrivals_.push_back(arrival);
+    group.arrivals = arrival.number;
+  }
+}
+
+void Cluster::run_for(Duration duration) {
+  const Instant end = now() + duration;
+  while (scheduler_.step(end)) {
+  }
+}
+
+void Cluster::run_until(std::string_view what, Duration limit, const std::function<bool()>& done) {
+  for (const Instant end = now() + limit; !done(); run_for(10ms)) {
+    if (now() < end) continue;
+    throw Violation(
+        fmt::format("progress: {} takes over {} ms\n{}", what, milliseconds(limit), summary()));
+  }
+}
+
+void Cluster::repeat(Duration gap, std::function<bool()> action) {
+  if (!action()) return;
+  scheduler_.after(gap, [this, gap, action = std::move(action)] { repeat(gap, action); });
+}
+
+std::vector<GroupId> Cluster::running() const {
+  std::vector<GroupId> ids;
+  for (GroupId id = 0; id < size(); ++id) {
+    if (!groups_[id].retired) ids.push_back(id);
+  }
+  return ids;
+}
+
+std::optional<GroupId> Cluster::seller_of(api::EventId event) const {
+  for (GroupId id = 0; id < size(); ++id) {
+    if (groups_[id].selling.contains(event)) return id;
+  }
+  return std::nullopt;
+}
+
+std::string Cluster::summary() {
+  std::string text;
+  for (const GroupId id : running()) {
+    Group& group = groups_[id];
+    text += fmt::format("  group {} is {}, {} a leader, and sells {}\n", id, name_of(group.state),
+                        group.leader() != nullptr ? "has" : "lacks", fmt::join(group.selling, " "));
+    moves::Custody* custody = group.newest_state();
+    if (custody == nullptr) continue;
+    for (const auto& [event, known] : custody->holdings().residences.all()) {
+      text += fmt::format("    event {}: stay {} epoch {} peer {} bound for {} claims {}\n", event,
+                          static_cast<int>(known.stay), known.epoch, known.peer,
+                          known.bound_for ? int{*known.bound_for} : -1, known.claims);
+    }
+  }
+  return text;
+}
+
+}  // namespace tessera::sim

@@ -1,0 +1,256 @@
+#include "sim/cluster/move_seed.h"
+
+#include "sim/cluster/backups.h"
+#include "sim/cluster/faults.h"
+#include "sim/cluster/movers.h"
+#include "sim/harness/violation.h"
+#include "tessera/inventory/catalogue.h"
+
+namespace tessera::sim {
+namespace {
+
+// No promise bounds how long an interrupted move takes, but it must end.
+constexpr Duration kSettleLimit = 40s;
+
+Settings draw_settings(Random& random) {
+  Settings settings;
+  settings.max_datagram_bytes = random.one_of<size_t>({1472, 8972, 65507});
+  settings.retained_bytes = random.one_of({16 * kKiB, 256 * kMiB});
+  settings.log_bytes = random.one_of({64 * kKiB, 128 * kKiB, 512 * kKiB});
+  settings.catch_up_entries = random.one_of<size_t>({32, 512});
+  return settings;
+}
+
+Weather draw_weather(Random& random) {
+  Weather weather;
+  weather.delay = random.one_of<Duration>({30us, 500us, 1500us});
+  weather.jitter = random.skewed(0us, weather.delay);
+  weather.loss = random.one_of({0.0, 0.01, 0.01, 0.05});
+  weather.duplicate = random.one_of({0.0, 0.02});
+  weather.reorder = random.one_of({0.0, 0.1});
+  weather.replay = random.one_of({0.0, 0.002});
+  return weather;
+}
+
+// Mostly tiny, so that a small event takes many pieces and rounds.
+moves::MoveLimits draw_limits(Random& random) {
+  return {.bytes_per_s = random.one_of({100 * kKiB, kMiB, 64 * kMiB}),
+          .window_bytes = random.one_of({8 * kKiB, 2 * kMiB}),
+          .piece_bytes = random.one_of({size_t{300}, 2 * kKiB, 48 * kKiB}),
+          .moves = random.one_of<size_t>({1, 8}),
+          .patience = random.one_of<Duration>({300ms, 1s})};
+}
+
+class Story {
+ public:
+  // Braces, so that the draws have an order.
+  Story(Random& random, int verbosity)
+      : cluster_{random.next(), verbosity, draw_settings(random),
+                 random.one_of<size_t>({2, 3, 3, 3, 4}), random.one_of<size_t>({3, 3, 3, 3, 5})},
+        random_(cluster_.random()),
+        chief_(cluster_, Cluster::kFirstClientIp, KeyKind::kOperator, cluster_.size()),
+        // Sometimes the last group has just joined.
+        old_groups_(cluster_.size() - (random_.chance(0.3) ? 1 : 0)),
+        audience_(cluster_, {.callers = random_.between(2, 4),
+                             .calls_per_s = random_.one_of({50.0, 150.0, 400.0}),
+                             .most_payload_bytes = random_.one_of({size_t{64}, kKiB}),
+                             .patience = random_.one_of<Duration>({400ms, 2s, 1h}),
+                             .hold_time = random_.one_of({200ms, 2000ms}),
+                             .groups_in_old_file = old_groups_}),
+        movers_{cluster_,
+                chief_,
+                draw_limits(random_),
+                {.balances = random_.chance(0.5), .above_per_s = 20}},
+        backups_(cluster_, chief_, audience_),
+        faults_(cluster_) {}
+
+  Outcome play() {
+    open();
+    rage();
+    settle();
+    return {std::nullopt, audience_.history().size(), cluster_.fabric().fingerprint()};
+  }
+
+ private:
+  void open() {
+    cluster_.fabric().weather() = draw_weather(random_);
+    for (const GroupId id : cluster_.running()) {
+      const Duration error = random_.between(0ms, 600ms) - 300ms;
+      const auto checkpoint_time = random_.one_of<Duration>({5ms, 5ms, 200ms});
+      for (Node& node : cluster_.group(id).nodes) {
+        node.set_clock_error(error);
+        node.paces().state.most = checkpoint_time;
+      }
+    }
+    const size_t events = random_.between(1, 4);
+    for (size_t event = 0; event < events; ++event) {
+      reserve(event, [this](api::EventId id) { audience_.create(id); });
+    }
+    // This one is never sold, so that it can be archived at any moment.
+    reserve(events, [this](api::EventId id) {
+      chief_.insist(id, decode<api::Command>(Tickets::creation(1s).command).value(),
+                    [this, id](const std::optional<api::Result>&, Stamp) { doomed_ = id; });
+    });
+    cluster_.run_until("the events' creation", kSettleLimit,
+                       [&] { return audience_.events().size() == events && doomed_ != 0; });
+    audience_.set_buying(true);
+    cluster_.run_for(random_.between(0ms, 400ms));
+  }
+
+  void reserve(size_t number, const std::function<void(api::EventId)>& then) {
+    chief_.insist(api::kCatalogue,
+                  api::ReserveEvent{.name = std::to_string(number),
+                                    .group = random_.below(old_groups_),
+                                    .group_count = old_groups_},
+                  [then](const std::optional<api::Result>& result, Stamp) {
+                    then(std::get<api::EventEntry>(result.value()).event);
+                  });
+  }
+
+  void rage() {
+    movers_.set_lateness(random_.one_of({0.0, 0.1, 0.5}));
+    movers_.set_linger(random_.one_of<Duration>({0ms, 100ms, 2s}));
+    movers_.watch([this, chance = random_.one_of({0.03, 0.1, 0.3})](const moves::Step& step,
+                                                                    GroupId from, GroupId to) {
+      cluster_.scheduler().trace(2, "step {} from group {} to {}", step.index(), from, to);
+      faults_.aim_at(step, from, to, chance);
+    });
+    const Duration length = random_.between(1s, 3s);
+    if (random_.chance(0.3)) {
+      cluster_.scheduler().after(random_.skewed(0us, length), [this] { retire(); });
+    }
+    // With short gaps most moves are overtaken by the next.
+    const auto least_gap = random_.one_of<Duration>({1ms, 30ms, 60ms});
+    for (const Instant end = cluster_.now() + length; cluster_.now() < end;) {
+      act();
+      cluster_.run_for(random_.skewed(least_gap, 300ms));
+    }
+  }
+
+  void act() {
+    const auto group = static_cast<GroupId>(random_.below(cluster_.size()));
+    const api::EventId event = random_.chance(0.15) ? doomed_ : random_.element(audience_.events());
+    switch (random_.below(24)) {
+      case 0:
+      case 1:
+        return faults_.strike(group);
+      case 2:
+        return audience_.restart_one();
+      case 3:
+        return audience_.put_one_to_sleep(random_.skewed(10ms, 2s));
+      case 4:
+      case 5:
+        if (!backups_.under_way() || random_.chance(0.1)) backups_.start();
+        return;
+      case 6:  // A backup that is killed.
+        return chief_.insist(api::group_scope(group), api::KeepForBackup{group, 300});
+      case 7:
+        return order(event, api::PinEvent{random_.chance(0.5)});
+      case 8:
+        if (random_.chance(0.3)) order(doomed_, api::Archive{.force = true});
+        return;
+      default:
+        return order(event, api::MoveEvent{group});
+    }
+  }
+
+  void order(api::EventId event, const api::Command& command) {
+    cluster_.scheduler().trace(1, "{} {}", api::name_of(command), event);
+    ++orders_open_;
+    chief_.insist(event, command,
+                  [this](const std::optional<api::Result>&, Stamp) { --orders_open_; });
+  }
+
+  void retire() {
+    const auto id = static_cast<GroupId>(random_.between(1, cluster_.size() - 1));
+    cluster_.scheduler().trace(1, "group {} is to retire", id);
+    retiring_ = true;
+    chief_.insist(api::group_scope(id), api::SetGroupState{api::GroupState::kRetiring});
+    cluster_.repeat(50ms, [this, id] {
+      Cluster::Group& group = cluster_.group(id);
+      if (group.state != api::GroupState::kRetired || backups_.under_way()) return true;
+      cluster_.scheduler().trace(1, "group {} is switched off", id);
+      group.retired = true;
+      for (Node& node : group.nodes) node.cut_power();
+      chief_.reread_file();
+      retiring_ = false;
+      return false;
+    });
+  }
+
+  bool is_at_rest() {
+    return std::ranges::all_of(cluster_.running(), [this](GroupId id) {
+      moves::Custody* custody = cluster_.group(id).newest_state();
+      return custody != nullptr && custody->holdings().residences.in_transit().empty();
+    });
+  }
+
+  bool catalogue_is_right() {
+    moves::Custody* custody = cluster_.group(api::kHeir).newest_state();
+    if (custody == nullptr) return false;
+    const api::Result list = custody->holdings().inventory.catalogue().run(api::ListEvents{});
+    return std::ranges::all_of(std::get<api::EventPage>(list).events, [&](const auto& entry) {
+      return entry.event == doomed_ || cluster_.seller_of(entry.event) == entry.group();
+    });
+  }
+
+  void settle() {
+    // A retirement mostly ends after the moves, and its last steps need their faults too.
+    for (int more = 0; more < 20 && retiring_; ++more) cluster_.run_for(100ms);
+    audience_.set_buying(false);
+    faults_.heal();
+    movers_.set_lateness(0);
+    cluster_.run_until("the end of all calls", kSettleLimit, [this] {
+      return audience_.open() == 0 && orders_open_ == 0 && !backups_.under_way();
+    });
+    for (const api::EventId event : audience_.events()) order(event, api::PinEvent{false});
+    order(doomed_, api::PinEvent{false});
+    cluster_.run_until("the end of all moves", kSettleLimit,
+                       [this] { return !retiring_ && orders_open_ == 0 && is_at_rest(); });
+    audience_.restart_one();
+    audience_.audit();
+    if (random_.chance(0.2)) backups_.start();
+    cluster_.run_until("the audit", kSettleLimit,
+                       [this] { return audience_.open() == 0 && !backups_.under_way(); });
+    cluster_.run_until("the catalogue's news", kSettleLimit,
+                       [this] { return catalogue_is_right(); });
+    cluster_.run_until("the replicas' agreement", kSettleLimit, [this] { return agree(); });
+    Tickets::verify(audience_.history(), {}, cluster_.arrivals());
+  }
+
+  bool agree() {
+    return std::ranges::all_of(cluster_.running(), [this](GroupId id) {
+      Cluster::Group& group = cluster_.group(id);
+      return std::ranges::all_of(group.nodes, [&](Node& node) {
+        if (node.report().applied != group.oracle.applied()) return false;
+        group.oracle.reached_state(group.oracle.applied(), node.machine().state_digest());
+        return true;
+      });
+    });
+  }
+
+  Cluster cluster_;
+  Random& random_;
+  Caller chief_;  // The operator.
+  GroupId old_groups_;
+  Audience audience_;
+  Movers movers_;
+  Backups backups_;
+  Faults faults_;
+  api::EventId doomed_ = 0;
+  size_t orders_open_ = 0;
+  bool retiring_ = false;
+};
+
+}  // namespace
+
+Outcome run_move_seed(uint64_t seed, int verbosity) {
+  Random random(seed);
+  try {
+    return Story(random, verbosity).play();
+  } catch (const std::exception& error) {
+    return {error.what()};
+  }
+}
+
+}  // namespace tessera::sim

@@ -1,0 +1,46 @@
+// Runs the production mover beside each leader, and the balancer, as `tessera serve` does.
+#pragma once
+
+#include "sim/cluster/caller.h"
+#include "tessera/balance/balancer.h"
+#include "tessera/moves/mover.h"
+
+namespace tessera::sim {
+
+class Movers {
+ public:
+  // Hears of each step as a mover of one group sends it to another, or to its own.
+  using Watcher = std::function<void(const moves::Step&, GroupId from, GroupId to)>;
+
+  // `chief` sends the balancer's orders, and late copies of steps.
+  Movers(Cluster& cluster, Caller& chief, moves::MoveLimits limits, balance::Policy policy);
+  ~Movers();
+
+  // With this chance an old step comes again beside a new one. Others come only after their
+  // timeout.
+  void set_lateness(double chance) { lateness_ = chance; }
+  // A leader that has been deposed keeps its mover for up to this long.
+  void set_linger(Duration linger) { linger_ = linger; }
+  void watch(Watcher watcher) { watcher_ = std::move(watcher); }
+
+ private:
+  class Host;
+
+  void send_late(const Operation& step, Duration delay);
+  void patrol();
+  void balance();
+
+  Cluster& cluster_;
+  Caller& chief_;
+  moves::MoveLimits limits_;
+  balance::Policy policy_;
+  double lateness_ = 0;
+  Duration linger_{};
+  Watcher watcher_;
+  std::vector<Operation> sent_;
+  std::map<Ip, std::unique_ptr<Host>> hosts_;
+  const Node* balancing_ = nullptr;
+  std::optional<balance::Balancer> balancer_;
+};
+
+}  // namespace tessera::sim

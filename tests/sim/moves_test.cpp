@@ -1,0 +1,66 @@
+// Seeds with several groups, and proof that they catch a broken hand-over.
+#include <gtest/gtest.h>
+
+#include "sim/cluster/move_seed.h"
+#include "sim/harness/hooks.h"
+
+namespace tessera::sim {
+namespace {
+
+bool reached(std::string_view mark) { return reached_marks().contains(mark); }
+
+TEST(MoveSeeds, ASeedAlwaysGivesTheSameRun) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    EXPECT_EQ(run_move_seed(seed).fingerprint, run_move_seed(seed).fingerprint) << "seed " << seed;
+  }
+}
+
+TEST(MoveSeeds, ThoseThatOnceFailedPass) {
+  for (const uint64_t seed : {7903}) EXPECT_EQ(run_move_seed(seed).violation, std::nullopt) << seed;
+}
+
+TEST(MoveSeeds, ATargetRefusesACopyThatLacksChanges) {
+  reached_marks().clear();
+  const PlantedBug bug("late_changes_left");
+  for (uint64_t seed = 1; seed <= 10; ++seed)
+    EXPECT_EQ(run_move_seed(seed).violation, std::nullopt);
+  EXPECT_TRUE(reached("copy differs"));
+}
+
+struct Bug {
+  const char* name;
+  const char* check;
+  friend void PrintTo(const Bug& bug, std::ostream* out) { *out << bug.name; }
+};
+
+class PlantedMoveBug : public testing::TestWithParam<Bug> {};
+
+TEST_P(PlantedMoveBug, IsCaught) {
+  const PlantedBug bug(GetParam().name);
+  for (uint64_t seed = 1; seed <= 2000; ++seed) {
+    if (run_move_seed(seed).violation.value_or("").starts_with(GetParam().check)) return;
+  }
+  ADD_FAILURE() << "it passes the check on " << GetParam().check;
+}
+
+constexpr auto kBugs = std::to_array<Bug>({
+    {"frozen_event_sells", "one seller"},
+    {"thaw_unasked", "one seller"},
+    {"refusal_not_final", "progress"},
+    {"target_forgets_arrival", "one seller"},
+    {"target_ignores_epoch", "the inventory cannot read"},
+    {"source_ignores_epoch", "one seller"},
+    {"elsewhere_stored", "backup"},
+    {"no_position_lead", "model"},
+    {"no_time_floor", "model"},
+    {"last_results_left", "model"},
+    {"frozen_results_left", "model"},
+    {"late_payloads_left", "the inventory cannot read a lost payload"},
+    {"backup_keeps_nothing", "backup"},
+    {"backup_keeps_both", "backup"},
+});
+
+INSTANTIATE_TEST_SUITE_P(HandOver, PlantedMoveBug, testing::ValuesIn(kBugs));
+
+}  // namespace
+}  // namespace tessera::sim
