@@ -52,3 +52,7 @@ Seat maps keep a client of their own, because a body's answers travel together. 
 theirs for the key. There are as many sale clients as threads, and group G uses number G modulo that,
 so several groups can keep several threads busy. One group's sealing and digests are done by one
 thread at a time, which bounds what one gateway can send it. That bound was not reached here.
+
+A group can still hear briefly from another group's client: with the first calls for an event that
+has moved, and when that client's own group is silent and it asks the others for its events. One
+client for all groups would end that, but would leave all the sealing to one thread at a time.

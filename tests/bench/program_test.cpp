@@ -138,7 +138,7 @@ TEST_F(Program, ChecksEveryAnswerThroughGatewaysWhileLeadersFail) {
       "--set duration_s=5 --set inventory.replace_at_sold=0.3 --set traffic.retry_after_ms=200 "
       "--set traffic.repeat_share=0.1 --set traffic.repeat_altered_share=0.5 "
       "--set traffic.client_lifetime_s=0.5 --set after_hold.refund_share=0.2 "
-      "--set mix.read_order=0.1 --set mix.hold_standing=0.1 "
+      "--set mix.read_order=0.1 --set mix.hold_standing=0.1 --set moves_per_s=3 "
       R"(--set 'fault=[{at_s=1, for_s=1, action="kill", target="leader", group="all"}]')");
   ASSERT_EQ(ran.code, 0) << ran.output;
   EXPECT_TRUE(cleaned_up());

@@ -3,7 +3,7 @@
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import Caller, ClusterTest, seats
+from harness import Caller, ClusterTest, seats, tessera
 
 HOLDS = 'operation="POST /v1/events/{event}/holds"'
 
@@ -42,6 +42,10 @@ class Metrics(ClusterTest):
                            self.sale.post(f"{event}/holds", wanted),
                            self.sale.get(f"{event}/seat-map")):
                 self.assertEqual(answer.headers["Tessera-Group"], str(group))
+        config = self.folder / "cluster.toml"
+        tessera("event", "move", event.split("/")[-1], "--to", 0, "-c", config)
+        for _ in range(4):
+            self.assertEqual(self.sale.get(event).headers["Tessera-Group"], "0")
 
 
 if __name__ == "__main__":

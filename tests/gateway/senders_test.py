@@ -30,21 +30,19 @@ class Senders(ClusterTest):
                 return data
 
     def test_all_threads_reach_a_group_as_one_client(self) -> None:
-        events = [self.create(group=group) for group in (0, 1)]
-        replicas = [self.silent_replica() for _ in events]
-        names = iter(f"127.0.0.1:{replica.getsockname()[1]}" for replica in replicas)
-        text, count = re.subn(r"127\.0\.0\.1:\d+", lambda _: next(names),
-                              (self.folder / "cluster.toml").read_text())
-        self.assertEqual(count, 2)
+        text = (self.folder / "cluster.toml").read_text()
+        names = re.findall(r"127\.0\.0\.1:\d+", text)
         config = self.folder / "silent.toml"
-        config.write_text(text)
-        with self.gateway("--call-timeout-ms", 300, config=config, threads=8) as (caller, _):
-            for event in events:
+        # One at a time, since the client of a silent group asks the others for its events.
+        for group in (0, 1):
+            event, replica = self.create(group=group), self.silent_replica()
+            config.write_text(text.replace(names[group], f"127.0.0.1:{replica.getsockname()[1]}"))
+            with self.gateway("--call-timeout-ms", 300, config=config, threads=8) as (caller, _):
                 # Connections are dealt out in turn, so every thread gets two.
                 with ThreadPoolExecutor(16) as pool:
                     answers = list(pool.map(caller.get, [event] * 16))
-                self.assertEqual({answer.status for answer in answers}, {504})
-        self.assertEqual([len(ports_heard_by(replica)) for replica in replicas], [1, 1])
+            self.assertEqual({answer.status for answer in answers}, {504})
+            self.assertEqual(len(ports_heard_by(replica)), 1)
 
 
 if __name__ == "__main__":
