@@ -16,6 +16,12 @@ is high. Microseconds a request, from `/proc`:
 The first row's fourth run fell 4 s behind, and is left out. It read 25 us, since much of its load
 was not done within the measured seconds.
 
+At 60,000/s and a load of 50 to 69, the library had a p99 of 20 to 28 ms. No build's gateway of four
+threads kept up: medians were 56 ms to 1.7 s, as its threads got about 0.6 of a core each. The runs
+that answered every request took 51 us (first build), 35 to 41 (second) and 29 (third), but those
+that were furthest behind batch best, so that says little. The target of 80% of the library's rate
+needs machines with cores to spare.
+
 The parts of the last step were not timed one by one. Their shares of the profile before it:
 
 | What | Share | Change |
