@@ -58,8 +58,9 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | How the log writes and syncs | [log-writes](log-writes.md) |
 | How much of the disk the log goes round in | [log-footprint](log-footprint.md) |
 | How to tell an old disk from a good one, and what that costs | [rollback-defences](rollback-defences.md), [mark-cost](mark-cost.md) |
-| How to write checkpoints once | [checkpoint-files](checkpoint-files.md) |
-| How to read the state at a start | [start-up](start-up.md), [side-by-side](side-by-side.md) |
+| How to write checkpoints once | [checkpoint-files](checkpoint-files.md), [volumes](volumes.md) |
+| How to keep recent clients and results off the disk | [warm-results](warm-results.md) |
+| How to read the state at a start | [start-up](start-up.md), [side-by-side](side-by-side.md), [start-after-a-cut](start-after-a-cut.md) |
 
 ## Networks, threads and memory
 
