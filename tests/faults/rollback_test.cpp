@@ -14,7 +14,7 @@ namespace fs = std::filesystem;
 class Rollbacks : public Rig {
  protected:
   // C, D and E sell while A and B are down. All lose power, and C goes back to before the sale.
-  void sell_and_roll_back(Duration until_the_cut = {}) {
+  void sell_and_roll_back(const std::function<void()>& while_all_run = [] {}) {
     const fs::path data = cluster->data_folder({0, c});
     const fs::path mark = storage::mark_file(setup.folder / "marks", {cluster->config().id, 0, c});
     power_cut({c});
@@ -22,13 +22,28 @@ class Rollbacks : public Rig {
     const std::string earlier_mark = config::read_text(mark);
     restart({c});
     await_ready(all);
+    while_all_run();
     power_cut({a, b});
     buy_the_seats();
-    wait(until_the_cut);
     power_cut(all);
     fs::remove_all(data);
     fs::rename(scratch / "data", data);
     std::fstream(mark) << earlier_mark;  // In place, as a snapshot of the volume would.
+  }
+
+  // As above, but A and B remember that C had come further. The three must elect nobody.
+  void expose_the_rollback() {
+    start();
+    finish();
+    sell_and_roll_back([&] {
+      call({event, api::ReadAvailability{}});
+      wait(500ms);
+    });
+    restart({a, b, c});
+    until("C being told", [&] {
+      return mentions(config::read_text(cluster->log_file({0, c})), "machine was rolled back");
+    });
+    EXPECT_EQ(call(hold_of_the_seats(2), kResumeLimit).cause, client::Cause::kTimedOut);
   }
 
   void start_with_slow_syncs(const Replicas& replicas, Duration delay) {
@@ -92,12 +107,27 @@ TEST_F(Rollbacks, AStartThatHangsIsNotWaitedForLong) {
   power_cut({d, e});
 }
 
+TEST_F(Rollbacks, ThatAPeerRemembersWaitForAWitness) {
+  expose_the_rollback();
+  restart({d});
+  expect_the_seats_sold();
+}
+
+TEST_F(Rollbacks, ThatAPeerRemembersGoOnAtTheOperatorsWord) {
+  expose_the_rollback();
+  cluster->stop({0, c});
+  const Ran vouched =
+      run({"vouch", "-g", "0", "-r", std::to_string(c), "--yes", "--stopped", "0,1,2,3,4"});
+  ASSERT_EQ(vouched.code, 0) << vouched.output;
+  restart({c});
+  await_ready({a, b, c});
+}
+
 // The one accepted loss. The load ends first, since what it was told is about to be lost.
 TEST_F(Rollbacks, WithNoWitnessStopTheGroupLoudlyUntilTheOperatorHasChosen) {
   start();
   finish();
-  // A witness can object only to the loss of what it has recorded as committed.
-  sell_and_roll_back(500ms);
+  sell_and_roll_back();
   restart({a, b, c});
   const api::HoldId second_sale = hold_the_seats(2);
   restart({d, e});

@@ -19,6 +19,33 @@ class Rollbacks : public Scenario {
     node(c).restore_with_mark(earlier, mark);
   }
 
+  // Returns what cuts the power of all, and takes C's machine back to the end of the wait.
+  auto snapshot_c(Duration after = 200ms) {
+    wait(after);
+    return [this, earlier = node(c).backup(), mark = node(c).mark()] {
+      for (const ReplicaId id : world->all()) node(id).cut_power();
+      wait(10ms);
+      node(c).restore_with_mark(earlier, mark);
+    };
+  }
+
+  // C, D and E elect a leader, and D has its first entry but cannot know that it has committed.
+  // A, B and C then use that term again.
+  void use_a_term_twice() {
+    const auto roll_back = snapshot_c();
+    const Index shared = report(d).last;
+    for (const ReplicaId id : {a, b}) node(id).kill();
+    until("an entry of the new term", [&] { return report(d).synced > shared; });
+    const Term term = report(d).term;
+    roll_back();
+    world->oracle().expect_divergence();
+    world->partition({a}, {b});  // Only C can stand, so no split vote uses the term up.
+    for (const ReplicaId id : {a, b, c}) node(id).start();
+    ASSERT_TRUE(seats_are_free());
+    ASSERT_EQ(report(c).term, term);
+    world->fabric().mend_all();
+  }
+
   void start_all() {
     for (const ReplicaId id : world->all()) node(id).start();
   }
@@ -123,6 +150,90 @@ TEST_P(Rollbacks, WithNoWitnessAreFoundOutLongAfterTheLogIsTrimmed) {
   for (const ReplicaId id : {a, b, c}) ASSERT_GT(report(id).first, sold + 100);
   start_all();
   expect_all_to_stop();
+}
+
+TEST_P(Rollbacks, WithNoWitnessStopTheGroupThoughThePowerFailsAsTheSaleIsAnswered) {
+  start();
+  steer_to(e);
+  wait(200ms);
+  result_of(send(api::ReadAvailability{}));  // So that the hold's commit gets no sync of its own.
+  const auto roll_back = snapshot_c(3ms);
+  for (const ReplicaId id : {a, b}) node(id).kill();
+  buy_the_seats();
+  roll_back();
+  world->oracle().expect_divergence();
+  for (const ReplicaId id : {a, b, c}) node(id).start();
+  ASSERT_TRUE(seats_are_free());
+  start_all();
+  expect_all_to_stop();
+}
+
+TEST_P(Rollbacks, ThatGiveATermTwoLeadersStopTheGroup) {
+  start();
+  use_a_term_twice();
+  node(d).start();
+  until(
+      "D stopping", [&] { return !report(d).diverged.empty(); }, 500ms);
+  start_all();
+  expect_all_to_stop();
+}
+
+TEST_P(Rollbacks, ThatGiveATermTwoLeadersAreFoundOutLongAfterTheLogIsTrimmed) {
+  setup.settings.log_bytes = 256 * kKiB;
+  setup.settings.retained_bytes = 8 * kKiB;
+  start();
+  use_a_term_twice();
+  const Index rival = report(c).last;
+  steer_to(a);
+  load(1000);
+  wait(3s);
+  for (const ReplicaId id : {a, b, c}) ASSERT_GT(report(id).first, rival + 100);
+  node(d).start();
+  until("D stopping", [&] { return !report(d).diverged.empty(); });
+  start_all();
+  expect_all_to_stop();
+}
+
+// Neither A nor B has the sale, and no disk says that it was answered.
+TEST_P(Rollbacks, ToBeforeWhatAAndBRememberWaitForAWitness) {
+  start();
+  steer_to(e);
+  const auto roll_back = snapshot_c();
+  load(1000);
+  wait(1s);
+  load(0);
+  wait(200ms);
+  for (const ReplicaId id : {a, b}) node(id).cut_power();
+  ASSERT_EQ(status_of(hold_the_seats()), api::Status::kOk);
+  roll_back();
+  for (int starts = 0; starts < 2; ++starts) {
+    for (const ReplicaId id : {a, b, c}) node(id).kill();
+    for (const ReplicaId id : {c, a, b}) node(id).start();
+    wait(5s);
+    EXPECT_FALSE(world->leader());
+  }
+  EXPECT_TRUE(reached("receipt exposes a rollback"));
+  node(d).start();
+  EXPECT_FALSE(seats_are_free());
+}
+
+// On D's and E's disks this looks just like a rollback of C to the moment before the hold.
+TEST_P(Rollbacks, AreNotSuspectedOfATailThatNoMajorityHad) {
+  start();
+  steer_to(e);
+  wait(200ms);
+  const Index shared = report(d).last;
+  for (const ReplicaId id : {a, b, c}) node(id).cut_power();
+  const Attempt& hold = hold_the_seats();
+  until("D having the hold", [&] { return report(d).synced > shared; });
+  for (const ReplicaId id : {d, e}) node(id).cut_power();
+  wait(10ms);
+  for (const ReplicaId id : {a, b, c}) node(id).start();
+  ASSERT_EQ(status_of(hold), api::Status::kOk);
+  start_all();
+  await_all_ready();
+  EXPECT_TRUE(reached("log truncated"));
+  EXPECT_FALSE(reached("receipt exposes a rollback"));
 }
 
 TEST_P(Rollbacks, AReplicaWhoseStateDiffersStopsAlone) {

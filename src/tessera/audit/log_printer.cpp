@@ -33,10 +33,11 @@ bool LogPrinter::print(RecordKind kind, Index index, ByteView record) {
 }
 
 bool LogPrinter::print_vote(ByteView record) {
-  const auto vote = decode<wire::StoredVote>(record);
-  if (!vote) return false;
-  json::Object line{{"record", "vote"}, {"term", static_cast<uint64_t>(vote->term)}};
-  if (vote->voted_for != kNoReplica) line["voted_for"] = vote->voted_for;
+  const auto decoded = wire::decode_vote(record);
+  if (!decoded) return false;
+  const wire::StoredVote& vote = decoded->vote;
+  json::Object line{{"record", "vote"}, {"term", static_cast<uint64_t>(vote.term)}};
+  if (vote.voted_for != kNoReplica) line["voted_for"] = vote.voted_for;
   print_line(line);
   return true;
 }

@@ -6,8 +6,9 @@
 namespace tessera::consensus {
 namespace {
 
-// A restarted replica knows the commit as it was about this long before it stopped.
-constexpr Duration kSolidPeriod = 20ms;
+// With no entry to take it along, the commit gets a sync of its own at most this often. A request
+// that comes during that sync waits for it.
+constexpr Duration kSolidPeriod = 40ms;
 
 }  // namespace
 
@@ -47,6 +48,7 @@ RaftLog::RaftLog(peers::Context& context, bodies::Pool& pool, Log& disk,
       memberships_{checkpoint.membership},
       synced_(checkpoint.index) {
   context_.commit = checkpoint.index;
+  vote_.receipts.resize(checkpoint.membership.size());
   publish_membership();
 }
 
@@ -111,8 +113,7 @@ void RaftLog::push(const EntryPtr& entry) {
 
 void RaftLog::append(const EntryPtr& entry) {
   TESSERA_CHECK(entry->has_cores() && entry->term <= context_.term);
-  // It shares the entry's sync.
-  if (context_.now >= solid_due_) save_solid();
+  save_solid();  // It shares the entry's sync.
   push(entry);
   Bytes head;
   absl::InlinedVector<ByteView, kMaxBodiesPerEntry + 1> parts;
@@ -136,8 +137,9 @@ void RaftLog::load_covered(std::deque<EntryPtr> entries) {
   forget_oldest();
 }
 
-void RaftLog::load_vote(const wire::StoredVote& vote, Index solid) {
-  vote_ = vote;
+void RaftLog::load_vote(const wire::VoteRecord& record, Index solid) {
+  vote_ = record;
+  vote_.receipts.resize(context_.size());
   solid_saved_ = std::min(solid, last());
   context_.commit = std::max(context_.commit, solid_saved_);
   raise_solid(solid_saved_);
@@ -201,19 +203,26 @@ void RaftLog::raise_solid(Index index) {
   context_.solid = std::min(solid_known_, context_.commit);
 }
 
+void RaftLog::raise_receipt(ReplicaId id, const wire::Receipt& receipt) {
+  wire::Receipt& held = vote_.receipts[id];
+  if (receipt.incarnation == held.incarnation && receipt.index <= held.index) return;
+  held = receipt;
+  new_receipts_ = true;
+}
+
 void RaftLog::save_solid() {
-  if (context_.solid > solid_saved_) write_vote();
+  if (has_news()) write_vote();
 }
 
 void RaftLog::poll() {
   // Under load an entry's sync takes it along first.
   const bool idle = unsynced_.empty() && context_.commit == last();
-  if (idle && context_.solid > solid_saved_ && context_.due(solid_due_ + kSolidPeriod))
-    write_vote();
+  if (idle && has_news() && context_.due(solid_due_)) write_vote();
 }
 
 WriteId RaftLog::write_vote() {
   solid_saved_ = context_.solid;
+  new_receipts_ = false;
   solid_due_ = context_.now + kSolidPeriod;
   const Bytes record = encode(vote_);
   const ByteView part = record;
@@ -221,9 +230,8 @@ WriteId RaftLog::write_vote() {
 }
 
 void RaftLog::save_vote(const wire::StoredVote& vote) {
-  TESSERA_CHECK(vote.term > vote_.term ||
-                (vote.term == vote_.term && vote_.voted_for == kNoReplica));
-  vote_ = vote;
+  const wire::StoredVote last = std::exchange(vote_.vote, vote);
+  TESSERA_CHECK(vote.term > last.term || (vote.term == last.term && last.voted_for == kNoReplica));
   vote_write_ = write_vote();
 }
 

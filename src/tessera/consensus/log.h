@@ -51,8 +51,10 @@ class RaftLog {
   [[nodiscard]] bool has(Index index, Term term, Chain chain) const {
     return index >= base_ && index <= last() && term_at(index) == term && chain_at(index) == chain;
   }
-  // Whether another entry than this is committed here.
+  // Whether another entry than this is committed here, or this log ends with another leader's
+  // entries of that term. Either takes a rollback, and those entries may have been answered.
   [[nodiscard]] bool contradicts(Index index, Term term, Chain chain) const {
+    if (term == term_at(last()) && chain.era != chain_at(last()).era) return true;
     return index >= base_ && index <= context_.commit && !has(index, term, chain);
   }
   // How up to date it is, as votes compare logs.
@@ -81,7 +83,7 @@ class RaftLog {
   // Gives an empty log the entries that end with its checkpoint's. The first becomes the base.
   void load_covered(std::deque<EntryPtr> entries);
   // Takes the newest vote record, once the entries are loaded.
-  void load_vote(const wire::StoredVote& vote, Index solid);
+  void load_vote(const wire::VoteRecord& record, Index solid);
   // Goes on from a durable checkpoint. Later entries stay if they follow it.
   void restart(const CheckpointMeta& checkpoint, bool force);
   // Whether the log agrees with the committed one up to this point of it.
@@ -95,7 +97,10 @@ class RaftLog {
 
   // The commit is solid up to here, which may be past this replica's own.
   void raise_solid(Index index);
-  // Records the solid commit, if it has moved.
+  // The furthest that a peer is known to have come, in this run or an earlier one.
+  [[nodiscard]] const wire::Receipt& receipt(ReplicaId id) const { return vote_.receipts[id]; }
+  void raise_receipt(ReplicaId id, const wire::Receipt& receipt);
+  // Records the solid commit and the receipts, if they have moved. Each entry takes them along.
   void save_solid();
   // Does so soon after the last entry too. After a power cut, only that shows what was answered.
   void poll();
@@ -113,6 +118,7 @@ class RaftLog {
   void truncate_from(Index index);
   void push(const EntryPtr& entry);
   WriteId begin_at(const CheckpointMeta& point, ByteView record);
+  [[nodiscard]] bool has_news() const { return context_.solid > solid_saved_ || new_receipts_; }
   WriteId write_vote();
   void publish_membership();
 
@@ -131,7 +137,8 @@ class RaftLog {
   std::deque<Unsynced> unsynced_;
   Index synced_;
   Duration sync_time_{};
-  wire::StoredVote vote_;
+  wire::VoteRecord vote_;
+  bool new_receipts_ = false;
   Index solid_known_{};
   Index solid_saved_{};
   Instant solid_due_;

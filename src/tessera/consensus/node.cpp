@@ -89,6 +89,10 @@ void Node::on_starting() {
   if (probation_) probation_->on_starting();
 }
 
+void Node::on_receipt(const wire::Receipt& receipt) {
+  if (probation_) probation_->on_receipt(receipt);
+}
+
 void Node::on_tail_ask(ReplicaId from, const wire::TailAsk& ask) {
   const RaftLog& log = parts_.log;
   const Index first = std::clamp(ask.first, log.base() + 1, log.last() + 1);
@@ -299,6 +303,18 @@ void Node::advance_commit() {
   const ReplicaSet whole =
       TESSERA_PLANTED("hollow_counts_as_whole") ? context.everyone() : roster.whole();
   parts_.log.raise_solid(std::min(context.commit, roster.matched_by_quorum(whole)));
+  take_receipts();
+}
+
+// A peer may yet give up an earlier term's entry, even a committed one, for a witness's better log.
+void Node::take_receipts() {
+  const peers::Context& context = parts_.context;
+  for (ReplicaId id = 0; id < context.size(); ++id) {
+    const Index index = std::min(parts_.roster.matched(id), context.commit);
+    if (id != context.id && parts_.roster.votes(id) && parts_.log.holds(index, context.term)) {
+      parts_.log.raise_receipt(id, {parts_.roster[id].header.incarnation, index});
+    }
+  }
 }
 
 }  // namespace tessera::consensus

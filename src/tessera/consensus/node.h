@@ -23,6 +23,7 @@ class Node {
   // False if the leader knows of an acknowledgement that this disk has lost.
   [[nodiscard]] bool on_append(const wire::PeerHeader& from, wire::Append append);
   void on_starting();
+  void on_receipt(const wire::Receipt& receipt);
   void on_tail_ask(ReplicaId from, const wire::TailAsk& ask);
   void on_tail(ReplicaId from, wire::Tail tail);
   void on_vote_ask(const peers::Sender& from, const wire::VoteAsk& ask);
@@ -43,6 +44,7 @@ class Node {
   // What this replica may acknowledge: the durable part of that.
   [[nodiscard]] Index acknowledged() const;
   [[nodiscard]] Role role() const;
+  [[nodiscard]] bool awaits_witnesses() const { return probation_ && probation_->exposed(); }
   // Whether it stood in this term because the last leader asked it to.
   [[nodiscard]] bool is_heir() const { return inherited_term_ == parts_.context.term; }
   Leader* leader() { return std::get_if<Leader>(&role_); }
@@ -58,6 +60,7 @@ class Node {
   void give_way(ReplicaId rival, const wire::VoteAsk& ask);
   void stand(const char* reason);
   void count_votes();
+  void take_receipts();
   void poll_election();
   [[nodiscard]] bool may_stand() const;
 

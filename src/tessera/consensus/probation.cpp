@@ -4,21 +4,35 @@
 
 namespace tessera::consensus {
 
-bool Probation::listening() const {
+void Probation::on_receipt(const wire::Receipt& receipt) {
   const peers::Context& context = parts_.context;
-  if (TESSERA_PLANTED("no_probation")) return false;
+  if (receipt.incarnation != context.incarnation || receipt.index <= parts_.log.last()) return;
+  if (TESSERA_PLANTED("no_probation") || std::exchange(rolled_back_, true)) return;
+  TESSERA_MARK("receipt exposes a rollback");
+  context.observer.note(
+      "this machine was rolled back: a peer remembers that it acknowledged more than it holds. It "
+      "takes no part until it has heard a majority of the group besides itself");
+}
+
+bool Probation::has_heard_enough(bool count_probationers) const {
+  const peers::Context& context = parts_.context;
   size_t heard = 0;
-  size_t sure = 0;
+  size_t voters = 0;
   for (ReplicaId id = 0; id < context.size(); ++id) {
     const peers::Peer& peer = parts_.roster[id];
     if (id == context.id || !peer.answers) continue;
     ++heard;
-    if (parts_.roster.votes(id) && !peer.status.on_probation) ++sure;
+    if (parts_.roster.votes(id) && (count_probationers || !peer.status.on_probation)) ++voters;
   }
-  // Enough of the sure ones meet every majority that this replica was part of.
-  if (heard + 1 == context.size() || sure + context.membership.quorum() > context.size()) {
-    return false;
-  }
+  return heard + 1 == context.size() || voters + context.membership.quorum() > context.size();
+}
+
+bool Probation::exposed() const { return rolled_back_ && !has_heard_enough(true); }
+
+bool Probation::listening() const {
+  const peers::Context& context = parts_.context;
+  if (TESSERA_PLANTED("no_probation") || has_heard_enough(false)) return false;
+  if (exposed()) return true;
   const Duration timeout = context.settings.election_timeout;
   return context.now < std::max(began_ + timeout * 3 / 2, starting_ + timeout);
 }

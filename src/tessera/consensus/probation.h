@@ -15,6 +15,10 @@ class Probation {
   ~Probation() { stop_copying(); }
 
   void on_starting() { starting_ = parts_.context.now; }
+  void on_receipt(const wire::Receipt& receipt);
+  // Whether it knows that it was rolled back, and has yet to hear a witness of every majority that
+  // it was in. It then takes no entries either, so that a restart would find out again.
+  [[nodiscard]] bool exposed() const;
   // While this holds it neither acknowledges, votes nor stands.
   [[nodiscard]] bool listening() const;
   // Whether it may help to elect a log that ends there.
@@ -36,12 +40,15 @@ class Probation {
   void stop_copying();
 
  private:
+  // Whether it has heard all of its peers, or enough voters to meet every majority that it was in.
+  [[nodiscard]] bool has_heard_enough(bool count_probationers) const;
   [[nodiscard]] ReplicaId best_witness(std::pair<Term, Index> beyond) const;
 
   Parts& parts_;
   Instant began_;
   Instant starting_ = Instant::min();  // When a peer last said that it was reading its disk.
   Instant led_;                        // When it last had a leader, or was listening.
+  bool rolled_back_ = false;
   Term votes_in_{};
   std::pair<Term, Index> goal_;
 

@@ -109,7 +109,7 @@ void Applier::dispatch() {
       if (std::exchange(dispatched_.chain, entry->chain).era != entry->chain.era) {
         std::vector<EraStart>& eras = dispatched_.eras;
         if (eras.size() == CheckpointMeta::kMaxEras) eras.erase(eras.begin());
-        eras.push_back({entry->index, entry->chain.era});
+        eras.push_back({entry->index, entry->chain.era, entry->term});
       }
       if (entry->membership) dispatched_.membership = *entry->membership;
       batch->add(entry, entry->live && entry->replier == context_.id);

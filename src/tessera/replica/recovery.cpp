@@ -11,7 +11,7 @@ Recovery::Recovery(CheckpointMeta checkpoint)
 bool Recovery::add(RecordKind kind, Index index, ByteView record) {
   if (kind == RecordKind::kPayload) return true;
   if (kind == RecordKind::kVote) {
-    const auto vote = decode<wire::StoredVote>(record);
+    const auto vote = wire::decode_vote(record);
     vote_ = vote.value_or(vote_);
     solid_ = std::max(solid_, index);
     return vote.has_value();

@@ -21,7 +21,10 @@ class Recovery {
   [[nodiscard]] const CheckpointMeta& checkpoint() const { return checkpoint_; }
   // Where the log goes on from: the checkpoint, or a later point if the replica is hollow.
   [[nodiscard]] const CheckpointMeta& start() const { return start_; }
-  [[nodiscard]] wire::StoredVote vote() const { return vote_; }
+  [[nodiscard]] const wire::VoteRecord& vote() const { return vote_; }
+  // The operator has said since the last run that these files are to stand, however old.
+  void set_vouched(bool vouched) { vouched_ = vouched; }
+  [[nodiscard]] bool vouched() const { return vouched_; }
   [[nodiscard]] Index solid() const { return solid_; }
   // False if the checkpoint got ahead of the log, which must then start again from it.
   [[nodiscard]] bool log_follows_checkpoint() const { return follows_; }
@@ -36,7 +39,8 @@ class Recovery {
 
   CheckpointMeta checkpoint_;
   CheckpointMeta start_;
-  wire::StoredVote vote_;
+  wire::VoteRecord vote_;
+  bool vouched_ = false;
   Index solid_{};
   std::deque<Bytes> entries_;
   std::deque<Bytes> covered_;

@@ -33,7 +33,7 @@ wire::StoredVote load(consensus::RaftLog& log, Recovery& recovery) {
     log.load(hold_record(log, records.front(), log.last() + 1));
   }
   log.load_vote(recovery.vote(), recovery.solid());
-  return recovery.vote();
+  return recovery.vote().vote;
 }
 
 }  // namespace
@@ -99,6 +99,7 @@ struct Replica::Parts {
       return entry.valid(context.size()) && entry.term <= term;
     });
   }
+  void remind(const wire::PeerHeader& peer);
   void order();
   // Returns whether it has stopped.
   bool stop_if_diverged();
@@ -124,6 +125,7 @@ struct Replica::Parts {
   ClientDoor door;
   Herald herald;
 
+  bool vouched = false;
   bool silenced = false;
   std::string diverged;
   Instant warning_due;
@@ -189,6 +191,8 @@ bool Replica::Parts::handle(const From& from, Message& message) {
     node.on_take_over(from);
   } else if constexpr (std::same_as<Message, wire::Starting>) {
     node.on_starting();
+  } else if constexpr (std::same_as<Message, wire::Receipt>) {
+    if (!vouched) node.on_receipt(message);
   } else if constexpr (std::same_as<Message, wire::TailAsk>) {
     node.on_tail_ask(from.from, message);
   } else if constexpr (std::same_as<Message, wire::Split>) {
@@ -219,10 +223,22 @@ bool Replica::Parts::on_peer_datagram(const Datagram& datagram) {
   if (!contains(header.to, context.id)) return false;
   node.observe_term(header.term);
   const From from{{header, datagram.from}, datagram.run, reader.rest()};
-  return std::visit([&](auto& held) { return handle(from, held); }, message);
+  const bool understood = std::visit([&](auto& held) { return handle(from, held); }, message);
+  if (!std::holds_alternative<wire::Receipt>(message)) remind(header);
+  return understood;
+}
+
+// Not only in answer to a status, or the peer could fetch what it has lost before it is told.
+void Replica::Parts::remind(const wire::PeerHeader& peer) {
+  const wire::Receipt& receipt = log.receipt(peer.from);
+  if (receipt.incarnation == peer.incarnation && roster[peer.from].status.last < receipt.index) {
+    post.to_peers(only(peer.from), receipt);
+  }
 }
 
 void Replica::Parts::order() {
+  if (node.awaits_witnesses()) return;
+  node.advance_commit();  // For this turn's entries to take to the disk.
   consensus::Leader* leader = node.leader();
   if (leader == nullptr) {
     sequencer.reset();
@@ -246,7 +262,9 @@ bool Replica::Parts::stop_if_diverged() {
 
 Replica::Replica(const Identity& identity, const Settings& settings, Ports ports, Recovery recovery,
                  Instant now)
-    : parts_(std::make_unique<Parts>(identity, settings, ports, recovery, now)) {}
+    : parts_(std::make_unique<Parts>(identity, settings, ports, recovery, now)) {
+  parts_->vouched = recovery.vouched();
+}
 
 Replica::~Replica() = default;
 
@@ -288,7 +306,9 @@ Instant Replica::poll() {
   parts.order();
   parts.node.advance_commit();
   parts.node.poll();
-  parts.catch_up.poll(parts.applier.log_has_room(), parts.repair.starved());
+  if (!parts.node.awaits_witnesses()) {
+    parts.catch_up.poll(parts.applier.log_has_room(), parts.repair.starved());
+  }
   parts.applier.poll();
   parts.duty.poll(parts.repair.round_trip());
   parts.spare.poll();

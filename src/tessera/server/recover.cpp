@@ -100,6 +100,7 @@ Recovered recover(storage::DataDirectory& directory, const Options& options) {
   if (!log.parts) throw MustRejoin(log.problem);
   if (!recovery->finish())
     throw MustRejoin("entries are missing between the checkpoint and the log");
+  recovery->set_vouched(log.vouched);
   if (log.torn_tail) spdlog::info("dropped a write that was cut short and never acknowledged");
   const Index checkpoint = recovery->checkpoint().index;
   spdlog::info(

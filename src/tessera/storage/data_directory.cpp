@@ -143,6 +143,8 @@ OpenedLog DataDirectory::open_log(const RecordVisitor& visit) {
   const FoundLog found = read_log(disk_, folder, life, mark->end(), visit, mark->carried());
   if (!found.problem.empty()) return {.problem = found.problem};
 
+  const bool vouched = mark->end().frame == 0 && found.end.frame > 0;
+
   // The replica may act on all that it found, so the mark must cover it.
   const Layout layout(options_.log_bytes, disk_.block_bytes());
   SegmentWriter writer(disk_, folder, layout, found, life, options_.random());
@@ -154,7 +156,8 @@ OpenedLog DataDirectory::open_log(const RecordVisitor& visit) {
   const Progress start = writer.written();
   return {.parts = std::make_shared<LogParts>(
               LogParts{{layout, found}, std::move(writer), std::move(*mark), start, start}),
-          .torn_tail = !found.torn.empty()};
+          .torn_tail = !found.torn.empty(),
+          .vouched = vouched};
 }
 
 void DataDirectory::record_divergence(std::string reason) {

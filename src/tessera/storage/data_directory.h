@@ -24,6 +24,7 @@ struct OpenedLog {
   std::shared_ptr<LogParts> parts;  // Null if the log cannot be trusted.
   std::string problem;              // Why not.
   bool torn_tail = false;           // A write that was never reported was found cut short.
+  bool vouched = false;             // This is the first start since a vouch.
 };
 
 struct DirectoryOptions {

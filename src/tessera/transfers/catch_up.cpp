@@ -267,8 +267,9 @@ void CatchUp::begin_snapshot(bool entries_on_offer) {
 void CatchUp::fetch_snapshot(SnapshotFetch& fetch) {
   auto staged = context_.hollow ? fetch.poll(log_.base(), context_.commit) : fetch.poll({}, {});
   if (!staged) return;
-  if (staged->second.excludes(context_.commit, log_.chain_at(context_.commit))) {
-    context_.split = context_.commit;
+  if (staged->second.excludes(context_.commit, log_.chain_at(context_.commit)) ||
+      staged->second.has_rival(log_.term_at(log_.last()), log_.chain_at(log_.last()))) {
+    context_.split = log_.last();
     return;
   }
   const Index index = staged->second.index;

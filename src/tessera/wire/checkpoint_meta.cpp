@@ -16,6 +16,11 @@ bool CheckpointMeta::excludes(Index at, Chain other) const {
   return at <= index && later != eras.begin() && std::prev(later)->era != other.era;
 }
 
+bool CheckpointMeta::has_rival(Term in, Chain other) const {
+  const auto found = std::ranges::find(eras, in, &EraStart::term);
+  return found != eras.end() && found->era != other.era;
+}
+
 Bytes encode_meta(const CheckpointMeta& meta) { return encode(kFormat2, meta); }
 
 std::optional<CheckpointMeta> decode_meta(ByteView bytes) {

@@ -20,6 +20,7 @@ struct Chain {
 struct EraStart {
   Index index{};
   uint64_t era = 0;
+  Term term{};
 };
 
 // What replication stores with a checkpoint, as its `meta`.
@@ -37,6 +38,8 @@ struct CheckpointMeta {
 
   // Whether an entry with this chain certainly is not the one that this history has there.
   [[nodiscard]] bool excludes(Index at, Chain other) const;
+  // Whether this history had another leader in that term.
+  [[nodiscard]] bool has_rival(Term in, Chain other) const;
 };
 
 Bytes encode_meta(const CheckpointMeta& meta);

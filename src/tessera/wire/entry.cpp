@@ -40,4 +40,9 @@ std::optional<StoredEntry> take_stored_entry(ByteView& bytes) {
   return stored;
 }
 
+std::optional<VoteRecord> decode_vote(ByteView record) {
+  if (const auto alone = decode<StoredVote>(record)) return VoteRecord{*alone, {}};
+  return decode<VoteRecord>(record);
+}
+
 }  // namespace tessera::wire

@@ -49,4 +49,18 @@ struct StoredVote {
   ReplicaId voted_for = kNoReplica;
 };
 
+// "This incarnation has acknowledged the committed entry at this index." No later run of it may
+// have a shorter log.
+struct Receipt {
+  using Growable = void;
+  Incarnation incarnation = Incarnation::kNone;
+  Index index{};
+};
+
+struct VoteRecord {
+  StoredVote vote;
+  std::vector<Receipt> receipts;  // By place. Format 1 ends before them.
+};
+std::optional<VoteRecord> decode_vote(ByteView record);
+
 }  // namespace tessera::wire

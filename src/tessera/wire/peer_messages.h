@@ -221,6 +221,6 @@ constexpr size_t kMaxPeerHeaderBytes = 1 + 1 + 10 + 4 + 10 + 1 + 1 + 3;
 
 using PeerMessage = std::variant<Append, VoteAsk, Vote, TakeOver, Status, RepairAsk, RepairPiece,
                                  RepairLack, ChunkAsk, ChunkPiece, ChunkRefusal, Copied, Foothold,
-                                 Starting, TailAsk, Tail, Split>;
+                                 Starting, TailAsk, Tail, Split, Receipt>;
 
 }  // namespace tessera::wire

@@ -96,6 +96,8 @@ class Node::Server final : private Observer {
 
   void note(std::string_view event) override {
     around_.scheduler.trace(1, "r{} {}", life_.id, event);
+    require(node_.lost_ || !event.starts_with("this machine was rolled back"),
+            "rejoin: replica {} has a good disk, but says: {}", life_.id, event);
   }
 
   void must_rejoin(std::string_view reason) override {
