@@ -35,8 +35,12 @@ directory of the same machine.
 A copy is the same bytes as the original, and moving the original to its host is a copy too, so only
 the group can tell them apart. Hearing a majority is not enough: two founders that never started and
 one copy are a majority (`server.ByHand.ACopyAndTwoLateFounders`). So a founder waits for all the
-others. If each of them, asked after this process began, is still in the founding term, then no
-earlier copy has voted, because a candidate syncs its term before it asks for votes.
+others. If each of them, asked after this process began, is still in the founding term, then nobody has led yet: a leader needs three synced votes, its own among them,
+and at least two of those are on other disks. So no earlier copy has acknowledged an entry.
+
+We first argued that no earlier copy could even have voted, because a candidate synced its term before it asked for votes. It [no longer does](slow-disk-failover.md), so a copy may have
+voted for a candidate whose term a power cut then undid. That vote counts only if its datagram outlasts the candidate's restart and this roll call, and the candidate stands in the same term again. If the new
+copy then votes for another, the term has two leaders. We have not closed that. Their eras differ, so the group would [stop](divergence.md).
 
 It asks with the operator's status call, from the replica's own ports. That needs no new message and
 no new firewall rule, and 0.1.0 answers it. Listening to heartbeats would have been shorter, but a late
@@ -64,3 +68,5 @@ leader. In [finding 27](independent-check-7.md) four moved replicas fetched from
 | The oldest life, by the folders' names | It would revive files that the group had replaced, and a rejoin cut short leaves a gap in the names |
 | The life that the logs' newest membership names | A snapshot leaves no membership in the log, so an admitted life could be deleted |
 | **The same, counting each life's checkpoint** | Chosen. If nobody has the vote, it refuses |
+
+A machine that is rolled back with a mark that is believed has [its own entry](probation.md).
