@@ -316,7 +316,7 @@ void Channel::Parts::nudge(Instant now) {
   const auto send_probe = [&] {
     ++traffic.probes;
     ReplicaSet avoided = 0;
-    for (const uint64_t sequence : probe.sequences) avoided |= only(flights[sequence].probed);
+    for (const uint64_t sequence : probe.sequences) avoided |= flights[sequence].probed;
     const bool choosy = flights[probe.sequences.front()].nudges <= kChoosyProbes;
     if (choosy) {
       avoided |= route.silent_since(now - kFirstNudge);
@@ -324,7 +324,10 @@ void Channel::Parts::nudge(Instant now) {
       route.doubt_members(now);
     }
     const ReplicaId to = route.next_to_probe(avoided);
-    for (const uint64_t sequence : probe.sequences) flights[sequence].probed = to;
+    for (const uint64_t sequence : probe.sequences) {
+      ReplicaSet& probed = flights[sequence].probed;
+      probed = only(to) | (choosy || (probed | only(to)) == route.everyone() ? 0 : probed);
+    }
     // Late probes are far apart, and the leader may be the only one that can answer.
     if (!choosy && route.leader() != kNoReplica && route.leader() != to) {
       route.send_extra(route.leader(), probe);

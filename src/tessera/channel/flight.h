@@ -24,7 +24,7 @@ struct Flight {
   Instant sent;
   Instant nudge_due;
   int nudges = 0;
-  ReplicaId probed = kNoReplica;  // The last time.
+  ReplicaSet probed = 0;  // The last time, or in this round of late probes.
   bool answered_in_part = false;
   bool resent = false;
   std::vector<Parcel> parcels;
