@@ -58,8 +58,9 @@ class Program : public testing::Test {
     return report().at_pointer(pointer).to_number<double>();
   }
   // Starts a cluster that outlasts a run, and returns its cluster file.
-  std::string start_cluster() {
-    cluster::LocalOptions options{.folder = folder_ / "cluster", .program = TESSERA_PROGRAM};
+  std::string start_cluster(size_t groups = 1) {
+    cluster::LocalOptions options{
+        .folder = folder_ / "cluster", .program = TESSERA_PROGRAM, .groups = groups};
     options.settings.log_bytes = 16 * kMiB;
     return testbed_.emplace(options).with(
         [](const cluster::LocalCluster& cluster) { return cluster.config_file(); });
@@ -130,6 +131,35 @@ TEST_F(Program, SharesMergeAndOneClusterTakesSeveralRuns) {
     EXPECT_GT(number("/check/checked"), number("/answered"));
     EXPECT_GT(number("/events_replaced"), 0);
   }
+}
+
+TEST_F(Program, SharesFollowEventsThatMoveAndAreReplaced) {
+  const std::string config = start_cluster(2);
+  cluster::PortLeases ports;
+  const uint16_t port = config::parse_name(ports.lease_group(3).names.front()).port;
+  const auto share = [&](int rank) {
+    return bench(
+        fmt::format("--config {} --share {}/2 --port {} --set duration_s=5 --set moves_per_s=10 "
+                    "--set inventory.replace_at_sold=0.6",
+                    config, rank, port));
+  };
+  std::future<Ran> second = std::async(std::launch::async, share, 1);
+  const Ran first = share(0);
+  ASSERT_EQ(first.code, 0) << first.output;
+  ASSERT_EQ(second.get().code, 0);
+  EXPECT_GT(number("/moves/2/bytes"), 0);
+  EXPECT_GT(number("/events_replaced"), 0);
+}
+
+TEST_F(Program, TheBalancerMovesAnEventOffTheBusierGroup) {
+  // Without a forecast each group gets two events, and one of them has over half of the load.
+  const Ran ran = shell(
+      command("bench " WORKLOADS
+              "/moving-demand.toml --rate 1500 --groups 2 --setting log_bytes=16777216 "
+              "--setting balance_above_per_s=100 --set duration_s=10 --set clients=4 "
+              "--set inventory.events=4 --set inventory.sections=2 --set traffic.event_zipf=1.5"));
+  ASSERT_EQ(ran.code, 0) << ran.output;
+  EXPECT_GT(number("/moves/0/bytes"), 0);
 }
 
 TEST_F(Program, ChecksEveryAnswerThroughGatewaysWhileLeadersFail) {

@@ -286,9 +286,8 @@ inline RequestKind kind_of(const Command& command) {
 }
 // Whether it goes first under overload.
 inline bool is_urgent(const Command& command) {
-  // A move relieves an overload. Only the bulk of its copy can wait.
-  constexpr size_t kBulkBytes = 4 * kKiB;
-  if (const auto* move = std::get_if<MoveStep>(&command)) return move->step.size() < kBulkBytes;
+  // A move relieves an overload.
+  if (const auto* move = std::get_if<MoveStep>(&command)) return !move->can_wait;
   return std::holds_alternative<Purchase>(command) || std::holds_alternative<MoveEvent>(command) ||
          std::holds_alternative<Locate>(command);
 }

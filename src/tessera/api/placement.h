@@ -96,6 +96,7 @@ struct AvoidGroups {
 struct MoveStep {
   Uid pass;
   Bytes step;
+  bool can_wait = false;  // The bulk of a copy, which a target without room may shed.
 };
 
 // ---- Results ----

@@ -1,2 +1,1 @@
 tessera_module(moves USES inventory results LIBS absl::btree absl::flat_hash_map)
-tessera_optimize_at_link(moves)

@@ -7,17 +7,19 @@ namespace {
 
 // A hold's, in a page.
 constexpr size_t kUsualOutcomeBytes = 32;
+constexpr size_t kUsualRecordBytes = 18;
 
 }  // namespace
 
 Round::Round(api::EventId event, std::shared_ptr<const store::View> view,
              const std::vector<inventory::KeyRange>& ranges, bool whole, results::Trail trail,
-             std::optional<Complete> complete)
+             api::Rate rate, std::optional<Complete> complete)
     : event_(event),
       view_(std::move(view)),
       ranges_(ranges.begin(), ranges.end()),
       whole_(whole),
       trail_(std::move(trail)),
+      rate_(rate),
       complete_(complete),
       is_last_(complete.has_value()) {}
 
@@ -27,6 +29,7 @@ void Round::pack_range(size_t bytes, Bytes& crate) {
   view_->scan(store::Key::whole_event(event_), range.from, [&](ByteView suffix, ByteView value) {
     if (!range.until.empty() && text_of(suffix) >= text_of(range.until)) return false;
     Writer(crate).put(Item{Pair{suffix, value}});
+    if (!whole_ && suffix.front() == inventory::kJournalTable) replayed_bytes_ += value.size();
     if (crate.size() < bytes) return true;
     ranges_.push_front({copy_of(suffix), range.until});
     ranges_.front().from.push_back(0);
@@ -34,8 +37,13 @@ void Round::pack_range(size_t bytes, Bytes& crate) {
   });
 }
 
+size_t Round::replayed_bytes_per_s() const {
+  return rate_.requests_per_s * (kUsualOutcomeBytes + kUsualRecordBytes);
+}
+
 Bytes Round::pack(size_t bytes) {
   Bytes crate;
+  replayed_bytes_ = 0;
   while (crate.size() < bytes) {
     if (!ranges_.empty()) {
       pack_range(bytes, crate);
@@ -43,7 +51,10 @@ Bytes Round::pack(size_t bytes) {
       Writer(crate).put(Item{Whole{}});
     } else if (auto streaks = trail_.take((bytes - crate.size()) / kUsualOutcomeBytes + 64);
                !streaks.empty()) {
-      for (results::Streak& streak : streaks) Writer(crate).put(Item{std::move(streak)});
+      for (results::Streak& streak : streaks) {
+        replayed_bytes_ += streak.page.size();
+        Writer(crate).put(Item{std::move(streak)});
+      }
     } else {
       if (complete_) Writer(crate).put(Item{*complete_});
       complete_.reset();

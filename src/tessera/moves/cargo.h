@@ -36,11 +36,15 @@ class Round {
  public:
   Round(api::EventId event, std::shared_ptr<const store::View> view,
         const std::vector<inventory::KeyRange>& ranges, bool whole, results::Trail trail,
-        std::optional<Complete> complete);
+        api::Rate rate, std::optional<Complete> complete);
 
   // The next crate, which takes no further item past `bytes`. Empty at the end. It may wait for the
   // disk, and throw store::Error.
   Bytes pack(size_t bytes);
+  // The bytes of the last crate that the target has to replay. Others it only stores.
+  [[nodiscard]] size_t replayed_bytes() const { return replayed_bytes_; }
+  // About how many of those the event adds.
+  [[nodiscard]] size_t replayed_bytes_per_s() const;
   [[nodiscard]] bool is_last() const { return is_last_; }
 
  private:
@@ -51,8 +55,10 @@ class Round {
   std::deque<inventory::KeyRange> ranges_;
   bool whole_;
   results::Trail trail_;
+  api::Rate rate_;
   std::optional<Complete> complete_;
   bool is_last_;
+  size_t replayed_bytes_ = 0;
 };
 
 }  // namespace tessera::moves

@@ -127,12 +127,13 @@ std::optional<Round> Departures::next_round(const Attempt& attempt, bool first) 
   const std::optional<Residence> residence = leaving(attempt);
   inventory::Event* event = holdings_.inventory.event(id);
   if (!residence || event == nullptr) return std::nullopt;
+  const api::Rate rate = holdings_.meter.rate_of(id);
   if (first) {
     const auto ranges = inventory::whole_copy(*event, marks_[id]);
     // One view for both, since a checkpoint may end at any moment.
     const std::shared_ptr<const store::View> view = holdings_.store.view();
     results::Trail trail = holdings_.results.start_trail(id, view);
-    return Round(id, view, ranges, true, std::move(trail), std::nullopt);
+    return Round(id, view, ranges, true, std::move(trail), rate, std::nullopt);
   }
   std::optional<results::Trail> trail = holdings_.results.take_trail(id);
   if (!trail) return std::nullopt;
@@ -140,11 +141,10 @@ std::optional<Round> Departures::next_round(const Attempt& attempt, bool first) 
   if (!ranges) return std::nullopt;
   std::optional<Complete> complete;
   if (residence->stay == Stay::kFrozen) {
-    complete = {inventory::likeness_of(*event), residence->frozen_at, residence->pinned,
-                holdings_.meter.rate_of(id)};
+    complete = {inventory::likeness_of(*event), residence->frozen_at, residence->pinned, rate};
     if (TESSERA_PLANTED("last_results_left")) trail = results::Trail(holdings_.store.pool());
   }
-  return Round(id, holdings_.store.view(), *ranges, false, std::move(*trail), complete);
+  return Round(id, holdings_.store.view(), *ranges, false, std::move(*trail), rate, complete);
 }
 
 }  // namespace tessera::moves

@@ -10,8 +10,6 @@ constexpr Duration kEagerVisitGap = 2ms;
 constexpr Duration kEagerFor = 50ms;
 constexpr Duration kErrandTimeout = 1s;
 constexpr Duration kErrandGap = 500ms;
-// What the pace lets go at once after a pause.
-constexpr Duration kBurst = 2ms;
 
 }  // namespace
 
@@ -190,19 +188,22 @@ Instant Mover::send_pieces() {
     unanswered += shipment.unanswered_bytes();
   }
   // One piece a poll, since packing it may take a while, and a frozen event cannot wait.
+  Instant next = kNever;
   for (size_t tries = 0; tries < turns.size(); ++tries) {
     Shipment& shipment = *turns[turn_++ % turns.size()];
     // A target that is slow must not use up the others' window.
     const bool has_room = unanswered < limits_.window_bytes ||
                           shipment.unanswered_bytes() < limits_.window_bytes / limits_.moves;
-    if (!has_room || !shipment.has_round()) continue;
+    if (!has_room) continue;
+    next = std::min(next, shipment.piece_due());
+    if (now_ < shipment.piece_due()) continue;
     if (now_ < paced_until_) return paced_until_;
     const size_t bytes = shipment.send_piece(now_);
     paced_until_ =
         std::max(paced_until_, now_ - kBurst) + Duration(1s) * bytes / limits_.bytes_per_s;
     return freezing ? now_ + kEagerVisitGap / 4 : now_;
   }
-  return kNever;
+  return next;
 }
 
 Instant Mover::poll(Instant now) {

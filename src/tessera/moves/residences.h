@@ -89,7 +89,7 @@ class Residences {
   [[nodiscard]] GroupId group() const { return group_; }
   // Null if the event has had nothing to do with moves here.
   [[nodiscard]] const Residence* find(api::EventId event) const {
-    const auto found = all_.find(event);
+    const auto found = all_.empty() ? all_.end() : all_.find(event);
     return found != all_.end() ? &found->second : nullptr;
   }
   // Without a record, an event is where it was created.

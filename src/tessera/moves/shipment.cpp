@@ -14,6 +14,10 @@ constexpr Duration kLastRoundsGap = 1ms;
 constexpr Duration kShortRound = 15ms;
 // On a path so slow that none is, waiting longer gains nothing.
 constexpr uint64_t kMaxRounds = 100;
+// Changes cost the target's apply thread nearly as much as their requests would, and at the full
+// pace they would take all its time. So they go only this much faster than the event makes them.
+constexpr size_t kCatchUpSpeed = 3;
+constexpr size_t kLeastReplayedPerS = 8 * kMiB;
 
 }  // namespace
 
@@ -37,7 +41,7 @@ void Shipment::post(int64_t number, GroupId to, const Step& step, Instant now) {
 
 void Shipment::send(int64_t number, Letter& letter) {
   letter.due = kNever;
-  ports_.send(letter.to, {pass_, letter.step}, kCallTimeout,
+  ports_.send(letter.to, {pass_, letter.step, number >= 0 && number < bulk_pieces_}, kCallTimeout,
               [weak = weak_from_this(), number](const std::optional<api::StepTaken>& answer) {
                 if (const auto self = weak.lock()) self->on_answer(number, answer);
               });
@@ -72,10 +76,15 @@ void Shipment::end_round(Instant now) {
   complete_ = round_ && round_->is_last();
   round_.reset();
   if (rounds_ == 1) whole_pieces_ = pieces_;
-  // The target has loaded the event, so it is alive and has little left to do.
-  const bool loaded = letters_.empty() || letters_.begin()->first >= whole_pieces_;
+  const auto answered = [&](int64_t pieces) {
+    return letters_.empty() || letters_.begin()->first >= pieces;
+  };
   const bool close = now <= round_began_ + kShortRound || rounds_ > kMaxRounds;
-  if (freezing_ || !loaded || !close) return;
+  // Once the target has loaded the event, it is alive and has little left to do.
+  if (freezing_ || !close || !answered(whole_pieces_)) return;
+  // A frozen event must not wait for a piece that can be shed.
+  bulk_pieces_ = std::min(bulk_pieces_, pieces_);
+  if (!answered(bulk_pieces_)) return;
   freezing_ = true;
   post(kFreeze, attempt_.source, Freeze{attempt_}, now);
   send(kFreeze, letters_.at(kFreeze));
@@ -87,6 +96,10 @@ size_t Shipment::send_piece(Instant now) {
     // Short of a piece, so that its last item seldom makes it two.
     crate_ = round_->pack(limits_.piece_bytes * 3 / 4);
     crate_sent_ = 0;
+    const size_t per_s =
+        std::max(kCatchUpSpeed * round_->replayed_bytes_per_s(), kLeastReplayedPerS);
+    piece_due_ =
+        std::max(piece_due_, now - kBurst) + Duration(1s) * round_->replayed_bytes() / per_s;
   }
   if (crate_.empty()) {
     end_round(now);

@@ -16,6 +16,9 @@ struct MoveLimits {
   Duration patience = 8s;
 };
 
+// What a pace lets go at once after a pause.
+constexpr Duration kBurst = 2ms;
+
 // Sends one attempt's copy to its target, and has the source freeze the event once little is left.
 class Shipment : public std::enable_shared_from_this<Shipment> {
  public:
@@ -26,7 +29,8 @@ class Shipment : public std::enable_shared_from_this<Shipment> {
   // When it next needs a round, or kNever.
   [[nodiscard]] Instant round_due() const;
   [[nodiscard]] bool begun() const { return rounds_ > 0; }
-  [[nodiscard]] bool has_round() const { return round_.has_value(); }
+  // When its next piece may go, unless the event is freezing. kNever without a round.
+  [[nodiscard]] Instant piece_due() const { return round_ ? piece_due_ : kNever; }
   // As Custody::next_round gave it.
   void take(std::optional<Round> round, Instant now);
   // Sends the round's next piece, and returns its size. 0 if there is none. It may wait for the
@@ -71,10 +75,12 @@ class Shipment : public std::enable_shared_from_this<Shipment> {
   std::optional<Round> round_;
   uint64_t rounds_ = 0;
   Instant round_began_;
+  Instant piece_due_;
   Bytes crate_;
   size_t crate_sent_ = 0;
   int64_t pieces_ = 0;
-  int64_t whole_pieces_ = 0;  // Of the first round.
+  int64_t whole_pieces_ = 0;         // Of the first round.
+  int64_t bulk_pieces_ = INT64_MAX;  // Later ones are urgent.
   bool freezing_ = false;
   bool complete_ = false;
 

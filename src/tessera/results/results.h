@@ -56,8 +56,10 @@ class Results {
 
   // Where the event's older outcomes are.
   std::shared_ptr<const store::View> saved_view(uint64_t event);
-  void keep(const Caller& caller, Client* client, uint64_t counter, const Outcome& outcome);
-  Client& client_of(const Caller& caller);
+  // These two are on every write's path, and their second caller would keep them out of line.
+  [[gnu::always_inline]] inline void keep(const Caller& caller, Client* client, uint64_t counter,
+                                          const Outcome& outcome);
+  [[gnu::always_inline]] inline Client& client_of(const Caller& caller);
   // Enters the caller in the roster. False means that it is certainly new.
   bool may_be_known(const Caller& caller, bool free_form);
   // Each returns false if the ID is new, and otherwise answers.

@@ -19,6 +19,7 @@ class LoadWatch {
   struct Leader {
     ReplicaId id = kNoReplica;
     Term term{};
+    uint64_t bodies_shed = 0;
   };
 
   void follow_file();
