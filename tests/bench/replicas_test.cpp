@@ -45,7 +45,7 @@ class Comparing : public testing::Test {
   Comparing()
       : cluster_({.folder = fmt::format("bench-test-{:x}", config::random_uid().low),
                   .program = TESSERA_PROGRAM,
-                  .settings = {.warm_bytes = 0, .log_bytes = 16 * kMiB}}),
+                  .settings = {.warm_bytes = 0, .priority = 0, .log_bytes = 16 * kMiB}}),
         plan_{.cluster = cluster_.config(), .keys = cluster_.keys(), .patience = 3s} {
     cluster_.wait_ready();
     admin::hand_over(cluster_.admin(), 0, 0, 30s);

@@ -12,7 +12,6 @@ class BacklogTest : public testing::Test {
       ended.emplace_back(scope, end.ending);
     };
     backlog.push({{.scope = scope, .urgent = urgent, .deadline = deadline, .done = done}}, now);
-    backlog.end_shed();
   }
 
   Backlog backlog;
@@ -22,59 +21,31 @@ class BacklogTest : public testing::Test {
 
 TEST_F(BacklogTest, ShedsHoldsButNotPurchasesPastCapacity) {
   push(1, false);
-  backlog.on_answer(1ms, now += 300ms);
-  push(2, false);
-  push(3, true);
-  EXPECT_EQ(ended, (decltype(ended){{2, Ending::kShed}}));
+  push(2, true);
+  now += 50ms;
+  push(3, false);
+  backlog.shed(60ms, now += 10ms);
+  EXPECT_EQ(ended, (decltype(ended){{1, Ending::kShed}}));
+  EXPECT_EQ(backlog.pop(now).scope, 2);
   EXPECT_EQ(backlog.pop(now).scope, 3);
-  EXPECT_EQ(backlog.pop(now).scope, 1);
 }
 
 TEST_F(BacklogTest, KeepsTheQueueShortUntilAnOverloadHasPassed) {
   push(1, false);
-  backlog.on_answer(1ms, now += 300ms);
+  backlog.shed(60ms, now += 60ms);
   push(2, false);
-  backlog.pop(now);
+  backlog.shed(60ms, now += 40ms);
+  now += 1s;
   push(3, false);
-  backlog.on_answer(1ms, now += 20ms);
-  push(4, false);
-  backlog.on_answer(1ms, now += 150ms);
-  push(5, false);
-  EXPECT_EQ(ended, (decltype(ended){{2, Ending::kShed}, {4, Ending::kShed}}));
+  backlog.shed(60ms, now += 40ms);
+  EXPECT_EQ(ended, (decltype(ended){{1, Ending::kShed}, {2, Ending::kShed}}));
 }
 
-TEST_F(BacklogTest, ShedsNothingDuringOrJustAfterAFailover) {
-  backlog.on_answer(1ms, now);
+TEST_F(BacklogTest, ShedsNothingUnlessTheGroupSaysSo) {
   push(1, false);
-  now += 400ms;
-  push(2, false);
-  backlog.on_answer(400ms, now);
-  push(3, false);
+  backlog.shed(std::nullopt, now += 5s);
   EXPECT_TRUE(ended.empty());
-}
-
-TEST_F(BacklogTest, ShedsWhenASlowGroupAnswersInBursts) {
-  push(1, false);
-  for (int burst = 0; burst < 5; ++burst) backlog.on_answer(200ms, now += 200ms);
-  now += 150ms;
-  push(2, false);
-  EXPECT_EQ(ended, (decltype(ended){{2, Ending::kShed}}));
-}
-
-TEST_F(BacklogTest, ShedsStaleHoldsOnlyPastCapacity) {
-  push(1, false);
-  push(2, true);
-  backlog.on_answer(2s, now += 2s);
-  backlog.shed_hopeless(now, 6ms);
-  EXPECT_EQ(backlog.size(), 2);
-
-  push(3, false);
-  backlog.on_answer(1ms, now += 500ms);
-  push(4, false);
-  backlog.shed_hopeless(now, 6ms);
-  backlog.end_shed();
-  EXPECT_EQ(ended, (decltype(ended){{4, Ending::kShed}, {1, Ending::kShed}}));
-  EXPECT_EQ(backlog.size(), 2);
+  EXPECT_EQ(backlog.next_shed(std::nullopt, now), kNever);
 }
 
 TEST_F(BacklogTest, EndsOnlyTheCallsThatAreDue) {

@@ -54,9 +54,7 @@ class Batching : public testing::Test, Network {
   Bytes payload = Bytes(1000);
   uint64_t lost = 0;  // This body is never answered.
   Duration longest_wait{};
-  ReplicaId leader = kNoReplica;  // Every answer comes from replica 0.
-  ReplicaSet healthy = 0;
-  bool pressure = false;
+  wire::Feedback feedback{.live = true, .grant = {.window_bytes = 4 * kMiB}};  // From replica 0.
   bool may_shed = false;
   size_t answered = 0;
   std::map<uint64_t, ReplicaSet> keepers;  // Of each body sent.
@@ -73,8 +71,7 @@ class Batching : public testing::Test, Network {
     for (; one.request < 64; ++one.request) append(parcel, encode(one));
     const wire::ParcelPiece piece{.sequence = sequence,
                                   .total = static_cast<uint32_t>(parcel.size())};
-    Bytes message = encode(wire::ToClient{
-        .feedback = {.leader = leader, .healthy = healthy, .pressure = pressure}, .news = piece});
+    Bytes message = encode(wire::ToClient{.feedback = feedback, .news = piece});
     append(message, parcel);
     channel_.on_datagram({.key = KeyKind::kSaleReply, .message = message}, now_);
   }
@@ -102,48 +99,39 @@ TEST_F(Batching, ASaleStartsAtFullSpeed) {
 TEST_F(Batching, ANewClientBatchesBeforeItsFirstAnswer) {
   round_trip = 30ms;
   offer(40'000, 20ms);
-  EXPECT_GE(bodies(), 800 / 64);
-  EXPECT_LE(bodies(), 20);
+  EXPECT_GE(bodies(), wire::Grant{}.window_bytes / wire::kFullBodyBytes);
+  EXPECT_LE(bodies(), 8);
 }
 
-TEST_F(Batching, AStalledGroupIsSentFewBodies) {
+TEST_F(Batching, SilenceStopsAClient) {
+  may_shed = true;
+  timeout = 100ms;
   offer(1000, 100ms);
   round_trip = 1h;
-  offer(1000, 50ms);
+  offer(1000, 100ms);
   const uint64_t before = bodies();
-  offer(1000, 500ms);
-  EXPECT_GE(bodies() - before, 10);
-  EXPECT_LE(bodies() - before, 16);
-}
-
-TEST_F(Batching, CallsThatTimeOutMakeNoRoomForAFloodOfNewOnes) {
-  may_shed = true;
-  timeout = 100ms;
-  payload.resize(60'000);
-  std::ranges::generate(payload, std::minstd_rand());
-  round_trip = 1h;
-  offer(200, 1s);
-  const uint64_t before = bodies();
-  offer(200, 2s);
-  EXPECT_LE(bodies() - before, 12);
-  EXPECT_GE(bodies() - before, 4);
+  offer(1000, 3s);
+  EXPECT_EQ(bodies(), before);
 
   round_trip = 4ms;
-  offer(200, 1s);
-  EXPECT_GT(answered, 190);
+  EXPECT_GT(answers_a_second_after(1000, 200ms), 990);
 }
 
-TEST_F(Batching, ReplicasThatAreNotHeardInAnOutageAreSentNoBodies) {
-  may_shed = true;
-  timeout = 100ms;
+TEST_F(Batching, APauseBetweenCallsIsNoSilence) {
   offer(200, 100ms);
+  const uint64_t before = bodies();
   offer(1, 3s);
-  EXPECT_TRUE(keepers.contains(bodies()));  // A pause between calls is no outage.
-  round_trip = 1h;
-  offer(200, 2s);
-  keepers.clear();
-  offer(200, 2s);
-  EXPECT_TRUE(keepers.empty());
+  EXPECT_EQ(bodies(), before + 3);
+}
+
+TEST_F(Batching, TheWindowBoundsWhatIsUnanswered) {
+  may_shed = true;
+  feedback.grant = {.window_bytes = 44 * kKiB, .shed_after_ms = 60};
+  round_trip = 20ms;
+  answers_a_second_after(10'000, 1s);
+  longest_wait = {};
+  EXPECT_NEAR(answers_a_second_after(10'000, {}), 1800, 250);  // About 40 calls in each trip.
+  EXPECT_LT(longest_wait, 100ms);
 }
 
 // Its answers are too far apart for shedding, and purchases are never shed.
@@ -151,6 +139,7 @@ TEST_F(Batching, AGroupFarBelowTheLoadIsSentCallsThatCanStillBeAnswered) {
   may_shed = true;
   timeout = 5s;
   answer_gap = 200ms;
+  feedback.grant.window_bytes = 128 * kKiB;
   for (const bool purchases : {false, true}) {
     urgent = purchases;
     offer(2000, 20s);
@@ -160,87 +149,32 @@ TEST_F(Batching, AGroupFarBelowTheLoadIsSentCallsThatCanStillBeAnswered) {
   }
 }
 
-TEST_F(Batching, ABusyGroupThatQueuesIsSentFewerBodies) {
+TEST_F(Batching, TheGrantSetsHowOftenBodiesLeave) {
   const auto bodies_in_a_second = [this] {
     offer(2000, 200ms);
     const uint64_t before = bodies();
     offer(2000, 1s);
     return bodies() - before;
   };
-  pressure = true;
+  round_trip = 6ms;
   EXPECT_GE(bodies_in_a_second(), 500);
-  round_trip = 18ms;
-  EXPECT_LE(bodies_in_a_second(), 85);
-  round_trip = 40ms;
-  EXPECT_GE(bodies_in_a_second(), 65);
-  pressure = false;
-  EXPECT_GE(bodies_in_a_second(), 195);
+  feedback.grant.gap_us = 5000;
+  EXPECT_NEAR(bodies_in_a_second(), 200, 5);
+  feedback.grant.rest_us = 20'000;
+  EXPECT_LE(bodies_in_a_second(), 70);  // Two leave before the next answer.
+  urgent = true;
+  EXPECT_NEAR(bodies_in_a_second(), 200, 5);
 }
 
-TEST_F(Batching, OnlyACrowdedGroupIsSentLessWhenItSlowsDown) {
-  const auto answers_in_a_second = [this] {
-    answered = 0;
-    offer(10'000, 1s);
-    return answered;
-  };
-  answers_in_a_second();
-  round_trip = 60ms;
-  answers_in_a_second();
-  EXPECT_GT(answers_in_a_second(), 9000);
-  may_shed = true;
-  healthy = wire::Feedback::kCrowded;
-  EXPECT_LT(answers_in_a_second(), 5000);
-}
-
-// What leaves past the window must use up the allowance, and shedding must not renew it.
-TEST_F(Batching, DemandPastCapacityGetsTheOldRateAndNotForLong) {
-  const auto answers_in = [this](int calls_per_s, Duration length) {
-    answered = 0;
-    offer(calls_per_s, length);
-    return answered;
-  };
-  answers_in(5000, 1s);
-  round_trip = 60ms;
-  may_shed = true;
-  answers_in(5000, 2s);
-  answers_in(20'000, 1s);
-  const size_t at_first = answers_in(20'000, 1s);
-  EXPECT_GT(at_first, 4500);
-  EXPECT_LT(at_first, 6500);
-  answers_in(20'000, 4s);
-  answers_in(10, 2s);
-  EXPECT_LT(answers_in(5000, 1s), 2500);
-}
-
-TEST_F(Batching, TheWindowGrowsToFillALongPath) {
+TEST_F(Batching, ALongPathIsFilled) {
   round_trip = 100ms;
-  may_shed = true;
-  offer(20'000, 3s);
-  answered = 0;
-  offer(20'000, 1s);
-  EXPECT_GT(answered, 19'000);
+  EXPECT_GT(answers_a_second_after(20'000, 3s), 19'000);
 }
 
-TEST_F(Batching, APathThatSuddenlyGrowsLongIsFilledAgainOnceTheOldOneIsForgotten) {
-  offer(5000, 1s);
-  round_trip = 300ms;
-  may_shed = true;
-  EXPECT_GT(answers_a_second_after(5000, 70s), 4500);
-}
-
-TEST_F(Batching, ADelayThatTheLeastWindowDoesNotShortenCostsOnlySeconds) {
+TEST_F(Batching, APathThatSuddenlyGrowsLongIsFilledAgain) {
   offer(2000, 1s);
   round_trip = 300ms;
-  may_shed = true;
   EXPECT_GT(answers_a_second_after(2000, 10s), 1800);
-}
-
-TEST_F(Batching, ADelayThatACrowdedReplicaExplainsKeepsTheWindowSmall) {
-  offer(2000, 1s);
-  round_trip = 300ms;
-  healthy = wire::Feedback::kCrowded;
-  may_shed = true;
-  EXPECT_LT(answers_a_second_after(2000, 10s), 500);
 }
 
 // Its bodies wait longer to fill than an overloaded queue may be old.
@@ -248,11 +182,9 @@ TEST_F(Batching, SheddingEndsWithTheRushOnALongPath) {
   round_trip = 80ms;
   may_shed = true;
   offer(2000, 1s);
+  feedback.grant.shed_after_ms = 60;
   offer(400'000, 1s);
-  offer(2000, 2s);
-  answered = 0;
-  offer(2000, 1s);
-  EXPECT_GT(answered, 1900);
+  EXPECT_GT(answers_a_second_after(2000, 2s), 1900);
 }
 
 TEST_F(Batching, SlowSyncsAtALowRateLeaveTheWindowOpenForARush) {
@@ -264,38 +196,21 @@ TEST_F(Batching, SlowSyncsAtALowRateLeaveTheWindowOpenForARush) {
   EXPECT_LE(longest_wait, round_trip + 20ms);
 }
 
-TEST_F(Batching, AStandingQueueBringsFewerCopies) {
-  healthy = first_replicas(5);
+TEST_F(Batching, PayloadsGoWhereTheSharesSay) {
   offer(1000, 100ms);
-  EXPECT_EQ(std::popcount(keepers[bodies()]), 5);
-  round_trip = 10ms;
+  EXPECT_EQ(keepers[bodies()], first_replicas(5));
+  feedback.grant.shares = {255, 0, 255, 255, 0};
   offer(1000, 100ms);
-  EXPECT_EQ(std::popcount(keepers[bodies()]), 3);
-}
-
-TEST_F(Batching, AKeeperThatWasOftenLateIsSparedForAWhile) {
-  constexpr ReplicaId kLate = 4;
-  pressure = true;
-  for (int round = 0; round < 100; ++round) {
-    healthy = first_replicas(5) & ~only(kLate);
-    offer(1000, 4ms);
-    healthy = first_replicas(5);
-    offer(1000, 4ms);
-  }
-  keepers.clear();
-  offer(1000, 100ms);
-  const size_t kept =
-      std::ranges::count_if(keepers, [](const auto& body) { return contains(body.second, kLate); });
-  EXPECT_LT(kept, keepers.size() / 5);
+  EXPECT_EQ(keepers[bodies()], only(0) | only(2) | only(3));
 }
 
 TEST_F(Batching, ABodyIsPackedAgainAfterASecondOnlyIfTheLeaderIsNotHeard) {
   lost = 10;
-  leader = 0;
+  feedback.leader = 0;
   may_shed = true;
   offer(100, 2s);
   EXPECT_LT(longest_wait, 1s);
-  leader = 1;
+  feedback.leader = 1;
   offer(100, 500ms);
   EXPECT_GT(longest_wait, 1s);  // So it has been answered.
 }

@@ -25,7 +25,7 @@ class OneWrite : public testing::Test, Network {
   }
 
   void hear(const wire::ClientNews& news, ByteView bytes = {}) {
-    Bytes message = encode(wire::ToClient{.news = news});
+    Bytes message = encode(wire::ToClient{.feedback = feedback, .news = news});
     append(message, bytes);
     channel_.on_datagram({.key = KeyKind::kSaleReply, .message = message}, now_);
     channel_.poll(now_);
@@ -45,6 +45,7 @@ class OneWrite : public testing::Test, Network {
     return sent_bytes_;
   }
 
+  wire::Feedback feedback;
   std::optional<Ending> ending;
 
  private:
@@ -64,11 +65,14 @@ TEST_F(OneWrite, IsAnsweredThroughTheBodyThatItWasPackedIntoAgain) {
   EXPECT_EQ(ending, Ending::kAnswered);
 }
 
-TEST_F(OneWrite, IsSentAgainSeldomToAGroupThatStaysSilent) {
+TEST_F(OneWrite, IsSentAgainOnlyWithCredit) {
+  feedback.live = true;
   EXPECT_GT(miss_for(500ms), 4 * kMiB);
-  const size_t later = miss_for(2s);
-  EXPECT_LT(later, kMiB);
-  EXPECT_GT(later, 100 * kKiB);
+  feedback.live = false;
+  EXPECT_LT(miss_for(100ms), kMiB);
+  EXPECT_EQ(miss_for(2s), 0);
+  feedback.reserve_bytes = 1;
+  EXPECT_GT(miss_for(1ms), 0);
 }
 
 }  // namespace

@@ -69,6 +69,7 @@ class Rig : public testing::Test {
                               .settings = {.max_datagram_bytes = 1472,
                                            .retained_bytes = 32 * kMiB,
                                            .warm_bytes = 0,
+                                           .priority = 0,
                                            .log_bytes = 16 * kMiB},
                               .power_cuts = true};
   LoadOptions traffic;

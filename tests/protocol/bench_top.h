@@ -30,16 +30,17 @@ class BenchTop : public testing::Test, Observer, Network, Directory, public Log 
     return {{{{{5, 5}, sequence}, built.digest}, {{9, 9}}, {built.core_size, extra_size, keepers}},
             std::move(built.bytes)};
   }
-  void deliver(const MadeBody& body) {
+  void deliver(const MadeBody& body, wire::Demand demand = {}) {
     const auto& [key, origin, shape] = body.ref;
-    intake.on_piece(
-        key.id.run, origin,
-        {key.id.sequence, key.digest, shape.core_size, shape.extra_size, 0, shape.keepers},
-        body.bytes);
+    intake.on_piece(key.id.run, origin,
+                    {key.id.sequence, key.digest, shape.core_size, shape.extra_size, 0,
+                     shape.keepers, 0, demand},
+                    body.bytes);
   }
 
   void hear(ReplicaId id, wire::Status status = {}, tessera::Run run = {}) {
     status.serial = roster[id].status.serial + 1;
+    status.sent_us = context.now.time_since_epoch().count();
     wire::Status own;
     roster.stamp(own);
     status.echoes_us[context.id] = own.sent_us;

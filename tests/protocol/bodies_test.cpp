@@ -91,7 +91,7 @@ TEST_F(Pool, TakesNoLateCopyOfAForgottenBody) {
   const auto& [key, origin, shape] = body.ref;
   repair.on_piece(1,
                   {.run = key.id.run,
-                   .asked_us = 1,
+                   .kind = wire::RepairPiece::Kind::kLast,
                    .piece = {key.id.sequence, key.digest, shape.core_size, shape.extra_size}},
                   body.bytes);
   EXPECT_EQ(pool.unordered_bytes(), 0);
@@ -115,13 +115,16 @@ TEST_F(Pool, WhenCrowdedDropsAPartThatCameAfterAWholeBody) {
   EXPECT_NE(pool.find(whole.ref.key), nullptr);
 }
 
-TEST_F(Pool, AfterALongOutageOrdersFromBothEnds) {
-  for (uint64_t sequence = 1; sequence <= 3; ++sequence) deliver(make_body(sequence));
+TEST_F(Pool, OrdersNoBodyThatItsCallersHaveGivenUp) {
+  for (uint64_t sequence = 1; sequence <= 3; ++sequence) {
+    deliver(make_body(sequence), {.awaited_ms = sequence == 2 ? uint16_t{5000} : uint16_t{1000}});
+  }
   context.now += 2s;
-  for (uint64_t sequence = 4; sequence <= 8; ++sequence) deliver(make_body(sequence));
+  deliver(make_body(4), {.awaited_ms = 1000});
   std::vector<uint64_t> order;
   while (const auto body = pool.take_to_order()) order.push_back(body->ref.key.id.sequence);
-  EXPECT_EQ(order, (std::vector<uint64_t>{8, 1, 7, 2, 6, 3, 4, 5}));
+  EXPECT_EQ(order, (std::vector<uint64_t>{2, 4}));
+  EXPECT_EQ(context.counters.bodies_abandoned, 2);
 }
 
 TEST_F(Repair, AsksEachPeerOnceBeforeTheClient) {
@@ -136,7 +139,7 @@ TEST_F(Repair, AsksEachPeerOnceBeforeTheClient) {
     const auto& [peer, ask] = asks[0];
     EXPECT_EQ(ask.wants.at(0).key.id.sequence, 2);
     asked.push_back(peer);
-    repair.on_lack(peer, {ask.asked_us, {ask.wants[0].key}});
+    repair.on_lack(peer, {{ask.wants[0].key}});
   }
   std::ranges::sort(asked);
   EXPECT_EQ(asked, (std::vector<ReplicaId>{1, 2, 3, 4}));

@@ -1,14 +1,14 @@
 // How a replica judges the queue into it.
-#include <gtest/gtest.h>
-
-#include "tessera/peers/flood.h"
+#include "protocol/bench_top.h"
 #include "tessera/peers/pull_window.h"
 
 namespace tessera::peers {
 namespace {
 
-class Floods : public testing::Test {
+class Floods : public BenchTop {
  protected:
+  Floods() { measure(); }
+
   // Moves the queue by `step` every 10 ms. Returns whether it was ever taken for a longer path.
   bool move_to(Duration goal, Duration step) {
     bool outlasted = false;
@@ -19,13 +19,14 @@ class Floods : public testing::Test {
     return outlasted;
   }
   bool measure() {
-    now += 10ms;
-    flood.measure(queue_, now);
-    return flood.outlasts_any_queue(now);
+    context.now += 10ms;
+    paths.hear(
+        1, false,
+        {.sent_us = static_cast<uint64_t>((context.now - queue_).time_since_epoch().count())}, {});
+    return queue_ > 0us && paths.intake_wait() == 0us;
   }
 
-  Flood flood;
-  Instant now{1h};
+  Paths paths{context};
 
  private:
   Duration queue_{};
@@ -33,19 +34,19 @@ class Floods : public testing::Test {
 
 TEST_F(Floods, AQueueThatDrainsIsNoLongerPath) {
   for (const Duration step : {100ms, 10ms, 2ms}) {
-    EXPECT_FALSE(move_to(2s, 9ms));
+    EXPECT_FALSE(move_to(800ms, 9ms));
     EXPECT_FALSE(move_to(50ms, step));
-    EXPECT_TRUE(flood.on(now));
+    EXPECT_TRUE(paths.flooded());
     move_to(0ms, step);
-    EXPECT_FALSE(flood.on(now));
+    EXPECT_FALSE(paths.flooded());
   }
 }
 
 TEST_F(Floods, ADelayThatStaysIsOne) {
   move_to(200ms, 200ms);
-  const Instant began = now;
-  while (!measure()) ASSERT_LT(now, began + 800ms);
-  EXPECT_GT(now, began + 400ms);
+  const Instant began = context.now;
+  while (!measure()) ASSERT_LT(context.now, began + 800ms);
+  EXPECT_GT(context.now, began + 400ms);
 }
 
 TEST(PullWindows, WhatGatheredDuringAPauseIsNoRate) {

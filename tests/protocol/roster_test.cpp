@@ -28,11 +28,10 @@ TEST_F(RosterTest, AFollowerThatMissesAHeartbeatStillCountsForAWhile) {
   EXPECT_FALSE(roster.follows(1, 500ms));
 }
 
-TEST_F(RosterTest, APeerWithAQueueIntoItTrails) {
+TEST_F(RosterTest, APeerWithAQueueIntoItIsNotAsked) {
   roster.hear(header(1, 0), {}, {.serial = 1, .queue_ms = 20});
   roster.hear(header(2, 0), {}, {.serial = 1, .queue_ms = 200});
-  EXPECT_FALSE(contains(roster.crowding().trailing(), 1));
-  EXPECT_TRUE(contains(roster.crowding().trailing(), 2));
+  EXPECT_EQ(roster.paths().prompt_among(only(1) | only(2)), only(1));
 }
 
 }  // namespace

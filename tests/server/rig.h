@@ -147,7 +147,7 @@ class Sale : public testing::Test {
   cluster::LocalCluster cluster_{
       {.folder = scratch_ / "cluster",
        .program = TESSERA_PROGRAM,
-       .settings = {.retained_bytes = kMiB, .warm_bytes = 0, .log_bytes = 16 * kMiB},
+       .settings = {.retained_bytes = kMiB, .warm_bytes = 0, .priority = 0, .log_bytes = 16 * kMiB},
        .power_cuts = true}};
   client::Client web_{client::load_options(cluster_.config_file())};
   api::EventId event_ = 0;

@@ -16,6 +16,7 @@ class Rollbacks : public Scenario {
     buy_the_seats();
     wait(100ms);
     for (const ReplicaId id : losing_power) node(id).cut_power();
+    if (!losing_power.empty()) wait(10ms);  // A heartbeat that is still on its way would expose it.
     node(c).restore_with_mark(earlier, mark);
   }
 

@@ -33,7 +33,7 @@ class OnRealDisk : public testing::TestWithParam<RealDisk::Writes> {
     const OpenedLog opened = directory_->open_log(collect_into(records));
     EXPECT_EQ(opened.problem + directory_->rejoin_reason(), "");
     const auto tell = [this](auto& field) {
-      return [this, &field](auto news) {
+      return [this, &field](auto news, auto... /*rest*/) {
         const std::lock_guard lock(mutex_);
         EXPECT_GT(news, field);
         field = std::move(news);

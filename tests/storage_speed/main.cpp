@@ -77,7 +77,7 @@ void measure_log(const Path& folder, size_t record_bytes, size_t records_per_s) 
   waits_us.reserve(count);
   const auto start = Clock::now();
   const auto due = [&](size_t i) { return start + Micros(1e6 * i / records_per_s); };
-  const auto synced = [&](WriteId write) {
+  const auto synced = [&](WriteId write, Duration /*mark_wait*/) {
     const auto now = Clock::now();
     while (waits_us.size() < write) waits_us.push_back(Micros(now - due(waits_us.size())).count());
   };

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "tessera/wire/grant.h"
+
 namespace tessera::wire {
 namespace {
 
@@ -48,13 +50,15 @@ TEST(Body, ClientsCannotGiveTwoCoresOneDigest) {
   EXPECT_NE(build(1).digest, build(2).digest);
 }
 
-TEST(Keepers, RotateEvenlyOverTheHealthy) {
+TEST(Keepers, AreAMajorityDrawnByTheShares) {
+  const Shares shares{255, 204, 0, 204, 102};
   std::array<int, 5> kept{};
-  for (uint64_t sequence = 1; sequence <= 400; ++sequence) {
-    const ReplicaSet keepers = rotating_keepers({kClient, sequence}, 0b11011, 3);
+  for (uint64_t sequence = 1; sequence <= 2550; ++sequence) {
+    const ReplicaSet keepers = draw_keepers({kClient, sequence}, shares, 5);
+    ASSERT_EQ(std::popcount(keepers), 3);
     for (ReplicaId id = 0; id < 5; ++id) kept[id] += contains(keepers, id) ? 1 : 0;
   }
-  EXPECT_EQ(kept, (std::array{300, 300, 0, 300, 300}));
+  for (ReplicaId id = 0; id < 5; ++id) EXPECT_NEAR(kept[id], 10 * shares[id], shares[id] / 4.0);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 
 #include "tessera/bench/flights.h"
 #include "tessera/net/poll.h"
+#include "tessera/os/priority.h"
 #include "tessera/workload/arrivals.h"
 
 namespace tessera::bench {
@@ -56,7 +57,7 @@ void go_before_the_replicas() {
     uint64_t period = 0;
   } wish;
   syscall(SYS_sched_setattr, 0, &wish, 0);
-  setpriority(PRIO_PROCESS, 0, wish.nice - 15);
+  os::raise_priority(15);
 }
 
 }  // namespace

@@ -180,13 +180,16 @@ void Flights::on_reply(FlightId id, Instant sent, const client::Reply& reply) {
   if (reply.cause != client::Cause::kRejected) flight.group = reply.group;
   if (reply.cause != client::Cause::kAnswered || !reply.result) {
     flight.in_doubt |= reply.outcome == client::Outcome::kUnknown;
-    flight.shed |= reply.cause == client::Cause::kShed;
+    if (reply.cause == client::Cause::kShed) {
+      flight.shed = true;
+      links_.tally.shed_waits.add(flight.last_ended - sent);
+    }
     if (reply.cause == client::Cause::kClosed) return orphans_.push_back(id);
   } else if (!std::exchange(flight.answered, true)) {
     if (flight.settling) {
       ++links_.tally.settled;
     } else {
-      count(flight, outcome_of(request, *reply.result));
+      count(flight, outcome_of(request, *reply.result), reply.stages);
       total_wait_ += flight.last_ended - flight.intended;
       links_.buyers.answered(request, *reply.result, flight.last_ended - start_);
     }
@@ -194,13 +197,14 @@ void Flights::on_reply(FlightId id, Instant sent, const client::Reply& reply) {
   release(id);
 }
 
-void Flights::count(const Flight& flight, Outcome outcome) {
+void Flights::count(const Flight& flight, Outcome outcome, const Stages& stages) {
   links_.tally.count({.group = flight.group.value_or(api::group_of(flight.request.event)),
                       .outcome = outcome,
                       .purchase = flight.request.op == Op::kPurchase,
                       .was_shed = flight.shed,
                       .intended = flight.intended - start_,
-                      .ended = flight.last_ended - start_});
+                      .ended = flight.last_ended - start_,
+                      .stages = stages});
 }
 
 void Flights::release(FlightId id) {

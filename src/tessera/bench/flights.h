@@ -67,7 +67,7 @@ class Flights {
   void plan_retry(FlightId id, Instant now);
   void send_retries(Instant now);
   void on_reply(FlightId id, Instant sent, const client::Reply& reply);
-  void count(const Flight& flight, Outcome outcome);
+  void count(const Flight& flight, Outcome outcome, const Stages& stages = {});
   void release(FlightId id);
 
   const Plan& plan_;

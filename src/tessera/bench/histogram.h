@@ -16,15 +16,19 @@ struct Histogram {
   std::vector<uint64_t> counts;
   uint64_t infinite = 0;
 
+  static size_t bucket_of(Duration wait) {
+    const auto us = static_cast<uint64_t>(std::max<int64_t>(wait.count(), 0));
+    const int shift = std::max(0, static_cast<int>(std::bit_width(us)) - Bits - 1);
+    return (static_cast<size_t>(shift) << Bits) + (us >> shift);
+  }
+
   // An absent wait is infinitely long.
   void add(std::optional<Duration> wait) {
     if (!wait) {
       ++infinite;
       return;
     }
-    const auto us = static_cast<uint64_t>(std::max<int64_t>(wait->count(), 0));
-    const int shift = std::max(0, static_cast<int>(std::bit_width(us)) - Bits - 1);
-    const size_t bucket = (static_cast<size_t>(shift) << Bits) + (us >> shift);
+    const size_t bucket = bucket_of(*wait);
     if (bucket >= counts.size()) counts.resize(bucket + 1);
     ++counts[bucket];
   }

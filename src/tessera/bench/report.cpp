@@ -30,6 +30,15 @@ json::object quantiles(const FineHistogram& waits) {
           {"max", millis(waits.quantile(1))}};
 }
 
+json::object stages_between(const StageTally& tally, double from, double to) {
+  const auto means = tally.means_ms(from, to);
+  json::object stages;
+  for (size_t stage = 0; stage < kStageNames.size(); ++stage)
+    stages[kStageNames[stage]] = means[stage];
+  stages["generator"] = means.back();
+  return stages;
+}
+
 json::object check_of(const Results& results) {
   const check::Verdict& verdict = results.verdict;
   json::object flaws;
@@ -69,11 +78,14 @@ json::array groups_of(const Tally& tally, size_t group_count, Duration duration)
     uint64_t answered = 0;
     for (const Second& second : group.seconds) {
       answered += second.answered;
+      const CoarseHistogram finite{second.waits.counts};
       series.push_back(json::object{{"second", series.size()},
                                     {"offered", second.waits.total()},
                                     {"answered", second.answered},
                                     {"p50_ms", millis(second.waits.quantile(0.5))},
-                                    {"p99_ms", millis(second.waits.quantile(0.99))}});
+                                    {"p99_ms", millis(second.waits.quantile(0.99))},
+                                    {"failed", second.waits.infinite},
+                                    {"answered_p99_ms", millis(finite.quantile(0.99))}});
     }
     groups.push_back(json::object{{"group", id},
                                   {"answered", answered},
@@ -139,6 +151,9 @@ void add_clients_view(json::object& report, const Plan& plan, const Results& res
   report["answered_per_s"] = tally.answered() / seconds_of(plan.workload.duration);
   report["latency_ms"] = quantiles(tally.waits);
   report["purchase_latency_ms"] = quantiles(tally.purchase_waits);
+  report["shed_latency_ms"] = quantiles(tally.shed_waits);
+  report["stages_ms"] = {{"median", stages_between(tally.stages, 0.45, 0.55)},
+                         {"slowest", stages_between(tally.stages, 0.99, 1)}};
   report["outcomes"] = outcomes_of(tally);
   report["state_changing_share"] = share(tally.state_changing(), tally.offered());
   report["seats_sold"] = results.verdict.places_sold;
@@ -151,6 +166,7 @@ void add_clients_view(json::object& report, const Plan& plan, const Results& res
   const channel::Traffic& traffic = tally.traffic;
   report["client_resend_share"] = share(traffic.bodies_resent, traffic.bodies);
   report["thinned_share"] = share(traffic.bodies_thinned, traffic.bodies);
+  report["relayed_share"] = share(traffic.bodies_relayed, traffic.bodies);
   report["client_traffic"] = {{"bodies", traffic.bodies},
                               {"probes", traffic.probes},
                               {"bytes", traffic.bytes},

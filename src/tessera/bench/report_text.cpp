@@ -51,7 +51,21 @@ std::string waits_line(const json::value& report) {
   if (report.at("outcomes").as_object().contains("purchased")) {
     line += fmt::format("; purchases' p99 {:.2f} ms", at("/purchase_latency_ms/p99"));
   }
+  if (!report.at_pointer("/shed_latency_ms/max").is_null()) {
+    line += fmt::format("; shed after at most {:.0f} ms", at("/shed_latency_ms/max"));
+  }
   return line;
+}
+
+std::string stages_line(const json::value& stages) {
+  double total = 0;
+  for (const auto& [name, ms] : stages.as_object()) total += number(ms, "");
+  std::vector<std::string> parts;
+  for (const auto& [name, ms] : stages.as_object()) {
+    parts.push_back(fmt::format("{} {:.0f}%", std::string_view(name),
+                                total > 0 ? 100 * number(ms, "") / total : 0));
+  }
+  return fmt::format("{:.1f} ms: {}", total, fmt::join(parts, ", "));
 }
 
 std::string outcomes_line(const json::value& report) {
@@ -133,6 +147,8 @@ std::string summary_of(const json::object& object) {
   line("rate", fmt::format("{:.0f} answers/s; {:.0f} of {:.0f} requests answered",
                            at("/answered_per_s"), at("/answered"), at("/offered")));
   line("waits", waits_line(report));
+  line("median", stages_line(report.at_pointer("/stages_ms/median")));
+  line("slowest 1%", stages_line(report.at_pointer("/stages_ms/slowest")));
   line("outcomes", outcomes_line(report));
   line("sales", fmt::format("{:.0f} seats sold; {:.1f}% of requests changed state",
                             at("/seats_sold"), 100 * at("/state_changing_share")));
@@ -140,9 +156,11 @@ std::string summary_of(const json::object& object) {
                               100 * at("/leader_share/replies"), 100 * at("/leader_share/repairs"),
                               100 * at("/leader_share/bytes_sent")));
   line("replicas", replicas_line(report));
-  line("clients", fmt::format("{:.0f} bodies, {:.3f}% sent again, {:.1f}% thinned; {:.0f} probes",
-                              at("/client_traffic/bodies"), 100 * at("/client_resend_share"),
-                              100 * at("/thinned_share"), at("/client_traffic/probes")));
+  line("clients",
+       fmt::format(
+           "{:.0f} bodies, {:.3f}% sent again, {:.1f}% thinned, {:.1f}% relayed; {:.0f} probes",
+           at("/client_traffic/bodies"), 100 * at("/client_resend_share"),
+           100 * at("/thinned_share"), 100 * at("/relayed_share"), at("/client_traffic/probes")));
   line("faults",
        fmt::format("{} of {} struck; elections {:.0f}, longest silence {:.0f} ms, longest "
                    "transfer stall {:.0f} ms",

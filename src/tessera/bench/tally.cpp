@@ -76,6 +76,7 @@ void Tally::count(const Ending& ending) {
     ++grown_to(group.seconds, ending.ended / 1s).answered;
     if (!ending.was_shed) wait = ending.ended - ending.intended;
   }
+  if (wait) stages.add(*wait, ending.stages);
   waits.add(wait);
   grown_to(group.seconds, ending.intended / 1s).waits.add(wait);
   if (ending.purchase) purchase_waits.add(wait);
@@ -85,6 +86,8 @@ void Tally::merge(const Tally& other) {
   add_fields(outcomes, other.outcomes);
   waits.merge(other.waits);
   purchase_waits.merge(other.purchase_waits);
+  shed_waits.merge(other.shed_waits);
+  stages.merge(other.stages);
   lag.merge(other.lag);
   for (size_t id = 0; id < other.groups.size(); ++id) {
     GroupTally& group = grown_to(groups, id);

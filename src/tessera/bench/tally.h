@@ -5,6 +5,7 @@
 #include "tessera/bench/gateway_tally.h"
 #include "tessera/bench/histogram.h"
 #include "tessera/bench/request.h"
+#include "tessera/bench/stage_tally.h"
 #include "tessera/channel/channel.h"
 
 namespace tessera::bench {
@@ -57,12 +58,15 @@ struct Ending {
   bool was_shed = false;  // Even if a retry was then answered, it counts as infinitely late.
   Duration intended{};
   Duration ended{};
+  Stages stages;
 };
 
 struct Tally {
   std::array<uint64_t, kOutcomeCount> outcomes{};
   FineHistogram waits;
   FineHistogram purchase_waits;
+  FineHistogram shed_waits;  // From a call to its being shed.
+  StageTally stages;
   FineHistogram lag;  // How long after its intended time the generator got to each request.
   std::vector<GroupTally> groups;
   uint64_t retries = 0;

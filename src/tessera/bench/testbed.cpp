@@ -56,6 +56,7 @@ void fit_settings(Settings& settings, size_t replicas, uint64_t free_disk_bytes,
   // A little would only waste huge pages.
   const size_t warm_bytes = std::min<size_t>(Settings{}.warm_bytes, memory_bytes / 6 / replicas);
   settings.warm_bytes = warm_bytes < 512 * kMiB ? 0 : warm_bytes;
+  settings.priority = 0;
   lower(settings.pool_bytes, memory_bytes / 4 / replicas);
 }
 

@@ -58,6 +58,8 @@ struct Body {
   wire::BodyRef ref;  // The digest and the shape are zero while only a gap shows that it exists.
   Content content;
   Instant first_seen;
+  wire::Demand demand;
+  Instant awaited_until = kNever;
   bool urgent = false;
   bool from_client = false;  // Some of it came here directly.
 

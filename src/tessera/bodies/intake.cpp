@@ -9,7 +9,8 @@ namespace {
 constexpr uint64_t kMaxGap = 64;
 // Further senders are served too, but their losses show only through entries and offers.
 constexpr size_t kMaxSenders = 65536;
-constexpr Duration kSenderLife = 10s;
+constexpr Duration kCountPeriod = 500ms;
+constexpr int kPeriodsRemembered = 20;
 
 }  // namespace
 
@@ -23,6 +24,7 @@ Intake::Sender& Intake::hear(Run run, const wire::Origin& origin) {
   Sender& sender = known != senders_.end()         ? known->second
                    : senders_.size() < kMaxSenders ? senders_[run]
                                                    : untracked_ = {};
+  if (sender.heard < period_began_) ++(origin.is_client() ? now_.direct : now_.relayed);
   sender.heard = context_.now;
   sender.origin = origin;
   return sender;
@@ -31,7 +33,7 @@ Intake::Sender& Intake::hear(Run run, const wire::Origin& origin) {
 std::vector<std::pair<Run, wire::Origin>> Intake::heard_since(Instant since) const {
   std::vector<std::pair<Run, wire::Origin>> heard;
   for (const auto& [run, sender] : senders_) {
-    if (sender.heard >= since) heard.emplace_back(run, sender.origin);
+    if (sender.heard >= since && sender.origin.is_client()) heard.emplace_back(run, sender.origin);
   }
   // The table's own order differs from run to run.
   std::ranges::sort(heard, {}, &std::pair<Run, wire::Origin>::first);
@@ -42,15 +44,19 @@ void Intake::on_piece(Run run, const wire::Origin& origin, const wire::BodyPiece
                       ByteView bytes) {
   const wire::BodyId id{run, piece.sequence};
   const bool resent = (piece.flags & wire::BodyPiece::kResent) != 0;
+  const auto known = senders_.find(run);
+  // What a shut door kept out is fetched once entries name it, in their order.
+  const bool kept_out =
+      known != senders_.end() && known->second.heard <= shut_ + 2 * context_.settings.heartbeat;
   Sender& sender = hear(run, origin);
   const bool news = id.sequence > sender.highest;
+  if (news && kept_out) sender.highest = id.sequence - 1;
   note_sequence(sender, id, origin);
-  if (piece.offset == 0) sender.turned_away = false;
   // One late copy of a datagram would take the room of a whole body, which nobody will finish.
   if (!news && !pool_.find({id, piece.digest})) return TESSERA_MARK("late piece of a body");
 
-  const BodyPtr body = pool_.admit({{id, piece.digest}, origin, piece.shape()},
-                                   (piece.flags & wire::BodyPiece::kUrgent) != 0);
+  const BodyPtr body =
+      pool_.admit(run, origin, piece, (piece.flags & wire::BodyPiece::kUrgent) != 0);
   if (!body) return;
   body->from_client = true;
   if (!resent) repair_.came_from_client(*body);
@@ -73,8 +79,7 @@ void Intake::on_piece(Run run, const wire::Origin& origin, const wire::BodyPiece
 void Intake::note_sequence(Sender& sender, const wire::BodyId& id, const wire::Origin& origin) {
   if (id.sequence <= sender.highest) return;
   if (sender.unfinished) repair_.lost(std::exchange(sender.unfinished, nullptr));
-  // What a shut door kept out is fetched once entries name it, in their order.
-  if (sender.highest > 0 && id.sequence - sender.highest <= kMaxGap && !sender.turned_away) {
+  if (sender.highest > 0 && id.sequence - sender.highest <= kMaxGap) {
     for (uint64_t skipped = sender.highest + 1; skipped < id.sequence; ++skipped) {
       TESSERA_MARK("gap in a sender's numbers");
       BodyPtr body = pool_.expect({id.run, skipped}, origin);
@@ -98,8 +103,8 @@ void Intake::on_named(const BodyPtr& body) {
   repair_.count_named();
   if (body->content.has_extra()) return;
   const auto sender = senders_.find(body->ref.key.id.run);
-  if (sender != senders_.end() &&
-      (sender->second.turned_away || sender->second.highest > body->ref.key.id.sequence)) {
+  if (shut_ >= context_.now - context_.settings.heartbeat ||
+      (sender != senders_.end() && sender->second.highest > body->ref.key.id.sequence)) {
     repair_.lost(body);
   } else {
     repair_.overdue(body);
@@ -107,10 +112,12 @@ void Intake::on_named(const BodyPtr& body) {
 }
 
 void Intake::poll() {
-  if (context_.now < next_sweep_) return;
-  next_sweep_ = context_.now + kSenderLife;
-  absl::erase_if(
-      senders_, [&](const auto& entry) { return entry.second.heard + kSenderLife < context_.now; });
+  if (context_.now < period_began_ + kCountPeriod) return;
+  period_began_ = context_.now;
+  before_ = std::exchange(now_, {});
+  if (++periods_ % kPeriodsRemembered != 0) return;
+  const Instant forgotten = context_.now - kPeriodsRemembered * kCountPeriod;
+  absl::erase_if(senders_, [&](const auto& entry) { return entry.second.heard < forgotten; });
 }
 
 }  // namespace tessera::bodies

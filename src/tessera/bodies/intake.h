@@ -17,10 +17,19 @@ class Intake {
   void on_offer(const wire::BodyKey& key);
   // An entry names this body.
   void on_named(const BodyPtr& body);
-  // This client has been told to send no bodies, so none are waited for.
-  void on_turned_away(Run run, const wire::Origin& origin) { hear(run, origin).turned_away = true; }
-  // It has been told that it may send them again.
-  void on_let_in(Run run, const wire::Origin& origin) { hear(run, origin); }
+  // While its door is shut, what entries name is fetched at once, and gaps show no loss.
+  void set_shut(bool shut) {
+    if (shut) shut_ = context_.now;
+  }
+  // This client has sent requests for this replica to pack.
+  void on_relayed(Run run) { hear(run, {}); }
+
+  void on_probe(Run run, const wire::Origin& origin) { hear(run, origin); }
+
+  // How many clients have lately sent bodies here, and how many have sent requests to pack.
+  [[nodiscard]] size_t direct_clients() const { return std::max(now_.direct, before_.direct); }
+  [[nodiscard]] size_t relayed_clients() const { return std::max(now_.relayed, before_.relayed); }
+  // The clients whose bodies have come since then.
   [[nodiscard]] std::vector<std::pair<Run, wire::Origin>> heard_since(Instant since) const;
   void poll();
 
@@ -30,7 +39,10 @@ class Intake {
     BodyPtr unfinished;  // The newest body, while its last datagram is still to come.
     Instant heard;
     wire::Origin origin;
-    bool turned_away = false;
+  };
+  struct Count {
+    size_t direct = 0;
+    size_t relayed = 0;
   };
 
   Sender& hear(Run run, const wire::Origin& origin);
@@ -41,7 +53,12 @@ class Intake {
   Repair& repair_;
   absl::flat_hash_map<Run, Sender> senders_;
   Sender untracked_;
-  Instant next_sweep_;
+  Instant shut_ = Instant::min();  // When it last was.
+  // Clients are counted afresh in each period.
+  Instant period_began_;
+  Count now_;
+  Count before_;
+  size_t periods_ = 0;
 };
 
 // Whether a piece's bytes lie within a body that may exist.

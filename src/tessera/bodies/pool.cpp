@@ -10,8 +10,6 @@ constexpr Duration kUnorderedLife = 3s;
 // In a pool that is filling up, parts of bodies that nobody will finish must not keep whole ones
 // out.
 constexpr Duration kCrowdedPartLife = 300ms;
-// Longer than a failover. A queue this old is likely full of bodies that their clients gave up on.
-constexpr Duration kStaleQueue = 1s;
 
 size_t charge(const Body& body) { return sizeof(Body) + body.ref.shape.size(); }
 
@@ -56,7 +54,9 @@ void Pool::reshape(Body& body, const wire::BodyRef& ref) {
   body.content.clear();
 }
 
-BodyPtr Pool::admit(const wire::BodyRef& ref, bool urgent) {
+BodyPtr Pool::admit(Run run, const wire::Origin& origin, const wire::BodyPiece& piece,
+                    bool urgent) {
+  const wire::BodyRef ref{{{run, piece.sequence}, piece.digest}, origin, piece.shape()};
   BodyPtr body = find(ref.key);
   if ((!body || !body->known()) && !has_room(urgent)) {
     TESSERA_MARK("pool full");
@@ -71,6 +71,9 @@ BodyPtr Pool::admit(const wire::BodyRef& ref, bool urgent) {
     return nullptr;
   }
   body->urgent |= urgent;
+  body->demand = piece.demand;
+  const uint16_t awaited_ms = piece.demand.awaited_ms;
+  body->awaited_until = awaited_ms == UINT16_MAX ? kNever : context_.now + awaited_ms * 1ms;
   return latest_ = body;
 }
 
@@ -134,28 +137,24 @@ void Pool::erase(Body& body) {
 }
 
 BodyPtr Pool::next_to_order() {
-  while (!to_order_.empty() && (to_order_.front()->names > 0 || !to_order_.front()->pooled)) {
-    to_order_.front()->queued = false;
-    to_order_.pop_front();
+  for (; !to_order_.empty(); to_order_.pop_front()) {
+    Body& body = *to_order_.front();
+    if (body.names == 0 && body.pooled) {
+      if (context_.now < body.awaited_until) return to_order_.front();
+      TESSERA_MARK("body abandoned");
+      ++context_.counters.bodies_abandoned;
+      erase(body);
+    }
+    body.queued = false;
   }
-  return to_order_.empty() ? nullptr : to_order_.front();
+  return nullptr;
 }
 
 BodyPtr Pool::take_to_order() {
   BodyPtr body = next_to_order();
   if (!body) return nullptr;
-  newest_turn_ = !newest_turn_ && body->first_seen + kStaleQueue < context_.now;
-  if (newest_turn_) {
-    TESSERA_MARK("newest body ordered first");
-    do {
-      body = std::move(to_order_.back());
-      to_order_.pop_back();
-      body->queued = false;
-    } while (body->names > 0 || !body->pooled);
-  } else {
-    body->queued = false;
-    to_order_.pop_front();
-  }
+  body->queued = false;
+  to_order_.pop_front();
   return body;
 }
 

@@ -19,7 +19,7 @@ class Pool {
   // A zero digest matches any body of that ID.
   [[nodiscard]] BodyPtr find(const wire::BodyKey& key) const;
   // Finds the body, or makes room for it. Null if the pool is full or the shapes disagree.
-  BodyPtr admit(const wire::BodyRef& ref, bool urgent);
+  BodyPtr admit(Run run, const wire::Origin& origin, const wire::BodyPiece& piece, bool urgent);
   // Notes a body of which only the ID is known. Null if it is here already, or the pool is full.
   BodyPtr expect(const wire::BodyId& id, const wire::Origin& origin);
   void fill(const BodyPtr& body, uint32_t offset, ByteView bytes, bool checked_core = false);
@@ -29,10 +29,9 @@ class Pool {
   // With its last name gone, a committed body is forgotten, and any other can be ordered again.
   void unname(const BodyPtr& body);
 
-  // The oldest whole body that no entry names, or null.
+  // The oldest whole body that no entry names and a caller still awaits, or null.
   BodyPtr next_to_order();
-  // The same, for a caller that names it at once. After a long outage every other call takes the
-  // newest instead, so that live calls don't wait behind all the abandoned ones.
+  // The same, for a caller that names it at once.
   BodyPtr take_to_order();
   // Up to `limit` such bodies that have waited `age`: those that no call has given yet, or else the
   // others, taking turns from call to call.
@@ -68,7 +67,6 @@ class Pool {
   size_t swept_ = 0;  // This many of the oldest hold no incomplete body.
   size_t unordered_bytes_ = 0;
   size_t offer_turn_ = 0;
-  bool newest_turn_ = false;
 };
 
 }  // namespace tessera::bodies

@@ -1,7 +1,6 @@
 #include "tessera/bodies/repair.h"
 
 #include "tessera/base/hooks.h"
-
 namespace tessera::bodies {
 namespace {
 
@@ -21,8 +20,6 @@ constexpr Duration kMostQueueing = 15ms;
 constexpr Duration kStarvedLasts = 300ms;
 constexpr Duration kMinGrace = 100us;
 constexpr Duration kMaxGrace = 30ms;
-constexpr Duration kMaxRoundTrip = 50ms;
-constexpr Duration kMaxUnqueuedRoundTrip = 500ms;
 // A peer that leaves its requests unanswered for the first of these is passed over until the
 // second.
 constexpr Duration kDeafAfter = 50ms;
@@ -42,7 +39,7 @@ std::pair<Rank, Index> place(const BodyPtr& body) {
 
 }  // namespace
 
-Duration Repair::allowed_wait() const { return unqueued_round_trip_ + kMostQueueing; }
+Duration Repair::allowed_wait() const { return roster_.distance() + kMostQueueing; }
 
 bool Repair::wants_extra(const Body& body) const {
   if (body.names > 0) return context_.now < body.extra_wanted_until;
@@ -66,7 +63,7 @@ size_t Repair::expected_bytes(const Body& body) const {
   if (!body.known()) return kUnknownBodyBytes;
   size_t bytes = 0;
   for (const wire::Range range : missing(body)) bytes += range.end - range.begin;
-  return std::min(bytes, kServedBytesPerWant);
+  return std::min(bytes, wire::kBurstBytes);
 }
 
 void Repair::count(Load& load, const Body& body) const {
@@ -109,13 +106,13 @@ bool Repair::awaited() const {
 }
 
 void Repair::count_named() {
-  if (++named_ % 100 == 0) grace_ = std::max(grace_ - grace_ / 16, kMinGrace);
+  if (++named_ % 20 == 0) grace_ = std::max(grace_ - grace_ / 16, kMinGrace);
 }
 
 // A peer can be heard and yet hear nothing, and each request to it would cost a timeout.
 bool Repair::deaf(ReplicaId peer) const {
   if (!awaited_since_[peer] || unanswered_[peer] < kDeafRequests) return false;
-  const Duration silence = context_.now - *awaited_since_[peer] - distances_.to(peer);
+  const Duration silence = context_.now - *awaited_since_[peer] - roster_.paths().distance(peer);
   return silence > kDeafAfter && silence < kDeafUntil;
 }
 
@@ -126,21 +123,20 @@ ReplicaSet Repair::sources(const Body& body) const {
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     if (roster_.alive(id) && !roster_[id].status.catching_up && !deaf(id)) open |= only(id);
   }
-  open = distances_.near_among(open & context_.others() & ~body.search.tried);
   // One slow peer would hold the whole window.
-  if (const ReplicaSet prompt = open & ~roster_.crowding().trailing()) open = prompt;
+  open = roster_.paths().prompt_among(open & context_.others() & ~body.search.tried);
 
   // Only the leader is sure to have a core, and a try in vain would take long.
-  if (blocks_log(body) && contains(open, context_.leader) && distances_.to(context_.leader) > 0us) {
+  if (blocks_log(body) && contains(open, context_.leader) &&
+      roster_.paths().distance(context_.leader) > kDeafAfter) {
     return only(context_.leader);
   }
 
   ReplicaSet holders = context_.everyone();
   if (body.known()) {
     if (wants_extra(body) && body.ref.shape.extra_size > 0) holders = body.ref.shape.keepers;
-  } else if (context_.membership.is_quorum(roster_.healthy())) {
-    holders =
-        wire::rotating_keepers(body.ref.key.id, roster_.healthy(), context_.membership.quorum());
+  } else {
+    holders = wire::draw_keepers(body.ref.key.id, roster_.grant().grant.shares, context_.size());
   }
   const ReplicaSet followers = ~only(context_.leader);
   for (const int kind :
@@ -165,19 +161,19 @@ void Repair::ask(Body& body, Load& load, size_t budget) {
     search.asked_at = context_.now;
     count(load, body);
     search.tried |= only(peer);
-    search.due = context_.now + std::max(timeout(), distances_.to(peer) * 5 / 4);
+    search.due = context_.now + std::max(timeout(), roster_.paths().distance(peer) * 5 / 4);
     asks_[peer].wants.push_back({body.ref.key, missing(body)});
     if ((asks_[peer].wants.size() + 1) * kMaxWantBytes + 16 > post_.peer_room()) flush(peer);
     return;
   }
   TESSERA_MARK("repair budget spent");
-  search.due = context_.now + round_trip_ / 2 + 100us;
+  search.due = context_.now + roster_.round_trip() / 2 + 100us;
 }
 
 void Repair::ask_client(Body& body, Load& load) {
   TESSERA_MARK("repair from the client");
   Search& search = body.search;
-  if (body.ref.origin.address != Address{}) {  // An offer does not say where the client is.
+  if (body.ref.origin.is_client()) {
     post_.to_client(body.ref.origin, body.ref.key.id.run,
                     wire::BodyMissing{body.ref.key.id.sequence, missing(body)});
     search.client_asked = true;
@@ -199,30 +195,30 @@ void Repair::flush(ReplicaId peer) {
     unanswered_[peer] = 0;
   }
   ++unanswered_[peer];
-  asks_[peer].asked_us = context_.now.time_since_epoch().count() | 1;
   post_.to_peers(only(peer), std::exchange(asks_[peer], {}));
 }
 
 // Ends the searches that are over, and the waits that have timed out.
 Repair::Load Repair::review() {
+  const peers::Paths& paths = roster_.paths();
+  const Duration round_trip = roster_.round_trip() + 100us;
   Load load;
   std::erase_if(listed_, [&](const BodyPtr& body) {
     Search& search = body->search;
     search.listed = !satisfied(*body);
     if (!search.listed) return true;
     if (search.client_asked) {
-      search.client_asked = context_.now < search.asked_at + timeout() ||
-                            (roster_.crowding().lately() &&
-                             roster_.crowding().may_queue(search.asked_at + round_trip_));
+      search.client_asked =
+          context_.now < search.asked_at + timeout() ||
+          (paths.queued_lately() && paths.may_queue(search.asked_at + round_trip));
       if (search.client_asked) {
-        search.due = std::max(search.due, context_.now + round_trip_);
+        search.due = std::max(search.due, context_.now + round_trip);
         count(load, *body);
       }
     }
     if (search.asked == kNoReplica) return false;
-    if (search.due <= context_.now &&
-        roster_.crowding().may_queue(search.asked, search.asked_at + round_trip_)) {
-      search.due = context_.now + round_trip_;
+    if (search.due <= context_.now && paths.may_queue(search.asked, search.asked_at + round_trip)) {
+      search.due = context_.now + round_trip;
     }
     if (search.due <= context_.now) {
       search.asked = kNoReplica;
@@ -234,10 +230,6 @@ Repair::Load Repair::review() {
   return load;
 }
 
-Duration Repair::distance() const {
-  return distances_.to_nearest(roster_.all_alive() & context_.others());
-}
-
 void Repair::poll(bool committed) {
   if (!context_.due(next_due_)) return;
   Load load = review();
@@ -245,9 +237,9 @@ void Repair::poll(bool committed) {
       !committed && (starved_ || cores_first_) &&
       std::ranges::any_of(listed_, [](const BodyPtr& body) { return blocks_log(*body); });
   if (!std::ranges::is_sorted(listed_, {}, place)) std::ranges::stable_sort(listed_, {}, place);
-  const size_t most_bytes =
-      std::max(window_.bytes(allowed_wait(), context_.now), distance() / 1ms * kSlowestBytesPerMs);
-  const size_t most_asks = kAsksPerPeer * (1 + distance() / kMostQueueing);
+  const size_t most_bytes = std::max(window_.bytes(allowed_wait(), context_.now),
+                                     roster_.distance() / 1ms * kSlowestBytesPerMs);
+  const size_t most_asks = kAsksPerPeer * (1 + roster_.distance() / kMostQueueing);
   // Extras never take the whole window, or the log could wait for ever.
   const size_t log_share = cores_first_ ? most_bytes : most_bytes / 4;
   next_due_ = kNever;
@@ -270,19 +262,6 @@ void Repair::poll(bool committed) {
   context_.wake_at(next_due_);
 }
 
-void Repair::time_round_trip(ReplicaId from, int64_t asked_us) {
-  const Duration now = context_.now.time_since_epoch();
-  if (asked_us <= 0 || Duration(asked_us) > now) return;
-  const Duration took = now - Duration(asked_us);
-  round_trip_ += (std::min(took, kMaxRoundTrip) - round_trip_) / 8;
-  // The later answers to one turn's requests wait behind the first.
-  if (std::exchange(timed_us_[from], asked_us) == asked_us) return;
-  const Duration unqueued =
-      std::clamp<Duration>(took - roster_.crowding().queue(from), 0us, kMaxUnqueuedRoundTrip);
-  unqueued_round_trip_ += (unqueued - unqueued_round_trip_) / 8;
-  unqueued_round_trip_ = std::min(unqueued_round_trip_, took);
-}
-
 void Repair::answered(Body& body, ReplicaId from) {
   if (!body.search.listed || body.search.asked != from) return;
   body.search.asked = kNoReplica;
@@ -293,16 +272,15 @@ void Repair::on_piece(ReplicaId from, const wire::RepairPiece& message, ByteView
   awaited_since_[from].reset();
   window_.on_arrived(bytes.size(), allowed_wait(), context_.now);
   const wire::BodyPiece& piece = message.piece;
-  const wire::BodyRef ref{{{message.run, piece.sequence}, piece.digest},
-                          {{message.ip, message.port}, message.from_operator != 0},
-                          piece.shape()};
+  using Kind = wire::RepairPiece::Kind;
   // A late answer must not bring back a body that has left the pool.
-  if (message.asked_us != 0 && !pool_.find(ref.key)) return;
-  const BodyPtr body = pool_.admit(ref, true);
+  if (message.kind != Kind::kUnasked && !pool_.find({{message.run, piece.sequence}, piece.digest}))
+    return;
+  const BodyPtr body = pool_.admit(
+      message.run, {{message.ip, message.port}, message.from_operator != 0}, piece, true);
   if (!body) return;
   pool_.fill(body, piece.offset, bytes);
-  if (message.last == 0) return;
-  time_round_trip(from, message.asked_us);
+  if (message.kind != Kind::kLast) return;
   if (body->search.asked == from) {
     // It had bytes for us, so it may have more, and the search is getting somewhere.
     body->search.tried &= ~only(from);
@@ -313,9 +291,7 @@ void Repair::on_piece(ReplicaId from, const wire::RepairPiece& message, ByteView
 }
 
 void Repair::on_lack(ReplicaId from, const wire::RepairLack& lack) {
-  if (distances_.on_lack(from, lack)) return;
   awaited_since_[from].reset();
-  time_round_trip(from, lack.asked_us);
   for (const wire::BodyKey& key : lack.keys) {
     TESSERA_MARK("repair source lacks it too");
     if (const BodyPtr body = pool_.find(key)) answered(*body, from);

@@ -1,14 +1,10 @@
 #pragma once
 
-#include "tessera/bodies/distances.h"
 #include "tessera/bodies/pool.h"
 #include "tessera/peers/post.h"
 #include "tessera/peers/pull_window.h"
 
 namespace tessera::bodies {
-
-// One answer's share of a large body. More would overrun the asker's socket.
-constexpr size_t kServedBytesPerWant = 128 * kKiB;
 
 // Fetches the bytes that this replica missed: from followers, then the leader, then the client.
 class Repair {
@@ -31,14 +27,12 @@ class Repair {
   void on_lack(ReplicaId from, const wire::RepairLack& lack);
   // No answer can leave until the term has `committed` an entry, so on a full link extras wait.
   void poll(bool committed);
-  void time_paths() { distances_.poll(); }
 
   // Whether any bytes are missing that an entry names, or that have been asked for.
   [[nodiscard]] bool awaited() const;
   // Whether more is missing than may be asked for at once.
   [[nodiscard]] bool starved() const { return starved_; }
   [[nodiscard]] bool starved_lately() const { return starved_ || context_.now < starved_until_; }
-  [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
  private:
   // The requests that have yet to be answered.
@@ -57,32 +51,24 @@ class Repair {
   [[nodiscard]] size_t expected_bytes(const Body& body) const;
   void count(Load& load, const Body& body) const;
   [[nodiscard]] Load review();
-  [[nodiscard]] Duration distance() const;
   void ask(Body& body, Load& load, size_t budget);
   void ask_client(Body& body, Load& load);
   void flush(ReplicaId peer);
   void answered(Body& body, ReplicaId from);
-  void time_round_trip(ReplicaId from, int64_t asked_us);
   [[nodiscard]] Duration allowed_wait() const;
-  [[nodiscard]] Duration timeout() const {
-    return round_trip_ + std::max(round_trip_, unqueued_round_trip_) + 2ms;
-  }
+  [[nodiscard]] Duration timeout() const { return 2 * roster_.round_trip() + 2ms; }
 
   peers::Context& context_;
   const peers::Roster& roster_;
   peers::Post& post_;
   Pool& pool_;
 
-  Distances distances_{context_, roster_, post_};
   std::vector<BodyPtr> listed_;
   Instant next_due_ = kNever;
   std::array<wire::RepairAsk, kMaxReplicas> asks_;
   // When each peer was first asked since its last answer.
   std::array<std::optional<Instant>, kMaxReplicas> awaited_since_;
   std::array<size_t, kMaxReplicas> unanswered_{};
-  std::array<int64_t, kMaxReplicas> timed_us_{};
-  Duration round_trip_ = 1ms;
-  Duration unqueued_round_trip_ = 1ms;
   peers::PullWindow window_;
   bool starved_ = false;
   Instant starved_until_;
@@ -96,6 +82,7 @@ class Repair {
 void serve_repair(peers::Context& context, peers::Post& post, const Pool& pool, ReplicaId to,
                   const wire::RepairAsk& ask);
 // Sends a whole body to peers that did not ask for it.
-void forward_body(peers::Post& post, const Body& body, ReplicaSet to);
+void forward_body(const peers::Context& context, peers::Post& post, const Body& body,
+                  ReplicaSet to);
 
 }  // namespace tessera::bodies

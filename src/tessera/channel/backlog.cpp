@@ -7,34 +7,14 @@ namespace {
 
 // Ordinary calls are shed past this. Urgent ones get twice as much.
 constexpr size_t kMaxBytes = 64 * kMiB;
-// While the group answers, a queue this old means that it is past capacity.
-constexpr Duration kShedAge = 200ms;
-// From then on the queue is kept this short. A long one makes impatient callers send everything
-// again, which keeps the group past capacity after the rush has ended.
-constexpr Duration kOverloadedShedAge = 10ms;
-constexpr Duration kOverloadLasts = 100ms;  // After the last call that was shed.
-// Calls this old then go too. Their callers have tried again, so the group would spend seconds on
-// duplicates while every new call is shed.
-constexpr Duration kStaleAge = 1s;
-constexpr Duration kOutage = 100ms;
+// How long a timeout, or a call that was shed, shows that there will be more.
+constexpr Duration kTroubleLasts = 100ms;
 
 }  // namespace
 
-bool Backlog::should_shed(const OpenCall& call, Instant now) const {
-  if (bytes_ > (call.urgent ? 2 : 1) * kMaxBytes) return true;
-  if (now <= gathers_until_) return false;
-  const Duration grace = now < outage_forgotten_ ? outage_ : 0us;
-  if (call.urgent || ordinary_.empty() || answered_ < now - kOutage - grace) return false;
-  const Duration limit = now < overloaded_until_ ? kOverloadedShedAge : kShedAge + grace;
-  return now - ordinary_.front().queued > limit;
-}
-
 void Backlog::push(OpenCall call, Instant now) {
   call.queued = now;
-  if (should_shed(call, now)) {
-    overloaded_until_ = now + kOverloadLasts;
-    return shed_.push_back(std::move(call));
-  }
+  if (bytes_ > (call.urgent ? 2 : 1) * kMaxBytes) return shed_.push_back(std::move(call));
   bytes_ += call.bytes();
   (call.urgent ? urgent_ : ordinary_).push_back(std::move(call));
 }
@@ -48,7 +28,8 @@ const OpenCall* Backlog::next(Instant now) const {
   const auto& queue = urgent_.empty() ? ordinary_ : urgent_;
   if (queue.empty()) return nullptr;
   const OpenCall& oldest = queue.front();
-  const bool doomed = timed_out_ > now - kStaleAge && oldest.deadline - now < now - oldest.queued;
+  const bool doomed =
+      timed_out_ > now - 10 * kTroubleLasts && oldest.deadline - now < now - oldest.queued;
   return doomed ? &queue.back() : &oldest;
 }
 
@@ -61,34 +42,32 @@ OpenCall Backlog::pop(Instant now) {
   return call;
 }
 
-void Backlog::on_answer(Duration silence, Instant now) {
-  answered_ = now;
-  if (silence < kOutage) return;
-  // Only two add up. A slow group answers in bursts, whose gaps would excuse any queue.
-  const Duration earlier = now < outage_forgotten_ ? outage_ : 0us;
-  outage_ = std::max(earlier, silence + std::min(earlier, silence));
-  outage_forgotten_ = now + std::min<Duration>(8 * silence, 5s);
+bool Backlog::shedding(Instant now) const { return last_shed_ > now - 2 * kTroubleLasts; }
+
+// Once some must go, a long queue only makes the rest late.
+Duration Backlog::longest_wait(Duration limit, Instant now) const {
+  return shedding(now) ? limit / 2 : limit;
 }
 
-void Backlog::shed_hopeless(Instant now, Duration needed) {
-  if (answered_ < now - kOutage) return;
-  for (; !ordinary_.empty(); ordinary_.pop_front()) {
-    OpenCall& call = ordinary_.front();
-    const bool stale = now < overloaded_until_ && call.queued < now - kStaleAge;
-    const bool late = call.deadline <= now + needed && call.queued <= now - needed;
-    if (!stale && !late) return;
-    bytes_ -= call.bytes();
-    shed_.push_back(std::move(call));
+void Backlog::shed(std::optional<Duration> limit, Instant now) {
+  const Instant too_old = limit ? now - longest_wait(*limit, now) : Instant::min();
+  for (; !ordinary_.empty() && ordinary_.front().queued <= too_old; ordinary_.pop_front()) {
+    bytes_ -= ordinary_.front().bytes();
+    shed_.push_back(std::move(ordinary_.front()));
+    last_shed_ = now;
   }
+  for (OpenCall& call : std::exchange(shed_, {})) call.end(Ending::kShed);
 }
 
-bool Backlog::end_shed() {
-  if (shed_.empty()) return false;
-  for (OpenCall& call : std::exchange(shed_, {})) call.end(Ending::kShed);
-  return true;
+Instant Backlog::next_shed(std::optional<Duration> limit, Instant now) const {
+  if (!shed_.empty()) return now + 1ms;  // A callback's own call was shed in turn.
+  if (!limit || ordinary_.empty()) return kNever;
+  // A few at a time, to wake less often.
+  return ordinary_.front().queued + longest_wait(*limit, now) * 9 / 8;
 }
 
 Instant Backlog::end_due(Instant now, Ending ending) {
+  for (OpenCall& call : std::exchange(shed_, {})) call.end(Ending::kShed);
   std::vector<OpenCall> due;
   Instant earliest = kNever;
   for (auto* queue : {&urgent_, &ordinary_}) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <utility>
 
 #include "tessera/channel/call.h"
@@ -9,24 +10,25 @@ namespace tessera::channel {
 
 struct OpenCall : Call {
   Instant queued;
-  bool sent = false;
+  uint8_t tries = 0;  // How many bodies it has been packed in.
 
   [[nodiscard]] bool open() const { return static_cast<bool>(done); }
   [[nodiscard]] size_t bytes() const { return command.size() + payload.size() + kOverheadBytes; }
-  void end(Ending ending, Stamp stamp = {}, ByteView result = {}) {
-    std::exchange(done, nullptr)({ending, sent, stamp, result, this});
+  void end(Ending ending, Stamp stamp = {}, ByteView result = {}, const Stages& stages = {}) {
+    std::exchange(done, nullptr)({ending, tries > 0, stamp, result, stages, this});
   }
 
-  static constexpr size_t kOverheadBytes = 24;
+  // The most that a request takes in a core, beside its command and its payload.
+  static constexpr size_t kOverheadBytes = 80;
 };
 
-// The calls that wait for room in the window, urgent ones first. Past capacity it sheds new calls
-// at once. It doesn't take a failover for overload.
+// The calls that wait for credit, urgent ones first.
 class Backlog {
  public:
   void push(OpenCall call, Instant now);
   // For a call whose body will get no answer. It goes first.
   void put_back(OpenCall call);
+
   // The call to send next, or null. While calls time out, it is the newest if the oldest has used
   // half of its time. Otherwise a slow group would be sent only calls that are about to be given
   // up.
@@ -35,17 +37,12 @@ class Backlog {
   [[nodiscard]] size_t bytes() const { return bytes_; }
   [[nodiscard]] size_t size() const { return urgent_.size() + ordinary_.size(); }
 
-  // The group has answered, after leaving this channel waiting for `silence`.
-  void on_answer(Duration silence, Instant now);
-  // Until then calls wait only for their body to fill, which shows no overload.
-  void gather_until(Instant time) { gathers_until_ = time; }
+  [[nodiscard]] bool shedding(Instant now) const;
   void on_timeout(Instant now) { timed_out_ = now; }
-  // Sheds calls that have queued long and have less than `needed` left. Sent now, they would take
-  // the group's time and then time out. Past capacity it also sheds those that have queued a
-  // second.
-  void shed_hopeless(Instant now, Duration needed);
-  // Ends the calls that were shed. Returns whether there were any.
-  bool end_shed();
+  // Sheds the calls that have waited longer than `limit`, but no urgent one, and those for which
+  // there was no memory.
+  void shed(std::optional<Duration> limit, Instant now);
+  [[nodiscard]] Instant next_shed(std::optional<Duration> limit, Instant now) const;
   template <class Visit>
   void for_each(Visit visit) {
     for (OpenCall& call : urgent_) visit(call);
@@ -55,20 +52,14 @@ class Backlog {
   Instant end_due(Instant now, Ending ending);
 
  private:
-  [[nodiscard]] bool should_shed(const OpenCall& call, Instant now) const;
+  [[nodiscard]] Duration longest_wait(Duration limit, Instant now) const;
 
   std::deque<OpenCall> urgent_;
   std::deque<OpenCall> ordinary_;
   std::vector<OpenCall> shed_;
   size_t bytes_ = 0;
-
-  Instant answered_ = Instant::min();
-  Instant gathers_until_ = Instant::min();
   Instant timed_out_ = Instant::min();
-  Instant overloaded_until_ = Instant::min();
-  // After an outage the queue may be as old as the outage was long, while it drains.
-  Duration outage_{};
-  Instant outage_forgotten_ = Instant::min();
+  Instant last_shed_ = Instant::min();
 };
 
 }  // namespace tessera::channel

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "tessera/wire/request.h"
+#include "tessera/wire/stages.h"
 
 namespace tessera::channel {
 
@@ -20,7 +21,8 @@ struct Completion {
   Ending ending = Ending::kAnswered;
   bool sent = false;  // Whether this call ever left the process.
   Stamp stamp;
-  ByteView result;       // Lasts for the callback.
+  ByteView result;  // Lasts for the callback.
+  Stages stages;
   Call* call = nullptr;  // The callback may take it, to send it elsewhere.
 };
 

@@ -8,20 +8,23 @@ constexpr size_t kMaxParcels = 4;
 
 }  // namespace
 
-void Flight::answer(ByteView parcel) {
+void Flight::answer(ByteView parcel, Stages stages) {
   Reader reader(parcel);
   for (wire::ParcelAnswer answer; !reader.done() && reader.get(answer);) {
     if (answer.request >= calls.size() || !calls[answer.request].open()) continue;
     --open_calls;
     answered_in_part = true;
-    calls[answer.request].end(Ending::kAnswered, answer.stamp, answer.result);
+    OpenCall& call = calls[answer.request];
+    stages[Stage::kBody] = (sent - call.queued).count();
+    call.end(Ending::kAnswered, answer.stamp, answer.result, stages);
   }
 }
 
-Flight::Parcel* Flight::take(ReplicaId from, const wire::ParcelPiece& parcel, ByteView bytes) {
+Flight::Parcel* Flight::take(ReplicaId from, const wire::ParcelPiece& parcel, ByteView bytes,
+                             const Stages& stages) {
   if (parcel.total > wire::kMaxParcelBytes) return nullptr;
   if (!parcel.digest) {
-    answer(bytes);
+    answer(bytes, stages);
     return nullptr;
   }
   if (std::ranges::count(finished, *parcel.digest) > 0) return nullptr;
@@ -38,7 +41,7 @@ Flight::Parcel* Flight::take(ReplicaId from, const wire::ParcelPiece& parcel, By
   if (found->assembly.complete()) {
     if (finished.size() == kMaxParcels) finished.erase(finished.begin());
     finished.push_back(*parcel.digest);
-    answer(found->assembly.bytes());
+    answer(found->assembly.bytes(), stages);
   }
   parcels.erase(found);
   return nullptr;

@@ -19,12 +19,14 @@ struct Flight {
   Bytes body;
   std::vector<OpenCall> calls;
   size_t open_calls = 0;
-  size_t window_bytes = 0;
-
+  size_t charge = 0;
+  Instant awaited_until;
   Instant sent;
-  Instant nudge_due;
-  int nudges = 0;
-  ReplicaSet probed = 0;  // The last time, or in this round of late probes.
+  Instant touched;  // When it was sent, or when a piece of an answer last came.
+  // If it went to a relay: `body` is then the whole Submit, and these say how it was last repeated.
+  ReplicaId relay = kNoReplica;
+  Instant repeat_due = kNever;
+  Instant asked = kNever;
   bool answered_in_part = false;
   bool resent = false;
   std::vector<Parcel> parcels;
@@ -33,12 +35,13 @@ struct Flight {
 
   // Takes a piece of a parcel, and ends the calls that a whole one answers. Returns the parcel if
   // it is still incomplete.
-  Parcel* take(ReplicaId from, const wire::ParcelPiece& parcel, ByteView bytes);
+  Parcel* take(ReplicaId from, const wire::ParcelPiece& parcel, ByteView bytes,
+               const Stages& stages);
   // Ends the calls that are due by `now`, and returns the earliest deadline left.
   Instant end_due(Instant now, Ending ending);
 
  private:
-  void answer(ByteView parcel);
+  void answer(ByteView parcel, Stages stages);
 };
 
 }  // namespace tessera::channel

@@ -33,6 +33,7 @@ Reply judge(const channel::Completion& completion, RequestId id, bool fresh, boo
   if (reply.cause == Cause::kAnswered) {
     reply.stamp = completion.stamp;
     reply.encoded = completion.result;
+    reply.stages = completion.stages;
     reply.result = decode<api::Result>(completion.result);
     if (reply.result) reply.outcome = outcome_of(api::status_of(*reply.result), harmless);
   } else if (fresh && !completion.sent) {

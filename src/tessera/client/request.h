@@ -5,6 +5,7 @@
 
 #include "tessera/api/command.h"
 #include "tessera/api/result.h"
+#include "tessera/wire/stages.h"
 
 namespace tessera::client {
 
@@ -83,6 +84,7 @@ struct Reply {
   std::optional<api::Result> result;
   std::string detail;  // For a person: why it was rejected, or timed out if that is known.
   ByteView encoded;    // The result as it came. It lasts for the callback only.
+  Stages stages;       // For kAnswered: where its time went.
 
   [[nodiscard]] bool is(api::Status status) const { return result && status_of(*result) == status; }
   // Null unless the result is a T.

@@ -17,7 +17,7 @@ struct LocalOptions {
   std::filesystem::path program;  // The `tessera` program. Empty: the running one.
   size_t groups = 1;
   size_t replicas = 5;
-  Settings settings{.warm_bytes = 0};
+  Settings settings{.warm_bytes = 0, .priority = 0};
   bool allow_faults = true;
   // Replicas keep unsynced writes in their own memory, so every kill is a power cut. It costs a
   // copy.

@@ -24,8 +24,8 @@ bool Follower::connects(const wire::Append& append) {
 
 void Follower::ask_for_entries() {
   const Index first = wanted();
-  const peers::Crowding& crowding = parts_.roster.crowding();
-  if (first == asked_for_ && crowding.flooded() && crowding.may_queue(asked_at_)) return;
+  const peers::Paths& paths = parts_.roster.paths();
+  if (first == asked_for_ && paths.flooded() && paths.may_queue(asked_at_)) return;
   TESSERA_MARK("follower asks for entries again");
   resend_from_ = asked_for_ = first;
   asked_at_ = parts_.context.now;

@@ -30,6 +30,10 @@ class Follower {
   [[nodiscard]] Index plausible() const {
     return conflict_ || !window_.empty() ? matched() : parts_.log.last();
   }
+  // How long the next entry has waited for its bodies.
+  [[nodiscard]] Duration wait() const {
+    return window_.empty() ? 0us : parts_.context.now - window_.front()->times.named;
+  }
   // The first entry that it could take.
   [[nodiscard]] Index wanted() const { return (window_.empty() ? plausible() : received()) + 1; }
   // Where the leader should send from again, or zero. Each request is given out once.

@@ -60,6 +60,7 @@ CheckpointMeta RaftLog::point_at(Index index) const {
 
 EntryPtr RaftLog::hold(wire::Entry entry, Index index, bool live) {
   auto made = std::make_shared<HeldEntry>(HeldEntry{std::move(entry), index, {}, live});
+  made->times.named = context_.now;
   if (made->membership) made->membership->since = index;
   made->held.reserve(made->bodies.size());
   for (const wire::BodyRef& ref : made->bodies) made->held.push_back(pool_.name(ref, index));
@@ -115,6 +116,7 @@ void RaftLog::append(const EntryPtr& entry) {
   TESSERA_CHECK(entry->has_cores() && entry->term <= context_.term);
   save_solid();  // It shares the entry's sync.
   push(entry);
+  entry->times.appended = context_.now;
   Bytes head;
   absl::InlinedVector<ByteView, kMaxBodiesPerEntry + 1> parts;
   for_each_record_part(*entry, head, [&](ByteView part) { parts.push_back(part); });
@@ -235,13 +237,16 @@ void RaftLog::save_vote(const wire::StoredVote& vote) {
   vote_write_ = write_vote();
 }
 
-void RaftLog::on_synced(WriteId write) {
+void RaftLog::on_synced(WriteId write, Duration mark_wait) {
   TESSERA_CHECK(write >= synced_write_);
   synced_write_ = write;
   if (unsynced_.empty() || unsynced_.front().write > write) return;
   sync_time_ = context_.now - unsynced_.front().since;
   for (; !unsynced_.empty() && unsynced_.front().write <= write; unsynced_.pop_front()) {
     synced_ = unsynced_.front().index;
+    if (synced_ <= base_) continue;
+    at(synced_)->times.log_synced = context_.now - mark_wait;
+    at(synced_)->times.synced = context_.now;
   }
 }
 

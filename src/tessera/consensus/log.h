@@ -8,11 +8,22 @@
 
 namespace tessera::consensus {
 
+// When this replica saw an entry pass each stage, or kNever.
+struct EntryTimes {
+  Instant named = kNever;
+  Instant appended = kNever;
+  Instant log_synced = kNever;
+  Instant synced = kNever;
+  Instant committed = kNever;
+};
+
 // An entry and the bodies that it pins. It never changes, so the apply thread may read it.
 struct HeldEntry : wire::Entry {
   Index index{};
   std::vector<bodies::BodyPtr> held;
   bool live = false;  // It came from the leader, not from the disk or a transfer.
+
+  mutable EntryTimes times;  // For the replica's thread only.
 
   [[nodiscard]] bool has_cores() const;
   [[nodiscard]] size_t memory_bytes() const;
@@ -106,7 +117,8 @@ class RaftLog {
   void poll();
   void save_vote(const wire::StoredVote& vote);
   [[nodiscard]] bool vote_synced() const { return vote_write_ <= synced_write_; }
-  void on_synced(WriteId write);
+  // The last `mark_wait` of the time that it took was the mark's.
+  void on_synced(WriteId write, Duration mark_wait = {});
 
  private:
   struct Unsynced {

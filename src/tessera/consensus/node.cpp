@@ -204,9 +204,9 @@ void Node::ask_for_votes(bool trial) {
   }
 }
 
-void Node::on_synced(WriteId write) {
+void Node::on_synced(WriteId write, Duration mark_wait) {
   const peers::Context& context = parts_.context;
-  parts_.log.on_synced(write);
+  parts_.log.on_synced(write, mark_wait);
   if (!vote_written_ || !parts_.log.vote_synced()) return;
   // The other disks may be slower than this one was, or have started later.
   const Duration took = context.now - *std::exchange(vote_written_, {});

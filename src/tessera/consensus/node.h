@@ -30,7 +30,7 @@ class Node {
   void on_vote(const wire::PeerHeader& from, const wire::Vote& vote);
   void on_take_over(const wire::PeerHeader& from);
   // Passes the news to the log. An election won here lets the no-op share the turn's sync.
-  void on_synced(WriteId write);
+  void on_synced(WriteId write, Duration mark_wait = {});
 
   // Counts the acknowledgements in the roster. Followers do it too, so that a replier need not
   // wait for the leader's word.

@@ -116,12 +116,13 @@ bool Endpoint::receive(size_t max_reads, Handler handle) {
   return socket_.receive(max_reads, [&](const Arrival& from, std::span<uint8_t> sealed) {
     ++received_.datagrams;
     received_.bytes += sealed.size();
-    const std::optional<Opened> opened = opener_.open(from, sealed);
+    std::optional<Opened> opened = opener_.open(from, sealed);
     if (!opened) {
       ++received_.rejected;
       return;
     }
     sources_.note(from);
+    opened->datagram.waited = from.waited;
     const ByteView message = opened->datagram.message;
     if (opened->version != kWireVersion) {
       on_stranger(*opened);
@@ -141,7 +142,7 @@ void Endpoint::on_own_message(GroupId group, const Datagram& datagram, Handler h
   PathProbe probe;
   if (tag == kSliceTag && reader.get(slice)) {
     if (const auto whole = joiner_.add(datagram.run, datagram.key, slice, reader.rest())) {
-      handle(group, {datagram.from, datagram.key, datagram.run, *whole});
+      handle(group, {datagram.from, datagram.key, datagram.run, *whole, datagram.waited});
     }
   } else if (tag == kProbeTag && reader.get(probe)) {
     seal(group, back, encode(kEchoTag, probe), {});

@@ -36,6 +36,7 @@ class Landing {
 
   size_t read(int fd, Socket::Handler handle) {
     const size_t count = std::max(recvmmsg(fd, headers_.data(), kSlots, 0, nullptr), 0);
+    if (count > 0) clock_gettime(CLOCK_REALTIME, &read_at_);
     for (size_t i = 0; i < count; ++i) {
       Arrival from{{ntohl(senders_[i].sin_addr.s_addr), ntohs(senders_[i].sin_port)}};
       std::span<uint8_t> rest(slots_[i].data(), headers_[i].msg_len);
@@ -52,7 +53,9 @@ class Landing {
 
  private:
   struct alignas(cmsghdr) Control {
-    std::array<uint8_t, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in_pktinfo))> bytes;
+    std::array<uint8_t, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in_pktinfo)) +
+                            CMSG_SPACE(sizeof(timespec))>
+        bytes;
   };
 
   void reset(size_t i) {
@@ -76,11 +79,19 @@ class Landing {
         in_pktinfo info{};
         std::memcpy(&info, CMSG_DATA(item), sizeof info);
         from.local_ip = ntohl(info.ipi_spec_dst.s_addr);
+      } else if (item->cmsg_level == SOL_SOCKET && item->cmsg_type == SCM_TIMESTAMPNS) {
+        timespec came{};
+        std::memcpy(&came, CMSG_DATA(item), sizeof came);
+        const Duration waited =
+            (read_at_.tv_sec - came.tv_sec) * 1s + (read_at_.tv_nsec - came.tv_nsec) / 1000 * 1us;
+        // The stamp is by the wall clock, which may have been set since.
+        from.waited = std::clamp<Duration>(waited, 0us, 1s);
       }
     }
     return segment > 0 ? segment : headers_[i].msg_len;
   }
 
+  timespec read_at_{};
   std::array<mmsghdr, kSlots> headers_{};
   std::array<iovec, kSlots> vectors_{};
   std::array<sockaddr_in, kSlots> senders_{};
@@ -155,6 +166,8 @@ Socket::Socket(Address local, size_t buffer_bytes)
                             "cannot listen on UDP " + config::to_string(local));
   }
 }
+
+void Socket::time_arrivals() { set_option(fd(), SOL_SOCKET, SO_TIMESTAMPNS, 1); }
 
 bool Socket::receive(size_t max_reads, Handler handle) {
   // A thread's sockets share one landing, so a thousand clients cost no more memory than one. A

@@ -25,6 +25,7 @@ bool is_local(uint32_t ip);
 // Where a datagram came from.
 struct Arrival : Address {
   uint32_t local_ip = 0;  // Where it was sent, if the socket notes that.
+  Duration waited{};      // In the socket, if it times its arrivals.
 };
 
 // A UDP socket that never blocks.
@@ -37,6 +38,7 @@ class Socket {
   // Throws std::system_error, whose text names the address.
   Socket(Address local, size_t buffer_bytes);
 
+  void time_arrivals();
   // Takes waiting datagrams, with at most `max_reads` system calls of up to 1 MiB each. Returns
   // whether more may be waiting.
   bool receive(size_t max_reads, Handler handle);

@@ -4,8 +4,7 @@ namespace tessera::peers {
 
 void Post::to_peers(ReplicaSet to, const wire::PeerMessage& message, ByteView bytes) {
   absl::InlinedVector<Address, kMaxReplicas> addresses;
-  const bool control = !std::holds_alternative<wire::RepairPiece>(message) &&
-                       !std::holds_alternative<wire::ChunkPiece>(message);
+  const bool control = !std::holds_alternative<wire::ChunkPiece>(message);
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     const Address address = contains(to, id) ? roster_.address(id) : Address{};
     if (address != Address{}) addresses.push_back(control ? control_of(address) : address);
@@ -27,12 +26,10 @@ void Post::send(ReplicaSet to, std::span<const Address> addresses, const wire::P
   network_.send(addresses, KeyKind::kReplica, head_, bytes);
 }
 
-void Post::to_client(const wire::Origin& origin, Run run, wire::ClientNews news, ByteView bytes,
-                     ReplicaSet late) {
-  const wire::Feedback feedback{context_.id, context_.leader, roster_.willing(late),
-                                pressure_.high(), members_since_};
+void Post::to_client(const wire::Origin& origin, Run run, wire::ClientNews news, ByteView bytes) {
+  if (!origin.is_client()) return;
   head_.clear();
-  Writer(head_).put(wire::ToClient{feedback, run, std::move(news)});
+  Writer(head_).put(wire::ToClient{feedback_, run, std::move(news)});
   const Address to = network_.client_address(run, origin.from_operator, origin.address);
   network_.send({&to, 1}, origin.reply_key(), head_, bytes);
 }

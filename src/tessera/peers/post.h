@@ -1,6 +1,5 @@
 #pragma once
 
-#include "tessera/peers/pressure.h"
 #include "tessera/peers/roster.h"
 #include "tessera/ports/network.h"
 
@@ -17,13 +16,13 @@ class Post {
   Post(Context& context, const Roster& roster, Network& network)
       : context_(context), roster_(roster), network_(network) {}
 
-  // A piece, with its `bytes`, goes to the data socket, and any other message to the control one.
+  // Work that is under way must not queue behind new work. So only transfers go to the data socket,
+  // with clients' datagrams, and all else to the control one.
   void to_peers(ReplicaSet to, const wire::PeerMessage& message, ByteView bytes = {});
   // For an answer to a sender that the members here may not show yet.
   void to_sender(const Sender& to, const wire::PeerMessage& message);
-  // The `late` keepers have held up this answer, and are left out of its healthy set.
-  void to_client(const wire::Origin& origin, Run run, wire::ClientNews news, ByteView bytes = {},
-                 ReplicaSet late = 0);
+  // Does nothing for an origin that is no client.
+  void to_client(const wire::Origin& origin, Run run, wire::ClientNews news, ByteView bytes = {});
 
   // How much fits in one datagram to a peer, or after a parcel piece's head.
   [[nodiscard]] size_t peer_room() const {
@@ -38,8 +37,7 @@ class Post {
   }
 
   // What clients are told along with everything else.
-  Pressure& pressure() { return pressure_; }
-  void set_members_since(Index since) { members_since_ = since; }
+  wire::Feedback& feedback() { return feedback_; }
 
  private:
   [[nodiscard]] size_t datagram_bytes() const {
@@ -52,8 +50,7 @@ class Post {
   const Roster& roster_;
   Network& network_;
   Bytes head_;
-  Pressure pressure_{context_};
-  Index members_since_{};
+  wire::Feedback feedback_{context_.id};
 };
 
 }  // namespace tessera::peers

@@ -13,7 +13,7 @@ constexpr Duration kWordLasts = 1s;
 
 Roster::Roster(Context& context, Directory& directory)
     : context_(context),
-      crowding_(context),
+      paths_(context),
       book_(directory),
       began_(context.now),
       first_us_(1 + (context.random() >> 23)) {}
@@ -43,6 +43,13 @@ ReplicaSet Roster::all_alive() const {
     if (alive(id)) all |= only(id);
   }
   return all;
+}
+
+bool Roster::others_heard() const {
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (id != context_.id && heard_within(id, 2 * context_.settings.heartbeat)) return true;
+  }
+  return false;
 }
 
 bool Roster::quorum_alive() const { return context_.membership.is_quorum(all_alive()); }
@@ -83,13 +90,36 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
   const uint64_t echo = status.echoes_us[context_.id];
   next.answers = echo >= first_us_ && echo <= run_clock_us() + context_.settings.heartbeat.count();
   if (header.from != context_.id && replaced(next)) return false;
+  if (header.from != context_.id) {
+    const Duration round_trip(run_clock_us() - std::min(echo, run_clock_us()));
+    paths_.hear(header.from, run != peer.run, status,
+                next.answers ? std::optional(round_trip) : std::nullopt);
+    take(status.grant);
+  }
   peer = std::move(next);
-  if (header.from != context_.id) crowding_.hear(header.from, status.clock, status.queue_ms * 1ms);
   if (status.commit > furthest_commit_) {
     furthest_commit_ = status.commit;
-    commit_moved_ = context_.now - crowding_.queue(header.from);
+    commit_moved_ = context_.now - paths_.queue_from(header.from);
   }
   return true;
+}
+
+void Roster::take(const wire::IssuedGrant& grant) {
+  if (std::pair(grant.term, grant.serial) <= std::pair(grant_.term, grant_.serial)) return;
+  grant_ = grant;
+  granted_ = context_.now;
+}
+
+void Roster::time_paths() {
+  const ReplicaSet near = paths_.prompt_among(all_alive() & context_.others());
+  round_trip_ = distance_ = {};
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (!contains(near, id)) continue;
+    round_trip_ += paths_.round_trip(id) / std::popcount(near);
+    distance_ += paths_.distance(id) / std::popcount(near);
+  }
+  // A peer that has died is only found out by a timeout, so a long queue must not stretch it.
+  round_trip_ = std::min(round_trip_ + paths_.intake_wait(), distance_ + Paths::kShortQueue);
 }
 
 void Roster::stamp(wire::Status& status) const {
@@ -102,7 +132,8 @@ void Roster::stamp(wire::Status& status) const {
 
 void Roster::poll() {
   book_.update(context_.membership, context_.now);
-  healthy_ = failing_ = 0;
+  time_paths();
+  healthy_ = failing_ = open_ = 0;
   ReplicaSet rested = 0;
   // Long enough to show that a heartbeat is missing.
   const Duration silence = context_.settings.heartbeat * 8 / 5;
@@ -117,6 +148,7 @@ void Roster::poll() {
     if (!heard_within(id, silence) || lag(id) > context_.settings.election_timeout || !votes(id)) {
       failing_ |= only(id);
     }
+    if (heard_within(id, 2 * context_.settings.heartbeat) && peer.status.open) open_ |= only(id);
     if (alive(id) && votes(id) && !peer.status.catching_up && !peer.status.draining) {
       (peer.slow_until < context_.now ? healthy_ : rested) |= only(id);
     }
@@ -139,16 +171,6 @@ void Roster::wake_rested(ReplicaSet rested) {
     healthy_ |= only(best);
     rested &= ~only(best);
   }
-}
-
-ReplicaSet Roster::willing(ReplicaSet late) const {
-  const auto without = [this](ReplicaSet from, ReplicaSet spared) {
-    const ReplicaSet rest = from & ~spared;
-    return context_.membership.is_quorum(rest) ? rest : from;
-  };
-  const ReplicaSet relieved = crowding_.asks_for_relief() ? only(context_.id) : 0;
-  return without(without(healthy_, late), relieved) |
-         (crowding_.lasting() ? wire::Feedback::kCrowded : 0);
 }
 
 ReplicaSet Roster::whole() const {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tessera/peers/crowding.h"
+#include "tessera/peers/paths.h"
 #include "tessera/ports/address_book.h"
 #include "tessera/wire/peer_messages.h"
 
@@ -53,6 +53,8 @@ class Roster {
   }
   [[nodiscard]] ReplicaSet all_alive() const;
   [[nodiscard]] bool quorum_alive() const;
+  // Whether any peer has sent its last heartbeat or the one before.
+  [[nodiscard]] bool others_heard() const;
   // Whether it and a quorum of voters hear each other, as far as is known here.
   [[nodiscard]] bool electable(ReplicaId id) const;
   [[nodiscard]] bool votes(ReplicaId id) const {
@@ -79,14 +81,26 @@ class Roster {
   [[nodiscard]] Instant commit_moved() const { return commit_moved_; }
   // The voters that are alive, keep up, and can take duties.
   [[nodiscard]] ReplicaSet healthy() const { return healthy_; }
-  [[nodiscard]] const Crowding& crowding() const { return crowding_; }
+  [[nodiscard]] const Paths& paths() const { return paths_; }
+  void on_body(Duration waited) { paths_.on_body(waited); }
+  // The usual round trip to the peers that are worth asking, with the wait in this replica's
+  // socket.
+  [[nodiscard]] Duration round_trip() const { return round_trip_; }
+  // The same on empty paths.
+  [[nodiscard]] Duration distance() const { return distance_; }
+  // The newest grant that anyone has reported, or that this replica has issued.
+  [[nodiscard]] const wire::IssuedGrant& grant() const { return grant_; }
+  [[nodiscard]] bool grant_is_live() const {
+    return grant_.committed && granted_ >= context_.now - 3 * context_.settings.heartbeat;
+  }
+  void take(const wire::IssuedGrant& grant);
   // Those of them that have the state to answer from.
   [[nodiscard]] ReplicaSet repliers() const { return healthy_ & whole(); }
   // Those that no reply should wait for: silent, an election timeout behind, or without a vote.
   [[nodiscard]] ReplicaSet failing() const { return failing_; }
-  // The healthy ones as wire::Feedback gives them. It lacks the `late` ones, and now and then this
-  // replica, if that wants fewer payloads. A majority is always left.
-  [[nodiscard]] ReplicaSet willing(ReplicaSet late) const;
+  // Those that take bodies. One that has missed a heartbeat may not be running, and then cannot say
+  // that its queue is filling.
+  [[nodiscard]] ReplicaSet open() const { return open_; }
   // The median of the replicas' clocks, once a quorum has been heard.
   [[nodiscard]] std::optional<UnixMs> median_clock() const;
   // The earliest time that a quorum's clocks have not passed.
@@ -98,6 +112,7 @@ class Roster {
                               const wire::Status& status) const;
 
   void wake_rested(ReplicaSet rested);
+  void time_paths();
   [[nodiscard]] uint64_t run_clock_us() const {
     return first_us_ + (context_.now - began_).count();
   }
@@ -105,7 +120,11 @@ class Roster {
   [[nodiscard]] absl::InlinedVector<UnixMs, kMaxReplicas> clocks() const;
 
   Context& context_;
-  Crowding crowding_;
+  Paths paths_;
+  Duration round_trip_{};
+  Duration distance_{};
+  wire::IssuedGrant grant_;
+  Instant granted_ = Instant::min();
   AddressBook book_;
   Instant began_;
   uint64_t first_us_;  // Random, so that an echo of an earlier run's clock is out of range.
@@ -114,6 +133,7 @@ class Roster {
   Instant commit_moved_;
   ReplicaSet healthy_ = 0;
   ReplicaSet failing_ = 0;
+  ReplicaSet open_ = 0;
 };
 
 }  // namespace tessera::peers

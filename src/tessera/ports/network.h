@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tessera/base/bytes.h"
+#include "tessera/base/time.h"
 #include "tessera/wire/ids.h"
 #include "tessera/wire/limits.h"
 
@@ -12,6 +13,7 @@ struct Datagram {
   KeyKind key = KeyKind::kSale;
   Run run;  // The sender's.
   ByteView message;
+  Duration waited{};  // In this host's socket.
 };
 
 // Unreliable datagrams within one group.

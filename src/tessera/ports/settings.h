@@ -28,15 +28,17 @@ struct Settings {
   // Ten missed heartbeats start an election, which keeps a failover under 400 ms.
   Duration heartbeat = 25ms;
   Duration election_timeout = 250ms;
-  // Under load the leader cuts entries no more often than this, to save datagrams. Under
-  // pressure it waits six times as long.
+  // Under load the leader cuts entries no more often than this, to save datagrams. It waits up to
+  // six times as long as the load passes `thin_above_bytes_per_s`.
   Duration entry_gap = 300us;
   // The most entries that one replier may owe.
   size_t reply_queue_bound = 64;
-  // Under load a client sends a group bodies no more often than this share of the round trip.
-  // Under pressure it waits 1.6 times as long.
+  // Under load a client sends a group bodies no more often than this share of its least wait.
   size_t batch_percent_of_round_trip = 25;
-  // With Copies::kAuto, a group that takes in more than this asks clients for fewer copies.
+  // A group's clients share this rate of bodies, as far as a wait of 10 ms brings them to it. Past
+  // twice this, thin clients send through a follower.
+  size_t bodies_per_s = 8000;
+  // With Copies::kAuto, a replica is given no more than this, unless a majority needs it.
   size_t thin_above_bytes_per_s = 80 * kMiB;
 
   // Bodies that no entry names yet. Past half of it, only bodies with a purchase are let in.
@@ -46,6 +48,9 @@ struct Settings {
   // Memory that a replica touches at start, so that a sale doesn't wait for first touches.
   // Clusters on one machine are founded with none.
   size_t warm_bytes = 1792 * kMiB;
+  // How many steps of `nice` the threads that a request waits for go before the machine's other
+  // work, where that is allowed. Clusters on one machine are founded with none.
+  size_t priority = 15;
   // The log on disk. A checkpoint starts when half is used, at the latest.
   size_t log_bytes = 1024 * kMiB;
 

@@ -28,16 +28,16 @@ class Applier::Batch final : public Job {
  public:
   explicit Batch(Applier& applier) : applier_(applier) {}
 
-  void add(consensus::EntryPtr entry, bool run_reads) {
-    work_.emplace_back(std::move(entry), run_reads);
+  void add(consensus::EntryPtr entry, uint64_t answered_here) {
+    work_.emplace_back(std::move(entry), answered_here);
   }
   [[nodiscard]] bool awaited() const override {
-    return std::ranges::any_of(work_, [](const auto& work) { return work.second; });
+    return std::ranges::any_of(work_, [](const auto& work) { return work.second != 0; });
   }
   bool run(Service& service) override {
     applied_.reserve(work_.size());
-    for (const auto& [entry, run_reads] : work_) {
-      applied_.push_back(replies::apply_entry(service, entry, run_reads));
+    for (const auto& [entry, answered_here] : work_) {
+      applied_.push_back(replies::apply_entry(service, entry, answered_here));
     }
     return false;
   }
@@ -46,7 +46,7 @@ class Applier::Batch final : public Job {
 
  private:
   Applier& applier_;
-  std::vector<std::pair<consensus::EntryPtr, bool>> work_;
+  std::vector<std::pair<consensus::EntryPtr, uint64_t>> work_;
   std::vector<replies::AppliedEntry> applied_;
 };
 
@@ -98,6 +98,9 @@ uint64_t Applier::log_room() const {
 }
 
 void Applier::dispatch() {
+  for (timed_ = std::max(timed_, log_.base()); timed_ < context_.commit;) {
+    log_.at(++timed_)->times.committed = context_.now;
+  }
   // A checkpoint must never reach the disk before the term in which its entries committed.
   if (installing_ || hole_ || !log_.vote_synced() || !context_.due(paused_until_)) return;
   while (batches_ < kMaxBatches && dispatched_.index < context_.commit) {
@@ -112,7 +115,7 @@ void Applier::dispatch() {
         eras.push_back({entry->index, entry->chain.era, entry->term});
       }
       if (entry->membership) dispatched_.membership = *entry->membership;
-      batch->add(entry, entry->live && entry->replier == context_.id);
+      batch->add(entry, duty_.share_of(*entry));
       bytes += entry->memory_bytes();
     }
     ++batches_;
@@ -125,6 +128,7 @@ void Applier::on_applied(std::vector<replies::AppliedEntry> entries) {
   for (replies::AppliedEntry& applied : entries) {
     TESSERA_CHECK(applied.entry->index == applied_ + 1 && applied_ < context_.commit);
     applied_ = applied.entry->index;
+    wait_ = batches_ > 0 ? context_.now - applied.entry->times.committed : 0us;
     agreement_.on_applied(applied_, applied.state);
     context_.counters.requests_applied += applied.requests;
     for (const wire::BodyRef& body : applied.entry->bodies) {
@@ -264,7 +268,7 @@ void Applier::poll() {
     return waiter.first <= checkpointed_;
   });
   forget_entries();
-  post_.set_members_since(dispatched_.membership.since);
+  post_.feedback().members_since = dispatched_.membership.since;
 }
 
 }  // namespace tessera::replica

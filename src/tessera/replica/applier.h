@@ -25,6 +25,8 @@ class Applier {
   [[nodiscard]] Index checkpointed() const { return checkpointed_; }
   [[nodiscard]] const Membership& membership() const { return dispatched_.membership; }
   [[nodiscard]] const CheckpointMeta& history() const { return dispatched_; }
+  // How long the last entry waited from its commit until it was applied, while more are waiting.
+  [[nodiscard]] Duration wait() const { return batches_ > 0 ? wait_ : 0us; }
   // Where a job submitted now will find the service. Empty during an install.
   [[nodiscard]] std::optional<Stamp> state_stamp() const;
   // How many bytes of bodies the log should take in this turn.
@@ -60,6 +62,8 @@ class Applier {
 
   CheckpointMeta dispatched_;  // The state once every submitted batch has run.
   Index applied_;
+  Duration wait_{};
+  Index timed_{};  // The commit, when it was last looked at.
   size_t batches_ = 0;
   Instant paused_until_;
   Index checkpointed_;

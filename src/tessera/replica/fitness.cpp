@@ -18,20 +18,16 @@ constexpr int kCommitsToWait = 3;
 
 }  // namespace
 
-Fitness::Fitness(peers::Context& context, const peers::Crowding& crowding, bool heir)
+Fitness::Fitness(peers::Context& context, const Sharing& sharing, bool heir)
     : context_(context),
-      crowding_(crowding),
+      sharing_(sharing),
       stays_until_(context.now + (heir ? kLeastTimeAsHeir : 0s)),
       had_room_(context.now),
       period_began_(context.now) {}
 
 void Fitness::on_ordered(const bodies::Body& body) {
   ++ordered_;
-  if (crowding_.lately()) ++queued_;
   if (!body.from_client) ++second_hand_;
-  for (ReplicaId id = 0; id < context_.size(); ++id) {
-    if (contains(body.ref.shape.keepers, id)) ++kept_[id];
-  }
 }
 
 void Fitness::review_period(consensus::Leader& leader) {
@@ -39,8 +35,7 @@ void Fitness::review_period(consensus::Leader& leader) {
   check_hearing(leader);
   check_crowding(leader);
   period_began_ = context_.now;
-  ordered_ = second_hand_ = queued_ = 0;
-  kept_ = {};
+  ordered_ = second_hand_ = 0;
 }
 
 void Fitness::check_hearing(consensus::Leader& leader) {
@@ -53,13 +48,14 @@ void Fitness::check_hearing(consensus::Leader& leader) {
   }
 }
 
-// Every request passes through the leader, so it should not be the slowest machine. Clients show
-// which that is, by the payloads that they spare it. They also spare a slow disk, which delays no
-// ordering, so a queue must show as well.
+// Every request passes through the leader, so it should not be the machine with the least room.
 void Fitness::check_crowding(consensus::Leader& leader) {
-  const auto best = static_cast<ReplicaId>(std::ranges::max_element(kept_) - kept_.begin());
-  const bool crowded = ordered_ >= kBodiesToJudgeCrowding && 4 * queued_ > ordered_ &&
-                       2 * kept_[context_.id] < kept_[best];
+  ReplicaId best = context_.id;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (sharing_.room(id) > sharing_.room(best)) best = id;
+  }
+  const bool crowded =
+      ordered_ >= kBodiesToJudgeCrowding && 2 * sharing_.room_to_lead() < sharing_.room(best);
   crowded_periods_ = crowded ? crowded_periods_ + 1 : 0;
   if (crowded_periods_ < kCrowdedPeriodsToHandOver || !leader.fit_heir(best)) return;
   if (context_.now < stays_until_) return;

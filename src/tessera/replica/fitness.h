@@ -2,6 +2,7 @@
 
 #include "tessera/bodies/body.h"
 #include "tessera/consensus/leader.h"
+#include "tessera/replica/sharing.h"
 
 namespace tessera::replica {
 
@@ -10,7 +11,7 @@ namespace tessera::replica {
 class Fitness {
  public:
   // `heir` says that the last leader handed over to this one.
-  Fitness(peers::Context& context, const peers::Crowding& crowding, bool heir);
+  Fitness(peers::Context& context, const Sharing& sharing, bool heir);
 
   void on_ordered(const bodies::Body& body);
   // `room` is false while bodies wait for room in the log.
@@ -23,7 +24,7 @@ class Fitness {
   void check_room(consensus::Leader& leader, bool room);
 
   peers::Context& context_;
-  const peers::Crowding& crowding_;
+  const Sharing& sharing_;
   Instant stays_until_;  // However crowded it is.
   Instant had_room_;
 
@@ -31,8 +32,6 @@ class Fitness {
   Instant period_began_;
   size_t ordered_ = 0;
   size_t second_hand_ = 0;
-  std::array<size_t, kMaxReplicas> kept_{};  // Those that each replica was to keep.
-  size_t queued_ = 0;  // Those that were ordered while a queue had stood here.
   uint64_t shed_before_ = 0;
   int crowded_periods_ = 0;
 };

@@ -14,6 +14,12 @@ constexpr Duration kFreshOfferGap = 1ms;
 
 wire::Status Herald::status() const {
   const consensus::Follower* follower = from_.node.follower();
+  const auto microseconds = [](Duration wait) {
+    return static_cast<uint32_t>(std::min<int64_t>(wait.count(), UINT32_MAX));
+  };
+  // A repair now and then is no queue.
+  const Duration for_bodies =
+      follower != nullptr && from_.repair.starved() ? follower->wait() : 0us;
   return {.serial = sent_.serial + 1,
           .clock = context_.wall_clock,
           .members_since = context_.membership.since,
@@ -21,6 +27,9 @@ wire::Status Herald::status() const {
           .catching_up = context_.catching_up,
           .draining = context_.draining,
           .on_probation = context_.on_probation,
+          .open = from_.door.open(),
+          .intake_wait_us = microseconds(roster_.paths().intake_wait()),
+          .work_wait_us = microseconds(for_bodies + from_.applier.wait()),
           .last = from_.log.last(),
           .last_term = from_.log.term_at(from_.log.last()),
           .base = from_.log.base(),
@@ -36,7 +45,7 @@ wire::Status Herald::status() const {
 
 // An entry normally names a body within half a round trip and one entry gap of its arrival.
 Duration Herald::offer_age() const {
-  return from_.repair.round_trip() + context_.settings.entry_gap + 500us;
+  return roster_.round_trip() + context_.settings.entry_gap + 500us;
 }
 
 Instant Herald::offers_due() {
@@ -56,7 +65,9 @@ void Herald::send() {
   wire::Status next = status();
   next.log_full = !from_.applier.log_has_room();
   next.hears = roster_.all_alive();
-  next.queue_ms = roster_.crowding().own_queue_ms();
+  next.queue_ms = std::min<int64_t>(roster_.paths().own_queue() / 1ms, UINT16_MAX);
+  next.relayed_clients = from_.intake.relayed_clients();
+  next.grant = roster_.grant();
   next.commit_chain = from_.log.chain_at(context_.commit);
   next.solid = context_.solid;
   next.state = from_.agreement.state_at(next.applied);
@@ -81,7 +92,10 @@ void Herald::poll() {
   const auto has_lists = [&] { return from_.keeping.has_news() || from_.duty.has_wanted(); };
   if (from_.node.acknowledged() != sent_.matched || has_lists() ||
       (follower != nullptr && follower->wants_resend()) || context_.draining != sent_.draining ||
-      context_.catching_up != sent_.catching_up || context_.leader != sent_.leader) {
+      context_.catching_up != sent_.catching_up || context_.leader != sent_.leader ||
+      from_.door.open() != sent_.open ||
+      (context_.leads() && (roster_.grant().grant.open != sent_.grant.grant.open ||
+                            roster_.grant().committed != sent_.grant.committed))) {
     due_ = std::min(due_, sent_at_ + kMinGap);
   } else if (from_.duty.take_changed()) {
     due_ = std::min(due_, context_.now + kLazyDelay);

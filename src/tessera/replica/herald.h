@@ -1,7 +1,7 @@
 #pragma once
 
 #include "tessera/replica/applier.h"
-#include "tessera/transfers/catch_up.h"
+#include "tessera/replica/door.h"
 
 namespace tessera::replica {
 
@@ -12,7 +12,9 @@ class Herald {
     const consensus::RaftLog& log;
     consensus::Node& node;
     bodies::Pool& pool;
+    const bodies::Intake& intake;
     const bodies::Repair& repair;
+    const Door& door;
     replies::Keeping& keeping;
     replies::Duty& duty;
     const Applier& applier;

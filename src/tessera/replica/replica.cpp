@@ -3,7 +3,8 @@
 #include "tessera/base/check.h"
 #include "tessera/base/hooks.h"
 #include "tessera/bodies/parity.h"
-#include "tessera/replica/client_door.h"
+#include "tessera/replica/client_port.h"
+#include "tessera/replica/door.h"
 #include "tessera/replica/herald.h"
 #include "tessera/replica/sequencer.h"
 #include "tessera/replies/spare.h"
@@ -61,8 +62,9 @@ struct Replica::Parts {
         spare(context, roster, log, keeping),
         node({context, roster, post, log, [this](const auto& entry) { on_named(entry); }},
              load(log, recovery)),
-        courier(post, ports.machine, [this] { return applier.state_stamp(); }),
-        duty(context, roster, post, keeping, courier),
+        relay(context, roster, post, pool, identity.run),
+        courier(post, relay, ports.machine, [this] { return applier.state_stamp(); }),
+        duty(context, roster, post, keeping, relay, courier),
         agreement(context, roster, log),
         applier(context, roster, post, log, keeping, duty, agreement, ports.log, ports.machine,
                 ports.snapshots, recovery.checkpoint()),
@@ -70,9 +72,11 @@ struct Replica::Parts {
         catch_up(context, roster, post, node, log, ports.snapshots,
                  {std::bind_front(&Applier::install, &applier),
                   std::bind_front(&Applier::skip_to, &applier)}),
-        door{context, roster, post, pool, intake, repair, duty, courier, applier, catch_up},
-        herald(context, roster, post, identity.run,
-               {log, node, pool, repair, keeping, duty, applier, agreement, catch_up}) {
+        clients{context, roster, post, pool, intake, relay, duty, courier, applier, catch_up},
+        door(context, roster, post, intake, repair, catch_up),
+        herald(
+            context, roster, post, identity.run,
+            {log, node, pool, intake, repair, door, keeping, duty, applier, agreement, catch_up}) {
     roster.poll();
   }
 
@@ -116,13 +120,15 @@ struct Replica::Parts {
   replies::Spare spare;
   consensus::Node node;
   std::optional<Sequencer> sequencer;
+  replies::Relay relay;
   replies::Courier courier;
   replies::Duty duty;
   Agreement agreement;
   Applier applier;
   transfers::Source source;
   transfers::CatchUp catch_up;
-  ClientDoor door;
+  ClientPort clients;
+  Door door;
   Herald herald;
 
   bool vouched = false;
@@ -170,7 +176,7 @@ bool Replica::Parts::handle(const From& from, wire::Status& status) {
   }
   if (consensus::Leader* leader = node.leader(); leader != nullptr && newest) {
     if (from.term == context.term) leader->on_status(from.from, status);
-    for (const wire::BodyKey& key : offers) door.on_offer(key);
+    for (const wire::BodyKey& key : offers) clients.on_offer(key);
   }
   return true;
 }
@@ -189,6 +195,8 @@ bool Replica::Parts::handle(const From& from, Message& message) {
     node.on_vote(from, message);
   } else if constexpr (std::same_as<Message, wire::TakeOver>) {
     node.on_take_over(from);
+  } else if constexpr (std::same_as<Message, wire::BodyPiece>) {
+    return clients.on_piece(from.run, {}, message, from.bytes);
   } else if constexpr (std::same_as<Message, wire::Starting>) {
     node.on_starting();
   } else if constexpr (std::same_as<Message, wire::Receipt>) {
@@ -246,7 +254,7 @@ void Replica::Parts::order() {
   }
   if (!sequencer || sequencer->term() != context.term)
     sequencer.emplace(context, roster, post, pool, node.is_heir());
-  sequencer->poll(*leader, [this] { return applier.log_has_room(); });
+  sequencer->poll(*leader, door.clients(), [this] { return applier.log_has_room(); });
 }
 
 bool Replica::Parts::stop_if_diverged() {
@@ -277,14 +285,15 @@ void Replica::on_datagram(const Datagram& datagram) {
   Parts& parts = *parts_;
   if (parts.silenced) return;
   const bool from_client = datagram.key == KeyKind::kSale || datagram.key == KeyKind::kOperator;
+  if (from_client) parts.roster.on_body(datagram.waited);
   const bool understood =
-      from_client ? parts.door.on_datagram(datagram)
+      from_client ? parts.clients.on_datagram(datagram)
                   : datagram.key == KeyKind::kReplica && parts.on_peer_datagram(datagram);
   if (!understood) ++parts.context.counters.malformed;
 }
 
-void Replica::on_synced(WriteId write) {
-  parts_->node.on_synced(write);
+void Replica::on_synced(WriteId write, Duration mark_wait) {
+  parts_->node.on_synced(write, mark_wait);
   parts_->keeping.on_synced(write);
 }
 
@@ -303,6 +312,7 @@ Instant Replica::poll() {
   parts.herald.tell_self();
   parts.roster.poll();
   parts.parities.poll();
+  parts.relay.poll();
   parts.order();
   parts.node.advance_commit();
   parts.node.poll();
@@ -310,14 +320,12 @@ Instant Replica::poll() {
     parts.catch_up.poll(parts.applier.log_has_room(), parts.repair.starved());
   }
   parts.applier.poll();
-  parts.duty.poll(parts.repair.round_trip());
+  parts.door.poll();
+  parts.duty.poll();
   parts.spare.poll();
   parts.keeping.poll();
   const bool committed = parts.log.term_at(parts.context.commit) == parts.context.term;
-  parts.repair.time_paths();
   parts.repair.poll(committed);
-  const ReplicaId leader = parts.context.leader;
-  parts.door.poll(committed && leader != kNoReplica && parts.roster.alive(leader));
   parts.pool.poll();
   parts.intake.poll();
   parts.source.poll();
@@ -354,8 +362,10 @@ void Replica::checkpoint(std::function<void()> durable) {
 bool Replica::leads() const { return parts_->context.leads() && !parts_->silenced; }
 
 bool Replica::bodies_can_wait() const {
-  return parts_->post.pressure().high() && !parts_->context.catching_up &&
-         parts_->context.settings.spread == Spread::kMulticast && !parts_->repair.awaited();
+  if (parts_->sequencer && !parts_->sequencer->between_entries()) return false;
+  return parts_->roster.grant_is_live() && parts_->roster.grant().busy &&
+         !parts_->context.catching_up && parts_->context.settings.spread == Spread::kMulticast &&
+         !parts_->repair.awaited();
 }
 
 Report Replica::report() const {
@@ -386,7 +396,10 @@ Report Replica::report() const {
           .addresses = std::move(addresses),
           .clock = context.wall_clock,
           .log_time = parts.log.last_time(),
-          .diverged = parts.diverged};
+          .diverged = parts.diverged,
+          .waits = parts.duty.waits(),
+          .grant = parts.roster.grant().grant,
+          .clients = parts.door.clients()};
 }
 
 }  // namespace tessera::replica

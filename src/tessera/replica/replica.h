@@ -11,6 +11,7 @@
 #include "tessera/ports/observer.h"
 #include "tessera/ports/settings.h"
 #include "tessera/replica/recovery.h"
+#include "tessera/wire/grant.h"
 
 namespace tessera::replica {
 
@@ -51,6 +52,9 @@ struct Report {
   UnixMs clock = 0;
   UnixMs log_time = 0;
   std::string diverged;  // Why it has stopped, if it has.
+  StageWaits waits;      // Of the bodies that it has answered.
+  wire::Grant grant;     // What it tells clients.
+  uint64_t clients = 0;  // How many the group has lately had.
 
   // Its log starts past its state.
   [[nodiscard]] bool hollow() const { return first > applied + 1; }
@@ -65,8 +69,9 @@ class Replica {
 
   void set_time(Instant now, UnixMs wall_clock);
   void on_datagram(const Datagram& datagram);
-  // Every record up to this one is durable.
-  void on_synced(WriteId write);
+  // Every record up to this one is durable. The last `mark_wait` of the time that it took was the
+  // mark's.
+  void on_synced(WriteId write, Duration mark_wait = {});
   // Does what the turn's events made due. Returns when to poll again if nothing happens.
   Instant poll();
 

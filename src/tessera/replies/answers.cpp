@@ -82,7 +82,7 @@ void Answers::fetch() {
   }
 }
 
-AppliedEntry apply_entry(Service& service, consensus::EntryPtr entry, bool run_reads) {
+AppliedEntry apply_entry(Service& service, consensus::EntryPtr entry, uint64_t answered_here) {
   constexpr size_t kUsualAnswerBytes = 40;
   AppliedEntry applied{.bodies = std::vector<BodyAnswers>(entry->held.size())};
   for (const auto& body : entry->held) {
@@ -97,7 +97,7 @@ AppliedEntry apply_entry(Service& service, consensus::EntryPtr entry, bool run_r
     wire::CoreReader reader(entry->held[i]->content.core(), entry->bodies[i].origin.from_operator,
                             entry->format());
     answers.writes.parcel.reserve(reader.header().requests * kUsualAnswerBytes);
-    if (run_reads) answers.reads.emplace();
+    if ((answered_here >> i & 1) != 0) answers.reads.emplace();
     batcher.add_body(reader, answers);
   }
   batcher.run();

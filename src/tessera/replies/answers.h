@@ -28,8 +28,8 @@ struct AppliedEntry {
   Checksum state;  // The service's sample afterwards.
 };
 
-// Applies the writes, and the reads too if asked.
-AppliedEntry apply_entry(Service& service, consensus::EntryPtr entry, bool run_reads);
+// Applies the writes, and the reads of the bodies whose bits are set in `answered_here`.
+AppliedEntry apply_entry(Service& service, consensus::EntryPtr entry, uint64_t answered_here);
 // Runs a body's reads afresh, on the state as it is at `stamp`.
 void run_reads(Service& service, ByteView core, bool from_operator, Stamp stamp, Answers& answers);
 

@@ -5,6 +5,7 @@
 #include "tessera/peers/post.h"
 #include "tessera/ports/machine.h"
 #include "tessera/replies/answers.h"
+#include "tessera/replies/relay.h"
 
 namespace tessera::replies {
 
@@ -12,23 +13,30 @@ namespace tessera::replies {
 class Courier {
  public:
   // `state_stamp` says where a job submitted now will find the service, if it may run at all.
-  Courier(peers::Post& post, Machine& machine, std::function<std::optional<Stamp>()> state_stamp)
-      : post_(post), machine_(machine), state_stamp_(std::move(state_stamp)) {}
+  Courier(peers::Post& post, Relay& relay, Machine& machine,
+          std::function<std::optional<Stamp>()> state_stamp)
+      : post_(post), relay_(relay), machine_(machine), state_stamp_(std::move(state_stamp)) {}
 
   // Sends what is ready at once. Reads that didn't run here, and answers that need the disk,
-  // follow in a second parcel. The first tells of the keepers that were `late`.
+  // follow in a second parcel.
   void deliver(const wire::BodyRef& ref, const bodies::BodyPtr& body, BodyAnswers& answers,
-               ReplicaSet late = 0);
+               const Stages& inside = {});
+  // The body will get no answer from here.
+  void give_up(const wire::BodyRef& ref);
   void on_parcel_ask(Run run, const wire::Origin& origin, const wire::ParcelAsk& ask);
 
  private:
   class SecondParcel;
 
-  void send(const wire::BodyRef& ref, ByteView parcel, ReplicaSet late = 0);
+  void send(const wire::BodyRef& ref, const bodies::Body& body, ByteView parcel,
+            const Stages& inside);
+  void send_to(const wire::BodyId& id, const wire::Origin& origin, ByteView parcel,
+               const Stages& inside);
   void send_ranges(const wire::BodyKey& key, const wire::Origin& origin, ByteView parcel,
-                   const wire::Ranges& ranges, ReplicaSet late = 0);
+                   const wire::Ranges& ranges, const Stages& inside = {});
 
   peers::Post& post_;
+  Relay& relay_;
   Machine& machine_;
   std::function<std::optional<Stamp>()> state_stamp_;
   size_t second_parcels_ = 0;

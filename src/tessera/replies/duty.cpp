@@ -1,7 +1,6 @@
 #include "tessera/replies/duty.h"
 
 #include "tessera/base/hooks.h"
-
 namespace tessera::replies {
 namespace {
 
@@ -13,8 +12,6 @@ constexpr Duration kMaxStandbyDelay = 20ms;
 // In entries. A replica that has just returned syncs well while it still replays its log for
 // seconds.
 constexpr uint64_t kStandbyBacklog = 128;
-// A client hears of a keeper that held up its answer for this long, and then uses it less.
-constexpr Duration kLateKeeper = 3ms;
 // How long a healthy keeper gets before a spare fetches the payload too. It covers one repair.
 constexpr Duration kKeeperPatience = 15ms;
 // After this, a reply that still waits for copies no longer holds up this replier's queue. A few
@@ -22,16 +19,22 @@ constexpr Duration kKeeperPatience = 15ms;
 constexpr Duration kCreditPatience = 50ms;
 // Extras stay for repair at least this long after apply, and until they have a majority.
 constexpr Duration kExtraLife = 100ms;
-// Answers stay for probes. After that the client sends the requests again.
-constexpr Duration kAnswerLife = 1s;
 constexpr size_t kAnswerBytes = 64 * kMiB;
 // Probes past this many debts are ignored.
 constexpr size_t kMaxDebts = 8192;
 
+uint64_t clients_bodies(const consensus::HeldEntry& entry) {
+  uint64_t bodies = 0;
+  for (size_t i = 0; i < entry.bodies.size(); ++i) {
+    if (entry.bodies[i].origin.is_client()) bodies |= bit(i);
+  }
+  return bodies;
+}
+
 }  // namespace
 
 // On slow disks it covers the syncs of a late keeper, or of a spare.
-Duration Duty::answer_life() const { return std::max(kAnswerLife, 2 * keeping_.sync_time()); }
+Duration Duty::answer_life() const { return std::max(wire::kAnswerLife, 2 * keeping_.sync_time()); }
 
 // An extra that is here can be copied, however slow the disks. Sending it again would take longer.
 Duration Duty::copies_patience(const consensus::HeldEntry& entry, uint64_t bodies) const {
@@ -40,21 +43,27 @@ Duration Duty::copies_patience(const consensus::HeldEntry& entry, uint64_t bodie
   return here ? answer_life() : kCopiesPatience;
 }
 
+uint64_t Duty::share_of(const consensus::HeldEntry& entry) const {
+  uint64_t bodies = entry.live && entry.replier == context_.id ? clients_bodies(entry) : 0;
+  for (size_t i = 0; i < entry.bodies.size(); ++i) {
+    if (relay_.packed_here(entry.bodies[i])) bodies |= bit(i);
+  }
+  return bodies;
+}
+
 void Duty::on_applied(AppliedEntry applied) {
   auto recent = std::make_shared<Recent>(Recent{std::move(applied), context_.now, sizeof(Recent)});
   for (const BodyAnswers& body : recent->bodies) {
     recent->bytes += sizeof body + body.writes.parcel.capacity();
   }
   recent_bytes_ += recent->bytes;
-  const consensus::HeldEntry& entry = *recent->entry;
-  if (entry.live && entry.replier == context_.id) {
-    owe(recent, all_bodies(entry.bodies.size()), Cause::kAssigned);
-  }
+  owe(recent, share_of(*recent->entry), Cause::kAssigned);
+  changed_ |= recent->entry->replier == context_.id;
   recent_.push_back(std::move(recent));
 }
 
 void Duty::owe(const std::shared_ptr<Recent>& recent, uint64_t bodies, Cause cause) {
-  if (!context_.votes()) return;
+  if (bodies == 0 || !context_.votes()) return;
   debts_.push_back({recent, bodies, cause, context_.now, context_.now + kKeeperPatience});
 }
 
@@ -81,14 +90,22 @@ void Duty::count_reply(Cause cause) {
   if (cause == Cause::kProbe) ++counters.probe_replies;
 }
 
-ReplicaSet Duty::late_keepers(const Debt& debt, size_t body) const {
-  if (context_.now <= debt.since + kLateKeeper) return 0;
-  TESSERA_MARK("keeper is late");
-  ReplicaSet late = debt.recent->entry->bodies[body].shape.keepers;
-  for (ReplicaId id = 0; id < context_.size(); ++id) {
-    if ((debt.synced[id] & bit(body)) != 0) late &= ~only(id);
-  }
-  return late;
+Stages Duty::stages_of(const Recent& recent, const bodies::Body& body) const {
+  const consensus::EntryTimes& times = recent.entry->times;
+  Stages stages;
+  Instant began = std::min(body.first_seen, times.named);
+  const auto end = [&](Stage stage, Instant at) {
+    at = std::max(began, std::min(at, stage < Stage::kApply ? times.committed : context_.now));
+    stages[stage] = std::min<int64_t>((at - std::exchange(began, at)).count(), UINT32_MAX);
+  };
+  end(Stage::kEntry, times.named);
+  end(Stage::kAppend, times.appended);
+  end(Stage::kLog, times.log_synced);
+  end(Stage::kMark, times.synced);
+  end(Stage::kCommit, times.committed);
+  end(Stage::kApply, recent.applied);
+  end(Stage::kKeeper, context_.now);
+  return stages;
 }
 
 bool Duty::pay(Debt& debt) {
@@ -96,19 +113,20 @@ bool Duty::pay(Debt& debt) {
   const uint64_t safe = keeping_.safe(*entry) & debt.bodies;
   debt.bodies &= ~safe;
   for_each_body(safe, [&](size_t i) {
-    courier_.deliver(entry->bodies[i], entry->held[i], debt.recent->bodies[i],
-                     late_keepers(debt, i));
+    const Stages stages = stages_of(*debt.recent, *entry->held[i]);
+    for (auto stage = static_cast<size_t>(Stage::kEntry); stage < waits_.size(); ++stage) {
+      waits_[stage].add(stages.us[stage]);
+    }
+    courier_.deliver(entry->bodies[i], entry->held[i], debt.recent->bodies[i], stages);
     count_reply(debt.cause);
   });
   if (debt.bodies == 0) return true;
-  debt.synced = keeping_.synced(*entry);
 
   if (context_.now >= debt.since + copies_patience(*entry, debt.bodies)) {
     for_each_body(debt.bodies, [&](size_t i) {
       TESSERA_MARK("reply expired");
       ++context_.counters.replies_expired;
-      const wire::BodyRef& body = entry->bodies[i];
-      post_.to_client(body.origin, body.key.id.run, wire::BodyGone{body.key.id.sequence});
+      courier_.give_up(entry->bodies[i]);
     });
     return true;
   }
@@ -146,7 +164,7 @@ void Duty::stand_by(size_t& watched, Duration delay, Index wire::Status::*progre
     }
     TESSERA_MARK("standby reply");
     recent->stood_in = true;
-    owe(recent, all_bodies(entry.bodies.size()), Cause::kStandby);
+    owe(recent, clients_bodies(entry), Cause::kStandby);
   }
 }
 
@@ -176,9 +194,9 @@ void Duty::forget_old() {
   }
 }
 
-void Duty::poll(Duration round_trip) {
+void Duty::poll() {
   // A replier that has applied an entry waits only for copies, as a standby would.
-  stand_by(seen_applied_, std::min(round_trip + kStandbyMargin, kMaxStandbyDelay),
+  stand_by(seen_applied_, std::min(roster_.round_trip() + kStandbyMargin, kMaxStandbyDelay),
            &wire::Status::applied);
   stand_by(seen_replied_, kMaxStandbyDelay, &wire::Status::replied);
   std::erase_if(debts_, [&](Debt& debt) {

@@ -11,8 +11,16 @@ namespace tessera::replies {
 class Duty {
  public:
   Duty(peers::Context& context, const peers::Roster& roster, peers::Post& post, Keeping& keeping,
-       Courier& courier)
-      : context_(context), roster_(roster), post_(post), keeping_(keeping), courier_(courier) {}
+       const Relay& relay, Courier& courier)
+      : context_(context),
+        roster_(roster),
+        post_(post),
+        keeping_(keeping),
+        relay_(relay),
+        courier_(courier) {}
+
+  // The entry's bodies that are this replica's to answer: as its replier, or as their relay.
+  [[nodiscard]] uint64_t share_of(const consensus::HeldEntry& entry) const;
 
   // In log order. After a snapshot there is a gap.
   void on_applied(AppliedEntry applied);
@@ -21,7 +29,9 @@ class Duty {
   [[nodiscard]] bool keeps_answers_of(Index applied) const {
     return !recent_.empty() && recent_.front()->entry->index <= applied;
   }
-  void poll(Duration round_trip);
+  void poll();
+  // Of the bodies that it has answered.
+  [[nodiscard]] const StageWaits& waits() const { return waits_; }
 
   // Given the last applied index, the index up to which this replica owes nothing.
   [[nodiscard]] Index replied(Index applied) const;
@@ -48,7 +58,6 @@ class Duty {
     Instant since;
     Instant next_want;
     bool wanted = false;
-    Keeping::ByReplica synced{};  // The last copies that were too few.
   };
 
   [[nodiscard]] Duration answer_life() const;
@@ -56,8 +65,7 @@ class Duty {
   void owe(const std::shared_ptr<Recent>& recent, uint64_t bodies, Cause cause);
   // Returns whether the debt is settled.
   bool pay(Debt& debt);
-  // The keepers that this body's answer has waited for too long.
-  [[nodiscard]] ReplicaSet late_keepers(const Debt& debt, size_t body) const;
+  [[nodiscard]] Stages stages_of(const Recent& recent, const bodies::Body& body) const;
   void count_reply(Cause cause);
   // Answers the entries that were applied `delay` ago, if their replier has not got as far.
   void stand_by(size_t& watched, Duration delay, Index wire::Status::*progress);
@@ -69,7 +77,9 @@ class Duty {
   const peers::Roster& roster_;
   peers::Post& post_;
   Keeping& keeping_;
+  const Relay& relay_;
   Courier& courier_;
+  StageWaits waits_;
 
   std::deque<std::shared_ptr<Recent>> recent_;
   size_t recent_bytes_ = 0;

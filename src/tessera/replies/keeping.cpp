@@ -50,7 +50,8 @@ void Keeping::on_named(const consensus::EntryPtr& entry) {
 
 bool Keeping::first_spare(const wire::BodyRef& body) const {
   const ReplicaSet spares = roster_.healthy() & ~roster_.failing() & ~body.shape.keepers;
-  return spares != 0 && contains(wire::rotating_keepers(body.key.id, spares, 1), context_.id);
+  // By no figure on which replicas may differ, such as the shares.
+  return wire::draw_one(body.key.digest.words[0], {}, spares) == context_.id;
 }
 
 void Keeping::on_wanted(const consensus::EntryPtr& entry, uint64_t bodies) {

@@ -35,9 +35,6 @@ class Keeping {
   [[nodiscard]] uint64_t safe(const consensus::HeldEntry& entry) const;
   // The bodies that cannot get a majority of copies without a failing keeper.
   [[nodiscard]] uint64_t orphans(const consensus::HeldEntry& entry) const;
-  [[nodiscard]] const ByReplica& synced(const consensus::HeldEntry& entry) const {
-    return copies_of(entry).synced;
-  }
   // About how long a copy takes to sync, going by this replica's disk.
   [[nodiscard]] Duration sync_time() const { return log_.sync_time(); }
   void forget_through(Index index);

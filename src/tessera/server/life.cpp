@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "tessera/admin/names.h"
-
+#include "tessera/os/priority.h"
 namespace tessera::server {
 namespace {
 
@@ -45,17 +45,27 @@ Life::~Life() {
 }
 
 storage::ThreadedLog::Callbacks Life::log_callbacks() {
-  return {
-      .synced =
-          [this](WriteId write) { mailbox_.post([this, write] { replica_.on_synced(write); }); },
-      .failed =
-          [this](const std::string& error) {
-            mailbox_.post([error] { throw storage::DiskError(error); });
-          }};
+  return {.synced =
+              [this](WriteId write, Duration mark_wait) {
+                mailbox_.post([this, write, mark_wait] { replica_.on_synced(write, mark_wait); });
+              },
+          .failed =
+              [this](const std::string& error) {
+                mailbox_.post([error] { throw storage::DiskError(error); });
+              },
+          .began = [this] { hasten(); }};
+}
+
+void Life::hasten() const {
+  // A replica that rejoins begins a new life on the same thread.
+  thread_local bool done = false;
+  if (!std::exchange(done, true)) os::raise_priority(host_.options.cluster.settings.priority);
 }
 
 void Life::run() {
   net::sharpen_timers();
+  hasten();
+  machine_.on_apply_thread([this] { hasten(); });
   std::array<pollfd, 4> inputs{{{link_.socket(Link::Port::kData).fd(), POLLIN},
                                 {link_.socket(Link::Port::kControl).fd(), POLLIN},
                                 {host_.stop_fd, POLLIN},

@@ -28,6 +28,8 @@ class Life final : private Observer {
   storage::ThreadedLog::Callbacks log_callbacks();
   // Returns when the next one is due.
   Instant turn(bool data_ready, bool control_ready);
+  // For each thread that requests wait for.
+  void hasten() const;
   void publish_status();
   void log_problems(const admin::Status& status);
 

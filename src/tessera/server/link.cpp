@@ -11,7 +11,8 @@ namespace {
 
 // Covers a stall of 60 ms at 500 MB/s.
 constexpr size_t kDataBufferBytes = 32 * kMiB;
-constexpr size_t kControlBufferBytes = 4 * kMiB;
+// Repairs and relays' bodies come here too.
+constexpr size_t kControlBufferBytes = 16 * kMiB;
 // Below this, one burst from a few clients overflows it.
 constexpr size_t kAdvisedBufferBytes = 4 * kMiB;
 // At most 4 MiB, which keeps a turn to a few milliseconds.
@@ -39,7 +40,9 @@ Link::Link(const Options& options, uint32_t ip)
       local_{ip, options.port},
       data_(open_endpoint(options, local_, kDataBufferBytes)),
       control_(open_endpoint(options, control_of(local_), kControlBufferBytes)),
-      deep_buffer_(data_.socket().receive_buffer_bytes() >= kAdvisedBufferBytes) {}
+      deep_buffer_(data_.socket().receive_buffer_bytes() >= kAdvisedBufferBytes) {
+  data_.socket().time_arrivals();
+}
 
 void Link::warn_of_shallow_buffer() const {
   if (deep_buffer_) return;
@@ -122,6 +125,7 @@ void Link::set_home(uint32_t ip, bool may_move) {
     net::Socket data(home, kDataBufferBytes);
     net::Socket control(control_of(home), kControlBufferBytes);
     overflow_offset_ = overflows();
+    data.time_arrivals();
     data_.socket() = std::move(data);
     control_.socket() = std::move(control);
     local_ = home;

@@ -60,6 +60,7 @@ class Monitor final : public http::Handler {
       text += metric({"is_leader", "It leads its group", leads});
       for (const admin::Figure& figure : admin::figures_of(posting->status)) text += metric(figure);
       text += hottest(posting->status.load);
+      text += stage_metrics(posting->status.report.waits);
     }
     return {200, "text/plain; version=0.0.4; charset=utf-8", std::move(text)};
   }
@@ -81,6 +82,18 @@ class Monitor final : public http::Handler {
     for (const api::EventLoad& event : std::span(load.hottest).first(shown)) {
       text += fmt::format("tessera_event_requests_per_s{{{},event=\"evt_{}\"}} {}\n", labels_,
                           event.event, event.rate.requests_per_s);
+    }
+    return text;
+  }
+
+  [[nodiscard]] std::string stage_metrics(const StageWaits& waits) const {
+    std::string text =
+        "# HELP tessera_stage_seconds Where the bodies that it answered have waited\n"
+        "# TYPE tessera_stage_seconds histogram\n";
+    for (auto stage = static_cast<size_t>(Stage::kEntry); stage < waits.size(); ++stage) {
+      text += admin::metric_lines("tessera_stage_seconds",
+                                  fmt::format(R"({},stage="{}")", labels_, kStageNames[stage]),
+                                  waits[stage]);
     }
     return text;
   }

@@ -32,6 +32,7 @@ class ThreadedMachine final : public Machine, public Snapshots {
   void visit(std::function<void(moves::Custody&)> work) {
     apply_.post([this, work = std::move(work)] { work(service_.custody()); });
   }
+  void on_apply_thread(Worker::Task task) { apply_.post(std::move(task)); }
   // For disk work that nothing waits for.
   void in_background(Worker::Task task) { files_.post(std::move(task)); }
 

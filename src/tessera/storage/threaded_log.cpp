@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "tessera/os/clock.h"
 #include "tessera/storage/log_parts.h"
 
 // The mutex guards all the parts but the writer and the mark, which each belong to one thread.
@@ -50,6 +51,7 @@ void ThreadedLog::flush() {
 
 void ThreadedLog::run(const char* name, void (ThreadedLog::*stage)()) {
   pthread_setname_np(pthread_self(), name);
+  callbacks_.began();
   try {
     (this->*stage)();
   } catch (const DiskError& error) {
@@ -98,10 +100,11 @@ void ThreadedLog::write_until_stopped() {
     const Progress synced = parts_->writer.sync();
     std::unique_lock lock(mutex_);
     parts_->synced = synced;
+    synced_at_ = os::now();
     const bool mark_is_due = parts_->mark_is_due();
     lock.unlock();
     if (mark_is_due) marker_wake_.notify_one();
-    report();
+    report({});
   }
 }
 
@@ -111,22 +114,24 @@ void ThreadedLog::mark_until_stopped() {
     marker_wake_.wait(lock, [&] { return stopped_ || parts_->mark_is_due(); });
     if (stopped_) return;
     const MarkMove move = parts_->take_move();
+    const Instant synced_before = synced_at_;
     lock.unlock();
     parts_->mark.move_to(move.synced, move.next);
     lock.lock();
     const Progress before = std::exchange(parts_->marked, move.covered);
+    const Duration wait = os::now() - (move.next.empty() ? synced_before : synced_at_);
     lock.unlock();
-    report();
+    report(wait);
     if (before.end.first_segment < move.synced.first_segment) writer_wake_.notify_one();
   }
 }
 
-void ThreadedLog::report() {
+void ThreadedLog::report(Duration mark_wait) {
   const std::lock_guard in_order(report_mutex_);
   std::unique_lock lock(mutex_);
   const std::optional<WriteId> news = stopped_ ? std::nullopt : parts_->take_news();
   lock.unlock();
-  if (news) callbacks_.synced(*news);
+  if (news) callbacks_.synced(*news, mark_wait);
 }
 
 bool ThreadedLog::stop() {

@@ -8,6 +8,7 @@
 #include <string>
 #include <thread>
 
+#include "tessera/base/time.h"
 #include "tessera/ports/log.h"
 
 namespace tessera::storage {
@@ -19,10 +20,13 @@ class ThreadedLog final : public Log {
  public:
   // Both run on the log's own threads, and must be quick.
   struct Callbacks {
-    // Every record up to this one is durable. It only grows.
-    std::function<void(WriteId)> synced;
+    // Every record up to this one is durable. It only grows. The mark took `mark_wait` longer than
+    // the log.
+    std::function<void(WriteId, Duration mark_wait)> synced;
     // At most once. The log takes no further step, and the replica must stop.
     std::function<void(std::string error)> failed;
+    // The first thing that each of its threads does.
+    std::function<void()> began = [] {};
   };
 
   ThreadedLog(std::shared_ptr<LogParts> parts, Callbacks callbacks);
@@ -41,7 +45,7 @@ class ThreadedLog final : public Log {
   void run(const char* name, void (ThreadedLog::*stage)());
   void write_until_stopped();
   void mark_until_stopped();
-  void report();
+  void report(Duration mark_wait);
   // Returns whether it was running.
   bool stop();
 
@@ -54,6 +58,7 @@ class ThreadedLog final : public Log {
   std::condition_variable writer_wake_;
   std::condition_variable marker_wake_;
   bool stopped_ = false;
+  Instant synced_at_;
   std::thread writer_;
   std::thread marker_;
 };

@@ -82,7 +82,7 @@ bool CatchUp::out_of_time(Index goal) const {
   if (waited >= kEntriesPatience || context_.now >= roster_.commit_moved() + kLongestStandstill)
     return true;
   // On a full link the pace will not rise, so there is no point in waiting if twice it falls short.
-  return waited >= kPaceShows && roster_.crowding().lasting() &&
+  return waited >= kPaceShows && roster_.paths().stays_queued() &&
          2 * lead(log_.last(), calls_.last_then) * (kEntriesPatience / 1ms) <
              lead(goal, calls_.last_then) * (waited / 1ms);
 }
@@ -155,7 +155,8 @@ template <class Able>
 ReplicaId CatchUp::pick_source(Able able) {
   ReplicaId best = kNoReplica;
   std::tuple<Instant, bool, bool> best_rank;
-  const ReplicaSet trailing = roster_.crowding().trailing();
+  const ReplicaSet trailing =
+      ~roster_.paths().prompt_among(roster_.all_alive() & context_.others());
   for (size_t step = 1; step <= context_.size(); ++step) {
     const auto id = static_cast<ReplicaId>((last_source_ + step) % context_.size());
     if (id == context_.id || !roster_.alive(id) || !able(roster_[id].status)) continue;

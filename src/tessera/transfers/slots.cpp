@@ -42,24 +42,22 @@ void Slots::ask(Slot& slot) {
                                                    first_bytes(slot.assembly.missing(), share)});
 }
 
-void Slots::pace(const Slot& slot) {
-  if (std::holds_alternative<wire::ListingChunk>(slot.chunk)) return;  // It waits for a checkpoint.
-  const Duration wait = context_.now - slot.opened;
-  auto& [run, least] = least_wait_[slot.source];
-  least = std::exchange(run, slot.source_run) == slot.source_run ? std::min(least, wait) : wait;
+Duration Slots::allowed_wait() const {
+  if (slots_.empty()) return roster_.distance() + kMostQueueing;
+  const Slot& slot = slots_.back();
   const bool in_the_way = context_.hollow && std::holds_alternative<wire::FileChunk>(slot.chunk);
-  allowed_wait_ = least + (in_the_way ? kMostQueueingInTheWay : kMostQueueing);
+  return roster_.paths().distance(slot.source) +
+         (in_the_way ? kMostQueueingInTheWay : kMostQueueing);
 }
 
-size_t Slots::room() const { return window_.bytes(allowed_wait_, context_.now); }
+size_t Slots::room() const { return window_.bytes(allowed_wait(), context_.now); }
 
 size_t Slots::chunk_bytes() const {
   return std::min(room() / context_.settings.receive_slots, context_.settings.transfer_chunk_bytes);
 }
 
 bool Slots::has_free() const {
-  return used() < (gives_way_ ? 1 : context_.settings.receive_slots) &&
-         !roster_.crowding().flooded();
+  return used() < (gives_way_ ? 1 : context_.settings.receive_slots) && !roster_.paths().flooded();
 }
 
 std::optional<Slots::Fetched> Slots::take() {
@@ -97,8 +95,8 @@ void Slots::on_piece(ReplicaId from, Run run, const wire::ChunkPiece& piece, Byt
   }
   context_.counters.transfer_bytes_in += bytes.size();
   stall_ = {};
-  window_.on_arrived(bytes.size(), allowed_wait_, context_.now);
-  if (!std::exchange(slot->begun, true)) pace(*slot);
+  window_.on_arrived(bytes.size(), allowed_wait(), context_.now);
+  slot->begun = true;
   excuse_since(slot->asked);
   if (piece.last != 0 && !slot->assembly.complete()) ask(*slot);
 }
@@ -147,10 +145,10 @@ std::optional<Slots::Failure> Slots::poll() {
       return failure;
     }
     if (TESSERA_PLANTED("no_transfer_fencing") && slot.term != context_.term) continue;
-    const peers::Crowding& crowding = roster_.crowding();
-    const Instant answer_due = slot.asked + crowding.queue_into(slot.source) + kAskAgainAfter / 2;
+    const peers::Paths& paths = roster_.paths();
+    const Instant answer_due = slot.asked + paths.queue_into(slot.source) + kAskAgainAfter / 2;
     if (!slot.assembly.complete() && context_.due(slot.ask_again) &&
-        !crowding.may_queue(slot.source, answer_due)) {
+        !paths.may_queue(slot.source, answer_due)) {
       ask(slot);
     }
   }

@@ -63,7 +63,7 @@ class Slots {
 
   Slot* find(ReplicaId from, uint64_t transfer);
   void ask(Slot& slot);
-  void pace(const Slot& slot);
+  [[nodiscard]] Duration allowed_wait() const;
   [[nodiscard]] size_t room() const;
   void excuse_since(Instant asked);
   void time_stall(Duration elapsed);
@@ -77,10 +77,7 @@ class Slots {
   Instant polled_;
   Duration stall_{};  // Since any slot had a piece. Stale pieces do not end it.
   peers::PullWindow window_;
-  Duration allowed_wait_{};
   bool gives_way_ = false;
-  // For a chunk's first piece. A source's next run may be on another machine.
-  std::array<std::pair<Run, Duration>, kMaxReplicas> least_wait_{};
 };
 
 }  // namespace tessera::transfers

@@ -16,18 +16,6 @@ constexpr uint8_t kAllFlags = kOwnClient | kPayloadDigest | kNoPayloadChecksum;
 
 }  // namespace
 
-ReplicaSet rotating_keepers(const BodyId& id, ReplicaSet healthy, size_t quorum) {
-  const auto count = static_cast<size_t>(std::popcount(healthy));
-  const size_t start = (id.run.low % count + id.sequence * quorum) % count;
-  ReplicaSet keepers = 0;
-  size_t rank = 0;
-  for (ReplicaId replica = 0; replica < kMaxReplicas; ++replica) {
-    if (!contains(healthy, replica)) continue;
-    if ((rank++ + count - start) % count < quorum) keepers |= only(replica);
-  }
-  return keepers;
-}
-
 // Compresses extras while that pays, and tries only now and then when it doesn't.
 class BodyBuilder::Compressor {
  public:
@@ -95,6 +83,18 @@ void BodyBuilder::add(RequestKind kind, uint64_t scope, const RequestId& id, Byt
   ++count_;
 }
 
+void BodyBuilder::add(const Packed& packed) {
+  count_ += packed.count;
+  append(requests_, packed.requests);
+  append(extra_, packed.extra);
+}
+
+void BodyBuilder::clear() {
+  count_ = 0;
+  requests_.clear();
+  extra_.clear();
+}
+
 BuiltBody BodyBuilder::finish() {
   const ByteView shrunk = compressor_->shrink(extra_);
   const ByteView extra = shrunk.empty() ? ByteView(extra_) : shrunk;
@@ -107,9 +107,7 @@ BuiltBody BodyBuilder::finish() {
   body.core_size = static_cast<uint32_t>(body.bytes.size());
   body.digest = digest_of(body.bytes);
   append(body.bytes, extra);
-  count_ = 0;
-  requests_.clear();
-  extra_.clear();
+  clear();
   return body;
 }
 
@@ -119,8 +117,30 @@ CoreReader::CoreReader(ByteView core, bool from_operator, uint8_t format)
       format_(format),
       valid_(reader_.get(header_) && header_.requests <= kMaxRequestsPerBody) {}
 
+CoreReader::CoreReader(const Packed& packed)
+    : reader_(packed.requests), from_operator_(false), format_(kLogFormat), valid_(true) {}
+
+bool CoreReader::well_formed(const Packed& packed) {
+  CoreReader reader(packed);
+  uint64_t extra_size = 0;
+  for (Request request; reader.valid_ && reader.taken_ < packed.count;) {
+    reader.parse(request);
+    if (request.kind != RequestKind::kKeptPayload) extra_size += request.payload_size;
+  }
+  return reader.valid_ && reader.reader_.done() && extra_size == packed.extra.size();
+}
+
 [[gnu::flatten]] bool CoreReader::next(Request& request) {
   if (!valid_ || taken_ == header_.requests) return false;
+  const uint8_t first = parse(request);
+  if (!request.payload.empty()) {
+    if ((first & kPayloadDigest) != 0) request.payload_digest = digest_of(request.payload);
+    request.payload_checksum = checksum_of(request.payload);
+  }
+  return valid_;
+}
+
+uint8_t CoreReader::parse(Request& request) {
   request = {.from_operator = from_operator_, .format = format_};
   uint8_t first = 0;
   valid_ = reader_.get(first, request.scope);
@@ -134,10 +154,6 @@ CoreReader::CoreReader(ByteView core, bool from_operator, uint8_t format)
   if (request.kind == RequestKind::kKeptPayload) {
     valid_ &= reader_.get(request.payload);
     request.payload_size = static_cast<uint32_t>(request.payload.size());
-    if (request.payload_size > 0) {
-      if ((first & kPayloadDigest) != 0) request.payload_digest = digest_of(request.payload);
-      request.payload_checksum = checksum_of(request.payload);
-    }
   } else {
     valid_ &= reader_.get(request.payload_size);
     if (request.payload_size > 0) {
@@ -148,7 +164,7 @@ CoreReader::CoreReader(ByteView core, bool from_operator, uint8_t format)
   valid_ &= request.kind <= RequestKind::kKeptPayload && request.payload_size <= kMaxPayloadBytes &&
             request.command.size() <= kMaxCommandBytes;
   ++taken_;
-  return valid_;
+  return first;
 }
 
 std::optional<Bytes> unpack_extra(const CoreHeader& header, ByteView extra) {

@@ -30,6 +30,9 @@ struct BodyKey {
 struct Origin {
   Address address;
   bool from_operator = false;
+  // If not, a replica packed it for its own clients and answers them, or the origin is not known
+  // yet.
+  [[nodiscard]] bool is_client() const { return address != Address{}; }
   [[nodiscard]] KeyKind reply_key() const {
     return from_operator ? KeyKind::kOperatorReply : KeyKind::kSaleReply;
   }
@@ -64,9 +67,12 @@ struct CoreHeader {
   uint16_t requests = 0;
 };
 
-// The majority that keeps a thinned body's extra. It rotates over `healthy`, which holds at least
-// `quorum` replicas. A replica that missed a body can guess it too.
-ReplicaSet rotating_keepers(const BodyId& id, ReplicaSet healthy, size_t quorum);
+// Requests that are on their way into a body.
+struct Packed {
+  uint16_t count = 0;
+  ByteView requests;
+  ByteView extra;  // Not compressed.
+};
 
 struct BuiltBody {
   Bytes bytes;  // The core, then the extra.
@@ -83,7 +89,12 @@ class BodyBuilder {
   // `new_id` says that the client made the ID up for this call.
   void add(RequestKind kind, uint64_t scope, const RequestId& id, ByteView command,
            ByteView payload, bool new_id = false);
+  // They must be well formed, and each name its own client.
+  void add(const Packed& packed);
   [[nodiscard]] size_t size() const { return requests_.size() + extra_.size(); }
+  // What has been added. It lasts until the next call.
+  [[nodiscard]] Packed packed() const { return {count_, requests_, extra_}; }
+  void clear();
   BuiltBody finish();
 
  private:
@@ -106,7 +117,13 @@ class CoreReader {
   [[nodiscard]] const CoreHeader& header() const { return header_; }
   [[nodiscard]] bool next(Request& request);
 
+  // Whether they would leave the requests after them in a body intact.
+  [[nodiscard]] static bool well_formed(const Packed& packed);
+
  private:
+  explicit CoreReader(const Packed& packed);
+  // Returns the request's first byte.
+  uint8_t parse(Request& request);
   Reader reader_;
   CoreHeader header_;
   bool from_operator_;

@@ -79,11 +79,19 @@ struct EntryBodies {
   uint64_t bodies = 0;
 };
 
+struct IssuedGrant {
+  Term term{};
+  uint64_t serial = 0;     // Counts up within the term, while the leader is in touch with a quorum.
+  bool committed = false;  // Whether the term has committed an entry.
+  bool busy = false;       // Bodies come so often that a replica need not wake for each.
+  Grant grant;
+};
+
 // Every replica tells all the others, after each sync and at each heartbeat. It serves as the
 // acknowledgement, so a replier sees a commit as soon as the leader does.
 struct Status {
   using Growable = void;
-  static constexpr size_t kMaxLogged = 12;
+  static constexpr size_t kMaxLogged = 10;
   static constexpr size_t kMaxWanted = 8;
   static constexpr size_t kMaxOffers = 8;
 
@@ -100,7 +108,13 @@ struct Status {
   bool draining = false;
   bool log_full = false;
   bool on_probation = false;
-  Index last{};  // The end of its log.
+  bool open = true;  // It takes bodies from clients.
+  // How long bodies now queue on their way in, and entries for their bodies and for apply.
+  uint32_t intake_wait_us = 0;
+  uint32_t work_wait_us = 0;
+  uint32_t relayed_clients = 0;  // In the last second or so.
+  IssuedGrant grant;             // The newest that it knows.
+  Index last{};                  // The end of its log.
   Term last_term{};
   Index base{};      // It holds the entries after this one.
   Index received{};  // Matched with this term's leader, perhaps still waiting for bodies.
@@ -139,7 +153,6 @@ struct RepairWant {
 
 struct RepairAsk {
   using Growable = void;
-  int64_t asked_us = 0;  // Echoed, to time the round trip.
   std::vector<RepairWant> wants;
 };
 
@@ -147,17 +160,16 @@ struct RepairPiece {
   using Growable = void;
   using RawEncoding = void;
   Run run;
-  int64_t asked_us = 0;  // Zero when the leader forwards a body unasked.
   uint32_t ip = 0;
   uint16_t port = 0;
   uint8_t from_operator = 0;
-  uint8_t last = 0;
+  // kMore, then kLast, in answer to a request. kUnasked when the leader forwards a body.
+  enum class Kind : uint8_t { kMore, kLast, kUnasked } kind{};
   BodyPiece piece;
 };
 
 struct RepairLack {
   using Growable = void;
-  int64_t asked_us = 0;
   std::vector<BodyKey> keys;
 };
 
@@ -221,6 +233,6 @@ constexpr size_t kMaxPeerHeaderBytes = 1 + 1 + 10 + 4 + 10 + 1 + 1 + 3;
 
 using PeerMessage = std::variant<Append, VoteAsk, Vote, TakeOver, Status, RepairAsk, RepairPiece,
                                  RepairLack, ChunkAsk, ChunkPiece, ChunkRefusal, Copied, Foothold,
-                                 Starting, TailAsk, Tail, Split, Receipt>;
+                                 Starting, TailAsk, Tail, Split, Receipt, BodyPiece>;
 
 }  // namespace tessera::wire

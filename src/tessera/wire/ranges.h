@@ -23,6 +23,9 @@ constexpr Range kEverything{0, std::numeric_limits<uint32_t>::max()};
 // The most ranges in one request for missing bytes. The rest wait for the next.
 constexpr size_t kMaxRangesAsked = 16;
 
+// The most that is sent for one such request. More would overrun the asker's socket.
+constexpr size_t kBurstBytes = 128 * kKiB;
+
 // Which bytes have arrived.
 class Coverage {
  public:

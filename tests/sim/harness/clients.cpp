@@ -190,10 +190,19 @@ void Clients::ended(Attempt& attempt) {
     --open_;
     return;
   }
+  if (shape_.gives_up) {
+    --open_;
+    return given_up_.push_back(attempt.operation);
+  }
   scheduler.after(scheduler.random().between(0us, 50ms), [this, operation = attempt.operation] {
     --open_;
     begin(around_.scheduler.random().below(size()), operation);
   });
+}
+
+void Clients::settle_given_up() {
+  for (; !given_up_.empty() && open_ < 1000; given_up_.pop_front()) begin(1, given_up_.front());
+  if (!given_up_.empty()) around_.scheduler.after(1ms, [this] { settle_given_up(); });
 }
 
 void Clients::restart(size_t client) {

@@ -14,6 +14,7 @@ struct LoadShape {
   double old_id = 0;        // The share of calls that retry an earlier write, from any client.
   double twin = 0;          // The share of writes whose ID is also sent with another payload.
   Duration patience = 1h;   // A write that times out or is shed is tried again.
+  bool gives_up = false;    // Unless this: it is then left to the end of the run.
   size_t most_open = 2000;  // New calls are skipped while this many are open.
 };
 
@@ -24,6 +25,9 @@ class Clients {
 
   // Calls come at random times until the next call of this. A rate of 0 stops them.
   void set_load(const LoadShape& shape);
+
+  // Tries again, a few at a time, the writes that were given up.
+  void settle_given_up();
 
   // Gives an operation its payload and a new ID from `client`.
   Operation complete(size_t client, Operation operation);
@@ -66,6 +70,7 @@ class Clients {
   uint64_t generation_ = 0;
   History history_;
   size_t open_ = 0;
+  std::deque<std::shared_ptr<const Operation>> given_up_;
   std::vector<std::unique_ptr<Client>> clients_;
 };
 

@@ -10,7 +10,8 @@ namespace tessera::sim {
 
 struct Paces {
   Pace apply{5us, 200us};
-  Duration per_request{};  // On top of `apply`. It sets the group's capacity.
+  Duration per_request{};   // On top of `apply`. It sets the group's capacity.
+  Duration per_datagram{};  // Of the replica's thread, for each that it takes in or sends.
   Pace log{50us, 1ms};
   // On top of `log`, for each sync of the log or the mark. All values between are equally likely.
   Duration least_sync{};

@@ -13,6 +13,9 @@ constexpr const char* kDataFolder = "/data";
 constexpr const char* kMarksFolder = "/marks";
 // What a paused process finds in its sockets when it wakes.
 constexpr size_t kSocketDatagrams = 300;
+// Where datagrams cost time: what the socket for bodies holds, and what one turn takes from it.
+constexpr size_t kBusySocketDatagrams = 15'000;
+constexpr size_t kDatagramsPerTurn = 64;
 constexpr std::array kRoleNames = {"learner", "follower", "candidate", "leader"};
 
 storage::Owner owner_of(ReplicaId id) { return {{1, 1}, 0, id}; }
@@ -50,7 +53,10 @@ class Node::Server final : private Observer {
                 {socket_, file_, log, machine, machine, *this}, std::move(found.recovery),
                 around_.scheduler.now()) {
     if (!node.diverged_.empty()) replica.stay_stopped(node.diverged_);
-    socket_.watch([this](const Packet& packet) { around_.oracle.sent(life_, packet); });
+    socket_.watch([this](const Packet& packet) {
+      around_.oracle.sent(life_, packet);
+      process.spend(node_.paces_.per_datagram);
+    });
   }
   ~Server() override { machine.drop_jobs(); }
 
@@ -60,17 +66,34 @@ class Node::Server final : private Observer {
   void begin_turn() {
     const Instant now = around_.scheduler.now();
     replica.set_time(now, true_time(now + node_.clock_error_));
+    for (size_t taken = 0; taken < kDatagramsPerTurn && !bodies_.empty(); ++taken) {
+      take(*bodies_.front().first, bodies_.front().second);
+      bodies_.pop_front();
+    }
   }
 
   Instant end_turn() {
     const Instant next = replica.poll();
     log.flush();
-    return next;
+    return bodies_.empty() ? next : around_.scheduler.now();
   }
 
   void receive(const PacketPtr& packet) {
     if (process.paused() && process.backlog() >= kSocketDatagrams) return;
-    process.post([this, packet] { replica.on_datagram(packet->datagram()); });
+    const Instant now = around_.scheduler.now();
+    if (node_.paces_.per_datagram == 0us ||
+        (packet->key == KeyKind::kReplica && !is<wire::ChunkPiece>(*packet))) {
+      return process.post([this, packet, now] { take(*packet, now); });
+    }
+    if (bodies_.size() < kBusySocketDatagrams) bodies_.emplace_back(packet, now);
+    if (bodies_.size() == 1) process.post([] {});
+  }
+
+  void take(const Packet& packet, Instant arrived) {
+    Datagram datagram = packet.datagram();
+    datagram.waited = around_.scheduler.now() - arrived;
+    process.spend(node_.paces_.per_datagram);
+    replica.on_datagram(datagram);
   }
 
   // The process cannot destroy itself in mid-call, so it freezes until the next action.
@@ -117,6 +140,7 @@ class Node::Server final : private Observer {
   Run run_;
   std::unique_ptr<storage::DataDirectory> directory_;
   std::shared_ptr<std::string> exiting_;
+  std::deque<std::pair<PacketPtr, Instant>> bodies_;  // And when each came.
 
  public:
   Process process;

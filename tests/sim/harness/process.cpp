@@ -40,6 +40,7 @@ void Process::resume() {
 }
 
 void Process::wake_at(Instant when) {
+  when = std::max(when, busy_until_);
   if (when >= wake_) return;
   wake_ = when;
   scheduler_.at(when + scheduler_.random().between(1us, kLongestWakeUp),

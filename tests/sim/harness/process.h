@@ -18,6 +18,8 @@ class Process {
   // Runs `work` outside any turn, as another thread of the program would.
   void after(Duration delay, Action work);
 
+  // The next turn comes this much later.
+  void spend(Duration time) { busy_until_ = std::max(busy_until_, scheduler_.now()) + time; }
   void pause() { paused_ = true; }
   void resume();
   [[nodiscard]] bool paused() const { return paused_; }
@@ -34,6 +36,7 @@ class Process {
   std::vector<Action> events_;
   std::vector<Action> frozen_work_;
   Instant wake_ = kNever;
+  Instant busy_until_;
   size_t empty_turns_ = 0;
   bool paused_ = false;
 };

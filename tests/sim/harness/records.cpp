@@ -24,6 +24,8 @@ std::string show(const T& value) {
     return std::to_string(static_cast<uint64_t>(value) % 10'000'000);
   } else if constexpr (std::same_as<T, std::string>) {
     return value;
+  } else if constexpr (std::same_as<T, ByteView>) {
+    return std::to_string(value.size()) + " bytes";
   } else if constexpr (std::same_as<T, Digest>) {
     return show(value.words[0]);
   } else if constexpr (codec::List<T> || codec::Array<T>) {
@@ -100,7 +102,8 @@ std::optional<wire::PeerMessage> peer_message(const Packet& packet) {
 }
 
 bool carries_body(const Packet& packet) {
-  return from_client(packet) || is<wire::RepairPiece>(packet) || is<wire::ChunkPiece>(packet);
+  return from_client(packet) || is<wire::RepairPiece>(packet) || is<wire::ChunkPiece>(packet) ||
+         is<wire::BodyPiece>(packet);
 }
 
 bool carries_answers(const Packet& packet) {

@@ -140,6 +140,7 @@ Outcome run_seed(uint64_t seed, int verbosity, const Hardship& hardship) {
     setup.settings.retained_bytes = 8 * kKiB;
     setup.settings.log_bytes = 16 * kMiB;  // A hollow replica cannot trim.
   }
+  if (seed % 3 == 0) setup.settings.bodies_per_s = 20;  // So that even a few clients are relayed.
   try {
     World world(setup, draw_workload(random));
     for (const ReplicaId id : world.all()) world.node(id).paces().most_sync = hardship.slow_syncs;

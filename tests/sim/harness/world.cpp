@@ -178,6 +178,7 @@ bool World::converged() {
 void World::settle() {
   clients_.set_load({});
   heal();
+  clients_.settle_given_up();
   run_until("the end of all calls", kSettleLimit, [this] { return clients_.open() == 0; });
   const Instant limit = now() + kSettleLimit;
   while (!converged() && now() < limit) run_for(10ms);
