@@ -178,7 +178,7 @@ TEST_F(Program, ChecksEveryAnswerThroughGatewaysWhileLeadersFail) {
   for (const char* field :
        {"/outcomes/purchased", "/outcomes/refunded", "/outcomes/order_read", "/outcomes/repeated",
         "/outcomes/availability_read", "/outcomes/id_reused", "/elections", "/gateways/cpu_s",
-        "/client_traffic/bodies"}) {
+        "/stages_ms/mean/log", "/client_traffic/bodies"}) {
     EXPECT_GT(number(field), 0) << field;
   }
 }

@@ -30,6 +30,11 @@ class Metrics(ClusterTest):
         self.assertEqual(buckets, sorted(buckets))
         self.assertEqual((buckets[-1], metrics[f"{waits}_count{{{HOLDS}}}"]), (40, 40))
         self.assertGreater(metrics[f"{waits}_sum{{{HOLDS}}}"], 0)
+        stages = [total for name, total in metrics.items()
+                  if name.startswith("tessera_gateway_stage_seconds_sum")]
+        self.assertEqual(len(stages), 9)
+        self.assertGreater(sum(stages), 0)
+        self.assertGreater(metrics['tessera_gateway_stage_seconds_count{stage="log"}'], 40)
 
     def test_they_need_a_token(self) -> None:
         self.assertEqual(Caller(self.sale.url, None).get("/metrics").status, 401)

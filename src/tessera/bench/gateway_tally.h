@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "tessera/bench/counting.h"
+#include "tessera/wire/stages.h"
 
 namespace tessera::bench {
 
@@ -19,6 +20,9 @@ struct GatewayTally {
     uint64_t measured = 0;
     uint64_t requests = 0;
     uint64_t cpu_us = 0;
+    uint64_t waited_us = 0;  // By those requests, inside the gateways.
+    uint64_t calls = 0;      // That groups answered.
+    std::array<uint64_t, kStageNames.size()> stages_us{};  // Of those calls.
   };
 
   Counts counts;

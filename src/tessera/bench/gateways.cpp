@@ -22,7 +22,7 @@ constexpr Duration kScrapeTimeout = 2s;
 constexpr size_t kWarmingAtOnce = 4;
 constexpr size_t kOtherDescriptors = 256;
 
-// Each metric's sum over its labels.
+// Each series, and under its bare name each metric's sum over its labels.
 using Metrics = std::map<std::string, double, std::less<>>;
 
 Metrics parse_metrics(std::string_view text) {
@@ -32,6 +32,7 @@ Metrics parse_metrics(std::string_view text) {
     double value = 0;
     if (line[0] == '#' || !absl::SimpleAtod(line.substr(line.rfind(' ') + 1), &value)) continue;
     sums[std::string(line.substr(0, line.find_first_of("{ ")))] += value;
+    sums[std::string(line.substr(0, line.rfind(' ')))] = value;
   }
   return sums;
 }
@@ -185,9 +186,17 @@ Tally watch_gateways(const Plan& plan, Instant start, const std::stop_token& sto
     ++tally.gateways.counts.measured;
     tally.gateways.counts.requests += growth("tessera_gateway_answers_total");
     tally.gateways.counts.cpu_us += growth("process_cpu_seconds_total") * 1e6;
+    tally.gateways.counts.waited_us += growth("tessera_gateway_wait_seconds_sum") * 1e6;
+    tally.gateways.counts.calls += growth(R"(tessera_gateway_stage_seconds_count{stage="body"})");
+    for (size_t stage = 0; stage < kStageNames.size(); ++stage) {
+      tally.gateways.counts.stages_us[stage] +=
+          1e6 * growth(fmt::format(R"(tessera_gateway_stage_seconds_sum{{stage="{}"}})",
+                                   kStageNames[stage]));
+    }
     tally.traffic.bodies += growth("tessera_gateway_bodies_total");
     tally.traffic.bodies_resent += growth("tessera_gateway_bodies_resent_total");
     tally.traffic.bodies_thinned += growth("tessera_gateway_bodies_thinned_total");
+    tally.traffic.bodies_relayed += growth("tessera_gateway_bodies_relayed_total");
     tally.traffic.probes += growth("tessera_gateway_probes_total");
     tally.traffic.bytes += growth("tessera_gateway_sent_bytes_total");
     tally.traffic.extra_bytes += growth("tessera_gateway_extra_bytes_total");

@@ -174,6 +174,18 @@ void add_clients_view(json::object& report, const Plan& plan, const Results& res
   report["generator"] = {{"lag_ms", quantiles(tally.lag)}, {"cpu_s", tally.cpu_us / 1e6}};
 }
 
+json::object mean_stages_of(const GatewayTally::Counts& counts) {
+  json::object stages;
+  double rest_ms = share(counts.waited_us, counts.requests) / 1e3;
+  for (size_t stage = 0; stage < kStageNames.size(); ++stage) {
+    const double ms = share(counts.stages_us[stage], counts.calls) / 1e3;
+    stages[kStageNames[stage]] = ms;
+    rest_ms -= ms;
+  }
+  stages["gateway"] = std::max(rest_ms, 0.0);
+  return stages;
+}
+
 json::object gateways_of(const Plan& plan, const GatewayTally::Counts& counts) {
   const Gateways& gateways = plan.gateways;
   return {{"count", gateways.urls.size() * (gateways.shared ? 1 : plan.share.count)},
@@ -226,6 +238,8 @@ json::object make_report(const Plan& plan, const Results& results) {
   add_replicas_view(report, results.replicas);
   if (!plan.gateways.urls.empty()) {
     report["gateways"] = gateways_of(plan, results.tally.gateways.counts);
+    // An HTTP answer does not say where its time went, so only the gateways' means are known.
+    report["stages_ms"] = {{"mean", mean_stages_of(results.tally.gateways.counts)}};
   }
   report["faults"] = list_of(results.strikes, fault_of);
   report["replicas"] = list_of(results.replicas, replica_of);

@@ -147,8 +147,9 @@ std::string summary_of(const json::object& object) {
   line("rate", fmt::format("{:.0f} answers/s; {:.0f} of {:.0f} requests answered",
                            at("/answered_per_s"), at("/answered"), at("/offered")));
   line("waits", waits_line(report));
-  line("median", stages_line(report.at_pointer("/stages_ms/median")));
-  line("slowest 1%", stages_line(report.at_pointer("/stages_ms/slowest")));
+  for (const auto& [which, stages] : report.at("stages_ms").as_object()) {
+    line(which == "slowest" ? "slowest 1%" : std::string_view(which), stages_line(stages));
+  }
   line("outcomes", outcomes_line(report));
   line("sales", fmt::format("{:.0f} seats sold; {:.1f}% of requests changed state",
                             at("/seats_sold"), 100 * at("/state_changing_share")));

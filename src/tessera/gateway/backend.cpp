@@ -84,6 +84,7 @@ void Backend::deliver() {
   for (std::unique_ptr<Errand>& errand : delivering_) {
     if (!errand->steps && errand->reply.cause == client::Cause::kAnswered) {
       station_.homes.note(errand->request.event, errand->reply.group);
+      station_.on_answer(errand->reply.stages);
     }
     errand->done(std::move(errand->reply));
     errand.reset();

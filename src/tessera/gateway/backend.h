@@ -27,6 +27,7 @@ struct Station {
   size_t thread = 0;  // Of `threads`.
   size_t threads = 1;
   Duration timeout{};
+  std::function<void(const Stages&)> on_answer;
   Homes homes;
 };
 

@@ -83,7 +83,8 @@ class Handler final : public http::Handler {
   Handler(std::shared_ptr<Shared> shared, http::Loop& loop)
       : shared_(std::move(shared)),
         station_{loop, shared_->handlers++, shared_->options.server.threads,
-                 shared_->options.call_timeout},
+                 shared_->options.call_timeout,
+                 [this](const Stages& stages) { shared_->metrics.count(station_.thread, stages); }},
         sale_(station_, shared_->sale),
         operators_(station_, shared_->operators),
         events_(shared_->events, sale_, loop),

@@ -33,6 +33,8 @@ std::string traffic_text(const channel::Traffic& sent) {
          single("tessera_gateway_bodies_resent_total", "Those sent again", sent.bodies_resent) +
          single("tessera_gateway_bodies_thinned_total",
                 "Those whose payloads went to fewer than all", sent.bodies_thinned) +
+         single("tessera_gateway_bodies_relayed_total", "Those sent through a follower",
+                sent.bodies_relayed) +
          single("tessera_gateway_probes_total", "Questions about late answers", sent.probes) +
          single("tessera_gateway_sent_bytes_total", "Bytes sent to all replicas", sent.bytes) +
          single("tessera_gateway_extra_bytes_total", "Those in probes and in batches sent again",
@@ -66,6 +68,12 @@ void Metrics::count(size_t thread, size_t operation, const http::Response& answe
   counts.waits[operation].add(wait / 1us);
 }
 
+void Metrics::count(size_t thread, const Stages& stages) {
+  Sheet& sheet = sheets_[thread];
+  const std::lock_guard lock(sheet.mutex);
+  for (size_t i = 0; i < stages.us.size(); ++i) sheet.counts.stages[i].add(stages.us[i]);
+}
+
 Metrics::Counts Metrics::sum() const {
   Counts all;
   for (const Sheet& sheet : sheets_) {
@@ -74,6 +82,7 @@ Metrics::Counts Metrics::sum() const {
     for (const auto& [ending, count] : counts.answers) all.answers[ending] += count;
     all.waits.resize(std::max(all.waits.size(), counts.waits.size()));
     for (size_t i = 0; i < counts.waits.size(); ++i) add(all.waits[i], counts.waits[i]);
+    for (size_t i = 0; i < counts.stages.size(); ++i) add(all.stages[i], counts.stages[i]);
   }
   return all;
 }
@@ -93,6 +102,12 @@ std::string Metrics::text() const {
     const WaitHistogram& waits = counts.waits[operation];
     if (waits.counts == WaitHistogram().counts) continue;
     text += admin::metric_lines(kWaits, label_of(operation), waits);
+  }
+  constexpr std::string_view kStages = "tessera_gateway_stage_seconds";
+  text += heading(kStages, "histogram", "Where the calls that a group answered have waited");
+  for (size_t i = 0; i < counts.stages.size(); ++i) {
+    text += admin::metric_lines(kStages, fmt::format(R"(stage="{}")", kStageNames[i]),
+                                counts.stages[i]);
   }
   channel::Traffic sent;
   for (const Senders* senders : senders_) {

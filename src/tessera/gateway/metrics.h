@@ -18,6 +18,7 @@ class Metrics {
 
   // `operation` is as in Match, or 0 for what is no operation.
   void count(size_t thread, size_t operation, const http::Response& answer, Duration wait);
+  void count(size_t thread, const Stages& stages);
   [[nodiscard]] std::string text() const;
 
  private:
@@ -26,6 +27,7 @@ class Metrics {
   struct Counts {
     absl::flat_hash_map<Ending, uint64_t> answers;
     std::vector<WaitHistogram> waits;  // By operation.
+    std::array<WaitHistogram, kStageNames.size()> stages;
   };
   struct alignas(64) Sheet {
     mutable std::mutex mutex;
