@@ -7,7 +7,9 @@ namespace {
 
 // A hold's, in a page.
 constexpr size_t kUsualOutcomeBytes = 32;
-constexpr size_t kUsualRecordBytes = 18;
+// The event's own records are short, and each misses the cache a few times.
+constexpr size_t kUsualRecordBytes = 12;
+constexpr size_t kRecordWeight = 6;
 
 }  // namespace
 
@@ -29,7 +31,8 @@ void Round::pack_range(size_t bytes, Bytes& crate) {
   view_->scan(store::Key::whole_event(event_), range.from, [&](ByteView suffix, ByteView value) {
     if (!range.until.empty() && text_of(suffix) >= text_of(range.until)) return false;
     Writer(crate).put(Item{Pair{suffix, value}});
-    if (!whole_ && suffix.front() == inventory::kJournalTable) replayed_bytes_ += value.size();
+    if (!whole_ && suffix.front() == inventory::kJournalTable)
+      replay_work_ += kRecordWeight * value.size();
     if (crate.size() < bytes) return true;
     ranges_.push_front({copy_of(suffix), range.until});
     ranges_.front().from.push_back(0);
@@ -37,13 +40,13 @@ void Round::pack_range(size_t bytes, Bytes& crate) {
   });
 }
 
-size_t Round::replayed_bytes_per_s() const {
-  return rate_.requests_per_s * (kUsualOutcomeBytes + kUsualRecordBytes);
+size_t Round::replay_work_per_s() const {
+  return rate_.requests_per_s * (kUsualOutcomeBytes + kRecordWeight * kUsualRecordBytes);
 }
 
 Bytes Round::pack(size_t bytes) {
   Bytes crate;
-  replayed_bytes_ = 0;
+  replay_work_ = 0;
   while (crate.size() < bytes) {
     if (!ranges_.empty()) {
       pack_range(bytes, crate);
@@ -52,7 +55,7 @@ Bytes Round::pack(size_t bytes) {
     } else if (auto streaks = trail_.take((bytes - crate.size()) / kUsualOutcomeBytes + 64);
                !streaks.empty()) {
       for (results::Streak& streak : streaks) {
-        replayed_bytes_ += streak.page.size();
+        replay_work_ += streak.page.size();
         Writer(crate).put(Item{std::move(streak)});
       }
     } else {

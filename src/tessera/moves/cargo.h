@@ -41,10 +41,11 @@ class Round {
   // The next crate, which takes no further item past `bytes`. Empty at the end. It may wait for the
   // disk, and throw store::Error.
   Bytes pack(size_t bytes);
-  // The bytes of the last crate that the target has to replay. Others it only stores.
-  [[nodiscard]] size_t replayed_bytes() const { return replayed_bytes_; }
-  // About how many of those the event adds.
-  [[nodiscard]] size_t replayed_bytes_per_s() const;
+  // What the last crate has for the target to replay, as bytes of outcomes. The rest it only
+  // stores.
+  [[nodiscard]] size_t replay_work() const { return replay_work_; }
+  // About how much of that the event makes.
+  [[nodiscard]] size_t replay_work_per_s() const;
   [[nodiscard]] bool is_last() const { return is_last_; }
 
  private:
@@ -58,7 +59,7 @@ class Round {
   api::Rate rate_;
   std::optional<Complete> complete_;
   bool is_last_;
-  size_t replayed_bytes_ = 0;
+  size_t replay_work_ = 0;
 };
 
 }  // namespace tessera::moves

@@ -16,8 +16,9 @@ constexpr Duration kShortRound = 15ms;
 constexpr uint64_t kMaxRounds = 100;
 // Changes cost the target's apply thread nearly as much as their requests would, and at the full
 // pace they would take all its time. So they go only this much faster than the event makes them.
-constexpr size_t kCatchUpSpeed = 3;
-constexpr size_t kLeastReplayedPerS = 8 * kMiB;
+// Each round goes faster still, in case that was guessed too low.
+constexpr size_t kCatchUpSpeed = 2;
+constexpr size_t kLeastReplayWorkPerS = 16 * kMiB;
 
 }  // namespace
 
@@ -97,9 +98,8 @@ size_t Shipment::send_piece(Instant now) {
     crate_ = round_->pack(limits_.piece_bytes * 3 / 4);
     crate_sent_ = 0;
     const size_t per_s =
-        std::max(kCatchUpSpeed * round_->replayed_bytes_per_s(), kLeastReplayedPerS);
-    piece_due_ =
-        std::max(piece_due_, now - kBurst) + Duration(1s) * round_->replayed_bytes() / per_s;
+        std::max((kCatchUpSpeed + rounds_ - 1) * round_->replay_work_per_s(), kLeastReplayWorkPerS);
+    piece_due_ = std::max(piece_due_, now - kBurst) + Duration(1s) * round_->replay_work() / per_s;
   }
   if (crate_.empty()) {
     end_round(now);
