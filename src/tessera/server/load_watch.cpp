@@ -42,10 +42,9 @@ std::vector<std::optional<balance::Report>> LoadWatch::look() {
     const std::optional<admin::Status>& status = answers[at].value;
     if (!status || status->report.role != Role::kLeader || !status->report.ready) continue;
     const GroupId group = asked[at].group;
-    const Leader& leader = leaders_[group] = {asked[at].replica, status->report.term,
-                                              status->report.counters.bodies_shed};
-    if (before[group].term != leader.term) continue;
-    reports[group] = {status->load, leader.bodies_shed > before[group].bodies_shed};
+    leaders_[group] = {asked[at].replica, status->report.term};
+    if (before[group].term != status->report.term) continue;
+    reports[group] = {status->load, status->report.grant.shed_after_ms != wire::Grant::kNoShedding};
   }
   return reports;
 }

@@ -19,7 +19,6 @@ class LoadWatch {
   struct Leader {
     ReplicaId id = kNoReplica;
     Term term{};
-    uint64_t bodies_shed = 0;
   };
 
   void follow_file();
