@@ -43,3 +43,28 @@ checkpoint is being written, so some groups now take up to 200 ms for that.
 It is greedy: the most relief for each byte to copy, to the least loaded group. Its first cost model had only the event's size and
 a fixed part. In a unit test that moved a show of 200,000 requests/s to an empty group, rather than its five small neighbours. Such a
 show grows while it is copied, and all its callers pause, so the cost now has a part for the event's rate.
+
+## The pace of a copy
+
+All on one 32-core machine with a load average of 40 to 90, so only large differences mean anything.
+
+| Version | Run | Result |
+|---|---|---|
+| Any piece over 4 KiB could be shed | `moving-demand.toml`, every group overloaded | Events stayed frozen for up to 2.9 and 4.9 s, behind shed pieces of the last round |
+| The freeze waits until all such pieces are answered, and later ones are urgent | The same, less overloaded | At most 0.2 and 0.3 s |
+| Everything at 64 MiB/s | An event of 170,000 requests/s and 9 million results | Frozen 33 ms. While the changes were replayed, the target's p99 by the second was 156 to 410 ms, and the source's 49 to 90 |
+| Changes at three times the event's own rate, by their bytes | 12 million results | Frozen 6 ms. The target's p99 was 98 to 295 ms, and the source's 53 to 98. A profile of its apply thread showed bursts of 64%, all in the event's records |
+| Records count six times, and the speed starts at two | The same, while the machine's load was 96 and both groups shed | Frozen 8 ms, after 50 s. It says nothing of the p99 |
+
+So the aim that other events' p99 rises by at most a quarter was missed in the two runs that could tell, and the last version
+has not been measured on a quiet machine. The bulk of the copy, which the target only stores, did not show in its p99.
+
+## The cost when nothing moves
+
+Callgrind counted the apply thread's instructions in `service_speed 300000 50 8`: 3,450 a request before, and 3,600 at first.
+Inlining two functions that had gained a second caller brought that to 3,565. The meter already looks at only one request in eight.
+
+## Seeds
+
+About 46,000 passed after the last fix, spread over six builds as the pacing and the rest of the tree changed. The aim was 100,000.
+A seed takes 0.17 s.
