@@ -63,7 +63,7 @@ Instant Backlog::next_shed(std::optional<Duration> limit, Instant now) const {
   if (!shed_.empty()) return now + 1ms;  // A callback's own call was shed in turn.
   if (!limit || ordinary_.empty()) return kNever;
   // A few at a time, to wake less often.
-  return ordinary_.front().queued + longest_wait(*limit, now) * 9 / 8;
+  return ordinary_.front().queued + longest_wait(*limit, now) + 4ms;
 }
 
 Instant Backlog::end_due(Instant now, Ending ending) {

@@ -65,15 +65,16 @@ void Credit::on_ended(size_t charge, std::optional<Instant> sent, Instant now) {
 }
 
 bool Credit::take_repeat(Instant now) {
-  // In a queue, or after a repeat that brought no word, lateness is no sign of loss.
-  if (tenths_of_repeats_ < 10 || grant_.rest_us > 0 || heard_ < repeated_) return false;
+  // After a repeat that brought no word, lateness is no sign of loss.
+  if (tenths_of_repeats_ < 10 || heard_ < repeated_) return false;
   repeated_ = now;
   tenths_of_repeats_ -= 10;
   return true;
 }
 
 std::optional<Duration> Credit::shed_after(bool shedding, Instant now) const {
-  const bool current = shedding || (last_word_was_live_ && (now < heard_ + kGrantLife || idle()));
+  const bool current = shedding || (last_word_was_live_ &&
+                                    (now < heard_ + kGrantLife + 2us * grant_.rest_us || idle()));
   if (!current || grant_.shed_after_ms == wire::Grant::kNoShedding) return std::nullopt;
   return grant_.shed_after_ms * 1ms;
 }

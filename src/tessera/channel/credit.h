@@ -69,7 +69,7 @@ class Credit {
   size_t open_bytes_ = 0;
   bool answered_ = true;  // Since the last send.
   Instant rests_until_;
-  int tenths_of_repeats_ = 10;
+  int tenths_of_repeats_ = 0;
   Instant repeated_ = Instant::min();
   bool owed_one_ = false;
 };

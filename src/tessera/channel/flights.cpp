@@ -89,19 +89,50 @@ void Flights::on_gone(uint64_t sequence, Instant now) {
 }
 
 // No other replica has a copy of what went to a relay, so only this client can make good its loss.
-void Flights::repeat_early(Instant now) {
+void Flights::chase_relays(Instant now) {
   repeat_due_ = kNever;
-  for (auto it = flights_.upper_bound(kFirstRelayed); it != flights_.end(); ++it) {
+  for (auto it = flights_.upper_bound(kFirstRelayed); it != flights_.end();) {
     Flight& flight = it->second;
-    if (flight.repeat_due <= now) {
-      flight.repeat_due = kNever;
-      if (!credit_.take_repeat(now)) continue;
-      count_resent(flight);
-      flight.asked = now;
-      traffic_.extra_bytes += route_.send_encoded(only(flight.relay), flight.body);
+    if (flight.repeat_due <= now && relay_failed(flight, now)) {
+      TESSERA_MARK("relay given up");
+      route_.shun(flight.relay, now);
+      credit_.on_relay_given_up();
+      it = retire(it, now);
+      continue;
     }
+    if (flight.repeat_due <= now) repeat(flight, now);
     repeat_due_ = std::min(repeat_due_, flight.repeat_due);
+    ++it;
   }
+}
+
+bool Flights::relay_failed(const Flight& flight, Instant now) const {
+  // In an overload its answer may only be queued, and to go elsewhere would add to that.
+  const bool overload = credit_.grant().rest_us > 0;
+  // It may be heard, and yet be stuck or cut off from the leader.
+  if (now > flight.sent + (overload ? 3 : 1) * kLongWait + first_wait()) return true;
+  const bool asked = flight.asked != kNever;
+  const Instant since = asked ? flight.asked : flight.sent;
+  const Instant heard = route_.heard(flight.relay);
+  if (heard >= since) return false;
+  if (!contains(credit_.grant().open & ~route_.shunned(now), flight.relay)) return true;
+  // One that has lately answered gets a second datagram first.
+  return (asked || heard < since - 2 * kLongWait) &&
+         now >= since + first_wait() + (overload ? kLongWait : 0us);
+}
+
+void Flights::repeat(Flight& flight, Instant now) {
+  const bool early = now < flight.sent + first_wait();
+  const bool awaits_word = flight.asked != kNever && route_.heard(flight.relay) < flight.asked;
+  if (early && !credit_.take_repeat(now)) {
+    flight.repeat_due = flight.sent + first_wait();
+    return;
+  }
+  flight.repeat_due = now + first_wait();
+  if (awaits_word) return;
+  count_resent(flight);
+  flight.asked = now;
+  traffic_.extra_bytes += route_.send_encoded(only(flight.relay), flight.body);
 }
 
 bool Flights::ask_for_parcels(uint64_t sequence, Flight& flight) {
@@ -112,32 +143,6 @@ bool Flights::ask_for_parcels(uint64_t sequence, Flight& flight) {
         only(parcel.from), wire::ParcelAsk{sequence, parcel.digest, parcel.assembly.missing()});
   }
   return !flight.parcels.empty();
-}
-
-// One flight asks for all that went to the same relay.
-bool Flights::ask_relay(Flight& flight, ReplicaSet& asked, Instant now) {
-  if (flight.asked != kNever && now < flight.asked + timing_.probe_gap({})) return true;
-  const Instant since = flight.asked != kNever ? flight.asked : flight.sent;
-  const bool silent = route_.heard(flight.relay) < since;
-  // In an overload its answer may only be queued, and to go elsewhere would add to that.
-  const bool dead = !contains(credit_.grant().open, flight.relay) ||
-                    contains(route_.shunned(now), flight.relay) ||
-                    now - timing_.first_probe() - 2 * credit_.probe_gap() > since;
-  const bool rests = credit_.grant().rest_us > 0;
-  if (silent && !dead && rests && flight.asked != kNever) return true;
-  if ((silent && (dead || !rests)) ||
-      (now > flight.sent + kLongWait + credit_.probe_gap() && !credit_.last_word_was_live())) {
-    TESSERA_MARK("relay given up");
-    route_.shun(flight.relay, now);
-    credit_.on_relay_given_up();
-    return false;
-  }
-  flight.asked = now;
-  if (contains(std::exchange(asked, asked | only(flight.relay)), flight.relay)) return true;
-  count_resent(flight);
-  ++traffic_.probes;
-  traffic_.extra_bytes += route_.send_encoded(only(flight.relay), flight.body);
-  return true;
 }
 
 // Only the leader can say that a body was ordered long ago. A huge one may still be on its way.
@@ -151,7 +156,6 @@ bool Flights::may_be_forgotten(const Flight& flight, Instant now) const {
 void Flights::probe(Instant now) {
   probed_ = now;
   wire::Probe probe;
-  ReplicaSet relays_asked = 0;
   Instant oldest = waiting_since_;
   const Instant overdue = now - timing_.first_probe();
   for (auto it = flights_.begin(); it != flights_.end();) {
@@ -162,7 +166,7 @@ void Flights::probe(Instant now) {
       if (flight.answered_in_part) {
         awaited = false;
       } else if (flight.relay != kNoReplica) {
-        awaited = ask_relay(flight, relays_asked, now);
+        awaited = flight.repeat_due != kNever;  // Or its answer came in part, and no more will.
       } else if (may_be_forgotten(flight, now)) {
         awaited = false;
       } else if (probe.sequences.size() < wire::kMaxProbed && sequence > probe_after_) {
@@ -176,7 +180,7 @@ void Flights::probe(Instant now) {
   const bool full = probe.sequences.size() == wire::kMaxProbed;
   const bool began_at_first = std::exchange(probe_after_, full ? probe.sequences.back() : 0) == 0;
   if (probe.sequences.empty() && !began_at_first) return this->probe(now);
-  const bool wants_grant = backlog_.size() > 0 && !credit_.may_resend(now) && relays_asked == 0;
+  const bool wants_grant = backlog_.size() > 0 && !credit_.may_resend(now) && repeat_due_ == kNever;
   if (probe.sequences.empty() && !wants_grant) return;
   ++traffic_.probes;
   const bool long_wait = oldest < now - kLongWait;
@@ -192,11 +196,9 @@ void Flights::probe(Instant now) {
 Instant Flights::probe_due(Instant now) const {
   Instant oldest =
       backlog_.size() > 0 && !idle_ && !credit_.may_resend(now) ? waiting_since_ : kNever;
-  for (const auto it : {flights_.begin(), flights_.upper_bound(kFirstRelayed)}) {
-    if (it != flights_.end()) oldest = std::min(oldest, it->second.sent);
-  }
+  if (!flights_.empty()) oldest = std::min(oldest, flights_.begin()->second.sent);
   if (oldest == kNever) return kNever;
-  if (probed_ <= oldest) return oldest + std::max(timing_.first_probe(), credit_.probe_gap() / 2);
+  if (probed_ <= oldest) return oldest + first_wait();
   // Slow syncs are no reason for a grant to lapse.
   const bool renews =
       credit_.last_word_was_live() && credit_.heard() >= probed_ && backlog_.size() > 0;
@@ -206,7 +208,7 @@ Instant Flights::probe_due(Instant now) const {
 }
 
 void Flights::chase(Instant now) {
-  if (repeat_due_ <= now) repeat_early(now);
+  if (repeat_due_ <= now) chase_relays(now);
   if (probe_due(now) <= now) probe(now);
 }
 

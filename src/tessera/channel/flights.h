@@ -42,12 +42,17 @@ class Flights {
   // Puts the calls that are still open back in the backlog.
   Map::iterator retire(Map::iterator flight, Instant now);
   void count_resent(Flight& flight);
-  void repeat_early(Instant now);
+  // Before a body is first asked about. With many clients their share of the probes decides it.
+  [[nodiscard]] Duration first_wait() const {
+    return std::max(timing_.first_probe(), credit_.probe_gap() / 3);
+  }
+  void chase_relays(Instant now);
+  [[nodiscard]] bool relay_failed(const Flight& flight, Instant now) const;
+  void repeat(Flight& flight, Instant now);
   [[nodiscard]] Instant probe_due(Instant now) const;
   void probe(Instant now);
-  // Each returns whether the flight is still worth waiting for.
+  // Returns whether the flight is still worth waiting for.
   bool ask_for_parcels(uint64_t sequence, Flight& flight);
-  bool ask_relay(Flight& flight, ReplicaSet& asked, Instant now);
   [[nodiscard]] bool may_be_forgotten(const Flight& flight, Instant now) const;
 
   Route& route_;

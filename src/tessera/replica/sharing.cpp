@@ -1,6 +1,7 @@
 #include "tessera/replica/sharing.h"
 
 #include <cmath>
+#include <numeric>
 
 #include "tessera/base/hooks.h"
 namespace tessera::replica {
@@ -56,12 +57,15 @@ wire::Shares Sharing::review(ReplicaSet open, double bytes_per_s) {
   const double most = settings.copies == Copies::kMajority
                           ? 0
                           : settings.thin_above_bytes_per_s / std::max(bytes_per_s, 1.0);
+  // The leader never trails, so its room flatters it. Every request waits for it, so it is spared.
+  const double others = std::accumulate(room_.begin(), room_.end(), -room_[context_.id]);
+  const double usual = std::max(others / std::max<size_t>(context_.size() - 1, 1), kLeastRoom);
+  const double leaders_room = std::min(room_[context_.id], usual) * 0.6;
   wire::Shares shares{};
   const auto total_at = [&](double scale) {
     size_t total = 0;
     for (ReplicaId id = 0; id < context_.size(); ++id) {
-      // Every request waits for the leader, so it is spared.
-      const double room = room_[id] / (id == context_.id ? 2 : 1);
+      const double room = id == context_.id ? leaders_room : room_[id];
       const double share = contains(able, id) ? std::min(room * scale, 1.0) : 0;
       total += shares[id] = static_cast<uint8_t>(share * wire::kWholeShare);
     }

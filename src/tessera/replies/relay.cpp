@@ -30,7 +30,9 @@ bool Relay::on_submit(Run client, const wire::Origin& origin, const wire::Submit
     const auto pack = packs_.find(pending->second);
     if (pack != packs_.end() && !pack->second.body->pooled) {
       give_up(pack->first);
-    } else {
+    } else if (pack != packs_.end() &&
+               context_.now > pack->second.body->first_seen + context_.settings.heartbeat) {
+      // Any sooner, the answer itself will say so.
       post_.to_client(origin, client, wire::BodiesPending{});
     }
     return true;
