@@ -44,6 +44,9 @@ It is greedy: the most relief for each byte to copy, to the least loaded group. 
 a fixed part. In a unit test that moved a show of 200,000 requests/s to an empty group, rather than its five small neighbours. Such a
 show grows while it is copied, and all its callers pause, so the cost now has a part for the event's rate.
 
+At first a group counted as having less room after 1.5 s past its capacity, if any other had room. On a starved machine the
+groups took turns at that, and a run made 125 moves in 30 s. It now takes 3 s, with most groups at ease and no copy under way.
+
 ## The pace of a copy
 
 All on one 32-core machine with a load average of 40 to 90, so only large differences mean anything.
@@ -66,5 +69,5 @@ Inlining two functions that had gained a second caller brought that to 3,565. Th
 
 ## Seeds
 
-About 46,000 passed after the last fix, spread over six builds as the pacing and the rest of the tree changed. The aim was 100,000.
+About 50,000 passed after the last fix, spread over six builds as the pacing and the rest of the tree changed. The aim was 100,000.
 A seed takes 0.17 s.

@@ -138,6 +138,13 @@ TEST_F(Balancing, AGroupWithLessRoomGetsLess) {
   EXPECT_GT(load_of(2), room_[2] / 2);
 }
 
+TEST_F(Balancing, TroubleThatMostGroupsShareMovesNothing) {
+  add_zipf_shows(200, 1e6);
+  run_for(60s);
+  room_[0] = room_[1] = room_[2] = room_[3] = 100'000;
+  EXPECT_EQ(run_for(60s), 0);
+}
+
 TEST_F(Balancing, ADrainEmptiesAGroupEvenWithBalancingOffAndSparesOneThatIsDown) {
   balancer_ = Balancer({.balances = false});
   add_zipf_shows(80, 1e6);

@@ -33,7 +33,7 @@ constexpr double kMoveBytes = 16 * kMiB;
 constexpr double kMoveBytesPerWork = 300;
 
 // A group that stays saturated with no more than its share has less room than the others.
-constexpr Duration kStrainStepAfter = 1500ms;
+constexpr Duration kStrainStepAfter = 3s;
 constexpr double kStrainStep = 1.1;
 constexpr double kMostStrain = 3;
 constexpr double kStrainFadePerS = 0.002;
@@ -179,7 +179,11 @@ bool Balancer::is_uneven(const Plan& plan, Instant now) {
   const bool busy = any([&](const auto& site) {
     return site.report->load.rate.requests_per_s >= policy_.above_per_s;
   });
-  const bool room = any([](const auto& site) { return !site.report->saturated; });
+  // A copy loads its groups, and trouble that most of them share says nothing of any one.
+  const auto saturated =
+      std::ranges::count_if(plan.sites, [](const auto& site) { return site.report->saturated; });
+  const bool telling = 2 * saturated <= std::ssize(plan.sites) &&
+                       !any([](const auto& site) { return site.leaving > 0; });
   bool uneven = false;
   for (const Plan::Site& site : plan.sites) {
     Group& group = groups_[site.id];
@@ -187,7 +191,7 @@ bool Balancer::is_uneven(const Plan& plan, Instant now) {
     const bool high = counts && site.load() > kHigh * mean;
     uneven |= track(group.high_since, high, now) >= kHighFor;
     uneven |= track(group.low_since, counts && site.load() < kLow * mean, now) >= kLowFor;
-    const bool strained = counts && room && site.report->saturated && !high && site.leaving == 0;
+    const bool strained = counts && telling && site.report->saturated && !high;
     if (track(group.saturated_since, strained, now) >= kStrainStepAfter) {
       group.strain = std::min(group.strain * kStrainStep, kMostStrain);
       group.saturated_since = now;
