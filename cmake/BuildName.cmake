@@ -14,7 +14,7 @@ if(commit STREQUAL "")
   set(commit unknown)
 endif()
 file(CONFIGURE OUTPUT ${OUTPUT} CONTENT [[
-#include "tessera/cli/build_name.h"
+#include "tessera/frontends/cli/build_name.h"
 
 tessera::admin::Build tessera::cli::this_build() { return {"@VERSION@", "@commit@"}; }
 ]] @ONLY)

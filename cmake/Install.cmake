@@ -25,9 +25,11 @@ install(FILES packaging/60-tessera.conf DESTINATION lib/sysctl.d COMPONENT progr
 foreach(module client ${client_modules})
   install(TARGETS tessera_${module} EXPORT tessera COMPONENT library
           INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
-  install(DIRECTORY src/tessera/${module} DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/tessera
+  tessera_folder_of(${module} folder)
+  install(DIRECTORY src/tessera/${folder}/ DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/tessera/${folder}
           COMPONENT library FILES_MATCHING PATTERN *.h)
 endforeach()
+install(DIRECTORY ${PROJECT_BINARY_DIR}/include/ TYPE INCLUDE COMPONENT library)
 
 set(config_folder ${CMAKE_INSTALL_LIBDIR}/cmake/tessera)
 install(EXPORT tessera NAMESPACE tessera:: FILE Targets.cmake DESTINATION ${config_folder}

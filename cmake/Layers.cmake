@@ -1,10 +1,18 @@
-# Arrows point one way: modules form no cycle, and each includes only what it links.
+# Arrows point one way: modules form no cycle, each includes only what it links, and a part uses
+# only the parts before it. So replication knows nothing of seats, and neither it nor tickets, which
+# the simulator runs, can reach the host.
 block()
+  set(rules "set(parts base replication tickets host tools frontends)\n")
   get_property(modules GLOBAL PROPERTY TESSERA_MODULES)
-  set(rules "set(modules ${modules})\n")
   foreach(module IN LISTS modules)
+    tessera_folder_of(${module} folder_of_${module})
+  endforeach()
+  foreach(module IN LISTS modules)
+    string(APPEND rules "list(APPEND modules ${folder_of_${module}})\n")
     tessera_modules_beneath(${module} beneath)
-    string(APPEND rules "set(beneath_${module} ${beneath})\n")
+    foreach(used IN LISTS beneath)
+      string(APPEND rules "list(APPEND beneath_${folder_of_${module}} ${folder_of_${used}})\n")
+    endforeach()
   endforeach()
   file(WRITE ${PROJECT_BINARY_DIR}/layers.cmake "${rules}")
 endblock()
@@ -13,13 +21,3 @@ add_custom_target(check_layers ALL
   COMMAND ${CMAKE_COMMAND} -DRULES=${PROJECT_BINARY_DIR}/layers.cmake
           -DSOURCES=${PROJECT_SOURCE_DIR}/src/tessera -P ${CMAKE_CURRENT_LIST_DIR}/CheckLayers.cmake
   COMMENT "Checking that modules include only what they link")
-
-# What the simulator runs must not reach the operating system.
-block()
-  foreach(module replica routing service balance)
-    tessera_modules_beneath(${module} beneath)
-    if("os" IN_LIST beneath)
-      message(FATAL_ERROR "The module ${module} must not use os")
-    endif()
-  endforeach()
-endblock()

@@ -1,10 +1,19 @@
-# Adds every folder of `parent` that has a CMakeLists.txt.
+# Adds every folder that has a CMakeLists.txt, one or two levels below `parent`.
 function(tessera_add_folders parent)
-  file(GLOB lists CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  file(GLOB lists CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${parent}/*/CMakeLists.txt
+                                    ${PROJECT_SOURCE_DIR}/${parent}/*/*/CMakeLists.txt)
   foreach(list IN LISTS lists)
     cmake_path(GET list PARENT_PATH folder)
     add_subdirectory(${folder})
   endforeach()
+endfunction()
+
+# Sets `out` to a module's folder below src/tessera: its part, then its name.
+function(tessera_folder_of name out)
+  set(root ${PROJECT_SOURCE_DIR}/src/tessera)
+  file(GLOB list RELATIVE ${root} ${root}/${name}/CMakeLists.txt ${root}/*/${name}/CMakeLists.txt)
+  cmake_path(GET list PARENT_PATH folder)
+  set(${out} ${folder} PARENT_SCOPE)
 endfunction()
 
 # Sets `out` to all the modules that `name` uses, directly or not, adding any that are not there yet.
@@ -14,7 +23,8 @@ function(tessera_modules_beneath name out)
   while(waiting)
     list(POP_FRONT waiting module)
     if(NOT TARGET tessera_${module})
-      add_subdirectory(${PROJECT_SOURCE_DIR}/src/tessera/${module})
+      tessera_folder_of(${module} folder)
+      add_subdirectory(${PROJECT_SOURCE_DIR}/src/tessera/${folder})
     endif()
     get_property(uses TARGET tessera_${module} PROPERTY TESSERA_USES)
     list(REMOVE_ITEM uses "" ${found})

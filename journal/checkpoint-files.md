@@ -21,7 +21,7 @@ reaches the erased keys, and universal compaction reaches the oldest files last.
 estimates what each archive erased, and rewrites the live data once the dead bytes are 60 to 100% of it
 (7204779). The share is random so that replicas do not rewrite together. The next long run archived at
 20% sold, so the two are not like for like; its disk swung between 2.8 and 4.6 GB for the seven minutes
-that were watched. `tests/rocks/space_test.cpp` isolates the effect.
+that were watched. `tests/host/rocks/space_test.cpp` isolates the effect.
 
 **Verifying at start.** Every file is read at start, so that a damaged replica never votes. With
 RocksDB's CRC32C (commit e9bc75e) opening 941 MiB from the page cache took 991 ms. With XXH3,

@@ -1,7 +1,7 @@
 # Bounding the gateway's memory
 
 Every limit was for one request or one connection, and 10,000 connections multiplied them. The
-figures are the growth of the peak resident size in MiB, from `tests/gateway/memory_test.py` with two
+figures are the growth of the peak resident size in MiB, from `tests/frontends/gateway/memory_test.py` with two
 I/O threads, one run each. Unsent bytes in the kernel are in brackets.
 
 | Case | Before | After | What did it |

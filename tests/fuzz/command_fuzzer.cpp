@@ -3,9 +3,9 @@
 #include "fuzz/entry.h"
 #include "sim/harness/tickets.h"
 #include "sim/harness/violation.h"
-#include "tessera/api/result.h"
 #include "tessera/base/codec.h"
-#include "tessera/store/memory_backend.h"
+#include "tessera/tickets/api/result.h"
+#include "tessera/tickets/store/memory_backend.h"
 
 namespace tessera::sim {
 namespace {

@@ -5,10 +5,10 @@
 #include "fuzz/entry.h"
 #include "sim/harness/violation.h"
 #include "tessera/base/codec.h"
-#include "tessera/replica/recovery.h"
-#include "tessera/storage/data_directory.h"
-#include "tessera/storage/fake_disk.h"
-#include "tessera/storage/stepped_log.h"
+#include "tessera/host/storage/data_directory.h"
+#include "tessera/host/storage/fake_disk.h"
+#include "tessera/host/storage/stepped_log.h"
+#include "tessera/replication/replica/recovery.h"
 
 namespace tessera::sim {
 namespace {

@@ -1,7 +1,7 @@
 // A majority that needs replicas whose snapshots take far longer than the 3 s of promise 4.
 #include "sim/harness/violation.h"
 #include "sim/scenario.h"
-#include "tessera/consensus/log.h"
+#include "tessera/replication/consensus/log.h"
 
 namespace tessera::sim {
 namespace {

@@ -6,7 +6,7 @@
 #include "sim/harness/hooks.h"
 #include "sim/harness/tickets.h"
 #include "sim/harness/world.h"
-#include "tessera/api/result.h"
+#include "tessera/tickets/api/result.h"
 
 namespace tessera::sim {
 

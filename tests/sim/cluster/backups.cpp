@@ -1,8 +1,8 @@
 #include "sim/cluster/backups.h"
 
 #include "sim/harness/violation.h"
-#include "tessera/moves/settlement.h"
-#include "tessera/service/ticket_service.h"
+#include "tessera/tickets/moves/settlement.h"
+#include "tessera/tickets/service/ticket_service.h"
 
 namespace tessera::sim {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "sim/cluster/cluster.h"
-#include "tessera/routing/router.h"
+#include "tessera/tickets/routing/router.h"
 
 namespace tessera::sim {
 

@@ -3,7 +3,7 @@
 
 #include "sim/harness/node.h"
 #include "sim/harness/tickets.h"
-#include "tessera/moves/custody.h"
+#include "tessera/tickets/moves/custody.h"
 
 namespace tessera::sim {
 

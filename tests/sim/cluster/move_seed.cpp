@@ -4,7 +4,7 @@
 #include "sim/cluster/faults.h"
 #include "sim/cluster/movers.h"
 #include "sim/harness/violation.h"
-#include "tessera/inventory/catalogue.h"
+#include "tessera/tickets/inventory/catalogue.h"
 
 namespace tessera::sim {
 namespace {

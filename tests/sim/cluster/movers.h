@@ -2,8 +2,8 @@
 #pragma once
 
 #include "sim/cluster/caller.h"
-#include "tessera/balance/balancer.h"
-#include "tessera/moves/mover.h"
+#include "tessera/tickets/balance/balancer.h"
+#include "tessera/tickets/moves/mover.h"
 
 namespace tessera::sim {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "sim/harness/node.h"
-#include "tessera/channel/channel.h"
+#include "tessera/replication/channel/channel.h"
 
 namespace tessera::sim {
 

@@ -3,7 +3,7 @@
 #include "sim/harness/records.h"
 #include "sim/harness/violation.h"
 #include "tessera/base/checksum.h"
-#include "tessera/wire/limits.h"
+#include "tessera/replication/wire/limits.h"
 
 namespace tessera::sim {
 

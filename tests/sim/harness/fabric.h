@@ -6,7 +6,7 @@
 #include <set>
 
 #include "sim/harness/scheduler.h"
-#include "tessera/ports/network.h"
+#include "tessera/replication/ports/network.h"
 
 namespace tessera::sim {
 

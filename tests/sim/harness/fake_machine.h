@@ -4,7 +4,7 @@
 
 #include "sim/harness/lane.h"
 #include "sim/harness/oracle.h"
-#include "tessera/ports/machine.h"
+#include "tessera/replication/ports/machine.h"
 
 namespace tessera::sim {
 

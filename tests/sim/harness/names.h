@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "tessera/ports/directory.h"
+#include "tessera/replication/ports/directory.h"
 
 namespace tessera::sim {
 

@@ -4,7 +4,7 @@
 #include "sim/harness/watched_log.h"
 #include "tessera/base/codec.h"
 #include "tessera/base/hooks.h"
-#include "tessera/storage/data_directory.h"
+#include "tessera/host/storage/data_directory.h"
 
 namespace tessera::sim {
 namespace {

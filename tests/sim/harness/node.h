@@ -4,9 +4,9 @@
 #include "sim/harness/fabric.h"
 #include "sim/harness/fake_machine.h"
 #include "sim/harness/names.h"
-#include "tessera/replica/replica.h"
-#include "tessera/storage/fake_disk.h"
-#include "tessera/store/memory_backend.h"
+#include "tessera/host/storage/fake_disk.h"
+#include "tessera/replication/replica/replica.h"
+#include "tessera/tickets/store/memory_backend.h"
 
 namespace tessera::sim {
 

@@ -7,7 +7,7 @@
 #include "sim/harness/records.h"
 #include "sim/harness/scheduler.h"
 #include "sim/harness/workload.h"
-#include "tessera/ports/observer.h"
+#include "tessera/replication/ports/observer.h"
 
 namespace tessera::sim {
 

@@ -6,7 +6,7 @@
 #include <random>
 
 #include "tessera/base/bytes.h"
-#include "tessera/wire/ids.h"
+#include "tessera/replication/wire/ids.h"
 
 namespace tessera::sim {
 

@@ -5,8 +5,8 @@
 
 #include "sim/harness/fabric.h"
 #include "tessera/base/checksum.h"
-#include "tessera/ports/log.h"
-#include "tessera/wire/peer_messages.h"
+#include "tessera/replication/ports/log.h"
+#include "tessera/replication/wire/peer_messages.h"
 
 namespace tessera::sim {
 

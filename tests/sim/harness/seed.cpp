@@ -4,7 +4,7 @@
 #include "sim/harness/tally.h"
 #include "sim/harness/tickets.h"
 #include "sim/harness/violation.h"
-#include "tessera/wire/limits.h"
+#include "tessera/replication/wire/limits.h"
 
 namespace tessera::sim {
 namespace {

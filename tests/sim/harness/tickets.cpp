@@ -1,10 +1,10 @@
 #include "sim/harness/tickets.h"
 
 #include "sim/harness/violation.h"
-#include "tessera/api/result.h"
 #include "tessera/base/codec.h"
-#include "tessera/check/checker.h"
-#include "tessera/service/ticket_service.h"
+#include "tessera/tickets/api/result.h"
+#include "tessera/tickets/service/ticket_service.h"
+#include "tessera/tools/check/checker.h"
 
 namespace tessera::sim {
 namespace {

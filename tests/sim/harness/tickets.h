@@ -4,8 +4,8 @@
 #include <map>
 
 #include "sim/harness/workload.h"
-#include "tessera/api/command.h"
-#include "tessera/check/rewind.h"
+#include "tessera/tickets/api/command.h"
+#include "tessera/tools/check/rewind.h"
 
 namespace tessera::sim {
 

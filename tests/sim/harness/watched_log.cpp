@@ -1,6 +1,6 @@
 #include "sim/harness/watched_log.h"
 
-#include "tessera/storage/disk.h"
+#include "tessera/host/storage/disk.h"
 
 namespace tessera::sim {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "sim/harness/fake_machine.h"
-#include "tessera/storage/stepped_log.h"
+#include "tessera/host/storage/stepped_log.h"
 
 namespace tessera::sim {
 

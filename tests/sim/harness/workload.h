@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "sim/harness/random.h"
-#include "tessera/channel/call.h"
-#include "tessera/store/backend.h"
+#include "tessera/replication/channel/call.h"
+#include "tessera/tickets/store/backend.h"
 
 namespace tessera::moves {
 class Custody;

@@ -1,0 +1,130 @@
+// tessera backup, tessera verify-backup, tessera restore, tessera dump-log
+#include <fmt/format.h>
+
+#include <iostream>
+
+#include "tessera/frontends/cli/cluster_flags.h"
+#include "tessera/frontends/cli/commands.h"
+#include "tessera/frontends/cli/init.h"
+#include "tessera/host/config/layout.h"
+#include "tessera/host/storage/data_directory.h"
+#include "tessera/host/storage/real_disk.h"
+#include "tessera/tools/audit/log_printer.h"
+#include "tessera/tools/backup/restore.h"
+#include "tessera/tools/backup/take.h"
+
+namespace tessera::cli {
+namespace {
+
+void print_groups(const backup::Contents& contents) {
+  for (size_t group = 0; group < contents.groups.size(); ++group) {
+    if (contents.groups[group].retired()) continue;
+    const Snapshot& snapshot = contents.groups[group].snapshot;
+    const CheckpointMeta checkpoint = backup::checkpoint_of(snapshot);
+    uint64_t bytes = 0;
+    for (const SnapshotFile& file : snapshot.files) bytes += file.size;
+    fmt::print("  group {}: {} bytes, through index {} at {}\n", group, bytes,
+               number(checkpoint.index), json::time_text(checkpoint.time));
+  }
+}
+
+void add_backup(CLI::App& app) {
+  struct Flags {
+    ClusterFlags cluster;
+    std::string folder;
+  };
+  const auto flags = std::make_shared<Flags>();
+  CLI::App& command = *app.add_subcommand("backup", "Copy a running cluster into a new folder");
+  command.add_option("folder", flags->folder, "Where to write the backup")->required();
+  flags->cluster.add_to(command);
+  command.callback([flags] {
+    const backup::Contents contents = backup::take(
+        client::load_options(flags->cluster.file, KeyKind::kOperator, flags->cluster.key_folder()),
+        flags->folder,
+        [](const std::string& warning) { std::cerr << "tessera: " << warning << '\n'; });
+    fmt::print("Wrote and verified {}.\n", flags->folder);
+    print_groups(contents);
+  });
+}
+
+void add_verify(CLI::App& app) {
+  struct Flags {
+    std::string folder;
+    std::string scratch;
+  };
+  const auto flags = std::make_shared<Flags>();
+  CLI::App& command = *app.add_subcommand("verify-backup", "Check a backup, without its cluster");
+  command.add_option("backup", flags->folder, "The backup's folder")->required();
+  command.add_option("--scratch", flags->scratch,
+                     "A folder with room for the largest group (default: the temporary folder)");
+  command.callback([flags] {
+    const backup::Contents contents = backup::read_contents(flags->folder);
+    backup::verify(flags->folder, contents,
+                   flags->scratch.empty() ? std::filesystem::temp_directory_path()
+                                          : backup::Path(flags->scratch));
+    fmt::print("{} is intact.\n", flags->folder);
+    print_groups(contents);
+  });
+}
+
+void add_restore(CLI::App& app) {
+  struct Flags {
+    std::string backup;
+    InitFlags init;
+  };
+  const auto flags = std::make_shared<Flags>();
+  CLI::App& command = *app.add_subcommand("restore", "Found a new cluster with a backup's state");
+  command.add_option("backup", flags->backup, "The backup's folder")->required();
+  flags->init.add_to(command);
+  command.get_option("--groups")->description("It must be as in the backup")->default_str("");
+  command.callback([flags, &command] {
+    const backup::Contents contents = backup::read_contents(flags->backup);
+    InitFlags& init = flags->init;
+    if (command.count("--groups") == 0) {
+      init.founding.groups =
+          std::ranges::count(contents.groups, false, &backup::SavedGroup::retired);
+    }
+    cluster::PortLeases ports;
+    const config::Cluster restored = backup::restore(
+        flags->backup, contents, init.folder, init.groups(ports), init.founding.applied_to({}));
+    fmt::print("Restored into {}, with new keys. The old cluster must never sell again.\n",
+               init.folder);
+    print_founders(config::cluster_file_in(init.folder), restored, 0);
+  });
+}
+
+void add_dump_log(CLI::App& app) {
+  struct Flags {
+    std::string folder;
+    std::optional<std::filesystem::path> marks;
+    bool bytes = false;
+  };
+  const auto flags = std::make_shared<Flags>();
+  CLI::App& command =
+      *app.add_subcommand("dump-log", "Print a stopped replica's log as JSON lines");
+  command.add_option("data", flags->folder, "Its data directory")->required();
+  command.add_option_function<std::string>(
+      "--marks", [flags](const std::string& folder) { flags->marks = folder; },
+      "Its marks folder, to check that the log is complete");
+  command.add_flag("--bytes", flags->bytes, "Add commands and payloads, in base64");
+  command.callback([flags] {
+    storage::RealDisk disk;
+    audit::LogPrinter printer(std::cout, flags->bytes);
+    const storage::FoundLog log = storage::inspect_log(
+        disk, flags->folder, flags->marks, std::bind_front(&audit::LogPrinter::print, &printer));
+    if (!std::cout.flush()) throw std::runtime_error("cannot write the output");
+    if (!log.problem.empty()) throw std::runtime_error(log.problem);
+    if (!log.torn.empty()) std::cerr << "tessera: left out a write that was cut short\n";
+  });
+}
+
+}  // namespace
+
+void add_backup_commands(CLI::App& app) {
+  add_backup(app);
+  add_verify(app);
+  add_restore(app);
+  add_dump_log(app);
+}
+
+}  // namespace tessera::cli

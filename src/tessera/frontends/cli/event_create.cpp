@@ -1,0 +1,189 @@
+#include "tessera/frontends/cli/event_create.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include "tessera/frontends/cli/sale_input.h"
+#include "tessera/frontends/cli/sale_output.h"
+#include "tessera/frontends/cli/sale_session.h"
+#include "tessera/tickets/json/manifest.h"
+#include "tessera/tickets/manifest/cells.h"
+
+namespace tessera::cli {
+namespace {
+
+struct Flags {
+  std::string name;
+  std::string csv;
+  std::string grid;
+  uint32_t standing = 0;
+  std::vector<std::string> prices;
+  std::optional<unsigned> decimals;
+  std::string encoding = manifest::ImportOptions{}.encoding;
+  uint32_t max_per_buyer = 0;
+  Duration hold_time = std::chrono::milliseconds(api::Terms{}.hold_ms);
+  Duration max_hold_time{};
+  std::optional<std::string> opens_at;
+  std::optional<std::string> closes_at;
+  uint64_t expected_demand = 0;
+  std::optional<GroupId> group;
+  bool dry_run = false;
+  bool list_seats = false;
+};
+
+manifest::ImportOptions options_for_creation(const Flags& flags) {
+  return {.terms = {flags.max_per_buyer, to_ms(flags.hold_time), to_ms(flags.max_hold_time),
+                    flags.opens_at ? json::parse_time(*flags.opens_at, "--opens-at") : 0,
+                    flags.closes_at ? json::parse_time(*flags.closes_at, "--closes-at") : 0},
+          .decimals = flags.decimals};
+}
+
+void read_prices(const Flags& flags, manifest::ImportOptions& options) {
+  for (const std::string& text : flags.prices) {
+    const size_t equals = text.rfind('=');
+    const api::Money price = manifest::parse_price(text.substr(equals + 1), decimals_of(options));
+    if (equals == std::string::npos) {
+      options.default_price = price;
+    } else {
+      options.prices[text.substr(0, equals)] = price;
+    }
+  }
+}
+
+manifest::Import grid_of(const Flags& flags, const manifest::ImportOptions& options) {
+  const std::vector<std::string> parts = absl::StrSplit(flags.grid, 'x');
+  if (parts.size() != 3) throw json::Error("--grid takes SECTIONSxROWSxSEATS, such as 4x20x25");
+  if (!options.prices.empty()) throw json::Error("a grid has one price: give it without a tier");
+  const uint64_t sections = manifest::parse_count("number of sections", parts[0], api::kMaxSeats);
+  const uint64_t rows = manifest::parse_count("number of rows", parts[1], api::kMaxSeats);
+  const uint64_t seats = manifest::parse_count("number of seats", parts[2], api::kMaxSeats);
+  if (sections * rows * seats > api::kMaxSeats) {
+    throw json::Error(fmt::format("an event has at most {} seats", api::kMaxSeats));
+  }
+  manifest::Import import{api::grid_manifest(sections, rows, seats, flags.standing)};
+  import.manifest.terms = options.terms;
+  import.manifest.decimals = decimals_of(options);
+  if (options.default_price) import.manifest.tiers.at(0).price = *options.default_price;
+  for (std::string& message : api::validate(import.manifest))
+    import.problems.push_back({0, std::move(message)});
+  return import;
+}
+
+manifest::Import import_of(const Flags& flags, manifest::ImportOptions options) {
+  try {
+    options.encoding = flags.encoding;
+    read_prices(flags, options);
+    if (!flags.grid.empty()) return grid_of(flags, options);
+    if (flags.csv.empty()) throw json::Error("give --csv or --grid");
+    return manifest::import_csv(read_input(flags.csv, manifest::kMaxCsvBytes), options);
+  } catch (const manifest::BadLine& bad) {
+    throw json::Error(bad.what());
+  }
+}
+
+void refuse_if_any(SaleSession& session, const std::vector<manifest::Problem>& problems) {
+  if (problems.empty()) return;
+  json::Array errors;
+  for (const auto& [line, message] : problems) {
+    errors.push_back(json::Object{{"line", line}, {"message", json::utf8_only(message)}});
+  }
+  session.refuse(api::Status::kInvalid, "the manifest has errors", {{"errors", errors}});
+}
+
+void put_ignored_columns(json::Object& out, const manifest::Import& import) {
+  if (import.ignored_columns.empty()) return;
+  out["ignored_columns"] =
+      json::Array(import.ignored_columns.begin(), import.ignored_columns.end());
+}
+
+void add_seats(SaleSession& session, const Flags& flags) {
+  const api::SeatIndex& event = session.index();
+  const manifest::Import import =
+      import_of(flags, manifest::options_for_adding_to(event.manifest()));
+  refuse_if_any(session, import.problems);
+  json::Object out{{"dry_run", true}};
+  if (!flags.dry_run) {
+    // It is sent even if it seems to have problems, since it may be the retry of one that had none.
+    const client::Reply reply = session.try_call(api::AddSeats{api::pack(import.manifest)});
+    if (!reply.is(api::Status::kMismatch)) {
+      out = session.to_json(session.require_done(reply));
+      put_ignored_columns(out, import);
+      return session.print(out);
+    }
+  }
+  const api::Difference difference = api::difference(event, import.manifest);
+  if (!flags.dry_run || !difference.problems.empty()) {
+    json::Array errors;
+    for (const std::string& problem : difference.problems)
+      errors.push_back(json::Object{{"message", json::utf8_only(problem)}});
+    session.refuse(api::Status::kMismatch, "the file does not fit the event", {{"errors", errors}});
+  }
+  json::write_difference(out, difference, event.manifest());
+  put_ignored_columns(out, import);
+  session.print(out);
+}
+
+void create(SaleSession& session, const Flags& flags) {
+  if (json::parse_event(flags.name)) throw json::Error("an event's name must not look like an ID");
+  const manifest::Import import = import_of(flags, options_for_creation(flags));
+  refuse_if_any(session, import.problems);
+
+  json::Object out;
+  if (!flags.dry_run) {
+    out = session.to_json(session.require_done(session.client().create_event(
+        {flags.name, import.manifest, flags.expected_demand, flags.group, session.timeout()})));
+  }
+  json::write_summary(out, import.manifest);
+  put_ignored_columns(out, import);
+  if (flags.list_seats) out["rows"] = rows_of(import.manifest);
+  session.print(out);
+}
+
+// Returns --csv.
+CLI::Option* add_sheet_flags(CLI::App& command, Flags& flags) {
+  auto* csv =
+      command.add_option("--csv", flags.csv, "A venue's spreadsheet, or - for standard input");
+  command.add_option("--price", flags.prices, "TIER=49.50, or 49.50 for places that have no price")
+      ->allow_extra_args(false);
+  command.add_option("--encoding", flags.encoding, "The spreadsheet's, such as windows-1252")
+      ->capture_default_str()
+      ->needs(csv);
+  return csv;
+}
+
+}  // namespace
+
+void add_event_create(CLI::App& event) {
+  const auto flags = std::make_shared<Flags>();
+  CLI::App& command = SaleSession::add(event, "create", "Create an event; safe to repeat",
+                                       SaleSession::Kind::kCatalogue, KeyKind::kOperator,
+                                       [flags](SaleSession& session) { create(session, *flags); });
+  command.add_option("name", flags->name, "The event's name")->required();
+  auto* csv = add_sheet_flags(command, *flags);
+  auto* grid = command.add_option("--grid", flags->grid, "A plain venue: SECTIONSxROWSxSEATS")
+                   ->excludes(csv);
+  command.add_option("--standing", flags->standing, "Standing places beside the grid")->needs(grid);
+  command.add_option("--decimals", flags->decimals, "The currency's (default: 2)")
+      ->check(CLI::Range(api::kMaxDecimals));
+  command.add_option("--max-per-buyer", flags->max_per_buyer,
+                     "Held and sold places (default: no limit)");
+  add_duration(command, "--hold-time", flags->hold_time, "How long a hold lasts");
+  add_duration(command, "--max-hold-time", flags->max_hold_time,
+               "With extensions (default: twice that)");
+  command.add_option("--opens-at", flags->opens_at, "Such as 2031-05-01T10:00:00+02:00");
+  command.add_option("--closes-at", flags->closes_at, "In the same form");
+  command.add_option("--expected-demand", flags->expected_demand,
+                     "Decides its group; any unit that all events share");
+  command.add_option("--group", flags->group, "Put it in this group");
+  command.add_flag("--dry-run", flags->dry_run, "Only check the venue; needs no cluster");
+  command.add_flag("--list-seats", flags->list_seats, "Also print every row's seats");
+
+  CLI::App& adding = SaleSession::add(
+      event, "add-seats", "Add the places that a spreadsheet has and the event lacks",
+      SaleSession::Kind::kKeyed, KeyKind::kOperator,
+      [flags](SaleSession& session) { add_seats(session, *flags); });
+  add_sheet_flags(adding, *flags)->required();
+  adding.add_flag("--dry-run", flags->dry_run, "Only show the difference");
+}
+
+}  // namespace tessera::cli

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "tessera/host/config/cluster.h"
+#include "tessera/host/config/settings.h"
+
+namespace tessera::cli {
+
+// The flags that describe a new cluster on this machine.
+struct FoundingFlags {
+  size_t groups = 1;
+  size_t replicas = 5;
+  std::vector<std::string> assignments;
+
+  void add_to(CLI::App& command) {
+    command.add_option("--groups", groups, "Groups on this machine's loopback")
+        ->check(CLI::Range(size_t{1}, config::kMaxGroups))
+        ->capture_default_str();
+    command.add_option("--replicas", replicas, "Replicas in each of them")
+        ->check(CLI::IsMember({1, 3, 5, 7}))
+        ->capture_default_str();
+    command.add_option("--set", assignments, "A setting, as KEY=VALUE")->allow_extra_args(false);
+  }
+
+  [[nodiscard]] Settings applied_to(Settings settings) const {
+    for (const std::string& assignment : assignments) config::assign(settings, assignment);
+    return settings;
+  }
+};
+
+}  // namespace tessera::cli

@@ -1,0 +1,195 @@
+// tessera event move, where, pin and unpin; tessera group drain, open and retire
+#include "tessera/frontends/cli/placement.h"
+
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "tessera/frontends/cli/commands.h"
+#include "tessera/frontends/cli/sale_session.h"
+#include "tessera/host/net/poll.h"
+
+namespace tessera::cli {
+namespace {
+
+using api::GroupState;
+using Kind = SaleSession::Kind;
+
+constexpr Duration kLookGap = 50ms;
+// Then the work goes on without the command.
+constexpr Duration kStuckAfter = 30s;
+
+client::Reply ask(SaleSession& session, api::Command command) {
+  return session.require_done(session.client().call(
+      {.event = session.event(), .command = std::move(command), .timeout = session.timeout()}));
+}
+
+struct MoveFlags {
+  GroupId to = 0;
+  bool pin = false;
+  bool no_wait = false;
+};
+
+void move_event(SaleSession& session, const MoveFlags& flags) {
+  const config::Cluster cluster = config::load_cluster(session.cluster_file());
+  if (flags.to >= cluster.groups.size()) {
+    session.refuse(api::Status::kInvalid,
+                   fmt::format("the cluster file has no group {}", flags.to));
+  }
+  if (cluster.groups[flags.to].retired) {
+    session.refuse(api::Status::kGroupClosed, fmt::format("group {} has been retired", flags.to));
+  }
+  if (flags.pin) ask(session, api::PinEvent{});
+  client::Reply reply = ask(session, api::MoveEvent{flags.to});
+  const auto placement = [&] { return *reply.get<api::Placement>(); };
+  while (placement().bound_for == flags.to && !flags.no_wait) {
+    std::this_thread::sleep_for(kLookGap);
+    client::Reply next = session.client().call(
+        {.event = session.event(), .command = api::ReadPlacement{}, .timeout = session.timeout()});
+    if (!next.result) next.outcome = client::Outcome::kUnknown;
+    reply = session.require_done(std::move(next));
+  }
+  if (placement().group == flags.to || placement().bound_for == flags.to)
+    return session.print(reply);
+  session.fail(false, "not_moved",
+               placement().problem == api::MoveProblem::kNone ? "Another move took its place"
+                                                              : "The move was undone",
+               session.to_json(reply));
+}
+
+struct GroupFlags {
+  ClusterFlags cluster;
+  GroupId group = 0;
+  bool no_wait = false;
+};
+
+class GroupSession {
+ public:
+  explicit GroupSession(const GroupFlags& flags)
+      : group_(flags.group),
+        client_(client::load_options(flags.cluster.file, KeyKind::kOperator,
+                                     flags.cluster.key_folder())) {}
+
+  void set(GroupState state) { call(api::SetGroupState{state}); }
+
+  // Until the group is retired, or for kDraining until it is empty.
+  void await(GroupState state) {
+    Instant progressed = net::now();
+    for (api::GroupInfo last;; std::this_thread::sleep_for(kLookGap)) {
+      const api::GroupInfo info = *call(api::ReadGroup{}).get<api::GroupInfo>();
+      if (info.state == GroupState::kRetired ||
+          (state == GroupState::kDraining && info.events == 0))
+        return;
+      if (info.state < state)
+        throw std::runtime_error(
+            fmt::format("group {} has been made {} again", group_, name_of(info.state)));
+      if (info.events > 0 && info.events == info.pinned) {
+        throw std::runtime_error(fmt::format(
+            "group {} still has {} pinned events. Move or unpin them; it stays {} meanwhile",
+            group_, info.pinned, name_of(info.state)));
+      }
+      if (info.events != last.events || info.state != last.state || info.moving > 0)
+        progressed = net::now();
+      if (net::now() > progressed + kStuckAfter) throw std::runtime_error(explain(info));
+      last = info;
+    }
+  }
+
+ private:
+  client::Reply call(api::Command command) {
+    client::Reply reply = client_.call({api::group_scope(group_), std::move(command)});
+    if (reply.outcome == client::Outcome::kDone) return reply;
+    if (!reply.result) throw std::runtime_error(fmt::format("group {} does not answer", group_));
+    throw std::runtime_error(
+        reply.detail.empty() ? fmt::format("group {} has closed for good", group_) : reply.detail);
+  }
+
+  [[nodiscard]] std::string explain(const api::GroupInfo& info) const {
+    const std::string why =
+        info.problem != api::MoveProblem::kNone
+            ? fmt::format("The last move was undone because {}", meaning_of(info.problem))
+            : "That needs group 0, another open group, and no backup under way";
+    return fmt::format("group {} is {} and keeps trying, but still has {} events. {}", group_,
+                       name_of(info.state), info.events, why);
+  }
+
+  GroupId group_;
+  client::Client client_;
+};
+
+// Also checks that the file has the group.
+bool others_exist(const config::Cluster& cluster, GroupId group) {
+  config::name_of(cluster, group, 0);
+  return std::ranges::count(cluster.groups, false, &config::Group::retired) > 1;
+}
+
+void drain(const GroupFlags& flags) {
+  if (!others_exist(config::load_cluster(flags.cluster.file), flags.group)) {
+    throw std::runtime_error("there is no other group to take its events");
+  }
+  GroupSession session(flags);
+  session.set(GroupState::kDraining);
+  if (!flags.no_wait) session.await(GroupState::kDraining);
+  fmt::print("Group {} {}, and takes none until: tessera group open {}\n", flags.group,
+             flags.no_wait ? "is giving up its events" : "has no events", flags.group);
+}
+
+void retire(const GroupFlags& flags) {
+  if (flags.group == api::kHeir) {
+    throw std::runtime_error("group 0 has the catalogue, so it can be drained but not retired");
+  }
+  const config::Cluster before = config::load_cluster(flags.cluster.file);
+  if (flags.group >= before.groups.size() || !before.groups[flags.group].retired) {
+    config::name_of(before, flags.group, 0);
+    GroupSession session(flags);
+    session.set(GroupState::kRetiring);
+    session.await(GroupState::kRetiring);
+    config::Cluster after = config::load_cluster(flags.cluster.file);
+    after.groups.at(flags.group) = {.retired = true};
+    config::save_cluster(after, flags.cluster.file);
+  }
+  fmt::print(
+      "Group {} is retired, and {} says so.\nGive that file to every host, then stop the group's "
+      "replicas.\n",
+      flags.group, flags.cluster.file);
+}
+
+}  // namespace
+
+void add_event_placement(CLI::App& event) {
+  const auto flags = std::make_shared<MoveFlags>();
+  CLI::App& move = SaleSession::add(event, "move", "Move it to another group, while it sells",
+                                    Kind::kPlain, KeyKind::kOperator,
+                                    [=](SaleSession& session) { move_event(session, *flags); });
+  move.add_option("--to", flags->to, "The group")->required();
+  move.add_flag("--pin", flags->pin, "Keep the balancer from moving it on");
+  move.add_flag("--no-wait", flags->no_wait, "Only start the move");
+  const auto add = [&](const char* name, const char* help, const api::Command& command) {
+    SaleSession::add(event, name, help, Kind::kPlain, KeyKind::kOperator,
+                     [command](SaleSession& session) { session.print(ask(session, command)); });
+  };
+  add("where", "Show its group, and any move under way", api::ReadPlacement{});
+  add("pin", "Keep the balancer from moving it", api::PinEvent{true});
+  add("unpin", "Let the balancer move it", api::PinEvent{false});
+}
+
+void add_group_commands(CLI::App& app) {
+  const auto flags = std::make_shared<GroupFlags>();
+  CLI::App& group =
+      *app.add_subcommand("group", "Empty a group while it sells")->require_subcommand(1);
+  const auto add = [&](const char* name, const char* help, void (*action)(const GroupFlags&)) {
+    CLI::App* command = group.add_subcommand(name, help)->callback([=] { action(*flags); });
+    command->add_option("group", flags->group, "Its number")->required();
+    flags->cluster.add_to(*command);
+    return command;
+  };
+  add("drain", "Move its events to the others, and give it no more", drain)
+      ->add_flag("--no-wait", flags->no_wait, "Only start");
+  add("open", "Let a drained group take events again", [](const GroupFlags& given) {
+    GroupSession(given).set(GroupState::kOpen);
+    fmt::print("Group {} takes events.\n", given.group);
+  });
+  add("retire", "Drain it, and take it out of the cluster for good", retire);
+}
+
+}  // namespace tessera::cli

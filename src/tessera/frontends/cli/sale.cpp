@@ -1,0 +1,192 @@
+// hold, extend, release, buy and refund, and the reads that go with them.
+#include <fstream>
+#include <thread>
+
+#include "tessera/frontends/cli/commands.h"
+#include "tessera/frontends/cli/sale_input.h"
+#include "tessera/frontends/cli/sale_output.h"
+#include "tessera/frontends/cli/sale_session.h"
+#include "tessera/tickets/json/commands.h"
+#include "tessera/tickets/json/results.h"
+
+namespace tessera::cli {
+namespace {
+
+using Kind = SaleSession::Kind;
+
+struct Flags {
+  std::string subject;  // A hold, an order or a buyer.
+  PlaceFlags places;
+  std::optional<uint16_t> best;
+  std::optional<std::string> section;
+  std::optional<std::string> tier;
+  std::optional<std::string> channel;
+  bool split = false;
+  Duration extension{};
+  std::string reference;
+  std::string payload_file;
+  std::string cursor = "0";
+  bool follow = false;
+};
+
+CLI::App& add(CLI::App& app, const std::shared_ptr<Flags>& flags, const char* name,
+              const char* help, Kind kind, void (*action)(SaleSession&, const Flags&)) {
+  return *SaleSession::add(app, name, help, kind, KeyKind::kSale,
+                           [flags, action](SaleSession& session) { action(session, *flags); })
+              .group("Selling");
+}
+
+void hold(SaleSession& session, const Flags& flags) {
+  json::Object request = flags.places.to_json();
+  request["buyer"] = flags.subject;
+  if (flags.channel) request["channel"] = *flags.channel;
+  if (flags.best) {
+    json::Object best{{"count", *flags.best}, {"allow_split", flags.split}};
+    if (flags.section) best["section"] = *flags.section;
+    if (flags.tier) best["tier"] = *flags.tier;
+    request["best"] = std::move(best);
+  }
+  const json::Value value = std::move(request);
+  json::Fields fields(value);
+  session.run(json::read_hold(fields, session.index()));
+}
+
+std::optional<api::Places> part_of(SaleSession& session, const Flags& flags) {
+  const json::Value value = flags.places.to_json();
+  if (value.as_object().empty()) return std::nullopt;
+  json::Fields fields(value);
+  return json::read_part(fields, session.index());
+}
+
+void extend(SaleSession& session, const Flags& flags) {
+  session.run(api::Extend{json::parse_hold(flags.subject), to_ms(flags.extension)});
+}
+
+void release(SaleSession& session, const Flags& flags) {
+  session.run(api::Release{json::parse_hold(flags.subject), part_of(session, flags)});
+}
+
+void buy(SaleSession& session, const Flags& flags) {
+  session.run(api::Purchase{json::parse_hold(flags.subject), flags.reference});
+}
+
+void refund(SaleSession& session, const Flags& flags) {
+  session.run(api::Refund{json::parse_order(flags.subject), part_of(session, flags)});
+}
+
+void show_hold(SaleSession& session, const Flags& flags) {
+  session.run(api::ReadHold{json::parse_hold(flags.subject)});
+}
+
+void show_order(SaleSession& session, const Flags& flags) {
+  if (flags.subject.empty() && flags.reference.empty())
+    throw json::Error("give an order or --reference");
+  const client::Reply reply = flags.subject.empty()
+                                  ? session.call(api::FindOrder{flags.reference})
+                                  : session.call(api::ReadOrder{json::parse_order(flags.subject)});
+  if (!flags.payload_file.empty()) {
+    std::ofstream file(flags.payload_file, std::ios::binary);
+    file << text_of(reply.get<api::Order>()->payload) << std::flush;
+    if (!file)
+      throw std::system_error(errno, std::generic_category(), "cannot write " + flags.payload_file);
+  }
+  session.print(reply);
+}
+
+void show_buyer(SaleSession& session, const Flags& flags) {
+  session.run(api::ReadBuyer{json::parse_decimal(flags.subject, "the buyer")});
+}
+
+void show_availability(SaleSession& session, const Flags& /*flags*/) {
+  session.run(api::ReadAvailability{});
+}
+
+void show_map(SaleSession& session, const Flags& flags) {
+  const client::Reply reply = session.call(api::ReadSeatMap{flags.channel.value_or("")});
+  json::Object map = session.to_json(reply);
+  if (!session.wants_json())
+    map["states"] = rows_of(session.index().manifest(), reply.get<api::SeatMap>());
+  session.print(map);
+}
+
+void show_changes(SaleSession& session, const Flags& flags) {
+  constexpr Duration kPollGap = 200ms;
+  for (api::Cursor cursor = json::parse_decimal(flags.cursor, "the cursor");;) {
+    const client::Reply reply = session.call(api::ReadChanges{cursor});
+    const auto& [changes, next] = *reply.get<api::ChangePage>();
+    const api::SeatIndex& index = session.index_for(reply);
+    cursor = next - changes.size();
+    for (const api::Change& change : changes) {
+      json::Object object;
+      json::write_change(object, change, ++cursor, index);
+      session.print(session.wants_json() ? object : json::Object{{"change", object}});
+    }
+    if (changes.empty() && !flags.follow) return;
+    if (changes.size() < api::kMaxItemsPerPage && flags.follow)
+      std::this_thread::sleep_for(kPollGap);
+  }
+}
+
+void add_writes(CLI::App& app, const std::shared_ptr<Flags>& flags) {
+  CLI::App* command = &add(app, flags, "hold", "Hold seats or standing places", Kind::kKeyed, hold);
+  command->add_option("--buyer", flags->subject, "The buyer's number")->required();
+  flags->places.add_seats_to(*command, "Exactly these seats; repeat it for more rows");
+  flags->places.add_standing_to(*command, "Standing places, alone or with seats");
+  command->add_option("--channel", flags->channel, "Take the places from this channel");
+  auto* best = command->add_option("--best", flags->best, "This many of the best adjacent seats");
+  command->add_option("--section", flags->section, "Search this section only")->needs(best);
+  command->add_option("--tier", flags->tier, "Search this tier only")->needs(best);
+  command->add_flag("--split", flags->split, "Split the party if no seats adjoin")->needs(best);
+
+  command = &add(app, flags, "extend", "Give a hold a later deadline", Kind::kKeyed, extend);
+  command->add_option("hold", flags->subject, "The hold's ID")->required();
+  add_duration(*command, "--for", flags->extension, "The deadline, from now")->required();
+
+  command = &add(app, flags, "release", "Give up a hold, or part of it", Kind::kKeyed, release);
+  command->add_option("hold", flags->subject, "The hold's ID")->required();
+  flags->places.add_seats_to(*command, "Only these seats");
+  flags->places.add_standing_to(*command, "Only this many standing places");
+
+  command = &add(app, flags, "buy", "Turn a hold into an order", Kind::kKeyed, buy);
+  command->add_option("hold", flags->subject, "The hold's ID")->required();
+  command->add_option("--reference", flags->reference,
+                      "Your name for the order, unique in the event");
+
+  command = &add(app, flags, "refund", "Refund an order, or part of it", Kind::kKeyed, refund);
+  command->add_option("order", flags->subject, "The order's ID")->required();
+  flags->places.add_seats_to(*command, "Only these seats");
+  flags->places.add_standing_to(*command, "Standing places, counting those refunded before");
+}
+
+void add_reads(CLI::App& app, const std::shared_ptr<Flags>& flags) {
+  CLI::App* command = &add(app, flags, "order", "Show an order", Kind::kPlain, show_order);
+  auto* order = command->add_option("order", flags->subject, "The order's ID");
+  command->add_option("--reference", flags->reference, "Find it by reference")->excludes(order);
+  command->add_option("--save-payload", flags->payload_file, "Write its payload to this file");
+
+  command = &add(app, flags, "show-hold", "Show a hold", Kind::kPlain, show_hold);
+  command->add_option("hold", flags->subject, "The hold's ID")->required();
+
+  command = &add(app, flags, "buyer", "Show a buyer's holds and orders", Kind::kPlain, show_buyer);
+  command->add_option("buyer", flags->subject, "The buyer's number")->required();
+
+  add(app, flags, "availability", "Show totals by section and tier", Kind::kPlain,
+      show_availability);
+  add(app, flags, "map", "Show every seat: . free, h held, s sold, x blocked", Kind::kPlain,
+      show_map)
+      .add_option("--channel", flags->channel, "As a hold in this channel finds them");
+
+  command = &add(app, flags, "changes", "List changes, oldest first", Kind::kPlain, show_changes);
+  command->add_option("--after", flags->cursor, "A cursor, from a change or from the map");
+  command->add_flag("--follow", flags->follow, "Keep waiting for more");
+}
+
+}  // namespace
+
+void add_sale_commands(CLI::App& app) {
+  const auto flags = std::make_shared<Flags>();
+  add_writes(app, flags);
+  add_reads(app, flags);
+}
+
+}  // namespace tessera::cli

@@ -1,0 +1,144 @@
+#include "tessera/frontends/cli/sale_output.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/json/serialize.hpp>
+
+#include "tessera/tickets/manifest/csv_line.h"
+
+namespace tessera::cli {
+namespace {
+
+std::string scalar_text(const json::Value& value) {
+  if (!value.is_string()) return boost::json::serialize(value);
+  std::string text;
+  for (const char letter : value.get_string()) {
+    text += absl::ascii_iscntrl(letter) ? absl::CEscape({&letter, 1}) : std::string(1, letter);
+  }
+  return text;
+}
+
+bool is_flat_object(const json::Value& value) {
+  return value.is_object() && std::ranges::none_of(value.get_object(), [](const auto& field) {
+           return field.value().is_structured();
+         });
+}
+
+// The items have the same fields.
+void put_table(const json::Array& items, const std::string& indent, std::string& out) {
+  std::vector<std::vector<std::string>> lines(1);
+  for (const auto& field : items.front().get_object()) lines[0].emplace_back(field.key());
+  for (const json::Value& item : items) {
+    lines.emplace_back();
+    for (const std::string& name : lines[0]) lines.back().push_back(scalar_text(item.at(name)));
+  }
+  std::vector<size_t> widths(lines[0].size());
+  for (const auto& line : lines) {
+    for (size_t i = 0; i + 1 < line.size(); ++i)
+      widths[i] = std::max(widths[i], line[i].size() + 2);
+  }
+  for (const auto& line : lines) {
+    out += indent;
+    for (size_t i = 0; i < line.size(); ++i) out += fmt::format("{:{}}", line[i], widths[i]);
+    out += '\n';
+  }
+}
+
+void put_object(const json::Object& object, const std::string& indent, std::string& out);
+
+void put_array(const json::Array& items, const std::string& indent, std::string& out) {
+  if (std::ranges::all_of(items, is_flat_object)) return put_table(items, indent, out);
+  for (const json::Value& item : items) {
+    if (!item.is_object()) {
+      out += indent + scalar_text(item) + '\n';
+      continue;
+    }
+    const size_t start = out.size();
+    put_object(item.get_object(), indent + "  ", out);
+    out.at(start + indent.size()) = '-';
+  }
+}
+
+void put_object(const json::Object& object, const std::string& indent, std::string& out) {
+  for (const auto& field : object) {
+    const json::Value& value = field.value();
+    // Payloads are long, and may be anything.
+    if (field.key().starts_with("payload") || (value.is_array() && value.get_array().empty()))
+      continue;
+    out += indent + std::string(field.key()) + (value.is_structured() ? ":\n" : ": ");
+    if (value.is_object()) {
+      put_object(value.get_object(), indent + "  ", out);
+    } else if (value.is_array()) {
+      put_array(value.get_array(), indent + "  ", out);
+    } else {
+      out += scalar_text(value) + '\n';
+    }
+  }
+}
+
+}  // namespace
+
+void write_output(std::string_view text) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot write the output");
+  }
+}
+
+std::string to_plain_text(const json::Object& object) {
+  std::string out;
+  put_object(object, "", out);
+  return out;
+}
+
+json::Array rows_of(const api::Manifest& manifest, const api::SeatMap* map) {
+  constexpr std::string_view kMarks = ".hsx";  // By api::SeatState.
+  json::Array rows;
+  api::SeatNumber next = 0;
+  for (const api::Section& section : manifest.sections) {
+    for (const api::Row& row : section.rows) {
+      if (map != nullptr && next == map->seat_count) return rows;  // The rest came after the map.
+      std::string seats = map == nullptr ? absl::StrJoin(row.seats, " ") : "";
+      for (size_t i = 0; map != nullptr && i < row.seats.size(); ++i) {
+        seats += kMarks.at(static_cast<size_t>(state_of(*map, next++)));
+      }
+      rows.push_back(json::Object{{"section", section.name},
+                                  {"row", row.label},
+                                  {"tier", manifest.tiers[row.tier].name},
+                                  {"seats", seats}});
+    }
+  }
+  return rows;
+}
+
+std::string order_csv_header() {
+  return manifest::csv_line(std::vector<std::string>{"order", "reference", "buyer", "purchased_at",
+                                                     "section", "row", "seat", "tier",
+                                                     "price_minor", "status"});
+}
+
+std::string order_csv(const api::Order& order, const api::SeatIndex& index) {
+  std::string lines;
+  const auto add = [&](const api::SeatLabel& label, uint16_t tier, bool refunded) {
+    lines += manifest::csv_line(std::array<std::string, 10>{
+        json::order_text(order.id), json::utf8_only(order.reference), std::to_string(order.buyer),
+        json::time_text(order.time), json::utf8_only(label.section), json::utf8_only(label.row),
+        json::utf8_only(label.seat), json::utf8_only(index.manifest().tiers[tier].name),
+        std::to_string(index.price_of(tier, order.revision)), refunded ? "refunded" : "sold"});
+  };
+  const std::vector<api::SeatNumber> refunded = api::numbers_of(order.refunded.seats);
+  for (const api::SeatNumber seat : api::numbers_of(order.places.seats)) {
+    add(index.label_of(seat), index.tier_number_of(seat),
+        std::ranges::binary_search(refunded, seat));
+  }
+  for (uint32_t place = 0; place < order.places.standing.count; ++place) {
+    const api::Pool& pool = index.manifest().pools.at(order.places.standing.pool);
+    add({pool.name}, pool.tier, place < order.refunded.standing.count);
+  }
+  return lines;
+}
+
+}  // namespace tessera::cli

@@ -1,0 +1,81 @@
+// What the commands on events share: their flags, a client, and how a reply is shown.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "tessera/frontends/cli/cluster_flags.h"
+#include "tessera/host/client/client.h"
+#include "tessera/tickets/api/seat_index.h"
+#include "tessera/tickets/json/fields.h"
+
+namespace tessera::cli {
+
+// Exit codes, beside 0 for done and 1 for a command that failed on this machine.
+constexpr int kExitNotDone = 2;
+constexpr int kExitUnknown = 3;
+
+// One run of one command. A call that is not done is reported, and then throws CLI::RuntimeError
+// with its exit code.
+class SaleSession {
+ public:
+  // What a command takes, beside its own flags.
+  enum class Kind : uint8_t {
+    kCatalogue,
+    kPlain,  // An event.
+    kKeyed,  // An event, --key and a payload: a write that is not safe to repeat without its key.
+  };
+
+  // Adds a subcommand that runs `action`. Arguments that the caller adds come after the event.
+  static CLI::App& add(CLI::App& parent, const std::string& name, const std::string& help,
+                       Kind kind, KeyKind role, std::function<void(SaleSession&)> action);
+
+  // These ask the cluster, once. `may_be_retry` refuses a name that an archived event had.
+  api::EventId event(bool may_be_retry = false);
+  const api::SeatIndex& index();
+  // This one asks again if the event has been amended since. That ends the last index's life.
+  const api::SeatIndex& index_for(const client::Reply& reply);
+  // Of a keyed command, which is then taken to have been sent.
+  RequestId request_id();
+
+  client::Client& client();
+  [[nodiscard]] Duration timeout() const { return timeout_; }
+  [[nodiscard]] const std::string& cluster_file() const { return cluster_.file; }
+  [[nodiscard]] bool wants_json() const { return json_; }
+
+  // Sends the command to the event, or to the catalogue if it is one of those.
+  client::Reply call(api::Command command) { return require_done(try_call(std::move(command))); }
+  client::Reply try_call(api::Command command);
+  // Gives back a reply that is done.
+  client::Reply require_done(client::Reply reply);
+  [[nodiscard]] json::Object to_json(const client::Reply& reply);
+  void print(const client::Reply& reply) { print(to_json(reply)); }
+  void print(const json::Object& object) const;
+  void run(api::Command command) { print(call(std::move(command))); }
+
+  // Reports input that cannot become a command.
+  [[noreturn]] void refuse(api::Status status, const std::string& detail,
+                           json::Object extra = {}) const;
+
+  [[noreturn]] void fail(bool unknown, std::string_view code, std::string_view title,
+                         json::Object extra) const;
+
+ private:
+  const api::PackedManifest& packed_manifest();
+
+  Kind kind_ = Kind::kPlain;
+  KeyKind role_ = KeyKind::kSale;
+  ClusterFlags cluster_;
+  Duration timeout_ = client::kDefaultTimeout;
+  bool json_ = false;
+  std::string event_text_;
+  std::string key_;
+  std::string payload_;
+  std::unique_ptr<client::Client> client_;
+  std::optional<api::EventId> event_;
+  bool name_reused_ = false;
+  std::optional<api::PackedManifest> packed_manifest_;
+  std::optional<api::SeatIndex> index_;
+};
+
+}  // namespace tessera::cli

@@ -1,0 +1,132 @@
+// tessera serve, tessera vouch
+#include <fmt/format.h>
+
+#include "tessera/frontends/cli/cluster_flags.h"
+#include "tessera/frontends/cli/commands.h"
+#include "tessera/frontends/cli/heap.h"
+#include "tessera/host/config/address.h"
+#include "tessera/host/config/layout.h"
+#include "tessera/host/os/path.h"
+#include "tessera/host/server/vouch.h"
+
+namespace tessera::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct ServeFlags {
+  ClusterFlags cluster;
+  size_t group = 0;
+  size_t replica = 0;
+  std::string data;
+  std::string marks;
+  std::string listen;
+  std::string http = "127.0.0.1";
+  bool allow_faults = false;
+  bool hold_unsynced_writes = false;
+  uint32_t sync_delay_ms = 0;
+  std::vector<size_t> stopped;
+
+  void add_replica_to(CLI::App& command) {
+    cluster.add_to(command);
+    command.add_option("-g,--group", group, "Its group, from 0")->required();
+    command.add_option("-r,--replica", replica, "Its place in the group, from 0")->required();
+    command.add_option("--data", data,
+                       "Its data directory (default: gG-rR, beside the cluster file)");
+    command.add_option("--marks", marks,
+                       "A folder that is never rolled back with the data (default: where the mark "
+                       "is, or else this machine's state directory)");
+  }
+};
+
+Address with_default_port(const std::string& text, uint16_t port) {
+  const bool has_port = text.find(':') != std::string::npos;
+  return config::parse_address(has_port ? text : fmt::format("{}:{}", text, port));
+}
+
+server::Options options_from(const ServeFlags& flags) {
+  server::Options options{
+      .cluster = config::load_cluster(flags.cluster.file),
+      .cluster_file = fs::absolute(flags.cluster.file),
+      .keys = config::load_keys(flags.cluster.key_folder(), config::Holder::kReplica),
+      .allow_faults = flags.allow_faults,
+      .hold_unsynced_writes = flags.hold_unsynced_writes,
+      .sync_delay = flags.sync_delay_ms * 1ms};
+  options.port =
+      config::parse_name(config::name_of(options.cluster, flags.group, flags.replica)).port;
+  options.group = flags.group;
+  options.replica = flags.replica;
+  options.data_folder =
+      os::plain(flags.data.empty() ? config::default_data_folder(flags.cluster.file, options.group,
+                                                                 options.replica)
+                                   : fs::path(flags.data));
+  if (!flags.marks.empty()) options.marks_folder = os::plain(flags.marks);
+  if (!flags.listen.empty()) {
+    const Address listen = with_default_port(flags.listen, options.port);
+    options.listen_ip = listen.ip;
+    options.port = listen.port;
+  }
+  if (flags.http != "off") {
+    options.http = with_default_port(flags.http, config::http_port_of({.port = options.port}));
+  }
+  return options;
+}
+
+void vouch(const ServeFlags& flags, bool confirmed) {
+  const server::Options options = options_from(flags);
+  if (!confirmed) {
+    throw std::runtime_error(
+        "if these files are not the replica's newest, confirmed purchases can be lost and their "
+        "seats sold again; add --yes if you are sure");
+  }
+  ReplicaSet stopped = 0;
+  for (const size_t id : flags.stopped) {
+    config::name_of(options.cluster, options.group, id);
+    stopped |= only(id);
+  }
+  const Index highest = server::vouch(options, stopped);
+  fmt::print("{} will vote from its next start. Its log reaches index {}.\n",
+             config::replica_name(options.group, options.replica), number(highest));
+}
+
+}  // namespace
+
+void add_vouch(CLI::App& app) {
+  const auto flags = std::make_shared<ServeFlags>();
+  CLI::App& command = *app.add_subcommand(
+      "vouch", "Declare that a stopped replica's moved, unused or diverged files are to stand");
+  flags->add_replica_to(command);
+  const CLI::Option* yes =
+      command.add_flag("--yes")->description("Confirm that no newer files ever existed");
+  command
+      .add_option("--stopped", flags->stopped,
+                  "Other replicas that you know are not running, as 1,2,4")
+      ->delimiter(',');
+  command.callback([flags, yes] { vouch(*flags, yes->count() > 0); });
+}
+
+void add_serve(CLI::App& app, const admin::Build& build) {
+  const auto flags = std::make_shared<ServeFlags>();
+  CLI::App& command = *app.add_subcommand("serve", "Run one replica");
+  flags->add_replica_to(command);
+  command.add_option("--listen", flags->listen,
+                     "HOST[:PORT] to bind (default: where its name in the cluster file leads)");
+  command.add_option(
+      "--http", flags->http,
+      "HOST[:PORT] for metrics and health, or off (default: 127.0.0.1, its port + 2)");
+  command.add_flag("--allow-faults", flags->allow_faults, "For tests: accept injected faults");
+  command.add_flag("--hold-unsynced-writes", flags->hold_unsynced_writes,
+                   "For tests: make a kill lose what a power cut could");
+  command
+      .add_option("--sync-delay-ms", flags->sync_delay_ms,
+                  "For tests: start with every sync delayed")
+      ->needs("--allow-faults");
+  command.callback([flags, build] {
+    server::Options options = options_from(*flags);
+    options.build = build;
+    const std::jthread warmer = warm_heap(options.cluster.settings.warm_bytes, Warming::kStayAhead);
+    server::serve(options);
+  });
+}
+
+}  // namespace tessera::cli

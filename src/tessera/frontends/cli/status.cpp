@@ -1,0 +1,205 @@
+// tessera status
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+
+#include "tessera/frontends/cli/cluster_flags.h"
+#include "tessera/frontends/cli/commands.h"
+#include "tessera/frontends/cli/status_load.h"
+#include "tessera/host/admin/client.h"
+#include "tessera/host/admin/names.h"
+#include "tessera/host/config/address.h"
+#include "tessera/host/os/clock.h"
+
+namespace tessera::cli {
+namespace {
+
+enum ExitCode { kAllWell = 0, kNeedsAttention = 2, kGroupDown = 3, kDiverged = 4 };
+
+// Holds last minutes, and a clock that is kept right is off by milliseconds.
+constexpr int64_t kFarMs = 5000;
+
+struct Row {
+  admin::Target target;
+  std::string address;
+  admin::Answered<admin::Status> status;
+  int64_t clock_offset_ms = 0;  // The least that it can be, given how long the answer took.
+  std::vector<std::string> warnings;
+
+  [[nodiscard]] bool ready() const { return status.value && status.value->report.ready; }
+  [[nodiscard]] bool diverged() const {
+    return status.value && !status.value->report.diverged.empty();
+  }
+};
+
+std::string span_of(int64_t ms) {
+  return absl::FormatDuration(absl::Seconds((std::abs(ms) + 500) / 1000));
+}
+
+// It was asked at `from`, and had answered by `to`.
+void examine(Row& row, const admin::Status& status, UnixMs from, UnixMs to) {
+  const replica::Report& report = status.report;
+  const auto offset_of = [&](UnixMs time) {
+    return static_cast<int64_t>(time - std::clamp(time, from, std::max(from, to)));
+  };
+  row.clock_offset_ms = offset_of(report.clock);
+  if (std::abs(row.clock_offset_ms) > kFarMs) {
+    row.warnings.push_back(fmt::format("its clock is {} {} this machine's",
+                                       span_of(row.clock_offset_ms),
+                                       row.clock_offset_ms > 0 ? "ahead of" : "behind"));
+  }
+  // An idle log is behind by nature, and a busy one only if the clocks are.
+  if (const int64_t ahead = offset_of(report.log_time); ahead > kFarMs) {
+    row.warnings.push_back(
+        fmt::format("its log's time is {} ahead of this machine's clock", span_of(ahead)));
+  }
+  for (const std::string& problem : status.unresolved) row.warnings.push_back("there, " + problem);
+  if (!status.file_problem.empty()) {
+    row.warnings.push_back("it keeps to its earlier cluster file: " + status.file_problem);
+  }
+}
+
+std::vector<Row> survey(const ClusterFlags& flags) {
+  admin::Client client(config::load_cluster(flags.file),
+                       config::load_keys(flags.key_folder(), config::Holder::kOperator));
+  const std::vector<admin::Target> targets = client.all_targets();
+  const UnixMs from = os::wall_clock();
+  auto answers = client.call_all(targets, admin::GetStatus{});
+  const UnixMs to = os::wall_clock();
+  std::vector<Row> rows;
+  for (auto& answer : answers) {
+    const admin::Target target = targets[rows.size()];
+    Row row{target, config::name_of(client.cluster(), target.group, target.replica),
+            std::move(answer)};
+    if (row.status.value) examine(row, *row.status.value, from, to);
+    rows.push_back(std::move(row));
+  }
+  return rows;
+}
+
+bool is_available(const std::vector<Row>& rows) {
+  std::map<GroupId, int> margins;  // Ready replicas, less the others.
+  for (const Row& row : rows) margins[row.target.group] += row.ready() ? 1 : -1;
+  return std::ranges::all_of(margins, [](const auto& group) { return group.second > 0; });
+}
+
+ExitCode verdict_on(const std::vector<Row>& rows) {
+  if (std::ranges::any_of(rows, &Row::diverged)) return kDiverged;
+  if (!is_available(rows)) return kGroupDown;
+  const auto well = [](const Row& row) { return row.ready() && row.warnings.empty(); };
+  return std::ranges::all_of(rows, well) ? kAllWell : kNeedsAttention;
+}
+
+const char* state_of(const replica::Report& report) {
+  if (!report.diverged.empty()) return "diverged";
+  if (report.ready) return "ready";
+  return report.catching_up ? "catching up" : "not ready";
+}
+
+void print_table(const std::vector<Row>& rows) {
+  constexpr std::string_view kName = "{:<5} {:<7} {:<21} ";
+  constexpr std::string_view kState = "{:<9} {:<11} {:>5} {:>10} {:>10} {:>12} {:>12} {:>8}  {}\n";
+  fmt::print(kName, "GROUP", "REPLICA", "ADDRESS");
+  fmt::print(kState, "ROLE", "STATE", "TERM", "COMMIT", "APPLIED", "REQUESTS", "REPLIES",
+             "PEAK MIB", "BUILD");
+  std::string notes;
+  for (const Row& row : rows) {
+    fmt::print(kName, row.target.group, row.target.replica, row.address);
+    if (!row.status.value) {
+      fmt::print("{}\n", row.status.error);
+      continue;
+    }
+    const replica::Report& report = row.status.value->report;
+    fmt::print(kState, admin::name_of(report.role), state_of(report),
+               static_cast<uint64_t>(report.term), number(report.commit), number(report.applied),
+               report.counters.requests_applied, report.counters.replies,
+               row.status.value->host.peak_memory_bytes / kMiB,
+               admin::name_of(row.status.value->build));
+    const std::string name = config::replica_name(row.target.group, row.target.replica);
+    if (row.diverged()) {
+      notes += fmt::format("{} has diverged, and its log ends at index {}: {}\n", name,
+                           number(report.last), report.diverged);
+    }
+    for (const std::string& warning : row.warnings) notes += fmt::format("{}: {}\n", name, warning);
+  }
+  if (std::ranges::none_of(rows, [](const Row& row) { return row.status.value.has_value(); })) {
+    notes += fmt::format(
+        "Replicas that run are silent if a firewall blocks their second port, if the keys differ, "
+        "or if they speak a wire version before {}.\n",
+        kWireVersion);
+  }
+  if (!notes.empty()) fmt::print("\n{}", notes);
+}
+
+boost::json::object to_json(const Row& row) {
+  boost::json::object json{{"group", row.target.group},
+                           {"replica", row.target.replica},
+                           {"address", row.address},
+                           {"ready", row.ready()}};
+  if (!row.status.value) {
+    json["error"] = row.status.error;
+    return json;
+  }
+  const replica::Report& report = row.status.value->report;
+  json["role"] = admin::name_of(report.role);
+  json["leader"] = nullptr;
+  if (report.leader != kNoReplica) json["leader"] = report.leader;
+  json["catching_up"] = report.catching_up;
+  const admin::Build& build = row.status.value->build;
+  json["build"] = {{"version", build.version}, {"commit", build.commit}};
+  json["clock_offset_ms"] = row.clock_offset_ms;
+  json["warnings"] = boost::json::array(row.warnings.begin(), row.warnings.end());
+  if (row.diverged()) json["divergence"] = report.diverged;
+  boost::json::array& members = json["members"].emplace_array();
+  for (const Address address : report.addresses) members.emplace_back(config::to_string(address));
+  for (const admin::Figure& figure : admin::figures_of(*row.status.value)) {
+    json[figure.name] = figure.value;
+  }
+  return json;
+}
+
+// As each group's newest leader has it.
+std::map<GroupId, api::GroupLoad> loads_in(const std::vector<Row>& rows) {
+  std::map<GroupId, api::GroupLoad> loads;
+  std::map<GroupId, Term> terms;
+  for (const Row& row : rows) {
+    const std::optional<admin::Status>& status = row.status.value;
+    if (!status || status->report.role != Role::kLeader ||
+        status->report.term < terms[row.target.group])
+      continue;
+    terms[row.target.group] = status->report.term;
+    loads[row.target.group] = status->load;
+  }
+  return loads;
+}
+
+void print_json(const std::vector<Row>& rows, const json::Array& groups) {
+  boost::json::array replicas;
+  for (const Row& row : rows) replicas.push_back(to_json(row));
+  const boost::json::object json{
+      {"available", is_available(rows)}, {"replicas", std::move(replicas)}, {"groups", groups}};
+  fmt::print("{}\n", boost::json::serialize(json));
+}
+
+}  // namespace
+
+void add_status(CLI::App& app) {
+  const auto flags = std::make_shared<ClusterFlags>();
+  CLI::App& command =
+      *app.add_subcommand("status", "Show every replica's role and progress, and the groups' load");
+  command.footer(
+      "Exits with 2 if a replica is not ready or has a warning, with 3 if a group has no majority, "
+      "and with 4 if a replica has diverged.");
+  flags->add_to(command);
+  const CLI::Option* json =
+      command.add_flag("--json")->description("Print JSON, with every counter");
+  command.callback([flags, json] {
+    const std::vector<Row> rows = survey(*flags);
+    const auto groups = describe_loads(loads_in(rows), *flags);
+    json->count() > 0 ? print_json(rows, groups) : (print_table(rows), print_loads(groups));
+    if (const ExitCode code = verdict_on(rows); code != kAllWell) throw CLI::RuntimeError(code);
+  });
+}
+
+}  // namespace tessera::cli

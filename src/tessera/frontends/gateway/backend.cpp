@@ -1,0 +1,95 @@
+#include "tessera/frontends/gateway/backend.h"
+
+#include <algorithm>
+
+namespace tessera::gateway {
+
+GroupId Homes::of(api::EventId event) const {
+  const auto found = moved_.find(event);
+  return found == moved_.end() ? api::group_of(event) : found->second;
+}
+
+void Homes::note(api::EventId event, GroupId group) {
+  if (group == of(event)) return;
+  if (moved_.size() == kMaxMoved) moved_.clear();
+  moved_[event] = group;
+}
+
+Backend::Backend(Station& station, Senders& senders) : station_(station) {
+  for (Sender& sender : senders) {
+    const bool watches = links_.size() % station.threads == station.thread;
+    Link& link = links_.emplace_back(Link{sender});
+    link.alarm = station.loop.make_alarm([&link] { work(link); });
+    if (watches) station.loop.watch(sender.fd(), [&link] { work(link); });
+  }
+}
+
+void Backend::work(Link& link) { link.alarm->ring_by(link.sender.work(link.leaving)); }
+
+Errand& Backend::add(api::EventId event, client::Callback done) {
+  Link& link = links_[station_.homes.of(event) % links_.size()];
+  if (link.leaving.empty()) {
+    station_.loop.post([&link] {
+      if (!link.leaving.empty()) work(link);
+    });
+  }
+  Errand& errand = *link.leaving.emplace_back(std::make_unique<Errand>());
+  errand.origin = this;
+  errand.request.event = event;
+  errand.done = std::move(done);
+  return errand;
+}
+
+void Backend::submit(client::Request request, client::Callback done) {
+  request.timeout = station_.timeout;
+  Errand& errand = add(request.event, std::move(done));
+  errand.request = std::move(request);
+}
+
+void Backend::create_event(client::PackedEvent event, client::Callback done) {
+  event.timeout = station_.timeout;
+  add(api::kCatalogue, std::move(done)).steps = [event = std::move(event)](auto& client,
+                                                                           auto finish) mutable {
+    client.create_event(std::move(event), std::move(finish));
+  };
+}
+
+void Backend::amend_event(client::Amendment amendment, client::Callback done) {
+  amendment.timeout = station_.timeout;
+  add(amendment.event, std::move(done)).steps = [amendment](auto& client, auto finish) {
+    client.amend_event(amendment, std::move(finish));
+  };
+}
+
+void Backend::archive_event(api::EventId event, api::Archive archive, client::Callback done) {
+  add(event, std::move(done)).steps = [=, timeout = station_.timeout](auto& client, auto finish) {
+    client.archive_event(event, archive, std::move(finish), timeout);
+  };
+}
+
+void Backend::take_back(Errands& errands) {
+  std::unique_lock lock(mutex_);
+  const bool first = returned_.empty();
+  std::ranges::move(errands, std::back_inserter(returned_));
+  lock.unlock();
+  errands.clear();
+  if (first) station_.loop.post([this] { deliver(); });
+}
+
+void Backend::deliver() {
+  {
+    const std::lock_guard lock(mutex_);
+    delivering_.swap(returned_);
+  }
+  for (std::unique_ptr<Errand>& errand : delivering_) {
+    if (!errand->steps && errand->reply.cause == client::Cause::kAnswered) {
+      station_.homes.note(errand->request.event, errand->reply.group);
+      station_.on_answer(errand->reply.stages);
+    }
+    errand->done(std::move(errand->reply));
+    errand.reset();
+  }
+  delivering_.clear();
+}
+
+}  // namespace tessera::gateway

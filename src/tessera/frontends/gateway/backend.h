@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "tessera/frontends/gateway/sender.h"
+#include "tessera/host/http/handler.h"
+
+namespace tessera::gateway {
+
+// Where one thread last found each event. A wrong guess costs only time.
+class Homes {
+ public:
+  [[nodiscard]] GroupId of(api::EventId event) const;
+  void note(api::EventId event, GroupId group);
+
+ private:
+  // Past this, all are found again.
+  static constexpr size_t kMaxMoved = 100'000;
+  absl::flat_hash_map<api::EventId, GroupId> moved_;
+};
+
+// What the backends of one I/O thread share.
+struct Station {
+  http::Loop& loop;
+  size_t thread = 0;  // Of `threads`.
+  size_t threads = 1;
+  Duration timeout{};
+  std::function<void(const Stages&)> on_answer;
+  Homes homes;
+};
+
+// One I/O thread's way to a set of senders. The calls of one turn go over together.
+class Backend final : public Origin {
+ public:
+  // The threads' backends divide the senders' sockets among them.
+  Backend(Station& station, Senders& senders);
+
+  void submit(client::Request request, client::Callback done);
+  void create_event(client::PackedEvent event, client::Callback done);
+  void amend_event(client::Amendment amendment, client::Callback done);
+  void archive_event(api::EventId event, api::Archive archive, client::Callback done);
+
+ private:
+  struct Link {
+    Sender& sender;
+    Errands leaving;
+    std::unique_ptr<http::Alarm> alarm;
+  };
+
+  Errand& add(api::EventId event, client::Callback done);
+  static void work(Link& link);
+  void take_back(Errands& errands) override;
+  void deliver();
+
+  Station& station_;
+  std::deque<Link> links_;
+  Errands delivering_;
+  std::mutex mutex_;
+  Errands returned_;
+};
+
+}  // namespace tessera::gateway

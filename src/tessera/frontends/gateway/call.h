@@ -1,0 +1,95 @@
+// One API request on its way through the gateway.
+#pragma once
+
+#include "tessera/frontends/gateway/events.h"
+#include "tessera/frontends/gateway/problems.h"
+#include "tessera/frontends/gateway/rooms.h"
+#include "tessera/frontends/gateway/tokens.h"
+
+namespace tessera::gateway {
+
+// A sale's request: a whole payload in base64, or the labels of a whole hold.
+constexpr size_t kMaxSaleBodyBytes = 128 * kKiB;
+// A manifest, or a block, of 250,000 seats.
+constexpr size_t kMaxOperatorBodyBytes = 64 * kMiB;
+constexpr size_t kMaxKeyBytes = 255;
+
+struct Call;
+class ClusterView;
+class Feeds;
+class Metrics;
+class SeatMaps;
+using SharedCall = std::shared_ptr<Call>;
+
+// What the calls of one I/O thread share.
+struct Services {
+  http::Loop& loop;
+  Backend& sale;
+  Backend* operators;  // Null, like `cluster`, in a gateway without operator tokens.
+  ClusterView* cluster;
+  EventFinder& events;
+  Feeds& feeds;
+  SeatMaps& seat_maps;
+  Rooms& rooms;
+  const Homes& homes;
+  const Metrics& metrics;
+};
+
+// What a command is built from.
+struct Input {
+  json::Fields& fields;  // A write's body, or a read's query.
+  std::string_view item;
+  api::EventId event = 0;
+  const api::SeatIndex& index;
+};
+
+struct Route {
+  std::string_view method;
+  std::string_view path;  // As in the OpenAPI file.
+  Role role = Role::kOperator;
+  void (*serve)(const SharedCall&) = nullptr;
+  api::Command (*build)(Input) = nullptr;  // For serve_command. It throws json::Error.
+  unsigned success = 200;
+};
+
+struct Call {
+  const Services& services;
+  const Route& route;
+  std::shared_ptr<http::Exchange> exchange;
+  std::string reference;  // The path's {event}.
+  std::string item;       // The path's other parameter.
+  json::Value query;
+  std::optional<RequestId> key;  // Set for a write with an Idempotency-Key.
+  SharedEvent event;             // Set by with_event.
+  // The event that its name had when it was last looked up, if it has not been for this call.
+  std::optional<api::EventId> recalled;
+  bool has_newest = false;  // `event` was read after the call came.
+
+  [[nodiscard]] bool is_write() const { return route.method != "GET"; }
+  // For what the cluster has said. It adds the hint for load balancers.
+  void respond(http::Response response) const;
+  [[nodiscard]] json::Fields query_fields() const {
+    return json::Fields(query, json::Fields::Source::kQuery);
+  }
+};
+
+// Each step below either goes on to `then`, or answers the call with a problem.
+
+// Runs `work`, in the background if it is `heavy`. It may throw json::Error.
+void attempt(const SharedCall& call, bool heavy, std::function<void()> work,
+             std::function<void()> then);
+void with_event(const SharedCall& call, std::function<void()> then);
+// Replaces the call's event with one of at least this revision.
+void with_revision(const SharedCall& call, api::Revision least, std::function<void()> then);
+
+// The reply's result, or what went wrong. The call's event must have the result's revision.
+http::Response render(const Call& call, const client::Reply& reply);
+// Answers with that.
+void answer(const SharedCall& call, client::Reply&& reply);
+// For a failed read that was to prepare the call.
+void answer_unsent(const SharedCall& call, client::Reply reply);
+
+// Finds the event, builds the route's command, submits it and answers.
+void serve_command(const SharedCall& call);
+
+}  // namespace tessera::gateway

@@ -1,0 +1,232 @@
+#include "tessera/frontends/gateway/catalogue.h"
+
+#include <absl/strings/str_join.h>
+#include <fmt/core.h>
+
+#include "tessera/tickets/json/build.h"
+#include "tessera/tickets/json/commands.h"
+#include "tessera/tickets/json/manifest.h"
+#include "tessera/tickets/manifest/import.h"
+
+namespace tessera::gateway {
+namespace {
+
+constexpr std::string_view kPricePrefix = "price.";
+
+struct Draft {
+  client::NewEvent event;
+  bool dry_run = false;
+  std::vector<manifest::Problem> problems;
+  std::vector<std::string> ignored_columns;
+};
+
+client::Callback answering(const SharedCall& call) {
+  return [call](client::Reply&& reply) { answer(call, std::move(reply)); };
+}
+
+void read_placement(json::Fields& fields, client::NewEvent& event) {
+  event.name = json::read_event_name(fields);
+  event.expected_demand = fields.number_or<uint64_t>("expected_demand", 0);
+  if (fields.has("group")) event.group = fields.number<GroupId>("group");
+}
+
+Draft read_json(const Call& call) {
+  Draft draft;
+  json::Fields query = call.query_fields();
+  draft.dry_run = query.flag("dry_run");
+  query.finish();
+
+  const json::Value parsed = json::parse(call.exchange->request().body);
+  json::Fields body(parsed);
+  if (!call.event) read_placement(body, draft.event);
+  if (!body.has("manifest")) throw json::Error("manifest is required");
+  body.object("manifest",
+              [&](json::Fields& fields) { draft.event.manifest = json::read_manifest(fields); });
+  body.finish();
+  for (std::string& problem : api::validate(draft.event.manifest)) {
+    draft.problems.push_back({0, std::move(problem)});
+  }
+  return draft;
+}
+
+Draft read_csv(const Call& call) {
+  Draft draft;
+  json::Fields query = call.query_fields();
+  draft.dry_run = query.flag("dry_run");
+  manifest::ImportOptions options;
+  if (call.event) {
+    options = manifest::options_for_adding_to(call.event->index.manifest());
+  } else {
+    read_placement(query, draft.event);
+    options.terms = json::read_terms(query);
+    if (query.has("decimals")) options.decimals = query.number<unsigned>("decimals");
+  }
+  options.encoding = query.text_or("encoding", options.encoding);
+  if (query.has("default_price")) options.default_price = query.number<api::Money>("default_price");
+  for (const auto& parameter : call.query.get_object()) {
+    const std::string_view name = parameter.key();
+    if (!name.starts_with(kPricePrefix)) continue;
+    options.prices[std::string(name.substr(kPricePrefix.size()))] = query.number<api::Money>(name);
+  }
+  query.finish();
+
+  manifest::Import import = manifest::import_csv(call.exchange->request().body, options);
+  draft.event.manifest = std::move(import.manifest);
+  draft.problems = std::move(import.problems);
+  draft.ignored_columns = std::move(import.ignored_columns);
+  return draft;
+}
+
+http::Response refuse(const Draft& draft) {
+  json::Object extra = json::make_object();
+  json::put_objects(extra, "errors", draft.problems,
+                    [](json::Object& item, const manifest::Problem& problem) {
+                      if (problem.line != 0) item["line"] = problem.line;
+                      item["message"] = json::utf8_only(problem.message);
+                    });
+  return to_response(invalid_manifest(manifest::describe(draft.problems.front())), extra);
+}
+
+http::Response dry_run_response(const Draft& draft, json::Object body) {
+  json::Array& ignored = body["ignored_columns"].emplace_array();
+  for (const std::string& column : draft.ignored_columns) {
+    ignored.emplace_back(json::utf8_only(column));
+  }
+  return json_response(200, body);
+}
+
+// An event to create, or the final answer.
+using Prepared = std::variant<client::PackedEvent, http::Response>;
+
+Prepared prepare(Draft draft, std::optional<RequestId> key) {
+  if (!draft.problems.empty()) return refuse(draft);
+  if (draft.dry_run) {
+    json::Object body{{"name", draft.event.name}};
+    json::write_summary(body, draft.event.manifest);
+    return dry_run_response(draft, std::move(body));
+  }
+  draft.event.id = key;
+  return client::pack_event(std::move(draft.event));
+}
+
+void serve_draft(const SharedCall& call, Draft (*read)(const Call&)) {
+  auto prepared = std::make_shared<Prepared>();
+  attempt(
+      call, true, [call, prepared, read] { *prepared = prepare(read(*call), call->key); },
+      [call, prepared] {
+        if (auto* event = std::get_if<client::PackedEvent>(prepared.get())) {
+          return call->services.operators->create_event(std::move(*event), answering(call));
+        }
+        call->exchange->respond(std::get<http::Response>(std::move(*prepared)));
+      });
+}
+
+// It is sent even if it seems to have problems, since it may be the retry of one that had none.
+struct Addition {
+  api::AddSeats command;
+  std::string problems;
+};
+
+std::variant<Addition, http::Response> prepare_addition(Draft draft, const Event& event) {
+  if (!draft.problems.empty()) return refuse(draft);
+  const api::Difference difference = api::difference(event.index, draft.event.manifest);
+  if (!draft.dry_run) {
+    return Addition{{api::pack(draft.event.manifest)}, absl::StrJoin(difference.problems, "; ")};
+  }
+  for (const std::string& problem : difference.problems) draft.problems.push_back({0, problem});
+  if (!draft.problems.empty()) return refuse(draft);
+  json::Object body{{"event", json::event_text(event.id)}, {"dry_run", true}};
+  json::write_difference(body, difference, event.index.manifest());
+  return dry_run_response(draft, std::move(body));
+}
+
+void serve_addition(const SharedCall& call, Draft (*read)(const Call&)) {
+  auto prepared = std::make_shared<std::variant<Addition, http::Response>>();
+  const auto send = [call, prepared] {
+    auto* addition = std::get_if<Addition>(prepared.get());
+    if (addition == nullptr)
+      return call->exchange->respond(std::get<http::Response>(std::move(*prepared)));
+    call->services.operators->submit(
+        {.event = call->event->id, .command = std::move(addition->command), .id = call->key},
+        [call, problems = std::move(addition->problems)](client::Reply&& reply) {
+          if (reply.is(api::Status::kMismatch)) reply.detail = problems;
+          answer(call, std::move(reply));
+        });
+  };
+  with_event(call, [=] {
+    with_revision(call, EventFinder::kNewest, [=] {
+      attempt(
+          call, true, [=] { *prepared = prepare_addition(read(*call), *call->event); }, send);
+    });
+  });
+}
+
+}  // namespace
+
+void serve_add_seats(const SharedCall& call) { serve_addition(call, read_json); }
+void serve_import_seats(const SharedCall& call) { serve_addition(call, read_csv); }
+
+void serve_amend(const SharedCall& call) {
+  auto amendment = std::make_shared<client::Amendment>();
+  const auto read = [call, amendment] {
+    call->query_fields().finish();
+    const json::Value parsed = json::parse(call->exchange->request().body);
+    json::Fields body(parsed);
+    *amendment = {.event = call->event->id,
+                  .amend = json::read_amend(body, call->event->index),
+                  .id = call->key};
+    if (body.has("expected_demand"))
+      amendment->expected_demand = body.number<uint64_t>("expected_demand");
+    body.finish();
+  };
+  const auto send = [call, amendment] {
+    call->services.operators->amend_event(*amendment, [call, amendment](client::Reply&& reply) {
+      if (reply.is(api::Status::kInvalid))
+        reply.detail = json::explain_invalid(amendment->amend, call->event->index);
+      answer(call, std::move(reply));
+    });
+  };
+  with_event(call, [=] {
+    with_revision(call, EventFinder::kNewest, [=] { attempt(call, true, read, send); });
+  });
+}
+
+void serve_create(const SharedCall& call) { serve_draft(call, read_json); }
+void serve_import(const SharedCall& call) { serve_draft(call, read_csv); }
+
+void serve_list(const SharedCall& call) {
+  auto list = std::make_shared<api::ListEvents>();
+  const auto read = [call, list] {
+    json::Fields query = call->query_fields();
+    list->limit = query.number_or("limit", list->limit);
+    const auto after = json::parse_event(query.text_or("after", "evt_0"));
+    if (!after) throw json::Error("after must be an event's ID");
+    list->after = *after;
+    query.finish();
+  };
+  attempt(call, false, read,
+          [call, list] { call->services.sale.submit({.command = *list}, answering(call)); });
+}
+
+// It needs no labels, which an event that is half archived could no longer give.
+void serve_archive(const SharedCall& call) {
+  auto archive = std::make_shared<api::Archive>();
+  const auto read = [call, archive] {
+    call->query_fields().finish();
+    const json::Value parsed = json::parse(call->exchange->request().body);
+    json::Fields body(parsed);
+    *archive = json::read_archive(body);
+    body.finish();
+  };
+  attempt(call, true, read, [call, archive] {
+    call->services.events.find_id(
+        call->reference, [call, archive](std::optional<Named> named, const client::Reply& why) {
+          if (!named) return answer_unsent(call, why);
+          // It is repeated without a key, so any call may be a retry.
+          if (named->reused) return call->exchange->respond(name_reused(named->event, false));
+          call->services.operators->archive_event(named->event, *archive, answering(call));
+        });
+  });
+}
+
+}  // namespace tessera::gateway

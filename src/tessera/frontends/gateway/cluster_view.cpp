@@ -1,0 +1,92 @@
+#include "tessera/frontends/gateway/cluster_view.h"
+
+#include <fmt/core.h>
+
+#include "tessera/host/admin/names.h"
+#include "tessera/host/os/clock.h"
+#include "tessera/tickets/json/build.h"
+#include "tessera/tickets/json/load.h"
+
+namespace tessera::gateway {
+namespace {
+
+void write_status(json::Object& out, const admin::Status& status) {
+  const replica::Report& report = status.report;
+  out["role"] = admin::name_of(report.role);
+  out["ready"] = report.ready;
+  out["term"] = static_cast<uint64_t>(report.term);
+  out["applied"] = number(report.applied);
+  out["run"] = fmt::format("{:016x}{:016x}", status.run.high, status.run.low);
+  out["requests"] = report.counters.requests_applied;
+  out["replies"] = report.counters.replies;
+}
+
+// `statuses` starts with this group's, and loses them.
+void write_group(json::Object& out, const config::Group& group,
+                 std::span<const admin::Answered<admin::Status>>& statuses) {
+  size_t id = 0;
+  Term newest{};
+  json::Value leader;
+  const api::GroupLoad* load = nullptr;
+  json::put_objects(out, "replicas", group.names, [&](json::Object& item, const std::string& name) {
+    const auto& status = statuses[id].value;
+    item["replica"] = id;
+    item["address"] = name;
+    item["role"] = "down";
+    if (status) write_status(item, *status);
+    // One that was cut off may still believe that it leads.
+    if (status && status->report.role == tessera::Role::kLeader && status->report.term > newest) {
+      newest = status->report.term;
+      leader = id;
+      load = &status->load;
+    }
+    ++id;
+  });
+  out["leader"] = leader;
+  if (load != nullptr) json::write_load(out, *load);
+  if (group.retired) out["state"] = name_of(api::GroupState::kRetired);
+  statuses = statuses.subspan(id);
+}
+
+}  // namespace
+
+ClusterView::ClusterView(const client::Options& options)
+    : options_(options), admin_(std::make_unique<admin::Client>(options.cluster, options.keys)) {}
+
+// Groups are added, and machines replaced, while the gateway runs.
+void ClusterView::reread_cluster_file() {
+  std::error_code missing;
+  const auto written_at = std::filesystem::last_write_time(options_.cluster_file, missing);
+  if (missing || written_at == file_written_at_) return;
+  admin_ =
+      std::make_unique<admin::Client>(config::load_cluster(options_.cluster_file), options_.keys);
+  file_written_at_ = written_at;
+}
+
+http::Response ClusterView::describe() {
+  const std::lock_guard lock(mutex_);
+  if (os::now() < good_until_) return latest_;
+  reread_cluster_file();
+  json::Object body = json::make_object();
+  body["time"] = json::time_text(os::wall_clock());
+  const auto answers = admin_->call_all(admin_->all_targets(), admin::GetStatus{}, kTimeout);
+  std::span statuses(answers);
+  size_t id = 0;
+  json::put_objects(body, "groups", admin_->cluster().groups,
+                    [&](json::Object& item, const config::Group& group) {
+                      item["group"] = id++;
+                      write_group(item, group, statuses);
+                    });
+  latest_ = json_response(200, body);
+  good_until_ = os::now() + kMaxAge;
+  return latest_;
+}
+
+void serve_cluster(const SharedCall& call) {
+  auto response = std::make_shared<http::Response>();
+  attempt(
+      call, true, [call, response] { *response = call->services.cluster->describe(); },
+      [call, response] { call->exchange->respond(*response); });
+}
+
+}  // namespace tessera::gateway

@@ -1,0 +1,136 @@
+#include "tessera/frontends/gateway/events.h"
+
+#include "tessera/base/check.h"
+#include "tessera/tickets/json/manifest.h"
+#include "tessera/tickets/json/results.h"
+#include "tessera/tickets/json/scalars.h"
+
+namespace tessera::gateway {
+namespace {
+
+// So that events without seats are bounded too.
+constexpr size_t kSeatsPerEntry = 100;
+
+// The catalogue's scope is no event, so its ID is looked up as a name, in vain.
+std::optional<Named> as_id(const std::string& reference) {
+  const auto id = json::parse_event(reference);
+  return id && *id != api::kCatalogue ? std::optional(Named{*id}) : std::nullopt;
+}
+
+size_t weight_of(const Event& event) { return event.index.seat_count() + kSeatsPerEntry; }
+
+}  // namespace
+
+const std::string& Event::manifest_text() const {
+  std::call_once(manifest_written_, [this] {
+    json::Object manifest = json::make_object();
+    json::write_manifest(manifest, index.manifest());
+    manifest_text_ = json::to_text(manifest) + "}\n";
+  });
+  return manifest_text_;
+}
+
+SharedEvent EventCache::find(api::EventId id) {
+  const std::lock_guard lock(mutex_);
+  const auto found = by_id_.find(id);
+  if (found == by_id_.end()) return nullptr;
+  entries_.splice(entries_.begin(), entries_, found->second);
+  return *found->second;
+}
+
+void EventCache::erase(Entries::iterator entry) {
+  seats_ -= weight_of(**entry);
+  by_id_.erase((*entry)->id);
+  entries_.erase(entry);
+}
+
+SharedEvent EventCache::insert(SharedEvent event) {
+  SharedEvent replaced;  // Freeing it takes milliseconds, and must not hold the lock.
+  const std::lock_guard lock(mutex_);
+  if (const auto found = by_id_.find(event->id); found != by_id_.end()) {
+    replaced = *found->second;
+    if (replaced->index.revision() >= event->index.revision()) return replaced;
+    erase(found->second);
+  }
+  by_id_[event->id] = entries_.insert(entries_.begin(), event);
+  seats_ += weight_of(*event);
+  while (seats_ > max_seats_ && entries_.size() > 1) erase(std::prev(entries_.end()));
+  return event;
+}
+
+std::optional<Named> EventCache::find_name(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  const auto found = names_.find(name);
+  return found == names_.end() ? std::nullopt : std::optional(found->second);
+}
+
+void EventCache::insert_name(const std::string& name, Named named) {
+  const std::lock_guard lock(mutex_);
+  if (names_.size() == kMaxNames) names_.clear();
+  names_[name] = named;
+}
+
+std::optional<Named> EventFinder::recall(const std::string& reference) {
+  const std::optional<Named> id = as_id(reference);
+  return id ? id : cache_.find_name(reference);
+}
+
+void EventFinder::find_id(const std::string& reference, FoundId found) {
+  if (const std::optional<Named> id = as_id(reference)) return found(id, {});
+  backend_.submit({.command = api::FindEvent{reference}},
+                  [this, reference, found = std::move(found)](client::Reply&& reply) {
+                    const auto* entry = reply.get<api::EventEntry>();
+                    if (entry == nullptr) return found(std::nullopt, reply);
+                    const Named named{entry->event, entry->name_reused};
+                    cache_.insert_name(reference, named);
+                    found(named, reply);
+                  });
+}
+
+void EventFinder::find(api::EventId id, api::Revision least, Found found) {
+  if (SharedEvent event = cache_.find(id); event && event->index.revision() >= least) {
+    return found(std::move(event), {});
+  }
+  const auto [place, first] = waiting_.try_emplace(id);
+  (first ? place->second.before : place->second.after).push_back({least, std::move(found)});
+  if (first) load(id);
+}
+
+void EventFinder::load(api::EventId id) {
+  const SharedEvent known = cache_.find(id);
+  const api::ReadManifest read{known ? std::optional(known->index.revision()) : std::nullopt};
+  backend_.submit({id, read}, [this, id, known](client::Reply&& reply) {
+    const auto* packed = reply.get<api::PackedManifest>();
+    if (packed == nullptr) return finish(id, nullptr, reply);
+    if (packed->bytes.empty()) return finish(id, known, {});
+    auto event = std::make_shared<SharedEvent>();
+    loop_.offload(
+        [this, id, event, packed = *packed] {
+          *event = cache_.find(id);
+          if (*event && (*event)->index.revision() >= packed.past_prices.size()) return;
+          auto manifest = api::unpack(packed.bytes);
+          TESSERA_CHECK(manifest);  // The replicas have unpacked it.
+          *event = cache_.insert(std::make_shared<const Event>(
+              id, api::SeatIndex(std::move(*manifest), packed.past_prices)));
+        },
+        [this, id, event] { finish(id, *event, {}); });
+  });
+}
+
+void EventFinder::finish(api::EventId id, const SharedEvent& event, const client::Reply& reply) {
+  const Waiters waiters = std::move(waiting_.extract(id).mapped());
+  for (const Waiter& waiter : waiters.before) waiter.found(event, reply);
+  std::vector<Waiter> again;
+  // The answer may be older than a request that came during the read, so that one asks again.
+  for (const Waiter& waiter : waiters.after) {
+    const bool will_do = event ? event->index.revision() >= waiter.least : !reply.result;
+    will_do ? waiter.found(event, reply) : again.push_back(waiter);
+  }
+  if (again.empty()) return;
+  const auto [place, first] = waiting_.try_emplace(id);
+  // If one of the callbacks has begun a read, that too was sent after they came.
+  place->second.before.insert(place->second.before.end(), again.begin(), again.end());
+  if (first) load(id);
+}
+
+}  // namespace tessera::gateway

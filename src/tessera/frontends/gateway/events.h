@@ -1,0 +1,108 @@
+// From an event's name to its ID, and from that to its labels and prices.
+//
+// A name keeps its event until that is archived, which the next answer from it says. Labels are
+// only ever added, and each result says which revision it needs. So neither copy has to be watched.
+#pragma once
+
+#include <list>
+#include <mutex>
+#include <unordered_map>
+
+#include "tessera/frontends/gateway/backend.h"
+#include "tessera/tickets/api/seat_index.h"
+
+namespace tessera::gateway {
+
+// At one revision.
+class Event {
+ public:
+  Event(api::EventId id, api::SeatIndex index) : id(id), index(std::move(index)) {}
+
+  // The manifest as JSON, and the end of an answer whose last field it is, so that all readers
+  // share it. Only the first call takes long. Any thread may call it.
+  const std::string& manifest_text() const;
+
+  const api::EventId id;
+  const api::SeatIndex index;
+
+ private:
+  mutable std::once_flag manifest_written_;
+  mutable std::string manifest_text_;
+};
+
+using SharedEvent = std::shared_ptr<const Event>;
+
+struct Named {
+  api::EventId event = 0;
+  bool reused = false;  // As in api::EventEntry.
+};
+
+// Shared by all threads. When it is full, the event that was used longest ago goes.
+class EventCache {
+ public:
+  // Enough for the seats of a large on-sale, at about 45 bytes each.
+  static constexpr size_t kMaxSeats = 32'000'000;
+  // Past this, all are looked up again.
+  static constexpr size_t kMaxNames = 100'000;
+
+  explicit EventCache(size_t max_seats = kMaxSeats) : max_seats_(max_seats) {}
+
+  SharedEvent find(api::EventId id);
+  // Returns the one that is kept, which differs if another thread came first with one as new.
+  SharedEvent insert(SharedEvent event);
+
+  std::optional<Named> find_name(const std::string& name);
+  void insert_name(const std::string& name, Named named);
+
+ private:
+  using Entries = std::list<SharedEvent>;
+
+  void erase(Entries::iterator entry);
+
+  const size_t max_seats_;
+  std::mutex mutex_;
+  Entries entries_;  // Last used first.
+  std::unordered_map<api::EventId, Entries::iterator> by_id_;
+  std::unordered_map<std::string, Named> names_;
+  size_t seats_ = 0;
+};
+
+// One thread's way to the cache, and to the cluster for what the cache lacks.
+class EventFinder {
+ public:
+  // If the first argument is empty, the reply says why.
+  using FoundId = std::function<void(std::optional<Named>, const client::Reply&)>;
+  using Found = std::function<void(SharedEvent, const client::Reply&)>;
+
+  // As a revision: the one that the event has after the call.
+  static constexpr api::Revision kNewest = UINT32_MAX;
+
+  EventFinder(EventCache& cache, Backend& backend, http::Loop& loop)
+      : cache_(cache), backend_(backend), loop_(loop) {}
+
+  // A reference is a name or an ID. This one asks nobody.
+  std::optional<Named> recall(const std::string& reference);
+  // These two may call back at once. The first asks the catalogue about any name.
+  void find_id(const std::string& reference, FoundId found);
+  void find(api::EventId id, api::Revision least, Found found);
+
+ private:
+  struct Waiter {
+    api::Revision least = 0;
+    Found found;
+  };
+  struct Waiters {
+    std::vector<Waiter> before;  // Those that came before the read was sent.
+    std::vector<Waiter> after;
+  };
+
+  void load(api::EventId id);
+  void finish(api::EventId id, const SharedEvent& event, const client::Reply& reply);
+
+  EventCache& cache_;
+  Backend& backend_;
+  http::Loop& loop_;
+  std::unordered_map<api::EventId, Waiters> waiting_;  // Bounded by the connections.
+};
+
+}  // namespace tessera::gateway

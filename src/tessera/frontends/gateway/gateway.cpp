@@ -1,0 +1,175 @@
+#include "tessera/frontends/gateway/gateway.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/core.h>
+
+#include "tessera/frontends/gateway/assets.h"
+#include "tessera/frontends/gateway/cluster_view.h"
+#include "tessera/frontends/gateway/feeds.h"
+#include "tessera/frontends/gateway/metrics.h"
+#include "tessera/frontends/gateway/routes.h"
+#include "tessera/frontends/gateway/seat_maps.h"
+#include "tessera/frontends/gateway/target.h"
+#include "tessera/host/os/memory.h"
+
+namespace tessera::gateway {
+namespace {
+
+// Labels, which can be read again, get at most a quarter of the memory that there is.
+size_t seats_to_cache() {
+  constexpr size_t kBytesPerSeat = 64;
+  return std::min(EventCache::kMaxSeats, os::usable_memory_bytes() / 4 / kBytesPerSeat);
+}
+
+Senders make_senders(client::Options options, KeyKind role, size_t count) {
+  options.role = role;
+  Senders senders;
+  for (; senders.size() < count; ++options.loss.seed) senders.emplace_back(options);
+  return senders;
+}
+
+struct Shared {
+  explicit Shared(Options given) : options(std::move(given)) {
+    if (options.tokens.operators.empty()) return;
+    operators = make_senders(options.client, KeyKind::kOperator, 1);
+    cluster = std::make_unique<ClusterView>(options.client);
+  }
+
+  const Options options;
+  Rooms rooms;
+  EventCache events{seats_to_cache()};
+  Senders sale = make_senders(options.client, KeyKind::kSale, options.server.threads);
+  // A body's answers travel together, and a hold would wait for every datagram of a map.
+  Senders seat_maps = make_senders(options.client, KeyKind::kSale, 1);
+  Senders operators;
+  std::unique_ptr<ClusterView> cluster;
+  Metrics metrics{
+      options.server.threads, {&sale, &seat_maps, &operators}, options.client.loss.rate};
+  size_t handlers = 0;
+};
+
+// The IETF draft puts the key in quotes, with escapes, and most callers don't. Both mean the same
+// key.
+RequestId read_key(std::string key) {
+  if (key.size() >= 2 && key.starts_with('"') && key.ends_with('"')) {
+    key =
+        absl::StrReplaceAll(key.substr(1, key.size() - 2), {{R"(\\)", R"(\)"}, {R"(\")", R"(")"}});
+  }
+  if (key.empty() || key.size() > kMaxKeyBytes) {
+    throw json::Error(fmt::format("Idempotency-Key must have 1 to {} bytes", kMaxKeyBytes));
+  }
+  return client::id_from_key(key);
+}
+
+// What needs no token.
+std::optional<http::Response> find_public(const Target& target) {
+  if (target.segments.size() > 1) return std::nullopt;
+  const std::string name = target.segments.empty() ? "" : target.segments.front();
+  if (name == "healthz") return json_response(200, {{"status", "ok"}});
+  return find_asset(name);
+}
+
+// `allowed` are the methods that the path does take.
+http::Response refuse_path(std::string allowed) {
+  if (allowed.empty()) return to_response(no_such_path());
+  if (allowed.find("GET") != std::string::npos) allowed += ", HEAD";
+  http::Response response = to_response(wrong_method());
+  response.headers.push_back({"Allow", std::move(allowed)});
+  return response;
+}
+
+class Handler final : public http::Handler {
+ public:
+  Handler(std::shared_ptr<Shared> shared, http::Loop& loop)
+      : shared_(std::move(shared)),
+        station_{loop, shared_->handlers++, shared_->options.server.threads,
+                 shared_->options.call_timeout,
+                 [this](const Stages& stages) { shared_->metrics.count(station_.thread, stages); }},
+        sale_(station_, shared_->sale),
+        operators_(station_, shared_->operators),
+        events_(shared_->events, sale_, loop),
+        feeds_(loop, sale_, events_, shared_->rooms.feeds),
+        seat_maps_(station_, shared_->seat_maps),
+        services_{loop,
+                  sale_,
+                  shared_->cluster ? &operators_ : nullptr,
+                  shared_->cluster.get(),
+                  events_,
+                  feeds_,
+                  seat_maps_,
+                  shared_->rooms,
+                  station_.homes,
+                  shared_->metrics} {}
+
+  // Only a caller with the right token gets to send a body.
+  std::variant<http::Admission, http::Response> admit(const http::Request& head) override {
+    if (head.method == "OPTIONS" && head.target == "*") return refuse_path("GET, POST");
+    try {
+      const Target target = parse_target(head.target);
+      const Match found = match(head.method, target.segments);
+      if (found.route == nullptr) {
+        if (!find_public(target)) return refuse_path(found.allowed);
+        if (head.method != "GET") return refuse_path("GET");
+        return http::Admission{};
+      }
+      const Role role = shared_->options.tokens.role_of(head.authorization);
+      const bool is_write = head.method != "GET";
+      const bool keyed = is_write && head.idempotency_key;
+      if (role == Role::kAnyone) return to_response(unauthorized(keyed));
+      if (role < found.route->role) return to_response(forbidden(keyed));
+      Rooms& rooms = shared_->rooms;
+      if (!is_write) return http::Admission{0, true, &rooms.reads, found.operation};
+      return found.route->role == Role::kOperator
+                 ? http::Admission{kMaxOperatorBodyBytes, true, &rooms.uploads, found.operation}
+                 : http::Admission{kMaxSaleBodyBytes, true, &rooms.sales, found.operation};
+    } catch (const json::Error& error) {
+      return to_response(problem_of(error.status(), error.what()));
+    }
+  }
+
+  void handle(std::shared_ptr<http::Exchange> exchange) override {
+    const http::Request& request = exchange->request();
+    Target target = parse_target(request.target);
+    Match found = match(request.method, target.segments);
+    if (found.route == nullptr) return exchange->respond(*find_public(target));
+
+    auto call = std::make_shared<Call>(Call{services_, *found.route, std::move(exchange),
+                                            std::move(found.reference), std::move(found.item),
+                                            std::move(target.query)});
+    attempt(
+        call, false,
+        [&] {
+          if (call->is_write() && request.idempotency_key) {
+            call->key = read_key(std::string(*request.idempotency_key));
+          }
+        },
+        [&] { call->route.serve(call); });
+  }
+
+  http::Response describe(http::Fault fault) override { return to_response(problem_of(fault)); }
+
+  void count(size_t operation, const http::Response& answer, Duration wait) override {
+    shared_->metrics.count(station_.thread, operation, answer, wait);
+  }
+
+ private:
+  std::shared_ptr<Shared> shared_;
+  Station station_;
+  Backend sale_;
+  Backend operators_;
+  EventFinder events_;
+  Feeds feeds_;
+  SeatMaps seat_maps_;
+  Services services_;
+};
+
+}  // namespace
+
+std::unique_ptr<http::Server> start(Options options) {
+  const auto shared = std::make_shared<Shared>(std::move(options));
+  return std::make_unique<http::Server>(shared->options.server, [shared](http::Loop& loop) {
+    return std::make_unique<Handler>(shared, loop);
+  });
+}
+
+}  // namespace tessera::gateway

@@ -1,0 +1,137 @@
+#include "tessera/frontends/gateway/problems.h"
+
+namespace tessera::gateway {
+namespace {
+
+unsigned http_status_of(api::Status status) {
+  using enum api::Status;
+  switch (status) {
+    case kInvalid:
+    case kUnknownSeat:
+      return 400;
+    case kForbidden:
+      return 403;
+    case kUnknownEvent:
+    case kUnknownHold:
+    case kUnknownOrder:
+    case kUnknownChannel:
+      return 404;
+    case kEventArchived:
+    case kExpired:
+    case kReleased:
+    case kOrderRefunded:
+    case kCursorTooOld:
+      return 410;
+    case kIdReused:
+      return 422;
+    default:
+      return 409;
+  }
+}
+
+}  // namespace
+
+Problem problem_of(api::Status status, std::string detail) {
+  return {http_status_of(status), api::name_of(status), api::meaning_of(status), std::move(detail)};
+}
+
+Problem problem_of(http::Fault fault) {
+  // Where a retry of the same bytes could pass, so could an earlier try, and its key is unread.
+  switch (fault) {
+    case http::Fault::kHeadTooLarge:
+      return {431, "head_too_large", "The request's line and headers are too large"};
+    case http::Fault::kBodyTooLarge:
+      return {413, "body_too_large", "The body is too large for this operation"};
+    case http::Fault::kTooSlow:
+      return {408, "too_slow", "The request did not arrive in time", "", true};
+    case http::Fault::kTooManyConnections:
+      return {429, "too_many_connections", "The gateway has no room for a connection", "", true};
+    case http::Fault::kNoRoom:
+      return {429, "overloaded", "The gateway has no room for so large a body or answer", "", true};
+    case http::Fault::kMalformed:
+      break;
+  }
+  return {400, "malformed_http", "The request is not well-formed HTTP"};
+}
+
+Problem problem_of(const client::Reply& reply, bool keyed) {
+  if (reply.result) {
+    const api::Status status = api::status_of(*reply.result);
+    Problem problem = problem_of(status, reply.detail);
+    // Archiving drops the stored results, so nobody can say how an earlier try ended. And a group
+    // that this gateway's cluster file lacks may be in another's.
+    const bool blind =
+        status == api::Status::kEventArchived ||
+        (status == api::Status::kUnknownEvent && reply.cause == client::Cause::kRejected);
+    problem.unknown = reply.outcome == client::Outcome::kUnknown || (keyed && blind);
+    return problem;
+  }
+  // Even if this try was never sent, another gateway may have sent the same key.
+  const bool unknown = keyed || reply.outcome == client::Outcome::kUnknown;
+  if (reply.cause == client::Cause::kShed) {
+    return {429, "overloaded", "The event's group is past its capacity", "", unknown};
+  }
+  return {504, "timed_out", "The event's group did not answer in time", "", unknown};
+}
+
+Problem unauthorized(bool keyed) {
+  return {401, "unauthorized", "A valid bearer token is required", "", keyed};
+}
+
+Problem forbidden(bool keyed) {
+  Problem problem = problem_of(api::Status::kForbidden);
+  problem.unknown = keyed;
+  return problem;
+}
+
+Problem no_such_path() {
+  return {404, "no_such_path", "There is no such path", "/openapi.yaml lists the paths"};
+}
+
+Problem wrong_method() { return {405, "wrong_method", "The path does not take this method"}; }
+
+Problem invalid_manifest(std::string detail) {
+  return {400, "invalid_manifest", "The manifest has errors", std::move(detail)};
+}
+
+Problem internal_error(std::string detail) {
+  return {500, "internal_error", "The gateway failed", std::move(detail), true};
+}
+
+json::Object to_json(const Problem& problem, const json::Object& extra) {
+  json::Object out = json::make_object();
+  out["type"] = "urn:tessera:" + std::string(problem.code);
+  out["title"] = problem.title;
+  out["status"] = problem.status;
+  if (!problem.detail.empty()) out["detail"] = json::utf8_only(problem.detail);
+  out["code"] = problem.code;
+  out["outcome"] = problem.unknown ? "unknown" : "not_done";
+  for (const auto& member : extra) out[member.key()] = member.value();
+  return out;
+}
+
+http::Response to_response(const Problem& problem, const json::Object& extra) {
+  http::Response response = json_response(problem.status, to_json(problem, extra));
+  response.content_type = "application/problem+json";
+  response.outcome = problem.code;
+  if (problem.status == 401) response.headers.push_back({"WWW-Authenticate", "Bearer"});
+  if (problem.status == 429 || problem.status == 504) {
+    response.headers.push_back({"Retry-After", "1"});
+  }
+  return response;
+}
+
+http::Response name_reused(api::EventId event, bool keyed) {
+  Problem problem = problem_of(api::Status::kNameReused);
+  problem.unknown = keyed;  // An earlier try may have reached the archived event.
+  return to_response(problem, {{"event", json::event_text(event)}});
+}
+
+http::Response json_response(unsigned status, const json::Object& body) {
+  return {status,
+          "application/json",
+          json::to_text(body) + '\n',
+          {{"Cache-Control", "no-store"}, {"X-Content-Type-Options", "nosniff"}}};
+}
+
+}  // namespace tessera::gateway

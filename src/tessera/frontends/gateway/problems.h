@@ -1,0 +1,39 @@
+// Answers, and errors in the form of RFC 9457.
+#pragma once
+
+#include "tessera/host/client/request.h"
+#include "tessera/host/http/message.h"
+#include "tessera/tickets/json/results.h"
+
+namespace tessera::gateway {
+
+struct Problem {
+  unsigned status = 0;
+  std::string_view code;
+  std::string_view title;
+  std::string detail;
+  // Whether the request may have taken effect, by this try or by another with the same key.
+  bool unknown = false;
+};
+
+// A refusal of the request's content, which no try of it could have got past.
+Problem problem_of(api::Status status, std::string detail = "");
+Problem problem_of(http::Fault fault);
+// For a reply that is not a success. `keyed`: it is a write with the caller's own key.
+Problem problem_of(const client::Reply& reply, bool keyed);
+
+Problem unauthorized(bool keyed);
+Problem forbidden(bool keyed);
+Problem no_such_path();
+Problem wrong_method();
+Problem invalid_manifest(std::string detail);
+Problem internal_error(std::string detail);
+
+// `extra` holds more members, such as the seats of a conflict.
+json::Object to_json(const Problem& problem, const json::Object& extra = {});
+http::Response to_response(const Problem& problem, const json::Object& extra = {});
+// `event` has the name now.
+http::Response name_reused(api::EventId event, bool keyed);
+http::Response json_response(unsigned status, const json::Object& body);
+
+}  // namespace tessera::gateway

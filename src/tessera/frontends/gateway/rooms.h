@@ -1,0 +1,23 @@
+// The memory that a gateway's connections share. docs/gateway.md adds it up.
+#pragma once
+
+#include "tessera/base/bytes.h"
+#include "tessera/host/http/room.h"
+
+namespace tessera::gateway {
+
+// Each kind of traffic has its own, so that stalled readers or uploads can't stop a sale.
+struct Rooms {
+  // Bodies and answers of sale writes: 1,500 at once with the largest payloads.
+  http::Room sales{64 * kMiB};
+  // The same of operators' writes: the largest body, and a stadium beside it.
+  http::Room uploads{80 * kMiB};
+  // Answers to reads, on their way out: 250 different maps of a stadium.
+  http::Room reads{64 * kMiB};
+  // Replies to reads that wait to be written as JSON.
+  http::Room backlog{32 * kMiB};
+  // Pages of changes for streams. Without room, a stream goes on in small pages.
+  http::Room feeds{32 * kMiB};
+};
+
+}  // namespace tessera::gateway

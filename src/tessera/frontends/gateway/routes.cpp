@@ -1,0 +1,145 @@
+#include "tessera/frontends/gateway/routes.h"
+
+#include "tessera/frontends/gateway/catalogue.h"
+#include "tessera/frontends/gateway/cluster_view.h"
+#include "tessera/frontends/gateway/feeds.h"
+#include "tessera/frontends/gateway/metrics.h"
+#include "tessera/frontends/gateway/seat_maps.h"
+#include "tessera/tickets/json/commands.h"
+
+namespace tessera::gateway {
+namespace {
+
+using api::Command;
+
+template <class T>
+Command plain(Input /*in*/) {
+  return T{};
+}
+
+Command hold(Input in) { return json::read_hold(in.fields, in.index); }
+Command read_hold(Input in) { return api::ReadHold{json::parse_hold(in.item)}; }
+Command read_order(Input in) { return api::ReadOrder{json::parse_order(in.item)}; }
+Command find_order(Input in) { return api::FindOrder{std::string(in.item)}; }
+Command read_buyer(Input in) { return api::ReadBuyer{json::parse_decimal(in.item, "buyer")}; }
+Command read_manifest(Input in) { return api::ReadManifest{in.index.revision()}; }
+Command block(Input in) { return json::read_block(in.fields, in.index); }
+Command unblock(Input in) { return json::read_unblock(in.fields, in.index); }
+Command set_aside(Input in) { return json::read_set_aside(in.item, in.fields, in.index); }
+Command open_channel(Input in) { return json::read_open_channel(in.item, in.fields, in.index); }
+Command erase_payload(Input in) { return api::ErasePayload{json::parse_order(in.item)}; }
+Command rename(Input in) { return api::AmendEntry{in.event, json::read_event_name(in.fields)}; }
+
+Command extend(Input in) {
+  return api::Extend{json::parse_hold(in.item), in.fields.number<uint64_t>("for_ms")};
+}
+
+Command release(Input in) {
+  return api::Release{json::parse_hold(in.item), json::read_part(in.fields, in.index)};
+}
+
+Command purchase(Input in) {
+  return api::Purchase{json::parse_hold(in.item), std::string(in.fields.text_or("reference", ""))};
+}
+
+Command refund(Input in) {
+  return api::Refund{json::parse_order(in.item), json::read_part(in.fields, in.index)};
+}
+
+Command read_blocks(Input in) {
+  return api::ReadBlocks{in.fields.number_or<api::SeatNumber>("after", 0)};
+}
+
+Command read_changes(Input in) {
+  return api::ReadChanges{in.fields.number_or<api::Cursor>("after", 0),
+                          in.fields.number_or("limit", api::kMaxItemsPerPage)};
+}
+
+Command export_orders(Input in) {
+  return api::ExportOrders{json::parse_order(in.fields.text_or("after", "ord_0")),
+                           in.fields.number_or("limit", api::kMaxOrdersPerPage),
+                           in.fields.flag("payloads")};
+}
+
+constexpr Role kSale = Role::kSale;
+constexpr Role kOperator = Role::kOperator;
+constexpr auto kCommand = serve_command;
+
+// The busiest come first.
+constexpr auto kRoutes = std::to_array<Route>({
+    {"POST", "/v1/events/{event}/holds", kSale, kCommand, hold, 201},
+    {"POST", "/v1/events/{event}/holds/{hold}/purchase", kSale, kCommand, purchase, 201},
+    {"POST", "/v1/events/{event}/holds/{hold}/release", kSale, kCommand, release},
+    {"POST", "/v1/events/{event}/holds/{hold}/extend", kSale, kCommand, extend},
+    {"POST", "/v1/events/{event}/orders/{order}/refund", kSale, kCommand, refund},
+    {"GET", "/v1/events/{event}", kSale, kCommand, plain<api::ReadAvailability>},
+    {"GET", "/v1/events/{event}/seat-map", kSale, serve_seat_map},
+    {"GET", "/v1/events/{event}/manifest", kSale, kCommand, read_manifest},
+    {"GET", "/v1/events/{event}/holds/{hold}", kSale, kCommand, read_hold},
+    {"GET", "/v1/events/{event}/orders/{order}", kSale, kCommand, read_order},
+    {"GET", "/v1/events/{event}/references/{reference}", kSale, kCommand, find_order},
+    {"GET", "/v1/events/{event}/buyers/{buyer}", kSale, kCommand, read_buyer},
+    {"GET", "/v1/events/{event}/changes", kSale, kCommand, read_changes},
+    {"GET", "/v1/events/{event}/changes/stream", kSale, serve_stream},
+    {"GET", "/v1/events", kSale, serve_list},
+    {"GET", "/metrics", kSale, serve_metrics},
+    {"POST", "/v1/events", kOperator, serve_create, nullptr, 201},
+    {"POST", "/v1/imports", kOperator, serve_import, nullptr, 201},
+    {"POST", "/v1/events/{event}/amend", kOperator, serve_amend},
+    {"POST", "/v1/events/{event}/rename", kOperator, kCommand, rename},
+    {"POST", "/v1/events/{event}/seats", kOperator, serve_add_seats},
+    {"POST", "/v1/events/{event}/imports", kOperator, serve_import_seats},
+    {"POST", "/v1/events/{event}/channels/{channel}", kOperator, kCommand, set_aside},
+    {"POST", "/v1/events/{event}/channels/{channel}/open", kOperator, kCommand, open_channel},
+    {"POST", "/v1/events/{event}/orders/{order}/erase-payload", kOperator, kCommand, erase_payload},
+    {"POST", "/v1/events/{event}/block", kOperator, kCommand, block},
+    {"POST", "/v1/events/{event}/unblock", kOperator, kCommand, unblock},
+    {"POST", "/v1/events/{event}/pause", kOperator, kCommand, plain<api::Pause>},
+    {"POST", "/v1/events/{event}/resume", kOperator, kCommand, plain<api::Resume>},
+    {"POST", "/v1/events/{event}/archive", kOperator, serve_archive},
+    {"GET", "/v1/events/{event}/blocks", kOperator, kCommand, read_blocks},
+    {"GET", "/v1/events/{event}/orders", kOperator, kCommand, export_orders},
+    {"GET", "/v1/cluster", kOperator, serve_cluster},
+});
+
+struct Parameters {
+  std::string_view reference;
+  std::string_view item;
+};
+
+std::optional<Parameters> fit(std::string_view path, std::span<const std::string> segments) {
+  Parameters parameters;
+  for (const std::string& segment : segments) {
+    if (path.empty() || segment.empty()) return std::nullopt;
+    const std::string_view part = path.substr(1, path.find('/', 1) - 1);
+    path.remove_prefix(1 + part.size());
+    if (part == "{event}") {
+      parameters.reference = segment;
+    } else if (part.starts_with('{')) {
+      parameters.item = segment;
+    } else if (part != segment) {
+      return std::nullopt;
+    }
+  }
+  return path.empty() ? std::optional(parameters) : std::nullopt;
+}
+
+}  // namespace
+
+Match match(std::string_view method, std::span<const std::string> segments) {
+  Match found;
+  for (const Route& route : kRoutes) {
+    const auto parameters = fit(route.path, segments);
+    if (!parameters) continue;
+    if (route.method == method) {
+      const auto operation = static_cast<size_t>(&route - kRoutes.data()) + 1;
+      return {&route, operation, std::string(parameters->reference), std::string(parameters->item)};
+    }
+    found.allowed.append(found.allowed.empty() ? "" : ", ").append(route.method);
+  }
+  return found;
+}
+
+const Route& route_of(size_t operation) { return kRoutes.at(operation - 1); }
+
+}  // namespace tessera::gateway

@@ -1,0 +1,20 @@
+// The API's paths, and the command that each stands for. openapi.yaml describes the same.
+#pragma once
+
+#include "tessera/frontends/gateway/call.h"
+
+namespace tessera::gateway {
+
+struct Match {
+  const Route* route = nullptr;
+  size_t operation = 0;   // The route's number, from 1.
+  std::string reference;  // As in Call.
+  std::string item;
+  std::string allowed;  // Without a route: the methods that the path does take, if any.
+};
+
+// `segments` are the path's, decoded.
+Match match(std::string_view method, std::span<const std::string> segments);
+const Route& route_of(size_t operation);
+
+}  // namespace tessera::gateway

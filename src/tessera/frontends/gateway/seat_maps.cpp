@@ -1,0 +1,64 @@
+#include "tessera/frontends/gateway/seat_maps.h"
+
+#include "tessera/host/os/clock.h"
+#include "tessera/tickets/json/commands.h"
+
+namespace tessera::gateway {
+
+namespace {
+
+void answer_all(const std::vector<SharedCall>& calls, const client::Reply& reply) {
+  const auto* map = reply.get<api::SeatMap>();
+  if (map == nullptr) {
+    for (const SharedCall& call : calls) answer(call, client::Reply(reply));
+    return;
+  }
+  Call& first = *calls.front();
+  first.services.events.find(first.event->id, map->revision,
+                             [calls, reply](SharedEvent event, const client::Reply& why) {
+                               if (!event) return answer_all(calls, why);
+                               calls.front()->event = std::move(event);
+                               const http::Response response = render(*calls.front(), reply);
+                               for (const SharedCall& call : calls) call->respond(response);
+                             });
+}
+
+}  // namespace
+
+void serve_seat_map(const SharedCall& call) {
+  with_event(call, [call] {
+    std::string channel;
+    const auto read = [&] {
+      json::Fields query = call->query_fields();
+      channel = json::read_channel(query);
+      query.finish();
+    };
+    attempt(call, false, read, [&] { call->services.seat_maps.serve(call, std::move(channel)); });
+  });
+}
+
+SeatMaps::SeatMaps(Station& station, Senders& senders)
+    : alarm_(station.loop.make_alarm([this] { read_due(); })), backend_(station, senders) {}
+
+void SeatMaps::serve(const SharedCall& call, std::string channel) {
+  const Map map{call->event->id, std::move(channel)};
+  std::vector<SharedCall>& calls = waiting_[map];
+  if (calls.empty()) turns_.push_back(map);
+  calls.push_back(call);
+  read_due();
+}
+
+void SeatMaps::read_due() {
+  const Instant now = os::now();
+  for (; !turns_.empty() && next_read_ <= now; turns_.pop_front()) {
+    std::vector<SharedCall> calls = std::move(waiting_.extract(turns_.front()).mapped());
+    next_read_ =
+        now + duration_cast<Duration>(kPausePerSeat * calls.front()->event->index.seat_count());
+    backend_.submit(
+        {turns_.front().first, api::ReadSeatMap{turns_.front().second}},
+        [calls = std::move(calls)](client::Reply&& reply) { answer_all(calls, reply); });
+  }
+  if (!turns_.empty()) alarm_->ring_by(next_read_);
+}
+
+}  // namespace tessera::gateway

@@ -1,0 +1,67 @@
+// One client that all of a gateway's threads share, so that a group sees one sender.
+#pragma once
+
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "tessera/host/client/embedded_client.h"
+
+namespace tessera::gateway {
+
+struct Errand;
+using Errands = std::vector<std::unique_ptr<Errand>>;
+
+// Where errands go when they have their replies.
+class Origin {
+ public:
+  virtual ~Origin() = default;
+  // Any thread may call it. It leaves `errands` empty.
+  virtual void take_back(Errands& errands) = 0;
+};
+
+// One call, on its way to a sender and back.
+struct Errand {
+  Origin* origin = nullptr;
+  client::Request request;
+  // For what takes the client several requests. If it is set, it is done in place of `request`.
+  std::function<void(client::EmbeddedClient&, client::Callback)> steps;
+  client::Callback done;  // For the origin's thread.
+  client::Reply reply;    // Without `encoded`.
+};
+
+// It has no thread. Whichever thread has something for it does its work, unless another is at it,
+// and then leaves its part to that one. So nobody waits for a lock, or for a thread to wake.
+class Sender {
+ public:
+  explicit Sender(client::Options options) : client_(std::move(options)) {}
+
+  // Some thread must call `work` whenever this gets input.
+  [[nodiscard]] int fd() const { return client_.fd(); }
+  // Takes the errands, and returns when this thread must call again.
+  Instant work(Errands& errands);
+  // What it had sent by the end of its last turn.
+  [[nodiscard]] channel::Traffic traffic() const;
+
+ private:
+  Instant take_turn();
+  void start(std::unique_ptr<Errand> errand);
+
+  mutable std::mutex mutex_;
+  channel::Traffic traffic_;
+  Errands waiting_;
+  bool busy_ = false;
+  bool called_meanwhile_ = false;
+  std::thread::id promiser_;
+  Instant promised_ = kNever;  // That thread will call by then, so no other needs to wake.
+
+  // These belong to the thread that has made it busy.
+  Errands starting_;
+  std::vector<std::pair<Origin*, Errands>> finished_;
+  client::EmbeddedClient client_;  // Last, because its destructor runs callbacks.
+};
+
+// A group's calls all go through one of them, so several groups can keep several threads busy.
+using Senders = std::deque<Sender>;
+
+}  // namespace tessera::gateway

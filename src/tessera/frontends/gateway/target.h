@@ -1,0 +1,16 @@
+// A request's target, taken apart and decoded.
+#pragma once
+
+#include "tessera/tickets/json/fields.h"
+
+namespace tessera::gateway {
+
+struct Target {
+  absl::InlinedVector<std::string, 6> segments;
+  json::Object query;  // Its values are strings.
+};
+
+// Throws json::Error.
+Target parse_target(std::string_view text);
+
+}  // namespace tessera::gateway

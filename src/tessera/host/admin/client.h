@@ -1,0 +1,88 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "tessera/base/codec.h"
+#include "tessera/host/admin/messages.h"
+#include "tessera/host/config/cluster.h"
+#include "tessera/host/config/keys.h"
+
+namespace tessera::admin {
+
+struct Target {
+  GroupId group = 0;
+  ReplicaId replica = 0;
+  auto operator<=>(const Target&) const = default;
+};
+
+// Blocking calls with the operator's key, for one thread at a time. It sends again until the
+// timeout, and a replica acts on each call at most once.
+class Client {
+ public:
+  static constexpr Duration kDefaultTimeout = 1s;
+  static constexpr Duration kResendAfter = 50ms;
+
+  // Waits a little for the names. Those that do not resolve are tried again at each call.
+  Client(config::Cluster cluster, const config::Keys& keys);
+  ~Client();
+
+  template <class R>
+  Answered<typename R::Answer> call(Target target, const R& request,
+                                    Duration timeout = kDefaultTimeout) {
+    return std::move(call_all({target}, request, timeout).front());
+  }
+
+  // Asks all the targets at once, and answers in their order.
+  template <class R>
+  std::vector<Answered<typename R::Answer>> call_all(const std::vector<Target>& targets,
+                                                     const R& request,
+                                                     Duration timeout = kDefaultTimeout) {
+    return decoded<typename R::Answer>(exchange(to_all(targets, request), timeout));
+  }
+
+  // Sends one target all the requests at once, and answers in their order.
+  template <class R>
+  std::vector<Answered<typename R::Answer>> call_each(Target target, const std::vector<R>& requests,
+                                                      Duration timeout = kDefaultTimeout) {
+    std::vector<Call> calls;
+    calls.reserve(requests.size());
+    for (const R& request : requests) calls.push_back({target, request});
+    return decoded<typename R::Answer>(exchange(calls, timeout));
+  }
+
+  // Waits until a replica leads the group, and a majority names it as the leader of its term.
+  std::optional<Target> find_leader(GroupId group, Duration timeout = kDefaultTimeout);
+
+  [[nodiscard]] std::vector<Target> targets(GroupId group) const;
+  [[nodiscard]] std::vector<Target> all_targets() const;
+  [[nodiscard]] const config::Cluster& cluster() const;
+  // Zero while its name does not resolve.
+  [[nodiscard]] Address address_of(Target target) const;
+
+ private:
+  struct Call {
+    Target target;
+    Request request;
+  };
+
+  static std::vector<Call> to_all(const std::vector<Target>& targets, const Request& request);
+  std::vector<Answered<Bytes>> exchange(const std::vector<Call>& calls, Duration timeout);
+
+  template <class T>
+  static std::vector<Answered<T>> decoded(std::vector<Answered<Bytes>> raw_answers) {
+    std::vector<Answered<T>> answers;
+    for (Answered<Bytes>& raw : raw_answers) {
+      auto& answer = answers.emplace_back();
+      answer.timed_out = raw.timed_out;
+      if (raw.value) answer.value = decode<T>(*raw.value);
+      if (!answer.value) answer.error = raw.value ? "malformed answer" : std::move(raw.error);
+    }
+    return answers;
+  }
+
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tessera::admin

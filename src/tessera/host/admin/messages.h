@@ -1,0 +1,165 @@
+// What an operator can ask of one replica. Each request names the type of its answer.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "tessera/base/checksum.h"
+#include "tessera/replication/replica/replica.h"
+#include "tessera/tickets/api/load.h"
+
+// X(name, help). All count from the start of the process. A new one goes on the end.
+#define TESSERA_HOST_COUNTERS(X)                                                   \
+  X(cpu_us, "User and system CPU time")                                            \
+  X(peak_memory_bytes, "Peak resident memory")                                     \
+  X(bytes_in, "Bytes received in datagrams")                                       \
+  X(bytes_out, "Bytes sent in datagrams")                                          \
+  X(bytes_out_as_leader, "Bytes sent while leading")                               \
+  X(bytes_written, "Bytes written to the disk")                                    \
+  X(datagrams_in, "Datagrams received")                                            \
+  X(datagrams_out, "Datagrams sent")                                               \
+  X(datagrams_rejected, "Datagrams that were malformed or not authentic")          \
+  X(datagrams_overflowed, "Datagrams dropped by a full receive buffer")            \
+  X(datagrams_unsent, "Datagrams that the kernel refused to send")                 \
+  X(datagrams_faulted, "Datagrams dropped by injected faults")                     \
+  X(rejoins, "Times that the files were set aside to rejoin as a new incarnation") \
+  X(datagrams_of_other_versions, "Datagrams dropped for their wire version")       \
+  X(datagrams_sliced, "Datagrams cut up for a path that does not carry them")      \
+  X(send_buffer_fills, "Times that a full send buffer was bypassed")
+
+namespace tessera::admin {
+
+struct HostCounters {
+  using Growable = void;
+#define TESSERA_FIELD(name, help) uint64_t name = 0;
+  TESSERA_HOST_COUNTERS(TESSERA_FIELD)
+#undef TESSERA_FIELD
+};
+
+struct Build {
+  using Growable = void;
+  std::string version;
+  std::string commit;
+};
+
+struct Status {
+  using Growable = void;
+  Run run;  // Counters start again when it changes.
+  Incarnation incarnation = Incarnation::kNone;
+  replica::Report report;
+  HostCounters host;
+  Build build;
+  bool founding = false;                // It waits to hear the group's other founders.
+  uint32_t datagram_bytes = 0;          // What the paths to all its peers carry.
+  std::vector<std::string> unresolved;  // A sentence for each name.
+  std::string file_problem;             // Why it has not taken its cluster file as that now stands.
+  api::GroupLoad load;
+};
+
+struct StateDigest {
+  using Growable = void;
+  Index applied{};  // Replicas at the same index must have the same digest.
+  Checksum digest;
+};
+
+struct Done {
+  using Growable = void;
+};
+
+// A value, or why there is none: the replica's refusal, or its silence.
+template <class T>
+struct Answered {
+  std::optional<T> value;
+  std::string error;
+  bool timed_out = false;  // The caller's own finding, so it is never sent.
+};
+
+struct GetStatus {
+  using Growable = void;
+  using Answer = Status;
+};
+
+// Reads the whole state, and holds up apply on that replica meanwhile.
+struct GetDigest {
+  using Growable = void;
+  using Answer = StateDigest;
+  // If it is not 0, the digest is taken right after this entry. Refused if that is in the past.
+  Index at{};
+};
+
+// To the leader. Done means that the hand-over has started.
+struct HandOver {
+  using Growable = void;
+  using Answer = Done;
+  ReplicaId to = kNoReplica;
+};
+
+// To the leader. Done means that the change has been proposed.
+struct Replace {
+  using Growable = void;
+  using Answer = Done;
+  ReplicaId id = 0;
+  std::string name;  // HOST:PORT.
+};
+
+// Answers once a durable checkpoint covers what is committed now.
+struct Checkpoint {
+  using Growable = void;
+  using Answer = Done;
+};
+
+// Replaces all injected faults, so Faults{} heals. Refused without `serve --allow-faults`.
+// Operator messages pass through every network fault.
+struct Faults {
+  using Growable = void;
+  using Answer = Done;
+  ReplicaSet deaf_to = 0;  // Peers whose datagrams are dropped.
+  ReplicaSet mute_to = 0;  // Peers to which nothing is sent.
+  bool deaf_to_clients = false;
+  bool mute_to_clients = false;
+  uint32_t loss_ppm = 0;  // Parts per million, of everything in and out.
+  uint32_t sync_delay_ms = 0;
+  bool disk_hung = false;
+  bool disk_full = false;
+  int64_t clock_offset_ms = 0;  // Added to the wall clock.
+};
+
+constexpr Faults kIsolated{
+    .deaf_to = 0xff, .mute_to = 0xff, .deaf_to_clients = true, .mute_to_clients = true};
+
+struct OpenedBackup {
+  using Growable = void;
+  uint64_t id = 0;
+  uint64_t listing_bytes = 0;
+  std::array<uint8_t, 32> service_key{};  // A restored cluster needs it to honour hold IDs.
+};
+
+// Freezes the newest durable checkpoint, until CloseBackup or a long silence.
+struct OpenBackup {
+  using Growable = void;
+  using Answer = OpenedBackup;
+};
+
+struct ReadBackup {
+  using Growable = void;
+  using Answer = Bytes;
+  static constexpr uint32_t kMaxBytes = 60 * kKiB;
+  uint64_t id = 0;
+  // Its place in the listing. Absent: the listing itself, an encoded Snapshot.
+  std::optional<uint32_t> file;
+  uint64_t offset = 0;
+  uint32_t size = 0;
+};
+
+struct CloseBackup {
+  using Growable = void;
+  using Answer = Done;
+  uint64_t id = 0;
+};
+
+// A new request goes on the end, and gets a handler in server/operator_desk.h.
+using Request = std::variant<GetStatus, GetDigest, HandOver, Replace, Checkpoint, Faults,
+                             OpenBackup, ReadBackup, CloseBackup>;
+
+}  // namespace tessera::admin

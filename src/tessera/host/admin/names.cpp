@@ -1,0 +1,94 @@
+#include "tessera/host/admin/names.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+namespace tessera::admin {
+namespace {
+
+// The other counters are maxima, which have no rate.
+bool is_total(std::string_view name) {
+  return !name.starts_with("peak_") && !name.starts_with("longest_");
+}
+
+}  // namespace
+
+std::string_view name_of(Role role) {
+  constexpr std::array kNames{"learner", "follower", "candidate", "leader"};
+  const auto number = static_cast<size_t>(role);
+  return number < kNames.size() ? kNames[number] : "unrecognised";
+}
+
+std::string name_of(const Build& build) { return build.version + " (" + build.commit + ")"; }
+
+std::vector<Figure> figures_of(const Status& status) {
+  const replica::Report& report = status.report;
+  const uint64_t voters = std::ranges::count_if(
+      report.membership.members,
+      [](const Member& member) { return member.incarnation != Incarnation::kNone; });
+  std::vector<Figure> figures{
+      {"term", "The current term", static_cast<uint64_t>(report.term)},
+      {"voters", "Places in the group that have a voter", voters},
+      {"last_index", "The last entry in the log", number(report.last)},
+      {"synced_index", "The last entry on disk", number(report.synced)},
+      {"commit_index", "The last entry known to be committed", number(report.commit)},
+      {"applied_index", "The last entry applied", number(report.applied)},
+      {"checkpoint_index", "The entry of the newest checkpoint", number(report.checkpoint)},
+      {"hollow", "1 while it logs for the quorum ahead of its state", report.hollow() ? 1U : 0U},
+      {"pool_bytes", "Memory in bodies that wait to be ordered", report.pool_bytes},
+      {"replies_owed", "Replies that this replica has yet to send", report.replies_owed},
+      {"slots_in_use", "Receive slots held by transfers", report.slot_sources.size()},
+      {"clients", "How many clients the group has lately had", report.clients},
+      {"grant_window_bytes", "What each client may have unanswered", report.grant.window_bytes},
+      {"shedding", "1 while the group is past its capacity",
+       report.grant.shed_after_ms == wire::Grant::kNoShedding ? 0U : 1U},
+      {"relaying", "1 while thin clients send through followers", report.grant.relay ? 1U : 0U},
+      {"diverged", "1 once it has stopped because it differs from another replica",
+       report.diverged.empty() ? 0U : 1U},
+      {"clock_unix_ms", "Its wall clock", report.clock},
+      {"log_time_unix_ms", "The time of the last entry, which an idle log does not advance",
+       report.log_time},
+      {"log_time_ahead_ms", "How far that is past its wall clock",
+       report.log_time - std::min(report.log_time, report.clock)},
+      {"names_unresolved", "Names in its group that do not resolve", status.unresolved.size()},
+      {"datagram_bytes", "The largest datagram that the paths to its peers carry",
+       status.datagram_bytes},
+      {"group_requests_per_s", "What its group's events have lately been asked",
+       status.load.rate.requests_per_s},
+      {"group_bytes_per_s", "The commands and payloads of those requests",
+       status.load.rate.bytes_per_s},
+      {"group_events", "Events that sell in its group", status.load.events},
+      {"group_open", "0 once its group is being drained or retired",
+       status.load.state == api::GroupState::kOpen ? 1U : 0U},
+      {"group_arrivals", "Events that have ever moved to its group", status.load.arrivals, true},
+  };
+#define TESSERA_FIGURE(name, help) \
+  figures.push_back({#name, help, report.counters.name, is_total(#name)});
+  TESSERA_REPLICA_COUNTERS(TESSERA_FIGURE)
+#undef TESSERA_FIGURE
+#define TESSERA_FIGURE(name, help) \
+  figures.push_back({#name, help, status.host.name, is_total(#name)});
+  TESSERA_HOST_COUNTERS(TESSERA_FIGURE)
+#undef TESSERA_FIGURE
+  return figures;
+}
+
+std::string metric_lines(std::string_view name, std::string_view labels,
+                         const WaitHistogram& waits) {
+  std::string text;
+  uint64_t count = 0;
+  for (size_t bucket = 0; bucket < waits.counts.size(); ++bucket) {
+    count += waits.counts[bucket];
+    const double bound =
+        bucket + 1 < waits.counts.size() ? WaitHistogram::bound_us(bucket) / 1e6 : INFINITY;
+    text += fmt::format("{}_bucket{{{},le=\"{}\"}} {}\n", name, labels,
+                        std::isinf(bound) ? "+Inf" : fmt::to_string(bound), count);
+  }
+  return text + fmt::format("{0}_sum{{{1}}} {2}\n{0}_count{{{1}}} {3}\n", name, labels,
+                            waits.sum_us / 1e6, count);
+}
+
+}  // namespace tessera::admin

@@ -1,0 +1,70 @@
+#include "tessera/host/admin/procedures.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "tessera/host/net/poll.h"
+
+namespace tessera::admin {
+namespace {
+
+constexpr Duration kPause = 100ms;
+
+// Calls `step` with the current leader until it returns true. `step` notes what stands in its way.
+template <class Step>
+Target with_leader(Client& client, GroupId group, Duration timeout, Step step) {
+  const Instant deadline = net::now() + timeout;
+  std::string obstacle;
+  for (; net::now() < deadline; std::this_thread::sleep_for(kPause)) {
+    const std::optional<Target> leader = client.find_leader(group, deadline - net::now());
+    if (leader && step(*leader, obstacle)) return *leader;
+  }
+  if (obstacle.empty()) {
+    obstacle = "it has no leader";
+    for (const auto& status : client.call_all(client.targets(group), GetStatus{})) {
+      if (!status.value) obstacle += "; " + status.error;
+    }
+  }
+  throw std::runtime_error(fmt::format("gave up on group {}: {}", group, obstacle));
+}
+
+template <class R>
+std::string ask(Client& client, Target leader, const R& request) {
+  const Answered<Done> answer = client.call(leader, request);
+  return answer.value ? "the change has begun, but has not finished"
+                      : fmt::format("replica {}: {}", leader.replica, answer.error);
+}
+
+}  // namespace
+
+Target hand_over(Client& client, GroupId group, ReplicaId to, Duration timeout) {
+  std::optional<Target> first;
+  return with_leader(client, group, timeout, [&](Target leader, std::string& obstacle) {
+    if (!first) first = leader;
+    if (to == kNoReplica ? leader != first : leader.replica == to) return true;
+    obstacle = ask(client, leader, HandOver{to});
+    return false;
+  });
+}
+
+void replace(Client& client, Target place, const std::string& name, Duration timeout) {
+  if (name.size() > Member::kMaxNameBytes) {
+    throw std::runtime_error(
+        fmt::format("the new HOST:PORT has {} bytes, and a group can record at most {}",
+                    name.size(), Member::kMaxNameBytes));
+  }
+  with_leader(client, place.group, timeout, [&](Target leader, std::string& obstacle) {
+    const std::optional<Status> status = client.call(leader, GetStatus{}).value;
+    if (!status) return false;
+    const Membership& membership = status->report.membership;
+    if (membership.members.at(place.replica).moved_to == name) {
+      return membership.since <= status->report.commit;
+    }
+    obstacle = leader == place ? ask(client, leader, HandOver{})
+                               : ask(client, leader, Replace{place.replica, name});
+    return false;
+  });
+}
+
+}  // namespace tessera::admin

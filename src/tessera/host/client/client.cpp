@@ -1,0 +1,104 @@
+#include "tessera/host/client/client.h"
+
+#include <atomic>
+#include <future>
+#include <thread>
+
+#include "tessera/base/check.h"
+#include "tessera/host/client/embedded_client.h"
+#include "tessera/host/net/mailbox.h"
+
+namespace tessera::client {
+
+struct Client::Parts {
+  explicit Parts(Options options) : client(std::move(options)) {}
+
+  void run() {
+    net::sharpen_timers();
+    std::array<pollfd, 2> inputs{{{client.fd(), POLLIN}, {mailbox.fd(), POLLIN}}};
+    for (Instant next = kNever; !stopping;) {
+      mailbox.wait(inputs, next);
+      waiting_calls -= mailbox.run_tasks();
+      waiting_calls.notify_all();
+      next = client.poll(inputs[0].revents != 0);
+    }
+    client.close();
+  }
+
+  void post(net::Mailbox::Task task) {
+    for (size_t seen = waiting_calls; seen >= kMaxWaitingCalls; seen = waiting_calls) {
+      waiting_calls.wait(seen);
+    }
+    ++waiting_calls;
+    mailbox.post(std::move(task));
+  }
+
+  // `start` runs on the client's thread, with the callback that ends the wait.
+  template <class Start>
+  Reply block_on(Start start) {
+    TESSERA_CHECK(running != this);
+    const auto answer = std::make_shared<std::promise<Reply>>();
+    post([&start, answer] {
+      start([answer](Reply&& reply) {
+        reply.encoded = {};
+        answer->set_value(std::move(reply));
+      });
+    });
+    return answer->get_future().get();
+  }
+
+  static thread_local const Parts* running;  // The client whose thread this is.
+
+  EmbeddedClient client;
+  net::Mailbox mailbox;
+  std::atomic<size_t> waiting_calls = 0;
+  bool stopping = false;
+  std::thread thread;
+};
+
+thread_local const Client::Parts* Client::Parts::running = nullptr;
+
+Client::Client(Options options) : parts_(std::make_unique<Parts>(std::move(options))) {
+  parts_->thread = std::thread([parts = parts_.get()] {
+    Parts::running = parts;
+    parts->run();
+  });
+}
+
+Client::~Client() {
+  parts_->post([this] { parts_->stopping = true; });
+  parts_->thread.join();
+}
+
+void Client::submit(Request request, Callback done) {
+  if (Parts::running == parts_.get()) {
+    parts_->client.submit(std::move(request), std::move(done));
+    return;
+  }
+  parts_->post([this, request = std::move(request), done = std::move(done)]() mutable {
+    parts_->client.submit(std::move(request), std::move(done));
+  });
+}
+
+Reply Client::call(Request request) {
+  return parts_->block_on(
+      [&](Callback done) { parts_->client.submit(std::move(request), std::move(done)); });
+}
+
+Reply Client::create_event(NewEvent event) {
+  return parts_->block_on(
+      [&](Callback done) { parts_->client.create_event(std::move(event), std::move(done)); });
+}
+
+Reply Client::amend_event(Amendment amendment) {
+  return parts_->block_on(
+      [&](Callback done) { parts_->client.amend_event(std::move(amendment), std::move(done)); });
+}
+
+Reply Client::archive_event(api::EventId event, api::Archive archive, Duration timeout) {
+  return parts_->block_on([&](Callback done) {
+    parts_->client.archive_event(event, archive, std::move(done), timeout);
+  });
+}
+
+}  // namespace tessera::client

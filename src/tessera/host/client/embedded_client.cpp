@@ -1,0 +1,245 @@
+#include "tessera/host/client/embedded_client.h"
+
+#include <fmt/format.h>
+
+#include "tessera/base/codec.h"
+#include "tessera/host/client/outcome.h"
+#include "tessera/host/client/routes.h"
+#include "tessera/host/client/survey.h"
+
+namespace tessera::client {
+namespace {
+
+// Most commands fit, so that encoding one allocates once.
+constexpr size_t kUsualCommandBytes = 40;
+
+std::optional<Reply> check_size(std::string_view what, size_t size, size_t limit) {
+  if (size <= limit) return std::nullopt;
+  return rejection(api::Status::kInvalid,
+                   fmt::format("the {} has {} bytes; the limit is {}", what, size, limit));
+}
+
+}  // namespace
+
+struct EmbeddedClient::Parts {
+  struct Open {
+    Callback done;
+    RequestId id;
+    api::EventId event = 0;
+    bool fresh = false;
+    bool harmless = false;
+  };
+
+  Parts(Options options, EmbeddedClient& owner)
+      : routes(std::move(options), std::bind_front(&Parts::complete, this)),
+        survey(std::bind_front(&EmbeddedClient::submit, &owner)) {}
+
+  // Open calls live in recycled slots, so that what a channel keeps is too small to allocate.
+  uint32_t remember(Open call) {
+    if (free_slots.empty()) {
+      free_slots.push_back(open.size());
+      open.emplace_back();
+    }
+    const uint32_t slot = free_slots.back();
+    free_slots.pop_back();
+    open[slot] = std::move(call);
+    return slot;
+  }
+
+  void complete(uint32_t slot, const channel::Completion& completion, GroupId group) {
+    const Open call = std::exchange(open[slot], {});
+    free_slots.push_back(slot);
+    Reply reply = judge(completion, call.id, call.fresh, call.harmless);
+    if (reply.is(api::Status::kEventArchived)) events[call.event].archived = true;
+    reply.group = group;
+    if (reply.cause == Cause::kTimedOut) reply.detail = routes.explain_silence(group);
+    call.done(std::move(reply));
+  }
+
+  // Says why the request cannot be sent, if it cannot.
+  std::optional<Reply> refuse(const Request& request, const Bytes& command, bool fresh) {
+    if (auto reply = check_size("payload", request.payload.size(), kMaxPayloadBytes)) return reply;
+    if (auto reply = check_size("command", command.size(), kMaxCommandBytes)) return reply;
+    if (closed) return judge({.ending = channel::Ending::kClosed}, {}, fresh, false);
+    if (routes.router().can_reach(request.event)) return std::nullopt;
+    const GroupId group = api::group_of(request.event);
+    if (routes.is_retired(group)) {
+      return rejection(api::Status::kGroupClosed, fmt::format("group {} has been retired", group));
+    }
+    Reply reply = rejection(api::Status::kUnknownEvent,
+                            fmt::format("this client's cluster file has no group {}", group));
+    // Another client, with a newer file, may have sent this ID.
+    if (!fresh) reply.outcome = Outcome::kUnknown;
+    return reply;
+  }
+
+  void deliver_refusals() {
+    for (auto& [done, reply] : std::exchange(refused, {})) done(std::move(reply));
+  }
+
+  Routes routes;
+  Survey survey;
+  struct Event {
+    uint64_t counter = 0;
+    bool archived = false;  // An answer has said so.
+  };
+  absl::flat_hash_map<api::EventId, Event> events;
+  std::vector<Open> open;
+  std::vector<uint32_t> free_slots;
+  std::vector<std::pair<Callback, Reply>> refused;  // Until the next poll.
+  bool closed = false;
+};
+
+EmbeddedClient::EmbeddedClient(Options options)
+    : parts_(std::make_unique<Parts>(std::move(options), *this)) {}
+
+EmbeddedClient::~EmbeddedClient() { close(); }
+
+void EmbeddedClient::close() {
+  if (!std::exchange(parts_->closed, true)) parts_->routes.router().close();
+  while (!parts_->refused.empty()) parts_->deliver_refusals();
+}
+
+RequestId EmbeddedClient::submit(Request request, Callback done) {
+  Parts& parts = *parts_;
+  const RequestKind kind = api::kind_of(request.command);
+  const bool fresh = kind == RequestKind::kRead || !request.id;
+  RequestId id = fresh ? RequestId{} : request.id.value_or(RequestId{});
+  Bytes command;
+  command.reserve(kUsualCommandBytes);
+  Writer(command).put(request.command);
+
+  if (std::optional<Reply> reply = parts.refuse(request, command, fresh)) {
+    // It takes no counter, because the servers would remember the gap for good.
+    reply->id = id;
+    parts.refused.emplace_back(std::move(done), std::move(*reply));
+    return id;
+  }
+  bool harmless = fresh;
+  if (fresh && kind != RequestKind::kRead) {
+    Parts::Event& event = parts.events[request.event];
+    id = {uid(), ++event.counter};
+    harmless = event.archived;
+  }
+
+  const uint32_t slot = parts.remember({std::move(done), id, request.event, fresh, harmless});
+  const Instant now = net::now();
+  channel::Call call{.kind = kind,
+                     .scope = request.event,
+                     .id = id,
+                     .command = std::move(command),
+                     .payload = std::move(request.payload),
+                     .urgent = api::is_urgent(request.command),
+                     .deadline = now + std::clamp(request.timeout, Duration::zero(), kNever - now),
+                     .new_id = fresh};
+  parts.routes.router().submit(slot, std::move(call), now);
+  return id;
+}
+
+void EmbeddedClient::create_event(NewEvent event, Callback done) {
+  if (const auto problems = api::validate(event.manifest); !problems.empty()) {
+    parts_->refused.emplace_back(
+        std::move(done),
+        rejection(api::Status::kInvalid, fmt::format("{}", fmt::join(problems, "\n"))));
+    return;
+  }
+  create_event(pack_event(std::move(event)), std::move(done));
+}
+
+// The first try may have had fewer groups to choose from, or have come from a release that sent no
+// digest. Both are part of a reservation's content.
+void EmbeddedClient::reserve_event(Request reserve, GroupId groups, Callback done) {
+  submit(reserve, [this, reserve, groups, done = std::move(done)](Reply&& reply) mutable {
+    auto& command = std::get<api::ReserveEvent>(reserve.command);
+    if (!reply.is(api::Status::kIdReused)) return done(std::move(reply));
+    if (--command.group_count == 0) {
+      if (std::exchange(command.digest, {}) == Digest{}) return done(std::move(reply));
+      command.group_count = groups;
+    }
+    reserve_event(std::move(reserve), groups, std::move(done));
+  });
+}
+
+void EmbeddedClient::create_event(PackedEvent event, Callback done) {
+  parts_->survey.before(parts_->routes.group_count(),
+                        [this, event = std::move(event), done = std::move(done)]() mutable {
+                          place_event(std::move(event), std::move(done));
+                        });
+}
+
+void EmbeddedClient::place_event(PackedEvent event, Callback done) {
+  const GroupId groups = event.reserve.group_count = parts_->routes.group_count();
+  Request create{.command = std::move(event.create), .timeout = event.timeout};
+  reserve_event(
+      {.command = std::move(event.reserve), .id = event.id, .timeout = event.timeout}, groups,
+      [this, create = std::move(create), done = std::move(done)](Reply&& reserved) mutable {
+        reserved.encoded = {};
+        const auto* entry = reserved.get<api::EventEntry>();
+        if (entry == nullptr) return done(std::move(reserved));
+        create.event = entry->event;
+        submit(std::move(create),
+               [reserved = std::move(reserved), done = std::move(done)](Reply&& created) mutable {
+                 // The name is reserved by now, so only a refusal is "not done".
+                 if (created.cause != Cause::kAnswered) created.outcome = Outcome::kUnknown;
+                 created.id = reserved.id;
+                 done(std::move(created.outcome == Outcome::kDone ? reserved : created));
+               });
+      });
+}
+
+void EmbeddedClient::amend_event(Amendment amendment, Callback done) {
+  Request first{amendment.event, std::move(amendment.amend), {}, amendment.id, amendment.timeout};
+  submit(std::move(first), [this, amendment, done = std::move(done)](Reply&& amended) mutable {
+    if (amended.outcome != Outcome::kDone || !amendment.expected_demand)
+      return done(std::move(amended));
+    amended.encoded = {};
+    Request second{.command = api::AmendEntry{amendment.event, {}, amendment.expected_demand},
+                   .id = id_in_catalogue(amendment.event, amended.id),
+                   .timeout = amendment.timeout};
+    submit(std::move(second),
+           [amended = std::move(amended), done = std::move(done)](Reply&& noted) mutable {
+             if (noted.outcome == Outcome::kDone) return done(std::move(amended));
+             // The first step has taken effect, unless it too was a repeat.
+             if (!noted.is(api::Status::kIdReused)) noted.outcome = Outcome::kUnknown;
+             noted.id = amended.id;
+             done(std::move(noted));
+           });
+  });
+}
+
+void EmbeddedClient::archive_event(api::EventId event, api::Archive archive, Callback done,
+                                   Duration timeout) {
+  submit({.event = event, .command = archive, .timeout = timeout},
+         [this, event, timeout, done = std::move(done)](Reply&& archived) mutable {
+           const bool repeated = archived.is(api::Status::kEventArchived);
+           if (archived.outcome != Outcome::kDone && !repeated) return done(std::move(archived));
+           submit({.command = api::RetireEvent{event}, .timeout = timeout},
+                  [done = std::move(done)](Reply&& retired) {
+                    // The first step has taken effect, so "not done" would be untrue.
+                    if (retired.outcome != Outcome::kDone) retired.outcome = Outcome::kUnknown;
+                    done(std::move(retired));
+                  });
+         });
+}
+
+Instant EmbeddedClient::poll(bool readable) {
+  parts_->deliver_refusals();
+  const Instant next = parts_->routes.poll(readable);
+  return parts_->refused.empty() ? next : net::now();
+}
+
+int EmbeddedClient::fd() const { return parts_->routes.fd(); }
+
+Uid EmbeddedClient::uid() const { return parts_->routes.uid(); }
+
+size_t EmbeddedClient::open_calls() const {
+  return parts_->open.size() - parts_->free_slots.size() + parts_->refused.size();
+}
+
+channel::Traffic EmbeddedClient::traffic() const { return parts_->routes.traffic(); }
+
+size_t EmbeddedClient::datagram_bytes(GroupId group) const {
+  return parts_->routes.datagram_bytes(group);
+}
+
+}  // namespace tessera::client

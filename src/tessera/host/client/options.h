@@ -1,0 +1,25 @@
+#pragma once
+
+#include "tessera/host/config/cluster.h"
+#include "tessera/host/config/keys.h"
+#include "tessera/host/net/loss.h"
+
+namespace tessera::client {
+
+struct Options {
+  config::Cluster cluster;
+  config::Keys keys;
+  KeyKind role = KeyKind::kSale;  // Or kOperator. `keys` needs only that secret.
+  // If set, it is read again when it changes, for new names and groups.
+  std::filesystem::path cluster_file;
+  // The `client` of the IDs that it assigns. Absent: random. Two clients must never share one.
+  std::optional<Uid> uid;
+  net::Loss loss;  // Injected into all that it sends.
+};
+
+// Reads the cluster file and the role's key. `key_folder` defaults to `keys` beside the file.
+// Throws config::Error.
+Options load_options(const std::filesystem::path& cluster_file, KeyKind role = KeyKind::kSale,
+                     const std::filesystem::path& key_folder = {});
+
+}  // namespace tessera::client

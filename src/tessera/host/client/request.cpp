@@ -1,0 +1,40 @@
+#include "tessera/host/client/request.h"
+
+#include <array>
+
+#include "tessera/base/check.h"
+#include "tessera/base/codec.h"
+
+namespace tessera::client {
+
+RequestId id_from_key(std::string_view key) {
+  const Digest digest = digest_of(bytes_of(key));
+  return {.client = {digest.words[0], digest.words[1]}, .counter = 0};
+}
+
+RequestId id_in_catalogue(api::EventId event, RequestId id) {
+  return id_from_key(text_of(encode(event, id)));
+}
+
+PackedEvent pack_event(NewEvent event) {
+  return {.reserve = {.name = std::move(event.name),
+                      .manifest = api::manifest_checksum(event.manifest),
+                      .expected_demand = event.expected_demand,
+                      .group = event.group,
+                      .digest = api::manifest_digest(event.manifest)},
+          .create = {api::pack(event.manifest)},
+          .timeout = event.timeout,
+          .id = event.id};
+}
+
+std::string_view name_of(Outcome outcome) {
+  constexpr std::array kNames{"done", "not_done", "unknown"};
+  return kNames.at(static_cast<size_t>(outcome));
+}
+
+std::string_view name_of(Cause cause) {
+  constexpr std::array kNames{"answered", "rejected", "shed", "timed_out", "closed"};
+  return kNames.at(static_cast<size_t>(cause));
+}
+
+}  // namespace tessera::client

@@ -1,0 +1,100 @@
+// What a caller hands to a client, and what it gets back. See docs/client.md.
+#pragma once
+
+#include <functional>
+
+#include "tessera/replication/wire/stages.h"
+#include "tessera/tickets/api/command.h"
+#include "tessera/tickets/api/result.h"
+
+namespace tessera::client {
+
+constexpr Duration kDefaultTimeout = 10s;
+
+struct Request {
+  api::EventId event = api::kCatalogue;
+  api::Command command;
+  Bytes payload;
+  // To retry a write, from any client. If it is absent the client assigns one. Reads ignore it.
+  std::optional<RequestId> id;
+  Duration timeout = kDefaultTimeout;
+};
+
+// The ID for a free-form idempotency key: the first half of its SHA-256, with counter 0.
+RequestId id_from_key(std::string_view key);
+
+// Creation is safe to repeat: the same name and manifest always give the same event, or a
+// refusal if it has another group or demand than is asked for.
+struct NewEvent {
+  std::string name;
+  api::Manifest manifest;
+  uint64_t expected_demand = 0;
+  std::optional<GroupId> group;        // Absent: placed by expected demand.
+  Duration timeout = kDefaultTimeout;  // For each of the two steps.
+  // For the first step, whose ID and stamp the reply has.
+  std::optional<RequestId> id;
+};
+
+// Packing a large manifest takes tens of milliseconds, which a busy loop can spend elsewhere.
+struct PackedEvent {
+  api::ReserveEvent reserve;
+  api::CreateEvent create;
+  Duration timeout = kDefaultTimeout;
+  std::optional<RequestId> id;
+};
+// The manifest must have passed api::validate.
+PackedEvent pack_event(NewEvent event);
+
+// Its terms and prices are in the event's log, and its expected demand is in the catalogue's.
+struct Amendment {
+  api::EventId event = 0;
+  api::Amend amend;
+  std::optional<uint64_t> expected_demand;
+  std::optional<RequestId> id;         // For both steps.
+  Duration timeout = kDefaultTimeout;  // For each.
+};
+
+// The ID in the catalogue, which all events share, for one that is unique only within the event.
+RequestId id_in_catalogue(api::EventId event, RequestId id);
+
+enum class Outcome : uint8_t {
+  kDone,
+  kNotDone,  // Certainly not: it was refused, or its ID never left this process.
+  kUnknown,  // Retry with the same ID to find out.
+};
+
+enum class Cause : uint8_t {
+  kAnswered,
+  kRejected,  // By this client, at once: too large, malformed, or for a group that doesn't exist.
+  kShed,      // The group is past its capacity. Back off before a retry.
+  kTimedOut,
+  kClosed,
+};
+
+std::string_view name_of(Outcome outcome);
+std::string_view name_of(Cause cause);
+
+struct Reply {
+  Outcome outcome = Outcome::kUnknown;
+  Cause cause = Cause::kTimedOut;
+  RequestId id;
+  Stamp stamp;        // For kAnswered.
+  GroupId group = 0;  // Where it was sent last, unless it was rejected.
+  // For kAnswered (unless a newer server sent a kind unknown here), and a Status for kRejected.
+  std::optional<api::Result> result;
+  std::string detail;  // For a person: why it was rejected, or timed out if that is known.
+  ByteView encoded;    // The result as it came. It lasts for the callback only.
+  Stages stages;       // For kAnswered: where its time went.
+
+  [[nodiscard]] bool is(api::Status status) const { return result && status_of(*result) == status; }
+  // Null unless the result is a T.
+  template <class T>
+  [[nodiscard]] const T* get() const {
+    return result ? std::get_if<T>(&*result) : nullptr;
+  }
+};
+
+// Called exactly once, and never from within submit. It may submit, and must not throw.
+using Callback = std::function<void(Reply&& reply)>;
+
+}  // namespace tessera::client

@@ -1,0 +1,169 @@
+#include "tessera/host/client/routes.h"
+
+#include "tessera/host/config/error.h"
+
+namespace tessera::client {
+namespace {
+
+// Bounds one poll, so that a flood of replies cannot starve sending.
+constexpr size_t kReadsPerPoll = 8;
+constexpr Duration kRefreshGap = 1s;
+constexpr Duration kStrangerRemembered = 30s;
+
+}  // namespace
+
+net::Endpoint Routes::open_endpoint() {
+  const Options& options = options_;
+  const bool sale = options.role == KeyKind::kSale;
+  if (!sale && options.role != KeyKind::kOperator) {
+    throw config::Error("a client's role is sale or operator");
+  }
+  if (!(sale ? options.keys.sale : options.keys.operators)) {
+    throw config::Error("the client has no key for its role");
+  }
+  return {{options.cluster.id, options.keys},
+          {.max_datagram_bytes = options.cluster.settings.max_datagram_bytes,
+           .accepts = {sale ? KeyKind::kSaleReply : KeyKind::kOperatorReply},
+           .loss = options.loss,
+           .on_stranger = [this](const net::Stranger& met) {
+             stranger_ = met;
+             stranger_heard_ = net::now();
+           }}};
+}
+
+class Routes::Route final : public Network, private Directory {
+ public:
+  Route(Routes& routes, GroupId group, size_t replicas)
+      : routes_(routes),
+        group_(group),
+        datagram_bytes_(routes.datagram_bytes(group)),
+        channel_({routes.endpoint_.run(), routes.uid_, routes.options_.role},
+                 routes.options_.cluster.settings, replicas, *this, *this) {}
+
+  void send(std::span<const Address> to, KeyKind key, ByteView head, ByteView tail) override {
+    routes_.endpoint_.send(group_, to, key, head, tail);
+  }
+
+  [[nodiscard]] size_t datagram_bytes() const override { return datagram_bytes_; }
+  void set_datagram_bytes(size_t bytes) { datagram_bytes_ = bytes; }
+
+  channel::Channel& channel() { return channel_; }
+
+  bool retired = false;
+
+ private:
+  std::string name_of(ReplicaId id) override {
+    const std::vector<std::string> names = routes_.names_of(group_);
+    return id < names.size() ? names[id] : std::string();
+  }
+  Address resolve(const std::string& name) override { return routes_.atlas_.resolve(name); }
+
+  Routes& routes_;
+  GroupId group_;
+  size_t datagram_bytes_;
+  channel::Channel channel_;
+};
+
+Routes::Routes(Options options, routing::Router::Listener listener)
+    : options_(std::move(options)),
+      uid_(options_.uid.value_or(config::random_uid())),
+      atlas_(options_.cluster, {.file = options_.cluster_file}),
+      endpoint_(open_endpoint()),
+      routes_(atlas_.group_count()),
+      router_(*this, std::move(listener)) {
+  atlas_.await_names();
+}
+
+Routes::~Routes() = default;
+
+void Routes::follow_changes(Instant now) {
+  if (now >= refresh_due_) {
+    group_count();
+    refresh_due_ = now + kRefreshGap;
+  }
+  for (size_t group = 0; group < routes_.size(); ++group) {
+    if (routes_[group]) routes_[group]->set_datagram_bytes(datagram_bytes(group));
+  }
+  path_changes_ = endpoint_.path_changes();
+}
+
+GroupId Routes::group_count() {
+  atlas_.refresh();
+  const size_t count = atlas_.group_count();
+  routes_.resize(std::max(routes_.size(), count));
+  for (size_t group = 0; group < count; ++group) {
+    if (routes_[group]) routes_[group]->retired = atlas_.group(group).retired;
+  }
+  return count;
+}
+
+bool Routes::is_retired(GroupId group) {
+  return group < atlas_.group_count() && atlas_.group(group).retired;
+}
+
+std::vector<std::string> Routes::names_of(GroupId group) const {
+  std::vector<std::string> names;
+  if (group < atlas_.group_count()) names = atlas_.group(group).names;
+  const auto learnt = learnt_.find(group);
+  return names.empty() && learnt != learnt_.end() ? learnt->second : names;
+}
+
+void Routes::learn(const api::GroupNames& names) {
+  if (names.replicas.empty() || names.replicas.size() > kMaxReplicas) return;
+  learnt_.try_emplace(names.group, names.replicas);
+  routes_.resize(std::max<size_t>(routes_.size(), names.group + 1));
+}
+
+channel::Channel* Routes::find(GroupId group) {
+  if (group < routes_.size() && routes_[group]) {
+    return routes_[group]->retired ? nullptr : &routes_[group]->channel();
+  }
+  if (group >= atlas_.group_count()) group_count();
+  const size_t replicas = is_retired(group) ? 0 : names_of(group).size();
+  if (replicas == 0) return nullptr;
+  routes_[group] = std::make_unique<Route>(*this, group, replicas);
+  return &routes_[group]->channel();
+}
+
+size_t Routes::datagram_bytes(GroupId group) {
+  std::vector<Address> addresses;
+  for (const std::string& name : names_of(group)) addresses.push_back(atlas_.resolve(name));
+  return std::clamp(endpoint_.datagram_bytes(addresses), kMinDatagramBytes,
+                    options_.cluster.settings.max_datagram_bytes);
+}
+
+std::string Routes::explain_silence(GroupId group) {
+  if (stranger_heard_ > net::now() - kStrangerRemembered) return net::describe(stranger_);
+  std::string problems;
+  for (const std::string& name : names_of(group)) {
+    const std::string problem = atlas_.problem_with(name);
+    problems += problems.empty() || problem.empty() ? problem : "; " + problem;
+  }
+  return problems;
+}
+
+Instant Routes::poll(bool readable) {
+  Instant now = net::now();
+  Instant next = kNever;
+  if (readable) {
+    const bool more = endpoint_.receive(kReadsPerPoll, [&](GroupId group, const Datagram& in) {
+      router_.on_datagram(group, in, now);
+    });
+    now = net::now();
+    if (more) next = now;
+  }
+  if (now >= refresh_due_ || path_changes_ != endpoint_.path_changes()) follow_changes(now);
+  next = std::min(next, router_.poll(now));
+  endpoint_.flush();
+  return next;
+}
+
+channel::Traffic Routes::traffic() const {
+  channel::Traffic sum;
+  for (const auto& route : routes_) {
+    if (route) sum += route->channel().traffic();
+  }
+  return sum;
+}
+
+}  // namespace tessera::client

@@ -1,0 +1,77 @@
+#include "tessera/host/config/keys.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+#include <openssl/rand.h>
+
+#include "tessera/base/check.h"
+#include "tessera/host/config/error.h"
+#include "tessera/host/config/text_file.h"
+
+namespace tessera::config {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct KeyFile {
+  const char* name;
+  std::optional<Secret> Keys::*secret;
+  Holder holder;  // Replicas hold all of them.
+};
+
+constexpr std::array<KeyFile, 4> kKeyFiles{{
+    {"sale.key", &Keys::sale, Holder::kSale},
+    {"operator.key", &Keys::operators, Holder::kOperator},
+    {"replica.key", &Keys::replica, Holder::kReplica},
+    {"service.key", &Keys::service, Holder::kReplica},
+}};
+
+template <class T>
+T random_value() {
+  T value{};
+  TESSERA_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(&value), sizeof value) == 1);
+  return value;
+}
+
+Secret load_secret(const fs::path& file) {
+  std::string text = read_secret_text(file);
+  absl::StripAsciiWhitespace(&text);
+  Secret secret{};
+  if (!from_hex(text, secret)) throw Error(file.string() + " must hold 64 hexadecimal digits");
+  return secret;
+}
+
+}  // namespace
+
+Uid random_uid() { return random_value<Uid>(); }
+
+Keys generate_keys() {
+  Keys keys;
+  for (const KeyFile& file : kKeyFiles) keys.*file.secret = random_value<Secret>();
+  return keys;
+}
+
+fs::path default_key_folder(const fs::path& cluster_file) {
+  return cluster_file.parent_path() / "keys";
+}
+
+Keys load_keys(const fs::path& folder, Holder holder) {
+  Keys keys;
+  for (const KeyFile& file : kKeyFiles) {
+    if (holder == Holder::kReplica || holder == file.holder) {
+      keys.*file.secret = load_secret(folder / file.name);
+    }
+  }
+  return keys;
+}
+
+void save_keys(const Keys& keys, const fs::path& folder) {
+  fs::create_directories(folder);
+  fs::permissions(folder, fs::perms::owner_all);
+  for (const KeyFile& file : kKeyFiles) {
+    const std::optional<Secret>& secret = keys.*file.secret;
+    if (secret) create_text(folder / file.name, to_hex(*secret) + "\n", 0600);
+  }
+}
+
+}  // namespace tessera::config

@@ -1,0 +1,83 @@
+// What the server asks of an application, and what it offers in return.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <variant>
+
+#include "tessera/base/time.h"
+#include "tessera/host/http/message.h"
+
+namespace tessera::http {
+
+// One request that awaits its answer. Use it on its own thread only.
+class Exchange {
+ public:
+  virtual ~Exchange() = default;
+
+  virtual Request& request() = 0;
+  // Call either this or `open_stream`, once.
+  virtual void respond(Response response) = 0;
+
+  // Starts an answer that lasts until `end_stream`. `written` runs once the kernel has the bytes,
+  // and never if the peer has gone. One step at a time.
+  virtual void open_stream(Response head, std::function<void()> written) = 0;
+  virtual void write_stream(SharedText text, std::function<void()> written) = 0;
+  virtual void end_stream() = 0;
+  [[nodiscard]] virtual bool is_open() const = 0;
+  // The peer has gone, or else has closed only its own side and still listens: TCP does not say
+  // which. Any thread may call it.
+  [[nodiscard]] virtual bool has_hung_up() const = 0;
+};
+
+// An alarm on a loop. Destroying it cancels it.
+class Alarm {
+ public:
+  virtual ~Alarm() = default;
+  // Rings at `when` or sooner: an earlier setting that has not rung yet stays.
+  virtual void ring_by(Instant when) = 0;
+};
+
+// Where work runs in the background. Work that needs over some 30 MB goes in single file.
+enum class Lane { kWide, kSingleFile };
+
+// One I/O thread. Every callback but `work` runs on it.
+class Loop {
+ public:
+  virtual ~Loop() = default;
+
+  // Runs `task` after the work that is ready now. Any thread may call it.
+  virtual void post(std::function<void()> task) = 0;
+  virtual std::unique_ptr<Alarm> make_alarm(std::function<void()> ring) = 0;
+  // Calls `ready` each time that `fd` gets more input, for the life of the loop.
+  virtual void watch(int fd, std::function<void()> ready) = 0;
+  // Runs `work` on a background thread, so that it delays no other request, and then `then`.
+  virtual void offload(std::function<void()> work, std::function<void()> then, Lane lane) = 0;
+  void offload(std::function<void()> work, std::function<void()> then) {
+    offload(std::move(work), std::move(then), Lane::kWide);
+  }
+};
+
+// The terms on which a request may go on.
+struct Admission {
+  size_t max_body_bytes = 0;
+  // It has shown who it is. Until a request has, its connection gives way to newer ones.
+  bool known = false;
+  Room* room = nullptr;  // For its body and its answer, unless they are small.
+  size_t operation = 0;  // For Handler::count.
+};
+
+// Each I/O thread has its own.
+class Handler {
+ public:
+  virtual ~Handler() = default;
+
+  // Sees the head alone, and may refuse the request.
+  virtual std::variant<Admission, Response> admit(const Request& head) = 0;
+  virtual void handle(std::shared_ptr<Exchange> exchange) = 0;
+  virtual Response describe(Fault fault) = 0;
+  // Sees each answer as it is written. The operation is 0 for a request that was not admitted.
+  virtual void count(size_t /*operation*/, const Response& /*answer*/, Duration /*wait*/) {}
+};
+
+}  // namespace tessera::http

@@ -1,0 +1,216 @@
+#include "tessera/host/http/server.h"
+
+#include <fmt/core.h>
+#include <netinet/tcp.h>
+#include <sys/resource.h>
+
+#include <atomic>
+#include <boost/asio/ip/tcp.hpp>
+#include <future>
+#include <thread>
+
+#include "tessera/host/http/connection.h"
+#include "tessera/host/os/clock.h"
+#include "tessera/host/os/memory.h"
+
+namespace tessera::http {
+namespace {
+
+using Endpoint = boost::asio::ip::tcp::endpoint;
+
+constexpr size_t kSparePlaces = 256;
+// Connections that have been evicted and not closed yet. Past this, new ones wait in the kernel.
+constexpr size_t kMaxLeaving = 64;
+constexpr Duration kAcceptPause = 5ms;
+constexpr int kAcceptsAtOnce = 64;
+// The kernel would otherwise take megabytes for a peer that has stopped reading. Bytes that are on
+// their way don't count, so a long path stays full.
+constexpr int kMaxUnsentBytes = 64 * kKiB;
+
+// How many connections may be open, in a quarter of the memory. Most systems start a process with
+// room for only 1,024 descriptors, so this raises that as far as it may.
+size_t count_places(const ServerOptions& options) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  // For the loops, and the handlers' own sockets and files.
+  const size_t others = std::min(kMaxLeaving + 64 + 16 * options.threads, limit.rlim_max / 2);
+  const size_t bytes_each = options.key_file.empty() ? kConnectionBytes : kTlsConnectionBytes;
+  return std::min({options.limits.max_connections + kSparePlaces, limit.rlim_max - others,
+                   os::usable_memory_bytes() / 4 / bytes_each});
+}
+
+// Gives `at` the port that it got. Throws std::system_error.
+os::Descriptor listen_at(Endpoint& at) {
+  os::Descriptor listener(
+      socket(at.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket");
+  const int fd = listener.get();
+  const int on = 1;
+  setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  socklen_t size = at.size();
+  if (bind(fd, at.data(), size) != 0 || listen(fd, SOMAXCONN) != 0 ||
+      getsockname(fd, at.data(), &size) != 0) {
+    throw std::system_error(errno, std::generic_category());
+  }
+  return listener;
+}
+
+// An I/O thread with its handler and its connections.
+class Worker {
+ public:
+  Worker(Background& background, const Limits& limits, Places& places, const Tls* tls,
+         std::atomic<size_t>& open, const HandlerFactory& make_handler)
+      : loop_(&background), site_{loop_, limits, places, tls}, handler_(make_handler(loop_)) {
+    site_.handler = handler_.get();
+    site_.on_gone = [&open] {
+      if (--open == 0) open.notify_all();
+    };
+  }
+
+  EventLoop& loop() { return loop_; }
+
+  void start() {
+    thread_ = std::thread([this] {
+      net::sharpen_timers();
+      while (!stopping_) loop_.turn(kNever);
+    });
+  }
+
+  void serve(int socket, Places::Ticket ticket) {
+    loop_.post([this, socket, ticket] { serve_connection(site_, {socket, "accept"}, ticket); });
+  }
+
+  void drain() {
+    loop_.post([this] {
+      for (const auto& [ticket, connection] : std::unordered_map(site_.open)) connection->drain();
+    });
+  }
+
+  void evict(Places::Ticket ticket) {
+    loop_.post([this, ticket] {
+      const auto found = site_.open.find(ticket);
+      if (found != site_.open.end()) found->second->close();
+    });
+  }
+
+  void stop() {
+    loop_.post([this] { stopping_ = true; });
+    thread_.join();
+  }
+
+ private:
+  EventLoop loop_;
+  Site site_;
+  std::unique_ptr<Handler> handler_;
+  bool stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace
+
+struct Server::Parts final : Watcher {
+  Parts(const ServerOptions& options, const HandlerFactory& make_handler)
+      : options(options),
+        make_handler(make_handler),
+        place_count(count_places(options)),
+        places(max_known(), place_count - max_known()) {
+    if (!options.certificate_file.empty() || !options.key_file.empty()) {
+      tls = Tls::for_server(options.certificate_file, options.key_file);
+    }
+    listen();
+    for (size_t i = 0; i < options.threads; ++i) {
+      workers.push_back(std::make_unique<Worker>(background, options.limits, places,
+                                                 tls ? &*tls : nullptr, open, make_handler));
+    }
+    EventLoop& loop = workers.front()->loop();
+    loop.add(listener.get(), *this);
+    pause = loop.make_alarm([this] { accept(); });
+  }
+
+  [[nodiscard]] size_t max_known() const {
+    return std::min(options.limits.max_connections,
+                    place_count - std::min(kSparePlaces, place_count / 4));
+  }
+
+  void listen() {
+    boost::system::error_code error;
+    endpoint = {boost::asio::ip::make_address(options.address, error), options.port};
+    try {
+      if (error) throw std::system_error(error);
+      if (!endpoint.address().is_loopback() && !tls && !options.allow_plain_http) {
+        throw std::runtime_error(fmt::format(
+            "{} is not loopback, so it needs TLS, or plain HTTP must be allowed", options.address));
+      }
+      listener = listen_at(endpoint);
+    } catch (const std::system_error& failure) {
+      throw std::runtime_error(fmt::format("cannot listen on {}:{}: {}", options.address,
+                                           options.port, failure.code().message()));
+    }
+  }
+
+  void on_ready(uint32_t /*events*/) override { accept(); }
+
+  // Deals connections out in turn, which spreads them more evenly than SO_REUSEPORT's hash.
+  void accept() {
+    if (listener.get() < 0) return;
+    for (int i = 0; i < kAcceptsAtOnce; ++i) {
+      if (open >= place_count + kMaxLeaving) return pause->ring_by(os::now() + kAcceptPause);
+      const int peer = accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+      if (peer < 0) return pause->ring_by(errno == EAGAIN ? kNever : os::now() + kAcceptPause);
+      setsockopt(peer, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes, sizeof kMaxUnsentBytes);
+      ++open;
+      Worker& worker = *workers[accepted++ % workers.size()];
+      worker.serve(peer, places.enter([&worker](Places::Ticket own) { worker.evict(own); }));
+    }
+    pause->ring_by(os::now() + 1us);
+  }
+
+  void stop_accepting() {
+    std::promise<void> stopped;
+    workers.front()->loop().post([&] {
+      listener = {};
+      stopped.set_value();
+    });
+    stopped.get_future().wait();
+  }
+
+  const ServerOptions options;
+  const HandlerFactory make_handler;
+  const size_t place_count;
+  Places places;
+  std::optional<Tls> tls;
+  std::atomic<size_t> open = 0;
+  std::vector<std::unique_ptr<Worker>> workers;
+  Background background;  // After the workers, because its last work posts to their loops.
+  os::Descriptor listener;
+  Endpoint endpoint;
+  std::unique_ptr<Alarm> pause;
+  size_t accepted = 0;
+};
+
+Server::Server(const ServerOptions& options, const HandlerFactory& make_handler) {
+  parts_ = std::make_unique<Parts>(options, make_handler);
+  for (const auto& worker : parts_->workers) worker->start();
+}
+
+Server::~Server() {
+  parts_->stop_accepting();
+  for (const auto& worker : parts_->workers) worker->drain();
+  // Every loop runs until all are done, since one thread's requests may need another's.
+  while (const size_t open = parts_->open) parts_->open.wait(open);
+  for (const auto& worker : parts_->workers) worker->stop();
+}
+
+uint16_t Server::port() const { return parts_->endpoint.port(); }
+
+size_t Server::max_connections() const { return parts_->max_known(); }
+
+std::string Server::url() const {
+  const auto address = parts_->endpoint.address();
+  return fmt::format("{}://{}:{}", parts_->tls ? "https" : "http",
+                     address.is_v6() ? "[" + address.to_string() + "]" : address.to_string(),
+                     port());
+}
+
+}  // namespace tessera::http

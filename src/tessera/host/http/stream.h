@@ -1,0 +1,80 @@
+// A TCP connection, plain or with TLS, that never blocks.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "tessera/host/os/descriptor.h"
+
+struct ssl_st;
+struct ssl_ctx_st;
+
+namespace tessera::http {
+
+// TLS 1.2 or later. Any threads may share it. Both ways to make it throw std::runtime_error.
+class Tls {
+ public:
+  static Tls for_server(const std::string& certificate_file, const std::string& key_file);
+  // Trusts the certificates in that file, or without one the system's.
+  static Tls for_client(const std::string& trusted_file);
+
+ private:
+  friend class Stream;
+  Tls();
+  std::shared_ptr<ssl_ctx_st> context_;
+};
+
+// It remembers what edge-triggered events have said, so it makes no system call in vain.
+class Stream {
+ public:
+  // With a `server_name` it is the client of the handshake, and checks that name or address.
+  Stream(os::Descriptor socket, const Tls* tls, const std::string& server_name = {});
+  Stream(const Stream&) = delete;
+  ~Stream();
+
+  [[nodiscard]] int fd() const { return socket_.get(); }
+  void note(uint32_t events);
+
+  // Each of these does what it can now. If that is not all, call it again after the next event.
+
+  // Whether the handshake, if there is one, is complete.
+  bool start();
+  // How many bytes it got.
+  size_t read(std::span<char> into);
+  // Drops what it has sent from the front of the two. The next call must begin with the rest.
+  void write(std::string_view& first, std::string_view& second);
+  // Whether the peer has been told that nothing more comes. Later reads are only to be thrown away.
+  bool finish();
+
+  [[nodiscard]] bool may_have_input() const;
+  // The peer has closed its side, though there may be input left.
+  [[nodiscard]] bool hung_up() const { return hung_up_; }
+  // Nothing more can be read.
+  [[nodiscard]] bool ended() const { return ended_ || broken_; }
+  // Nothing more can be written either.
+  [[nodiscard]] bool broken() const { return broken_; }
+  // Why, for a person.
+  [[nodiscard]] std::string trouble() const;
+
+ private:
+  struct Bio;
+
+  void begin_tls();
+  size_t receive(std::span<char> into);
+  size_t send(std::string_view first, std::string_view second);
+  // Takes what an OpenSSL call returned.
+  bool succeeded(int result);
+
+  os::Descriptor socket_;
+  int error_ = 0;
+  bool readable_ = false;
+  bool hung_up_ = false;
+  bool ended_ = false;
+  bool broken_ = false;
+  const Tls* tls_;
+  ssl_st* ssl_ = nullptr;
+  const char* tls_error_ = nullptr;
+};
+
+}  // namespace tessera::http

@@ -1,0 +1,170 @@
+#include "tessera/host/net/endpoint.h"
+
+#include <absl/container/inlined_vector.h>
+#include <fmt/format.h>
+
+#include "tessera/base/codec.h"
+#include "tessera/host/config/address.h"
+
+namespace tessera::net {
+namespace {
+
+// The first byte of a message between endpoints, which the protocol never sees.
+constexpr uint8_t kSliceTag = 252;
+constexpr uint8_t kProbeTag = 253;
+constexpr uint8_t kEchoTag = 254;
+// "I speak the version on this seal." It must stay the same in every version.
+constexpr uint8_t kNoticeTag = 255;
+
+constexpr Duration kNoticeGap = 1ms;
+
+// The kind that travels the other way.
+KeyKind opposite_of(KeyKind key) {
+  constexpr std::array kOpposites{KeyKind::kSaleReply, KeyKind::kOperatorReply, KeyKind::kReplica,
+                                  KeyKind::kSale, KeyKind::kOperator};
+  return kOpposites[static_cast<size_t>(key)];
+}
+
+}  // namespace
+
+std::string describe(const Stranger& stranger) {
+  return fmt::format("{} speaks wire version {}, and this program speaks version {}",
+                     config::to_string(stranger.address), stranger.version, kWireVersion);
+}
+
+Endpoint::Endpoint(const Keyring& keyring, const EndpointOptions& options)
+    : socket_(options.local, options.buffer_bytes),
+      sealer_(keyring),
+      opener_(keyring, options.accepts, options.only_group),
+      outbox_(socket_, sources_),
+      loss_(options.loss),
+      paths_([most = options.max_datagram_bytes](
+                 uint32_t ip) { return std::min(most, route_datagram_bytes(ip)); },
+             sealer_.run().low),
+      on_stranger_(options.on_stranger) {}
+
+void Endpoint::seal(GroupId group, KeyKind key, ByteView head, ByteView tail) {
+  sealer_.seal(group, key, head, tail, outbox_.compose(head.size() + tail.size() + kSealBytes));
+}
+
+void Endpoint::address_to(Address to) {
+  for (int copies = loss_.copies_for(to); copies > 0; --copies) outbox_.address_to(to);
+}
+
+void Endpoint::send(GroupId group, std::span<const Address> to, KeyKind key, ByteView head,
+                    ByteView tail) {
+  if (to.empty() || loss_.lost_for_all()) return;
+  const size_t bytes = head.size() + tail.size() + kSealBytes;
+  const bool large = bytes > Paths::kFloorBytes;
+  absl::InlinedVector<Address, kMaxReplicas> narrow;
+  bool sealed = false;
+  for (const Address receiver : to) {
+    if (large && bytes > paths_.limit(receiver.ip)) {
+      narrow.push_back(receiver);
+      continue;
+    }
+    if (!std::exchange(sealed, true)) seal(group, key, head, tail);
+    address_to(receiver);
+  }
+  if (!narrow.empty()) send_slices(group, narrow, key, head, tail);
+  if (!large) return;
+  Instant time{};
+  for (const Address receiver : to) {
+    if (is_loopback(receiver.ip)) continue;
+    if (time == Instant{}) time = now();
+    paths_.on_sent(receiver.ip, bytes, time,
+                   [&](const PathProbe& probe) { send_probe(group, receiver, key, probe); });
+  }
+}
+
+void Endpoint::flush() {
+  outbox_.flush();
+  for (const uint32_t ip : outbox_.take_narrow_routes()) paths_.on_refused(ip);
+}
+
+void Endpoint::send_slices(GroupId group, std::span<const Address> to, KeyKind key, ByteView head,
+                           ByteView tail) {
+  Bytes whole = copy_of(head);
+  append(whole, tail);
+  Slice slice{static_cast<uint32_t>(++messages_sliced_), static_cast<uint16_t>(whole.size())};
+  const size_t room = datagram_bytes(to) - kSealBytes - sizeof kSliceTag - sizeof slice;
+  wire::for_each_piece({{0, slice.total}}, room, slice.total,
+                       [&](wire::Range range, bool /*last*/) {
+                         slice.offset = range.begin;
+                         seal(group, key, encode(kSliceTag, slice), wire::slice(whole, range));
+                         for (const Address receiver : to) address_to(receiver);
+                       });
+}
+
+void Endpoint::send_probe(GroupId group, Address to, KeyKind key, const PathProbe& probe) {
+  static const Bytes padding(kMaxDatagramBytes);
+  const Bytes head = encode(kProbeTag, probe);
+  seal(group, key, head, ByteView(padding).first(probe.bytes - kSealBytes - head.size()));
+  // Virtual links pass a segmented send whatever their MTU.
+  outbox_.address_alone_to(to);
+}
+
+size_t Endpoint::datagram_bytes(std::span<const Address> to) {
+  size_t bytes = kMaxDatagramBytes;
+  for (const Address receiver : to) {
+    if (receiver != Address{}) bytes = std::min(bytes, paths_.limit(receiver.ip));
+  }
+  return bytes;
+}
+
+bool Endpoint::receive(size_t max_reads, Handler handle) {
+  return socket_.receive(max_reads, [&](const Arrival& from, std::span<uint8_t> sealed) {
+    ++received_.datagrams;
+    received_.bytes += sealed.size();
+    std::optional<Opened> opened = opener_.open(from, sealed);
+    if (!opened) {
+      ++received_.rejected;
+      return;
+    }
+    sources_.note(from);
+    opened->datagram.waited = from.waited;
+    const ByteView message = opened->datagram.message;
+    if (opened->version != kWireVersion) {
+      on_stranger(*opened);
+    } else if (!message.empty() && message[0] >= kSliceTag) {
+      on_own_message(opened->group, opened->datagram, handle);
+    } else {
+      handle(opened->group, opened->datagram);
+    }
+  });
+}
+
+void Endpoint::on_own_message(GroupId group, const Datagram& datagram, Handler handle) {
+  const uint8_t tag = datagram.message[0];
+  const KeyKind back = opposite_of(datagram.key);
+  Reader reader(datagram.message.subspan(1));
+  Slice slice;
+  PathProbe probe;
+  if (tag == kSliceTag && reader.get(slice)) {
+    if (const auto whole = joiner_.add(datagram.run, datagram.key, slice, reader.rest())) {
+      handle(group, {datagram.from, datagram.key, datagram.run, *whole, datagram.waited});
+    }
+  } else if (tag == kProbeTag && reader.get(probe)) {
+    seal(group, back, encode(kEchoTag, probe), {});
+    outbox_.address_to(datagram.from);
+  } else if (tag == kEchoTag && reader.get(probe)) {
+    paths_.on_echo(probe, now(),
+                   [&](const PathProbe& next) { send_probe(group, datagram.from, back, next); });
+  } else {
+    ++received_.rejected;
+  }
+}
+
+// A caller is told. Replicas hear each other anyway, and nobody answers a reply.
+void Endpoint::on_stranger(const Opened& opened) {
+  const Datagram& datagram = opened.datagram;
+  ++received_.other_version;
+  if (on_stranger_) on_stranger_({datagram.from, opened.version});
+  const bool caller = datagram.key == KeyKind::kSale || datagram.key == KeyKind::kOperator;
+  if (!caller || now() < notice_due_) return;
+  notice_due_ = now() + kNoticeGap;
+  seal(opened.group, opposite_of(datagram.key), encode(kNoticeTag), {});
+  outbox_.address_to(datagram.from);
+}
+
+}  // namespace tessera::net

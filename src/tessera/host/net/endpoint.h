@@ -1,0 +1,87 @@
+#pragma once
+
+#include "tessera/host/net/loss.h"
+#include "tessera/host/net/outbox.h"
+#include "tessera/host/net/paths.h"
+#include "tessera/host/net/sealing.h"
+#include "tessera/host/net/slices.h"
+#include "tessera/host/net/socket.h"
+#include "tessera/replication/wire/limits.h"
+
+namespace tessera::net {
+
+struct Received {
+  uint64_t datagrams = 0;
+  uint64_t bytes = 0;
+  uint64_t rejected = 0;       // Malformed, not authentic, or meant for someone else.
+  uint64_t other_version = 0;  // Authentic, but of another wire version.
+};
+
+// One that has the cluster's keys, and another wire version.
+struct Stranger {
+  Address address;
+  uint8_t version = 0;
+};
+std::string describe(const Stranger& stranger);
+
+struct EndpointOptions {
+  Address local;  // By default, any interface and a free port.
+  size_t buffer_bytes = 8 * kMiB;
+  size_t max_datagram_bytes = kMaxDatagramBytes;
+  std::vector<KeyKind> accepts;
+  std::optional<GroupId> only_group;
+  Loss loss;                                         // Of what it sends.
+  std::function<void(const Stranger&)> on_stranger;  // For each of its datagrams.
+};
+
+// A socket that carries sealed messages over paths of any MTU, for one thread.
+class Endpoint {
+ public:
+  using Handler = absl::FunctionRef<void(GroupId group, const Datagram& datagram)>;
+
+  Endpoint(const Keyring& keyring, const EndpointOptions& options);
+  Endpoint(const Endpoint&) = delete;
+
+  // As Network::send.
+  void send(GroupId group, std::span<const Address> to, KeyKind key, ByteView head, ByteView tail);
+  void flush();
+  // As Socket::receive, for authentic messages only. It may queue answers, so flush afterwards.
+  bool receive(size_t max_reads, Handler handle);
+
+  // The largest datagram that reaches all of these whole, as far as is known. It ignores zeros.
+  size_t datagram_bytes(std::span<const Address> to);
+  // Grows whenever that may have changed.
+  [[nodiscard]] uint64_t path_changes() const { return paths_.changes(); }
+
+  [[nodiscard]] Run run() const { return sealer_.run(); }
+  [[nodiscard]] Socket& socket() { return socket_; }
+  [[nodiscard]] const Socket& socket() const { return socket_; }
+  [[nodiscard]] Sources& sources() { return sources_; }
+  [[nodiscard]] const Sent& sent() const { return outbox_.sent(); }
+  [[nodiscard]] uint64_t messages_sliced() const { return messages_sliced_; }
+  [[nodiscard]] const Received& received() const { return received_; }
+
+ private:
+  void seal(GroupId group, KeyKind key, ByteView head, ByteView tail);
+  void address_to(Address to);
+  void send_slices(GroupId group, std::span<const Address> to, KeyKind key, ByteView head,
+                   ByteView tail);
+  void send_probe(GroupId group, Address to, KeyKind key, const PathProbe& probe);
+  void on_own_message(GroupId group, const Datagram& datagram, Handler handle);
+  void on_stranger(const Opened& opened);
+
+  Socket socket_;
+  Sealer sealer_;
+  Opener opener_;
+  Sources sources_;
+  Outbox outbox_;
+  LossModel loss_;
+  Paths paths_;
+  SliceJoiner joiner_;
+  uint64_t messages_sliced_ = 0;
+  Received received_;
+  std::function<void(const Stranger&)> on_stranger_;
+  Instant notice_due_;
+};
+
+}  // namespace tessera::net

@@ -1,0 +1,147 @@
+#include "tessera/host/net/outbox.h"
+
+#include <netinet/udp.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+
+#include "tessera/replication/wire/limits.h"
+
+namespace tessera::net {
+namespace {
+
+// Small enough to still be in the CPU's cache when the kernel copies it out.
+constexpr size_t kMaxQueuedBytes = 256 * kKiB;
+constexpr size_t kMaxQueuedCopies = 1024;
+// UDP_MAX_SEGMENTS, in the oldest kernels that have GSO.
+constexpr size_t kMaxSegments = 64;
+
+template <class T>
+void add_control(msghdr& header, int level, int type, const T& value) {
+  auto* item =
+      reinterpret_cast<cmsghdr*>(static_cast<uint8_t*>(header.msg_control) + header.msg_controllen);
+  item->cmsg_len = CMSG_LEN(sizeof value);
+  item->cmsg_level = level;
+  item->cmsg_type = type;
+  std::memcpy(CMSG_DATA(item), &value, sizeof value);
+  header.msg_controllen += CMSG_SPACE(sizeof value);
+}
+
+}  // namespace
+
+bool Outbox::Train::takes(uint32_t size) const {
+  return size <= segment && bytes == count * segment && count < kMaxSegments &&
+         bytes + size <= kMaxDatagramBytes;
+}
+
+std::span<uint8_t> Outbox::compose(size_t size) {
+  if (used_ + size > kMaxQueuedBytes || copies_.size() >= kMaxQueuedCopies) flush();
+  newest_ = used_;
+  used_ += size;
+  if (arena_.size() < used_) arena_.resize(used_);
+  return {arena_.data() + newest_, size};
+}
+
+void Outbox::address_to(Address to) {
+  const uint32_t size = used_ - newest_;
+  const auto [last, first] = last_train_.try_emplace(key_of(to));
+  if (first || !trains_[last->second].takes(size)) {
+    last->second = trains_.size();
+    trains_.push_back({.to = to_sockaddr(to), .source = sources_.toward(to), .segment = size});
+  }
+  Train& train = trains_[last->second];
+  ++train.count;
+  train.bytes += size;
+  copies_.push_back({last->second, newest_, size});
+  ++sent_.datagrams;
+  sent_.bytes += size;
+}
+
+void Outbox::address_alone_to(Address to) {
+  last_train_.erase(key_of(to));
+  address_to(to);
+  last_train_.erase(key_of(to));
+}
+
+void Outbox::lay_out() {
+  vectors_.resize(copies_.size());
+  headers_.clear();
+  iovec* free_vector = vectors_.data();
+  for (Train& train : trains_) {
+    msghdr header{.msg_name = &train.to,
+                  .msg_namelen = sizeof train.to,
+                  .msg_iov = free_vector,
+                  .msg_control = train.control.data()};
+    free_vector += train.count;
+    if (train.source != 0) {
+      add_control(header, IPPROTO_IP, IP_PKTINFO,
+                  in_pktinfo{.ipi_spec_dst = {htonl(train.source)}});
+    }
+    if (train.count > 1) {
+      add_control(header, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(train.segment));
+    }
+    headers_.push_back({.msg_hdr = header});
+  }
+  for (const Copy& copy : copies_) {
+    msghdr& header = headers_[copy.train].msg_hdr;
+    header.msg_iov[header.msg_iovlen++] = {arena_.data() + copy.offset, copy.size};
+  }
+}
+
+// By errno.
+void Outbox::count_refusal(const msghdr& refused) {
+  sent_.unsent += refused.msg_iovlen;
+  if (errno != EMSGSIZE) return;
+  const uint32_t ip = ntohl(static_cast<const sockaddr_in*>(refused.msg_name)->sin_addr.s_addr);
+  if (std::ranges::count(narrow_routes_, ip) == 0) narrow_routes_.push_back(ip);
+}
+
+// The kernel refuses GSO on a device without checksum offload, and on a route whose MTU shrank.
+void Outbox::send_singly(int fd, msghdr train) {
+  const std::span datagrams(train.msg_iov, std::exchange(train.msg_iovlen, 1));
+  train.msg_controllen -= kSegmentBytes;
+  for (iovec& datagram : datagrams) {
+    train.msg_iov = &datagram;
+    if (sendmsg(fd, &train, 0) < 0) count_refusal(train);
+  }
+}
+
+// Datagrams for a host that is off wait seconds for its link address, and count against the send
+// buffer meanwhile. Two such hosts fill a buffer of the default size. So what a full buffer refuses
+// goes through a twin socket. The kernel bounds each host's queue and each device's by itself.
+void Outbox::flush() {
+  if (trains_.empty()) {
+    used_ = 0;
+    return;
+  }
+  lay_out();
+  std::optional<Descriptor> twin;
+  size_t twin_from = SIZE_MAX;
+  for (size_t next = 0; next < headers_.size();) {
+    const int fd = twin ? twin->get() : socket_.fd();
+    const int count = sendmmsg(fd, &headers_[next], headers_.size() - next, 0);
+    if (count > 0) {
+      next += count;
+      continue;
+    }
+    const bool full = errno == EAGAIN;
+    if (full && std::exchange(twin_from, next) != next) {
+      twin = socket_.open_twin();
+      ++sent_.detours;
+      continue;
+    }
+    const msghdr& refused = headers_[next++].msg_hdr;
+    if (!full && refused.msg_iovlen > 1) {
+      send_singly(fd, refused);
+    } else {
+      count_refusal(refused);
+    }
+  }
+  used_ = 0;
+  copies_.clear();
+  trains_.clear();
+  last_train_.erase(last_train_.begin(), last_train_.end());  // clear() would free the table.
+}
+
+}  // namespace tessera::net

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <sys/socket.h>
+
+#include <array>
+
+#include "tessera/host/net/sources.h"
+
+namespace tessera::net {
+
+struct Sent {
+  uint64_t datagrams = 0;
+  uint64_t bytes = 0;
+  uint64_t unsent = 0;   // Datagrams that the kernel refused. They count as lost.
+  uint64_t detours = 0;  // Times that the send buffer was full.
+};
+
+// Gathers a turn's datagrams and sends them with one system call. A receiver's datagrams keep
+// their order, and those of equal size go down the stack as one packet (GSO), also where they are
+// not neighbours in memory.
+class Outbox {
+ public:
+  Outbox(const Socket& socket, const Sources& sources) : socket_(socket), sources_(sources) {}
+
+  // Room for the next datagram, to be filled before the next compose or flush. A full outbox
+  // flushes first.
+  std::span<uint8_t> compose(size_t size);
+  // Queues that datagram for one more receiver.
+  void address_to(Address to);
+  // The same, as a packet of its own.
+  void address_alone_to(Address to);
+  void flush();
+
+  // The hosts whose routes have refused a datagram as too large, since the last call.
+  std::vector<uint32_t> take_narrow_routes() { return std::exchange(narrow_routes_, {}); }
+
+  [[nodiscard]] const Sent& sent() const { return sent_; }
+
+ private:
+  // The control messages of a train, in their order.
+  static constexpr size_t kSourceBytes = CMSG_SPACE(sizeof(in_pktinfo));
+  static constexpr size_t kSegmentBytes = CMSG_SPACE(sizeof(uint16_t));
+
+  struct Copy {
+    uint32_t train;
+    uint32_t offset;
+    uint32_t size;
+  };
+  // Datagrams for one receiver, all of `segment` bytes but the last.
+  struct Train {
+    sockaddr_in to;
+    uint32_t source = 0;
+    uint32_t segment = 0;
+    uint32_t count = 0;
+    uint32_t bytes = 0;
+    alignas(cmsghdr) std::array<uint8_t, kSourceBytes + kSegmentBytes> control{};
+
+    [[nodiscard]] bool takes(uint32_t size) const;
+  };
+
+  void lay_out();
+  void count_refusal(const msghdr& refused);
+  void send_singly(int fd, msghdr train);
+
+  const Socket& socket_;
+  const Sources& sources_;
+  Bytes arena_;
+  uint32_t newest_ = 0;  // Where the last composed datagram starts.
+  uint32_t used_ = 0;
+  std::vector<Copy> copies_;
+  std::vector<Train> trains_;
+  absl::flat_hash_map<uint64_t, uint32_t> last_train_;  // By receiver.
+  std::vector<iovec> vectors_;
+  std::vector<mmsghdr> headers_;
+  std::vector<uint32_t> narrow_routes_;
+  Sent sent_;
+};
+
+}  // namespace tessera::net

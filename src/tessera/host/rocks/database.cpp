@@ -1,0 +1,320 @@
+#include "tessera/host/rocks/database.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <future>
+
+#include "tessera/base/codec.h"
+#include "tessera/base/prefetch.h"
+#include "tessera/host/rocks/checksums.h"
+#include "tessera/host/rocks/files.h"
+#include "tessera/host/rocks/status.h"
+#include "tessera/host/rocks/view.h"
+
+namespace tessera::store {
+namespace {
+
+// Covers the keys and values of the store, the results and the inventory.
+constexpr uint32_t kFormatVersion = 3;
+// Global: the format version, then a Header.
+constexpr Table kHeader = 255;
+
+struct Header {
+  std::optional<Bytes> meta;
+  bool holds_shredded =
+      true;  // The files may. Format 1 ends before this, and kept what it archived.
+};
+// Once sorted, a batch's writes are scattered over its memory.
+constexpr size_t kWritesAhead = 8;
+// A start reads the tables and the newest blob files again, to load the state. So this much of
+// them is verified through the page cache.
+constexpr uint64_t kCachedBytes = 256 * kMiB;
+// With the log's, that makes three reads under way. More would hold up other replicas on the disk.
+constexpr size_t kVerifyingThreads = 2;
+
+std::unique_ptr<rocksdb::DB> open(const std::filesystem::path& directory,
+                                  const rocksdb::Options& options) {
+  rocksdb::DB* db = nullptr;
+  throw_if_failed(rocksdb::DB::Open(options, directory, &db));
+  return std::unique_ptr<rocksdb::DB>(db);
+}
+
+// One write goes to one memtable, and one edit of the manifest records its flush. That is what
+// makes a checkpoint atomic without a write-ahead log.
+void write_durably(rocksdb::DB& db, rocksdb::WriteBatch& writes, const Header& header) {
+  throw_if_failed(
+      writes.Put(slice_of(Key::global(kHeader).bytes()), slice_of(encode(kFormatVersion, header))));
+  rocksdb::WriteOptions unlogged;
+  unlogged.disableWAL = true;
+  throw_if_failed(db.Write(unlogged, &writes));
+  rocksdb::FlushOptions at_once;
+  at_once.allow_write_stall = true;
+  throw_if_failed(db.Flush(at_once));
+}
+
+Header read_header(rocksdb::DB& db) {
+  std::string bytes;
+  throw_if_failed(db.Get({}, slice_of(Key::global(kHeader).bytes()), &bytes));
+  Reader reader(bytes_of(bytes));
+  uint32_t version = 0;
+  if (reader.get(version) && version > kFormatVersion) {
+    throw DiskError("the checkpoint has format version " + std::to_string(version) +
+                    ", and this program reads up to version " + std::to_string(kFormatVersion));
+  }
+  Header header;
+  if (!(version == 1 ? reader.get(header.meta) : reader.get(header))) {
+    throw Damaged("the checkpoint's header is malformed");
+  }
+  return header;
+}
+
+using Writes = std::vector<const Batch::Write*>;
+
+// A commit's writes, without those that a drop follows. Writes to one key keep their order.
+struct Sorted {
+  Writes drops;
+  std::vector<Writes> bulk;  // By event.
+  Writes others;
+  size_t other_bytes = 0;
+};
+
+// A table's keys mostly come in order, but the events' are interleaved, and the memtable takes keys
+// much faster in order.
+Sorted sort_by_table(std::span<const Batch* const> batches) {
+  struct Placed {
+    __uint128_t prefix;  // The key's first bytes, as far as its table.
+    const Batch::Write* write;
+  };
+  Sorted sorted;
+  std::vector<Placed> others;
+  absl::flat_hash_map<uint64_t, Writes> bulk;
+  absl::flat_hash_map<uint64_t, size_t> dropped_before;  // A place in `others`.
+  for (const Batch* batch : batches) {
+    for (const auto* write = batch->first(); write != nullptr; write = write->next) {
+      const ByteView key = bytes_of(write->key());
+      if (write->action == Batch::Action::kErasePrefix) {
+        sorted.drops.push_back(write);
+        bulk.erase(number_in(key, 1));
+        dropped_before[number_in(key, 1)] = others.size();
+      } else if (is_bulk(write->key())) {
+        bulk[number_in(key, 1)].push_back(write);
+      } else {
+        __uint128_t prefix = 0;
+        for (size_t at = 0; at <= Key::kEventBytes; ++at) {
+          prefix = prefix << 8 | (at < key.size() ? key[at] : 0);
+        }
+        others.push_back({prefix, write});
+        sorted.other_bytes += sizeof *write + write->key_size + write->value_size;
+      }
+    }
+  }
+  for (size_t at = 0; at < others.size() && !dropped_before.empty(); ++at) {
+    const bool global = others[at].prefix >> 8 * Key::kEventBytes == 0;
+    const auto drop = dropped_before.find(static_cast<uint64_t>(others[at].prefix >> 8));
+    if (!global && drop != dropped_before.end() && at < drop->second) others[at].write = nullptr;
+  }
+  std::ranges::stable_sort(others, {}, &Placed::prefix);
+  for (const Placed& placed : others) {
+    if (placed.write != nullptr) sorted.others.push_back(placed.write);
+  }
+  for (auto& [event, writes] : bulk) sorted.bulk.push_back(std::move(writes));
+  std::ranges::sort(sorted.bulk, {}, [](const Writes& writes) { return writes[0]->key(); });
+  return sorted;
+}
+
+// Left to itself the buffer would double, and it is the largest that a replica has.
+void make_room(rocksdb::WriteBatch& batch, size_t bytes) {
+  if (batch.Data().capacity() >= bytes) return;
+  batch = rocksdb::WriteBatch();  // First, so that the new buffer can take the old one's place.
+  batch = rocksdb::WriteBatch(bytes + bytes / 4);
+}
+
+void add(const Writes& writes, rocksdb::WriteBatch& batch) {
+  for (size_t at = 0; at < writes.size(); ++at) {
+    prefetch(writes[std::min(at + kWritesAhead, writes.size() - 1)], 2 * kCacheLineBytes);
+    const Batch::Write& write = *writes[at];
+    throw_if_failed(write.action == Batch::Action::kPut ? batch.Put(write.key(), write.value())
+                                                        : batch.Delete(write.key()));
+  }
+}
+
+// RocksDB's files never change, but for the manifest, which only grows. So holding off their
+// deletion freezes a checkpoint without copying it.
+class KeptFiles {
+ public:
+  explicit KeptFiles(rocksdb::DB& db) : db_(db) { throw_if_failed(db_.DisableFileDeletions()); }
+  KeptFiles(const KeptFiles&) = delete;
+  KeptFiles& operator=(const KeptFiles&) = delete;
+  ~KeptFiles() { db_.EnableFileDeletions(/*force=*/false).PermitUncheckedError(); }
+
+ private:
+  rocksdb::DB& db_;
+};
+
+class RocksExport final : public Export {
+ public:
+  RocksExport(std::shared_ptr<rocksdb::DB> db, const Volumes& volumes, std::string name_prefix)
+      : db_(std::move(db)), volumes_(volumes.pin()), name_prefix_(std::move(name_prefix)) {
+    for (const auto& [number, volume] : volumes.list()) {
+      snapshot_.files.push_back(
+          {name_prefix_ + volume_path({}, number).string(), volume.size, true});
+    }
+  }
+
+  void list(Bytes meta) {
+    snapshot_.meta = std::move(meta);
+    std::vector<std::string> paths;
+    uint64_t manifest_size = 0;
+    throw_if_failed(db_->GetLiveFiles(paths, &manifest_size, /*flush_memtable=*/false));
+    for (const std::filesystem::path path : paths) {
+      const std::string name = path.filename();
+      if (!is_data_file(name) && !is_manifest(name)) continue;
+      const uint64_t size = is_data_file(name) ? size_of(path_of(name)) : manifest_size;
+      snapshot_.files.push_back({name_prefix_ + name, size, is_data_file(name)});
+    }
+  }
+
+  [[nodiscard]] const Snapshot& snapshot() const override { return snapshot_; }
+
+  [[nodiscard]] Bytes read(const std::string& file, uint64_t offset, uint32_t size) const override {
+    const std::lock_guard lock(mutex_);
+    return copy_of(reader_.read(path_of(file.substr(name_prefix_.size())), offset, size));
+  }
+
+ private:
+  [[nodiscard]] std::string path_of(const std::string& name) const {
+    return db_->GetName() + "/" + name;
+  }
+
+  std::shared_ptr<rocksdb::DB> db_;
+  KeptFiles kept_{*db_};
+  Janitor::Pin volumes_;
+  std::string name_prefix_;
+  Snapshot snapshot_;
+  mutable std::mutex mutex_;
+  mutable DirectReader reader_{kReadPieceBytes};
+};
+
+}  // namespace
+
+Database::Database(std::filesystem::path directory, std::shared_ptr<const Tuning> tuning)
+    : directory_(std::move(directory)), tuning_(std::move(tuning)) {
+  if (!std::filesystem::exists(directory_ / "CURRENT")) {
+    throw Damaged("the checkpoint is damaged: " + directory_.string() + " has no CURRENT file");
+  }
+  db_ = open(directory_, tuning_->options());
+  volumes_.emplace(*db_, tuning_->choices().hold_unsynced_writes);
+  reclaimer_.emplace(*db_);
+}
+
+Database::~Database() {
+  reclaimer_.reset();
+  volumes_.reset();
+  db_ = nullptr;
+  std::error_code ignored;  // The next start removes what is left.
+  if (doomed_) std::filesystem::remove_all(directory_, ignored);
+}
+
+void Database::create(const std::filesystem::path& directory, const Tuning& tuning) {
+  rocksdb::Options options = tuning.options();
+  options.create_if_missing = true;
+  rocksdb::WriteBatch writes;
+  write_durably(*open(directory, options), writes, {.holds_shredded = false});
+}
+
+Janitor::Chores Database::verify() {
+  const KeptFiles kept(*db_);
+  std::vector<rocksdb::LiveFileStorageInfo> files;
+  throw_if_failed(db_->GetLiveFilesStorageInfo(
+      {.include_checksum_info = true, .wal_size_for_flush = UINT64_MAX}, &files));
+  std::erase_if(files, [](const auto& file) {
+    return !is_data_file(file.relative_filename) || file.file_checksum.empty();
+  });
+  std::ranges::sort(files, std::greater(), [](const auto& file) {
+    return std::pair(file.file_type == rocksdb::kTableFile, file.file_number);
+  });
+
+  std::vector<std::function<void(DirectReader&)>> checks;
+  for (uint64_t before = 0; const auto& file : files) {
+    checks.emplace_back([this, &file, cached = before < kCachedBytes](DirectReader& direct) {
+      const std::filesystem::path path = directory_ / file.relative_filename;
+      if (xxh3_of_file(path, cached ? nullptr : &direct) != file.file_checksum) {
+        throw Damaged("the checkpoint is damaged: " + path.string() + " has the wrong checksum");
+      }
+    });
+    before += file.size;
+  }
+  Janitor::Chores unwiped;
+  for (const auto& [volume, unused] : volumes_->list()) {
+    checks.emplace_back([this, number = volume, &places = unwiped.wipes[volume]](auto& direct) {
+      places = volumes_->verify(number, direct);
+    });
+  }
+
+  std::atomic<size_t> next = 0;
+  std::array<std::future<void>, kVerifyingThreads> threads;
+  for (std::future<void>& thread : threads) {
+    thread = std::async(std::launch::async, [&] {
+      DirectReader direct(kReadPieceBytes);
+      for (size_t at = next++; at < checks.size(); at = next++) checks[at](direct);
+    });
+  }
+  for (std::future<void>& thread : threads) thread.get();
+  std::erase_if(unwiped.wipes, [](const auto& volume) { return volume.second.empty(); });
+  return unwiped;
+}
+
+void Database::commit(std::span<const Batch* const> batches, ByteView meta) {
+  count_nothing();
+  const Sorted sorted = sort_by_table(batches);
+  writes_.Clear();
+  make_room(writes_, sorted.other_bytes);
+  for (const Batch::Write* drop : sorted.drops) {
+    const uint64_t event = number_in(bytes_of(drop->key()), 1);
+    const std::string end = end_of_prefix(drop->key());
+    reclaimer_->before_erase({drop->key(), end});
+    throw_if_failed(writes_.DeleteRange(drop->key(), end));
+    throw_if_failed(writes_.Put(slice_of(Key::global(kDroppedTable).add(event).bytes()), {}));
+    volumes_->drop(event, writes_);
+  }
+  add(volumes_->write(sorted.bulk, writes_), writes_);
+  add(sorted.others, writes_);
+  const bool shreds = std::ranges::any_of(batches, &Batch::shreds);
+  write_durably(*db_, writes_, {copy_of(meta), shreds || reclaimer_->holds_shredded()});
+  if (shreds) reclaimer_->note_shredded();
+  reclaimer_->after_commit();
+  volumes_->after_commit();
+}
+
+void Database::resume(const Janitor::Chores& unwiped) {
+  if (read_header(*db_).holds_shredded) reclaimer_->note_shredded();
+  came_unwiped_ = !unwiped.wipes.empty();
+  volumes_->resume(unwiped);
+}
+
+bool Database::purge() {
+  volumes_->finish_chores();
+  Header header = read_header(*db_);
+  if (!std::exchange(header.holds_shredded, false)) return std::exchange(came_unwiped_, false);
+  came_unwiped_ = false;
+  reclaimer_->rewrite_now();
+  writes_.Clear();
+  write_durably(*db_, writes_, header);
+  return true;
+}
+
+std::optional<Bytes> Database::meta() const { return read_header(*db_).meta; }
+
+std::shared_ptr<const View> Database::view() {
+  return view_of({shared_from_this(), db_.get()}, volumes_->pin());
+}
+
+std::shared_ptr<const Export> Database::export_files(const std::string& name_prefix) {
+  auto frozen = std::make_shared<RocksExport>(
+      std::shared_ptr<rocksdb::DB>(shared_from_this(), db_.get()), *volumes_, name_prefix);
+  frozen->list(meta().value_or(Bytes()));
+  return frozen;
+}
+
+}  // namespace tessera::store

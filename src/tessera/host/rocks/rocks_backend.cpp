@@ -1,0 +1,209 @@
+// The directory holds "staged", and RocksDB directories named by number. The highest is the state.
+// Both the first and each installed one are built in "staged", then renamed.
+#include "tessera/host/rocks/rocks_backend.h"
+
+#include <charconv>
+#include <future>
+#include <mutex>
+#include <set>
+
+#include "tessera/host/rocks/database.h"
+#include "tessera/host/rocks/files.h"
+
+namespace tessera::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+// An exported name is the directory's number, a dash and RocksDB's name, since file numbers repeat
+// after an install. Gives the last part, or nothing for any other name.
+std::optional<std::string> rocks_name_of(const std::string& exported) {
+  const size_t dash = exported.find_first_not_of("0123456789");
+  if (dash == 0 || dash > 20 || exported[dash] != '-') return std::nullopt;
+  std::string name = exported.substr(dash + 1);
+  if (!is_data_file(name) && !is_manifest(name)) return std::nullopt;
+  return name;
+}
+
+std::set<uint64_t> generations_in(const fs::path& directory) {
+  std::set<uint64_t> generations;
+  for (const auto& entry : fs::directory_iterator(directory)) {
+    const std::string name = entry.path().filename();
+    uint64_t number = 0;
+    std::from_chars(name.data(), name.data() + name.size(), number);
+    if (name == std::to_string(number)) generations.insert(number);
+  }
+  return generations;
+}
+
+class RocksBackend final : public Backend {
+ public:
+  RocksBackend(const fs::path& directory, const RocksOptions& options)
+      : directory_(fs::absolute(directory)) {
+    if (fs::create_directories(directory_)) sync_path(directory_ / "..");
+    keep_private(directory_);
+    tuning_ = std::make_shared<Tuning>(directory_, options);
+    const std::set<uint64_t> generations = generations_in(directory_);
+    if (generations.empty()) {
+      fs::remove_all(staged());
+      Database::create(staged(), *tuning_);
+      promote_staged();
+    } else {
+      sync_path(directory_);  // The last run may have died just after a rename.
+      generation_ = *generations.rbegin();
+      database_ = std::make_shared<Database>(path_of(generation_), tuning_);
+    }
+    publish();
+  }
+
+  Janitor::Chores verify() { return database_->verify(); }
+
+  void remove_leftovers(const Janitor::Chores& unwiped) {
+    for (const uint64_t old : generations_in(directory_)) {
+      if (old != generation_) fs::remove_all(path_of(old));
+    }
+    fs::remove_all(staged());
+    database_->resume(unwiped);
+  }
+
+  [[nodiscard]] std::optional<Bytes> meta() const override {
+    const std::lock_guard lock(published_mutex_);
+    return meta_;
+  }
+
+  [[nodiscard]] std::shared_ptr<const View> view() const override {
+    const std::lock_guard lock(published_mutex_);
+    return view_;
+  }
+
+  void commit(std::span<const Batch* const> batches, ByteView meta) override {
+    const std::lock_guard lock(database_mutex_);
+    reporting_disk_errors([&] { database_->commit(batches, meta); });
+    publish();
+  }
+
+  [[nodiscard]] std::shared_ptr<const Export> export_newest() override {
+    const std::lock_guard lock(database_mutex_);
+    return database_->export_files(std::to_string(generation_) + "-");
+  }
+
+  bool purge() override {
+    const std::lock_guard lock(database_mutex_);
+    return database_->purge();
+  }
+
+  void discard_staged() override {
+    const std::lock_guard lock(staged_mutex_);
+    reporting_disk_errors([&] { fs::remove_all(staged()); });
+  }
+
+  void stage(const std::string& file, uint64_t offset, ByteView bytes) override {
+    if (!rocks_name_of(file)) return;
+    const std::lock_guard lock(staged_mutex_);
+    reporting_disk_errors([&] { fs::create_directory(staged()); });
+    write_at(staged() / file, offset, bytes);
+  }
+
+  [[nodiscard]] bool install(const Snapshot& snapshot) override {
+    const std::scoped_lock lock(staged_mutex_, database_mutex_);
+    return reporting_disk_errors([&] {
+      auto unwiped = arrange_staged(snapshot) ? verify_staged(snapshot) : std::nullopt;
+      if (!unwiped) {
+        fs::remove_all(staged());
+        return false;
+      }
+      promote_staged();
+      database_->resume(*unwiped);
+      publish();
+      return true;
+    });
+  }
+
+ private:
+  [[nodiscard]] fs::path staged() const { return directory_ / "staged"; }
+  [[nodiscard]] fs::path path_of(uint64_t generation) const {
+    return directory_ / std::to_string(generation);
+  }
+
+  // Turns the staged files into a synced RocksDB directory. False if one is missing.
+  bool arrange_staged(const Snapshot& snapshot) {
+    std::set<std::string> kept;
+    std::string manifest;
+    for (const SnapshotFile& file : snapshot.files) {
+      const auto name = rocks_name_of(file.name);
+      const fs::path path = staged() / file.name;
+      if (!name || !fs::exists(path) || fs::file_size(path) < file.size) return false;
+      fs::resize_file(path, file.size);
+      sync_path(path);
+      fs::rename(path, staged() / *name);
+      kept.insert(*name);
+      if (is_manifest(*name)) manifest = *name;
+    }
+    if (manifest.empty()) return false;
+    for (const auto& entry : fs::directory_iterator(staged())) {
+      if (!kept.contains(entry.path().filename())) fs::remove(entry.path());
+    }
+    write_at(staged() / "CURRENT", 0, bytes_of(manifest + "\n"));
+    sync_path(staged() / "CURRENT");
+    return true;
+  }
+
+  // Empty if they are damaged.
+  std::optional<Janitor::Chores> verify_staged(const Snapshot& snapshot) {
+    try {
+      Database candidate(staged(), tuning_);
+      Janitor::Chores unwiped = candidate.verify();
+      // RocksDB takes a damaged end of the manifest for a torn write, and opens an older state.
+      if (candidate.meta().value_or(Bytes()) != snapshot.meta) return std::nullopt;
+      return unwiped;
+    } catch (const Damaged&) {
+      return std::nullopt;
+    }
+  }
+
+  void promote_staged() {
+    keep_private(staged());
+    sync_path(staged());
+    fs::rename(staged(), path_of(++generation_));
+    sync_path(directory_);
+    if (database_) database_->remove_when_closed();
+    database_ = std::make_shared<Database>(path_of(generation_), tuning_);
+  }
+
+  void publish() {
+    auto meta = database_->meta();
+    auto view = database_->view();
+    const std::lock_guard lock(published_mutex_);
+    meta_.swap(meta);
+    view_.swap(view);
+  }
+
+  const fs::path directory_;
+  std::shared_ptr<const Tuning> tuning_;
+
+  std::mutex staged_mutex_;
+
+  std::mutex database_mutex_;  // Held for a whole commit, export or install.
+  uint64_t generation_ = 0;
+  std::shared_ptr<Database> database_;
+
+  mutable std::mutex published_mutex_;  // Never held while waiting for the disk.
+  std::optional<Bytes> meta_;
+  std::shared_ptr<const View> view_;
+};
+
+}  // namespace
+
+std::shared_ptr<Backend> open_rocks_backend(const fs::path& directory, const RocksOptions& options,
+                                            const BackendReader& meanwhile) {
+  const auto backend =
+      reporting_disk_errors([&] { return std::make_shared<RocksBackend>(directory, options); });
+  std::future<Janitor::Chores> verified = std::async(std::launch::async, [&] {
+    return options.verify_at_open ? backend->verify() : Janitor::Chores();
+  });
+  if (meanwhile) meanwhile(backend);
+  reporting_disk_errors([&] { backend->remove_leftovers(verified.get()); });
+  return backend;
+}
+
+}  // namespace tessera::store

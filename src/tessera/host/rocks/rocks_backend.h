@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+
+#include "tessera/tickets/store/backend.h"
+
+namespace tessera::store {
+
+struct RocksOptions {
+  // Filled as it is used, so an idle replica pays nothing for it.
+  size_t cache_bytes = 64 * kMiB;
+  // Reads every file and checks its checksum at open. Otherwise damage shows when it is read.
+  bool verify_at_open = true;
+  // Keeps flushes and compactions out of the page cache, where the file system allows. It spares
+  // the first touch of that memory, but an old result's first read then waits for the disk.
+  bool direct_writes = true;
+  // For power-cut tests: file contents stay in the process until synced, so kill -9 loses them.
+  bool hold_unsynced_writes = false;
+};
+
+using BackendReader = std::function<void(const std::shared_ptr<Backend>&)>;
+
+// Opens the checkpoints in `directory`, which is this backend's alone, or starts empty if it is
+// absent or empty. Discards what was staged. Throws Damaged or DiskError. `meanwhile` runs on the
+// caller's thread while the files are being verified, and may only read the backend.
+std::shared_ptr<Backend> open_rocks_backend(const std::filesystem::path& directory,
+                                            const RocksOptions& options = {},
+                                            const BackendReader& meanwhile = {});
+
+}  // namespace tessera::store

@@ -1,0 +1,201 @@
+#include "tessera/host/rocks/volumes.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "tessera/base/codec.h"
+#include "tessera/base/prefetch.h"
+#include "tessera/host/rocks/status.h"
+
+namespace tessera::store {
+namespace {
+
+// A file's write and sync cost about as much as RocksDB takes for 40 values of 1 KB.
+constexpr uint64_t kLeastAppendBytes = 64 * kKiB;
+// Each takes three operations of the disk, which may have only a few thousand a second.
+constexpr size_t kMaxAppendsPerCommit = 256;
+// Erasing one value copies its volume.
+constexpr uint64_t kVolumeBytes = 16 * kMiB;
+// So a run's record is no large value, and a scan reads a run in one piece.
+constexpr size_t kRunValues = 128;
+constexpr uint64_t kRunBytes = 256 * kKiB;
+
+uint64_t event_of(const Batch::Write* write) { return number_in(bytes_of(write->key()), 1); }
+uint64_t number_of(const Batch::Write* write) {
+  return number_in(bytes_of(write->key()), Key::kEventBytes + 1);
+}
+
+bool all_zero(ByteView bytes) { return std::ranges::count(bytes, 0) == std::ssize(bytes); }
+
+void save(uint64_t event, const Run& run, rocksdb::WriteBatch& batch) {
+  throw_if_failed(batch.Put(key_of_run(event, run.last()), slice_of(encode(run))));
+}
+
+}  // namespace
+
+Volumes::Volumes(rocksdb::DB& db, bool hold_unsynced_writes)
+    : db_(db), directory_(db.GetName()), writer_(hold_unsynced_writes), janitor_(directory_) {
+  scan_all_runs(db_, [&](uint64_t event, const Run& run) {
+    Owned& owned = events_[event];
+    owned.highest = run.last();
+    if (first_numbers_.emplace(run.volume, run.first).second) owned.volumes.push_back(run.volume);
+    volumes_[run.volume] = {event, round_up(run.offset_of(run.last() + 1), OpenFile::kBlockBytes)};
+    newest_ = std::max(newest_, run.volume);
+    return true;
+  });
+}
+
+std::vector<Janitor::Place> Volumes::verify(uint64_t volume, DirectReader& reader) const {
+  const std::filesystem::path path = volume_path(directory_, volume);
+  std::vector<Janitor::Place> unwiped;
+  uint64_t at = 0;
+  const auto pass_padding = [&](uint64_t end) {
+    if (end > at && !all_zero(reader.read(path, at, end - at))) {
+      throw Damaged("the checkpoint is damaged: " + path.string() + " has stray bytes");
+    }
+    at = end;
+  };
+  const auto check = [&](uint64_t event, const Run& run) {
+    if (run.volume != volume) return false;
+    pass_padding(run.offset);
+    ByteView rest = reader.read(path, at, run.offset_of(run.last() + 1) - at);
+    for (uint64_t number = run.first; const Run::Value value : run.values) {
+      const ByteView stored = rest.first(value.stored_bytes());
+      if (!value.struck()) checked_value(event, number, stored);
+      if (value.struck() && !all_zero(stored)) unwiped.push_back({at, stored.size()});
+      rest = rest.subspan(stored.size());
+      at += stored.size();
+      ++number;
+    }
+    return true;
+  };
+  scan_runs(db_, nullptr, volumes_.at(volume).event, first_numbers_.at(volume), check);
+  pass_padding(volumes_.at(volume).size);
+  return unwiped;
+}
+
+void Volumes::resume(const Janitor::Chores& unwiped) {
+  first_numbers_ = {};
+  for (const auto& file : std::filesystem::directory_iterator(directory_)) {
+    const std::string name = file.path().filename();
+    if (!name.ends_with(kVolumeSuffix)) continue;
+    uint64_t number = 0;
+    std::from_chars(name.data(), name.data() + name.size(), number);
+    if (const auto known = volumes_.find(number); known == volumes_.end()) {
+      std::filesystem::remove(file);
+    } else if (file.file_size() > known->second.size) {
+      std::filesystem::resize_file(file, known->second.size);
+    }
+  }
+  janitor_.add_due(unwiped);
+}
+
+void Volumes::drop(uint64_t event, rocksdb::WriteBatch& batch) {
+  const auto owned = events_.extract(event);
+  if (!owned) return;
+  scan_runs(db_, nullptr, event, 0, [&](uint64_t /*event*/, const Run& run) {
+    throw_if_failed(batch.Delete(key_of_run(event, run.last())));
+    return true;
+  });
+  for (const uint64_t volume : owned.mapped().volumes) {
+    volumes_.erase(volume);
+    chores_.deletions.push_back(volume);
+  }
+}
+
+void Volumes::strike(Run& run, uint64_t number) {
+  Run::Value& value = run.values[number - run.first];
+  if (value.struck()) return;
+  ++value.code;
+  chores_.wipes[run.volume].push_back({run.offset_of(number), value.stored_bytes()});
+  volumes_.at(run.volume).sealed = true;  // The janitor will replace the file.
+}
+
+// A value in a run hides any that RocksDB has under its key. So whatever replaces it strikes it.
+Volumes::Fresh Volumes::sift(const Writes& writes, std::vector<const Batch::Write*>& rest,
+                             rocksdb::WriteBatch& batch) {
+  Fresh fresh{event_of(writes[0]), 0, writes};
+  if (!std::ranges::is_sorted(writes, {}, number_of)) {
+    std::ranges::stable_sort(fresh.puts, {}, number_of);
+  }
+  const auto owned = events_.find(fresh.event);
+  std::optional<Run> struck;
+  size_t kept = 0;
+  for (size_t at = 0; at < fresh.puts.size(); ++at) {
+    const Batch::Write* const write = fresh.puts[at];
+    const uint64_t number = number_of(write);
+    const bool is_put = write->action == Batch::Action::kPut;
+    if (is_put && at + 1 < fresh.puts.size() && number_of(fresh.puts[at + 1]) == number) continue;
+    const bool may_be_in_run = owned != events_.end() && number <= owned->second.highest;
+    if (is_put && !may_be_in_run) {
+      fresh.puts[kept++] = write;
+      fresh.bytes += write->value_size;
+      continue;
+    }
+    rest.push_back(write);
+    if (!may_be_in_run) continue;
+    if (struck && struck->last() < number) save(fresh.event, *std::exchange(struck, {}), batch);
+    if (!struck) struck = find_run(db_, nullptr, fresh.event, number);
+    if (struck) strike(*struck, number);
+  }
+  if (struck) save(fresh.event, *struck, batch);
+  fresh.puts.resize(kept);
+  return fresh;
+}
+
+uint64_t Volumes::open_volume(uint64_t event) {
+  std::vector<uint64_t>& owned = events_[event].volumes;
+  if (owned.empty() || volumes_.at(owned.back()).sealed) {
+    owned.push_back(++newest_);
+    volumes_[newest_] = {.event = event, .sealed = false};
+  }
+  Volume& volume = volumes_.at(owned.back());
+  writer_.begin(volume_path(directory_, owned.back()), volume.size);
+  return owned.back();
+}
+
+void Volumes::append(const Fresh& fresh, rocksdb::WriteBatch& batch) {
+  for (auto next = fresh.puts.begin(); next != fresh.puts.end();) {
+    const uint64_t serial = open_volume(fresh.event);
+    Volume& volume = volumes_.at(serial);
+    while (next != fresh.puts.end() && volume.size < kVolumeBytes) {
+      Run run{serial, volume.size, number_of(*next)};
+      do {
+        if (next + 1 != fresh.puts.end()) prefetch(next[1], kKiB);
+        const ByteView value = bytes_of((*next)->value());
+        const Checksum checksum = checksum_of_value(fresh.event, number_of(*next), value);
+        writer_.append(value);
+        writer_.append({reinterpret_cast<const uint8_t*>(&checksum), sizeof checksum});
+        volume.size += run.values.emplace_back(Run::Value{2 * (*next)->value_size}).stored_bytes();
+      } while (++next != fresh.puts.end() && number_of(*next) == run.last() + 1 &&
+               run.values.size() < kRunValues && volume.size - run.offset < kRunBytes);
+      save(fresh.event, run, batch);
+    }
+    volume.size = round_up(volume.size, OpenFile::kBlockBytes);
+    volume.sealed = volume.size >= kVolumeBytes;
+  }
+  events_[fresh.event].highest = number_of(fresh.puts.back());
+}
+
+std::vector<const Batch::Write*> Volumes::write(std::span<const Writes> events,
+                                                rocksdb::WriteBatch& batch) {
+  std::vector<const Batch::Write*> rest;
+  std::vector<Fresh> all;
+  for (const Writes& writes : events) all.push_back(sift(writes, rest, batch));
+  std::ranges::stable_sort(all, std::greater(), [](const Fresh& fresh) {
+    return fresh.bytes < kLeastAppendBytes ? 0 : fresh.bytes;
+  });
+  const uint64_t newest_before = newest_;
+  for (size_t rank = 0; rank < all.size(); ++rank) {
+    if (rank < kMaxAppendsPerCommit && all[rank].bytes >= kLeastAppendBytes) {
+      append(all[rank], batch);
+    } else {
+      rest.insert(rest.end(), all[rank].puts.begin(), all[rank].puts.end());
+    }
+  }
+  writer_.sync();
+  if (newest_ != newest_before) sync_path(directory_);
+  return rest;
+}
+
+}  // namespace tessera::store

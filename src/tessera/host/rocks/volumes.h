@@ -1,0 +1,74 @@
+// A busy event's bulk values go to files of its own. A checkpoint writes each value there once, no
+// compaction moves it, and dropping the event deletes the files.
+#pragma once
+
+#include "tessera/host/rocks/janitor.h"
+#include "tessera/host/rocks/run.h"
+#include "tessera/host/rocks/volume_writer.h"
+#include "tessera/tickets/store/batch.h"
+
+namespace tessera::store {
+
+// One database's volumes. Which there are follows from its runs, so they change with its commits.
+// One thread at a time calls it, but any may verify.
+class Volumes {
+ public:
+  struct Volume {
+    uint64_t event = 0;
+    uint64_t size = 0;
+    bool sealed = true;  // Nothing more is appended.
+  };
+  // All that a commit does to one event's bulk table, in order.
+  using Writes = std::vector<const Batch::Write*>;
+
+  Volumes(rocksdb::DB& db, bool hold_unsynced_writes);
+
+  // By number, from 1.
+  [[nodiscard]] const std::map<uint64_t, Volume>& list() const { return volumes_; }
+  // Keeps readable all that a view made now can see.
+  [[nodiscard]] Janitor::Pin pin() const { return janitor_.pin(); }
+
+  // Throws Damaged unless the volume is as it was written. Returns the struck places that have not
+  // been zeroed.
+  std::vector<Janitor::Place> verify(uint64_t volume, DirectReader& reader) const;
+  // Removes what a commit or the janitor left half done, and has the janitor go on.
+  void resume(const Janitor::Chores& unwiped);
+  void finish_chores() { janitor_.finish(); }
+
+  // A commit first drops, then writes, then makes `batch` durable, and then says so.
+  void drop(uint64_t event, rocksdb::WriteBatch& batch);
+  // Returns the writes that RocksDB must take itself.
+  std::vector<const Batch::Write*> write(std::span<const Writes> events,
+                                         rocksdb::WriteBatch& batch);
+  void after_commit() { janitor_.add(std::exchange(chores_, {})); }
+
+ private:
+  struct Owned {
+    uint64_t highest = 0;  // Of its runs' numbers.
+    std::vector<uint64_t> volumes;
+  };
+  // The puts of one event that could be appended.
+  struct Fresh {
+    uint64_t event = 0;
+    uint64_t bytes = 0;
+    std::vector<const Batch::Write*> puts;
+  };
+
+  Fresh sift(const Writes& writes, std::vector<const Batch::Write*>& rest,
+             rocksdb::WriteBatch& batch);
+  void strike(Run& run, uint64_t number);
+  void append(const Fresh& fresh, rocksdb::WriteBatch& batch);
+  uint64_t open_volume(uint64_t event);
+
+  rocksdb::DB& db_;
+  std::filesystem::path directory_;
+  std::map<uint64_t, Volume> volumes_;
+  std::map<uint64_t, Owned> events_;
+  std::map<uint64_t, uint64_t> first_numbers_;  // By volume. Only until resume.
+  uint64_t newest_ = 0;
+  VolumeWriter writer_;
+  Janitor::Chores chores_;  // Of the commit under way.
+  Janitor janitor_;
+};
+
+}  // namespace tessera::store

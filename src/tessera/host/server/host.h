@@ -1,0 +1,21 @@
+#pragma once
+
+#include "tessera/host/server/monitor.h"
+#include "tessera/host/server/whereabouts.h"
+#include "tessera/host/storage/data_directory.h"
+#include "tessera/host/storage/real_disk.h"
+
+namespace tessera::server {
+
+// What lasts as long as the process, through any number of rejoins.
+struct Host {
+  const Options& options;
+  Whereabouts& whereabouts;
+  storage::RealDisk& disk;
+  storage::DataDirectory& directory;
+  StatusBoard& board;
+  int stop_fd = -1;  // Readable once the process has been told to stop.
+  uint64_t rejoins = 0;
+};
+
+}  // namespace tessera::server

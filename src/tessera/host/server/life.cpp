@@ -1,0 +1,169 @@
+#include "tessera/host/server/life.h"
+
+#include <spdlog/spdlog.h>
+
+#include "tessera/host/admin/names.h"
+#include "tessera/host/os/priority.h"
+namespace tessera::server {
+namespace {
+
+// A group with no other leader to offer must not hold up a stop.
+constexpr Duration kLongestDrain = 2s;
+constexpr Duration kStatusPeriod = 250ms;
+// Waking for each body costs more than reading it, and costs its sender too.
+constexpr Duration kLongestBodyWait = 1ms;
+
+void log_divergence(std::string_view reason) {
+  spdlog::error("stopped answering, and keeps its files until an operator has decided: {}", reason);
+}
+
+}  // namespace
+
+Life::Life(const Host& host, Link& link, Recovered recovered)
+    : host_(host),
+      link_(link),
+      machine_(std::move(recovered.backend), {std::move(recovered.service), recovered.checkpoint},
+               mailbox_),
+      log_(std::move(recovered.log), log_callbacks()),
+      replica_({host.options.replica, host.directory.incarnation(), link_.run()},
+               host.options.cluster.settings,
+               {link_, host.whereabouts, log_, machine_, machine_, *this},
+               std::move(recovered.recovery), net::now()),
+      desk_(host, link_, machine_, replica_) {
+  link_.set_peers(replica_.report().addresses);
+  if (const std::optional<std::string>& reason = host.directory.divergence()) {
+    replica_.stay_stopped(*reason);
+    log_divergence(*reason);
+  } else {
+    spdlog::info("serving");
+  }
+}
+
+Life::~Life() {
+  host_.disk.set_sync_delay({});  // Or the log would wait for an injected hang.
+  machine_.stop();                // Jobs may point into the replica.
+}
+
+storage::ThreadedLog::Callbacks Life::log_callbacks() {
+  return {.synced =
+              [this](WriteId write, Duration mark_wait) {
+                mailbox_.post([this, write, mark_wait] { replica_.on_synced(write, mark_wait); });
+              },
+          .failed =
+              [this](const std::string& error) {
+                mailbox_.post([error] { throw storage::DiskError(error); });
+              },
+          .began = [this] { hasten(); }};
+}
+
+void Life::hasten() const {
+  // A replica that rejoins begins a new life on the same thread.
+  thread_local bool done = false;
+  if (!std::exchange(done, true)) os::raise_priority(host_.options.cluster.settings.priority);
+}
+
+void Life::run() {
+  net::sharpen_timers();
+  hasten();
+  machine_.on_apply_thread([this] { hasten(); });
+  std::array<pollfd, 4> inputs{{{link_.socket(Link::Port::kData).fd(), POLLIN},
+                                {link_.socket(Link::Port::kControl).fd(), POLLIN},
+                                {host_.stop_fd, POLLIN},
+                                {mailbox_.fd(), POLLIN}}};
+  auto& [data, control, stop, mail] = inputs;
+  Instant stop_by = kNever;
+  Instant publish_at{};
+  for (;;) {
+    const Instant due = turn(data.revents != 0 || data.events == 0, control.revents != 0);
+    const Instant now = net::now();
+    if (now >= stop_by || (stop_by != kNever && replica_.drained())) return;
+    if (now >= publish_at) {
+      publish_status();
+      desk_.tidy(now);
+      link_.set_home(host_.whereabouts.home(), !host_.options.listen_ip);
+      data.fd = link_.socket(Link::Port::kData).fd();
+      control.fd = link_.socket(Link::Port::kControl).fd();
+      publish_at = now + kStatusPeriod;
+    }
+    const bool bodies_wait = link_.has_deep_buffer() && !bodies_left_ && replica_.bodies_can_wait();
+    data.events = bodies_wait ? 0 : POLLIN;
+    const Instant read_by = bodies_wait ? now + kLongestBodyWait : kNever;
+    mailbox_.wait(inputs, std::min({due, read_by, publish_at, stop_by}));
+    if (stop.revents != 0) {
+      spdlog::info("told to stop: passing on leadership and reply duty");
+      stop.fd = -1;
+      stop_by = net::now() + kLongestDrain;
+      replica_.set_time(net::now(), desk_.wall_clock());
+      replica_.drain();
+    }
+  }
+}
+
+Instant Life::turn(bool data_ready, bool control_ready) {
+  const Instant now = net::now();
+  replica_.set_time(now, desk_.wall_clock());
+  const auto deliver = [this, now](const Datagram& datagram) {
+    if (admin::Responder::claims(datagram.message)) {
+      desk_.on_datagram(datagram, now);
+    } else {
+      replica_.on_datagram(datagram);
+    }
+  };
+  // Bodies come first, so that an entry finds the bodies that arrived before it.
+  bodies_left_ = data_ready && link_.receive(Link::Port::kData, deliver);
+  if (control_ready) {
+    // By the turn's clock a status might arrive before it was sent, and all later ones look late.
+    link_.receive(Link::Port::kControl, [&](const Datagram& datagram) {
+      replica_.set_time(net::now(), desk_.wall_clock());
+      deliver(datagram);
+    });
+  }
+  mailbox_.run_tasks();
+
+  const Instant due = replica_.poll();
+  if (rejoin_reason_) throw MustRejoin(*rejoin_reason_);
+  link_.flush(replica_.leads());  // First, since the followers' disks start later than this one.
+  log_.flush();
+  // The one time that this thread waits for the disk. Its peers have been warned by now.
+  if (divergence_) host_.directory.record_divergence(std::move(*divergence_));
+  divergence_.reset();
+  return due;
+}
+
+void Life::publish_status() {
+  admin::Status status = desk_.status();
+  if (status.report.ready && !std::exchange(was_ready_, true)) {
+    spdlog::info("ready, at index {}", number(status.report.applied));
+    machine_.in_background([&directory = host_.directory] { directory.drop_set_aside(); });
+  }
+  link_.set_peers(status.report.addresses);
+  moving_.set_leading(replica_.leads() && status.report.ready);
+  log_problems(status);
+  host_.board.publish(std::move(status));
+}
+
+void Life::log_problems(const admin::Status& status) {
+  std::vector<std::string> problems = status.unresolved;
+  if (!status.file_problem.empty()) problems.push_back(status.file_problem);
+  for (const std::string& problem : problems) {
+    if (std::ranges::count(problems_, problem) == 0) spdlog::warn("{}", problem);
+  }
+  if (problems.empty() && !problems_.empty())
+    spdlog::info("its cluster file and names are sound again");
+  problems_ = std::move(problems);
+}
+
+void Life::role_changed(Role role, Term term, std::string_view reason) {
+  spdlog::info("{} in term {}: {}", admin::name_of(role), static_cast<uint64_t>(term), reason);
+}
+
+void Life::note(std::string_view event) { spdlog::info("{}", event); }
+
+void Life::diverged(std::string_view reason) {
+  log_divergence(reason);
+  divergence_ = reason;
+}
+
+void Life::must_rejoin(std::string_view reason) { rejoin_reason_ = reason; }
+
+}  // namespace tessera::server

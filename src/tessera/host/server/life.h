@@ -1,0 +1,51 @@
+#pragma once
+
+#include "tessera/host/server/moving.h"
+#include "tessera/host/server/operator_desk.h"
+#include "tessera/host/server/recover.h"
+#include "tessera/host/storage/threaded_log.h"
+
+namespace tessera::server {
+
+// One run of the protocol, from recovery until a stop or a rejoin.
+//
+// The calling thread owns the sockets and the replica, and never waits for anything but input.
+// The log's threads and the machine's do all that can block, and report through one mailbox.
+class Life final : private Observer {
+ public:
+  Life(const Host& host, Link& link, Recovered recovered);
+  ~Life() override;
+
+  // Returns after a planned stop. Throws MustRejoin, store::Damaged, or a disk's error.
+  void run();
+
+ private:
+  void role_changed(Role role, Term term, std::string_view reason) override;
+  void note(std::string_view event) override;
+  void must_rejoin(std::string_view reason) override;
+  void diverged(std::string_view reason) override;
+
+  storage::ThreadedLog::Callbacks log_callbacks();
+  // Returns when the next one is due.
+  Instant turn(bool data_ready, bool control_ready);
+  // For each thread that requests wait for.
+  void hasten() const;
+  void publish_status();
+  void log_problems(const admin::Status& status);
+
+  const Host& host_;
+  net::Mailbox mailbox_;
+  Link& link_;
+  std::optional<std::string> rejoin_reason_;
+  std::optional<std::string> divergence_;  // Until it is on the disk.
+  std::vector<std::string> problems_;      // As last logged.
+  bool was_ready_ = false;
+  bool bodies_left_ = false;  // The last turn did not empty the data socket.
+  ThreadedMachine machine_;
+  storage::ThreadedLog log_;
+  replica::Replica replica_;
+  OperatorDesk desk_;
+  Moving moving_{host_, machine_, mailbox_};
+};
+
+}  // namespace tessera::server

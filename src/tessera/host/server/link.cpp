@@ -1,0 +1,168 @@
+#include "tessera/host/server/link.h"
+
+#include <absl/container/inlined_vector.h>
+#include <spdlog/spdlog.h>
+
+#include "tessera/host/admin/responder.h"
+#include "tessera/host/config/address.h"
+
+namespace tessera::server {
+namespace {
+
+// Covers a stall of 60 ms at 500 MB/s.
+constexpr size_t kDataBufferBytes = 32 * kMiB;
+// Repairs and relays' bodies come here too.
+constexpr size_t kControlBufferBytes = 16 * kMiB;
+// Below this, one burst from a few clients overflows it.
+constexpr size_t kAdvisedBufferBytes = 4 * kMiB;
+// At most 4 MiB, which keeps a turn to a few milliseconds.
+constexpr size_t kReadsPerTurn = 4;
+// Empties a buffer that is full of the smallest datagrams, and still ends under a flood.
+constexpr size_t kReadsToDiscard = 8192;
+constexpr Duration kWarningGap = 10s;
+
+}  // namespace
+
+net::Endpoint Link::open_endpoint(const Options& options, Address local, size_t buffer_bytes) {
+  return {
+      {options.cluster.id, options.keys},
+      {.local = local,
+       .buffer_bytes = buffer_bytes,
+       .max_datagram_bytes = options.cluster.settings.max_datagram_bytes,
+       // Founders ask each other as operators do.
+       .accepts = {KeyKind::kSale, KeyKind::kOperator, KeyKind::kReplica, KeyKind::kOperatorReply},
+       .only_group = options.group,
+       .on_stranger = std::bind_front(&Link::warn_of, this)}};
+}
+
+Link::Link(const Options& options, uint32_t ip)
+    : group_(options.group),
+      local_{ip, options.port},
+      data_(open_endpoint(options, local_, kDataBufferBytes)),
+      control_(open_endpoint(options, control_of(local_), kControlBufferBytes)),
+      deep_buffer_(data_.socket().receive_buffer_bytes() >= kAdvisedBufferBytes) {
+  data_.socket().time_arrivals();
+}
+
+void Link::warn_of_shallow_buffer() const {
+  if (deep_buffer_) return;
+  spdlog::warn(
+      "the receive buffer is only {} bytes, so bursts will be lost and repaired; for full speed "
+      "set net.core.rmem_max and net.core.wmem_max to {}",
+      data_.socket().receive_buffer_bytes(), kDataBufferBytes);
+}
+
+void Link::send(std::span<const Address> to, KeyKind key, ByteView head, ByteView tail) {
+  if (admin::Responder::claims(head)) {
+    return (key == KeyKind::kOperatorReply ? control_ : data_).send(group_, to, key, head, tail);
+  }
+  if (!faults_) return data_.send(group_, to, key, head, tail);
+  absl::InlinedVector<Address, kMaxReplicas> reached;
+  for (const Address receiver : to) {
+    if (faults_->lets_out(receiver, key)) reached.push_back(receiver);
+  }
+  faulted_ += to.size() - reached.size();
+  data_.send(group_, reached, key, head, tail);
+}
+
+void Link::flush(bool leading) {
+  data_.flush();
+  control_.flush();
+  if (leading) leader_bytes_ += data_.sent().bytes - flushed_bytes_;
+  flushed_bytes_ = data_.sent().bytes;
+  if (path_changes_ != data_.path_changes()) fit_to_paths();
+}
+
+bool Link::receive(Port port, Handler handle) {
+  net::Endpoint& endpoint = port == Port::kData ? data_ : control_;
+  return endpoint.receive(kReadsPerTurn, [&](GroupId /*group*/, const Datagram& datagram) {
+    if (admin::Responder::claims(datagram.message)) {
+      // An ask on the data port would be answered from the other.
+      if (port == Port::kControl || datagram.key != KeyKind::kOperator) handle(datagram);
+    } else if (!faults_ || faults_->lets_in(datagram.from, datagram.key)) {
+      if (datagram.key != KeyKind::kReplica) {
+        clients_.note({datagram.run, datagram.key == KeyKind::kOperator}, datagram.from);
+      }
+      handle(datagram);
+    } else {
+      ++faulted_;
+    }
+  });
+}
+
+void Link::warn_of(const net::Stranger& stranger) {
+  if (net::now() < warning_due_) return;
+  warning_due_ = net::now() + kWarningGap;
+  spdlog::warn("{}, so its datagrams are dropped", net::describe(stranger));
+}
+
+void Link::discard_waiting() {
+  for (net::Endpoint* endpoint : {&data_, &control_}) {
+    endpoint->socket().receive(kReadsToDiscard, [](const auto& /*from*/, auto /*datagram*/) {});
+  }
+  overflow_offset_ -= overflows();
+}
+
+void Link::set_peers(std::vector<Address> peers) {
+  if (peers == peers_) return;
+  peers_ = std::move(peers);
+  fit_to_paths();
+}
+
+void Link::fit_to_paths() {
+  const size_t bytes = std::max(data_.datagram_bytes(peers_), kMinDatagramBytes);
+  path_changes_ = data_.path_changes();
+  if (std::exchange(datagram_bytes_, bytes) == bytes) return;
+  spdlog::info("the paths to its peers carry datagrams of up to {} bytes", bytes);
+}
+
+void Link::set_home(uint32_t ip, bool may_move) {
+  if (net::is_loopback(ip) && !net::is_loopback(local_.ip)) ip = 0;  // It would reach no peer.
+  if (local_.ip == 0) return data_.sources().set_usual(ip);
+  if (!may_move || ip == 0 || ip == local_.ip) return;
+  const Address home{ip, local_.port};
+  try {
+    net::Socket data(home, kDataBufferBytes);
+    net::Socket control(control_of(home), kControlBufferBytes);
+    overflow_offset_ = overflows();
+    data.time_arrivals();
+    data_.socket() = std::move(data);
+    control_.socket() = std::move(control);
+    local_ = home;
+    spdlog::info("its name has moved, so it now listens on {}", config::to_string(home));
+  } catch (const std::system_error& error) {
+    if (std::exchange(refused_home_, ip) != ip)
+      spdlog::warn("its name has moved: {}", error.what());
+  }
+}
+
+void Link::set_faults(const admin::Faults& faults, std::vector<Address> peers) {
+  faults_.emplace(faults, std::move(peers), run().low);
+}
+
+const net::Socket& Link::socket(Port port) const {
+  return (port == Port::kData ? data_ : control_).socket();
+}
+
+uint64_t Link::overflows() const {
+  return overflow_offset_ + data_.socket().overflows() + control_.socket().overflows();
+}
+
+void Link::count(admin::HostCounters& counters) const {
+  for (const net::Endpoint* endpoint : {&data_, &control_}) {
+    counters.bytes_in += endpoint->received().bytes;
+    counters.bytes_out += endpoint->sent().bytes;
+    counters.datagrams_in += endpoint->received().datagrams;
+    counters.datagrams_out += endpoint->sent().datagrams;
+    counters.datagrams_rejected += endpoint->received().rejected;
+    counters.datagrams_of_other_versions += endpoint->received().other_version;
+    counters.datagrams_unsent += endpoint->sent().unsent;
+    counters.datagrams_sliced += endpoint->messages_sliced();
+    counters.send_buffer_fills += endpoint->sent().detours;
+  }
+  counters.bytes_out_as_leader = leader_bytes_;
+  counters.datagrams_overflowed = overflows();
+  counters.datagrams_faulted = faulted_;
+}
+
+}  // namespace tessera::server

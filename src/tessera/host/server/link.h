@@ -1,0 +1,72 @@
+#pragma once
+
+#include "tessera/host/net/endpoint.h"
+#include "tessera/host/server/fault_filter.h"
+#include "tessera/host/server/server.h"
+
+namespace tessera::server {
+
+// A replica's two sockets. Control messages arrive on one of their own, so that a queue of bodies
+// cannot delay them. The operator protocol is asked and answered there. Everything else leaves by
+// the data socket, so a replica has one source address.
+class Link final : public Network {
+ public:
+  using Handler = absl::FunctionRef<void(const Datagram&)>;
+  enum class Port : uint8_t { kData, kControl };
+
+  // Throws std::system_error if a port is in use, or the address is not this machine's.
+  Link(const Options& options, uint32_t ip);
+
+  void send(std::span<const Address> to, KeyKind key, ByteView head, ByteView tail) override;
+  [[nodiscard]] size_t datagram_bytes() const override { return datagram_bytes_; }
+  [[nodiscard]] Address client_address(Run run, bool is_operator, Address reported) const override {
+    return clients_.find({run, is_operator}, reported);
+  }
+  // `leading` says whether what was queued since the last flush counts as a leader's.
+  void flush(bool leading);
+  // Takes a bounded batch. Returns whether more may be waiting.
+  bool receive(Port port, Handler handle);
+  // Forgets what came while nobody was reading.
+  void discard_waiting();
+
+  // Where the group's replicas are now. Zero if that is not known.
+  void set_peers(std::vector<Address> peers);
+  // This machine's address under the replica's name, or zero. On every address, peers are sent to
+  // from that one. On another, the sockets move there if `may_move`.
+  void set_home(uint32_t ip, bool may_move);
+  // Operator messages pass through it.
+  void set_faults(const admin::Faults& faults, std::vector<Address> peers);
+
+  // Whether the data socket can hold some milliseconds of bodies.
+  [[nodiscard]] bool has_deep_buffer() const { return deep_buffer_; }
+  void warn_of_shallow_buffer() const;
+  [[nodiscard]] const net::Socket& socket(Port port) const;
+  [[nodiscard]] Run run() const { return data_.run(); }
+  // Fills in the counts of bytes and datagrams.
+  void count(admin::HostCounters& counters) const;
+
+ private:
+  net::Endpoint open_endpoint(const Options& options, Address local, size_t buffer_bytes);
+  void fit_to_paths();
+  void warn_of(const net::Stranger& stranger);
+  [[nodiscard]] uint64_t overflows() const;
+
+  GroupId group_;
+  Address local_;
+  net::Endpoint data_;
+  net::Endpoint control_;
+  bool deep_buffer_;
+  net::Recent<std::pair<Run, bool>, Address> clients_;
+  std::vector<Address> peers_;
+  size_t datagram_bytes_ = kMaxDatagramBytes;
+  uint64_t path_changes_ = 0;
+  uint32_t refused_home_ = 0;
+  Instant warning_due_;
+  std::optional<FaultFilter> faults_;
+  uint64_t faulted_ = 0;
+  uint64_t flushed_bytes_ = 0;
+  uint64_t leader_bytes_ = 0;
+  uint64_t overflow_offset_ = 0;  // Added to the sockets' own counts, modulo 2^64.
+};
+
+}  // namespace tessera::server

@@ -1,0 +1,131 @@
+#include "tessera/host/server/marks_folder.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include "tessera/host/config/text_file.h"
+#include "tessera/host/os/path.h"
+#include "tessera/host/storage/mark.h"
+
+namespace tessera::server {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kRecordFile = "marks-folder";
+// For a machine with no other place. It is recorded in this form, so that it moves with the data.
+constexpr const char* kBesideData = "../marks";
+// The last resort of a user whose home is on the data's volume.
+constexpr const char* kSharedFolder = "/var/tmp";
+
+fs::path resolve(const fs::path& data, const fs::path& folder) {
+  return (data / folder).lexically_normal();
+}
+
+std::optional<fs::path> recorded_folder(const fs::path& data) {
+  std::error_code unreadable;
+  if (!fs::exists(data / kRecordFile, unreadable)) return std::nullopt;
+  const std::string text = config::read_text(data / kRecordFile);
+  return resolve(data, text.substr(0, text.rfind('\n')));
+}
+
+fs::path shared_candidate() {
+  return fs::path(kSharedFolder) / ("tessera-marks-" + std::to_string(geteuid()));
+}
+
+// A mount there may be a service's private one, which is emptied when it stops.
+bool shared_folder_lasts() {
+  struct statx status {};
+  return statx(AT_FDCWD, kSharedFolder, 0, 0, &status) == 0 &&
+         (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0;
+}
+
+// Anyone could have taken the name first.
+bool claim(const fs::path& folder) {
+  mkdir(folder.c_str(), S_IRWXU);
+  struct stat status {};
+  return lstat(folder.c_str(), &status) == 0 && S_ISDIR(status.st_mode) &&
+         status.st_uid == geteuid();
+}
+
+std::optional<fs::path> state_folder(const fs::path& data) {
+  std::vector<fs::path> candidates;
+  const auto add_under = [&](const char* variable, const char* rest) {
+    const char* base = secure_getenv(variable);
+    if (base != nullptr && base[0] == '/') candidates.push_back(resolve(base, rest));
+  };
+  add_under("XDG_STATE_HOME", "tessera/marks");
+  candidates.emplace_back("/var/lib/tessera-marks");
+  add_under("HOME", ".local/state/tessera/marks");
+  if (shared_folder_lasts()) candidates.push_back(shared_candidate());
+  std::optional<fs::path> best = best_marks_folder(data, candidates);
+  if (best != shared_candidate() || claim(shared_candidate())) return best;
+  candidates.pop_back();
+  return best_marks_folder(data, candidates);
+}
+
+}  // namespace
+
+Volume volume_of(const fs::path& folder) {
+  fs::path nearest = folder;
+  struct stat status {};
+  while (stat(nearest.c_str(), &status) != 0) {
+    if (errno != ENOENT || !nearest.has_relative_path()) return {};
+    nearest = nearest.parent_path();
+  }
+  struct statfs system {};
+  if (statfs(nearest.c_str(), &system) != 0) return {};
+  const auto type = static_cast<uint32_t>(system.f_type);
+  return {.device = status.st_dev,
+          .writable = S_ISDIR(status.st_mode) && access(nearest.c_str(), W_OK | X_OK) == 0,
+          .lasting = type != TMPFS_MAGIC && type != RAMFS_MAGIC && type != OVERLAYFS_SUPER_MAGIC};
+}
+
+std::optional<fs::path> best_marks_folder(
+    const fs::path& data, const std::vector<fs::path>& candidates,
+    const std::function<Volume(const fs::path&)>& find_volume) {
+  const uint64_t data_device = find_volume(data).device;
+  const uint64_t system_device = find_volume("/").device;
+  std::optional<fs::path> usable;
+  for (const fs::path& folder : candidates) {
+    const Volume volume = find_volume(folder);
+    if (!volume.writable || !volume.lasting || os::is_within(folder, data)) continue;
+    if (volume.device != data_device || volume.device == system_device) return folder;
+    if (!usable) usable = folder;
+  }
+  return usable;
+}
+
+storage::DirectoryOptions directory_options(const Options& options) {
+  const fs::path& data = options.data_folder;
+  storage::DirectoryOptions chosen{.folder = data,
+                                   .marks_folder = options.marks_folder,
+                                   .owner = {options.cluster.id, options.group, options.replica},
+                                   .log_bytes = options.cluster.settings.log_bytes,
+                                   .random = [] { return config::random_uid().low; }};
+  std::optional<fs::path> in_use = recorded_folder(data);
+  if (in_use && access(storage::mark_file(*in_use, chosen.owner).c_str(), R_OK | W_OK) != 0) {
+    in_use.reset();
+  }
+  const fs::path beside = resolve(data, kBesideData);
+  if (!options.marks_folder.empty()) {
+    chosen.move_mark_from = in_use;
+  } else if (in_use) {
+    chosen.marks_folder = *in_use;
+  } else {
+    // A group of one has no newer replica to catch up from, so its folder may as well be whole.
+    chosen.marks_folder = options.group_size() == 1 ? beside : state_folder(data).value_or(beside);
+  }
+  return chosen;
+}
+
+void record_marks_folder(const fs::path& data, const fs::path& marks) {
+  if (recorded_folder(data) == marks) return;
+  const std::string folder = marks == resolve(data, kBesideData) ? kBesideData : marks.string();
+  config::replace_text(data / kRecordFile, folder + '\n');
+}
+
+}  // namespace tessera::server

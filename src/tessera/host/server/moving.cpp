@@ -1,0 +1,137 @@
+#include "tessera/host/server/moving.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
+#include "tessera/host/client/embedded_client.h"
+#include "tessera/host/server/load_watch.h"
+#include "tessera/tickets/moves/mover.h"
+
+namespace tessera::server {
+namespace {
+
+constexpr Duration kOrderTimeout = 1s;
+
+client::Options client_options(const Options& options) {
+  return {.cluster = options.cluster,
+          .keys = options.keys,
+          .role = KeyKind::kOperator,
+          .cluster_file = options.cluster_file};
+}
+
+class HostPorts final : public moves::MoverPorts {
+ public:
+  HostPorts(const Host& host, ThreadedMachine& machine, net::Mailbox& mailbox)
+      : host_(host), machine_(machine), mailbox_(mailbox), client_(client_options(host.options)) {}
+
+  client::EmbeddedClient& client() { return client_; }
+
+  void send(GroupId group, api::MoveStep step, Duration timeout,
+            std::function<void(std::optional<api::StepTaken>)> done) override {
+    client_.submit(
+        {.event = api::group_scope(group), .command = std::move(step), .timeout = timeout},
+        [this, done = std::move(done)](client::Reply&& reply) {
+          const auto* taken = reply.get<api::StepTaken>();
+          done(taken != nullptr ? std::optional(*taken) : std::nullopt);
+          completed = true;
+        });
+  }
+  void visit(std::function<void(moves::Custody&)> work, std::function<void()> done) override {
+    machine_.visit([&mailbox = mailbox_, work = std::move(work),
+                    done = std::move(done)](moves::Custody& custody) {
+      work(custody);
+      mailbox.post(done);
+    });
+  }
+  std::optional<std::vector<std::string>> names_of(GroupId group) override {
+    const std::vector<config::Group> groups = host_.whereabouts.groups();
+    if (group >= groups.size()) return std::nullopt;
+    return groups[group].retired ? std::vector<std::string>() : groups[group].names;
+  }
+
+  bool completed = false;
+
+ private:
+  const Host& host_;
+  ThreadedMachine& machine_;
+  net::Mailbox& mailbox_;
+  client::EmbeddedClient client_;
+};
+
+}  // namespace
+
+Moving::~Moving() {
+  mover_.request_stop();
+  balancer_.request_stop();
+  mailbox_.post([] {});
+}
+
+void Moving::set_leading(bool leading) {
+  if (leading == leading_ || (leading && host_.whereabouts.groups().size() == 1)) return;
+  {
+    const std::lock_guard lock(mutex_);
+    leading_ = leading;
+  }
+  changed_.notify_all();
+  if (mover_.joinable()) return;
+  mover_ = start("mover", &Moving::run_mover);
+  if (host_.options.group == api::kHeir) balancer_ = start("balancer", &Moving::run_balancer);
+}
+
+std::jthread Moving::start(const char* name, void (Moving::*run)(const std::stop_token&)) {
+  return std::jthread([this, name, run](const std::stop_token& stop) {
+    pthread_setname_np(pthread_self(), name);
+    try {
+      for (std::unique_lock lock(mutex_);
+           changed_.wait(lock, stop, [&] { return leading_.load(); }) && !stop.stop_requested();) {
+        lock.unlock();
+        (this->*run)(stop);
+        lock.lock();
+      }
+    } catch (...) {
+      home_.post([error = std::current_exception()] { std::rethrow_exception(error); });
+    }
+  });
+}
+
+void Moving::run_mover(const std::stop_token& stop) {
+  net::sharpen_timers();
+  HostPorts ports(host_, machine_, mailbox_);
+  moves::Mover mover(host_.options.group, config::random_uid().low | 1,
+                     {.bytes_per_s = host_.options.cluster.settings.move_bytes_per_s}, ports);
+  std::array<pollfd, 2> inputs{{{ports.client().fd(), POLLIN}, {mailbox_.fd(), POLLIN}}};
+  while (leading_ && !stop.stop_requested()) {
+    mailbox_.run_tasks();
+    const Instant due = mover.poll(net::now());
+    const Instant next = std::min(due, ports.client().poll(inputs[0].revents != 0));
+    mailbox_.wait(inputs, std::exchange(ports.completed, false) ? Instant{} : next);
+  }
+}
+
+void Moving::run_balancer(const std::stop_token& stop) {
+  const Settings& settings = host_.options.cluster.settings;
+  balance::Balancer balancer({settings.balance, settings.balance_above_per_s});
+  client::EmbeddedClient client(client_options(host_.options));
+  LoadWatch watch(host_.options, host_.whereabouts);
+  while (leading_ && !stop.stop_requested()) {
+    const Instant next = net::now() + balance::Balancer::kPeriod;
+    const auto reports = watch.look();
+    for (const balance::Order& order : balancer.review(net::now(), reports)) {
+      spdlog::info("the balancer moves evt_{} from group {} to {}", order.event, order.from,
+                   order.to);
+      client.submit({.event = order.event,
+                     .command = api::MoveEvent{order.to, order.from},
+                     .timeout = kOrderTimeout},
+                    [](client::Reply&& /*reply*/) {});
+    }
+    // An order that is still open has a group that is in trouble, and goes on in the next turn.
+    do {
+      const Instant due = std::min(client.poll(), next);
+      if (client.open_calls() > 0) net::wait_readable(client.fd(), due);
+    } while (client.open_calls() > 0 && net::now() < next);
+    std::unique_lock lock(mutex_);
+    changed_.wait_until(lock, stop, next, [&] { return !leading_; });
+  }
+}
+
+}  // namespace tessera::server

@@ -1,0 +1,164 @@
+#include "tessera/host/server/operator_desk.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <fstream>
+
+#include "tessera/host/config/address.h"
+#include "tessera/tickets/moves/custody.h"
+
+namespace tessera::server {
+namespace {
+
+constexpr Duration kHungSync = 24h;
+constexpr uint64_t kRusageBlockBytes = 512;
+
+uint64_t microseconds_in(timeval time) { return time.tv_sec * 1'000'000 + time.tv_usec; }
+
+// ru_maxrss would also cover the process that started this one, up to its exec.
+uint64_t peak_memory_bytes() {
+  std::ifstream status("/proc/self/status");
+  std::string word;
+  while (status >> word && word != "VmHWM:") {
+  }
+  uint64_t kib = 0;
+  status >> kib;
+  return kib * kKiB;
+}
+
+admin::Answered<admin::Done> done_unless(bool refused, const char* why) {
+  if (refused) return {.error = why};
+  return {.value = admin::Done{}};
+}
+
+}  // namespace
+
+// The apply thread leaves the group's load here.
+struct OperatorDesk::Gauge {
+  std::mutex mutex;
+  api::GroupLoad load;
+  std::atomic<bool> asked = false;
+};
+
+OperatorDesk::OperatorDesk(const Host& host, Link& link, ThreadedMachine& machine,
+                           replica::Replica& replica)
+    : host_(host),
+      link_(link),
+      machine_(machine),
+      replica_(replica),
+      backups_(machine, host.options.keys.service.value_or(config::Secret{})),
+      responder_(host.options.replica, link.run(), link,
+                 std::bind_front(&OperatorDesk::dispatch, this)),
+      gauge_(std::make_shared<Gauge>()) {}
+
+void OperatorDesk::tidy(Instant now) {
+  backups_.close_idle(now);
+  if (gauge_->asked.exchange(true)) return;
+  machine_.visit([gauge = gauge_](moves::Custody& custody) {
+    api::GroupLoad load = custody.load(net::now());
+    const std::lock_guard lock(gauge->mutex);
+    gauge->load = std::move(load);
+    gauge->asked = false;
+  });
+}
+
+admin::Status OperatorDesk::status() const {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  admin::HostCounters counters{
+      .cpu_us = microseconds_in(usage.ru_utime) + microseconds_in(usage.ru_stime),
+      .peak_memory_bytes = peak_memory_bytes(),
+      .bytes_written = usage.ru_oublock * kRusageBlockBytes,
+      .rejoins = host_.rejoins};
+  link_.count(counters);
+  admin::Status status{.run = link_.run(),
+                       .incarnation = host_.directory.incarnation(),
+                       .report = replica_.report(),
+                       .host = counters,
+                       .build = host_.options.build,
+                       .datagram_bytes = static_cast<uint32_t>(link_.datagram_bytes()),
+                       .file_problem = host_.whereabouts.file_problem()};
+  status.unresolved = host_.whereabouts.unresolved(status.report.membership);
+  const std::lock_guard lock(gauge_->mutex);
+  status.load = gauge_->load;
+  return status;
+}
+
+void OperatorDesk::dispatch(const admin::Request& request,
+                            const admin::Responder::Respond& respond) {
+  std::visit(
+      [&]<class R>(const R& typed) {
+        this->handle(typed, [respond](const admin::Answered<typename R::Answer>& answer) {
+          respond(
+              {answer.value ? std::optional(encode(*answer.value)) : std::nullopt, answer.error});
+        });
+      },
+      request);
+}
+
+void OperatorDesk::handle(const admin::GetStatus& /*request*/,
+                          const Respond<admin::GetStatus>& respond) const {
+  respond({.value = status()});
+}
+
+void OperatorDesk::handle(const admin::GetDigest& request,
+                          const Respond<admin::GetDigest>& respond) {
+  machine_.digest_at(request.at, respond);
+}
+
+void OperatorDesk::handle(const admin::HandOver& request, const Respond<admin::HandOver>& respond) {
+  if (request.to != kNoReplica && request.to >= host_.options.group_size()) {
+    return respond({.error = "the group has no such replica"});
+  }
+  spdlog::info("an operator asks for a hand-over");
+  respond(done_unless(!replica_.hand_over(request.to),
+                      "it does not lead, or cannot hand over to that replica"));
+}
+
+void OperatorDesk::handle(const admin::Replace& request, const Respond<admin::Replace>& respond) {
+  if (request.id >= host_.options.group_size()) {
+    return respond({.error = "the group has no such replica"});
+  }
+  spdlog::info("an operator asks to move replica {} to {}", request.id, request.name);
+  respond(done_unless(!replica_.replace(request.id, request.name),
+                      "it does not lead, is itself that replica, or has a change under way"));
+}
+
+void OperatorDesk::handle(const admin::Checkpoint& /*request*/,
+                          const Respond<admin::Checkpoint>& respond) {
+  if (host_.directory.divergence())
+    return respond({.error = "it has diverged, and changes no file"});
+  replica_.checkpoint([respond] { respond({.value = admin::Done{}}); });
+}
+
+void OperatorDesk::handle(const admin::Faults& faults, const Respond<admin::Faults>& respond) {
+  if (!host_.options.allow_faults) {
+    return respond({.error = "it was not started with --allow-faults"});
+  }
+  spdlog::warn("an operator has changed the injected faults");
+  link_.set_faults(faults, replica_.report().addresses);
+  host_.disk.set_sync_delay(faults.disk_hung ? kHungSync : faults.sync_delay_ms * 1ms);
+  host_.disk.set_full(faults.disk_full);
+  clock_offset_ms_ = faults.clock_offset_ms;
+  respond({.value = admin::Done{}});
+}
+
+void OperatorDesk::handle(const admin::OpenBackup& /*request*/,
+                          const Respond<admin::OpenBackup>& respond) {
+  spdlog::info("an operator takes a backup");
+  backups_.open(net::now(), respond);
+}
+
+void OperatorDesk::handle(const admin::ReadBackup& request,
+                          const Respond<admin::ReadBackup>& respond) {
+  backups_.read(request, net::now(), respond);
+}
+
+void OperatorDesk::handle(const admin::CloseBackup& request,
+                          const Respond<admin::CloseBackup>& respond) {
+  backups_.close(request.id);
+  respond({.value = admin::Done{}});
+}
+
+}  // namespace tessera::server

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "tessera/host/admin/responder.h"
+#include "tessera/host/server/backup_source.h"
+#include "tessera/host/server/host.h"
+#include "tessera/host/server/link.h"
+#include "tessera/host/server/threaded_machine.h"
+
+namespace tessera::server {
+
+// Carries out an operator's requests, on the replica's thread.
+class OperatorDesk {
+ public:
+  OperatorDesk(const Host& host, Link& link, ThreadedMachine& machine, replica::Replica& replica);
+
+  void on_datagram(const Datagram& datagram, Instant now) { responder_.on_datagram(datagram, now); }
+  // Call a few times a second.
+  void tidy(Instant now);
+
+  [[nodiscard]] admin::Status status() const;
+  // With the injected offset.
+  [[nodiscard]] UnixMs wall_clock() const { return net::wall_clock() + clock_offset_ms_; }
+
+ private:
+  template <class R>
+  using Respond = std::function<void(admin::Answered<typename R::Answer>)>;
+
+  void dispatch(const admin::Request& request, const admin::Responder::Respond& respond);
+  void handle(const admin::GetStatus& request, const Respond<admin::GetStatus>& respond) const;
+  void handle(const admin::GetDigest& request, const Respond<admin::GetDigest>& respond);
+  void handle(const admin::HandOver& request, const Respond<admin::HandOver>& respond);
+  void handle(const admin::Replace& request, const Respond<admin::Replace>& respond);
+  void handle(const admin::Checkpoint& request, const Respond<admin::Checkpoint>& respond);
+  void handle(const admin::Faults& faults, const Respond<admin::Faults>& respond);
+  void handle(const admin::OpenBackup& request, const Respond<admin::OpenBackup>& respond);
+  void handle(const admin::ReadBackup& request, const Respond<admin::ReadBackup>& respond);
+  void handle(const admin::CloseBackup& request, const Respond<admin::CloseBackup>& respond);
+
+  const Host& host_;
+  Link& link_;
+  ThreadedMachine& machine_;
+  replica::Replica& replica_;
+  BackupSource backups_;
+  admin::Responder responder_;
+  int64_t clock_offset_ms_ = 0;
+  struct Gauge;
+  std::shared_ptr<Gauge> gauge_;
+};
+
+}  // namespace tessera::server

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "tessera/host/server/server.h"
+#include "tessera/host/storage/data_directory.h"
+#include "tessera/replication/replica/recovery.h"
+#include "tessera/tickets/service/ticket_service.h"
+
+namespace tessera::server {
+
+// The files cannot be trusted, for the reason given.
+class MustRejoin : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+struct Recovered {
+  std::shared_ptr<store::Backend> backend;
+  std::unique_ptr<service::TicketService> service;
+  Index checkpoint{};
+  std::shared_ptr<storage::LogParts> log;
+  replica::Recovery recovery;
+};
+
+// Loads the checkpoint and reads the log. Throws MustRejoin or store::Damaged, with nothing left
+// open, or a disk's error.
+Recovered recover(storage::DataDirectory& directory, const Options& options);
+
+// The term that a founder starts in: 0, or its backup's. Throws as recover does.
+Term founding_term(const Options& options);
+
+// For storage::vouch. A damaged checkpoint names nobody.
+storage::VoterReaders voter_readers(ReplicaId place);
+
+// The `meta` of a checkpoint. Throws MustRejoin if it makes no sense.
+CheckpointMeta meta_or_rejoin(ByteView meta);
+
+}  // namespace tessera::server

@@ -1,0 +1,137 @@
+#include "tessera/host/server/server.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/signalfd.h>
+
+#include <csignal>
+
+#include "tessera/host/admin/names.h"
+#include "tessera/host/config/address.h"
+#include "tessera/host/config/cluster_id.h"
+#include "tessera/host/config/layout.h"
+#include "tessera/host/os/signals.h"
+#include "tessera/host/server/announcer.h"
+#include "tessera/host/server/founders.h"
+#include "tessera/host/server/life.h"
+#include "tessera/host/server/marks_folder.h"
+#include "tessera/tickets/service/key_check.h"
+
+namespace tessera::server {
+namespace {
+
+// Keeps a disk that damages every fresh start from making the process spin.
+constexpr Duration kRejoinPause = 100ms;
+
+void start_logging(const Options& options) {
+  spdlog::set_default_logger(
+      spdlog::stderr_logger_mt(config::replica_name(options.group, options.replica)));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
+}
+
+// From here on these signals only make the descriptor readable.
+net::Descriptor catch_stop_signals() {
+  const sigset_t signals = os::block_stop_signals();
+  return {signalfd(-1, &signals, SFD_CLOEXEC), "signalfd"};
+}
+
+void open_link(std::optional<Link>& link, const Options& options, Whereabouts& whereabouts,
+               int stop_fd) {
+  const uint32_t ip = whereabouts.await_listening_ip(stop_fd);
+  try {
+    link.emplace(options, ip);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::address_not_available) throw;
+    throw std::runtime_error(
+        fmt::format("{}. If that address is forwarded to this machine, start with --listen 0.0.0.0",
+                    error.what()));
+  }
+  link->set_home(whereabouts.home(), false);
+  spdlog::info("listening on {}", config::to_string({ip, options.port}));
+}
+
+// Returns why the replica must rejoin, or nothing once it has been told to stop.
+std::optional<std::string> live_once(const Host& host, Link& link,
+                                     std::optional<Announcer>& announcer) {
+  try {
+    Life life(host, link, recover(host.directory, host.options));
+    link.discard_waiting();
+    announcer.reset();
+    life.run();
+    return std::nullopt;
+  } catch (const MustRejoin& reason) {
+    return reason.what();
+  } catch (const store::Damaged& damage) {
+    return damage.what();
+  }
+}
+
+void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
+  using Writes = storage::RealDisk::Writes;
+  Whereabouts whereabouts(options);
+  std::optional<Link> link;
+  open_link(link, options, whereabouts, stop_fd);  // Before the disk is touched.
+  link->warn_of_shallow_buffer();
+
+  storage::RealDisk disk(options.hold_unsynced_writes ? Writes::kHeldUntilSync : Writes::kDirect);
+  disk.set_sync_delay(options.sync_delay);
+  std::optional<Announcer> announcer;
+  if (storage::may_resume(disk, options.data_folder)) {
+    announcer.emplace(options, whereabouts, link->socket(Link::Port::kData));
+  }
+  storage::DirectoryOptions wanted = directory_options(options);
+  wanted.find_history = [&] { return find_history(options, whereabouts, *link, stop_fd); };
+  storage::DataDirectory directory(disk, wanted);
+  if (!directory.rejoin_reason().empty()) announcer.reset();
+  record_marks_folder(options.data_folder, wanted.marks_folder);
+  spdlog::info("its mark is in {}", wanted.marks_folder.string());
+  Host host{options, whereabouts, disk, directory, board, stop_fd};
+  for (;;) {
+    if (!directory.rejoin_reason().empty()) {
+      ++host.rejoins;
+      spdlog::warn("joining as a new incarnation, with no vote until caught up: {}",
+                   directory.rejoin_reason());
+    }
+    std::optional<std::string> reason = live_once(host, *link, announcer);
+    announcer.reset();
+    if (!reason) return;
+    board.clear();
+    directory.rejoin(std::move(*reason));
+    pollfd stop{.fd = stop_fd, .events = POLLIN};
+    net::wait({&stop, 1}, net::now() + kRejoinPause);
+    if (stop.revents != 0) return;
+    open_link(link, options, whereabouts, stop_fd);  // A new life is a new run.
+  }
+}
+
+[[noreturn]] void stop_for_disk(const std::exception& error) {
+  throw std::runtime_error(
+      fmt::format("stopped, because the disk is full or failing: {}", error.what()));
+}
+
+}  // namespace
+
+void serve(const Options& options) {
+  const net::Descriptor stop = catch_stop_signals();
+  start_logging(options);
+  if (const auto& key = options.keys.service;
+      key && config::is_founded_with_another(options.cluster.id, *key)) {
+    throw service::WrongKey();
+  }
+  StatusBoard board;
+  const std::unique_ptr<http::Server> monitor = start_monitor(options, board);
+  spdlog::info("starting {}, with data in {}", admin::name_of(options.build),
+               options.data_folder.string());
+  try {
+    serve_from_disk(options, stop.get(), board);
+  } catch (const StoppedWaiting&) {
+    spdlog::info("told to stop while waiting to start");
+  } catch (const storage::DiskError& error) {
+    stop_for_disk(error);
+  } catch (const store::DiskError& error) {
+    stop_for_disk(error);
+  }
+  spdlog::info("stopped");
+}
+
+}  // namespace tessera::server

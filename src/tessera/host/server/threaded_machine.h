@@ -1,0 +1,59 @@
+#pragma once
+
+#include <list>
+
+#include "tessera/host/server/digesting_service.h"
+#include "tessera/host/server/worker.h"
+#include "tessera/replication/ports/machine.h"
+
+namespace tessera::server {
+
+// Runs a replica's slow work on other threads. All calls are made on the replica's thread, and
+// completions and errors come back to it through `home`.
+class ThreadedMachine final : public Machine, public Snapshots {
+ public:
+  ThreadedMachine(std::shared_ptr<store::Backend> backend, DigestingService service,
+                  net::Mailbox& home);
+  ~ThreadedMachine() override { stop(); }
+
+  void submit(std::unique_ptr<Job> job) override;
+  void checkpoint(Bytes meta, std::function<void()> durable) override;
+
+  void open(uint64_t id, std::function<void(Snapshot)> opened) override;
+  void read(uint64_t id, std::string file, uint64_t offset, uint32_t size,
+            std::function<void(Bytes)> done) override;
+  void close(uint64_t id) override;
+  void discard_staged() override;
+  void stage(std::string file, uint64_t offset, Bytes bytes, std::function<void()> done) override;
+  void install(Snapshot snapshot, std::function<void(bool)> done) override;
+
+  void digest_at(Index index, DigestingService::DigestTaken taken);
+  // Runs `work` on the apply thread, between two entries. Unlike the rest, any thread may call it.
+  void visit(std::function<void(moves::Custody&)> work) {
+    apply_.post([this, work = std::move(work)] { work(service_.custody()); });
+  }
+  void on_apply_thread(Worker::Task task) { apply_.post(std::move(task)); }
+  // For disk work that nothing waits for.
+  void in_background(Worker::Task task) { files_.post(std::move(task)); }
+
+  // Ends the threads, and destroys all jobs and all that is in `home`. Later calls do nothing.
+  void stop();
+
+ private:
+  using Jobs = std::list<std::unique_ptr<Job>>;
+
+  void fetch(Jobs::iterator job);
+  void finish_at_home(Jobs::iterator job);
+
+  net::Mailbox& home_;
+  std::shared_ptr<store::Backend> backend_;
+  Jobs jobs_;  // Owned here, so that even at a stop they are destroyed on the replica's thread.
+  DigestingService service_;                                          // Belongs to `apply_`.
+  std::map<uint64_t, std::shared_ptr<const store::Export>> exports_;  // Belongs to `files_`.
+  Worker apply_;
+  Worker fetch_;       // Answers that need the disk.
+  Worker checkpoint_;  // Makes a frozen state durable.
+  Worker files_;       // Snapshots, going out and coming in.
+};
+
+}  // namespace tessera::server

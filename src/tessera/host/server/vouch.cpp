@@ -1,0 +1,76 @@
+#include "tessera/host/server/vouch.h"
+
+#include <fmt/ranges.h>
+
+#include "tessera/host/admin/client.h"
+#include "tessera/host/net/socket.h"
+#include "tessera/host/server/marks_folder.h"
+#include "tessera/host/server/recover.h"
+#include "tessera/host/storage/real_disk.h"
+
+namespace tessera::server {
+namespace {
+
+// A refusal by ICMP would prove nothing, since firewalls send those too.
+bool is_free_here(Address address) {
+  if (address == Address{} || !net::is_local(address.ip)) return false;
+  try {
+    const net::Socket probe(address, 0);
+    return true;
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
+bool can_vote(ReplicaId id, const admin::Status& status) {
+  return !status.founding && status.report.diverged.empty() &&
+         status.report.membership.votes(id, status.incarnation);
+}
+
+void check_that_none_can_lead(const Options& options, ReplicaSet stopped) {
+  admin::Client admin(options.cluster, options.keys);
+  std::vector<admin::Target> others = admin.targets(options.group);
+  others.erase(others.begin() + options.replica);
+  const auto answers = admin.call_all(others, admin::GetStatus{});
+  std::vector<int> voters;
+  std::vector<int> silent;
+  std::string silences;
+  for (size_t i = 0; i < others.size(); ++i) {
+    const ReplicaId id = others[i].replica;
+    if (const std::optional<admin::Status>& status = answers[i].value) {
+      if (status->report.leader != kNoReplica && status->report.leader != options.replica) {
+        throw std::runtime_error(
+            "the group has a leader, so this replica needs no vouching: start it and it will catch "
+            "up, on an empty directory if it has diverged");
+      }
+      if (can_vote(id, *status)) voters.push_back(id);
+    } else if (!contains(stopped, id) && !is_free_here(admin.address_of(others[i]))) {
+      silent.push_back(id);
+      silences += fmt::format("\n  replica {}: {}", id, answers[i].error);
+    }
+  }
+  const size_t quorum = majority_of(options.group_size());
+  if (voters.size() >= quorum) {
+    throw std::runtime_error(fmt::format(
+        "replicas {} can elect a leader, so this one needs no vouching", fmt::join(voters, ", ")));
+  }
+  if (voters.size() + silent.size() >= quorum) {
+    throw std::runtime_error(fmt::format(
+        "the group may have a leader that cannot be heard from here:{}\nMake those reachable. Or "
+        "see on their own hosts that they are not running, and add --stopped {}",
+        silences, fmt::join(silent, ",")));
+  }
+}
+
+}  // namespace
+
+Index vouch(const Options& options, ReplicaSet stopped) {
+  check_that_none_can_lead(options, stopped);
+  storage::RealDisk disk;
+  const storage::DirectoryOptions wanted = directory_options(options);
+  const Index highest = storage::vouch(disk, wanted, voter_readers(options.replica));
+  record_marks_folder(options.data_folder, wanted.marks_folder);
+  return highest;
+}
+
+}  // namespace tessera::server

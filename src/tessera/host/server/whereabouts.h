@@ -1,0 +1,51 @@
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "tessera/host/net/atlas.h"
+#include "tessera/host/server/server.h"
+#include "tessera/replication/wire/membership.h"
+
+namespace tessera::server {
+
+// The process was told to stop while it waited to start.
+struct StoppedWaiting : std::exception {};
+
+// Where this replica and its peers are. A thread of its own watches the cluster file and this
+// machine's addresses, so that the replica's thread waits for neither. Any thread may call it.
+class Whereabouts final : public Directory {
+ public:
+  // Waits a little for the group's names.
+  explicit Whereabouts(const Options& options);
+
+  // Its own stays as at the start: a machine that is replaced must not become its successor.
+  std::string name_of(ReplicaId id) override;
+  Address resolve(const std::string& name) override { return atlas_.resolve(name); }
+  // By replica, as the cluster file has them. Zero if that is not known.
+  std::vector<Address> addresses();
+
+  // The address to bind, or zero for all. While its name leads to another machine it waits, and
+  // throws StoppedWaiting if `stop_fd` becomes readable.
+  uint32_t await_listening_ip(int stop_fd);
+  // This machine's address under the replica's name, or zero.
+  [[nodiscard]] uint32_t home() const { return home_; }
+
+  // A sentence for each name in use that does not resolve.
+  std::vector<std::string> unresolved(const Membership& membership);
+  [[nodiscard]] std::vector<config::Group> groups() const;
+  [[nodiscard]] std::string file_problem() const { return atlas_.file_problem(); }
+
+ private:
+  void watch(const std::stop_token& stop);
+  uint32_t find_home();
+  bool hides_behind(uint32_t loopback);
+
+  const Options& options_;
+  const std::string name_;
+  net::Atlas atlas_;
+  std::atomic<uint32_t> home_ = 0;
+  std::jthread watcher_;
+};
+
+}  // namespace tessera::server

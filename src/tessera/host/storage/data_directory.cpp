@@ -1,0 +1,201 @@
+#include "tessera/host/storage/data_directory.h"
+
+#include <fmt/format.h>
+
+#include "tessera/host/os/path.h"
+#include "tessera/host/storage/directory_parts.h"
+#include "tessera/host/storage/files.h"
+#include "tessera/host/storage/log_parts.h"
+
+namespace tessera::storage {
+namespace {
+
+std::string hex(Incarnation incarnation) {
+  return fmt::format("{:016x}", static_cast<uint64_t>(incarnation));
+}
+
+// The folder that was made for this rejoin, if there is one.
+Path aside_folder(Disk& disk, const Path& folder, Incarnation successor) {
+  const Path all = folder / kSetAside;
+  const std::string ending = "before-" + hex(successor);
+  for (const std::string& name : disk.exists(all) ? disk.list(all) : std::vector<std::string>()) {
+    if (name.ends_with(ending)) return all / name;
+  }
+  return all / ending;
+}
+
+// The file counts even if it is damaged.
+std::optional<std::string> read_divergence(Disk& disk, const Path& folder) {
+  if (!disk.exists(folder / kDiverged)) return std::nullopt;
+  const auto reason =
+      read_wrapped(*disk.open(folder / kDiverged), 0, Magic::kDivergence, disk.block_bytes());
+  return reason ? std::string(text_of(*reason)) : "the record of the reason is damaged";
+}
+
+}  // namespace
+
+bool may_resume(Disk& disk, const Path& folder) {
+  const auto identity = read_identity(disk, folder);
+  return identity && identity->stage == Stage::kLive && !disk.exists(folder / kDiverged);
+}
+
+void found(Disk& disk, const Path& folder, const Owner& owner) {
+  const Path path = os::plain(folder);
+  if (disk.exists(identity_file(path)) || disk.exists(path / kSegments)) {
+    throw Refusal(fmt::format("{} already belongs to a replica", path.string()));
+  }
+  make_folders(disk, path);
+  write_identity(disk, path, {owner, Incarnation::kFounder, Stage::kFounded});
+}
+
+Path state_folder_of(const Path& folder) { return folder / kState; }
+
+FoundLog inspect_log(Disk& disk, const Path& folder, const std::optional<Path>& marks_folder,
+                     const RecordVisitor& visit) {
+  const auto identity = read_identity(disk, folder);
+  if (!identity) {
+    throw Refusal(fmt::format(
+        "{} is not a replica's data directory: it has no intact identity file", folder.string()));
+  }
+  const auto lock = take_lock(disk, folder);
+  if (identity->stage != Stage::kLive) return {};
+  const Checksum life = life_of(*identity);
+  if (!marks_folder) return read_log(disk, folder / kSegments, life, {}, visit);
+  const auto mark = Mark::open(disk, mark_file(*marks_folder, identity->owner), life);
+  if (!mark) throw Refusal(fmt::format("{} has no mark for this log", marks_folder->string()));
+  return read_log(disk, folder / kSegments, life, mark->end(), visit, mark->carried());
+}
+
+DataDirectory::DataDirectory(Disk& disk, DirectoryOptions options)
+    : disk_(disk), options_(checked(std::move(options))) {
+  make_folders(disk_, options_.folder);
+  lock_ = take_lock(disk_, options_.folder);
+  divergence_ = read_divergence(disk_, options_.folder);
+  if (std::string reason = find_reason_to_rejoin(); !reason.empty()) {
+    rejoin(std::move(reason));
+  } else if (identity_.stage == Stage::kFounded) {
+    begin_life();
+  } else {
+    disk_.sync_folder(options_.folder);  // A killed process may have left its identity unsynced.
+  }
+}
+
+std::string DataDirectory::find_reason_to_rejoin() {
+  const auto identity = read_identity(disk_, options_.folder);
+  if (!identity) {
+    return disk_.exists(identity_file(options_.folder)) ? "the identity file is damaged"
+                                                        : "the data directory is empty";
+  }
+  check_owner(*identity, options_);
+  identity_ = *identity;
+  if (identity_.stage == Stage::kClearing) {
+    move_aside(identity_.incarnation);  // Keeps the files of one life together.
+    return "an earlier rejoin was cut short";
+  }
+  std::string reason = take_over_mark();
+  if (reason.empty() && identity_.stage == Stage::kFounded && options_.find_history) {
+    return options_.find_history();
+  }
+  return reason;
+}
+
+// Returns what is wrong with the mark, or else leaves it as an original in the marks folder.
+std::string DataDirectory::take_over_mark() {
+  const Path home = mark_file(options_.marks_folder, identity_.owner);
+  const Path file = options_.move_mark_from && !disk_.exists(home)
+                        ? mark_file(*options_.move_mark_from, identity_.owner)
+                        : home;
+  const bool unused = identity_.stage == Stage::kFounded;
+  if (!disk_.exists(file))
+    return unused ? "" : fmt::format("the mark {} is missing", home.string());
+  const auto mark = Mark::open(disk_, file, life_of(identity_));
+  if (!mark) {
+    return fmt::format("the mark {} is damaged or belongs to another incarnation", file.string());
+  }
+  if (unused && mark->end().frame > 0)
+    return "the data directory is a copy from before its first start";
+  if (mark->is_copy()) {
+    return fmt::format("the mark {} is a copy, so it may be as old as the data", file.string());
+  }
+  if (file != home) {
+    make_folders(disk_, options_.marks_folder);
+    mark->write_anew(disk_, home);
+    disk_.remove(file);
+    disk_.sync_folder(file.parent_path());
+  }
+  return {};
+}
+
+void DataDirectory::begin_life() {
+  make_folders(disk_, options_.folder / kSegments);
+  make_folders(disk_, options_.marks_folder);
+  Mark::reset(disk_, mark_file(options_.marks_folder, identity_.owner), life_of(identity_));
+  identity_.stage = Stage::kLive;
+  write_identity(disk_, options_.folder, identity_);
+}
+
+OpenedLog DataDirectory::open_log(const RecordVisitor& visit) {
+  const Path folder = options_.folder / kSegments;
+  const Checksum life = life_of(identity_);
+  auto mark = Mark::open(disk_, mark_file(options_.marks_folder, identity_.owner), life);
+  if (!mark) return {.problem = "the mark is missing or damaged"};
+  if (!disk_.exists(folder)) return {.problem = "the log's segments are missing"};
+  const FoundLog found = read_log(disk_, folder, life, mark->end(), visit, mark->carried());
+  if (!found.problem.empty()) return {.problem = found.problem};
+
+  const bool vouched = mark->end().frame == 0 && found.end.frame > 0;
+
+  // The replica may act on all that it found, so the mark must cover it.
+  const Layout layout(options_.log_bytes, disk_.block_bytes());
+  SegmentWriter writer(disk_, folder, layout, found, life, options_.random());
+  mark->sync();
+  if (found.lacking) writer.restore(*found.lacking, mark->carried());
+  mark->move_to(found.end);
+  for (const FramePlace& torn : found.torn) writer.erase(torn);
+  writer.lay_out();
+  const Progress start = writer.written();
+  return {.parts = std::make_shared<LogParts>(
+              LogParts{{layout, found}, std::move(writer), std::move(*mark), start, start}),
+          .torn_tail = !found.torn.empty(),
+          .vouched = vouched};
+}
+
+void DataDirectory::record_divergence(std::string reason) {
+  const std::string& kept = divergence_.emplace(std::move(reason));
+  replace_file(disk_, options_.folder / kDiverged, Magic::kDivergence, bytes_of(kept));
+}
+
+void DataDirectory::rejoin(std::string reason) {
+  if (divergence_) {
+    throw Refusal(fmt::format(
+        "{} is left as it is, because this replica has diverged ({}). It also cannot run on those "
+        "files: {}. Vouch for them, or start it on an empty directory",
+        options_.folder.string(), *divergence_, reason));
+  }
+  rejoin_reason_ = std::move(reason);
+  // The top bit keeps it apart from kNone and kFounder.
+  const Incarnation successor{options_.random() | uint64_t{1} << 63};
+  if (identity_.stage == Stage::kLive) {  // The name tells vouch whose files they were.
+    make_folders(disk_, options_.folder / kSetAside /
+                            (hex(identity_.incarnation) + "-before-" + hex(successor)));
+  }
+  identity_ = {options_.owner, successor, Stage::kClearing};
+  write_identity(disk_, options_.folder, identity_);
+  move_aside(successor);
+  begin_life();
+}
+
+void DataDirectory::move_aside(Incarnation successor) {
+  const Path aside = aside_folder(disk_, options_.folder, successor);
+  for (const char* name : {kSegments, kState}) {
+    if (!disk_.exists(options_.folder / name) || disk_.exists(aside / name)) continue;
+    make_folders(disk_, aside);
+    disk_.rename(options_.folder / name, aside / name);
+    disk_.sync_folder(aside);
+  }
+  disk_.sync_folder(options_.folder);
+}
+
+void DataDirectory::drop_set_aside() { disk_.remove(options_.folder / kSetAside); }
+
+}  // namespace tessera::storage

@@ -1,0 +1,41 @@
+// The file that says whose a data directory is.
+#pragma once
+
+#include <optional>
+
+#include "tessera/base/checksum.h"
+#include "tessera/host/storage/disk.h"
+#include "tessera/replication/wire/ids.h"
+
+namespace tessera::storage {
+
+struct Owner {
+  Uid cluster;
+  GroupId group = 0;
+  ReplicaId replica = 0;
+  bool operator==(const Owner&) const = default;
+};
+
+enum class Stage : uint8_t {
+  kFounded,   // Never started, so it needs no mark yet.
+  kClearing,  // Files of an earlier life may still be in place.
+  kLive,
+};
+
+struct Identity {
+  Owner owner;
+  Incarnation incarnation = Incarnation::kNone;
+  Stage stage = Stage::kClearing;
+};
+
+// Names one life of one replica, in its mark and its frames.
+Checksum life_of(const Identity& identity);
+std::string describe(const Owner& owner);
+
+Path identity_file(const Path& folder);
+// Empty if the file is missing or damaged. Throws Refusal for a newer format.
+std::optional<Identity> read_identity(Disk& disk, const Path& folder);
+// Atomic and durable.
+void write_identity(Disk& disk, const Path& folder, const Identity& identity);
+
+}  // namespace tessera::storage

@@ -1,0 +1,124 @@
+#include "tessera/host/storage/mark.h"
+
+#include <fmt/format.h>
+
+#include "tessera/base/check.h"
+#include "tessera/base/codec.h"
+#include "tessera/host/storage/files.h"
+
+namespace tessera::storage {
+namespace {
+
+// Room for the longest slot. A carried frame follows, in the rest of the block.
+constexpr size_t kSlotBytes = 128;
+
+uint64_t offset_of(uint64_t count, size_t block_bytes) {
+  return count % 2 * round_up(kSlotBytes, block_bytes);
+}
+
+uint64_t offset_of_birth(size_t block_bytes) { return 2 * round_up(kSlotBytes, block_bytes); }
+
+bool same_file(Birth recorded, Birth found) {
+  if (recorded.has_reserve && !found.has_reserve) return false;
+  // Times are the better witness: a copy often reuses the inode, and some file systems number their
+  // inodes afresh at each mount.
+  return recorded.time_ns != 0 && found.time_ns != 0 ? recorded.time_ns == found.time_ns
+                                                     : recorded.inode == found.inode;
+}
+
+}  // namespace
+
+Path mark_file(const Path& marks_folder, const Owner& owner) {
+  return marks_folder / fmt::format("{:016x}{:016x}-g{}-r{}.mark", owner.cluster.high,
+                                    owner.cluster.low, owner.group, owner.replica);
+}
+
+Mark::Mark(std::unique_ptr<File> file, size_t block_bytes, const Slot& slot)
+    : file_(std::move(file)), block_bytes_(block_bytes), slot_(slot) {}
+
+void Mark::write_slot(File& file, size_t block_bytes, const Slot& slot, ByteView carried) {
+  const Bytes contents = encode(slot);
+  const AlignedBuffer buffer(kSlotBytes, block_bytes);
+  std::ranges::fill(buffer.span(), 0);
+  std::ranges::copy(contents, buffer.span().begin() + sizeof(Envelope));
+  wrap_in_place(Magic::kMark, buffer.span(), sizeof(Envelope) + contents.size(), block_bytes);
+  std::ranges::copy(carried, buffer.span().begin() + kSlotBytes);
+  file.write(offset_of(slot.count, block_bytes), buffer.span());
+}
+
+void Mark::write(Disk& disk, const Path& file, const Slot& slot, ByteView carried) {
+  const size_t block_bytes = disk.block_bytes();
+  replace_file(disk, file, [&](File& out) {
+    write_slot(out, block_bytes, slot, carried);
+    if (out.birth() == Birth{}) return;
+    const auto write_birth = [&] {
+      write_wrapped(out, offset_of_birth(block_bytes), Magic::kMark, encode(out.birth()),
+                    block_bytes);
+    };
+    write_birth();  // The file must have its full size first.
+    out.sync();
+    out.reserve();
+    write_birth();
+  });
+}
+
+void Mark::reset(Disk& disk, const Path& file, Checksum life) { write(disk, file, {life}, {}); }
+
+std::optional<Mark> Mark::open(Disk& disk, const Path& file, Checksum life) {
+  if (!disk.exists(file)) return std::nullopt;
+  auto in = disk.open(file);
+  const size_t block_bytes = disk.block_bytes();
+  std::optional<Slot> newest;
+  for (const uint64_t turn : {0, 1}) {
+    const auto contents =
+        read_wrapped(*in, offset_of(turn, block_bytes), Magic::kMark, block_bytes);
+    const auto slot = contents ? decode<Slot>(*contents) : std::nullopt;
+    if (slot && (!newest || slot->count > newest->count)) newest = slot;
+  }
+  if (!newest || newest->life != life) return std::nullopt;
+  Mark mark(std::move(in), block_bytes, *newest);
+  mark.read_carried();
+  return mark;
+}
+
+// A torn write may leave part of a frame, or an older one. Nobody was told of that write.
+void Mark::read_carried() {
+  const AlignedBuffer buffer(kSlotBytes, block_bytes_);
+  const size_t size = file_->read(offset_of(slot_.count, block_bytes_), buffer.span());
+  const ByteView rest = buffer.span().first(size).subspan(std::min(size, kSlotBytes));
+  const auto frame = unwrap(Magic::kFrame, rest);
+  FrameHeader header;
+  if (frame && Reader(frame->contents).get(header) && header.previous == slot_.end.checksum) {
+    carried_ = copy_of(rest.first(frame->size));
+  }
+}
+
+LogEnd Mark::end() const {
+  Envelope envelope;
+  if (!Reader(carried_).get(envelope)) return slot_.end;
+  return {slot_.end.frame + 1, envelope.checksum, slot_.end.first_segment};
+}
+
+size_t Mark::room() const { return round_up(kSlotBytes, block_bytes_) - kSlotBytes; }
+
+bool Mark::is_copy() const {
+  const Birth birth = file_->birth();
+  if (birth == Birth{}) return false;
+  const auto contents =
+      read_wrapped(*file_, offset_of_birth(block_bytes_), Magic::kMark, block_bytes_);
+  const auto recorded = contents ? decode<Birth>(*contents) : std::nullopt;
+  return !recorded || !same_file(*recorded, birth);
+}
+
+void Mark::move_to(const LogEnd& synced, ByteView next) {
+  TESSERA_CHECK(next.size() <= room());
+  ++slot_.count;
+  slot_.end = synced;
+  carried_.assign(next.begin(), next.end());
+  write_slot(*file_, block_bytes_, slot_, carried_);
+  file_->sync();
+}
+
+void Mark::sync() { file_->sync(); }
+
+}  // namespace tessera::storage

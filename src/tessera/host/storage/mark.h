@@ -1,0 +1,58 @@
+// The mark: how far the log had come when the replica last told anyone. It lives outside the data
+// directory, and so exposes a directory that was rolled back.
+#pragma once
+
+#include "tessera/host/storage/frame.h"
+#include "tessera/host/storage/identity.h"
+
+namespace tessera::storage {
+
+Path mark_file(const Path& marks_folder, const Owner& owner);
+
+// Two blocks, written in turn, so that a torn write leaves the one before. A third holds the file's
+// own birth, and so exposes a mark that was restored along with the directory.
+//
+// A block may also carry a copy of the log's next frame. That mark can be synced at the same time
+// as the frame: if only the mark reaches the disk, the log is made whole from it.
+class Mark {
+ public:
+  // Atomically replaces the file with the mark of an empty log.
+  static void reset(Disk& disk, const Path& file, Checksum life);
+  // Empty if the file is missing or damaged, or belongs to another life.
+  static std::optional<Mark> open(Disk& disk, const Path& file, Checksum life);
+
+  // Includes the carried frame.
+  [[nodiscard]] LogEnd end() const;
+  // The frame at end(), or nothing.
+  [[nodiscard]] ByteView carried() const { return carried_; }
+  // The largest frame that it can carry.
+  [[nodiscard]] size_t room() const;
+  [[nodiscard]] bool is_copy() const;
+  // Atomically replaces that file with an original that says the same.
+  void write_anew(Disk& disk, const Path& file) const { write(disk, file, slot_, carried_); }
+  // Writes and syncs. The log must already be synced as far as `synced`. `next` is nothing, or the
+  // frame after that, which must stay in the same segment and trim none.
+  void move_to(const LogEnd& synced, ByteView next = {});
+  // A killed process may have left its last write unsynced. Call before the first move_to, which
+  // overwrites the other block.
+  void sync();
+
+ private:
+  struct Slot {
+    Checksum life;
+    uint64_t count = 0;  // Of writes. Its lowest bit picks the block.
+    LogEnd end;
+  };
+
+  Mark(std::unique_ptr<File> file, size_t block_bytes, const Slot& slot);
+  static void write(Disk& disk, const Path& file, const Slot& slot, ByteView carried);
+  static void write_slot(File& file, size_t block_bytes, const Slot& slot, ByteView carried);
+  void read_carried();
+
+  std::unique_ptr<File> file_;
+  size_t block_bytes_;
+  Slot slot_;
+  Bytes carried_;
+};
+
+}  // namespace tessera::storage

@@ -1,0 +1,204 @@
+#include "tessera/host/storage/real_disk.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "tessera/base/aligned_buffer.h"
+#include "tessera/host/os/descriptor.h"
+
+namespace tessera::storage {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Well above what a file system adds to a small file of its own accord.
+constexpr size_t kReserveBytes = 256 * kKiB;
+
+[[noreturn]] void fail(const char* action, const Path& path, std::error_code error) {
+  throw DiskError(fmt::format("cannot {} {}: {}", action, path.string(), error.message()));
+}
+
+// Runs a system call until no signal interrupts it.
+template <class Call>
+auto checked(const char* action, const Path& path, Call call) {
+  for (;;) {
+    const auto result = call();
+    if (result >= 0) return result;
+    if (errno != EINTR) fail(action, path, {errno, std::generic_category()});
+  }
+}
+
+os::Descriptor open_path(const Path& path, int flags) {
+  return {checked("open", path, [&] { return ::open(path.c_str(), flags | O_CLOEXEC, 0600); }),
+          "open"};
+}
+
+struct FolderLock final : Lock {
+  explicit FolderLock(os::Descriptor locked) : folder(std::move(locked)) {}
+  os::Descriptor folder;
+};
+
+}  // namespace
+
+class RealDisk::RealFile final : public File {
+ public:
+  RealFile(RealDisk& disk, Path path, int flags)
+      : disk_(disk), path_(std::move(path)), fd_(open_path(path_, O_RDWR | flags)) {
+    // A file system without direct writes, such as tmpfs, refuses this. Syncs still do their job.
+    ::fcntl(fd_.get(), F_SETFL, O_DIRECT);
+  }
+
+  size_t read(uint64_t offset, std::span<uint8_t> into) override {
+    const uint64_t end = std::min(offset + into.size(), size());
+    size_t done = 0;
+    while (offset + done < end) {
+      const ssize_t count = checked("read", path_, [&] {
+        const size_t piece = std::min(into.size() - done, kBulkPieceBytes);
+        return ::pread(fd_.get(), into.data() + done, piece, offset + done);
+      });
+      if (count == 0) break;
+      done += count;
+    }
+    return done;
+  }
+
+  void write(uint64_t offset, ByteView bytes) override {
+    if (disk_.full_) fail("write", path_, std::make_error_code(std::errc::no_space_on_device));
+    if (disk_.writes_ == Writes::kDirect) return write_now(offset, bytes);
+    if (held_count_ == held_.size()) held_.emplace_back();
+    Held& held = held_[held_count_++];
+    if (held.buffer.size() < bytes.size()) held.buffer = {2 * bytes.size(), disk_.block_bytes()};
+    std::copy(bytes.begin(), bytes.end(), held.buffer.span().begin());
+    held.offset = offset;
+    held.size = bytes.size();
+  }
+
+  void sync() override {
+    disk_.wait_out_sync_delay();
+    for (const Held& held : std::span(held_).first(held_count_)) {
+      write_now(held.offset, held.buffer.span().first(held.size));
+    }
+    held_count_ = 0;
+    checked("sync", path_, [&] { return ::fdatasync(fd_.get()); });
+  }
+
+  uint64_t size() override {
+    struct stat status {};
+    checked("examine", path_, [&] { return ::fstat(fd_.get(), &status); });
+    return status.st_size;
+  }
+
+  void reserve() override {
+    ::fallocate(fd_.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(size()), kReserveBytes);
+  }
+
+  Birth birth() override {
+    struct statx status {};
+    checked("examine", path_, [&] {
+      return ::statx(fd_.get(), "", AT_EMPTY_PATH, STATX_BASIC_STATS | STATX_BTIME, &status);
+    });
+    const statx_timestamp time =
+        (status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : statx_timestamp{};
+    return {status.stx_ino, time.tv_sec * 1'000'000'000 + time.tv_nsec,
+            status.stx_blocks * S_BLKSIZE >= status.stx_size + kReserveBytes / 2};
+  }
+
+ private:
+  struct Held {
+    uint64_t offset = 0;
+    size_t size = 0;
+    AlignedBuffer buffer;
+  };
+
+  void write_now(uint64_t offset, ByteView bytes) {
+    for (size_t done = 0; done < bytes.size();) {
+      done += checked("write", path_, [&] {
+        return ::pwrite(fd_.get(), bytes.data() + done, bytes.size() - done, offset + done);
+      });
+    }
+  }
+
+  RealDisk& disk_;
+  Path path_;
+  os::Descriptor fd_;
+  std::vector<Held> held_;  // Those past held_count_ only keep their buffers for reuse.
+  size_t held_count_ = 0;
+};
+
+void RealDisk::set_sync_delay(Duration delay) {
+  const std::lock_guard lock(mutex_);
+  sync_delay_ = delay;
+  delay_changed_.notify_all();
+}
+
+void RealDisk::wait_out_sync_delay() {
+  using Clock = std::chrono::steady_clock;
+  // Keeps the deadline from overflowing when a hung disk is given as Duration::max().
+  constexpr Duration kLongestDelay = 24h * 365;
+  const auto start = Clock::now();
+  const auto deadline = [&] { return start + std::min(sync_delay_, kLongestDelay); };
+  std::unique_lock lock(mutex_);
+  while (Clock::now() < deadline()) delay_changed_.wait_until(lock, deadline());
+}
+
+std::unique_ptr<File> RealDisk::open(const Path& file) {
+  return std::make_unique<RealFile>(*this, file, 0);
+}
+
+std::unique_ptr<File> RealDisk::create(const Path& file) {
+  return std::make_unique<RealFile>(*this, file, O_CREAT | O_EXCL);
+}
+
+std::unique_ptr<Lock> RealDisk::lock(const Path& folder) {
+  os::Descriptor fd = open_path(folder, O_RDONLY | O_DIRECTORY);
+  if (::flock(fd.get(), LOCK_EX | LOCK_NB) == 0) return std::make_unique<FolderLock>(std::move(fd));
+  if (errno != EWOULDBLOCK) fail("lock", folder, {errno, std::generic_category()});
+  return nullptr;
+}
+
+bool RealDisk::exists(const Path& path) {
+  std::error_code error;
+  const bool found = fs::exists(path, error);
+  if (error) fail("examine", path, error);
+  return found;
+}
+
+std::vector<std::string> RealDisk::list(const Path& folder) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (fs::directory_iterator at(folder, error); !error && at != end(at); at.increment(error)) {
+    names.push_back(at->path().filename());
+  }
+  if (error) fail("list", folder, error);
+  std::sort(names.begin(), names.end());
+  return names;
+}
+
+void RealDisk::make_folder(const Path& folder) {
+  if (::mkdir(folder.c_str(), S_IRWXU) == 0 || errno == EEXIST) return;
+  fail("create", folder, {errno, std::generic_category()});
+}
+
+void RealDisk::rename(const Path& from, const Path& to) {
+  std::error_code error;
+  fs::rename(from, to, error);
+  if (error) fail("rename", from, error);
+}
+
+void RealDisk::remove(const Path& path) {
+  std::error_code error;
+  fs::remove_all(path, error);
+  if (error) fail("remove", path, error);
+}
+
+void RealDisk::sync_folder(const Path& folder) {
+  const os::Descriptor fd = open_path(folder, O_RDONLY | O_DIRECTORY);
+  checked("sync", folder, [&] { return ::fsync(fd.get()); });
+}
+
+}  // namespace tessera::storage

@@ -1,0 +1,83 @@
+// The disk side of the log: writes frames, and recycles segment files.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "tessera/host/storage/log_queue.h"
+
+namespace tessera::storage {
+
+struct Progress {
+  LogEnd end;
+  Tally tally;
+};
+
+// One write of the mark.
+struct MarkMove {
+  Progress covered;
+  LogEnd synced;
+  Bytes next;  // The frame after `synced`, if it covers that too.
+};
+
+class SegmentWriter {
+ public:
+  // Goes on at the end of what was found, which it first makes durable.
+  SegmentWriter(Disk& disk, Path folder, const Layout& layout, const FoundLog& found, Checksum life,
+                uint64_t salt);
+
+  // Otherwise a later torn write could supply the very blocks that it lacks, and bring it back.
+  void erase(const FramePlace& torn);
+  // Durably puts the mark's copy of a frame in its place.
+  void restore(const FramePlace& place, ByteView frame);
+  // Brings the files to the budget, writing each new one through so that later syncs have no
+  // allocation to record. The mark must have caught up with what was found.
+  void lay_out();
+
+  // For the frame that will be written next: a move that need not wait for it, if there is one.
+  std::optional<MarkMove> move_carrying(QueuedFrame& frame, size_t room) const;
+  void write(QueuedFrame& frame);
+  Progress sync();
+  // Frees the segments before `first`, once the mark says that no recovery will look for them.
+  void release_before(SegmentNumber first);
+
+  [[nodiscard]] bool has_to_wipe() const { return !stale_.empty(); }
+  // Durably overwrites one piece of what trimmed segments have left in the files.
+  void wipe_piece();
+  [[nodiscard]] const Progress& written() const { return written_; }
+
+ private:
+  struct LiveFile {
+    std::string name;
+    SegmentNumber segment = 0;
+  };
+
+  // The log overwrites it upwards if it uses the file again, and wiping goes downwards.
+  struct Stale {
+    uint64_t from = 0;
+    uint64_t to = 0;
+  };
+
+  // Fills in the headers. Returns the blocks to write, and how far they take the log.
+  std::pair<ByteView, Progress> wrap(QueuedFrame& frame) const;
+  void begin_segment(SegmentNumber segment);
+  std::unique_ptr<File> add_spare();
+  [[nodiscard]] size_t file_count() const { return live_.size() + spare_.size(); }
+
+  Disk& disk_;
+  Path folder_;
+  Layout layout_;
+  Checksum life_;
+  uint64_t salt_;
+  std::deque<LiveFile> live_;
+  std::set<std::string> spare_;  // The first is used first, so the same few files take all writes.
+  std::unique_ptr<File> file_;   // The newest live one.
+  std::map<std::string, Stale> stale_;
+  SegmentNumber wipe_before_ = 0;
+  uint64_t offset_ = 0;
+  bool unsynced_ = false;
+  Progress written_;
+};
+
+}  // namespace tessera::storage

@@ -1,0 +1,144 @@
+#include "tessera/host/storage/threaded_log.h"
+
+#include <pthread.h>
+
+#include <utility>
+
+#include "tessera/host/os/clock.h"
+#include "tessera/host/storage/log_parts.h"
+
+// The mutex guards all the parts but the writer and the mark, which each belong to one thread.
+namespace tessera::storage {
+
+ThreadedLog::ThreadedLog(std::shared_ptr<LogParts> parts, Callbacks callbacks)
+    : parts_(std::move(parts)),
+      callbacks_(std::move(callbacks)),
+      writer_([this] { run("log-writer", &ThreadedLog::write_until_stopped); }),
+      marker_([this] { run("log-marker", &ThreadedLog::mark_until_stopped); }) {}
+
+ThreadedLog::~ThreadedLog() {
+  stop();
+  writer_.join();
+  marker_.join();
+}
+
+WriteId ThreadedLog::append(RecordKind kind, Index index, std::span<const ByteView> parts) {
+  const std::lock_guard lock(mutex_);
+  return parts_->queue.append(kind, index, parts);
+}
+
+void ThreadedLog::trim(Index through) {
+  const std::lock_guard lock(mutex_);
+  parts_->queue.trim(through);
+}
+
+Index ThreadedLog::wipe() {
+  const std::lock_guard lock(mutex_);
+  return parts_->queue.wipe();
+}
+
+LogUsage ThreadedLog::usage() const {
+  const std::lock_guard lock(mutex_);
+  return parts_->queue.usage(parts_->durable().tally);
+}
+
+void ThreadedLog::flush() {
+  std::unique_lock lock(mutex_);
+  if (parts_->queue.empty()) return;
+  lock.unlock();
+  writer_wake_.notify_one();
+}
+
+void ThreadedLog::run(const char* name, void (ThreadedLog::*stage)()) {
+  pthread_setname_np(pthread_self(), name);
+  callbacks_.began();
+  try {
+    (this->*stage)();
+  } catch (const DiskError& error) {
+    const std::lock_guard lock(report_mutex_);
+    if (stop()) failure_ = error.what();
+  }
+  // The other thread may have a write under way, so the last one to end tells of a failure.
+  const std::lock_guard lock(report_mutex_);
+  if (std::exchange(one_has_ended_, true) && failure_) callbacks_.failed(*failure_);
+}
+
+void ThreadedLog::write_until_stopped() {
+  std::vector<QueuedFrame> frames;
+  // Wiping rests this many times as long as it works, so that it delays few of the log's writes.
+  constexpr int kWipingRest = 5;
+  using Clock = std::chrono::steady_clock;
+  Clock::time_point next_wipe;
+  SegmentNumber first_kept = 0;
+  for (;;) {
+    bool mark_goes_along = false;
+    {
+      std::unique_lock lock(mutex_);
+      const auto has_work = [&] {
+        return stopped_ || !frames.empty() || !parts_->queue.empty() ||
+               first_kept < parts_->marked.end.first_segment;
+      };
+      if (parts_->writer.has_to_wipe()) {
+        writer_wake_.wait_until(lock, next_wipe, has_work);
+      } else {
+        writer_wake_.wait(lock, has_work);
+      }
+      if (stopped_) return;
+      parts_->queue.exchange(frames);
+      first_kept = parts_->marked.end.first_segment;
+      mark_goes_along = parts_->offer_to_mark(frames);
+    }
+    if (mark_goes_along) marker_wake_.notify_one();
+    parts_->writer.release_before(first_kept);
+    if (parts_->writer.has_to_wipe() && Clock::now() >= next_wipe) {
+      const Clock::time_point began = Clock::now();
+      parts_->writer.wipe_piece();
+      next_wipe = Clock::now() + (Clock::now() - began) * kWipingRest;
+    }
+    if (frames.empty()) continue;
+    for (QueuedFrame& frame : frames) parts_->writer.write(frame);
+    const Progress synced = parts_->writer.sync();
+    std::unique_lock lock(mutex_);
+    parts_->synced = synced;
+    synced_at_ = os::now();
+    const bool mark_is_due = parts_->mark_is_due();
+    lock.unlock();
+    if (mark_is_due) marker_wake_.notify_one();
+    report({});
+  }
+}
+
+void ThreadedLog::mark_until_stopped() {
+  for (;;) {
+    std::unique_lock lock(mutex_);
+    marker_wake_.wait(lock, [&] { return stopped_ || parts_->mark_is_due(); });
+    if (stopped_) return;
+    const MarkMove move = parts_->take_move();
+    const Instant synced_before = synced_at_;
+    lock.unlock();
+    parts_->mark.move_to(move.synced, move.next);
+    lock.lock();
+    const Progress before = std::exchange(parts_->marked, move.covered);
+    const Duration wait = os::now() - (move.next.empty() ? synced_before : synced_at_);
+    lock.unlock();
+    report(wait);
+    if (before.end.first_segment < move.synced.first_segment) writer_wake_.notify_one();
+  }
+}
+
+void ThreadedLog::report(Duration mark_wait) {
+  const std::lock_guard in_order(report_mutex_);
+  std::unique_lock lock(mutex_);
+  const std::optional<WriteId> news = stopped_ ? std::nullopt : parts_->take_news();
+  lock.unlock();
+  if (news) callbacks_.synced(*news, mark_wait);
+}
+
+bool ThreadedLog::stop() {
+  const std::lock_guard lock(mutex_);
+  writer_wake_.notify_one();
+  marker_wake_.notify_one();
+  return !std::exchange(stopped_, true);
+}
+
+}  // namespace tessera::storage

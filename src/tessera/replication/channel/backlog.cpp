@@ -1,0 +1,89 @@
+#include "tessera/replication/channel/backlog.h"
+
+#include <algorithm>
+
+namespace tessera::channel {
+namespace {
+
+// Ordinary calls are shed past this. Urgent ones get twice as much.
+constexpr size_t kMaxBytes = 64 * kMiB;
+// How long a timeout, or a call that was shed, shows that there will be more.
+constexpr Duration kTroubleLasts = 100ms;
+
+}  // namespace
+
+void Backlog::push(OpenCall call, Instant now) {
+  call.queued = now;
+  if (bytes_ > (call.urgent ? 2 : 1) * kMaxBytes) return shed_.push_back(std::move(call));
+  bytes_ += call.bytes();
+  (call.urgent ? urgent_ : ordinary_).push_back(std::move(call));
+}
+
+void Backlog::put_back(OpenCall call) {
+  bytes_ += call.bytes();
+  urgent_.push_front(std::move(call));
+}
+
+const OpenCall* Backlog::next(Instant now) const {
+  const auto& queue = urgent_.empty() ? ordinary_ : urgent_;
+  if (queue.empty()) return nullptr;
+  const OpenCall& oldest = queue.front();
+  const bool doomed =
+      timed_out_ > now - 10 * kTroubleLasts && oldest.deadline - now < now - oldest.queued;
+  return doomed ? &queue.back() : &oldest;
+}
+
+OpenCall Backlog::pop(Instant now) {
+  auto& queue = urgent_.empty() ? ordinary_ : urgent_;
+  const bool oldest = next(now) == &queue.front();
+  OpenCall call = std::move(oldest ? queue.front() : queue.back());
+  oldest ? queue.pop_front() : queue.pop_back();
+  bytes_ -= call.bytes();
+  return call;
+}
+
+bool Backlog::shedding(Instant now) const { return last_shed_ > now - 2 * kTroubleLasts; }
+
+// Once some must go, a long queue only makes the rest late.
+Duration Backlog::longest_wait(Duration limit, Instant now) const {
+  return shedding(now) ? limit / 2 : limit;
+}
+
+void Backlog::shed(std::optional<Duration> limit, Instant now) {
+  const Instant too_old = limit ? now - longest_wait(*limit, now) : Instant::min();
+  for (; !ordinary_.empty() && ordinary_.front().queued <= too_old; ordinary_.pop_front()) {
+    bytes_ -= ordinary_.front().bytes();
+    shed_.push_back(std::move(ordinary_.front()));
+    last_shed_ = now;
+  }
+  for (OpenCall& call : std::exchange(shed_, {})) call.end(Ending::kShed);
+}
+
+Instant Backlog::next_shed(std::optional<Duration> limit, Instant now) const {
+  if (!shed_.empty()) return now + 1ms;  // A callback's own call was shed in turn.
+  if (!limit || ordinary_.empty()) return kNever;
+  // A few at a time, to wake less often.
+  return ordinary_.front().queued + longest_wait(*limit, now) + 4ms;
+}
+
+Instant Backlog::end_due(Instant now, Ending ending) {
+  for (OpenCall& call : std::exchange(shed_, {})) call.end(Ending::kShed);
+  std::vector<OpenCall> due;
+  Instant earliest = kNever;
+  for (auto* queue : {&urgent_, &ordinary_}) {
+    std::erase_if(*queue, [&](OpenCall& call) {
+      if (call.deadline > now) {
+        earliest = std::min(earliest, call.deadline);
+        return false;
+      }
+      bytes_ -= call.bytes();
+      due.push_back(std::move(call));
+      return true;
+    });
+  }
+  if (!due.empty()) on_timeout(now);
+  for (OpenCall& call : due) call.end(ending);
+  return earliest;
+}
+
+}  // namespace tessera::channel

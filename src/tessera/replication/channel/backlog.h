@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <utility>
+
+#include "tessera/replication/channel/call.h"
+
+namespace tessera::channel {
+
+struct OpenCall : Call {
+  Instant queued;
+  uint8_t tries = 0;  // How many bodies it has been packed in.
+
+  [[nodiscard]] bool open() const { return static_cast<bool>(done); }
+  [[nodiscard]] size_t bytes() const { return command.size() + payload.size() + kOverheadBytes; }
+  void end(Ending ending, Stamp stamp = {}, ByteView result = {}, const Stages& stages = {}) {
+    std::exchange(done, nullptr)({ending, tries > 0, stamp, result, stages, this});
+  }
+
+  // The most that a request takes in a core, beside its command and its payload.
+  static constexpr size_t kOverheadBytes = 80;
+};
+
+// The calls that wait for credit, urgent ones first.
+class Backlog {
+ public:
+  void push(OpenCall call, Instant now);
+  // For a call whose body will get no answer. It goes first.
+  void put_back(OpenCall call);
+
+  // The call to send next, or null. While calls time out, it is the newest if the oldest has used
+  // half of its time. Otherwise a slow group would be sent only calls that are about to be given
+  // up.
+  [[nodiscard]] const OpenCall* next(Instant now) const;
+  OpenCall pop(Instant now);
+  [[nodiscard]] size_t bytes() const { return bytes_; }
+  [[nodiscard]] size_t size() const { return urgent_.size() + ordinary_.size(); }
+
+  [[nodiscard]] bool shedding(Instant now) const;
+  void on_timeout(Instant now) { timed_out_ = now; }
+  // Sheds the calls that have waited longer than `limit`, but no urgent one, and those for which
+  // there was no memory.
+  void shed(std::optional<Duration> limit, Instant now);
+  [[nodiscard]] Instant next_shed(std::optional<Duration> limit, Instant now) const;
+  template <class Visit>
+  void for_each(Visit visit) {
+    for (OpenCall& call : urgent_) visit(call);
+    for (OpenCall& call : ordinary_) visit(call);
+  }
+  // Ends the calls that are due by `now` with `ending`, and returns the earliest deadline left.
+  Instant end_due(Instant now, Ending ending);
+
+ private:
+  [[nodiscard]] Duration longest_wait(Duration limit, Instant now) const;
+
+  std::deque<OpenCall> urgent_;
+  std::deque<OpenCall> ordinary_;
+  std::vector<OpenCall> shed_;
+  size_t bytes_ = 0;
+  Instant timed_out_ = Instant::min();
+  Instant last_shed_ = Instant::min();
+};
+
+}  // namespace tessera::channel

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+
+#include "tessera/replication/wire/request.h"
+#include "tessera/replication/wire/stages.h"
+
+namespace tessera::channel {
+
+// How a call ended.
+enum class Ending : uint8_t {
+  kAnswered,
+  kShed,      // The group is past its capacity.
+  kTimedOut,  // No answer came by the deadline.
+  kClosed,    // The channel closed first.
+};
+
+struct Call;
+
+struct Completion {
+  Ending ending = Ending::kAnswered;
+  bool sent = false;  // Whether this call ever left the process.
+  Stamp stamp;
+  ByteView result;  // Lasts for the callback.
+  Stages stages;
+  Call* call = nullptr;  // The callback may take it, to send it elsewhere.
+};
+
+// Within kMaxCommandBytes and kMaxPayloadBytes.
+struct Call {
+  RequestKind kind = RequestKind::kRead;
+  uint64_t scope = 0;
+  RequestId id;
+  Bytes command;
+  Bytes payload;
+  bool urgent = false;  // Goes ahead of the others, and is shed last.
+  Instant deadline = kNever;
+  std::function<void(const Completion&)> done;  // Called exactly once. It may submit.
+  bool new_id = false;                          // The client made the ID up for this call.
+};
+
+}  // namespace tessera::channel

@@ -1,0 +1,214 @@
+#include "tessera/replication/channel/channel.h"
+
+#include "tessera/replication/channel/flights.h"
+
+namespace tessera::channel {
+namespace {
+
+// A body of more gains little from a relay, which adds a trip.
+constexpr size_t kThinBytes = 12 * kKiB;
+constexpr Duration kLongestGap = 50ms;
+constexpr Duration kDeadlineGrain = 5ms;
+
+}  // namespace
+
+struct Channel::Parts {
+  Parts(const Identity& identity, const Settings& given, size_t replicas, Directory& directory,
+        Network& network)
+      : run(identity.run),
+        settings(given),
+        builder(identity.client),
+        route(identity, settings, replicas, directory, network, traffic) {}
+
+  // Takes calls from the backlog, up to this many bytes but at least one, and sends them.
+  void send_body(size_t most_bytes, ReplicaId relay, Instant now);
+  void multicast(Flight& flight, uint64_t sequence, wire::Demand demand);
+  void submit_to_relay(Flight& flight, uint64_t sequence, wire::Demand demand);
+  [[nodiscard]] Duration batch_gap() const;
+  // Returns when to call again, unless it waits for word from the group.
+  Instant send_bodies(Instant now);
+  void end_due(Instant now, Ending ending);
+
+  Run run;
+  Settings settings;
+  Traffic traffic;
+  Timing timing;
+  Credit credit{timing};
+  Backlog backlog;
+  wire::BodyBuilder builder;
+  wire::BodyBuilder relay_builder{{}};  // Each request names its client.
+  Route route;
+  Flights flights{route, credit, timing, backlog, traffic};
+  Instant last_sent;
+  Instant next_deadline = kNever;
+};
+
+void Channel::Parts::multicast(Flight& flight, uint64_t sequence, wire::Demand demand) {
+  wire::BuiltBody built = builder.finish();
+  flight.body = std::move(built.bytes);
+  const auto extra_size = static_cast<uint32_t>(flight.body.size() - built.core_size);
+  const auto any = [&](auto test) { return std::ranges::any_of(flight.calls, test); };
+  // Its last keepers may be why a call comes again.
+  const bool to_all = extra_size == 0 || settings.copies == Copies::kAll ||
+                      any([](const OpenCall& call) { return call.tries > 1; });
+  const ReplicaSet keepers =
+      to_all ? route.everyone()
+             : wire::draw_keepers({run, sequence}, credit.grant().shares, route.size());
+  flight.piece = {.sequence = sequence,
+                  .digest = built.digest,
+                  .core_size = built.core_size,
+                  .extra_size = extra_size,
+                  .keepers = keepers,
+                  .flags = any(&OpenCall::urgent) ? wire::BodyPiece::kUrgent : uint16_t{0},
+                  .demand = demand};
+  route.multicast(flight.piece, flight.body, credit.grant().open);
+  if (keepers != route.everyone()) ++traffic.bodies_thinned;
+}
+
+void Channel::Parts::submit_to_relay(Flight& flight, uint64_t sequence, wire::Demand demand) {
+  const wire::Packed packed = relay_builder.packed();
+  flight.body.reserve(wire::Submit::kMaxHeadBytes + relay_builder.size());
+  Writer(flight.body)
+      .put(wire::ToReplica(wire::Submit{sequence, demand, packed.count, packed.requests}));
+  append(flight.body, packed.extra);
+  relay_builder.clear();
+  route.send_encoded(only(flight.relay), flight.body);
+  ++traffic.bodies_relayed;
+}
+
+void Channel::Parts::send_body(size_t most_bytes, ReplicaId relay, Instant now) {
+  Flight flight{.relay = relay};
+  flight.calls.reserve(std::min(backlog.size(), size_t{64}));
+  for (const OpenCall* next = backlog.next(now);
+       next != nullptr && flight.calls.size() < kMaxRequestsPerBody &&
+       (flight.calls.empty() || flight.charge + next->bytes() <= most_bytes);
+       next = backlog.next(now)) {
+    OpenCall& call = flight.calls.emplace_back(backlog.pop(now));
+    (relay != kNoReplica ? relay_builder : builder)
+        .add(call.kind, call.scope, call.id, call.command, call.payload, call.new_id);
+    flight.charge += call.bytes();
+    flight.awaited_until = std::max(flight.awaited_until, call.deadline);
+    call.tries += call.tries < UINT8_MAX ? 1 : 0;
+  }
+  flight.charge += wire::kBodyCharge;
+  credit.on_sent(flight.charge, now);
+  const uint64_t sequence = flights.next_sequence(relay != kNoReplica);
+  const wire::Demand demand{.used_bytes = credit.used_bytes(),
+                            .awaited_ms = wire::Demand::ms_until(flight.awaited_until, now)};
+  relay != kNoReplica ? submit_to_relay(flight, sequence, demand)
+                      : multicast(flight, sequence, demand);
+  flights.add(sequence, std::move(flight), now);
+  last_sent = now;
+  ++traffic.bodies;
+}
+
+Duration Channel::Parts::batch_gap() const {
+  return std::max<Duration>(credit.grant().gap_us * 1us,
+                            timing.batch_gap(settings.batch_percent_of_round_trip));
+}
+
+// A lone request leaves at once. Behind others it waits for the gap, so batches grow with the load.
+Instant Channel::Parts::send_bodies(Instant now) {
+  while (const OpenCall* next = backlog.next(now)) {
+    const Credit::Room room = credit.room(now);
+    const size_t bytes =
+        std::min(room.bytes - std::min(room.bytes, wire::kBodyCharge), wire::kFullBodyBytes);
+    const bool huge = bytes == wire::kFullBodyBytes;  // One call may be larger than any body.
+    if (next->bytes() > bytes && !room.alone && !huge) return kNever;
+    // Or each small answer would make room for another small body, for ever.
+    const size_t worthwhile =
+        std::min<size_t>({backlog.bytes(), wire::kFullBodyBytes, credit.grant().window_bytes / 3});
+    if (room.bytes < worthwhile && !room.alone && credit.live(now)) return kNever;
+    // A purchase goes out of turn.
+    const bool rests = !next->urgent && backlog.bytes() < wire::kFullBodyBytes;
+    if (rests && now < credit.rests_until()) return credit.rests_until();
+    size_t batch = std::min(backlog.bytes(), bytes);
+    // While the group answers nothing, a stream of small bodies would bury it once it does.
+    const Duration unanswered = last_sent - flights.waiting_since() - timing.usual_wait();
+    const Instant gathered =
+        last_sent + std::max(batch_gap(), std::min(unanswered / 2, kLongestGap));
+    if (!flights.empty() && batch < wire::kFullBodyBytes && now < gathered) return gathered;
+
+    // A relay takes only whole datagrams.
+    const size_t fits = std::min(route.room(), kThinBytes);
+    ReplicaId relay = batch <= kThinBytes ? route.relay(credit.grant(), now) : kNoReplica;
+    do {
+      if (next->bytes() > fits) relay = kNoReplica;
+      const size_t before = backlog.bytes();
+      send_body(relay != kNoReplica ? std::min(batch, fits) : batch, relay, now);
+      batch -= std::min(batch, before - backlog.bytes());
+      next = backlog.next(now);
+    } while (relay != kNoReplica && next != nullptr && next->bytes() <= batch);
+  }
+  return kNever;
+}
+
+void Channel::Parts::end_due(Instant now, Ending ending) {
+  // The callbacks may submit, which lowers next_deadline.
+  next_deadline = kNever;
+  const Instant queued = backlog.end_due(now, ending);
+  const Instant earliest = std::min(queued, flights.end_due(now, ending));
+  if (earliest != kNever) {
+    next_deadline = std::min(next_deadline, std::max(earliest, now + kDeadlineGrain));
+  }
+}
+
+Channel::Channel(const Identity& identity, const Settings& settings, size_t replicas,
+                 Directory& directory, Network& network)
+    : parts_(std::make_unique<Parts>(identity, settings, replicas, directory, network)) {}
+
+Channel::~Channel() = default;
+
+void Channel::submit(Call call, Instant now) {
+  parts_->next_deadline = std::min(parts_->next_deadline, call.deadline);
+  parts_->backlog.push({std::move(call)}, now);
+}
+
+void Channel::on_datagram(const Datagram& datagram, Instant now) {
+  Parts& parts = *parts_;
+  wire::ToClient message;
+  Reader reader(datagram.message);
+  const bool reply = datagram.key == KeyKind::kSaleReply || datagram.key == KeyKind::kOperatorReply;
+  if (!reply || !reader.get(message) || message.run != parts.run ||
+      !parts.route.hear(message.feedback, now)) {
+    return;
+  }
+  parts.credit.hear(message.feedback, now);
+  const ReplicaId from = message.feedback.from;
+  if (const auto* piece = std::get_if<wire::ParcelPiece>(&message.news)) {
+    parts.flights.on_parcel(from, *piece, reader.rest(), now);
+  } else if (const auto* missing = std::get_if<wire::BodyMissing>(&message.news)) {
+    parts.flights.on_missing(from, *missing, now);
+  } else if (const auto* gone = std::get_if<wire::BodyGone>(&message.news)) {
+    parts.flights.on_gone(gone->sequence, now);
+  } else if (const auto* membership = std::get_if<Membership>(&message.news)) {
+    parts.route.on_members(*membership);
+  }
+}
+
+Instant Channel::poll(Instant now) {
+  Parts& parts = *parts_;
+  parts.route.update(now);
+  if (now >= parts.next_deadline) parts.end_due(now, Ending::kTimedOut);
+  parts.flights.chase(now);
+  const std::optional<Duration> limit = parts.credit.shed_after(parts.backlog.shedding(now), now);
+  parts.backlog.shed(limit, now);
+  Instant next = parts.send_bodies(now);
+  next = std::min(next, parts.backlog.next_shed(limit, now));
+  if (parts.flights.empty() && parts.backlog.size() == 0) return next;
+  return std::min({next, parts.flights.next_chase(now), parts.next_deadline});
+}
+
+void Channel::expire(const std::function<bool(uint64_t scope)>& chosen) {
+  const auto hasten = [&](OpenCall& call) {
+    if (call.open() && chosen(call.scope)) parts_->next_deadline = call.deadline = {};
+  };
+  parts_->backlog.for_each(hasten);
+  parts_->flights.for_each(hasten);
+}
+
+void Channel::close() { parts_->end_due(kNever, Ending::kClosed); }
+
+const Traffic& Channel::traffic() const { return parts_->traffic; }
+
+}  // namespace tessera::channel

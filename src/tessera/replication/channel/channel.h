@@ -1,0 +1,63 @@
+// A client's side of the protocol, for one group. Like a replica it has no sockets or clocks.
+#pragma once
+
+#include <memory>
+
+#include "tessera/replication/channel/call.h"
+#include "tessera/replication/ports/directory.h"
+#include "tessera/replication/ports/network.h"
+#include "tessera/replication/ports/settings.h"
+
+namespace tessera::channel {
+
+struct Identity {
+  Run run;                       // Also seeds the channel's randomness.
+  Uid client;                    // The `client` of most request IDs. Others cost 16 bytes more.
+  KeyKind key = KeyKind::kSale;  // kSale or kOperator.
+};
+
+struct Traffic {
+  uint64_t bodies = 0;
+  uint64_t bodies_resent = 0;  // Sent again, to any replica, or packed again in a new body.
+  uint64_t bodies_thinned = 0;
+  uint64_t bodies_relayed = 0;  // Sent to one follower, to be packed with other clients'.
+  uint64_t probes = 0;
+  uint64_t bytes = 0;        // Over all receivers.
+  uint64_t extra_bytes = 0;  // The part of `bytes` in probes and in bodies sent again.
+
+  Traffic& operator+=(const Traffic& more) {
+    bodies += more.bodies;
+    bodies_resent += more.bodies_resent;
+    bodies_thinned += more.bodies_thinned;
+    bodies_relayed += more.bodies_relayed;
+    probes += more.probes;
+    bytes += more.bytes;
+    extra_bytes += more.extra_bytes;
+    return *this;
+  }
+};
+
+// One thread drives it. Each turn: any submits and datagrams, then poll.
+class Channel {
+ public:
+  Channel(const Identity& identity, const Settings& settings, size_t replicas, Directory& directory,
+          Network& network);
+  ~Channel();
+
+  void submit(Call call, Instant now);
+  void on_datagram(const Datagram& datagram, Instant now);
+  // Sends what is due. Returns when to poll again if nothing happens, or kNever when idle.
+  Instant poll(Instant now);
+  // Has the next poll end the calls in these scopes with kTimedOut.
+  void expire(const std::function<bool(uint64_t scope)>& chosen);
+  // Ends every open call with kClosed.
+  void close();
+
+  [[nodiscard]] const Traffic& traffic() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tessera::channel

@@ -1,0 +1,82 @@
+#include "tessera/replication/channel/credit.h"
+
+namespace tessera::channel {
+namespace {
+
+// After this an idle client takes a grant for out of date. No rest lasts longer.
+constexpr Duration kGrantLife = 500ms;
+
+}  // namespace
+
+bool Credit::hear(const wire::Feedback& feedback, Instant now) {
+  if (!feedback.live && last_word_was_live_ && now < heard_ + timing_.lease()) return false;
+  const ReplicaSet open = grant_.open;
+  grant_ = feedback.grant;
+  // What a replica behind a queue has heard of the others is old.
+  if (!contains(grant_.open, feedback.from)) {
+    grant_.open = (open & ~only(feedback.from)) | (grant_.open & only(feedback.leader));
+    if (contains(open, feedback.from))
+      just_shut_ = {only(feedback.from), now + timing_.usual_wait()};
+  }
+  // The others take a moment to hear of that.
+  if (now < just_shut_.until) grant_.open &= ~just_shut_.replica;
+  if (!feedback.live) outage_heard_ = now;
+  heard_ = now;
+  last_word_was_live_ = feedback.live;
+  if (feedback.live) live_until_ = now + timing_.lease();
+  reserve_bytes_ = feedback.reserve_bytes;
+  probe_gap_ = feedback.probe_gap_ms * 1ms;
+  return true;
+}
+
+Credit::Room Credit::room(Instant now) const {
+  const size_t bytes = grant_.window_bytes - used_bytes();
+  if (!live(now) && !idle() && !owed_one_) {
+    return {std::min(bytes, reserve_bytes_), reserve_bytes_ > 0 && (bytes > 0 || open_bytes_ == 0)};
+  }
+  return {bytes, open_bytes_ == 0};
+}
+
+void Credit::on_sent(size_t charge, Instant now) {
+  if (idle()) {
+    live_until_ = now + timing_.lease();
+    if (now - kGrantLife > heard_) {
+      grant_.window_bytes = std::min(grant_.window_bytes, wire::Grant{}.window_bytes);
+      grant_.open = wire::Grant{}.open;
+      grant_.shed_after_ms = wire::Grant::kNoShedding;
+    }
+  }
+  answered_ = owed_one_ = false;
+  open_bytes_ += charge;
+  on_resent(charge, now);
+}
+
+void Credit::on_resent(size_t bytes, Instant now) {
+  if (!live(now)) reserve_bytes_ -= std::min(reserve_bytes_, bytes);
+}
+
+void Credit::on_ended(size_t charge, std::optional<Instant> sent, Instant now) {
+  open_bytes_ -= charge;
+  if (!sent) return;
+  answered_ = true;
+  tenths_of_repeats_ = std::min(tenths_of_repeats_ + 1, 30);
+  // A client that is served quickly is not sent away for long by one bad moment.
+  rests_until_ = now + std::min({grant_.rest_us * 1us, 16 * (now - *sent), kGrantLife});
+}
+
+bool Credit::take_repeat(Instant now) {
+  // After a repeat that brought no word, lateness is no sign of loss.
+  if (tenths_of_repeats_ < 10 || heard_ < repeated_) return false;
+  repeated_ = now;
+  tenths_of_repeats_ -= 10;
+  return true;
+}
+
+std::optional<Duration> Credit::shed_after(bool shedding, Instant now) const {
+  const bool current = shedding || (last_word_was_live_ &&
+                                    (now < heard_ + kGrantLife + 2us * grant_.rest_us || idle()));
+  if (!current || grant_.shed_after_ms == wire::Grant::kNoShedding) return std::nullopt;
+  return grant_.shed_after_ms * 1ms;
+}
+
+}  // namespace tessera::channel

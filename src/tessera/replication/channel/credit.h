@@ -1,0 +1,77 @@
+#pragma once
+
+#include "tessera/replication/channel/timing.h"
+#include "tessera/replication/wire/client_messages.h"
+
+namespace tessera::channel {
+
+// What the group lets this client send. The client guesses nothing of the group's capacity.
+//
+// The grant's window bounds what is unanswered. The grant holds only while word keeps coming from a
+// group that has a leader. Otherwise each word allows a small reserve, and silence allows nothing.
+class Credit {
+ public:
+  explicit Credit(const Timing& timing) : timing_(timing) {}
+
+  // Returns whether it is the best word that there is: a replica that is cut off has no say while
+  // the group is heard.
+  bool hear(const wire::Feedback& feedback, Instant now);
+  // For a body, or for part of one that is sent again.
+  void on_sent(size_t charge, Instant now);
+  void on_resent(size_t bytes, Instant now);
+  // The body is over. `sent` is when it left, if it was answered.
+  void on_ended(size_t charge, std::optional<Instant> sent, Instant now);
+
+  // The largest charge that a body may have now. Its first call may pass that if `alone`.
+  struct Room {
+    size_t bytes = 0;
+    bool alone = false;
+  };
+  [[nodiscard]] Room room(Instant now) const;
+  [[nodiscard]] bool may_resend(Instant now) const {
+    return live(now) || reserve_bytes_ > 0 || owed_one_;
+  }
+  // Takes one of the early repeats that answers earn, a tenth each.
+  [[nodiscard]] bool take_repeat(Instant now);
+  // A body for another relay takes the place of a probe.
+  void on_relay_given_up() { owed_one_ = true; }
+
+  [[nodiscard]] const wire::Grant& grant() const { return grant_; }
+  [[nodiscard]] bool live(Instant now) const { return now < live_until_; }
+  // Whether the group had a leader when it was last heard.
+  [[nodiscard]] bool last_word_was_live() const { return last_word_was_live_; }
+  [[nodiscard]] uint32_t used_bytes() const {
+    return std::min<size_t>(open_bytes_, grant_.window_bytes);
+  }
+  [[nodiscard]] Instant heard() const { return heard_; }
+  [[nodiscard]] Instant outage_heard() const { return outage_heard_; }
+  [[nodiscard]] Instant rests_until() const { return rests_until_; }
+  [[nodiscard]] Duration probe_gap() const { return probe_gap_; }
+  // How long a call may wait before it is the excess. Empty unless the group is past its capacity.
+  // An outage is no overload, unless the client was `shedding` already.
+  [[nodiscard]] std::optional<Duration> shed_after(bool shedding, Instant now) const;
+
+ private:
+  [[nodiscard]] bool idle() const { return open_bytes_ == 0 && answered_; }
+
+  const Timing& timing_;
+  wire::Grant grant_;
+  struct {
+    ReplicaSet replica = 0;
+    Instant until;
+  } just_shut_;
+  Instant heard_ = Instant::min();
+  Instant outage_heard_ = Instant::min();
+  Instant live_until_ = Instant::min();
+  bool last_word_was_live_ = false;
+  size_t reserve_bytes_ = 0;
+  Duration probe_gap_{};
+  size_t open_bytes_ = 0;
+  bool answered_ = true;  // Since the last send.
+  Instant rests_until_;
+  int tenths_of_repeats_ = 0;
+  Instant repeated_ = Instant::min();
+  bool owed_one_ = false;
+};
+
+}  // namespace tessera::channel

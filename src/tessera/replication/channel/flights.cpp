@@ -1,0 +1,225 @@
+#include "tessera/replication/channel/flights.h"
+
+#include <numeric>
+
+#include "tessera/base/hooks.h"
+
+namespace tessera::channel {
+namespace {
+
+constexpr int kMaxIdleParcelAsks = 3;
+// By then a failover would be over. Few replicas may be able to answer, so all are asked.
+constexpr Duration kLongWait = 400ms;
+
+}  // namespace
+
+void Flights::add(uint64_t sequence, Flight flight, Instant now) {
+  if (std::exchange(idle_, false)) waiting_since_ = now;
+  flight.sent = flight.touched = now;
+  flight.open_calls = flight.calls.size();
+  if (flight.relay != kNoReplica) flight.repeat_due = now + timing_.likely_lost();
+  repeat_due_ = std::min(repeat_due_, flight.repeat_due);
+  flights_.emplace_hint(flights_.end(), sequence, std::move(flight));
+}
+
+void Flights::count_resent(Flight& flight) {
+  if (!std::exchange(flight.resent, true)) ++traffic_.bodies_resent;
+}
+
+Flights::Map::iterator Flights::retire(Map::iterator found, Instant now) {
+  Flight& flight = found->second;
+  if (flight.open_calls > 0) {
+    TESSERA_MARK("requests packed again");
+    count_resent(flight);
+    for (OpenCall& call : flight.calls) {
+      if (call.open()) backlog_.put_back(std::move(call));
+    }
+  }
+  credit_.on_ended(flight.charge,
+                   flight.answered_in_part ? std::optional(flight.sent) : std::nullopt, now);
+  idle_ = flight.answered_in_part && flights_.size() == 1;
+  if (flights_.size() == 1) repeat_due_ = kNever;
+  return flights_.erase(found);
+}
+
+void Flights::on_parcel(ReplicaId from, const wire::ParcelPiece& piece, ByteView bytes,
+                        Instant now) {
+  const auto found = flights_.find(piece.sequence);
+  if (found == flights_.end()) return;
+  Flight& flight = found->second;
+  const Duration wait = now - flight.sent;
+  const Duration inside(
+      std::accumulate(piece.inside.us.begin(), piece.inside.us.end(), int64_t{0}));
+  Stages stages = piece.inside;
+  stages[Stage::kTrips] = std::clamp<int64_t>((wait - inside).count(), 0, UINT32_MAX);
+  // After a repeat or an outage, nothing says how much of the wait was spent on the way.
+  const bool plain = !flight.resent && flight.sent > credit_.outage_heard();
+  if (!flight.answered_in_part && flight.parcels.empty() && (plain || inside > wait / 2)) {
+    timing_.on_answer(wait, Duration(stages[Stage::kTrips]), now);
+  }
+  waiting_since_ = flight.touched = now;
+  flight.repeat_due = kNever;
+  const Flight::Parcel* unfinished = flight.take(from, piece, bytes, stages);
+  if (flight.open_calls == 0) {
+    retire(found, now);
+  } else if (unfinished != nullptr && piece.last) {
+    traffic_.extra_bytes += route_.send(
+        only(from),
+        wire::ParcelAsk{piece.sequence, unfinished->digest, unfinished->assembly.missing()});
+  }
+}
+
+void Flights::on_missing(ReplicaId from, const wire::BodyMissing& missing, Instant now) {
+  const auto found = flights_.find(missing.sequence);
+  if (found == flights_.end() || found->second.relay != kNoReplica || !credit_.may_resend(now))
+    return;
+  Flight& flight = found->second;
+  count_resent(flight);
+  flight.piece.demand.awaited_ms = wire::Demand::ms_until(flight.awaited_until, now);
+  const size_t bytes = route_.resend(from, flight.piece, flight.body, missing.ranges);
+  credit_.on_resent(bytes, now);
+  traffic_.extra_bytes += bytes;
+}
+
+void Flights::on_gone(uint64_t sequence, Instant now) {
+  const auto found = flights_.find(sequence);
+  if (found == flights_.end()) return;
+  if (found->second.relay != kNoReplica) route_.shun(found->second.relay, now);
+  retire(found, now);
+}
+
+// No other replica has a copy of what went to a relay, so only this client can make good its loss.
+void Flights::chase_relays(Instant now) {
+  repeat_due_ = kNever;
+  for (auto it = flights_.upper_bound(kFirstRelayed); it != flights_.end();) {
+    Flight& flight = it->second;
+    if (flight.repeat_due <= now && relay_failed(flight, now)) {
+      TESSERA_MARK("relay given up");
+      route_.shun(flight.relay, now);
+      credit_.on_relay_given_up();
+      it = retire(it, now);
+      continue;
+    }
+    if (flight.repeat_due <= now) repeat(flight, now);
+    repeat_due_ = std::min(repeat_due_, flight.repeat_due);
+    ++it;
+  }
+}
+
+bool Flights::relay_failed(const Flight& flight, Instant now) const {
+  // In an overload its answer may only be queued, and to go elsewhere would add to that.
+  const bool overload = credit_.grant().rest_us > 0;
+  // It may be heard, and yet be stuck or cut off from the leader.
+  if (now > flight.sent + (overload ? 3 : 1) * kLongWait + first_wait()) return true;
+  const bool asked = flight.asked != kNever;
+  const Instant since = asked ? flight.asked : flight.sent;
+  const Instant heard = route_.heard(flight.relay);
+  if (heard >= since) return false;
+  if (!contains(credit_.grant().open & ~route_.shunned(now), flight.relay)) return true;
+  // One that has lately answered gets a second datagram first.
+  return (asked || heard < since - 2 * kLongWait) &&
+         now >= since + first_wait() + (overload ? kLongWait : 0us);
+}
+
+void Flights::repeat(Flight& flight, Instant now) {
+  const bool early = now < flight.sent + first_wait();
+  const bool awaits_word = flight.asked != kNever && route_.heard(flight.relay) < flight.asked;
+  if (early && !credit_.take_repeat(now)) {
+    flight.repeat_due = flight.sent + first_wait();
+    return;
+  }
+  flight.repeat_due = now + first_wait();
+  if (awaits_word) return;
+  count_resent(flight);
+  flight.asked = now;
+  traffic_.extra_bytes += route_.send_encoded(only(flight.relay), flight.body);
+}
+
+bool Flights::ask_for_parcels(uint64_t sequence, Flight& flight) {
+  std::erase_if(flight.parcels,
+                [](Flight::Parcel& parcel) { return ++parcel.idle_asks > kMaxIdleParcelAsks; });
+  for (const Flight::Parcel& parcel : flight.parcels) {
+    traffic_.extra_bytes += route_.send(
+        only(parcel.from), wire::ParcelAsk{sequence, parcel.digest, parcel.assembly.missing()});
+  }
+  return !flight.parcels.empty();
+}
+
+// Only the leader can say that a body was ordered long ago. A huge one may still be on its way.
+bool Flights::may_be_forgotten(const Flight& flight, Instant now) const {
+  const Instant long_ago = now - wire::kAnswerLife;
+  return flight.sent < long_ago && flight.body.size() <= 2 * wire::kFullBodyBytes &&
+         credit_.last_word_was_live() && credit_.live(now) && route_.leader() != kNoReplica &&
+         route_.heard(route_.leader()) < long_ago;
+}
+
+void Flights::probe(Instant now) {
+  probed_ = now;
+  wire::Probe probe;
+  Instant oldest = waiting_since_;
+  const Instant overdue = now - timing_.first_probe();
+  for (auto it = flights_.begin(); it != flights_.end();) {
+    auto& [sequence, flight] = *it;
+    bool awaited = true;
+    if (flight.touched <= overdue && !ask_for_parcels(sequence, flight)) {
+      newest_probed_ = flight.sent;
+      if (flight.answered_in_part) {
+        awaited = false;
+      } else if (flight.relay != kNoReplica) {
+        awaited = flight.repeat_due != kNever;  // Or its answer came in part, and no more will.
+      } else if (may_be_forgotten(flight, now)) {
+        awaited = false;
+      } else if (probe.sequences.size() < wire::kMaxProbed && sequence > probe_after_) {
+        probe.sequences.push_back(sequence);
+        oldest = std::min(oldest, flight.sent);
+      }
+    }
+    it = awaited ? std::next(it) : retire(it, now);
+  }
+  // Those that only wait for a slow commit must not hide later ones that the group lacks.
+  const bool full = probe.sequences.size() == wire::kMaxProbed;
+  const bool began_at_first = std::exchange(probe_after_, full ? probe.sequences.back() : 0) == 0;
+  if (probe.sequences.empty() && !began_at_first) return this->probe(now);
+  const bool wants_grant = backlog_.size() > 0 && !credit_.may_resend(now) && repeat_due_ == kNever;
+  if (probe.sequences.empty() && !wants_grant) return;
+  ++traffic_.probes;
+  const bool long_wait = oldest < now - kLongWait;
+  if (long_wait) route_.doubt_members(now);
+  // With many clients, all of them asking all would take the replicas' time.
+  const bool to_all =
+      long_wait && credit_.probe_gap() * route_.size() < timing_.probe_gap(now - oldest);
+  const Instant heard_since = long_wait ? Instant::min() : overdue;
+  traffic_.extra_bytes +=
+      route_.send(to_all ? route_.everyone() : only(route_.next_to_probe(heard_since)), probe);
+}
+
+Instant Flights::probe_due(Instant now) const {
+  Instant oldest =
+      backlog_.size() > 0 && !idle_ && !credit_.may_resend(now) ? waiting_since_ : kNever;
+  if (!flights_.empty()) oldest = std::min(oldest, flights_.begin()->second.sent);
+  if (oldest == kNever) return kNever;
+  if (probed_ <= oldest) return oldest + first_wait();
+  // Slow syncs are no reason for a grant to lapse.
+  const bool renews =
+      credit_.last_word_was_live() && credit_.heard() >= probed_ && backlog_.size() > 0;
+  const Duration waited =
+      renews ? 0us : probed_ - std::min({waiting_since_, newest_probed_, probed_});
+  return probed_ + std::max(timing_.probe_gap(waited), credit_.probe_gap());
+}
+
+void Flights::chase(Instant now) {
+  if (repeat_due_ <= now) chase_relays(now);
+  if (probe_due(now) <= now) probe(now);
+}
+
+Instant Flights::end_due(Instant now, Ending ending) {
+  Instant earliest = kNever;
+  for (auto it = flights_.begin(); it != flights_.end();) {
+    earliest = std::min(earliest, it->second.end_due(now, ending));
+    if (it->second.open_calls == 0) backlog_.on_timeout(now);
+    it = it->second.open_calls == 0 ? retire(it, std::min(now, kNever - 1h)) : std::next(it);
+  }
+  return earliest;
+}
+
+}  // namespace tessera::channel

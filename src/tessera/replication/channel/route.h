@@ -1,0 +1,62 @@
+#pragma once
+
+#include "tessera/replication/channel/channel.h"
+#include "tessera/replication/ports/address_book.h"
+#include "tessera/replication/wire/client_messages.h"
+
+namespace tessera::channel {
+
+// Where the group's replicas are, which of them are heard, and how to get bytes to them.
+class Route {
+ public:
+  Route(const Identity& identity, const Settings& settings, size_t replicas, Directory& directory,
+        Network& network, Traffic& traffic);
+
+  // Call at the start of each turn.
+  void update(Instant now) { book_.update(members_, now); }
+  // False if it names no replica of this group.
+  [[nodiscard]] bool hear(const wire::Feedback& feedback, Instant now);
+  void on_members(const Membership& membership);
+  // The members may have come from a machine that was out of date, so this asks the listed
+  // addresses that they displaced.
+  void doubt_members(Instant now);
+
+  [[nodiscard]] size_t size() const { return members_.size(); }
+  [[nodiscard]] ReplicaSet everyone() const { return first_replicas(size()); }
+  // The last that any replica named.
+  [[nodiscard]] ReplicaId leader() const { return leader_; }
+  [[nodiscard]] Instant heard(ReplicaId id) const { return heard_[id]; }
+  // A different replica each time, and one that has lately been heard if there is any.
+  [[nodiscard]] ReplicaId next_to_probe(Instant heard_since);
+  // The follower that should pack this client's requests, or kNoReplica. It seldom changes.
+  [[nodiscard]] ReplicaId relay(const wire::Grant& grant, Instant now) const;
+  // That relay has failed this client.
+  void shun(ReplicaId relay, Instant now);
+  [[nodiscard]] ReplicaSet shunned(Instant now) const;
+
+  // The most of a body, or of a Submit's requests, that fits one datagram.
+  [[nodiscard]] size_t room() const;
+  // Sends the core to those that are `open` and the extra to its keepers, sealing each datagram
+  // once.
+  void multicast(const wire::BodyPiece& piece, ByteView body, ReplicaSet open);
+  // These return the bytes sent.
+  size_t resend(ReplicaId to, wire::BodyPiece piece, ByteView body, const wire::Ranges& ranges);
+  size_t send(ReplicaSet to, const wire::ToReplica& message, ByteView bytes = {});
+  size_t send_encoded(ReplicaSet to, ByteView head, ByteView bytes = {});
+
+ private:
+  Identity identity_;
+  const Settings& settings_;
+  Membership members_;
+  AddressBook book_;
+  Network& network_;
+  Traffic& traffic_;
+  Bytes head_;
+  ReplicaId leader_ = kNoReplica;
+  std::array<Instant, kMaxReplicas> heard_{};
+  std::array<Instant, kMaxReplicas> shunned_until_{};
+  Instant members_asked_ = Instant::min();
+  uint64_t probe_turn_;
+};
+
+}  // namespace tessera::channel

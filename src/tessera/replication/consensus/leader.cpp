@@ -1,0 +1,280 @@
+#include "tessera/replication/consensus/leader.h"
+
+#include "tessera/base/hooks.h"
+
+namespace tessera::consensus {
+namespace {
+
+// The part of the log's budget that may wait for a hollow replica.
+constexpr uint64_t kWaitingShare = 256;
+// If voting was slow, entries follow the first footholds at once, which saves a round trip. The
+// very first may find the follower's apply thread busy.
+constexpr int kEagerOffers = 3;
+// Log time waits for clocks that are less far behind it. No status is this late.
+constexpr UnixMs kMostAheadMs = 5000;
+
+}  // namespace
+
+Leader::Leader(Parts& parts, Duration voting_took)
+    : parts_(parts),
+      streams_(parts),
+      era_(parts.context.random() | 1),
+      known_by_(parts.context.now +
+                std::min(voting_took, 4 * parts.context.settings.election_timeout)),
+      last_progress_(known_by_),
+      solid_seen_(parts.context.solid),
+      foothold_due_(parts.context.now + parts.context.settings.election_timeout - voting_took),
+      offers_with_entries_(voting_took > parts.context.settings.election_timeout ? kEagerOffers
+                                                                                 : 0) {
+  no_op_ = propose({});
+}
+
+Index Leader::propose(wire::Entry entry) {
+  RaftLog& log = parts_.log;
+  entry.term = parts_.context.term;
+  entry.time = corrected_time().value_or(
+      std::max(log.last_time(), parts_.roster.median_clock().value_or(0)));
+  if (entry.membership) entry.membership->since = log.last() + 1;
+  entry.chain.era = era_;
+  entry.chain.hash = entry.hash_after(log.chain_at(log.last()));
+  const EntryPtr held = log.hold(std::move(entry), log.last() + 1, true);
+  log.append(held);
+  parts_.named(held);
+  if (!timed_) timed_.emplace(held->index, parts_.context.now);
+  return held->index;
+}
+
+std::optional<UnixMs> Leader::corrected_time() const {
+  const std::optional<UnixMs> clock = parts_.roster.quorum_clock();
+  return clock && *clock + kMostAheadMs < parts_.log.last_time() ? clock : std::nullopt;
+}
+
+uint64_t Leader::quorum_room() const {
+  const peers::Context& context = parts_.context;
+  const ReplicaSet whole = parts_.roster.repliers();
+  if (whole == parts_.roster.healthy() || context.membership.is_quorum(whole)) return UINT64_MAX;
+  // It shrinks with that replica's pace, since a new leader commits nothing until all of it is in.
+  const auto unpaced = static_cast<double>(unpaced_memory(context.settings));
+  const double left = std::clamp(2 - parts_.log.memory_bytes() / unpaced, 0.0, 1.0);
+  auto room = static_cast<uint64_t>(1 + left * left * context.settings.log_bytes / kWaitingShare);
+  for (Index index = context.commit + 1; index <= parts_.log.last(); ++index) {
+    const HeldEntry& entry = *parts_.log.at(index);
+    room -= std::min(room, std::max<uint64_t>(entry.body_bytes(), entry.memory_bytes()));
+  }
+  return room;
+}
+
+// One change at a time, after the no-op, and only if a quorum hears it without this place. The last
+// change must be solid, or filling the place would not restore a majority of whole copies.
+bool Leader::may_change(ReplicaId id) const {
+  const peers::Context& context = parts_.context;
+  size_t others = 0;
+  for (ReplicaId other = 0; other < context.size(); ++other) {
+    const bool in_touch =
+        parts_.roster.alive(other) && contains(parts_.roster[other].status.hears, context.id);
+    if (other != id && in_touch && parts_.roster.votes(other)) ++others;
+  }
+  return id != context.id && id < context.size() && takes_entries() &&
+         context.solid >= std::max(no_op_, context.membership.since) &&
+         others >= context.membership.quorum();
+}
+
+void Leader::set_member(ReplicaId id, Member member) {
+  Membership next = parts_.context.membership;
+  next.members[id] = std::move(member);
+  propose({.membership = std::move(next)});
+}
+
+bool Leader::replace(ReplicaId id, std::string name) {
+  if (!may_change(id) || name.size() > Member::kMaxNameBytes) return false;
+  const peers::Roster& roster = parts_.roster;
+  std::vector names{roster.name(id)};
+  if (roster.votes(id)) names.push_back(roster[id].header.name);
+  TESSERA_MARK("machine replaced");
+  set_member(id, parts_.context.membership.members[id].moved(std::move(names), std::move(name)));
+  return true;
+}
+
+// A place is emptied first and filled second: swapped in one step, two quorums need not meet.
+void Leader::admit_learners() {
+  const peers::Context& context = parts_.context;
+  for (ReplicaId id = 0; id < context.size(); ++id) {
+    const peers::Peer& peer = parts_.roster[id];
+    const Member& member = context.membership.members[id];
+    if (!parts_.roster.alive(id) || parts_.roster.votes(id) || member.has_left(peer.header.name)) {
+      continue;
+    }
+    auto& [learner, goal] = learner_goals_[id];
+    if (learner != peer.header.incarnation) {
+      learner = peer.header.incarnation;
+      goal = std::max(no_op_, context.commit);
+    }
+    const Index matched = parts_.roster.matched(id);
+    if (peer.status.lags() || matched < goal ||
+        lead(context.commit, matched) > context.settings.catch_up_entries || !may_change(id)) {
+      continue;
+    }
+    const bool empty = member.incarnation == Incarnation::kNone;
+    if (empty) TESSERA_MARK("learner admitted");
+    set_member(id, {empty ? learner : Incarnation::kNone, member.moved_to, member.left});
+  }
+}
+
+// One that cannot take over would be chosen again and again, each time at the cost of an election.
+bool Leader::fit_heir(ReplicaId id) const {
+  const peers::Roster& roster = parts_.roster;
+  return id != parts_.context.id && contains(roster.repliers(), id) &&
+         !roster[id].status.log_full && roster[id].status.leader == parts_.context.id &&
+         roster.electable(id);
+}
+
+ReplicaId Leader::best_heir() const {
+  const peers::Roster& roster = parts_.roster;
+  ReplicaId best = kNoReplica;
+  for (ReplicaId id = 0; id < parts_.context.size(); ++id) {
+    if (!fit_heir(id)) continue;
+    if (best == kNoReplica || roster.matched(id) > roster.matched(best)) best = id;
+  }
+  return best;
+}
+
+bool Leader::hand_over(ReplicaId to) {
+  if (!takes_entries()) return to == kNoReplica || to == heir_;
+  if (to == kNoReplica) to = best_heir();
+  if (to == parts_.context.id) return true;
+  if (to >= parts_.context.size() || !parts_.roster.alive(to) || !parts_.roster.votes(to)) {
+    return false;
+  }
+  heir_ = to;
+  hand_over_ends_ = parts_.context.now + parts_.context.settings.election_timeout;
+  return true;
+}
+
+void Leader::poll_hand_over() {
+  peers::Context& context = parts_.context;
+  if (takes_entries()) return;
+  if (context.due(hand_over_ends_)) {
+    heir_ = kNoReplica;
+  } else if (parts_.roster.matched(heir_) == parts_.log.last() &&
+             context.now >= heir_told_ + context.settings.heartbeat) {
+    TESSERA_MARK("leadership handed over");
+    heir_told_ = context.now;
+    parts_.post.to_peers(only(heir_), wire::TakeOver{});
+  }
+}
+
+// Whether any quorum needs a voter whose disk keeps it from getting past `reached`. Then another
+// leader would do no better, and an election would need those disks.
+bool Leader::waits_for_disks(Index reached) const {
+  const peers::Context& context = parts_.context;
+  const peers::Roster& roster = parts_.roster;
+  const ReplicaSet alive = roster.all_alive();
+  ReplicaSet unhindered = 0;
+  for (ReplicaId id = 0; id < context.size(); ++id) {
+    if (!contains(alive, id)) continue;
+    const peers::Peer& peer = roster[id];
+    // Those that are silent here may serve another leader, unless they are silent everywhere.
+    if (id != context.id && (peer.status.hears & context.everyone() & ~alive) != 0) {
+      unhindered |= context.everyone() & ~alive;
+    }
+    const bool waits = peer.header.term == context.term && peer.status.matched <= reached &&
+                       (peer.status.appended > reached || peer.status.log_full);
+    if (!waits) unhindered |= only(id);
+  }
+  return !context.membership.is_quorum(unhindered);
+}
+
+Duration Leader::commit_time() const {
+  return timed_ ? std::max(commit_time_, parts_.context.now - timed_->second) : commit_time_;
+}
+
+// The others commit without this disk, but only until its buffer is full. Where commits are slow,
+// a disk that is no worse than the others can trail them by as long again.
+bool Leader::disk_is_stuck() const {
+  const peers::Context& context = parts_.context;
+  return parts_.roster.lag(context.id) > context.settings.election_timeout + 2 * commit_time();
+}
+
+void Leader::time_commits() {
+  // The last commit may have waited for a fault, and a leader whose disk is stuck orders no more.
+  const Duration timeout = parts_.context.settings.election_timeout;
+  if (!timed_ && commit_time_ > timeout && parts_.roster.lag(parts_.context.id) > timeout &&
+      takes_entries() && !disk_is_stuck()) {
+    propose({});
+  }
+  if (!timed_ || timed_->first > parts_.context.commit) return;
+  commit_time_ = parts_.context.now - timed_->second;
+  timed_.reset();
+}
+
+// While whole replicas make a quorum, a voter that lags catches up in the cheaper, usual way.
+void Leader::offer_footholds() {
+  const peers::Context& context = parts_.context;
+  if (std::exchange(solid_seen_, context.solid) != context.solid ||
+      context.solid == parts_.log.last()) {
+    foothold_due_ = context.now + context.settings.election_timeout;
+    offers_with_entries_ = 0;
+  }
+  if (context.now < foothold_due_) return;
+  foothold_due_ = context.now + context.settings.heartbeat;
+  wire::Foothold foothold;
+  if (context.solid >= parts_.log.base()) foothold.point = parts_.log.point_at(context.solid);
+  for (ReplicaId id = 0; id < context.size(); ++id) {
+    const wire::Status& status = parts_.roster[id].status;
+    const bool behind =
+        status.lags() || (parts_.roster.alive(id) && status.appended < context.solid);
+    if (id != context.id && parts_.roster.votes(id) && behind) {
+      parts_.post.to_peers(only(id), foothold);
+      if (offers_with_entries_ > 0 && foothold.point && status.catching_up) {
+        TESSERA_MARK("entries follow a foothold unasked");
+        streams_.send_after(id, context.solid, known_by_ + context.settings.election_timeout);
+      }
+    }
+  }
+  offers_with_entries_ = std::max(offers_with_entries_ - 1, 0);
+}
+
+const char* Leader::reason_to_step_down() {
+  const peers::Context& context = parts_.context;
+  const Duration timeout = context.settings.election_timeout;
+  size_t in_touch = 0;
+  for (ReplicaId id = 0; id < context.size(); ++id) {
+    if (parts_.roster.follows(id, 2 * timeout) || id == context.id) ++in_touch;
+  }
+  if (in_touch < context.membership.quorum() && context.now > known_by_ + 2 * timeout) {
+    TESSERA_MARK("leader lost its quorum");
+    return "it lost touch with a quorum";
+  }
+  // A quorum that is still taking in earlier terms' entries commits nothing, but is getting there.
+  const Index reached = parts_.roster.matched_by_quorum(context.everyone());
+  if (reached > furthest_ || context.commit > commit_seen_ || context.commit == parts_.log.last() ||
+      waits_for_disks(std::max(reached, context.commit))) {
+    furthest_ = std::max(furthest_, reached);
+    commit_seen_ = context.commit;
+    last_progress_ = std::max(context.now, known_by_);
+  }
+  if (context.now > last_progress_ + 6 * timeout) return "nothing commits";
+  if (disk_is_stuck() && takes_entries() && hand_over(kNoReplica)) {
+    TESSERA_MARK("leader's disk is stuck");
+    context.observer.note("handing over leadership: the disk is stuck");
+  }
+  return nullptr;
+}
+
+const char* Leader::poll() {
+  // A hollow replica leads only until a whole one has caught up from it.
+  if (parts_.context.draining || parts_.context.hollow) hand_over(kNoReplica);
+  if (takes_entries() && corrected_time()) {
+    TESSERA_MARK("log time set back");
+    parts_.context.observer.note("setting log time back, as a majority's clocks have been");
+    propose({});
+  }
+  admit_learners();
+  offer_footholds();
+  streams_.poll();
+  poll_hand_over();
+  time_commits();
+  return reason_to_step_down();
+}
+
+}  // namespace tessera::consensus

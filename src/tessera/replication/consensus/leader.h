@@ -1,0 +1,70 @@
+#pragma once
+
+#include "tessera/replication/consensus/progress.h"
+
+namespace tessera::consensus {
+
+// One term of leadership.
+class Leader {
+ public:
+  // Appends the term's no-op.
+  Leader(Parts& parts, Duration voting_took);
+
+  // False while it is handing over.
+  [[nodiscard]] bool takes_entries() const { return heir_ == kNoReplica; }
+  // How many more bytes of bodies it should order. While the quorum needs a hollow replica, whose
+  // log takes them slowly, the rest wait in the pool, where new ones can pass those long given up.
+  [[nodiscard]] uint64_t quorum_room() const;
+  [[nodiscard]] bool has_committed() const { return parts_.context.commit >= no_op_; }
+  // How long the last commit took, or the next has taken so far if that is longer.
+  [[nodiscard]] Duration commit_time() const;
+  // Fills in the term and the time.
+  Index propose(wire::Entry entry);
+  bool replace(ReplicaId id, std::string name);
+  [[nodiscard]] bool fit_heir(ReplicaId id) const;
+  bool hand_over(ReplicaId to);
+  void on_status(ReplicaId from, const wire::Status& status) { streams_.on_status(from, status); }
+
+  // Returns why it must step down, or null.
+  [[nodiscard]] const char* poll();
+
+ private:
+  [[nodiscard]] bool may_change(ReplicaId id) const;
+  void set_member(ReplicaId id, Member member);
+  void admit_learners();
+  [[nodiscard]] ReplicaId best_heir() const;
+  void poll_hand_over();
+  [[nodiscard]] bool waits_for_disks(Index reached) const;
+  [[nodiscard]] bool disk_is_stuck() const;
+  // The time by a quorum's clocks, if they have been set back far behind the log.
+  [[nodiscard]] std::optional<UnixMs> corrected_time() const;
+  void time_commits();
+  void offer_footholds();
+  [[nodiscard]] const char* reason_to_step_down();
+
+  Parts& parts_;
+  Streams streams_;
+  uint64_t era_;
+  // Its followers may take as long to answer it as they took to vote.
+  Instant known_by_;
+  Index no_op_{};
+
+  ReplicaId heir_ = kNoReplica;
+  Instant hand_over_ends_;
+  Instant heir_told_;
+
+  // What each learner must reach: the commit when it was first heard.
+  std::array<std::pair<Incarnation, Index>, kMaxReplicas> learner_goals_{};
+  Index furthest_{};
+  Index commit_seen_{};
+  Instant last_progress_;
+  Index solid_seen_;
+  Instant foothold_due_;
+  int offers_with_entries_;
+
+  // One entry at a time is timed from its proposal to its commit.
+  std::optional<std::pair<Index, Instant>> timed_;
+  Duration commit_time_{};
+};
+
+}  // namespace tessera::consensus

@@ -1,0 +1,170 @@
+#pragma once
+
+#include <deque>
+
+#include "tessera/replication/bodies/pool.h"
+#include "tessera/replication/ports/log.h"
+#include "tessera/replication/wire/entry.h"
+
+namespace tessera::consensus {
+
+// When this replica saw an entry pass each stage, or kNever.
+struct EntryTimes {
+  Instant named = kNever;
+  Instant appended = kNever;
+  Instant log_synced = kNever;
+  Instant synced = kNever;
+  Instant committed = kNever;
+};
+
+// An entry and the bodies that it pins. It never changes, so the apply thread may read it.
+struct HeldEntry : wire::Entry {
+  Index index{};
+  std::vector<bodies::BodyPtr> held;
+  bool live = false;  // It came from the leader, not from the disk or a transfer.
+
+  mutable EntryTimes times;  // For the replica's thread only.
+
+  [[nodiscard]] bool has_cores() const;
+  [[nodiscard]] size_t memory_bytes() const;
+  [[nodiscard]] uint64_t body_bytes() const;  // Cores and extras.
+  // Frees the extras, but for those of bodies that a later entry names again.
+  void drop_extras() const;
+};
+using EntryPtr = std::shared_ptr<const HeldEntry>;
+
+// The memory that entries may take at any pace. While the quorum needs a hollow replica they may
+// take as much again, at a rate that falls with the square of what is left.
+inline uint64_t unpaced_memory(const Settings& settings) {
+  return std::max(settings.log_bytes, 3 * settings.retained_bytes);
+}
+
+// The Raft log and vote: in memory from `base`, and on their way to the disk.
+class RaftLog {
+ public:
+  RaftLog(peers::Context& context, bodies::Pool& pool, Log& disk, const CheckpointMeta& checkpoint);
+
+  [[nodiscard]] Index base() const { return base_; }
+  [[nodiscard]] Index last() const { return base_ + entries_.size(); }
+  [[nodiscard]] Index synced() const { return synced_; }
+  // How long the entries of the last sync waited for it, at most.
+  [[nodiscard]] Duration sync_time() const { return sync_time_; }
+  // From base() to last().
+  [[nodiscard]] Term term_at(Index index) const {
+    return index == base_ ? base_term_ : at(index)->term;
+  }
+  [[nodiscard]] const EntryPtr& at(Index index) const {
+    return entries_.at(lead(index, base_) - 1);
+  }
+  [[nodiscard]] Chain chain_at(Index index) const {
+    return index == base_ ? base_chain_ : at(index)->chain;
+  }
+  [[nodiscard]] bool has(Index index, Term term, Chain chain) const {
+    return index >= base_ && index <= last() && term_at(index) == term && chain_at(index) == chain;
+  }
+  // Whether another entry than this is committed here, or this log ends with another leader's
+  // entries of that term. Either takes a rollback, and those entries may have been answered.
+  [[nodiscard]] bool contradicts(Index index, Term term, Chain chain) const {
+    if (term == term_at(last()) && chain.era != chain_at(last()).era) return true;
+    return index >= base_ && index <= context_.commit && !has(index, term, chain);
+  }
+  // How up to date it is, as votes compare logs.
+  [[nodiscard]] std::pair<Term, Index> end() const { return {term_at(last()), last()}; }
+  // Whether the entry itself is here. The one at the base may have been skipped.
+  [[nodiscard]] bool holds(Index index, Term term) const {
+    return index > base_ && index <= last() && term_at(index) == term;
+  }
+  [[nodiscard]] UnixMs time_at(Index index) const {
+    return index == base_ ? base_time_ : at(index)->time;
+  }
+  [[nodiscard]] UnixMs last_time() const { return time_at(last()); }
+  // What a log needs in order to go on from here. From base() to last().
+  [[nodiscard]] CheckpointMeta point_at(Index index) const;
+  [[nodiscard]] size_t memory_bytes() const { return memory_bytes_; }
+
+  // Pins an entry's bodies. The result goes to append or to release.
+  EntryPtr hold(wire::Entry entry, Index index, bool live);
+  EntryPtr hold(wire::StoredEntry stored, Index index);
+  void release(const HeldEntry& entry);
+
+  // Replaces any entries from its index on. Its cores are here.
+  void append(const EntryPtr& entry);
+  // The same for an entry that the disk holds already.
+  void load(const EntryPtr& entry);
+  // Gives an empty log the entries that end with its checkpoint's. The first becomes the base.
+  void load_covered(std::deque<EntryPtr> entries);
+  // Takes the newest vote record, once the entries are loaded.
+  void load_vote(const wire::VoteRecord& record, Index solid);
+  // Goes on from a durable checkpoint. Later entries stay if they follow it.
+  void restart(const CheckpointMeta& checkpoint, bool force);
+  // Whether the log agrees with the committed one up to this point of it.
+  [[nodiscard]] bool reaches(const CheckpointMeta& point) const {
+    return point.index <= context_.commit || has(point.index, point.term, point.chain);
+  }
+  // Goes on from a solid point. If it does not reach it, it leaves a hole behind.
+  void skip_to(const CheckpointMeta& point);
+  // Drops the oldest entry, which a checkpoint covers, from memory.
+  void forget_oldest();
+
+  // The commit is solid up to here, which may be past this replica's own.
+  void raise_solid(Index index);
+  // The furthest that a peer is known to have come, in this run or an earlier one.
+  [[nodiscard]] const wire::Receipt& receipt(ReplicaId id) const { return vote_.receipts[id]; }
+  void raise_receipt(ReplicaId id, const wire::Receipt& receipt);
+  // Records the solid commit and the receipts, if they have moved. Each entry takes them along.
+  void save_solid();
+  // Does so soon after the last entry too. After a power cut, only that shows what was answered.
+  void poll();
+  void save_vote(const wire::StoredVote& vote);
+  [[nodiscard]] bool vote_synced() const { return vote_write_ <= synced_write_; }
+  // The last `mark_wait` of the time that it took was the mark's.
+  void on_synced(WriteId write, Duration mark_wait = {});
+
+ private:
+  struct Unsynced {
+    WriteId write;
+    Index index;
+    Instant since;
+  };
+
+  void truncate_from(Index index);
+  void push(const EntryPtr& entry);
+  WriteId begin_at(const CheckpointMeta& point, ByteView record);
+  [[nodiscard]] bool has_news() const { return context_.solid > solid_saved_ || new_receipts_; }
+  WriteId write_vote();
+  void publish_membership();
+
+  peers::Context& context_;
+  bodies::Pool& pool_;
+  Log& disk_;
+
+  Index base_;
+  Term base_term_;
+  UnixMs base_time_;
+  Chain base_chain_;
+  std::deque<EntryPtr> entries_;
+  std::deque<Membership> memberships_;  // The one in force at the base, and each since.
+  size_t memory_bytes_ = 0;
+
+  std::deque<Unsynced> unsynced_;
+  Index synced_;
+  Duration sync_time_{};
+  wire::VoteRecord vote_;
+  bool new_receipts_ = false;
+  Index solid_known_{};
+  Index solid_saved_{};
+  Instant solid_due_;
+  WriteId vote_write_ = 0;
+  WriteId synced_write_ = 0;
+};
+
+// Calls `take` with each part of the entry's record, in order. `head` is scratch space.
+template <class Take>
+void for_each_record_part(const HeldEntry& entry, Bytes& head, Take take) {
+  head.clear();
+  Writer(head).put(wire::kEntryRecordStart, static_cast<const wire::Entry&>(entry));
+  take(ByteView(head));
+  for (const bodies::BodyPtr& body : entry.held) take(body->content.core());
+}
+
+}  // namespace tessera::consensus

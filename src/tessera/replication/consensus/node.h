@@ -1,0 +1,84 @@
+#pragma once
+
+#include <variant>
+
+#include "tessera/replication/consensus/follower.h"
+#include "tessera/replication/consensus/leader.h"
+#include "tessera/replication/consensus/probation.h"
+
+namespace tessera::consensus {
+
+struct Candidate {
+  ReplicaSet votes = 0;  // Its own among them.
+  Instant asked = kNever;
+};
+
+// Terms, elections and the commit. Every change of role passes through here.
+class Node {
+ public:
+  Node(Parts parts, wire::StoredVote vote);
+
+  // Comes first for every peer message.
+  void observe_term(Term term);
+  // False if the leader knows of an acknowledgement that this disk has lost.
+  [[nodiscard]] bool on_append(const wire::PeerHeader& from, wire::Append append);
+  void on_starting();
+  void on_receipt(const wire::Receipt& receipt);
+  void on_tail_ask(ReplicaId from, const wire::TailAsk& ask);
+  void on_tail(ReplicaId from, wire::Tail tail);
+  void on_vote_ask(const peers::Sender& from, const wire::VoteAsk& ask);
+  void on_vote(const wire::PeerHeader& from, const wire::Vote& vote);
+  void on_take_over(const wire::PeerHeader& from);
+  // Passes the news to the log. An election won here lets the no-op share the turn's sync.
+  void on_synced(WriteId write, Duration mark_wait = {});
+
+  // Counts the acknowledgements in the roster. Followers do it too, so that a replier need not
+  // wait for the leader's word.
+  void advance_commit();
+  // Moves the entries whose bodies have come to the log, until those bodies fill `room`.
+  void append_ready(uint64_t room);
+  void poll();
+
+  // The log is known to equal this term's leader's up to here.
+  [[nodiscard]] Index matched() const;
+  // What this replica may acknowledge: the durable part of that.
+  [[nodiscard]] Index acknowledged() const;
+  [[nodiscard]] Role role() const;
+  [[nodiscard]] bool awaits_witnesses() const { return probation_ && probation_->exposed(); }
+  // Whether it stood in this term because the last leader asked it to.
+  [[nodiscard]] bool is_heir() const { return inherited_term_ == parts_.context.term; }
+  Leader* leader() { return std::get_if<Leader>(&role_); }
+  Follower* follower() { return std::get_if<Follower>(&role_); }
+
+ private:
+  template <class NewRole, class... Args>
+  void become(const char* reason, Args&... args);
+  void announce(const char* reason);
+  void set_vote(Term term, ReplicaId voted_for);
+  void restart_timer();
+  void ask_for_votes(bool trial);
+  void give_way(ReplicaId rival, const wire::VoteAsk& ask);
+  void stand(const char* reason);
+  void count_votes();
+  void take_receipts();
+  void poll_election();
+  [[nodiscard]] bool may_stand() const;
+
+  Parts parts_;
+  std::variant<Candidate, Follower, Leader> role_;
+  Role announced_ = Role::kCandidate;
+  ReplicaId voted_for_;
+  std::optional<Probation> probation_;
+  std::optional<peers::Sender> vote_to_send_;  // Waits for the disk, and dies with the term.
+  std::optional<Instant> vote_written_;        // While it is on its way there.
+  ReplicaSet trial_votes_ = 0;                 // Empty unless a pre-vote is under way.
+  Instant gave_way_ = kNever;  // The first time since it last heard a leader or a new term.
+
+  Instant leader_heard_ = Instant::min();
+  ReplicaId last_leader_ = kNoReplica;
+  Term inherited_term_{};
+  Instant election_due_;
+  Instant disks_due_;  // No new election starts before this.
+};
+
+}  // namespace tessera::consensus

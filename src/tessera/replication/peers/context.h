@@ -1,0 +1,61 @@
+#pragma once
+
+#include <optional>
+#include <random>
+
+#include "tessera/replication/ports/counters.h"
+#include "tessera/replication/ports/observer.h"
+#include "tessera/replication/ports/settings.h"
+#include "tessera/replication/wire/membership.h"
+
+namespace tessera::peers {
+
+// What every part of one replica may know.
+struct Context {
+  ReplicaId id;
+  Incarnation incarnation;
+  NameTag name;
+  Settings settings;
+  Observer& observer;
+  std::mt19937_64 random;
+  Counters counters;
+
+  // This turn's clocks.
+  Instant now;
+  UnixMs wall_clock = 0;
+  Instant next_turn = kNever;
+
+  // Written by consensus alone.
+  Term term{};
+  ReplicaId leader = kNoReplica;
+  Index commit{};
+  // The part of the commit that a majority holds whole: in state and log, with no hole between.
+  Index solid{};
+  Membership membership;  // The newest in the log, committed or not.
+
+  bool on_probation = false;
+  ReplicaId witness = kNoReplica;  // Whose log it is copying, for want of a leader.
+  // Another replica has committed a different entry at this index. Whoever notices writes it.
+  std::optional<Index> split;
+  bool catching_up = false;  // Written by transfers alone.
+  bool hollow = false;       // Its log starts past its state. Written by the applier alone.
+  bool draining = false;
+
+  [[nodiscard]] ReplicaId size() const { return static_cast<ReplicaId>(membership.size()); }
+  [[nodiscard]] bool leads() const { return leader == id; }
+  [[nodiscard]] bool lags() const { return catching_up || hollow; }
+  [[nodiscard]] bool votes() const { return membership.votes(id, incarnation); }
+  [[nodiscard]] ReplicaSet everyone() const { return first_replicas(size()); }
+  [[nodiscard]] ReplicaSet others() const { return everyone() & ~only(id); }
+
+  // Whether `time` has come. If not, a turn is booked for it.
+  bool due(Instant time) {
+    if (time > now) wake_at(time);
+    return time <= now;
+  }
+  void wake_at(Instant time) { next_turn = std::min(next_turn, time); }
+
+  Duration random_up_to(Duration limit) { return Duration(random() % (limit.count() + 1)); }
+};
+
+}  // namespace tessera::peers

@@ -1,0 +1,101 @@
+#include "tessera/replication/peers/paths.h"
+
+#include "tessera/base/hooks.h"
+
+namespace tessera::peers {
+
+bool Paths::PeriodLeast::add(Duration sample, Instant now) {
+  least_ = std::min(least_, sample);
+  if (now < ends_) return false;
+  last_ = std::exchange(least_, Duration::max());
+  ends_ = now + kPeriod;
+  return true;
+}
+
+void Paths::hear(ReplicaId from, bool new_run, const wire::Status& status,
+                 std::optional<Duration> round_trip) {
+  const Instant now = context_.now;
+  Path& path = paths_[from];
+  if (new_run) path.least_delay = {};
+  const Duration delay = now.time_since_epoch() - Duration(status.sent_us % (uint64_t{1} << 60));
+  path.least_delay.add(delay, now);
+  path.heard = now;
+  path.queue = delay - path.least_delay.get();
+  path.its_queue = status.queue_ms * 1ms;
+  if (round_trip) {
+    path.round_trip.add(*round_trip);
+    path.distance.add(std::max(*round_trip - path.queue - path.its_queue, 1us));
+  }
+  drained_ = std::max(drained_, path.drained());
+  // A quiet period may hold only the status of a peer whose own link is slow.
+  if (link_wait_.add(now - drained_, now)) end_period(link_wait_.last(now));
+}
+
+void Paths::end_period(Duration queue) {
+  measure_flood(queue);
+  // Whether turning clients away has not shortened the delay, so that the path must be longer.
+  const bool outlasts = flooded() && context_.now - 2 * queue > flood_.began + kReaction &&
+                        context_.now > flood_.fell + kReaction;
+  if (outlasts) {
+    TESSERA_MARK("delay is no queue");
+    for (Path& path : paths_) path.least_delay = {};
+    link_wait_ = {};
+    backed_up_ = {};
+    flood_ = {};
+    return;
+  }
+  if (queue > kStanding) TESSERA_MARK("replica is crowded");
+  // It is forgotten ten times more slowly than it builds up.
+  backed_up_ += queue > kStanding ? kPeriod : -kPeriod / 10;
+  backed_up_ = flooded() ? kLongQueue : std::clamp<Duration>(backed_up_, 0us, kLongQueue);
+}
+
+void Paths::measure_flood(Duration queue) {
+  const Instant now = context_.now;
+  // One late period is also what a pause of this process leaves, so it takes two.
+  const Duration before = std::exchange(last_queue_, queue);
+  const bool grows_fast = 3 * (queue - before) > 2 * (now - std::exchange(measured_, now));
+  if (!flooded() || queue > flood_.longest) flood_.longest = flood_.least = queue;
+  if (queue + kPeriod < flood_.least) {
+    flood_.least = queue;
+    flood_.fell = now;
+  }
+  if (queue <= kShortQueue) {
+    flood_.until = std::min(flood_.until, now);
+  } else if (flooded() || std::min(before, queue) > kLongQueue ||
+             (grows_fast && before > kShortQueue / 2)) {
+    TESSERA_MARK("replica is flooded");
+    if (!flooded()) flood_.began = now;
+    flood_.until = now + 1s;  // If no status follows.
+  }
+}
+
+Duration Paths::own_queue() const {
+  return std::max<Duration>(context_.now - drained_ - context_.settings.heartbeat, 0us);
+}
+
+bool Paths::may_queue(ReplicaId from, Instant due) const {
+  const Path& path = paths_[from];
+  // A peer that falls silent with no queue behind it has more likely died, and is not waited for.
+  const bool backed_up = path.queue > kStanding && context_.now < path.heard + kLongQueue;
+  return backed_up ? path.drained() < due : may_queue(due);
+}
+
+ReplicaSet Paths::prompt_among(ReplicaSet peers) const {
+  const auto wait = [this](ReplicaId id) {
+    const Path& path = paths_[id];
+    return path.distance.mean() + path.its_queue + (drained_ - path.drained());
+  };
+  Duration least = Duration::max();
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (contains(peers, id)) least = std::min(least, wait(id));
+  }
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (contains(peers, id) && wait(id) > least + least / 2 + 2 * context_.settings.heartbeat) {
+      peers &= ~only(id);
+    }
+  }
+  return peers;
+}
+
+}  // namespace tessera::peers

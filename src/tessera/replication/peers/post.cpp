@@ -1,0 +1,37 @@
+#include "tessera/replication/peers/post.h"
+
+namespace tessera::peers {
+
+void Post::to_peers(ReplicaSet to, const wire::PeerMessage& message, ByteView bytes) {
+  absl::InlinedVector<Address, kMaxReplicas> addresses;
+  const bool control = !std::holds_alternative<wire::ChunkPiece>(message);
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    const Address address = contains(to, id) ? roster_.address(id) : Address{};
+    if (address != Address{}) addresses.push_back(control ? control_of(address) : address);
+  }
+  if (!addresses.empty()) send(to, addresses, message, bytes);
+}
+
+void Post::to_sender(const Sender& to, const wire::PeerMessage& message) {
+  to_peers(only(to.from), message);
+  if (to.name == roster_.name(to.from) || to.source == roster_.address(to.from)) return;
+  const Address control = control_of(to.source);
+  send(only(to.from), {&control, 1}, message, {});
+}
+
+void Post::send(ReplicaSet to, std::span<const Address> addresses, const wire::PeerMessage& message,
+                ByteView bytes) {
+  head_.clear();
+  Writer(head_).put(header(to), message);
+  network_.send(addresses, KeyKind::kReplica, head_, bytes);
+}
+
+void Post::to_client(const wire::Origin& origin, Run run, wire::ClientNews news, ByteView bytes) {
+  if (!origin.is_client()) return;
+  head_.clear();
+  Writer(head_).put(wire::ToClient{feedback_, run, std::move(news)});
+  const Address to = network_.client_address(run, origin.from_operator, origin.address);
+  network_.send({&to, 1}, origin.reply_key(), head_, bytes);
+}
+
+}  // namespace tessera::peers

@@ -1,0 +1,230 @@
+#include "tessera/replication/peers/roster.h"
+
+namespace tessera::peers {
+namespace {
+
+// A replica that syncs this much later than the majority would spoil the tail as a keeper.
+constexpr Duration kSlowLag = 20ms;
+// It then rests this long, so that a slow one isn't tried again on every request.
+constexpr Duration kSlowRest = 50ms;
+constexpr Duration kWordLasts = 1s;
+
+}  // namespace
+
+Roster::Roster(Context& context, Directory& directory)
+    : context_(context),
+      paths_(context),
+      book_(directory),
+      began_(context.now),
+      first_us_(1 + (context.random() >> 23)) {}
+
+bool Roster::replaced(const Peer& peer) const {
+  const Membership& members = context_.membership;
+  return members.members[peer.header.from].has_left(peer.header.name) &&
+         peer.status.members_since <= members.since && peer.header.from != context_.leader;
+}
+
+bool Roster::outdated(const wire::PeerHeader& header, Run run, const wire::Status& status) const {
+  const Peer& peer = peers_[header.from];
+  if (run == peer.run) return status.serial <= peer.status.serial;
+  for (const auto& [earlier, serial] : peer.earlier_runs) {
+    if (run == earlier && status.serial <= serial) return true;
+  }
+  // A replaced machine that runs on must not take turns with its successor. Nor may it shut out a
+  // successor that leads, which alone can tell this replica of the change.
+  if (status.leader == header.from && header.term == context_.term) return false;
+  return alive(header.from) && header.name != peer.header.name &&
+         status.members_since <= peer.status.members_since;
+}
+
+ReplicaSet Roster::all_alive() const {
+  ReplicaSet all = 0;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (alive(id)) all |= only(id);
+  }
+  return all;
+}
+
+bool Roster::others_heard() const {
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (id != context_.id && heard_within(id, 2 * context_.settings.heartbeat)) return true;
+  }
+  return false;
+}
+
+bool Roster::quorum_alive() const { return context_.membership.is_quorum(all_alive()); }
+
+bool Roster::electable(ReplicaId id) const {
+  size_t voters = 0;
+  for (ReplicaId other = 0; other < context_.size(); ++other) {
+    // One that is silent here is judged by the candidate's word alone.
+    const bool would_vote =
+        !alive(other) || (votes(other) && contains(peers_[other].status.hears, id));
+    if (would_vote && contains(peers_[id].status.hears, other)) ++voters;
+  }
+  return voters >= context_.membership.quorum();
+}
+
+bool Roster::may_lead(ReplicaId id) const {
+  const Peer& peer = peers_[id];
+  return peer.header.term < context_.term ||
+         (peer.status.leader == id && heard_within(id, context_.settings.election_timeout));
+}
+
+bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& status,
+                  Address source) {
+  Peer& peer = peers_[header.from];
+  if (header.from != context_.id && outdated(header, run, status)) return false;
+  Peer next = peer;
+  if (run != peer.run) {
+    std::shift_right(next.earlier_runs.begin(), next.earlier_runs.end(), 1);
+    next.earlier_runs.front() = {peer.run, peer.status.serial};
+  }
+  if (run != peer.run || !heard_within(header.from, kWordLasts)) next.first_heard = context_.now;
+  next.heard = context_.now;
+  if (status.leader == context_.id) next.followed = context_.now;
+  next.run = run;
+  next.header = header;
+  next.status = status;
+  next.source = source;
+  const uint64_t echo = status.echoes_us[context_.id];
+  next.answers = echo >= first_us_ && echo <= run_clock_us() + context_.settings.heartbeat.count();
+  if (header.from != context_.id && replaced(next)) return false;
+  if (header.from != context_.id) {
+    const Duration round_trip(run_clock_us() - std::min(echo, run_clock_us()));
+    paths_.hear(header.from, run != peer.run, status,
+                next.answers ? std::optional(round_trip) : std::nullopt);
+    take(status.grant);
+  }
+  peer = std::move(next);
+  if (status.commit > furthest_commit_) {
+    furthest_commit_ = status.commit;
+    commit_moved_ = context_.now - paths_.queue_from(header.from);
+  }
+  return true;
+}
+
+void Roster::take(const wire::IssuedGrant& grant) {
+  if (std::pair(grant.term, grant.serial) <= std::pair(grant_.term, grant_.serial)) return;
+  grant_ = grant;
+  granted_ = context_.now;
+}
+
+void Roster::time_paths() {
+  const ReplicaSet near = paths_.prompt_among(all_alive() & context_.others());
+  round_trip_ = distance_ = {};
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (!contains(near, id)) continue;
+    round_trip_ += paths_.round_trip(id) / std::popcount(near);
+    distance_ += paths_.distance(id) / std::popcount(near);
+  }
+  // A peer that has died is only found out by a timeout, so a long queue must not stretch it.
+  round_trip_ = std::min(round_trip_ + paths_.intake_wait(), distance_ + Paths::kShortQueue);
+}
+
+void Roster::stamp(wire::Status& status) const {
+  status.sent_us = run_clock_us();
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (id == context_.id || !heard_within(id, kWordLasts)) continue;
+    status.echoes_us[id] = peers_[id].status.sent_us + (context_.now - peers_[id].heard).count();
+  }
+}
+
+void Roster::poll() {
+  book_.update(context_.membership, context_.now);
+  time_paths();
+  healthy_ = failing_ = open_ = 0;
+  ReplicaSet rested = 0;
+  // Long enough to show that a heartbeat is missing.
+  const Duration silence = context_.settings.heartbeat * 8 / 5;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    Peer& peer = peers_[id];
+    peer.reached = std::max(peer.reached, std::min(matched(id), context_.commit));
+    if (peer.reached >= peer.goal) {
+      peer.goal = context_.commit;
+      peer.goal_set = context_.now;
+    }
+    if (lag(id) > kSlowLag) peer.slow_until = context_.now + kSlowRest;
+    if (!heard_within(id, silence) || lag(id) > context_.settings.election_timeout || !votes(id)) {
+      failing_ |= only(id);
+    }
+    if (heard_within(id, 2 * context_.settings.heartbeat) && peer.status.open) open_ |= only(id);
+    if (alive(id) && votes(id) && !peer.status.catching_up && !peer.status.draining) {
+      (peer.slow_until < context_.now ? healthy_ : rested) |= only(id);
+    }
+  }
+  wake_rested(rested);
+}
+
+// On a full network replicas are slow in turn. Resting them all would overload the others, and with
+// no majority left, clients would send every payload to everyone. So a second one rests only while
+// it really lags, and a majority is always at work.
+void Roster::wake_rested(ReplicaSet rested) {
+  while (rested != 0) {
+    ReplicaId best = kNoReplica;
+    for (ReplicaId id = 0; id < context_.size(); ++id) {
+      if (!contains(rested, id)) continue;
+      if (best == kNoReplica || peers_[id].slow_until < peers_[best].slow_until) best = id;
+    }
+    const bool needed = !context_.membership.is_quorum(healthy_);
+    if (!needed && (rested == only(best) || lag(best) > kSlowLag)) return;
+    healthy_ |= only(best);
+    rested &= ~only(best);
+  }
+}
+
+ReplicaSet Roster::whole() const {
+  ReplicaSet whole = 0;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (!peers_[id].status.hollow()) whole |= only(id);
+  }
+  return whole;
+}
+
+Index Roster::matched_by_quorum(ReplicaSet among) const {
+  std::array<Index, kMaxReplicas> acknowledgements{};
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (contains(among, id) && votes(id)) acknowledgements[id] = matched(id);
+  }
+  std::ranges::sort(acknowledgements, std::greater());
+  return acknowledgements[context_.membership.quorum() - 1];
+}
+
+Duration Roster::lag(ReplicaId id) const {
+  const Peer& peer = peers_[id];
+  return std::max(peer.reached, matched(id)) >= peer.goal ? 0us : context_.now - peer.goal_set;
+}
+
+Address Roster::address(ReplicaId id) const {
+  // A peer with newer members than ours knows better where it lives.
+  const Peer& peer = peers_[id];
+  const Index since = context_.membership.since;
+  const bool newer = peer.status.members_since > since ||
+                     (id == context_.leader && peer.status.members_since != since);
+  const bool moved = newer && peer.header.name != book_[id].name && heard_within(id, kWordLasts);
+  return moved ? peer.source : book_[id].address;
+}
+
+absl::InlinedVector<UnixMs, kMaxReplicas> Roster::clocks() const {
+  absl::InlinedVector<UnixMs, kMaxReplicas> clocks;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (!heard_within(id, kWordLasts)) continue;
+    clocks.push_back(peers_[id].status.clock + (context_.now - peers_[id].heard) / 1ms);
+  }
+  std::ranges::sort(clocks);
+  return clocks;
+}
+
+std::optional<UnixMs> Roster::median_clock() const {
+  const auto heard = clocks();
+  if (heard.size() < context_.membership.quorum()) return std::nullopt;
+  return heard[(heard.size() - 1) / 2];
+}
+
+std::optional<UnixMs> Roster::quorum_clock() const {
+  const auto heard = clocks();
+  if (heard.size() < context_.membership.quorum()) return std::nullopt;
+  return heard[context_.membership.quorum() - 1];
+}
+
+}  // namespace tessera::peers

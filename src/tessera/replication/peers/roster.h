@@ -1,0 +1,139 @@
+#pragma once
+
+#include "tessera/replication/peers/paths.h"
+#include "tessera/replication/ports/address_book.h"
+#include "tessera/replication/wire/peer_messages.h"
+
+namespace tessera::peers {
+
+// One replica's last word. The roster holds one for this replica too.
+struct Peer {
+  Instant heard = Instant::min();
+  Instant first_heard = Instant::min();  // Since its last long silence.
+  Instant followed = Instant::min();     // When it last said that this replica leads.
+  Run run;
+  // The runs before this one, newest first, with the last serial heard from each.
+  std::array<std::pair<Run, uint64_t>, 3> earlier_runs;
+  wire::PeerHeader header;
+  wire::Status status;   // Without its lists.
+  Address source;        // Where that came from.
+  bool answers = false;  // Its status echoes one of this run's, so it is no older than this run.
+
+  // The last committed entry that it has synced. Unlike an acknowledgement, this outlives a term.
+  Index reached{};
+  // It keeps up if it reaches `goal`, the commit at `goal_set`, soon after.
+  Index goal{};
+  Instant goal_set;
+  Instant slow_until = Instant::min();
+};
+
+// What each replica of the group last said, and what follows from that.
+class Roster {
+ public:
+  Roster(Context& context, Directory& directory);
+
+  // False for a report that is out of date, or comes from a machine that has been replaced.
+  bool hear(const wire::PeerHeader& header, Run run, const wire::Status& status,
+            Address source = {});
+  // Fills in the clock readings of this replica's next status.
+  void stamp(wire::Status& status) const;
+  // Works out healthy() and failing() anew.
+  void poll();
+
+  [[nodiscard]] const Peer& operator[](ReplicaId id) const { return peers_[id]; }
+  // Zero if it is not known.
+  [[nodiscard]] Address address(ReplicaId id) const;
+  [[nodiscard]] NameTag name(ReplicaId id) const { return book_[id].name; }
+  [[nodiscard]] bool heard_within(ReplicaId id, Duration time) const {
+    return peers_[id].heard >= context_.now - time;
+  }
+  // It has missed no more than two heartbeats.
+  [[nodiscard]] bool alive(ReplicaId id) const {
+    return heard_within(id, 3 * context_.settings.heartbeat);
+  }
+  [[nodiscard]] ReplicaSet all_alive() const;
+  [[nodiscard]] bool quorum_alive() const;
+  // Whether any peer has sent its last heartbeat or the one before.
+  [[nodiscard]] bool others_heard() const;
+  // Whether it and a quorum of voters hear each other, as far as is known here.
+  [[nodiscard]] bool electable(ReplicaId id) const;
+  [[nodiscard]] bool votes(ReplicaId id) const {
+    return context_.membership.votes(id, peers_[id].header.incarnation);
+  }
+  // Whether it votes, and has said within `time` that this replica leads. A later word to the
+  // contrary does not count: one heartbeat held up behind a burst is enough to cause it.
+  [[nodiscard]] bool follows(ReplicaId id, Duration time) const {
+    return votes(id) && peers_[id].followed >= context_.now - time;
+  }
+  // Whether it has lately said that it leads, or has yet to say anything in this term.
+  [[nodiscard]] bool may_lead(ReplicaId id) const;
+  // What it has acknowledged in the current term.
+  [[nodiscard]] Index matched(ReplicaId id) const {
+    return peers_[id].header.term == context_.term ? peers_[id].status.matched : Index{};
+  }
+  // The most that a quorum of voters has acknowledged, counting only those in `among`.
+  [[nodiscard]] Index matched_by_quorum(ReplicaSet among) const;
+  // Those that were not hollow when last heard.
+  [[nodiscard]] ReplicaSet whole() const;
+  // How long it has been short of something that is committed.
+  [[nodiscard]] Duration lag(ReplicaId id) const;
+  // When the furthest commit that anyone has reported was first reported.
+  [[nodiscard]] Instant commit_moved() const { return commit_moved_; }
+  // The voters that are alive, keep up, and can take duties.
+  [[nodiscard]] ReplicaSet healthy() const { return healthy_; }
+  [[nodiscard]] const Paths& paths() const { return paths_; }
+  void on_body(Duration waited) { paths_.on_body(waited); }
+  // The usual round trip to the peers that are worth asking, with the wait in this replica's
+  // socket.
+  [[nodiscard]] Duration round_trip() const { return round_trip_; }
+  // The same on empty paths.
+  [[nodiscard]] Duration distance() const { return distance_; }
+  // The newest grant that anyone has reported, or that this replica has issued.
+  [[nodiscard]] const wire::IssuedGrant& grant() const { return grant_; }
+  [[nodiscard]] bool grant_is_live() const {
+    return grant_.committed && granted_ >= context_.now - 3 * context_.settings.heartbeat;
+  }
+  void take(const wire::IssuedGrant& grant);
+  // Those of them that have the state to answer from.
+  [[nodiscard]] ReplicaSet repliers() const { return healthy_ & whole(); }
+  // Those that no reply should wait for: silent, an election timeout behind, or without a vote.
+  [[nodiscard]] ReplicaSet failing() const { return failing_; }
+  // Those that take bodies. One that has missed a heartbeat may not be running, and then cannot say
+  // that its queue is filling.
+  [[nodiscard]] ReplicaSet open() const { return open_; }
+  // The median of the replicas' clocks, once a quorum has been heard.
+  [[nodiscard]] std::optional<UnixMs> median_clock() const;
+  // The earliest time that a quorum's clocks have not passed.
+  [[nodiscard]] std::optional<UnixMs> quorum_clock() const;
+
+ private:
+  [[nodiscard]] bool replaced(const Peer& peer) const;
+  [[nodiscard]] bool outdated(const wire::PeerHeader& header, Run run,
+                              const wire::Status& status) const;
+
+  void wake_rested(ReplicaSet rested);
+  void time_paths();
+  [[nodiscard]] uint64_t run_clock_us() const {
+    return first_us_ + (context_.now - began_).count();
+  }
+  // Ascending.
+  [[nodiscard]] absl::InlinedVector<UnixMs, kMaxReplicas> clocks() const;
+
+  Context& context_;
+  Paths paths_;
+  Duration round_trip_{};
+  Duration distance_{};
+  wire::IssuedGrant grant_;
+  Instant granted_ = Instant::min();
+  AddressBook book_;
+  Instant began_;
+  uint64_t first_us_;  // Random, so that an echo of an earlier run's clock is out of range.
+  std::array<Peer, kMaxReplicas> peers_;
+  Index furthest_commit_{};
+  Instant commit_moved_;
+  ReplicaSet healthy_ = 0;
+  ReplicaSet failing_ = 0;
+  ReplicaSet open_ = 0;
+};
+
+}  // namespace tessera::peers

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <array>
+
+#include "tessera/replication/ports/directory.h"
+#include "tessera/replication/wire/limits.h"
+#include "tessera/replication/wire/membership.h"
+
+namespace tessera {
+
+// Where each place of a group is: by this host's cluster file, unless the place has left that name.
+class AddressBook {
+ public:
+  struct Place {
+    NameTag name;
+    Address address;  // Zero while the name does not resolve.
+    Address listed;   // Where the file's own name leads.
+  };
+
+  explicit AddressBook(Directory& directory) : directory_(directory) {}
+
+  // Call before each use.
+  void update(const Membership& membership, Instant now);
+  [[nodiscard]] const Place& operator[](ReplicaId id) const { return places_[id]; }
+
+ private:
+  Directory& directory_;
+  std::array<Place, kMaxReplicas> places_;
+  Index since_{};
+  Instant due_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "tessera/base/bytes.h"
+#include "tessera/replication/wire/ids.h"
+
+namespace tessera {
+
+enum class RecordKind : uint8_t {
+  kVote = 1,     // Term and vote, at the solid commit. The newest one survives every trim.
+  kEntry = 2,    // Replaces any earlier entry at this index or after it.
+  kPayload = 3,  // The payloads of one body that the entry at this index names.
+  kRestart = 4,  // Voids all earlier entries: the log goes on from this index.
+};
+
+// Counts a run's records from 1.
+using WriteId = uint64_t;
+
+struct LogUsage {
+  uint64_t unsynced_bytes = 0;
+  uint64_t used_bytes = 0;  // In segments that have not been trimmed.
+};
+
+// The durable log: records only ever go on its end. No call blocks. The host reports progress
+// through Replica::on_synced, once the log and the mark are both synced.
+class Log {
+ public:
+  virtual ~Log() = default;
+
+  // Copies the parts as one record, of up to 16 MiB. It never refuses: the caller holds back by
+  // usage().
+  virtual WriteId append(RecordKind kind, Index index, std::span<const ByteView> parts) = 0;
+  // Lets go of the oldest segments, as long as none of their records has an index after `through`.
+  virtual void trim(Index through) = 0;
+  // Has every record so far overwritten, in the background, once it is trimmed. Later ones begin a
+  // new segment. Returns the `through` that trims them all.
+  virtual Index wipe() = 0;
+  [[nodiscard]] virtual LogUsage usage() const = 0;
+};
+
+}  // namespace tessera

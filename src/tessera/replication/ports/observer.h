@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string_view>
+
+#include "tessera/replication/wire/ids.h"
+
+namespace tessera {
+
+enum class Role : uint8_t { kLearner, kFollower, kCandidate, kLeader };
+
+// What a replica tells its host. Calls come on the replica's thread, and must not call back in.
+class Observer {
+ public:
+  virtual ~Observer() = default;
+
+  virtual void role_changed(Role role, Term term, std::string_view reason) = 0;
+  // Something rare that belongs in the operator's log.
+  virtual void note(std::string_view event) = 0;
+  // The disk holds less than this incarnation once acknowledged. The replica has gone silent. The
+  // host must set the files aside and start a new incarnation.
+  virtual void must_rejoin(std::string_view reason) = 0;
+  // Its history or its state differs from another replica's, so it takes no further part. The host
+  // must keep the files, and keep it stopped through restarts, until an operator has decided.
+  virtual void diverged(std::string_view reason) = 0;
+};
+
+}  // namespace tessera

@@ -1,0 +1,65 @@
+// The replicated state machine, as replication sees it.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "tessera/replication/wire/request.h"
+
+namespace tessera {
+
+struct Answer {
+  Stamp stamp;
+  Bytes result;
+};
+
+// Produces an answer that needs the disk. It may run on any thread, much later, more than once or
+// never, and may outlive the service's current state. It changes nothing.
+using LateAnswer = std::function<Answer()>;
+
+// Takes exactly one call for each request.
+class AnswerSink {
+ public:
+  virtual ~AnswerSink() = default;
+  virtual void answer(Stamp stamp, ByteView result) = 0;
+  virtual void defer(LateAnswer late) = 0;
+};
+
+// Deterministic: equal calls give equal answers and state, on every replica and across restarts.
+// One thread calls it. A request's bytes are untrusted.
+class Service {
+ public:
+  virtual ~Service() = default;
+
+  // Comes before each entry's requests. A time before the last entry's says that the clocks were
+  // ahead and have been set right: no time has passed, and what was timed by them moves back too.
+  virtual void begin_entry(Index index, UnixMs time) = 0;
+  // A hint that changes nothing: these requests come next, so their cache misses can overlap.
+  virtual void expect(std::span<const Request> /*requests*/) {}
+  // A repeated ID is answered with its original stamp and result.
+  virtual void write(const Request& request, Stamp stamp, AnswerSink& sink) = 0;
+  // Runs on one replica only, so it leaves no trace in the replicated state.
+  virtual void read(const Request& request, Stamp stamp, AnswerSink& sink) = 0;
+  // Comes after each entry's requests, so it is quick. Replicas compare what it returns.
+  virtual Checksum sample_state() = 0;
+  // Asked every few seconds. True if the log may hold payloads that the state has erased, unless
+  // that was said already since they were logged.
+  virtual bool take_erasures() { return false; }
+};
+
+struct SnapshotFile {
+  std::string name;  // Without a folder.
+  uint64_t size = 0;
+  // The same name, from the same run of the same replica, always has the same content, though
+  // the file may grow.
+  bool immutable = false;
+  bool operator==(const SnapshotFile&) const = default;
+};
+
+// A frozen checkpoint, as files.
+struct Snapshot {
+  Bytes meta;  // Replication's own record of the checkpoint: index, term, time and members.
+  std::vector<SnapshotFile> files;
+};
+
+}  // namespace tessera

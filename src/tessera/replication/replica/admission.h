@@ -1,0 +1,82 @@
+#pragma once
+
+#include "tessera/replication/bodies/body.h"
+#include "tessera/replication/peers/roster.h"
+
+namespace tessera::replica {
+
+// For one term of leadership: decides how much each client may send, and how often.
+//
+// All clients get the same window, so the heaviest are held back first and no state is kept for
+// any. Bodies say how much of it their senders use. The window follows that, times the factor that
+// would bring the group's queue to its target. So it never drifts far from the load, whether that
+// comes from one client or from ten thousand.
+class Admission {
+ public:
+  static constexpr Duration kPeriod = 5ms;
+  // The queue that an overloaded group keeps, so that it never runs dry.
+  static constexpr Duration kTarget = 12ms;
+  // With no queue the window is this many times what is used. All clients together get the bytes.
+  static constexpr uint32_t kHeadroom = 4;
+  static constexpr uint32_t kIdleBytes = 4 * kMiB;
+  // And never less than this, which the slowest link carries in a heartbeat.
+  static constexpr uint32_t kLeastBytes = 64 * kKiB;
+  static constexpr uint32_t kMostBytes = 64 * kMiB;
+  // Past this a longer wait costs more than thin clients' relays do.
+  static constexpr Duration kLongestGap = 10ms;
+  // Callers hear of overload within 100 ms. After a stall calls may be as much older, an excuse
+  // that fades at a pace which a group with a fifth to spare outruns.
+  static constexpr Duration kShedAfter = 50ms;
+  static constexpr int kExcuseFadesOver = 6;
+  static constexpr Duration kMemory = 500ms;
+
+  Admission(const peers::Context& context, const peers::Roster& roster);
+
+  void on_ordered(const bodies::Body& body);
+  // `backlog` says whether bodies are left waiting for an entry.
+  void review(bool backlog, Duration commit_time, size_t clients, wire::Grant& grant);
+
+  [[nodiscard]] double sends_per_s() const { return sends_per_s_; }
+  [[nodiscard]] double bytes_per_s() const { return bytes_per_s_; }
+
+ private:
+  // The queue that a request meets at the quorum's slowest member, or at the leader.
+  [[nodiscard]] Duration group_queue() const;
+  void set_window(Duration queue, Duration commit_time, size_t clients, wire::Grant& grant);
+  void set_pace(Duration queue, Duration elapsed, size_t clients, wire::Grant& grant);
+  // How long a quorum has had entries to apply, and has applied none.
+  [[nodiscard]] Duration standstill();
+  void set_shedding(Duration commit_time, Duration elapsed, wire::Grant& grant);
+
+  const peers::Context& context_;
+  const peers::Roster& roster_;
+  Instant began_;
+  Instant reviewed_;
+
+  // Of the bodies ordered in this period.
+  uint32_t most_used_ = 0;
+  double used_sum_ = 0;  // Weighted by their bytes.
+  size_t bytes_ = 0;
+  size_t sends_ = 0;
+  Duration least_pool_wait_ = Duration::max();
+
+  double recent_use_ = 0;  // The most, fading.
+  double usual_use_ = 0;   // In the last period that had a body.
+  double bytes_per_s_ = 0;
+  double sends_per_s_ = 0;
+  double best_sends_per_s_ = 0;  // Fading. A stall must not lengthen the rest that follows it.
+  double send_bytes_ = 0;        // The mean of what a client sends at once.
+  Duration smooth_queue_{};
+  Instant queued_ = Instant::min();   // When the queue was last over its target.
+  Instant stirred_ = Instant::min();  // When there last was one to speak of.
+  Instant cut_ = Instant::min();
+  Duration queue_at_cut_{};
+  Duration pool_wait_{};
+  Duration last_queue_{};
+  Duration excuse_;
+  Instant quorum_open_;
+  Index applied_{};
+  Instant applied_at_;
+};
+
+}  // namespace tessera::replica

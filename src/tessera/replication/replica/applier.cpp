@@ -1,0 +1,274 @@
+#include "tessera/replication/replica/applier.h"
+
+#include "tessera/base/check.h"
+#include "tessera/base/hooks.h"
+
+namespace tessera::replica {
+namespace {
+
+// Enough to keep the apply thread busy. Short batches let the first replies leave early.
+constexpr size_t kMaxBatches = 8;
+constexpr size_t kBatchBytes = 64 * kKiB;
+constexpr uint64_t kMaxUnsyncedBytes = 48 * kMiB;
+// Bounds the replay after a restart when the log fills slowly.
+constexpr Duration kCheckpointPeriod = 10s;
+// Keeps the log going round in a few files. A write cache below the file system absorbs blocks that
+// are written again and again, but only if they all fit.
+constexpr uint64_t kUsualCheckpointBytes = 192 * kMiB;
+// Each checkpoint writes the busy events' pages again, so a rush may use more of the log.
+constexpr Duration kLeastCheckpointGap = 3s;
+// Bounds the results that the service holds in memory when requests are tiny.
+constexpr uint64_t kCheckpointRequests = 1'000'000;
+
+uint64_t nearly_all(uint64_t budget) { return budget - budget / 16; }
+
+}  // namespace
+
+class Applier::Batch final : public Job {
+ public:
+  explicit Batch(Applier& applier) : applier_(applier) {}
+
+  void add(consensus::EntryPtr entry, uint64_t answered_here) {
+    work_.emplace_back(std::move(entry), answered_here);
+  }
+  [[nodiscard]] bool awaited() const override {
+    return std::ranges::any_of(work_, [](const auto& work) { return work.second != 0; });
+  }
+  bool run(Service& service) override {
+    applied_.reserve(work_.size());
+    for (const auto& [entry, answered_here] : work_) {
+      applied_.push_back(replies::apply_entry(service, entry, answered_here));
+    }
+    return false;
+  }
+  void fetch() override {}
+  void finish() override { applier_.on_applied(std::move(applied_)); }
+
+ private:
+  Applier& applier_;
+  std::vector<std::pair<consensus::EntryPtr, uint64_t>> work_;
+  std::vector<replies::AppliedEntry> applied_;
+};
+
+Applier::Applier(peers::Context& context, const peers::Roster& roster, peers::Post& post,
+                 consensus::RaftLog& log, replies::Keeping& keeping, replies::Duty& duty,
+                 Agreement& agreement, Log& disk, Machine& machine, Snapshots& snapshots,
+                 const CheckpointMeta& checkpoint)
+    : context_(context),
+      roster_(roster),
+      post_(post),
+      log_(log),
+      keeping_(keeping),
+      duty_(duty),
+      agreement_(agreement),
+      disk_(disk),
+      machine_(machine),
+      snapshots_(snapshots),
+      dispatched_(checkpoint),
+      applied_(checkpoint.index),
+      checkpointed_(checkpoint.index),
+      trimmed_for_(std::min(log.base(), checkpoint.index)),
+      checkpoint_began_(context.now) {
+  notice_hole();
+}
+
+void Applier::notice_hole() {
+  context_.hollow = applied_ < log_.base();
+  if (context_.hollow && !hole_) hole_.emplace(context_, log_, keeping_, disk_);
+  if (context_.hollow || !hole_) return;
+  TESSERA_MARK("hole filled");
+  hole_->let_go_through(applied_);
+  hole_.reset();
+}
+
+std::optional<Stamp> Applier::state_stamp() const {
+  if (installing_) return std::nullopt;
+  return Stamp{position_of(dispatched_.index, kAfterEntry), dispatched_.time};
+}
+
+uint64_t Applier::log_room() const {
+  const LogUsage usage = disk_.usage();
+  const uint64_t budget = context_.settings.log_bytes;
+  if (usage.unsynced_bytes >= std::min(kMaxUnsyncedBytes, budget / 4)) return 0;
+  if (hole_ && context_.catching_up) return UINT64_MAX;  // What it fetches adds to its allowance.
+  if (hole_) return hole_->room(usage.used_bytes);
+  // The budget gives way when no checkpoint could free anything.
+  const bool gives_way = checkpointed_ >= context_.commit || past_solid();
+  return usage.used_bytes < nearly_all(budget) || gives_way ? UINT64_MAX : 0;
+}
+
+void Applier::dispatch() {
+  for (timed_ = std::max(timed_, log_.base()); timed_ < context_.commit;) {
+    log_.at(++timed_)->times.committed = context_.now;
+  }
+  // A checkpoint must never reach the disk before the term in which its entries committed.
+  if (installing_ || hole_ || !log_.vote_synced() || !context_.due(paused_until_)) return;
+  while (batches_ < kMaxBatches && dispatched_.index < context_.commit) {
+    auto batch = std::make_unique<Batch>(*this);
+    for (size_t bytes = 0; bytes < kBatchBytes && dispatched_.index < context_.commit;) {
+      const consensus::EntryPtr& entry = log_.at(++dispatched_.index);
+      dispatched_.term = entry->term;
+      dispatched_.time = entry->time;
+      if (std::exchange(dispatched_.chain, entry->chain).era != entry->chain.era) {
+        std::vector<EraStart>& eras = dispatched_.eras;
+        if (eras.size() == CheckpointMeta::kMaxEras) eras.erase(eras.begin());
+        eras.push_back({entry->index, entry->chain.era, entry->term});
+      }
+      if (entry->membership) dispatched_.membership = *entry->membership;
+      batch->add(entry, duty_.share_of(*entry));
+      bytes += entry->memory_bytes();
+    }
+    ++batches_;
+    machine_.submit(std::move(batch));
+  }
+}
+
+void Applier::on_applied(std::vector<replies::AppliedEntry> entries) {
+  --batches_;
+  for (replies::AppliedEntry& applied : entries) {
+    TESSERA_CHECK(applied.entry->index == applied_ + 1 && applied_ < context_.commit);
+    applied_ = applied.entry->index;
+    wait_ = batches_ > 0 ? context_.now - applied.entry->times.committed : 0us;
+    agreement_.on_applied(applied_, applied.state);
+    context_.counters.requests_applied += applied.requests;
+    for (const wire::BodyRef& body : applied.entry->bodies) {
+      if (body.shape.extra_size > 0) ++context_.counters.payloads_ordered;
+    }
+    duty_.on_applied(std::move(applied));
+  }
+}
+
+// A hollow replica can only use a snapshot that reaches its log.
+bool Applier::peer_needs_checkpoint() const {
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    const wire::Status& peer = roster_[id].status;
+    if (peer.hollow() && checkpointed_ < peer.base && peer.base <= dispatched_.index) return true;
+  }
+  return false;
+}
+
+bool Applier::checkpoint_due() const {
+  if (checkpointing_ || installing_ || dispatched_.index <= checkpointed_) return false;
+  const uint64_t used = disk_.usage().used_bytes;
+  const uint64_t budget = context_.settings.log_bytes;
+  // Each replica keeps its own rhythm, so that a majority seldom writes checkpoints at once.
+  const auto own = [this](uint64_t period) { return period - period / 16 * context_.id; };
+  const bool recent = context_.now < checkpoint_began_ + kLeastCheckpointGap;
+  const uint64_t enough = recent ? budget / 2 : std::min(budget / 2, kUsualCheckpointBytes);
+  return hole_ || peer_needs_checkpoint() ||
+         (used >= own(enough) && used >= used_after_trim_ + enough / 4) ||
+         (used >= nearly_all(budget) && !past_solid()) ||
+         context_.counters.requests_applied >= requests_at_checkpoint_ + own(kCheckpointRequests) ||
+         !waiting_for_checkpoint_.empty() || context_.now >= checkpoint_began_ + kCheckpointPeriod;
+}
+
+void Applier::on_checkpoint(Index index) {
+  checkpointed_ = index;
+  used_after_trim_ = disk_.usage().used_bytes;
+  trim_log();
+}
+
+// After a restart here, only the disk can spare a lagging peer a snapshot, and a quorum may need
+// it.
+bool Applier::peer_needs_old_log() const {
+  if (eraser_.awaits_trim()) return false;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    const Index commit = roster_[id].status.commit;
+    if (commit >= trimmed_for_ && commit < checkpointed_) return true;
+  }
+  return false;
+}
+
+void Applier::trim_log() {
+  if (trimmed_for_ == checkpointed_ || past_solid()) return;
+  if (peer_needs_old_log() && disk_.usage().used_bytes < context_.settings.log_bytes / 4 * 3) {
+    return TESSERA_MARK("log kept for a lagging peer");
+  }
+  TESSERA_CHECK(checkpointed_ <= context_.commit);
+  trimmed_for_ = checkpointed_;
+  log_.save_solid();
+  // The checkpoint's own entry stays, so that recovery can tell that the log follows on from it.
+  disk_.trim(checkpointed_ - 1);
+  used_after_trim_ = disk_.usage().used_bytes;
+}
+
+void Applier::when_checkpointed(std::function<void()> durable) {
+  waiting_for_checkpoint_.emplace_back(context_.commit, std::move(durable));
+}
+
+bool Applier::install(Snapshot snapshot, CheckpointMeta meta, std::function<void()> done) {
+  if (checkpointing_ || batches_ > 0) return false;
+  installing_ = true;
+  snapshots_.install(
+      std::move(snapshot), [this, meta = std::move(meta), done = std::move(done)](bool whole) {
+        installing_ = false;
+        context_.observer.note(whole ? "installed a snapshot" : "discarded a damaged snapshot");
+        if (whole) {
+          TESSERA_MARK("snapshot installed");
+          ++context_.counters.snapshots_installed;
+          log_.restart(meta, false);
+          dispatched_ = meta;
+          applied_ = meta.index;
+          on_checkpoint(meta.index);
+          notice_hole();
+        }
+        done();
+      });
+  return true;
+}
+
+bool Applier::skip_to(const CheckpointMeta& point) {
+  if (batches_ > 0 && !log_.reaches(point)) {
+    // The leader offers it again, and by then no new batch must be in the way.
+    paused_until_ = context_.now + context_.settings.election_timeout;
+    return false;
+  }
+  log_.skip_to(point);
+  notice_hole();
+  return true;
+}
+
+// Entries stay back to the checkpoint and the solid commit, so that the log can always follow a
+// snapshot or a foothold.
+void Applier::forget_entries() {
+  const size_t budget = context_.settings.retained_bytes;
+  if (log_.memory_bytes() <= budget) return;
+  Index asked = checkpointed_;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    const wire::Status& peer = roster_[id].status;
+    if (id != context_.id && peer.catching_up && roster_.heard_within(id, 1s) &&
+        (peer.keep_after >= log_.base() || peer.keep_after == Index{})) {
+      asked = std::min(asked, peer.keep_after);
+    }
+  }
+  while (log_.base() < std::min({checkpointed_, applied_, context_.solid}) &&
+         log_.memory_bytes() > (log_.base() < asked ? budget : 3 * budget)) {
+    log_.forget_oldest();
+  }
+}
+
+void Applier::poll() {
+  if (hole_) hole_->poll();
+  dispatch();
+  trim_log();
+  if (!installing_ && !hole_) eraser_.poll(trimmed_for_);
+  if (checkpoint_due()) {
+    checkpointing_ = true;
+    log_.save_solid();
+    requests_at_checkpoint_ = context_.counters.requests_applied;
+    checkpoint_began_ = context_.now;
+    machine_.checkpoint(encode_meta(dispatched_), [this, index = dispatched_.index] {
+      checkpointing_ = false;
+      ++context_.counters.checkpoints;
+      on_checkpoint(index);
+    });
+  }
+  std::erase_if(waiting_for_checkpoint_, [&](auto& waiter) {
+    if (waiter.first <= checkpointed_) waiter.second();
+    return waiter.first <= checkpointed_;
+  });
+  forget_entries();
+  post_.feedback().members_since = dispatched_.membership.since;
+}
+
+}  // namespace tessera::replica

@@ -1,0 +1,81 @@
+#pragma once
+
+#include "tessera/replication/replica/agreement.h"
+#include "tessera/replication/replica/eraser.h"
+#include "tessera/replication/replica/hole.h"
+#include "tessera/replication/replies/duty.h"
+
+namespace tessera::replica {
+
+// Feeds committed entries to the service, takes checkpoints, and trims the log behind them.
+class Applier {
+ public:
+  Applier(peers::Context& context, const peers::Roster& roster, peers::Post& post,
+          consensus::RaftLog& log, replies::Keeping& keeping, replies::Duty& duty,
+          Agreement& agreement, Log& disk, Machine& machine, Snapshots& snapshots,
+          const CheckpointMeta& checkpoint);
+
+  void poll();
+  // For these two, see transfers::CatchUp::State.
+  bool install(Snapshot snapshot, CheckpointMeta meta, std::function<void()> done);
+  bool skip_to(const CheckpointMeta& point);
+  void when_checkpointed(std::function<void()> durable);
+
+  [[nodiscard]] Index applied() const { return applied_; }
+  [[nodiscard]] Index checkpointed() const { return checkpointed_; }
+  [[nodiscard]] const Membership& membership() const { return dispatched_.membership; }
+  [[nodiscard]] const CheckpointMeta& history() const { return dispatched_; }
+  // How long the last entry waited from its commit until it was applied, while more are waiting.
+  [[nodiscard]] Duration wait() const { return batches_ > 0 ? wait_ : 0us; }
+  // Where a job submitted now will find the service. Empty during an install.
+  [[nodiscard]] std::optional<Stamp> state_stamp() const;
+  // How many bytes of bodies the log should take in this turn.
+  [[nodiscard]] uint64_t log_room() const;
+  [[nodiscard]] bool log_has_room() const { return log_room() > 0; }
+
+ private:
+  class Batch;
+
+  void notice_hole();
+  void dispatch();
+  void on_applied(std::vector<replies::AppliedEntry> entries);
+  [[nodiscard]] bool peer_needs_checkpoint() const;
+  [[nodiscard]] bool checkpoint_due() const;
+  void on_checkpoint(Index index);
+  // The log is not trimmed then, since a third whole copy may have to come from it. It grows no
+  // faster than that of the hollow replica which lets it commit.
+  [[nodiscard]] bool past_solid() const { return context_.solid < checkpointed_; }
+  [[nodiscard]] bool peer_needs_old_log() const;
+  void trim_log();
+  void forget_entries();
+
+  peers::Context& context_;
+  const peers::Roster& roster_;
+  peers::Post& post_;
+  consensus::RaftLog& log_;
+  replies::Keeping& keeping_;
+  replies::Duty& duty_;
+  Agreement& agreement_;
+  Log& disk_;
+  Machine& machine_;
+  Snapshots& snapshots_;
+
+  CheckpointMeta dispatched_;  // The state once every submitted batch has run.
+  Index applied_;
+  Duration wait_{};
+  Index timed_{};  // The commit, when it was last looked at.
+  size_t batches_ = 0;
+  Instant paused_until_;
+  Index checkpointed_;
+  Index trimmed_for_;  // The checkpoint behind which the log was last trimmed.
+  Instant checkpoint_began_;
+  uint64_t requests_at_checkpoint_ = 0;
+  uint64_t used_after_trim_ = 0;
+  bool checkpointing_ = false;
+  bool installing_ = false;
+  Eraser eraser_{context_, log_, disk_, machine_};
+  std::optional<Hole> hole_;  // While the log starts past the state.
+  std::vector<std::pair<Index, std::function<void()>>> waiting_for_checkpoint_;
+};
+
+}  // namespace tessera::replica

@@ -1,0 +1,86 @@
+#include "tessera/replication/replica/fitness.h"
+
+#include "tessera/base/hooks.h"
+
+namespace tessera::replica {
+namespace {
+
+constexpr Duration kReviewPeriod = 400ms;
+constexpr size_t kBodiesToJudgeHearing = 8;
+constexpr size_t kBodiesToJudgeCrowding = 200;
+constexpr int kCrowdedPeriodsToHandOver = 3;
+// If leading is what crowds a machine, the lead would otherwise go round and round.
+constexpr Duration kLeastTimeAsHeir = 5s;
+// Where a commit takes this many election timeouts, every log fills in turn while its checkpoint
+// is written, and a hand-over takes several commits. So a full log gets that long to free itself.
+constexpr int kSlowCommitTimeouts = 5;
+constexpr int kCommitsToWait = 3;
+
+}  // namespace
+
+Fitness::Fitness(peers::Context& context, const Sharing& sharing, bool heir)
+    : context_(context),
+      sharing_(sharing),
+      stays_until_(context.now + (heir ? kLeastTimeAsHeir : 0s)),
+      had_room_(context.now),
+      period_began_(context.now) {}
+
+void Fitness::on_ordered(const bodies::Body& body) {
+  ++ordered_;
+  if (!body.from_client) ++second_hand_;
+}
+
+void Fitness::review_period(consensus::Leader& leader) {
+  if (context_.now < period_began_ + kReviewPeriod || ordered_ < kBodiesToJudgeHearing) return;
+  check_hearing(leader);
+  check_crowding(leader);
+  period_began_ = context_.now;
+  ordered_ = second_hand_ = 0;
+}
+
+void Fitness::check_hearing(consensus::Leader& leader) {
+  // A full pool turns away what it hears, and the next leader's would too.
+  const uint64_t shed = context_.counters.bodies_shed;
+  const bool crowded = std::exchange(shed_before_, shed) != shed;
+  if (!crowded && 4 * second_hand_ > 3 * ordered_ && leader.hand_over(kNoReplica)) {
+    TESSERA_MARK("leader is deaf to clients");
+    context_.observer.note("handing over leadership: clients are not heard");
+  }
+}
+
+// Every request passes through the leader, so it should not be the machine with the least room.
+void Fitness::check_crowding(consensus::Leader& leader) {
+  ReplicaId best = context_.id;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (sharing_.room(id) > sharing_.room(best)) best = id;
+  }
+  const bool crowded =
+      ordered_ >= kBodiesToJudgeCrowding && 2 * sharing_.room_to_lead() < sharing_.room(best);
+  crowded_periods_ = crowded ? crowded_periods_ + 1 : 0;
+  if (crowded_periods_ < kCrowdedPeriodsToHandOver || !leader.fit_heir(best)) return;
+  if (context_.now < stays_until_) return;
+  crowded_periods_ = 0;
+  if (!leader.hand_over(best)) return;
+  TESSERA_MARK("leader is crowded");
+  context_.observer.note("handing over leadership: another replica keeps up better");
+}
+
+// A checkpoint that never ends fills the log, while the log's own syncs look well.
+void Fitness::check_room(consensus::Leader& leader, bool room) {
+  if (room) had_room_ = context_.now;
+  const Duration timeout = context_.settings.election_timeout;
+  const Duration commit_time = leader.commit_time();
+  const bool all_slow = commit_time > kSlowCommitTimeouts * timeout;
+  if (context_.now < had_room_ + (all_slow ? kCommitsToWait * commit_time : 2 * timeout)) return;
+  had_room_ = context_.now;
+  if (!leader.hand_over(kNoReplica)) return;
+  TESSERA_MARK("leader's log is full");
+  context_.observer.note("handing over leadership: the log stays full");
+}
+
+void Fitness::poll(consensus::Leader& leader, bool room) {
+  review_period(leader);
+  check_room(leader, room);
+}
+
+}  // namespace tessera::replica

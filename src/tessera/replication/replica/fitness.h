@@ -1,0 +1,39 @@
+#pragma once
+
+#include "tessera/replication/bodies/body.h"
+#include "tessera/replication/consensus/leader.h"
+#include "tessera/replication/replica/sharing.h"
+
+namespace tessera::replica {
+
+// For one term of leadership: hands over if the ordering shows that another replica would do
+// better.
+class Fitness {
+ public:
+  // `heir` says that the last leader handed over to this one.
+  Fitness(peers::Context& context, const Sharing& sharing, bool heir);
+
+  void on_ordered(const bodies::Body& body);
+  // `room` is false while bodies wait for room in the log.
+  void poll(consensus::Leader& leader, bool room);
+
+ private:
+  void review_period(consensus::Leader& leader);
+  void check_hearing(consensus::Leader& leader);
+  void check_crowding(consensus::Leader& leader);
+  void check_room(consensus::Leader& leader, bool room);
+
+  peers::Context& context_;
+  const Sharing& sharing_;
+  Instant stays_until_;  // However crowded it is.
+  Instant had_room_;
+
+  // The bodies ordered in this period, and those of them that came only through followers.
+  Instant period_began_;
+  size_t ordered_ = 0;
+  size_t second_hand_ = 0;
+  uint64_t shed_before_ = 0;
+  int crowded_periods_ = 0;
+};
+
+}  // namespace tessera::replica

@@ -1,0 +1,112 @@
+#include "tessera/replication/replica/herald.h"
+
+namespace tessera::replica {
+namespace {
+
+// News that no request waits for rides on the next report, or goes after this.
+constexpr Duration kLazyDelay = 2ms;
+// Urgent news too leaves no more often than this, to bound the datagrams.
+constexpr Duration kMinGap = 100us;
+// Bounds the offers to a leader that orders nothing at all.
+constexpr Duration kFreshOfferGap = 1ms;
+
+}  // namespace
+
+wire::Status Herald::status() const {
+  const consensus::Follower* follower = from_.node.follower();
+  const auto microseconds = [](Duration wait) {
+    return static_cast<uint32_t>(std::min<int64_t>(wait.count(), UINT32_MAX));
+  };
+  // A repair now and then is no queue.
+  const Duration for_bodies =
+      follower != nullptr && from_.repair.starved() ? follower->wait() : 0us;
+  return {.serial = sent_.serial + 1,
+          .clock = context_.wall_clock,
+          .members_since = context_.membership.since,
+          .leader = context_.leader,
+          .catching_up = context_.catching_up,
+          .draining = context_.draining,
+          .on_probation = context_.on_probation,
+          .open = from_.door.open(),
+          .intake_wait_us = microseconds(roster_.paths().intake_wait()),
+          .work_wait_us = microseconds(for_bodies + from_.applier.wait()),
+          .last = from_.log.last(),
+          .last_term = from_.log.term_at(from_.log.last()),
+          .base = from_.log.base(),
+          .received = follower != nullptr ? follower->received() : Index{},
+          .appended = from_.node.matched(),
+          .matched = from_.node.acknowledged(),
+          .commit = context_.commit,
+          .applied = from_.applier.applied(),
+          .replied = from_.duty.replied(from_.applier.applied()),
+          .keep_after = from_.catch_up.keep_after(),
+          .probes_against = from_.duty.probes_against()};
+}
+
+// An entry normally names a body within half a round trip and one entry gap of its arrival.
+Duration Herald::offer_age() const {
+  return roster_.round_trip() + context_.settings.entry_gap + 500us;
+}
+
+Instant Herald::offers_due() {
+  if (context_.leads() || context_.leader == kNoReplica || context_.catching_up) return kNever;
+  const Instant oldest = from_.pool.oldest_unordered();
+  if (oldest == kNever) return kNever;
+  // A body that stays unordered is offered less and less often.
+  const Duration gap = std::min((context_.now - oldest) / 2, context_.settings.heartbeat);
+  const Instant again = std::max(oldest + offer_age(), offered_ + gap);
+  // New ones do not wait for that, or a client that cannot reach the leader would fall behind.
+  const Instant fresh = from_.pool.oldest_unoffered();
+  if (fresh == kNever) return again;
+  return std::min(again, std::max(fresh + offer_age(), offered_ + kFreshOfferGap));
+}
+
+void Herald::send() {
+  wire::Status next = status();
+  next.log_full = !from_.applier.log_has_room();
+  next.hears = roster_.all_alive();
+  next.queue_ms = std::min<int64_t>(roster_.paths().own_queue() / 1ms, UINT16_MAX);
+  next.relayed_clients = from_.intake.relayed_clients();
+  next.grant = roster_.grant();
+  next.commit_chain = from_.log.chain_at(context_.commit);
+  next.solid = context_.solid;
+  next.state = from_.agreement.state_at(next.applied);
+  roster_.stamp(next);
+  sent_ = next;
+  if (consensus::Follower* follower = from_.node.follower()) {
+    next.resend_from = follower->take_resend_request();
+  }
+  next.logged = from_.keeping.take_news(wire::Status::kMaxLogged);
+  next.wanted = from_.duty.take_wanted(wire::Status::kMaxWanted);
+  if (offers_due() <= context_.now) {
+    offered_ = context_.now;
+    next.offers = from_.pool.unordered_for(offer_age(), wire::Status::kMaxOffers);
+  }
+  post_.to_peers(context_.others(), std::move(next));
+  sent_at_ = context_.now;
+  due_ = context_.now + context_.settings.heartbeat;
+}
+
+void Herald::poll() {
+  const consensus::Follower* follower = from_.node.follower();
+  const auto has_lists = [&] { return from_.keeping.has_news() || from_.duty.has_wanted(); };
+  if (from_.node.acknowledged() != sent_.matched || has_lists() ||
+      (follower != nullptr && follower->wants_resend()) || context_.draining != sent_.draining ||
+      context_.catching_up != sent_.catching_up || context_.leader != sent_.leader ||
+      from_.door.open() != sent_.open ||
+      (context_.leads() && (roster_.grant().grant.open != sent_.grant.grant.open ||
+                            roster_.grant().committed != sent_.grant.committed))) {
+    due_ = std::min(due_, sent_at_ + kMinGap);
+  } else if (from_.duty.take_changed()) {
+    due_ = std::min(due_, context_.now + kLazyDelay);
+  }
+  if (std::min(due_, offers_due()) <= context_.now) {
+    from_.duty.take_changed();
+    do {
+      send();
+    } while (has_lists());
+  }
+  context_.wake_at(std::min(due_, std::max(offers_due(), context_.now + kMinGap)));
+}
+
+}  // namespace tessera::replica

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "tessera/replication/replica/applier.h"
+#include "tessera/replication/replica/door.h"
+
+namespace tessera::replica {
+
+// Writes this replica's status, and sends it to the peers when they need it.
+class Herald {
+ public:
+  struct Sources {
+    const consensus::RaftLog& log;
+    consensus::Node& node;
+    bodies::Pool& pool;
+    const bodies::Intake& intake;
+    const bodies::Repair& repair;
+    const Door& door;
+    replies::Keeping& keeping;
+    replies::Duty& duty;
+    const Applier& applier;
+    const Agreement& agreement;
+    const transfers::CatchUp& catch_up;
+  };
+
+  Herald(peers::Context& context, peers::Roster& roster, peers::Post& post, Run run,
+         Sources sources)
+      : context_(context), roster_(roster), post_(post), run_(run), from_(sources) {}
+
+  // Brings this replica's own line in the roster up to date.
+  void tell_self() { roster_.hear(post_.header(), run_, status()); }
+  void poll();
+
+ private:
+  // Made each turn, so without what only peers read: the lists, and log_full, which takes a lock.
+  [[nodiscard]] wire::Status status() const;
+  [[nodiscard]] Instant offers_due();
+  [[nodiscard]] Duration offer_age() const;
+  void send();
+
+  peers::Context& context_;
+  peers::Roster& roster_;
+  peers::Post& post_;
+  Run run_;
+  Sources from_;
+
+  wire::Status sent_;
+  Instant sent_at_;
+  Instant due_;
+  Instant offered_;
+};
+
+}  // namespace tessera::replica

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "tessera/replication/replies/keeping.h"
+
+namespace tessera::replica {
+
+// The time during which a replica is hollow. It can neither apply nor trim then, so this bounds
+// what its log takes on disk and in memory. That also bounds what the others keep past the solid
+// commit, all of which has passed through a hollow log.
+class Hole {
+ public:
+  Hole(peers::Context& context, const consensus::RaftLog& log, replies::Keeping& keeping,
+       const Log& disk);
+
+  // How many bytes of bodies the log may take now, given what it uses on disk. More comes free all
+  // the time, so a long wait for the state slows the group down instead of stopping it.
+  [[nodiscard]] uint64_t room(uint64_t used_bytes) const;
+  void poll();
+  // Drops the payloads and the counts of their copies, which apply would have dropped.
+  void let_go_through(Index index);
+
+ private:
+  void raise_allowance();
+  void pace_memory();
+
+  peers::Context& context_;
+  const consensus::RaftLog& log_;
+  replies::Keeping& keeping_;
+
+  uint64_t allowance_;  // Of the disk. It grows with the snapshot.
+  uint64_t fetched_;
+  Instant fetched_at_;
+  Instant polled_;
+  uint64_t unpaced_;
+  uint64_t memory_seen_;
+  Instant paused_until_;
+  std::deque<std::pair<Instant, Index>> commits_;
+  Index let_go_{};
+};
+
+}  // namespace tessera::replica

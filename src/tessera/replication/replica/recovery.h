@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+
+#include "tessera/replication/ports/log.h"
+#include "tessera/replication/wire/entry.h"
+
+namespace tessera::replica {
+
+// Collects what a replica finds on its disk at start.
+class Recovery {
+ public:
+  // `checkpoint` is the service's. Without one it is index 0 and a founding_membership.
+  explicit Recovery(CheckpointMeta checkpoint);
+
+  // Takes the log's records, oldest first. False means that the log is damaged.
+  [[nodiscard]] bool add(RecordKind kind, Index index, ByteView record);
+  // Call last. False means that entries are missing between the checkpoint and the log.
+  [[nodiscard]] bool finish();
+
+  [[nodiscard]] const CheckpointMeta& checkpoint() const { return checkpoint_; }
+  // Where the log goes on from: the checkpoint, or a later point if the replica is hollow.
+  [[nodiscard]] const CheckpointMeta& start() const { return start_; }
+  [[nodiscard]] const wire::VoteRecord& vote() const { return vote_; }
+  // The operator has said since the last run that these files are to stand, however old.
+  void set_vouched(bool vouched) { vouched_ = vouched; }
+  [[nodiscard]] bool vouched() const { return vouched_; }
+  [[nodiscard]] Index solid() const { return solid_; }
+  // False if the checkpoint got ahead of the log, which must then start again from it.
+  [[nodiscard]] bool log_follows_checkpoint() const { return follows_; }
+  // The records of the entries after the start.
+  std::deque<Bytes>& entries() { return entries_; }
+  // Those of the entries that lead up to the checkpoint's own, which is the last. They are of use
+  // only to a peer that has fallen behind.
+  std::deque<Bytes>& covered() { return covered_; }
+
+ private:
+  void add_covered(RecordKind kind, Index index, ByteView record);
+
+  CheckpointMeta checkpoint_;
+  CheckpointMeta start_;
+  wire::VoteRecord vote_;
+  bool vouched_ = false;
+  Index solid_{};
+  std::deque<Bytes> entries_;
+  std::deque<Bytes> covered_;
+  Index last_covered_{};
+  // The log is trimmed only to just before the checkpoint's own entry, so a log that starts later
+  // shows that the checkpoint is older than it was.
+  bool reaches_back_;
+  bool follows_;
+  bool gap_ = false;
+};
+
+}  // namespace tessera::replica

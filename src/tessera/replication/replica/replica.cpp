@@ -1,0 +1,405 @@
+#include "tessera/replication/replica/replica.h"
+
+#include "tessera/base/check.h"
+#include "tessera/base/hooks.h"
+#include "tessera/replication/bodies/parity.h"
+#include "tessera/replication/replica/client_port.h"
+#include "tessera/replication/replica/door.h"
+#include "tessera/replication/replica/herald.h"
+#include "tessera/replication/replica/sequencer.h"
+#include "tessera/replication/replies/spare.h"
+#include "tessera/replication/transfers/source.h"
+
+namespace tessera::replica {
+namespace {
+
+// Long enough for clients to hear that this replica is no longer a keeper.
+constexpr Duration kDrainTime = 60ms;
+
+consensus::EntryPtr hold_record(consensus::RaftLog& log, ByteView record, Index index) {
+  auto stored = wire::take_checked_entry(record);
+  TESSERA_CHECK(stored.has_value());
+  return log.hold(std::move(*stored), index);
+}
+
+// Returns the recovered vote.
+wire::StoredVote load(consensus::RaftLog& log, Recovery& recovery) {
+  if (!recovery.log_follows_checkpoint()) log.restart(recovery.start(), true);
+  std::deque<consensus::EntryPtr> covered;
+  for (auto& records = recovery.covered(); !records.empty(); records.pop_front()) {
+    covered.push_back(hold_record(log, records.front(), log.base() + 1 - records.size()));
+  }
+  log.load_covered(std::move(covered));
+  for (auto& records = recovery.entries(); !records.empty(); records.pop_front()) {
+    log.load(hold_record(log, records.front(), log.last() + 1));
+  }
+  log.load_vote(recovery.vote(), recovery.solid());
+  return recovery.vote().vote;
+}
+
+}  // namespace
+
+// The parts are listed roughly in the order in which a request meets them.
+struct Replica::Parts {
+  Parts(const Identity& identity, const Settings& settings, Ports ports, Recovery& recovery,
+        Instant now)
+      : context{identity.id,
+                identity.incarnation,
+                tag_of(ports.directory.name_of(identity.id)),
+                settings,
+                ports.observer,
+                std::mt19937_64(identity.run.low),
+                {},
+                now},
+        roster(context, ports.directory),
+        post(context, roster, ports.network),
+        pool(context),
+        repair(context, roster, post, pool),
+        intake(context, pool, repair),
+        parities(pool),
+        log(context, pool, ports.log, recovery.start()),
+        keeping(context, roster, repair, log, ports.log),
+        spare(context, roster, log, keeping),
+        node({context, roster, post, log, [this](const auto& entry) { on_named(entry); }},
+             load(log, recovery)),
+        relay(context, roster, post, pool, identity.run),
+        courier(post, relay, ports.machine, [this] { return applier.state_stamp(); }),
+        duty(context, roster, post, keeping, relay, courier),
+        agreement(context, roster, log),
+        applier(context, roster, post, log, keeping, duty, agreement, ports.log, ports.machine,
+                ports.snapshots, recovery.checkpoint()),
+        source(context, post, log, ports.snapshots),
+        catch_up(context, roster, post, node, log, ports.snapshots,
+                 {std::bind_front(&Applier::install, &applier),
+                  std::bind_front(&Applier::skip_to, &applier)}),
+        clients{context, roster, post, pool, intake, relay, duty, courier, applier, catch_up},
+        door(context, roster, post, intake, repair, catch_up),
+        herald(
+            context, roster, post, identity.run,
+            {log, node, pool, intake, repair, door, keeping, duty, applier, agreement, catch_up}) {
+    roster.poll();
+  }
+
+  void on_named(const consensus::EntryPtr& entry) {
+    keeping.on_named(entry);
+    for (const bodies::BodyPtr& body : entry->held) intake.on_named(body);
+  }
+
+  // A peer's message, with what came before and after it.
+  struct From : peers::Sender {
+    Run run;
+    ByteView bytes;
+  };
+  [[nodiscard]] bool on_peer_datagram(const Datagram& datagram);
+  bool handle(const From& from, wire::Append& append);
+  bool handle(const From& from, wire::Tail& tail);
+  bool handle(const From& from, wire::Status& status);
+  bool handle(const From& from, wire::RepairPiece& message);
+  template <class Message>
+  bool handle(const From& from, Message& message);
+
+  [[nodiscard]] bool valid(const wire::Append& append, Term term) const {
+    return std::ranges::all_of(append.entries, [&](const wire::Entry& entry) {
+      return entry.valid(context.size()) && entry.term <= term;
+    });
+  }
+  void remind(const wire::PeerHeader& peer);
+  void order();
+  // Returns whether it has stopped.
+  bool stop_if_diverged();
+
+  peers::Context context;
+  peers::Roster roster;
+  peers::Post post;
+  bodies::Pool pool;
+  bodies::Repair repair;
+  bodies::Intake intake;
+  bodies::Parities parities;
+  consensus::RaftLog log;
+  replies::Keeping keeping;
+  replies::Spare spare;
+  consensus::Node node;
+  std::optional<Sequencer> sequencer;
+  replies::Relay relay;
+  replies::Courier courier;
+  replies::Duty duty;
+  Agreement agreement;
+  Applier applier;
+  transfers::Source source;
+  transfers::CatchUp catch_up;
+  ClientPort clients;
+  Door door;
+  Herald herald;
+
+  bool vouched = false;
+  bool silenced = false;
+  std::string diverged;
+  Instant warning_due;
+  Instant drain_ends = kNever;
+};
+
+bool Replica::Parts::handle(const From& from, wire::Append& append) {
+  if (!valid(append, from.term)) return false;
+  std::vector<wire::BodyKey> in_parity;
+  if (!from.bytes.empty()) in_parity = bodies::keys_of(append.entries);
+  if (!node.on_append(from, std::move(append))) {
+    silenced = true;
+    context.observer.must_rejoin("the disk holds less than this replica has acknowledged");
+  }
+  parities.add(in_parity, from.bytes);
+  return true;
+}
+
+bool Replica::Parts::handle(const From& from, wire::Tail& tail) {
+  if (!valid(tail.append, from.term)) return false;
+  node.on_tail(from.from, std::move(tail));
+  return true;
+}
+
+bool Replica::Parts::handle(const From& from, wire::Status& status) {
+  const auto logged = std::exchange(status.logged, {});
+  const auto wanted = std::exchange(status.wanted, {});
+  const auto offers = std::exchange(status.offers, {});
+  const bool newest = roster.hear(from, from.run, status, from.source);
+  if (newest) agreement.on_status(from.from, status, applier.history());
+  log.raise_solid(status.solid);
+  if (context.membership.votes(from.from, from.incarnation)) {
+    for (const wire::EntryBodies& bodies : logged) keeping.on_logged(from.from, bodies);
+  }
+  for (const auto& [index, term, bodies] : wanted) {
+    if (log.holds(index, term) && !context.catching_up) {
+      keeping.on_wanted(log.at(index), bodies);
+      if (const uint64_t safe = keeping.wanted_in_vain(*log.at(index), bodies)) {
+        post.to_peers(only(from.from), wire::Copied{{index, term, safe}});
+      }
+    }
+  }
+  if (consensus::Leader* leader = node.leader(); leader != nullptr && newest) {
+    if (from.term == context.term) leader->on_status(from.from, status);
+    for (const wire::BodyKey& key : offers) clients.on_offer(key);
+  }
+  return true;
+}
+
+bool Replica::Parts::handle(const From& from, wire::RepairPiece& message) {
+  if (!bodies::fits(message.piece, from.bytes)) return false;
+  if (!catch_up.far_behind()) repair.on_piece(from.from, message, from.bytes);
+  return true;
+}
+
+template <class Message>
+bool Replica::Parts::handle(const From& from, Message& message) {
+  if constexpr (std::same_as<Message, wire::VoteAsk>) {
+    node.on_vote_ask(from, message);
+  } else if constexpr (std::same_as<Message, wire::Vote>) {
+    node.on_vote(from, message);
+  } else if constexpr (std::same_as<Message, wire::TakeOver>) {
+    node.on_take_over(from);
+  } else if constexpr (std::same_as<Message, wire::BodyPiece>) {
+    return clients.on_piece(from.run, {}, message, from.bytes);
+  } else if constexpr (std::same_as<Message, wire::Starting>) {
+    node.on_starting();
+  } else if constexpr (std::same_as<Message, wire::Receipt>) {
+    if (!vouched) node.on_receipt(message);
+  } else if constexpr (std::same_as<Message, wire::TailAsk>) {
+    node.on_tail_ask(from.from, message);
+  } else if constexpr (std::same_as<Message, wire::Split>) {
+    if (!context.membership.members[from.from].has_left(from.name)) context.split = message.index;
+  } else if constexpr (std::same_as<Message, wire::Copied>) {
+    if (context.membership.votes(from.from, from.incarnation)) keeping.on_copied(message.extras);
+  } else if constexpr (std::same_as<Message, wire::Foothold>) {
+    return catch_up.on_foothold(from.from, from.term, message, repair.starved_lately());
+  } else if constexpr (std::same_as<Message, wire::RepairAsk>) {
+    bodies::serve_repair(context, post, pool, from.from, message);
+  } else if constexpr (std::same_as<Message, wire::RepairLack>) {
+    repair.on_lack(from.from, message);
+  } else if constexpr (std::same_as<Message, wire::ChunkAsk>) {
+    source.on_ask(from.from, message);
+  } else if constexpr (std::same_as<Message, wire::ChunkPiece>) {
+    catch_up.slots().on_piece(from.from, from.run, message, from.bytes);
+  } else {
+    catch_up.slots().on_refusal(from.from, message);
+  }
+  return true;
+}
+
+bool Replica::Parts::on_peer_datagram(const Datagram& datagram) {
+  wire::PeerHeader header;
+  wire::PeerMessage message;
+  Reader reader(datagram.message);
+  if (!reader.get(header, message) || !contains(context.others(), header.from)) return false;
+  if (!contains(header.to, context.id)) return false;
+  node.observe_term(header.term);
+  const From from{{header, datagram.from}, datagram.run, reader.rest()};
+  const bool understood = std::visit([&](auto& held) { return handle(from, held); }, message);
+  if (!std::holds_alternative<wire::Receipt>(message)) remind(header);
+  return understood;
+}
+
+// Not only in answer to a status, or the peer could fetch what it has lost before it is told.
+void Replica::Parts::remind(const wire::PeerHeader& peer) {
+  const wire::Receipt& receipt = log.receipt(peer.from);
+  if (receipt.incarnation == peer.incarnation && roster[peer.from].status.last < receipt.index) {
+    post.to_peers(only(peer.from), receipt);
+  }
+}
+
+void Replica::Parts::order() {
+  if (node.awaits_witnesses()) return;
+  node.advance_commit();  // For this turn's entries to take to the disk.
+  consensus::Leader* leader = node.leader();
+  if (leader == nullptr) {
+    sequencer.reset();
+    return node.append_ready(applier.log_room());
+  }
+  if (!sequencer || sequencer->term() != context.term)
+    sequencer.emplace(context, roster, post, pool, node.is_heir());
+  sequencer->poll(*leader, door.clients(), [this] { return applier.log_has_room(); });
+}
+
+bool Replica::Parts::stop_if_diverged() {
+  if (silenced) return true;
+  const std::optional<std::string> reason = agreement.reason_to_stop();
+  if (!reason) return false;
+  TESSERA_MARK("replica diverged");
+  silenced = true;
+  diverged = *reason;
+  context.observer.diverged(diverged);
+  return true;
+}
+
+Replica::Replica(const Identity& identity, const Settings& settings, Ports ports, Recovery recovery,
+                 Instant now)
+    : parts_(std::make_unique<Parts>(identity, settings, ports, recovery, now)) {
+  parts_->vouched = recovery.vouched();
+}
+
+Replica::~Replica() = default;
+
+void Replica::set_time(Instant now, UnixMs wall_clock) {
+  parts_->context.now = now;
+  parts_->context.wall_clock = wall_clock;
+}
+
+void Replica::on_datagram(const Datagram& datagram) {
+  Parts& parts = *parts_;
+  if (parts.silenced) return;
+  const bool from_client = datagram.key == KeyKind::kSale || datagram.key == KeyKind::kOperator;
+  if (from_client) parts.roster.on_body(datagram.waited);
+  const bool understood =
+      from_client ? parts.clients.on_datagram(datagram)
+                  : datagram.key == KeyKind::kReplica && parts.on_peer_datagram(datagram);
+  if (!understood) ++parts.context.counters.malformed;
+}
+
+void Replica::on_synced(WriteId write, Duration mark_wait) {
+  parts_->node.on_synced(write, mark_wait);
+  parts_->keeping.on_synced(write);
+}
+
+Instant Replica::poll() {
+  Parts& parts = *parts_;
+  parts.context.next_turn = kNever;
+  if (parts.stop_if_diverged()) {
+    if (!parts.context.split) return kNever;
+    if (parts.context.now >= parts.warning_due) {
+      parts.roster.poll();
+      parts.post.to_peers(parts.context.others(), wire::Split{*parts.context.split});
+      parts.warning_due = parts.context.now + parts.context.settings.heartbeat;
+    }
+    return parts.warning_due;
+  }
+  parts.herald.tell_self();
+  parts.roster.poll();
+  parts.parities.poll();
+  parts.relay.poll();
+  parts.order();
+  parts.node.advance_commit();
+  parts.node.poll();
+  if (!parts.node.awaits_witnesses()) {
+    parts.catch_up.poll(parts.applier.log_has_room(), parts.repair.starved());
+  }
+  parts.applier.poll();
+  parts.door.poll();
+  parts.duty.poll();
+  parts.spare.poll();
+  parts.keeping.poll();
+  const bool committed = parts.log.term_at(parts.context.commit) == parts.context.term;
+  parts.repair.poll(committed);
+  parts.pool.poll();
+  parts.intake.poll();
+  parts.source.poll();
+  parts.herald.poll();
+  return parts.context.next_turn;
+}
+
+bool Replica::hand_over(ReplicaId to) { return leads() && parts_->node.leader()->hand_over(to); }
+
+bool Replica::replace(ReplicaId id, std::string name) {
+  return leads() && parts_->node.leader()->replace(id, std::move(name));
+}
+
+void Replica::stay_stopped(std::string reason) {
+  parts_->silenced = true;
+  parts_->diverged = std::move(reason);
+}
+
+void Replica::drain() {
+  parts_->context.draining = true;
+  parts_->drain_ends = std::min(parts_->drain_ends, parts_->context.now + kDrainTime);
+}
+
+bool Replica::drained() const {
+  if (parts_->silenced) return true;
+  return parts_->context.now >= parts_->drain_ends && !leads() && parts_->duty.owed() == 0 &&
+         parts_->context.leader != kNoReplica;
+}
+
+void Replica::checkpoint(std::function<void()> durable) {
+  parts_->applier.when_checkpointed(std::move(durable));
+}
+
+bool Replica::leads() const { return parts_->context.leads() && !parts_->silenced; }
+
+bool Replica::bodies_can_wait() const {
+  if (parts_->sequencer && !parts_->sequencer->between_entries()) return false;
+  return parts_->roster.grant_is_live() && parts_->roster.grant().busy &&
+         !parts_->context.catching_up && parts_->context.settings.spread == Spread::kMulticast &&
+         !parts_->repair.awaited();
+}
+
+Report Replica::report() const {
+  const Parts& parts = *parts_;
+  const peers::Context& context = parts.context;
+  const bool led = context.leader != kNoReplica && !parts.silenced;
+  std::vector<Address> addresses(context.size());
+  for (ReplicaId id = 0; id < context.size(); ++id) addresses[id] = parts.roster.address(id);
+  const Index commit = led ? parts.roster[context.leader].status.commit : Index{};
+  return {.role = parts.silenced ? Role::kLearner : parts.node.role(),
+          .term = context.term,
+          .leader = led ? context.leader : kNoReplica,
+          .ready = led && context.votes() && !context.lags() && !context.draining &&
+                   !context.on_probation && parts.log.term_at(context.commit) == context.term &&
+                   lead(commit, parts.applier.applied()) <= context.settings.catch_up_entries,
+          .catching_up = context.lags(),
+          .first = parts.log.base() + 1,
+          .last = parts.log.last(),
+          .synced = parts.log.synced(),
+          .commit = context.commit,
+          .applied = parts.applier.applied(),
+          .checkpoint = parts.applier.checkpointed(),
+          .membership = context.membership,
+          .pool_bytes = parts.pool.unordered_bytes(),
+          .replies_owed = parts.duty.owed(),
+          .slot_sources = parts.catch_up.slots().sources(),
+          .counters = context.counters,
+          .addresses = std::move(addresses),
+          .clock = context.wall_clock,
+          .log_time = parts.log.last_time(),
+          .diverged = parts.diverged,
+          .waits = parts.duty.waits(),
+          .grant = parts.roster.grant().grant,
+          .clients = parts.door.clients()};
+}
+
+}  // namespace tessera::replica

@@ -1,0 +1,102 @@
+// One replica's whole protocol: events go in, effects come out through the ports.
+#pragma once
+
+#include <memory>
+
+#include "tessera/replication/ports/counters.h"
+#include "tessera/replication/ports/directory.h"
+#include "tessera/replication/ports/log.h"
+#include "tessera/replication/ports/machine.h"
+#include "tessera/replication/ports/network.h"
+#include "tessera/replication/ports/observer.h"
+#include "tessera/replication/ports/settings.h"
+#include "tessera/replication/replica/recovery.h"
+#include "tessera/replication/wire/grant.h"
+
+namespace tessera::replica {
+
+struct Identity {
+  ReplicaId id = 0;
+  Incarnation incarnation = Incarnation::kNone;
+  Run run;  // Also seeds the replica's randomness.
+};
+
+struct Ports {
+  Network& network;
+  Directory& directory;
+  Log& log;
+  Machine& machine;
+  Snapshots& snapshots;
+  Observer& observer;
+};
+
+struct Report {
+  using Growable = void;
+  Role role = Role::kLearner;
+  Term term{};
+  ReplicaId leader = kNoReplica;
+  bool ready = false;  // It votes, is caught up, and hears a leader.
+  bool catching_up = false;
+  Index first{};  // The oldest entry in memory.
+  Index last{};
+  Index synced{};
+  Index commit{};
+  Index applied{};
+  Index checkpoint{};
+  Membership membership;
+  uint64_t pool_bytes = 0;
+  uint64_t replies_owed = 0;
+  std::vector<ReplicaId> slot_sources;  // The sender of each receive slot in use.
+  Counters counters;
+  std::vector<Address> addresses;  // Where it sends to each place. Zero if that is not known.
+  UnixMs clock = 0;
+  UnixMs log_time = 0;
+  std::string diverged;  // Why it has stopped, if it has.
+  StageWaits waits;      // Of the bodies that it has answered.
+  wire::Grant grant;     // What it tells clients.
+  uint64_t clients = 0;  // How many the group has lately had.
+
+  // Its log starts past its state.
+  [[nodiscard]] bool hollow() const { return first > applied + 1; }
+};
+
+// One thread drives it. Each turn: set_time, then any events and completions, then poll.
+class Replica {
+ public:
+  Replica(const Identity& identity, const Settings& settings, Ports ports, Recovery recovery,
+          Instant now);
+  ~Replica();
+
+  void set_time(Instant now, UnixMs wall_clock);
+  void on_datagram(const Datagram& datagram);
+  // Every record up to this one is durable. The last `mark_wait` of the time that it took was the
+  // mark's.
+  void on_synced(WriteId write, Duration mark_wait = {});
+  // Does what the turn's events made due. Returns when to poll again if nothing happens.
+  Instant poll();
+
+  // Passes leadership to `to`, or to the best follower for kNoReplica. False unless it leads.
+  bool hand_over(ReplicaId to);
+  // Moves a place to a new machine, which then joins by itself. False unless it leads, no other
+  // change is under way, and `id` is another replica.
+  bool replace(ReplicaId id, std::string name);
+  // Makes it take no part, as an earlier run found that it had diverged.
+  void stay_stopped(std::string reason);
+  // Starts to give up leadership and reply duty, before a planned stop.
+  void drain();
+  [[nodiscard]] bool drained() const;
+  // Calls `durable` once a checkpoint covers everything that is committed here now.
+  void checkpoint(std::function<void()> durable);
+
+  [[nodiscard]] Report report() const;
+  [[nodiscard]] bool leads() const;
+  // Whether bodies come thick and fast, and none is needed before the next entry. The host may then
+  // leave them in the socket for up to a millisecond, if it hands them over first in each turn.
+  [[nodiscard]] bool bodies_can_wait() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tessera::replica

@@ -1,0 +1,93 @@
+#include "tessera/replication/replica/sequencer.h"
+
+#include "tessera/base/hooks.h"
+#include "tessera/replication/bodies/repair.h"
+
+namespace tessera::replica {
+namespace {
+
+// An entry takes no further body past this, which bounds its log record.
+constexpr size_t kEntryBytes = kMiB;
+
+}  // namespace
+
+Sequencer::Sequencer(peers::Context& context, peers::Roster& roster, peers::Post& post,
+                     bodies::Pool& pool, bool heir)
+    : context_(context),
+      roster_(roster),
+      post_(post),
+      pool_(pool),
+      repliers_(context, roster),
+      admission_(context, roster),
+      sharing_(context, roster),
+      fitness_(context, sharing_, heir),
+      issued_{.term = context.term, .grant = roster.grant().grant} {}
+
+void Sequencer::issue_grant(const consensus::Leader& leader, size_t clients) {
+  sharing_.watch();
+  const ReplicaSet open = roster_.open() | only(context_.id);
+  const bool news = open != issued_.grant.open || leader.has_committed() != issued_.committed;
+  if ((context_.now < next_grant_ && !news) || !roster_.quorum_alive()) return;
+  if (context_.now >= next_grant_) {
+    next_grant_ = context_.now + Admission::kPeriod;
+    admission_.review(pool_.next_to_order() != nullptr, leader.commit_time(), clients,
+                      issued_.grant);
+  }
+  ++issued_.serial;
+  issued_.committed = leader.has_committed();
+  issued_.busy = admission_.sends_per_s() > context_.settings.bodies_per_s / 3.0;
+  issued_.grant.open = open;
+  if (!context_.membership.is_quorum(open)) issued_.grant.shed_after_ms = wire::Grant::kNoShedding;
+  issued_.grant.shares = sharing_.review(open, admission_.bytes_per_s());
+  roster_.take(issued_);
+}
+
+Duration Sequencer::entry_gap(const consensus::Leader& leader) const {
+  const Settings& settings = context_.settings;
+  // Under load, fewer entries mean fewer syncs and statuses, and a parity that is worth its bytes.
+  const double load =
+      admission_.bytes_per_s() / std::max<size_t>(settings.thin_above_bytes_per_s, 1);
+  const auto gap =
+      std::chrono::duration_cast<Duration>(settings.entry_gap * std::clamp(2 * load, 1.0, 6.0));
+  // Slow commits must not fill the repliers' queues with small entries.
+  return std::max(gap, std::min(leader.commit_time() / 32, settings.heartbeat));
+}
+
+void Sequencer::cut_entry(consensus::Leader& leader, ReplicaId replier) {
+  wire::Entry entry{.replier = replier};
+  const size_t most = consensus::bodies_per_entry(post_);
+  const uint64_t enough = std::min<uint64_t>(kEntryBytes, leader.quorum_room());
+  for (size_t bytes = 0; entry.bodies.size() < most && bytes < enough;) {
+    const bodies::BodyPtr body = pool_.take_to_order();
+    if (!body) break;
+    entry.bodies.push_back(body->ref);
+    bytes += body->ref.shape.size() + sizeof *body;  // Memory can be what the quorum lacks.
+    admission_.on_ordered(*body);
+    fitness_.on_ordered(*body);
+    if (context_.settings.spread == Spread::kLeader) {
+      bodies::forward_body(context_, post_, *body, context_.others());
+    }
+  }
+  const size_t count = entry.bodies.size();
+  repliers_.assign(replier, leader.propose(std::move(entry)), count);
+}
+
+void Sequencer::poll(consensus::Leader& leader, size_t clients, const std::function<bool()>& room) {
+  issue_grant(leader, clients);
+  fitness_.poll(leader, !pool_.next_to_order() || room());
+  if (issued_.busy && between_entries()) context_.wake_at(next_cut_);
+  if (!leader.takes_entries() || !pool_.next_to_order() || !context_.due(next_cut_)) return;
+  // Until a quorum's clocks are heard, an entry would get an old time, and revive expired holds.
+  if (!roster_.median_clock()) return;
+  // The next leader would have to sync these entries before it could even ask for votes.
+  if (!roster_.quorum_alive()) return;
+  while (pool_.next_to_order() && room() && leader.quorum_room() > 0) {
+    const ReplicaId replier = repliers_.choose();
+    if (replier == kNoReplica) return TESSERA_MARK("all reply queues full");
+    cut_entry(leader, replier);
+    next_cut_ = context_.now + entry_gap(leader);
+    if (issued_.busy) context_.wake_at(next_cut_);
+  }
+}
+
+}  // namespace tessera::replica

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "tessera/replication/replica/admission.h"
+#include "tessera/replication/replica/fitness.h"
+#include "tessera/replication/replies/replier_choice.h"
+
+namespace tessera::replica {
+
+// For one term of leadership: turns pooled bodies into entries, and issues the grants.
+class Sequencer {
+ public:
+  Sequencer(peers::Context& context, peers::Roster& roster, peers::Post& post, bodies::Pool& pool,
+            bool heir);
+
+  [[nodiscard]] Term term() const { return issued_.term; }
+  [[nodiscard]] bool between_entries() const { return context_.now < next_cut_; }
+  // `room` says whether the log can take another entry.
+  void poll(consensus::Leader& leader, size_t clients, const std::function<bool()>& room);
+
+ private:
+  void issue_grant(const consensus::Leader& leader, size_t clients);
+  [[nodiscard]] Duration entry_gap(const consensus::Leader& leader) const;
+  void cut_entry(consensus::Leader& leader, ReplicaId replier);
+
+  peers::Context& context_;
+  peers::Roster& roster_;
+  peers::Post& post_;
+  bodies::Pool& pool_;
+  replies::ReplierChoice repliers_;
+  Admission admission_;
+  Sharing sharing_;
+  Fitness fitness_;
+  wire::IssuedGrant issued_;
+  Instant next_grant_;
+  Instant next_cut_;
+};
+
+}  // namespace tessera::replica

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "tessera/replication/peers/roster.h"
+
+namespace tessera::replica {
+
+// For one term of leadership: decides which part of the payloads each replica keeps. A reply waits
+// for a majority of copies, so spare copies hide a slow or unlucky keeper, and cost bytes. Each
+// replica gets as much as it has room for, and with no copies to spare the quickest keep the most.
+class Sharing {
+ public:
+  // A replica may trail the quorum by this much at no cost.
+  static constexpr Duration kTolerated = 1500us;
+  // Its room shrinks by a factor of e in the first of these for each millisecond more, or for a
+  // standing queue, and grows back in the second.
+  static constexpr Duration kShrinksIn = 400ms;
+  static constexpr Duration kGrowsIn = 1s;
+  static constexpr Duration kMostCounted = 12ms;
+  // Even the worst keeps a little, which shows when it has recovered.
+  static constexpr double kLeastRoom = 0.02;
+
+  Sharing(const peers::Context& context, const peers::Roster& roster);
+
+  // Call each turn.
+  void watch();
+  [[nodiscard]] wire::Shares review(ReplicaSet open, double bytes_per_s);
+  // From 0 to 1.
+  [[nodiscard]] double room(ReplicaId id) const { return room_[id]; }
+  // The leader's, if only its network counted. A slow disk delays no ordering.
+  [[nodiscard]] double room_to_lead() const { return room_to_lead_; }
+
+ private:
+  void review_rooms(ReplicaSet able);
+
+  const peers::Context& context_;
+  const peers::Roster& roster_;
+  Instant reviewed_;
+  std::array<Duration, kMaxReplicas> longest_lag_{};  // In this period.
+  std::array<double, kMaxReplicas> room_{};
+  double room_to_lead_;
+};
+
+}  // namespace tessera::replica

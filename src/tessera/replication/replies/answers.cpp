@@ -1,0 +1,117 @@
+#include "tessera/replication/replies/answers.h"
+
+#include "tessera/base/prefetch.h"
+
+namespace tessera::replies {
+namespace {
+
+// Past this, a body's further reads go unanswered, and its client sends them again.
+bool full(const Answers& answers) { return answers.parcel.size() >= kMiB; }
+
+class Collector final : public AnswerSink {
+ public:
+  Collector(Answers& answers, uint16_t request) : answers_(answers), request_(request) {}
+
+  [[gnu::flatten]] void answer(Stamp stamp, ByteView result) override {
+    Writer(answers_.parcel).put(wire::ParcelAnswer{request_, stamp, result});
+  }
+  void defer(LateAnswer late) override { answers_.late.emplace_back(request_, std::move(late)); }
+
+ private:
+  Answers& answers_;
+  uint16_t request_;
+};
+
+void run_read(Service& service, const Request& request, uint16_t number, Stamp stamp,
+              Answers& answers) {
+  if (full(answers)) return;
+  Collector collector(answers, number);
+  service.read(request, stamp, collector);
+}
+
+// Runs an entry's requests in order, a few at a time so that the service can look ahead.
+class Batcher {
+ public:
+  Batcher(Service& service, const consensus::HeldEntry& entry, AppliedEntry& applied)
+      : service_(service), entry_(entry), applied_(applied) {}
+
+  void add_body(wire::CoreReader& reader, BodyAnswers& answers) {
+    for (uint16_t number = 0; reader.next(requests_[count_]); ++number) {
+      origins_[count_] = {&answers, number};
+      if (++count_ == kBatchRequests) run();
+    }
+  }
+
+  void run() {
+    service_.expect(std::span(requests_).first(count_));
+    for (size_t i = 0; i < count_; ++i) {
+      const auto [answers, number] = origins_[i];
+      const Bytes& parcel = answers->writes.parcel;
+      prefetch(parcel.data() + std::min(parcel.size() + 2 * kCacheLineBytes, parcel.capacity()));
+      const Stamp stamp{position_of(entry_.index, applied_.requests++), entry_.time};
+      if (requests_[i].kind == RequestKind::kRead) {
+        answers->has_reads = true;
+        if (answers->reads) run_read(service_, requests_[i], number, stamp, *answers->reads);
+      } else {
+        Collector collector(answers->writes, number);
+        service_.write(requests_[i], stamp, collector);
+      }
+    }
+    count_ = 0;
+  }
+
+ private:
+  // Enough cache misses to keep the memory busy, and few enough lines to stay in the cache.
+  static constexpr size_t kBatchRequests = 32;
+
+  Service& service_;
+  const consensus::HeldEntry& entry_;
+  AppliedEntry& applied_;
+  std::array<Request, kBatchRequests> requests_;
+  std::array<std::pair<BodyAnswers*, uint16_t>, kBatchRequests> origins_;
+  size_t count_ = 0;
+};
+
+}  // namespace
+
+void Answers::fetch() {
+  for (const auto& [request, produce] : std::exchange(late, {})) {
+    if (full(*this)) return;
+    const Answer answer = produce();
+    Collector(*this, request).answer(answer.stamp, answer.result);
+  }
+}
+
+AppliedEntry apply_entry(Service& service, consensus::EntryPtr entry, uint64_t answered_here) {
+  constexpr size_t kUsualAnswerBytes = 40;
+  AppliedEntry applied{.bodies = std::vector<BodyAnswers>(entry->held.size())};
+  for (const auto& body : entry->held) {
+    // Another core wrote it. Past its start, the processor sees the pattern by itself.
+    const ByteView core = body->content.core();
+    prefetch(core.data(), std::min(core.size(), kKiB));
+  }
+  service.begin_entry(entry->index, entry->time);
+  Batcher batcher(service, *entry, applied);
+  for (size_t i = 0; i < entry->held.size(); ++i) {
+    BodyAnswers& answers = applied.bodies[i];
+    wire::CoreReader reader(entry->held[i]->content.core(), entry->bodies[i].origin.from_operator,
+                            entry->format());
+    answers.writes.parcel.reserve(reader.header().requests * kUsualAnswerBytes);
+    if ((answered_here >> i & 1) != 0) answers.reads.emplace();
+    batcher.add_body(reader, answers);
+  }
+  batcher.run();
+  applied.state = service.sample_state();
+  applied.entry = std::move(entry);
+  return applied;
+}
+
+void run_reads(Service& service, ByteView core, bool from_operator, Stamp stamp, Answers& answers) {
+  wire::CoreReader reader(core, from_operator);
+  Request request;
+  for (uint16_t number = 0; reader.next(request); ++number) {
+    if (request.kind == RequestKind::kRead) run_read(service, request, number, stamp, answers);
+  }
+}
+
+}  // namespace tessera::replies

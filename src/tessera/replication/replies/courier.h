@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "tessera/replication/peers/post.h"
+#include "tessera/replication/ports/machine.h"
+#include "tessera/replication/replies/answers.h"
+#include "tessera/replication/replies/relay.h"
+
+namespace tessera::replies {
+
+// Gets a body's answers to its client, however large, and whether or not they are ready yet.
+class Courier {
+ public:
+  // `state_stamp` says where a job submitted now will find the service, if it may run at all.
+  Courier(peers::Post& post, Relay& relay, Machine& machine,
+          std::function<std::optional<Stamp>()> state_stamp)
+      : post_(post), relay_(relay), machine_(machine), state_stamp_(std::move(state_stamp)) {}
+
+  // Sends what is ready at once. Reads that didn't run here, and answers that need the disk,
+  // follow in a second parcel.
+  void deliver(const wire::BodyRef& ref, const bodies::BodyPtr& body, BodyAnswers& answers,
+               const Stages& inside = {});
+  // The body will get no answer from here.
+  void give_up(const wire::BodyRef& ref);
+  void on_parcel_ask(Run run, const wire::Origin& origin, const wire::ParcelAsk& ask);
+
+ private:
+  class SecondParcel;
+
+  void send(const wire::BodyRef& ref, const bodies::Body& body, ByteView parcel,
+            const Stages& inside);
+  void send_to(const wire::BodyId& id, const wire::Origin& origin, ByteView parcel,
+               const Stages& inside);
+  void send_ranges(const wire::BodyKey& key, const wire::Origin& origin, ByteView parcel,
+                   const wire::Ranges& ranges, const Stages& inside = {});
+
+  peers::Post& post_;
+  Relay& relay_;
+  Machine& machine_;
+  std::function<std::optional<Stamp>()> state_stamp_;
+  size_t second_parcels_ = 0;
+
+  // Parcels of several datagrams, by body ID and parcel digest, for clients that lost a piece.
+  absl::btree_map<wire::BodyKey, Bytes> kept_;
+  std::deque<wire::BodyKey> kept_order_;
+  size_t kept_bytes_ = 0;
+};
+
+}  // namespace tessera::replies

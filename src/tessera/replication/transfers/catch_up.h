@@ -1,0 +1,132 @@
+#pragma once
+
+#include <variant>
+
+#include "tessera/replication/consensus/node.h"
+#include "tessera/replication/transfers/snapshot_fetch.h"
+
+namespace tessera::transfers {
+
+// Notices that this replica is far behind, and fetches committed entries, or a snapshot if no peer
+// has them. The receiver drives everything, so it takes no more than it can write. If the leader
+// cannot commit without this replica, it goes on from a foothold, and fetches a snapshot meanwhile.
+class CatchUp {
+ public:
+  // Each returns false for "not now".
+  struct State {
+    // Replaces the service's state with a staged snapshot, and calls back.
+    std::function<bool(Snapshot, CheckpointMeta, std::function<void()>)> install;
+    // See consensus::RaftLog::skip_to.
+    std::function<bool(const CheckpointMeta&)> skip_to;
+  };
+
+  CatchUp(peers::Context& context, const peers::Roster& roster, peers::Post& post,
+          consensus::Node& node, const consensus::RaftLog& log, Snapshots& snapshots, State state)
+      : context_(context),
+        roster_(roster),
+        node_(node),
+        log_(log),
+        snapshots_(snapshots),
+        state_(std::move(state)),
+        slots_(context, roster, post) {}
+
+  // `room` says whether the log can take more, and `starved` whether repairs wait for the link.
+  void poll(bool room, bool starved);
+  // False if the point makes no sense.
+  bool on_foothold(ReplicaId leader, Term term, const wire::Foothold& foothold, bool starved);
+
+  Slots& slots() { return slots_; }
+  [[nodiscard]] const Slots& slots() const { return slots_; }
+  // Peers should keep the entries after this one.
+  [[nodiscard]] Index keep_after() const;
+  // Whether live bodies would be stale before their entries got here.
+  [[nodiscard]] bool far_behind() const { return behind_ > 4 * context_.settings.catch_up_entries; }
+
+ private:
+  // What a replica that lags is doing about it.
+  enum class Phase {
+    kEntries,        // Fetching entries, for as long as a peer has them.
+    kNeedsSnapshot,  // Hollow, and yet to begin a snapshot.
+    kSnapshot,       // Fetching one.
+    kInstalling,
+    kEntriesFirst,  // Hollow, and the quorum waits for its entries. Any snapshot has made way.
+  };
+
+  // How far a snapshot has got. It keeps its place during kEntriesFirst.
+  struct Installing {
+    Index index;
+  };
+  using SnapshotStage = std::variant<std::monostate, SnapshotFetch, Installing>;
+
+  // What a hollow replica uses its slots for.
+  enum class Priority { kState, kEntries };
+
+  // The latest unbroken run of the leader's calls for this replica.
+  struct Calls {
+    Instant since;
+    Index last_then{};  // The end of the log at `since`.
+    Instant until = Instant::min();
+  };
+
+  // While others follow a leader that is not heard here, it fetches their entries in rounds.
+  struct Round {
+    Instant due = kNever;
+    Index goal{};
+  };
+
+  [[nodiscard]] Phase phase() const;
+  // Null unless one is being fetched.
+  [[nodiscard]] SnapshotFetch* fetch() { return std::get_if<SnapshotFetch>(&snapshot_); }
+  // An install can't be called off.
+  void drop_fetch();
+  // Empty if nobody is heard.
+  [[nodiscard]] std::optional<Index> best_commit() const;
+  // Whether the leader has waited long enough for this replica to fetch the entries up to `goal`.
+  [[nodiscard]] bool out_of_time(Index goal) const;
+  void take_foothold(ReplicaId leader, const CheckpointMeta& point);
+  // The log is taken to be right up to here.
+  [[nodiscard]] Index have(const consensus::Follower& follower) const;
+  [[nodiscard]] bool in_reach(const consensus::Follower& follower) const;
+  [[nodiscard]] bool trails_unheard_leader(Index held, Index goal);
+  void decide(consensus::Follower& follower);
+  void take_entries(consensus::Follower& follower, const wire::EntriesChunk& chunk, ByteView bytes);
+  void restart_at(Index next);
+  // Followers come before the leader, unless their own links are busy. Sources that have lately
+  // failed come last, in the order in which they failed, so that each gets another turn.
+  template <class Able>
+  [[nodiscard]] ReplicaId pick_source(Able able);
+  void fetch_entries(consensus::Follower& follower, bool room);
+  [[nodiscard]] bool offers_entries(const wire::Status& peer) const;
+  [[nodiscard]] bool entries_turned_up(const SnapshotFetch& fetch) const;
+  [[nodiscard]] ReplicaId snapshot_source();
+  [[nodiscard]] bool trusted(ReplicaId id) const { return shunned_until_[id] <= context_.now; }
+  void begin_snapshot(bool entries_on_offer);
+  void review_snapshot(const SnapshotFetch& fetch);
+  void fetch_snapshot(SnapshotFetch& fetch);
+  void share_slots(const consensus::Follower* follower);
+
+  peers::Context& context_;
+  const peers::Roster& roster_;
+  consensus::Node& node_;
+  const consensus::RaftLog& log_;
+  Snapshots& snapshots_;
+  State state_;
+  Slots slots_;
+
+  Index taken_{};  // The log is taken to be right up to here.
+  Index next_{};   // The first entry not yet asked for.
+  // The next chunks are sized by the last. Its entries may have been unusually small.
+  size_t entry_bytes_ = 1;
+  uint32_t most_entries_ = 8;
+  uint64_t behind_ = 0;  // Entries, when last compared with the peers.
+  SnapshotStage snapshot_;
+  Priority priority_ = Priority::kState;
+  Calls calls_;
+  Round round_;
+  // After a foothold the link is left to the entries until one commits, but no longer than this.
+  Instant snapshot_due_ = Instant::min();
+  ReplicaId last_source_ = 0;
+  std::array<Instant, kMaxReplicas> shunned_until_{};
+};
+
+}  // namespace tessera::transfers

@@ -1,0 +1,158 @@
+#include "tessera/replication/transfers/slots.h"
+
+#include "tessera/base/hooks.h"
+
+namespace tessera::transfers {
+namespace {
+
+constexpr Duration kNoProgressLimit = 400ms;
+constexpr Duration kAskAgainAfter = 30ms;
+// The leader's heartbeats wait in the same queue as the pieces.
+constexpr Duration kMostQueueing = 30ms;
+// Every request waits for a hollow replica, and so behind any queue that its snapshot makes.
+constexpr Duration kMostQueueingInTheWay = 10ms;
+
+}  // namespace
+
+std::vector<ReplicaId> Slots::sources() const {
+  std::vector<ReplicaId> sources;
+  sources.reserve(slots_.size());
+  for (const Slot& slot : slots_) sources.push_back(slot.source);
+  return sources;
+}
+
+void Slots::fetch(ReplicaId source, const wire::Chunk& chunk) {
+  if (slots_.empty()) {
+    polled_ = context_.now;
+    stall_ = {};
+  }
+  slots_.push_back(
+      {context_.term, source, roster_[source].run, next_transfer_++, chunk, context_.now});
+  if (used() == context_.settings.receive_slots) TESSERA_MARK("all receive slots in use");
+  ask(slots_.back());
+}
+
+void Slots::ask(Slot& slot) {
+  slot.asked = context_.now;
+  slot.ask_again = context_.now + kAskAgainAfter + slot.stalled / 2;
+  context_.wake_at(slot.ask_again);
+  // A chunk of entries may be a hundred times the size that was expected.
+  const size_t share = slot.begun ? room() / used() : 2 * room() / context_.settings.receive_slots;
+  post_.to_peers(only(slot.source), wire::ChunkAsk{slot.transfer, slot.chunk,
+                                                   first_bytes(slot.assembly.missing(), share)});
+}
+
+Duration Slots::allowed_wait() const {
+  if (slots_.empty()) return roster_.distance() + kMostQueueing;
+  const Slot& slot = slots_.back();
+  const bool in_the_way = context_.hollow && std::holds_alternative<wire::FileChunk>(slot.chunk);
+  return roster_.paths().distance(slot.source) +
+         (in_the_way ? kMostQueueingInTheWay : kMostQueueing);
+}
+
+size_t Slots::room() const { return window_.bytes(allowed_wait(), context_.now); }
+
+size_t Slots::chunk_bytes() const {
+  return std::min(room() / context_.settings.receive_slots, context_.settings.transfer_chunk_bytes);
+}
+
+bool Slots::has_free() const {
+  return used() < (gives_way_ ? 1 : context_.settings.receive_slots) && !roster_.paths().flooded();
+}
+
+std::optional<Slots::Fetched> Slots::take() {
+  if (slots_.empty() || !slots_.front().assembly.complete()) return std::nullopt;
+  Slot& slot = slots_.front();
+  Fetched fetched{slot.chunk, slot.assembly.take()};
+  slots_.pop_front();
+  return fetched;
+}
+
+Slots::Slot* Slots::find(ReplicaId from, uint64_t transfer) {
+  const auto slot = std::ranges::find(slots_, transfer, &Slot::transfer);
+  return slot != slots_.end() && slot->source == from ? &*slot : nullptr;
+}
+
+// A piece has come, so what was asked for after it may be queued behind it on a slow link. Asking
+// again would only make that queue longer.
+void Slots::excuse_since(Instant asked) {
+  for (Slot& slot : slots_) {
+    if (slot.asked < asked) continue;
+    slot.stalled = {};
+    slot.ask_again = context_.now + kAskAgainAfter;
+  }
+}
+
+void Slots::on_piece(ReplicaId from, Run run, const wire::ChunkPiece& piece, ByteView bytes) {
+  Slot* slot = find(from, piece.transfer);
+  if (slot == nullptr || slot->source_run != run || slot->assembly.complete()) {
+    if (slot == nullptr) excuse_since(Instant::min());
+    return TESSERA_MARK("late transfer piece");
+  }
+  if (piece.total > wire::kMaxChunkBytes || !slot->assembly.add(piece.total, piece.offset, bytes)) {
+    ++context_.counters.malformed;
+    return;
+  }
+  context_.counters.transfer_bytes_in += bytes.size();
+  stall_ = {};
+  window_.on_arrived(bytes.size(), allowed_wait(), context_.now);
+  slot->begun = true;
+  excuse_since(slot->asked);
+  if (piece.last != 0 && !slot->assembly.complete()) ask(*slot);
+}
+
+void Slots::on_refusal(ReplicaId from, const wire::ChunkRefusal& refusal) {
+  if (Slot* slot = find(from, refusal.transfer)) slot->refused = true;
+}
+
+bool Slots::failed(const Slot& slot) {
+  if (TESSERA_PLANTED("no_transfer_fencing") &&
+      (slot.term != context_.term || slot.source_run != roster_[slot.source].run ||
+       !roster_.alive(slot.source))) {
+    return false;
+  }
+  Counters& counters = context_.counters;
+  if (slot.term != context_.term || slot.source_run != roster_[slot.source].run) {
+    if (slot.term != context_.term) TESSERA_MARK("slot fenced by a new term");
+    if (slot.term == context_.term) TESSERA_MARK("slot fenced by a restarted sender");
+    counters.slots_fenced += slots_.size();
+  } else if (slot.stalled >= kNoProgressLimit) {
+    TESSERA_MARK("slot timed out");
+    counters.slots_timed_out += slots_.size();
+  } else {
+    return slot.refused;
+  }
+  return true;
+}
+
+void Slots::time_stall(Duration elapsed) {
+  if (std::ranges::all_of(slots_, [](const Slot& slot) { return slot.assembly.complete(); }))
+    return;
+  stall_ += elapsed;
+  uint64_t& longest = context_.counters.longest_transfer_stall_us;
+  longest = std::max<uint64_t>(longest, stall_.count());
+}
+
+std::optional<Slots::Failure> Slots::poll() {
+  const Duration elapsed = std::min(context_.now - std::exchange(polled_, context_.now),
+                                    2 * context_.settings.heartbeat);
+  time_stall(elapsed);
+  for (Slot& slot : slots_) {
+    if (!slot.assembly.complete()) slot.stalled += elapsed;
+    if (failed(slot)) {
+      const Failure failure{slot.source, slot.refused, slot.stalled >= kNoProgressLimit};
+      clear();
+      return failure;
+    }
+    if (TESSERA_PLANTED("no_transfer_fencing") && slot.term != context_.term) continue;
+    const peers::Paths& paths = roster_.paths();
+    const Instant answer_due = slot.asked + paths.queue_into(slot.source) + kAskAgainAfter / 2;
+    if (!slot.assembly.complete() && context_.due(slot.ask_again) &&
+        !paths.may_queue(slot.source, answer_due)) {
+      ask(slot);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace tessera::transfers

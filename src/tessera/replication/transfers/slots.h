@@ -1,0 +1,83 @@
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "tessera/replication/peers/post.h"
+#include "tessera/replication/peers/pull_window.h"
+
+namespace tessera::transfers {
+
+// The receive slots. Each fetches one chunk, and belongs to a term, a run of its sender, and a
+// transfer number. Chunks are taken in the order asked. Nothing here ever waits for a slot.
+class Slots {
+ public:
+  struct Fetched {
+    wire::Chunk chunk;
+    Bytes bytes;
+  };
+
+  Slots(peers::Context& context, const peers::Roster& roster, peers::Post& post)
+      : context_(context), roster_(roster), post_(post), next_transfer_(context.random() >> 16) {}
+
+  [[nodiscard]] size_t used() const { return slots_.size(); }
+  [[nodiscard]] bool has_free() const;
+  // How much to ask for in a chunk. It is less on a slow link.
+  [[nodiscard]] size_t chunk_bytes() const;
+  [[nodiscard]] std::vector<ReplicaId> sources() const;
+
+  void fetch(ReplicaId source, const wire::Chunk& chunk);
+  // Frees the oldest slot if its chunk is whole.
+  std::optional<Fetched> take();
+  // While it gives way to repairs, it fetches one chunk at a time.
+  void give_way(bool yes) { gives_way_ = yes; }
+  void clear() { slots_.clear(); }
+
+  void on_piece(ReplicaId from, Run run, const wire::ChunkPiece& piece, ByteView bytes);
+  void on_refusal(ReplicaId from, const wire::ChunkRefusal& refusal);
+
+  struct Failure {
+    ReplicaId source;
+    bool refused;
+    bool timed_out;
+  };
+  // Asks again for lost pieces. If a slot has failed, frees them all and says so: the later ones
+  // are no use without it, and the caller resumes from what it has taken.
+  std::optional<Failure> poll();
+
+ private:
+  struct Slot {
+    Term term;
+    ReplicaId source;
+    Run source_run;
+    uint64_t transfer;
+    wire::Chunk chunk;
+    Instant opened;
+    wire::Assembly assembly;
+    Instant asked;
+    Instant ask_again;
+    Duration stalled{};  // Since its last piece, not counting time that this process was paused.
+    bool begun = false;
+    bool refused = false;
+  };
+
+  Slot* find(ReplicaId from, uint64_t transfer);
+  void ask(Slot& slot);
+  [[nodiscard]] Duration allowed_wait() const;
+  [[nodiscard]] size_t room() const;
+  void excuse_since(Instant asked);
+  void time_stall(Duration elapsed);
+  [[nodiscard]] bool failed(const Slot& slot);
+
+  peers::Context& context_;
+  const peers::Roster& roster_;
+  peers::Post& post_;
+  std::deque<Slot> slots_;
+  uint64_t next_transfer_;
+  Instant polled_;
+  Duration stall_{};  // Since any slot had a piece. Stale pieces do not end it.
+  peers::PullWindow window_;
+  bool gives_way_ = false;
+};
+
+}  // namespace tessera::transfers

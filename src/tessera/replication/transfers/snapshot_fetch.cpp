@@ -1,0 +1,134 @@
+#include "tessera/replication/transfers/snapshot_fetch.h"
+
+#include "tessera/base/hooks.h"
+
+namespace tessera::transfers {
+namespace {
+
+// Leaves the source's link and disk mostly to live traffic, and outruns the growth of the state.
+constexpr uint64_t kBytesPerMicrosecond = 200;
+constexpr Duration kSourcePatience = 1s;
+// A source that hears a hollow replica makes a checkpoint for it, which takes a moment.
+constexpr Duration kCheckpointWait = 100ms;
+constexpr int kMaxFailures = 4;
+
+bool plain_name(const SnapshotFile& file) {
+  return !file.name.empty() && file.name[0] != '.' &&
+         file.name.find_first_of(std::string_view("/\0", 2)) == std::string::npos;
+}
+
+}  // namespace
+
+SnapshotFetch::SnapshotFetch(peers::Context& context, const peers::Roster& roster, Slots& slots,
+                             Snapshots& snapshots, ReplicaId source, bool last_resort)
+    : context_(context),
+      roster_(roster),
+      slots_(slots),
+      snapshots_(snapshots),
+      source_(source),
+      source_run_(roster[source].run),
+      began_(context.now),
+      round_(context.random()),
+      on_trial_(!last_resort) {
+  snapshots_.discard_staged();
+}
+
+bool SnapshotFetch::viable() const {
+  return roster_[source_].run == source_run_ && roster_.heard_within(source_, kSourcePatience) &&
+         !roster_[source_].status.lags() && failures_ < (on_trial_ ? 1 : kMaxFailures);
+}
+
+std::optional<Index> SnapshotFetch::index() const {
+  return snapshot_ ? std::optional(meta_.index) : std::nullopt;
+}
+
+void SnapshotFetch::rewind() {
+  next_file_ = 0;
+  next_offset_ = 0;
+}
+
+void SnapshotFetch::resume(bool new_round) {
+  ++failures_;
+  rewind();
+  if (!new_round) return TESSERA_MARK("snapshot resumed");
+  TESSERA_MARK("snapshot round repeated");
+  ++round_;
+  snapshot_.reset();
+}
+
+void SnapshotFetch::take_listing(ByteView bytes) {
+  auto snapshot = decode<Snapshot>(bytes);
+  auto meta = snapshot ? decode_meta(snapshot->meta) : std::nullopt;
+  if (!meta || meta->membership.size() != context_.size() || meta->term > context_.term ||
+      !std::ranges::all_of(snapshot->files, plain_name)) {
+    ++context_.counters.malformed;
+    return resume(true);
+  }
+  for (const SnapshotFile& file : snapshot->files) {
+    if (!file.immutable) staged_.erase(file.name);
+    if (file.size == 0) snapshots_.stage(file.name, 0, {}, [] {});
+  }
+  on_trial_ = false;
+  snapshot_ = std::move(snapshot);
+  meta_ = std::move(*meta);
+}
+
+void SnapshotFetch::take_file_chunk(const wire::FileChunk& chunk, Bytes bytes) {
+  if (!snapshot_ || bytes.size() != chunk.size) {
+    slots_.clear();
+    return resume(true);
+  }
+  const std::string& name = snapshot_->files[chunk.file].name;
+  staged_[name] = chunk.offset + chunk.size;
+  failures_ = 0;
+  ++*staging_;
+  snapshots_.stage(name, chunk.offset, std::move(bytes), [staging = staging_] { --*staging; });
+}
+
+bool SnapshotFetch::ask_for_files(const Snapshot& snapshot) {
+  while (next_file_ < snapshot.files.size()) {
+    const SnapshotFile& file = snapshot.files[next_file_];
+    next_offset_ = std::max(next_offset_, staged_[file.name]);
+    if (next_offset_ >= file.size) {
+      ++next_file_;
+      next_offset_ = 0;
+      continue;
+    }
+    if (slots_.used() + *staging_ >= context_.settings.receive_slots || !slots_.has_free() ||
+        !context_.due(next_ask_)) {
+      return false;
+    }
+    const auto size =
+        static_cast<uint32_t>(std::min<uint64_t>(slots_.chunk_bytes(), file.size - next_offset_));
+    slots_.fetch(source_, wire::FileChunk{round_, next_file_, next_offset_, size});
+    next_offset_ += size;
+    next_ask_ = std::max(next_ask_, context_.now - 2ms) + Duration(size / kBytesPerMicrosecond);
+  }
+  return true;
+}
+
+std::optional<std::pair<Snapshot, CheckpointMeta>> SnapshotFetch::poll(Index log_from,
+                                                                       Index log_to) {
+  while (auto fetched = slots_.take()) {
+    if (const auto* chunk = std::get_if<wire::FileChunk>(&fetched->chunk)) {
+      take_file_chunk(*chunk, std::move(fetched->bytes));
+    } else {
+      take_listing(fetched->bytes);
+    }
+  }
+  if (snapshot_) {
+    if (!ask_for_files(*snapshot_) || slots_.used() + *staging_ > 0) return std::nullopt;
+    if (meta_.index < log_from) {
+      next_listing_ = context_.now + kCheckpointWait;
+      if (roster_[source_].status.applied < log_from) failures_ = kMaxFailures;
+    } else if (roster_[source_].status.base <= std::max(meta_.index, log_to)) {
+      return std::pair(*snapshot_, meta_);
+    }
+    resume(true);
+  }
+  if (slots_.used() == 0 && context_.due(next_listing_))
+    slots_.fetch(source_, wire::ListingChunk{round_});
+  return std::nullopt;
+}
+
+}  // namespace tessera::transfers

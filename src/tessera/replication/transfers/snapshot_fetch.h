@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+
+#include "tessera/replication/ports/machine.h"
+#include "tessera/replication/transfers/slots.h"
+
+namespace tessera::transfers {
+
+// Stages one source's snapshot. If the source's log moves past it meanwhile, a new round fetches
+// only the files that changed. Rounds get shorter, so the transfer ends even under load.
+class SnapshotFetch {
+ public:
+  SnapshotFetch(peers::Context& context, const peers::Roster& roster, Slots& slots,
+                Snapshots& snapshots, ReplicaId source, bool last_resort);
+
+  [[nodiscard]] ReplicaId source() const { return source_; }
+  [[nodiscard]] Instant began() const { return began_; }
+  // False once the source has restarted, or has given nothing for long.
+  [[nodiscard]] bool viable() const;
+  // The index of the snapshot under way, once known.
+  [[nodiscard]] std::optional<Index> index() const;
+
+  // The slots were cleared. Goes on from what is staged.
+  void rewind();
+  // The same, after a failure.
+  void resume(bool new_round);
+  // Returns the snapshot once all of it is staged, and the source's log still follows on from it.
+  // A hollow replica gives the range that its own log covers, which the snapshot must reach.
+  std::optional<std::pair<Snapshot, CheckpointMeta>> poll(Index log_from, Index log_to);
+
+ private:
+  void take_listing(ByteView bytes);
+  void take_file_chunk(const wire::FileChunk& chunk, Bytes bytes);
+  // Returns whether everything has been asked for.
+  bool ask_for_files(const Snapshot& snapshot);
+
+  peers::Context& context_;
+  const peers::Roster& roster_;
+  Slots& slots_;
+  Snapshots& snapshots_;
+  ReplicaId source_;
+  Run source_run_;
+  Instant began_;
+
+  uint64_t round_;
+  std::optional<Snapshot> snapshot_;
+  CheckpointMeta meta_;
+  std::map<std::string, uint64_t> staged_;  // Bytes, from the start of each file.
+  uint32_t next_file_ = 0;
+  uint64_t next_offset_ = 0;
+  Instant next_ask_;
+  Instant next_listing_;
+  // Until its first listing, a source that may be out of reach gets one try, if others are left.
+  bool on_trial_;
+  int failures_ = 0;  // Since the last chunk.
+  // Chunks on their way to the disk. Shared, because completions may outlive this object.
+  std::shared_ptr<size_t> staging_ = std::make_shared<size_t>(0);
+};
+
+}  // namespace tessera::transfers

@@ -1,0 +1,180 @@
+#include "tessera/replication/wire/body.h"
+
+#include <zstd.h>
+
+#include <bit>
+
+namespace tessera::wire {
+namespace {
+
+// A request's first byte is its kind, plus these for the fields that follow. Format 1 had only the
+// first.
+constexpr uint8_t kOwnClient = 4;
+constexpr uint8_t kPayloadDigest = 8;
+constexpr uint8_t kNoPayloadChecksum = 16;
+constexpr uint8_t kAllFlags = kOwnClient | kPayloadDigest | kNoPayloadChecksum;
+
+}  // namespace
+
+// Compresses extras while that pays, and tries only now and then when it doesn't.
+class BodyBuilder::Compressor {
+ public:
+  // Empty if `bytes` should go as they are.
+  ByteView shrink(ByteView bytes) {
+    if (bytes.size() < kWorthTrying) return {};
+    if (skip_ > 0) {
+      --skip_;
+      return {};
+    }
+    // One context a thread: a process may hold thousands of builders.
+    thread_local const Context context = make_context();
+    out_.resize(ZSTD_compressBound(bytes.size()));
+    const size_t size =
+        ZSTD_compress2(context.get(), out_.data(), out_.size(), bytes.data(), bytes.size());
+    if (ZSTD_isError(size) != 0 || size > bytes.size() - bytes.size() / 8) {
+      skip_ = kSkipAfterFailure;
+      return {};
+    }
+    return ByteView(out_).first(size);
+  }
+
+ private:
+  static constexpr size_t kWorthTrying = 4 * kKiB;
+  static constexpr int kSkipAfterFailure = 128;
+
+  using Context = std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)>;
+
+  // A body is too short to fill level 1's own hash table, whose empty places cost mispredicted
+  // branches. A small table and longer matches take about half the time, for 2% more bytes.
+  static Context make_context() {
+    Context context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+    ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1);
+    ZSTD_CCtx_setParameter(context.get(), ZSTD_c_hashLog, 10);
+    ZSTD_CCtx_setParameter(context.get(), ZSTD_c_minMatch, 7);
+    return context;
+  }
+
+  Bytes out_;
+  int skip_ = 0;
+};
+
+BodyBuilder::BodyBuilder(Uid client)
+    : client_(client), compressor_(std::make_unique<Compressor>()) {}
+BodyBuilder::~BodyBuilder() = default;
+
+void BodyBuilder::add(RequestKind kind, uint64_t scope, const RequestId& id, ByteView command,
+                      ByteView payload, bool new_id) {
+  const bool own_client = kind != RequestKind::kRead && id.client != client_;
+  Writer out(requests_);
+  out.put(static_cast<uint8_t>(static_cast<uint8_t>(kind) | (own_client ? kOwnClient : 0) |
+                               kPayloadDigest | (new_id ? kNoPayloadChecksum : 0)),
+          scope);
+  if (own_client) out.put(id.client);
+  if (kind != RequestKind::kRead) out.put(id.counter);
+  out.put(command);
+  if (kind == RequestKind::kKeptPayload) {
+    out.put(payload);
+  } else {
+    out.put(payload.size());
+    if (!payload.empty()) out.put(digest_of(payload));
+    if (!payload.empty() && !new_id) out.put(checksum_of(payload));
+    append(extra_, payload);
+  }
+  ++count_;
+}
+
+void BodyBuilder::add(const Packed& packed) {
+  count_ += packed.count;
+  append(requests_, packed.requests);
+  append(extra_, packed.extra);
+}
+
+void BodyBuilder::clear() {
+  count_ = 0;
+  requests_.clear();
+  extra_.clear();
+}
+
+BuiltBody BodyBuilder::finish() {
+  const ByteView shrunk = compressor_->shrink(extra_);
+  const ByteView extra = shrunk.empty() ? ByteView(extra_) : shrunk;
+  BuiltBody body;
+  body.bytes.reserve(sizeof(CoreHeader) + requests_.size() + extra.size());
+  Writer(body.bytes)
+      .put(CoreHeader{client_, static_cast<uint32_t>(extra.size()), checksum_of(extra),
+                      !shrunk.empty(), count_});
+  append(body.bytes, requests_);
+  body.core_size = static_cast<uint32_t>(body.bytes.size());
+  body.digest = digest_of(body.bytes);
+  append(body.bytes, extra);
+  clear();
+  return body;
+}
+
+CoreReader::CoreReader(ByteView core, bool from_operator, uint8_t format)
+    : reader_(core),
+      from_operator_(from_operator),
+      format_(format),
+      valid_(reader_.get(header_) && header_.requests <= kMaxRequestsPerBody) {}
+
+CoreReader::CoreReader(const Packed& packed)
+    : reader_(packed.requests), from_operator_(false), format_(kLogFormat), valid_(true) {}
+
+bool CoreReader::well_formed(const Packed& packed) {
+  CoreReader reader(packed);
+  uint64_t extra_size = 0;
+  for (Request request; reader.valid_ && reader.taken_ < packed.count;) {
+    reader.parse(request);
+    if (request.kind != RequestKind::kKeptPayload) extra_size += request.payload_size;
+  }
+  return reader.valid_ && reader.reader_.done() && extra_size == packed.extra.size();
+}
+
+[[gnu::flatten]] bool CoreReader::next(Request& request) {
+  if (!valid_ || taken_ == header_.requests) return false;
+  const uint8_t first = parse(request);
+  if (!request.payload.empty()) {
+    if ((first & kPayloadDigest) != 0) request.payload_digest = digest_of(request.payload);
+    request.payload_checksum = checksum_of(request.payload);
+  }
+  return valid_;
+}
+
+uint8_t CoreReader::parse(Request& request) {
+  request = {.from_operator = from_operator_, .format = format_};
+  uint8_t first = 0;
+  valid_ = reader_.get(first, request.scope);
+  request.kind = static_cast<RequestKind>(first & ~kAllFlags);
+  if (request.kind != RequestKind::kRead) {
+    request.id.client = header_.client;
+    if ((first & kOwnClient) != 0) valid_ &= reader_.get(request.id.client);
+    valid_ &= reader_.get(request.id.counter);
+  }
+  valid_ &= reader_.get(request.command);
+  if (request.kind == RequestKind::kKeptPayload) {
+    valid_ &= reader_.get(request.payload);
+    request.payload_size = static_cast<uint32_t>(request.payload.size());
+  } else {
+    valid_ &= reader_.get(request.payload_size);
+    if (request.payload_size > 0) {
+      if ((first & kPayloadDigest) != 0) valid_ &= reader_.get(request.payload_digest);
+      if ((first & kNoPayloadChecksum) == 0) valid_ &= reader_.get(request.payload_checksum);
+    }
+  }
+  valid_ &= request.kind <= RequestKind::kKeptPayload && request.payload_size <= kMaxPayloadBytes &&
+            request.command.size() <= kMaxCommandBytes;
+  ++taken_;
+  return first;
+}
+
+std::optional<Bytes> unpack_extra(const CoreHeader& header, ByteView extra) {
+  if (checksum_of(extra) != header.extra_checksum) return std::nullopt;
+  if (!header.extra_compressed) return copy_of(extra);
+  const uint64_t size = ZSTD_getFrameContentSize(extra.data(), extra.size());
+  if (size > kMaxBodyBytes) return std::nullopt;
+  Bytes plain(size);
+  if (ZSTD_decompress(plain.data(), size, extra.data(), extra.size()) != size) return std::nullopt;
+  return plain;
+}
+
+}  // namespace tessera::wire

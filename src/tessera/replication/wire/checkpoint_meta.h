@@ -1,0 +1,49 @@
+// A point of the committed log, and what tells its history from any other.
+#pragma once
+
+#include <optional>
+
+#include "tessera/base/bytes.h"
+#include "tessera/replication/wire/membership.h"
+
+namespace tessera {
+
+// Chains an entry to all that came before it. It is zero in format 1.
+struct Chain {
+  using RawEncoding = void;
+  // Drawn by the leader for its term. After a rollback a term's number can be used twice.
+  uint64_t era = 0;
+  uint64_t hash = 0;
+  bool operator==(const Chain&) const = default;
+};
+
+struct EraStart {
+  Index index{};
+  uint64_t era = 0;
+  Term term{};
+};
+
+// What replication stores with a checkpoint, as its `meta`.
+struct CheckpointMeta {
+  using Growable = void;
+  // A replica that has been away for more elections than this cannot be compared.
+  static constexpr size_t kMaxEras = 4096;
+
+  Index index{};
+  Term term{};
+  UnixMs time = 0;
+  Membership membership;
+  Chain chain;
+  std::vector<EraStart> eras;  // Ascending. Only a checkpoint has them.
+
+  // Whether an entry with this chain certainly is not the one that this history has there.
+  [[nodiscard]] bool excludes(Index at, Chain other) const;
+  // Whether this history had another leader in that term.
+  [[nodiscard]] bool has_rival(Term in, Chain other) const;
+};
+
+Bytes encode_meta(const CheckpointMeta& meta);
+// Of any released format.
+std::optional<CheckpointMeta> decode_meta(ByteView bytes);
+
+}  // namespace tessera

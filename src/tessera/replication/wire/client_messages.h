@@ -1,0 +1,158 @@
+// What clients and replicas say to each other. A "piece" is followed by its bytes. Each message can
+// grow, and a kind that the receiver does not know is dropped.
+#pragma once
+
+#include "tessera/base/time.h"
+#include "tessera/replication/wire/grant.h"
+#include "tessera/replication/wire/membership.h"
+#include "tessera/replication/wire/ranges.h"
+#include "tessera/replication/wire/stages.h"
+
+namespace tessera::wire {
+
+// What admission learns from a body.
+struct Demand {
+  using RawEncoding = void;
+  uint32_t used_bytes = 0;  // How much of its window the sender was using.
+  uint16_t senders = 1;     // For a relay's body: how many clients' sends it holds.
+  // When its last caller gives up. After that it is not ordered.
+  uint16_t awaited_ms = UINT16_MAX;
+
+  static uint16_t ms_until(Instant deadline, Instant now) {
+    return std::clamp<int64_t>((std::min(deadline, now + 1h) - now) / 1ms + 1, 0, UINT16_MAX);
+  }
+};
+
+// It has a fixed size, so that a body's datagrams are equal and leave in one segmented send.
+struct BodyPiece {
+  using Growable = void;
+  using RawEncoding = void;
+  static constexpr uint16_t kUrgent = 1;
+  static constexpr uint16_t kResent = 2;
+
+  uint64_t sequence = 0;
+  Digest digest;
+  uint32_t core_size = 0;
+  uint32_t extra_size = 0;
+  uint32_t offset = 0;
+  uint16_t keepers = 0;
+  uint16_t flags = 0;
+  Demand demand;
+
+  [[nodiscard]] BodyShape shape() const {
+    return {core_size, extra_size, static_cast<ReplicaSet>(keepers)};
+  }
+};
+
+// Cuts a body into pieces of `room` bytes, and calls `send(to, piece, bytes)` so that the core goes
+// to all of `to`, and the extra to its keepers among them.
+template <class Send>
+void for_each_piece_of(BodyPiece piece, ByteView body, ReplicaSet to, size_t room, Send send) {
+  const ReplicaSet keepers = to & piece.shape().keepers;
+  for_each_piece({{0, piece.shape().size()}}, room, kMaxBodyBytes, [&](Range range, bool /*last*/) {
+    piece.offset = range.begin;
+    const bool all_core = range.end <= piece.core_size;
+    send(all_core ? to : keepers, piece, slice(body, range));
+    if (!all_core && range.begin < piece.core_size) {
+      send(to & ~keepers, piece, slice(body, {range.begin, piece.core_size}));
+    }
+  });
+}
+
+// Requests for one replica to pack with other clients', and to answer. The extra follows. To send
+// it again is to ask what became of it.
+struct Submit {
+  using Growable = void;
+  static constexpr size_t kMaxHeadBytes = 32;
+  uint64_t sequence = 0;
+  Demand demand;
+  uint16_t count = 0;
+  ByteView requests;
+};
+
+// "What became of these bodies?" With none, it asks only for a grant.
+struct Probe {
+  using Growable = void;
+  std::vector<uint64_t> sequences;
+};
+constexpr size_t kMaxProbed = 32;
+
+// Replicas keep answers for probes at least this long. After that the client packs the requests
+// again.
+constexpr Duration kAnswerLife = 1s;
+
+// Asks for the rest of a parcel.
+struct ParcelAsk {
+  using Growable = void;
+  uint64_t sequence = 0;
+  Digest digest;
+  Ranges ranges;
+};
+
+struct MembersAsk {
+  using Growable = void;
+};
+
+using ToReplica = std::variant<BodyPiece, Submit, Probe, ParcelAsk, MembersAsk>;
+
+// A parcel is a run of these, for some or all of one body's requests.
+struct ParcelAnswer {
+  uint16_t request = 0;  // Its number in the body.
+  Stamp stamp;
+  ByteView result;
+};
+constexpr size_t kMaxParcelBytes = 2 * kMaxResultBytes + 4 * kMiB;
+
+struct ParcelPiece {
+  using Growable = void;
+  uint64_t sequence = 0;
+  std::optional<Digest> digest;  // Of a parcel that takes several pieces.
+  uint32_t total = 0;
+  uint32_t offset = 0;
+  bool last = false;
+  Stages inside;  // From kEntry on.
+};
+
+// "Send me this body again."
+struct BodyMissing {
+  using Growable = void;
+  uint64_t sequence = 0;
+  Ranges ranges;  // kEverything stands for what this replica was first sent.
+};
+
+// "This body will get no answer from me. Put its requests in a new one."
+struct BodyGone {
+  using Growable = void;
+  uint64_t sequence = 0;
+};
+
+// "Wait." It also carries a new grant.
+struct BodiesPending {
+  using Growable = void;
+};
+
+// How the group is doing, as one replica sees it.
+struct Feedback {
+  using Growable = void;
+  ReplicaId from = 0;
+  ReplicaId leader = kNoReplica;
+  Index members_since{};
+  // Whether a leader has just issued the grant, and is committing. If not it is the last there was.
+  bool live = false;
+  Grant grant;
+  // The group's clients share what it can take while it answers nothing: each may send this much
+  // more before it hears again, and ask this often.
+  uint32_t reserve_bytes = 0;
+  uint16_t probe_gap_ms = 0;
+};
+
+using ClientNews = std::variant<ParcelPiece, BodyMissing, BodyGone, BodiesPending, Membership>;
+
+struct ToClient {
+  Feedback feedback;
+  Run run;  // The client's, so that a reply to an earlier process on its port is ignored.
+  ClientNews news;
+};
+constexpr size_t kMaxParcelHeadBytes = 160;
+
+}  // namespace tessera::wire

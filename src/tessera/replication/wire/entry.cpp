@@ -1,0 +1,48 @@
+#include "tessera/replication/wire/entry.h"
+
+#include <algorithm>
+
+#include "tessera/replication/wire/format_1.h"
+
+namespace tessera::wire {
+
+bool Entry::valid(size_t group_size) const {
+  return bodies.size() <= kMaxBodiesPerEntry && (bodies.empty() || replier < group_size) &&
+         (!membership || membership->size() == group_size) &&
+         std::ranges::all_of(bodies, [](const BodyRef& body) {
+           return body.shape.valid() && body.key.digest != Digest{};
+         });
+}
+
+uint64_t Entry::hash_after(Chain previous) const {
+  return digest_of(encode(previous, chain.era, term, time, replier, bodies, membership)).words[0];
+}
+
+std::optional<StoredEntry> take_checked_entry(ByteView& bytes) {
+  if (bytes.empty() || bytes[0] != kEntryRecordStart) return format_1::take_stored_entry(bytes);
+  StoredEntry stored;
+  Reader reader(bytes.subspan(1));
+  if (!reader.get(stored.entry)) return std::nullopt;
+  bytes = reader.rest();
+  for (const BodyRef& body : stored.entry.bodies) {
+    if (bytes.size() < body.shape.core_size) return std::nullopt;
+    stored.cores.push_back(bytes.first(body.shape.core_size));
+    bytes = bytes.subspan(body.shape.core_size);
+  }
+  return stored;
+}
+
+std::optional<StoredEntry> take_stored_entry(ByteView& bytes) {
+  std::optional<StoredEntry> stored = take_checked_entry(bytes);
+  for (size_t i = 0; stored && i < stored->cores.size(); ++i) {
+    if (digest_of(stored->cores[i]) != stored->entry.bodies[i].key.digest) return std::nullopt;
+  }
+  return stored;
+}
+
+std::optional<VoteRecord> decode_vote(ByteView record) {
+  if (const auto alone = decode<StoredVote>(record)) return VoteRecord{*alone, {}};
+  return decode<VoteRecord>(record);
+}
+
+}  // namespace tessera::wire

@@ -1,0 +1,66 @@
+// What the leader orders, and the log records that hold it.
+#pragma once
+
+#include "tessera/replication/wire/body.h"
+#include "tessera/replication/wire/checkpoint_meta.h"
+
+namespace tessera::wire {
+
+// With neither bodies nor members, it is a new term's no-op.
+struct Entry {
+  using Growable = void;
+  Term term{};
+  UnixMs time = 0;
+  ReplicaId replier = kNoReplica;
+  std::vector<BodyRef> bodies;
+  std::optional<Membership> membership;
+  Chain chain;
+
+  [[nodiscard]] uint8_t format() const { return chain == Chain{} ? 1 : kLogFormat; }
+  // What chain.hash must be if it follows `previous`. It covers the bodies by their digests.
+  [[nodiscard]] uint64_t hash_after(Chain previous) const;
+
+  // Whether an entry from outside is safe to take into a group of this size.
+  [[nodiscard]] bool valid(size_t group_size) const;
+};
+// What an entry takes on the wire, apart from its bodies.
+constexpr size_t kMaxEntryOverheadBytes = 27 + sizeof(Chain);
+
+// An entry record, in the log and in catch-up: this byte, the entry, then each body's core. Format
+// 1 began with the term, which is never 0.
+constexpr uint8_t kEntryRecordStart = 0;
+struct StoredEntry {
+  Entry entry;
+  std::vector<ByteView> cores;
+};
+// Takes one entry record off the front of `bytes`, and checks the cores' digests.
+std::optional<StoredEntry> take_stored_entry(ByteView& bytes);
+// The same, for a record that has passed that check before.
+std::optional<StoredEntry> take_checked_entry(ByteView& bytes);
+
+// A payload record is this, then the body's extra.
+struct StoredPayload {
+  BodyId body;
+  Checksum core;  // Tells apart bodies with one ID: the first word of the digest.
+};
+
+struct StoredVote {
+  Term term{};
+  ReplicaId voted_for = kNoReplica;
+};
+
+// "This incarnation has acknowledged the committed entry at this index." No later run of it may
+// have a shorter log.
+struct Receipt {
+  using Growable = void;
+  Incarnation incarnation = Incarnation::kNone;
+  Index index{};
+};
+
+struct VoteRecord {
+  StoredVote vote;
+  std::vector<Receipt> receipts;  // By place. Format 1 ends before them.
+};
+std::optional<VoteRecord> decode_vote(ByteView record);
+
+}  // namespace tessera::wire

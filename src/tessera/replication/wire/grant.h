@@ -1,0 +1,47 @@
+// What a group lets each of its clients send, and where. The leader decides it, statuses spread it,
+// and every message to a client carries it.
+#pragma once
+
+#include <array>
+
+#include "tessera/replication/wire/body.h"
+
+namespace tessera::wire {
+
+// A body counts against the window with its calls' bytes and this, for its datagrams and its place
+// in an entry. So does each call's share of the core.
+constexpr size_t kBodyCharge = kKiB;
+// One large datagram, or one segmented send of small ones. Only a single call makes a larger body.
+constexpr size_t kFullBodyBytes = 56 * kKiB;
+
+// For each replica, the part of all payloads that it should keep, out of kWholeShare.
+using Shares = std::array<uint8_t, kMaxReplicas>;
+constexpr uint8_t kWholeShare = 255;
+
+struct Grant {
+  using Growable = void;
+  static constexpr uint16_t kNoShedding = UINT16_MAX;
+
+  // How much may be unanswered. One call always may.
+  uint32_t window_bytes = 224 * kKiB;
+  uint16_t gap_us = 0;  // Between bodies that are not full, while an earlier one is unanswered.
+  // After each answer, before a body that is not full. Thousands of clients with one call each are
+  // more than the group should have queued, so they wait their turns at home.
+  uint32_t rest_us = 0;
+  // The group is past its capacity, and a call that has waited this long is the excess.
+  uint16_t shed_after_ms = kNoShedding;
+  bool relay = false;  // Bodies come too thick and fast, so small ones go through a follower.
+  ReplicaSet open = first_replicas(kMaxReplicas);  // Those that take bodies now.
+  // They add up to at least a majority's. All zero: everyone keeps everything.
+  Shares shares{};
+};
+
+// Who keeps this body's extra: at least a majority, each as often as its share says. A replica that
+// missed the body can guess it too.
+ReplicaSet draw_keepers(const BodyId& id, const Shares& shares, size_t replicas);
+
+// The one of `among` on which `lot` falls, by their shares, or kNoReplica if there is none. A small
+// change of the shares moves few lots.
+ReplicaId draw_one(uint64_t lot, const Shares& shares, ReplicaSet among);
+
+}  // namespace tessera::wire

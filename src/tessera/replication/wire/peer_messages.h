@@ -1,0 +1,238 @@
+// What the replicas of a group say to each other. A "piece" is followed by its bytes.
+#pragma once
+
+#include "tessera/replication/wire/client_messages.h"
+#include "tessera/replication/wire/entry.h"
+
+namespace tessera::wire {
+
+// Ordering
+
+// Also the leader's heartbeat. The parity of its entries' cores may follow it.
+struct Append {
+  using Growable = void;
+  Index previous{};
+  Term previous_term{};
+  Chain previous_chain;
+  // What this incarnation of the receiver has acknowledged, so that it can notice an old disk.
+  Incarnation incarnation = Incarnation::kNone;
+  Index acknowledged{};
+  std::vector<Entry> entries;
+};
+
+struct VoteAsk {
+  using Growable = void;
+  bool trial = false;  // A pre-vote, for the term after the sender's.
+  Index last{};
+  Term last_term{};
+  Incarnation voter = Incarnation::kNone;  // Whom the sender takes the receiver for.
+};
+
+// Sent only when granted.
+struct Vote {
+  using Growable = void;
+  bool trial = false;
+  Term asked_in{};
+};
+
+struct TakeOver {
+  using Growable = void;
+};
+
+// The whole replicas make no quorum, so the leader calls on a voter that lags. A majority holds
+// everything up to this point whole, so the voter may go on from it and fetch the state later.
+struct Foothold {
+  using Growable = void;
+  std::optional<CheckpointMeta> point;  // Empty if the leader no longer has what follows it.
+};
+
+// "I am reading my disk, and may know more than you do." The host sends it, before there is a
+// replica.
+struct Starting {
+  using Growable = void;
+};
+
+// Asks a replica that does not lead for its entries from `first` on, committed or not.
+struct TailAsk {
+  using Growable = void;
+  Index first{};
+};
+
+struct Tail {
+  using Growable = void;
+  Index last{};  // The sender's last entry.
+  Term last_term{};
+  Chain end;
+  Append append;
+};
+
+// "Two different entries have been committed at this index, or before it."
+struct Split {
+  using Growable = void;
+  Index index{};
+};
+
+// Bit i is body i of the entry.
+struct EntryBodies {
+  Index index{};
+  Term term{};
+  uint64_t bodies = 0;
+};
+
+struct IssuedGrant {
+  Term term{};
+  uint64_t serial = 0;     // Counts up within the term, while the leader is in touch with a quorum.
+  bool committed = false;  // Whether the term has committed an entry.
+  bool busy = false;       // Bodies come so often that a replica need not wake for each.
+  Grant grant;
+};
+
+// Every replica tells all the others, after each sync and at each heartbeat. It serves as the
+// acknowledgement, so a replier sees a commit as soon as the leader does.
+struct Status {
+  using Growable = void;
+  static constexpr size_t kMaxLogged = 10;
+  static constexpr size_t kMaxWanted = 8;
+  static constexpr size_t kMaxOffers = 8;
+
+  uint64_t serial = 0;  // Counts up within a run.
+  UnixMs clock = 0;
+  // A clock of its run, in microseconds, and each peer's last such reading plus the time since.
+  uint64_t sent_us = 0;
+  std::array<uint64_t, kMaxReplicas> echoes_us{};
+  ReplicaSet hears = first_replicas(kMaxReplicas);
+  uint16_t queue_ms = 0;  // How long a request waits on the way into the sender.
+  Index members_since{};
+  ReplicaId leader = kNoReplica;  // The one it hears.
+  bool catching_up = false;
+  bool draining = false;
+  bool log_full = false;
+  bool on_probation = false;
+  bool open = true;  // It takes bodies from clients.
+  // How long bodies now queue on their way in, and entries for their bodies and for apply.
+  uint32_t intake_wait_us = 0;
+  uint32_t work_wait_us = 0;
+  uint32_t relayed_clients = 0;  // In the last second or so.
+  IssuedGrant grant;             // The newest that it knows.
+  Index last{};                  // The end of its log.
+  Term last_term{};
+  Index base{};      // It holds the entries after this one.
+  Index received{};  // Matched with this term's leader, perhaps still waiting for bodies.
+  Index appended{};  // Matched with this term's leader, with their bodies.
+  Index matched{};   // Matched with this term's leader, and synced with their bodies.
+  Index commit{};
+  Chain commit_chain;
+  Index solid{};
+  Index applied{};
+  std::optional<Checksum> state;  // The service's sample after that entry.
+  Index replied{};                // It owes no reply up to here.
+  Index resend_from{};            // Asks the leader to go back. Zero if not.
+  Index keep_after{};  // While catching up: asks peers to keep the entries after this one.
+  std::array<uint32_t, kMaxReplicas> probes_against{};  // For replies that each claimed to send.
+  std::vector<EntryBodies> logged;                      // Extras that it has synced.
+  std::vector<EntryBodies> wanted;                      // Extras that still lack a majority.
+  std::vector<BodyKey> offers;                          // Whole bodies that nobody has ordered.
+
+  // Its log starts past its state, so it can acknowledge, keep and lead, but not apply or answer.
+  [[nodiscard]] bool hollow() const { return applied < base; }
+  [[nodiscard]] bool lags() const { return catching_up || hollow(); }
+};
+
+// A majority has synced these extras. For a replier that cannot hear all of their keepers.
+struct Copied {
+  using Growable = void;
+  EntryBodies extras;
+};
+
+// Repair
+
+struct RepairWant {
+  BodyKey key;
+  Ranges ranges;  // kEverything stands for what the client first sent to the asker.
+};
+
+struct RepairAsk {
+  using Growable = void;
+  std::vector<RepairWant> wants;
+};
+
+struct RepairPiece {
+  using Growable = void;
+  using RawEncoding = void;
+  Run run;
+  uint32_t ip = 0;
+  uint16_t port = 0;
+  uint8_t from_operator = 0;
+  // kMore, then kLast, in answer to a request. kUnasked when the leader forwards a body.
+  enum class Kind : uint8_t { kMore, kLast, kUnasked } kind{};
+  BodyPiece piece;
+};
+
+struct RepairLack {
+  using Growable = void;
+  std::vector<BodyKey> keys;
+};
+
+// Transfers
+
+// Gives the term and chain of the entry before `first`, then up to `count` committed entry records.
+struct EntriesChunk {
+  using Growable = void;
+  Index first{};
+  uint32_t count = 0;
+};
+// Freezes a snapshot for this round, and gives its description.
+struct ListingChunk {
+  using Growable = void;
+  uint64_t round = 0;
+};
+struct FileChunk {
+  using Growable = void;
+  uint64_t round = 0;
+  uint32_t file = 0;
+  uint64_t offset = 0;
+  uint32_t size = 0;
+};
+using Chunk = std::variant<EntriesChunk, ListingChunk, FileChunk>;
+constexpr size_t kMaxChunkBytes = 16 * kMiB;
+
+struct ChunkAsk {
+  using Growable = void;
+  uint64_t transfer = 0;
+  Chunk chunk;
+  Ranges ranges;
+};
+
+struct ChunkPiece {
+  using Growable = void;
+  using RawEncoding = void;
+  uint64_t transfer = 0;
+  uint32_t total = 0;
+  uint32_t offset = 0;
+  uint64_t last = 0;
+};
+
+struct ChunkRefusal {
+  using Growable = void;
+  uint64_t transfer = 0;
+};
+
+// The envelope
+
+struct PeerHeader {
+  using Growable = void;
+  ReplicaId from = 0;
+  Incarnation incarnation = Incarnation::kNone;
+  NameTag name;  // What its cluster file called it when it started.
+  Term term{};
+  // The seal does not name its receivers. Without this, a vote that reached the wrong replica
+  // would count there.
+  ReplicaSet to = 0;
+};
+constexpr size_t kMaxPeerHeaderBytes = 1 + 1 + 10 + 4 + 10 + 1 + 1 + 3;
+
+using PeerMessage = std::variant<Append, VoteAsk, Vote, TakeOver, Status, RepairAsk, RepairPiece,
+                                 RepairLack, ChunkAsk, ChunkPiece, ChunkRefusal, Copied, Foothold,
+                                 Starting, TailAsk, Tail, Split, Receipt, BodyPiece>;
+
+}  // namespace tessera::wire

@@ -1,0 +1,304 @@
+// Everything that can be asked of the inventory. docs/inventory.md has the rules. A command
+// travels as encode(Command), and its event is the request's scope. "Gives" names the result on
+// success; a refusal is a Status or a Conflict.
+#pragma once
+
+#include <variant>
+
+#include "tessera/replication/wire/request.h"
+#include "tessera/tickets/api/manifest.h"
+#include "tessera/tickets/api/placement.h"
+
+namespace tessera::api {
+
+// ---- The sale ----
+
+// Gives Held.
+struct HoldSeats {
+  static constexpr size_t kFirstFields = 3;
+  BuyerId buyer = 0;
+  SeatRuns seats;
+  Standing standing;
+  std::string channel;  // All its places come from there. Empty: the general sale.
+};
+
+// Gives Held.
+struct HoldBest {
+  static constexpr size_t kFirstFields = 6;
+  BuyerId buyer = 0;
+  uint16_t count = 0;
+  std::optional<uint16_t> section;
+  std::optional<uint16_t> tier;
+  bool allow_split = false;
+  Standing standing;
+  std::string channel;
+};
+
+// Gives Held.
+struct HoldStanding {
+  static constexpr size_t kFirstFields = 2;
+  BuyerId buyer = 0;
+  Standing standing;
+  std::string channel;
+};
+
+// Asks for a deadline `for_ms` after the request's log time. Gives Extended.
+struct Extend {
+  HoldId hold;
+  uint64_t for_ms = 0;
+};
+
+// Gives Status::kOk.
+struct Release {
+  HoldId hold;
+  std::optional<Places> part;  // Absent: all of it.
+};
+
+// The request's payload is kept with the order. Gives Purchased.
+struct Purchase {
+  HoldId hold;
+  std::string reference;  // Unique in the event. May be empty, for none.
+};
+
+// Gives Refunded.
+struct Refund {
+  OrderId order = 0;
+  // Absent: all of it. Its standing count is the total to have been refunded, earlier refunds
+  // included, so that a repeat frees nothing more.
+  std::optional<Places> part;
+};
+
+// ---- Reads ----
+
+// Gives Availability.
+struct ReadAvailability {};
+// Gives SeatMap.
+struct ReadSeatMap {
+  static constexpr size_t kFirstFields = 0;
+  std::string channel;  // Only what a hold in this channel could get is shown as free.
+};
+// Gives PackedManifest.
+struct ReadManifest {
+  static constexpr size_t kFirstFields = 0;
+  std::optional<Revision> known;  // If it is still the newest, the result has no bytes.
+};
+
+// Gives HoldInfo while the hold is live, and Purchased once it is an order.
+struct ReadHold {
+  HoldId hold;
+};
+
+// Gives Order, with its payload.
+struct ReadOrder {
+  OrderId order = 0;
+};
+
+// Gives Order, with its payload.
+struct FindOrder {
+  std::string reference;
+};
+
+// Gives BuyerInfo.
+struct ReadBuyer {
+  BuyerId buyer = 0;
+};
+
+// Gives ChangePage.
+struct ReadChanges {
+  Cursor after = 0;
+  uint32_t limit = kMaxItemsPerPage;
+};
+
+// ---- Operators only ----
+
+// The second step of creation, sent to the ID that ReserveEvent gave. Gives Status::kOk.
+struct CreateEvent {
+  Bytes packed_manifest;  // From pack().
+};
+
+// Gives Status::kOk, or Covered if it has areas or pools or even_taken.
+struct Block {
+  static constexpr size_t kFirstFields = 2;
+  SeatRuns seats;
+  std::string reason;
+  // Of these it takes the free places now, and the others when they come free.
+  std::vector<Area> areas;
+  std::vector<uint16_t> pools;
+  bool even_taken = false;  // The same for `seats`, which must otherwise be free.
+};
+// Gives Status::kOk, as do the next two.
+struct Unblock {
+  static constexpr size_t kFirstFields = 1;
+  SeatRuns seats;
+  // Whatever is blocked in these.
+  std::vector<Area> areas;
+  std::vector<uint16_t> pools;
+};
+struct Pause {};
+struct Resume {};
+// Deletes the event, once nothing more can be sold and the operator has seen every order. Gives
+// Status::kOk.
+struct Archive {
+  static constexpr size_t kFirstFields = 0;
+  OrderId last_order = 0;  // The last that the operator's export has. 0: none.
+  bool force = false;      // Even while it sells, and without a last_order even if it has orders.
+};
+
+// Gives OrderPage.
+struct ExportOrders {
+  OrderId after = 0;
+  uint32_t limit = kMaxOrdersPerPage;
+  bool with_payloads = false;
+};
+
+// Gives BlockPage.
+struct ReadBlocks {
+  SeatNumber from = 0;
+};
+
+struct TierPrice {
+  uint16_t tier = 0;
+  Money price = 0;
+};
+
+// Changes what it names, as in Terms, for holds from now on. Gives Amended.
+struct Amend {
+  std::optional<uint32_t> max_per_buyer;
+  std::optional<uint64_t> hold_ms;
+  std::optional<uint64_t> max_hold_ms;
+  std::optional<UnixMs> opens_at;
+  std::optional<UnixMs> closes_at;
+  std::vector<TierPrice> prices;
+};
+
+inline Terms amended(const Terms& old, const Amend& amend) {
+  return {amend.max_per_buyer.value_or(old.max_per_buyer), amend.hold_ms.value_or(old.hold_ms),
+          amend.max_hold_ms.value_or(old.max_hold_ms), amend.opens_at.value_or(old.opens_at),
+          amend.closes_at.value_or(old.closes_at)};
+}
+
+// Adds the places that the event lacks; see api/addition.h. Gives Amended.
+struct AddSeats {
+  Bytes packed_manifest;
+};
+
+// Puts places in a channel, and makes it if it is new. Those that are held or sold come back to it.
+// Gives Covered.
+struct SetAside {
+  std::string channel;
+  SeatRuns seats;                  // Also from other channels.
+  std::vector<Area> areas;         // Only their seats that are in no channel.
+  std::vector<Share> standing;     // The channel's new total in each of these pools.
+  std::optional<UnixMs> opens_at;  // As in Channel.
+  std::optional<UnixMs> closes_at;
+};
+
+// Gives the channel's seats among these to the general sale. With none named it gives all its
+// places, and ends the channel. Gives Covered.
+struct OpenChannel {
+  std::string channel;
+  SeatRuns seats;
+  std::vector<Area> areas;
+};
+
+// Gives Status::kOk.
+struct ErasePayload {
+  OrderId order = 0;
+};
+
+// ---- The catalogue: scope kCatalogue. Its writes are for operators only. ----
+
+// The first step of creation. Gives EventEntry.
+struct ReserveEvent {
+  static constexpr size_t kFirstFields = 5;
+  std::string name;
+  Checksum manifest;             // From manifest_checksum(). Entries of format 1 have only this.
+  uint64_t expected_demand = 0;  // In any unit that all events share. 0: no forecast.
+  std::optional<GroupId> group;
+  GroupId group_count = 1;
+  Digest digest;  // From manifest_digest().
+};
+
+// Follows Archive, and gives the event's demand back to its group. Gives Status::kOk.
+struct RetireEvent {
+  EventId event = 0;
+};
+
+// An event's former names go on finding it, until it is retired. Gives EventEntry.
+struct AmendEntry {
+  EventId event = 0;
+  std::optional<std::string> name;
+  std::optional<uint64_t> expected_demand;
+};
+
+// Gives EventEntry.
+struct FindEvent {
+  std::string name;
+};
+
+// Gives EventPage.
+struct ListEvents {
+  EventId after = 0;
+  uint32_t limit = kMaxItemsPerPage;
+};
+
+// The order is the encoding, so new ones go last.
+using Command = std::variant<HoldSeats, HoldBest, HoldStanding, Extend, Release, Purchase, Refund,
+                             ReadAvailability, ReadSeatMap, ReadManifest, ReadHold, ReadOrder,
+                             FindOrder, ReadBuyer, ReadChanges, CreateEvent, Block, Unblock, Pause,
+                             Resume, Archive, ExportOrders, ReadBlocks, ReserveEvent, RetireEvent,
+                             FindEvent, ListEvents, Amend, AddSeats, SetAside, OpenChannel,
+                             ErasePayload, AmendEntry, MoveEvent, PinEvent, ReadPlacement, Locate,
+                             ReadGroup, SetGroupState, KeepForBackup, AvoidGroups, MoveStep>;
+
+// How many of them format 1 had.
+constexpr uint8_t kCommandsOfFormat1 = 27;
+
+template <class T, class... Set>
+concept OneOf = (std::same_as<T, Set> || ...);
+
+template <class T>
+concept ReadCommand = OneOf<T, ReadAvailability, ReadSeatMap, ReadManifest, ReadHold, ReadOrder,
+                            FindOrder, ReadBuyer, ReadChanges, ExportOrders, ReadBlocks, FindEvent,
+                            ListEvents, ReadPlacement, Locate, ReadGroup>;
+template <class T>
+concept GroupCommand =
+    OneOf<T, Locate, ReadGroup, SetGroupState, KeepForBackup, AvoidGroups, MoveStep>;
+// Those of placement.h. The inventory knows nothing of them.
+template <class T>
+concept PlacementCommand = GroupCommand<T> || OneOf<T, MoveEvent, PinEvent, ReadPlacement>;
+template <class T>
+concept OperatorCommand = (PlacementCommand<T> && !std::same_as<T, Locate>) ||
+                          OneOf<T, CreateEvent, Block, Unblock, Pause, Resume, Archive,
+                                ExportOrders, ReadBlocks, ReserveEvent, RetireEvent, Amend,
+                                AddSeats, SetAside, OpenChannel, ErasePayload, AmendEntry>;
+template <class T>
+concept CatalogueCommand = OneOf<T, ReserveEvent, RetireEvent, AmendEntry, FindEvent, ListEvents>;
+
+template <class T>
+constexpr RequestKind kKindOf = ReadCommand<T>              ? RequestKind::kRead
+                                : std::same_as<T, Purchase> ? RequestKind::kKeptPayload
+                                                            : RequestKind::kWrite;
+
+// The kind that the request must have.
+inline RequestKind kind_of(const Command& command) {
+  return std::visit([]<class T>(const T&) { return kKindOf<T>; }, command);
+}
+// Whether it goes first under overload.
+inline bool is_urgent(const Command& command) {
+  // A move relieves an overload.
+  if (const auto* move = std::get_if<MoveStep>(&command)) return !move->can_wait;
+  return std::holds_alternative<Purchase>(command) || std::holds_alternative<MoveEvent>(command) ||
+         std::holds_alternative<Locate>(command);
+}
+inline bool is_operator_only(const Command& command) {
+  return std::visit([]<class T>(const T&) { return OperatorCommand<T>; }, command);
+}
+inline bool is_for_catalogue(const Command& command) {
+  return std::visit([]<class T>(const T&) { return CatalogueCommand<T>; }, command);
+}
+
+// Such as "hold_best".
+std::string_view name_of(const Command& command);
+
+}  // namespace tessera::api

@@ -1,0 +1,54 @@
+// Bounds on what callers may ask of the inventory. Changing one changes replicated behaviour.
+#pragma once
+
+#include "tessera/replication/wire/limits.h"
+
+namespace tessera::api {
+
+constexpr uint32_t kMaxSeats = 250'000;
+// Over all pools. With kMaxSeats it bounds the live holds, and so the memory, of one event.
+constexpr uint32_t kMaxStanding = 1'000'000;
+// These keep a reply with totals small.
+constexpr size_t kMaxSections = 4096;
+constexpr size_t kMaxTiers = 256;
+constexpr size_t kMaxPools = 256;
+// A whole event at this price still fits 64 bits.
+constexpr uint64_t kMaxPrice = 1'000'000'000'000;
+// Of a currency. ISO 4217 has none with more.
+constexpr unsigned kMaxDecimals = 4;
+constexpr uint64_t kMaxHoldMs = uint64_t{30} * 24 * 3600 * 1000;
+
+// Labels, and the names of sections, tiers and pools.
+constexpr size_t kMaxLabelBytes = 64;
+constexpr size_t kMaxNameBytes = 200;
+constexpr size_t kMaxReferenceBytes = 128;
+constexpr size_t kMaxReasonBytes = 200;
+
+// What a manifest may unpack to, and what it must pack into.
+constexpr size_t kMaxManifestBytes = 16 * kMiB;
+constexpr size_t kMaxPackedManifestBytes = kMaxCommandBytes - 16;
+
+// Each has an index of its free seats.
+constexpr size_t kMaxChannels = 32;
+// Every revision of an event keeps its prices, for the holds and orders of its time. Each counts as
+// its tiers plus kRevisionWeight, so an event of ten tiers can be amended 7,000 times.
+constexpr size_t kMaxRevisionWeight = 100'000;
+constexpr size_t kRevisionWeight = 4;
+// The packed manifest and the plain encodings of all that is added to it, so that it can be read.
+constexpr size_t kMaxGrownManifestBytes = 3 * kMiB;
+// That one event has had.
+constexpr size_t kMaxNames = 100;
+
+// Seats and standing together.
+constexpr uint32_t kMaxPlacesPerHold = 256;
+// The search keeps one bit for each length of free stretch, and must tell a party plus two apart.
+constexpr uint32_t kMaxParty = 62;
+
+// A page of the largest orders, payloads included, fits kMaxResultBytes.
+constexpr uint32_t kMaxOrdersPerPage = 256;
+// For changes, events, blocks, and a buyer's holds and orders.
+constexpr uint32_t kMaxItemsPerPage = 1000;
+// The feed keeps this many changes of each event: some seconds even at a group's full speed.
+constexpr uint64_t kFeedRetention = 4'000'000;
+
+}  // namespace tessera::api

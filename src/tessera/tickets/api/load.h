@@ -1,0 +1,34 @@
+// What a group has lately been asked, as one replica saw it. It is no part of the replicated state.
+#pragma once
+
+#include "tessera/tickets/api/placement.h"
+
+namespace tessera::api {
+
+struct Rate {
+  uint64_t requests_per_s = 0;
+  uint64_t bytes_per_s = 0;
+};
+
+struct EventLoad {
+  using Growable = void;
+  EventId event = 0;
+  Rate rate;
+  uint64_t size_bytes = 0;  // Roughly what a move would copy.
+  bool pinned = false;
+  std::optional<GroupId> bound_for;
+  std::optional<uint64_t> arrived_ms_ago;
+};
+
+struct GroupLoad {
+  using Growable = void;
+  GroupState state = GroupState::kOpen;
+  Rate rate;
+  uint64_t events = 0;
+  uint64_t arrivals = 0;
+  // Busiest first. Those that are leaving are all there, and so are some idle ones of a group that
+  // is being drained.
+  std::vector<EventLoad> hottest;
+};
+
+}  // namespace tessera::api

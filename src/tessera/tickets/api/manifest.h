@@ -1,0 +1,97 @@
+// What an event sells, and on what terms. Its name and expected demand belong to the catalogue.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "tessera/base/checksum.h"
+#include "tessera/base/digest.h"
+#include "tessera/tickets/api/limits.h"
+#include "tessera/tickets/api/types.h"
+
+namespace tessera::api {
+
+struct Tier {
+  std::string name;
+  Money price = 0;
+  bool operator==(const Tier&) const = default;
+};
+
+// An unbroken run of seats in one tier, in physical order. A row that an aisle or a change of
+// price divides is several Rows with the same label.
+struct Row {
+  std::string label;
+  uint16_t tier = 0;
+  std::vector<std::string> seats;
+  bool operator==(const Row&) const = default;
+};
+
+// Several of one name are parts of one section. That is how seats are added without renumbering.
+struct Section {
+  std::string name;
+  std::vector<Row> rows;  // Best first.
+  bool operator==(const Section&) const = default;
+};
+
+struct Pool {
+  std::string name;
+  uint16_t tier = 0;
+  uint32_t capacity = 0;
+  bool operator==(const Pool&) const = default;
+};
+
+struct Terms {
+  uint32_t max_per_buyer = 0;  // 0: no limit.
+  uint64_t hold_ms = uint64_t{15} * 60 * 1000;
+  uint64_t max_hold_ms = 0;  // The cap on extensions, from a hold's creation. 0: twice hold_ms.
+  UnixMs opens_at = 0;
+  UnixMs closes_at = 0;  // 0: never.
+  bool operator==(const Terms&) const = default;
+};
+
+// Places that only a hold which names the channel can get.
+struct Channel {
+  std::string name;
+  SeatRuns seats;               // Ascending.
+  std::vector<Share> standing;  // By pool, ascending.
+  UnixMs opens_at = 0;          // 0: as the event does.
+  UnixMs closes_at = 0;         // The same.
+  bool operator==(const Channel&) const = default;
+};
+
+constexpr uint8_t kUsualDecimals = 2;
+
+// Commands name sections, tiers and pools by their place in these lists, from 0.
+struct Manifest {
+  std::vector<Tier> tiers;
+  std::vector<Section> sections;  // Best first.
+  std::vector<Pool> pools;
+  Terms terms;
+  uint8_t decimals = kUsualDecimals;  // The currency's. It only says how to show a price.
+  std::vector<Channel> channels;
+  bool operator==(const Manifest&) const = default;
+};
+
+// What is wrong with the manifest, one sentence each and at most 100. Empty if it is valid.
+std::vector<std::string> validate(const Manifest& manifest);
+std::vector<std::string> validate(const Terms& terms);
+// The same without the check on its packed size, which depends on the version of the compressor
+// and so must not decide anything on a replica.
+std::vector<std::string> validate_content(const Manifest& manifest);
+
+// Identifies the content, however it was packed.
+Digest manifest_digest(const Manifest& manifest);
+// What the catalogue shows of it, and all that it kept in format 1.
+Checksum manifest_checksum(const Manifest& manifest);
+
+// The form that travels and is stored: a version byte and the encoding, compressed.
+Bytes pack(const Manifest& manifest);
+// Empty if the bytes are damaged or unpack to more than kMaxManifestBytes. It does not validate.
+std::optional<Manifest> unpack(ByteView packed);
+
+// Sections "S1", "S2" and so on, with rows and seats numbered from 1, in the one tier "standard".
+// A `standing` above 0 adds the pool "floor".
+Manifest grid_manifest(uint32_t sections, uint32_t rows, uint32_t seats_per_row,
+                       uint32_t standing = 0, Money price = 5000);
+
+}  // namespace tessera::api

@@ -1,0 +1,162 @@
+// Which group has an event, and how operators change that. See docs/moves.md. These are among the
+// commands and results of command.h and result.h.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "tessera/base/bytes.h"
+#include "tessera/tickets/api/types.h"
+
+namespace tessera::api {
+
+// The scope of what is asked of a group itself. Group 0's is the catalogue's too.
+constexpr EventId group_scope(GroupId group) { return event_id(0, group); }
+constexpr bool is_group_scope(EventId scope) { return serial_of(scope) == 0; }
+// It answers for what a retired group has left behind.
+constexpr GroupId kHeir = 0;
+
+// It goes from each to the next by itself, from kRetiring on.
+enum class GroupState : uint8_t {
+  kOpen,
+  kDraining,  // It takes no events, and gives up those that are not pinned.
+  kRetiring,  // The same, and it closes once it has none.
+  kClosed,    // For good. It is telling its heir where its events went.
+  kRetired,   // Its machines are no longer needed.
+};
+std::string_view name_of(GroupState state);
+
+// Why a move was undone.
+enum class MoveProblem : uint8_t {
+  kNone,
+  kNoSuchGroup,
+  kUnreachable,
+  kNotOpen,
+  kBackup,
+  kClocks,
+  kTooFast,
+  kInterrupted,
+  kMismatch,
+};
+// A clause for a person.
+std::string_view meaning_of(MoveProblem problem);
+
+struct GroupNames {
+  GroupId group = 0;
+  std::vector<std::string> replicas;  // "HOST:PORT".
+  bool operator==(const GroupNames&) const = default;
+};
+
+// ---- Commands to an event, for operators. Each gives Placement. ----
+
+// Only starts the move, in place of any other. Naming the event's own group calls that off.
+struct MoveEvent {
+  GroupId to = 0;
+  // The balancer's. Nothing happens unless the event is there, at rest and not pinned.
+  std::optional<GroupId> only_from;
+};
+
+// Keeps the balancer off it, or lets it again.
+struct PinEvent {
+  bool pinned = true;
+};
+
+struct ReadPlacement {};
+
+// ---- Commands to a group_scope ----
+
+// For any caller. Gives Located.
+struct Locate {
+  std::vector<EventId> events;  // At most kMaxItemsPerPage.
+};
+
+// Gives GroupInfo.
+struct ReadGroup {
+  std::optional<uint64_t> arrivals_after;  // Absent: list none.
+};
+
+// Takes kOpen, kDraining or kRetiring. Gives Status::kOk.
+struct SetGroupState {
+  GroupState state = GroupState::kOpen;
+};
+
+// For this long the group keeps its copies of the events that leave it. Gives Status::kOk.
+struct KeepForBackup {
+  uint64_t backup = 0;
+  uint32_t for_ms = 0;  // 0 ends it.
+};
+
+// To group 0: for some seconds, place no new event in these. Gives Status::kOk.
+struct AvoidGroups {
+  std::vector<GroupId> groups;
+};
+
+// A step of a hand-over, which only replicas can make. Its result is not stored, since each may be
+// repeated. Gives StepTaken.
+struct MoveStep {
+  Uid pass;
+  Bytes step;
+  bool can_wait = false;  // The bulk of a copy, which a target without room may shed.
+};
+
+// ---- Results ----
+
+// What a group that does not have the event knows of it. It is never stored, and a client follows
+// it by itself.
+struct Elsewhere {
+  GroupId group = 0;
+  uint64_t epoch = 0;     // Of two reports on one event, that with the higher is the newer.
+  bool underway = false;  // That group may not have it yet.
+  bool operator==(const Elsewhere&) const = default;
+};
+
+struct Located {
+  GroupState state = GroupState::kOpen;
+  std::vector<Elsewhere> places;   // One for each event. A group names itself for its own.
+  std::vector<GroupNames> groups;  // Of the others among them.
+  bool operator==(const Located&) const = default;
+};
+
+struct Placement {
+  GroupId group = 0;
+  bool pinned = false;
+  std::optional<GroupId> bound_for;
+  MoveProblem problem = MoveProblem::kNone;  // With the last move that was asked for.
+  bool operator==(const Placement&) const = default;
+};
+
+// An event has come to a group. From then on its stamps are that group's, changed by `lead` and
+// `floor`.
+struct Arrival {
+  uint64_t number = 0;  // Counts the group's arrivals from 1.
+  EventId event = 0;
+  GroupId from = 0;
+  GroupId to = 0;
+  Position first = 0;  // As the event shows it. All of its earlier requests are before this.
+  Position lead = 0;   // Added to positions.
+  UnixMs floor = 0;    // The least time. It is when the event stopped at its source.
+  UnixMs began = 0;    // When the copy did.
+  UnixMs ended = 0;
+  uint64_t bytes = 0;  // 0 for an archived event that a retired group has left.
+  bool operator==(const Arrival&) const = default;
+};
+
+struct GroupInfo {
+  GroupState state = GroupState::kOpen;
+  uint64_t events = 0;  // That are not archived, with those on their way in or out.
+  uint64_t pinned = 0;
+  uint64_t moving = 0;                       // Those that it is copying to another.
+  MoveProblem problem = MoveProblem::kNone;  // With the last move from here that was given up.
+  uint64_t arrivals = 0;
+  std::vector<Arrival> page;  // Oldest first.
+  bool operator==(const GroupInfo&) const = default;
+};
+
+struct StepTaken {
+  bool arrived = false;  // The target has started the event.
+  // From a target, it never will under this attempt. From a source, the step did not apply.
+  MoveProblem problem = MoveProblem::kNone;
+  bool operator==(const StepTaken&) const = default;
+};
+
+}  // namespace tessera::api

@@ -1,0 +1,262 @@
+// Everything that the inventory can answer. A result travels as encode(Result), and its log
+// position and log time travel beside it. A write's result is stored until its event is archived,
+// so those are kept small.
+#pragma once
+
+#include <string>
+#include <variant>
+
+#include "tessera/base/checksum.h"
+#include "tessera/tickets/api/placement.h"
+#include "tessera/tickets/api/status.h"
+#include "tessera/tickets/api/types.h"
+
+namespace tessera::api {
+
+// A refusal, with Status::kConflict.
+struct Conflict {
+  static constexpr size_t kFirstFields = 1;
+  SeatRuns seats;  // Every named seat that stood in the way.
+  Revision revision = 0;
+  bool operator==(const Conflict&) const = default;
+};
+
+struct Held {
+  static constexpr size_t kFirstFields = 4;
+  HoldId hold;
+  Places places;
+  Money total = 0;
+  uint64_t expires_in_ms = 0;  // The deadline is the answer's log time plus this.
+  Revision revision = 0;       // The hold keeps its prices and hold times, and so does its order.
+  bool operator==(const Held&) const = default;
+};
+
+struct Extended {
+  uint64_t expires_in_ms = 0;  // As in Held.
+  bool operator==(const Extended&) const = default;
+};
+
+// What this request freed, which is nothing for a repeat.
+struct Refunded {
+  uint32_t places = 0;
+  Money amount = 0;
+  bool operator==(const Refunded&) const = default;
+};
+
+struct Purchased {
+  static constexpr size_t kFirstFields = 2;
+  OrderId order = 0;
+  Money total = 0;
+  Refunded refunded;  // Since the hold was first bought. Never all of it.
+  bool operator==(const Purchased&) const = default;
+};
+
+// A refusal, with Status::kOrderRefunded.
+struct OrderRefunded {
+  OrderId order = 0;
+  bool operator==(const OrderRefunded&) const = default;
+};
+
+struct Counts {
+  uint32_t free = 0;
+  uint32_t held = 0;
+  uint32_t sold = 0;
+  uint32_t blocked = 0;
+  bool operator==(const Counts&) const = default;
+};
+
+enum class SaleState : uint8_t { kOpen, kNotOpen, kClosed, kPaused };
+
+struct ChannelStock {
+  std::string name;
+  SaleState sale = SaleState::kOpen;
+  uint32_t free = 0;
+  bool operator==(const ChannelStock&) const = default;
+};
+
+// The lists follow the manifest's. Standing places count in `total`, `tiers` and `pools`. All but
+// `channels` is the general sale's view, in which a channel's free places are blocked.
+struct Availability {
+  static constexpr size_t kFirstFields = 5;
+  SaleState sale = SaleState::kOpen;
+  Counts total;
+  std::vector<Counts> sections;
+  std::vector<Counts> tiers;
+  std::vector<Counts> pools;
+  Revision revision = 0;
+  std::vector<ChannelStock> channels;  // By name.
+  bool operator==(const Availability&) const = default;
+};
+
+enum class SeatState : uint8_t { kFree, kHeld, kSold, kBlocked };
+
+struct SeatMap {
+  static constexpr size_t kFirstFields = 4;
+  Cursor cursor = 0;  // ReadChanges after this gives exactly what the map lacks.
+  uint32_t seat_count = 0;
+  Bytes states;  // Two bits a seat, lowest bits first.
+  std::vector<Counts> pools;
+  Revision revision = 0;
+  bool operator==(const SeatMap&) const = default;
+};
+// The seat must be below the map's count.
+inline SeatState state_of(const SeatMap& map, SeatNumber seat) {
+  return static_cast<SeatState>(map.states[seat / 4] >> (seat % 4 * 2) & 3);
+}
+
+struct PackedManifest {
+  static constexpr size_t kFirstFields = 1;
+  Bytes bytes;  // For unpack(). It has every amendment.
+  PastPrices past_prices;
+  bool operator==(const PackedManifest&) const = default;
+};
+
+struct HoldInfo {
+  static constexpr size_t kFirstFields = 5;
+  HoldId hold;
+  BuyerId buyer = 0;
+  Places places;
+  Money total = 0;
+  UnixMs deadline = 0;
+  Revision revision = 0;
+  bool operator==(const HoldInfo&) const = default;
+};
+
+struct Order {
+  static constexpr size_t kFirstFields = 9;
+  OrderId id = 0;
+  BuyerId buyer = 0;
+  std::string reference;
+  UnixMs time = 0;
+  Places places;  // As sold. Refunds change neither this nor the total.
+  Money total = 0;
+  Places refunded;
+  Money refunded_total = 0;
+  Bytes payload;
+  Revision revision = 0;
+  bool payload_erased = false;
+  bool operator==(const Order&) const = default;
+};
+
+// Both lists are newest first, and cut at kMaxItemsPerPage.
+struct BuyerInfo {
+  uint32_t places = 0;  // What counts against the limit.
+  std::vector<HoldInfo> holds;
+  std::vector<OrderId> orders;
+  bool operator==(const BuyerInfo&) const = default;
+};
+
+// Ascending. An empty page is the end.
+struct OrderPage {
+  std::vector<Order> orders;
+  bool operator==(const OrderPage&) const = default;
+};
+
+enum class ChangeKind : uint8_t {
+  kHeld,
+  kExtended,
+  kReleased,
+  kExpired,
+  kSold,
+  kRefunded,
+  kBlocked,
+  kUnblocked,
+  kPaused,
+  kResumed,
+  kRewound,  // The clocks were set back, and the deadlines of all live holds with them.
+  kAmended,  // The manifest has changed. It may have more places, which a map then lacks.
+  kErased,   // An order's payload.
+};
+
+// It names no buyer and no hold ID, so a feed can be shown to anyone. Unused fields are zero.
+struct Change {
+  ChangeKind kind = ChangeKind::kHeld;
+  UnixMs time = 0;
+  Places places;             // Those whose state changed.
+  uint64_t hold_number = 0;  // Ascends with the event's holds. For kHeld to kSold.
+  OrderId order = 0;         // For kSold and kRefunded.
+  UnixMs deadline = 0;       // For kHeld and kExtended.
+  uint64_t rewound_ms = 0;   // For kRewound.
+  Revision revision = 0;     // Its hold's or order's, the new one for kAmended, or else the newest.
+  bool operator==(const Change&) const = default;
+};
+
+struct ChangePage {
+  std::vector<Change> changes;
+  // The last change's cursor, and the others count up to it. With none, the one asked for.
+  Cursor next = 0;
+  bool operator==(const ChangePage&) const = default;
+};
+
+struct BlockedRun {
+  SeatRun seats;
+  std::string reason;
+  bool operator==(const BlockedRun&) const = default;
+};
+
+struct BlockedPool {
+  uint16_t pool = 0;
+  std::string reason;
+  bool operator==(const BlockedPool&) const = default;
+};
+
+// Ascending. A page without runs is the end.
+struct BlockPage {
+  static constexpr size_t kFirstFields = 1;
+  std::vector<BlockedRun> runs;
+  Revision revision = 0;
+  std::vector<BlockedPool> pools;  // All of them, on every page.
+  bool operator==(const BlockPage&) const = default;
+};
+
+struct Amended {
+  Revision revision = 0;  // As it was, if nothing changed.
+  uint32_t seats = 0;     // Added.
+  uint32_t standing = 0;
+  bool operator==(const Amended&) const = default;
+};
+
+// How many places a command named, and how many of those stay with their buyers for now.
+struct Covered {
+  uint32_t places = 0;
+  uint32_t taken = 0;
+  bool operator==(const Covered&) const = default;
+};
+
+struct EventEntry {
+  static constexpr size_t kFirstFields = 5;
+  EventId event = 0;
+  std::string name;
+  Checksum manifest;
+  uint64_t expected_demand = 0;
+  bool retired = false;
+  // From FindEvent: an archived event had the name that was asked for. A write that may be a retry
+  // must then not go by that name.
+  bool name_reused = false;
+  std::optional<GroupId> moved_to;  // It lags a moment behind a move.
+  [[nodiscard]] GroupId group() const { return moved_to.value_or(group_of(event)); }
+  bool operator==(const EventEntry&) const = default;
+};
+
+// Oldest first. An empty page is the end.
+struct EventPage {
+  std::vector<EventEntry> events;
+  bool operator==(const EventPage&) const = default;
+};
+
+// The order is the encoding, so new ones go last.
+using Result = std::variant<Status, Conflict, Held, Extended, Purchased, Refunded, Availability,
+                            SeatMap, PackedManifest, HoldInfo, Order, BuyerInfo, OrderPage,
+                            ChangePage, BlockPage, EventEntry, EventPage, OrderRefunded, Amended,
+                            Covered, Elsewhere, Located, Placement, GroupInfo, StepTaken>;
+
+// The oldest revision whose manifest has all the labels and prices for it.
+Revision revision_of(const Result& result);
+
+inline Status status_of(const Result& result) {
+  if (const auto* status = std::get_if<Status>(&result)) return *status;
+  if (std::holds_alternative<OrderRefunded>(result)) return Status::kOrderRefunded;
+  return std::holds_alternative<Conflict>(result) ? Status::kConflict : Status::kOk;
+}
+
+}  // namespace tessera::api

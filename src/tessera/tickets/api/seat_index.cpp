@@ -1,0 +1,113 @@
+#include "tessera/tickets/api/seat_index.h"
+
+#include <algorithm>
+
+#include "tessera/base/check.h"
+
+namespace tessera::api {
+namespace {
+
+template <class Item>
+std::optional<uint16_t> find_name(const std::vector<Item>& items, std::string_view name) {
+  for (size_t i = 0; i < items.size(); ++i) {
+    if (items[i].name == name) return i;
+  }
+  return std::nullopt;
+}
+
+// Shorter labels first, so that seats numbered 1, 2, ... 10, 11 need no sorting.
+auto rank_of(std::string_view seat) { return std::pair(seat.size(), seat); }
+
+uint32_t hash_of(std::string_view section, std::string_view row) {
+  const std::hash<std::string_view> hash;
+  return hash(section) * 31 + hash(row);
+}
+
+}  // namespace
+
+// Sorts the rows, then the seats within each row label: far fewer comparisons than one sort of all
+// the seats, which every command line would wait for.
+SeatIndex::SeatIndex(Manifest manifest, PastPrices past_prices)
+    : manifest_(std::move(manifest)), past_prices_(std::move(past_prices)) {
+  SeatNumber count = 0;
+  for (const Section& section : manifest_.sections) {
+    for (const Row& row : section.rows) {
+      rows_.push_back({count, &section, &row});
+      count += row.seats.size();
+      signposts_.resize((count + kSeatsPerSignpost - 1) / kSeatsPerSignpost, rows_.size() - 1);
+    }
+  }
+  const auto name_of = [](const RowStart& start) {
+    return SeatLabel{start.section->name, start.row->label, {}};
+  };
+  std::vector<RowStart> sorted = rows_;
+  std::ranges::sort(sorted, {}, name_of);
+
+  by_label_.reserve(count);
+  std::vector<std::pair<std::string_view, SeatNumber>> seats;
+  for (size_t i = 0; i < sorted.size(); ++i) {
+    SeatNumber number = sorted[i].first;
+    for (const std::string& seat : sorted[i].row->seats) seats.emplace_back(seat, number++);
+    if (i + 1 < sorted.size() && name_of(sorted[i + 1]) == name_of(sorted[i])) continue;
+    const auto rank = [](const auto& seat) { return rank_of(seat.first); };
+    if (!std::ranges::is_sorted(seats, {}, rank)) std::ranges::sort(seats, {}, rank);
+    const uint32_t begin = by_label_.size();
+    for (const auto& seat : seats) by_label_.push_back(seat.second);
+    named_rows_.push_back({hash_of(sorted[i].section->name, sorted[i].row->label), begin,
+                           static_cast<uint32_t>(by_label_.size())});
+    seats.clear();
+  }
+  named_rows_.shrink_to_fit();
+  std::ranges::sort(named_rows_, {}, &NamedRow::hash);
+}
+
+std::span<const SeatNumber> SeatIndex::seats_in(std::string_view section,
+                                                std::string_view row) const {
+  const uint32_t hash = hash_of(section, row);
+  for (auto named = std::ranges::lower_bound(named_rows_, hash, {}, &NamedRow::hash);
+       named != named_rows_.end() && named->hash == hash; ++named) {
+    const RowStart& start = row_of(by_label_[named->begin]);
+    if (start.section->name == section && start.row->label == row) {
+      return std::span(by_label_).subspan(named->begin, named->end - named->begin);
+    }
+  }
+  return {};
+}
+
+std::optional<SeatNumber> SeatIndex::find(const SeatLabel& label) const {
+  const std::span<const SeatNumber> seats = seats_in(label.section, label.row);
+  const auto rank = [&](SeatNumber seat) { return rank_of(label_of(seat).seat); };
+  const auto found = std::ranges::lower_bound(seats, rank_of(label.seat), {}, rank);
+  if (found == seats.end() || rank(*found) != rank_of(label.seat)) return std::nullopt;
+  return *found;
+}
+
+bool SeatIndex::has_row(std::string_view section, std::string_view row) const {
+  return !seats_in(section, row).empty();
+}
+
+std::optional<uint16_t> SeatIndex::find_section(std::string_view name) const {
+  return find_name(manifest_.sections, name);
+}
+
+std::optional<uint16_t> SeatIndex::find_tier(std::string_view name) const {
+  return find_name(manifest_.tiers, name);
+}
+
+std::optional<uint16_t> SeatIndex::find_pool(std::string_view name) const {
+  return find_name(manifest_.pools, name);
+}
+
+SeatLabel SeatIndex::label_of(SeatNumber seat) const {
+  const RowStart& start = row_of(seat);
+  return {start.section->name, start.row->label, start.row->seats[seat - start.first]};
+}
+
+const SeatIndex::RowStart& SeatIndex::row_of(SeatNumber seat) const {
+  TESSERA_CHECK(seat < seat_count());
+  size_t row = signposts_[seat / kSeatsPerSignpost];
+  while (row + 1 < rows_.size() && rows_[row + 1].first <= seat) ++row;
+  return rows_[row];
+}
+
+}  // namespace tessera::api

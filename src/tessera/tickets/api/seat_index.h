@@ -1,0 +1,75 @@
+#pragma once
+
+#include "tessera/tickets/api/manifest.h"
+
+namespace tessera::api {
+
+struct SeatLabel {
+  std::string_view section;
+  std::string_view row;
+  std::string_view seat;
+  auto operator<=>(const SeatLabel&) const = default;
+};
+
+// Turns labels into seat numbers and back, on the caller's side. Seats keep their numbers, so one
+// ReadManifest serves until a result has a later revision. Safe to share between threads.
+class SeatIndex {
+ public:
+  // The manifest must be valid.
+  explicit SeatIndex(Manifest manifest, PastPrices past_prices = {});
+  // A copy's views would point into the original.
+  SeatIndex(const SeatIndex&) = delete;
+  SeatIndex& operator=(const SeatIndex&) = delete;
+  SeatIndex(SeatIndex&&) = default;
+  SeatIndex& operator=(SeatIndex&&) = default;
+  ~SeatIndex() = default;
+
+  [[nodiscard]] const Manifest& manifest() const { return manifest_; }
+  [[nodiscard]] Revision revision() const { return past_prices_.size(); }
+  // The revision must be at most this index's, and must have had the tier.
+  [[nodiscard]] Money price_of(uint16_t tier, Revision at) const {
+    return at == revision() ? manifest_.tiers.at(tier).price : past_prices_.at(at).at(tier);
+  }
+  [[nodiscard]] uint32_t seat_count() const { return by_label_.size(); }
+
+  [[nodiscard]] std::optional<SeatNumber> find(const SeatLabel& label) const;
+  [[nodiscard]] bool has_row(std::string_view section, std::string_view row) const;
+  [[nodiscard]] std::optional<uint16_t> find_section(std::string_view name) const;
+  [[nodiscard]] std::optional<uint16_t> find_tier(std::string_view name) const;
+  [[nodiscard]] std::optional<uint16_t> find_pool(std::string_view name) const;
+
+  // These need a seat below seat_count(). The views last as long as the index.
+  [[nodiscard]] SeatLabel label_of(SeatNumber seat) const;
+  [[nodiscard]] const Tier& tier_of(SeatNumber seat) const {
+    return manifest_.tiers[tier_number_of(seat)];
+  }
+  [[nodiscard]] uint16_t tier_number_of(SeatNumber seat) const { return row_of(seat).row->tier; }
+
+ private:
+  struct RowStart {
+    SeatNumber first;
+    const Section* section;
+    const Row* row;
+  };
+  // The seats of all the rows with one name, as a part of `by_label_`.
+  struct NamedRow {
+    uint32_t hash;
+    uint32_t begin;
+    uint32_t end;
+  };
+  // A gateway has too many venues for its cache, so a lookup costs what it touches.
+  static constexpr SeatNumber kSeatsPerSignpost = 16;
+
+  [[nodiscard]] std::span<const SeatNumber> seats_in(std::string_view section,
+                                                     std::string_view row) const;
+  [[nodiscard]] const RowStart& row_of(SeatNumber seat) const;
+
+  Manifest manifest_;
+  PastPrices past_prices_;
+  std::vector<RowStart> rows_;
+  std::vector<uint32_t> signposts_;  // The row of every so many seats.
+  std::vector<SeatNumber> by_label_;
+  std::vector<NamedRow> named_rows_;  // By hash.
+};
+
+}  // namespace tessera::api

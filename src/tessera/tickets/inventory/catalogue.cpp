@@ -1,0 +1,199 @@
+#include "tessera/tickets/inventory/catalogue.h"
+
+#include <algorithm>
+
+#include "tessera/tickets/inventory/tables.h"
+
+namespace tessera::inventory {
+
+using api::Result;
+using api::Status;
+
+// Longer than a client goes by one look at the groups.
+constexpr uint64_t kAvoidMs = 10'000;
+
+Catalogue::Catalogue(store::Store& store) : store_(store) {
+  if (const std::optional<Bytes> saved = store.view()->get(store::Key::global(kPlacingTable))) {
+    Reader reader(*saved);
+    groups_ = read_stored<Groups>(reader, "the catalogue's groups");
+  }
+  store.view()->scan(store::Key::global(kCatalogueTable), {}, [&](ByteView /*id*/, ByteView value) {
+    Reader reader(value);
+    Entry entry;
+    boost::pfr::for_each_field(entry, [&](auto& field) {
+      expect_intact(reader.done() || reader.get(field), "the catalogue");
+    });
+    add(std::move(entry));
+    return true;
+  });
+}
+
+void Catalogue::count(const Entry& entry, int times) {
+  if (entry.retired) return;
+  if (loads_.size() <= entry.group()) loads_.resize(entry.group() + 1);
+  loads_[entry.group()].demand += static_cast<__int128_t>(entry.expected_demand) * times;
+  loads_[entry.group()].events += times;
+}
+
+void Catalogue::add(Entry entry) {
+  count(entry, 1);
+  by_name_[entry.name].push_back(entries_.size());
+  for (const std::string& name : entry.former_names) by_name_[name].push_back(entries_.size());
+  entries_.push_back(std::move(entry));
+}
+
+const Catalogue::Entry* Catalogue::bearer_of(const std::string& name) const {
+  const auto known = by_name_.find(name);
+  if (known == by_name_.end()) return nullptr;
+  return &entries_[std::ranges::max(
+      known->second, {}, [&](size_t at) { return std::pair(!entries_[at].retired, at); })];
+}
+
+Catalogue::Entry* Catalogue::find(api::EventId event) {
+  const auto entry = std::ranges::lower_bound(entries_, event, {}, &Entry::event);
+  return entry == entries_.end() || entry->event != event ? nullptr : &*entry;
+}
+
+void Catalogue::save(const Entry& entry) {
+  store_.put(store::Key::global(kCatalogueTable).add(entry.event), encode(entry));
+}
+
+void Catalogue::save_groups() { store_.put(store::Key::global(kPlacingTable), encode(groups_)); }
+
+void Catalogue::note_home(api::EventId event, GroupId group, uint64_t epoch) {
+  Entry* entry = find(event);
+  if (entry == nullptr || entry->epoch >= epoch) return;
+  count(*entry, -1);
+  entry->moved_to = group == api::group_of(event) ? std::nullopt : std::optional(group);
+  entry->epoch = epoch;
+  count(*entry, 1);
+  save(*entry);
+}
+
+void Catalogue::avoid(std::vector<GroupId> groups, UnixMs now) {
+  groups_.avoided = std::move(groups);
+  groups_.avoided_at = now;
+  save_groups();
+}
+
+void Catalogue::close(GroupId group) {
+  if (!is_closed(group)) groups_.closed.push_back(group);
+  save_groups();
+}
+
+std::vector<api::EventId> Catalogue::created_in(GroupId group) const {
+  std::vector<api::EventId> events;
+  for (const Entry& entry : entries_) {
+    if (!entry.retired && api::group_of(entry.event) == group) events.push_back(entry.event);
+  }
+  return events;
+}
+
+bool Catalogue::takes_events(GroupId group, UnixMs now) const {
+  const bool avoided =
+      now - groups_.avoided_at < kAvoidMs && std::ranges::count(groups_.avoided, group) > 0;
+  return !avoided && !is_closed(group);
+}
+
+// If no group takes events, one that is only avoided does.
+GroupId Catalogue::place(const api::ReserveEvent& command, UnixMs now) const {
+  const auto rank_of = [&](GroupId group) -> std::tuple<int, __uint128_t, __uint128_t> {
+    const Load load = group < loads_.size() ? loads_[group] : Load{};
+    const int unfit = takes_events(group, now) ? 0 : is_closed(group) ? 2 : 1;
+    if (command.expected_demand == 0) return {unfit, load.events, load.demand};
+    return {unfit, load.demand, load.events};
+  };
+  GroupId best = 0;
+  for (GroupId group = 1; group < command.group_count; ++group) {
+    if (rank_of(group) < rank_of(best)) best = group;
+  }
+  return best;
+}
+
+Result Catalogue::reserve(const api::ReserveEvent& command, uint8_t format, uint64_t serial,
+                          UnixMs now) {
+  if (command.name.empty() || command.name.size() > api::kMaxNameBytes ||
+      command.group.value_or(0) >= command.group_count) {
+    return Status::kInvalid;
+  }
+  if (const Entry* known = bearer_of(command.name);
+      known != nullptr && (!known->retired || format == 1)) {
+    const Entry& entry = *known;
+    // Where either has no digest, CreateEvent still compares the manifests' own.
+    const bool have_digests = entry.digest != Digest{} && command.digest != Digest{};
+    if (entry.manifest != command.manifest || (have_digests && entry.digest != command.digest)) {
+      return Status::kNameTaken;
+    }
+    const bool as_asked =
+        (!command.group || *command.group == api::group_of(entry.event) ||
+         *command.group == entry.group()) &&
+        (command.expected_demand == 0 || command.expected_demand == entry.expected_demand);
+    if (!as_asked && format > 1) return Status::kPlacedOtherwise;
+    return entry.shown();
+  }
+  if (command.group && !takes_events(*command.group, now)) return Status::kGroupClosed;
+  const GroupId group = command.group ? *command.group : place(command, now);
+  add({.event = api::event_id(std::max(serial, api::serial_of(newest())) + 1, group),
+       .name = command.name,
+       .manifest = command.manifest,
+       .expected_demand = command.expected_demand,
+       .digest = command.digest});
+  save(entries_.back());
+  return entries_.back().shown();
+}
+
+Result Catalogue::run(const api::RetireEvent& command) {
+  Entry* entry = find(command.event);
+  if (entry == nullptr) return Status::kUnknownEvent;
+  if (entry->retired) return Status::kOk;
+  count(*entry, -1);
+  entry->retired = true;
+  save(*entry);
+  return Status::kOk;
+}
+
+Result Catalogue::run(const api::AmendEntry& command) {
+  if (command.name && (command.name->empty() || command.name->size() > api::kMaxNameBytes))
+    return Status::kInvalid;
+  Entry* entry = find(command.event);
+  if (entry == nullptr) return Status::kUnknownEvent;
+  if (entry->retired) return Status::kEventArchived;
+  if (command.name && *command.name != entry->name) {
+    const Entry* bearer = bearer_of(*command.name);
+    if (bearer != entry) {
+      if (bearer != nullptr && !bearer->retired) return Status::kNameTaken;
+      if (entry->former_names.size() + 1 == api::kMaxNames) return Status::kTooMany;
+      by_name_[*command.name].push_back(entry - entries_.data());
+    }
+    std::erase(entry->former_names, *command.name);
+    entry->former_names.push_back(std::exchange(entry->name, *command.name));
+  }
+  count(*entry, -1);
+  entry->expected_demand = command.expected_demand.value_or(entry->expected_demand);
+  count(*entry, 1);
+  save(*entry);
+  return entry->shown();
+}
+
+Result Catalogue::run(const api::FindEvent& command) const {
+  const Entry* bearer = bearer_of(command.name);
+  if (bearer == nullptr) return Status::kUnknownEvent;
+  api::EventEntry shown = bearer->shown();
+  shown.name_reused = by_name_.at(command.name).size() > 1;
+  return shown;
+}
+
+Result Catalogue::run(const api::ListEvents& command) const {
+  if (command.limit == 0) return Status::kInvalid;
+  const auto first = std::partition_point(
+      entries_.begin(), entries_.end(), [&](const auto& at) { return at.event <= command.after; });
+  const auto count =
+      std::min<ptrdiff_t>({command.limit, api::kMaxItemsPerPage, entries_.end() - first});
+  api::EventPage page;
+  for (const Entry& entry : std::span(first, count)) page.events.push_back(entry.shown());
+  return page;
+}
+
+Checksum Catalogue::digest() const { return checksum_of(encode(entries_, groups_)); }
+
+}  // namespace tessera::inventory

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "tessera/tickets/api/command.h"
+#include "tessera/tickets/api/result.h"
+#include "tessera/tickets/store/store.h"
+
+namespace tessera::inventory {
+
+// Every event's name and group. It is empty except in group 0. A write goes to the store at once.
+class Catalogue {
+ public:
+  // Loads what the store holds.
+  explicit Catalogue(store::Store& store);
+
+  // `serial` is where a restore has made the events' serial numbers go on from, or 0.
+  api::Result reserve(const api::ReserveEvent& command, uint8_t format, uint64_t serial,
+                      UnixMs now);
+  api::Result run(const api::RetireEvent& command);
+  api::Result run(const api::AmendEntry& command);
+  [[nodiscard]] api::Result run(const api::FindEvent& command) const;
+  [[nodiscard]] api::Result run(const api::ListEvents& command) const;
+
+  // Where the event has moved, unless a later epoch is known.
+  void note_home(api::EventId event, GroupId group, uint64_t epoch);
+  // New events go elsewhere: for some seconds, and for good.
+  void avoid(std::vector<GroupId> groups, UnixMs now);
+  void close(GroupId group);
+  [[nodiscard]] bool is_closed(GroupId group) const {
+    return std::ranges::count(groups_.closed, group) > 0;
+  }
+  // Those that are not retired, and whose IDs name the group.
+  [[nodiscard]] std::vector<api::EventId> created_in(GroupId group) const;
+
+  [[nodiscard]] Checksum digest() const;
+  // 0 if there is none.
+  [[nodiscard]] api::EventId newest() const { return entries_.empty() ? 0 : entries_.back().event; }
+
+ private:
+  // As it is stored. Format 1 ends after `retired`.
+  struct Entry {
+    api::EventId event = 0;
+    std::string name;
+    Checksum manifest;
+    uint64_t expected_demand = 0;
+    bool retired = false;
+    Digest digest;
+    std::vector<std::string> former_names;
+    std::optional<GroupId> moved_to;
+    uint64_t epoch = 0;  // Of that move.
+
+    [[nodiscard]] GroupId group() const { return moved_to.value_or(api::group_of(event)); }
+
+    [[nodiscard]] api::EventEntry shown() const {
+      return {event, name, manifest, expected_demand, retired, false, moved_to};
+    }
+  };
+  struct Load {
+    __uint128_t demand = 0;  // No sum of forecasts can overflow it.
+    uint64_t events = 0;
+  };
+
+  struct Groups {
+    using Growable = void;
+    std::vector<GroupId> closed;
+    std::vector<GroupId> avoided;
+    UnixMs avoided_at = 0;
+  };
+
+  [[nodiscard]] bool takes_events(GroupId group, UnixMs now) const;
+  [[nodiscard]] GroupId place(const api::ReserveEvent& command, UnixMs now) const;
+  // Adds the entry to its group's load, or for -1 takes it off.
+  void count(const Entry& entry, int times);
+  void save_groups();
+  // The event that is not retired, or else the newest. Null if none has had the name.
+  [[nodiscard]] const Entry* bearer_of(const std::string& name) const;
+  Entry* find(api::EventId event);
+  void add(Entry entry);
+  void save(const Entry& entry);
+
+  store::Store& store_;
+  std::vector<Entry> entries_;                                     // In the order of their IDs.
+  absl::flat_hash_map<std::string, std::vector<size_t>> by_name_;  // All that have had it.
+  std::vector<Load> loads_;  // By group. Those past the end have none.
+  Groups groups_;
+};
+
+}  // namespace tessera::inventory

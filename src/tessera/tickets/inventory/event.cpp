@@ -1,0 +1,163 @@
+#include "tessera/tickets/inventory/event.h"
+
+#include <mutex>
+
+namespace tessera::inventory {
+namespace {
+
+// An image is taken once the journal has grown by this many times the image's weight. That bounds
+// both the share of the work that images take and the replay after a restart.
+constexpr uint64_t kChangesPerImageWeight = 6;
+constexpr uint64_t kChangesPerImageCheck = 512;
+// Enough for a typical hold or order, so that the buffer seldom has to move.
+constexpr size_t kImageBytesPerWeight = 64;
+
+}  // namespace
+
+Event::Event(store::Store& store, api::EventId id, std::shared_ptr<const Layout> layout)
+    : id_(id),
+      store_(store),
+      state_(layout),
+      journal_(store, id),
+      venue_(std::make_unique<Venue>(Venue{std::move(layout)})) {}
+
+void Event::create() {
+  store_.put(store::Key::of_event(id_, kManifestTable), venue_->first_layout->packed);
+  state_.begin_channels();
+  save_image();
+}
+
+void Event::load(const store::View& view) {
+  if (const std::optional<Bytes> leaps = view.get(store::Key::of_event(id_, kLeapsTable))) {
+    Reader reader(*leaps);
+    numbering_ = Numbering(read_stored<std::vector<Numbering::Leap>>(reader, "an event's leaps"));
+  }
+  // Places that are there before their time are in nobody's way, since a replay decides nothing.
+  view.scan(store::Key::of_event(id_, kAdditionsTable), {},
+            [&](ByteView /*count*/, ByteView added) {
+              venue_->additions.push_back(copy_of(added));
+              return true;
+            });
+  if (!venue_->additions.empty())
+    state_.grow(std::make_shared<const Layout>(manifest()(), ByteView()));
+  const Bytes image = get_stored(view, store::Key::of_event(id_, kImageTable), "a lost image");
+  Reader reader(image);
+  journal_.restore(reader);
+  state_.read_image(reader);
+  image_cursor_ = journal_.cursor();
+  journal_.replay(view, [&](UnixMs time, const record::Record& record) {
+    std::visit([&](const auto& change) { state_.apply(time, change); }, record);
+    return true;
+  });
+}
+
+std::function<api::Manifest()> Event::manifest() const {
+  return [layout = venue_->first_layout, additions = venue_->additions, revision = state_.newest(),
+          channels = state_.channels().describe(state_.stock(), state_.layout().seat_count)] {
+    api::Manifest manifest = api::unpack(layout->packed).value_or(api::Manifest{});
+    for (const Bytes& addition : additions) {
+      Reader reader(addition);
+      extend(manifest, read_stored<api::Addition>(reader, "added places"));
+    }
+    for (size_t tier = 0; tier < revision.prices.size(); ++tier)
+      manifest.tiers[tier].price = revision.prices[tier];
+    manifest.terms = revision.terms;
+    manifest.channels = channels;
+    return manifest;
+  };
+}
+
+struct Event::Packing {
+  api::Revision revision = 0;
+  std::function<api::Manifest()> manifest;
+  std::once_flag done;
+  Bytes packed;
+};
+
+std::function<const Bytes&()> Event::packed_manifest() const {
+  if (!venue_->packing || venue_->packing->revision != state_.revision()) {
+    venue_->packing = std::make_shared<Packing>();
+    venue_->packing->revision = state_.revision();
+    venue_->packing->manifest = manifest();
+  }
+  return [packing = venue_->packing]() -> const Bytes& {
+    std::call_once(packing->done,
+                   [&] { packing->packed = pack(std::exchange(packing->manifest, {})()); });
+    return packing->packed;
+  };
+}
+
+bool Event::has_room_for(const api::Addition& addition) const {
+  size_t bytes = venue_->first_layout->packed.size() + encode(addition).size();
+  for (const Bytes& earlier : venue_->additions) bytes += earlier.size();
+  return bytes <= api::kMaxGrownManifestBytes;
+}
+
+void Event::grow(const api::Addition& addition, const api::Manifest& manifest) {
+  venue_->additions.push_back(encode(addition));
+  store_.put(store::Key::of_event(id_, kAdditionsTable).add(venue_->additions.size()),
+             venue_->additions.back());
+  state_.grow(std::make_shared<const Layout>(manifest, ByteView()));
+}
+
+void Event::show_withheld(UnixMs time, const api::Places& freed, ChannelId origin) {
+  const Stock& stock = state_.stock();
+  api::Places withheld{Stock::where(
+      freed.seats, [&](api::SeatNumber seat) { return !stock.is_free(seat, kGeneralSale); })};
+  if (freed.standing.count > 0 && !stock.is_on_show(freed.standing.pool, origin))
+    withheld.standing = freed.standing;
+  if (count_of(withheld) > 0) commit(time, record::Shown{std::move(withheld), true});
+}
+
+void Event::leap(UnixMs now) {
+  numbering_.leap({state_.holds().issued(), state_.orders().count(), journal_.cursor()}, now);
+  store_.put(store::Key::of_event(id_, kLeapsTable), encode(numbering_.leaps()));
+}
+
+Checksum Event::digest_of_seats() const {
+  return checksum_of(
+      encode(id_, venue_->first_layout->digest, journal_.cursor(), state_.stock().totals()),
+      checksum_of(state_.stock().states()).value);
+}
+
+Checksum Event::digest() const {
+  // The stock follows from the image. It is here so that a wrong derivation shows.
+  Bytes bytes = encode(digest_of_seats(), numbering_.leaps(), venue_->additions);
+  Writer writer(bytes);
+  state_.write_image(writer);
+  return checksum_of(bytes);
+}
+
+bool Event::expire_one(UnixMs now) {
+  const Slot slot = state_.holds().next_due();
+  if (slot == kNoSlot) return false;
+  const Hold& hold = state_.holds()[slot];
+  if (hold.deadline > now) return false;
+  commit_freeing(hold.deadline, record::Expired{hold.number, hold.places}, hold.number);
+  return true;
+}
+
+std::optional<UnixMs> Event::next_expiry(UnixMs now) const {
+  const Slot slot = state_.holds().next_due();
+  if (slot == kNoSlot) return std::nullopt;
+  return std::min(state_.holds()[slot].deadline, now + state_.newest().terms.hold_ms);
+}
+
+void Event::consider_image() {
+  next_image_check_ = journal_.cursor() + kChangesPerImageCheck;
+  const uint64_t weight = state_.image_weight() + journal_.page_count();
+  const uint64_t due = kChangesPerImageCheck + kChangesPerImageWeight * weight;
+  if (journal_.cursor() - image_cursor_ >= due) save_image();
+}
+
+void Event::save_image() {
+  Bytes image;
+  image.reserve(state_.image_weight() * kImageBytesPerWeight);
+  Writer writer(image);
+  journal_.cut(writer);
+  state_.write_image(writer);
+  store_.put(store::Key::of_event(id_, kImageTable), image);
+  image_cursor_ = journal_.cursor();
+}
+
+}  // namespace tessera::inventory

@@ -1,0 +1,109 @@
+#pragma once
+
+#include "tessera/tickets/api/addition.h"
+#include "tessera/tickets/inventory/event_state.h"
+#include "tessera/tickets/inventory/hold_cipher.h"
+#include "tessera/tickets/inventory/journal.h"
+#include "tessera/tickets/inventory/numbering.h"
+
+namespace tessera::inventory {
+
+// An event's state, and its copy in the store: the manifest and what was added to it, an occasional
+// image, and the journal. Saving happens as the sale goes, so a checkpoint only has to flush the
+// journal's last page.
+class Event {
+ public:
+  // Fresh. Follow with create or load.
+  Event(store::Store& store, api::EventId id, std::shared_ptr<const Layout> layout);
+  void create();
+  void load(const store::View& view);
+
+  [[nodiscard]] api::EventId id() const { return id_; }
+  [[nodiscard]] const EventState& state() const { return state_; }
+  [[nodiscard]] const Journal& journal() const { return journal_; }
+  [[nodiscard]] store::Store& store() const { return store_; }
+  [[nodiscard]] Checksum digest() const;
+  [[nodiscard]] Checksum digest_of_seats() const;
+  // Between what callers see and what the state counts. An ID that was leapt over gives 0.
+  [[nodiscard]] const Numbering& numbering() const { return numbering_; }
+  [[nodiscard]] HoldNumber hold_of(api::HoldId hold, const HoldCipher& cipher) const {
+    return numbering_.count_of(Numbering::kHolds, cipher.number_of(id_, hold));
+  }
+  [[nodiscard]] api::HoldId id_of(HoldNumber hold, const HoldCipher& cipher) const {
+    return cipher.id_of(id_, numbering_.number_of(Numbering::kHolds, hold));
+  }
+  // The same, but faster for holds that come in turn.
+  [[nodiscard]] api::HoldId new_id_of(HoldNumber hold, const HoldCipher& cipher) {
+    return cipher.id_of(id_, numbering_.number_of(Numbering::kHolds, hold), upcoming_ids_);
+  }
+  // 0 unless the event has the order.
+  [[nodiscard]] OrderNumber order_of(api::OrderId order) const {
+    const uint64_t count = numbering_.count_of(Numbering::kOrders, order);
+    return state_.orders().has(count) ? count : 0;
+  }
+  [[nodiscard]] api::OrderId id_of(OrderNumber order) const {
+    return numbering_.number_of(Numbering::kOrders, order);
+  }
+  // From here on it gives out none of the numbers that a restore may have lost.
+  void leap(UnixMs now);
+
+  // The only way to change the event's state.
+  template <class Record>
+  void commit(UnixMs time, const Record& record) {
+    state_.apply(time, record);
+    journal_.append(time, record);
+    if (journal_.cursor() >= next_image_check_) consider_image();
+  }
+  // For a record that frees places of the hold or of its order. It also tells the feed of those
+  // that do not go back to the general sale.
+  template <class Record>
+  void commit_freeing(UnixMs time, const Record& record, HoldNumber hold) {
+    if (!state_.stock().has_homes()) return commit(time, record);
+    const ChannelId origin = state_.channels().origin_of(hold);
+    commit(time, record);
+    show_withheld(time, record.places, origin);
+  }
+  void flush() { journal_.flush(); }
+  // The store then has all of it, and a load has nothing to replay.
+  void save_image();
+
+  // What it was created with.
+  [[nodiscard]] const Layout& first_layout() const { return *venue_->first_layout; }
+  // Gives the manifest as it is now. That takes milliseconds, and any thread may do it later.
+  [[nodiscard]] std::function<api::Manifest()> manifest() const;
+  // The same, packed. The work is done once for each revision.
+  [[nodiscard]] std::function<const Bytes&()> packed_manifest() const;
+  [[nodiscard]] size_t additions() const { return venue_->additions.size(); }
+  [[nodiscard]] bool has_room_for(const api::Addition& addition) const;
+  // `manifest` has the addition already. A record of the new revision must follow.
+  void grow(const api::Addition& addition, const api::Manifest& manifest);
+
+  // Expires the hold that is due first. False if none is due.
+  bool expire_one(UnixMs now);
+  // No hold falls due before this, even one that is made or extended later. Nothing if none is
+  // live.
+  [[nodiscard]] std::optional<UnixMs> next_expiry(UnixMs now) const;
+
+ private:
+  void show_withheld(UnixMs time, const api::Places& freed, ChannelId origin);
+  void consider_image();
+
+  api::EventId id_;
+  store::Store& store_;
+  api::Cursor image_cursor_ = 0;
+  api::Cursor next_image_check_ = 0;
+  EventState state_;
+  Journal journal_;
+  Numbering numbering_;
+  HoldCipher::Upcoming upcoming_ids_;
+  struct Packing;
+  // Apart, since every request loads all of the above into the cache.
+  struct Venue {
+    std::shared_ptr<const Layout> first_layout;
+    std::vector<Bytes> additions;  // Encoded.
+    std::shared_ptr<Packing> packing;
+  };
+  std::unique_ptr<Venue> venue_;
+};
+
+}  // namespace tessera::inventory

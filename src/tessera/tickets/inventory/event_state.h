@@ -1,0 +1,114 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "tessera/base/codec.h"
+#include "tessera/tickets/inventory/buyers.h"
+#include "tessera/tickets/inventory/channels.h"
+#include "tessera/tickets/inventory/orders.h"
+#include "tessera/tickets/inventory/record.h"
+#include "tessera/tickets/inventory/stock.h"
+
+namespace tessera::inventory {
+
+// One event's state in memory. Only records change it, so a replay cannot differ from the sale.
+class EventState {
+ public:
+  // Keyed by each run's first seat.
+  using Blocks = absl::btree_map<api::SeatNumber, api::BlockedRun>;
+
+  explicit EventState(std::shared_ptr<const Layout> layout);
+
+  [[nodiscard]] const Layout& layout() const { return *layout_; }
+  [[nodiscard]] const Stock& stock() const { return stock_; }
+  [[nodiscard]] const Holds& holds() const { return holds_; }
+  [[nodiscard]] const Orders& orders() const { return orders_; }
+  [[nodiscard]] const Blocks& blocks() const { return seldom_->blocks; }
+  [[nodiscard]] bool paused() const { return paused_; }
+  [[nodiscard]] const Channels& channels() const { return seldom_->channels; }
+  [[nodiscard]] const auto& blocked_pools() const { return seldom_->blocked_pools; }
+  [[nodiscard]] const auto& erased() const { return seldom_->erased; }
+  // Where the standing places of a hold, or of its order, go back to.
+  [[nodiscard]] ChannelId origin_of(HoldNumber hold) const {
+    return stock_.has_homes() ? channels().origin_of(hold) : kGeneralSale;
+  }
+  // A time of 0 stands for the event's own.
+  [[nodiscard]] api::SaleState sale_at(UnixMs time, UnixMs opens_at = 0,
+                                       UnixMs closes_at = 0) const;
+  [[nodiscard]] const Buyers& buyers() const { return buyers_; }
+
+  [[nodiscard]] const std::shared_ptr<const Revisions>& revisions() const {
+    return seldom_->revisions;
+  }
+  [[nodiscard]] api::Revision revision() const { return revision_; }
+  [[nodiscard]] const Revision& newest() const { return *newest_; }
+  [[nodiscard]] api::Revision revision_of(HoldNumber hold) const {
+    return hold > newest_->holds_before ? revision_
+                                        : inventory::revision_of(hold, *seldom_->revisions);
+  }
+  // What the hold was granted on.
+  [[nodiscard]] const Revision& terms_of(HoldNumber hold) const {
+    return hold > newest_->holds_before ? *newest_ : (*seldom_->revisions)[revision_of(hold)];
+  }
+  [[nodiscard]] api::Money price_of(const api::Places& places, HoldNumber hold) const {
+    return layout_->price_of(places, terms_of(hold));
+  }
+
+  // No record stands for these two, so they come before any that depends on them.
+  void begin_channels();
+  void grow(std::shared_ptr<const Layout> layout);
+
+  void apply(UnixMs time, const record::Held& held);
+  void apply(UnixMs time, const record::Extended& extended);
+  void apply(UnixMs time, const record::Released& released);
+  void apply(UnixMs time, const record::Expired& expired);
+  void apply(UnixMs time, const record::Sold& sold);
+  void apply(UnixMs time, const record::Refunded& refunded);
+  void apply(UnixMs time, const record::Blocked& blocked);
+  void apply(UnixMs time, const record::Unblocked& unblocked);
+  void apply(UnixMs time, const record::Paused& paused);
+  void apply(UnixMs time, const record::Rewound& rewound);
+  void apply(UnixMs /*time*/, const record::Shown& /*shown*/) {}
+  void apply(UnixMs time, const record::Reblocked& reblocked);
+  void apply(UnixMs time, const record::Amended& amended);
+  void apply(UnixMs time, const record::SetAside& set_aside);
+  void apply(UnixMs time, const record::Opened& opened);
+  void apply(UnixMs time, const record::Erased& erased);
+
+  // An image is the holds, orders, blocks, revisions and channels; the rest follows from them.
+  // Equal states give equal bytes.
+  void write_image(Writer& image) const;
+  // Into a fresh state.
+  void read_image(Reader& image);
+  // About what an image costs, counted in holds.
+  [[nodiscard]] size_t image_weight() const;
+
+ private:
+  Slot add_hold(const record::Held& held, UnixMs deadline);
+  [[nodiscard]] Slot live_slot(HoldNumber number) const;
+  void end_hold(Slot slot, Fate fate, Buyer& buyer);
+  void free_hold(Slot slot, Fate fate);
+
+  void set_revisions(std::shared_ptr<const Revisions> revisions);
+  void revise(const api::Terms& terms, std::vector<api::Money> prices);
+
+  bool paused_ = false;
+  api::Revision revision_ = 0;
+  const Revision* newest_ = nullptr;
+  std::shared_ptr<const Layout> layout_;
+  Stock stock_;
+  Buyers buyers_;
+  Holds holds_;
+  Orders orders_;
+  // Apart, since every request loads all of the above into the cache.
+  struct Seldom {
+    Channels channels;
+    Blocks blocks;
+    absl::btree_map<uint16_t, std::string> blocked_pools;  // With their reasons.
+    absl::btree_set<OrderNumber> erased;
+    std::shared_ptr<const Revisions> revisions;
+  };
+  std::unique_ptr<Seldom> seldom_ = std::make_unique<Seldom>();
+};
+
+}  // namespace tessera::inventory

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "tessera/tickets/inventory/layout.h"
+#include "tessera/tickets/inventory/mask_tree.h"
+
+namespace tessera::inventory {
+
+// Which seats are free, indexed so that a search costs the same however many have gone.
+//
+// A stretch is a maximal run of free, adjoining seats. Each strip has a mask of the lengths of the
+// stretches that start in it, and trees over those masks find the first strip with a useful length.
+class FreeSeats {
+ public:
+  struct Filter {
+    std::optional<uint16_t> section;
+    std::optional<uint16_t> tier;
+  };
+
+  // All start free, or none. The layout must outlive this.
+  FreeSeats(const Layout& layout, bool free);
+
+  // Takes the piece's seats if they are free, and frees them if they are taken.
+  void flip(uint32_t strip, api::SeatRun piece);
+
+  [[nodiscard]] uint32_t count() const { return count_; }
+  // Whether any seat passes the filter, free or not.
+  [[nodiscard]] bool has_seats(Filter filter) const;
+  // The first seat of the best `count` that adjoin. `count` is from 1 to api::kMaxParty.
+  [[nodiscard]] std::optional<api::SeatNumber> best(uint32_t count, Filter filter) const;
+  // The lowest-numbered free seats: `count` of them, or all if there are fewer.
+  [[nodiscard]] api::SeatRuns lowest(uint32_t count, Filter filter) const;
+
+  // For Lookahead: the search of best() without a filter. It ends with a seat near the best.
+  [[nodiscard]] MaskTree::Descent start_search(uint32_t count) const;
+  std::optional<api::SeatNumber> step_search(MaskTree::Descent& search) const;
+  void prefetch_flip(uint32_t strip) const;
+
+ private:
+  // The strips that pass a filter, as places in one of the trees.
+  struct Range {
+    bool by_tier;
+    uint32_t begin;
+    uint32_t end;
+  };
+
+  // Calls visit(range) for each part of the section, or once without one, until it returns true.
+  template <class Visit>
+  bool any_range(Filter filter, Visit visit) const;
+  [[nodiscard]] Range range_in_tier(uint32_t begin, uint32_t end, uint16_t tier) const;
+  // Takes from the range the first strip in which a stretch of a wanted length starts.
+  std::optional<uint32_t> next_strip(Range& range, uint64_t lengths) const;
+  // Calls visit(stretch) for those that start in the strip, until it returns false. Lengths stop
+  // at 64.
+  template <class Visit>
+  void for_each_stretch(uint32_t strip, Visit visit) const;
+  [[nodiscard]] bool continues(uint32_t strip) const;
+  void index(uint32_t strip);
+
+  const Layout* layout_;
+  uint32_t count_;
+  std::vector<uint64_t> free_;
+  MaskTree in_order_;
+  std::optional<MaskTree> by_tier_;  // Only with several tiers.
+};
+
+}  // namespace tessera::inventory

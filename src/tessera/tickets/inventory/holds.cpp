@@ -1,0 +1,111 @@
+#include "tessera/tickets/inventory/holds.h"
+
+namespace tessera::inventory {
+
+Slot Holds::find(HoldNumber number) const {
+  const uint64_t place = number - queue_start_;
+  if (place < queue_.size() && queue_[place] != kNoSlot) return queue_[place];
+  const auto found = extended_.find(number);
+  return found == extended_.end() ? kNoSlot : found->second.slot;
+}
+
+Fate Holds::fate_of(HoldNumber number) const {
+  return static_cast<Fate>(fates_[number / 4] >> (number % 4 * 2) & 3);
+}
+
+UnixMs Holds::first_deadline(const Hold& hold) const {
+  if (extended_.empty()) return hold.deadline;
+  const auto found = extended_.find(hold.number);
+  return found == extended_.end() ? hold.deadline : found->second.first_deadline;
+}
+
+Slot Holds::next_due() const {
+  const Slot queued = queue_.empty() ? kNoSlot : queue_.front();
+  if (extended_due_.empty()) return queued;
+  const std::pair<UnixMs, HoldNumber> extended = *extended_due_.begin();
+  const bool queued_first =
+      queued != kNoSlot && std::pair((*this)[queued].deadline, queue_start_) < extended;
+  return queued_first ? queued : find(extended.second);
+}
+
+Slot Holds::add(HoldNumber number, UnixMs deadline) {
+  if (deadline < std::exchange(last_deadline_, deadline)) {
+    // The queue's deadlines ascend, so those that are overtaken are at its end.
+    for (size_t at = queue_.size(); at-- > 0 && !queue_.empty();) {
+      const Slot queued = queue_[at];
+      if (queued == kNoSlot) continue;
+      if (slots_[queued].deadline <= deadline) break;
+      extend(queued, slots_[queued].deadline);
+    }
+  }
+  const Slot slot = first_free_ == kNoSlot ? slots_.size() : first_free_;
+  Hold& hold = first_free_ == kNoSlot ? slots_.push_back({}) : slots_[slot];
+  first_free_ = hold.older;
+  hold.number = number;
+  hold.deadline = deadline;
+  ++live_;
+
+  if (queue_.empty()) queue_start_ = number;
+  const size_t place = number - queue_start_;
+  if (place >= queue_.capacity()) queue_.set_capacity(2 * place + 1);
+  while (queue_.size() < place) queue_.push_back(kNoSlot);
+  queue_.push_back(slot);
+  issued_ = std::max(issued_, number);
+  if (fates_.size() <= number / 4) fates_.push_back(0);
+  return slot;
+}
+
+void Holds::prefetch_add() const {
+  prefetch(first_free_ == kNoSlot ? slots_.end_address() : &slots_[first_free_]);
+  if (!queue_.empty()) prefetch(&queue_.back());
+}
+
+void Holds::prefetch_find(HoldNumber number) const {
+  if (number - queue_start_ >= queue_.size()) return;
+  prefetch(&queue_[number - queue_start_]);
+  prefetch(&fates_[number / 4]);
+}
+
+bool Holds::leave_queue(HoldNumber number) {
+  const uint64_t place = number - queue_start_;
+  if (place >= queue_.size() || std::exchange(queue_[place], kNoSlot) == kNoSlot) return false;
+  if (place > 0) return true;
+  for (; !queue_.empty() && queue_.front() == kNoSlot; ++queue_start_) queue_.pop_front();
+  return true;
+}
+
+void Holds::extend(Slot slot, UnixMs deadline) {
+  Hold& hold = (*this)[slot];
+  if (leave_queue(hold.number)) {
+    extended_[hold.number] = {slot, hold.deadline};
+  } else {
+    extended_due_.erase({hold.deadline, hold.number});
+  }
+  hold.deadline = deadline;
+  extended_due_.emplace(deadline, hold.number);
+}
+
+void Holds::rewind(uint64_t ms) {
+  for (const Slot slot : queue_) {
+    if (slot != kNoSlot) slots_[slot].deadline -= ms;
+  }
+  last_deadline_ -= std::min(ms, last_deadline_);
+  extended_due_.clear();
+  for (auto& [number, extension] : extended_) {
+    extension.first_deadline -= ms;
+    extended_due_.emplace(slots_[extension.slot].deadline -= ms, number);
+  }
+}
+
+void Holds::end(Slot slot, Fate fate) {
+  Hold& hold = (*this)[slot];
+  if (!leave_queue(hold.number)) {
+    extended_.erase(hold.number);
+    extended_due_.erase({hold.deadline, hold.number});
+  }
+  fates_[hold.number / 4] |= static_cast<unsigned>(fate) << (hold.number % 4 * 2);
+  hold.older = std::exchange(first_free_, slot);
+  --live_;
+}
+
+}  // namespace tessera::inventory

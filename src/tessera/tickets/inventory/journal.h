@@ -1,0 +1,77 @@
+#pragma once
+
+#include "tessera/base/prefetch.h"
+#include "tessera/tickets/inventory/record.h"
+#include "tessera/tickets/inventory/tables.h"
+#include "tessera/tickets/inventory/tagged.h"
+
+namespace tessera::inventory {
+
+// Gets a record and its time. Returns whether to go on.
+using RecordVisitor = std::function<bool(UnixMs time, const record::Record& record)>;
+
+// Visits the page's records after the cursor, and moves it along. Returns whether to go on.
+bool read_page(ByteView page, api::Cursor& cursor, const RecordVisitor& visit);
+
+// A journal at one moment. Any thread may read it.
+struct JournalView {
+  api::EventId event = 0;
+  std::shared_ptr<const store::View> pages;  // Null if the open page is enough.
+  Bytes open_page;
+
+  // Visits the records after the cursor, oldest first. With `pages` it may wait for the disk.
+  void read(api::Cursor after, const RecordVisitor& visit) const;
+};
+
+// An event's records, in pages. A page goes to the store when it is full or a checkpoint needs it,
+// so pages differ between replicas while the records do not. It holds the cursor at its start, and
+// then each record after the time since the one before.
+class Journal {
+ public:
+  Journal(store::Store& store, api::EventId event) : store_(store), event_(event) {}
+
+  [[nodiscard]] api::Cursor cursor() const { return cursor_; }
+  [[nodiscard]] size_t page_count() const { return page_ends_.size(); }
+  [[nodiscard]] bool flushed() const { return page_.empty(); }
+  // Enough to read what follows the cursor.
+  [[nodiscard]] JournalView view_after(api::Cursor after) const;
+
+  template <class T>
+  [[gnu::flatten]] void append(UnixMs time, const T& record) {
+    if (page_.empty()) {
+      Writer(page_).put(cursor_);
+      time_ = 0;
+    }
+    Writer(page_).put(time - std::exchange(time_, time), tagged<record::Record>(record));
+    ++cursor_;
+    if (page_.size() >= kPageBytes) flush();
+  }
+  void flush();
+  void prefetch_append() const { prefetch(page_.data() + page_.size(), 2 * kCacheLineBytes); }
+  void prefetch_flush() const {
+    prefetch(page_.data(), std::min(page_.size(), 8 * kCacheLineBytes));
+    prefetch(page_ends_.data() + page_ends_.size());
+  }
+
+  // Flushes, erases the pages that the feed no longer promises, and writes the list of the others.
+  // The caller must store that with an image of the state at this cursor.
+  void cut(Writer& index);
+  // Reads such a list back.
+  void restore(Reader& index);
+  // Visits the stored records after the cursor, and moves to their end.
+  void replay(const store::View& view, const RecordVisitor& visit);
+
+ private:
+  // Some hundred records for each key, yet little to copy at a checkpoint. The rest of a buffer of
+  // 4 KiB takes the last record.
+  static constexpr size_t kPageBytes = 4 * kKiB - 256;
+
+  api::Cursor cursor_ = 0;
+  UnixMs time_ = 0;
+  Bytes page_;
+  store::Store& store_;
+  api::EventId event_;
+  std::vector<api::Cursor> page_ends_;
+};
+
+}  // namespace tessera::inventory

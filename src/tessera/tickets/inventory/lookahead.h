@@ -1,0 +1,56 @@
+#pragma once
+
+#include "tessera/tickets/api/command.h"
+#include "tessera/tickets/inventory/event.h"
+#include "tessera/tickets/inventory/hold_cipher.h"
+
+namespace tessera::inventory {
+
+// Loads into the cache what the next few requests will touch. It changes no state and no answer.
+//
+// A request follows a chain of about ten addresses, and in a large sale each is a cache miss that
+// costs as much as all the request's computing. Following many chains at once, one link at a time,
+// lets those misses overlap.
+class Lookahead {
+ public:
+  explicit Lookahead(const HoldCipher& cipher) : cipher_(cipher) {}
+
+  // The event must live until run(). Its ID comes apart, since the event is not in cache yet.
+  void add(const Event& event, api::EventId id, const api::Command& command);
+  // Not in the same run() as commands.
+  void add_expiry(const Event& event);
+  // Follows the chains that were added, and forgets them.
+  void run();
+
+ private:
+  // A request for a new hold.
+  struct Opening {
+    const Event* event = nullptr;
+    api::BuyerId buyer = 0;
+    std::optional<api::SeatNumber> seat;
+    uint32_t party = 0;  // For a search of the whole event.
+    MaskTree::Descent search;
+  };
+  // The end of a hold.
+  struct Closing {
+    const Event* event = nullptr;
+    HoldNumber number = 0;  // 0: the next to expire.
+    bool purchase = false;
+    uint32_t reference_hash = 0;
+    Slot slot = kNoSlot;
+  };
+
+  static void start(Opening& opening);
+  static void start(Closing& closing);
+  static void fetch_hold(Closing& closing);
+  static void finish(const Closing& closing);
+  void search();
+
+  const HoldCipher& cipher_;
+  // Each holds at most one batch.
+  std::vector<Opening> openings_;
+  std::vector<Closing> closings_;
+  std::vector<HoldCipher::Word> holds_;  // Those that the closings name.
+};
+
+}  // namespace tessera::inventory

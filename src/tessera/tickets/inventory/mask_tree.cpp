@@ -1,0 +1,74 @@
+#include "tessera/tickets/inventory/mask_tree.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "tessera/base/prefetch.h"
+
+namespace tessera::inventory {
+
+MaskTree::MaskTree(uint32_t size) {
+  uint32_t total = 0;
+  do {
+    size = (size + kFanOut - 1) / kFanOut;
+    level_starts_.push_back(total);
+    total += size;
+  } while (size > 1);
+  nodes_.resize(total);
+}
+
+void MaskTree::set(uint32_t at, uint64_t mask) {
+  for (const uint32_t start : level_starts_) {
+    auto& masks = nodes_[start + at / kFanOut].masks;
+    if (masks[at % kFanOut] == mask) return;
+    masks[at % kFanOut] = mask;
+#pragma GCC unroll 8
+    for (const uint64_t sibling : masks) mask |= sibling;
+    at /= kFanOut;
+  }
+  root_ = mask;
+}
+
+uint32_t MaskTree::matches(size_t level, uint32_t node, uint64_t wanted) const {
+  const auto& masks = nodes_[level_starts_[level] + node].masks;
+  uint32_t found = 0;
+#pragma GCC unroll 8
+  for (uint32_t i = kFanOut; i-- > 0;) found += found + uint32_t{(masks[i] & wanted) != 0};
+  return found;
+}
+
+uint32_t MaskTree::find(uint32_t begin, uint32_t end, uint64_t wanted) const {
+  if (begin >= end || (root_ & wanted) == 0) return end;
+
+  // Climb until something at or after `begin` matches, then descend to the first such leaf.
+  size_t level = begin == 0 ? level_starts_.size() - 1 : 0;
+  uint32_t node = begin / kFanOut;
+  uint32_t found = matches(level, node, wanted) & (~0U << begin % kFanOut);
+  while (found == 0) {
+    if (++level == level_starts_.size()) return end;
+    found = matches(level, node / kFanOut, wanted) & (~1U << node % kFanOut);
+    node /= kFanOut;
+  }
+  uint32_t at = node * kFanOut + std::countr_zero(found);
+  while (level-- > 0) at = at * kFanOut + std::countr_zero(matches(level, at, wanted));
+  return std::min(at, end);
+}
+
+MaskTree::Descent MaskTree::start(uint64_t wanted) const {
+  prefetch(nodes_.data() + level_starts_.back());
+  return {root_ & wanted, static_cast<uint32_t>(level_starts_.size() - 1)};
+}
+
+std::optional<uint32_t> MaskTree::step(Descent& descent) const {
+  const uint32_t found = matches(descent.level, descent.node, descent.wanted);
+  descent.node = descent.node * kFanOut + std::countr_zero(found);
+  if (descent.level == 0) return descent.node;
+  prefetch(&nodes_[level_starts_[--descent.level] + descent.node]);
+  return std::nullopt;
+}
+
+void MaskTree::prefetch_set(uint32_t at) const {
+  for (const uint32_t start : level_starts_) prefetch(&nodes_[start + (at /= kFanOut)]);
+}
+
+}  // namespace tessera::inventory

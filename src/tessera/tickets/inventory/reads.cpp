@@ -1,0 +1,263 @@
+#include "tessera/tickets/inventory/reads.h"
+
+#include "tessera/tickets/inventory/writes.h"
+
+namespace tessera::inventory {
+namespace {
+
+using api::Change;
+using api::ChangeKind;
+using api::Status;
+
+// What the feed shows of a record.
+struct ToChange {
+  UnixMs time;
+  const Revisions& revisions;
+
+  [[nodiscard]] Change plain(ChangeKind kind, const api::Places& places = {}) const {
+    return {.kind = kind,
+            .time = time,
+            .places = places,
+            .revision = static_cast<api::Revision>(revisions.size() - 1)};
+  }
+  [[nodiscard]] Change of_hold(ChangeKind kind, HoldNumber hold, const api::Places& places) const {
+    return {.kind = kind,
+            .time = time,
+            .places = places,
+            .hold_number = hold,
+            .revision = revision_of(hold, revisions)};
+  }
+
+  Change operator()(const record::Held& held) const {
+    Change change = of_hold(ChangeKind::kHeld, held.hold, held.places);
+    change.deadline = time + revisions[change.revision].terms.hold_ms;
+    return change;
+  }
+  Change operator()(const record::Extended& extended) const {
+    Change change = of_hold(ChangeKind::kExtended, extended.hold, {});
+    change.deadline = extended.deadline;
+    return change;
+  }
+  Change operator()(const record::Released& released) const {
+    return of_hold(ChangeKind::kReleased, released.hold, released.places);
+  }
+  Change operator()(const record::Expired& expired) const {
+    return of_hold(ChangeKind::kExpired, expired.hold, expired.places);
+  }
+  Change operator()(const record::Sold& sold) const {
+    Change change = of_hold(ChangeKind::kSold, sold.hold, sold.places);
+    change.order = sold.order;
+    return change;
+  }
+  Change operator()(const record::Refunded& refunded) const {
+    return {.kind = ChangeKind::kRefunded,
+            .time = time,
+            .places = refunded.places,
+            .order = refunded.order,
+            .revision = refunded.revision};
+  }
+  Change operator()(const record::Blocked& blocked) const {
+    return plain(ChangeKind::kBlocked, {{blocked.seats}});
+  }
+  Change operator()(const record::Unblocked& unblocked) const {
+    return plain(ChangeKind::kUnblocked, {{unblocked.seats}});
+  }
+  Change operator()(const record::Shown& shown) const {
+    return plain(shown.blocked ? ChangeKind::kBlocked : ChangeKind::kUnblocked, shown.places);
+  }
+  Change operator()(const record::Reblocked& reblocked) const {
+    return (*this)(record::Shown{{}, reblocked.blocked});
+  }
+  Change operator()(const record::Paused& paused) const {
+    return plain(paused.paused ? ChangeKind::kPaused : ChangeKind::kResumed);
+  }
+  Change operator()(const record::Rewound& rewound) const {
+    Change change = plain(ChangeKind::kRewound);
+    change.rewound_ms = rewound.ms;
+    return change;
+  }
+  Change operator()(const record::Erased& erased) const {
+    Change change = plain(ChangeKind::kErased);
+    change.order = erased.order;
+    return change;
+  }
+  template <api::OneOf<record::Amended, record::SetAside, record::Opened> Record>
+  Change operator()(const Record& amended) const {
+    return {.kind = ChangeKind::kAmended, .time = time, .revision = amended.revision};
+  }
+};
+
+Bytes fetch_payload(const store::View& view, api::EventId event, OrderNumber order) {
+  return get_stored(view, payload_key(event, order), "a lost payload");
+}
+
+}  // namespace
+
+void Read::run(const api::ReadAvailability& /*command*/) const {
+  api::Availability availability = state_.stock().totals();
+  availability.sale = state_.sale_at(reply_.stamp.time);
+  availability.revision = state_.revision();
+  for (const auto& [name, channel] : state_.channels().by_name()) {
+    uint32_t free = state_.stock().free_seats(channel.id).count();
+    for (const auto& [pool, count] : channel.shares)
+      free += state_.stock().free_standing(pool, channel.id);
+    availability.channels.push_back(
+        {name, state_.sale_at(reply_.stamp.time, channel.opens_at, channel.closes_at), free});
+  }
+  reply_.now(availability);
+}
+
+void Read::run(const api::ReadSeatMap& command) const {
+  const Channels::Channel* channel = state_.channels().find(command.channel);
+  if (channel == nullptr) return reply_.now(Status::kUnknownChannel);
+  api::SeatMap map = state_.stock().map_for(channel->id);
+  map.cursor = event_.numbering().number_of(Numbering::kChanges, event_.journal().cursor());
+  map.revision = state_.revision();
+  reply_.now(map);
+}
+
+void Read::run(const api::ReadManifest& command) const {
+  api::PackedManifest result;
+  for (api::Revision past = 0; past < state_.revision(); ++past)
+    result.past_prices.push_back((*state_.revisions())[past].prices);
+  if (command.known == state_.revision()) return reply_.now(result);
+  if (state_.revision() == 0) return reply_.now(api::PackedManifest{event_.first_layout().packed});
+  reply_.later([bare = std::move(result), packed = event_.packed_manifest()]() -> api::Result {
+    const api::PackedManifest whole{packed(), bare.past_prices};
+    // Only a manifest that was close to its limit from the start can have grown so far.
+    if (encode(whole).size() >= kMaxResultBytes) return Status::kTooMany;
+    return whole;
+  });
+}
+
+api::HoldInfo Read::describe_hold(Slot slot) const {
+  const Hold& hold = state_.holds()[slot];
+  return {
+      event_.id_of(hold.number, cipher_),        hold.buyer,    hold.places,
+      state_.price_of(hold.places, hold.number), hold.deadline, state_.revision_of(hold.number)};
+}
+
+void Read::run(const api::ReadHold& command) const {
+  const HoldNumber number = event_.hold_of(command.hold, cipher_);
+  const Slot slot = state_.holds().find(number);
+  if (slot != kNoSlot) return reply_.now(describe_hold(slot));
+  const Status refusal = refusal_for(state_.holds(), number);
+  if (refusal != Status::kAlreadyPurchased) return reply_.now(refusal);
+  reply_.now(receipt_of(event_, state_.orders().of_hold(number)));
+}
+
+api::Order Read::describe_order(OrderNumber id) const {
+  const Order& order = state_.orders()[id];
+  return {.id = event_.id_of(id),
+          .buyer = order.buyer,
+          .reference = order.reference,
+          .time = order.time,
+          .places = order.places,
+          .total = state_.price_of(order.places, order.hold),
+          .refunded = order.refunded,
+          .refunded_total = state_.price_of(order.refunded, order.hold),
+          .revision = state_.revision_of(order.hold),
+          .payload_erased = state_.erased().contains(id)};
+}
+
+void Read::read_order(OrderNumber id) const {
+  if (id == 0) return reply_.now(Status::kUnknownOrder);
+  if (state_.orders()[id].payload_size == 0) return reply_.now(describe_order(id));
+  reply_.later([bare = describe_order(id), id, event = event_.id(), view = event_.store().view()] {
+    api::Order order = bare;
+    order.payload = fetch_payload(*view, event, id);
+    return order;
+  });
+}
+
+void Read::run(const api::ReadOrder& command) const { read_order(event_.order_of(command.order)); }
+
+void Read::run(const api::FindOrder& command) const {
+  read_order(state_.orders().of_reference(command.reference));
+}
+
+void Read::run(const api::ReadBuyer& command) const {
+  const Buyer& buyer = state_.buyers().get(command.buyer);
+  api::BuyerInfo info{buyer.places};
+  for (Slot slot = buyer.newest_hold; slot != kNoSlot && info.holds.size() < api::kMaxItemsPerPage;
+       slot = state_.holds()[slot].older) {
+    info.holds.push_back(describe_hold(slot));
+  }
+  for (OrderNumber id = buyer.newest_order; id != 0 && info.orders.size() < api::kMaxItemsPerPage;
+       id = state_.orders()[id].older) {
+    info.orders.push_back(event_.id_of(id));
+  }
+  reply_.now(info);
+}
+
+void Read::run(const api::ReadChanges& command) const {
+  const Numbering& numbering = event_.numbering();
+  const uint64_t after = numbering.count_of(Numbering::kChanges, command.after);
+  const uint64_t newest = event_.journal().cursor();
+  if (command.limit == 0 || after > newest) return reply_.now(Status::kInvalid);
+  const bool lost = after == 0 && command.after != 0;
+  if (lost || newest - after > api::kFeedRetention) return reply_.now(Status::kCursorTooOld);
+  if (after == newest) return reply_.now(api::ChangePage{{}, command.after});
+
+  const uint64_t count = std::min<uint64_t>({command.limit, api::kMaxItemsPerPage, newest - after,
+                                             numbering.unbroken_after(Numbering::kChanges, after)});
+  JournalView view = event_.journal().view_after(after);
+  const bool needs_disk = view.pages != nullptr;
+  auto read_page = [view = std::move(view), after, count, numbering,
+                    revisions = state_.revisions()] {
+    api::ChangePage page{{}, numbering.number_of(Numbering::kChanges, after + count)};
+    view.read(after, [&](UnixMs time, const record::Record& record) {
+      Change& change = page.changes.emplace_back(std::visit(ToChange{time, *revisions}, record));
+      change.hold_number = numbering.number_of(Numbering::kHolds, change.hold_number);
+      change.order = numbering.number_of(Numbering::kOrders, change.order);
+      return page.changes.size() < count;
+    });
+    expect_intact(page.changes.size() == count, "a journal that ends early");
+    return page;
+  };
+  if (!needs_disk) return reply_.now(read_page());
+  reply_.later(std::move(read_page));
+}
+
+void Read::run(const api::ExportOrders& command) const {
+  if (command.limit == 0) return reply_.now(Status::kInvalid);
+  const uint64_t count = state_.orders().count();
+  const uint64_t after =
+      std::min(count, event_.numbering().count_through(Numbering::kOrders, command.after));
+  const uint64_t last = std::min(count, after + std::min(command.limit, api::kMaxOrdersPerPage));
+  api::OrderPage bare;
+  std::vector<size_t> to_fetch;
+  for (uint64_t id = after + 1; id <= last; ++id) {
+    if (command.with_payloads && state_.orders()[id].payload_size > 0) {
+      to_fetch.push_back(bare.orders.size());
+    }
+    bare.orders.push_back(describe_order(id));
+  }
+  if (to_fetch.empty()) return reply_.now(bare);
+  reply_.later([bare = std::move(bare), to_fetch = std::move(to_fetch), after, event = event_.id(),
+                view = event_.store().view()] {
+    api::OrderPage page = bare;
+    auto next = to_fetch.begin();
+    const store::Key first = payload_key(event, after + 1 + *next);
+    view->scan(store::Key::of_event(event, kPayloadTable), first.bytes().last(sizeof after),
+               [&](ByteView order, ByteView payload) {
+                 if (store::number_in(order) != after + 1 + *next) return false;
+                 page.orders[*next].payload = copy_of(payload);
+                 return ++next != to_fetch.end();
+               });
+    expect_intact(next == to_fetch.end(), "a lost payload");
+    return page;
+  });
+}
+
+void Read::run(const api::ReadBlocks& command) const {
+  api::BlockPage page{.revision = state_.revision()};
+  for (const auto& [pool, reason] : state_.blocked_pools()) page.pools.push_back({pool, reason});
+  for (auto at = state_.blocks().lower_bound(command.from);
+       at != state_.blocks().end() && page.runs.size() < api::kMaxItemsPerPage; ++at) {
+    page.runs.push_back(at->second);
+  }
+  reply_.now(page);
+}
+
+}  // namespace tessera::inventory

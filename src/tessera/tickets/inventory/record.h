@@ -1,0 +1,116 @@
+// The changes to an event, as its journal keeps them. Each is already decided, so applying it needs
+// no rule. The same records rebuild the event after a restart and serve the change feed.
+#pragma once
+
+#include <variant>
+
+#include "tessera/base/checksum.h"
+#include "tessera/tickets/inventory/holds.h"
+#include "tessera/tickets/inventory/stock.h"
+
+namespace tessera::inventory::record {
+
+// Its deadline is its time plus its revision's hold time.
+struct Held {
+  static constexpr size_t kFirstFields = 3;
+  HoldNumber hold = 0;
+  api::BuyerId buyer = 0;
+  api::Places places;
+  ChannelId channel = kGeneralSale;
+};
+
+struct Extended {
+  HoldNumber hold = 0;
+  UnixMs deadline = 0;
+};
+
+// The whole hold, or part of it.
+struct Released {
+  HoldNumber hold = 0;
+  api::Places places;
+};
+
+struct Expired {
+  HoldNumber hold = 0;
+  api::Places places;
+};
+
+struct Sold {
+  HoldNumber hold = 0;
+  api::Places places;
+  OrderNumber order = 0;
+  std::string_view reference;
+  uint32_t payload_size = 0;
+  Checksum payload_checksum;
+};
+
+struct Refunded {
+  static constexpr size_t kFirstFields = 2;
+  OrderNumber order = 0;
+  api::Places places;
+  api::Revision revision = 0;  // The order's, for the feed.
+};
+
+// These two are for seats that are free in the general sale, before or after.
+struct Blocked {
+  api::SeatRun seats;
+  std::string_view reason;
+};
+
+struct Unblocked {
+  api::SeatRun seats;
+};
+
+struct Paused {
+  bool paused = false;
+};
+
+// Log time stepped back by this much.
+struct Rewound {
+  uint64_t ms = 0;
+};
+
+// Only for the feed: after the record before it, the general sale sees these places otherwise.
+struct Shown {
+  api::Places places;
+  bool blocked = false;
+};
+
+// Seats in any state and channel, and pools. None is blocked already, or all are.
+struct Reblocked {
+  bool blocked = false;
+  api::SeatRuns seats;
+  std::vector<uint16_t> pools;
+  std::string_view reason;
+};
+
+// Each of the next three begins a revision.
+struct Amended {
+  api::Revision revision = 0;
+  api::Terms terms;
+  std::vector<api::Money> prices;
+};
+
+// The seats join those that the channel has. The window and the listed shares replace its own.
+struct SetAside {
+  api::Revision revision = 0;
+  ChannelId id = 0;
+  api::Channel channel;
+};
+
+struct Opened {
+  api::Revision revision = 0;
+  ChannelId id = 0;
+  api::SeatRuns seats;
+  bool ends = false;
+};
+
+struct Erased {
+  OrderNumber order = 0;
+};
+
+// The order is the encoding. The views point into a command or a page.
+using Record = std::variant<Held, Extended, Released, Expired, Sold, Refunded, Blocked, Unblocked,
+                            Paused, Rewound, Shown, Reblocked, Amended, SetAside, Opened, Erased>;
+
+}  // namespace tessera::inventory::record

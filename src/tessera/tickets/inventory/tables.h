@@ -1,0 +1,57 @@
+// What the inventory keeps in the store.
+#pragma once
+
+#include "tessera/base/codec.h"
+#include "tessera/tickets/api/types.h"
+#include "tessera/tickets/inventory/holds.h"
+#include "tessera/tickets/store/store.h"
+
+namespace tessera::inventory {
+
+// Covers every table below. What format 1 wrote is read as it is.
+constexpr uint8_t kFormatVersion = 2;
+
+enum Tables : store::Table {
+  // Global.
+  kFormatTable = 0,     // -> kFormatVersion
+  kEventsTable = 1,     // event ID -> its Presence
+  kCatalogueTable = 2,  // event ID -> its entry in the catalogue
+  kGroupTable = 7,      // -> the log time, and what restores have left
+  kPlacingTable = 10,   // -> the groups where the catalogue places nothing
+  // Under each event.
+  kManifestTable = 3,   // -> the packed manifest
+  kImageTable = 4,      // -> the journal's index and the event's state, at some cursor
+  kJournalTable = 5,    // the cursor at a page's end -> the page
+  kPayloadTable = 6,    // order ID -> the purchase's payload, unless it is empty
+  kLeapsTable = 8,      // -> the leaps of its Numbering, if there are any
+  kAdditionsTable = 9,  // their count so far -> an api::Addition
+};
+
+static_assert(kPayloadTable == store::kBulkTable);
+
+// A dormant event is on its way to or from another group. Time stands still for it.
+enum class Presence : uint8_t { kLive, kArchived, kDormant };
+
+inline store::Key payload_key(api::EventId event, OrderNumber order) {
+  return store::Key::of_event(event, kPayloadTable).add(order);
+}
+
+// For what was read from the store.
+inline void expect_intact(bool condition, const char* what) {
+  if (!condition) throw store::Damaged(std::string("the inventory cannot read ") + what);
+}
+
+template <class T>
+T read_stored(Reader& reader, const char* what) {
+  T value{};
+  expect_intact(reader.get(value), what);
+  return value;
+}
+
+inline Bytes get_stored(const store::View& view, const store::Key& key, const char* what) {
+  std::optional<Bytes> value = view.get(key);
+  expect_intact(value.has_value(), what);
+  return std::move(value).value_or(Bytes{});
+}
+
+}  // namespace tessera::inventory

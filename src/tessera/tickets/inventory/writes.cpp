@@ -1,0 +1,188 @@
+#include "tessera/tickets/inventory/writes.h"
+
+#include "tessera/base/check.h"
+#include "tessera/tickets/inventory/runs.h"
+
+namespace tessera::inventory {
+
+using api::Result;
+using api::Status;
+
+Status refusal_for(const Holds& holds, HoldNumber number) {
+  if (number == 0 || number > holds.issued()) return Status::kUnknownHold;
+  const Fate fate = holds.fate_of(number);
+  TESSERA_CHECK(fate != Fate::kLive);
+  if (fate == Fate::kPurchased) return Status::kAlreadyPurchased;
+  return fate == Fate::kExpired ? Status::kExpired : Status::kReleased;
+}
+
+Result receipt_of(const Event& event, OrderNumber number) {
+  const Order& order = event.state().orders()[number];
+  const auto price_of = [&](const api::Places& places) {
+    return event.state().price_of(places, order.hold);
+  };
+  if (order.refunded == order.places) return api::OrderRefunded{event.id_of(number)};
+  return api::Purchased{
+      event.id_of(number),
+      price_of(order.places),
+      {static_cast<uint32_t>(count_of(order.refunded)), price_of(order.refunded)}};
+}
+
+api::Purchased Write::first_receipt_of(OrderNumber number) const {
+  const Order& order = state_.orders()[number];
+  return {event_.id_of(number), state_.price_of(order.places, order.hold)};
+}
+
+Status Write::too_few(FreeSeats::Filter filter) const {
+  const bool has_seats = request_.format == 1 || state_.stock().free_seats().has_seats(filter);
+  return has_seats ? Status::kSoldOut : Status::kNoSeats;
+}
+
+Status Write::refusal_in(api::SaleState sale) {
+  // In the order of SaleState.
+  constexpr std::array kStatuses = {Status::kOk, Status::kNotOpen, Status::kClosed,
+                                    Status::kPaused};
+  return kStatuses[static_cast<size_t>(sale)];
+}
+
+Status Write::check_channel(std::string_view channel) {
+  const Channels::Channel* found = state_.channels().find(channel);
+  if (found == nullptr) return Status::kUnknownChannel;
+  channel_ = found->id;
+  return refusal_in(state_.sale_at(now_, found->opens_at, found->closes_at));
+}
+
+Result Write::run(api::HoldSeats& command) {
+  if (command.seats.empty()) return Status::kInvalid;
+  return hold_named(command.buyer, {std::move(command.seats), command.standing}, command.channel);
+}
+
+Result Write::run(api::HoldStanding& command) {
+  return hold_named(command.buyer, {{}, command.standing}, command.channel);
+}
+
+Result Write::hold_named(api::BuyerId buyer, api::Places places, std::string_view channel) {
+  if (!normalize(places) || count_of(places) > api::kMaxPlacesPerHold) return Status::kInvalid;
+  if (!state_.layout().has(places)) return Status::kUnknownSeat;
+  if (const Status sale = check_sale(channel); sale != Status::kOk) return sale;
+  api::SeatRuns taken = Stock::where(
+      places.seats, [&](api::SeatNumber seat) { return !state_.stock().is_free(seat, channel_); });
+  if (!taken.empty()) return api::Conflict{std::move(taken), state_.revision()};
+  return grant(buyer, places);
+}
+
+Result Write::run(api::HoldBest& command) {
+  const Layout& layout = state_.layout();
+  const uint32_t count = command.count;
+  api::Places places{{}, command.standing.count > 0 ? command.standing : api::Standing{}};
+  if (count == 0 || count > api::kMaxParty ||
+      count + places.standing.count > api::kMaxPlacesPerHold) {
+    return Status::kInvalid;
+  }
+  if (!layout.has(places) || command.section >= layout.unsold.sections.size() ||
+      command.tier >= layout.unsold.tiers.size()) {
+    return Status::kUnknownSeat;
+  }
+  if (const Status sale = check_sale(command.channel); sale != Status::kOk) return sale;
+  const FreeSeats& free = state_.stock().free_seats(channel_);
+  const FreeSeats::Filter filter{command.section, command.tier};
+  if (free.count() < count) return too_few(filter);
+  if (const std::optional<api::SeatNumber> first = free.best(count, filter)) {
+    places.seats.push_back({*first, count});
+  } else {
+    // Without a filter the count has the answer, which spares the commonest refusal a search.
+    const bool all_seats = !filter.section && !filter.tier;
+    if (all_seats && !command.allow_split) return Status::kNoAdjacent;
+    places.seats = free.lowest(count, filter);
+    if (count_of(places.seats) < count) return too_few(filter);
+    if (!command.allow_split) return Status::kNoAdjacent;
+  }
+  return grant(command.buyer, places);
+}
+
+Result Write::grant(api::BuyerId buyer, api::Places& places) {
+  const Revision& newest = state_.newest();
+  const api::Standing standing = places.standing;
+  if (standing.count > 0 &&
+      state_.stock().free_standing(standing.pool, channel_) < standing.count) {
+    return Status::kSoldOut;
+  }
+  const uint32_t limit = newest.terms.max_per_buyer;
+  if (limit != 0 && state_.buyers().get(buyer).places + count_of(places) > limit) {
+    return Status::kOverLimit;
+  }
+  const HoldNumber number = state_.holds().issued() + 1;
+  event_.commit(now_, record::Held{number, buyer, places, channel_});
+  const api::Money total = state_.layout().price_of(places, newest);
+  return api::Held{event_.new_id_of(number, cipher_), std::move(places), total,
+                   newest.terms.hold_ms, state_.revision()};
+}
+
+Result Write::run(api::Extend& command) {
+  const Holds& holds = state_.holds();
+  const HoldNumber number = event_.hold_of(command.hold, cipher_);
+  const Slot slot = holds.find(number);
+  if (slot == kNoSlot) return refusal_for(holds, number);
+
+  const Revision& granted = state_.terms_of(number);
+  const Hold& hold = holds[slot];
+  const UnixMs cap = holds.first_deadline(hold) - granted.terms.hold_ms + granted.max_hold_ms();
+  const UnixMs deadline = now_ + std::min(command.for_ms, cap - now_);
+  if (deadline > hold.deadline) event_.commit(now_, record::Extended{number, deadline});
+  return api::Extended{hold.deadline - now_};
+}
+
+Result Write::run(api::Release& command) {
+  if (command.part && !normalize(*command.part)) return Status::kInvalid;
+  const Holds& holds = state_.holds();
+  const HoldNumber number = event_.hold_of(command.hold, cipher_);
+  const Slot slot = holds.find(number);
+  if (slot == kNoSlot) return refusal_for(holds, number);
+
+  const api::Places& held = holds[slot].places;
+  if (command.part && !includes(held, *command.part)) return Status::kNotInHold;
+  event_.commit_freeing(now_, record::Released{number, command.part ? *command.part : held},
+                        number);
+  return Status::kOk;
+}
+
+Result Write::run(api::Purchase& command) {
+  if (command.reference.size() > api::kMaxReferenceBytes) return Status::kInvalid;
+  const Holds& holds = state_.holds();
+  const Orders& orders = state_.orders();
+  const HoldNumber number = event_.hold_of(command.hold, cipher_);
+  const Slot slot = holds.find(number);
+  if (slot == kNoSlot) {
+    const Status refusal = refusal_for(holds, number);
+    if (refusal != Status::kAlreadyPurchased) return refusal;
+    const OrderNumber order = orders.of_hold(number);
+    return request_.format == 1 ? first_receipt_of(order) : receipt_of(event_, order);
+  }
+  if (orders.of_reference(command.reference) != 0) return Status::kReferenceTaken;
+
+  const OrderNumber order = orders.count() + 1;
+  const ByteView payload = request_.payload;
+  if (!payload.empty()) event_.store().put(payload_key(event_.id(), order), payload);
+  event_.commit(now_, record::Sold{number, holds[slot].places, order, command.reference,
+                                   static_cast<uint32_t>(payload.size()),
+                                   request_.format == 1 ? request_.payload_checksum : Checksum{}});
+  return first_receipt_of(order);
+}
+
+Result Write::run(api::Refund& command) {
+  if (command.part && !normalize(*command.part)) return Status::kInvalid;
+  const OrderNumber number = event_.order_of(command.order);
+  if (number == 0) return Status::kUnknownOrder;
+  const Order& order = state_.orders()[number];
+  if (command.part && !includes(order.places, *command.part)) return Status::kNotInOrder;
+
+  const api::Places freed = without(command.part ? *command.part : order.places, order.refunded);
+  const uint32_t count = count_of(freed);
+  if (count > 0) {
+    event_.commit_freeing(now_, record::Refunded{number, freed, state_.revision_of(order.hold)},
+                          order.hold);
+  }
+  return api::Refunded{count, state_.price_of(freed, order.hold)};
+}
+
+}  // namespace tessera::inventory

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "tessera/tickets/api/command.h"
+#include "tessera/tickets/inventory/event.h"
+#include "tessera/tickets/inventory/hold_cipher.h"
+
+namespace tessera::inventory {
+
+// Why a hold is not live.
+api::Status refusal_for(const Holds& holds, HoldNumber number);
+// What became of a hold that was bought.
+api::Result receipt_of(const Event& event, OrderNumber order);
+
+// The rules for one write of a buyer to one event: each run() decides, and commits records if it
+// agrees. Holds that are due must have expired already. Commands are taken apart.
+class Write {
+ public:
+  Write(Event& event, const HoldCipher& cipher, const Request& request, UnixMs now)
+      : event_(event), state_(event.state()), cipher_(cipher), request_(request), now_(now) {}
+
+  api::Result run(api::HoldSeats& command);
+  api::Result run(api::HoldBest& command);
+  api::Result run(api::HoldStanding& command);
+  api::Result run(api::Extend& command);
+  api::Result run(api::Release& command);
+  api::Result run(api::Purchase& command);
+  api::Result run(api::Refund& command);
+
+ private:
+  // Also finds the channel.
+  [[nodiscard]] api::Status check_sale(std::string_view channel) {
+    return channel.empty() ? refusal_in(state_.sale_at(now_)) : check_channel(channel);
+  }
+  [[nodiscard]] api::Status check_channel(std::string_view channel);
+  static api::Status refusal_in(api::SaleState sale);
+  // Too few of the seats that pass the filter are free.
+  [[nodiscard]] api::Status too_few(FreeSeats::Filter filter) const;
+  [[nodiscard]] api::Purchased first_receipt_of(OrderNumber order) const;
+  api::Result hold_named(api::BuyerId buyer, api::Places places, std::string_view channel);
+  // The seats are known to be free.
+  api::Result grant(api::BuyerId buyer, api::Places& places);
+
+  Event& event_;
+  const EventState& state_;
+  const HoldCipher& cipher_;
+  const Request& request_;
+  UnixMs now_;
+  ChannelId channel_ = kGeneralSale;
+};
+
+}  // namespace tessera::inventory

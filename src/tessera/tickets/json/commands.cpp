@@ -1,0 +1,224 @@
+#include "tessera/tickets/json/commands.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace tessera::json {
+namespace {
+
+using Find = std::optional<uint16_t> (api::SeatIndex::*)(std::string_view) const;
+
+uint16_t read_name(Fields& fields, std::string_view field, const api::SeatIndex& index, Find find) {
+  const std::string_view name = fields.text(field);
+  if (const auto found = (index.*find)(name)) return *found;
+  const char* hint = index.find_pool(name) ? "; that is a pool of standing places" : "";
+  throw Error(fmt::format("the event has no {} {}{}", field, quote(name), hint),
+              api::Status::kUnknownSeat);
+}
+
+api::Standing read_standing(Fields& fields, const api::SeatIndex& index) {
+  api::Standing standing;
+  fields.object("standing", [&](Fields& inner) {
+    standing.pool = read_name(inner, "pool", index, &api::SeatIndex::find_pool);
+    standing.count = inner.number<uint16_t>("count");
+  });
+  return standing;
+}
+
+// These lists are sorted, so that a retry may give them in any order.
+std::vector<api::Area> read_areas(Fields& fields, const api::SeatIndex& index) {
+  std::vector<api::Area> areas;
+  fields.each("areas", [&](Fields& inner) {
+    const uint16_t section = read_name(inner, "section", index, &api::SeatIndex::find_section);
+    const std::string_view row = inner.text_or("row", "");
+    if (inner.has("row") && !index.has_row(inner.text("section"), row)) {
+      throw Error(fmt::format("the event has no row {} in section {}", quote(row),
+                              quote(inner.text("section"))),
+                  api::Status::kUnknownSeat);
+    }
+    areas.push_back({section, std::string(row)});
+  });
+  std::ranges::sort(areas, {},
+                    [](const api::Area& area) { return std::tie(area.section, area.row); });
+  return areas;
+}
+
+template <class Command>
+Command with_some_places(Command command) {
+  if (command.seats.empty() && command.areas.empty() && command.pools.empty()) {
+    throw Error("name some seats, a row, a section or a pool");
+  }
+  return command;
+}
+
+std::vector<uint16_t> read_pools(Fields& fields, const api::SeatIndex& index) {
+  std::vector<uint16_t> pools;
+  if (!fields.has("pools")) return pools;
+  for (const std::string& name : fields.texts("pools")) {
+    const std::optional<uint16_t> pool = index.find_pool(name);
+    if (!pool) throw Error("the event has no pool " + quote(name), api::Status::kUnknownSeat);
+    pools.push_back(*pool);
+  }
+  std::ranges::sort(pools);
+  return pools;
+}
+
+template <class T>
+std::optional<T> number_if_given(Fields& fields, std::string_view name) {
+  return fields.has(name) ? std::optional(fields.number<T>(name)) : std::nullopt;
+}
+
+std::optional<UnixMs> time_if_given(Fields& fields, std::string_view name) {
+  if (!fields.has(name)) return std::nullopt;
+  return fields.text(name) == "none" ? 0 : fields.time(name);
+}
+
+}  // namespace
+
+api::SeatRuns read_seats(Fields& fields, const api::SeatIndex& index) {
+  std::vector<api::SeatNumber> numbers;
+  fields.each("seats", [&](Fields& seat) {
+    const api::SeatLabel label{seat.text("section"), seat.text("row"), seat.text("seat")};
+    const auto number = index.find(label);
+    if (!number) {
+      throw Error(fmt::format("the event has no seat {} in row {} of section {}", quote(label.seat),
+                              quote(label.row), quote(label.section)),
+                  api::Status::kUnknownSeat);
+    }
+    numbers.push_back(*number);
+  });
+  return api::runs_of(std::move(numbers));
+}
+
+api::Command read_hold(Fields& fields, const api::SeatIndex& index) {
+  const api::BuyerId buyer = fields.id("buyer");
+  const api::Standing standing = read_standing(fields, index);
+  if (fields.has("seats") && fields.has("best")) throw Error("give seats or best, not both");
+  std::string channel = read_channel(fields);
+  if (fields.has("seats"))
+    return api::HoldSeats{buyer, read_seats(fields, index), standing, std::move(channel)};
+  if (!fields.has("best")) {
+    if (!fields.has("standing")) throw Error("a hold needs seats, best or standing");
+    return api::HoldStanding{buyer, standing, std::move(channel)};
+  }
+  api::HoldBest hold{.buyer = buyer, .standing = standing, .channel = std::move(channel)};
+  fields.object("best", [&](Fields& best) {
+    hold.count = best.number<uint16_t>("count");
+    hold.allow_split = best.flag("allow_split");
+    if (best.has("tier")) hold.tier = read_name(best, "tier", index, &api::SeatIndex::find_tier);
+    if (best.has("section")) {
+      hold.section = read_name(best, "section", index, &api::SeatIndex::find_section);
+    }
+  });
+  return hold;
+}
+
+std::optional<api::Places> read_part(Fields& fields, const api::SeatIndex& index) {
+  if (!fields.has("seats") && !fields.has("standing")) return std::nullopt;
+  return api::Places{read_seats(fields, index), read_standing(fields, index)};
+}
+
+api::Block read_block(Fields& fields, const api::SeatIndex& index) {
+  return with_some_places(
+      api::Block{read_seats(fields, index), std::string(fields.text_or("reason", "")),
+                 read_areas(fields, index), read_pools(fields, index), fields.flag("even_taken")});
+}
+
+api::Unblock read_unblock(Fields& fields, const api::SeatIndex& index) {
+  return with_some_places(api::Unblock{read_seats(fields, index), read_areas(fields, index),
+                                       read_pools(fields, index)});
+}
+
+api::SetAside read_set_aside(std::string_view channel, Fields& fields,
+                             const api::SeatIndex& index) {
+  if (channel.size() > api::kMaxLabelBytes || utf8_only(channel) != channel) {
+    throw Error(fmt::format("a channel's name has up to {} bytes of UTF-8", api::kMaxLabelBytes));
+  }
+  api::SetAside command{std::string(channel),
+                        read_seats(fields, index),
+                        read_areas(fields, index),
+                        {},
+                        time_if_given(fields, "opens_at"),
+                        time_if_given(fields, "closes_at")};
+  fields.each("standing", [&](Fields& share) {
+    command.standing.push_back({read_name(share, "pool", index, &api::SeatIndex::find_pool),
+                                share.number<uint32_t>("count")});
+  });
+  std::ranges::sort(command.standing, {}, &api::Share::pool);
+  return command;
+}
+
+api::OpenChannel read_open_channel(std::string_view channel, Fields& fields,
+                                   const api::SeatIndex& index) {
+  api::OpenChannel command{std::string(channel), read_seats(fields, index),
+                           read_areas(fields, index)};
+  // An empty list is more likely a slip than a wish for everything.
+  if ((fields.has("seats") || fields.has("areas")) && command.seats.empty() &&
+      command.areas.empty()) {
+    throw Error("name some seats or areas, or leave both out to open the whole channel");
+  }
+  return command;
+}
+
+api::Amend read_amend(Fields& fields, const api::SeatIndex& index) {
+  api::Amend amend{number_if_given<uint32_t>(fields, "max_per_buyer"),
+                   number_if_given<uint64_t>(fields, "hold_ms"),
+                   number_if_given<uint64_t>(fields, "max_hold_ms"),
+                   time_if_given(fields, "opens_at"), time_if_given(fields, "closes_at")};
+  fields.each("prices", [&](Fields& price) {
+    amend.prices.push_back({read_name(price, "tier", index, &api::SeatIndex::find_tier),
+                            price.number<api::Money>("price")});
+  });
+  std::ranges::sort(amend.prices, {}, &api::TierPrice::tier);
+  if (std::ranges::adjacent_find(amend.prices, {}, &api::TierPrice::tier) != amend.prices.end()) {
+    throw Error("a tier is given two prices");
+  }
+  return amend;
+}
+
+std::string explain_invalid(const api::Amend& amend, const api::SeatIndex& index) {
+  const std::vector<std::string> problems = api::validate(amended(index.manifest().terms, amend));
+  return problems.empty() ? fmt::format("a price is at most {}", api::kMaxPrice) : problems.front();
+}
+
+std::string read_event_name(Fields& fields) {
+  std::string name(fields.text("name"));
+  if (name.empty() || name.size() > api::kMaxNameBytes || utf8_only(name) != name) {
+    throw Error(fmt::format("name must be 1 to {} bytes of UTF-8", api::kMaxNameBytes));
+  }
+  if (parse_event(name)) throw Error("name must not look like an event's ID");
+  return name;
+}
+
+std::string read_channel(Fields& fields) {
+  const std::string_view channel = fields.text_or("channel", "");
+  if (channel.empty() && fields.has("channel"))
+    throw Error("channel is empty; leave it out for the general sale");
+  return std::string(channel);
+}
+
+api::Archive read_archive(Fields& fields) {
+  return {parse_order(fields.text_or("last_order", "ord_0")), fields.flag("force")};
+}
+
+Bytes read_payload(Fields& fields) {
+  std::string decoded;
+  std::string_view payload = fields.text_or("payload", "");
+  if (fields.has("payload_base64")) {
+    if (fields.has("payload")) throw Error("give payload or payload_base64, not both");
+    const std::string_view text = fields.text("payload_base64");
+    if (!absl::Base64Unescape({text.data(), text.size()}, &decoded)) {
+      throw Error("payload_base64 is not base64");
+    }
+    payload = decoded;
+  }
+  if (payload.size() > kMaxPayloadBytes) {
+    throw Error(fmt::format("the payload has {} bytes, and the limit is {}", payload.size(),
+                            kMaxPayloadBytes));
+  }
+  return copy_of(bytes_of(payload));
+}
+
+}  // namespace tessera::json

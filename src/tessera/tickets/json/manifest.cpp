@@ -1,0 +1,194 @@
+#include "tessera/tickets/json/manifest.h"
+
+#include <algorithm>
+#include <set>
+
+#include "tessera/tickets/json/build.h"
+
+namespace tessera::json {
+namespace {
+
+uint16_t read_tier(Fields& fields, const std::vector<api::Tier>& tiers) {
+  const std::string_view name = fields.text("tier");
+  const auto found = std::ranges::find(tiers, name, &api::Tier::name);
+  if (found == tiers.end()) {
+    throw Error(fields.path_of("tier") + " is " + quote(name) + ", which is not among the tiers");
+  }
+  return static_cast<uint16_t>(found - tiers.begin());
+}
+
+void write_tiers(Object& out, const api::Manifest& manifest) {
+  put_objects(out, "tiers", manifest.tiers, [](Object& item, const api::Tier& tier) {
+    item["name"] = utf8_only(tier.name);
+    item["price"] = tier.price;
+  });
+  out["decimals"] = manifest.decimals;
+}
+
+api::Channel read_channel(Fields& fields, const std::vector<api::Pool>& pools) {
+  api::Channel channel{.name = std::string(fields.text("name")),
+                       .opens_at = fields.time("opens_at"),
+                       .closes_at = fields.time("closes_at")};
+  fields.each("runs", [&](Fields& run) {
+    channel.seats.push_back({run.number<api::SeatNumber>("first"), run.number<uint32_t>("count")});
+  });
+  fields.each("standing", [&](Fields& share) {
+    const auto pool = std::ranges::find(pools, share.text("pool"), &api::Pool::name);
+    if (pool == pools.end()) throw Error(share.path_of("pool") + " is not among the pools");
+    channel.standing.push_back(
+        {static_cast<uint16_t>(pool - pools.begin()), share.number<uint32_t>("count")});
+  });
+  std::ranges::sort(channel.standing, {}, &api::Share::pool);
+  return channel;
+}
+
+// With `whole` all its places, and otherwise how many seats it has.
+void write_channels(Object& out, const std::vector<api::Channel>& channels,
+                    const std::vector<api::Pool>& pools, bool whole) {
+  if (channels.empty()) return;
+  put_objects(out, "channels", channels, [&](Object& item, const api::Channel& channel) {
+    item["name"] = utf8_only(channel.name);
+    if (whole) {
+      put_objects(item, "runs", channel.seats, [](Object& inner, api::SeatRun run) {
+        inner["first"] = run.first;
+        inner["count"] = run.count;
+      });
+    } else {
+      item["seats"] = api::count_of(channel.seats);
+    }
+    put_objects(item, "standing", channel.standing, [&](Object& inner, api::Share share) {
+      inner["pool"] = utf8_only(pools[share.pool].name);
+      inner["count"] = share.count;
+    });
+    if (channel.opens_at != 0) item["opens_at"] = time_text(channel.opens_at);
+    if (channel.closes_at != 0) item["closes_at"] = time_text(channel.closes_at);
+  });
+}
+
+}  // namespace
+
+api::Terms read_terms(Fields& fields) {
+  api::Terms terms;
+  terms.max_per_buyer = fields.number_or("max_per_buyer", terms.max_per_buyer);
+  terms.hold_ms = fields.number_or("hold_ms", terms.hold_ms);
+  terms.max_hold_ms = fields.number_or("max_hold_ms", terms.max_hold_ms);
+  terms.opens_at = fields.time("opens_at");
+  terms.closes_at = fields.time("closes_at");
+  return terms;
+}
+
+api::Manifest read_manifest(Fields& fields) {
+  api::Manifest manifest;
+  fields.each("tiers", [&](Fields& tier) {
+    // Checked here because each row searches the tiers.
+    if (manifest.tiers.size() == api::kMaxTiers) {
+      throw Error("a manifest has at most " + std::to_string(api::kMaxTiers) + " tiers");
+    }
+    manifest.tiers.push_back({std::string(tier.text("name")), tier.number<api::Money>("price")});
+  });
+  fields.each("sections", [&](Fields& section) {
+    manifest.sections.push_back({std::string(section.text("name")), {}});
+    section.each("rows", [&](Fields& row) {
+      manifest.sections.back().rows.push_back(
+          {std::string(row.text("label")), read_tier(row, manifest.tiers), row.texts("seats")});
+    });
+  });
+  fields.each("pools", [&](Fields& pool) {
+    manifest.pools.push_back({std::string(pool.text("name")), read_tier(pool, manifest.tiers),
+                              pool.number<uint32_t>("capacity")});
+  });
+  fields.each("channels", [&](Fields& channel) {
+    // Checked here because each share searches the pools.
+    if (manifest.pools.size() > api::kMaxPools)
+      throw Error("a manifest has at most " + std::to_string(api::kMaxPools) + " pools");
+    manifest.channels.push_back(read_channel(channel, manifest.pools));
+  });
+  manifest.decimals = fields.number_or("decimals", manifest.decimals);
+  fields.object("terms", [&](Fields& terms) { manifest.terms = read_terms(terms); });
+  return manifest;
+}
+
+void write_terms(Object& out, const api::Terms& terms) {
+  out["max_per_buyer"] = terms.max_per_buyer;
+  out["hold_ms"] = terms.hold_ms;
+  if (terms.max_hold_ms != 0) out["max_hold_ms"] = terms.max_hold_ms;
+  if (terms.opens_at != 0) out["opens_at"] = time_text(terms.opens_at);
+  if (terms.closes_at != 0) out["closes_at"] = time_text(terms.closes_at);
+}
+
+void write_manifest(Object& out, const api::Manifest& manifest) {
+  write_tiers(out, manifest);
+  put_objects(out, "sections", manifest.sections, [&](Object& item, const api::Section& section) {
+    item["name"] = utf8_only(section.name);
+    put_objects(item, "rows", section.rows, [&](Object& inner, const api::Row& row) {
+      inner["label"] = utf8_only(row.label);
+      inner["tier"] = utf8_only(manifest.tiers[row.tier].name);
+      Array& seats = inner["seats"].emplace_array();
+      seats.reserve(row.seats.size());
+      for (const std::string& seat : row.seats) seats.emplace_back(utf8_only(seat));
+    });
+  });
+  put_objects(out, "pools", manifest.pools, [&](Object& item, const api::Pool& pool) {
+    item["name"] = utf8_only(pool.name);
+    item["tier"] = utf8_only(manifest.tiers[pool.tier].name);
+    item["capacity"] = pool.capacity;
+  });
+  write_terms(out["terms"].emplace_object(), manifest.terms);
+  write_channels(out, manifest.channels, manifest.pools, true);
+}
+
+void write_summary(Object& out, const api::Manifest& manifest) {
+  uint64_t seats = 0;
+  uint64_t standing = 0;
+  std::set<std::string_view> sections;
+  for (const api::Section& section : manifest.sections) {
+    sections.insert(section.name);
+    for (const api::Row& row : section.rows) seats += row.seats.size();
+  }
+  for (const api::Pool& pool : manifest.pools) standing += pool.capacity;
+  out["sections"] = sections.size();
+  out["seats"] = seats;
+  out["standing"] = standing;
+  write_tiers(out, manifest);
+  write_channels(out, manifest.channels, manifest.pools, false);
+}
+
+void write_difference(Object& out, const api::Difference& difference, const api::Manifest& event) {
+  constexpr size_t kMostRowsShown = 1000;
+  const api::Addition& addition = difference.addition;
+  api::Manifest grown{.tiers = event.tiers, .pools = event.pools};
+  extend(grown, {addition.tiers, {}, addition.pools, addition.grown});
+
+  out["added_seats"] = difference.seats;
+  out["added_standing"] = difference.standing;
+  out["seats_already_there"] = difference.seats_present;
+  out["of_which_listed_otherwise"] = difference.seats_differing;
+  out["seats_not_listed"] = difference.seats_absent;
+  Array& rows = out["rows"].emplace_array();
+  for (const api::Section& section : addition.sections) {
+    for (const api::Row& row : section.rows) {
+      if (rows.size() == kMostRowsShown) break;
+      rows.push_back(Object{{"section", utf8_only(section.name)},
+                            {"row", utf8_only(row.label)},
+                            {"first", utf8_only(row.seats.front())},
+                            {"last", utf8_only(row.seats.back())},
+                            {"count", row.seats.size()},
+                            {"tier", utf8_only(grown.tiers[row.tier].name)},
+                            {"price", grown.tiers[row.tier].price}});
+    }
+  }
+  Array& pools = out["pools"].emplace_array();
+  for (size_t pool = 0; pool < grown.pools.size(); ++pool) {
+    const uint32_t before = pool < event.pools.size() ? event.pools[pool].capacity : 0;
+    const auto& [name, tier, capacity] = grown.pools[pool];
+    if (capacity == before) continue;
+    pools.push_back(Object{{"name", utf8_only(name)},
+                           {"before", before},
+                           {"capacity", capacity},
+                           {"tier", utf8_only(grown.tiers[tier].name)},
+                           {"price", grown.tiers[tier].price}});
+  }
+  write_channels(out, difference.channels, grown.pools, false);
+}
+
+}  // namespace tessera::json

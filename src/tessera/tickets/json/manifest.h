@@ -1,0 +1,21 @@
+// A manifest's JSON form, in which tiers go by name. What is written can be read back.
+#pragma once
+
+#include "tessera/tickets/api/addition.h"
+#include "tessera/tickets/json/fields.h"
+
+namespace tessera::json {
+
+// These throw Error. They check the form, and api::validate checks the content.
+api::Manifest read_manifest(Fields& fields);
+api::Terms read_terms(Fields& fields);
+
+// These add fields to `out`.
+void write_manifest(Object& out, const api::Manifest& manifest);
+void write_terms(Object& out, const api::Terms& terms);
+// Counts of sections, seats and standing places, and the tiers: what a dry run shows.
+void write_summary(Object& out, const api::Manifest& manifest);
+// What adding to the event would do, but for the problems.
+void write_difference(Object& out, const api::Difference& difference, const api::Manifest& event);
+
+}  // namespace tessera::json

@@ -1,0 +1,29 @@
+// Results in their JSON form. Equal results give equal text, so a retry's answer is the original.
+#pragma once
+
+#include "tessera/tickets/api/result.h"
+#include "tessera/tickets/api/seat_index.h"
+#include "tessera/tickets/json/fields.h"
+
+namespace tessera::json {
+
+// An object whose memory is freed all at once.
+Object make_object();
+
+// Adds the result's fields and the stamp's to `out`. A Status adds only the stamp's. `index` is the
+// event's, of the result's revision or a later one, and may be null unless the result has labels.
+void write_result(Object& out, const api::Result& result, Stamp stamp, const api::SeatIndex* index);
+bool has_labels(const api::Result& result);
+void write_stamp(Object& out, Stamp stamp);
+// `cursor` is the one that follows the change.
+void write_change(Object& out, const api::Change& change, api::Cursor cursor,
+                  const api::SeatIndex& index);
+
+// Whether writing it could take longer than about a millisecond.
+bool is_large(const api::Result& result);
+// The measure of that: seats and entries, or as many as take about the same work and memory.
+size_t items_in(const api::Result& result);
+
+std::string to_text(const Object& object);
+
+}  // namespace tessera::json

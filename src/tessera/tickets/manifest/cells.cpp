@@ -1,0 +1,174 @@
+#include "tessera/tickets/manifest/cells.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "tessera/tickets/manifest/labels.h"
+#include "tessera/tickets/manifest/text.h"
+
+namespace tessera::manifest {
+namespace {
+
+constexpr auto kCurrencySigns = std::to_array<std::string_view>({"$", "€", "£", "¥"});
+constexpr size_t kNowhere = std::string_view::npos;
+
+std::optional<uint64_t> parse_digits(std::string_view digits) {
+  uint64_t value = 0;
+  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), value);
+  if (error != std::errc() || end != digits.end()) return std::nullopt;
+  return value;
+}
+
+// Drops the marks from "1,250,000". Empty if they do not stand between threes.
+std::string ungroup(std::string_view whole) {
+  const size_t first = whole.find_first_of("., ");
+  if (first == kNowhere) return std::string(whole);
+  if (first == 0 || first > 3 || (whole.size() - first) % 4 != 0 || whole[0] == '0') return "";
+  std::string digits(whole.substr(0, first));
+  for (size_t at = first; at < whole.size(); at += 4) {
+    if (whole[at] != whole[first]) return "";
+    digits += whole.substr(at + 1, 3);
+  }
+  return digits;
+}
+
+// A sign stands before or after the amount. One within it, as in "12€50", is left to be refused.
+std::string_view without_sign(std::string_view cell) {
+  cell = trim(cell);
+  for (const std::string_view sign : kCurrencySigns) {
+    if (cell.starts_with(sign)) return trim(cell.substr(sign.size()));
+    if (cell.ends_with(sign)) return trim(cell.substr(0, cell.size() - sign.size()));
+  }
+  return cell;
+}
+
+// The first and the last seat as the line gives them. The last may be empty.
+Range ends_of(const Line& line) {
+  const std::string_view cell = line[Column::kSeatRange];
+  if (cell.empty()) {
+    return {line[line[Column::kFirstSeat].empty() ? Column::kSeat : Column::kFirstSeat],
+            line[Column::kLastSeat]};
+  }
+  if (const auto range = range_in(cell)) return *range;
+  throw BadLine(fmt::format(
+      "the seats {} are not a range such as 1-20; write one seat as 7-7, or call the column "
+      "\"seat\" if each line is one seat",
+      quoted(cell)));
+}
+
+struct Span {
+  Counter first;
+  int64_t last = 0;
+};
+
+Span span_between(std::string_view first, std::string_view last) {
+  for (const auto counter_in : {number_in, letter_in}) {
+    auto from = counter_in(first);
+    const auto to = counter_in(last);
+    if (!from || !to || !from->like(*to)) continue;
+    from->width = std::max(from->width, to->width);
+    if (from->label(from->value) == first && from->label(to->value) == last)
+      return {*from, to->value};
+  }
+  throw BadLine(fmt::format("there is no counting from {} to {}; give such seats a line each",
+                            quoted(first), quoted(last)));
+}
+
+Span span_from(std::string_view first, int64_t distance) {
+  const auto number = number_in(first);
+  const auto letter = letter_in(first);
+  if (number && letter) {
+    throw BadLine(fmt::format("{} could count in its number or its letter; give the last seat",
+                              quoted(first)));
+  }
+  if (const auto from = number ? number : letter) {
+    const int64_t last = from->value + distance;
+    if (last >= 0 && (number || last < 26)) return {*from, last};
+  }
+  throw BadLine(fmt::format("there are not that many seats to count from {}", quoted(first)));
+}
+
+}  // namespace
+
+uint32_t parse_count(std::string_view what, std::string_view cell, uint32_t most) {
+  const auto value = parse_digits(cell);
+  if (value && *value >= 1 && *value <= most) return *value;
+  throw BadLine(fmt::format("the {} {} is not a whole number from 1 to {}, in plain digits", what,
+                            quoted(cell), most));
+}
+
+api::Money parse_price(std::string_view cell, unsigned decimals) {
+  const std::string_view amount = without_sign(cell);
+  const std::string spaced = absl::StrReplaceAll(
+      {amount.data(), amount.size()}, {{"'", " "}, {"’", " "}, {"\u00A0", " "}, {"\u202F", " "}});
+  const std::string_view text = trim(spaced);
+  size_t mark = text.find_last_of(".,");
+  if (mark != kNowhere && text.find(text[mark]) != mark) mark = kNowhere;  // It groups.
+  if (mark != kNowhere && text.find_first_of(".,") == mark && !ungroup(text).empty()) {
+    if (decimals != 0 && decimals != 3) {
+      throw BadLine(
+          fmt::format("the price {} could have thousands or decimals; write it with {} "
+                      "decimals",
+                      quoted(cell), decimals));
+    }
+    if (decimals == 0) mark = kNowhere;
+  }
+
+  const std::string whole = ungroup(text.substr(0, mark));
+  std::string fraction(mark == kNowhere ? "" : text.substr(mark + 1));
+  while (fraction.size() > decimals && fraction.back() == '0') fraction.pop_back();
+  if (!whole.empty() && fraction.size() <= decimals) {
+    fraction.resize(decimals, '0');
+    const auto minor = parse_digits(whole + fraction);
+    if (minor && *minor <= api::kMaxPrice) return *minor;
+  }
+  throw BadLine(
+      fmt::format("the price {} is not an amount with at most {} decimals, or is too high",
+                  quoted(cell), decimals));
+}
+
+api::Money parse_minor_price(std::string_view cell) {
+  if (without_sign(cell) == cell) return parse_price(cell, 0);
+  throw BadLine(fmt::format("the price {} has a currency's sign, but its column is in minor units",
+                            quoted(cell)));
+}
+
+std::vector<std::string> expand_run(const Line& line) {
+  const auto [first, last] = ends_of(line);
+  std::string_view stride = line[Column::kStep];
+  const bool falling = stride.starts_with('-');
+  stride.remove_prefix(falling ? 1 : 0);
+  int64_t step = stride.empty() && !falling ? 1 : parse_count("step", stride, api::kMaxSeats);
+  const int64_t count =
+      line[Column::kCount].empty() ? 0 : parse_count("count", line[Column::kCount], api::kMaxSeats);
+  if (last.empty() && count == 0) throw BadLine("the run has neither a last seat nor a count");
+  if (count <= 1 && (last.empty() || last == first)) return {std::string(first)};
+
+  const Span span = last.empty() ? span_from(first, (count - 1) * (falling ? -step : step))
+                                 : span_between(first, last);
+  const int64_t distance = span.last - span.first.value;
+  if (distance < 0 || falling) step = -step;
+  const int64_t seats = distance / step + 1;
+  if (distance % step != 0 || seats < 1) {
+    throw BadLine(
+        fmt::format("steps of {} from {} never reach {}", step, quoted(first), quoted(last)));
+  }
+  if (count != 0 && count != seats) {
+    throw BadLine(fmt::format("{} to {} in steps of {} is {} seats, but the count is {}",
+                              quoted(first), quoted(last), step, seats, count));
+  }
+  if (seats > api::kMaxSeats)
+    throw BadLine(fmt::format("a run has at most {} seats", api::kMaxSeats));
+
+  std::vector<std::string> labels;
+  labels.reserve(seats);
+  for (int64_t i = 0; i < seats; ++i)
+    labels.push_back(span.first.label(span.first.value + i * step));
+  return labels;
+}
+
+}  // namespace tessera::manifest

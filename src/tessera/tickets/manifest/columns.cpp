@@ -1,0 +1,212 @@
+#include "tessera/tickets/manifest/columns.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+#include <unicode/uchar.h>
+#include <unicode/ucurr.h>
+#include <unicode/unistr.h>
+
+#include <algorithm>
+
+#include "tessera/tickets/manifest/text.h"
+
+namespace tessera::manifest {
+namespace {
+
+using enum Column;
+using Words = std::vector<std::string>;
+
+// A longer cell is a title or a note.
+constexpr size_t kMaxHeadingBytes = 200;
+
+struct Names {
+  Column column;
+  std::string_view plain;
+  // These may mean something else beside a plain name, so they count only without one.
+  std::string_view loose;
+};
+
+// In lower case, without the spaces and punctuation of each.
+constexpr auto kNames = std::to_array<Names>({
+    {kSection, "section sectionname sec",
+     "block blockname sector sectorname sect area areaname zone stand"},
+    {kRow, "row rowname rowlabel rownumber", "rowno rownum rownr rowletter"},
+    {kSeat, "seat seatnumber seatno seatlabel", "seatnum seatnr seatname number num no nr"},
+    {kSeatRange, "", "seats seatrange seatnumbers"},
+    {kFirstSeat, "firstseat first fromseat seatfrom from startseat",
+     "seatstart seatfirst lowseat start"},
+    {kLastSeat, "lastseat last toseat seatto to endseat", "seatend seatlast highseat end"},
+    {kCount, "count seatcount numberofseats numseats quantity", "qty noofseats"},
+    {kStep, "step increment seatincrement", ""},
+    {kRun, "run", ""},
+    {kTier, "tier pricetier pricelevel category", ""},
+    {kPrice, "price", "ticketprice seatprice facevalue"},
+    {kMinorPrice, "priceminor pricecents", ""},
+    {kChannel, "channel saleschannel", ""},
+    {kAccessible, "accessible", "wheelchair accessibility accessibleseat"},
+    {kStanding, "standing capacity", "standingplaces standingcapacity"},
+});
+
+// What a remark on a price may say. Any other word might be a unit, and so is refused.
+constexpr std::string_view kMinorUnits =
+    "minor pence penny pennies ct cts cent cents ¢ centime centimes centavos öre øre rappen "
+    "paise grosze";
+constexpr std::string_view kHarmlessWords =
+    "major unit units us euro euros dollar dollars pound pounds sterling franc francs kr yen "
+    "in of per each seat ticket person adult full face value gross net inc incl including ex excl "
+    "excluding with without before after and vat tax taxes fee fees booking";
+// In a remark on another column, these say that it holds something else than its name does.
+constexpr std::string_view kCountingWords =
+    "count qty quantity total range first last from to seated seats sold";
+
+bool among(std::string_view words, std::string_view word) {
+  const auto all = absl::StrSplit(absl::string_view(words.data(), words.size()), ' ');
+  return !word.empty() && std::find(all.begin(), all.end(),
+                                    absl::string_view(word.data(), word.size())) != all.end();
+}
+
+// Folded, and split at spaces and at ASCII punctuation but for "$" and "%".
+Words words_of(std::string_view text) {
+  return absl::StrSplit(likeness(text), absl::ByAnyChar(" \t\r\n!\"#&'()*+,-./:;<=>?@[\\]^_`{|}~"),
+                        absl::SkipEmpty());
+}
+
+// Empty unless the word is a code of ISO 4217.
+std::optional<unsigned> decimals_of_currency(std::string_view word) {
+  if (word.size() != 3) return std::nullopt;
+  std::u16string code;
+  for (const char letter : word) code += static_cast<char16_t>(absl::ascii_toupper(letter));
+  if (ucurr_getNumericCode(code.c_str()) == 0) return std::nullopt;
+  UErrorCode error = U_ZERO_ERROR;
+  return ucurr_getDefaultFractionDigits(code.c_str(), &error);
+}
+
+struct Heading {
+  std::optional<Column> column;
+  bool loose = false;
+  Words remark;
+};
+
+Heading find_name(const Words& words) {
+  std::string key;
+  for (const std::string& word : words) {
+    std::ranges::copy_if(word, std::back_inserter(key), absl::ascii_isalnum);
+  }
+  for (const auto& [column, plain, loose] : kNames) {
+    if (among(plain, key) || among(loose, key)) return {column, !among(plain, key)};
+  }
+  return {};
+}
+
+bool is_price_word(const std::string& word) {
+  const auto letters = icu::UnicodeString::fromUTF8(word);
+  return among(kMinorUnits, word) || among(kHarmlessWords, word) || decimals_of_currency(word) ||
+         u_charType(letters.char32At(letters.length() - 1)) == U_CURRENCY_SYMBOL;
+}
+
+Heading read_heading(std::string_view text) {
+  if (text.size() > kMaxHeadingBytes) return {};
+  const Words words = words_of(text);
+  // A price may name its unit without brackets, as in "Price in pence" or "price_gbp".
+  if (words.size() > 1 && words[0] == "price" &&
+      std::all_of(words.begin() + 1, words.end(), is_price_word)) {
+    const bool plain = find_name(words).column || text.find('(') != std::string_view::npos;
+    return {kPrice, !plain, {words.begin() + 1, words.end()}};
+  }
+  const size_t bracket = std::min(text.find_first_of("(["), text.size());
+  Heading heading = find_name(words_of(text.substr(0, bracket)));
+  heading.remark = words_of(text.substr(bracket));
+  // "Seat (from)" is a name, and "Price (%)" is not.
+  const Heading whole = find_name(words);
+  return whole.column && whole.column != heading.column ? whole : heading;
+}
+
+// Says why the column can't be read as its name alone would have it, if it can't.
+std::optional<std::string> doubt_about(const Heading& heading, std::optional<unsigned> decimals) {
+  const bool is_price = heading.column == kPrice || heading.column == kMinorPrice;
+  for (const std::string& word : heading.remark) {
+    if (!is_price) {
+      if (!among(kCountingWords, word)) continue;
+      if (heading.column == kCount || heading.column == kFirstSeat || heading.column == kLastSeat ||
+          heading.column == kSeatRange || heading.column == kStep) {
+        continue;
+      }
+      return fmt::format("{} changes what it means; rename it", quoted(word));
+    }
+    if (!is_price_word(word)) {
+      return fmt::format(
+          "{} could be a unit; call it \"price\" for amounts such as 49.50, or \"price minor\" for "
+          "such as 4950",
+          quoted(word));
+    }
+    const auto its = decimals_of_currency(word == "yen" ? "jpy" : word);
+    if (its && !decimals && its != api::kUsualDecimals) {
+      return fmt::format("that currency has {} decimals; give the decimals with the import", *its);
+    }
+  }
+  return std::nullopt;
+}
+
+// Leaves a loose name its meaning only where no other heading gives the same thing.
+void settle_loose_names(std::vector<Heading>& all) {
+  const auto has = [&](Column column, bool or_loosely) {
+    return std::ranges::any_of(all, [&](const Heading& heading) {
+      return heading.column == column && (or_loosely || !heading.loose);
+    });
+  };
+  const auto is_needless = [&](Column column) {
+    switch (column) {
+      case kSeatRange:
+        return has(kSeat, true) || has(kFirstSeat, true) || !has(kRow, true);
+      case kSeat:
+      case kFirstSeat:
+        return has(kSeat, false) || has(kFirstSeat, false) || !has(kRow, true);
+      case kLastSeat:
+        return has(kLastSeat, false) || has(kSeat, true) || has(kCount, false);
+      case kPrice:
+      case kMinorPrice:
+        return has(kPrice, false) || has(kMinorPrice, false);
+      default:
+        return has(column, false);
+    }
+  };
+  for (Heading& heading : all) {
+    if (heading.column && heading.loose && is_needless(*heading.column)) heading = {};
+  }
+}
+
+}  // namespace
+
+Columns read_headings(std::span<const std::string> headings, std::optional<unsigned> decimals) {
+  std::vector<Heading> all;
+  for (const std::string& text : headings) {
+    Heading& heading = all.emplace_back(read_heading(text));
+    const auto is_minor = [](const std::string& word) { return among(kMinorUnits, word); };
+    if (heading.column == kPrice && std::ranges::any_of(heading.remark, is_minor)) {
+      heading.column = kMinorPrice;
+    }
+  }
+  settle_loose_names(all);
+
+  Columns columns;
+  for (size_t i = 0; i < all.size(); ++i) {
+    columns.meanings.push_back(all[i].column);
+    if (!all[i].column) continue;
+    const size_t first = std::ranges::find(all, all[i].column, &Heading::column) - all.begin();
+    if (first != i) {
+      columns.problems.push_back(fmt::format("the columns {} and {} mean the same; rename one",
+                                             quoted(headings[first]), quoted(headings[i])));
+    } else if (const auto doubt = doubt_about(all[i], decimals)) {
+      columns.problems.push_back(fmt::format("in the column {}, {}", quoted(headings[i]), *doubt));
+    }
+  }
+  const auto has = [&](Column column) { return std::ranges::count(columns.meanings, column) > 0; };
+  const bool seated = has(kSeat) || has(kFirstSeat) || has(kSeatRange);
+  if (!has(kSection)) columns.missing.emplace_back("section");
+  if (!has(kRow) && (seated || !has(kStanding))) columns.missing.emplace_back("row");
+  if (!seated && !has(kStanding)) columns.missing.emplace_back("seat");
+  return columns;
+}
+
+}  // namespace tessera::manifest

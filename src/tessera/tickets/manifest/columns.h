@@ -1,0 +1,40 @@
+// What a header's headings mean.
+#pragma once
+
+#include <span>
+
+#include "tessera/tickets/manifest/import.h"
+
+namespace tessera::manifest {
+
+enum class Column : uint8_t {
+  kSection,
+  kRow,
+  kSeat,
+  kSeatRange,
+  kFirstSeat,
+  kLastSeat,
+  kCount,
+  kStep,
+  kRun,
+  kTier,
+  kPrice,
+  kMinorPrice,
+  kChannel,
+  kAccessible,
+  kStanding,
+};
+constexpr size_t kColumnCount = static_cast<size_t>(Column::kStanding) + 1;
+
+struct Columns {
+  std::vector<std::optional<Column>> meanings;  // One for each heading.
+  // What keeps the headings from being a header at all: "section", "row" or "seat".
+  std::vector<std::string_view> missing;
+  // Headings that would be misread.
+  std::vector<std::string> problems;
+};
+
+// Takes any line's cells. `decimals` are those that the import was given.
+Columns read_headings(std::span<const std::string> headings, std::optional<unsigned> decimals);
+
+}  // namespace tessera::manifest

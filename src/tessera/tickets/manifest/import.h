@@ -1,0 +1,51 @@
+// Turns a venue's spreadsheet into a manifest. See docs/manifests.md.
+#pragma once
+
+#include <map>
+
+#include "tessera/tickets/api/manifest.h"
+
+namespace tessera::manifest {
+
+// 250,000 lines with room for many columns that are not ours.
+constexpr size_t kMaxCsvBytes = 64 * kMiB;
+// A file with more is not a manifest. One more problem then says that the list was cut.
+constexpr size_t kMaxProblems = 10'000;
+
+struct ImportOptions {
+  api::Terms terms;
+  // By tier, in minor units. They replace the file's prices.
+  std::map<std::string, api::Money> prices;
+  // For places that get a price from nowhere else.
+  std::optional<api::Money> default_price;
+  // The currency's, at most api::kMaxDecimals. If they are not given, a price column that names a
+  // currency with other decimals than the usual ones is refused.
+  std::optional<unsigned> decimals;
+  std::string encoding = "utf-8";  // Any name that ICU knows.
+};
+
+inline unsigned decimals_of(const ImportOptions& options) {
+  return options.decimals.value_or(api::kUsualDecimals);
+}
+
+// For a file whose places are to be added to the event. Its tiers then need no prices.
+ImportOptions options_for_adding_to(const api::Manifest& event);
+
+struct Problem {
+  size_t line = 0;  // From 1, or 0 for the file as a whole.
+  std::string message;
+  bool operator==(const Problem&) const = default;
+};
+// As "line 7: ...".
+std::string describe(const Problem& problem);
+
+struct Import {
+  api::Manifest manifest;  // Valid if, and only if, there are no problems.
+  std::vector<Problem> problems;
+  std::vector<std::string> ignored_columns;
+};
+
+// Takes any bytes. It changes nothing anywhere, so a dry run is this call alone.
+Import import_csv(std::string_view text, const ImportOptions& options = {});
+
+}  // namespace tessera::manifest

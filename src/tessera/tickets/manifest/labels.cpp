@@ -1,0 +1,161 @@
+#include "tessera/tickets/manifest/labels.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+#include "tessera/tickets/manifest/text.h"
+
+namespace tessera::manifest {
+namespace {
+
+constexpr std::string_view kDigits = "0123456789";
+constexpr size_t kNowhere = std::string_view::npos;
+
+constexpr auto kRangeMarks =
+    std::to_array<std::string_view>({"-", "\u2010", "\u2011", "–", "—", "−", "~", "...", "..", "…",
+                                     ":", " to ", " thru ", " through "});
+constexpr auto kListMarks =
+    std::to_array<std::string_view>({",", ";", "/", "&", "+", " and ", " "});
+constexpr auto kMonths = std::to_array<std::string_view>(
+    {"jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"});
+
+// The text on both sides of the first of the marks that the cell has.
+std::optional<Range> split_at(std::string_view cell, std::span<const std::string_view> marks) {
+  const std::string lower = absl::AsciiStrToLower({cell.data(), cell.size()});
+  for (const std::string_view mark : marks) {
+    const size_t at = lower.find(mark);
+    if (at == kNowhere) continue;
+    const Range sides{trim(cell.substr(0, at)), trim(cell.substr(at + mark.size()))};
+    if (!sides.first.empty() && !sides.last.empty()) return sides;
+  }
+  return std::nullopt;
+}
+
+bool is_month(std::string_view text) {
+  return std::ranges::count(kMonths, absl::AsciiStrToLower({text.data(), text.size()})) > 0;
+}
+
+// Whether the two could be labels of one row, as "1" and "20", "A1" and "20", or "A" and "F".
+bool are_peers(const Range& sides) {
+  const auto is_letters = [](std::string_view text) {
+    return text.size() <= 2 && std::ranges::all_of(text, absl::ascii_isalpha);
+  };
+  if (is_letters(sides.first) && is_letters(sides.last)) return true;
+  const auto number = number_in(sides.first);
+  return number && number->suffix.size() <= 1 &&
+         (absl::ascii_isdigit(sides.last[0]) || distance(sides.first, sides.last));
+}
+
+bool is_date(const Range& sides) {
+  return (is_month(sides.first) && absl::ascii_isdigit(sides.last[0])) ||
+         (absl::ascii_isdigit(sides.first[0]) && is_month(sides.last.substr(0, 3)));
+}
+
+// Both are empty for a label without a mark.
+Range sides_of(std::string_view label) {
+  if (std::ranges::all_of(label, absl::ascii_isalnum)) return {};
+  return range_in(label).value_or(split_at(label, kListMarks).value_or(Range{}));
+}
+
+// Steps of 1 and 2 from each seat to the next, and 0 where the labels don't tell.
+using Steps = std::span<const int64_t>;
+
+bool has_step(Steps steps, int64_t size) {
+  return std::ranges::any_of(steps, [&](int64_t step) { return std::abs(step) == size; });
+}
+
+// An odd or an even side, or both where they meet, as in 5 3 1 2 4. In 1 2 4, seat 3 is missing.
+bool counts_in_twos(Steps steps, bool row_has_ones) {
+  const auto ones = std::ranges::count(steps, 1) + std::ranges::count(steps, -1);
+  if (ones == 0) return steps.size() > 1 || !row_has_ones;
+  return ones == 1 && std::ranges::min(steps) < 0 && std::ranges::max(steps) > 0;
+}
+
+}  // namespace
+
+std::string Counter::label(int64_t at) const {
+  if (alphabet != 0) return fmt::format("{}{}", prefix, static_cast<char>(alphabet + at));
+  return fmt::format("{}{:0{}}{}", prefix, at, std::max<size_t>(width, 1), suffix);
+}
+
+std::optional<Counter> number_in(std::string_view label) {
+  const size_t last = label.find_last_of(kDigits);
+  if (last == kNowhere) return std::nullopt;
+  const size_t first = label.find_last_not_of(kDigits, last) + 1;
+  const std::string_view digits = label.substr(first, last + 1 - first);
+  uint32_t value = 0;
+  if (std::from_chars(digits.begin(), digits.end(), value).ec != std::errc()) return std::nullopt;
+  return Counter{label.substr(0, first), label.substr(last + 1), value,
+                 digits[0] == '0' ? digits.size() : 0};
+}
+
+std::optional<Counter> letter_in(std::string_view label) {
+  if (!absl::ascii_isalpha(label.back())) return std::nullopt;
+  const char alphabet = absl::ascii_isupper(label.back()) ? 'A' : 'a';
+  return Counter{label.substr(0, label.size() - 1), "", label.back() - alphabet, 0, alphabet};
+}
+
+std::optional<int64_t> distance(std::string_view from, std::string_view to) {
+  for (const auto counter_in : {number_in, letter_in}) {
+    const auto one = counter_in(from);
+    const auto other = counter_in(to);
+    if (one && other && one->like(*other)) return other->value - one->value;
+  }
+  return std::nullopt;
+}
+
+bool is_spoilt(std::string_view label) {
+  constexpr auto kErrors = std::to_array<std::string_view>(
+      {"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!", "NaN", "nan"});
+  return std::ranges::count(kErrors, label) > 0 || label.starts_with("###") ||
+         (absl::ascii_isdigit(label[0]) && label.find("E+") != kNowhere &&
+          label.find_first_not_of("0123456789.,E+") == kNowhere);
+}
+
+std::optional<Range> range_in(std::string_view cell) { return split_at(cell, kRangeMarks); }
+
+std::vector<std::string_view> find_several(std::span<const std::string_view> labels) {
+  absl::flat_hash_map<std::string_view, size_t> firsts;
+  absl::flat_hash_map<std::string_view, size_t> lasts;
+  std::vector<std::pair<std::string_view, Range>> suspects;
+  for (const std::string_view label : labels) {
+    const Range sides = sides_of(label);
+    if (sides.first.empty()) continue;
+    ++firsts[sides.first];
+    ++lasts[sides.last];
+    if (sides.first != sides.last && (are_peers(sides) || is_date(sides))) {
+      suspects.emplace_back(label, sides);
+    }
+  }
+  std::vector<std::string_view> found;
+  for (const auto& [label, sides] : suspects) {
+    if (firsts[sides.first] == 1 && lasts[sides.last] == 1) found.push_back(label);
+  }
+  return found;
+}
+
+std::vector<size_t> find_gaps(std::span<const std::string> labels) {
+  std::vector<int64_t> steps;
+  for (size_t i = 1; i < labels.size(); ++i) {
+    steps.push_back(distance(labels[i - 1], labels[i]).value_or(0));
+  }
+  const bool row_has_ones = has_step(steps, 1);
+  std::vector<size_t> gaps;
+  // Each stretch between two jumps has a numbering of its own, as in 1 3 5 101 102 103.
+  for (size_t start = 0, end = 0; start < steps.size(); start = end + 1) {
+    for (end = start; end < steps.size() && std::abs(steps[end]) <= 2;) ++end;
+    const bool in_twos = counts_in_twos(Steps(steps).subspan(start, end - start), row_has_ones);
+    for (size_t i = start; i < end && !in_twos; ++i) {
+      if (std::abs(steps[i]) == 2) gaps.push_back(i + 1);
+    }
+    if (end < steps.size()) gaps.push_back(end + 1);
+  }
+  return gaps;
+}
+
+}  // namespace tessera::manifest

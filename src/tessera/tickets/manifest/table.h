@@ -1,0 +1,28 @@
+// Finds the table in a CSV file: its delimiter, its header and its lines.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <stdexcept>
+
+#include "tessera/tickets/manifest/columns.h"
+
+namespace tessera::manifest {
+
+// A line below the header. Cells are trimmed, and those of absent columns are empty.
+struct Line {
+  size_t number = 0;
+  std::array<std::string_view, kColumnCount> cells;
+  std::string_view operator[](Column column) const { return cells.at(static_cast<size_t>(column)); }
+};
+
+// What is wrong with the line at hand.
+struct BadLine : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Calls `on_line` for each line that is not empty, and notes each BadLine that it throws.
+void read_table(std::string_view bytes, const ImportOptions& options,
+                const std::function<void(const Line&)>& on_line, Import& import);
+
+}  // namespace tessera::manifest

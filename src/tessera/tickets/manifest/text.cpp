@@ -1,0 +1,134 @@
+#include "tessera/tickets/manifest/text.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <fmt/core.h>
+#include <unicode/bytestream.h>
+#include <unicode/normalizer2.h>
+#include <unicode/ucnv.h>
+#include <unicode/utf8.h>
+
+#include <algorithm>
+
+#include "tessera/base/check.h"
+
+namespace tessera::manifest {
+namespace {
+
+constexpr std::string_view kNoBreakSpace = "\xC2\xA0";
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
+// Null for an unknown name. ICU itself would look for a file of that name.
+icu::LocalUConverterPointer open_converter(const std::string& encoding) {
+  UErrorCode error = U_ZERO_ERROR;
+  if (ucnv_countAliases(encoding.c_str(), &error) == 0) return icu::LocalUConverterPointer();
+  icu::LocalUConverterPointer converter(ucnv_open(encoding.c_str(), &error));
+  ucnv_setToUCallBack(converter.getAlias(), UCNV_TO_U_CALLBACK_STOP, nullptr, nullptr, nullptr,
+                      &error);
+  return converter;
+}
+
+size_t line_of_first_error(std::string_view bytes, UConverter* converter) {
+  ucnv_reset(converter);
+  UErrorCode error = U_ZERO_ERROR;
+  const char* at = bytes.begin();
+  size_t line = 1;
+  for (UChar32 before = 0; U_SUCCESS(error) != 0;) {
+    const UChar32 letter = ucnv_getNextUChar(converter, &at, bytes.end(), &error);
+    if (letter == '\r' || (letter == '\n' && before != '\r')) ++line;
+    before = letter;
+  }
+  return line;
+}
+
+}  // namespace
+
+std::optional<std::string> decode_text(std::string_view bytes, const std::string& encoding,
+                                       Import& import) {
+  const icu::LocalUConverterPointer converter = open_converter(encoding);
+  if (converter.isNull()) {
+    import.problems.push_back(
+        {0,
+         fmt::format("there is no encoding {}; the usual ones are utf-8, windows-1252 and utf-16",
+                     quoted(encoding))});
+    return std::nullopt;
+  }
+  std::string text;
+  UErrorCode error = U_ZERO_ERROR;
+  const auto convert = [&](size_t room) {
+    text.resize(room);
+    error = U_ZERO_ERROR;
+    return ucnv_toAlgorithmic(UCNV_UTF8, converter.getAlias(), text.data(),
+                              static_cast<int32_t>(room), bytes.data(),
+                              static_cast<int32_t>(bytes.size()), &error);
+  };
+  size_t size = convert(bytes.size());
+  if (size > text.size() && size <= kMaxCsvBytes) size = convert(size);
+  if (size > kMaxCsvBytes) {
+    import.problems.push_back(
+        {0, fmt::format("as UTF-8 the file is over {} MiB", kMaxCsvBytes / kMiB)});
+    return std::nullopt;
+  }
+  if (U_FAILURE(error) != 0) {
+    import.problems.push_back(
+        {line_of_first_error(bytes, converter.getAlias()),
+         fmt::format("this is not {} text; save the file as \"CSV UTF-8\", or give its encoding, "
+                     "such as windows-1252 or utf-16",
+                     absl::AsciiStrToUpper(encoding))});
+    return std::nullopt;
+  }
+  text.resize(size);
+  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
+  return text;
+}
+
+std::string_view take_line(std::string_view& text) {
+  const auto* end = std::ranges::find_if(text, [](char c) { return c == '\n' || c == '\r'; });
+  size_t size = end - text.begin();
+  size += text.substr(size).starts_with("\r\n") ? 2 : 1;
+  const std::string_view line = text.substr(0, size);
+  text.remove_prefix(line.size());
+  return line;
+}
+
+std::string_view trim(std::string_view cell) {
+  for (size_t size = 0; size != cell.size();) {
+    size = cell.size();
+    for (const std::string_view space : {std::string_view(" "), {"\t"}, kNoBreakSpace}) {
+      while (cell.starts_with(space)) cell.remove_prefix(space.size());
+      while (cell.ends_with(space)) cell.remove_suffix(space.size());
+    }
+  }
+  return cell;
+}
+
+std::string likeness(std::string_view name) {
+  std::string folded;
+  icu::StringByteSink<std::string> sink(&folded);
+  UErrorCode error = U_ZERO_ERROR;
+  const icu::Normalizer2* normalizer = icu::Normalizer2::getNFKCCasefoldInstance(error);
+  TESSERA_CHECK(normalizer != nullptr);
+  normalizer->normalizeUTF8(0, name, sink, nullptr, error);
+  if (folded.ends_with('.')) folded.pop_back();
+  return folded;
+}
+
+bool looks_the_same(std::string_view one, std::string_view other) {
+  const auto form_of = [](std::string_view name) {
+    UErrorCode error = U_ZERO_ERROR;
+    const icu::Normalizer2* normalizer = icu::Normalizer2::getNFCInstance(error);
+    TESSERA_CHECK(normalizer != nullptr);
+    return normalizer->normalize(icu::UnicodeString::fromUTF8(name), error)
+        .findAndReplace(u"\u00A0", u" ");
+  };
+  return one == other || form_of(one) == form_of(other);
+}
+
+std::string quoted(std::string_view cell) {
+  size_t size = std::min(cell.size(), api::kMaxLabelBytes);
+  while (size > 0 && size < cell.size() && U8_IS_TRAIL(cell[size])) --size;
+  return fmt::format("\"{}{}\"", absl::Utf8SafeCEscape(std::string(cell.substr(0, size))),
+                     size < cell.size() ? "..." : "");
+}
+
+}  // namespace tessera::manifest

@@ -1,0 +1,169 @@
+#include "tessera/tickets/moves/arrivals.h"
+
+#include "tessera/base/hooks.h"
+
+namespace tessera::moves {
+namespace {
+
+using api::MoveProblem;
+
+store::Key stash_key(api::EventId event, uint64_t number) {
+  return store::Key::of_event(event, kStashTable).add(number);
+}
+
+bool clocks_agree(UnixMs source, UnixMs target) {
+  return source <= target + Arrivals::kMaxBehindMs && target <= source + Arrivals::kMaxAheadMs;
+}
+
+}  // namespace
+
+// While its source is frozen, the event can have started at a higher epoch only through this
+// attempt. So the answer holds wherever the event has gone since.
+api::StepTaken Arrivals::refuse(const Attempt& attempt, MoveProblem problem) {
+  const Residence known = residences_.get(attempt.event);
+  const bool arrived = TESSERA_PLANTED("target_forgets_arrival")
+                           ? known.stay == Stay::kHere && known.epoch == attempt.epoch + 1
+                           : known.entered > attempt.epoch;
+  if (arrived) return {.arrived = true};
+  const bool open_to_it = known.stay == Stay::kArriving || known.stay == Stay::kAway;
+  if (open_to_it && known.epoch <= attempt.epoch && !TESSERA_PLANTED("refusal_not_final")) {
+    if (known.stay == Stay::kArriving) holdings_.drop(attempt.event);
+    residences_.put(attempt.event, {.stay = Stay::kAway,
+                                    .epoch = attempt.epoch + 2,
+                                    .peer = attempt.source,
+                                    .entered = known.entered});
+  }
+  return {.problem = problem};
+}
+
+api::StepTaken Arrivals::take(const Cancel& step, Stamp /*stamp*/) {
+  return refuse(step.attempt, MoveProblem::kInterrupted);
+}
+
+api::StepTaken Arrivals::take(const Open& step, Stamp stamp) {
+  const Attempt& attempt = step.attempt;
+  const Residence known = residences_.get(attempt.event);
+  if (known.stay == Stay::kArriving && known.epoch == attempt.epoch) return {};
+  // A frozen copy is out of date if the event has since been elsewhere.
+  const bool outdated = known.stay == Stay::kFrozen && known.epoch < attempt.epoch;
+  if (known.epoch > attempt.epoch || known.stay == Stay::kHere ||
+      (known.stay == Stay::kFrozen && !outdated)) {
+    return refuse(attempt, MoveProblem::kInterrupted);
+  }
+  if (residences_.own().state != api::GroupState::kOpen)
+    return refuse(attempt, MoveProblem::kNotOpen);
+  if (outdated && residences_.keeps_departed(stamp.time))
+    return refuse(attempt, MoveProblem::kBackup);
+  if (!clocks_agree(step.time, stamp.time)) return refuse(attempt, MoveProblem::kClocks);
+  if (known.stay != Stay::kAway) holdings_.drop(attempt.event);
+  residences_.learn(step.source);
+  residences_.put(attempt.event, {.stay = Stay::kArriving,
+                                  .epoch = attempt.epoch,
+                                  .peer = attempt.source,
+                                  .entered = outdated ? known.epoch + 1 : known.entered,
+                                  .since = stamp.time});
+  return {};
+}
+
+api::StepTaken Arrivals::take(const Piece& step, Stamp stamp) {
+  const api::EventId event = step.attempt.event;
+  Residence residence = residences_.get(event);
+  if (residence.stay != Stay::kArriving ||
+      (residence.epoch != step.attempt.epoch && !TESSERA_PLANTED("target_ignores_epoch"))) {
+    return refuse(step.attempt, MoveProblem::kInterrupted);
+  }
+  const auto place =
+      std::ranges::lower_bound(residence.stashed, step.number, {}, &Residence::Stashed::number);
+  if (step.number < residence.next_piece ||
+      (place != residence.stashed.end() && place->number == step.number)) {
+    return {};
+  }
+  residence.bytes += step.bytes.size();
+  MoveProblem problem = MoveProblem::kNone;
+  if (step.number == residence.next_piece && step.ends_crate) {
+    ++residence.next_piece;
+    problem = unpack(event, residence, step.bytes, stamp);
+  } else {
+    TESSERA_MARK("piece stashed");
+    residence.stashed.insert(place, {step.number, step.ends_crate});
+    holdings_.store.put(stash_key(event, step.number), step.bytes);
+    unsaved_.emplace(event, step.number);
+  }
+  while (problem == MoveProblem::kNone) {
+    const std::optional<Bytes> crate = unstash(event, residence);
+    if (!crate) break;
+    problem = unpack(event, residence, *crate, stamp);
+  }
+  if (problem != MoveProblem::kNone) return refuse(step.attempt, problem);
+  const bool arrived = residence.stay == Stay::kHere;
+  residences_.put(event, std::move(residence));
+  return {.arrived = arrived};
+}
+
+std::optional<Bytes> Arrivals::unstash(api::EventId event, Residence& residence) {
+  std::vector<Residence::Stashed>& stashed = residence.stashed;
+  const auto last = std::ranges::find_if(stashed, &Residence::Stashed::ends_crate);
+  if (last == stashed.end() || last->number != residence.next_piece + (last - stashed.begin())) {
+    return std::nullopt;
+  }
+  Bytes crate;
+  const std::shared_ptr<const store::View> view = holdings_.store.view();
+  for (; residence.next_piece <= last->number; ++residence.next_piece) {
+    const store::Key key = stash_key(event, residence.next_piece);
+    append(crate, inventory::get_stored(*view, key, "a lost piece of a move"));
+    // It may hold payloads, which may be erased later.
+    const bool on_disk = unsaved_.erase({event, residence.next_piece}) == 0;
+    on_disk ? holdings_.store.shred(key) : holdings_.store.erase(key);
+  }
+  stashed.erase(stashed.begin(), last + 1);
+  return crate;
+}
+
+MoveProblem Arrivals::unpack(api::EventId event, Residence& residence, ByteView crate,
+                             Stamp stamp) {
+  inventory::Event* copy = holdings_.inventory.event(event);
+  Item item;
+  for (Reader reader(crate); !reader.done();) {
+    if (!reader.get(item)) return MoveProblem::kMismatch;
+    if (const auto* pair = std::get_if<Pair>(&item)) {
+      if (copy != nullptr) {
+        inventory::follow_copy(*copy, pair->suffix, pair->value);
+      } else {
+        holdings_.store.put(store::Key::whole_event(event).add(pair->suffix), pair->value);
+        holdings_.results.note_copied(event, pair->suffix.front(), pair->value);
+      }
+    } else if (const auto* streak = std::get_if<results::Streak>(&item)) {
+      holdings_.results.adopt(event, *streak);
+    } else if (const auto* complete = std::get_if<Complete>(&item)) {
+      return start(event, residence, *complete, stamp);
+    } else {
+      holdings_.inventory.load_dormant(event);
+      copy = holdings_.inventory.event(event);
+    }
+  }
+  // A first read sorts all recent writes. Left until the event starts, that could be millions.
+  std::ignore = holdings_.store.view()->get(stash_key(event, UINT64_MAX));
+  return MoveProblem::kNone;
+}
+
+MoveProblem Arrivals::start(api::EventId event, Residence& residence, const Complete& complete,
+                            Stamp stamp) {
+  const inventory::Event* copy = holdings_.inventory.event(event);
+  if (copy == nullptr || inventory::likeness_of(*copy) != complete.likeness) {
+    TESSERA_MARK("copy differs");
+    return MoveProblem::kMismatch;
+  }
+  if (!clocks_agree(complete.frozen_at.time, stamp.time)) {
+    // The clocks agreed when the copy began, so this is more likely to be late than they to be off.
+    return stamp.time > complete.frozen_at.time ? MoveProblem::kInterrupted : MoveProblem::kClocks;
+  }
+  ++residence.epoch;
+  residence.pinned = complete.pinned;
+  residences_.admit(event, residence, complete.frozen_at, stamp);
+  const UnixMs now = residence.shown(stamp).time;
+  holdings_.inventory.wake(event, now, now);
+  holdings_.meter.start_at(event, complete.rate);
+  return MoveProblem::kNone;
+}
+
+}  // namespace tessera::moves

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "tessera/tickets/moves/cargo.h"
+#include "tessera/tickets/moves/holdings.h"
+#include "tessera/tickets/moves/steps.h"
+
+namespace tessera::moves {
+
+// A target's side of the hand-over. Each refusal is for good.
+class Arrivals {
+ public:
+  // An event's time stands still until the target's reaches it, so this bounds how long no hold
+  // expires.
+  static constexpr uint64_t kMaxBehindMs = 1000;
+  // This bounds how early holds expire. It includes the time that a step is on its way.
+  static constexpr uint64_t kMaxAheadMs = 5000;
+
+  explicit Arrivals(Holdings& holdings) : holdings_(holdings), residences_(holdings.residences) {}
+
+  api::StepTaken take(const Open& step, Stamp stamp);
+  api::StepTaken take(const Piece& step, Stamp stamp);
+  api::StepTaken take(const Cancel& step, Stamp stamp);
+
+  void on_checkpoint() { unsaved_.clear(); }
+
+ private:
+  api::StepTaken refuse(const Attempt& attempt, api::MoveProblem problem);
+  // The crate whose turn it is, if all its pieces have been stashed.
+  std::optional<Bytes> unstash(api::EventId event, Residence& residence);
+  api::MoveProblem unpack(api::EventId event, Residence& residence, ByteView crate, Stamp stamp);
+  api::MoveProblem start(api::EventId event, Residence& residence, const Complete& complete,
+                         Stamp stamp);
+
+  Holdings& holdings_;
+  Residences& residences_;
+  absl::btree_set<std::pair<api::EventId, uint64_t>> unsaved_;  // Stashed pieces, on this replica.
+};
+
+}  // namespace tessera::moves

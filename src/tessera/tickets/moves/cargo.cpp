@@ -1,0 +1,70 @@
+#include "tessera/tickets/moves/cargo.h"
+
+#include "tessera/base/codec.h"
+
+namespace tessera::moves {
+namespace {
+
+// A hold's, in a page.
+constexpr size_t kUsualOutcomeBytes = 32;
+// The event's own records are short, and each misses the cache a few times.
+constexpr size_t kUsualRecordBytes = 12;
+constexpr size_t kRecordWeight = 6;
+
+}  // namespace
+
+Round::Round(api::EventId event, std::shared_ptr<const store::View> view,
+             const std::vector<inventory::KeyRange>& ranges, bool whole, results::Trail trail,
+             api::Rate rate, std::optional<Complete> complete)
+    : event_(event),
+      view_(std::move(view)),
+      ranges_(ranges.begin(), ranges.end()),
+      whole_(whole),
+      trail_(std::move(trail)),
+      rate_(rate),
+      complete_(complete),
+      is_last_(complete.has_value()) {}
+
+void Round::pack_range(size_t bytes, Bytes& crate) {
+  const inventory::KeyRange range = std::move(ranges_.front());
+  ranges_.pop_front();
+  view_->scan(store::Key::whole_event(event_), range.from, [&](ByteView suffix, ByteView value) {
+    if (!range.until.empty() && text_of(suffix) >= text_of(range.until)) return false;
+    Writer(crate).put(Item{Pair{suffix, value}});
+    if (!whole_ && suffix.front() == inventory::kJournalTable)
+      replay_work_ += kRecordWeight * value.size();
+    if (crate.size() < bytes) return true;
+    ranges_.push_front({copy_of(suffix), range.until});
+    ranges_.front().from.push_back(0);
+    return false;
+  });
+}
+
+size_t Round::replay_work_per_s() const {
+  return rate_.requests_per_s * (kUsualOutcomeBytes + kRecordWeight * kUsualRecordBytes);
+}
+
+Bytes Round::pack(size_t bytes) {
+  Bytes crate;
+  replay_work_ = 0;
+  while (crate.size() < bytes) {
+    if (!ranges_.empty()) {
+      pack_range(bytes, crate);
+    } else if (std::exchange(whole_, false)) {
+      Writer(crate).put(Item{Whole{}});
+    } else if (auto streaks = trail_.take((bytes - crate.size()) / kUsualOutcomeBytes + 64);
+               !streaks.empty()) {
+      for (results::Streak& streak : streaks) {
+        replay_work_ += streak.page.size();
+        Writer(crate).put(Item{std::move(streak)});
+      }
+    } else {
+      if (complete_) Writer(crate).put(Item{*complete_});
+      complete_.reset();
+      break;
+    }
+  }
+  return crate;
+}
+
+}  // namespace tessera::moves

@@ -1,0 +1,65 @@
+// What a move copies. It goes in rounds, and each round in crates: items encoded end to end.
+#pragma once
+
+#include <deque>
+#include <variant>
+
+#include "tessera/tickets/api/load.h"
+#include "tessera/tickets/inventory/copy.h"
+#include "tessera/tickets/results/trail.h"
+
+namespace tessera::moves {
+
+// A key under the event, without that prefix.
+struct Pair {
+  ByteView suffix;
+  ByteView value;
+};
+
+// The pairs so far are all that the store had. Later ones are changes.
+struct Whole {};
+
+// The last item. The target starts the event if its copy is alike.
+struct Complete {
+  using Growable = void;
+  Checksum likeness;
+  Stamp frozen_at;
+  bool pinned = false;
+  api::Rate rate;
+};
+
+// The order is the encoding, so new ones go last.
+using Item = std::variant<Pair, Whole, results::Streak, Complete>;
+
+// The event at one moment, or its changes since the last round. Any one thread may pack it.
+class Round {
+ public:
+  Round(api::EventId event, std::shared_ptr<const store::View> view,
+        const std::vector<inventory::KeyRange>& ranges, bool whole, results::Trail trail,
+        api::Rate rate, std::optional<Complete> complete);
+
+  // The next crate, which takes no further item past `bytes`. Empty at the end. It may wait for the
+  // disk, and throw store::Error.
+  Bytes pack(size_t bytes);
+  // What the last crate has for the target to replay, as bytes of outcomes. The rest it only
+  // stores.
+  [[nodiscard]] size_t replay_work() const { return replay_work_; }
+  // About how much of that the event makes.
+  [[nodiscard]] size_t replay_work_per_s() const;
+  [[nodiscard]] bool is_last() const { return is_last_; }
+
+ private:
+  void pack_range(size_t bytes, Bytes& crate);
+
+  api::EventId event_;
+  std::shared_ptr<const store::View> view_;
+  std::deque<inventory::KeyRange> ranges_;
+  bool whole_;
+  results::Trail trail_;
+  api::Rate rate_;
+  std::optional<Complete> complete_;
+  bool is_last_;
+  size_t replay_work_ = 0;
+};
+
+}  // namespace tessera::moves

@@ -1,0 +1,284 @@
+#include "tessera/tickets/moves/custody.h"
+
+#include "tessera/tickets/inventory/catalogue.h"
+
+namespace tessera::moves {
+namespace {
+
+using api::GroupState;
+using api::Result;
+using api::Status;
+
+// Enough for the balancer to choose from, and few enough for a status.
+constexpr size_t kEventsInLoad = 64;
+constexpr size_t kHomesPerNote = 1024;
+constexpr size_t kMaxLeases = 16;
+
+// Steps carry state that nothing checks, so even an operator's key must not be enough for one.
+Uid pass_of(ByteView secret) {
+  const Digest digest = digest_of(encode(std::string_view("pass for moving events"), secret));
+  return {digest.words[0], digest.words[1]};
+}
+
+uint64_t size_of(const inventory::Event& event, uint64_t requests) {
+  constexpr uint64_t kChangeBytes = 15;
+  constexpr uint64_t kResultBytes = 30;
+  constexpr uint64_t kOrderBytes = 40;
+  const inventory::Orders& orders = event.state().orders();
+  const uint64_t changes = event.journal().cursor();
+  const uint64_t payload = orders.count() > 0 ? orders[orders.count()].payload_size : 0;
+  return std::min(changes, api::kFeedRetention) * kChangeBytes +
+         std::max(changes, requests) * kResultBytes + orders.count() * (kOrderBytes + payload);
+}
+
+}  // namespace
+
+Custody::Custody(store::Store& store, inventory::Inventory& inventory, results::Results& results,
+                 GroupId group, ByteView secret)
+    : group_(group), pass_(pass_of(secret)), holdings_{store, inventory, results, {store, group}} {}
+
+bool Custody::serves_stranger(api::EventId scope) const {
+  return api::is_group_scope(scope) ||
+         holdings_.inventory.catalogue().is_closed(api::group_of(scope));
+}
+
+api::Elsewhere Custody::whereabouts(api::EventId event) const {
+  const Residence known = holdings_.residences.get(event);
+  if (known.stay == Stay::kFrozen) return {known.peer, known.epoch + 1, true};
+  if (known.stay == Stay::kHere) {
+    return holdings_.residences.closed() ? api::Elsewhere{api::kHeir, known.epoch + 1}
+                                         : api::Elsewhere{group_, known.epoch};
+  }
+  if (holdings_.residences.find(event) == nullptr && serves_stranger(event)) return {group_, 1};
+  return {known.peer, known.epoch};
+}
+
+Status Custody::admit(const std::optional<api::Command>& command, const Request& request) const {
+  if (holdings_.inventory.is_archived(request.scope)) return Status::kEventArchived;
+  if (!command || request.kind != api::kind_of(*command)) return Status::kInvalid;
+  if (api::is_operator_only(*command) && !request.from_operator) return Status::kForbidden;
+  if (std::visit([]<class T>(const T&) { return api::GroupCommand<T>; }, *command)) {
+    return request.scope == api::group_scope(group_) ? Status::kOk : Status::kInvalid;
+  }
+  return holdings_.inventory.is_live(request.scope) ? Status::kOk : Status::kUnknownEvent;
+}
+
+Result Custody::write(const Request& request, Stamp stamp) {
+  const auto command = decode<api::Command>(request.command);
+  if (const Status status = admit(command, request); status != Status::kOk || !command)
+    return status;
+  return std::visit(
+      [&]<class T>(const T& typed) -> Result {
+        if constexpr (api::OneOf<T, api::MoveEvent, api::PinEvent>) {
+          departures_.run(request.scope, typed);
+          return placement(request.scope);
+        } else if constexpr (api::GroupCommand<T> && !api::ReadCommand<T>) {
+          return run(typed, stamp);
+        } else {
+          return Status::kInvalid;
+        }
+      },
+      *command);
+}
+
+Result Custody::run(const api::SetGroupState& command, Stamp /*stamp*/) {
+  const bool retires = command.state == GroupState::kRetiring;
+  if (command.state > GroupState::kRetiring || (retires && group_ == api::kHeir))
+    return Status::kInvalid;
+  if (holdings_.residences.closed()) return retires ? Status::kOk : Status::kGroupClosed;
+  holdings_.residences.change_own([&](Residences::Own& own) {
+    own.state = command.state;
+    own.problem = api::MoveProblem::kNone;
+  });
+  return Status::kOk;
+}
+
+Result Custody::run(const api::KeepForBackup& command, Stamp stamp) {
+  Status status = Status::kOk;
+  holdings_.residences.change_own([&](Residences::Own& own) {
+    std::erase_if(own.leases, [&](const Residences::Lease& lease) {
+      return lease.backup == command.backup || stamp.time - lease.from >= lease.for_ms;
+    });
+    if (command.for_ms == 0) return;
+    if (own.leases.size() == kMaxLeases) return void(status = Status::kTooMany);
+    own.leases.push_back({command.backup, stamp.time, command.for_ms});
+  });
+  return status;
+}
+
+Result Custody::run(const api::AvoidGroups& command, Stamp stamp) {
+  if (group_ != api::kHeir || command.groups.size() > UINT16_MAX) return Status::kInvalid;
+  holdings_.inventory.catalogue().avoid(command.groups, stamp.time);
+  return Status::kOk;
+}
+
+Result Custody::run(const api::MoveStep& command, Stamp stamp) {
+  if (command.pass != pass_) return Status::kForbidden;
+  const std::optional<Step> step = decode<Step>(command.step);
+  if (!step) return Status::kInvalid;
+  return std::visit(
+      [&]<class T>(const T& typed) -> api::StepTaken {
+        if constexpr (api::OneOf<T, Claim, Freeze, Undo, Leave>) {
+          return departures_.take(typed, stamp);
+        } else if constexpr (api::OneOf<T, Open, Piece, Cancel>) {
+          return arrivals_.take(typed, stamp);
+        } else if constexpr (std::same_as<T, NoteHomes>) {
+          for (const auto [event, epoch] : typed.homes) {
+            holdings_.inventory.catalogue().note_home(event, typed.group, epoch);
+          }
+          return {};
+        } else {
+          return estate_.take(typed, stamp);
+        }
+      },
+      *step);
+}
+
+void Custody::read(const Request& request, Stamp stamp, AnswerSink& sink) {
+  const auto answer = [&](const Result& result) { sink.answer(stamp, encode(result)); };
+  const auto command = decode<api::Command>(request.command);
+  if (const Status status = admit(command, request); status != Status::kOk || !command) {
+    return answer(status);
+  }
+  if (const auto* wanted = std::get_if<api::Locate>(&*command)) return answer(locate(*wanted));
+  const auto* group = std::get_if<api::ReadGroup>(&*command);
+  if (group == nullptr) return answer(placement(request.scope));
+  if (!group->arrivals_after) return answer(info());
+  sink.defer([stamp, bare = info(), after = *group->arrivals_after, view = holdings_.store.view()] {
+    api::GroupInfo whole = bare;
+    whole.page = Residences::read_arrivals(*view, after);
+    return Answer{stamp, encode(Result{std::move(whole)})};
+  });
+}
+
+api::Placement Custody::placement(api::EventId event) const {
+  const Residence known = holdings_.residences.get(event);
+  return {group_, known.pinned, known.bound_for, known.problem};
+}
+
+Result Custody::locate(const api::Locate& command) const {
+  if (command.events.size() > api::kMaxItemsPerPage) return Status::kInvalid;
+  api::Located located{holdings_.residences.own().state};
+  for (const api::EventId event : command.events) located.places.push_back(whereabouts(event));
+  for (const api::GroupNames& names : holdings_.residences.own().groups) {
+    if (std::ranges::count(located.places, names.group, &api::Elsewhere::group) > 0) {
+      located.groups.push_back(names);
+    }
+  }
+  return located;
+}
+
+api::GroupInfo Custody::info() const {
+  const Residences::Own& own = holdings_.residences.own();
+  api::GroupInfo info{own.state,   holdings_.inventory.event_count(), 0, 0, own.problem,
+                      own.arrivals};
+  for (const auto& [event, known] : holdings_.residences.all()) {
+    const bool live = holdings_.inventory.is_live(event);
+    if (known.stay == Stay::kArriving && !live) ++info.events;
+    if (known.stay == Stay::kHere && known.mover != 0 && own.problem == api::MoveProblem::kNone)
+      ++info.moving;
+    if (known.pinned && live && !known.bound_for) ++info.pinned;
+  }
+  return info;
+}
+
+uint64_t Custody::note_restore() {
+  Residences& residences = holdings_.residences;
+  residences.change_own([](Residences::Own& own) { own.leases.clear(); });
+  Position most = 0;
+  for (const auto& [event, known] : residences.all()) {
+    Residence level = known;
+    most = std::max(most, std::exchange(level.lead, 0));
+    if (known.lead > 0) residences.put(event, std::move(level));
+  }
+  return most / position_of(Index{1}, 0);
+}
+
+Agenda Custody::agenda() const {
+  const Residences& residences = holdings_.residences;
+  Agenda agenda{.pass = pass_,
+                .time = holdings_.inventory.time(),
+                .state = residences.own().state,
+                .may_close = estate_.may_close(),
+                .arrivals = residences.own().arrivals};
+  for (const api::EventId event : residences.in_transit()) {
+    const Residence known = residences.get(event);
+    const GroupId source = known.stay == Stay::kArriving ? known.peer : group_;
+    agenda.transits.push_back({{event, known.epoch, source}, known});
+  }
+  return agenda;
+}
+
+NoteHomes Custody::homes(uint64_t& after) const {
+  absl::btree_map<uint64_t, Home> by_arrival;
+  for (const auto& [event, known] : holdings_.residences.all()) {
+    // One that is frozen may yet stay.
+    const bool here = known.stay == Stay::kHere || known.stay == Stay::kFrozen;
+    if (here && known.arrival > after && holdings_.inventory.is_live(event)) {
+      by_arrival[known.arrival] = {event, known.epoch};
+    }
+  }
+  NoteHomes note{group_};
+  for (const auto& [arrival, home] : by_arrival) {
+    if (note.homes.size() == kHomesPerNote) return note;
+    note.homes.push_back(home);
+    after = arrival;
+  }
+  after = holdings_.residences.own().arrivals;
+  return note;
+}
+
+api::GroupLoad Custody::load(Instant now) {
+  const Residences& residences = holdings_.residences;
+  inventory::Inventory& inventory = holdings_.inventory;
+  const auto sells_here = [&](api::EventId event) {
+    const Residence* known = residences.find(event);
+    return inventory.is_live(event) && (known == nullptr || known->stay == Stay::kHere);
+  };
+  std::vector<Meter::Reading> readings = holdings_.meter.read(now);
+  std::erase_if(readings,
+                [&](const Meter::Reading& reading) { return !sells_here(reading.event); });
+  api::GroupLoad load{.state = residences.own().state,
+                      .events = inventory.event_count(),
+                      .arrivals = residences.own().arrivals};
+  for (const Meter::Reading& reading : readings) {
+    load.rate.requests_per_s += reading.rate.requests_per_s;
+    load.rate.bytes_per_s += reading.rate.bytes_per_s;
+  }
+
+  absl::btree_set<api::EventId> listed;
+  const auto list = [&](const Meter::Reading& reading) {
+    if (!listed.insert(reading.event).second) return;
+    const Residence known = residences.get(reading.event);
+    load.hottest.push_back({reading.event, reading.rate,
+                            size_of(*inventory.event(reading.event), reading.requests),
+                            known.pinned, known.bound_for});
+    if (known.arrival > 0) {
+      load.hottest.back().arrived_ms_ago =
+          inventory.time() - std::min(inventory.time(), known.since);
+    }
+  };
+  const auto most = readings.begin() + std::min<ptrdiff_t>(kEventsInLoad, std::ssize(readings));
+  std::ranges::partial_sort(readings, most, std::greater(), [](const Meter::Reading& reading) {
+    return std::pair(reading.rate.requests_per_s, reading.event);
+  });
+  std::for_each(readings.begin(), most, list);
+  for (const api::EventId event : residences.in_transit()) {
+    if (!sells_here(event)) {
+      load.events -= inventory.is_live(event) ? 1 : 0;
+    } else if (listed.size() < 2 * kEventsInLoad) {
+      list({event, holdings_.meter.rate_of(event)});
+    }
+  }
+  if (load.state == GroupState::kOpen) return load;
+  std::vector<api::EventId> events = inventory.events();
+  std::ranges::sort(events);
+  for (const api::EventId event : events) {
+    if (listed.size() >= 3 * kEventsInLoad) break;
+    if (sells_here(event) && !residences.get(event).pinned)
+      list({event, holdings_.meter.rate_of(event)});
+  }
+  return load;
+}
+
+}  // namespace tessera::moves

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <boost/mp11/algorithm.hpp>
+
+#include "tessera/base/hooks.h"
+#include "tessera/tickets/api/command.h"
+#include "tessera/tickets/api/result.h"
+#include "tessera/tickets/moves/arrivals.h"
+#include "tessera/tickets/moves/departures.h"
+#include "tessera/tickets/moves/estate.h"
+
+namespace tessera::moves {
+
+// What a group's mover has to do.
+struct Agenda {
+  struct Transit {
+    Attempt attempt;
+    Residence residence;
+  };
+
+  Uid pass;
+  UnixMs time = 0;
+  std::vector<Transit> transits;
+  api::GroupState state = api::GroupState::kOpen;
+  bool may_close = false;
+  uint64_t arrivals = 0;
+};
+
+// The part of a group's replicated state that knows which events it has. docs/moves.md has the
+// rules. Like the inventory it is deterministic, and belongs to one thread.
+class Custody {
+ public:
+  // Loads what the store holds. `secret` is the same in every group.
+  Custody(store::Store& store, inventory::Inventory& inventory, results::Results& results,
+          GroupId group, ByteView secret);
+
+  // Whether this group answers for the scope. If so, it makes `stamp` what the event shows.
+  [[nodiscard]] bool serves(api::EventId scope, Stamp& stamp) const {
+    const Residence* known = holdings_.residences.find(scope);
+    if (known == nullptr) {
+      return (api::group_of(scope) == group_ && !holdings_.residences.closed()) ||
+             serves_stranger(scope);
+    }
+    if (!sells(*known)) return false;
+    stamp = known->shown(stamp);
+    return true;
+  }
+  [[nodiscard]] api::Elsewhere whereabouts(api::EventId event) const;
+
+  // Whether it is one of api/placement.h. Those go to write or read, once `serves` has let them in.
+  static bool claims(const Request& request) {
+    return !request.command.empty() && request.command[0] >= kFirstTag &&
+           request.command[0] <= kStepTag && request.format > 1;
+  }
+  static bool is_step(const Request& request) {
+    return claims(request) && request.command[0] == kStepTag;
+  }
+  api::Result write(const Request& request, Stamp stamp);
+  void read(const Request& request, Stamp stamp, AnswerSink& sink);
+
+  void on_checkpoint() { arrivals_.on_checkpoint(); }
+  void on_archived(api::EventId event) { departures_.call_off(event); }
+  void on_rewound(uint64_t ms, UnixMs now) { holdings_.residences.rewind(ms, now); }
+  // The state is a backup's. Returns by how many entries any event's positions were ahead of the
+  // log's. From now on none are.
+  uint64_t note_restore();
+  [[nodiscard]] Holdings& holdings() { return holdings_; }
+
+  // The rest changes nothing that another replica would have to know.
+
+  void count(std::span<const Request> requests) { holdings_.meter.count(requests); }
+  // As Meter::read.
+  api::GroupLoad load(Instant now);
+  [[nodiscard]] Agenda agenda() const;
+  std::optional<Round> next_round(const Attempt& attempt, bool first) {
+    return departures_.next_round(attempt, first);
+  }
+  [[nodiscard]] Bequest bequest(api::EventId after) const { return estate_.bequest(after); }
+  // Some of the events that are here by a later arrival than `after`, which it moves on.
+  [[nodiscard]] NoteHomes homes(uint64_t& after) const;
+
+ private:
+  static constexpr uint8_t kFirstTag = boost::mp11::mp_find<api::Command, api::MoveEvent>::value;
+  static constexpr uint8_t kStepTag = boost::mp11::mp_find<api::Command, api::MoveStep>::value;
+
+  [[nodiscard]] bool sells(const Residence& known) const {
+    return (known.stay == Stay::kHere ||
+            (known.stay == Stay::kFrozen && TESSERA_PLANTED("frozen_event_sells"))) &&
+           !holdings_.residences.closed();
+  }
+  [[nodiscard]] bool serves_stranger(api::EventId scope) const;
+  // The refusal, if the command may not run as this request.
+  [[nodiscard]] api::Status admit(const std::optional<api::Command>& command,
+                                  const Request& request) const;
+  api::Result run(const api::SetGroupState& command, Stamp stamp);
+  api::Result run(const api::KeepForBackup& command, Stamp stamp);
+  api::Result run(const api::AvoidGroups& command, Stamp stamp);
+  api::Result run(const api::MoveStep& command, Stamp stamp);
+  [[nodiscard]] api::Placement placement(api::EventId event) const;
+  [[nodiscard]] api::Result locate(const api::Locate& command) const;
+  [[nodiscard]] api::GroupInfo info() const;
+
+  GroupId group_;
+  Uid pass_;
+  Holdings holdings_;
+  Departures departures_{holdings_};
+  Arrivals arrivals_{holdings_};
+  Estate estate_{holdings_};
+};
+
+}  // namespace tessera::moves

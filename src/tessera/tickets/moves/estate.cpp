@@ -1,0 +1,98 @@
+#include "tessera/tickets/moves/estate.h"
+
+#include "tessera/base/hooks.h"
+#include "tessera/tickets/inventory/catalogue.h"
+
+namespace tessera::moves {
+namespace {
+
+using api::GroupState;
+
+constexpr size_t kLegaciesPerBequest = 1024;
+
+}  // namespace
+
+bool Estate::may_close() const {
+  return residences_.own().state == GroupState::kRetiring &&
+         holdings_.inventory.event_count() == 0 && residences_.in_transit().empty();
+}
+
+api::StepTaken Estate::take(const Close& /*step*/, Stamp stamp) {
+  if (!may_close()) return {.problem = api::MoveProblem::kInterrupted};
+  residences_.change_own([&](Residences::Own& own) {
+    own.state = GroupState::kClosed;
+    own.closed_at = stamp;
+  });
+  return {};
+}
+
+api::StepTaken Estate::take(const Retire& /*step*/, Stamp /*stamp*/) {
+  if (!residences_.closed()) return {.problem = api::MoveProblem::kInterrupted};
+  TESSERA_MARK("group retired");
+  residences_.change_own([](Residences::Own& own) { own.state = GroupState::kRetired; });
+  return {};
+}
+
+Bequest Estate::bequest(api::EventId after) const {
+  std::vector<api::EventId> events = holdings_.inventory.archived_events();
+  for (const auto& [event, residence] : residences_.all()) {
+    if (!holdings_.inventory.is_archived(event)) events.push_back(event);
+  }
+  std::erase_if(events, [&](api::EventId event) { return event <= after; });
+  std::ranges::sort(events);
+  Bequest bequest{.from = residences_.group(),
+                  .groups = residences_.own().groups,
+                  .last = events.size() <= kLegaciesPerBequest};
+  events.resize(std::min(events.size(), kLegaciesPerBequest));
+  for (const api::EventId event : events) {
+    const Residence known = residences_.get(event);
+    if (known.stay == Stay::kAway) {
+      bequest.events.push_back({event, known.epoch, known.entered, known.peer});
+    } else {
+      bequest.events.push_back({event, known.epoch + 1, known.entered, std::nullopt,
+                                known.shown(residences_.own().closed_at)});
+    }
+  }
+  return bequest;
+}
+
+void Estate::inherit(GroupId from, const Legacy& legacy, Stamp stamp) {
+  const api::EventId event = legacy.event;
+  inventory::Catalogue& catalogue = holdings_.inventory.catalogue();
+  if (holdings_.inventory.is_archived(event)) return;
+  Residence known = residences_.get(event);
+  // A source that is still frozen will ask here whether the retired group started its event.
+  known.entered = std::max(known.entered, legacy.entered);
+  if (!legacy.group) {
+    holdings_.drop(event, /*archived=*/true);
+    catalogue.run(api::RetireEvent{event});
+    known = {.epoch = std::max(known.epoch, legacy.epoch), .peer = from, .since = stamp.time};
+    residences_.admit(event, known, legacy.last, stamp);
+  } else {
+    catalogue.note_home(event, *legacy.group, legacy.epoch);
+    const bool elsewhere = known.stay == Stay::kAway || known.stay == Stay::kArriving;
+    if (elsewhere && known.epoch < legacy.epoch) {
+      if (known.stay == Stay::kArriving) holdings_.drop(event);
+      known = {.stay = Stay::kAway,
+               .epoch = legacy.epoch,
+               .peer = *legacy.group,
+               .entered = known.entered};
+    }
+  }
+  residences_.put(event, std::move(known));
+}
+
+api::StepTaken Estate::take(const Bequest& step, Stamp stamp) {
+  for (const Legacy& legacy : step.events) inherit(step.from, legacy, stamp);
+  for (const api::GroupNames& names : step.groups) residences_.learn(names);
+  if (!step.last) return {};
+  inventory::Catalogue& catalogue = holdings_.inventory.catalogue();
+  catalogue.close(step.from);
+  // These were reserved and never created. Now they cannot be, so their names are freed.
+  for (const api::EventId event : catalogue.created_in(step.from)) {
+    if (residences_.find(event) == nullptr) inherit(step.from, {event, 1}, stamp);
+  }
+  return {};
+}
+
+}  // namespace tessera::moves

@@ -1,0 +1,28 @@
+// Retiring a group. It leaves group 0 what it knew, so that no trail ends with it.
+#pragma once
+
+#include "tessera/tickets/moves/holdings.h"
+#include "tessera/tickets/moves/steps.h"
+
+namespace tessera::moves {
+
+class Estate {
+ public:
+  explicit Estate(Holdings& holdings) : holdings_(holdings), residences_(holdings.residences) {}
+
+  [[nodiscard]] bool may_close() const;
+  // The next part of a closed group's bequest.
+  [[nodiscard]] Bequest bequest(api::EventId after) const;
+
+  api::StepTaken take(const Close& step, Stamp stamp);
+  api::StepTaken take(const Retire& step, Stamp stamp);
+  api::StepTaken take(const Bequest& step, Stamp stamp);
+
+ private:
+  void inherit(GroupId from, const Legacy& legacy, Stamp stamp);
+
+  Holdings& holdings_;
+  Residences& residences_;
+};
+
+}  // namespace tessera::moves

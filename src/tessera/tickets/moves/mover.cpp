@@ -1,0 +1,229 @@
+#include "tessera/tickets/moves/mover.h"
+
+namespace tessera::moves {
+namespace {
+
+using api::MoveProblem;
+
+constexpr Duration kIdleVisitGap = 100ms;
+constexpr Duration kEagerVisitGap = 2ms;
+constexpr Duration kEagerFor = 50ms;
+constexpr Duration kErrandTimeout = 1s;
+constexpr Duration kErrandGap = 500ms;
+
+}  // namespace
+
+struct Mover::Visit {
+  struct Wanted {
+    Attempt attempt;
+    bool first = false;
+    std::optional<Round> round;
+  };
+  std::vector<Wanted> rounds;
+  Agenda agenda;
+  // For the group's errand, if that is free.
+  std::optional<uint64_t> noted_arrivals;
+  std::optional<api::EventId> bequeathed;
+  std::optional<NoteHomes> homes;
+  std::optional<Bequest> bequest;
+
+  void pay(Custody& custody) {
+    for (Wanted& wanted : rounds) wanted.round = custody.next_round(wanted.attempt, wanted.first);
+    agenda = custody.agenda();
+    if (noted_arrivals && *noted_arrivals < agenda.arrivals) homes = custody.homes(*noted_arrivals);
+    if (bequeathed && agenda.state == api::GroupState::kClosed)
+      bequest = custody.bequest(*bequeathed);
+  }
+};
+
+Mover::Mover(GroupId group, uint64_t name, MoveLimits limits, MoverPorts& ports)
+    : group_(group), name_(name), limits_(limits), ports_(ports) {}
+
+api::GroupNames Mover::names_of(GroupId group) const {
+  return {group, ports_.names_of(group).value_or(std::vector<std::string>())};
+}
+
+void Mover::run(const std::shared_ptr<Errand>& errand, GroupId to, const Step& step,
+                std::function<void(api::StepTaken)> then) {
+  errand->busy = true;
+  ports_.send(to, {agenda_.pass, encode(step)}, kErrandTimeout,
+              [this, alive = std::weak_ptr(alive_), errand, own = to == group_,
+               then = std::move(then)](const std::optional<api::StepTaken>& answer) {
+                if (alive.expired()) return;
+                // A step in this group changes the agenda, and with it what is to be done.
+                *errand = {.due = answer && then ? now_ : now_ + kErrandGap};
+                if (!answer) return;
+                if (own && answer->problem == MoveProblem::kNone) eager_until_ = now_ + kEagerFor;
+                if (then) then(*answer);
+              });
+}
+
+void Mover::visit() {
+  const auto visit = std::make_shared<Visit>();
+  for (const auto& [event, job] : jobs_) {
+    if (job->shipment && job->shipment->round_due() <= now_) {
+      visit->rounds.push_back({job->transit.attempt, !job->shipment->begun()});
+    }
+  }
+  if (!errand_->busy && errand_->due <= now_) {
+    visit->noted_arrivals = noted_arrivals_;
+    visit->bequeathed = bequeathed_;
+  }
+  visiting_ = true;
+  visited_ = now_;
+  ports_.visit([visit](Custody& custody) { visit->pay(custody); },
+               [this, alive = std::weak_ptr(alive_), visit] {
+                 if (!alive.expired()) follow(*visit);
+               });
+}
+
+void Mover::follow(Visit& visit) {
+  visiting_ = false;
+  for (Visit::Wanted& wanted : visit.rounds) {
+    const Job& job = *jobs_.at(wanted.attempt.event);
+    if (job.shipment) job.shipment->take(std::move(wanted.round), now_);
+  }
+  auto before = std::exchange(jobs_, {});
+  for (Agenda::Transit& transit : std::exchange(visit.agenda.transits, {})) {
+    const api::EventId event = transit.attempt.event;
+    std::shared_ptr<Job>& job = jobs_[event];
+    const auto known = before.find(event);
+    if (known != before.end() && known->second->transit.attempt.epoch == transit.attempt.epoch) {
+      job = std::move(before.extract(known).mapped());
+    } else {
+      job = std::make_shared<Job>(Job{.changed = now_});
+    }
+    if (job->transit.residence.bytes != transit.residence.bytes) job->changed = now_;
+    job->transit = std::move(transit);
+  }
+  for (const auto& [event, job] : before) end_job(*job);
+  agenda_ = std::move(visit.agenda);
+
+  if (visit.bequest) {
+    const std::optional<api::EventId> through =
+        visit.bequest->last ? std::nullopt : std::optional(visit.bequest->events.back().event);
+    run(errand_, api::kHeir, *visit.bequest,
+        [this, through](api::StepTaken) { bequeathed_ = through; });
+  } else if (visit.homes && visit.homes->homes.empty()) {
+    noted_arrivals_ = visit.noted_arrivals.value_or(0);
+  } else if (visit.homes) {
+    run(errand_, api::kHeir, *visit.homes,
+        [this, through = visit.noted_arrivals.value_or(0)](api::StepTaken) {
+          noted_arrivals_ = through;
+        });
+  } else if (visit.noted_arrivals) {
+    tend_group();
+  }
+}
+
+// The target would drop its copy by itself, but later.
+void Mover::end_job(const Job& job) {
+  if (!job.shipped || job.verdict || !job.transit.residence.bound_for) return;
+  run(std::make_shared<Errand>(), *job.transit.residence.bound_for, Cancel{job.transit.attempt});
+}
+
+void Mover::tend_group() {
+  if (agenda_.may_close) run(errand_, group_, Close{});
+  if (agenda_.state == api::GroupState::kClosed && !bequeathed_) run(errand_, group_, Retire{});
+}
+
+void Mover::send_off(const std::shared_ptr<Job>& job, size_t& under_way) {
+  const auto& [attempt, residence] = job->transit;
+  if (job->shipment) {
+    job->verdict = job->shipment->verdict();
+    job->failure = job->shipment->failure();
+    if (!job->verdict && job->failure == MoveProblem::kNone) return;
+    job->shipment = nullptr;
+  }
+  const std::shared_ptr<Errand> errand(job, &job->errand);
+  if (errand->busy || now_ < errand->due) return;
+  if (!residence.bound_for) {
+    // It is arriving. A source that has not given up by now is gone, or has no leader.
+    if (now_ < job->changed + 2 * limits_.patience) return;
+    TESSERA_MARK("abandoned copy dropped");
+    return run(errand, group_, Cancel{attempt});
+  }
+  const GroupId target = *residence.bound_for;
+  if (job->verdict && job->verdict->arrived) return run(errand, group_, Leave{attempt});
+  if (job->verdict) {
+    const MoveProblem problem =
+        job->failure != MoveProblem::kNone ? job->failure : job->verdict->problem;
+    return run(errand, group_, Undo{attempt, problem, /*refused=*/true});
+  }
+  if (residence.stay == Stay::kFrozen) {
+    TESSERA_MARK("target asked about a frozen event");
+    if (TESSERA_PLANTED("thaw_unasked"))
+      return run(errand, group_, Undo{attempt, MoveProblem::kInterrupted});
+    const auto names = ports_.names_of(target);
+    return run(errand, names && names->empty() ? api::kHeir : target, Cancel{attempt},
+               [job](api::StepTaken verdict) { job->verdict = verdict; });
+  }
+  if (job->failure != MoveProblem::kNone) return run(errand, group_, Undo{attempt, job->failure});
+  if (residence.mover == name_) {
+    job->shipped = true;
+    job->shipment = std::make_shared<Shipment>(
+        ports_, limits_, agenda_.pass, Open{attempt, names_of(group_), agenda_.time}, target, now_);
+  } else if (api::GroupNames names = names_of(target); names.replicas.empty()) {
+    run(errand, group_, Undo{attempt, MoveProblem::kNoSuchGroup});
+  } else if (under_way < limits_.moves) {
+    ++under_way;
+    run(errand, group_, Claim{attempt, name_, std::move(names)});
+  }
+}
+
+Instant Mover::send_pieces() {
+  std::vector<Shipment*> turns;
+  size_t unanswered = 0;
+  bool freezing = false;
+  for (const auto& [event, job] : jobs_) {
+    if (!job->shipment) continue;
+    Shipment& shipment = *job->shipment;
+    if (!shipment.freezing()) {
+      turns.push_back(&shipment);
+    } else {
+      freezing = true;
+      while (shipment.send_piece(now_) > 0) {
+      }
+    }
+    unanswered += shipment.unanswered_bytes();
+  }
+  // One piece a poll, since packing it may take a while, and a frozen event cannot wait.
+  Instant next = kNever;
+  for (size_t tries = 0; tries < turns.size(); ++tries) {
+    Shipment& shipment = *turns[turn_++ % turns.size()];
+    // A target that is slow must not use up the others' window.
+    const bool has_room = unanswered < limits_.window_bytes ||
+                          shipment.unanswered_bytes() < limits_.window_bytes / limits_.moves;
+    if (!has_room) continue;
+    next = std::min(next, shipment.piece_due());
+    if (now_ < shipment.piece_due()) continue;
+    if (now_ < paced_until_) return paced_until_;
+    const size_t bytes = shipment.send_piece(now_);
+    paced_until_ =
+        std::max(paced_until_, now_ - kBurst) + Duration(1s) * bytes / limits_.bytes_per_s;
+    return freezing ? now_ + kEagerVisitGap / 4 : now_;
+  }
+  return next;
+}
+
+Instant Mover::poll(Instant now) {
+  now_ = now;
+  size_t under_way = std::ranges::count_if(jobs_, [&](const auto& entry) {
+    const Job& job = *entry.second;
+    const Residence& residence = job.transit.residence;
+    return job.shipment || (residence.bound_for && residence.stay == Stay::kHere &&
+                            (residence.mover == name_ || job.errand.busy || now < job.errand.due));
+  });
+  for (const auto& [event, job] : jobs_) send_off(job, under_way);
+  Instant next = send_pieces();
+  Instant visit_due = visited_ + (now < eager_until_ ? kEagerVisitGap : kIdleVisitGap);
+  for (const auto& [event, job] : jobs_) {
+    if (!job->shipment) continue;
+    next = std::min(next, job->shipment->poll(now));
+    visit_due = std::min(visit_due, job->shipment->round_due());
+  }
+  if (!visiting_ && now >= visit_due) visit();
+  return visiting_ ? next : std::min(next, visit_due);
+}
+
+}  // namespace tessera::moves

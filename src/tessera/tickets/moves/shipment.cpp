@@ -1,0 +1,131 @@
+#include "tessera/tickets/moves/shipment.h"
+
+namespace tessera::moves {
+namespace {
+
+using api::MoveProblem;
+
+constexpr Duration kCallTimeout = 2s;
+constexpr Duration kResendAfter = 20ms;
+constexpr Duration kRoundGap = 5ms;
+// The event may be frozen already, and only a round finds that out.
+constexpr Duration kLastRoundsGap = 1ms;
+// The last round will be no longer than one that took this.
+constexpr Duration kShortRound = 15ms;
+// On a path so slow that none is, waiting longer gains nothing.
+constexpr uint64_t kMaxRounds = 100;
+// Changes cost the target's apply thread nearly as much as their requests would, and at the full
+// pace they would take all its time. So they go only this much faster than the event makes them.
+// Each round goes faster still, in case that was guessed too low.
+constexpr size_t kCatchUpSpeed = 2;
+constexpr size_t kLeastReplayWorkPerS = 16 * kMiB;
+
+}  // namespace
+
+Shipment::Shipment(MoverPorts& ports, const MoveLimits& limits, Uid pass, Open open, GroupId target,
+                   Instant now)
+    : ports_(ports),
+      limits_(limits),
+      pass_(pass),
+      attempt_(open.attempt),
+      target_(target),
+      now_(now),
+      heard_(now) {
+  post(kOpen, target_, std::move(open), now);
+}
+
+void Shipment::post(int64_t number, GroupId to, const Step& step, Instant now) {
+  if (letters_.empty()) heard_ = now;
+  const Letter& letter = letters_[number] = {to, encode(step), now};
+  unanswered_bytes_ += letter.step.size();
+}
+
+void Shipment::send(int64_t number, Letter& letter) {
+  letter.due = kNever;
+  ports_.send(letter.to, {pass_, letter.step, number >= 0 && number < bulk_pieces_}, kCallTimeout,
+              [weak = weak_from_this(), number](const std::optional<api::StepTaken>& answer) {
+                if (const auto self = weak.lock()) self->on_answer(number, answer);
+              });
+}
+
+void Shipment::on_answer(int64_t number, const std::optional<api::StepTaken>& answer) {
+  if (!answer) return void(letters_.at(number).due = now_ + kResendAfter);
+  unanswered_bytes_ -= letters_.extract(number).mapped().step.size();
+  answered_ = true;
+  if (number == kFreeze) {
+    failure_ = answer->problem;
+  } else if (answer->arrived || answer->problem != MoveProblem::kNone) {
+    verdict_ = answer;
+  }
+}
+
+Instant Shipment::round_due() const {
+  if (round_ || complete_ || letters_.contains(kOpen)) return kNever;
+  return rounds_ == 0 ? now_ : round_began_ + (freezing_ ? kLastRoundsGap : kRoundGap);
+}
+
+void Shipment::take(std::optional<Round> round, Instant now) {
+  if (!round)
+    failure_ =
+        rounds_ > 0 && now > round_began_ + 1s ? MoveProblem::kTooFast : MoveProblem::kInterrupted;
+  round_ = std::move(round);
+  round_began_ = now;
+  ++rounds_;
+}
+
+void Shipment::end_round(Instant now) {
+  complete_ = round_ && round_->is_last();
+  round_.reset();
+  if (rounds_ == 1) whole_pieces_ = pieces_;
+  const auto answered = [&](int64_t pieces) {
+    return letters_.empty() || letters_.begin()->first >= pieces;
+  };
+  const bool close = now <= round_began_ + kShortRound || rounds_ > kMaxRounds;
+  // Once the target has loaded the event, it is alive and has little left to do.
+  if (freezing_ || !close || !answered(whole_pieces_)) return;
+  // A frozen event must not wait for a piece that can be shed.
+  bulk_pieces_ = std::min(bulk_pieces_, pieces_);
+  if (!answered(bulk_pieces_)) return;
+  freezing_ = true;
+  post(kFreeze, attempt_.source, Freeze{attempt_}, now);
+  send(kFreeze, letters_.at(kFreeze));
+}
+
+size_t Shipment::send_piece(Instant now) {
+  if (!round_) return 0;
+  if (crate_sent_ == crate_.size()) {
+    // Short of a piece, so that its last item seldom makes it two.
+    crate_ = round_->pack(limits_.piece_bytes * 3 / 4);
+    crate_sent_ = 0;
+    const size_t per_s =
+        std::max((kCatchUpSpeed + rounds_ - 1) * round_->replay_work_per_s(), kLeastReplayWorkPerS);
+    piece_due_ = std::max(piece_due_, now - kBurst) + Duration(1s) * round_->replay_work() / per_s;
+  }
+  if (crate_.empty()) {
+    end_round(now);
+    return 0;
+  }
+  const size_t size = std::min(crate_.size() - crate_sent_, limits_.piece_bytes);
+  const ByteView bytes =
+      ByteView(crate_).subspan(std::exchange(crate_sent_, crate_sent_ + size), size);
+  const int64_t number = pieces_++;
+  post(number, target_,
+       Piece{attempt_, static_cast<uint64_t>(number), crate_sent_ == crate_.size(), bytes}, now);
+  send(number, letters_.at(number));
+  return size;
+}
+
+Instant Shipment::poll(Instant now) {
+  now_ = now;
+  if (std::exchange(answered_, false)) heard_ = now;
+  if (letters_.empty()) return kNever;
+  Instant next = heard_ + limits_.patience;
+  if (now >= next) failure_ = MoveProblem::kUnreachable;
+  for (auto& [number, letter] : letters_) {
+    if (letter.due <= now) send(number, letter);
+    next = std::min(next, letter.due);
+  }
+  return next;
+}
+
+}  // namespace tessera::moves

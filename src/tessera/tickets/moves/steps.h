@@ -1,0 +1,103 @@
+// The steps of a hand-over, which travel in api::MoveStep. docs/moves.md has the protocol.
+//
+// An event's epoch only grows. An attempt is named by the epoch e that the event has at its source.
+// It ends at e + 1 in the target, or at e + 2 in the source. The target's log decides which, once
+// the source has frozen the event. Any step may be lost, repeated, or come late.
+#pragma once
+
+#include <variant>
+
+#include "tessera/tickets/api/placement.h"
+
+namespace tessera::moves {
+
+struct Attempt {
+  api::EventId event = 0;
+  uint64_t epoch = 0;
+  GroupId source = 0;
+};
+
+// ---- To the source ----
+
+// Ends any attempt at this epoch, and begins one at e + 2 that only this mover carries out.
+struct Claim {
+  Attempt attempt;
+  uint64_t mover = 0;
+  api::GroupNames target;
+};
+
+struct Freeze {
+  Attempt attempt;
+};
+
+// The event stays.
+struct Undo {
+  Attempt attempt;
+  api::MoveProblem problem = api::MoveProblem::kNone;
+  bool refused = false;  // By the target. Nothing else can thaw an event.
+};
+
+// The target has it, so the source's copy goes.
+struct Leave {
+  Attempt attempt;
+};
+
+// ---- To the target ----
+
+struct Open {
+  Attempt attempt;
+  api::GroupNames source;
+  UnixMs time = 0;  // The source's.
+};
+
+// Part of a crate (cargo.h). The target takes them in the order of their numbers, from 0.
+struct Piece {
+  Attempt attempt;
+  uint64_t number = 0;
+  bool ends_crate = false;
+  ByteView bytes;
+};
+
+// Refuses the attempt, unless the event has arrived.
+struct Cancel {
+  Attempt attempt;
+};
+
+// ---- To a group that retires, in this order, with its bequests between them ----
+
+struct Close {};
+struct Retire {};
+
+// ---- To the heir, which also has the catalogue ----
+
+// What a group that has closed knew of an event.
+struct Legacy {
+  api::EventId event = 0;
+  uint64_t epoch = 0;
+  uint64_t entered = 0;
+  std::optional<GroupId> group;  // Absent: it is archived.
+  Stamp last;                    // Of one that is archived.
+};
+
+struct Bequest {
+  GroupId from = 0;
+  std::vector<Legacy> events;
+  std::vector<api::GroupNames> groups;
+  bool last = false;
+};
+
+struct Home {
+  api::EventId event = 0;
+  uint64_t epoch = 0;
+};
+
+struct NoteHomes {
+  GroupId group = 0;
+  std::vector<Home> homes;
+};
+
+// The order is the encoding, so new ones go last.
+using Step = std::variant<Claim, Freeze, Undo, Leave, Open, Piece, Cancel, Close, Retire, Bequest,
+                          NoteHomes>;
+
+}  // namespace tessera::moves

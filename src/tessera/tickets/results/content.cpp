@@ -1,0 +1,28 @@
+#include "tessera/tickets/results/content.h"
+
+#include <sodium/crypto_shorthash_siphash24.h>
+
+#include "tessera/base/codec.h"
+
+namespace tessera::results {
+
+ContentKey::ContentKey(ByteView secret)
+    : key_(digest_of(encode(std::string_view("contents of requests"), secret))) {
+  static_assert(sizeof key_ >= crypto_shorthash_siphash24_KEYBYTES);
+}
+
+Checksum ContentKey::content_of(const Request& request) {
+  // A body of format 1 that was not committed before the upgrade may be in a later entry.
+  if (request.format == 1 || (request.payload_size > 0 && request.payload_digest == Digest{})) {
+    return unkeyed_content_of(request);
+  }
+  input_.clear();
+  Writer(input_).put(request.command);
+  if (request.payload_size > 0) Writer(input_).put(request.payload_digest);
+  Checksum content;
+  crypto_shorthash_siphash24(reinterpret_cast<uint8_t*>(&content.value), input_.data(),
+                             input_.size(), reinterpret_cast<const uint8_t*>(&key_));
+  return content;
+}
+
+}  // namespace tessera::results

@@ -1,0 +1,27 @@
+// Tells whether a repeated ID comes with the same command and payload.
+#pragma once
+
+#include "tessera/replication/wire/request.h"
+
+namespace tessera::results {
+
+// What is stored with an outcome is 64 bits, under a key that no caller has. So a caller can only
+// guess at a collision, one request at a time.
+class ContentKey {
+ public:
+  explicit ContentKey(ByteView secret);
+
+  // What a new outcome of this request is stored with.
+  [[nodiscard]] Checksum content_of(const Request& request);
+
+ private:
+  Digest key_;
+  Bytes input_;  // Kept for its memory.
+};
+
+// The same as format 1 stored it, with no key.
+inline Checksum unkeyed_content_of(const Request& request) {
+  return checksum_of(request.command, request.payload_checksum.value);
+}
+
+}  // namespace tessera::results

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+
+#include "tessera/replication/wire/request.h"
+#include "tessera/tickets/results/page.h"
+#include "tessera/tickets/results/seen.h"
+#include "tessera/tickets/store/arena.h"
+
+namespace tessera::results {
+
+// A client within an event, or a free-form key within an event.
+struct Caller {
+  uint64_t event = 0;
+  Uid client;
+  auto operator<=>(const Caller&) const = default;
+
+  template <class Hash>
+  friend Hash AbslHashValue(Hash hash, const Caller& caller) {
+    return Hash::combine(std::move(hash), caller.event, caller.client);
+  }
+};
+
+// The outcomes of the requests between two checkpoints. Once frozen, any threads may read it.
+class Journal {
+ public:
+  // The result follows it in memory.
+  struct Record {
+    Stamp stamp;
+    Checksum content;
+    size_t result_size;
+
+    [[nodiscard]] Outcome outcome() const {
+      return {stamp, content, {reinterpret_cast<const uint8_t*>(this + 1), result_size}};
+    }
+  };
+
+  // The counter is kept here, since a search that visited records would miss the cache at each.
+  struct Filed {
+    uint64_t counter;
+    const Record* record;
+  };
+
+  // One caller's records.
+  struct Series {
+    Caller caller;
+    uint64_t highest_before = 0;            // Its highest counter in earlier journals.
+    bool had_gaps = false;                  // Below that one.
+    absl::InlinedVector<Filed, 2> records;  // By counter.
+  };
+
+  // Where a caller's series is. It lapses at a clear, so clear need not tell anyone.
+  struct Hint {
+    uint32_t generation = 0;
+    uint32_t series = 0;
+  };
+
+  struct Named {
+    RequestId id;
+    const Record* record;
+  };
+
+  // Given the journal that it replaces, that one's hints lapse.
+  explicit Journal(std::shared_ptr<store::ChunkPool> pool, const Journal* replaced = nullptr)
+      : arena_(std::move(pool)), generation_(replaced != nullptr ? replaced->generation_ + 1 : 1) {}
+
+  static const Record* keep(const Outcome& outcome, store::Arena& arena);
+
+  // `seen` has the caller's counters before this one. Updates the hint.
+  void add(const Caller& caller, Hint& hint, const Seen& seen, uint64_t counter,
+           const Outcome& outcome);
+  void add_key(const Caller& key, const Outcome& outcome);
+  // Files the latest records in their series. Call it before another thread reads.
+  void settle();
+  // Voids what it has of the event so far. The hints to that must be dropped.
+  void forget(uint64_t event);
+  // Keeps its memory for the next use.
+  void clear();
+
+  [[nodiscard]] bool has(Hint hint) const { return hint.generation == generation_; }
+  // Both give null if there is none.
+  [[nodiscard]] const Record* find(Hint hint, uint64_t counter);
+  [[nodiscard]] const Record* find_key(const Caller& key) const;
+
+  [[nodiscard]] size_t series_count() const { return series_count_; }
+  [[nodiscard]] const Series& series(size_t number) const { return series_[number]; }
+  [[nodiscard]] const auto& keys() const { return keys_; }
+  // Each such event, with the number of series that there were.
+  [[nodiscard]] const auto& forgotten() const { return forgotten_; }
+  [[nodiscard]] bool is_void(size_t series) const;
+  // Appends all of the event's records. The journal must be settled.
+  void list(uint64_t event, std::deque<Named>& records) const;
+
+ private:
+  struct Unfiled {
+    Filed filed;
+    uint32_t series;
+    bool is_highest;
+  };
+
+  const Record* keep(const Outcome& outcome) { return keep(outcome, arena_); }
+  Hint start_series(const Caller& caller, const Seen& seen);
+
+  store::Arena arena_;
+  std::deque<Series> series_;  // Those past series_count_ are spares.
+  size_t series_count_ = 0;
+  uint32_t generation_;
+  // Filing a record takes two cache misses. Filing many at once overlaps them.
+  std::vector<Unfiled> unfiled_;
+  absl::flat_hash_map<Caller, const Record*> keys_;
+  absl::flat_hash_map<uint64_t, size_t> forgotten_;
+};
+
+}  // namespace tessera::results

@@ -1,0 +1,94 @@
+#include "tessera/tickets/results/roll.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "tessera/base/codec.h"
+
+namespace tessera::results {
+namespace {
+
+// Global: a count of checkpoints -> a Roll.
+constexpr store::Table kRolls = 140;
+// About a minute of a busy sale.
+constexpr size_t kMaxRolls = 64;
+// A start fills this many tables of clients side by side.
+constexpr size_t kParts = 4;
+
+struct Roll {
+  // What this roll and the older ones say of these events is void.
+  std::vector<uint64_t> forgotten;
+  uint64_t clients = 0;
+  std::array<ByteView, kParts> parts;  // Lines, of the events that fall to each.
+};
+
+struct Line {
+  uint64_t event = 0;
+  Uid client;
+  uint64_t highest = 0;
+  bool has_gaps = false;
+};
+
+size_t part_of(uint64_t event) { return (event * 0x9e3779b97f4a7c15 >> 32) % kParts; }
+
+store::Key key_of(uint64_t number) { return store::Key::global(kRolls).add(number); }
+
+[[noreturn]] void fail() { throw store::Damaged("a roll of clients is malformed"); }
+
+// A client's newest line is the true one, since no newer roll is ever missing.
+void read_part(const std::vector<Roll>& newest_first, size_t part, Clients& clients) {
+  absl::flat_hash_set<uint64_t> forgotten;
+  for (const Roll& roll : newest_first) {
+    forgotten.insert(roll.forgotten.begin(), roll.forgotten.end());
+    Line line;
+    for (Reader reader(roll.parts[part]); !reader.done();) {
+      if (!reader.get(line)) fail();
+      if (forgotten.contains(line.event)) continue;
+      clients.restore({line.event, line.client}, line.highest, line.has_gaps);
+    }
+  }
+}
+
+}  // namespace
+
+Rolls::Rolls(const store::View& view, Clients& clients, ForEach for_each)
+    : max_clients_(clients.limits().max_resident) {
+  std::deque<Bytes> stored;
+  std::vector<Roll> rolls;
+  view.scan(store::Key::global(kRolls), {}, [&](ByteView number, ByteView bytes) {
+    if (!Reader(stored.emplace_back(copy_of(bytes))).get(rolls.emplace_back())) fail();
+    saved_.push_back({store::number_in(number), rolls.back().clients});
+    clients_ += rolls.back().clients;
+    return true;
+  });
+  std::ranges::reverse(rolls);
+  std::deque<Clients> parts;
+  while (parts.size() < kParts) parts.emplace_back(clients.limits());
+  for_each(kParts, [&](size_t part) { read_part(rolls, part, parts[part]); });
+  for (Clients& part : parts) clients.merge(std::move(part));
+}
+
+void Rolls::save(const Journal& journal, std::vector<uint64_t> forgotten, store::Batch& batch) {
+  Roll roll{std::move(forgotten), journal.series_count()};
+  if (roll.clients == 0 && roll.forgotten.empty()) return;
+  std::array<Bytes, kParts> parts;
+  for (size_t number = 0; number < journal.series_count(); ++number) {
+    const Journal::Series& series = journal.series(number);
+    const uint64_t highest = std::max(series.highest_before, series.records.back().counter);
+    const bool has_gaps =
+        series.had_gaps || highest - series.highest_before != series.records.size();
+    Writer(parts[part_of(series.caller.event)])
+        .put(Line{series.caller.event, series.caller.client, highest, has_gaps});
+  }
+  std::ranges::copy(parts, roll.parts.begin());
+  saved_.push_back({saved_.empty() ? 0 : saved_.back().number + 1, roll.clients});
+  clients_ += roll.clients;
+  batch.put(key_of(saved_.back().number), encode(roll));
+  for (; saved_.size() > kMaxRolls || clients_ > max_clients_; saved_.pop_front()) {
+    batch.erase(key_of(saved_.front().number));
+    clients_ -= saved_.front().clients;
+  }
+}
+
+}  // namespace tessera::results

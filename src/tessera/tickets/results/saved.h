@@ -1,0 +1,59 @@
+// How results lie in the store. See docs/state.md. Any of these may wait for the disk.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "tessera/base/for_each.h"
+#include "tessera/replication/ports/service.h"
+#include "tessera/tickets/results/journal.h"
+#include "tessera/tickets/results/roster.h"
+#include "tessera/tickets/results/seen.h"
+#include "tessera/tickets/results/shelves.h"
+#include "tessera/tickets/store/batch.h"
+#include "tessera/tickets/store/store.h"
+
+namespace tessera::results {
+
+struct SavedOutcome {
+  Answer answer;
+  Checksum content;
+};
+
+// Adds journals to their checkpoints' batches. It must be given each one, in order.
+class Saver {
+ public:
+  // `before` holds all earlier journals.
+  void save(const Journal& journal, const store::View& before, store::Batch& batch);
+
+ private:
+  using EncodedGaps = absl::flat_hash_map<Caller, Bytes>;
+
+  void save_series(const Journal& journal, const store::View& before, store::Batch& batch);
+  [[nodiscard]] Gaps gaps_before(const Journal::Series& series, const store::View& before) const;
+
+  // The gaps that the last checkpoint wrote. Past capacity, shed requests change every client's,
+  // and reading each back from a busy disk would hold up the checkpoint until the log is full.
+  EncodedGaps last_written_;
+};
+
+// Copies the pages that a Saver has put in the batch.
+void shelve(const store::Batch& batch, Shelf& shelf);
+void save_digest(Checksum digest, store::Batch& batch);
+// Erases the one key that Store::drop_event leaves.
+void unlist_event(uint64_t event, store::Store& store);
+// For each value that is copied from another store's tables for the event.
+void enrol_copied(uint64_t event, store::Table table, ByteView value, Roster& roster,
+                  store::Store& store);
+
+// Counter 0 finds a free-form key.
+std::optional<SavedOutcome> load_outcome(const store::View& view, const Caller& caller,
+                                         uint64_t counter);
+// Visits the results of every event, until told to stop.
+void scan_results(const store::View& view,
+                  absl::FunctionRef<bool(uint64_t event, ByteView result)> visit);
+Seen load_seen(const store::View& view, const Caller& caller);
+Gaps load_gaps(const store::View& view, const Caller& caller);
+void load_roster(const store::View& view, Roster& roster, ForEach for_each);
+Checksum load_digest(const store::View& view);
+
+}  // namespace tessera::results

@@ -1,0 +1,79 @@
+#include "tessera/tickets/results/shelves.h"
+
+#include <algorithm>
+
+#include "tessera/base/prefetch.h"
+
+namespace tessera::results {
+namespace {
+
+// A search looks at each.
+constexpr size_t kMaxShelves = 64;
+
+}  // namespace
+
+void Shelf::add(const Caller& caller, uint64_t first, ByteView page) {
+  if (unindexed_.empty() || unindexed_.back().first != caller) {
+    unindexed_.emplace_back(caller, Pages{first, static_cast<uint32_t>(pages_.size())});
+  }
+  uint8_t* const place = arena_.allocate(page.size());
+  std::ranges::copy(page, place);
+  pages_.push_back({first, {place, page.size()}});
+  bytes_ += page.size();
+  Pages& own = unindexed_.back().second;
+  own.lowest = std::min(own.lowest, first);
+  own.end = pages_.size();
+}
+
+void Shelf::index() {
+  pages_.shrink_to_fit();
+  callers_.reserve(unindexed_.size());
+  for (const auto& [caller, own] : std::exchange(unindexed_, {})) {
+    std::ranges::sort(&pages_[own.begin], pages_.data() + own.end, std::greater(), &Page::first);
+    callers_.emplace(caller, own);
+  }
+  bytes_ += pages_.size() * sizeof(Page) + callers_.capacity() * (sizeof(Caller) + sizeof(Pages));
+}
+
+void Shelf::prefetch(const Caller& caller) const { prefetch_key(callers_, caller); }
+
+std::optional<Outcome> Shelf::find(const Caller& caller, uint64_t counter) const {
+  const auto found = callers_.find(caller);
+  if (found == callers_.end() || counter < found->second.lowest) return std::nullopt;
+  if (dropped_.contains(caller.event)) return std::nullopt;
+  const Page& page =
+      *std::partition_point(&pages_[found->second.begin], pages_.data() + found->second.end,
+                            [&](const Page& at) { return at.first > counter; });
+  tessera::prefetch(page.bytes.data(), std::min(page.bytes.size(), kKiB));
+  PageReader reader(page.bytes);
+  std::optional<Outcome> outcome = reader.next();
+  for (uint64_t at = page.first; outcome && at != counter; ++at) outcome = reader.next();
+  return outcome;
+}
+
+Shelves::Turn Shelves::turn(std::span<const uint64_t> dropped) {
+  bytes_ += filling_->bytes();
+  if (filling_->bytes() != 0) shelves_.push_front(filling_);
+  filling_ = std::make_shared<Shelf>(pool_);
+  for (const uint64_t event : dropped) filling_->drop_event(event);
+  Turn turn{filling_, {}};
+  for (; bytes_ > max_bytes_ || shelves_.size() > kMaxShelves; shelves_.pop_back()) {
+    bytes_ -= turn.old.emplace_back(std::move(shelves_.back()))->bytes();
+  }
+  return turn;
+}
+
+void Shelves::drop_event(uint64_t event) {
+  filling_->drop_event(event);
+  for (const auto& shelf : shelves_) shelf->drop_event(event);
+}
+
+std::optional<Outcome> Shelves::find(const Caller& caller, uint64_t counter) const {
+  for (const auto& shelf : shelves_) shelf->prefetch(caller);
+  for (const auto& shelf : shelves_) {
+    if (std::optional<Outcome> outcome = shelf->find(caller, counter)) return outcome;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tessera::results

@@ -1,0 +1,55 @@
+#include "tessera/tickets/results/trail.h"
+
+#include <algorithm>
+
+#include "tessera/tickets/results/saved.h"
+
+namespace tessera::results {
+
+void Trail::borrow(uint64_t event, std::shared_ptr<const Journal> open) {
+  open->list(event, records_);
+  lenders_.push_back(std::move(open));
+}
+
+void Trail::borrow_frozen(uint64_t event, std::shared_ptr<const Journal> frozen, Checksum digest,
+                          std::shared_ptr<const store::View> view) {
+  lenders_.push_back(frozen);
+  list_frozen_ = [event, frozen = std::move(frozen), digest, view = std::move(view)](auto& into) {
+    if (load_digest(*view) != digest) frozen->list(event, into);
+  };
+}
+
+void Trail::gather() {
+  if (list_frozen_) {
+    std::deque<Journal::Named> older;
+    list_frozen_(older);
+    records_.insert(records_.begin(), older.begin(), older.end());
+  }
+  // Journals list keys in a hash table's order, which would keep a simulated run from repeating.
+  const auto counted = [](const Journal::Named& named) { return named.id.counter != 0; };
+  const auto keys = std::stable_partition(records_.begin(), records_.end(), counted);
+  std::ranges::sort(keys, records_.end(), {}, &Journal::Named::id);
+}
+
+std::vector<Streak> Trail::take(size_t count) {
+  if (!std::exchange(gathered_, true) && !lenders_.empty()) gather();
+  const auto end = records_.begin() + static_cast<ptrdiff_t>(std::min(count, records_.size()));
+  std::vector<Journal::Named> taken(records_.begin(), end);
+  records_.erase(records_.begin(), end);
+  std::ranges::sort(taken, {}, &Journal::Named::id);
+
+  std::vector<Streak> streaks;
+  PageWriter page;
+  for (size_t first = 0, at = 0; first < taken.size(); first = at) {
+    const RequestId id = taken[first].id;
+    page.clear();
+    do {
+      page.add(taken[at++].record->outcome());
+    } while (at < taken.size() && id.counter != 0 &&
+             taken[at].id == RequestId{id.client, id.counter + (at - first)});
+    streaks.push_back({id, copy_of(page.bytes())});
+  }
+  return streaks;
+}
+
+}  // namespace tessera::results

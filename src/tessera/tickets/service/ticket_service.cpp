@@ -1,0 +1,163 @@
+#include "tessera/tickets/service/ticket_service.h"
+
+#include "tessera/base/codec.h"
+#include "tessera/tickets/api/result.h"
+#include "tessera/tickets/inventory/inventory.h"
+#include "tessera/tickets/moves/custody.h"
+#include "tessera/tickets/results/results.h"
+#include "tessera/tickets/service/key_check.h"
+
+namespace tessera::service {
+
+// Everything that an install replaces.
+struct TicketService::Parts {
+  Parts(const std::shared_ptr<store::Backend>& backend, GroupId group, ByteView secret,
+        ForEach for_each)
+      : store(backend),
+        inventory(store, group, secret, for_each),
+        results(store, encode(api::Result{api::Status::kIdReused}), secret, {}, for_each),
+        custody(store, inventory, results, group, secret),
+        key(fingerprint_of(secret)) {
+    check_key(store, inventory, secret);
+    // Format 1 kept the time only in replication's record, which began like this.
+    Index index{};
+    Term term{};
+    UnixMs time = 0;
+    const Bytes meta = backend->meta().value_or(Bytes());
+    if (Reader(meta).get(index, term, time)) inventory.assume_time(time);
+  }
+
+  store::Store store;
+  inventory::Inventory inventory;
+  results::Results results;
+  moves::Custody custody;
+  Checksum key;
+  // A restart or an install may have cut the wiping of the log short, or have come before it.
+  bool erased = inventory.has_erased() || !custody.holdings().residences.all().empty();
+  uint64_t shreddings = 0;
+  Bytes result;  // Kept for its memory.
+  Index index{};
+  api::EventId written = api::kCatalogue;  // By this entry's last write.
+};
+
+TicketService::TicketService(std::shared_ptr<store::Backend> backend, GroupId group,
+                             ByteView secret, ForEach for_each)
+    : backend_(std::move(backend)),
+      group_(group),
+      secret_(copy_of(secret)),
+      for_each_(for_each),
+      parts_(std::make_unique<Parts>(backend_, group_, secret_, for_each_)) {}
+
+TicketService::~TicketService() = default;
+
+void TicketService::begin_entry(Index index, UnixMs time) {
+  parts_->index = index;
+  parts_->written = api::kCatalogue;
+  if (const uint64_t rewound_ms = parts_->inventory.advance(time))
+    parts_->custody.on_rewound(rewound_ms, time);
+  parts_->results.begin_entry(time);
+}
+
+void TicketService::expect(std::span<const Request> requests) {
+  parts_->results.expect(requests);
+  parts_->inventory.expect(requests);
+  parts_->custody.count(requests);
+}
+
+void TicketService::write(const Request& request, Stamp stamp, AnswerSink& sink) {
+  Parts& parts = *parts_;
+  parts.result.clear();
+  parts.written = request.scope;
+  // The first three answers are not stored.
+  if (!parts.custody.serves(request.scope, stamp) && request.format > 1) {
+    // This group will not hear if the payload is erased.
+    parts.erased |= request.kind == RequestKind::kKeptPayload;
+    if (!TESSERA_PLANTED("elsewhere_stored")) {
+      return sink.answer(stamp, encode(api::Result{parts.custody.whereabouts(request.scope)}));
+    }
+    return parts.results.apply(request, stamp, sink, [&] {
+      return ByteView(parts.result = encode(api::Result{parts.custody.whereabouts(request.scope)}));
+    });
+  }
+  // The event's results went with it, so this goes for old IDs too, the archive's own included.
+  if (parts.inventory.is_archived(request.scope)) {
+    parts.erased |= request.payload_size > 0;
+    return sink.answer(stamp, encode(api::Result{api::Status::kEventArchived}));
+  }
+  if (moves::Custody::is_step(request))
+    return sink.answer(stamp, encode(parts.custody.write(request, stamp)));
+
+  parts.results.apply(request, stamp, sink, [&] {
+    if (moves::Custody::claims(request)) [[unlikely]] {
+      parts.result = encode(parts.custody.write(request, stamp));
+    } else {
+      parts.inventory.write(request, stamp, parts.result);
+    }
+    return ByteView(parts.result);
+  });
+  // The retry of a purchase may have put an erased payload in the log again.
+  if (request.kind == RequestKind::kKeptPayload && parts.result.empty()) {
+    parts.erased |= parts.inventory.has_erased(request.scope);
+  }
+  // Only an operator can have archived it, which spares all other requests this look-up.
+  if (request.from_operator && parts.inventory.is_archived(request.scope)) {
+    parts.results.forget_event(request.scope);
+    parts.custody.on_archived(request.scope);
+  }
+}
+
+void TicketService::read(const Request& request, Stamp stamp, AnswerSink& sink) {
+  moves::Custody& custody = parts_->custody;
+  if (!custody.serves(request.scope, stamp) && request.format > 1) {
+    sink.answer(stamp, encode(api::Result{custody.whereabouts(request.scope)}));
+  } else if (moves::Custody::claims(request)) {
+    custody.read(request, stamp, sink);
+  } else {
+    parts_->inventory.read(request, stamp, sink);
+  }
+}
+
+Checksum TicketService::sample_state() {
+  // The seats of a large event take some microseconds.
+  constexpr uint64_t kEntriesPerLookAtSeats = 16;
+  // With the key, so that a replica which starts empty under another differs at its first entry.
+  const Checksum outcomes{parts_->results.digest().value + parts_->key.value};
+  if (number(parts_->index) % kEntriesPerLookAtSeats != 0) return outcomes;
+  return {outcomes.value + parts_->inventory.digest_of_seats(parts_->written).value};
+}
+
+bool TicketService::take_erasures() {
+  Parts& parts = *parts_;
+  parts.store.tidy();
+  const uint64_t before = std::exchange(parts.shreddings, parts.store.shreddings());
+  return std::exchange(parts.erased, false) || parts.shreddings != before;
+}
+
+store::CheckpointJob TicketService::freeze(Bytes meta) {
+  parts_->inventory.save();
+  parts_->custody.on_checkpoint();
+  return parts_->store.freeze(std::move(meta), parts_->results.freeze());
+}
+
+bool TicketService::install(const Snapshot& snapshot) {
+  if (!backend_->install(snapshot)) return false;
+  parts_ = nullptr;  // First, so that the two states are never in memory together.
+  parts_ = std::make_unique<Parts>(backend_, group_, secret_, for_each_);
+  return true;
+}
+
+moves::Custody& TicketService::custody() { return parts_->custody; }
+
+uint64_t TicketService::note_restore(UnixMs now, uint64_t newest_event) {
+  parts_->inventory.note_restore(now, newest_event);
+  return parts_->custody.note_restore();
+}
+
+uint64_t TicketService::newest_event() const { return parts_->inventory.newest_event(); }
+
+Checksum TicketService::state_digest() {
+  return checksum_of(encode(parts_->inventory.digest(), parts_->results.digest(),
+                            parts_->custody.holdings().residences.digest()));
+}
+
+}  // namespace tessera::service

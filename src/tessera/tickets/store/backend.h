@@ -1,0 +1,51 @@
+// Where checkpoints are kept: RocksDB (rocks/rocks_backend.h) or memory (memory_backend.h).
+#pragma once
+
+#include "tessera/replication/ports/service.h"
+#include "tessera/tickets/store/store.h"
+
+namespace tessera::store {
+
+// A durable checkpoint, frozen as files until this is destroyed. Any threads may read it at once.
+class Export {
+ public:
+  virtual ~Export() = default;
+
+  [[nodiscard]] virtual const Snapshot& snapshot() const = 0;
+  // The range lies within one of the snapshot's files.
+  [[nodiscard]] virtual Bytes read(const std::string& file, uint64_t offset,
+                                   uint32_t size) const = 0;
+};
+
+// Every call is thread-safe, may wait for the disk, and may throw Error.
+class Backend {
+ public:
+  virtual ~Backend() = default;
+
+  // For hosts.
+
+  // What the newest durable checkpoint was given. Empty if there has been none.
+  [[nodiscard]] virtual std::optional<Bytes> meta() const = 0;
+  // The newest durable checkpoint, or one in progress, after waiting for it. Without any, the
+  // snapshot's meta is empty.
+  [[nodiscard]] virtual std::shared_ptr<const Export> export_newest() = 0;
+  // As in ports/machine.h. A name that no export could have is ignored, and so fails the install.
+  virtual void discard_staged() = 0;
+  virtual void stage(const std::string& file, uint64_t offset, ByteView bytes) = 0;
+
+  // Rewrites the files at once if they may hold anything that was shredded, and says whether they
+  // did. No Store may be open. Otherwise that happens by itself, in the background.
+  virtual bool purge() = 0;
+
+  // For the store and the service.
+
+  // The newest durable checkpoint's contents. It does not wait for a commit in progress.
+  [[nodiscard]] virtual std::shared_ptr<const View> view() const = 0;
+  // Applies the batches in order and saves `meta`, atomically and durably.
+  virtual void commit(std::span<const Batch* const> batches, ByteView meta) = 0;
+  // Verifies the staged files and makes them the newest durable checkpoint, or returns false and
+  // changes nothing. Either way nothing stays staged. A Store made earlier must be replaced.
+  [[nodiscard]] virtual bool install(const Snapshot& snapshot) = 0;
+};
+
+}  // namespace tessera::store

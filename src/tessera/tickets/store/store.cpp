@@ -1,0 +1,89 @@
+#include "tessera/tickets/store/store.h"
+
+#include <atomic>
+
+#include "tessera/base/check.h"
+#include "tessera/tickets/store/backend.h"
+#include "tessera/tickets/store/overlay.h"
+
+namespace tessera::store {
+
+struct Store::Parts {
+  std::shared_ptr<Backend> backend;
+  std::shared_ptr<ChunkPool> pool = std::make_shared<ChunkPool>();
+  std::shared_ptr<Batch> open = std::make_shared<Batch>(pool);
+  // Each of these three views adds to the one before.
+  std::shared_ptr<const View> durable = backend->view();
+  std::shared_ptr<const View> frozen = durable;
+  std::shared_ptr<const View> latest;  // Null once out of date.
+  // Null unless a job is pending. The job sets it.
+  std::shared_ptr<std::atomic<bool>> committed;
+
+  uint64_t shreddings = 0;
+
+  // Lets go of the frozen batch once the backend has it.
+  void notice_commit() {
+    if (!committed || !committed->load()) return;
+    committed = nullptr;
+    frozen = durable = backend->view();
+    latest = nullptr;
+  }
+
+  Batch& writable() {
+    notice_commit();
+    latest = nullptr;
+    return *open;
+  }
+};
+
+Store::Store(std::shared_ptr<Backend> backend) : parts_(new Parts{std::move(backend)}) {}
+
+Store::~Store() = default;
+
+void Store::put(const Key& key, ByteView value) { parts_->writable().put(key, value); }
+
+void Store::erase(const Key& key) { parts_->writable().erase(key); }
+
+void Store::shred(const Key& key) {
+  parts_->writable().shred(key);
+  ++parts_->shreddings;
+}
+
+void Store::drop_event(uint64_t event) {
+  parts_->writable().drop_event(event);
+  ++parts_->shreddings;
+}
+
+uint64_t Store::shreddings() const { return parts_->shreddings; }
+
+void Store::tidy() { parts_->notice_commit(); }
+
+std::shared_ptr<const View> Store::view() {
+  parts_->notice_commit();
+  if (!parts_->latest) parts_->latest = std::make_shared<Overlay>(parts_->frozen, parts_->open);
+  return parts_->latest;
+}
+
+const std::shared_ptr<const View>& Store::durable_view() {
+  parts_->notice_commit();
+  return parts_->durable;
+}
+
+const std::shared_ptr<ChunkPool>& Store::pool() const { return parts_->pool; }
+
+CheckpointJob Store::freeze(Bytes meta, std::function<void(Batch&)> finish) {
+  Parts& parts = *parts_;
+  parts.frozen = view();
+  TESSERA_CHECK(!parts.committed);
+  parts.committed = std::make_shared<std::atomic<bool>>(false);
+  return [backend = parts.backend, pool = parts.pool, committed = parts.committed,
+          batch = std::exchange(parts.open, std::make_shared<Batch>(parts.pool)),
+          meta = std::move(meta), finish = std::move(finish)] {
+    Batch prepared(pool);
+    if (finish) finish(prepared);
+    backend->commit(std::array<const Batch*, 2>{batch.get(), &prepared}, meta);
+    committed->store(true);
+  };
+}
+
+}  // namespace tessera::store

@@ -1,0 +1,24 @@
+// What can be done with a backup without its cluster. All of it throws std::runtime_error.
+#pragma once
+
+#include "tessera/host/config/cluster.h"
+#include "tessera/tools/backup/contents.h"
+
+namespace tessera::backup {
+
+// Checks every file's digest, then loads each group's state as a replica would, in a temporary copy
+// under `scratch`.
+void verify(const Path& folder, const Contents& contents, const Path& scratch);
+
+// Verifies a fresh copy in the same way. It rewrites the groups whose files may hold erased
+// payloads, or an event that was on the move, so that each event is in exactly one.
+void finish(const Path& folder, Contents& contents);
+
+// Writes a new cluster's folder as `tessera init` would, with founders that hold the backup's
+// state. The cluster has a new ID and new keys, but for the one behind hold IDs. It gives out no
+// position or ID that the old one, or an earlier restore, may have given out since the backup.
+// `groups` are for those that are not retired.
+config::Cluster restore(const Path& folder, const Contents& contents, const Path& cluster_folder,
+                        std::vector<config::Group> groups, const Settings& settings);
+
+}  // namespace tessera::backup

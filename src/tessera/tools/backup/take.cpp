@@ -1,0 +1,237 @@
+#include "tessera/tools/backup/take.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <map>
+#include <thread>
+
+#include "tessera/host/admin/client.h"
+#include "tessera/host/client/client.h"
+#include "tessera/host/net/poll.h"
+#include "tessera/tools/backup/draft_folder.h"
+#include "tessera/tools/backup/restore.h"
+
+namespace tessera::backup {
+namespace {
+
+constexpr Duration kCheckpointTimeout = 30s;
+constexpr Duration kReadTimeout = 5s;
+// After a backup has been killed.
+constexpr Duration kKeptFor = 60s;
+constexpr Duration kReleaseTimeout = 1s;
+// A replica seals answers on the thread that also replicates, so bursts must stay short.
+constexpr size_t kMaxReadsInFlight = 8;
+
+// This replica will not do, but another may.
+class SourceFailed : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+template <class T>
+T value_of(admin::Answered<T> answer) {
+  if (!answer.value) throw SourceFailed(answer.error);
+  return std::move(*answer.value);
+}
+
+// One replica's frozen checkpoint.
+class Source {
+ public:
+  Source(admin::Client& admin, admin::Target target)
+      : admin_(admin),
+        target_(target),
+        opened_(value_of(admin.call(target, admin::OpenBackup{}, kCheckpointTimeout))) {}
+  ~Source() { admin_.call(target_, admin::CloseBackup{opened_.id}); }
+
+  [[nodiscard]] const config::Secret& service_key() const { return opened_.service_key; }
+
+  Snapshot listing() {
+    Bytes bytes;
+    read(std::nullopt, opened_.listing_bytes,
+         [&](uint64_t, ByteView piece) { append(bytes, piece); });
+    auto snapshot = decode<Snapshot>(bytes);
+    if (!snapshot) throw SourceFailed("its list of files is malformed");
+    return std::move(*snapshot);
+  }
+
+  void read(std::optional<uint32_t> file, uint64_t size,
+            const std::function<void(uint64_t offset, ByteView piece)>& take) {
+    for (uint64_t offset = 0; offset < size;) {
+      std::vector<admin::ReadBackup> reads;
+      for (; offset < size && reads.size() < window_; offset += reads.back().size) {
+        const auto piece = std::min<uint64_t>(admin::ReadBackup::kMaxBytes, size - offset);
+        reads.push_back({opened_.id, file, offset, static_cast<uint32_t>(piece)});
+      }
+      const Instant asked = net::now();
+      auto answers = admin_.call_each(target_, reads, kReadTimeout);
+      // A resend means that a queue overflowed on the way.
+      const bool resent = net::now() - asked >= admin::Client::kResendAfter;
+      window_ = std::clamp<size_t>(resent ? window_ / 2 : window_ + 1, 1, kMaxReadsInFlight);
+      for (size_t i = 0; i < reads.size(); ++i)
+        take(reads[i].offset, value_of(std::move(answers[i])));
+    }
+  }
+
+ private:
+  admin::Client& admin_;
+  admin::Target target_;
+  admin::OpenedBackup opened_;
+  size_t window_ = 1;
+};
+
+std::string silence_of(GroupId group, const client::Reply& reply) {
+  return fmt::format("group {} does not answer ({}), so it cannot be backed up", group,
+                     name_of(reply.cause));
+}
+
+// A read is ordered after everything that was confirmed before it, whatever it finds. No replica's
+// own word would do, since it may be cut off without knowing.
+Index confirmed_index(client::Client& client, GroupId group) {
+  const client::Reply reply = client.call({api::group_scope(group), api::Locate{}});
+  if (reply.cause != client::Cause::kAnswered) throw std::runtime_error(silence_of(group, reply));
+  return Index{reply.stamp.position >> 16};
+}
+
+// While it lives, a group keeps its copy of each event that leaves. So whichever order the groups
+// are copied in, one of them has the event.
+class Keeping {
+ public:
+  Keeping(client::Client& client, std::vector<GroupId> groups)
+      : client_(client), groups_(std::move(groups)) {
+    for (const GroupId group : groups_) {
+      const client::Reply reply = renew(group, client::kDefaultTimeout);
+      if (reply.outcome == client::Outcome::kDone) continue;
+      release();
+      throw std::runtime_error(reply.result
+                                   ? fmt::format("group {} has too many backups under way", group)
+                                   : silence_of(group, reply));
+    }
+    renewer_ = std::jthread([this](const std::stop_token& stop) {
+      std::mutex mutex;
+      std::unique_lock lock(mutex);
+      while (!std::condition_variable_any().wait_for(lock, stop, kKeptFor / 6,
+                                                     [&] { return stop.stop_requested(); })) {
+        for (const GroupId group : groups_) renew(group, kReleaseTimeout);
+      }
+    });
+  }
+  ~Keeping() {
+    renewer_ = {};
+    release();
+  }
+
+  // Throws if a group may have let an event go.
+  void end() {
+    renewer_ = {};
+    for (const auto& [group, until] : sure_until_) {
+      if (net::now() < until) continue;
+      throw std::runtime_error(fmt::format(
+          "group {} was out of reach for so long that the backup may lack an event", group));
+    }
+  }
+
+ private:
+  client::Reply renew(GroupId group, Duration timeout) {
+    const Instant asked = net::now();
+    client::Reply reply = ask(group, kKeptFor, timeout);
+    Instant& until = sure_until_.try_emplace(group, kNever).first->second;
+    // A sixth is left for the difference between the log's time and this machine's.
+    if (reply.outcome == client::Outcome::kDone && net::now() < until)
+      until = asked + kKeptFor * 5 / 6;
+    return reply;
+  }
+  client::Reply ask(GroupId group, Duration time, Duration timeout) {
+    return client_.call({.event = api::group_scope(group),
+                         .command = api::KeepForBackup{name_, static_cast<uint32_t>(time / 1ms)},
+                         .timeout = timeout});
+  }
+  void release() {
+    for (const GroupId group : groups_) ask(group, 0s, kReleaseTimeout);
+  }
+
+  client::Client& client_;
+  std::vector<GroupId> groups_;
+  uint64_t name_ = config::random_uid().low;
+  std::map<GroupId, Instant> sure_until_;
+  std::jthread renewer_;
+};
+
+// Followers first, to spare the leader.
+std::vector<admin::Target> ready_replicas(admin::Client& admin, GroupId group) {
+  const std::vector<admin::Target> all = admin.targets(group);
+  const auto statuses = admin.call_all(all, admin::GetStatus{});
+  std::vector<admin::Target> ready;
+  for (size_t i = 0; i < all.size(); ++i) {
+    const auto& status = statuses[i].value;
+    if (!status || !status->report.ready) continue;
+    ready.insert(status->report.role == Role::kLeader ? ready.end() : ready.begin(), all[i]);
+  }
+  return ready;
+}
+
+void checkpoint_through(admin::Client& admin, admin::Target target, Index needed) {
+  const Instant deadline = net::now() + kReadTimeout;
+  while (value_of(admin.call(target, admin::GetStatus{})).report.commit < needed) {
+    if (net::now() > deadline) throw SourceFailed("it has fallen behind");
+    std::this_thread::sleep_for(10ms);
+  }
+  value_of(admin.call(target, admin::Checkpoint{}, kCheckpointTimeout));
+}
+
+SavedGroup copy_replica(admin::Client& admin, admin::Target target, Index needed,
+                        const Path& folder) {
+  checkpoint_through(admin, target, needed);
+  Source source(admin, target);
+  SavedGroup saved{.snapshot = source.listing(), .service_key = source.service_key()};
+  if (saved.snapshot.meta.empty() || checkpoint_of(saved.snapshot).index < needed) {
+    throw SourceFailed("its checkpoint is too old");
+  }
+  write_group(folder, target.group, saved, [&](uint32_t file, const TakePiece& take) {
+    source.read(file, saved.snapshot.files[file].size, take);
+  });
+  return saved;
+}
+
+SavedGroup copy_group(client::Client& client, admin::Client& admin, GroupId group,
+                      const Path& folder, const std::function<void(const std::string&)>& warn) {
+  const Index needed = confirmed_index(client, group);
+  for (const admin::Target target : ready_replicas(admin, group)) {
+    try {
+      return copy_replica(admin, target, needed, folder);
+    } catch (const SourceFailed& failure) {
+      warn(
+          fmt::format("skipped replica {} of group {}: {}", target.replica, group, failure.what()));
+    }
+  }
+  throw std::runtime_error(fmt::format("no replica of group {} could be copied", group));
+}
+
+}  // namespace
+
+Contents take(const client::Options& options, const Path& folder,
+              const std::function<void(const std::string&)>& warn) {
+  DraftFolder draft(folder);
+  client::Client client(options);
+  admin::Client admin(options.cluster, options.keys);
+  Contents contents{options.cluster.id, std::vector<SavedGroup>(options.cluster.groups.size())};
+  // The catalogue's group goes last. It then knows every event in the others' copies.
+  std::vector<GroupId> groups;
+  for (size_t group = contents.groups.size(); group-- > 0;) {
+    if (!options.cluster.groups[group].retired) groups.push_back(group);
+  }
+  {
+    Keeping keeping(client, contents.groups.size() > 1 ? groups : std::vector<GroupId>());
+    for (const GroupId group : groups) {
+      contents.groups[group] = copy_group(client, admin, group, draft.path(), warn);
+    }
+    keeping.end();
+  }
+  finish(draft.path(), contents);
+  write_contents(draft.path(), contents);
+  draft.publish();
+  return contents;
+}
+
+}  // namespace tessera::backup

@@ -1,0 +1,158 @@
+#include "tessera/tools/bench/buyers.h"
+
+#include <algorithm>
+
+namespace tessera::bench {
+namespace {
+
+// Two candidates for each repeat, so that most repeats are of different requests.
+constexpr double kSamplesPerRepeat = 2;
+
+workload::Weighted weighted(std::initializer_list<double> weights) {
+  return workload::Weighted(std::span(weights));
+}
+
+}  // namespace
+
+Buyers::Buyers(const workload::Workload& workload, const workload::Popularity& popularity,
+               const Lineup& lineup, Ledger& ledger, workload::Random random)
+    : workload_(workload),
+      popularity_(popularity),
+      lineup_(lineup),
+      ledger_(ledger),
+      random_(random),
+      mix_(weighted({workload.mix.hold_best, workload.mix.hold_seats, workload.mix.hold_standing,
+                     workload.mix.read_availability, workload.mix.read_order})),
+      after_hold_(weighted({workload.after_hold.purchase, workload.after_hold.release,
+                            workload.after_hold.abandon})),
+      section_(workload::zipf_shares(workload.inventory.sections, workload.traffic.section_zipf)),
+      party_size_(workload.traffic.party_size),
+      payload_bytes_(workload.traffic.payload_bytes) {
+  orders_.reserve(kMaxKnownOrders);
+}
+
+Request Buyers::next(Duration at) {
+  if (random_.chance(workload_.traffic.repeat_share)) {
+    if (const std::optional<Request> request = repeat(at)) return *request;
+  }
+  const bool due = !follow_ups_.empty() && follow_ups_.top().due <= at;
+  Request request = due ? follow_up() : fresh(at);
+  request.payload_seed = random_.next();
+  request.payload_bytes = payload_bytes_.draw(random_);
+  return request;
+}
+
+// Looks back from the repeat, not forward from the original, so that the share holds from the
+// first second of a run that is shorter than repeat_after_ms.
+std::optional<Request> Buyers::repeat(Duration at) {
+  workload::Span age = workload_.traffic.repeat_after;
+  while (earlier_.size() > 1 && at - earlier_[1].at >= age.high) earlier_.pop_front();
+  if (earlier_.empty() || at - earlier_.front().at < age.low) return std::nullopt;
+  age.high = std::min(age.high, at - earlier_.front().at);
+  // An archived event has forgotten its IDs, so draw again for one that is still on sale.
+  for (int tries = 0; tries < 8; ++tries) {
+    const Duration then = at - random_.within(age);
+    Request request =
+        std::prev(std::ranges::upper_bound(earlier_, then, {}, &Earlier::at))->request;
+    if (lineup_[request.slot] != request.event) continue;
+    request.repeat = true;
+    if (random_.chance(workload_.traffic.repeat_altered_share)) alter(request);
+    return request;
+  }
+  return std::nullopt;
+}
+
+// Either half of the content must be enough to get id_reused.
+void Buyers::alter(Request& request) {
+  if (request.payload_bytes >= sizeof(uint64_t) && random_.chance(0.5)) {
+    request.payload_seed = random_.next();
+  } else {
+    ++request.subject;
+  }
+}
+
+Request Buyers::follow_up() {
+  const FollowUp due = follow_ups_.top();
+  follow_ups_.pop();
+  ledger_.close(due.event);
+  return {.event = due.event,
+          .subject = due.subject,
+          .slot = due.slot,
+          .places = due.places,
+          .op = due.op};
+}
+
+Request Buyers::fresh(Duration at) {
+  const workload::Traffic& traffic = workload_.traffic;
+  Request request{.slot = popularity_.draw(at, random_), .op = static_cast<Op>(mix_.draw(random_))};
+  request.event = lineup_[request.slot];
+  if (request.op == Op::kReadOrder) choose_order(request);
+  if (!request.writes()) return request;
+  const uint64_t people = workload_.users - traffic.bot_users;
+  request.subject = people == 0 || random_.chance(traffic.bot_share)
+                        ? 1 + random_.below(traffic.bot_users)
+                        : 1 + traffic.bot_users + random_.below(people);
+  request.places = party_size_.draw(random_);
+  if (request.op == Op::kHoldSeats) choose_seats(request);
+  return request;
+}
+
+void Buyers::choose_seats(Request& request) {
+  const workload::Inventory& venue = workload_.inventory;
+  request.places = std::min<uint32_t>(request.places, venue.seats_per_row);
+  const uint64_t row = section_.draw(random_) * venue.rows + random_.below(venue.rows);
+  request.first_seat =
+      row * venue.seats_per_row + random_.below(venue.seats_per_row - request.places + 1);
+}
+
+void Buyers::choose_order(Request& request) {
+  request.subject = 1;  // With no order known, it asks for an event's first.
+  while (!orders_.empty()) {
+    KnownOrder& known = orders_[random_.below(orders_.size())];
+    if (lineup_[known.slot] == known.event) {
+      request.event = known.event;
+      request.slot = known.slot;
+      request.subject = known.order;
+      return;
+    }
+    known = orders_.back();
+    orders_.pop_back();
+  }
+}
+
+void Buyers::sent(const Request& request, Duration at) {
+  if (!request.writes() || request.repeat) return;
+  if (random_.chance(workload_.traffic.repeat_share * kSamplesPerRepeat)) {
+    earlier_.push_back({at, request});
+  }
+}
+
+void Buyers::answered(const Request& request, const api::Result& result, Duration at) {
+  if (request.repeat) return;
+  if (const auto* held = std::get_if<api::Held>(&result)) {
+    const uint32_t choice = after_hold_.draw(random_);
+    if (choice < 2)
+      think(request, choice == 0 ? Op::kPurchase : Op::kRelease, held->hold.value, at);
+  } else if (const auto* purchased = std::get_if<api::Purchased>(&result)) {
+    ledger_.add_sold(request.event, request.places);
+    const KnownOrder known{request.event, request.slot, purchased->order};
+    if (orders_.size() < kMaxKnownOrders) {
+      orders_.push_back(known);
+    } else {
+      orders_[random_.below(orders_.size())] = known;
+    }
+    if (random_.chance(workload_.after_hold.refund_share)) {
+      think(request, Op::kRefund, purchased->order, at);
+    }
+  } else if (const auto* refunded = std::get_if<api::Refunded>(&result)) {
+    ledger_.add_sold(request.event, -int64_t{refunded->places});
+  }
+}
+
+void Buyers::think(const Request& after, Op op, uint64_t subject, Duration at) {
+  ledger_.open(after.event, after.slot);
+  follow_ups_.push({at + random_.within(workload_.after_hold.think), after.event, subject,
+                    after.slot, after.places, op});
+}
+
+}  // namespace tessera::bench

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+#include <queue>
+
+#include "tessera/tickets/api/result.h"
+#include "tessera/tools/bench/ledger.h"
+#include "tessera/tools/workload/popularity.h"
+
+namespace tessera::bench {
+
+// Decides what each arrival asks for. Repeats and follow-ups take the place of new requests, so
+// the rate covers them all. It has no clock or socket; times count from the start of the run.
+class Buyers {
+ public:
+  // The references must outlive it. The lineup may change between calls.
+  Buyers(const workload::Workload& workload, const workload::Popularity& popularity,
+         const Lineup& lineup, Ledger& ledger, workload::Random random);
+
+  Request next(Duration at);
+  // Takes each request once it has its ID.
+  void sent(const Request& request, Duration at);
+  void answered(const Request& request, const api::Result& result, Duration at);
+
+ private:
+  // Enough that most reads of an order are for one that has left the replicas' memory.
+  static constexpr size_t kMaxKnownOrders = 65'536;
+
+  struct FollowUp {
+    Duration due;
+    api::EventId event;
+    uint64_t subject;
+    uint32_t slot;
+    uint16_t places;
+    Op op;
+    bool operator<(const FollowUp& other) const { return due > other.due; }
+  };
+  struct Earlier {
+    Duration at;
+    Request request;
+  };
+  struct KnownOrder {
+    api::EventId event;
+    uint32_t slot;
+    api::OrderId order;
+  };
+
+  std::optional<Request> repeat(Duration at);
+  void alter(Request& request);
+  Request follow_up();
+  Request fresh(Duration at);
+  void choose_seats(Request& request);
+  void choose_order(Request& request);
+  void think(const Request& after, Op op, uint64_t subject, Duration at);
+
+  const workload::Workload& workload_;
+  const workload::Popularity& popularity_;
+  const Lineup& lineup_;
+  Ledger& ledger_;
+  workload::Random random_;
+  workload::Weighted mix_;
+  workload::Weighted after_hold_;
+  workload::Weighted section_;
+  workload::WeightedValues party_size_;
+  workload::WeightedValues payload_bytes_;
+  std::priority_queue<FollowUp> follow_ups_;  // Bounded by the rate times the time to think.
+  std::deque<Earlier> earlier_;               // A sample of the writes that are young enough.
+  std::vector<KnownOrder> orders_;
+};
+
+}  // namespace tessera::bench

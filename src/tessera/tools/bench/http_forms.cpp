@@ -1,0 +1,293 @@
+#include "tessera/tools/bench/http_forms.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/compile.h>
+#include <openssl/evp.h>
+
+#include <boost/json.hpp>
+
+#include "tessera/tickets/json/scalars.h"
+
+namespace tessera::bench {
+namespace {
+
+using Object = boost::json::object;
+using Value = boost::json::value;
+
+// ---- Requests. No label or reference of a benchmark needs an escape. ----
+
+struct Form {
+  std::string path;  // After the event's.
+  fmt::memory_buffer fields;
+};
+
+template <class Format, class... Values>
+void put(fmt::memory_buffer& out, const Format& format, const Values&... values) {
+  fmt::format_to(fmt::appender(out), format, values...);
+}
+
+void write(Form& form, const api::HoldBest& hold, const api::SeatIndex& /*venue*/) {
+  form.path = "/holds";
+  put(form.fields, FMT_COMPILE(R"("buyer":"{}","best":{{"count":{}}},)"), hold.buyer, hold.count);
+}
+
+void write(Form& form, const api::HoldSeats& hold, const api::SeatIndex& venue) {
+  form.path = "/holds";
+  put(form.fields, FMT_COMPILE(R"("buyer":"{}","seats":[)"), hold.buyer);
+  std::string_view comma;
+  for (const api::SeatNumber seat : api::numbers_of(hold.seats)) {
+    const api::SeatLabel label = venue.label_of(seat);
+    put(form.fields, FMT_COMPILE(R"({}{{"section":"{}","row":"{}","seat":"{}"}})"),
+        std::exchange(comma, ","), label.section, label.row, label.seat);
+  }
+  put(form.fields, FMT_COMPILE("],"));
+}
+
+void write(Form& form, const api::HoldStanding& hold, const api::SeatIndex& venue) {
+  form.path = "/holds";
+  put(form.fields, FMT_COMPILE(R"("buyer":"{}","standing":{{"pool":"{}","count":{}}},)"),
+      hold.buyer, venue.manifest().pools.at(hold.standing.pool).name, hold.standing.count);
+}
+
+void write(Form& form, const api::Purchase& purchase, const api::SeatIndex& /*venue*/) {
+  form.path = fmt::format(FMT_COMPILE("/holds/hold_{:016x}/purchase"), purchase.hold.value);
+  put(form.fields, FMT_COMPILE(R"("reference":"{}",)"), purchase.reference);
+}
+
+void write(Form& form, const api::Release& release, const api::SeatIndex& /*venue*/) {
+  form.path = fmt::format(FMT_COMPILE("/holds/hold_{:016x}/release"), release.hold.value);
+}
+
+void write(Form& form, const api::Refund& refund, const api::SeatIndex& /*venue*/) {
+  form.path = fmt::format("/orders/ord_{}/refund", refund.order);
+}
+
+void write(Form& form, const api::ReadOrder& read, const api::SeatIndex& /*venue*/) {
+  form.path = fmt::format("/orders/ord_{}", read.order);
+}
+
+void write(Form& /*form*/, const api::ReadAvailability& /*read*/, const api::SeatIndex& /*venue*/) {
+}
+
+template <class Command>
+void write(Form& /*form*/, const Command& /*command*/, const api::SeatIndex& /*venue*/) {
+  throw std::logic_error("no workload makes this request");
+}
+
+// ---- Answers ----
+
+void require(bool condition, const char* otherwise) {
+  if (!condition) throw std::runtime_error(otherwise);
+}
+
+std::string_view text(const Object& in, std::string_view name) { return in.at(name).as_string(); }
+
+template <class T = uint64_t>
+T number(const Object& in, std::string_view name) {
+  return in.at(name).to_number<T>();
+}
+
+uint64_t decimal(const Object& in, std::string_view name) {
+  return json::parse_decimal(text(in, name), name);
+}
+
+api::Counts counts_in(const Object& in) {
+  return {number<uint32_t>(in, "free"), number<uint32_t>(in, "held"), number<uint32_t>(in, "sold"),
+          number<uint32_t>(in, "blocked")};
+}
+
+template <class Named>
+std::vector<api::Counts> counts_in(const Value& list, const std::vector<Named>& named) {
+  std::vector<api::Counts> all;
+  for (const Value& item : list.as_array()) {
+    require(text(item.as_object(), "name") == named.at(all.size()).name, "a total's name is wrong");
+    all.push_back(counts_in(item.get_object()));
+  }
+  return all;
+}
+
+// With the HTTP status that the manual gives it.
+api::Status refusal_in(const Object& in, unsigned http_status) {
+  using enum api::Status;
+  auto status = kOk;
+  for (size_t i = 1; i < api::kStatusCount && status == kOk; ++i) {
+    if (api::name_of(static_cast<api::Status>(i)) == text(in, "code")) status = api::Status(i);
+  }
+  const auto among = [&](auto... some) { return ((status == some) || ...); };
+  const unsigned expected = among(kInvalid, kUnknownSeat)                                ? 400
+                            : among(kUnknownEvent, kUnknownHold, kUnknownOrder)          ? 404
+                            : among(kExpired, kReleased, kOrderRefunded, kEventArchived) ? 410
+                            : among(kIdReused)                                           ? 422
+                                                                                         : 409;
+  require(status != kOk, "its code is unknown");
+  require(http_status == expected && number(in, "status") == expected, "its status is wrong");
+  require(text(in, "outcome") == "not_done" || status == kEventArchived, "its outcome is wrong");
+  return status;
+}
+
+}  // namespace
+
+std::string write_request(const client::Request& request, const api::SeatIndex& venue,
+                          std::string_view headers) {
+  Form form;
+  std::visit([&](const auto& command) { write(form, command, venue); }, request.command);
+  if (api::kind_of(request.command) == RequestKind::kRead) {
+    return fmt::format("GET /v1/events/evt_{}{} HTTP/1.1\r\n{}\r\n", request.event, form.path,
+                       headers);
+  }
+  put(form.fields, FMT_COMPILE(R"("payload_base64":")"));
+  const size_t encoded = (request.payload.size() + 2) / 3 * 4;
+  const RequestId id = request.id.value();
+  fmt::memory_buffer head;
+  put(head,
+      FMT_COMPILE("POST /v1/events/evt_{}{} HTTP/1.1\r\n{}Idempotency-Key: {:016x}{:016x}-{:x}\r\n"
+                  "Content-Type: application/json\r\nContent-Length: {}\r\n\r\n{{"),
+      request.event, form.path, headers, id.client.high, id.client.low, id.counter,
+      form.fields.size() + encoded + 3);
+  std::string bytes;
+  bytes.reserve(head.size() + form.fields.size() + encoded + 2);
+  bytes.append(head.data(), head.size()).append(form.fields.data(), form.fields.size());
+  bytes.resize(bytes.size() + encoded + 1);
+  EVP_EncodeBlock(reinterpret_cast<uint8_t*>(&bytes[bytes.size() - encoded - 1]),
+                  request.payload.data(), request.payload.size());
+  bytes.back() = '"';  // Over the encoder's terminator.
+  return std::move(bytes += '}');
+}
+
+// Turns one answer back into the result that it was written from.
+class AnswerReader::Reading {
+ public:
+  Reading(AnswerReader& reader, const Object& in)
+      : reader_(reader),
+        venue_(reader.venue_),
+        in_(in),
+        stamp_{decimal(in, "position"), time_of("time", reader.time_)} {}
+
+  [[nodiscard]] Stamp stamp() const { return stamp_; }
+
+  api::Result refusal(unsigned http_status) {
+    const api::Status status = refusal_in(in_, http_status);
+    if (status == api::Status::kConflict) return api::Conflict{places_in(in_).seats};
+    if (status == api::Status::kOrderRefunded) return api::OrderRefunded{order_id()};
+    return status;
+  }
+
+  // Only a hold and a purchase create something.
+  api::Result success(unsigned http_status) {
+    if (http_status == 201) return in_.contains("hold") ? api::Result(held()) : purchased();
+    require(http_status == 200 && !in_.contains("hold"), "its status is wrong");
+    if (in_.contains("sale")) return availability();
+    if (in_.contains("order")) return order();
+    if (in_.contains("amount")) return refunded_in(in_);
+    return api::Status::kOk;
+  }
+
+ private:
+  UnixMs time_of(std::string_view name, KnownTime& known) const {
+    if (const std::string_view given = text(in_, name); given != known.text || given.empty()) {
+      known = {std::string(given), json::parse_time(given, name)};
+    }
+    return known.time;
+  }
+
+  [[nodiscard]] api::OrderId order_id() const { return json::parse_order(text(in_, "order")); }
+
+  static void check_tier(const Object& in, const api::Tier& tier) {
+    require(text(in, "tier") == tier.name && number(in, "price") == tier.price,
+            "a tier or a price is wrong");
+  }
+
+  [[nodiscard]] api::Places places_in(const Object& in) const {
+    api::Places places;
+    for (const Value& item : in.at("seats").as_array()) {
+      const Object& seat = item.as_object();
+      const auto found =
+          venue_.find({text(seat, "section"), text(seat, "row"), text(seat, "seat")});
+      if (!found) throw std::runtime_error("it has a seat that the event lacks");
+      check_tier(seat, venue_.tier_of(*found));
+      api::append_run(places.seats, {*found, 1});
+    }
+    if (const Value* item = in.if_contains("standing")) {
+      const Object& standing = item->as_object();
+      const uint16_t pool = venue_.find_pool(text(standing, "pool")).value();
+      check_tier(standing, venue_.manifest().tiers[venue_.manifest().pools[pool].tier]);
+      places.standing = {pool, number<uint16_t>(standing, "count")};
+    }
+    return places;
+  }
+
+  api::Held held() {
+    return {json::parse_hold(text(in_, "hold")), places_in(in_), number(in_, "total"),
+            time_of("expires_at", reader_.expiry_) - stamp_.time};
+  }
+
+  static api::Refunded refunded_in(const Object& in) {
+    return {number<uint32_t>(in, "places"), number(in, "amount")};
+  }
+
+  [[nodiscard]] api::Purchased purchased() const {
+    const Value* refunded = in_.if_contains("refunded");
+    return {order_id(), number(in_, "total"),
+            refunded != nullptr ? refunded_in(refunded->as_object()) : api::Refunded{}};
+  }
+
+  [[nodiscard]] api::Availability availability() const {
+    const api::Manifest& manifest = venue_.manifest();
+    constexpr std::array kStates{"open", "not_open", "closed", "paused"};
+    require(in_.at("channels").as_array().empty(), "it has a channel");
+    return {api::SaleState(std::ranges::find(kStates, text(in_, "sale")) - kStates.begin()),
+            counts_in(in_.at("total").as_object()),
+            counts_in(in_.at("sections"), manifest.sections),
+            counts_in(in_.at("tiers"), manifest.tiers),
+            counts_in(in_.at("pools"), manifest.pools),
+            number<api::Revision>(in_, "revision")};
+  }
+
+  [[nodiscard]] api::Order order() const {
+    std::string payload;
+    if (in_.contains("payload_base64")) {
+      require(absl::Base64Unescape(std::string(text(in_, "payload_base64")), &payload),
+              "its payload is not base64");
+    }
+    require(!in_.contains("payload") || text(in_, "payload") == payload, "its payloads differ");
+    const Object& refunded = in_.at("refunded").as_object();
+    return {order_id(),
+            decimal(in_, "buyer"),
+            std::string(text(in_, "reference")),
+            json::parse_time(text(in_, "purchased_at"), "purchased_at"),
+            places_in(in_),
+            number(in_, "total"),
+            places_in(refunded),
+            number(refunded, "total"),
+            copy_of(bytes_of(payload))};
+  }
+
+  AnswerReader& reader_;
+  const api::SeatIndex& venue_;
+  const Object& in_;
+  const Stamp stamp_;
+};
+
+void AnswerReader::read(api::EventId event, unsigned status, std::string_view body,
+                        client::Reply& reply) {
+  std::array<unsigned char, 4 * kKiB> memory;
+  boost::json::monotonic_resource arena(memory.data(), memory.size());
+  const Value parsed = boost::json::parse(body, &arena);
+  const Object& in = parsed.as_object();
+  if (status == 429 || status == 504) {
+    reply.cause = status == 429 ? client::Cause::kShed : client::Cause::kTimedOut;
+    // If the gateway is wrong in this, the checker will find a write that it cannot explain.
+    reply.outcome =
+        text(in, "outcome") == "not_done" ? client::Outcome::kNotDone : client::Outcome::kUnknown;
+    return;
+  }
+  require(in.contains("position"), "it is not from the log");
+  require(json::parse_event(text(in, "event")) == event, "it names another event");
+  Reading reading(*this, in);
+  reply.result = status < 400 ? reading.success(status) : reading.refusal(status);
+  reply.cause = client::Cause::kAnswered;
+  reply.outcome = status < 400 ? client::Outcome::kDone : client::Outcome::kNotDone;
+  reply.stamp = reading.stamp();
+}
+
+}  // namespace tessera::bench

@@ -1,0 +1,32 @@
+#include "tessera/tools/bench/ledger.h"
+
+#include <utility>
+
+namespace tessera::bench {
+
+void Ledger::take_parked(const Lineup& lineup, bool all, std::deque<Request>& to) {
+  for (auto& [event, account] : accounts_) {
+    if (account.parked.empty() || (!all && lineup[account.slot] == event)) continue;
+    to.insert(to.end(), account.parked.begin(), account.parked.end());
+    account.parked = std::vector<Request>();
+  }
+}
+
+void Ledger::take_sales(std::vector<Sale>& to) {
+  for (auto& [event, account] : accounts_) {
+    if (account.sold != 0) to.push_back({event, std::exchange(account.sold, 0)});
+  }
+}
+
+std::vector<api::EventId> Ledger::lingering(const Lineup& lineup) {
+  std::vector<api::EventId> events;
+  absl::erase_if(accounts_, [&](const auto& entry) {
+    const auto& [event, account] = entry;
+    if (lineup[account.slot] == event) return false;
+    if (account.open > 0) events.push_back(event);
+    return account.open == 0 && account.sold == 0;
+  });
+  return events;
+}
+
+}  // namespace tessera::bench

@@ -1,0 +1,23 @@
+// A run's moves: making some at random, and finding out all that happened.
+#pragma once
+
+#include <boost/json.hpp>
+
+#include "tessera/tools/bench/results.h"
+
+namespace tessera::bench {
+
+// Asks for the workload's moves until the load ends. `lineup` gives the events on sale.
+void stir_events(const Plan& plan, Instant start, const std::function<Lineup()>& lineup,
+                 const std::stop_token& stop);
+
+// Those of the events from `first` on, oldest first. Throws std::runtime_error if a group does not
+// answer within the plan's patience.
+std::vector<api::Arrival> read_arrivals(const Plan& plan, api::EventId first);
+
+// Adds "moves" and "balance" to a report.
+void add_moves(boost::json::object& report, const Plan& plan, const Results& results);
+// What a summary says of those two.
+std::string moves_line(const boost::json::object& report);
+
+}  // namespace tessera::bench

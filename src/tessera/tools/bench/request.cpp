@@ -1,0 +1,31 @@
+#include "tessera/tools/bench/request.h"
+
+#include <fmt/compile.h>
+
+namespace tessera::bench {
+
+api::Command Request::command() const {
+  const auto order = static_cast<api::OrderId>(subject);
+  switch (op) {
+    case Op::kHoldBest:
+      return api::HoldBest{.buyer = subject, .count = places};
+    case Op::kHoldSeats:
+      return api::HoldSeats{.buyer = subject, .seats = {{first_seat, places}}};
+    case Op::kHoldStanding:
+      return api::HoldStanding{.buyer = subject, .standing = {.count = places}};
+    case Op::kReadAvailability:
+      return api::ReadAvailability{};
+    case Op::kReadOrder:
+      return api::ReadOrder{order};
+    case Op::kPurchase:
+      // Fifteen digits need no allocation.
+      return api::Purchase{{subject}, fmt::format(FMT_COMPILE("{:x}"), subject >> 4)};
+    case Op::kRelease:
+      return api::Release{.hold = {subject}};
+    case Op::kRefund:
+      break;
+  }
+  return api::Refund{.order = order};
+}
+
+}  // namespace tessera::bench

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "tessera/tickets/api/command.h"
+
+namespace tessera::bench {
+
+enum class Op : uint8_t {
+  // In the order of workload::Mix.
+  kHoldBest,
+  kHoldSeats,
+  kHoldStanding,
+  kReadAvailability,
+  kReadOrder,
+  // Follow-ups.
+  kPurchase,
+  kRelease,
+  kRefund,
+};
+
+// The event in each slot of workload::Popularity.
+using Lineup = std::vector<api::EventId>;
+
+// All that it takes to send a request again, in one cache line.
+struct Request {
+  api::EventId event = 0;
+  uint64_t subject = 0;  // A buyer, a hold or an order, as `op` needs.
+  uint64_t payload_seed = 0;
+  RequestId id;  // Its counter is 0 until a client has assigned one.
+  uint32_t slot = 0;
+  api::SeatNumber first_seat = 0;
+  uint16_t payload_bytes = 0;
+  uint16_t places = 0;
+  uint16_t client = 0;  // Which of its thread's clients sent it last.
+  Op op = Op::kHoldBest;
+  bool repeat = false;  // It borrows the ID of an earlier request.
+
+  [[nodiscard]] bool writes() const { return op != Op::kReadAvailability && op != Op::kReadOrder; }
+  [[nodiscard]] bool has_id() const { return id.counter != 0; }
+  [[nodiscard]] api::Command command() const;
+};
+
+}  // namespace tessera::bench

@@ -1,0 +1,75 @@
+#include "tessera/tools/check/itinerary.h"
+
+#include <fmt/core.h>
+
+namespace tessera::check {
+
+Itinerary::Itinerary(api::EventId event, Arrivals all, Rewinds rewinds)
+    : event_(event),
+      arrivals_(std::ranges::lower_bound(all, event, {}, &api::Arrival::event),
+                std::ranges::upper_bound(all, event, {}, &api::Arrival::event)),
+      rewinds_(rewinds) {
+  GroupId group = api::group_of(event);
+  for (const api::Arrival& arrival : arrivals_)
+    whole_ &= arrival.from == std::exchange(group, arrival.to);
+}
+
+api::Arrival Itinerary::stay_at(Position position) const {
+  const auto next = std::ranges::upper_bound(arrivals_, position, {}, &api::Arrival::first);
+  return next == arrivals_.begin() ? api::Arrival{.to = api::group_of(event_)} : *std::prev(next);
+}
+
+void Itinerary::add(const Mark& mark, MarkWriter& marks, Verdict& verdict) const {
+  if (arrivals_.empty()) return marks.add(api::group_of(event_), mark);
+  const api::Arrival stay = stay_at(mark.stamp.position);
+  if (mark.stamp.time < stay.floor && rewinds_.empty()) {
+    verdict.report(
+        Flaw::kLogTime,
+        fmt::format("event {} has time {} at {}, though it came to group {} at {}", event_,
+                    mark.stamp.time, describe(mark.stamp.position), stay.to, stay.floor));
+  }
+  // At the floor, the log's own time does not show.
+  if (!whole_ || mark.stamp.time == stay.floor) return;
+  marks.add(stay.to,
+            {{mark.stamp.position - stay.lead, mark.stamp.time}, mark.sent_us, mark.ended_us});
+}
+
+std::vector<Rewind> Itinerary::rewinds_between(Position after, Position through) const {
+  std::vector<Rewind> found;
+  while (!rewinds_.empty() && after < through) {
+    const api::Arrival stay = stay_at(after);
+    const auto next = std::ranges::upper_bound(arrivals_, after, {}, &api::Arrival::first);
+    const Position end = next == arrivals_.end() ? through : std::min(through, next->first);
+    std::ranges::copy(between(rewinds_, stay.to, after - stay.lead, end - stay.lead),
+                      std::back_inserter(found));
+    after = end;
+  }
+  return found;
+}
+
+void Itinerary::follow(const Mark& mark, bool rewound, Verdict& verdict) {
+  if (arrivals_.empty()) return;
+  const Stamp& stamp = mark.stamp;
+  if (last_ && stamp.time < last_->stamp.time && !rewound) {
+    verdict.report(Flaw::kLogTime, fmt::format("event {} has time {} at {}, then {} at {}", event_,
+                                               last_->stamp.time, describe(last_->stamp.position),
+                                               stamp.time, describe(stamp.position)));
+  }
+  if (last_ && stamp.position == last_->stamp.position &&
+      static_cast<uint16_t>(stamp.position) != kAfterEntry) {
+    verdict.report(Flaw::kSharedPosition, fmt::format("event {} has two requests at {}", event_,
+                                                      describe(stamp.position)));
+  }
+  if (sent_last_ && mark.ended_us < sent_last_->sent_us) {
+    verdict.report(Flaw::kRealTime,
+                   fmt::format("event {} answered {} at least {} us before {} was sent", event_,
+                               describe(stamp.position), sent_last_->sent_us - mark.ended_us,
+                               describe(sent_last_->stamp.position)));
+  }
+  // A read between two entries may share its position with later ones.
+  const bool has_a_place = static_cast<uint16_t>(stamp.position) != kAfterEntry;
+  if (has_a_place && (!sent_last_ || mark.sent_us > sent_last_->sent_us)) sent_last_ = mark;
+  last_ = mark;
+}
+
+}  // namespace tessera::check

@@ -1,0 +1,35 @@
+// Follows one event from group to group. Its stamps are its own, and this turns them back into
+// those of each group's log.
+#pragma once
+
+#include "tessera/tickets/api/placement.h"
+#include "tessera/tools/check/order.h"
+
+namespace tessera::check {
+
+// In the order of their events, and then of their first positions.
+using Arrivals = std::span<const api::Arrival>;
+
+class Itinerary {
+ public:
+  Itinerary(api::EventId event, Arrivals all, Rewinds rewinds);
+
+  // Adds the mark to its group's log, as far as that is known.
+  void add(const Mark& mark, MarkWriter& marks, Verdict& verdict) const;
+  // Those of its groups that fall after one position of the event's, up to another.
+  [[nodiscard]] std::vector<Rewind> rewinds_between(Position after, Position through) const;
+  // Takes each of the event's requests, in order, and checks that against real time and log time.
+  void follow(const Mark& mark, bool rewound, Verdict& verdict);
+
+ private:
+  [[nodiscard]] api::Arrival stay_at(Position position) const;
+
+  api::EventId event_;
+  Arrivals arrivals_;
+  Rewinds rewinds_;
+  bool whole_ = true;  // Not if a group that it went through has been retired.
+  std::optional<Mark> last_;
+  std::optional<Mark> sent_last_;
+};
+
+}  // namespace tessera::check

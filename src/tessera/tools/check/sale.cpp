@@ -1,0 +1,309 @@
+#include "tessera/tools/check/sale.h"
+
+#include <algorithm>
+
+#include "tessera/tools/check/places.h"
+#include "tessera/tools/check/record.h"
+
+namespace tessera::check {
+
+using api::ChangeKind;
+using api::Places;
+using api::Result;
+using api::SeatState;
+using api::Status;
+
+namespace {
+
+// Empty if the part is invalid.
+std::optional<Places> tidy_part(const Places& part) {
+  return count_of(part) == 0 ? std::nullopt : tidy(part);
+}
+
+api::Standing standing(uint16_t pool, int count) {
+  return count > 0 ? api::Standing{pool, static_cast<uint16_t>(count)} : api::Standing{};
+}
+
+}  // namespace
+
+Sale::Sale(const api::Manifest& manifest, Bytes packed_manifest, bool keep_feed)
+    : editions_{{manifest.terms}},
+      packed_manifest_(std::move(packed_manifest)),
+      keep_feed_(keep_feed) {
+  for (const api::Tier& tier : manifest.tiers) editions_[0].prices.push_back(tier.price);
+  venue_.grow(manifest);
+  for (const api::Channel& channel : manifest.channels) set_aside(channel);
+}
+
+Result Sale::apply(const api::Command& command, const Circumstances& circumstances) {
+  at_ = circumstances;
+  expire_holds();
+  return std::visit(
+      [this]<class T>(const T& typed) -> Result {
+        if constexpr (api::CatalogueCommand<T> || api::PlacementCommand<T> ||
+                      std::same_as<T, api::CreateEvent>) {
+          return Status::kInvalid;
+        } else {
+          return run(typed);
+        }
+      },
+      command);
+}
+
+void Sale::expire_holds() {
+  for (; !deadlines_.empty() && deadlines_.top().first <= at_.now; deadlines_.pop()) {
+    const auto [deadline, number] = deadlines_.top();
+    Hold& hold = holds_[number - 1];
+    if (hold.status != Status::kOk || hold.info.deadline != deadline) continue;
+    hold.status = Status::kExpired;
+    give_back(
+        hold.info.buyer, hold.channel, SeatState::kHeld,
+        {ChangeKind::kExpired, deadline, hold.info.places, number, 0, 0, 0, hold.info.revision});
+  }
+}
+
+void Sale::rewind(UnixMs from, UnixMs to) {
+  at_.now = from;
+  expire_holds();
+  deadlines_ = {};
+  for (uint32_t number = 1; number <= holds_.size(); ++number) {
+    Hold& hold = holds_[number - 1];
+    if (hold.status != Status::kOk) continue;
+    hold.created -= from - to;
+    hold.info.deadline -= from - to;
+    deadlines_.emplace(hold.info.deadline, number);
+  }
+  if (!deadlines_.empty())
+    note({.kind = ChangeKind::kRewound, .time = to, .rewound_ms = from - to});
+}
+
+const Sale::Channel* Sale::channel_named(const std::string& name) const {
+  static const Channel kGeneralSale;
+  if (name.empty()) return &kGeneralSale;
+  return channels_.contains(name) ? &channels_.at(name) : nullptr;
+}
+
+api::SaleState Sale::sale_state(const Channel& channel) const {
+  const api::Terms& terms = editions_.back().terms;
+  if (at_.now < (channel.opens_at != 0 ? channel.opens_at : terms.opens_at))
+    return api::SaleState::kNotOpen;
+  const UnixMs closes_at = channel.closes_at != 0 ? channel.closes_at : terms.closes_at;
+  if (closes_at != 0 && at_.now >= closes_at) return api::SaleState::kClosed;
+  return paused_ ? api::SaleState::kPaused : api::SaleState::kOpen;
+}
+
+Status Sale::may_hold(const Places& places, const Channel* channel) const {
+  if (!venue_.has(places)) return Status::kUnknownSeat;
+  if (channel == nullptr) return Status::kUnknownChannel;
+  constexpr std::array kBySaleState = {Status::kOk, Status::kNotOpen, Status::kClosed,
+                                       Status::kPaused};
+  return kBySaleState.at(static_cast<size_t>(sale_state(*channel)));
+}
+
+Result Sale::run(const api::HoldSeats& command) {
+  const auto places = tidy({command.seats, command.standing});
+  if (!places || places->seats.empty() || count_of(*places) > api::kMaxPlacesPerHold) {
+    return Status::kInvalid;
+  }
+  const Channel* channel = channel_named(command.channel);
+  if (const Status status = may_hold(*places, channel); status != Status::kOk) return status;
+  api::SeatRuns taken =
+      seats_where(places->seats, [&](const auto& seat) { return !seat.free_in(channel->number); });
+  if (!taken.empty()) return api::Conflict{std::move(taken), revision()};
+  return grant(command.buyer, *places, *channel);
+}
+
+Result Sale::run(const api::HoldBest& command) {
+  if (command.count < 1 || command.count > api::kMaxParty ||
+      uint32_t{command.count} + command.standing.count > api::kMaxPlacesPerHold) {
+    return Status::kInvalid;
+  }
+  Places places{.standing = standing(command.standing.pool, command.standing.count)};
+  if (!venue_.has_section_and_tier(command)) return Status::kUnknownSeat;
+  const Channel* channel = channel_named(command.channel);
+  if (const Status status = may_hold(places, channel); status != Status::kOk) return status;
+  if (venue_.free_seats(command, channel->number) < command.count) {
+    return venue_.has_seats(command) ? Status::kSoldOut : Status::kNoSeats;
+  }
+  if (const auto first = venue_.best_adjacent(command, channel->number)) {
+    places.seats = {{*first, command.count}};
+  } else if (command.allow_split) {
+    places.seats = venue_.lowest_free(command, channel->number);
+  } else {
+    return Status::kNoAdjacent;
+  }
+  return grant(command.buyer, places, *channel);
+}
+
+Result Sale::run(const api::HoldStanding& command) {
+  const Places places{.standing = command.standing};
+  if (count_of(places) == 0 || count_of(places) > api::kMaxPlacesPerHold) return Status::kInvalid;
+  const Channel* channel = channel_named(command.channel);
+  if (const Status status = may_hold(places, channel); status != Status::kOk) return status;
+  return grant(command.buyer, places, *channel);
+}
+
+// The seats are free.
+Result Sale::grant(api::BuyerId buyer_id, const Places& places, const Channel& channel) {
+  const api::Terms& terms = editions_.back().terms;
+  const auto [pool, standing_count] = places.standing;
+  if (standing_count > 0 && venue_.pools()[pool].seen_by(channel.number).free < standing_count)
+    return Status::kSoldOut;
+  Buyer& buyer = buyers_[buyer_id];
+  if (terms.max_per_buyer != 0 && buyer.places + count_of(places) > terms.max_per_buyer) {
+    return Status::kOverLimit;
+  }
+  const UnixMs deadline = at_.now + terms.hold_ms;
+  const api::Money total = price_of(places, revision());
+  holds_.push_back({.info = {at_.new_hold, buyer_id, places, total, deadline, revision()},
+                    .created = at_.now,
+                    .buyers_previous = buyer.newest_hold,
+                    .channel = channel.number});
+  const auto number = static_cast<uint32_t>(holds_.size());
+  buyer.newest_hold = number;
+  buyer.places += count_of(places);
+  hold_numbers_[at_.new_hold.value] = number;
+  deadlines_.emplace(deadline, number);
+  venue_.claim(places, channel.number, SeatState::kFree, SeatState::kHeld);
+  note({ChangeKind::kHeld, at_.now, places, number, 0, deadline, 0, revision()});
+  return api::Held{at_.new_hold, places, total, terms.hold_ms, revision()};
+}
+
+Result Sale::run(const api::Extend& command) {
+  const uint32_t number = number_of(command.hold);
+  if (status_of(number) != Status::kOk) return status_of(number);
+  Hold& hold = holds_[number - 1];
+  const api::Terms& terms = editions_[hold.info.revision].terms;
+  const uint64_t cap_ms = terms.max_hold_ms != 0 ? terms.max_hold_ms : 2 * terms.hold_ms;
+  const UnixMs wanted = std::min(at_.now + std::min(command.for_ms, cap_ms), hold.created + cap_ms);
+  if (wanted > hold.info.deadline) {
+    hold.info.deadline = wanted;
+    deadlines_.emplace(wanted, number);
+    note({ChangeKind::kExtended, at_.now, {}, number, 0, wanted, 0, hold.info.revision});
+  }
+  return api::Extended{hold.info.deadline - at_.now};
+}
+
+Result Sale::run(const api::Release& command) {
+  const auto part = command.part ? tidy_part(*command.part) : std::nullopt;
+  if (command.part && !part) return Status::kInvalid;
+  const uint32_t number = number_of(command.hold);
+  if (status_of(number) != Status::kOk) return status_of(number);
+  Hold& hold = holds_[number - 1];
+  Places& held = hold.info.places;
+  const Places freed = part.value_or(held);
+  if (!includes(held, freed)) return Status::kNotInHold;
+
+  held = {without(held.seats, freed.seats),
+          standing(held.standing.pool, held.standing.count - freed.standing.count)};
+  hold.info.total = price_of(held, hold.info.revision);
+  if (count_of(held) == 0) hold.status = Status::kReleased;
+  give_back(hold.info.buyer, hold.channel, SeatState::kHeld,
+            {ChangeKind::kReleased, at_.now, freed, number, 0, 0, 0, hold.info.revision});
+  return Status::kOk;
+}
+
+Result Sale::run(const api::Purchase& command) {
+  if (command.reference.size() > api::kMaxReferenceBytes) return Status::kInvalid;
+  const uint32_t number = number_of(command.hold);
+  const Status status = status_of(number);
+  if (status != Status::kOk && status != Status::kAlreadyPurchased) return status;
+  Hold& hold = holds_[number - 1];
+  if (status == Status::kAlreadyPurchased) return receipt_of(hold.order);
+  if (references_.contains(command.reference)) return Status::kReferenceTaken;
+
+  hold.status = Status::kAlreadyPurchased;
+  hold.order = orders_.size() + 1;
+  if (!command.reference.empty()) references_[command.reference] = hold.order;
+  orders_.push_back(
+      {.info = {.id = hold.order,
+                .buyer = hold.info.buyer,
+                .reference = command.reference,
+                .time = at_.now,
+                .places = hold.info.places,
+                .total = hold.info.total,
+                .payload = payload_token(at_.payload),
+                .revision = hold.info.revision},
+       .buyers_previous = std::exchange(buyers_[hold.info.buyer].newest_order, hold.order),
+       .channel = hold.channel});
+  venue_.claim(hold.info.places, hold.channel, SeatState::kHeld, SeatState::kSold);
+  note(
+      {ChangeKind::kSold, at_.now, hold.info.places, number, hold.order, 0, 0, hold.info.revision});
+  return api::Purchased{hold.order, hold.info.total};
+}
+
+Result Sale::receipt_of(api::OrderId id) const {
+  const api::Order& order = orders_[id - 1].info;
+  const auto refunded = static_cast<uint32_t>(count_of(order.refunded));
+  if (refunded == count_of(order.places)) return api::OrderRefunded{id};
+  return api::Purchased{id, order.total, {refunded, order.refunded_total}};
+}
+
+Result Sale::run(const api::Refund& command) {
+  const auto part = command.part ? tidy_part(*command.part) : std::nullopt;
+  if (command.part && !part) return Status::kInvalid;
+  if (command.order == 0 || command.order > orders_.size()) return Status::kUnknownOrder;
+  api::Order& order = orders_[command.order - 1].info;
+  const Places asked = part.value_or(order.places);
+  if (!includes(order.places, asked)) return Status::kNotInOrder;
+
+  const uint16_t pool = order.places.standing.pool;
+  const Places freed{without(asked.seats, order.refunded.seats),
+                     standing(pool, asked.standing.count - order.refunded.standing.count)};
+  if (count_of(freed) == 0) return api::Refunded{};
+  const api::SeatRuns kept =
+      without(without(order.places.seats, order.refunded.seats), freed.seats);
+  order.refunded = {without(order.places.seats, kept),
+                    standing(pool, order.refunded.standing.count + freed.standing.count)};
+  order.refunded_total = price_of(order.refunded, order.revision);
+  give_back(order.buyer, orders_[order.id - 1].channel, SeatState::kSold,
+            {ChangeKind::kRefunded, at_.now, freed, 0, order.id, 0, 0, order.revision});
+  return api::Refunded{static_cast<uint32_t>(count_of(freed)), price_of(freed, order.revision)};
+}
+
+// 0 for a hold that was never issued.
+uint32_t Sale::number_of(api::HoldId hold) const {
+  const auto found = hold_numbers_.find(hold.value);
+  return found == hold_numbers_.end() ? 0 : found->second;
+}
+
+Status Sale::status_of(uint32_t hold_number) const {
+  return hold_number == 0 ? Status::kUnknownHold : holds_[hold_number - 1].status;
+}
+
+void Sale::give_back(api::BuyerId buyer, ChannelNumber channel, SeatState from,
+                     const api::Change& change) {
+  const Places& places = change.places;
+  buyers_[buyer].places -= count_of(places);
+  if (std::ranges::none_of(channels_,
+                           [&](const auto& named) { return named.second.number == channel; }))
+    channel = 0;
+  venue_.claim(places, channel, from, SeatState::kFree);
+  note(change);
+
+  Places withheld{seats_where(places.seats, [](const auto& seat) { return !seat.free_in(0); })};
+  if (places.standing.count > 0 && (channel != 0 || venue_.pools()[places.standing.pool].blocked)) {
+    withheld.standing = places.standing;
+  }
+  if (count_of(withheld) > 0) note({ChangeKind::kBlocked, change.time, withheld});
+}
+
+api::SeatRuns Sale::seats_where(const api::SeatRuns& runs,
+                                const std::function<bool(const Venue::Seat&)>& test) const {
+  api::SeatRuns others;
+  for (const api::SeatRun run : runs) {
+    for (api::SeatNumber seat = run.first; seat < run.first + run.count; ++seat) {
+      if (test(venue_.seats()[seat])) api::append_run(others, {seat, 1});
+    }
+  }
+  return others;
+}
+
+void Sale::note(api::Change change) {
+  ++cursor_;
+  if (!keep_feed_) return;
+  feed_.push_back(std::move(change));
+  if (feed_.size() > api::kFeedRetention) feed_.pop_front();
+}
+
+}  // namespace tessera::check

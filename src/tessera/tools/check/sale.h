@@ -1,0 +1,169 @@
+// A plain model of one event's sale. It is written from docs/inventory.md and shares no logic with
+// the inventory, so that a mistake in either shows as a disagreement.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <queue>
+
+#include "tessera/tools/check/venue.h"
+
+namespace tessera::check {
+
+// What the model needs beside the command.
+struct Circumstances {
+  UnixMs now = 0;
+  Checksum payload;
+  // What a granted hold is to be called. Real IDs are enciphered, so the model learns them.
+  api::HoldId new_hold;
+};
+
+// Results are as the record keeps them: an order's payload is its payload_token().
+class Sale {
+ public:
+  // The manifest must be valid. The feed is large, so it is kept only for a record that reads it.
+  Sale(const api::Manifest& manifest, Bytes packed_manifest, bool keep_feed);
+
+  // Takes any command but CreateEvent and the catalogue's. Of Archive it gives only the answer.
+  api::Result apply(const api::Command& command, const Circumstances& circumstances);
+  // Log time steps back.
+  void rewind(UnixMs from, UnixMs to);
+
+  [[nodiscard]] bool has_issued(api::HoldId hold) const {
+    return hold_numbers_.contains(hold.value);
+  }
+  [[nodiscard]] uint64_t places_sold() const { return venue_.totals().total.sold; }
+  [[nodiscard]] uint64_t orders() const { return orders_.size(); }
+  [[nodiscard]] uint64_t orders_read_back() const;
+
+ private:
+  struct Hold {
+    api::HoldInfo info;
+    UnixMs created = 0;
+    api::Status status = api::Status::kOk;  // While live, and then why it is not.
+    api::OrderId order = 0;
+    uint32_t buyers_previous = 0;
+    ChannelNumber channel = 0;
+  };
+  struct Order {
+    api::Order info;
+    api::OrderId buyers_previous = 0;
+    ChannelNumber channel = 0;
+    bool read_back = false;
+  };
+  struct Buyer {
+    uint32_t places = 0;
+    uint32_t newest_hold = 0;
+    api::OrderId newest_order = 0;
+  };
+  struct Channel {
+    ChannelNumber number = 0;
+    UnixMs opens_at = 0;
+    UnixMs closes_at = 0;
+    std::map<uint16_t, uint32_t> shares;
+  };
+  struct Edition {
+    api::Terms terms;
+    std::vector<api::Money> prices;
+  };
+  using Deadline = std::pair<UnixMs, uint32_t>;  // And the hold's number.
+
+  // In sale.cpp.
+  api::Result run(const api::HoldSeats& command);
+  api::Result run(const api::HoldBest& command);
+  api::Result run(const api::HoldStanding& command);
+  api::Result run(const api::Extend& command);
+  api::Result run(const api::Release& command);
+  api::Result run(const api::Purchase& command);
+  api::Result run(const api::Refund& command);
+  // In sale_corrections.cpp.
+  api::Result run(const api::Amend& command);
+  api::Result run(const api::AddSeats& command);
+  api::Result run(const api::SetAside& command);
+  api::Result run(const api::OpenChannel& command);
+  api::Result run(const api::ErasePayload& command);
+  api::Result run(const api::Block& command);
+  api::Result run(const api::Unblock& command);
+  api::Result run(const api::Pause& command);
+  api::Result run(const api::Resume& command);
+  api::Result run(const api::Archive& command);
+  // In sale_reads.cpp.
+  api::Result run(const api::ReadAvailability& command);
+  api::Result run(const api::ReadSeatMap& command);
+  api::Result run(const api::ReadManifest& command);
+  api::Result run(const api::ReadHold& command);
+  api::Result run(const api::ReadOrder& command);
+  api::Result run(const api::FindOrder& command);
+  api::Result run(const api::ReadBuyer& command);
+  api::Result run(const api::ReadChanges& command);
+  api::Result run(const api::ExportOrders& command);
+  api::Result run(const api::ReadBlocks& command);
+
+  void expire_holds();
+  [[nodiscard]] api::Result receipt_of(api::OrderId id) const;
+  // An empty name finds the general sale. Null if there is none.
+  [[nodiscard]] const Channel* channel_named(const std::string& name) const;
+  [[nodiscard]] api::SaleState sale_state(const Channel& channel) const;
+  [[nodiscard]] api::Status may_hold(const api::Places& places, const Channel* channel) const;
+  api::Result grant(api::BuyerId buyer, const api::Places& places, const Channel& channel);
+  [[nodiscard]] uint32_t number_of(api::HoldId hold) const;
+  [[nodiscard]] api::Status status_of(uint32_t hold_number) const;
+  // Notes the change, which has the places.
+  void give_back(api::BuyerId buyer, ChannelNumber channel, api::SeatState from,
+                 const api::Change& change);
+  [[nodiscard]] api::SeatRuns seats_where(
+      const api::SeatRuns& runs, const std::function<bool(const Venue::Seat&)>& test) const;
+  [[nodiscard]] api::SeatRuns all_seats() const {
+    return {{0, static_cast<uint32_t>(venue_.seats().size())}};
+  }
+  [[nodiscard]] api::Revision revision() const { return editions_.size() - 1; }
+  [[nodiscard]] api::Money price_of(const api::Places& places, api::Revision at) const {
+    return venue_.price(places, editions_[at].prices);
+  }
+
+  struct Selection {
+    api::Status status = api::Status::kOk;
+    api::SeatRuns named;
+    api::SeatRuns in_areas;
+    api::SeatRuns all;
+  };
+  Selection select(const api::SeatRuns& seats, const std::vector<api::Area>& areas,
+                   std::vector<uint16_t> pools);
+  [[nodiscard]] api::Covered cover(const api::SeatRuns& seats) const;
+  // Its places, without the prices, terms and channels of the moment.
+  api::Manifest& places();
+  api::Manifest manifest();
+  [[nodiscard]] bool may_revise(size_t times, size_t tiers) const;
+  void revise(Edition edition);
+  // Runs `change`, and notes what the general sale sees of it.
+  void show(const std::function<void()>& change);
+  void reblock(const api::SeatRuns& seats, const std::vector<uint16_t>& pools, bool blocked);
+  void set_aside(const api::Channel& added);
+  api::Result set_paused(bool paused);
+  void note(api::Change change);
+
+  Venue venue_;
+  std::vector<Edition> editions_;  // By revision.
+  std::map<std::string, Channel> channels_;
+  ChannelNumber channels_made_ = 0;
+  std::optional<api::Manifest> places_;  // Unpacked when it is first needed.
+  size_t added_bytes_ = 0;
+  Bytes packed_manifest_;
+  bool keep_feed_;
+  Circumstances at_;
+  bool paused_ = false;
+  std::deque<Hold> holds_;  // By number less one, as are orders.
+  std::deque<Order> orders_;
+  absl::flat_hash_map<uint64_t, uint32_t> hold_numbers_;
+  absl::flat_hash_map<std::string, api::OrderId> references_;
+  absl::flat_hash_map<api::BuyerId, Buyer> buyers_;
+  std::priority_queue<Deadline, std::vector<Deadline>, std::greater<>> deadlines_;
+  std::vector<std::string> block_reasons_;  // One for each Block command.
+  std::vector<uint32_t> block_of_seat_;     // Means something while the seat is blocked.
+  std::map<uint16_t, std::string> pool_reasons_;
+  api::Cursor cursor_ = 0;
+  std::deque<api::Change> feed_;  // The newest kFeedRetention.
+};
+
+}  // namespace tessera::check

@@ -1,0 +1,127 @@
+#include <algorithm>
+
+#include "tessera/base/check.h"
+#include "tessera/tools/check/sale.h"
+
+namespace tessera::check {
+
+using api::Result;
+using api::Status;
+
+uint64_t Sale::orders_read_back() const {
+  return std::ranges::count_if(orders_, &Order::read_back);
+}
+
+Result Sale::run(const api::ReadAvailability& /*command*/) {
+  api::Availability availability = venue_.totals();
+  availability.sale = sale_state({});
+  availability.revision = revision();
+  for (const auto& [name, channel] : channels_) {
+    uint32_t free = venue_.free_seats({}, channel.number);
+    for (const Venue::Pool& pool : venue_.pools()) free += pool.seen_by(channel.number).free;
+    availability.channels.push_back({name, sale_state(channel), free});
+  }
+  return availability;
+}
+
+Result Sale::run(const api::ReadSeatMap& command) {
+  const Channel* channel = channel_named(command.channel);
+  if (channel == nullptr) return Status::kUnknownChannel;
+  api::SeatMap map = venue_.seat_map(channel->number);
+  map.cursor = cursor_;
+  map.revision = revision();
+  return map;
+}
+
+Result Sale::run(const api::ReadManifest& command) {
+  api::PackedManifest result;
+  if (command.known != revision())
+    result.bytes = revision() == 0 ? packed_manifest_ : pack(manifest());
+  for (api::Revision past = 0; past < revision(); ++past)
+    result.past_prices.push_back(editions_[past].prices);
+  return result;
+}
+
+Result Sale::run(const api::ReadHold& command) {
+  const uint32_t number = number_of(command.hold);
+  const Status status = status_of(number);
+  if (status != Status::kOk && status != Status::kAlreadyPurchased) return status;
+  const Hold& hold = holds_[number - 1];
+  if (status == Status::kOk) return hold.info;
+  return receipt_of(hold.order);
+}
+
+Result Sale::run(const api::ReadOrder& command) {
+  if (command.order == 0 || command.order > orders_.size()) return Status::kUnknownOrder;
+  Order& order = orders_[command.order - 1];
+  order.read_back = true;
+  return order.info;
+}
+
+Result Sale::run(const api::FindOrder& command) {
+  const auto found = references_.find(command.reference);
+  return run(api::ReadOrder{found == references_.end() ? 0 : found->second});
+}
+
+Result Sale::run(const api::ReadBuyer& command) {
+  const auto found = buyers_.find(command.buyer);
+  const Buyer buyer = found == buyers_.end() ? Buyer{} : found->second;
+  api::BuyerInfo info{.places = buyer.places};
+  for (uint32_t number = buyer.newest_hold;
+       number != 0 && info.holds.size() < api::kMaxItemsPerPage;
+       number = holds_[number - 1].buyers_previous) {
+    if (status_of(number) == Status::kOk) info.holds.push_back(holds_[number - 1].info);
+  }
+  for (api::OrderId id = buyer.newest_order; id != 0 && info.orders.size() < api::kMaxItemsPerPage;
+       id = orders_[id - 1].buyers_previous) {
+    info.orders.push_back(id);
+  }
+  return info;
+}
+
+Result Sale::run(const api::ReadChanges& command) {
+  TESSERA_CHECK(keep_feed_);
+  if (command.limit == 0 || command.after > cursor_) return Status::kInvalid;
+  const uint64_t following = cursor_ - command.after;
+  if (following > api::kFeedRetention) return Status::kCursorTooOld;
+  const auto count = std::min<uint64_t>({following, command.limit, api::kMaxItemsPerPage});
+  const auto first = feed_.end() - static_cast<int64_t>(following);
+  api::ChangePage page{{first, first + static_cast<int64_t>(count)}, command.after + count};
+  for (api::Change& change : page.changes) {
+    const bool has_own =
+        change.kind <= api::ChangeKind::kRefunded || change.kind == api::ChangeKind::kAmended;
+    if (!has_own) change.revision = revision();
+  }
+  return page;
+}
+
+Result Sale::run(const api::ExportOrders& command) {
+  if (command.limit == 0) return Status::kInvalid;
+  api::OrderPage page;
+  const size_t limit = std::min(command.limit, api::kMaxOrdersPerPage);
+  for (size_t i = command.after; i < orders_.size() && page.orders.size() < limit; ++i) {
+    page.orders.push_back(orders_[i].info);
+    if (!command.with_payloads) page.orders.back().payload.clear();
+    orders_[i].read_back |= command.with_payloads;
+  }
+  return page;
+}
+
+Result Sale::run(const api::ReadBlocks& command) {
+  const auto blocked = [this](size_t seat) {
+    return seat < block_of_seat_.size() && venue_.seats()[seat].blocked;
+  };
+  api::BlockPage page{.revision = revision()};
+  for (const auto& [pool, reason] : pool_reasons_) page.pools.push_back({pool, reason});
+  for (api::SeatNumber first = 0, end = 0;
+       first < block_of_seat_.size() && page.runs.size() < api::kMaxItemsPerPage; first = end) {
+    end = first + 1;
+    if (!blocked(first)) continue;
+    while (blocked(end) && block_of_seat_[end] == block_of_seat_[first]) ++end;
+    if (first < command.from) continue;
+    page.runs.push_back({{first, end - first}, block_reasons_[block_of_seat_[first]]});
+  }
+  return page;
+}
+
+}  // namespace tessera::check

@@ -1,0 +1,54 @@
+#include "tessera/tools/cluster/founding.h"
+
+#include "tessera/host/config/cluster_id.h"
+#include "tessera/host/config/error.h"
+#include "tessera/host/config/keys.h"
+#include "tessera/host/config/layout.h"
+#include "tessera/host/config/tokens.h"
+#include "tessera/host/storage/data_directory.h"
+#include "tessera/host/storage/real_disk.h"
+
+namespace tessera::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+void found_replicas(const fs::path& cluster_file, const config::Cluster& cluster, GroupId group) {
+  storage::RealDisk disk;
+  for (size_t id = 0; id < cluster.groups[group].names.size(); ++id) {
+    const auto replica = static_cast<ReplicaId>(id);
+    storage::found(disk, config::default_data_folder(fs::absolute(cluster_file), group, replica),
+                   {cluster.id, group, replica});
+  }
+}
+
+}  // namespace
+
+config::Cluster found_cluster(const fs::path& cluster_file, std::vector<config::Group> groups,
+                              const Settings& settings, const config::Keys& keys) {
+  config::Cluster cluster{config::new_cluster_id(keys.service.value()), std::move(groups),
+                          settings};
+  config::validate(cluster);
+  const fs::path key_folder = config::default_key_folder(cluster_file);
+  for (const fs::path& path : {cluster_file, key_folder}) {
+    if (fs::exists(path)) throw config::Error(path.string() + " exists, and is never overwritten");
+  }
+  config::save_keys(keys, key_folder);
+  config::create_tokens(key_folder);
+  for (size_t group = 0; group < cluster.groups.size(); ++group) {
+    found_replicas(cluster_file, cluster, group);
+  }
+  config::save_cluster(cluster, cluster_file);
+  return cluster;
+}
+
+config::Cluster found_group(const fs::path& cluster_file, config::Group group) {
+  config::Cluster cluster = config::load_cluster(cluster_file);
+  cluster.groups.push_back(std::move(group));
+  config::validate(cluster);
+  found_replicas(cluster_file, cluster, cluster.groups.size() - 1);
+  config::save_cluster(cluster, cluster_file);
+  return cluster;
+}
+
+}  // namespace tessera::cluster

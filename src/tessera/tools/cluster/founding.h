@@ -1,0 +1,18 @@
+// The only code that makes founders: replicas that may vote although their disks are empty.
+#pragma once
+
+#include "tessera/host/config/cluster.h"
+#include "tessera/host/config/keys.h"
+
+namespace tessera::cluster {
+
+// Writes a new cluster file, and beside it the keys and each replica's data directory. Throws
+// config::Error if the file or the keys are already there.
+config::Cluster found_cluster(const std::filesystem::path& cluster_file,
+                              std::vector<config::Group> groups, const Settings& settings,
+                              const config::Keys& keys = config::generate_keys());
+
+// Makes one more group's data directories beside the file, and adds the group to the file.
+config::Cluster found_group(const std::filesystem::path& cluster_file, config::Group group);
+
+}  // namespace tessera::cluster

@@ -1,0 +1,71 @@
+#include "tessera/tools/cluster/ports.h"
+
+#include <fmt/format.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include "tessera/host/config/address.h"
+#include "tessera/host/config/error.h"
+#include "tessera/host/config/keys.h"
+#include "tessera/host/net/socket.h"
+#include "tessera/replication/wire/limits.h"
+
+namespace tessera::cluster {
+namespace {
+
+// Below Linux's ephemeral ports, so that no client's socket takes the port of a stopped replica.
+constexpr uint16_t kFirstPort = 10'000;
+constexpr uint16_t kEndPort = 32'000;
+constexpr uint16_t kBlockPorts = kMaxReplicas * config::kPortsPerReplica;
+constexpr size_t kBlocks = (kEndPort - kFirstPort) / kBlockPorts;
+
+template <class Name>
+std::optional<net::Descriptor> try_bind(int family, int type, const Name& name) {
+  net::Descriptor handle(socket(family, type | SOCK_CLOEXEC, 0), "socket");
+  if (bind(handle.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0) return {};
+  return handle;
+}
+
+// The lease is a name in the abstract socket namespace, which the kernel frees with its process.
+std::optional<net::Descriptor> try_lease(uint16_t first) {
+  sockaddr_un name{.sun_family = AF_UNIX};
+  fmt::format_to(&name.sun_path[1], "tessera-ports-{}", first);
+  std::optional<net::Descriptor> lease = try_bind(AF_UNIX, SOCK_DGRAM, name);
+  for (uint16_t port = first; lease && port < first + kBlockPorts; ++port) {
+    const sockaddr_in address = net::to_sockaddr({config::kLoopback, port});
+    if (!try_bind(AF_INET, SOCK_DGRAM, address) || !try_bind(AF_INET, SOCK_STREAM, address)) {
+      lease.reset();
+    }
+  }
+  return lease;
+}
+
+}  // namespace
+
+config::Group PortLeases::lease_group(size_t replicas) {
+  if (replicas > kMaxReplicas) {
+    throw config::Error(fmt::format("a group has at most {} replicas", kMaxReplicas));
+  }
+  const size_t start = config::random_uid().low % kBlocks;
+  for (size_t tried = 0; tried < kBlocks; ++tried) {
+    const uint16_t first = kFirstPort + (start + tried) % kBlocks * kBlockPorts;
+    std::optional<net::Descriptor> lease = try_lease(first);
+    if (!lease) continue;
+    leases_.push_back(std::move(*lease));
+    std::vector<std::string> names;
+    for (size_t id = 0; id < replicas; ++id) {
+      const uint16_t port = first + id * config::kPortsPerReplica;
+      names.push_back(config::to_string({config::kLoopback, port}));
+    }
+    return {std::move(names)};
+  }
+  throw std::runtime_error(fmt::format("no free ports from {} to {}", kFirstPort, kEndPort));
+}
+
+std::vector<config::Group> PortLeases::lease_groups(size_t groups, size_t replicas) {
+  std::vector<config::Group> leased;
+  while (leased.size() < groups) leased.push_back(lease_group(replicas));
+  return leased;
+}
+
+}  // namespace tessera::cluster

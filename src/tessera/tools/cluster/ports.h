@@ -1,0 +1,20 @@
+#pragma once
+
+#include "tessera/host/config/cluster.h"
+#include "tessera/host/net/poll.h"
+
+namespace tessera::cluster {
+
+// Finds free loopback ports. While it lives, no other PortLeases on this machine hands out the same
+// ones, even when the replicas that use them are down.
+class PortLeases {
+ public:
+  // Throws std::runtime_error if there are none.
+  config::Group lease_group(size_t replicas);
+  std::vector<config::Group> lease_groups(size_t groups, size_t replicas);
+
+ private:
+  std::vector<net::Descriptor> leases_;
+};
+
+}  // namespace tessera::cluster

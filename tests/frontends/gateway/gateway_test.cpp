@@ -1,0 +1,67 @@
+#include <gtest/gtest.h>
+
+#include "tessera/frontends/gateway/events.h"
+#include "tessera/frontends/gateway/problems.h"
+#include "tessera/frontends/gateway/target.h"
+
+namespace tessera::gateway {
+namespace {
+
+using client::Cause;
+using client::Outcome;
+
+SharedEvent event_of(api::EventId id, uint32_t seats) {
+  return std::make_shared<const Event>(id, api::SeatIndex(api::grid_manifest(1, 1, seats)));
+}
+
+TEST(EventCache, DropsWhatWasUsedLongestAgo) {
+  EventCache cache(2'500);
+  cache.insert(event_of(1, 1'000));
+  cache.insert(event_of(2, 1'000));
+  ASSERT_TRUE(cache.find(1));
+  cache.insert(event_of(3, 1'000));
+  EXPECT_TRUE(cache.find(1));
+  EXPECT_FALSE(cache.find(2));
+  EXPECT_TRUE(cache.find(3));
+}
+
+TEST(EventCache, KeepsTheFirstOfTwoCopies) {
+  EventCache cache;
+  const SharedEvent first = cache.insert(event_of(1, 10));
+  EXPECT_EQ(cache.insert(event_of(1, 10)), first);
+}
+
+TEST(Target, APathMeansTheSameWithAQueryAsWithout) {
+  for (const std::string path : {"/", "/a", "/a/", "//a", "/a//b", "/./a", "/v1/evt_1/seat-map"}) {
+    EXPECT_EQ(parse_target(path).segments, parse_target(path + "?x=1").segments) << path;
+  }
+}
+
+TEST(Problems, OverloadIs429WithRetryAfter) {
+  const http::Response response =
+      to_response(problem_of({.outcome = Outcome::kUnknown, .cause = Cause::kShed}, false));
+  EXPECT_EQ(response.status, 429);
+  EXPECT_EQ(response.headers.back().name, "Retry-After");
+  EXPECT_EQ(json::parse(response.body).at("outcome"), "unknown");
+}
+
+TEST(Problems, AKeyedWriteThatWasNotSentIsStillUnknown) {
+  for (const Cause cause : {Cause::kShed, Cause::kTimedOut, Cause::kClosed}) {
+    const client::Reply unsent{.outcome = Outcome::kNotDone, .cause = cause};
+    EXPECT_FALSE(problem_of(unsent, false).unknown);
+    EXPECT_TRUE(problem_of(unsent, true).unknown);
+  }
+}
+
+TEST(Problems, ALoggedRefusalIsCertainUnlessTheEventIsGone) {
+  for (size_t number = 1; number < api::kStatusCount; ++number) {
+    const auto status = static_cast<api::Status>(number);
+    const Problem problem = problem_of(
+        {.outcome = Outcome::kNotDone, .cause = Cause::kAnswered, .result = status}, true);
+    EXPECT_EQ(problem.status / 100, 4);
+    EXPECT_EQ(problem.unknown, status == api::Status::kEventArchived) << problem.code;
+  }
+}
+
+}  // namespace
+}  // namespace tessera::gateway

@@ -1,0 +1,121 @@
+// What a client says when no replica answers. tests/host/server has it against real ones.
+#include "tessera/host/client/client.h"
+
+#include <gtest/gtest.h>
+
+#include "tessera/base/codec.h"
+#include "tessera/host/client/embedded_client.h"
+#include "tessera/host/client/outcome.h"
+#include "tessera/host/config/address.h"
+#include "tessera/host/config/error.h"
+#include "tessera/host/net/socket.h"
+
+namespace tessera::client {
+namespace {
+
+constexpr api::EventId kEvent = api::event_id(1, 0);
+
+class SilentGroup : public testing::Test {
+ protected:
+  static Request hold(api::EventId event = kEvent) {
+    return {.event = event, .command = api::HoldBest{.buyer = 1, .count = 2}, .timeout = 200ms};
+  }
+
+  net::Socket replica_{{config::kLoopback, 0}, kMiB};
+  Options options_{.cluster = {.groups = {{{config::to_string(replica_.address())}}}},
+                   .keys = config::generate_keys()};
+};
+
+TEST(Judge, ArchivedIsUnknownIfAnEarlierCopyMayHaveWon) {
+  const Bytes archived = encode(api::Result{api::Status::kEventArchived});
+  EXPECT_EQ(judge({.result = archived}, {}, true, true).outcome, Outcome::kNotDone);
+  // Though it was sent only once: the group may have ordered it twice.
+  EXPECT_EQ(judge({.result = archived}, {}, true, false).outcome, Outcome::kUnknown);
+}
+
+TEST_F(SilentGroup, ATimeoutIsUnknownAndNamesTheIdToRetry) {
+  options_.uid = Uid{1, 2};
+  const Reply reply = Client(options_).call(hold());
+  EXPECT_EQ(reply.outcome, Outcome::kUnknown);
+  EXPECT_EQ(reply.cause, Cause::kTimedOut);
+  EXPECT_EQ(reply.id, (RequestId{{1, 2}, 1}));
+}
+
+TEST_F(SilentGroup, BadInputIsRejectedWithoutSendingAnything) {
+  Client client(options_);
+  Request large_payload = hold();
+  large_payload.payload.resize(kMaxPayloadBytes + 1);
+  const std::vector<Reply> replies{
+      client.call(large_payload),
+      client.call({.event = kEvent, .command = api::CreateEvent{Bytes(kMaxCommandBytes)}}),
+      client.call(hold(api::event_id(1, 7))), client.create_event({.name = "no seats"})};
+  for (const Reply& reply : replies) {
+    EXPECT_EQ(reply.outcome, Outcome::kNotDone);
+    EXPECT_EQ(reply.cause, Cause::kRejected);
+    EXPECT_FALSE(reply.detail.empty());
+  }
+  replica_.receive(1, [](Address /*from*/, std::span<uint8_t> /*datagram*/) { ADD_FAILURE(); });
+}
+
+TEST_F(SilentGroup, CountersArePerEventAndOnlySentWritesTakeOne) {
+  int ended = 0;
+  const auto count = [&](Reply&& /*reply*/) { ++ended; };
+  EmbeddedClient client(options_);
+  Request too_large = hold();
+  too_large.payload.resize(kMaxPayloadBytes + 1);
+  EXPECT_EQ(client.submit(hold(), count).counter, 1);
+  client.submit(too_large, count);
+  client.submit({.event = kEvent, .command = api::ReadAvailability{}}, count);
+  EXPECT_EQ(client.submit(hold(api::event_id(2, 0)), count).counter, 1);
+  EXPECT_EQ(client.submit(hold(), count), (RequestId{client.uid(), 2}));
+  EXPECT_EQ(ended, 0) << "no callback runs within submit";
+  EXPECT_EQ(client.open_calls(), 5);
+  client.close();
+  EXPECT_EQ(ended, 5);
+}
+
+TEST_F(SilentGroup, ClosingEndsEveryCallAndThoseThatCallbacksAdd) {
+  std::vector<Cause> causes;
+  {
+    Client client(options_);
+    Request patient = hold();
+    patient.timeout = Duration::max();
+    client.submit(patient, [&](Reply&& first) {
+      causes.push_back(first.cause);
+      client.submit(hold(), [&](Reply&& second) { causes.push_back(second.cause); });
+    });
+  }
+  EXPECT_EQ(causes, std::vector(2, Cause::kClosed));
+}
+
+TEST_F(SilentGroup, AMissingKeyIsAnError) {
+  options_.keys.sale.reset();
+  EXPECT_THROW(Client{options_}, config::Error);
+}
+
+TEST(Outcomes, NotDoneTakesARefusalOrAnIdThatWasNeverSent) {
+  using channel::Ending;
+  for (const Ending ending : {Ending::kShed, Ending::kTimedOut, Ending::kClosed}) {
+    EXPECT_EQ(judge({.ending = ending, .sent = false}, {}, true, false).outcome, Outcome::kNotDone);
+    EXPECT_EQ(judge({.ending = ending, .sent = true}, {}, true, false).outcome, Outcome::kUnknown);
+    EXPECT_EQ(judge({.ending = ending, .sent = false}, {}, false, false).outcome,
+              Outcome::kUnknown);
+  }
+  const auto retried = [](const api::Result& result) {
+    return judge({.sent = true, .result = encode(result)}, {}, false, false).outcome;
+  };
+  EXPECT_EQ(retried(api::Held{}), Outcome::kDone);
+  EXPECT_EQ(retried(api::Conflict{{{7, 2}}}), Outcome::kNotDone);
+  EXPECT_EQ(retried(api::Status::kSoldOut), Outcome::kNotDone);
+  EXPECT_EQ(retried(api::Status::kEventArchived), Outcome::kUnknown);
+  EXPECT_EQ(judge({.sent = true, .result = Bytes{0xff}}, {}, true, false).outcome,
+            Outcome::kUnknown);
+}
+
+TEST(Keys, HashAsPublishedSoThatAnyVersionCanRetryThem) {
+  // SHA-256("abc") begins ba7816bf8f01cfea 414140de5dae2223.
+  EXPECT_EQ(id_from_key("abc"), (RequestId{{0xeacf018fbf1678ba, 0x2322ae5dde404141}, 0}));
+}
+
+}  // namespace
+}  // namespace tessera::client

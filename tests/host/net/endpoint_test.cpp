@@ -1,0 +1,192 @@
+#include "tessera/host/net/endpoint.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "tessera/host/config/address.h"
+#include "tessera/host/net/mailbox.h"
+#include "tessera/replication/wire/limits.h"
+
+namespace tessera::net {
+namespace {
+
+class Endpoints : public testing::Test {
+ protected:
+  Endpoint make(Loss loss = {}) {
+    return {keyring_, {.local = {config::kLoopback, 0}, .accepts = {KeyKind::kSale}, .loss = loss}};
+  }
+
+  static std::vector<Bytes> take(Endpoint& endpoint, size_t datagrams) {
+    std::vector<Bytes> messages;
+    const Instant deadline = now() + 10s;
+    while (endpoint.received().datagrams < datagrams && now() < deadline) {
+      wait_readable(endpoint.socket().fd(), deadline);
+      endpoint.receive(1, [&](GroupId /*group*/, const Datagram& datagram) {
+        messages.push_back(copy_of(datagram.message));
+      });
+    }
+    return messages;
+  }
+
+  Keyring keyring_{config::random_uid(), config::generate_keys()};
+};
+
+TEST_F(Endpoints, EachReceiverGetsItsDatagramsWholeAndInOrder) {
+  Endpoint sender = make();
+  Endpoint first = make();
+  Endpoint second = make();
+  const std::array both{first.socket().address(), second.socket().address()};
+  // Runs of equal sizes are batched, and must be cut apart again at the right places.
+  std::vector<size_t> sizes{0, 0, 9, 1400, 1400, 700, 700, 1400, kMaxDatagramBytes - kSealBytes};
+  sizes.insert(sizes.end(), 70, 20);
+  std::vector<Bytes> to_first;
+  std::vector<Bytes> to_second;
+  for (const size_t size : sizes) {
+    const Bytes& message = to_first.emplace_back(size, to_first.size());
+    const size_t receivers = to_first.size() % 3 == 0 ? 1 : 2;
+    if (receivers == 2) to_second.push_back(message);
+    sender.send(0, std::span(both).first(receivers), KeyKind::kSale, {}, message);
+  }
+  sender.flush();
+  EXPECT_EQ(take(first, to_first.size()), to_first);
+  EXPECT_EQ(take(second, to_second.size()), to_second);
+  EXPECT_EQ(sender.sent().bytes, first.received().bytes + second.received().bytes);
+}
+
+TEST_F(Endpoints, AReceiverThatCannotBeSentToDoesNotHoldUpTheOthers) {
+  Endpoint sender = make();
+  Endpoint receiver = make();
+  const std::array to{Address{config::kLoopback, 0}, receiver.socket().address()};
+  for (int i = 0; i < 3; ++i) sender.send(0, to, KeyKind::kSale, bytes_of("x"), {});
+  sender.flush();
+  EXPECT_EQ(take(receiver, 3).size(), 3);
+  EXPECT_EQ(sender.sent().unsent, 3);
+}
+
+TEST_F(Endpoints, AMessageOverTheLimitArrivesWholeInSmallDatagrams) {
+  Endpoint sender(keyring_, {.max_datagram_bytes = kMinDatagramBytes});
+  Endpoint receiver = make();
+  const Address to = receiver.socket().address();
+  Bytes message(kMaxDatagramBytes - kSealBytes);
+  std::ranges::generate(message, std::mt19937(1));
+  sender.send(0, {&to, 1}, KeyKind::kSale, ByteView(message).first(9),
+              ByteView(message).subspan(9));
+  sender.flush();
+  EXPECT_GE(sender.sent().datagrams * kMinDatagramBytes, sender.sent().bytes);
+  EXPECT_EQ(take(receiver, sender.sent().datagrams), std::vector<Bytes>{message});
+}
+
+TEST_F(Endpoints, OneOnEveryAddressAnswersFromTheOneThatWasAsked) {
+  const uint16_t port = make().socket().address().port;
+  Endpoint server(keyring_, {.local = {0, port}, .accepts = {KeyKind::kSale}});
+  Endpoint caller = make();
+  const Address asked{config::kLoopback + 8, port};
+  const Address back = caller.socket().address();
+  caller.send(0, {&asked, 1}, KeyKind::kSale, bytes_of("?"), {});
+  caller.flush();
+  take(server, 1);
+  server.send(0, {&back, 1}, KeyKind::kSale, bytes_of("!"), {});
+  server.flush();
+  Address answered;
+  wait_readable(caller.socket().fd(), now() + 10s);
+  caller.receive(1, [&](GroupId /*group*/, const Datagram& in) { answered = in.from; });
+  EXPECT_EQ(answered, asked);
+}
+
+TEST_F(Endpoints, CountsAndDropsWhatIsNotAuthentic) {
+  Endpoint receiver = make();
+  const Socket stranger({config::kLoopback, 0}, kMiB);
+  const sockaddr_in to = to_sockaddr(receiver.socket().address());
+  for (const size_t size : {0, 1, 44, 1472}) {
+    const Bytes junk(size, kWireVersion);
+    sendto(stranger.fd(), junk.data(), size, 0, reinterpret_cast<const sockaddr*>(&to), sizeof to);
+  }
+  EXPECT_TRUE(take(receiver, 4).empty());
+  EXPECT_EQ(receiver.received().rejected, 4);
+}
+
+TEST_F(Endpoints, InjectedLossStrikesReceiversApart) {
+  Endpoint sender = make({.rate = 0.5, .seed = 1});
+  Endpoint first = make();
+  Endpoint second = make();
+  const std::array both{first.socket().address(), second.socket().address()};
+  for (uint8_t i = 0; i < 100; ++i) sender.send(0, both, KeyKind::kSale, {&i, 1}, {});
+  sender.flush();
+  EXPECT_NEAR(sender.sent().datagrams, 100, 30);
+  EXPECT_NE(take(first, 1), take(second, 1));
+}
+
+TEST_F(Endpoints, APortInUseIsNamed) {
+  const Endpoint holder = make();
+  const Address taken = holder.socket().address();
+  try {
+    const Socket second(taken, kMiB);
+    FAIL();
+  } catch (const std::system_error& error) {
+    EXPECT_NE(std::string(error.what()).find(config::to_string(taken)), std::string::npos);
+  }
+}
+
+TEST(LossModel, KeepsItsRateAtAnyBurstLength) {
+  for (const double burst : {1.0, 8.0}) {
+    LossModel model({.rate = 0.05, .burst = burst, .duplicate = 0.01, .seed = 7});
+    constexpr int kDatagrams = 1'000'000;
+    std::array<double, 3> by_copies{};
+    double runs = 0;
+    for (int i = 0, last = 1; i < kDatagrams; ++i) {
+      const int copies = model.copies_for({});
+      ++by_copies.at(copies);
+      if (copies == 0 && last != 0) ++runs;
+      last = copies;
+    }
+    EXPECT_NEAR(by_copies[0] / kDatagrams, 0.05, 0.003);
+    EXPECT_NEAR(by_copies[0] / runs, burst, 0.07 * burst);
+    EXPECT_NEAR(by_copies[2] / kDatagrams, 0.0095, 0.001);
+  }
+}
+
+TEST(Mailbox, APatientPostWakesOnlyAThreadThatWouldSleepPastIt) {
+  for (const Duration sleep : {Duration(200ms), Duration(1h)}) {
+    Mailbox mailbox;
+    pollfd mail{mailbox.fd(), POLLIN};
+    const std::jthread poster([&] {
+      std::this_thread::sleep_for(20ms);
+      mailbox.post([] {}, now() + 1min);
+    });
+    bool signalled = false;
+    const Instant start = now();
+    while (mailbox.run_tasks() == 0) {
+      mailbox.wait({&mail, 1}, now() + sleep);
+      signalled |= mail.revents != 0;
+    }
+    EXPECT_LT(now() - start, 1min);
+    EXPECT_TRUE(sleep > 1min || !signalled);
+  }
+}
+
+TEST(Mailbox, NoPostIsSleptThrough) {
+  constexpr int kTasks = 20'000;
+  Mailbox mailbox;
+  std::atomic<int> done = 0;
+  std::thread poster([&] {
+    for (int i = 0; i < kTasks; ++i) {
+      mailbox.post([&] {
+        ++done;
+        done.notify_one();
+      });
+      done.wait(i);
+    }
+  });
+  std::array<pollfd, 1> inputs{{{mailbox.fd(), POLLIN}}};
+  size_t ran = 0;
+  while (done < kTasks) {
+    mailbox.wait(inputs, kNever);
+    ran += mailbox.run_tasks();
+  }
+  poster.join();
+  EXPECT_EQ(ran, kTasks);
+}
+
+}  // namespace
+}  // namespace tessera::net

@@ -1,0 +1,134 @@
+#include "tessera/host/net/paths.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <random>
+
+#include "tessera/host/net/slices.h"
+
+namespace tessera::net {
+namespace {
+
+constexpr uint32_t kHost = 1;
+constexpr Duration kSoon = 310ms;
+
+class OnePath : public testing::Test {
+ protected:
+  // A datagram every `gap`, with all echoes back before the next.
+  void send_for(Duration time, size_t bytes = 8000, Duration gap = 1ms) {
+    const auto probe = [this](const PathProbe& sent) {
+      ++probes_;
+      if (sent.bytes <= carries_ && !std::bernoulli_distribution(loss_)(random_)) {
+        echoes_.push_back(sent);
+      }
+    };
+    for (const Instant end = now_ + time; now_ < end; now_ += gap) {
+      paths_.on_sent(kHost, bytes, now_, probe);
+      for (; !echoes_.empty(); echoes_.pop_front()) paths_.on_echo(echoes_.front(), now_, probe);
+      lowest_ = std::min(lowest_, limit());
+    }
+  }
+
+  size_t limit() { return paths_.limit(kHost); }
+
+  size_t route_ = 8972;
+  size_t carries_ = 8972;
+  double loss_ = 0;
+  size_t probes_ = 0;
+  size_t lowest_ = SIZE_MAX;
+  std::mt19937 random_{1};
+  std::deque<PathProbe> echoes_;
+  Instant now_{1h};
+  Paths paths_{[this](uint32_t /*ip*/) { return route_; }, 7};
+};
+
+TEST_F(OnePath, ANarrowOneIsFoundSoon) {
+  carries_ = 1450;
+  send_for(kSoon);
+  EXPECT_EQ(limit(), 1422);
+}
+
+TEST_F(OnePath, ItIsFollowedDownAndUpAgain) {
+  for (const size_t carried : {8972, 1472, 548, 4048, 8972}) {
+    carries_ = carried;
+    send_for(4s);
+    EXPECT_EQ(limit(), carried);
+  }
+}
+
+TEST_F(OnePath, ItsRouteIsFollowedDownAndUpAgain) {
+  send_for(kSoon);
+  route_ = 1372;
+  paths_.on_refused(kHost);
+  EXPECT_EQ(limit(), 1372);
+  route_ = 8972;
+  send_for(65s);
+  EXPECT_EQ(limit(), 8972);
+}
+
+TEST_F(OnePath, ALargerDatagramThanAnyBeforeIsCheckedSoon) {
+  carries_ = 1472;
+  send_for(kSoon, 600);
+  EXPECT_EQ(limit(), 8972);
+  send_for(kSoon, 3000);
+  EXPECT_EQ(limit(), 1472);
+}
+
+TEST(ManyPaths, ThatBeginTogetherAreNotCheckedTogether) {
+  Paths paths([](uint32_t /*ip*/) { return 1472; }, 7);
+  for (Instant now{1h}; now < Instant{1h + 10s}; now += 5ms) {
+    std::vector<PathProbe> echoes;
+    const auto probe = [&](const PathProbe& sent) { echoes.push_back(sent); };
+    for (uint32_t host = 1; host <= 1000; ++host) paths.on_sent(host, 1400, now, probe);
+    ASSERT_LT(echoes.size(), 100);
+    for (const PathProbe& echo : std::exchange(echoes, {})) paths.on_echo(echo, now, probe);
+  }
+}
+
+TEST_F(OnePath, NeitherLossNorADeadHostNarrowsIt) {
+  loss_ = 0.02;
+  send_for(1h, 8000, 10ms);
+  loss_ = 1;
+  probes_ = 0;
+  send_for(60s);
+  EXPECT_EQ(lowest_, 8972);
+  EXPECT_LT(probes_, 70);
+}
+
+TEST_F(OnePath, ASoundOneCostsAProbeASecondAtMostAndFewerWhenQuiet) {
+  send_for(100s);
+  EXPECT_LE(std::exchange(probes_, 0), 101);
+  send_for(1000s, 8000, 1s);
+  EXPECT_LE(probes_, 1000 / 32 + 1);
+}
+
+TEST_F(OnePath, AnEchoOfAnotherCheckProvesNothing) {
+  carries_ = 1472;
+  send_for(kSoon);
+  paths_.on_echo({kHost, 7, 1, 8972}, now_, [](const PathProbe& /*probe*/) {});
+  EXPECT_EQ(limit(), 1472);
+}
+
+TEST(Slices, JoinInAnyOrderButNeverAcrossKeysOrRuns) {
+  SliceJoiner joiner;
+  const tessera::Run run{1, 1};
+  EXPECT_FALSE(joiner.add(run, KeyKind::kReplica, {5, 4, 2}, bytes_of("cd")));
+  EXPECT_FALSE(joiner.add(run, KeyKind::kSale, {5, 4, 0}, bytes_of("xx")));
+  EXPECT_FALSE(joiner.add({2, 2}, KeyKind::kReplica, {5, 4, 0}, bytes_of("yy")));
+  EXPECT_FALSE(joiner.add(run, KeyKind::kReplica, {5, 4, 0}, bytes_of("too long")));
+  EXPECT_EQ(joiner.add(run, KeyKind::kReplica, {5, 4, 0}, bytes_of("ab")),
+            copy_of(bytes_of("abcd")));
+}
+
+TEST(Slices, UnfinishedMessagesAreBounded) {
+  SliceJoiner joiner;
+  for (uint32_t message = 0; message <= SliceJoiner::kMaxPartial; ++message) {
+    EXPECT_FALSE(joiner.add({}, KeyKind::kSale, {message, 2, 0}, bytes_of("a")));
+  }
+  EXPECT_TRUE(joiner.add({}, KeyKind::kSale, {1, 2, 1}, bytes_of("b")));
+  EXPECT_FALSE(joiner.add({}, KeyKind::kSale, {0, 2, 1}, bytes_of("b")));
+}
+
+}  // namespace
+}  // namespace tessera::net

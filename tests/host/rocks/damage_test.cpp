@@ -1,0 +1,195 @@
+#include <gtest/gtest.h>
+#include <rocksdb/db.h>
+
+#include "host/config/scratch.h"
+#include "host/rocks/rounds.h"
+#include "tessera/host/rocks/files.h"
+#include "tessera/host/rocks/rocks_backend.h"
+
+namespace tessera::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+class Damage : public testing::Test {
+ protected:
+  Damage() {
+    const auto backend = open_rocks_backend(temp_ / "good");
+    commit_round(backend, 1);
+    first_manifest_bytes_ = backend->export_newest()->snapshot().files.back().size;
+    commit_round(backend, 2);
+  }
+
+  // The files that matter, as they are in each fresh copy.
+  std::vector<fs::path> files(bool (*wanted)(std::string_view)) {
+    std::vector<fs::path> paths;
+    for (const auto& entry : fs::directory_iterator(temp_ / "good/1")) {
+      const std::string name = entry.path().filename();
+      if (wanted(name)) paths.push_back(temp_ / "copy/1" / name);
+    }
+    EXPECT_FALSE(paths.empty());
+    return paths;
+  }
+
+  void copy_afresh() {
+    fs::remove_all(temp_ / "copy");
+    fs::copy(temp_ / "good", temp_ / "copy", fs::copy_options::recursive);
+  }
+
+  // In a fresh copy, at `share` of the way through the file.
+  void flip(const fs::path& file, double share) {
+    copy_afresh();
+    const auto offset = static_cast<uint64_t>(share * static_cast<double>(fs::file_size(file) - 1));
+    write_at(file, offset, Bytes(1, read_at(file, offset, 1)[0] ^ 1));
+  }
+
+  Scratch temp_;
+  uint64_t first_manifest_bytes_ = 0;
+};
+
+TEST_F(Damage, AFlippedBitIsReportedAtOpen) {
+  for (const auto& file :
+       files([](auto name) { return is_data_file(name) || name == "CURRENT"; })) {
+    for (int tenth = 0; tenth <= 10; ++tenth) {
+      flip(file, tenth / 10.0);
+      EXPECT_THROW(open_rocks_backend(temp_ / "copy"), Damaged) << file << tenth;
+    }
+  }
+}
+
+TEST_F(Damage, IsReportedAtOpenThoughWhatWasReadMeanwhileWasSound) {
+  auto blobs = files([](auto name) { return name.ends_with(".blob"); });
+  flip(*std::ranges::min_element(blobs), 0.5);  // The second round replaced all of its values.
+  bool whole = false;
+  EXPECT_THROW(open_rocks_backend(temp_ / "copy", {},
+                                  [&](const auto& backend) { whole = is_whole(*backend); }),
+               Damaged);
+  EXPECT_TRUE(whole);
+}
+
+// A replica rejoins after damage, but would stop at every start after an error of the disk.
+TEST_F(Damage, IsReportedAsDamageThoughWhatWasReadMeanwhileMetItFirst) {
+  const auto open_and_read = [&] {
+    open_rocks_backend(temp_ / "copy", {}, [](const auto& backend) { is_whole(*backend); });
+  };
+  for (const auto& file : files(is_data_file)) {
+    for (int percent = 0; percent <= 100; percent += 4) {
+      flip(file, percent / 100.0);
+      EXPECT_THROW(open_and_read(), Damaged) << file << percent;
+      copy_afresh();
+      fs::resize_file(file, (fs::file_size(file) - 1) * percent / 100);
+      EXPECT_THROW(open_and_read(), Damaged) << file << percent;
+    }
+    copy_afresh();
+    fs::remove(file);
+    EXPECT_THROW(open_and_read(), Damaged) << file;
+  }
+}
+
+TEST_F(Damage, TheEndOfALargeFileIsVerifiedToo) {
+  {
+    Store store(open_rocks_backend(temp_ / "good"));
+    store.put(Key::of_event(2, 0), Bytes(3 * kMiB + 5, 1));
+    store.freeze({})();
+  }
+  auto blobs = files([](auto name) { return name.ends_with(".blob"); });
+  copy_afresh();
+  open_rocks_backend(temp_ / "copy");
+  flip(*std::ranges::max_element(blobs), 1);
+  EXPECT_THROW(open_rocks_backend(temp_ / "copy"), Damaged);
+}
+
+TEST_F(Damage, AMissingOrShortFileIsReportedAtOpen) {
+  for (const auto& file :
+       files([](auto name) { return is_data_file(name) || name == "CURRENT"; })) {
+    copy_afresh();
+    fs::resize_file(file, fs::file_size(file) / 2);
+    EXPECT_THROW(open_rocks_backend(temp_ / "copy"), Damaged) << file;
+    copy_afresh();
+    fs::remove(file);
+    EXPECT_THROW(open_rocks_backend(temp_ / "copy"), Damaged) << file;
+  }
+  copy_afresh();
+  fs::remove(files(is_manifest).at(0));
+  EXPECT_THROW(open_rocks_backend(temp_ / "copy"), Damaged);
+}
+
+TEST_F(Damage, ADamagedManifestIsReportedOrGivesAWholeOlderCheckpoint) {
+  const fs::path manifest = files(is_manifest).at(0);
+  int reported = 0;
+  for (int percent = 0; percent <= 100; ++percent) {
+    flip(manifest, percent / 100.0);
+    try {
+      EXPECT_TRUE(is_whole(*open_rocks_backend(temp_ / "copy"))) << percent;
+    } catch (const Damaged&) {
+      ++reported;
+    }
+  }
+  EXPECT_GT(reported, 0);
+  copy_afresh();
+  fs::resize_file(manifest, first_manifest_bytes_ + 10);
+  const auto rolled_back = open_rocks_backend(temp_ / "copy");
+  EXPECT_EQ(round_of(*rolled_back), 1);
+  EXPECT_TRUE(is_whole(*rolled_back));
+}
+
+TEST_F(Damage, DamageThatComesLaterIsReportedWhenRead) {
+  auto blobs = files([](auto name) { return name.ends_with(".blob"); });
+  std::sort(blobs.begin(), blobs.end());
+  flip(blobs.back(), 0.5);
+  const auto backend = open_rocks_backend(temp_ / "copy", {.verify_at_open = false});
+  EXPECT_THROW(is_whole(*backend), Damaged);
+}
+
+// Cuts the state into a row of small tables, as a large state is. Returns the second.
+fs::path split_into_tables(const fs::path& folder) {
+  rocksdb::Options options;
+  options.compaction_style = rocksdb::kCompactionStyleUniversal;
+  options.compression = rocksdb::kNoCompression;
+  options.target_file_size_base = 64 * kKiB;
+  rocksdb::DB* db = nullptr;
+  TESSERA_CHECK(rocksdb::DB::Open(options, folder, &db).ok());
+  const std::unique_ptr<rocksdb::DB> owner(db);
+  TESSERA_CHECK(db->CompactRange({}, nullptr, nullptr).ok());
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  db->GetLiveFilesMetaData(&tables);
+  return folder / tables.at(1).relative_filename;
+}
+
+TEST_F(Damage, AScanDoesNotSkipATableWhoseFirstBlockIsDamaged) {
+  const Key prefix = Key::of_event(1, 0);
+  {
+    Store store(open_rocks_backend(temp_ / "large"));
+    for (uint64_t i = 0; i < 4000; ++i) store.put(Key(prefix).add(i), Bytes(100, 1));
+    store.freeze({})();
+  }
+  write_at(split_into_tables(temp_ / "large/1"), 50, bytes_of("damage"));
+  const auto backend = open_rocks_backend(temp_ / "large", {.verify_at_open = false});
+  EXPECT_THROW(contents_of(*backend->view(), prefix), Damaged);
+}
+
+TEST_F(Damage, AnotherVersionOrASecondUserIsNotTakenForDamage) {
+  const auto backend = open_rocks_backend(temp_ / "good");
+  EXPECT_THROW(open_rocks_backend(temp_ / "good"), DiskError);
+  EXPECT_TRUE(is_whole(*backend));
+  {
+    rocksdb::DB* db = nullptr;
+    copy_afresh();
+    ASSERT_TRUE(rocksdb::DB::Open({}, temp_ / "copy/1", &db).ok());
+    const std::unique_ptr<rocksdb::DB> owner(db);
+    ASSERT_TRUE(db->Put({}, text_of(Key::global(255).bytes()), "\x04").ok());
+  }
+  EXPECT_THROW(open_rocks_backend(temp_ / "copy"), DiskError);
+}
+
+TEST_F(Damage, AStagedNameCannotLeaveItsFolder) {
+  const auto backend = open_rocks_backend(temp_ / "good");
+  for (const std::string name : {"../escaped", "1-../../escaped", "", "1-", "1", "1-CURRENT"}) {
+    backend->stage(name, 0, Bytes{1});
+    EXPECT_FALSE(backend->install({{2}, {{name, 1}}}));
+  }
+  EXPECT_FALSE(fs::exists(temp_ / "good/escaped") || fs::exists(temp_ / "escaped"));
+}
+
+}  // namespace
+}  // namespace tessera::store

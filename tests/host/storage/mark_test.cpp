@@ -1,0 +1,328 @@
+// Marks that are copied or moved, founders that ask their group, and the operator's way out.
+#include "tessera/host/storage/mark.h"
+
+#include "host/storage/rig.h"
+
+namespace tessera::storage {
+namespace {
+
+bool mentions(const std::string& text, std::string_view part) {
+  return text.find(part) != std::string::npos;
+}
+
+// A replica with three entries and a checkpoint file, stopped.
+struct Used : Rig {
+  explicit Used(uint64_t seed = 1) : Rig(seed) {
+    disk.record_births();
+    start();
+    records = commit(1, 3);
+    stop();
+    disk.restore("/data/state", {{"table", Bytes{1}}});
+  }
+
+  void copy_marks_onto_themselves() { disk.restore("/marks", disk.copy("/marks")); }
+
+  DirectoryOptions moving_options() {
+    DirectoryOptions moving = options();
+    moving.move_mark_from = std::exchange(moving.marks_folder, "/machine/marks");
+    return moving;
+  }
+
+  void expect_whole() {
+    EXPECT_EQ(start(), "");
+    EXPECT_EQ(directory->incarnation(), Incarnation::kFounder);
+    EXPECT_EQ(recovered, records);
+    EXPECT_TRUE(disk.exists("/data/state/table"));
+    stop();
+  }
+
+  Records records;
+};
+
+// An entry that reads "voter N" gives incarnation N the vote.
+const VoterReaders kReaders{
+    [](const Path& /*state*/) { return std::nullopt; },
+    [](RecordKind /*kind*/, Index index, ByteView record) -> std::optional<Voter> {
+      const std::string text(text_of(record));
+      if (!text.starts_with("voter ")) return std::nullopt;
+      return Voter{index, Incarnation{std::stoull(text.substr(6))}};
+    }};
+
+Index vouch(Disk& disk, const DirectoryOptions& options) { return vouch(disk, options, kReaders); }
+
+// Cuts the power after that many operations. True if the step ended before that.
+bool survives(Rig& rig, uint64_t operations, const std::function<void()>& step) {
+  rig.disk.fail_after(operations);
+  bool ended = true;
+  try {
+    step();
+  } catch (const DiskError&) {
+    ended = false;
+  }
+  rig.power_cut();
+  return ended;
+}
+
+TEST(Marks, ACopyIsNotTrusted) {
+  Used rig;
+  rig.expect_whole();
+  rig.copy_marks_onto_themselves();
+  EXPECT_TRUE(mentions(rig.start(), "is a copy"));
+  EXPECT_EQ(rig.start(), "");
+}
+
+TEST(Marks, MovingDoesNotLaunderACopy) {
+  Used rig;
+  rig.copy_marks_onto_themselves();
+  EXPECT_TRUE(mentions(DataDirectory(rig.disk, rig.moving_options()).rejoin_reason(), "is a copy"));
+}
+
+TEST(Marks, AMoveSurvivesAPowerCutAtEachStep) {
+  bool ended = false;
+  for (uint64_t operations = 0; !ended; ++operations) {
+    Used rig(operations);
+    const Checksum life = life_of({kOwner, Incarnation::kFounder});
+    const auto frame_in = [&](const Path& folder) {
+      const auto mark = Mark::open(rig.disk, mark_file(folder, kOwner), life);
+      return mark ? mark->end().frame : 0;
+    };
+    const FrameNumber before = frame_in("/marks");
+    ASSERT_GT(before, 0);
+    ended = survives(rig, operations, [&] { DataDirectory(rig.disk, rig.moving_options()); });
+    EXPECT_EQ(DataDirectory(rig.disk, rig.moving_options()).rejoin_reason(), "");
+    EXPECT_EQ(frame_in("/machine/marks"), before);
+    EXPECT_TRUE(!ended || rig.disk.list("/marks").empty());
+  }
+}
+
+TEST(Marks, AMovedOneOutranksTheOldOneWhenThatIsRestored) {
+  Used rig;
+  const FakeDisk::Image data = rig.disk.copy("/data");
+  const FakeDisk::Image marks = rig.disk.copy("/marks");
+  Records seen;
+  {
+    DataDirectory directory(rig.disk, rig.moving_options());
+    rig.log = std::make_unique<SteppedLog>(directory.open_log(collect_into(seen)).parts);
+    rig.commit(4, 4);
+    rig.stop();
+  }
+  rig.disk.restore("/data", data);
+  rig.disk.restore("/marks", marks);
+  DataDirectory directory(rig.disk, rig.moving_options());
+  EXPECT_TRUE(mentions(directory.open_log(collect_into(seen)).problem, "its mark is at"));
+}
+
+// Its mark is synced with a copy of the fourth entry, which its log has yet to sync.
+struct MarkAhead : Rig {
+  MarkAhead() : Rig(1, 512) {
+    log_bytes = 256 * kKiB;
+    start();
+    records = commit(1, 3);
+    before = disk.copy("/data");
+    append(*log, records.emplace_back(entry(4)));
+    log->write();
+    EXPECT_EQ(log->mark(), std::nullopt);
+  }
+
+  Records records;
+  FakeDisk::Image before;
+};
+
+TEST(Marks, ACarriedRecordIsReportedOnlyOnceTheLogHasItToo) {
+  MarkAhead rig;
+  EXPECT_GT(rig.log->usage().unsynced_bytes, 0);
+  rig.log->sync();
+  EXPECT_FALSE(rig.log->mark_is_due());
+  EXPECT_EQ(rig.log->mark(), 4);
+}
+
+TEST(Marks, ACarriedRecordMovesWithTheMarkAndGoesBackIntoTheLog) {
+  MarkAhead rig;
+  rig.stop();
+  rig.disk.restore("/data", rig.before);
+  DirectoryOptions moving = rig.options();
+  moving.move_mark_from = std::exchange(moving.marks_folder, "/machine/marks");
+  Records seen;
+  ASSERT_TRUE(DataDirectory(rig.disk, moving).open_log(collect_into(seen)).parts);
+  EXPECT_EQ(seen, rig.records);
+  rig.power_cut();
+  seen.clear();
+  inspect_log(rig.disk, "/data", std::nullopt, collect_into(seen));
+  EXPECT_EQ(seen, rig.records);
+}
+
+TEST(Marks, ACopyThatLacksMoreThanTheCarriedRecordRejoins) {
+  MarkAhead rig;
+  rig.settle();
+  rig.commit(5, 5);
+  rig.stop();
+  rig.disk.restore("/data", rig.before);
+  EXPECT_TRUE(mentions(rig.start(), "its mark is at write 5"));
+}
+
+TEST(Divergence, OutlastsAPowerCutAndKeepsTheFilesUntilAVouch) {
+  Used rig;
+  EXPECT_TRUE(may_resume(rig.disk, "/data"));
+  DataDirectory(rig.disk, rig.options()).record_divergence("two entries at 3");
+  rig.power_cut();
+  EXPECT_FALSE(may_resume(rig.disk, "/data"));
+  {
+    DataDirectory directory(rig.disk, rig.options());
+    EXPECT_EQ(directory.divergence(), "two entries at 3");
+    EXPECT_THROW(directory.rejoin("a damaged checkpoint"), Refusal);
+  }
+  rig.disk.remove("/marks");
+  const FakeDisk::Image files = rig.disk.copy("/data");
+  EXPECT_THROW(DataDirectory(rig.disk, rig.options()), Refusal);
+  EXPECT_EQ(rig.disk.copy("/data"), files);
+
+  vouch(rig.disk, rig.options());
+  rig.power_cut();
+  EXPECT_EQ(DataDirectory(rig.disk, rig.options()).divergence(), std::nullopt);
+  rig.expect_whole();
+}
+
+TEST(Divergence, CountsEvenIfItsRecordIsDamaged) {
+  Used rig;
+  rig.disk.create("/data/diverged");
+  EXPECT_NE(DataDirectory(rig.disk, rig.options()).divergence(), std::nullopt);
+}
+
+TEST(Founders, AskTheGroupBeforeTheirFirstStartOnly) {
+  Rig rig;
+  int asked = 0;
+  DirectoryOptions options = rig.options();
+  options.find_history = [&]() -> std::string {
+    if (++asked == 1) throw std::runtime_error("stopped");
+    return {};
+  };
+  EXPECT_THROW(DataDirectory(rig.disk, options), std::runtime_error);
+  for (int start = 0; start < 2; ++start) {
+    EXPECT_EQ(DataDirectory(rig.disk, options).incarnation(), Incarnation::kFounder);
+  }
+  EXPECT_EQ(asked, 2);
+}
+
+TEST(Founders, RejoinAGroupWithAHistory) {
+  Rig rig;
+  DirectoryOptions options = rig.options();
+  options.find_history = [] { return "it has sold"; };
+  EXPECT_GT(DataDirectory(rig.disk, options).incarnation(), Incarnation::kFounder);
+  EXPECT_THROW(vouch(rig.disk, options), Refusal);
+}
+
+TEST(Vouch, AcceptsACopyBeforeItsFirstStart) {
+  Used rig;
+  rig.copy_marks_onto_themselves();
+  EXPECT_EQ(vouch(rig.disk, rig.options()), Index{3});
+  rig.expect_whole();
+}
+
+TEST(Vouch, BringsBackWhatWasSetAsideWhereverThePowerIsCut) {
+  bool rejoined = false;
+  for (uint64_t in_rejoin = 0; !rejoined; ++in_rejoin) {
+    bool vouched = false;
+    for (uint64_t in_vouch = 0; !vouched; ++in_vouch) {
+      Used rig(in_rejoin * 100 + in_vouch);
+      rig.disk.remove("/marks");
+      rig.disk.sync_folder("/");
+      rejoined = survives(rig, in_rejoin, [&] { DataDirectory(rig.disk, rig.options()); });
+      rig.start();
+      rig.stop();
+      ASSERT_FALSE(rig.disk.exists("/data/state"));
+      vouched = survives(rig, in_vouch, [&] { vouch(rig.disk, rig.options()); });
+      if (!vouched) vouch(rig.disk, rig.options());
+      rig.expect_whole();
+    }
+  }
+}
+
+// Has set its files aside, and has fetched more entries than they hold.
+struct Rejoining : Used {
+  Rejoining() : Used(true) {
+    disk.remove("/marks");
+    start();
+    newer = commit(1, 4);
+  }
+
+  void name_voter(uint64_t index, Incarnation voter) {
+    const std::string text = "voter " + std::to_string(static_cast<uint64_t>(voter));
+    newer.push_back({RecordKind::kEntry, Index{index}, text});
+    append(*log, newer.back());
+    settle();
+  }
+
+  Index stop_and_vouch() {
+    stop();
+    return vouch(disk, options());
+  }
+
+  Records newer;
+};
+
+TEST(Vouch, BringsBackWhatWasSetAsideThoughEntriesWereFetchedSince) {
+  Rejoining rig;
+  EXPECT_EQ(rig.stop_and_vouch(), Index{3});
+  rig.expect_whole();
+}
+
+TEST(Vouch, BringsBackTheVoterAfterASecondRejoin) {
+  Rejoining rig;
+  rig.stop();
+  rig.disk.remove("/marks");
+  rig.start();
+  EXPECT_EQ(rig.stop_and_vouch(), Index{3});
+  rig.expect_whole();
+  EXPECT_EQ(rig.stop_and_vouch(), Index{3});
+  rig.expect_whole();
+}
+
+TEST(Vouch, KeepsALifeThatTheGroupHasAdmitted) {
+  Rejoining rig;
+  rig.name_voter(5, Incarnation::kNone);
+  rig.name_voter(6, rig.directory->incarnation());
+  EXPECT_EQ(rig.stop_and_vouch(), Index{6});
+  EXPECT_EQ(rig.start(), "");
+  EXPECT_EQ(rig.recovered, rig.newer);
+}
+
+TEST(Vouch, KeepsOneThatOnlyItsCheckpointNames) {
+  Rejoining rig;
+  const Voter admitted{Index{2}, rig.directory->incarnation()};
+  rig.stop();
+  VoterReaders readers = kReaders;
+  readers.checkpoint = [&](const Path& state) {
+    return state == "/data/state" ? admitted : Voter{};
+  };
+  EXPECT_EQ(vouch(rig.disk, rig.options(), readers), Index{4});
+  EXPECT_EQ(rig.start(), "");
+  EXPECT_EQ(rig.recovered, rig.newer);
+}
+
+TEST(Vouch, RefusesFilesThatTheGroupHasGivenUp) {
+  Rejoining rig;
+  rig.name_voter(5, Incarnation::kNone);
+  EXPECT_THROW(rig.stop_and_vouch(), Refusal);
+  EXPECT_EQ(rig.start(), "");
+  EXPECT_EQ(rig.recovered, rig.newer);
+  rig.commit(5, 5);  // A later leader overwrites that change.
+  EXPECT_EQ(rig.stop_and_vouch(), Index{3});
+}
+
+TEST(Vouch, RefusesARunningAnEmptyOrAnotherReplica) {
+  Used rig;
+  DirectoryOptions another = rig.options();
+  ++another.owner.replica;
+  EXPECT_THROW(vouch(rig.disk, another), Refusal);
+  rig.start();
+  EXPECT_THROW(vouch(rig.disk, rig.options()), Refusal);
+  rig.stop();
+  rig.disk.remove("/data");
+  EXPECT_THROW(vouch(rig.disk, rig.options()), Refusal);
+  rig.start();
+  rig.stop();
+  EXPECT_THROW(vouch(rig.disk, rig.options()), Refusal);
+}
+
+}  // namespace
+}  // namespace tessera::storage

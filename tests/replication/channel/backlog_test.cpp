@@ -1,0 +1,60 @@
+#include "tessera/replication/channel/backlog.h"
+
+#include <gtest/gtest.h>
+
+namespace tessera::channel {
+namespace {
+
+class BacklogTest : public testing::Test {
+ protected:
+  void push(uint64_t scope, bool urgent, Instant deadline = kNever) {
+    const auto done = [this, scope](const Completion& end) {
+      ended.emplace_back(scope, end.ending);
+    };
+    backlog.push({{.scope = scope, .urgent = urgent, .deadline = deadline, .done = done}}, now);
+  }
+
+  Backlog backlog;
+  Instant now{1s};
+  std::vector<std::pair<uint64_t, Ending>> ended;
+};
+
+TEST_F(BacklogTest, ShedsHoldsButNotPurchasesPastCapacity) {
+  push(1, false);
+  push(2, true);
+  now += 50ms;
+  push(3, false);
+  backlog.shed(60ms, now += 10ms);
+  EXPECT_EQ(ended, (decltype(ended){{1, Ending::kShed}}));
+  EXPECT_EQ(backlog.pop(now).scope, 2);
+  EXPECT_EQ(backlog.pop(now).scope, 3);
+}
+
+TEST_F(BacklogTest, KeepsTheQueueShortUntilAnOverloadHasPassed) {
+  push(1, false);
+  backlog.shed(60ms, now += 60ms);
+  push(2, false);
+  backlog.shed(60ms, now += 40ms);
+  now += 1s;
+  push(3, false);
+  backlog.shed(60ms, now += 40ms);
+  EXPECT_EQ(ended, (decltype(ended){{1, Ending::kShed}, {2, Ending::kShed}}));
+}
+
+TEST_F(BacklogTest, ShedsNothingUnlessTheGroupSaysSo) {
+  push(1, false);
+  backlog.shed(std::nullopt, now += 5s);
+  EXPECT_TRUE(ended.empty());
+  EXPECT_EQ(backlog.next_shed(std::nullopt, now), kNever);
+}
+
+TEST_F(BacklogTest, EndsOnlyTheCallsThatAreDue) {
+  push(1, false, now + 5ms);
+  push(2, false, now + 1ms);
+  EXPECT_EQ(backlog.end_due(now + 2ms, Ending::kTimedOut), now + 5ms);
+  EXPECT_EQ(ended, (decltype(ended){{2, Ending::kTimedOut}}));
+  EXPECT_EQ(backlog.size(), 1);
+}
+
+}  // namespace
+}  // namespace tessera::channel

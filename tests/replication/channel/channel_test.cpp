@@ -1,0 +1,79 @@
+#include "tessera/replication/channel/channel.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+#include "sim/harness/names.h"
+#include "tessera/base/codec.h"
+#include "tessera/replication/wire/client_messages.h"
+
+namespace tessera::channel {
+namespace {
+
+class OneWrite : public testing::Test, Network {
+ protected:
+  OneWrite() {
+    Bytes incompressible(10'000);
+    std::ranges::generate(incompressible, std::minstd_rand());
+    channel_.submit({.kind = RequestKind::kWrite,
+                     .payload = std::move(incompressible),
+                     .done = [this](const Completion& end) { ending = end.ending; }},
+                    now_);
+    channel_.poll(now_);
+  }
+
+  void hear(const wire::ClientNews& news, ByteView bytes = {}) {
+    Bytes message = encode(wire::ToClient{.feedback = feedback, .news = news});
+    append(message, bytes);
+    channel_.on_datagram({.key = KeyKind::kSaleReply, .message = message}, now_);
+    channel_.poll(now_);
+  }
+  void answer(uint64_t sequence) {
+    const Bytes parcel = encode(wire::ParcelAnswer{});
+    hear(wire::ParcelPiece{.sequence = sequence, .total = static_cast<uint32_t>(parcel.size())},
+         parcel);
+  }
+
+  // A replica says every millisecond that it lacks the body. Returns the bytes sent meanwhile.
+  size_t miss_for(Duration length) {
+    sent_bytes_ = 0;
+    for (const Instant end = now_ + length; now_ < end; now_ += 1ms) {
+      hear(wire::BodyMissing{1, {wire::kEverything}});
+    }
+    return sent_bytes_;
+  }
+
+  wire::Feedback feedback;
+  std::optional<Ending> ending;
+
+ private:
+  void send(std::span<const Address>, KeyKind, ByteView, ByteView tail) override {
+    sent_bytes_ += tail.size();
+  }
+
+  size_t sent_bytes_ = 0;
+  Instant now_{1h};
+  sim::ClusterFile file_{std::vector<Address>(5, {1, 1})};
+  Channel channel_{{}, {}, 5, file_, *this};
+};
+
+TEST_F(OneWrite, IsAnsweredThroughTheBodyThatItWasPackedIntoAgain) {
+  hear(wire::BodyGone{1});
+  answer(2);
+  EXPECT_EQ(ending, Ending::kAnswered);
+}
+
+TEST_F(OneWrite, IsSentAgainOnlyWithCredit) {
+  feedback.live = true;
+  EXPECT_GT(miss_for(500ms), 4 * kMiB);
+  feedback.live = false;
+  EXPECT_LT(miss_for(100ms), kMiB);
+  EXPECT_EQ(miss_for(2s), 0);
+  feedback.reserve_bytes = 1;
+  EXPECT_GT(miss_for(1ms), 0);
+}
+
+}  // namespace
+}  // namespace tessera::channel

@@ -1,0 +1,125 @@
+#include "replication/protocol/bench_top.h"
+
+namespace tessera {
+namespace {
+
+class Consensus : public BenchTop {
+ protected:
+  void receive(uint64_t term, wire::Append append) {
+    node.observe_term(Term{term});
+    hear(1, {.leader = 1});
+    ASSERT_TRUE(node.on_append(header(1, term), std::move(append)));
+    node.follower()->append_ready(UINT64_MAX);
+  }
+  // It has heard its peers since it started, as it must before it promises anything.
+  Consensus() { hear_everyone(); }
+
+  void sync() { node.on_synced(writes); }
+  void acknowledge(std::initializer_list<ReplicaId> by, uint64_t index) {
+    for (const ReplicaId id : by) hear(id, {.matched = Index{index}});
+    node.advance_commit();
+  }
+
+  consensus::Node node{{context, roster, post, log, [](const auto&) {}}, {}};
+};
+
+TEST_F(Consensus, AcknowledgesOnlyWhatIsPresentAndSynced) {
+  const MadeBody body = make_body(1);
+  receive(1, {.entries = {{Term{1}, 0, 1, {body.ref}}, {Term{1}}}});
+  sync();
+  EXPECT_EQ(node.acknowledged(), Index{0});
+  deliver(body);
+  node.follower()->append_ready(UINT64_MAX);
+  EXPECT_EQ(node.acknowledged(), Index{0});
+  sync();
+  EXPECT_EQ(node.acknowledged(), Index{2});
+}
+
+TEST_F(Consensus, ASyncOfOverwrittenEntriesProvesNothing) {
+  receive(1, {.entries = {{Term{1}}, {Term{1}}}});
+  node.observe_term(Term{2});
+  const WriteId before_overwrite = writes;
+  receive(2, {.entries = {{Term{2}}}});
+  log.on_synced(before_overwrite);
+  EXPECT_EQ(node.acknowledged(), Index{0});
+  EXPECT_EQ(log.last(), Index{1});
+}
+
+TEST_F(Consensus, CountsACommitOnlyForAnEntryOfTheCurrentTerm) {
+  receive(3, {.entries = {{Term{2}}, {Term{3}}}});
+  acknowledge({1, 2, 3}, 1);
+  EXPECT_EQ(context.commit, Index{0});
+  acknowledge({1, 2}, 2);
+  EXPECT_EQ(context.commit, Index{0});
+  acknowledge({3}, 2);
+  EXPECT_EQ(context.commit, Index{2});
+}
+
+TEST_F(Consensus, VotesOnceATermAndOnlyAfterTheSync) {
+  node.on_vote_ask(header(1, 0), {.trial = true, .voter = Incarnation::kFounder});
+  ASSERT_EQ(take_sent<wire::Vote>().size(), 1);
+  node.observe_term(Term{1});
+  node.on_vote_ask(header(1, 1), {.voter = Incarnation::kFounder});
+  node.on_vote_ask(header(2, 1), {.voter = Incarnation::kFounder});
+  node.poll();
+  EXPECT_TRUE(take_sent<wire::Vote>().empty());
+  sync();
+  node.poll();
+  const auto votes = take_sent<wire::Vote>();
+  ASSERT_EQ(votes.size(), 1);
+  EXPECT_EQ(votes[0].first, 1);
+}
+
+TEST_F(Consensus, AsksForVotesOnceItsEntriesAreSyncedButBeforeItsVoteIs) {
+  receive(1, {.entries = {{Term{1}}}});
+  const WriteId entry = writes;
+  node.on_take_over(header(1, 1));
+  node.poll();
+  ASSERT_EQ(node.role(), Role::kCandidate);
+  EXPECT_TRUE(take_sent<wire::VoteAsk>().empty());
+  node.on_synced(entry);
+  node.poll();
+  ASSERT_FALSE(log.vote_synced());
+  EXPECT_EQ(take_sent<wire::VoteAsk>().size(), 4);
+}
+
+TEST_F(Consensus, LeadsOnlyOnceItsOwnVoteIsSynced) {
+  node.on_take_over(header(1, 0));
+  node.poll();
+  for (const ReplicaId voter : {1, 2, 3, 4}) node.on_vote(header(voter, 1), {false, Term{1}});
+  node.poll();
+  EXPECT_EQ(node.role(), Role::kCandidate);
+  sync();
+  EXPECT_EQ(node.role(), Role::kLeader);
+}
+
+TEST_F(Consensus, ANewIncarnationDoesNotVoteForItsPredecessor) {
+  context.incarnation = Incarnation{77};
+  node.on_vote_ask(header(1, 0), {.trial = true, .voter = Incarnation::kFounder});
+  EXPECT_TRUE(take_sent<wire::Vote>().empty());
+}
+
+TEST_F(Consensus, NoticesThatItsDiskLostAnAcknowledgement) {
+  node.observe_term(Term{1});
+  EXPECT_FALSE(node.on_append(header(1, 1),
+                              {.incarnation = Incarnation::kFounder, .acknowledged = Index{4}}));
+}
+
+TEST_F(Consensus, ACopyOfAStatusIsNoSignOfLife) {
+  hear(1);
+  context.now += 1s;
+  EXPECT_FALSE(roster.hear(header(1, 0), {}, roster[1].status));
+  EXPECT_FALSE(roster.alive(1));
+}
+
+TEST_F(Consensus, OneWrongClockDoesNotMoveLogTime) {
+  context.now += 2s;
+  hear(0, {.clock = 3'601'000});
+  hear(1, {.clock = 1'000});
+  EXPECT_EQ(roster.median_clock(), std::nullopt);
+  hear(2, {.clock = 1'002});
+  EXPECT_EQ(roster.median_clock(), 1'002);
+}
+
+}  // namespace
+}  // namespace tessera

@@ -1,0 +1,74 @@
+// A whole replica, fed single datagrams.
+#include "tessera/replication/replica/replica.h"
+
+#include <gtest/gtest.h>
+
+#include "tessera/base/codec.h"
+#include "tessera/replication/wire/peer_messages.h"
+
+namespace tessera {
+namespace {
+
+// Replica 0 of five, on ports that do nothing.
+class LoneReplica : public testing::Test, Network, Directory, Log, Machine, Snapshots, Observer {
+ protected:
+  // Past the time for which it listens for its peers.
+  LoneReplica() { replica.set_time(Instant(1h + 1s), 0); }
+
+  void receive(ReplicaId from, ReplicaSet to, uint64_t term, const wire::PeerMessage& message) {
+    const wire::PeerHeader header{from, Incarnation::kFounder, {}, Term{term}, to};
+    replica.on_datagram({.key = KeyKind::kReplica, .message = encode(header, message)});
+    replica.poll();
+    replica.on_synced(writes);
+    replica.poll();
+  }
+
+  WriteId writes = 0;
+  bool told_to_rejoin = false;
+  replica::Replica replica{{0, Incarnation::kFounder},
+                           {},
+                           {*this, *this, *this, *this, *this, *this},
+                           replica::Recovery({.membership = founding_membership(5)}),
+                           Instant(1h)};
+
+ private:
+  void send(std::span<const Address>, KeyKind, ByteView, ByteView) override {}
+  WriteId append(RecordKind, Index, std::span<const ByteView>) override { return ++writes; }
+  std::string name_of(ReplicaId) override { return {}; }
+  Address resolve(const std::string&) override { return {}; }
+  void diverged(std::string_view) override {}
+  void trim(Index) override {}
+  Index wipe() override { return {}; }
+  [[nodiscard]] LogUsage usage() const override { return {}; }
+  void submit(std::unique_ptr<Job>) override {}
+  void checkpoint(Bytes, std::function<void()>) override {}
+  void open(uint64_t, std::function<void(Snapshot)>) override {}
+  void read(uint64_t, std::string, uint64_t, uint32_t, std::function<void(Bytes)>) override {}
+  void close(uint64_t) override {}
+  void discard_staged() override {}
+  void stage(std::string, uint64_t, Bytes, std::function<void()>) override {}
+  void install(Snapshot, std::function<void(bool)>) override {}
+  void role_changed(Role, Term, std::string_view) override {}
+  void note(std::string_view) override {}
+  void must_rejoin(std::string_view) override { told_to_rejoin = true; }
+};
+
+TEST_F(LoneReplica, DoesNotCountVotesThatWereGivenToARival) {
+  receive(1, only(0), 1, wire::TakeOver{});
+  ASSERT_EQ(replica.report().role, Role::kCandidate);
+  for (const ReplicaId voter : {2, 3}) receive(voter, only(4), 2, wire::Vote{false, Term{2}});
+  EXPECT_FALSE(replica.leads());
+  for (const ReplicaId voter : {2, 3}) receive(voter, only(0), 2, wire::Vote{false, Term{2}});
+  EXPECT_TRUE(replica.leads());
+}
+
+TEST_F(LoneReplica, DoesNotTakeAnothersAcknowledgementsForItsOwn) {
+  const wire::Append heartbeat{.incarnation = Incarnation::kFounder, .acknowledged = Index{4}};
+  receive(1, only(2), 1, heartbeat);
+  EXPECT_FALSE(told_to_rejoin);
+  receive(1, only(0), 1, heartbeat);
+  EXPECT_TRUE(told_to_rejoin);
+}
+
+}  // namespace
+}  // namespace tessera

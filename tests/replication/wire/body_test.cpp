@@ -1,0 +1,65 @@
+#include "tessera/replication/wire/body.h"
+
+#include <gtest/gtest.h>
+
+#include "tessera/replication/wire/grant.h"
+
+namespace tessera::wire {
+namespace {
+
+constexpr Uid kClient{1, 2};
+
+TEST(Body, KeepsOnlyPurchasePayloadsInTheCore) {
+  BodyBuilder builder(kClient);
+  builder.add(RequestKind::kWrite, 7, {kClient, 1}, bytes_of("hold"), bytes_of("spare"));
+  builder.add(RequestKind::kKeptPayload, 8, {{3, 4}, 0}, bytes_of("buy"), bytes_of("kept"));
+  const BuiltBody body = builder.finish();
+  EXPECT_EQ(text_of(ByteView(body.bytes).subspan(body.core_size)), "spare");
+
+  CoreReader reader(ByteView(body.bytes).first(body.core_size), false);
+  Request request;
+  ASSERT_TRUE(reader.next(request));
+  EXPECT_EQ(request.id, (RequestId{kClient, 1}));
+  EXPECT_EQ(request.payload_digest, digest_of(bytes_of("spare")));
+  EXPECT_EQ(request.payload_checksum, checksum_of(bytes_of("spare")));
+  EXPECT_TRUE(request.payload.empty());
+  ASSERT_TRUE(reader.next(request));
+  EXPECT_EQ(request.id, (RequestId{{3, 4}, 0}));
+  EXPECT_EQ(text_of(request.payload), "kept");
+  EXPECT_FALSE(reader.next(request));
+}
+
+TEST(Body, CompressesAnExtraThatShrinks) {
+  const Bytes payload(kMaxPayloadBytes, 'a');
+  BodyBuilder builder(kClient);
+  builder.add(RequestKind::kWrite, 7, {kClient, 1}, {}, payload);
+  const BuiltBody body = builder.finish();
+  EXPECT_LT(body.bytes.size(), 200);
+  const CoreReader reader(ByteView(body.bytes).first(body.core_size), false);
+  EXPECT_EQ(unpack_extra(reader.header(), ByteView(body.bytes).subspan(body.core_size)), payload);
+}
+
+// XXH3 multiplies the second word of a short input by the first, less its secret.
+TEST(Body, ClientsCannotGiveTwoCoresOneDigest) {
+  const auto build = [](uint64_t low) {
+    BodyBuilder builder({0xbe4ba423396cfeb8, low});
+    builder.add(RequestKind::kRead, 7, {}, bytes_of("a command of some length"), {});
+    return builder.finish();
+  };
+  ASSERT_EQ(checksum_of(build(1).bytes), checksum_of(build(2).bytes));
+  EXPECT_NE(build(1).digest, build(2).digest);
+}
+
+TEST(Keepers, AreAMajorityDrawnByTheShares) {
+  const Shares shares{255, 204, 0, 204, 102};
+  std::array<int, 5> kept{};
+  for (uint64_t sequence = 1; sequence <= 2550; ++sequence) {
+    const ReplicaSet keepers = draw_keepers({kClient, sequence}, shares, 5);
+    ASSERT_EQ(std::popcount(keepers), 3);
+    for (ReplicaId id = 0; id < 5; ++id) kept[id] += contains(keepers, id) ? 1 : 0;
+  }
+  for (ReplicaId id = 0; id < 5; ++id) EXPECT_NEAR(kept[id], 10 * shares[id], shares[id] / 4.0);
+}
+
+}  // namespace
+}  // namespace tessera::wire

@@ -1,0 +1,86 @@
+// Paths that carry less than their routes say, which is 9000.
+#include <fmt/format.h>
+
+#include "system/hosts/site.h"
+
+namespace tessera::hosts {
+namespace {
+
+class NarrowPaths : public Site {
+ protected:
+  NarrowPaths() {
+    setup.settings.max_datagram_bytes = kMaxDatagramBytes;
+    traffic.changes = {"network.max_datagram_bytes=65507",
+                       "traffic.payload_bytes=[[1000, 0.9], [12000, 0.1]]"};
+  }
+
+  // Before fragments are joined, and with no ICMP.
+  void drop_large_packets_into(const std::string& host, int mtu) {
+    on(host, fmt::format("nft 'table ip hole {{ chain in {{ type filter hook prerouting priority "
+                         "-500; ip length > {} drop; }}; }}'",
+                         mtu));
+  }
+
+  // A new client each time, so each meets the path afresh.
+  void expect_large_requests_and_answers() {
+    const Instant began = net::now();
+    buy_the_seats();
+    expect_the_seats_sold();
+    print_figure("a purchase of 16 KB, read back and repeated", net::now() - began);
+  }
+};
+
+TEST_F(NarrowPaths, IntoTheReplicas) {
+  for (const ReplicaId id : all) drop_large_packets_into(machine(id), 1500);
+  start();
+  expect_large_requests_and_answers();
+  EXPECT_EQ(status(a).datagram_bytes, 1472);
+  EXPECT_EQ(run_on(kWeb, {"status"}).code, 0);
+  expect_a_flawless_load();
+}
+
+TEST_F(NarrowPaths, OnlyOnTheWayBackAndBelowTheSmallestDatagram) {
+  drop_large_packets_into(kWeb, 1000);
+  start();
+  expect_large_requests_and_answers();
+  EXPECT_EQ(run_on(kWeb, {"backup", scratch / "backup"}).code, 0);
+  EXPECT_EQ(status(a).datagram_bytes, 8972);
+  expect_a_flawless_load();
+}
+
+TEST_F(NarrowPaths, ThroughARouterThatSendsIcmpToHostsThatDropFragments) {
+  plug_in("router", "10.9.0.200");
+  on("router",
+     "cd /proc/sys/net/ipv4; echo 1 > ip_forward;"
+     "echo 0 | tee conf/all/send_redirects conf/eth/send_redirects;"
+     "ip route change 10.9.0.0/24 dev eth mtu lock 1400");
+  const std::string no_fragments =
+      "nft 'table ip hole { chain in { type filter hook prerouting "
+      "priority -500; ip frag-off & 0x3fff != 0 drop; }; }';";
+  on(kWeb, no_fragments + "ip route add 10.9.0.0/29 via 10.9.0.200");
+  for (const ReplicaId id : all) {
+    on(machine(id), no_fragments + "ip route add 10.9.0.100 via 10.9.0.200");
+  }
+  start();
+  expect_large_requests_and_answers();
+  expect_a_flawless_load();
+}
+
+TEST_F(NarrowPaths, ThatNarrowUnderLoadCarryEntriesFromBeforeAndWidenAgain) {
+  traffic.changes.emplace_back("clients=100");  // Entries then name many bodies each.
+  setup.settings.entry_gap = 20ms;
+  start();
+  inject({e}, admin::kIsolated);
+  wait(500ms);
+  for (const ReplicaId id : all) drop_large_packets_into(machine(id), 1300);
+  until("smaller datagrams", [&] { return status(a).datagram_bytes == 1252; });
+  heal({e});
+  await_ready(all);
+  EXPECT_GT(status(a).host.datagrams_sliced, 0);
+  expect_large_requests_and_answers();
+  for (const ReplicaId id : all) on(machine(id), "nft flush ruleset");
+  until("larger datagrams", [&] { return status(a).datagram_bytes == 8972; });
+}
+
+}  // namespace
+}  // namespace tessera::hosts

@@ -1,0 +1,201 @@
+// What operators change while an event sells. The checker's random histories cover the rest.
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "tessera/tickets/api/addition.h"
+#include "tickets/inventory/rig.h"
+
+namespace tessera::inventory {
+namespace {
+
+using namespace api;
+
+struct Corrections : testing::Test, Rig {
+  Manifest manifest() {
+    return unpack(get<PackedManifest>(ReadManifest{}).bytes).value_or(Manifest{});
+  }
+  SeatRuns best(uint16_t count, std::string channel = {}, std::optional<uint16_t> section = {}) {
+    return get<Held>(HoldBest{.count = count, .section = section, .channel = std::move(channel)})
+        .places.seats;
+  }
+};
+
+TEST_F(Corrections, LiveHoldsKeepTheirPricesDeadlinesAndCaps) {
+  create(one_row(10));
+  const Held bought = hold(1, {0, 1});
+  const Held waiting = hold(2, {1, 1});
+  EXPECT_EQ(get<Amended>(Amend{.hold_ms = 100, .prices = {{0, 250}}}).revision, 1);
+  const Held later = hold(3, {2, 1});
+  EXPECT_EQ(later, (Held{later.hold, later.places, 250, 100, 1}));
+  wait(100);
+  EXPECT_EQ(status(ReadHold{later.hold}), Status::kExpired);
+  restart();
+  const Purchased order = buy(bought);
+  EXPECT_EQ(order.total, 100);
+  EXPECT_EQ(get<Refunded>(Refund{order.order}).amount, 100);
+  EXPECT_EQ(get<Extended>(Extend{waiting.hold, 9999}).expires_in_ms, 1900);
+  EXPECT_EQ(get<PackedManifest>(ReadManifest{}).past_prices, PastPrices{{100}});
+  EXPECT_EQ(manifest().tiers[0].price, 250);
+  EXPECT_EQ(status(CreateEvent{pack(one_row(10))}), Status::kOk);
+}
+
+TEST_F(Corrections, AddedSeatsJoinTheirSectionAndMoveNoOthers) {
+  const Manifest first = grid_manifest(2, 1, 2, 5, 100);
+  create(first);
+  const OrderId order = buy(hold(1, {0, 3})).order;
+  Manifest wanted = grid_manifest(2, 2, 2, 8, kPriceAsItIs);
+  wanted.sections.pop_back();
+  const Difference found = difference(SeatIndex(first), wanted);
+  EXPECT_EQ(std::tuple(found.seats_present, found.seats_absent, found.seats_differing),
+            std::tuple(2, 2, 0));
+  EXPECT_EQ(get<Amended>(AddSeats{pack(wanted)}), (Amended{1, 2, 3}));
+  EXPECT_EQ(get<Amended>(AddSeats{pack(wanted)}), (Amended{1, 0, 0}));
+  restart();
+  EXPECT_EQ(SeatIndex(manifest()).find({"S1", "2", "1"}), 4);
+  EXPECT_EQ(best(2, "", 0), (SeatRuns{{4, 2}}));
+  EXPECT_EQ(get<api::Order>(ReadOrder{order}).places.seats, (SeatRuns{{0, 3}}));
+  EXPECT_EQ(total(), (Counts{9, 2, 3, 0}));
+
+  EXPECT_EQ(status(AddSeats{pack(grid_manifest(1, 1000, 250, 0, 100))}), Status::kMismatch);
+  Manifest misspelt = grid_manifest(1, 1, 1, 0, 100);
+  misspelt.sections[0].name = "s1";
+  EXPECT_EQ(status(AddSeats{pack(misspelt)}), Status::kMismatch);
+  misspelt.sections[0] = {"S1", {{"1", 0, {"01"}}}};
+  EXPECT_EQ(status(AddSeats{pack(misspelt)}), Status::kMismatch);
+  EXPECT_EQ(status(AddSeats{pack(grid_manifest(1, 1, 1, 7, 100))}), Status::kMismatch);
+  EXPECT_EQ(status(AddSeats{pack(grid_manifest(3, 1, 1, 0, 99))}), Status::kMismatch);
+}
+
+TEST_F(Corrections, AChannelHasItsOwnPlacesAndWindowUntilItIsOpened) {
+  Manifest venue = one_row(10, 0, 10);
+  venue.terms.opens_at = now() + 500;
+  venue.channels.push_back({"accessible", {{0, 2}}});
+  create(venue);
+  EXPECT_EQ(get<Covered>(SetAside{"presale", {}, {{0}}, {{0, 4}}, now()}), (Covered{12, 0}));
+  EXPECT_EQ(status(HoldBest{.count = 2}), Status::kNotOpen);
+  EXPECT_EQ(status(Archive{}), Status::kSaleOpen);
+  const Held early = get<Held>(HoldBest{.count = 2, .standing = {0, 3}, .channel = "presale"});
+  EXPECT_EQ(early.places.seats, (SeatRuns{{2, 2}}));
+  EXPECT_EQ(status(HoldStanding{1, {0, 2}, "presale"}), Status::kSoldOut);
+  wait(500);
+  restart();
+  EXPECT_EQ(status(HoldBest{.count = 1}), Status::kSoldOut);
+  EXPECT_EQ(status(HoldSeats{1, {{0, 1}}, {}, "presale"}), Status::kConflict);
+
+  EXPECT_EQ(get<Covered>(OpenChannel{"presale"}), (Covered{12, 5}));
+  EXPECT_EQ(status(HoldBest{.count = 1, .channel = "presale"}), Status::kUnknownChannel);
+  status(Release{early.hold});
+  EXPECT_EQ(total(), (Counts{18, 0, 0, 2}));
+  EXPECT_EQ(best(2), (SeatRuns{{2, 2}}));
+  EXPECT_EQ(best(2, "accessible"), (SeatRuns{{0, 2}}));
+}
+
+TEST_F(Corrections, ARowOffSaleStaysWithItsBuyersAndDoesNotComeBack) {
+  create(grid_manifest(1, 2, 4, 5));
+  const Held held = get<Held>(HoldSeats{1, {{0, 1}}, {0, 2}});
+  const OrderId order = buy(hold(2, {1, 2})).order;
+  EXPECT_EQ(get<Covered>(Block{{}, "leak", {{0, "1"}}, {0}}), (Covered{9, 5}));
+  EXPECT_EQ(total(), (Counts{4, 3, 2, 4}));
+  restart();
+  status(Refund{buy(held).order});
+  status(Refund{order, Places{{{1, 1}}}});
+  EXPECT_EQ(total(), (Counts{4, 0, 1, 8}));
+  EXPECT_EQ(status(Unblock{{}, {{0}}, {0}}), Status::kOk);
+  EXPECT_EQ(total(), (Counts{12, 0, 1, 0}));
+  EXPECT_EQ(status(Block{{}, "", {{0, "9"}}}), Status::kUnknownSeat);
+}
+
+TEST_F(Corrections, AnErasedPayloadIsGoneAndTheSaleStays) {
+  create(one_row(10));
+  const OrderId order = buy(hold(1, {0, 1}), "web-1", "Ada").order;
+  buy(hold(2, {1, 1}), "web-2", "Grace");
+  EXPECT_EQ(status(ErasePayload{order}), Status::kOk);
+  EXPECT_EQ(store().shreddings(), 1);
+  restart();
+  EXPECT_TRUE(inventory().has_erased());
+  const auto orders = get<OrderPage>(ExportOrders{.with_payloads = true}).orders;
+  EXPECT_TRUE(orders[0].payload.empty() && orders[0].payload_erased);
+  EXPECT_EQ(text_of(orders[1].payload), "Grace");
+  EXPECT_EQ(total().sold, 2);
+}
+
+TEST_F(Corrections, ANameIsFreeOnlyOnceItsEventIsRetired) {
+  const auto ask = [&](const Command& command) { return get<EventEntry>(command, kCatalogue); };
+  const EventId first = ask(ReserveEvent{"gala"}).event;
+  const EventId other = ask(ReserveEvent{"ball"}).event;
+  EXPECT_EQ(ask(AmendEntry{first, "premiere", 70}).expected_demand, 70);
+  restart();
+  EXPECT_EQ(ask(FindEvent{"gala"}), ask(FindEvent{"premiere"}));
+  EXPECT_EQ(status(AmendEntry{other, "gala"}, kCatalogue), Status::kNameTaken);
+  status(RetireEvent{first}, kCatalogue);
+  EXPECT_GT(ask(ReserveEvent{"gala"}).event, other);
+  EXPECT_EQ(ask(AmendEntry{other, "premiere"}).name, "premiere");
+  restart();
+  EXPECT_TRUE(ask(FindEvent{"gala"}).name_reused && ask(FindEvent{"premiere"}).name_reused);
+  EXPECT_FALSE(ask(FindEvent{"ball"}).name_reused);
+}
+
+TEST_F(Corrections, ChannelsAndRevisionsAreBounded) {
+  Manifest venue = one_row(100);
+  while (venue.tiers.size() < kMaxTiers)
+    venue.tiers.push_back({std::to_string(venue.tiers.size())});
+  create(venue);
+  for (SeatNumber seat = 0; seat <= kMaxChannels; ++seat) {
+    EXPECT_EQ(status(SetAside{std::to_string(seat), {{seat, 1}}}),
+              seat < kMaxChannels ? Status::kOk : Status::kTooMany);
+  }
+  Money price = 0;
+  while (status(Amend{.prices = {{0, ++price}}}) == Status::kOk) ASSERT_LT(price, 1000);
+  EXPECT_EQ(status(Amend{.hold_ms = 5}), Status::kTooMany);
+  EXPECT_EQ(status(OpenChannel{"0"}), Status::kOk);
+}
+
+// Long enough for images to be saved with all of it in them.
+TEST_F(Corrections, AMapAndTheFeedStayTheWholeTruth) {
+  Manifest venue = grid_manifest(2, 3, 10, 40);
+  venue.terms.hold_ms = 60;
+  create(venue);
+  std::mt19937 random(1);
+  const auto below = [&](uint32_t bound) { return static_cast<uint16_t>(random() % bound); };
+  SeatMap map = get<SeatMap>(ReadSeatMap{});
+  Held last;
+  OrderId order = 0;
+  for (int step = 0; step < 30'000; ++step) {
+    const std::string channel(below(3), 'c');
+    const std::vector<Area> row{{below(2), std::to_string(1 + below(3))}};
+    const std::vector<uint16_t> pools(below(3) / 2);
+    const std::array<Command, 6> corrections{
+        Block{{}, "", row, pools}, Unblock{{}, row, {0}},
+        Unblock{{}, {{below(2)}}}, SetAside{channel, {}, row, {{0, below(20)}}},
+        OpenChannel{channel},      Amend{.hold_ms = 1 + below(99)}};
+    const std::array<Command, 5> sales{HoldBest{1, 2, {}, {}, true, {0, below(3)}, channel},
+                                       HoldStanding{2, {0, 1}, channel}, Release{last.hold},
+                                       Purchase{last.hold}, Refund{order - below(2)}};
+    const Result result = call(below(10) == 0 ? corrections[below(6)] : sales[below(5)]);
+    if (const auto* held = std::get_if<Held>(&result)) last = *held;
+    if (const auto* bought = std::get_if<Purchased>(&result)) order = bought->order;
+    wait(below(3));
+    if (below(500) == 0) {
+      const Checksum before = inventory().digest();
+      restart();
+      ASSERT_EQ(inventory().digest(), before);
+    }
+
+    // The changes of places, in the order of their kinds.
+    constexpr std::array kAfter{1, 1, 0, 0, 2, 0, 3, 0};
+    const auto page = get<ChangePage>(ReadChanges{map.cursor});
+    for (const Change& change : page.changes) {
+      for (const SeatNumber seat : numbers_of(change.places.seats)) {
+        const int state = kAfter.at(static_cast<size_t>(change.kind));
+        map.states[seat / 4] ^= (static_cast<int>(state_of(map, seat)) ^ state) << (seat % 4 * 2);
+      }
+    }
+    const SeatMap fresh = get<SeatMap>(ReadSeatMap{});
+    ASSERT_EQ(map.cursor = page.next, fresh.cursor);
+    ASSERT_EQ(map.states, fresh.states) << step;
+  }
+}
+
+}  // namespace
+}  // namespace tessera::inventory

@@ -1,0 +1,184 @@
+// What must not be lost or misread: orders at an archive, holds when the clocks are set right, and
+// identifiers after a restore.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "tickets/inventory/rig.h"
+
+namespace tessera::inventory {
+namespace {
+
+using namespace api;
+
+constexpr uint64_t kDayMs = 86'400'000;
+
+struct Guards : testing::Test, Rig {};
+
+TEST_F(Guards, ArchivingTakesAClosedSaleAndTheLastOrder) {
+  create(one_row(10));
+  const OrderId exported = buy(hold(1, {0, 1})).order;
+  const Held late = hold(2, {1, 1});
+  EXPECT_EQ(status(Archive{exported}), Status::kSaleOpen);
+  status(Pause{});
+  EXPECT_EQ(status(Archive{exported}), Status::kHoldsLive);
+  const OrderId unseen = buy(late).order;
+  for (const Archive archive :
+       {Archive{}, Archive{exported}, Archive{exported, true}, Archive{9}}) {
+    EXPECT_EQ(status(archive), Status::kOrdersUnseen);
+  }
+  EXPECT_EQ(status(Archive{unseen}), Status::kOk);
+}
+
+TEST_F(Guards, RefusalsNameTheirTrueCause) {
+  Manifest manifest = one_row(2, 0, 1000);
+  manifest.tiers.push_back({"standing", 50});
+  manifest.pools[0].tier = 1;
+  create(manifest);
+  EXPECT_EQ(status(HoldBest{.count = 2, .tier = 1}), Status::kNoSeats);
+  const Held held = hold(1, {0, 2});
+  EXPECT_EQ(status(HoldBest{.count = 2, .tier = 0}), Status::kSoldOut);
+  const OrderId order = buy(held).order;
+  status(Refund{order, Places{{{0, 1}}}});
+  EXPECT_EQ(buy(held), (Purchased{order, 200, {1, 100}}));
+  status(Refund{order});
+  EXPECT_EQ(call(Purchase{held.hold}), Result(OrderRefunded{order}));
+  EXPECT_EQ(status(ReadHold{held.hold}), Status::kOrderRefunded);
+}
+
+TEST_F(Guards, AKnownNameNeedsTheSameDigestGroupAndDemand) {
+  const ReserveEvent first{"gala", {7}, 100, 1, 2, {{1}}};
+  const auto entry = get<EventEntry>(first, kCatalogue);
+  restart();
+  EXPECT_EQ(status(ReserveEvent{"gala", {7}, 100, 1, 2, {{2}}}, kCatalogue), Status::kNameTaken);
+  EXPECT_EQ(status(ReserveEvent{"gala", {7}, 100, 0, 2, {{1}}}, kCatalogue),
+            Status::kPlacedOtherwise);
+  EXPECT_EQ(status(ReserveEvent{"gala", {7}, 5, 1, 2, {{1}}}, kCatalogue),
+            Status::kPlacedOtherwise);
+  EXPECT_EQ(get<EventEntry>(ReserveEvent{"gala", {7}, 0, {}, 2, {{1}}}, kCatalogue), entry);
+}
+
+TEST_F(Guards, WhenTheClocksAreSetRightNoTimeHasPassed) {
+  Manifest manifest = one_row(10);
+  manifest.terms.opens_at = now() + kDayMs / 2;
+  create(manifest);
+  wait(kDayMs);
+  const Held plain = hold(1, {0, 1});
+  const Held extended = hold(2, {1, 1});
+  wait(400);
+  status(Extend{extended.hold, 900});
+  restart();
+  set_back(kDayMs);
+  restart();
+
+  EXPECT_EQ(status(HoldSeats{3, {{2, 1}}}), Status::kNotOpen);
+  EXPECT_EQ(get<HoldInfo>(ReadHold{plain.hold}).deadline, now() + 600);
+  EXPECT_EQ(get<HoldInfo>(ReadHold{extended.hold}).deadline, now() + 900);
+  EXPECT_EQ(get<ChangePage>(ReadChanges{3}).changes.at(0).rewound_ms, kDayMs);
+  EXPECT_EQ(get<Extended>(Extend{extended.hold, kDayMs}).expires_in_ms, 1600);
+  wait(599);
+  EXPECT_EQ(total().held, 2);
+  wait(1);
+  EXPECT_EQ(total().held, 1);
+  wait(1000);
+  EXPECT_EQ(total().held, 0);
+}
+
+// The rig's last checkpoint is the backup.
+struct Restores : Guards {
+  struct Kept {
+    Held held;
+    HoldId live;
+    OrderId order = 0;
+    Cursor cursor = 0;
+    EventId event = 0;
+  };
+
+  Kept sell(SeatNumber seat, EventId event = kEvent) {
+    Kept kept{get<Held>(HoldSeats{1, {{seat, 1}}}, event)};
+    kept.order = get<Purchased>(Purchase{kept.held.hold}, event, "payload").order;
+    kept.live = get<Held>(HoldSeats{1, {{seat + 1, 1}}}, event).hold;
+    kept.cursor = get<SeatMap>(ReadSeatMap{}, event).cursor;
+    kept.event = get<EventEntry>(ReserveEvent{std::to_string(++names)}, kCatalogue).event;
+    EXPECT_LT(std::max(kept.order, kept.cursor), uint64_t{1} << 53);
+    return kept;
+  }
+
+  void restore() {
+    crash();
+    inventory().note_restore(now(), inventory().newest_event());
+    wait(1);
+  }
+
+  void expect_unknown(const Kept& lost, const Kept& now, EventId event = kEvent) {
+    EXPECT_EQ(status(Purchase{lost.live}, event), Status::kUnknownHold);
+    EXPECT_EQ(status(ReadHold{lost.held.hold}, event), Status::kUnknownHold);
+    EXPECT_EQ(status(Refund{lost.order}, event), Status::kUnknownOrder);
+    EXPECT_NE(status(ReadChanges{lost.cursor}, event), Status::kOk);
+    EXPECT_NE(now.event, lost.event);
+  }
+
+  int names = 0;
+};
+
+TEST_F(Restores, NoIdentifierComesToMeanSomethingElse) {
+  Manifest manifest = one_row(100);
+  manifest.terms.hold_ms = kDayMs;
+  create(manifest);
+  std::vector<Kept> saved{sell(0)};
+  checkpoint();
+  std::vector<Kept> lost{sell(2)};
+  for (SeatNumber round = 1; round <= 8; ++round) {
+    wait(1);
+    if (round == 6) set_back(kDayMs);
+    restore();
+    const Kept kept = sell(10 * round);
+    for (const Kept& old : lost) expect_unknown(old, kept);
+    EXPECT_EQ(status(ReadChanges{lost.front().cursor}), Status::kCursorTooOld);
+    // Every third restored cluster is backed up in its turn.
+    if (round % 3 == 0) {
+      saved.push_back(kept);
+      restart();
+    }
+    lost.push_back(round % 3 == 0 ? sell(10 * round + 2) : kept);
+  }
+
+  restore();
+  std::vector<OrderId> orders;
+  for (const Kept& kept : saved) {
+    EXPECT_EQ(get<api::Order>(ReadOrder{kept.order}).places, kept.held.places);
+    EXPECT_EQ(get<HoldInfo>(ReadHold{kept.live}).hold, kept.live);
+    const auto page = get<OrderPage>(ExportOrders{orders.empty() ? 0 : orders.back() + 1, 1, true});
+    EXPECT_EQ(text_of(page.orders.at(0).payload), "payload");
+    orders.push_back(page.orders.at(0).id);
+    EXPECT_EQ(orders.back(), kept.order);
+  }
+  // The feed goes on across the leaps, and each change has the cursor that it had.
+  std::vector<OrderId> sold;
+  std::set<Cursor> cursors;
+  for (ChangePage page; !(page = get<ChangePage>(ReadChanges{page.next})).changes.empty();) {
+    Cursor cursor = page.next - page.changes.size();
+    for (const Change& change : page.changes) {
+      cursors.insert(++cursor);
+      if (change.kind == ChangeKind::kSold) sold.push_back(change.order);
+    }
+  }
+  EXPECT_EQ(sold, orders);
+  for (const Kept& kept : saved) EXPECT_TRUE(cursors.contains(kept.cursor));
+}
+
+TEST_F(Restores, NorInAnEventThatOnlyTheCatalogueWasSavedWith) {
+  ASSERT_EQ(get<EventEntry>(ReserveEvent{"late"}, kCatalogue).event, kEvent);
+  checkpoint();
+  create(one_row(10));
+  const Kept lost = sell(0);
+  restore();
+  create(one_row(10));
+  const Kept kept = sell(4);
+  expect_unknown(lost, kept);
+  create(one_row(10), kept.event);
+  EXPECT_EQ(sell(0, kept.event).order, 1);
+}
+
+}  // namespace
+}  // namespace tessera::inventory

@@ -1,0 +1,142 @@
+// An inventory on a fake disk, driven with typed commands.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "tessera/base/check.h"
+#include "tessera/base/codec.h"
+#include "tessera/tickets/api/command.h"
+#include "tessera/tickets/api/result.h"
+#include "tessera/tickets/inventory/inventory.h"
+#include "tessera/tickets/store/memory_backend.h"
+
+namespace tessera::inventory {
+
+constexpr api::EventId kEvent = api::event_id(1, 0);
+constexpr UnixMs kStart = 1'800'000'000'000;
+
+// Keeps one answer.
+struct Capture final : AnswerSink {
+  void answer(Stamp stamp, ByteView result) override {
+    fetch = [answer = Answer{stamp, copy_of(result)}] { return answer; };
+  }
+  void defer(LateAnswer late) override {
+    fetch = std::move(late);
+    deferred = true;
+  }
+  LateAnswer fetch;
+  bool deferred = false;
+};
+
+inline api::Result result_from(ByteView bytes) {
+  api::Result result;
+  Reader reader(bytes);
+  TESSERA_CHECK(reader.get(result) && reader.done());
+  return result;
+}
+
+class Rig {
+ public:
+  explicit Rig(GroupId group = 0, std::string secret = "secret")
+      : group_(group), secret_(std::move(secret)) {
+    open();
+  }
+
+  [[nodiscard]] UnixMs now() const { return now_; }
+  Inventory& inventory() { return *inventory_; }
+  store::Store& store() { return *store_; }
+
+  void wait(uint64_t ms) { inventory_->advance(now_ += ms); }
+
+  void set_back(uint64_t ms) { inventory_->advance(now_ -= ms); }
+  void checkpoint() {
+    inventory_->save();
+    store_->freeze({1})();
+  }
+  // Back to the last checkpoint.
+  void crash() { open(); }
+  void restart() {
+    checkpoint();
+    open();
+  }
+
+  Capture start(const Request& request) {
+    Capture capture;
+    const Stamp stamp{++position_, now_};
+    if (looks_ahead) inventory_->expect({&request, 1});
+    if (request.kind == RequestKind::kRead) {
+      inventory_->read(request, stamp, capture);
+    } else {
+      Bytes result;
+      inventory_->write(request, stamp, result);
+      capture.answer(stamp, result);
+    }
+    return capture;
+  }
+
+  api::Result run(const Request& request) { return result_from(start(request).fetch().result); }
+
+  // As an operator.
+  api::Result call(const api::Command& command, api::EventId event = kEvent,
+                   std::string_view payload = {}) {
+    return run({.kind = kind_of(command),
+                .from_operator = true,
+                .scope = event,
+                .command = encode(command),
+                .payload_size = static_cast<uint32_t>(payload.size()),
+                .payload_checksum = payload.empty() ? Checksum{} : checksum_of(bytes_of(payload)),
+                .payload = bytes_of(payload)});
+  }
+
+  api::Status status(const api::Command& command, api::EventId event = kEvent) {
+    return status_of(call(command, event));
+  }
+
+  // Throws if the result is anything else.
+  template <class T>
+  T get(const api::Command& command, api::EventId event = kEvent, std::string_view payload = {}) {
+    const api::Result result = call(command, event, payload);
+    if (const T* wanted = std::get_if<T>(&result)) return *wanted;
+    throw std::runtime_error(std::string(name_of(status_of(result))));
+  }
+
+  void create(const api::Manifest& manifest, api::EventId event = kEvent) {
+    ASSERT_EQ(status(api::CreateEvent{pack(manifest)}, event), api::Status::kOk);
+  }
+
+  api::Held hold(api::BuyerId buyer, api::SeatRun seats) {
+    return get<api::Held>(api::HoldSeats{buyer, {seats}});
+  }
+  api::Purchased buy(const api::Held& held, std::string reference = {},
+                     std::string_view payload = {}) {
+    return get<api::Purchased>(api::Purchase{held.hold, std::move(reference)}, kEvent, payload);
+  }
+  api::Counts total() { return get<api::Availability>(api::ReadAvailability{}).total; }
+
+  bool looks_ahead = true;
+
+ private:
+  void open() {
+    inventory_ = nullptr;
+    store_ = std::make_unique<store::Store>(backend_);
+    inventory_ = std::make_unique<Inventory>(*store_, group_, bytes_of(secret_));
+    inventory_->advance(now_);
+  }
+
+  GroupId group_;
+  std::string secret_;
+  UnixMs now_ = kStart;
+  Position position_ = 0;
+  std::shared_ptr<store::MemoryBackend> backend_ = std::make_shared<store::MemoryBackend>();
+  std::unique_ptr<store::Store> store_;
+  std::unique_ptr<Inventory> inventory_;
+};
+
+// One row at 100 a place, with holds of one second.
+inline api::Manifest one_row(uint32_t seats, uint32_t max_per_buyer = 0, uint32_t standing = 0) {
+  api::Manifest manifest = api::grid_manifest(1, 1, seats, standing, 100);
+  manifest.terms = {.max_per_buyer = max_per_buyer, .hold_ms = 1000};
+  return manifest;
+}
+
+}  // namespace tessera::inventory

@@ -1,0 +1,376 @@
+#include "tessera/tickets/results/results.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "tessera/base/codec.h"
+#include "tessera/tickets/results/saved.h"
+#include "tessera/tickets/store/memory_backend.h"
+#include "tickets/store/helpers.h"
+
+namespace tessera::results {
+namespace {
+
+const Bytes kReused{0xee};
+
+// Results over a service whose every execution gives a new result.
+class ResultsTest : public testing::Test {
+ protected:
+  ResultsTest() { restart(); }
+
+  void restart() {
+    job_ = nullptr;
+    store_ = std::make_unique<store::Store>(backend_);
+    results_ = std::make_unique<Results>(*store_, kReused, bytes_of("secret"), limits_);
+  }
+
+  void finish_checkpoint() {
+    if (job_) std::exchange(job_, nullptr)();
+  }
+  void start_checkpoint() {
+    finish_checkpoint();
+    job_ = store_->freeze({}, results_->freeze());
+  }
+  // Leaves no result in memory.
+  void age() {
+    start_checkpoint();
+    start_checkpoint();
+    finish_checkpoint();
+  }
+
+  Answer send(uint64_t event, uint64_t client, uint64_t counter, std::string_view command = "c",
+              uint64_t payload = 0) {
+    stamp_ = {stamp_.position + 1, stamp_.time + 1};
+    results_->begin_entry(stamp_.time);
+    const Request request{.scope = event,
+                          .id = {{7, client}, counter},
+                          .command = bytes_of(command),
+                          .payload_size = payload == 0 ? 0U : 1U,
+                          .payload_digest = {{payload}},
+                          .payload_checksum = {payload},
+                          .format = format_};
+    Bytes result;
+    results_->apply(request, stamp_, sink_, [&] { return ByteView(result = encode(++runs_)); });
+    return sink_.get();
+  }
+
+  std::shared_ptr<store::Backend> backend_ = std::make_shared<store::MemoryBackend>();
+  ClientLimits limits_{.shelf_bytes = 0};
+  uint8_t format_ = kLogFormat;
+  std::unique_ptr<store::Store> store_;
+  std::unique_ptr<Results> results_;
+  store::CheckpointJob job_;
+  store::LastAnswer sink_;
+  Stamp stamp_{position_of(Index{1'000'000}, 0), 1'800'000'000'000};
+  uint64_t runs_ = 0;
+};
+
+bool same(const Answer& a, const Answer& b) { return a.stamp == b.stamp && a.result == b.result; }
+
+TEST_F(ResultsTest, MatchesAPlainMapThroughCheckpointsEvictionsAndRestarts) {
+  limits_ = {.idle_s = 1, .max_resident = 20, .shelf_bytes = 64 * kKiB};
+  restart();
+  std::mt19937_64 random(1);
+  std::map<std::array<uint64_t, 3>, Answer> firsts;
+  for (uint64_t step = 0; step < 60'000; ++step) {
+    const uint64_t choice = random() % 1000;
+    if (choice < 3) start_checkpoint();
+    if (choice == 3) finish_checkpoint();
+    if (choice == 4) start_checkpoint(), finish_checkpoint(), restart();
+    const uint64_t counter = choice < 30    ? UINT64_MAX - random() % 8
+                             : choice < 300 ? random() % (1 + step / 200)
+                                            : step / 200 + random() % 8;
+    const std::array<uint64_t, 3> id{random() % 3, random() % (1 + random() % 30), counter};
+    const auto first = firsts.find(id);
+    if (first == firsts.end()) {
+      firsts[id] = {{}, encode(runs_ + 1)};
+      const Answer answer = send(id[0], id[1], id[2]);
+      firsts[id].stamp = stamp_;
+      ASSERT_TRUE(same(answer, firsts[id])) << step;
+    } else if (choice % 5 == 0) {
+      const Answer answer = send(id[0], id[1], id[2], choice % 2 == 0 ? "c" : "d", ~choice % 2);
+      ASSERT_TRUE(same(answer, {stamp_, kReused})) << step;
+    } else {
+      ASSERT_TRUE(same(send(id[0], id[1], id[2]), first->second)) << step;
+    }
+  }
+  EXPECT_EQ(runs_, firsts.size());
+}
+
+TEST_F(ResultsTest, AnOldResultIsFetchedLateAndOutlivesItsEventAndTheService) {
+  const Answer first = send(1, 1, 1);
+  send(1, 1, 1);
+  EXPECT_FALSE(sink_.late);
+  age();
+  send(1, 1, 1);
+  const LateAnswer late = sink_.late;
+  ASSERT_TRUE(late);
+  store_->drop_event(1);
+  results_->forget_event(1);
+  EXPECT_EQ(results_->resident_clients(), 0);
+  age();
+  restart();
+  EXPECT_TRUE(same(late(), first));
+}
+
+TEST_F(ResultsTest, TheNewestSavedResultsNeedNoFetch) {
+  limits_.shelf_bytes = 100 * kKiB;
+  restart();
+  std::vector<Answer> answers;
+  for (uint64_t counter = 1; counter <= 20'000; ++counter) {
+    answers.push_back(send(1, 1, counter));
+    if (counter % 1000 == 0) age();
+  }
+  for (uint64_t counter = 1; counter <= answers.size(); counter += 7) {
+    ASSERT_TRUE(same(send(1, 1, counter), answers[counter - 1])) << counter;
+    if (counter <= 10'000 || counter > 15'000) {
+      ASSERT_EQ(sink_.late != nullptr, counter <= 10'000) << counter;
+    }
+  }
+  EXPECT_EQ(send(1, 1, 19'000, "other").result, kReused);
+}
+
+TEST_F(ResultsTest, AnEventThatIsUsedAgainGetsNoResultFromBeforeItsDrop) {
+  limits_.shelf_bytes = kMiB;
+  restart();
+  send(2, 1, 1);
+  send(2, 1, 2);
+  age();
+  store_->drop_event(2);
+  results_->forget_event(2);
+  age();
+  // The gap is too old to be listed, so the stored results decide.
+  for (uint64_t gaps = 1; gaps <= Seen::kMaxGaps + 1; ++gaps) send(2, 1, 1 + 2 * gaps);
+  const auto before = runs_;
+  send(2, 1, 2);
+  EXPECT_EQ(runs_, before + 1);
+}
+
+TEST_F(ResultsTest, AStartKnowsTheRecentClientsAndTheirGaps) {
+  for (const uint64_t counter : {1, 2, 5}) send(1, 1, counter);
+  age();
+  send(1, 1, 6);
+  send(1, 2, 1);
+  age();
+  restart();
+  EXPECT_EQ(results_->resident_clients(), 2);
+  for (const uint64_t counter : {1, 2, 5, 6}) send(1, 1, counter);
+  send(1, 2, 1);
+  EXPECT_EQ(runs_, 5);
+  for (const uint64_t counter : {3, 4, 7}) send(1, 1, counter);
+  EXPECT_EQ(runs_, 8);
+}
+
+TEST_F(ResultsTest, AStartTakesNoMoreClientsThanFitAndNoneOfADroppedEvent) {
+  limits_.max_resident = 10;
+  restart();
+  for (uint64_t client = 0; client < 30; ++client) {
+    send(client % 2, client, 1);
+    age();
+  }
+  store_->drop_event(1);
+  results_->forget_event(1);
+  age();
+  restart();
+  EXPECT_EQ(results_->resident_clients(), 5);
+  for (uint64_t client = 0; client < 30; ++client) send(client % 2, client, 1);
+  EXPECT_EQ(runs_, 45);
+}
+
+struct CountingView final : store::View {
+  [[nodiscard]] std::optional<Bytes> get(const store::Key& key) const override {
+    ++gets;
+    return below->get(key);
+  }
+  void scan(const store::Key& prefix, ByteView from, const store::Visitor& visit) const override {
+    ++seeks;
+    below->scan(prefix, from, visit);
+  }
+  std::shared_ptr<const store::View> below;
+  mutable int gets = 0;
+  mutable int seeks = 0;
+};
+
+TEST_F(ResultsTest, OnlyAPageBehindSeveralCheckpointsCutsNeedsASeek) {
+  CountingView view;
+  std::vector<Answer> answers;
+  for (uint64_t counter = 1; counter <= 200; ++counter) {
+    answers.push_back(send(1, 1, counter));
+    if (counter % 40 == 0) age();
+  }
+  view.below = backend_->view();
+  for (uint64_t counter = 1; counter <= 200; ++counter) {
+    view.seeks = 0;
+    const auto saved = load_outcome(view, {1, {7, 1}}, counter);
+    EXPECT_TRUE(saved && same(saved->answer, answers[counter - 1])) << counter;
+    EXPECT_EQ(view.seeks, counter > 120 && counter < 128 ? 1 : 0) << counter;
+  }
+}
+
+TEST_F(ResultsTest, HolesStayExactPastWhatMemoryLists) {
+  constexpr uint64_t kUsed = 3 * Seen::kMaxGaps;
+  std::vector<Answer> firsts;
+  for (uint64_t i = 1; i <= kUsed; ++i) firsts.push_back(send(1, 1, 2 * i));
+  age();
+  restart();
+  for (int pass = 0; pass < 3; ++pass) {
+    for (uint64_t i = 1; i <= kUsed; ++i) {
+      ASSERT_TRUE(same(send(1, 1, 2 * i), firsts[i - 1]));
+      ASSERT_EQ(send(1, 1, 2 * i - 1).result, encode(kUsed + i));
+    }
+    if (pass == 1) age(), restart();
+  }
+  EXPECT_EQ(runs_, 2 * kUsed);
+}
+
+TEST_F(ResultsTest, IdleClientsLeaveMemoryOnlyOnceSaved) {
+  for (uint64_t client = 0; client < 100; ++client) send(client % 5, client, 1);
+  stamp_.time += uint64_t{1000} * limits_.idle_s + 1000;
+  start_checkpoint();
+  send(9, 0, 1);
+  EXPECT_EQ(results_->resident_clients(), 101);
+  start_checkpoint();
+  send(9, 0, 2);
+  EXPECT_EQ(results_->resident_clients(), 1);
+  EXPECT_EQ(send(3, 3, 1).result, encode(uint64_t{4}));
+}
+
+TEST_F(ResultsTest, PagesSpendUnderFourteenBytesARequestBesideTheResult) {
+  constexpr size_t kRequests = 10'000;
+  size_t result_bytes = 0;
+  for (uint64_t i = 0; i < kRequests; ++i)
+    result_bytes += send(1, i % 10, i / 10 + 1).result.size();
+  age();
+  size_t stored_bytes = 0;
+  store_->view()->scan(store::Key::whole_event(1), {}, [&](ByteView key, ByteView value) {
+    stored_bytes += key.size() + value.size();
+    return true;
+  });
+  EXPECT_GT(stored_bytes, result_bytes);
+  EXPECT_LT(stored_bytes - result_bytes, 14 * kRequests);
+}
+
+TEST_F(ResultsTest, TheDigestFollowsNewOutcomesOnly) {
+  send(1, 1, 1);
+  const Checksum one = results_->digest();
+  send(1, 1, 1);
+  send(1, 1, 1, "other");
+  age();
+  restart();
+  EXPECT_EQ(results_->digest(), one);
+  send(1, 1, 0);
+  EXPECT_NE(results_->digest(), one);
+}
+
+// One client's counters, saved a checkpoint at a time.
+class SaverTest : public testing::Test {
+ protected:
+  // Returns how often the store was read.
+  int save(std::initializer_list<uint64_t> counters) {
+    Journal journal(std::make_shared<store::ChunkPool>());
+    Journal::Hint hint;
+    for (const uint64_t counter : counters) {
+      journal.add(caller_, hint, seen_, counter, {});
+      seen_.add(counter);
+    }
+    journal.settle();
+    CountingView before;
+    before.below = backend_.view();
+    batch_ = std::make_unique<store::Batch>();
+    saver_.save(journal, before, *batch_);
+    backend_.commit(std::array<const store::Batch*, 1>{batch_.get()}, {});
+    return before.gets + before.seeks;
+  }
+
+  std::vector<uint64_t> unused_in_store() {
+    const Seen saved = load_seen(*backend_.view(), caller_);
+    std::vector<uint64_t> unused;
+    for (uint64_t counter = 1; counter <= saved.highest(); ++counter) {
+      if (saved.check(counter) == Seen::Verdict::kNew) unused.push_back(counter);
+    }
+    return unused;
+  }
+
+  const Caller caller_{1, {7, 1}};
+  store::MemoryBackend backend_;
+  Saver saver_;
+  Seen seen_;
+  std::unique_ptr<store::Batch> batch_;
+};
+
+TEST_F(SaverTest, AClientThatIsShedAgainAndAgainCostsNoReads) {
+  EXPECT_EQ(save({1, 2}), 0);
+  EXPECT_EQ(save({4, 7}), 0);
+  EXPECT_EQ(save({5, 9}), 0);
+  EXPECT_EQ(save({11, 3}), 0);
+  EXPECT_EQ(unused_in_store(), (std::vector<uint64_t>{6, 8, 10}));
+}
+
+TEST_F(SaverTest, GapsThatTheLastCheckpointLeftAloneAreReadBack) {
+  save({2, 4});
+  save({5});
+  EXPECT_EQ(save({1, 7}), 1);
+  EXPECT_EQ(unused_in_store(), (std::vector<uint64_t>{3, 6}));
+}
+
+TEST_F(SaverTest, AClientsPagesAreWrittenInKeyOrder) {
+  constexpr store::Table kPagesTable = 130;
+  const auto pages = store::Key::of_event(caller_.event, kPagesTable);
+  save({1, 2, 4, 127, 128, 129, 200});
+  std::vector<std::string_view> keys;
+  for (const auto* write = batch_->first(); write != nullptr; write = write->next) {
+    if (write->key().starts_with(text_of(pages.bytes()))) keys.push_back(write->key());
+  }
+  EXPECT_EQ(keys.size(), 5);
+  EXPECT_TRUE(std::ranges::is_sorted(keys));
+}
+
+TEST(Roster, KnowsAllThatItWasToldAndFewOthers) {
+  Roster roster(kMiB);
+  constexpr uint64_t kCallers = 100'000;
+  for (uint64_t i = 0; i < kCallers; ++i) roster.add(1, fingerprint_of({i, 0}, true));
+  uint64_t false_hits = 0;
+  for (uint64_t i = 0; i < kCallers; ++i) {
+    ASSERT_TRUE(roster.may_know(1, fingerprint_of({i, 0}, true)));
+    false_hits += roster.may_know(1, fingerprint_of({i, 1}, true)) ? 1 : 0;
+  }
+  EXPECT_LT(false_hits, kCallers / 50);
+  roster.drop_event(1);
+  EXPECT_EQ(roster.bytes(), 0);
+}
+
+TEST(Roster, StaysBoundedWithoutForgettingAnyone) {
+  Roster roster(4 * kKiB);
+  for (uint64_t i = 0; i < 50'000; ++i) roster.add(i / 1000, fingerprint_of({i, 0}, true));
+  EXPECT_LT(roster.bytes(), 16 * kKiB);
+  roster.drop_event(0);
+  roster.add(49, 0);
+  for (uint64_t i = 1000; i < 50'000; ++i) {
+    ASSERT_TRUE(roster.may_know(i / 1000, fingerprint_of({i, 0}, true)));
+  }
+}
+
+TEST(Seen, AHugeCounterIsOneGap) {
+  Seen seen;
+  seen.add(UINT64_MAX);
+  seen.add(5);
+  EXPECT_EQ(seen.gaps().ranges.size(), 2);
+  EXPECT_EQ(seen.check(5), Seen::Verdict::kSeen);
+  EXPECT_EQ(seen.check(UINT64_MAX), Seen::Verdict::kSeen);
+  EXPECT_EQ(seen.check(UINT64_MAX - 1), Seen::Verdict::kNew);
+}
+
+TEST_F(ResultsTest, KnowsTheContentsThatFormat1Stored) {
+  format_ = 1;
+  const Answer first = send(1, 1, 1, "c", 5);
+  age();
+  restart();
+  format_ = kLogFormat;
+  EXPECT_EQ(send(1, 1, 1, "c", 5).stamp, first.stamp);
+  EXPECT_EQ(send(1, 1, 1, "c", 6).result, kReused);
+  EXPECT_EQ(send(1, 1, 1, "d", 5).result, kReused);
+}
+
+}  // namespace
+}  // namespace tessera::results

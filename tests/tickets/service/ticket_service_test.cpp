@@ -1,0 +1,241 @@
+#include "tessera/tickets/service/ticket_service.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+#include <thread>
+
+#include "host/config/scratch.h"
+#include "tessera/host/rocks/rocks_backend.h"
+#include "tessera/tickets/service/key_check.h"
+#include "tessera/tickets/store/memory_backend.h"
+#include "tickets/service/requests.h"
+#include "tickets/store/helpers.h"
+
+namespace tessera::service {
+namespace {
+
+using api::Status;
+
+constexpr api::EventId kEvent = api::event_id(1, 0);
+constexpr Uid kOperator{1, 1};
+constexpr Uid kClient{2, 2};
+
+struct Node {
+  explicit Node(std::shared_ptr<store::Backend> disk = std::make_shared<store::MemoryBackend>())
+      : backend(std::move(disk)) {
+    restart();
+  }
+
+  void restart() { service = std::make_unique<TicketService>(backend, 0, bytes_of("secret")); }
+  void checkpoint() const { service->freeze(encode(index))(); }
+
+  // In an entry of its own.
+  Answer send(const Call& call) {
+    const Stamp stamp{position_of(++index, 0), 1000 + 10 * number(index)};
+    service->begin_entry(index, stamp.time);
+    store::LastAnswer sink;
+    if (call.head.kind == RequestKind::kRead) {
+      service->read(call.request(), stamp, sink);
+    } else {
+      service->write(call.request(), stamp, sink);
+    }
+    return sink.get();
+  }
+
+  std::shared_ptr<store::Backend> backend;
+  std::unique_ptr<TicketService> service;
+  Index index{};
+};
+
+api::Result result_of(const Answer& answer) {
+  return decode<api::Result>(answer.result).value_or(Status::kInvalid);
+}
+Status status_of(const Answer& answer) { return api::status_of(result_of(answer)); }
+
+Call creation(uint64_t counter) {
+  api::Manifest manifest = api::grid_manifest(2, 20, 20);
+  manifest.terms.hold_ms = 500;
+  return {kEvent, {kOperator, counter}, api::CreateEvent{api::pack(manifest)}};
+}
+
+Call hold(uint64_t counter, api::SeatNumber seat) {
+  return {kEvent, {kClient, counter}, api::HoldSeats{.buyer = counter, .seats = {{seat, 1}}}};
+}
+
+TEST(TicketService, ARefusalIsRepeatedAfterItsCauseHasGone) {
+  Node node;
+  const Answer early = node.send(hold(1, 0));
+  ASSERT_EQ(status_of(early), Status::kUnknownEvent);
+  ASSERT_EQ(status_of(node.send(creation(1))), Status::kOk);
+  const auto held = std::get<api::Held>(result_of(node.send(hold(2, 0))));
+  const Answer conflict = node.send(hold(3, 0));
+  ASSERT_EQ(status_of(conflict), Status::kConflict);
+  node.send({kEvent, {kClient, 4}, api::Release{held.hold}});
+  for (int pass = 0; pass < 2; ++pass) {
+    EXPECT_EQ(encode(node.send(hold(1, 0))), encode(early));
+    EXPECT_EQ(encode(node.send(hold(3, 0))), encode(conflict));
+    EXPECT_EQ(status_of(node.send(hold(3, 1))), Status::kIdReused);
+    node.checkpoint();
+    node.restart();
+  }
+  EXPECT_EQ(status_of(node.send(hold(5, 0))), Status::kOk);
+}
+
+TEST(TicketService, AStateOrASnapshotOfAnotherSecretIsRefused) {
+  Node node;
+  node.send(creation(1));
+  node.checkpoint();
+  EXPECT_THROW(TicketService(node.backend, 0, bytes_of("other")), WrongKey);
+
+  const auto empty = std::make_shared<store::MemoryBackend>();
+  TicketService other(empty, 0, bytes_of("other"));
+  EXPECT_NE(other.sample_state(), Node().service->sample_state());
+  const auto frozen = node.backend->export_newest();
+  for (const SnapshotFile& file : frozen->snapshot().files) {
+    empty->stage(file.name, 0, frozen->read(file.name, 0, file.size));
+  }
+  EXPECT_THROW((void)other.install(frozen->snapshot()), WrongKey);
+}
+
+TEST(TicketService, Format1KnowsNoLaterCommand) {
+  Node node;
+  node.send(creation(1));
+  Call later{kEvent, {kOperator, 2}, api::Archive{.force = true}};
+  later.head.format = 1;
+  EXPECT_EQ(status_of(node.send(later)), Status::kInvalid);
+}
+
+TEST(TicketService, AnArchivedEventRefusesEveryIdAndKeepsNothing) {
+  Node node;
+  const Call archive{kEvent, {kOperator, 2}, api::Archive{.force = true}};
+  node.send(creation(1));
+  node.send(hold(1, 0));
+  node.checkpoint();
+  node.send(hold(0, 1));
+  ASSERT_EQ(status_of(node.send(archive)), Status::kOk);
+  for (int pass = 0; pass < 2; ++pass) {
+    for (const Call& call :
+         {archive, creation(1), creation(3), hold(0, 1), hold(1, 0), hold(2, 0)}) {
+      EXPECT_EQ(status_of(node.send(call)), Status::kEventArchived);
+    }
+    node.checkpoint();
+    node.restart();
+  }
+  node.backend->view()->scan(store::Key::whole_event(kEvent), {}, [](ByteView, ByteView) {
+    ADD_FAILURE() << "a key is left";
+    return false;
+  });
+}
+
+TEST(TicketService, AFailedInstallKeepsWhatNoCheckpointHas) {
+  Node node;
+  node.send(creation(1));
+  const Checksum before = node.service->state_digest();
+  EXPECT_FALSE(node.service->install({}));
+  EXPECT_EQ(node.service->state_digest(), before);
+}
+
+// Mostly holds, some purchases of them, repeats and reads of orders.
+Call next_call(std::mt19937_64& random, const std::vector<Call>& log, const Answer& last) {
+  static const Bytes payload(1000, 'p');
+  const RequestId id =
+      random() % 4 == 0 ? RequestId{{random(), 0}, 0} : RequestId{{3, random() % 3}, log.size()};
+  const api::Result result = result_of(last);
+  if (const auto* held = std::get_if<api::Held>(&result); held != nullptr && random() % 3 == 0) {
+    return {kEvent, id, api::Purchase{held->hold, std::to_string(log.size())}, payload};
+  }
+  if (random() % 4 == 0) return log[random() % log.size()];
+  if (random() % 8 == 0) return {kEvent, {}, api::ReadOrder{static_cast<uint32_t>(random() % 99)}};
+  return {kEvent, id, api::HoldBest{.buyer = random() % 500, .count = 2}};
+}
+
+TEST(TicketService, CheckpointsRestartsAndInstallsChangeNoAnswerAndNoDigest) {
+  const Scratch temp;
+  Node plain;
+  Node restarting(store::open_rocks_backend(temp / "a"));
+  Node installing(store::open_rocks_backend(temp / "b"));
+  std::mt19937_64 random(1);
+  std::vector<Call> log{creation(1)};
+  int orders_read = 0;
+  while (log.size() < 3000) {
+    const Answer answer = plain.send(log.back());
+    orders_read += std::holds_alternative<api::Order>(result_of(answer)) ? 1 : 0;
+    ASSERT_EQ(encode(restarting.send(log.back())), encode(answer)) << log.size();
+    ASSERT_EQ(encode(installing.send(log.back())), encode(answer)) << log.size();
+    if (log.size() % 70 == 0) restarting.checkpoint();
+    if (log.size() % 700 == 0) {
+      ASSERT_TRUE(
+          installing.service->install(stage_copy(*restarting.backend, *installing.backend)));
+    }
+    if (log.size() % 190 == 0) {
+      restarting.service = nullptr;
+      restarting.backend = nullptr;
+      restarting = Node(store::open_rocks_backend(temp / "a"));
+      restarting.index =
+          decode<Index>(restarting.backend->meta().value_or(Bytes())).value_or(Index{});
+      while (number(restarting.index) < log.size()) restarting.send(log[number(restarting.index)]);
+    }
+    if (log.size() % 10 == 0) {
+      ASSERT_EQ(restarting.service->state_digest(), plain.service->state_digest());
+      ASSERT_EQ(installing.service->state_digest(), plain.service->state_digest());
+    }
+    log.push_back(next_call(random, log, answer));
+  }
+  EXPECT_GT(orders_read, 50);
+}
+
+void on_a_thread_each(size_t count, const std::function<void(size_t)>& task) {
+  std::vector<std::jthread> threads;
+  while (threads.size() < count) threads.emplace_back(task, threads.size());
+}
+
+TEST(TicketService, EventsThatWereLoadedAtOnceHaveTheirStateAndExpireTheirHolds) {
+  constexpr uint64_t kEvents = 40;
+  constexpr UnixMs kHoldMs = 500;
+  const Scratch temp;
+  const auto backend = store::open_rocks_backend(temp / "state");
+  TicketService saved(backend, 0, bytes_of("secret"));
+  Position position = 0;
+  const auto send = [&](const Call& call) {
+    store::LastAnswer sink;
+    saved.write(call.request(), {++position, 1000}, sink);
+    return status_of(sink.get());
+  };
+  api::Manifest manifest = api::grid_manifest(2, 20, 20);
+  manifest.terms.hold_ms = kHoldMs;
+  saved.begin_entry(Index{1}, 1000);
+  for (uint64_t number = 1; number <= kEvents; ++number) {
+    const api::EventId event = api::event_id(number, 0);
+    ASSERT_EQ(send({event, {kOperator, 1}, api::CreateEvent{api::pack(manifest)}}), Status::kOk);
+    for (uint64_t buyer = 1; buyer <= 15 * number; ++buyer) {
+      ASSERT_EQ(send({event, {kClient, buyer}, api::HoldBest{buyer, 1}}), Status::kOk);
+    }
+  }
+  saved.freeze({1})();
+
+  TicketService loaded(backend, 0, bytes_of("secret"), on_a_thread_each);
+  const Checksum with_holds = saved.state_digest();
+  EXPECT_EQ(loaded.state_digest(), with_holds);
+  for (TicketService* service : {&saved, &loaded}) service->begin_entry(Index{2}, 1000 + kHoldMs);
+  EXPECT_NE(saved.state_digest(), with_holds);
+  EXPECT_EQ(loaded.state_digest(), saved.state_digest());
+}
+
+// XXH3 multiplies the second word of a short input by the first, less its secret.
+TEST(TicketService, TellsApartPayloadsWhoseChecksumsCollide) {
+  Bytes one{0xb8, 0xfe, 0x6c, 0x39, 0x23, 0xa4, 0x4b, 0xbe};
+  one.resize(32);
+  Bytes other = one;
+  other[8] = 1;
+  ASSERT_EQ(checksum_of(one), checksum_of(other));
+
+  Node node;
+  node.send({kEvent, {kOperator, 1}, api::CreateEvent{api::pack(api::grid_manifest(1, 2, 10))}});
+  EXPECT_EQ(status_of(node.send({kEvent, {kClient}, api::HoldBest{1, 2}, one})), Status::kOk);
+  EXPECT_EQ(status_of(node.send({kEvent, {kClient}, api::HoldBest{1, 2}, other})),
+            Status::kIdReused);
+}
+
+}  // namespace
+}  // namespace tessera::service

@@ -1,0 +1,144 @@
+#include "tessera/tools/bench/buyers.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <set>
+
+#include "tessera/tools/bench/driver.h"
+#include "tessera/tools/workload/built_in.h"
+
+namespace tessera::bench {
+namespace {
+
+constexpr int kRequests = 200'000;
+constexpr Duration kGap = 100us;
+
+// Buyers in front of a box office that grants everything at once.
+class Sale {
+ public:
+  explicit Sale(const std::vector<std::string>& overrides = {})
+      : workload(workload::chaos_workload(overrides)),
+        lineup(workload.inventory.all_events()),
+        popularity_(workload),
+        buyers_(workload, popularity_, lineup, ledger, workload::Random(1)) {
+    std::iota(lineup.begin(), lineup.end(), 1);
+  }
+
+  std::vector<Request> run(int count) {
+    std::vector<Request> requests;
+    api::Result held;
+    held.emplace<api::Held>();
+    for (; count > 0; --count) {
+      const Duration at = ++arrivals_ * kGap;
+      Request request = buyers_.next(at);
+      if (!request.has_id()) request.id.counter = arrivals_;
+      buyers_.sent(request, at);
+      std::get<api::Held>(held).hold = {arrivals_};
+      if (request.op <= Op::kHoldStanding) buyers_.answered(request, held, at);
+      if (request.op == Op::kPurchase) buyers_.answered(request, api::Purchased{7}, at);
+      requests.push_back(request);
+    }
+    return requests;
+  }
+
+  workload::Workload workload;
+  Lineup lineup;
+  Ledger ledger;
+
+ private:
+  workload::Popularity popularity_;
+  Buyers buyers_;
+  uint64_t arrivals_ = 0;
+};
+
+TEST(Buyers, FollowTheMixAndWhatComesAfterAHold) {
+  Sale sale({"traffic.repeat_share=0", "after_hold.think_ms=[10, 20]"});
+  std::map<Op, double> counts;
+  double bots = 0;
+  uint64_t arrival = 0;
+  for (const Request& request : sale.run(kRequests)) {
+    ++arrival;
+    ++counts[request.op];
+    if (request.op == Op::kHoldBest) bots += request.subject <= sale.workload.traffic.bot_users;
+    if (request.op == Op::kHoldSeats) {
+      ASSERT_LE(request.first_seat % 25 + request.places, 25);
+    }
+    if (request.op == Op::kPurchase) {
+      ASSERT_GE((arrival - request.subject) * kGap, 10ms);
+    }
+  }
+  const double holds = counts[Op::kHoldBest] + counts[Op::kHoldSeats] + counts[Op::kHoldStanding];
+  EXPECT_NEAR(counts[Op::kHoldBest] / holds, 0.5 / 0.8, 0.01);
+  EXPECT_NEAR(counts[Op::kReadOrder] / holds, 0.1 / 0.8, 0.01);
+  EXPECT_NEAR(counts[Op::kPurchase] / holds, 0.3, 0.01);
+  EXPECT_NEAR(counts[Op::kRelease] / holds, 0.5, 0.01);
+  EXPECT_NEAR(counts[Op::kRefund] / counts[Op::kPurchase], 0.1, 0.01);
+  EXPECT_NEAR(bots / counts[Op::kHoldBest], 0.1, 0.01);
+}
+
+TEST(Buyers, RepeatOldIdsAtTheirShareAndAlterSome) {
+  Sale sale({"traffic.repeat_after_ms=[100, 3000]"});
+  const std::vector<Request> requests = sale.run(kRequests);
+  double repeats = 0;
+  double altered = 0;
+  for (size_t i = 0; i < requests.size(); ++i) {
+    const Request& request = requests[i];
+    if (!request.repeat) continue;
+    ++repeats;
+    const Request& original = requests.at(request.id.counter - 1);
+    const Duration age = (i + 1 - request.id.counter) * kGap;
+    ASSERT_TRUE(age >= 100ms && age <= 3100ms);
+    ASSERT_TRUE(original.writes());
+    ASSERT_EQ(request.event, original.event);
+    altered += request.subject != original.subject || request.payload_seed != original.payload_seed;
+  }
+  EXPECT_NEAR(repeats / kRequests, 0.05, 0.003);
+  EXPECT_NEAR(altered / repeats, 0.2, 0.02);
+}
+
+TEST(Buyers, FinishWithAReplacedEventAndThenLeaveItAlone) {
+  Sale sale;
+  sale.run(20'000);
+  const api::EventId old = std::exchange(sale.lineup[0], 999);
+  EXPECT_EQ(sale.ledger.lingering(sale.lineup), std::vector{old});
+  sale.run(60'000);
+  EXPECT_TRUE(sale.ledger.lingering(sale.lineup).empty());
+  EXPECT_EQ(std::ranges::count(sale.run(20'000), old, &Request::event), 0);
+}
+
+TEST(Ledger, AnUnknownOutcomeKeepsItsEventFromTheArchive) {
+  Ledger ledger;
+  std::deque<Request> taken;
+  ledger.open(5, 0);
+  ledger.park({.event = 5});
+  ledger.take_parked({5}, false, taken);
+  EXPECT_TRUE(taken.empty());
+  ledger.take_parked({6}, false, taken);
+  EXPECT_EQ(taken.size(), 1);
+  EXPECT_EQ(ledger.lingering({6}).size(), 1);
+  ledger.close(5);
+  EXPECT_TRUE(ledger.lingering({6}).empty());
+}
+
+TEST(DivideLoad, SharesAndThreadsCoverEveryClientOnce) {
+  Plan plan{.workload = workload::chaos_workload(std::vector<std::string>{"clients=50"}),
+            .rate_per_s = 1e6};
+  plan.share.count = 3;
+  double total = 0;
+  size_t clients = 0;
+  std::set<uint32_t> streams;
+  for (plan.share.rank = 0; plan.share.rank < 3; ++plan.share.rank) {
+    for (const Part& part : divide_load(plan, 8)) {
+      total = std::accumulate(part.client_shares.begin(), part.client_shares.end(), total);
+      clients += part.client_shares.size();
+      streams.insert(part.stream);
+    }
+  }
+  EXPECT_NEAR(total, 1, 1e-9);
+  EXPECT_EQ(clients, 50);
+  EXPECT_EQ(streams.size(), 12);
+}
+
+}  // namespace
+}  // namespace tessera::bench

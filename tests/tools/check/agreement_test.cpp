@@ -1,0 +1,67 @@
+// The checker's model and the real service were written apart, from the same rules.
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+#include "tools/check/random_history.h"
+
+namespace tessera::check {
+namespace {
+
+TEST(Agreement, TheServicePassesWithEveryKindOfAnswer) {
+  std::set<api::Status> statuses;
+  std::set<size_t> kinds;
+  std::set<size_t> done;
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    const History history = random_history(seed, 3000);
+    const Verdict verdict = history.check();
+    ASSERT_TRUE(verdict.ok()) << "seed " << seed << '\n' << examples_of(verdict);
+    EXPECT_EQ(verdict.checked, history.calls.size());
+    for (const Try& call : history.calls) {
+      statuses.insert(status_of(call.result));
+      kinds.insert(call.result.index());
+      if (status_of(call.result) == api::Status::kOk) done.insert(call.command.index());
+    }
+  }
+  // The commands and results of api/placement.h are in no record.
+  EXPECT_EQ(done.size(), std::variant_size_v<api::Command> - 9);
+  EXPECT_EQ(kinds.size(), std::variant_size_v<api::Result> - 5);
+  // All but cursor_too_old, too_many, name_reused and group_closed.
+  EXPECT_EQ(statuses.size(), api::kStatusCount - 4);
+}
+
+TEST(Agreement, AnyFlippedBitInAnAnswerIsCaught) {
+  History history = random_history(1, 1500);
+  std::mt19937 random(1);
+  for (int spoiled = 0; spoiled < 300;) {
+    Try& call = history.calls[random() % history.calls.size()];
+    Bytes bytes = encode(call.result);
+    bytes[random() % bytes.size()] ^= 1 << random() % 8;
+    std::optional<api::Result> other = decode<api::Result>(bytes);
+    if (!other || *other == call.result || call.event == api::kCatalogue) continue;
+    // A new hold's ID is the server's to choose.
+    const auto* held = std::get_if<api::Held>(&call.result);
+    const auto* other_held = std::get_if<api::Held>(&*other);
+    if (held != nullptr && other_held != nullptr && held->hold != other_held->hold) continue;
+
+    std::swap(call.result, *other);
+    EXPECT_FALSE(history.check().ok()) << name_of(call.command);
+    std::swap(call.result, *other);
+    ++spoiled;
+  }
+}
+
+TEST(Agreement, ARecordOnDiskGivesTheSameVerdict) {
+  const History history = random_history(2, 20'000);
+  EXPECT_EQ(encode(history.check({.memory_bytes = 0})), encode(history.check()));
+}
+
+TEST(Agreement, ARecordThatCannotBeSavedIsAnErrorAndNotAPass) {
+  const History history = random_history(2, 100);
+  EXPECT_THROW((void)history.check({.memory_bytes = 0, .folder = "/dev/null/none"}),
+               std::system_error);
+}
+
+}  // namespace
+}  // namespace tessera::check

@@ -1,0 +1,287 @@
+#include "tools/check/random_history.h"
+
+#include <map>
+#include <random>
+
+#include "tessera/base/check.h"
+#include "tessera/tickets/api/addition.h"
+#include "tessera/tickets/service/ticket_service.h"
+#include "tessera/tickets/store/memory_backend.h"
+
+namespace tessera::check {
+namespace {
+
+class RandomSale : AnswerSink {
+ public:
+  explicit RandomSale(uint64_t seed) : random_(seed), corrects_(seed % 4 != 0) { restart(); }
+
+  History run(size_t calls) {
+    while (history_.calls.size() < calls) {
+      const uint32_t elapsed = below(30);
+      history_.time += elapsed;
+      clock_ += elapsed * 1ms;
+      if (one_in(60)) {
+        const UnixMs from = history_.time - elapsed;
+        history_.time = from - 1 - below(600);
+        history_.rewinds.push_back({0, history_.index + 1, from, history_.time});
+      }
+      if (one_in(40)) restart();
+      service_->begin_entry(++history_.index, history_.time);
+      const uint16_t requests = below(6);
+      for (uint16_t ordinal = 0; ordinal < requests; ++ordinal) submit(draw_call(), ordinal);
+    }
+    return std::move(history_);
+  }
+
+ private:
+  void restart() {
+    const Checksum before = service_ ? service_->state_digest() : Checksum{};
+    if (service_) service_->freeze({})();
+    service_ = std::make_unique<service::TicketService>(backend_, 0, Bytes(32, 7));
+    TESSERA_CHECK(before == Checksum{} || service_->state_digest() == before);
+  }
+
+  uint32_t below(uint32_t bound) { return random_() % bound; }
+  bool one_in(uint32_t odds) { return below(odds) == 0; }
+  template <class T>
+  std::optional<T> maybe(T value) {
+    return one_in(3) ? std::optional(value) : std::nullopt;
+  }
+
+  api::Manifest draw_manifest() {
+    api::Manifest manifest = api::grid_manifest(3, 3, 1, 12);
+    manifest.tiers.push_back({"dear", 9000});
+    manifest.pools.push_back({"gallery", 1, 5});
+    for (api::Section& section : manifest.sections) {
+      for (api::Row& row : section.rows) {
+        row.tier = below(2);
+        for (uint32_t more = below(one_in(12) ? 90 : 12); more > 0; --more) {
+          row.seats.push_back("x" + std::to_string(more));
+        }
+      }
+    }
+    if (one_in(4)) manifest.sections[2].name = manifest.sections[0].name + (one_in(9) ? "" : "b");
+    if (one_in(3))
+      manifest.channels.push_back({draw_channel(), {{below(9), 1 + below(5)}}, {{0, below(9)}}});
+    manifest.terms = {below(12), 100 + below(500), one_in(2) ? 0 : 700U, history_.time + below(200),
+                      one_in(2) ? 0 : history_.time + 5000};
+    return manifest;
+  }
+
+  // Much of it is in the event already.
+  api::Manifest draw_addition() {
+    api::Manifest manifest = draw_manifest();
+    manifest.sections.resize(1);
+    manifest.sections[0].name = "S" + std::to_string(below(5));
+    manifest.pools[0].capacity += below(9);
+    if (one_in(3)) manifest.pools[1].name += "s";
+    if (one_in(3)) manifest.tiers[1].name += "er";
+    if (!one_in(5)) manifest.tiers[0].price = api::kPriceAsItIs;
+    return manifest;
+  }
+
+  std::string draw_channel() {
+    return one_in(30) ? "" : std::string(1, static_cast<char>('a' + below(3)));
+  }
+  std::optional<UnixMs> draw_time() {
+    return maybe<UnixMs>(one_in(3) ? 0 : history_.time - 300 + below(900));
+  }
+
+  std::vector<api::Area> draw_areas() {
+    std::vector<api::Area> areas;
+    while (one_in(3))
+      areas.push_back({static_cast<uint16_t>(below(4)), one_in(4) ? "" : std::to_string(below(4))});
+    return areas;
+  }
+
+  std::vector<uint16_t> draw_pools() {
+    std::vector<uint16_t> pools;
+    while (one_in(6)) pools.push_back(below(3));
+    return pools;
+  }
+
+  api::Command draw_correction(api::OrderId order) {
+    const api::SeatRuns seats = one_in(2) ? draw_seats() : api::SeatRuns{};
+    const uint32_t kind = below(100);
+    if (kind < 12) return api::Block{seats, "off", draw_areas(), draw_pools(), one_in(2)};
+    if (kind < 35)
+      return api::Unblock{one_in(4) ? seats : api::SeatRuns{}, draw_areas(), draw_pools()};
+    if (kind < 45) return api::AddSeats{one_in(20) ? Bytes{1} : pack(draw_addition())};
+    if (kind < 55) return api::ErasePayload{order};
+    if (kind < 65)
+      return api::OpenChannel{draw_channel(), one_in(2) ? seats : api::SeatRuns{}, draw_areas()};
+    if (kind < 85) {
+      api::SetAside aside{draw_channel(), seats,
+                          draw_areas(),   {},
+                          draw_time(),    one_in(4) ? draw_time() : std::nullopt};
+      while (one_in(2)) aside.standing.push_back({static_cast<uint16_t>(below(3)), below(7)});
+      return aside;
+    }
+    api::Amend amend{maybe(below(12)), maybe<uint64_t>(below(600)), maybe<uint64_t>(below(2) * 700),
+                     draw_time(), maybe<UnixMs>(0)};
+    while (one_in(2)) amend.prices.push_back({static_cast<uint16_t>(below(3)), below(9000)});
+    return amend;
+  }
+
+  api::SeatRuns draw_seats() {
+    api::SeatRuns seats;
+    for (uint32_t runs = one_in(30) ? 0 : 1 + below(2); runs > 0; --runs) {
+      seats.push_back(
+          {one_in(99) ? UINT32_MAX - 1 : below(70), one_in(40) ? below(300) : 1 + below(3)});
+    }
+    return seats;
+  }
+
+  api::Standing draw_standing() {
+    return {static_cast<uint16_t>(below(one_in(9) ? 3 : 2)),
+            static_cast<uint16_t>(one_in(3) ? below(one_in(30) ? 300 : 4) : 0)};
+  }
+
+  // Mostly a recent one.
+  template <class T>
+  T draw_from(const std::vector<T>& known) {
+    if (known.empty() || one_in(30)) return T{};
+    return known[known.size() - 1 - below(std::min<size_t>(known.size(), 6))];
+  }
+
+  std::optional<api::Places> draw_part(api::Places whole) {
+    if (one_in(2)) return std::nullopt;
+    if (one_in(5)) return api::Places{draw_seats(), draw_standing()};
+    whole.standing.count = below(whole.standing.count + 1);
+    for (api::SeatRun& run : whole.seats) run = {run.first + below(run.count), 1};
+    return whole;
+  }
+
+  api::Command draw_write(api::EventId event) {
+    const api::Held held = draw_from(holds_[event]);
+    const api::Order order = draw_from(orders_[event]);
+    const api::BuyerId buyer = below(20);
+    if (corrects_ && one_in(8)) return draw_correction(order.id);
+    const std::string channel = corrects_ && one_in(3) ? draw_channel() : "";
+    const uint32_t kind = below(100);
+    if (kind < 25) {
+      return api::HoldBest{buyer,
+                           static_cast<uint16_t>(below(one_in(20) ? 66 : 6)),
+                           maybe<uint16_t>(below(4)),
+                           maybe<uint16_t>(below(3)),
+                           one_in(3),
+                           draw_standing(),
+                           channel};
+    }
+    if (kind < 38) return api::HoldSeats{buyer, draw_seats(), draw_standing(), channel};
+    if (kind < 44) return api::HoldStanding{buyer, draw_standing(), channel};
+    if (kind < 51) return api::Extend{held.hold, one_in(9) ? UINT64_MAX : below(900)};
+    if (kind < 63) return api::Release{held.hold, draw_part(held.places)};
+    if (kind < 74) return api::Purchase{held.hold, draw_reference()};
+    if (kind < 86) return api::Refund{order.id, draw_part(order.places)};
+    if (kind < 88) return api::Block{draw_seats(), std::string(below(210), 'r')};
+    if (kind < 94) return api::Unblock{one_in(2) ? draw_seats() : api::SeatRuns{{below(70), 1}}};
+    if (kind < 95) return api::Pause{};
+    if (kind < 98) return api::Resume{};
+    if (one_in(5)) return api::Archive{below(4), one_in(10)};
+    return api::CreateEvent{one_in(9) ? Bytes{1, 2} : pack(draw_manifest())};
+  }
+
+  std::string draw_reference() {
+    return one_in(4) ? std::string(one_in(9) ? 129 : 0, 'r') : std::to_string(below(40));
+  }
+
+  api::Command draw_read(api::EventId event) {
+    const std::array<api::Command, 10> reads = {
+        api::ReadAvailability{},
+        api::ReadSeatMap{one_in(2) ? draw_channel() : ""},
+        api::ReadManifest{maybe(below(3))},
+        api::ReadHold{draw_from(holds_[event]).hold},
+        api::ReadOrder{below(20)},
+        api::FindOrder{draw_reference()},
+        api::ReadBuyer{below(21)},
+        api::ReadChanges{below(one_in(2) ? 200 : 30), below(one_in(2) ? 40 : 999)},
+        api::ExportOrders{below(10), below(8), one_in(2)},
+        api::ReadBlocks{below(40)}};
+    return reads.at(below(reads.size()));
+  }
+
+  api::Command draw_catalogue_command() {
+    const std::string name(below(6), 'n');
+    const std::array<api::Command, 5> commands = {
+        api::AmendEntry{api::event_id(below(6), below(2)), maybe(name), maybe<uint64_t>(below(9))},
+        api::ReserveEvent{name,
+                          {below(2)},
+                          below(9),
+                          maybe<GroupId>(below(3)),
+                          static_cast<GroupId>(below(4)),
+                          {{1 + below(9) / 8}}},
+        api::RetireEvent{api::event_id(below(6), below(2))}, api::FindEvent{name},
+        api::ListEvents{api::event_id(below(3), 0), below(4)}};
+    return commands.at(below(commands.size()));
+  }
+
+  Try draw_call() {
+    if (!history_.calls.empty() && one_in(10)) {
+      Try again = history_.calls[below(history_.calls.size())];
+      if (one_in(4)) again.payload += "altered";
+      return again;
+    }
+    Try call{.event = api::event_id(below(3) + 1, 0),
+             .id = {{below(3), 1}, ++counter_},
+             .payload = std::string(below(3) * 50, static_cast<char>(below(256))),
+             .from_operator = !one_in(20)};
+    if (one_in(20)) call.event = api::kCatalogue;
+    if ((call.event == api::kCatalogue) != one_in(50)) {
+      call.command = draw_catalogue_command();
+    } else {
+      call.command = one_in(4) ? draw_read(call.event) : draw_write(call.event);
+    }
+    return call;
+  }
+
+  void submit(Try call, uint16_t ordinal) {
+    const Bytes command = encode(call.command);
+    const RequestKind kind = kind_of(call.command);
+    const Request request{kind,
+                          call.from_operator,
+                          call.event,
+                          call.id,
+                          command,
+                          static_cast<uint32_t>(call.payload.size()),
+                          digest_of(bytes_of(call.payload)),
+                          payload_checksum(call),
+                          kind == RequestKind::kKeptPayload ? bytes_of(call.payload) : ByteView()};
+    const Stamp stamp{position_of(history_.index, ordinal), history_.time};
+    kind == RequestKind::kRead ? service_->read(request, stamp, *this)
+                               : service_->write(request, stamp, *this);
+
+    call.sent = clock_ - Duration(below(3000));
+    call.ended = clock_ + Duration(below(3000));
+    call.stamp = answer_.stamp;
+    call.result = decode<api::Result>(answer_.result).value();
+    if (const auto* held = std::get_if<api::Held>(&call.result))
+      holds_[call.event].push_back(*held);
+    const auto* purchased = std::get_if<api::Purchased>(&call.result);
+    if (const auto* purchase = std::get_if<api::Purchase>(&call.command); purchase && purchased) {
+      const auto held = std::ranges::find(holds_[call.event], purchase->hold, &api::Held::hold);
+      orders_[call.event].push_back({.id = purchased->order, .places = held->places});
+    }
+    history_.calls.push_back(std::move(call));
+  }
+
+  void answer(Stamp stamp, ByteView result) override { answer_ = {stamp, copy_of(result)}; }
+  void defer(LateAnswer late) override { answer_ = late(); }
+
+  std::mt19937_64 random_;
+  bool corrects_;
+  std::shared_ptr<store::Backend> backend_ = std::make_shared<store::MemoryBackend>();
+  std::unique_ptr<service::TicketService> service_;
+  Instant clock_{1h};
+  History history_;
+  uint64_t counter_ = 0;
+  Answer answer_;
+  std::map<api::EventId, std::vector<api::Held>> holds_;
+  std::map<api::EventId, std::vector<api::Order>> orders_;
+};
+
+}  // namespace
+
+History random_history(uint64_t seed, size_t calls) { return RandomSale(seed).run(calls); }
+
+}  // namespace tessera::check

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "tools/check/history.h"
+
+namespace tessera::check {
+
+// What the real service answers to random commands of every kind, valid or not, with retries.
+History random_history(uint64_t seed, size_t calls);
+
+}  // namespace tessera::check

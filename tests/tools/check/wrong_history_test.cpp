@@ -1,0 +1,267 @@
+// Each test starts from a right history, then spoils it in one way.
+#include <gtest/gtest.h>
+
+#include "tools/check/history.h"
+
+namespace tessera::check {
+namespace {
+
+using api::Status;
+
+constexpr api::HoldId kFirst{0xaaaa};
+constexpr api::HoldId kSecond{0xbbbb};
+constexpr uint64_t kHoldMs = 1000;
+
+api::Places seats(api::SeatNumber first, uint32_t count) { return {{{first, count}}}; }
+api::Held held(api::HoldId hold, api::SeatNumber first, uint32_t count) {
+  return {hold, seats(first, count), count * api::Money{100}, kHoldMs};
+}
+
+// Two rows of five seats, at most four for a buyer. Buyer 1 holds seats 0 and 1.
+class WrongHistory : public testing::Test, protected History {
+ protected:
+  WrongHistory() {
+    api::Manifest manifest = api::grid_manifest(1, 2, 5, 0, 100);
+    manifest.terms = {.max_per_buyer = 4, .hold_ms = kHoldMs};
+    add(api::CreateEvent{pack(manifest)}, Status::kOk);
+    add(api::CreateEvent{pack(manifest)}, Status::kOk, kOtherShow);
+    add(api::HoldBest{1, 2}, held(kFirst, 0, 2));
+  }
+
+  Try& first_hold() { return calls[2]; }
+
+  void expect_caught(Flaw flaw, const std::function<void()>& spoil) {
+    const Verdict before = check();
+    ASSERT_TRUE(before.ok()) << examples_of(before);
+    EXPECT_EQ(before.checked, std::ranges::count(calls, Fate::kAnswered, &Try::fate));
+    spoil();
+    const Verdict after = check();
+    EXPECT_FALSE(after.ok());
+    EXPECT_GT(after.count(flaw), 0U) << examples_of(after);
+  }
+
+  void expect_wrong(Try& call, const api::Result& result) {
+    expect_caught(Flaw::kWrongAnswer, [&] { call.result = result; });
+  }
+};
+
+TEST_F(WrongHistory, SeatHeldTwice) {
+  expect_wrong(add(api::HoldSeats{2, {{1, 2}}}, api::Conflict{{{1, 1}}}), held(kSecond, 1, 2));
+}
+
+TEST_F(WrongHistory, SeatSoldTwiceAfterAnExpiry) {
+  time += kHoldMs;
+  add(api::HoldSeats{2, {{0, 2}}}, held(kSecond, 0, 2));
+  add(api::Purchase{kSecond, "b"}, api::Purchased{1, 200});
+  expect_wrong(add(api::Purchase{kFirst, "a"}, Status::kExpired), api::Purchased{2, 200});
+}
+
+TEST_F(WrongHistory, HoldExpiresAMillisecondEarly) {
+  time = first_hold().stamp.time + kHoldMs - 11;
+  expect_wrong(add(api::Purchase{kFirst}, api::Purchased{1, 200}), Status::kExpired);
+}
+
+TEST_F(WrongHistory, HoldOutlivesItsDeadline) {
+  time = first_hold().stamp.time + kHoldMs - 10;
+  expect_wrong(add(api::Purchase{kFirst}, Status::kExpired), api::Purchased{1, 200});
+}
+
+TEST_F(WrongHistory, FalseSoldOut) {
+  expect_wrong(add(api::HoldBest{2, 3}, held(kSecond, 2, 3)), Status::kSoldOut);
+}
+
+TEST_F(WrongHistory, SeatsThatAreFreeButNotBest) {
+  expect_wrong(add(api::HoldBest{2, 2}, held(kSecond, 5, 2)), held(kSecond, 2, 2));
+}
+
+TEST_F(WrongHistory, LimitPassed) {
+  expect_wrong(add(api::HoldBest{1, 3}, Status::kOverLimit), held(kSecond, 2, 3));
+}
+
+TEST_F(WrongHistory, HoldIdGivenTwice) {
+  expect_wrong(add(api::HoldBest{2, 3}, held(kSecond, 2, 3)), held(kFirst, 2, 3));
+}
+
+TEST_F(WrongHistory, SecondOrderForOneHold) {
+  add(api::Purchase{kFirst, "browser"}, api::Purchased{1, 200});
+  expect_wrong(add(api::Purchase{kFirst, "callback"}, api::Purchased{1, 200}),
+               api::Purchased{2, 200});
+}
+
+TEST_F(WrongHistory, RepeatedRefundFreesMore) {
+  add(api::Purchase{kFirst}, api::Purchased{1, 200});
+  add(api::Refund{1, seats(0, 1)}, api::Refunded{1, 100});
+  expect_wrong(add(api::Refund{1, seats(0, 1)}, api::Refunded{}), api::Refunded{1, 100});
+}
+
+TEST_F(WrongHistory, OrderLost) {
+  const UnixMs bought = add(api::Purchase{kFirst}, api::Purchased{1, 200}).stamp.time;
+  expect_wrong(add(api::ReadOrder{1}, api::Order{1, 1, "", bought, seats(0, 2), 200}),
+               Status::kUnknownOrder);
+}
+
+TEST_F(WrongHistory, OrderReadBackWithAnotherPayload) {
+  Try& purchase = add(api::Purchase{kFirst, std::string(100, 'r')}, api::Purchased{1, 200});
+  purchase.payload = std::string(1000, 'x');
+  api::Order order{1, 1, std::string(100, 'r'), purchase.stamp.time, seats(0, 2), 200};
+  order.payload = copy_of(bytes_of(purchase.payload));
+  EXPECT_EQ(check().orders_read_back, 0U);
+  Try& page = add(api::ExportOrders{.with_payloads = true}, api::OrderPage{{order}});
+  EXPECT_EQ(check().orders_read_back, 1U);
+  order.payload[500] ^= 1;
+  expect_wrong(page, api::OrderPage{{order}});
+}
+
+TEST_F(WrongHistory, ReadShowsOldStateUnderANewStamp) {
+  const auto totals = [](api::Counts all) { return api::Availability{{}, all, {all}, {all}}; };
+  Try& read = add(api::ReadAvailability{}, totals({.free = 8, .held = 2}));
+  read.stamp.position |= kAfterEntry;
+  expect_wrong(read, totals({.free = 10}));
+}
+
+TEST_F(WrongHistory, ReadShowsOldStateUnderItsOldStamp) {
+  Try& read = add(api::ReadBuyer{2}, api::BuyerInfo{});
+  expect_caught(Flaw::kRealTime, [&] {
+    read.stamp = {calls[1].stamp.position | kAfterEntry, calls[1].stamp.time};
+  });
+}
+
+TEST_F(WrongHistory, TimeThatStepsBackOtherwiseThanTheLogSays) {
+  const UnixMs deadline = time + kHoldMs;
+  rewinds.push_back({0, index + 1, time + 300, time - 200});
+  time -= 200;
+  Try& read =
+      add(api::ReadHold{kFirst}, api::HoldInfo{kFirst, 1, seats(0, 2), 200, deadline - 500});
+  read.sent = read.ended = calls[2].ended + 1ms;
+  expect_wrong(read, api::HoldInfo{kFirst, 1, seats(0, 2), 200, deadline});
+  std::get<api::HoldInfo>(read.result).deadline = deadline - 500;
+  expect_caught(Flaw::kLogTime, [&] { rewinds.clear(); });
+}
+
+TEST_F(WrongHistory, AnswerAfterArchive) {
+  add(api::Archive{.force = true}, Status::kOk);
+  expect_wrong(add(api::Release{kFirst}, Status::kEventArchived), Status::kOk);
+}
+
+TEST_F(WrongHistory, ArchivedWithoutAnArchive) {
+  Try& archive = add(api::Archive{.force = true}, Status::kEventArchived);
+  add(api::ReadSeatMap{}, Status::kEventArchived);
+  expect_caught(Flaw::kWrongAnswer, [&] { archive.fate = Fate::kNotSent; });
+}
+
+TEST_F(WrongHistory, OperatorCommandWithTheSaleKey) {
+  Try& pause = add(api::Pause{}, Status::kForbidden);
+  pause.from_operator = false;
+  expect_wrong(pause, Status::kOk);
+}
+
+TEST_F(WrongHistory, OneNameInTwoGroups) {
+  const api::ReserveEvent reserve{"show", {7}, 0, {}, 2};
+  add(reserve, api::EventEntry{kShow, "show", {7}}, api::kCatalogue);
+  expect_wrong(add(reserve, api::EventEntry{kShow, "show", {7}}, api::kCatalogue),
+               api::EventEntry{api::event_id(2, 1), "show", {7}});
+}
+
+TEST_F(WrongHistory, RetryRunsAgain) {
+  Try& retry = repeat(first_hold());
+  expect_caught(Flaw::kNotOnce, [&] { retry.stamp = {position_of(index, 0), time}; });
+}
+
+TEST_F(WrongHistory, RetriedRefusalChanges) {
+  Try& refused = add(api::HoldSeats{2, {{0, 2}}}, api::Conflict{{{0, 2}}});
+  add(api::Release{kFirst}, Status::kOk);
+  Try& retry = repeat(refused);
+  expect_caught(Flaw::kNotOnce, [&] { retry.result = held(kSecond, 0, 2); });
+}
+
+TEST_F(WrongHistory, AlteredPayloadGetsTheOriginalResult) {
+  Try& retry = repeat(first_hold());
+  expect_caught(Flaw::kNotOnce, [&] { retry.payload = "other"; });
+}
+
+TEST_F(WrongHistory, UnalteredRetryGetsIdReused) {
+  Try& retry = repeat(first_hold());
+  retry.command = api::HoldBest{1, 3};
+  retry.result = Status::kIdReused;
+  retry.stamp = {position_of(index, 0), time};
+  expect_caught(Flaw::kNotOnce, [&] { retry.command = first_hold().command; });
+}
+
+TEST_F(WrongHistory, TheContentThatLostIsApplied) {
+  Try& loser = add(api::HoldBest{2, 3}, Status::kIdReused);
+  Try& winner = add(api::HoldBest{2, 1}, held(kSecond, 2, 1));
+  winner.id = loser.id;
+  loser.stamp = {winner.stamp.position + 1, winner.stamp.time};
+  loser.ended = winner.ended;
+  expect_wrong(winner, held(kSecond, 2, 3));
+}
+
+TEST_F(WrongHistory, UnknownOutcomeLeftUnsettled) {
+  Try& lost = add(api::Release{kFirst}, Status::kOk);
+  Try& retry = repeat(lost);
+  lost.fate = Fate::kUnknown;
+  expect_caught(Flaw::kUnsettled, [&] { retry.fate = Fate::kUnknown; });
+}
+
+TEST_F(WrongHistory, IdReusedOnAFreshId) {
+  Try& release = add(api::Release{kFirst}, Status::kOk);
+  expect_caught(Flaw::kUnsettled, [&] { release.result = Status::kIdReused; });
+}
+
+TEST_F(WrongHistory, TwoEventsShareAPosition) {
+  Try& other = add(api::Pause{}, Status::kOk, kOtherShow);
+  other.sent = first_hold().sent;
+  other.stamp = {first_hold().stamp.position + 1, first_hold().stamp.time};
+  expect_caught(Flaw::kSharedPosition, [&] { --other.stamp.position; });
+}
+
+TEST_F(WrongHistory, TimeDiffersWithinAnEntry) {
+  Try& other = add(api::Pause{}, Status::kOk, kOtherShow);
+  other.sent = first_hold().sent;
+  other.stamp = {first_hold().stamp.position + 1, first_hold().stamp.time};
+  expect_caught(Flaw::kLogTime, [&] { ++other.stamp.time; });
+}
+
+// Next to each other in the log, and so far apart that different threads check them.
+class WrongOrder : public WrongHistory, public testing::WithParamInterface<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Gap, WrongOrder, testing::Values(0, 1'000'000));
+
+TEST_P(WrongOrder, LogTimeRunsBackwards) {
+  index = index + GetParam();
+  Try& other = add(api::Pause{}, Status::kOk, kOtherShow);
+  other.stamp.time = first_hold().stamp.time;
+  expect_caught(Flaw::kLogTime, [&] { --other.stamp.time; });
+}
+
+TEST_P(WrongOrder, AnsweredBeforeAnEarlierRequestWasSent) {
+  index = index + GetParam();
+  add(api::Resume{}, Status::kOk).sent = calls[0].sent;
+  index = index + GetParam();
+  Try& other = add(api::Pause{}, Status::kOk, kOtherShow);
+  other.sent = calls[0].sent;
+  other.ended = first_hold().sent;
+  expect_caught(Flaw::kRealTime, [&] { other.ended -= 1us; });
+}
+
+TEST_F(WrongHistory, GroupsHaveLogsOfTheirOwn) {
+  add(api::ReadSeatMap{}, Status::kUnknownEvent, api::event_id(3, 1)).stamp = calls[0].stamp;
+  EXPECT_TRUE(check().ok());
+}
+
+TEST_F(WrongHistory, ResultThatDoesNotDecode) {
+  Spool spool;
+  Recorder(spool).record(
+      {.event = kShow, .command = encode(api::Command(api::ReadSeatMap{})), .result = Bytes{0xff}});
+  EXPECT_EQ(check::check(spool).count(Flaw::kMalformed), 1U);
+}
+
+TEST_F(WrongHistory, ExampleNamesThePlaceAndBothResults) {
+  add(api::Purchase{kFirst}, api::Purchased{1, 150});
+  EXPECT_EQ(
+      examples_of(check()),
+      "wrong_answer: event 65536 at 4.0: Purchase{{43690}, 0 bytes} got Purchased{1, 150, {0, 0}}, "
+      "but the model gives Purchased{1, 200, {0, 0}}\n");
+}
+
+}  // namespace
+}  // namespace tessera::check
