@@ -25,10 +25,25 @@ install(FILES packaging/60-tessera.conf DESTINATION lib/sysctl.d COMPONENT progr
 foreach(module client ${client_modules})
   install(TARGETS tessera_${module} EXPORT tessera COMPONENT library
           INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
-  tessera_folder_of(${module} folder)
-  install(DIRECTORY src/tessera/${folder}/ DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/tessera/${folder}
-          COMPONENT library FILES_MATCHING PATTERN *.h)
 endforeach()
+
+# The public headers, and only what they include in turn.
+block()
+  set(waiting ${public_headers})
+  set(installed "")
+  while(waiting)
+    list(POP_FRONT waiting header)
+    list(APPEND installed ${header})
+    cmake_path(GET header PARENT_PATH folder)
+    install(FILES src/tessera/${header} DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/tessera/${folder}
+            COMPONENT library)
+    set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS src/tessera/${header})
+    file(STRINGS src/tessera/${header} included REGEX "^#include \"tessera/")
+    list(TRANSFORM included REPLACE "^#include \"tessera/([^\"]*)\".*" "\\1")
+    list(APPEND waiting ${included})
+    list(REMOVE_ITEM waiting ${installed})
+  endwhile()
+endblock()
 install(DIRECTORY ${PROJECT_BINARY_DIR}/include/ TYPE INCLUDE COMPONENT library)
 
 set(config_folder ${CMAKE_INSTALL_LIBDIR}/cmake/tessera)

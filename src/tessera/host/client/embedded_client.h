@@ -4,7 +4,7 @@
 
 #include "tessera/host/client/options.h"
 #include "tessera/host/client/request.h"
-#include "tessera/replication/channel/channel.h"
+#include "tessera/replication/channel/traffic.h"
 
 namespace tessera::client {
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "tessera/replication/channel/call.h"
+#include "tessera/replication/channel/traffic.h"
 #include "tessera/replication/ports/directory.h"
 #include "tessera/replication/ports/network.h"
 #include "tessera/replication/ports/settings.h"
@@ -14,27 +15,6 @@ struct Identity {
   Run run;                       // Also seeds the channel's randomness.
   Uid client;                    // The `client` of most request IDs. Others cost 16 bytes more.
   KeyKind key = KeyKind::kSale;  // kSale or kOperator.
-};
-
-struct Traffic {
-  uint64_t bodies = 0;
-  uint64_t bodies_resent = 0;  // Sent again, to any replica, or packed again in a new body.
-  uint64_t bodies_thinned = 0;
-  uint64_t bodies_relayed = 0;  // Sent to one follower, to be packed with other clients'.
-  uint64_t probes = 0;
-  uint64_t bytes = 0;        // Over all receivers.
-  uint64_t extra_bytes = 0;  // The part of `bytes` in probes and in bodies sent again.
-
-  Traffic& operator+=(const Traffic& more) {
-    bodies += more.bodies;
-    bodies_resent += more.bodies_resent;
-    bodies_thinned += more.bodies_thinned;
-    bodies_relayed += more.bodies_relayed;
-    probes += more.probes;
-    bytes += more.bytes;
-    extra_bytes += more.extra_bytes;
-    return *this;
-  }
 };
 
 // One thread drives it. Each turn: any submits and datagrams, then poll.

@@ -1,7 +1,14 @@
 // Creates an event in the cluster whose file is the argument.
 #include <iostream>
 
+// All the paths that the manual shows.
+#include "tessera/api/command.h"
+#include "tessera/api/limits.h"
+#include "tessera/api/result.h"
+#include "tessera/api/seat_index.h"
 #include "tessera/client/client.h"
+#include "tessera/client/embedded_client.h"
+#include "tessera/net/poll.h"
 
 int main(int argc, char** argv) {
   using namespace tessera;
