@@ -5,7 +5,7 @@
 #include "sim/harness/violation.h"
 #include "tessera/base/codec.h"
 #include "tessera/tickets/api/result.h"
-#include "tessera/tickets/store/memory_backend.h"
+#include "tessera/tickets/state/memory_backend.h"
 
 namespace tessera::sim {
 namespace {
@@ -49,8 +49,8 @@ class Pair {
 
  private:
   Tickets tickets_{1s};
-  std::shared_ptr<store::Backend> backend_ = std::make_shared<store::MemoryBackend>();
-  std::unique_ptr<StateMachine> steady_ = tickets_.open(std::make_shared<store::MemoryBackend>());
+  std::shared_ptr<state::Backend> backend_ = std::make_shared<state::MemoryBackend>();
+  std::unique_ptr<StateMachine> steady_ = tickets_.open(std::make_shared<state::MemoryBackend>());
   std::unique_ptr<StateMachine> restarted_ = tickets_.open(backend_);
   Index index_{};
   UnixMs time_ = 1;

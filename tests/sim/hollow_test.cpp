@@ -91,7 +91,7 @@ TEST_P(Hollow, TwoReturnAsTheLeaderDiesAndAnswersGoOnThroughTheirSnapshots) {
             5s);
   EXPECT_LT(waits_since(resumed).back(), 500ms);
   EXPECT_TRUE(reached("foothold taken"));
-  EXPECT_TRUE(reached("hole filled"));
+  EXPECT_TRUE(reached("hollow no more"));
 }
 
 TEST_P(Hollow, OneThatIsNotNeededStaysWhole) {

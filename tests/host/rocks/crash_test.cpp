@@ -10,7 +10,7 @@
 #include "tessera/host/rocks/held_writes.h"
 #include "tessera/host/rocks/rocks_backend.h"
 
-namespace tessera::store {
+namespace tessera::state {
 namespace {
 
 constexpr int kNotStruck = -1;
@@ -63,4 +63,4 @@ TEST(Crash, HeldWritesReachTheFileOnlyAtASync) {
 }
 
 }  // namespace
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -6,7 +6,7 @@
 #include "tessera/host/rocks/files.h"
 #include "tessera/host/rocks/rocks_backend.h"
 
-namespace tessera::store {
+namespace tessera::state {
 namespace {
 
 namespace fs = std::filesystem;
@@ -192,4 +192,4 @@ TEST_F(Damage, AStagedNameCannotLeaveItsFolder) {
 }
 
 }  // namespace
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -7,7 +7,7 @@
 #include "host/rocks/rounds.h"
 #include "tessera/host/rocks/rocks_backend.h"
 
-namespace tessera::store {
+namespace tessera::state {
 namespace {
 
 // A full log waits for the flush, which would hardly run on a machine with no idle core.
@@ -27,4 +27,4 @@ TEST(Priority, FlushesRunAtThatOfTheProcess) {
 }
 
 }  // namespace
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -1,9 +1,9 @@
 // Numbered checkpoints, each of which rewrites every key, so that a mixture of two would show.
 #pragma once
 
-#include "tickets/store/helpers.h"
+#include "tickets/state/helpers.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 constexpr uint8_t kInstalledRound = 100;
 
@@ -42,4 +42,4 @@ inline bool is_whole(const Backend& backend) {
          bulk == bulk_at(round);
 }
 
-}  // namespace tessera::store
+}  // namespace tessera::state

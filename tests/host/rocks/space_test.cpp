@@ -8,9 +8,9 @@
 #include "tessera/host/rocks/reclaimer.h"
 #include "tessera/host/rocks/rocks_backend.h"
 #include "tessera/host/rocks/status.h"
-#include "tickets/store/helpers.h"
+#include "tickets/state/helpers.h"
 
-namespace tessera::store {
+namespace tessera::state {
 namespace {
 
 uint64_t live_file_bytes(Backend& backend) {
@@ -117,4 +117,4 @@ TEST(Space, ARewriteGivesUpBeforeTheDiskIsFull) {
 }
 
 }  // namespace
-}  // namespace tessera::store
+}  // namespace tessera::state

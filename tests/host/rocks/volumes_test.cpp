@@ -8,9 +8,9 @@
 #include "host/config/scratch.h"
 #include "tessera/host/rocks/files.h"
 #include "tessera/host/rocks/rocks_backend.h"
-#include "tickets/store/helpers.h"
+#include "tickets/state/helpers.h"
 
-namespace tessera::store {
+namespace tessera::state {
 namespace {
 
 namespace fs = std::filesystem;
@@ -264,4 +264,4 @@ TEST_F(VolumesTest, DamageIsReportedAtOpenAndWhenRead) {
 }
 
 }  // namespace
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "tessera/base/time.h"
-#include "tessera/tickets/store/error.h"
+#include "tessera/tickets/state/error.h"
 
 namespace tessera::server {
 namespace {
@@ -25,12 +25,12 @@ TEST(SideBySide, ThrowsWhatAnyTaskThrewOnceNoneIsRunning) {
   for (size_t failing = 0; failing < kTasks; ++failing) {
     std::atomic<int> running = 0;
     const auto task = [&](size_t at) {
-      if (at == failing) throw store::Damaged("an event");
+      if (at == failing) throw state::Damaged("an event");
       ++running;
       std::this_thread::sleep_for(2ms);
       --running;
     };
-    EXPECT_THROW(side_by_side(kTasks, task), store::Damaged);
+    EXPECT_THROW(side_by_side(kTasks, task), state::Damaged);
     EXPECT_EQ(running, 0);
   }
 }

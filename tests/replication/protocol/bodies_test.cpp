@@ -101,7 +101,7 @@ TEST_F(Pool, TakesNoLateCopyOfAForgottenBody) {
   EXPECT_NE(pool.next_to_order(), nullptr);
 }
 
-TEST_F(Pool, WhenCrowdedDropsAPartThatCameAfterAWholeBody) {
+TEST_F(Pool, WhenFillingDropsAPartThatCameAfterAWholeBody) {
   context.settings.pool_bytes = 4 * kKiB;
   const MadeBody whole = make_body(1);
   MadeBody part = make_body(2, std::string(kKiB, 'x'));

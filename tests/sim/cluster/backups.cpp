@@ -8,7 +8,7 @@ namespace tessera::sim {
 namespace {
 
 using Services = std::map<GroupId, service::TicketService>;
-using Copies = std::map<GroupId, std::shared_ptr<store::MemoryBackend>>;
+using Copies = std::map<GroupId, std::shared_ptr<state::MemoryBackend>>;
 
 Services open_all(const Copies& copies) {
   Services services;
@@ -115,7 +115,7 @@ void Backups::copy(const Ptr& backup, GroupId group, Index confirmed) {
   cluster_.repeat(20ms, [this, backup, group, confirmed] {
     Node& node = cluster_.random().element(cluster_.group(group).nodes);
     if (!node.running()) return true;
-    const std::shared_ptr<store::MemoryBackend> saved = node.checkpoint();
+    const std::shared_ptr<state::MemoryBackend> saved = node.checkpoint();
     if (checkpoint_index(saved->meta()) < confirmed) {
       node.tell([](replica::Replica& replica) { replica.checkpoint([] {}); });
       return true;

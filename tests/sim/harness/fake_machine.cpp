@@ -35,7 +35,7 @@ Index checkpoint_index(const std::optional<Bytes>& meta) {
 }
 
 FakeMachine::FakeMachine(Scheduler& scheduler, Process& process, const Paces& paces, Oracle& oracle,
-                         Life life, std::shared_ptr<store::Backend> backend,
+                         Life life, std::shared_ptr<state::Backend> backend,
                          std::unique_ptr<StateMachine> state, Duration snapshot_time)
     : scheduler_(scheduler),
       process_(process),
@@ -101,7 +101,7 @@ void FakeMachine::read(uint64_t id, std::string file, uint64_t offset, uint32_t 
                        std::function<void(Bytes)> done) {
   outgoing_.push([=, this, file = std::move(file), done = std::move(done)] {
     require(exports_.contains(id), "port: a read of a closed snapshot");
-    const store::Export& source = *exports_.at(id);
+    const state::Export& source = *exports_.at(id);
     const auto holds_range = [&](const SnapshotFile& listed) {
       return listed.name == file && offset <= listed.size && size <= listed.size - offset;
     };

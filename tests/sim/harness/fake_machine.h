@@ -24,7 +24,7 @@ struct Paces {
 class FakeMachine final : public Machine, public Snapshots, private Service {
  public:
   FakeMachine(Scheduler& scheduler, Process& process, const Paces& paces, Oracle& oracle, Life life,
-              std::shared_ptr<store::Backend> backend, std::unique_ptr<StateMachine> state,
+              std::shared_ptr<state::Backend> backend, std::unique_ptr<StateMachine> state,
               Duration snapshot_time);
 
   void submit(std::unique_ptr<Job> job) override;
@@ -63,7 +63,7 @@ class FakeMachine final : public Machine, public Snapshots, private Service {
   const Paces& paces_;
   Oracle& oracle_;
   Life life_;
-  std::shared_ptr<store::Backend> backend_;
+  std::shared_ptr<state::Backend> backend_;
   std::unique_ptr<StateMachine> state_;
   Lane apply_;
   Lane checkpoints_;
@@ -71,7 +71,7 @@ class FakeMachine final : public Machine, public Snapshots, private Service {
   Lane staging_;
   std::array<Lane, 2> fetchers_;
   std::list<std::unique_ptr<Job>> jobs_;
-  std::map<uint64_t, std::shared_ptr<const store::Export>> exports_;
+  std::map<uint64_t, std::shared_ptr<const state::Export>> exports_;
   Index applied_{};
   Duration snapshot_time_;
   Instant staging_began_;

@@ -208,7 +208,7 @@ void Node::boot(std::string rejoin_reason) {
                 "rejoin: replica {} gives up a good disk: {}", id_, directory->rejoin_reason());
         scheduler.trace(1, "r{} begins a life: {}", id_, directory->rejoin_reason());
         incarnation_ = directory->incarnation();
-        state_ = std::make_shared<store::MemoryBackend>();
+        state_ = std::make_shared<state::MemoryBackend>();
       }
       try {
         state_->discard_staged();
@@ -230,7 +230,7 @@ void Node::boot(std::string rejoin_reason) {
           return;
         }
         rejoin_reason = log.parts ? "entries are missing" : log.problem;
-      } catch (const store::Damaged& damage) {
+      } catch (const state::Damaged& damage) {
         rejoin_reason = damage.what();
       }
     }

@@ -6,7 +6,7 @@
 #include "sim/harness/names.h"
 #include "tessera/host/storage/fake_disk.h"
 #include "tessera/replication/replica/replica.h"
-#include "tessera/tickets/store/memory_backend.h"
+#include "tessera/tickets/state/memory_backend.h"
 
 namespace tessera::sim {
 
@@ -25,7 +25,7 @@ class Node {
   // A data directory at one moment, without its mark.
   struct Backup {
     storage::FakeDisk::Image log;
-    std::shared_ptr<store::MemoryBackend> state;
+    std::shared_ptr<state::MemoryBackend> state;
     Incarnation incarnation = Incarnation::kNone;
   };
 
@@ -52,7 +52,7 @@ class Node {
   void restore_with_mark(const Backup& backup, const storage::FakeDisk::Image& mark);
 
   [[nodiscard]] Backup backup() const;
-  [[nodiscard]] std::shared_ptr<store::MemoryBackend> checkpoint() const { return state_->clone(); }
+  [[nodiscard]] std::shared_ptr<state::MemoryBackend> checkpoint() const { return state_->clone(); }
   [[nodiscard]] storage::FakeDisk::Image mark() const;
   storage::FakeDisk& disk() { return disk_; }
   Paces& paces() { return paces_; }
@@ -92,7 +92,7 @@ class Node {
   ReplicaId id_;
   std::vector<Address> addresses_;
   storage::FakeDisk disk_;
-  std::shared_ptr<store::MemoryBackend> state_ = std::make_shared<store::MemoryBackend>();
+  std::shared_ptr<state::MemoryBackend> state_ = std::make_shared<state::MemoryBackend>();
   // The life that `state_` belongs to. The state is not on `disk_`, so a rejoin cannot move it.
   Incarnation incarnation_ = Incarnation::kNone;
   Paces paces_;

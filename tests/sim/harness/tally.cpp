@@ -9,8 +9,8 @@ namespace tessera::sim {
 namespace {
 
 constexpr uint64_t kScopes = 3;
-constexpr store::Table kSums = 0;
-constexpr store::Table kResults = 1;
+constexpr state::Table kSums = 0;
+constexpr state::Table kResults = 1;
 constexpr std::string_view kIdReused = "id_reused";
 
 struct Command {
@@ -47,8 +47,8 @@ Bytes result_of(const Sum& sum, uint32_t padding) {
 
 class TallyService final : public StateMachine {
  public:
-  explicit TallyService(std::shared_ptr<store::Backend> backend)
-      : backend_(std::move(backend)), store_(std::make_unique<store::Store>(backend_)) {}
+  explicit TallyService(std::shared_ptr<state::Backend> backend)
+      : backend_(std::move(backend)), store_(std::make_unique<state::Store>(backend_)) {}
 
   void begin_entry(Index /*index*/, UnixMs /*time*/) override {}
 
@@ -56,7 +56,7 @@ class TallyService final : public StateMachine {
     const bool whole = request.kind == RequestKind::kKeptPayload && request.payload_size > 0;
     const Digest payload = whole ? digest_of(request.payload) : request.payload_digest;
     const Checksum content = checksum_of(encode(request.command, payload));
-    const auto key = store::Key::of_event(request.scope, kResults).add(encode(request.id));
+    const auto key = state::Key::of_event(request.scope, kResults).add(encode(request.id));
     if (const std::optional<Stored> stored = load<Stored>(key)) {
       if (stored->content != content) return sink.answer(stamp, bytes_of(kIdReused));
       return sink.defer([old = *stored] {
@@ -65,7 +65,7 @@ class TallyService final : public StateMachine {
     }
     Stored stored{content, stamp, sum_of(request.scope), padding_of(request.command)};
     stored.sum.add(content);
-    store_->put(store::Key::of_event(request.scope, kSums), encode(stored.sum));
+    store_->put(state::Key::of_event(request.scope, kSums), encode(stored.sum));
     store_->put(key, encode(stored));
     sink.answer(stamp, result_of(stored.sum, stored.padding));
   }
@@ -78,11 +78,11 @@ class TallyService final : public StateMachine {
 
   Checksum sample_state() override { return state_digest(); }
 
-  store::CheckpointJob freeze(Bytes meta) override { return store_->freeze(std::move(meta)); }
+  state::CheckpointJob freeze(Bytes meta) override { return store_->freeze(std::move(meta)); }
 
   bool install(const Snapshot& snapshot) override {
     if (!backend_->install(snapshot)) return false;
-    store_ = std::make_unique<store::Store>(backend_);
+    store_ = std::make_unique<state::Store>(backend_);
     return true;
   }
 
@@ -94,22 +94,22 @@ class TallyService final : public StateMachine {
 
  private:
   template <class T>
-  std::optional<T> load(const store::Key& key) {
+  std::optional<T> load(const state::Key& key) {
     const std::optional<Bytes> value = store_->view()->get(key);
     return value ? decode<T>(*value) : std::nullopt;
   }
 
   Sum sum_of(uint64_t scope) {
-    return load<Sum>(store::Key::of_event(scope, kSums)).value_or(Sum{});
+    return load<Sum>(state::Key::of_event(scope, kSums)).value_or(Sum{});
   }
 
-  std::shared_ptr<store::Backend> backend_;
-  std::unique_ptr<store::Store> store_;
+  std::shared_ptr<state::Backend> backend_;
+  std::unique_ptr<state::Store> store_;
 };
 
 }  // namespace
 
-std::unique_ptr<StateMachine> Tally::open(std::shared_ptr<store::Backend> backend) {
+std::unique_ptr<StateMachine> Tally::open(std::shared_ptr<state::Backend> backend) {
   return std::make_unique<TallyService>(std::move(backend));
 }
 

@@ -11,7 +11,7 @@ class Tally final : public Workload {
   // One operation in a hundred has a command or a result of up to `largest_bytes`.
   explicit Tally(size_t largest_bytes) : largest_bytes_(largest_bytes) {}
 
-  std::unique_ptr<StateMachine> open(std::shared_ptr<store::Backend> backend) override;
+  std::unique_ptr<StateMachine> open(std::shared_ptr<state::Backend> backend) override;
   Operation next(Random& random) override;
   void learn(const Attempt& /*answered*/) override {}
   void verify(const History& history) const override;

@@ -18,7 +18,7 @@ constexpr uint32_t kBuyers = 60;
 
 class TicketMachine final : public StateMachine {
  public:
-  TicketMachine(std::shared_ptr<store::Backend> backend, GroupId group,
+  TicketMachine(std::shared_ptr<state::Backend> backend, GroupId group,
                 std::map<Index, UnixMs>& entry_times, const Tickets::Watcher& watcher)
       : service_(std::move(backend), group, bytes_of(Tickets::kSecret)),
         entry_times_(entry_times),
@@ -39,7 +39,7 @@ class TicketMachine final : public StateMachine {
     if (watcher_) watcher_(index_, service_.custody());
     return service_.sample_state();
   }
-  store::CheckpointJob freeze(Bytes meta) override { return service_.freeze(std::move(meta)); }
+  state::CheckpointJob freeze(Bytes meta) override { return service_.freeze(std::move(meta)); }
   bool install(const Snapshot& snapshot) override { return service_.install(snapshot); }
   Checksum state_digest() override { return service_.state_digest(); }
   moves::Custody* custody() override { return &service_.custody(); }
@@ -66,7 +66,7 @@ Operation Tickets::creation(Duration hold_time) {
   return operation(api::CreateEvent{api::pack(manifest)});
 }
 
-std::unique_ptr<StateMachine> Tickets::open(std::shared_ptr<store::Backend> backend) {
+std::unique_ptr<StateMachine> Tickets::open(std::shared_ptr<state::Backend> backend) {
   return std::make_unique<TicketMachine>(std::move(backend), group_, entry_times_, watcher_);
 }
 

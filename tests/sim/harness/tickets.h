@@ -26,7 +26,7 @@ class Tickets final : public Workload {
   static Operation operation(const api::Command& command);
   static Operation creation(Duration hold_time);
 
-  std::unique_ptr<StateMachine> open(std::shared_ptr<store::Backend> backend) override;
+  std::unique_ptr<StateMachine> open(std::shared_ptr<state::Backend> backend) override;
   [[nodiscard]] std::optional<Operation> opening() const override { return creation(hold_time_); }
   Operation next(Random& random) override;
   void learn(const Attempt& answered) override;

@@ -6,7 +6,7 @@
 
 #include "sim/harness/random.h"
 #include "tessera/replication/channel/call.h"
-#include "tessera/tickets/store/backend.h"
+#include "tessera/tickets/state/backend.h"
 
 namespace tessera::moves {
 class Custody;
@@ -43,7 +43,7 @@ using History = std::deque<Attempt>;
 // A service, with the calls that a host makes on service::TicketService.
 class StateMachine : public Service {
  public:
-  virtual store::CheckpointJob freeze(Bytes meta) = 0;
+  virtual state::CheckpointJob freeze(Bytes meta) = 0;
   virtual bool install(const Snapshot& snapshot) = 0;
   virtual Checksum state_digest() = 0;
   // Null for a service without events.
@@ -54,7 +54,7 @@ class Workload {
  public:
   virtual ~Workload() = default;
 
-  virtual std::unique_ptr<StateMachine> open(std::shared_ptr<store::Backend> backend) = 0;
+  virtual std::unique_ptr<StateMachine> open(std::shared_ptr<state::Backend> backend) = 0;
   // What must be answered before anything else is sent.
   [[nodiscard]] virtual std::optional<Operation> opening() const { return std::nullopt; }
   // Without an ID or a payload.

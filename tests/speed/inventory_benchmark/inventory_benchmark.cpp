@@ -16,7 +16,7 @@
 #include "tessera/tickets/api/command.h"
 #include "tessera/tickets/api/result.h"
 #include "tessera/tickets/service/ticket_service.h"
-#include "tessera/tickets/store/memory_backend.h"
+#include "tessera/tickets/state/memory_backend.h"
 
 namespace tessera::inventory {
 namespace {
@@ -63,7 +63,7 @@ double ms_since(Clock::time_point start) {
 
 class Replica final : AnswerSink {
  public:
-  Replica(size_t events, std::shared_ptr<store::Backend> backend, size_t payload_bytes)
+  Replica(size_t events, std::shared_ptr<state::Backend> backend, size_t payload_bytes)
       : service(std::move(backend), 0, bytes_of("secret")), payload_(payload_bytes) {
     api::Manifest manifest = api::grid_manifest(kSections, 40, 25);
     manifest.terms = {.max_per_buyer = 8, .hold_ms = 5000};
@@ -169,7 +169,7 @@ class Crowd {
 
 Trace record(const Mix& mix) {
   Trace trace;
-  Replica replica(mix.events, std::make_shared<store::MemoryBackend>(), 0);
+  Replica replica(mix.events, std::make_shared<state::MemoryBackend>(), 0);
   Crowd crowd(mix);
   std::map<std::pair<api::EventId, uint8_t>, uint32_t> counters;
   for (size_t ms = 0; ms < kSaleMs; ++ms) {
@@ -213,7 +213,7 @@ Trace record(const Mix& mix) {
     entries_ms.push_back(ms_since(start));
     if ((done + kEntryRequests) % (kCheckpointMs * kRequestsPerMs) != 0) continue;
     start = Clock::now();
-    const store::CheckpointJob job = replica.service.freeze({1});
+    const state::CheckpointJob job = replica.service.freeze({1});
     freezes_ms.push_back(ms_since(start));
     std::thread(job).join();  // As in a server, where it has its own heap.
   }
@@ -238,7 +238,7 @@ void sale(benchmark::State& state, Mix mix) {
   const auto folder =
       std::filesystem::temp_directory_path() / ("tessera-inventory-" + std::to_string(getpid()));
   while (state.KeepRunning()) {
-    const auto backend = store::open_rocks_backend(folder);
+    const auto backend = state::open_rocks_backend(folder);
     Replica replica(mix.events, backend, kPayloadBytes);
     replay(state, trace, replica);
     const Clock::time_point start = Clock::now();

@@ -12,7 +12,7 @@ struct Lifecycle : testing::Test, Rig {
     return get<EventEntry>(ReserveEvent{name, {7}, demand, group, 3}, kCatalogue).event;
   }
 
-  size_t stored_bytes(const store::Key& prefix) {
+  size_t stored_bytes(const state::Key& prefix) {
     size_t bytes = 0;
     store().view()->scan(prefix, {}, [&](ByteView key, ByteView value) {
       bytes += key.size() + value.size();
@@ -89,7 +89,7 @@ TEST_F(Lifecycle, ArchivingDeletesEverythingForGood) {
   const Checksum archived = inventory().digest();
   restart();
   EXPECT_EQ(inventory().digest(), archived);
-  EXPECT_EQ(stored_bytes(store::Key::whole_event(kEvent)), 0);
+  EXPECT_EQ(stored_bytes(state::Key::whole_event(kEvent)), 0);
   EXPECT_EQ(status(ReadOrder{1}), Status::kEventArchived);
   EXPECT_EQ(status(CreateEvent{pack(one_row(3))}), Status::kEventArchived);
 }
@@ -127,7 +127,7 @@ TEST_F(Lifecycle, ALateAnswerShowsTheMomentOfItsRead) {
 
 TEST_F(Lifecycle, TheFeedKeepsExactlyWhatItPromisesInBoundedSpace) {
   constexpr uint32_t kRuns = 100;
-  const store::Key pages = store::Key::of_event(kEvent, kJournalTable);
+  const state::Key pages = state::Key::of_event(kEvent, kJournalTable);
   create(one_row(2 * kRuns));
   for (uint64_t changes = 0; changes < kFeedRetention; changes += 2 * kRuns) churn(kRuns);
   EXPECT_EQ(status(ReadChanges{0}), Status::kOk);
@@ -146,10 +146,10 @@ TEST_F(Lifecycle, TheFeedKeepsExactlyWhatItPromisesInBoundedSpace) {
 
 TEST_F(Lifecycle, ALostImageOrAnotherFormatIsReported) {
   create(one_row(3));
-  store().erase(store::Key::of_event(kEvent, kImageTable));
-  EXPECT_THROW(restart(), store::Damaged);
-  store().put(store::Key::global(kFormatTable), Bytes{kFormatVersion + 1});
-  EXPECT_THROW(Inventory(store(), 0, {}), store::DiskError);
+  store().erase(state::Key::of_event(kEvent, kImageTable));
+  EXPECT_THROW(restart(), state::Damaged);
+  store().put(state::Key::global(kFormatTable), Bytes{kFormatVersion + 1});
+  EXPECT_THROW(Inventory(store(), 0, {}), state::DiskError);
 }
 
 }  // namespace

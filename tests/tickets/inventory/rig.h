@@ -8,7 +8,7 @@
 #include "tessera/tickets/api/command.h"
 #include "tessera/tickets/api/result.h"
 #include "tessera/tickets/inventory/inventory.h"
-#include "tessera/tickets/store/memory_backend.h"
+#include "tessera/tickets/state/memory_backend.h"
 
 namespace tessera::inventory {
 
@@ -44,7 +44,7 @@ class Rig {
 
   [[nodiscard]] UnixMs now() const { return now_; }
   Inventory& inventory() { return *inventory_; }
-  store::Store& store() { return *store_; }
+  state::Store& store() { return *store_; }
 
   void wait(uint64_t ms) { inventory_->advance(now_ += ms); }
 
@@ -118,7 +118,7 @@ class Rig {
  private:
   void open() {
     inventory_ = nullptr;
-    store_ = std::make_unique<store::Store>(backend_);
+    store_ = std::make_unique<state::Store>(backend_);
     inventory_ = std::make_unique<Inventory>(*store_, group_, bytes_of(secret_));
     inventory_->advance(now_);
   }
@@ -127,8 +127,8 @@ class Rig {
   std::string secret_;
   UnixMs now_ = kStart;
   Position position_ = 0;
-  std::shared_ptr<store::MemoryBackend> backend_ = std::make_shared<store::MemoryBackend>();
-  std::unique_ptr<store::Store> store_;
+  std::shared_ptr<state::MemoryBackend> backend_ = std::make_shared<state::MemoryBackend>();
+  std::unique_ptr<state::Store> store_;
   std::unique_ptr<Inventory> inventory_;
 };
 

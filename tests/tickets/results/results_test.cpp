@@ -6,8 +6,8 @@
 
 #include "tessera/base/codec.h"
 #include "tessera/tickets/results/saved.h"
-#include "tessera/tickets/store/memory_backend.h"
-#include "tickets/store/helpers.h"
+#include "tessera/tickets/state/memory_backend.h"
+#include "tickets/state/helpers.h"
 
 namespace tessera::results {
 namespace {
@@ -21,7 +21,7 @@ class ResultsTest : public testing::Test {
 
   void restart() {
     job_ = nullptr;
-    store_ = std::make_unique<store::Store>(backend_);
+    store_ = std::make_unique<state::Store>(backend_);
     results_ = std::make_unique<Results>(*store_, kReused, bytes_of("secret"), limits_);
   }
 
@@ -55,13 +55,13 @@ class ResultsTest : public testing::Test {
     return sink_.get();
   }
 
-  std::shared_ptr<store::Backend> backend_ = std::make_shared<store::MemoryBackend>();
+  std::shared_ptr<state::Backend> backend_ = std::make_shared<state::MemoryBackend>();
   ClientLimits limits_{.shelf_bytes = 0};
   uint8_t format_ = kLogFormat;
-  std::unique_ptr<store::Store> store_;
+  std::unique_ptr<state::Store> store_;
   std::unique_ptr<Results> results_;
-  store::CheckpointJob job_;
-  store::LastAnswer sink_;
+  state::CheckpointJob job_;
+  state::LastAnswer sink_;
   Stamp stamp_{position_of(Index{1'000'000}, 0), 1'800'000'000'000};
   uint64_t runs_ = 0;
 };
@@ -178,16 +178,16 @@ TEST_F(ResultsTest, AStartTakesNoMoreClientsThanFitAndNoneOfADroppedEvent) {
   EXPECT_EQ(runs_, 45);
 }
 
-struct CountingView final : store::View {
-  [[nodiscard]] std::optional<Bytes> get(const store::Key& key) const override {
+struct CountingView final : state::View {
+  [[nodiscard]] std::optional<Bytes> get(const state::Key& key) const override {
     ++gets;
     return below->get(key);
   }
-  void scan(const store::Key& prefix, ByteView from, const store::Visitor& visit) const override {
+  void scan(const state::Key& prefix, ByteView from, const state::Visitor& visit) const override {
     ++seeks;
     below->scan(prefix, from, visit);
   }
-  std::shared_ptr<const store::View> below;
+  std::shared_ptr<const state::View> below;
   mutable int gets = 0;
   mutable int seeks = 0;
 };
@@ -243,7 +243,7 @@ TEST_F(ResultsTest, PagesSpendUnderFourteenBytesARequestBesideTheResult) {
     result_bytes += send(1, i % 10, i / 10 + 1).result.size();
   age();
   size_t stored_bytes = 0;
-  store_->view()->scan(store::Key::whole_event(1), {}, [&](ByteView key, ByteView value) {
+  store_->view()->scan(state::Key::whole_event(1), {}, [&](ByteView key, ByteView value) {
     stored_bytes += key.size() + value.size();
     return true;
   });
@@ -268,18 +268,18 @@ class SaverTest : public testing::Test {
  protected:
   // Returns how often the store was read.
   int save(std::initializer_list<uint64_t> counters) {
-    Journal journal(std::make_shared<store::ChunkPool>());
-    Journal::Hint hint;
+    Period period(std::make_shared<state::ChunkPool>());
+    Period::Hint hint;
     for (const uint64_t counter : counters) {
-      journal.add(caller_, hint, seen_, counter, {});
+      period.add(caller_, hint, seen_, counter, {});
       seen_.add(counter);
     }
-    journal.settle();
+    period.settle();
     CountingView before;
     before.below = backend_.view();
-    batch_ = std::make_unique<store::Batch>();
-    saver_.save(journal, before, *batch_);
-    backend_.commit(std::array<const store::Batch*, 1>{batch_.get()}, {});
+    batch_ = std::make_unique<state::Batch>();
+    saver_.save(period, before, *batch_);
+    backend_.commit(std::array<const state::Batch*, 1>{batch_.get()}, {});
     return before.gets + before.seeks;
   }
 
@@ -293,10 +293,10 @@ class SaverTest : public testing::Test {
   }
 
   const Caller caller_{1, {7, 1}};
-  store::MemoryBackend backend_;
+  state::MemoryBackend backend_;
   Saver saver_;
   Seen seen_;
-  std::unique_ptr<store::Batch> batch_;
+  std::unique_ptr<state::Batch> batch_;
 };
 
 TEST_F(SaverTest, AClientThatIsShedAgainAndAgainCostsNoReads) {
@@ -315,8 +315,8 @@ TEST_F(SaverTest, GapsThatTheLastCheckpointLeftAloneAreReadBack) {
 }
 
 TEST_F(SaverTest, AClientsPagesAreWrittenInKeyOrder) {
-  constexpr store::Table kPagesTable = 130;
-  const auto pages = store::Key::of_event(caller_.event, kPagesTable);
+  constexpr state::Table kPagesTable = 130;
+  const auto pages = state::Key::of_event(caller_.event, kPagesTable);
   save({1, 2, 4, 127, 128, 129, 200});
   std::vector<std::string_view> keys;
   for (const auto* write = batch_->first(); write != nullptr; write = write->next) {
@@ -326,28 +326,28 @@ TEST_F(SaverTest, AClientsPagesAreWrittenInKeyOrder) {
   EXPECT_TRUE(std::ranges::is_sorted(keys));
 }
 
-TEST(Roster, KnowsAllThatItWasToldAndFewOthers) {
-  Roster roster(kMiB);
+TEST(CallerFilter, KnowsAllThatItWasToldAndFewOthers) {
+  CallerFilter caller_filter(kMiB);
   constexpr uint64_t kCallers = 100'000;
-  for (uint64_t i = 0; i < kCallers; ++i) roster.add(1, fingerprint_of({i, 0}, true));
+  for (uint64_t i = 0; i < kCallers; ++i) caller_filter.add(1, fingerprint_of({i, 0}, true));
   uint64_t false_hits = 0;
   for (uint64_t i = 0; i < kCallers; ++i) {
-    ASSERT_TRUE(roster.may_know(1, fingerprint_of({i, 0}, true)));
-    false_hits += roster.may_know(1, fingerprint_of({i, 1}, true)) ? 1 : 0;
+    ASSERT_TRUE(caller_filter.may_know(1, fingerprint_of({i, 0}, true)));
+    false_hits += caller_filter.may_know(1, fingerprint_of({i, 1}, true)) ? 1 : 0;
   }
   EXPECT_LT(false_hits, kCallers / 50);
-  roster.drop_event(1);
-  EXPECT_EQ(roster.bytes(), 0);
+  caller_filter.drop_event(1);
+  EXPECT_EQ(caller_filter.bytes(), 0);
 }
 
-TEST(Roster, StaysBoundedWithoutForgettingAnyone) {
-  Roster roster(4 * kKiB);
-  for (uint64_t i = 0; i < 50'000; ++i) roster.add(i / 1000, fingerprint_of({i, 0}, true));
-  EXPECT_LT(roster.bytes(), 16 * kKiB);
-  roster.drop_event(0);
-  roster.add(49, 0);
+TEST(CallerFilter, StaysBoundedWithoutForgettingAnyone) {
+  CallerFilter caller_filter(4 * kKiB);
+  for (uint64_t i = 0; i < 50'000; ++i) caller_filter.add(i / 1000, fingerprint_of({i, 0}, true));
+  EXPECT_LT(caller_filter.bytes(), 16 * kKiB);
+  caller_filter.drop_event(0);
+  caller_filter.add(49, 0);
   for (uint64_t i = 1000; i < 50'000; ++i) {
-    ASSERT_TRUE(roster.may_know(i / 1000, fingerprint_of({i, 0}, true)));
+    ASSERT_TRUE(caller_filter.may_know(i / 1000, fingerprint_of({i, 0}, true)));
   }
 }
 

@@ -8,9 +8,9 @@
 #include "host/config/scratch.h"
 #include "tessera/host/rocks/rocks_backend.h"
 #include "tessera/tickets/service/key_check.h"
-#include "tessera/tickets/store/memory_backend.h"
+#include "tessera/tickets/state/memory_backend.h"
 #include "tickets/service/requests.h"
-#include "tickets/store/helpers.h"
+#include "tickets/state/helpers.h"
 
 namespace tessera::service {
 namespace {
@@ -22,7 +22,7 @@ constexpr Uid kOperator{1, 1};
 constexpr Uid kClient{2, 2};
 
 struct Node {
-  explicit Node(std::shared_ptr<store::Backend> disk = std::make_shared<store::MemoryBackend>())
+  explicit Node(std::shared_ptr<state::Backend> disk = std::make_shared<state::MemoryBackend>())
       : backend(std::move(disk)) {
     restart();
   }
@@ -34,7 +34,7 @@ struct Node {
   Answer send(const Call& call) {
     const Stamp stamp{position_of(++index, 0), 1000 + 10 * number(index)};
     service->begin_entry(index, stamp.time);
-    store::LastAnswer sink;
+    state::LastAnswer sink;
     if (call.head.kind == RequestKind::kRead) {
       service->read(call.request(), stamp, sink);
     } else {
@@ -43,7 +43,7 @@ struct Node {
     return sink.get();
   }
 
-  std::shared_ptr<store::Backend> backend;
+  std::shared_ptr<state::Backend> backend;
   std::unique_ptr<TicketService> service;
   Index index{};
 };
@@ -88,7 +88,7 @@ TEST(TicketService, AStateOrASnapshotOfAnotherSecretIsRefused) {
   node.checkpoint();
   EXPECT_THROW(TicketService(node.backend, 0, bytes_of("other")), WrongKey);
 
-  const auto empty = std::make_shared<store::MemoryBackend>();
+  const auto empty = std::make_shared<state::MemoryBackend>();
   TicketService other(empty, 0, bytes_of("other"));
   EXPECT_NE(other.sample_state(), Node().service->sample_state());
   const auto frozen = node.backend->export_newest();
@@ -122,7 +122,7 @@ TEST(TicketService, AnArchivedEventRefusesEveryIdAndKeepsNothing) {
     node.checkpoint();
     node.restart();
   }
-  node.backend->view()->scan(store::Key::whole_event(kEvent), {}, [](ByteView, ByteView) {
+  node.backend->view()->scan(state::Key::whole_event(kEvent), {}, [](ByteView, ByteView) {
     ADD_FAILURE() << "a key is left";
     return false;
   });
@@ -153,8 +153,8 @@ Call next_call(std::mt19937_64& random, const std::vector<Call>& log, const Answ
 TEST(TicketService, CheckpointsRestartsAndInstallsChangeNoAnswerAndNoDigest) {
   const Scratch temp;
   Node plain;
-  Node restarting(store::open_rocks_backend(temp / "a"));
-  Node installing(store::open_rocks_backend(temp / "b"));
+  Node restarting(state::open_rocks_backend(temp / "a"));
+  Node installing(state::open_rocks_backend(temp / "b"));
   std::mt19937_64 random(1);
   std::vector<Call> log{creation(1)};
   int orders_read = 0;
@@ -171,7 +171,7 @@ TEST(TicketService, CheckpointsRestartsAndInstallsChangeNoAnswerAndNoDigest) {
     if (log.size() % 190 == 0) {
       restarting.service = nullptr;
       restarting.backend = nullptr;
-      restarting = Node(store::open_rocks_backend(temp / "a"));
+      restarting = Node(state::open_rocks_backend(temp / "a"));
       restarting.index =
           decode<Index>(restarting.backend->meta().value_or(Bytes())).value_or(Index{});
       while (number(restarting.index) < log.size()) restarting.send(log[number(restarting.index)]);
@@ -194,11 +194,11 @@ TEST(TicketService, EventsThatWereLoadedAtOnceHaveTheirStateAndExpireTheirHolds)
   constexpr uint64_t kEvents = 40;
   constexpr UnixMs kHoldMs = 500;
   const Scratch temp;
-  const auto backend = store::open_rocks_backend(temp / "state");
+  const auto backend = state::open_rocks_backend(temp / "state");
   TicketService saved(backend, 0, bytes_of("secret"));
   Position position = 0;
   const auto send = [&](const Call& call) {
-    store::LastAnswer sink;
+    state::LastAnswer sink;
     saved.write(call.request(), {++position, 1000}, sink);
     return status_of(sink.get());
   };

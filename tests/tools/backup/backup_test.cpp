@@ -14,9 +14,9 @@ namespace {
 namespace fs = std::filesystem;
 
 void flip_bit(const fs::path& file, uint64_t offset) {
-  Bytes byte = store::read_at(file, offset, 1);
+  Bytes byte = state::read_at(file, offset, 1);
   byte[0] ^= 1;
-  store::write_at(file, offset, byte);
+  state::write_at(file, offset, byte);
 }
 
 #define EXPECT_RAN(ran, expected_code, part)                     \

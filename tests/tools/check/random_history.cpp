@@ -6,7 +6,7 @@
 #include "tessera/base/check.h"
 #include "tessera/tickets/api/addition.h"
 #include "tessera/tickets/service/ticket_service.h"
-#include "tessera/tickets/store/memory_backend.h"
+#include "tessera/tickets/state/memory_backend.h"
 
 namespace tessera::check {
 namespace {
@@ -270,7 +270,7 @@ class RandomSale : AnswerSink {
 
   std::mt19937_64 random_;
   bool corrects_;
-  std::shared_ptr<store::Backend> backend_ = std::make_shared<store::MemoryBackend>();
+  std::shared_ptr<state::Backend> backend_ = std::make_shared<state::MemoryBackend>();
   std::unique_ptr<service::TicketService> service_;
   Instant clock_{1h};
   History history_;

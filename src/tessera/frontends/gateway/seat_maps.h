@@ -8,7 +8,7 @@
 
 namespace tessera::gateway {
 
-// One thread's readers. It spaces its reads out, so that they can't crowd out the sale, and all who
+// One thread's readers. It spaces its reads out, so that they can't hold up the sale, and all who
 // wait for one event share a read and its answer. A call shares only a read that is sent after it
 // came, so its map is as fresh as one of its own.
 class SeatMaps {

@@ -158,7 +158,7 @@ struct CloseBackup {
   uint64_t id = 0;
 };
 
-// A new request goes on the end, and gets a handler in server/operator_desk.h.
+// A new request goes on the end, and gets a handler in server/operator_handler.h.
 using Request = std::variant<GetStatus, GetDigest, HandOver, Replace, Checkpoint, Faults,
                              OpenBackup, ReadBackup, CloseBackup>;
 

@@ -3,7 +3,7 @@
 #define XXH_STATIC_LINKING_ONLY
 #include "tessera/base/xxh3.h"
 
-namespace tessera::store {
+namespace tessera::state {
 namespace {
 
 // Stored beside each checksum.
@@ -51,4 +51,4 @@ std::string xxh3_of_file(const std::filesystem::path& file, DirectReader* direct
   return sum.GetChecksum();
 }
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -4,7 +4,7 @@
 
 #include "tessera/host/rocks/files.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 // Whole-file checksums for RocksDB to keep in its manifest. Its own CRC is several times slower in
 // a portable build, and every byte is summed when it is written and again at each start.
@@ -13,4 +13,4 @@ std::shared_ptr<rocksdb::FileChecksumGenFactory> xxh3_file_checksums();
 // cache. Throws Error.
 std::string xxh3_of_file(const std::filesystem::path& file, DirectReader* direct);
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -12,7 +12,7 @@
 #include "tessera/host/rocks/status.h"
 #include "tessera/host/rocks/view.h"
 
-namespace tessera::store {
+namespace tessera::state {
 namespace {
 
 // Covers the keys and values of the store, the results and the inventory.
@@ -317,4 +317,4 @@ std::shared_ptr<const Export> Database::export_files(const std::string& name_pre
   return frozen;
 }
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -7,9 +7,9 @@
 #include "tessera/host/rocks/reclaimer.h"
 #include "tessera/host/rocks/tuning.h"
 #include "tessera/host/rocks/volumes.h"
-#include "tessera/tickets/store/backend.h"
+#include "tessera/tickets/state/backend.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 // One open RocksDB directory. Views and exports share in owning it.
 class Database : public std::enable_shared_from_this<Database> {
@@ -48,4 +48,4 @@ class Database : public std::enable_shared_from_this<Database> {
   std::atomic<bool> doomed_ = false;
 };
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -5,7 +5,7 @@
 
 #include <system_error>
 
-namespace tessera::store {
+namespace tessera::state {
 namespace {
 
 bool is_numbered(std::string_view name, std::string_view before, std::string_view after) {
@@ -117,4 +117,4 @@ void keep_private(const std::filesystem::path& directory) {
 
 void sync_path(const std::filesystem::path& path) { OpenFile(path, O_RDONLY).sync(); }
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -6,9 +6,9 @@
 
 #include "tessera/base/aligned_buffer.h"
 #include "tessera/host/os/descriptor.h"
-#include "tessera/tickets/store/error.h"
+#include "tessera/tickets/state/error.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 // Whether this is the name of a table, a blob file or a volume, or of a manifest.
 bool is_data_file(std::string_view name);
@@ -83,4 +83,4 @@ void keep_private(const std::filesystem::path& directory);
 // For a file or a directory.
 void sync_path(const std::filesystem::path& path);
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -1,6 +1,6 @@
 #include "tessera/host/rocks/held_writes.h"
 
-namespace tessera::store {
+namespace tessera::state {
 namespace {
 
 using rocksdb::IODebugContext;
@@ -54,4 +54,4 @@ std::shared_ptr<rocksdb::FileSystem> file_system_holding_writes() {
   return std::make_shared<HoldingFileSystem>();
 }
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -6,9 +6,9 @@
 #include "tessera/host/rocks/reclaimer.h"
 #include "tessera/host/rocks/run.h"
 #include "tessera/host/rocks/volume_writer.h"
-#include "tessera/tickets/store/error.h"
+#include "tessera/tickets/state/error.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 // The time between two lots of chores. It keeps the later eras alive, so they end in order.
 struct Janitor::Era {
@@ -131,4 +131,4 @@ void Janitor::run() {
   }
 }
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -10,7 +10,7 @@
 
 #include "tessera/base/time.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 // Deletes volumes and zeroes places in them, in the background, once no view can read those.
 class Janitor {
@@ -60,4 +60,4 @@ class Janitor {
   std::thread thread_{[this] { run(); }};
 };
 
-}  // namespace tessera::store
+}  // namespace tessera::state

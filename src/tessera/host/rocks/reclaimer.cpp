@@ -8,7 +8,7 @@
 #include "tessera/host/os/clock.h"
 #include "tessera/host/rocks/status.h"
 
-namespace tessera::store {
+namespace tessera::state {
 namespace {
 
 using Properties = rocksdb::DB::Properties;
@@ -172,4 +172,4 @@ void Reclaimer::steer_blob_collection() {
       db_.SetOptions({{"enable_blob_garbage_collection", worth_it ? "true" : "false"}}));
 }
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -12,7 +12,7 @@
 #include "tessera/base/bytes.h"
 #include "tessera/base/time.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 // Shredded values wait as long as their files take at this rate, so that a stream of erasures costs
 // the disk no more than it.
@@ -76,4 +76,4 @@ class Reclaimer {
   std::thread thread_{[this] { run(); }};
 };
 
-}  // namespace tessera::store
+}  // namespace tessera::state

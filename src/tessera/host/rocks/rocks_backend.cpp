@@ -10,7 +10,7 @@
 #include "tessera/host/rocks/database.h"
 #include "tessera/host/rocks/files.h"
 
-namespace tessera::store {
+namespace tessera::state {
 namespace {
 
 namespace fs = std::filesystem;
@@ -206,4 +206,4 @@ std::shared_ptr<Backend> open_rocks_backend(const fs::path& directory, const Roc
   return backend;
 }
 
-}  // namespace tessera::store
+}  // namespace tessera::state

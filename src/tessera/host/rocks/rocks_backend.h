@@ -2,9 +2,9 @@
 
 #include <filesystem>
 
-#include "tessera/tickets/store/backend.h"
+#include "tessera/tickets/state/backend.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 struct RocksOptions {
   // Filled as it is used, so an idle replica pays nothing for it.
@@ -27,4 +27,4 @@ std::shared_ptr<Backend> open_rocks_backend(const std::filesystem::path& directo
                                             const RocksOptions& options = {},
                                             const BackendReader& meanwhile = {});
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -2,9 +2,9 @@
 
 #include "tessera/base/codec.h"
 #include "tessera/host/rocks/status.h"
-#include "tessera/tickets/store/batch.h"
+#include "tessera/tickets/state/batch.h"
 
-namespace tessera::store {
+namespace tessera::state {
 namespace {
 
 constexpr char kRunKeys = 2;
@@ -76,4 +76,4 @@ ByteView checked_value(uint64_t event, uint64_t number, ByteView stored) {
   return value;
 }
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -8,9 +8,9 @@
 
 #include "tessera/base/checksum.h"
 #include "tessera/host/rocks/files.h"
-#include "tessera/tickets/store/key.h"
+#include "tessera/tickets/state/key.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 // The values of consecutive numbers, end to end. Each is followed by its checksum.
 struct Run {
@@ -52,4 +52,4 @@ Checksum checksum_of_value(uint64_t event, uint64_t number, ByteView value);
 // Takes the checksum off the stored bytes, or throws Damaged.
 ByteView checked_value(uint64_t event, uint64_t number, ByteView stored);
 
-}  // namespace tessera::store
+}  // namespace tessera::state

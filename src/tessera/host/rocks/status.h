@@ -3,9 +3,9 @@
 #include <rocksdb/status.h>
 
 #include "tessera/base/bytes.h"
-#include "tessera/tickets/store/error.h"
+#include "tessera/tickets/state/error.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 inline rocksdb::Slice slice_of(ByteView bytes) { return text_of(bytes); }
 inline ByteView bytes_in(const rocksdb::Slice& slice) { return bytes_of(slice.ToStringView()); }
@@ -19,4 +19,4 @@ inline void throw_if_failed(const rocksdb::Status& status) {
   throw DiskError("the checkpoint's disk failed: " + status.ToString());
 }
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -10,7 +10,7 @@
 #include "tessera/host/rocks/files.h"
 #include "tessera/host/rocks/held_writes.h"
 
-namespace tessera::store {
+namespace tessera::state {
 namespace {
 
 // Every failure that matters comes back as a status.
@@ -118,4 +118,4 @@ Tuning::Tuning(const std::filesystem::path& directory, const RocksOptions& choic
   options_.stats_persist_period_sec = 0;
 }
 
-}  // namespace tessera::store
+}  // namespace tessera::state

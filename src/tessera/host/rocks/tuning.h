@@ -5,7 +5,7 @@
 
 #include "tessera/host/rocks/rocks_backend.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 // RocksDB's options, and what they point to. One backend's databases share them, cache included.
 class Tuning {
@@ -21,4 +21,4 @@ class Tuning {
   rocksdb::Options options_;
 };
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -8,9 +8,9 @@
 
 #include "tessera/host/rocks/run.h"
 #include "tessera/host/rocks/status.h"
-#include "tessera/tickets/store/batch.h"
+#include "tessera/tickets/state/batch.h"
 
-namespace tessera::store {
+namespace tessera::state {
 namespace {
 
 constexpr size_t kTableBytes = Key::kEventBytes + 1;
@@ -238,4 +238,4 @@ std::shared_ptr<const View> view_of(std::shared_ptr<rocksdb::DB> db, Janitor::Pi
 
 void count_nothing() { rocksdb::SetPerfLevel(rocksdb::kDisable); }
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -3,9 +3,9 @@
 #include <rocksdb/db.h>
 
 #include "tessera/host/rocks/janitor.h"
-#include "tessera/tickets/store/store.h"
+#include "tessera/tickets/state/store.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 // Global: event -> nothing, for each event that has been dropped. Formats 1 and 2 kept no such
 // list, but never used a dropped event again.
@@ -17,4 +17,4 @@ std::shared_ptr<const View> view_of(std::shared_ptr<rocksdb::DB> db, Janitor::Pi
 // RocksDB counts every comparison for each thread, until that thread tells it not to.
 void count_nothing();
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace tessera::store {
+namespace tessera::state {
 namespace {
 
 // A write of the log waits behind at most one.
@@ -48,4 +48,4 @@ void VolumeWriter::sync() {
   }
 }
 
-}  // namespace tessera::store
+}  // namespace tessera::state

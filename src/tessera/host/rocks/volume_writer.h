@@ -2,7 +2,7 @@
 
 #include "tessera/host/rocks/files.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 // Appends to one file after another, past the page cache.
 class VolumeWriter {
@@ -31,4 +31,4 @@ class VolumeWriter {
   size_t buffered_ = 0;
 };
 
-}  // namespace tessera::store
+}  // namespace tessera::state

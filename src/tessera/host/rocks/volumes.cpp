@@ -7,7 +7,7 @@
 #include "tessera/base/prefetch.h"
 #include "tessera/host/rocks/status.h"
 
-namespace tessera::store {
+namespace tessera::state {
 namespace {
 
 // A file's write and sync cost about as much as RocksDB takes for 40 values of 1 KB.
@@ -198,4 +198,4 @@ std::vector<const Batch::Write*> Volumes::write(std::span<const Writes> events,
   return rest;
 }
 
-}  // namespace tessera::store
+}  // namespace tessera::state

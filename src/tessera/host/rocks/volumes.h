@@ -5,9 +5,9 @@
 #include "tessera/host/rocks/janitor.h"
 #include "tessera/host/rocks/run.h"
 #include "tessera/host/rocks/volume_writer.h"
-#include "tessera/tickets/store/batch.h"
+#include "tessera/tickets/state/batch.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 // One database's volumes. Which there are follows from its runs, so they change with its commits.
 // One thread at a time calls it, but any may verify.
@@ -71,4 +71,4 @@ class Volumes {
   Janitor janitor_;
 };
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -32,7 +32,7 @@ class DigestingService final : public Service {
 
   // The rest are called between entries.
 
-  [[nodiscard]] store::CheckpointJob freeze(Bytes meta) {
+  [[nodiscard]] state::CheckpointJob freeze(Bytes meta) {
     return service_->freeze(std::move(meta));
   }
   [[nodiscard]] moves::Custody& custody() { return service_->custody(); }

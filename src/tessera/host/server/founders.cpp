@@ -147,7 +147,7 @@ std::string find_history(const Options& options, Whereabouts& whereabouts, Link&
     return RollCall(options, whereabouts, link).run(stop_fd);
   } catch (const MustRejoin& reason) {
     return reason.what();
-  } catch (const store::Damaged& damage) {
+  } catch (const state::Damaged& damage) {
     return damage.what();
   }
 }

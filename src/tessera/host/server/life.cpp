@@ -29,7 +29,7 @@ Life::Life(const Host& host, Link& link, Recovered recovered)
                host.options.cluster.settings,
                {link_, host.whereabouts, log_, machine_, machine_, *this},
                std::move(recovered.recovery), net::now()),
-      desk_(host, link_, machine_, replica_) {
+      operator_handler_(host, link_, machine_, replica_) {
   link_.set_peers(replica_.report().addresses);
   if (const std::optional<std::string>& reason = host.directory.divergence()) {
     replica_.stay_stopped(*reason);
@@ -79,7 +79,7 @@ void Life::run() {
     if (now >= stop_by || (stop_by != kNever && replica_.drained())) return;
     if (now >= publish_at) {
       publish_status();
-      desk_.tidy(now);
+      operator_handler_.tidy(now);
       link_.set_home(host_.whereabouts.home(), !host_.options.listen_ip);
       data.fd = link_.socket(Link::Port::kData).fd();
       control.fd = link_.socket(Link::Port::kControl).fd();
@@ -93,7 +93,7 @@ void Life::run() {
       spdlog::info("told to stop: passing on leadership and reply duty");
       stop.fd = -1;
       stop_by = net::now() + kLongestDrain;
-      replica_.set_time(net::now(), desk_.wall_clock());
+      replica_.set_time(net::now(), operator_handler_.wall_clock());
       replica_.drain();
     }
   }
@@ -101,10 +101,10 @@ void Life::run() {
 
 Instant Life::turn(bool data_ready, bool control_ready) {
   const Instant now = net::now();
-  replica_.set_time(now, desk_.wall_clock());
+  replica_.set_time(now, operator_handler_.wall_clock());
   const auto deliver = [this, now](const Datagram& datagram) {
     if (admin::Responder::claims(datagram.message)) {
-      desk_.on_datagram(datagram, now);
+      operator_handler_.on_datagram(datagram, now);
     } else {
       replica_.on_datagram(datagram);
     }
@@ -114,7 +114,7 @@ Instant Life::turn(bool data_ready, bool control_ready) {
   if (control_ready) {
     // By the turn's clock a status might arrive before it was sent, and all later ones look late.
     link_.receive(Link::Port::kControl, [&](const Datagram& datagram) {
-      replica_.set_time(net::now(), desk_.wall_clock());
+      replica_.set_time(net::now(), operator_handler_.wall_clock());
       deliver(datagram);
     });
   }
@@ -131,7 +131,7 @@ Instant Life::turn(bool data_ready, bool control_ready) {
 }
 
 void Life::publish_status() {
-  admin::Status status = desk_.status();
+  admin::Status status = operator_handler_.status();
   if (status.report.ready && !std::exchange(was_ready_, true)) {
     spdlog::info("ready, at index {}", number(status.report.applied));
     machine_.in_background([&directory = host_.directory] { directory.drop_set_aside(); });

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "tessera/host/server/moving.h"
-#include "tessera/host/server/operator_desk.h"
+#include "tessera/host/server/operator_handler.h"
 #include "tessera/host/server/recover.h"
 #include "tessera/host/storage/threaded_log.h"
 
@@ -16,7 +16,7 @@ class Life final : private Observer {
   Life(const Host& host, Link& link, Recovered recovered);
   ~Life() override;
 
-  // Returns after a planned stop. Throws MustRejoin, store::Damaged, or a disk's error.
+  // Returns after a planned stop. Throws MustRejoin, state::Damaged, or a disk's error.
   void run();
 
  private:
@@ -44,7 +44,7 @@ class Life final : private Observer {
   ThreadedMachine machine_;
   storage::ThreadedLog log_;
   replica::Replica replica_;
-  OperatorDesk desk_;
+  OperatorHandler operator_handler_;
   Moving moving_{host_, machine_, mailbox_};
 };
 

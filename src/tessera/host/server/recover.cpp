@@ -21,7 +21,7 @@ namespace {
 
 std::optional<CheckpointMeta> checkpoint_in(const storage::Path& state) {
   if (!std::filesystem::exists(state)) return std::nullopt;
-  const std::optional<Bytes> meta = store::open_rocks_backend(state)->meta();
+  const std::optional<Bytes> meta = state::open_rocks_backend(state)->meta();
   return meta ? std::optional(meta_or_rejoin(*meta)) : std::nullopt;
 }
 
@@ -29,7 +29,7 @@ std::optional<Membership> members_in_checkpoint(const storage::Path& state) {
   try {
     const std::optional<CheckpointMeta> checkpoint = checkpoint_in(state);
     return checkpoint ? std::optional(checkpoint->membership) : std::nullopt;
-  } catch (const store::Damaged&) {
+  } catch (const state::Damaged&) {
     return std::nullopt;
   } catch (const MustRejoin&) {
     return std::nullopt;
@@ -72,7 +72,7 @@ Recovered recover(storage::DataDirectory& directory, const Options& options) {
   const auto so_far = [began] { return std::chrono::duration<double>(os::now() - began).count(); };
   // Three things go on at once: verifying the state's files, loading it, and reading the log.
   double loaded_s = 0;
-  const auto load = [&](const std::shared_ptr<store::Backend>& opened) {
+  const auto load = [&](const std::shared_ptr<state::Backend>& opened) {
     auto service =
         std::make_unique<service::TicketService>(opened, options.group, *secret, side_by_side);
     loaded_s = so_far();
@@ -82,7 +82,7 @@ Recovered recover(storage::DataDirectory& directory, const Options& options) {
   std::optional<replica::Recovery> recovery;
   storage::OpenedLog log;
   double log_read_s = 0;
-  const auto load_and_read_log = [&](const std::shared_ptr<store::Backend>& opened) {
+  const auto load_and_read_log = [&](const std::shared_ptr<state::Backend>& opened) {
     loading = std::async(std::launch::async, load, opened);
     const std::optional<Bytes> meta = opened->meta();
     recovery.emplace(meta
@@ -91,7 +91,7 @@ Recovered recover(storage::DataDirectory& directory, const Options& options) {
     log = directory.open_log(std::bind_front(&replica::Recovery::add, &*recovery));
     log_read_s = so_far();
   };
-  auto backend = store::open_rocks_backend(directory.state_folder(),
+  auto backend = state::open_rocks_backend(directory.state_folder(),
                                            {.hold_unsynced_writes = options.hold_unsynced_writes},
                                            load_and_read_log);
   const double verified_s = so_far();

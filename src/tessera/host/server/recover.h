@@ -14,14 +14,14 @@ class MustRejoin : public std::runtime_error {
 };
 
 struct Recovered {
-  std::shared_ptr<store::Backend> backend;
+  std::shared_ptr<state::Backend> backend;
   std::unique_ptr<service::TicketService> service;
   Index checkpoint{};
   std::shared_ptr<storage::LogParts> log;
   replica::Recovery recovery;
 };
 
-// Loads the checkpoint and reads the log. Throws MustRejoin or store::Damaged, with nothing left
+// Loads the checkpoint and reads the log. Throws MustRejoin or state::Damaged, with nothing left
 // open, or a disk's error.
 Recovered recover(storage::DataDirectory& directory, const Options& options);
 

@@ -61,7 +61,7 @@ std::optional<std::string> live_once(const Host& host, Link& link,
     return std::nullopt;
   } catch (const MustRejoin& reason) {
     return reason.what();
-  } catch (const store::Damaged& damage) {
+  } catch (const state::Damaged& damage) {
     return damage.what();
   }
 }
@@ -128,7 +128,7 @@ void serve(const Options& options) {
     spdlog::info("told to stop while waiting to start");
   } catch (const storage::DiskError& error) {
     stop_for_disk(error);
-  } catch (const store::DiskError& error) {
+  } catch (const state::DiskError& error) {
     stop_for_disk(error);
   }
   spdlog::info("stopped");

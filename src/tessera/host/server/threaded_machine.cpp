@@ -10,7 +10,7 @@ constexpr size_t kFetchThreads = 8;
 
 }  // namespace
 
-ThreadedMachine::ThreadedMachine(std::shared_ptr<store::Backend> backend, DigestingService service,
+ThreadedMachine::ThreadedMachine(std::shared_ptr<state::Backend> backend, DigestingService service,
                                  net::Mailbox& home)
     : home_(home),
       backend_(std::move(backend)),

@@ -12,7 +12,7 @@ namespace tessera::server {
 // completions and errors come back to it through `home`.
 class ThreadedMachine final : public Machine, public Snapshots {
  public:
-  ThreadedMachine(std::shared_ptr<store::Backend> backend, DigestingService service,
+  ThreadedMachine(std::shared_ptr<state::Backend> backend, DigestingService service,
                   net::Mailbox& home);
   ~ThreadedMachine() override { stop(); }
 
@@ -46,10 +46,10 @@ class ThreadedMachine final : public Machine, public Snapshots {
   void finish_at_home(Jobs::iterator job);
 
   net::Mailbox& home_;
-  std::shared_ptr<store::Backend> backend_;
+  std::shared_ptr<state::Backend> backend_;
   Jobs jobs_;  // Owned here, so that even at a stop they are destroyed on the replica's thread.
   DigestingService service_;                                          // Belongs to `apply_`.
-  std::map<uint64_t, std::shared_ptr<const store::Export>> exports_;  // Belongs to `files_`.
+  std::map<uint64_t, std::shared_ptr<const state::Export>> exports_;  // Belongs to `files_`.
   Worker apply_;
   Worker fetch_;       // Answers that need the disk.
   Worker checkpoint_;  // Makes a frozen state durable.

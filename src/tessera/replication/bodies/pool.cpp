@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kUnorderedLife = 3s;
 // In a pool that is filling up, parts of bodies that nobody will finish must not keep whole ones
 // out.
-constexpr Duration kCrowdedPartLife = 300ms;
+constexpr Duration kPartLifeWhenFilling = 300ms;
 
 size_t charge(const Body& body) { return sizeof(Body) + body.ref.shape.size(); }
 
@@ -203,7 +203,7 @@ void Pool::poll() {
     swept_ -= swept_ > 0 ? 1 : 0;
   }
   for (; swept_ < by_age_.size() && unordered_bytes_ > context_.settings.pool_bytes / 4; ++swept_) {
-    if (!by_age_[swept_].second->queued && !expire(by_age_[swept_], kCrowdedPartLife)) break;
+    if (!by_age_[swept_].second->queued && !expire(by_age_[swept_], kPartLifeWhenFilling)) break;
   }
   next_to_order();
   oldest_unoffered();

@@ -69,16 +69,16 @@ Applier::Applier(peers::Context& context, const peers::Roster& roster, peers::Po
       checkpointed_(checkpoint.index),
       trimmed_for_(std::min(log.base(), checkpoint.index)),
       checkpoint_began_(context.now) {
-  notice_hole();
+  notice_hollow();
 }
 
-void Applier::notice_hole() {
+void Applier::notice_hollow() {
   context_.hollow = applied_ < log_.base();
-  if (context_.hollow && !hole_) hole_.emplace(context_, log_, keeping_, disk_);
-  if (context_.hollow || !hole_) return;
-  TESSERA_MARK("hole filled");
-  hole_->let_go_through(applied_);
-  hole_.reset();
+  if (context_.hollow && !hollow_budget_) hollow_budget_.emplace(context_, log_, keeping_, disk_);
+  if (context_.hollow || !hollow_budget_) return;
+  TESSERA_MARK("hollow no more");
+  hollow_budget_->let_go_through(applied_);
+  hollow_budget_.reset();
 }
 
 std::optional<Stamp> Applier::state_stamp() const {
@@ -90,8 +90,9 @@ uint64_t Applier::log_room() const {
   const LogUsage usage = disk_.usage();
   const uint64_t budget = context_.settings.log_bytes;
   if (usage.unsynced_bytes >= std::min(kMaxUnsyncedBytes, budget / 4)) return 0;
-  if (hole_ && context_.catching_up) return UINT64_MAX;  // What it fetches adds to its allowance.
-  if (hole_) return hole_->room(usage.used_bytes);
+  if (hollow_budget_ && context_.catching_up)
+    return UINT64_MAX;  // What it fetches adds to its allowance.
+  if (hollow_budget_) return hollow_budget_->room(usage.used_bytes);
   // The budget gives way when no checkpoint could free anything.
   const bool gives_way = checkpointed_ >= context_.commit || past_solid();
   return usage.used_bytes < nearly_all(budget) || gives_way ? UINT64_MAX : 0;
@@ -102,7 +103,7 @@ void Applier::dispatch() {
     log_.at(++timed_)->times.committed = context_.now;
   }
   // A checkpoint must never reach the disk before the term in which its entries committed.
-  if (installing_ || hole_ || !log_.vote_synced() || !context_.due(paused_until_)) return;
+  if (installing_ || hollow_budget_ || !log_.vote_synced() || !context_.due(paused_until_)) return;
   while (batches_ < kMaxBatches && dispatched_.index < context_.commit) {
     auto batch = std::make_unique<Batch>(*this);
     for (size_t bytes = 0; bytes < kBatchBytes && dispatched_.index < context_.commit;) {
@@ -155,7 +156,7 @@ bool Applier::checkpoint_due() const {
   const auto own = [this](uint64_t period) { return period - period / 16 * context_.id; };
   const bool recent = context_.now < checkpoint_began_ + kLeastCheckpointGap;
   const uint64_t enough = recent ? budget / 2 : std::min(budget / 2, kUsualCheckpointBytes);
-  return hole_ || peer_needs_checkpoint() ||
+  return hollow_budget_ || peer_needs_checkpoint() ||
          (used >= own(enough) && used >= used_after_trim_ + enough / 4) ||
          (used >= nearly_all(budget) && !past_solid()) ||
          context_.counters.requests_applied >= requests_at_checkpoint_ + own(kCheckpointRequests) ||
@@ -210,7 +211,7 @@ bool Applier::install(Snapshot snapshot, CheckpointMeta meta, std::function<void
           dispatched_ = meta;
           applied_ = meta.index;
           on_checkpoint(meta.index);
-          notice_hole();
+          notice_hollow();
         }
         done();
       });
@@ -224,7 +225,7 @@ bool Applier::skip_to(const CheckpointMeta& point) {
     return false;
   }
   log_.skip_to(point);
-  notice_hole();
+  notice_hollow();
   return true;
 }
 
@@ -248,10 +249,10 @@ void Applier::forget_entries() {
 }
 
 void Applier::poll() {
-  if (hole_) hole_->poll();
+  if (hollow_budget_) hollow_budget_->poll();
   dispatch();
   trim_log();
-  if (!installing_ && !hole_) eraser_.poll(trimmed_for_);
+  if (!installing_ && !hollow_budget_) eraser_.poll(trimmed_for_);
   if (checkpoint_due()) {
     checkpointing_ = true;
     log_.save_solid();

@@ -2,7 +2,7 @@
 
 #include "tessera/replication/replica/agreement.h"
 #include "tessera/replication/replica/eraser.h"
-#include "tessera/replication/replica/hole.h"
+#include "tessera/replication/replica/hollow_budget.h"
 #include "tessera/replication/replies/duty.h"
 
 namespace tessera::replica {
@@ -36,7 +36,7 @@ class Applier {
  private:
   class Batch;
 
-  void notice_hole();
+  void notice_hollow();
   void dispatch();
   void on_applied(std::vector<replies::AppliedEntry> entries);
   [[nodiscard]] bool peer_needs_checkpoint() const;
@@ -74,7 +74,7 @@ class Applier {
   bool checkpointing_ = false;
   bool installing_ = false;
   Eraser eraser_{context_, log_, disk_, machine_};
-  std::optional<Hole> hole_;  // While the log starts past the state.
+  std::optional<HollowBudget> hollow_budget_;  // While the log starts past the state.
   std::vector<std::pair<Index, std::function<void()>>> waiting_for_checkpoint_;
 };
 

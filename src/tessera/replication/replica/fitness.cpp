@@ -41,8 +41,8 @@ void Fitness::review_period(consensus::Leader& leader) {
 void Fitness::check_hearing(consensus::Leader& leader) {
   // A full pool turns away what it hears, and the next leader's would too.
   const uint64_t shed = context_.counters.bodies_shed;
-  const bool crowded = std::exchange(shed_before_, shed) != shed;
-  if (!crowded && 4 * second_hand_ > 3 * ordered_ && leader.hand_over(kNoReplica)) {
+  const bool sheds = std::exchange(shed_before_, shed) != shed;
+  if (!sheds && 4 * second_hand_ > 3 * ordered_ && leader.hand_over(kNoReplica)) {
     TESSERA_MARK("leader is deaf to clients");
     context_.observer.note("handing over leadership: clients are not heard");
   }

@@ -5,8 +5,8 @@
 #include "tessera/replication/bodies/parity.h"
 #include "tessera/replication/replica/client_port.h"
 #include "tessera/replication/replica/door.h"
-#include "tessera/replication/replica/herald.h"
 #include "tessera/replication/replica/sequencer.h"
+#include "tessera/replication/replica/status_sender.h"
 #include "tessera/replication/replies/spare.h"
 #include "tessera/replication/transfers/source.h"
 
@@ -74,7 +74,7 @@ struct Replica::Parts {
                   std::bind_front(&Applier::skip_to, &applier)}),
         clients{context, roster, post, pool, intake, relay, duty, courier, applier, catch_up},
         door(context, roster, post, intake, repair, catch_up),
-        herald(
+        status_sender(
             context, roster, post, identity.run,
             {log, node, pool, intake, repair, door, keeping, duty, applier, agreement, catch_up}) {
     roster.poll();
@@ -129,7 +129,7 @@ struct Replica::Parts {
   transfers::CatchUp catch_up;
   ClientPort clients;
   Door door;
-  Herald herald;
+  StatusSender status_sender;
 
   bool vouched = false;
   bool silenced = false;
@@ -309,7 +309,7 @@ Instant Replica::poll() {
     }
     return parts.warning_due;
   }
-  parts.herald.tell_self();
+  parts.status_sender.tell_self();
   parts.roster.poll();
   parts.parities.poll();
   parts.relay.poll();
@@ -329,7 +329,7 @@ Instant Replica::poll() {
   parts.pool.poll();
   parts.intake.poll();
   parts.source.poll();
-  parts.herald.poll();
+  parts.status_sender.poll();
   return parts.context.next_turn;
 }
 

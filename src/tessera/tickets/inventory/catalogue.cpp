@@ -12,12 +12,12 @@ using api::Status;
 // Longer than a client goes by one look at the groups.
 constexpr uint64_t kAvoidMs = 10'000;
 
-Catalogue::Catalogue(store::Store& store) : store_(store) {
-  if (const std::optional<Bytes> saved = store.view()->get(store::Key::global(kPlacingTable))) {
+Catalogue::Catalogue(state::Store& store) : store_(store) {
+  if (const std::optional<Bytes> saved = store.view()->get(state::Key::global(kPlacingTable))) {
     Reader reader(*saved);
     groups_ = read_stored<Groups>(reader, "the catalogue's groups");
   }
-  store.view()->scan(store::Key::global(kCatalogueTable), {}, [&](ByteView /*id*/, ByteView value) {
+  store.view()->scan(state::Key::global(kCatalogueTable), {}, [&](ByteView /*id*/, ByteView value) {
     Reader reader(value);
     Entry entry;
     boost::pfr::for_each_field(entry, [&](auto& field) {
@@ -55,10 +55,10 @@ Catalogue::Entry* Catalogue::find(api::EventId event) {
 }
 
 void Catalogue::save(const Entry& entry) {
-  store_.put(store::Key::global(kCatalogueTable).add(entry.event), encode(entry));
+  store_.put(state::Key::global(kCatalogueTable).add(entry.event), encode(entry));
 }
 
-void Catalogue::save_groups() { store_.put(store::Key::global(kPlacingTable), encode(groups_)); }
+void Catalogue::save_groups() { store_.put(state::Key::global(kPlacingTable), encode(groups_)); }
 
 void Catalogue::note_home(api::EventId event, GroupId group, uint64_t epoch) {
   Entry* entry = find(event);

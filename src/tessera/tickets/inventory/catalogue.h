@@ -4,7 +4,7 @@
 
 #include "tessera/tickets/api/command.h"
 #include "tessera/tickets/api/result.h"
-#include "tessera/tickets/store/store.h"
+#include "tessera/tickets/state/store.h"
 
 namespace tessera::inventory {
 
@@ -12,7 +12,7 @@ namespace tessera::inventory {
 class Catalogue {
  public:
   // Loads what the store holds.
-  explicit Catalogue(store::Store& store);
+  explicit Catalogue(state::Store& store);
 
   // `serial` is where a restore has made the events' serial numbers go on from, or 0.
   api::Result reserve(const api::ReserveEvent& command, uint8_t format, uint64_t serial,
@@ -79,7 +79,7 @@ class Catalogue {
   void add(Entry entry);
   void save(const Entry& entry);
 
-  store::Store& store_;
+  state::Store& store_;
   std::vector<Entry> entries_;                                     // In the order of their IDs.
   absl::flat_hash_map<std::string, std::vector<size_t>> by_name_;  // All that have had it.
   std::vector<Load> loads_;  // By group. Those past the end have none.

@@ -9,9 +9,9 @@ CopyMark mark_of(const Event& event) {
   return {event.journal().cursor(), event.state().orders().count(), event.additions()};
 }
 
-KeyRange after(store::Table table, uint64_t number) {
-  const store::Key first = store::Key::of_event(0, table).add(number + 1);
-  return {copy_of(first.bytes().subspan(store::Key::kEventBytes)),
+KeyRange after(state::Table table, uint64_t number) {
+  const state::Key first = state::Key::of_event(0, table).add(number + 1);
+  return {copy_of(first.bytes().subspan(state::Key::kEventBytes)),
           {static_cast<uint8_t>(table + 1)}};
 }
 
@@ -55,7 +55,7 @@ void follow_copy(Event& event, ByteView suffix, ByteView value) {
       return true;
     });
   } else {
-    event.store().put(store::Key::whole_event(event.id()).add(suffix), value);
+    event.store().put(state::Key::whole_event(event.id()).add(suffix), value);
   }
 }
 

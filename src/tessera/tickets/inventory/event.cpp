@@ -14,7 +14,7 @@ constexpr size_t kImageBytesPerWeight = 64;
 
 }  // namespace
 
-Event::Event(store::Store& store, api::EventId id, std::shared_ptr<const Layout> layout)
+Event::Event(state::Store& store, api::EventId id, std::shared_ptr<const Layout> layout)
     : id_(id),
       store_(store),
       state_(layout),
@@ -22,25 +22,25 @@ Event::Event(store::Store& store, api::EventId id, std::shared_ptr<const Layout>
       venue_(std::make_unique<Venue>(Venue{std::move(layout)})) {}
 
 void Event::create() {
-  store_.put(store::Key::of_event(id_, kManifestTable), venue_->first_layout->packed);
+  store_.put(state::Key::of_event(id_, kManifestTable), venue_->first_layout->packed);
   state_.begin_channels();
   save_image();
 }
 
-void Event::load(const store::View& view) {
-  if (const std::optional<Bytes> leaps = view.get(store::Key::of_event(id_, kLeapsTable))) {
+void Event::load(const state::View& view) {
+  if (const std::optional<Bytes> leaps = view.get(state::Key::of_event(id_, kLeapsTable))) {
     Reader reader(*leaps);
     numbering_ = Numbering(read_stored<std::vector<Numbering::Leap>>(reader, "an event's leaps"));
   }
   // Places that are there before their time are in nobody's way, since a replay decides nothing.
-  view.scan(store::Key::of_event(id_, kAdditionsTable), {},
+  view.scan(state::Key::of_event(id_, kAdditionsTable), {},
             [&](ByteView /*count*/, ByteView added) {
               venue_->additions.push_back(copy_of(added));
               return true;
             });
   if (!venue_->additions.empty())
     state_.grow(std::make_shared<const Layout>(manifest()(), ByteView()));
-  const Bytes image = get_stored(view, store::Key::of_event(id_, kImageTable), "a lost image");
+  const Bytes image = get_stored(view, state::Key::of_event(id_, kImageTable), "a lost image");
   Reader reader(image);
   journal_.restore(reader);
   state_.read_image(reader);
@@ -95,7 +95,7 @@ bool Event::has_room_for(const api::Addition& addition) const {
 
 void Event::grow(const api::Addition& addition, const api::Manifest& manifest) {
   venue_->additions.push_back(encode(addition));
-  store_.put(store::Key::of_event(id_, kAdditionsTable).add(venue_->additions.size()),
+  store_.put(state::Key::of_event(id_, kAdditionsTable).add(venue_->additions.size()),
              venue_->additions.back());
   state_.grow(std::make_shared<const Layout>(manifest, ByteView()));
 }
@@ -111,7 +111,7 @@ void Event::show_withheld(UnixMs time, const api::Places& freed, ChannelId origi
 
 void Event::leap(UnixMs now) {
   numbering_.leap({state_.holds().issued(), state_.orders().count(), journal_.cursor()}, now);
-  store_.put(store::Key::of_event(id_, kLeapsTable), encode(numbering_.leaps()));
+  store_.put(state::Key::of_event(id_, kLeapsTable), encode(numbering_.leaps()));
 }
 
 Checksum Event::digest_of_seats() const {
@@ -156,7 +156,7 @@ void Event::save_image() {
   Writer writer(image);
   journal_.cut(writer);
   state_.write_image(writer);
-  store_.put(store::Key::of_event(id_, kImageTable), image);
+  store_.put(state::Key::of_event(id_, kImageTable), image);
   image_cursor_ = journal_.cursor();
 }
 

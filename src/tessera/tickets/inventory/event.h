@@ -14,14 +14,14 @@ namespace tessera::inventory {
 class Event {
  public:
   // Fresh. Follow with create or load.
-  Event(store::Store& store, api::EventId id, std::shared_ptr<const Layout> layout);
+  Event(state::Store& store, api::EventId id, std::shared_ptr<const Layout> layout);
   void create();
-  void load(const store::View& view);
+  void load(const state::View& view);
 
   [[nodiscard]] api::EventId id() const { return id_; }
   [[nodiscard]] const EventState& state() const { return state_; }
   [[nodiscard]] const Journal& journal() const { return journal_; }
-  [[nodiscard]] store::Store& store() const { return store_; }
+  [[nodiscard]] state::Store& store() const { return store_; }
   [[nodiscard]] Checksum digest() const;
   [[nodiscard]] Checksum digest_of_seats() const;
   // Between what callers see and what the state counts. An ID that was leapt over gives 0.
@@ -89,7 +89,7 @@ class Event {
   void consider_image();
 
   api::EventId id_;
-  store::Store& store_;
+  state::Store& store_;
   api::Cursor image_cursor_ = 0;
   api::Cursor next_image_check_ = 0;
   EventState state_;

@@ -25,27 +25,27 @@ constexpr size_t kMaxLookaheadBytes = 160;
 // Routes each request to its event, and keeps track of which events have work to do.
 class Inventory::Impl {
  public:
-  Impl(store::Store& store, GroupId group, ByteView secret, ForEach for_each)
+  Impl(state::Store& store, GroupId group, ByteView secret, ForEach for_each)
       : store_(store), group_(group), cipher_(secret), catalogue_(checked_format(store)) {
-    const std::shared_ptr<const store::View> view = store.view();
-    if (const std::optional<Bytes> saved = view->get(store::Key::global(kGroupTable))) {
+    const std::shared_ptr<const state::View> view = store.view();
+    if (const std::optional<Bytes> saved = view->get(state::Key::global(kGroupTable))) {
       Reader reader(*saved);
       own_ = read_stored<Own>(reader, "the group's record");
     }
     std::vector<EventId> live;
-    view->scan(store::Key::global(kEventsTable), {}, [&](ByteView id, ByteView value) {
+    view->scan(state::Key::global(kEventsTable), {}, [&](ByteView id, ByteView value) {
       Reader reader(value);
       const auto presence = read_stored<Presence>(reader, "the list of events");
-      if (presence == Presence::kDormant) dormant_.insert(store::number_in(id));
+      if (presence == Presence::kDormant) dormant_.insert(state::number_in(id));
       if (presence == Presence::kArchived) {
-        archived_.insert(store::number_in(id));
+        archived_.insert(state::number_in(id));
       } else {
-        live.push_back(store::number_in(id));
+        live.push_back(state::number_in(id));
       }
       return true;
     });
     std::vector<std::unique_ptr<Tracked>> loaded(live.size());
-    const std::shared_ptr<const store::View> saved = store.durable_view();
+    const std::shared_ptr<const state::View> saved = store.durable_view();
     // Events share only their layouts, which never change.
     for_each_stretch(for_each, live.size(), [&](size_t begin, size_t end) {
       const auto ordered =
@@ -119,7 +119,7 @@ class Inventory::Impl {
       events[at]->unsaved = false;
     }
     unsaved_.clear();
-    store_.put(store::Key::global(kGroupTable), encode(own_));
+    store_.put(state::Key::global(kGroupTable), encode(own_));
   }
 
   [[nodiscard]] Checksum digest() const {
@@ -167,7 +167,7 @@ class Inventory::Impl {
     uint64_t leapt_serial = 0;
   };
   struct alignas(kCacheLineBytes) Tracked {
-    Tracked(store::Store& store, EventId id, std::shared_ptr<const Layout> layout)
+    Tracked(state::Store& store, EventId id, std::shared_ptr<const Layout> layout)
         : event(store, id, std::move(layout)) {}
     Event event;                  // First, so that it lies in as few cache lines as it can.
     std::optional<UnixMs> alarm;  // Its other items in alarms_ are void.
@@ -175,11 +175,11 @@ class Inventory::Impl {
   };
   using Alarm = std::pair<UnixMs, EventId>;
 
-  static store::Store& checked_format(store::Store& store) {
-    const store::Key key = store::Key::global(kFormatTable);
+  static state::Store& checked_format(state::Store& store) {
+    const state::Key key = state::Key::global(kFormatTable);
     const Bytes current = encode(kFormatVersion);
     const std::optional<Bytes> found = store.view()->get(key);
-    if (found > current) throw store::DiskError("the inventory was saved by a newer tessera");
+    if (found > current) throw state::DiskError("the inventory was saved by a newer tessera");
     if (found != current) store.put(key, current);
     return store;
   }
@@ -304,9 +304,9 @@ class Inventory::Impl {
   }
 
   // Any threads may call it at once.
-  std::unique_ptr<Tracked> load(const store::View& view, EventId id) {
+  std::unique_ptr<Tracked> load(const state::View& view, EventId id) {
     std::shared_ptr<const Layout> layout =
-        layouts_.get(get_stored(view, store::Key::of_event(id, kManifestTable), "a lost manifest"));
+        layouts_.get(get_stored(view, state::Key::of_event(id, kManifestTable), "a lost manifest"));
     expect_intact(layout != nullptr, "a manifest");
     auto tracked = std::make_unique<Tracked>(store_, id, std::move(layout));
     tracked->event.load(view);
@@ -344,16 +344,16 @@ class Inventory::Impl {
     events_.erase(id);
     dormant_.erase(id);
     store_.drop_event(id);
-    if (!archived) return store_.erase(store::Key::global(kEventsTable).add(id));
+    if (!archived) return store_.erase(state::Key::global(kEventsTable).add(id));
     archived_.insert(id);
     save_presence(id, Presence::kArchived);
   }
 
   void save_presence(EventId id, Presence presence) {
-    store_.put(store::Key::global(kEventsTable).add(id), encode(presence));
+    store_.put(state::Key::global(kEventsTable).add(id), encode(presence));
   }
 
-  store::Store& store_;
+  state::Store& store_;
   GroupId group_;
   Own own_;
   HoldCipher cipher_;
@@ -405,7 +405,7 @@ void Inventory::Impl::read(const Request& request, Stamp stamp, AnswerSink& sink
   std::visit(run, command);
 }
 
-Inventory::Inventory(store::Store& store, GroupId group, ByteView secret, ForEach for_each)
+Inventory::Inventory(state::Store& store, GroupId group, ByteView secret, ForEach for_each)
     : impl_(std::make_unique<Impl>(store, group, secret, for_each)) {}
 Inventory::~Inventory() = default;
 

@@ -5,7 +5,7 @@
 #include "tessera/base/for_each.h"
 #include "tessera/replication/ports/service.h"
 #include "tessera/tickets/api/types.h"
-#include "tessera/tickets/store/store.h"
+#include "tessera/tickets/state/store.h"
 
 namespace tessera::inventory {
 
@@ -17,10 +17,10 @@ class Event;
 // given runs. A request's bytes are untrusted.
 class Inventory {
  public:
-  // Loads what `store` holds, which waits for the disk and may throw store::Error. No later call
+  // Loads what `store` holds, which waits for the disk and may throw state::Error. No later call
   // does either. `secret` keys the hold IDs: it may have any length, must be the same on every
   // replica of the group for good, and must not be known to buyers. `for_each` loads the events.
-  Inventory(store::Store& store, GroupId group, ByteView secret, ForEach for_each = in_turn);
+  Inventory(state::Store& store, GroupId group, ByteView secret, ForEach for_each = in_turn);
   ~Inventory();
 
   // Expires the holds that are due. Comes before each entry's requests, whose stamps have this

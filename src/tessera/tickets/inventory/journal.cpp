@@ -5,11 +5,11 @@
 namespace tessera::inventory {
 namespace {
 
-store::Key pages_of(api::EventId event) { return store::Key::of_event(event, kJournalTable); }
+state::Key pages_of(api::EventId event) { return state::Key::of_event(event, kJournalTable); }
 
-void scan_pages(const store::View& view, api::EventId event, api::Cursor after,
+void scan_pages(const state::View& view, api::EventId event, api::Cursor after,
                 const std::function<bool(ByteView page)>& visit) {
-  const store::Key first = pages_of(event).add(after + 1);
+  const state::Key first = pages_of(event).add(after + 1);
   view.scan(pages_of(event), first.bytes().last(sizeof after),
             [&](ByteView /*end*/, ByteView page) { return visit(page); });
 }
@@ -68,7 +68,7 @@ void Journal::restore(Reader& index) {
   expect_intact(index.get(cursor_, page_ends_), "a journal's index");
 }
 
-void Journal::replay(const store::View& view, const RecordVisitor& visit) {
+void Journal::replay(const state::View& view, const RecordVisitor& visit) {
   scan_pages(view, event_, cursor_, [&](ByteView page) {
     read_page(page, cursor_, visit);
     page_ends_.push_back(cursor_);

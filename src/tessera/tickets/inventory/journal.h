@@ -16,7 +16,7 @@ bool read_page(ByteView page, api::Cursor& cursor, const RecordVisitor& visit);
 // A journal at one moment. Any thread may read it.
 struct JournalView {
   api::EventId event = 0;
-  std::shared_ptr<const store::View> pages;  // Null if the open page is enough.
+  std::shared_ptr<const state::View> pages;  // Null if the open page is enough.
   Bytes open_page;
 
   // Visits the records after the cursor, oldest first. With `pages` it may wait for the disk.
@@ -28,7 +28,7 @@ struct JournalView {
 // then each record after the time since the one before.
 class Journal {
  public:
-  Journal(store::Store& store, api::EventId event) : store_(store), event_(event) {}
+  Journal(state::Store& store, api::EventId event) : store_(store), event_(event) {}
 
   [[nodiscard]] api::Cursor cursor() const { return cursor_; }
   [[nodiscard]] size_t page_count() const { return page_ends_.size(); }
@@ -59,7 +59,7 @@ class Journal {
   // Reads such a list back.
   void restore(Reader& index);
   // Visits the stored records after the cursor, and moves to their end.
-  void replay(const store::View& view, const RecordVisitor& visit);
+  void replay(const state::View& view, const RecordVisitor& visit);
 
  private:
   // Some hundred records for each key, yet little to copy at a checkpoint. The rest of a buffer of
@@ -69,7 +69,7 @@ class Journal {
   api::Cursor cursor_ = 0;
   UnixMs time_ = 0;
   Bytes page_;
-  store::Store& store_;
+  state::Store& store_;
   api::EventId event_;
   std::vector<api::Cursor> page_ends_;
 };

@@ -87,7 +87,7 @@ struct ToChange {
   }
 };
 
-Bytes fetch_payload(const store::View& view, api::EventId event, OrderNumber order) {
+Bytes fetch_payload(const state::View& view, api::EventId event, OrderNumber order) {
   return get_stored(view, payload_key(event, order), "a lost payload");
 }
 
@@ -238,10 +238,10 @@ void Read::run(const api::ExportOrders& command) const {
                 view = event_.store().view()] {
     api::OrderPage page = bare;
     auto next = to_fetch.begin();
-    const store::Key first = payload_key(event, after + 1 + *next);
-    view->scan(store::Key::of_event(event, kPayloadTable), first.bytes().last(sizeof after),
+    const state::Key first = payload_key(event, after + 1 + *next);
+    view->scan(state::Key::of_event(event, kPayloadTable), first.bytes().last(sizeof after),
                [&](ByteView order, ByteView payload) {
-                 if (store::number_in(order) != after + 1 + *next) return false;
+                 if (state::number_in(order) != after + 1 + *next) return false;
                  page.orders[*next].payload = copy_of(payload);
                  return ++next != to_fetch.end();
                });

@@ -4,14 +4,14 @@
 #include "tessera/base/codec.h"
 #include "tessera/tickets/api/types.h"
 #include "tessera/tickets/inventory/holds.h"
-#include "tessera/tickets/store/store.h"
+#include "tessera/tickets/state/store.h"
 
 namespace tessera::inventory {
 
 // Covers every table below. What format 1 wrote is read as it is.
 constexpr uint8_t kFormatVersion = 2;
 
-enum Tables : store::Table {
+enum Tables : state::Table {
   // Global.
   kFormatTable = 0,     // -> kFormatVersion
   kEventsTable = 1,     // event ID -> its Presence
@@ -27,18 +27,18 @@ enum Tables : store::Table {
   kAdditionsTable = 9,  // their count so far -> an api::Addition
 };
 
-static_assert(kPayloadTable == store::kBulkTable);
+static_assert(kPayloadTable == state::kBulkTable);
 
 // A dormant event is on its way to or from another group. Time stands still for it.
 enum class Presence : uint8_t { kLive, kArchived, kDormant };
 
-inline store::Key payload_key(api::EventId event, OrderNumber order) {
-  return store::Key::of_event(event, kPayloadTable).add(order);
+inline state::Key payload_key(api::EventId event, OrderNumber order) {
+  return state::Key::of_event(event, kPayloadTable).add(order);
 }
 
 // For what was read from the store.
 inline void expect_intact(bool condition, const char* what) {
-  if (!condition) throw store::Damaged(std::string("the inventory cannot read ") + what);
+  if (!condition) throw state::Damaged(std::string("the inventory cannot read ") + what);
 }
 
 template <class T>
@@ -48,7 +48,7 @@ T read_stored(Reader& reader, const char* what) {
   return value;
 }
 
-inline Bytes get_stored(const store::View& view, const store::Key& key, const char* what) {
+inline Bytes get_stored(const state::View& view, const state::Key& key, const char* what) {
   std::optional<Bytes> value = view.get(key);
   expect_intact(value.has_value(), what);
   return std::move(value).value_or(Bytes{});

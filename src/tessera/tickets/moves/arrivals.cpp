@@ -7,8 +7,8 @@ namespace {
 
 using api::MoveProblem;
 
-store::Key stash_key(api::EventId event, uint64_t number) {
-  return store::Key::of_event(event, kStashTable).add(number);
+state::Key stash_key(api::EventId event, uint64_t number) {
+  return state::Key::of_event(event, kStashTable).add(number);
 }
 
 bool clocks_agree(UnixMs source, UnixMs target) {
@@ -107,9 +107,9 @@ std::optional<Bytes> Arrivals::unstash(api::EventId event, Residence& residence)
     return std::nullopt;
   }
   Bytes crate;
-  const std::shared_ptr<const store::View> view = holdings_.store.view();
+  const std::shared_ptr<const state::View> view = holdings_.store.view();
   for (; residence.next_piece <= last->number; ++residence.next_piece) {
-    const store::Key key = stash_key(event, residence.next_piece);
+    const state::Key key = stash_key(event, residence.next_piece);
     append(crate, inventory::get_stored(*view, key, "a lost piece of a move"));
     // It may hold payloads, which may be erased later.
     const bool on_disk = unsaved_.erase({event, residence.next_piece}) == 0;
@@ -129,7 +129,7 @@ MoveProblem Arrivals::unpack(api::EventId event, Residence& residence, ByteView 
       if (copy != nullptr) {
         inventory::follow_copy(*copy, pair->suffix, pair->value);
       } else {
-        holdings_.store.put(store::Key::whole_event(event).add(pair->suffix), pair->value);
+        holdings_.store.put(state::Key::whole_event(event).add(pair->suffix), pair->value);
         holdings_.results.note_copied(event, pair->suffix.front(), pair->value);
       }
     } else if (const auto* streak = std::get_if<results::Streak>(&item)) {

@@ -13,7 +13,7 @@ constexpr size_t kRecordWeight = 6;
 
 }  // namespace
 
-Round::Round(api::EventId event, std::shared_ptr<const store::View> view,
+Round::Round(api::EventId event, std::shared_ptr<const state::View> view,
              const std::vector<inventory::KeyRange>& ranges, bool whole, results::Trail trail,
              api::Rate rate, std::optional<Complete> complete)
     : event_(event),
@@ -28,7 +28,7 @@ Round::Round(api::EventId event, std::shared_ptr<const store::View> view,
 void Round::pack_range(size_t bytes, Bytes& crate) {
   const inventory::KeyRange range = std::move(ranges_.front());
   ranges_.pop_front();
-  view_->scan(store::Key::whole_event(event_), range.from, [&](ByteView suffix, ByteView value) {
+  view_->scan(state::Key::whole_event(event_), range.from, [&](ByteView suffix, ByteView value) {
     if (!range.until.empty() && text_of(suffix) >= text_of(range.until)) return false;
     Writer(crate).put(Item{Pair{suffix, value}});
     if (!whole_ && suffix.front() == inventory::kJournalTable)

@@ -34,12 +34,12 @@ using Item = std::variant<Pair, Whole, results::Streak, Complete>;
 // The event at one moment, or its changes since the last round. Any one thread may pack it.
 class Round {
  public:
-  Round(api::EventId event, std::shared_ptr<const store::View> view,
+  Round(api::EventId event, std::shared_ptr<const state::View> view,
         const std::vector<inventory::KeyRange>& ranges, bool whole, results::Trail trail,
         api::Rate rate, std::optional<Complete> complete);
 
   // The next crate, which takes no further item past `bytes`. Empty at the end. It may wait for the
-  // disk, and throw store::Error.
+  // disk, and throw state::Error.
   Bytes pack(size_t bytes);
   // What the last crate has for the target to replay, as bytes of outcomes. The rest it only
   // stores.
@@ -52,7 +52,7 @@ class Round {
   void pack_range(size_t bytes, Bytes& crate);
 
   api::EventId event_;
-  std::shared_ptr<const store::View> view_;
+  std::shared_ptr<const state::View> view_;
   std::deque<inventory::KeyRange> ranges_;
   bool whole_;
   results::Trail trail_;

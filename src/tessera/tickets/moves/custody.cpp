@@ -33,7 +33,7 @@ uint64_t size_of(const inventory::Event& event, uint64_t requests) {
 
 }  // namespace
 
-Custody::Custody(store::Store& store, inventory::Inventory& inventory, results::Results& results,
+Custody::Custody(state::Store& store, inventory::Inventory& inventory, results::Results& results,
                  GroupId group, ByteView secret)
     : group_(group), pass_(pass_of(secret)), holdings_{store, inventory, results, {store, group}} {}
 

@@ -31,7 +31,7 @@ struct Agenda {
 class Custody {
  public:
   // Loads what the store holds. `secret` is the same in every group.
-  Custody(store::Store& store, inventory::Inventory& inventory, results::Results& results,
+  Custody(state::Store& store, inventory::Inventory& inventory, results::Results& results,
           GroupId group, ByteView secret);
 
   // Whether this group answers for the scope. If so, it makes `stamp` what the event shows.

@@ -131,7 +131,7 @@ std::optional<Round> Departures::next_round(const Attempt& attempt, bool first) 
   if (first) {
     const auto ranges = inventory::whole_copy(*event, marks_[id]);
     // One view for both, since a checkpoint may end at any moment.
-    const std::shared_ptr<const store::View> view = holdings_.store.view();
+    const std::shared_ptr<const state::View> view = holdings_.store.view();
     results::Trail trail = holdings_.results.start_trail(id, view);
     return Round(id, view, ranges, true, std::move(trail), rate, std::nullopt);
   }

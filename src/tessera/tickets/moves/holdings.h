@@ -9,7 +9,7 @@ namespace tessera::moves {
 
 // All that a group has of its events.
 struct Holdings {
-  store::Store& store;
+  state::Store& store;
   inventory::Inventory& inventory;
   results::Results& results;
   Residences residences;

@@ -7,22 +7,22 @@
 namespace tessera::moves {
 namespace {
 
-using store::Key;
+using state::Key;
 
 template <class T>
 T decode_stored(ByteView bytes) {
   std::optional<T> value = decode<T>(bytes);
-  if (!value) throw store::Damaged("a record about moves is malformed");
+  if (!value) throw state::Damaged("a record about moves is malformed");
   return std::move(*value);
 }
 
 }  // namespace
 
-Residences::Residences(store::Store& store, GroupId group) : store_(store), group_(group) {
-  const std::shared_ptr<const store::View> view = store.view();
+Residences::Residences(state::Store& store, GroupId group) : store_(store), group_(group) {
+  const std::shared_ptr<const state::View> view = store.view();
   if (const auto saved = view->get(Key::global(kOwnTable))) own_ = decode_stored<Own>(*saved);
   view->scan(Key::global(kResidencesTable), {}, [&](ByteView id, ByteView value) {
-    const api::EventId event = store::number_in(id);
+    const api::EventId event = state::number_in(id);
     index(event, all_[event] = decode_stored<Residence>(value));
     return true;
   });
@@ -89,12 +89,12 @@ void Residences::admit(api::EventId event, Residence& residence, Stamp last, Sta
   save_own();
 }
 
-std::vector<api::Arrival> Residences::read_arrivals(const store::View& view, uint64_t after) {
+std::vector<api::Arrival> Residences::read_arrivals(const state::View& view, uint64_t after) {
   std::vector<api::Arrival> page;
   const Key from = Key::global(kArrivalsTable).add(after);
   view.scan(Key::global(kArrivalsTable), from.bytes().last(sizeof after),
             [&](ByteView number, ByteView value) {
-              if (store::number_in(number) > after)
+              if (state::number_in(number) > after)
                 page.push_back(decode_stored<api::Arrival>(value));
               return page.size() < api::kMaxItemsPerPage;
             });

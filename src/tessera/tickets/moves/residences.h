@@ -6,11 +6,11 @@
 
 #include "tessera/base/checksum.h"
 #include "tessera/tickets/api/placement.h"
-#include "tessera/tickets/store/store.h"
+#include "tessera/tickets/state/store.h"
 
 namespace tessera::moves {
 
-enum Tables : store::Table {
+enum Tables : state::Table {
   // Global.
   kResidencesTable = 160,  // event ID -> its Residence
   kOwnTable = 161,         // -> Residences::Own
@@ -84,7 +84,7 @@ class Residences {
   };
 
   // Loads what the store holds.
-  Residences(store::Store& store, GroupId group);
+  Residences(state::Store& store, GroupId group);
 
   [[nodiscard]] GroupId group() const { return group_; }
   // Null if the event has had nothing to do with moves here.
@@ -114,7 +114,7 @@ class Residences {
   // was `last`.
   void admit(api::EventId event, Residence& residence, Stamp last, Stamp now);
   // Only the newest kArrivalsKept are there. It may wait for the disk.
-  static std::vector<api::Arrival> read_arrivals(const store::View& view, uint64_t after);
+  static std::vector<api::Arrival> read_arrivals(const state::View& view, uint64_t after);
   static constexpr uint64_t kArrivalsKept = 100'000;
 
   void rewind(uint64_t ms, UnixMs now);
@@ -124,7 +124,7 @@ class Residences {
   void save_own();
   void index(api::EventId event, const Residence& residence);
 
-  store::Store& store_;
+  state::Store& store_;
   GroupId group_;
   absl::flat_hash_map<api::EventId, Residence> all_;
   absl::btree_set<api::EventId> in_transit_;

@@ -41,17 +41,17 @@ void Clients::start_sweep() {
   for (const auto& [event, clients] : events_) unswept_.push_back(event);
 }
 
-void Clients::sweep(uint32_t now_s, const Journal& even, const Journal& odd) {
+void Clients::sweep(uint32_t now_s, const Period& even, const Period& odd) {
   began_s_ = began_s_.value_or(now_s);
   for (size_t passed = 0; passed < kClientsPerStep && !unswept_.empty(); unswept_.pop_back()) {
     const auto event = events_.find(unswept_.back());
     if (event == events_.end()) continue;
     passed += event->second.size();
-    const bool crowded = size_ > limits_.max_resident;
+    const bool too_many = size_ > limits_.max_resident;
     size_ -= absl::erase_if(event->second, [&](const auto& entry) {
       const Client& client = entry.second;
       const uint32_t used_s = client.last_used_s != 0 ? client.last_used_s : *began_s_;
-      return (crowded || now_s - used_s >= limits_.idle_s) && !even.has(client.hints[0]) &&
+      return (too_many || now_s - used_s >= limits_.idle_s) && !even.has(client.hints[0]) &&
              !odd.has(client.hints[1]);
     });
     if (event->second.empty()) events_.erase(event);

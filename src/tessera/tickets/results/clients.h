@@ -1,15 +1,15 @@
 #pragma once
 
 #include "tessera/base/prefetch.h"
-#include "tessera/tickets/results/journal.h"
+#include "tessera/tickets/results/period.h"
 #include "tessera/tickets/results/seen.h"
 
 namespace tessera::results {
 
 struct Client {
   Seen seen;
-  std::array<Journal::Hint, 2> hints{};  // Into the even and the odd journal.
-  uint32_t last_used_s = 0;              // Log time, or 0 if not since it was restored.
+  std::array<Period::Hint, 2> hints{};  // Into the even and the odd period.
+  uint32_t last_used_s = 0;             // Log time, or 0 if not since it was restored.
   bool gaps_unread = false;  // `seen` has only the highest counter, and the store has the rest.
 };
 
@@ -18,8 +18,8 @@ struct ClientLimits {
   uint32_t idle_s = 120;
   // About 200 MB. Past it clients go as soon as a checkpoint has their results.
   size_t max_resident = 2'000'000;
-  // For the roster. Some 100 million callers fit.
-  size_t roster_bytes = 256 * kMiB;
+  // For the caller filter. Some 100 million callers fit.
+  size_t caller_filter_bytes = 256 * kMiB;
   // For the newest saved outcomes. Some ten million fit, or three million with free-form keys.
   size_t shelf_bytes = 256 * kMiB;
 };
@@ -51,8 +51,8 @@ class Clients {
 
   // Starts a pass over all clients, unless one is under way.
   void start_sweep();
-  // Does a few microseconds of that pass. It keeps the clients that are in either journal.
-  void sweep(uint32_t now_s, const Journal& even, const Journal& odd);
+  // Does a few microseconds of that pass. It keeps the clients that are in either period.
+  void sweep(uint32_t now_s, const Period& even, const Period& odd);
 
   // Log time has stepped back by this much, and nobody has been idle for it.
   void rewind(uint32_t seconds);

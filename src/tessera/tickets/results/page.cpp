@@ -1,7 +1,7 @@
 #include "tessera/tickets/results/page.h"
 
 #include "tessera/base/codec.h"
-#include "tessera/tickets/store/error.h"
+#include "tessera/tickets/state/error.h"
 
 namespace tessera::results {
 
@@ -25,7 +25,7 @@ std::optional<Outcome> PageReader::next() {
   Outcome outcome;
   Reader reader(rest_);
   if (!reader.get(position_change, time_change, outcome.content, outcome.result)) {
-    throw store::Damaged("a page of results is malformed");
+    throw state::Damaged("a page of results is malformed");
   }
   rest_ = reader.rest();
   last_.position += static_cast<uint64_t>(position_change);

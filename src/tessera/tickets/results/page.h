@@ -27,7 +27,7 @@ class PageWriter {
   Stamp last_;
 };
 
-// Throws store::Damaged on a page that no writer made.
+// Throws state::Damaged on a page that no writer made.
 class PageReader {
  public:
   explicit PageReader(ByteView page) : rest_(page) {}

@@ -36,7 +36,7 @@ bool send(const Outcome& outcome, AnswerSink& sink) {
 
 }  // namespace
 
-Results::Results(store::Store& store, Bytes id_reused, ByteView secret, ClientLimits limits,
+Results::Results(state::Store& store, Bytes id_reused, ByteView secret, ClientLimits limits,
                  ForEach for_each)
     : store_(store),
       id_reused_(std::move(id_reused)),
@@ -44,16 +44,16 @@ Results::Results(store::Store& store, Bytes id_reused, ByteView secret, ClientLi
       clients_(limits),
       rolls_(std::make_shared<Rolls>(*store.durable_view(), clients_, for_each)),
       shelves_(limits.shelf_bytes),
-      roster_(limits.roster_bytes),
+      caller_filter_(limits.caller_filter_bytes),
       digest_(load_digest(*store.durable_view())) {
-  load_roster(*store.durable_view(), roster_, for_each);
-  for (auto& journal : journals_) journal = std::make_shared<Journal>(store.pool());
+  load_caller_filter(*store.durable_view(), caller_filter_, for_each);
+  for (auto& period : periods_) period = std::make_shared<Period>(store.pool());
 }
 
 void Results::begin_entry(UnixMs time) {
   const uint32_t before_s = std::exchange(now_s_, static_cast<uint32_t>(time / 1000));
   if (now_s_ < before_s) clients_.rewind(before_s - now_s_);
-  clients_.sweep(now_s_, *journals_[0], *journals_[1]);
+  clients_.sweep(now_s_, *periods_[0], *periods_[1]);
 }
 
 void Results::expect(std::span<const Request> requests) {
@@ -63,8 +63,8 @@ void Results::expect(std::span<const Request> requests) {
     if (request.id.counter != 0) {
       clients_.prefetch(caller);
     } else if (request.kind != RequestKind::kRead) {
-      roster_.prefetch(caller.event, fingerprint_of(caller.client, /*free_form=*/true));
-      prefetch_key(journals_[open_]->keys(), caller);
+      caller_filter_.prefetch(caller.event, fingerprint_of(caller.client, /*free_form=*/true));
+      prefetch_key(periods_[open_]->keys(), caller);
     }
   }
   if (clients_.size() < kClientsInCache) return;
@@ -74,7 +74,8 @@ void Results::expect(std::span<const Request> requests) {
       prefetch(&client->seen);
       prefetch(&client->last_used_s);
     } else {
-      roster_.prefetch(request.scope, fingerprint_of(request.id.client, /*free_form=*/false));
+      caller_filter_.prefetch(request.scope,
+                              fingerprint_of(request.id.client, /*free_form=*/false));
     }
   }
 }
@@ -97,12 +98,12 @@ void Results::apply(const Request& request, Stamp stamp, AnswerSink& sink,
 }
 
 void Results::keep(const Caller& caller, Client* client, uint64_t counter, const Outcome& outcome) {
-  Journal& journal = *journals_[open_];
+  Period& period = *periods_[open_];
   if (client != nullptr) {
-    journal.add(caller, client->hints[open_], client->seen, counter, outcome);
+    period.add(caller, client->hints[open_], client->seen, counter, outcome);
     client->seen.add(counter);
   } else {
-    journal.add_key(caller, outcome);
+    period.add_key(caller, outcome);
   }
   add_to_digest(caller, counter, outcome);
   if (trails_.empty()) return;
@@ -116,21 +117,21 @@ void Results::forget_event(uint64_t event) {
   forgotten_.push_back(event);
   clients_.drop_event(event);
   shelves_.drop_event(event);
-  roster_.drop_event(event);
+  caller_filter_.drop_event(event);
   unlist_event(event, store_);
-  journals_[open_]->forget(event);
+  periods_[open_]->forget(event);
   rewritten_[open_].insert(event);
   stop_trail(event);
 }
 
-Trail Results::start_trail(uint64_t event, std::shared_ptr<const store::View> view) {
+Trail Results::start_trail(uint64_t event, std::shared_ptr<const state::View> view) {
   trails_.insert_or_assign(event, Trail(store_.pool()));
   Trail trail(store_.pool());
-  journals_[open_]->settle();
-  trail.borrow(event, journals_[open_]);
+  periods_[open_]->settle();
+  trail.borrow(event, periods_[open_]);
   // What it had before it was forgotten has come back since, with a copy.
-  if (!journals_[open_]->forgotten().contains(event) && !TESSERA_PLANTED("frozen_results_left")) {
-    trail.borrow_frozen(event, journals_[open_ ^ 1], frozen_digest_, std::move(view));
+  if (!periods_[open_]->forgotten().contains(event) && !TESSERA_PLANTED("frozen_results_left")) {
+    trail.borrow_frozen(event, periods_[open_ ^ 1], frozen_digest_, std::move(view));
   }
   lent_ = {true, true};
   return trail;
@@ -142,9 +143,9 @@ std::optional<Trail> Results::take_trail(uint64_t event) {
   return std::exchange(trail->second, Trail(store_.pool()));
 }
 
-void Results::note_copied(uint64_t event, store::Table table, ByteView value) {
+void Results::note_copied(uint64_t event, state::Table table, ByteView value) {
   rewritten_[open_].insert(event);
-  enrol_copied(event, table, value, roster_, store_);
+  enrol_copied(event, table, value, caller_filter_, store_);
 }
 
 void Results::adopt(uint64_t event, const Streak& streak) {
@@ -157,15 +158,15 @@ void Results::adopt(uint64_t event, const Streak& streak) {
   }
 }
 
-std::shared_ptr<const store::View> Results::saved_view(uint64_t event) {
+std::shared_ptr<const state::View> Results::saved_view(uint64_t event) {
   const bool rewritten = rewritten_[0].contains(event) || rewritten_[1].contains(event);
   return rewritten ? store_.view() : store_.durable_view();
 }
 
 bool Results::may_be_known(const Caller& caller, bool free_form) {
   const uint64_t fingerprint = fingerprint_of(caller.client, free_form);
-  if (roster_.may_know(caller.event, fingerprint)) return true;
-  roster_.add(caller.event, fingerprint);
+  if (caller_filter_.may_know(caller.event, fingerprint)) return true;
+  caller_filter_.add(caller.event, fingerprint);
   return false;
 }
 
@@ -184,8 +185,8 @@ Client& Results::client_of(const Caller& caller) {
 
 bool Results::answer_key(const Caller& key, const Repeat& repeat, AnswerSink& sink) {
   if (!may_be_known(key, /*free_form=*/true)) return false;
-  for (const auto& journal : journals_) {
-    if (const auto* record = journal->find_key(key)) {
+  for (const auto& period : periods_) {
+    if (const auto* record = period->find_key(key)) {
       return send(repeat.outcome_after(record->outcome()), sink);
     }
   }
@@ -198,8 +199,8 @@ bool Results::answer_counter(const Caller& caller, const Client& client, uint64_
                              const Repeat& repeat, AnswerSink& sink) {
   const Seen::Verdict verdict = client.seen.check(counter);
   if (verdict == Seen::Verdict::kNew) return false;
-  for (size_t i = 0; i < journals_.size(); ++i) {
-    if (const auto* record = journals_[i]->find(client.hints[i], counter)) {
+  for (size_t i = 0; i < periods_.size(); ++i) {
+    if (const auto* record = periods_[i]->find(client.hints[i], counter)) {
       return send(repeat.outcome_after(record->outcome()), sink);
     }
   }
@@ -215,7 +216,7 @@ bool Results::answer_counter(const Caller& caller, const Client& client, uint64_
               content = repeat.content, command = copy_of(repeat.request.command),
               payload = repeat.request.payload_checksum, id_reused = id_reused_] {
     const auto saved = load_outcome(*view, caller, counter);
-    if (!saved) throw store::Damaged("a stored result is missing");
+    if (!saved) throw state::Damaged("a stored result is missing");
     const Request request{.command = command, .payload_checksum = payload};
     const Outcome outcome = Repeat{stamp, content, request, id_reused}.outcome_after(*saved);
     return Answer{outcome.stamp, copy_of(outcome.result)};
@@ -232,15 +233,15 @@ void Results::add_to_digest(const Caller& caller, uint64_t counter, const Outcom
       checksum_of({reinterpret_cast<const uint8_t*>(words.data()), sizeof words}, digest_.value);
 }
 
-std::function<void(store::Batch&)> Results::freeze() {
-  journals_[open_]->settle();
-  const std::shared_ptr<const Journal> frozen = journals_[open_];
+std::function<void(state::Batch&)> Results::freeze() {
+  periods_[open_]->settle();
+  const std::shared_ptr<const Period> frozen = periods_[open_];
   auto before = rewritten_[open_].empty() ? store_.durable_view() : store_.view();
   open_ ^= 1;
   if (std::exchange(lent_[open_], false)) {
-    journals_[open_] = std::make_shared<Journal>(store_.pool(), journals_[open_].get());
+    periods_[open_] = std::make_shared<Period>(store_.pool(), periods_[open_].get());
   } else {
-    journals_[open_]->clear();
+    periods_[open_]->clear();
   }
   rewritten_[open_].clear();
   frozen_digest_ = digest_;
@@ -248,7 +249,7 @@ std::function<void(store::Batch&)> Results::freeze() {
   Shelves::Turn turn = shelves_.turn(forgotten_);
   return [saver = saver_, rolls = rolls_, frozen, before = std::move(before), digest = digest_,
           forgotten = std::exchange(forgotten_, {}),
-          shelves = std::move(turn)](store::Batch& batch) mutable {
+          shelves = std::move(turn)](state::Batch& batch) mutable {
     shelves.old.clear();
     saver->save(*frozen, *before, batch);
     shelve(batch, *shelves.empty);

@@ -10,7 +10,7 @@ namespace tessera::results {
 namespace {
 
 // Global: a count of checkpoints -> a Roll.
-constexpr store::Table kRolls = 140;
+constexpr state::Table kRolls = 140;
 // About a minute of a busy sale.
 constexpr size_t kMaxRolls = 64;
 // A start fills this many tables of clients side by side.
@@ -32,9 +32,9 @@ struct Line {
 
 size_t part_of(uint64_t event) { return (event * 0x9e3779b97f4a7c15 >> 32) % kParts; }
 
-store::Key key_of(uint64_t number) { return store::Key::global(kRolls).add(number); }
+state::Key key_of(uint64_t number) { return state::Key::global(kRolls).add(number); }
 
-[[noreturn]] void fail() { throw store::Damaged("a roll of clients is malformed"); }
+[[noreturn]] void fail() { throw state::Damaged("a roll of clients is malformed"); }
 
 // A client's newest line is the true one, since no newer roll is ever missing.
 void read_part(const std::vector<Roll>& newest_first, size_t part, Clients& clients) {
@@ -52,13 +52,13 @@ void read_part(const std::vector<Roll>& newest_first, size_t part, Clients& clie
 
 }  // namespace
 
-Rolls::Rolls(const store::View& view, Clients& clients, ForEach for_each)
+Rolls::Rolls(const state::View& view, Clients& clients, ForEach for_each)
     : max_clients_(clients.limits().max_resident) {
   std::deque<Bytes> stored;
   std::vector<Roll> rolls;
-  view.scan(store::Key::global(kRolls), {}, [&](ByteView number, ByteView bytes) {
+  view.scan(state::Key::global(kRolls), {}, [&](ByteView number, ByteView bytes) {
     if (!Reader(stored.emplace_back(copy_of(bytes))).get(rolls.emplace_back())) fail();
-    saved_.push_back({store::number_in(number), rolls.back().clients});
+    saved_.push_back({state::number_in(number), rolls.back().clients});
     clients_ += rolls.back().clients;
     return true;
   });
@@ -69,12 +69,12 @@ Rolls::Rolls(const store::View& view, Clients& clients, ForEach for_each)
   for (Clients& part : parts) clients.merge(std::move(part));
 }
 
-void Rolls::save(const Journal& journal, std::vector<uint64_t> forgotten, store::Batch& batch) {
-  Roll roll{std::move(forgotten), journal.series_count()};
+void Rolls::save(const Period& period, std::vector<uint64_t> forgotten, state::Batch& batch) {
+  Roll roll{std::move(forgotten), period.series_count()};
   if (roll.clients == 0 && roll.forgotten.empty()) return;
   std::array<Bytes, kParts> parts;
-  for (size_t number = 0; number < journal.series_count(); ++number) {
-    const Journal::Series& series = journal.series(number);
+  for (size_t number = 0; number < period.series_count(); ++number) {
+    const Period::Series& series = period.series(number);
     const uint64_t highest = std::max(series.highest_before, series.records.back().counter);
     const bool has_gaps =
         series.had_gaps || highest - series.highest_before != series.records.size();

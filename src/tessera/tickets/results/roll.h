@@ -6,8 +6,8 @@
 
 #include "tessera/base/for_each.h"
 #include "tessera/tickets/results/clients.h"
-#include "tessera/tickets/store/batch.h"
-#include "tessera/tickets/store/store.h"
+#include "tessera/tickets/state/batch.h"
+#include "tessera/tickets/state/store.h"
 
 namespace tessera::results {
 
@@ -15,10 +15,10 @@ namespace tessera::results {
 class Rolls {
  public:
   // Adds the clients of the saved rolls to `clients`, which is empty.
-  Rolls(const store::View& view, Clients& clients, ForEach for_each);
+  Rolls(const state::View& view, Clients& clients, ForEach for_each);
 
-  // It must be given each journal in order, with the events that were dropped in its time.
-  void save(const Journal& journal, std::vector<uint64_t> forgotten, store::Batch& batch);
+  // It must be given each period in order, with the events that were dropped in its time.
+  void save(const Period& period, std::vector<uint64_t> forgotten, state::Batch& batch);
 
  private:
   struct Saved {

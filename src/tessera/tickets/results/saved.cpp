@@ -9,20 +9,20 @@
 namespace tessera::results {
 namespace {
 
-using store::Key;
+using state::Key;
 
 // Global: the running digest.
-constexpr store::Table kDigest = 128;
+constexpr state::Table kDigest = 128;
 // Client -> Gaps. It exists for every client with a page, and is rewritten only when it changes.
-constexpr store::Table kClients = 129;
+constexpr state::Table kClients = 129;
 // Client, ~first counter -> page. Inverted, so that a forward seek finds the page with a counter.
-constexpr store::Table kPages = 130;
+constexpr state::Table kPages = 130;
 // Free-form key -> a page of one.
-constexpr store::Table kKeys = 131;
+constexpr state::Table kKeys = 131;
 // Position, fingerprint (of any one of them) -> the fingerprints of one checkpoint's newcomers.
-constexpr store::Table kNewcomers = 132;
+constexpr state::Table kNewcomers = 132;
 // Global: event -> nothing, for each event with newcomers.
-constexpr store::Table kEvents = 133;
+constexpr state::Table kEvents = 133;
 
 // One read of an old result fetches and walks at most about this much.
 constexpr size_t kPageBytes = 8 * kKiB;
@@ -32,27 +32,27 @@ constexpr uint64_t kPageCounters = 128;
 // A checkpoint ends a page too, and the next begins where it stops. This many are tried in a row.
 constexpr int kGuessedPages = 3;
 
-Key key_of(store::Table table, const Caller& caller) {
+Key key_of(state::Table table, const Caller& caller) {
   return Key::of_event(caller.event, table).add(caller.client.high).add(caller.client.low);
 }
 
 template <class T>
 T decode_saved(ByteView bytes) {
   auto value = decode<T>(bytes);
-  if (!value) throw store::Damaged("a record about results is malformed");
+  if (!value) throw state::Damaged("a record about results is malformed");
   return std::move(*value);
 }
 
 template <class T>
-std::optional<T> load(const store::View& view, const Key& key) {
+std::optional<T> load(const state::View& view, const Key& key) {
   const auto bytes = view.get(key);
   if (!bytes) return std::nullopt;
   return decode_saved<T>(*bytes);
 }
 
-void enrol(uint64_t event, ByteView newcomers, Roster& roster) {
+void enrol(uint64_t event, ByteView newcomers, CallerFilter& caller_filter) {
   for (const Checksum fingerprint : decode_saved<std::vector<Checksum>>(newcomers)) {
-    roster.add(event, fingerprint.value);
+    caller_filter.add(event, fingerprint.value);
   }
 }
 
@@ -67,11 +67,11 @@ void walk(ByteView page, uint64_t first, Visit visit) {
 
 // Walks the last page that starts at or below `counter`.
 template <class Visit>
-void walk_page(const store::View& view, const Caller& caller, uint64_t counter, Visit visit) {
+void walk_page(const state::View& view, const Caller& caller, uint64_t counter, Visit visit) {
   const Key prefix = key_of(kPages, caller);
   const Key start = Key(prefix).add(~counter);
   view.scan(prefix, start.bytes().subspan(prefix.bytes().size()), [&](auto suffix, auto page) {
-    walk(page, ~store::number_in(suffix), visit);
+    walk(page, ~state::number_in(suffix), visit);
     return false;
   });
 }
@@ -80,14 +80,14 @@ SavedOutcome own(const Outcome& outcome) {
   return {{outcome.stamp, copy_of(outcome.result)}, outcome.content};
 }
 
-bool changes_gaps(const Journal::Series& series) {
+bool changes_gaps(const Period::Series& series) {
   return series.records.front().counter <= series.highest_before ||
          series.records.back().counter - series.highest_before != series.records.size();
 }
 
 // The records' counters are consecutive.
-void save_run(const Key& prefix, std::span<const Journal::Filed> run, PageWriter& page,
-              store::Batch& batch) {
+void save_run(const Key& prefix, std::span<const Period::Filed> run, PageWriter& page,
+              state::Batch& batch) {
   for (auto next = run.begin(); next != run.end();) {
     const uint64_t first = next->counter;
     page.clear();
@@ -99,16 +99,16 @@ void save_run(const Key& prefix, std::span<const Journal::Filed> run, PageWriter
 }
 
 // From the highest counter down, which is the order of the keys.
-void save_pages(const Journal::Series& series, PageWriter& page, store::Batch& batch) {
-  // Far enough ahead to hide a cache miss: a series is scattered over the journal.
+void save_pages(const Period::Series& series, PageWriter& page, state::Batch& batch) {
+  // Far enough ahead to hide a cache miss: a series is scattered over the period.
   constexpr size_t kPrefetchRecords = 16;
   const Key prefix = key_of(kPages, series.caller);
-  const std::span<const Journal::Filed> records = series.records;
+  const std::span<const Period::Filed> records = series.records;
   size_t unfetched = records.size();
   size_t end = records.size();
   for (size_t at = end; at-- > 0;) {
     while (unfetched > 0 && unfetched + kPrefetchRecords > at) {
-      const Journal::Record* record = records[--unfetched].record;
+      const Period::Record* record = records[--unfetched].record;
       prefetch(record);
       prefetch(record + 1);  // Its result.
     }
@@ -119,7 +119,7 @@ void save_pages(const Journal::Series& series, PageWriter& page, store::Batch& b
   }
 }
 
-using SortedSeries = std::vector<std::pair<Caller, const Journal::Series*>>;
+using SortedSeries = std::vector<std::pair<Caller, const Period::Series*>>;
 
 // Most series of a sale with many events are short, so each link of theirs is a cache miss.
 void prefetch_after(const SortedSeries& sorted, size_t at) {
@@ -127,7 +127,7 @@ void prefetch_after(const SortedSeries& sorted, size_t at) {
   const auto ahead = [&](size_t links) {
     return sorted[std::min(at + links * kSeriesPerLink, sorted.size() - 1)].second;
   };
-  prefetch(ahead(3), sizeof(Journal::Series));
+  prefetch(ahead(3), sizeof(Period::Series));
   prefetch(&ahead(2)->records.front());
   prefetch(&ahead(2)->records.back());
   prefetch(ahead(1)->records.front().record, 2 * kCacheLineBytes);
@@ -137,9 +137,9 @@ void prefetch_after(const SortedSeries& sorted, size_t at) {
 // Collects fingerprints, which must come grouped by event.
 class Newcomers {
  public:
-  Newcomers(store::Batch& batch, bool free_form) : batch_(batch), free_form_(free_form) {}
+  Newcomers(state::Batch& batch, bool free_form) : batch_(batch), free_form_(free_form) {}
 
-  void add(const Caller& caller, const Journal::Record& record) {
+  void add(const Caller& caller, const Period::Record& record) {
     if (caller.event != event_) flush();
     event_ = caller.event;
     position_ = record.stamp.position;
@@ -155,7 +155,7 @@ class Newcomers {
   }
 
  private:
-  store::Batch& batch_;
+  state::Batch& batch_;
   bool free_form_;
   uint64_t event_ = 0;
   Position position_ = 0;
@@ -163,9 +163,9 @@ class Newcomers {
 };
 
 // Like the series, it writes in key order, which is repeatable, and the cheapest for the backend.
-void save_keys(const Journal& journal, store::Batch& batch) {
-  std::vector<std::pair<Caller, const Journal::Record*>> sorted(journal.keys().begin(),
-                                                                journal.keys().end());
+void save_keys(const Period& period, state::Batch& batch) {
+  std::vector<std::pair<Caller, const Period::Record*>> sorted(period.keys().begin(),
+                                                               period.keys().end());
   std::sort(sorted.begin(), sorted.end());
   Newcomers newcomers(batch, /*free_form=*/true);
   PageWriter page;
@@ -180,23 +180,22 @@ void save_keys(const Journal& journal, store::Batch& batch) {
 
 }  // namespace
 
-Gaps Saver::gaps_before(const Journal::Series& series, const store::View& before) const {
+Gaps Saver::gaps_before(const Period::Series& series, const state::View& before) const {
   if (!series.had_gaps) return {};
   const auto written = last_written_.find(series.caller);
   if (written != last_written_.end()) return decode_saved<Gaps>(written->second);
   return load_gaps(before, series.caller);
 }
 
-void Saver::save_series(const Journal& journal, const store::View& before, store::Batch& batch) {
+void Saver::save_series(const Period& period, const state::View& before, state::Batch& batch) {
   SortedSeries sorted;
-  sorted.reserve(journal.series_count());
-  for (size_t i = 0; i < journal.series_count(); ++i) {
-    if (!journal.is_void(i)) sorted.emplace_back(journal.series(i).caller, &journal.series(i));
+  sorted.reserve(period.series_count());
+  for (size_t i = 0; i < period.series_count(); ++i) {
+    if (!period.is_void(i)) sorted.emplace_back(period.series(i).caller, &period.series(i));
   }
-  if (!journal.forgotten().empty()) {
-    absl::erase_if(last_written_, [&](const auto& gaps) {
-      return journal.forgotten().contains(gaps.first.event);
-    });
+  if (!period.forgotten().empty()) {
+    absl::erase_if(last_written_,
+                   [&](const auto& gaps) { return period.forgotten().contains(gaps.first.event); });
   }
   std::sort(sorted.begin(), sorted.end());
   Newcomers newcomers(batch, /*free_form=*/false);
@@ -210,7 +209,7 @@ void Saver::save_series(const Journal& journal, const store::View& before, store
     if (newcomer) newcomers.add(caller, *series->records.front().record);
     if (!newcomer && !changes_gaps(*series)) continue;
     Seen seen(series->highest_before, gaps_before(*series, before));
-    for (const Journal::Filed& filed : series->records) seen.add(filed.counter);
+    for (const Period::Filed& filed : series->records) seen.add(filed.counter);
     Bytes gaps = encode(seen.gaps());
     batch.put(key_of(kClients, caller), gaps);
     if (seen.has_gaps()) written.emplace(caller, std::move(gaps));
@@ -219,42 +218,42 @@ void Saver::save_series(const Journal& journal, const store::View& before, store
   newcomers.flush();
 }
 
-void Saver::save(const Journal& journal, const store::View& before, store::Batch& batch) {
-  save_series(journal, before, batch);
-  save_keys(journal, batch);
+void Saver::save(const Period& period, const state::View& before, state::Batch& batch) {
+  save_series(period, before, batch);
+  save_keys(period, batch);
 }
 
-void unlist_event(uint64_t event, store::Store& store) {
+void unlist_event(uint64_t event, state::Store& store) {
   store.erase(Key::global(kEvents).add(event));
 }
 
-void shelve(const store::Batch& batch, Shelf& shelf) {
+void shelve(const state::Batch& batch, Shelf& shelf) {
   for (const auto* write = batch.first(); write != nullptr; write = write->next) {
     const ByteView key = bytes_of(write->key());
     if (key[0] == 0 || (key[Key::kEventBytes] != kPages && key[Key::kEventBytes] != kKeys)) {
       continue;
     }
     const auto part = [&](size_t at) {
-      return store::number_in(key, Key::kEventBytes + 1 + 8 * at);
+      return state::number_in(key, Key::kEventBytes + 1 + 8 * at);
     };
-    shelf.add({store::number_in(key, 1), {part(0), part(1)}},
+    shelf.add({state::number_in(key, 1), {part(0), part(1)}},
               key[Key::kEventBytes] == kPages ? ~part(2) : 0, bytes_of(write->value()));
   }
   shelf.index();
 }
 
-void enrol_copied(uint64_t event, store::Table table, ByteView value, Roster& roster,
-                  store::Store& store) {
+void enrol_copied(uint64_t event, state::Table table, ByteView value, CallerFilter& caller_filter,
+                  state::Store& store) {
   if (table != kNewcomers) return;
   store.put(Key::global(kEvents).add(event), {});
-  enrol(event, value, roster);
+  enrol(event, value, caller_filter);
 }
 
-void save_digest(Checksum digest, store::Batch& batch) {
+void save_digest(Checksum digest, state::Batch& batch) {
   batch.put(Key::global(kDigest), encode(digest));
 }
 
-std::optional<SavedOutcome> load_outcome(const store::View& view, const Caller& caller,
+std::optional<SavedOutcome> load_outcome(const state::View& view, const Caller& caller,
                                          uint64_t counter) {
   std::optional<SavedOutcome> found;
   if (counter != 0) {
@@ -276,12 +275,12 @@ std::optional<SavedOutcome> load_outcome(const store::View& view, const Caller& 
   return found;
 }
 
-void scan_results(const store::View& view,
+void scan_results(const state::View& view,
                   absl::FunctionRef<bool(uint64_t event, ByteView result)> visit) {
   bool going = true;
   view.scan(Key::global(kEvents), {}, [&](ByteView suffix, ByteView /*nothing*/) {
-    const uint64_t event = store::number_in(suffix);
-    for (const store::Table table : {kPages, kKeys}) {
+    const uint64_t event = state::number_in(suffix);
+    for (const state::Table table : {kPages, kKeys}) {
       if (!going) break;
       view.scan(Key::of_event(event, table), {}, [&](ByteView /*caller*/, ByteView page) {
         walk(page, 0,
@@ -293,7 +292,7 @@ void scan_results(const store::View& view,
   });
 }
 
-Seen load_seen(const store::View& view, const Caller& caller) {
+Seen load_seen(const state::View& view, const Caller& caller) {
   auto gaps = load<Gaps>(view, key_of(kClients, caller));
   if (!gaps) return {};
   uint64_t highest = 0;
@@ -301,18 +300,18 @@ Seen load_seen(const store::View& view, const Caller& caller) {
     highest = at;
     return true;
   });
-  if (highest == 0) throw store::Damaged("a client's results are missing");
+  if (highest == 0) throw state::Damaged("a client's results are missing");
   return {highest, std::move(*gaps)};
 }
 
-Gaps load_gaps(const store::View& view, const Caller& caller) {
+Gaps load_gaps(const state::View& view, const Caller& caller) {
   return load<Gaps>(view, key_of(kClients, caller)).value_or(Gaps());
 }
 
-void load_roster(const store::View& view, Roster& roster, ForEach for_each) {
+void load_caller_filter(const state::View& view, CallerFilter& caller_filter, ForEach for_each) {
   std::vector<uint64_t> events;
   view.scan(Key::global(kEvents), {}, [&](ByteView suffix, ByteView /*nothing*/) {
-    events.push_back(store::number_in(suffix));
+    events.push_back(state::number_in(suffix));
     return true;
   });
   std::mutex mutex;
@@ -321,14 +320,14 @@ void load_roster(const store::View& view, Roster& roster, ForEach for_each) {
     for (const uint64_t event : std::span(events).subspan(begin, end - begin)) {
       ordered->scan(Key::of_event(event, kNewcomers), {}, [&](ByteView /*name*/, ByteView list) {
         const std::lock_guard lock(mutex);
-        enrol(event, list, roster);
+        enrol(event, list, caller_filter);
         return true;
       });
     }
   });
 }
 
-Checksum load_digest(const store::View& view) {
+Checksum load_digest(const state::View& view) {
   return load<Checksum>(view, Key::global(kDigest)).value_or(Checksum());
 }
 

@@ -5,12 +5,12 @@
 
 #include "tessera/base/for_each.h"
 #include "tessera/replication/ports/service.h"
-#include "tessera/tickets/results/journal.h"
-#include "tessera/tickets/results/roster.h"
+#include "tessera/tickets/results/caller_filter.h"
+#include "tessera/tickets/results/period.h"
 #include "tessera/tickets/results/seen.h"
 #include "tessera/tickets/results/shelves.h"
-#include "tessera/tickets/store/batch.h"
-#include "tessera/tickets/store/store.h"
+#include "tessera/tickets/state/batch.h"
+#include "tessera/tickets/state/store.h"
 
 namespace tessera::results {
 
@@ -19,17 +19,17 @@ struct SavedOutcome {
   Checksum content;
 };
 
-// Adds journals to their checkpoints' batches. It must be given each one, in order.
+// Adds periods to their checkpoints' batches. It must be given each one, in order.
 class Saver {
  public:
-  // `before` holds all earlier journals.
-  void save(const Journal& journal, const store::View& before, store::Batch& batch);
+  // `before` holds all earlier periods.
+  void save(const Period& period, const state::View& before, state::Batch& batch);
 
  private:
   using EncodedGaps = absl::flat_hash_map<Caller, Bytes>;
 
-  void save_series(const Journal& journal, const store::View& before, store::Batch& batch);
-  [[nodiscard]] Gaps gaps_before(const Journal::Series& series, const store::View& before) const;
+  void save_series(const Period& period, const state::View& before, state::Batch& batch);
+  [[nodiscard]] Gaps gaps_before(const Period::Series& series, const state::View& before) const;
 
   // The gaps that the last checkpoint wrote. Past capacity, shed requests change every client's,
   // and reading each back from a busy disk would hold up the checkpoint until the log is full.
@@ -37,23 +37,23 @@ class Saver {
 };
 
 // Copies the pages that a Saver has put in the batch.
-void shelve(const store::Batch& batch, Shelf& shelf);
-void save_digest(Checksum digest, store::Batch& batch);
+void shelve(const state::Batch& batch, Shelf& shelf);
+void save_digest(Checksum digest, state::Batch& batch);
 // Erases the one key that Store::drop_event leaves.
-void unlist_event(uint64_t event, store::Store& store);
+void unlist_event(uint64_t event, state::Store& store);
 // For each value that is copied from another store's tables for the event.
-void enrol_copied(uint64_t event, store::Table table, ByteView value, Roster& roster,
-                  store::Store& store);
+void enrol_copied(uint64_t event, state::Table table, ByteView value, CallerFilter& caller_filter,
+                  state::Store& store);
 
 // Counter 0 finds a free-form key.
-std::optional<SavedOutcome> load_outcome(const store::View& view, const Caller& caller,
+std::optional<SavedOutcome> load_outcome(const state::View& view, const Caller& caller,
                                          uint64_t counter);
 // Visits the results of every event, until told to stop.
-void scan_results(const store::View& view,
+void scan_results(const state::View& view,
                   absl::FunctionRef<bool(uint64_t event, ByteView result)> visit);
-Seen load_seen(const store::View& view, const Caller& caller);
-Gaps load_gaps(const store::View& view, const Caller& caller);
-void load_roster(const store::View& view, Roster& roster, ForEach for_each);
-Checksum load_digest(const store::View& view);
+Seen load_seen(const state::View& view, const Caller& caller);
+Gaps load_gaps(const state::View& view, const Caller& caller);
+void load_caller_filter(const state::View& view, CallerFilter& caller_filter, ForEach for_each);
+Checksum load_digest(const state::View& view);
 
 }  // namespace tessera::results

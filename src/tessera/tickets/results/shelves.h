@@ -6,14 +6,14 @@
 
 #include <deque>
 
-#include "tessera/tickets/results/journal.h"
+#include "tessera/tickets/results/period.h"
 
 namespace tessera::results {
 
 // One checkpoint's pages. Its thread fills it, and then the apply thread reads it.
 class Shelf {
  public:
-  explicit Shelf(std::shared_ptr<store::ChunkPool> pool) : arena_(std::move(pool)) {}
+  explicit Shelf(std::shared_ptr<state::ChunkPool> pool) : arena_(std::move(pool)) {}
 
   // One caller's pages come together. A free-form key's starts at 0.
   void add(const Caller& caller, uint64_t first, ByteView page);
@@ -39,7 +39,7 @@ class Shelf {
     uint32_t end;
   };
 
-  store::Arena arena_;
+  state::Arena arena_;
   std::vector<Page> pages_;
   std::vector<std::pair<Caller, Pages>> unindexed_;
   absl::flat_hash_map<Caller, Pages> callers_;
@@ -67,7 +67,7 @@ class Shelves {
   size_t max_bytes_;
   size_t bytes_ = 0;
   // Not the store's, or apply would get the fresh memory, whose first touch is slow.
-  std::shared_ptr<store::ChunkPool> pool_ = std::make_shared<store::ChunkPool>();
+  std::shared_ptr<state::ChunkPool> pool_ = std::make_shared<state::ChunkPool>();
   std::shared_ptr<Shelf> filling_ = std::make_shared<Shelf>(pool_);
   std::deque<std::shared_ptr<Shelf>> shelves_;  // Newest first.
 };

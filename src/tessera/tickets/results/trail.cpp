@@ -6,13 +6,13 @@
 
 namespace tessera::results {
 
-void Trail::borrow(uint64_t event, std::shared_ptr<const Journal> open) {
+void Trail::borrow(uint64_t event, std::shared_ptr<const Period> open) {
   open->list(event, records_);
   lenders_.push_back(std::move(open));
 }
 
-void Trail::borrow_frozen(uint64_t event, std::shared_ptr<const Journal> frozen, Checksum digest,
-                          std::shared_ptr<const store::View> view) {
+void Trail::borrow_frozen(uint64_t event, std::shared_ptr<const Period> frozen, Checksum digest,
+                          std::shared_ptr<const state::View> view) {
   lenders_.push_back(frozen);
   list_frozen_ = [event, frozen = std::move(frozen), digest, view = std::move(view)](auto& into) {
     if (load_digest(*view) != digest) frozen->list(event, into);
@@ -21,22 +21,22 @@ void Trail::borrow_frozen(uint64_t event, std::shared_ptr<const Journal> frozen,
 
 void Trail::gather() {
   if (list_frozen_) {
-    std::deque<Journal::Named> older;
+    std::deque<Period::Named> older;
     list_frozen_(older);
     records_.insert(records_.begin(), older.begin(), older.end());
   }
-  // Journals list keys in a hash table's order, which would keep a simulated run from repeating.
-  const auto counted = [](const Journal::Named& named) { return named.id.counter != 0; };
+  // Periods list keys in a hash table's order, which would keep a simulated run from repeating.
+  const auto counted = [](const Period::Named& named) { return named.id.counter != 0; };
   const auto keys = std::stable_partition(records_.begin(), records_.end(), counted);
-  std::ranges::sort(keys, records_.end(), {}, &Journal::Named::id);
+  std::ranges::sort(keys, records_.end(), {}, &Period::Named::id);
 }
 
 std::vector<Streak> Trail::take(size_t count) {
   if (!std::exchange(gathered_, true) && !lenders_.empty()) gather();
   const auto end = records_.begin() + static_cast<ptrdiff_t>(std::min(count, records_.size()));
-  std::vector<Journal::Named> taken(records_.begin(), end);
+  std::vector<Period::Named> taken(records_.begin(), end);
   records_.erase(records_.begin(), end);
-  std::ranges::sort(taken, {}, &Journal::Named::id);
+  std::ranges::sort(taken, {}, &Period::Named::id);
 
   std::vector<Streak> streaks;
   PageWriter page;

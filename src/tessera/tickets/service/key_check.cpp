@@ -8,7 +8,7 @@ namespace tessera::service {
 namespace {
 
 // Global: the secret's fingerprint.
-constexpr store::Table kKeyTable = 134;
+constexpr state::Table kKeyTable = 134;
 
 }  // namespace
 
@@ -16,8 +16,8 @@ Checksum fingerprint_of(ByteView secret) {
   return {digest_of(encode(std::string_view("fingerprint of the service key"), secret)).words[0]};
 }
 
-void check_key(store::Store& store, const inventory::Inventory& inventory, ByteView secret) {
-  const store::Key key = store::Key::global(kKeyTable);
+void check_key(state::Store& store, const inventory::Inventory& inventory, ByteView secret) {
+  const state::Key key = state::Key::global(kKeyTable);
   const Bytes fingerprint = encode(fingerprint_of(secret));
   if (const std::optional<Bytes> recorded = store.durable_view()->get(key)) {
     if (*recorded != fingerprint) throw WrongKey();

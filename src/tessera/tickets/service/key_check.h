@@ -20,6 +20,6 @@ class WrongKey : public std::runtime_error {
 Checksum fingerprint_of(ByteView secret);
 
 // Throws WrongKey if the state was made under another secret, and otherwise records this one.
-void check_key(store::Store& store, const inventory::Inventory& inventory, ByteView secret);
+void check_key(state::Store& store, const inventory::Inventory& inventory, ByteView secret);
 
 }  // namespace tessera::service

@@ -11,7 +11,7 @@ namespace tessera::service {
 
 // Everything that an install replaces.
 struct TicketService::Parts {
-  Parts(const std::shared_ptr<store::Backend>& backend, GroupId group, ByteView secret,
+  Parts(const std::shared_ptr<state::Backend>& backend, GroupId group, ByteView secret,
         ForEach for_each)
       : store(backend),
         inventory(store, group, secret, for_each),
@@ -27,7 +27,7 @@ struct TicketService::Parts {
     if (Reader(meta).get(index, term, time)) inventory.assume_time(time);
   }
 
-  store::Store store;
+  state::Store store;
   inventory::Inventory inventory;
   results::Results results;
   moves::Custody custody;
@@ -40,7 +40,7 @@ struct TicketService::Parts {
   api::EventId written = api::kCatalogue;  // By this entry's last write.
 };
 
-TicketService::TicketService(std::shared_ptr<store::Backend> backend, GroupId group,
+TicketService::TicketService(std::shared_ptr<state::Backend> backend, GroupId group,
                              ByteView secret, ForEach for_each)
     : backend_(std::move(backend)),
       group_(group),
@@ -133,7 +133,7 @@ bool TicketService::take_erasures() {
   return std::exchange(parts.erased, false) || parts.shreddings != before;
 }
 
-store::CheckpointJob TicketService::freeze(Bytes meta) {
+state::CheckpointJob TicketService::freeze(Bytes meta) {
   parts_->inventory.save();
   parts_->custody.on_checkpoint();
   return parts_->store.freeze(std::move(meta), parts_->results.freeze());

@@ -14,7 +14,7 @@
 #include "tessera/base/checksum.h"
 #include "tessera/base/for_each.h"
 #include "tessera/replication/ports/service.h"
-#include "tessera/tickets/store/backend.h"
+#include "tessera/tickets/state/backend.h"
 
 namespace tessera::moves {
 class Custody;
@@ -22,14 +22,14 @@ class Custody;
 
 namespace tessera::service {
 
-// One thread at a time calls it. Every call, job and LateAnswer may throw store::Damaged or
-// store::DiskError, after which the service must not be used.
+// One thread at a time calls it. Every call, job and LateAnswer may throw state::Damaged or
+// state::DiskError, after which the service must not be used.
 class TicketService final : public Service {
  public:
   // Loads the backend's newest durable checkpoint. `secret` keys the hold IDs: it is the same on
   // every replica of the group for good, and unknown to buyers. `for_each` loads the events, here
   // and at each install. Both throw WrongKey for a state that was made under another secret.
-  TicketService(std::shared_ptr<store::Backend> backend, GroupId group, ByteView secret,
+  TicketService(std::shared_ptr<state::Backend> backend, GroupId group, ByteView secret,
                 ForEach for_each = in_turn);
   ~TicketService() override;
 
@@ -42,7 +42,7 @@ class TicketService final : public Service {
 
   // Call between entries, once the last job has returned. The job makes the state as of now
   // durable, atomically with `meta`, while later entries are applied. It may outlive the service.
-  [[nodiscard]] store::CheckpointJob freeze(Bytes meta);
+  [[nodiscard]] state::CheckpointJob freeze(Bytes meta);
   // Replaces the state with the backend's staged files, or returns false if they are damaged and
   // keeps it. It waits for the disk. No checkpoint's job may be pending.
   [[nodiscard]] bool install(const Snapshot& snapshot);
@@ -61,7 +61,7 @@ class TicketService final : public Service {
 
  private:
   struct Parts;
-  std::shared_ptr<store::Backend> backend_;
+  std::shared_ptr<state::Backend> backend_;
   GroupId group_;
   Bytes secret_;
   ForEach for_each_;

@@ -27,7 +27,7 @@ Contents read_contents(const Path& folder) {
     throw std::runtime_error(folder.string() +
                              " is not a finished backup: it has no contents file");
   }
-  const Bytes bytes = store::read_at(file, 0, std::filesystem::file_size(file));
+  const Bytes bytes = state::read_at(file, 0, std::filesystem::file_size(file));
   const auto unwrapped = storage::unwrap(storage::Magic::kBackup, bytes);
   auto contents = unwrapped ? decode<Contents>(unwrapped->contents) : std::nullopt;
   if (!contents || contents->groups.empty() || contents->groups[0].retired() ||
@@ -64,13 +64,13 @@ void write_group(const Path& folder, GroupId group, SavedGroup& saved,
   saved.digests.clear();
   for (const SnapshotFile& file : saved.snapshot.files) {
     const Path path = path_of(folder, group, file);
-    store::write_at(path, 0, {});
+    state::write_at(path, 0, {});
     fetch(saved.digests.size(),
-          [&](uint64_t offset, ByteView piece) { store::write_at(path, offset, piece); });
-    store::sync_path(path);
+          [&](uint64_t offset, ByteView piece) { state::write_at(path, offset, piece); });
+    state::sync_path(path);
     saved.digests.push_back(scan_file(path, file.size));
   }
-  store::sync_path(group_folder(folder, group));
+  state::sync_path(group_folder(folder, group));
 }
 
 Checksum scan_file(const Path& path, uint64_t size, const TakePiece& take) {
@@ -81,7 +81,7 @@ Checksum scan_file(const Path& path, uint64_t size, const TakePiece& take) {
   }
   Checksum digest;
   for (uint64_t offset = 0; offset < size; offset += kPieceBytes) {
-    const Bytes piece = store::read_at(path, offset, std::min(kPieceBytes, size - offset));
+    const Bytes piece = state::read_at(path, offset, std::min(kPieceBytes, size - offset));
     digest = checksum_of(piece, digest.value);
     if (take) take(offset, piece);
   }

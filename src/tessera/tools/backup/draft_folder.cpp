@@ -27,9 +27,9 @@ DraftFolder::~DraftFolder() {
 }
 
 void DraftFolder::publish() {
-  store::sync_path(draft_);
+  state::sync_path(draft_);
   fs::rename(draft_, final_);
-  store::sync_path(final_.parent_path());
+  state::sync_path(final_.parent_path());
 }
 
 }  // namespace tessera::backup

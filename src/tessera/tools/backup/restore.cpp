@@ -20,7 +20,7 @@ namespace {
 // One group's state, verified and loaded in a new folder as a replica would have it.
 struct Loaded {
   Loaded(const Path& folder, GroupId group, const SavedGroup& saved, const Path& state)
-      : backend(store::open_rocks_backend(state)),
+      : backend(state::open_rocks_backend(state)),
         service(std::make_unique<service::TicketService>(backend, group, saved.service_key)) {
     for (size_t i = 0; i < saved.digests.size(); ++i) {
       const SnapshotFile& file = saved.snapshot.files[i];
@@ -37,7 +37,7 @@ struct Loaded {
     }
   }
 
-  std::shared_ptr<store::Backend> backend;
+  std::shared_ptr<state::Backend> backend;
   std::unique_ptr<service::TicketService> service;
 };
 
@@ -72,7 +72,7 @@ std::vector<moves::Stake> rewrite(const Path& folder, GroupId group, SavedGroup&
     // A group that has dealt with a move comes here again.
     if (rulings.empty() && std::ranges::any_of(stakes, &moves::Stake::moved)) return stakes;
     if (!loaded.backend->purge() && rulings.empty()) return stakes;
-    const std::shared_ptr<const store::Export> clean = loaded.backend->export_newest();
+    const std::shared_ptr<const state::Export> clean = loaded.backend->export_newest();
     saved.snapshot = clean->snapshot();
     write_group(folder, group, saved, [&](uint32_t number, const TakePiece& take) {
       const SnapshotFile& file = saved.snapshot.files[number];

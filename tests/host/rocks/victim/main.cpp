@@ -27,8 +27,8 @@ int step(long call, Arguments... arguments) {
 }
 
 // Gives the janitor a volume to wipe and one to delete, and waits for it.
-void shred_a_volume(const std::shared_ptr<tessera::store::Backend>& backend, uint8_t round) {
-  using namespace tessera::store;
+void shred_a_volume(const std::shared_ptr<tessera::state::Backend>& backend, uint8_t round) {
+  using namespace tessera::state;
   {
     Store store(backend);
     for (const auto& [number, value] : bulk_at(round)) {
@@ -59,7 +59,7 @@ int unlinkat(int folder, const char* path, int flags) noexcept {
 }
 
 int main(int count, char** arguments) {
-  using namespace tessera::store;
+  using namespace tessera::state;
   TESSERA_CHECK(count == 5);
   const auto source = open_rocks_backend(arguments[2]);
   kills = std::string_view(arguments[4]) == "kill";

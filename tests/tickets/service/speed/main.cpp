@@ -15,7 +15,7 @@
 #include "tessera/host/rocks/rocks_backend.h"
 #include "tessera/tickets/service/ticket_service.h"
 #include "tickets/service/requests.h"
-#include "tickets/store/helpers.h"
+#include "tickets/state/helpers.h"
 
 namespace tessera::service {
 namespace {
@@ -154,7 +154,7 @@ void print_memory(uint64_t requests) {
 
 // As a replica does: a few requests at a time, which the service may look at first.
 void write_entry(TicketService& service, const std::vector<Call>& calls, Stamp stamp,
-                 std::vector<store::LastAnswer>& sinks) {
+                 std::vector<state::LastAnswer>& sinks) {
   std::array<Request, 32> batch;
   static_assert(kEntryRequests % batch.size() == 0);
   for (size_t first = 0; first < kEntryRequests; first += batch.size()) {
@@ -172,12 +172,12 @@ void run(uint64_t requests, uint64_t clients, uint64_t events) {
   const Scratch temp;
   std::unique_ptr<TicketService> service;
   const auto start = [&] {
-    service = std::make_unique<TicketService>(store::open_rocks_backend(temp / "state"), 0,
+    service = std::make_unique<TicketService>(state::open_rocks_backend(temp / "state"), 0,
                                               bytes_of("secret"));
   };
   start();
   Traffic traffic(clients, events);
-  std::vector<store::LastAnswer> sinks(kEntryRequests);
+  std::vector<state::LastAnswer> sinks(kEntryRequests);
   for (uint64_t i = 1; i <= events; ++i)
     service->write(traffic.creation(i).request(), {}, sinks[0]);
   print_footprint(temp / "state");
@@ -205,7 +205,7 @@ void run(uint64_t requests, uint64_t clients, uint64_t events) {
     }
     if (done % rate < rate - kEntryRequests) continue;
     if (pending.valid()) pending.get();
-    store::CheckpointJob frozen;
+    state::CheckpointJob frozen;
     freeze.time([&] { frozen = service->freeze(encode(index)); });
     pending = std::async(std::launch::async, [&job, frozen] { job.time(frozen); });
   }

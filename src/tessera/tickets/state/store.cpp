@@ -1,12 +1,12 @@
-#include "tessera/tickets/store/store.h"
+#include "tessera/tickets/state/store.h"
 
 #include <atomic>
 
 #include "tessera/base/check.h"
-#include "tessera/tickets/store/backend.h"
-#include "tessera/tickets/store/overlay.h"
+#include "tessera/tickets/state/backend.h"
+#include "tessera/tickets/state/overlay.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 struct Store::Parts {
   std::shared_ptr<Backend> backend;
@@ -86,4 +86,4 @@ CheckpointJob Store::freeze(Bytes meta, std::function<void(Batch&)> finish) {
   };
 }
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -1,4 +1,4 @@
-#include "tessera/tickets/results/journal.h"
+#include "tessera/tickets/results/period.h"
 
 #include <algorithm>
 
@@ -15,7 +15,7 @@ constexpr size_t kMaxUnfiled = 128;
 // Spare series left the cache long ago.
 constexpr size_t kSeriesAhead = 4;
 
-auto first_at_least(const Journal::Series& series, uint64_t counter) {
+auto first_at_least(const Period::Series& series, uint64_t counter) {
   const auto& records = series.records;
   if (records.empty() || counter > records.back().counter) return records.end();
   if (counter <= records.front().counter) return records.begin();
@@ -30,13 +30,13 @@ auto first_at_least(const Journal::Series& series, uint64_t counter) {
 
 }  // namespace
 
-const Journal::Record* Journal::keep(const Outcome& outcome, store::Arena& arena) {
+const Period::Record* Period::keep(const Outcome& outcome, state::Arena& arena) {
   uint8_t* const place = arena.allocate(sizeof(Record) + outcome.result.size());
   std::copy(outcome.result.begin(), outcome.result.end(), place + sizeof(Record));
   return new (place) Record{outcome.stamp, outcome.content, outcome.result.size()};
 }
 
-Journal::Hint Journal::start_series(const Caller& caller, const Seen& seen) {
+Period::Hint Period::start_series(const Caller& caller, const Seen& seen) {
   if (series_count_ == series_.size()) series_.emplace_back();
   prefetch(&series_[std::min(series_count_ + kSeriesAhead, series_.size() - 1)], sizeof(Series));
   Series& series = series_[series_count_];
@@ -48,14 +48,14 @@ Journal::Hint Journal::start_series(const Caller& caller, const Seen& seen) {
   return {generation_, static_cast<uint32_t>(series_count_++)};
 }
 
-void Journal::add(const Caller& caller, Hint& hint, const Seen& seen, uint64_t counter,
-                  const Outcome& outcome) {
+void Period::add(const Caller& caller, Hint& hint, const Seen& seen, uint64_t counter,
+                 const Outcome& outcome) {
   if (!has(hint)) hint = start_series(caller, seen);
   unfiled_.push_back({{counter, keep(outcome)}, hint.series, counter > seen.highest()});
   if (unfiled_.size() == kMaxUnfiled) settle();
 }
 
-void Journal::settle() {
+void Period::settle() {
   if (unfiled_.empty()) return;
   for (const Unfiled& next : unfiled_) __builtin_prefetch(&series_[next.series].records);
   for (const Unfiled& next : unfiled_) __builtin_prefetch(series_[next.series].records.end(), 1);
@@ -70,20 +70,20 @@ void Journal::settle() {
   unfiled_.clear();
 }
 
-void Journal::add_key(const Caller& key, const Outcome& outcome) { keys_[key] = keep(outcome); }
+void Period::add_key(const Caller& key, const Outcome& outcome) { keys_[key] = keep(outcome); }
 
-void Journal::forget(uint64_t event) {
+void Period::forget(uint64_t event) {
   forgotten_[event] = series_count_;
   absl::erase_if(keys_, [&](const auto& key) { return key.first.event == event; });
 }
 
-bool Journal::is_void(size_t series) const {
+bool Period::is_void(size_t series) const {
   if (forgotten_.empty()) return false;
   const auto found = forgotten_.find(series_[series].caller.event);
   return found != forgotten_.end() && series < found->second;
 }
 
-void Journal::list(uint64_t event, std::deque<Named>& records) const {
+void Period::list(uint64_t event, std::deque<Named>& records) const {
   for (size_t number = 0; number < series_count_; ++number) {
     const Series& series = series_[number];
     if (series.caller.event != event || is_void(number)) continue;
@@ -96,7 +96,7 @@ void Journal::list(uint64_t event, std::deque<Named>& records) const {
   }
 }
 
-void Journal::clear() {
+void Period::clear() {
   forgotten_.clear();
   arena_.clear();
   series_count_ = 0;
@@ -106,7 +106,7 @@ void Journal::clear() {
   keys_.reserve(keys);
 }
 
-const Journal::Record* Journal::find(Hint hint, uint64_t counter) {
+const Period::Record* Period::find(Hint hint, uint64_t counter) {
   if (!has(hint)) return nullptr;
   settle();
   const Series& series = series_[hint.series];
@@ -114,7 +114,7 @@ const Journal::Record* Journal::find(Hint hint, uint64_t counter) {
   return found != series.records.end() && found->counter == counter ? found->record : nullptr;
 }
 
-const Journal::Record* Journal::find_key(const Caller& key) const {
+const Period::Record* Period::find_key(const Caller& key) const {
   const auto found = keys_.find(key);
   return found != keys_.end() ? found->second : nullptr;
 }

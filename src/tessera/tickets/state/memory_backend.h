@@ -3,9 +3,9 @@
 #include <map>
 #include <mutex>
 
-#include "tessera/tickets/store/backend.h"
+#include "tessera/tickets/state/backend.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 // A fake disk for tests and the simulator. It is deterministic and holds only what checkpoints
 // committed, so a power cut is: drop the service and any job not yet run, call discard_staged, and
@@ -37,4 +37,4 @@ class MemoryBackend final : public Backend {
   std::map<std::string, Bytes> staged_;
 };
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -1,4 +1,4 @@
-#include "tessera/host/server/operator_desk.h"
+#include "tessera/host/server/operator_handler.h"
 
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -35,24 +35,24 @@ admin::Answered<admin::Done> done_unless(bool refused, const char* why) {
 }  // namespace
 
 // The apply thread leaves the group's load here.
-struct OperatorDesk::Gauge {
+struct OperatorHandler::Gauge {
   std::mutex mutex;
   api::GroupLoad load;
   std::atomic<bool> asked = false;
 };
 
-OperatorDesk::OperatorDesk(const Host& host, Link& link, ThreadedMachine& machine,
-                           replica::Replica& replica)
+OperatorHandler::OperatorHandler(const Host& host, Link& link, ThreadedMachine& machine,
+                                 replica::Replica& replica)
     : host_(host),
       link_(link),
       machine_(machine),
       replica_(replica),
       backups_(machine, host.options.keys.service.value_or(config::Secret{})),
       responder_(host.options.replica, link.run(), link,
-                 std::bind_front(&OperatorDesk::dispatch, this)),
+                 std::bind_front(&OperatorHandler::dispatch, this)),
       gauge_(std::make_shared<Gauge>()) {}
 
-void OperatorDesk::tidy(Instant now) {
+void OperatorHandler::tidy(Instant now) {
   backups_.close_idle(now);
   if (gauge_->asked.exchange(true)) return;
   machine_.visit([gauge = gauge_](moves::Custody& custody) {
@@ -63,7 +63,7 @@ void OperatorDesk::tidy(Instant now) {
   });
 }
 
-admin::Status OperatorDesk::status() const {
+admin::Status OperatorHandler::status() const {
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   admin::HostCounters counters{
@@ -85,8 +85,8 @@ admin::Status OperatorDesk::status() const {
   return status;
 }
 
-void OperatorDesk::dispatch(const admin::Request& request,
-                            const admin::Responder::Respond& respond) {
+void OperatorHandler::dispatch(const admin::Request& request,
+                               const admin::Responder::Respond& respond) {
   std::visit(
       [&]<class R>(const R& typed) {
         this->handle(typed, [respond](const admin::Answered<typename R::Answer>& answer) {
@@ -97,17 +97,18 @@ void OperatorDesk::dispatch(const admin::Request& request,
       request);
 }
 
-void OperatorDesk::handle(const admin::GetStatus& /*request*/,
-                          const Respond<admin::GetStatus>& respond) const {
+void OperatorHandler::handle(const admin::GetStatus& /*request*/,
+                             const Respond<admin::GetStatus>& respond) const {
   respond({.value = status()});
 }
 
-void OperatorDesk::handle(const admin::GetDigest& request,
-                          const Respond<admin::GetDigest>& respond) {
+void OperatorHandler::handle(const admin::GetDigest& request,
+                             const Respond<admin::GetDigest>& respond) {
   machine_.digest_at(request.at, respond);
 }
 
-void OperatorDesk::handle(const admin::HandOver& request, const Respond<admin::HandOver>& respond) {
+void OperatorHandler::handle(const admin::HandOver& request,
+                             const Respond<admin::HandOver>& respond) {
   if (request.to != kNoReplica && request.to >= host_.options.group_size()) {
     return respond({.error = "the group has no such replica"});
   }
@@ -116,7 +117,8 @@ void OperatorDesk::handle(const admin::HandOver& request, const Respond<admin::H
                       "it does not lead, or cannot hand over to that replica"));
 }
 
-void OperatorDesk::handle(const admin::Replace& request, const Respond<admin::Replace>& respond) {
+void OperatorHandler::handle(const admin::Replace& request,
+                             const Respond<admin::Replace>& respond) {
   if (request.id >= host_.options.group_size()) {
     return respond({.error = "the group has no such replica"});
   }
@@ -125,14 +127,14 @@ void OperatorDesk::handle(const admin::Replace& request, const Respond<admin::Re
                       "it does not lead, is itself that replica, or has a change under way"));
 }
 
-void OperatorDesk::handle(const admin::Checkpoint& /*request*/,
-                          const Respond<admin::Checkpoint>& respond) {
+void OperatorHandler::handle(const admin::Checkpoint& /*request*/,
+                             const Respond<admin::Checkpoint>& respond) {
   if (host_.directory.divergence())
     return respond({.error = "it has diverged, and changes no file"});
   replica_.checkpoint([respond] { respond({.value = admin::Done{}}); });
 }
 
-void OperatorDesk::handle(const admin::Faults& faults, const Respond<admin::Faults>& respond) {
+void OperatorHandler::handle(const admin::Faults& faults, const Respond<admin::Faults>& respond) {
   if (!host_.options.allow_faults) {
     return respond({.error = "it was not started with --allow-faults"});
   }
@@ -144,19 +146,19 @@ void OperatorDesk::handle(const admin::Faults& faults, const Respond<admin::Faul
   respond({.value = admin::Done{}});
 }
 
-void OperatorDesk::handle(const admin::OpenBackup& /*request*/,
-                          const Respond<admin::OpenBackup>& respond) {
+void OperatorHandler::handle(const admin::OpenBackup& /*request*/,
+                             const Respond<admin::OpenBackup>& respond) {
   spdlog::info("an operator takes a backup");
   backups_.open(net::now(), respond);
 }
 
-void OperatorDesk::handle(const admin::ReadBackup& request,
-                          const Respond<admin::ReadBackup>& respond) {
+void OperatorHandler::handle(const admin::ReadBackup& request,
+                             const Respond<admin::ReadBackup>& respond) {
   backups_.read(request, net::now(), respond);
 }
 
-void OperatorDesk::handle(const admin::CloseBackup& request,
-                          const Respond<admin::CloseBackup>& respond) {
+void OperatorHandler::handle(const admin::CloseBackup& request,
+                             const Respond<admin::CloseBackup>& respond) {
   backups_.close(request.id);
   respond({.value = admin::Done{}});
 }

@@ -6,7 +6,7 @@
 
 #include "tessera/base/bytes.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 // Names a kind of record. The inventory owns 0 to 127, results and the store the rest.
 using Table = uint8_t;
@@ -68,4 +68,4 @@ inline uint64_t number_in(ByteView key, size_t offset = 0) {
   return number;
 }
 
-}  // namespace tessera::store
+}  // namespace tessera::state

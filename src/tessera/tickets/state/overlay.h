@@ -1,9 +1,9 @@
 #pragma once
 
-#include "tessera/tickets/store/batch.h"
-#include "tessera/tickets/store/store.h"
+#include "tessera/tickets/state/batch.h"
+#include "tessera/tickets/state/store.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 // What a view would hold after the writes that a batch holds now.
 class Overlay final : public View {
@@ -20,4 +20,4 @@ class Overlay final : public View {
   uint64_t count_;
 };
 
-}  // namespace tessera::store
+}  // namespace tessera::state

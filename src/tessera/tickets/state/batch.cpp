@@ -1,10 +1,10 @@
-#include "tessera/tickets/store/batch.h"
+#include "tessera/tickets/state/batch.h"
 
 #include <algorithm>
 
 #include "tessera/base/check.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 void Batch::append(Action action, const Key& key, ByteView value) {
   const ByteView name = key.bytes();
@@ -53,4 +53,4 @@ std::string end_of_prefix(std::string_view prefix) {
   return end;
 }
 
-}  // namespace tessera::store
+}  // namespace tessera::state

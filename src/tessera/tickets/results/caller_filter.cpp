@@ -1,4 +1,4 @@
-#include "tessera/tickets/results/roster.h"
+#include "tessera/tickets/results/caller_filter.h"
 
 #include <algorithm>
 
@@ -23,13 +23,13 @@ uint64_t fingerprint_of(const Uid& client, bool free_form) {
       .value;
 }
 
-Roster::Block Roster::bits_of(uint64_t fingerprint) {
+CallerFilter::Block CallerFilter::bits_of(uint64_t fingerprint) {
   Block bits;
   for (size_t i = 0; i < bits.words.size(); ++i) bits.words[i] = 1U << (fingerprint >> 5 * i & 31);
   return bits;
 }
 
-bool Roster::may_know(uint64_t event, uint64_t fingerprint) const {
+bool CallerFilter::may_know(uint64_t event, uint64_t fingerprint) const {
   const auto found = events_.find(event);
   if (found == events_.end()) return missed_an_event_;
   const Block bits = bits_of(fingerprint);
@@ -43,7 +43,7 @@ bool Roster::may_know(uint64_t event, uint64_t fingerprint) const {
   return known;
 }
 
-void Roster::prefetch(uint64_t event, uint64_t fingerprint) const {
+void CallerFilter::prefetch(uint64_t event, uint64_t fingerprint) const {
   const auto found = events_.find(event);
   if (found == events_.end()) return;
   for (const Filter& filter : found->second.filters) {
@@ -51,7 +51,7 @@ void Roster::prefetch(uint64_t event, uint64_t fingerprint) const {
   }
 }
 
-void Roster::add(uint64_t event, uint64_t fingerprint) {
+void CallerFilter::add(uint64_t event, uint64_t fingerprint) {
   if (!events_.contains(event)) {
     missed_an_event_ |= bytes_ >= max_bytes_;
     if (missed_an_event_) return;
@@ -65,7 +65,7 @@ void Roster::add(uint64_t event, uint64_t fingerprint) {
   for (size_t i = 0; i < bits.words.size(); ++i) block.words[i] |= bits.words[i];
 }
 
-void Roster::grow(Filters& event) {
+void CallerFilter::grow(Filters& event) {
   const size_t blocks = event.filters.empty()
                             ? kFirstBlocks
                             : std::min(kGrowth * event.filters.back().size(), kMaxBlocks);
@@ -74,7 +74,7 @@ void Roster::grow(Filters& event) {
   bytes_ += blocks * sizeof(Block);
 }
 
-void Roster::drop_event(uint64_t event) {
+void CallerFilter::drop_event(uint64_t event) {
   const auto dropped = events_.extract(event);
   if (!dropped) return;
   for (const Filter& filter : dropped.mapped().filters) bytes_ -= filter.size() * sizeof(Block);

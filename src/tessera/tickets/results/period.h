@@ -8,7 +8,7 @@
 #include "tessera/replication/wire/request.h"
 #include "tessera/tickets/results/page.h"
 #include "tessera/tickets/results/seen.h"
-#include "tessera/tickets/store/arena.h"
+#include "tessera/tickets/state/arena.h"
 
 namespace tessera::results {
 
@@ -25,7 +25,7 @@ struct Caller {
 };
 
 // The outcomes of the requests between two checkpoints. Once frozen, any threads may read it.
-class Journal {
+class Period {
  public:
   // The result follows it in memory.
   struct Record {
@@ -47,7 +47,7 @@ class Journal {
   // One caller's records.
   struct Series {
     Caller caller;
-    uint64_t highest_before = 0;            // Its highest counter in earlier journals.
+    uint64_t highest_before = 0;            // Its highest counter in earlier periods.
     bool had_gaps = false;                  // Below that one.
     absl::InlinedVector<Filed, 2> records;  // By counter.
   };
@@ -63,11 +63,11 @@ class Journal {
     const Record* record;
   };
 
-  // Given the journal that it replaces, that one's hints lapse.
-  explicit Journal(std::shared_ptr<store::ChunkPool> pool, const Journal* replaced = nullptr)
+  // Given the period that it replaces, that one's hints lapse.
+  explicit Period(std::shared_ptr<state::ChunkPool> pool, const Period* replaced = nullptr)
       : arena_(std::move(pool)), generation_(replaced != nullptr ? replaced->generation_ + 1 : 1) {}
 
-  static const Record* keep(const Outcome& outcome, store::Arena& arena);
+  static const Record* keep(const Outcome& outcome, state::Arena& arena);
 
   // `seen` has the caller's counters before this one. Updates the hint.
   void add(const Caller& caller, Hint& hint, const Seen& seen, uint64_t counter,
@@ -91,7 +91,7 @@ class Journal {
   // Each such event, with the number of series that there were.
   [[nodiscard]] const auto& forgotten() const { return forgotten_; }
   [[nodiscard]] bool is_void(size_t series) const;
-  // Appends all of the event's records. The journal must be settled.
+  // Appends all of the event's records. The period must be settled.
   void list(uint64_t event, std::deque<Named>& records) const;
 
  private:
@@ -104,7 +104,7 @@ class Journal {
   const Record* keep(const Outcome& outcome) { return keep(outcome, arena_); }
   Hint start_series(const Caller& caller, const Seen& seen);
 
-  store::Arena arena_;
+  state::Arena arena_;
   std::deque<Series> series_;  // Those past series_count_ are spares.
   size_t series_count_ = 0;
   uint32_t generation_;

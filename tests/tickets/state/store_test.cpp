@@ -7,11 +7,11 @@
 #include "host/config/scratch.h"
 #include "tessera/base/codec.h"
 #include "tessera/host/rocks/rocks_backend.h"
-#include "tessera/tickets/store/batch.h"
-#include "tessera/tickets/store/memory_backend.h"
-#include "tickets/store/helpers.h"
+#include "tessera/tickets/state/batch.h"
+#include "tessera/tickets/state/memory_backend.h"
+#include "tickets/state/helpers.h"
 
-namespace tessera::store {
+namespace tessera::state {
 namespace {
 
 // The last two end in 0xff, where the end of a prefix needs a carry.
@@ -208,4 +208,4 @@ INSTANTIATE_TEST_SUITE_P(Backends, StoreTest, testing::Values("memory", "rocks",
                          [](const auto& info) { return info.param; });
 
 }  // namespace
-}  // namespace tessera::store
+}  // namespace tessera::state

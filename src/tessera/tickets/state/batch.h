@@ -2,10 +2,10 @@
 
 #include <absl/container/btree_map.h>
 
-#include "tessera/tickets/store/arena.h"
-#include "tessera/tickets/store/key.h"
+#include "tessera/tickets/state/arena.h"
+#include "tessera/tickets/state/key.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 // A list of writes that only grows. One thread appends, and any threads may meanwhile look up
 // writes that were appended before they were handed the batch.
@@ -80,4 +80,4 @@ class Batch {
 // The lowest key above all that start with `prefix`, which must start as a Key does.
 std::string end_of_prefix(std::string_view prefix);
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "tessera/replication/ports/service.h"
-#include "tessera/tickets/store/store.h"
+#include "tessera/tickets/state/store.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 // A durable checkpoint, frozen as files until this is destroyed. Any threads may read it at once.
 class Export {
@@ -48,4 +48,4 @@ class Backend {
   [[nodiscard]] virtual bool install(const Snapshot& snapshot) = 0;
 };
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -1,4 +1,4 @@
-#include "tessera/replication/replica/herald.h"
+#include "tessera/replication/replica/status_sender.h"
 
 namespace tessera::replica {
 namespace {
@@ -12,7 +12,7 @@ constexpr Duration kFreshOfferGap = 1ms;
 
 }  // namespace
 
-wire::Status Herald::status() const {
+wire::Status StatusSender::status() const {
   const consensus::Follower* follower = from_.node.follower();
   const auto microseconds = [](Duration wait) {
     return static_cast<uint32_t>(std::min<int64_t>(wait.count(), UINT32_MAX));
@@ -44,11 +44,11 @@ wire::Status Herald::status() const {
 }
 
 // An entry normally names a body within half a round trip and one entry gap of its arrival.
-Duration Herald::offer_age() const {
+Duration StatusSender::offer_age() const {
   return roster_.round_trip() + context_.settings.entry_gap + 500us;
 }
 
-Instant Herald::offers_due() {
+Instant StatusSender::offers_due() {
   if (context_.leads() || context_.leader == kNoReplica || context_.catching_up) return kNever;
   const Instant oldest = from_.pool.oldest_unordered();
   if (oldest == kNever) return kNever;
@@ -61,7 +61,7 @@ Instant Herald::offers_due() {
   return std::min(again, std::max(fresh + offer_age(), offered_ + kFreshOfferGap));
 }
 
-void Herald::send() {
+void StatusSender::send() {
   wire::Status next = status();
   next.log_full = !from_.applier.log_has_room();
   next.hears = roster_.all_alive();
@@ -87,7 +87,7 @@ void Herald::send() {
   due_ = context_.now + context_.settings.heartbeat;
 }
 
-void Herald::poll() {
+void StatusSender::poll() {
   const consensus::Follower* follower = from_.node.follower();
   const auto has_lists = [&] { return from_.keeping.has_news() || from_.duty.has_wanted(); };
   if (from_.node.acknowledged() != sent_.matched || has_lists() ||

@@ -3,7 +3,7 @@
 #include <stdexcept>
 #include <string>
 
-namespace tessera::store {
+namespace tessera::state {
 
 // Any call that may touch the disk can throw one of these two. The host then stops the replica.
 class Error : public std::runtime_error {
@@ -23,4 +23,4 @@ class DiskError : public Error {
   using Error::Error;
 };
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -9,9 +9,10 @@
 namespace tessera::server {
 
 // Carries out an operator's requests, on the replica's thread.
-class OperatorDesk {
+class OperatorHandler {
  public:
-  OperatorDesk(const Host& host, Link& link, ThreadedMachine& machine, replica::Replica& replica);
+  OperatorHandler(const Host& host, Link& link, ThreadedMachine& machine,
+                  replica::Replica& replica);
 
   void on_datagram(const Datagram& datagram, Instant now) { responder_.on_datagram(datagram, now); }
   // Call a few times a second.

@@ -9,11 +9,11 @@
 #include <memory>
 #include <optional>
 
-#include "tessera/tickets/store/arena.h"
-#include "tessera/tickets/store/error.h"
-#include "tessera/tickets/store/key.h"
+#include "tessera/tickets/state/arena.h"
+#include "tessera/tickets/state/error.h"
+#include "tessera/tickets/state/key.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 class Backend;
 class Batch;
@@ -88,4 +88,4 @@ class Store {
 
 constexpr size_t kLargeValueBytes = 512;
 
-}  // namespace tessera::store
+}  // namespace tessera::state

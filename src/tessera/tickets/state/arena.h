@@ -6,7 +6,7 @@
 #include "tessera/base/bytes.h"
 #include "tessera/base/prefetch.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 // Spare chunks for arenas, kept because the first touch of fresh memory is slow. Thread-safe.
 class ChunkPool {
@@ -58,4 +58,4 @@ class Arena {
   std::vector<ChunkPool::Chunk> oversized_;
 };
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -1,6 +1,6 @@
-#include "tessera/tickets/store/arena.h"
+#include "tessera/tickets/state/arena.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 ChunkPool::Chunk ChunkPool::take() {
   const std::lock_guard lock(mutex_);
@@ -33,4 +33,4 @@ uint8_t* Arena::allocate_elsewhere(size_t size) {
   return chunk;
 }
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -1,4 +1,4 @@
-#include "tessera/replication/replica/hole.h"
+#include "tessera/replication/replica/hollow_budget.h"
 
 namespace tessera::replica {
 namespace {
@@ -14,8 +14,8 @@ constexpr Duration kHalfTime = 60s;
 
 }  // namespace
 
-Hole::Hole(peers::Context& context, const consensus::RaftLog& log, replies::Keeping& keeping,
-           const Log& disk)
+HollowBudget::HollowBudget(peers::Context& context, const consensus::RaftLog& log,
+                           replies::Keeping& keeping, const Log& disk)
     : context_(context),
       log_(log),
       keeping_(keeping),
@@ -27,7 +27,7 @@ Hole::Hole(peers::Context& context, const consensus::RaftLog& log, replies::Keep
       memory_seen_(log.memory_bytes()),
       paused_until_(context.now) {}
 
-uint64_t Hole::room(uint64_t used_bytes) const {
+uint64_t HollowBudget::room(uint64_t used_bytes) const {
   const uint64_t on_disk = std::max(allowance_, used_bytes) - used_bytes;
   const uint64_t memory = log_.memory_bytes();
   if (memory < unpaced_) return std::min(on_disk, unpaced_ - memory);
@@ -37,7 +37,7 @@ uint64_t Hole::room(uint64_t used_bytes) const {
 
 // The rate falls with the square of the room that is left, so that room lasts however long the
 // snapshot takes. A restart does not renew it.
-void Hole::pace_memory() {
+void HollowBudget::pace_memory() {
   const uint64_t memory = log_.memory_bytes();
   const uint64_t before = std::max(std::exchange(memory_seen_, memory), unpaced_);
   // Entries that it fetches have been paced by the replica that let them commit.
@@ -51,7 +51,7 @@ void Hole::pace_memory() {
   if (paused_until_ > context_.now) context_.wake_at(paused_until_);
 }
 
-void Hole::raise_allowance() {
+void HollowBudget::raise_allowance() {
   const uint64_t per_second = context_.settings.log_bytes / kSecondsShare;
   const uint64_t fetched = context_.counters.transfer_bytes_in;
   if (fetched > fetched_) fetched_at_ = context_.now;
@@ -61,7 +61,7 @@ void Hole::raise_allowance() {
     allowance_ += per_second * elapsed.count() / Duration(1s).count();
 }
 
-void Hole::poll() {
+void HollowBudget::poll() {
   raise_allowance();
   pace_memory();
   if (commits_.empty() || commits_.back().second < context_.commit) {
@@ -74,7 +74,7 @@ void Hole::poll() {
   }
 }
 
-void Hole::let_go_through(Index index) {
+void HollowBudget::let_go_through(Index index) {
   for (let_go_ = std::max(let_go_, log_.base()); let_go_ < index;) {
     log_.at(++let_go_)->drop_extras();
   }

@@ -1,18 +1,18 @@
 #pragma once
 
-#include "tessera/tickets/results/journal.h"
+#include "tessera/tickets/results/period.h"
 
 namespace tessera::results {
 
-// A caller's name on the roster. It is stored, so it must never change.
+// A caller's name in the filter. It is stored, so it must never change.
 uint64_t fingerprint_of(const Uid& client, bool free_form);
 
 // Tells that a client or a free-form key is new to an event, without asking the store. Each event
 // has Bloom filters of growing size, at two bytes a caller.
-class Roster {
+class CallerFilter {
  public:
   // Past `max_bytes` filters stop growing, and more newcomers cost a look in the store.
-  explicit Roster(size_t max_bytes) : max_bytes_(max_bytes) {}
+  explicit CallerFilter(size_t max_bytes) : max_bytes_(max_bytes) {}
 
   // False is certain.
   [[nodiscard]] bool may_know(uint64_t event, uint64_t fingerprint) const;

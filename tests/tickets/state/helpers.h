@@ -4,9 +4,9 @@
 #include <map>
 
 #include "tessera/base/check.h"
-#include "tessera/tickets/store/backend.h"
+#include "tessera/tickets/state/backend.h"
 
-namespace tessera::store {
+namespace tessera::state {
 
 // Stages the newest checkpoint of `from` in `to`, last piece first.
 inline Snapshot stage_copy(Backend& from, Backend& to) {
@@ -46,4 +46,4 @@ struct LastAnswer final : AnswerSink {
   LateAnswer late;
 };
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -6,7 +6,7 @@
 namespace tessera::replica {
 
 // Writes this replica's status, and sends it to the peers when they need it.
-class Herald {
+class StatusSender {
  public:
   struct Sources {
     const consensus::RaftLog& log;
@@ -22,8 +22,8 @@ class Herald {
     const transfers::CatchUp& catch_up;
   };
 
-  Herald(peers::Context& context, peers::Roster& roster, peers::Post& post, Run run,
-         Sources sources)
+  StatusSender(peers::Context& context, peers::Roster& roster, peers::Post& post, Run run,
+               Sources sources)
       : context_(context), roster_(roster), post_(post), run_(run), from_(sources) {}
 
   // Brings this replica's own line in the roster up to date.

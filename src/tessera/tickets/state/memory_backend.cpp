@@ -1,13 +1,13 @@
-#include "tessera/tickets/store/memory_backend.h"
+#include "tessera/tickets/state/memory_backend.h"
 
 #include <algorithm>
 
 #include "tessera/base/check.h"
 #include "tessera/base/checksum.h"
 #include "tessera/base/codec.h"
-#include "tessera/tickets/store/batch.h"
+#include "tessera/tickets/state/batch.h"
 
-namespace tessera::store {
+namespace tessera::state {
 namespace {
 
 using Files = std::map<std::string, Bytes>;
@@ -170,4 +170,4 @@ bool MemoryBackend::install(const Snapshot& snapshot) {
   return true;
 }
 
-}  // namespace tessera::store
+}  // namespace tessera::state

@@ -1,6 +1,6 @@
-#include "tessera/tickets/store/overlay.h"
+#include "tessera/tickets/state/overlay.h"
 
-namespace tessera::store {
+namespace tessera::state {
 namespace {
 
 bool survives(const Batch::Write& write, uint64_t dropped_at) {
@@ -50,4 +50,4 @@ void Overlay::scan(const Key& prefix, ByteView from, const Visitor& visit) const
   while (going && own != nullptr) visit_own();
 }
 
-}  // namespace tessera::store
+}  // namespace tessera::state

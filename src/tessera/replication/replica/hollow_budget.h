@@ -4,13 +4,13 @@
 
 namespace tessera::replica {
 
-// The time during which a replica is hollow. It can neither apply nor trim then, so this bounds
+// Lasts while a replica is hollow. It can neither apply nor trim then, so this bounds
 // what its log takes on disk and in memory. That also bounds what the others keep past the solid
 // commit, all of which has passed through a hollow log.
-class Hole {
+class HollowBudget {
  public:
-  Hole(peers::Context& context, const consensus::RaftLog& log, replies::Keeping& keeping,
-       const Log& disk);
+  HollowBudget(peers::Context& context, const consensus::RaftLog& log, replies::Keeping& keeping,
+               const Log& disk);
 
   // How many bytes of bodies the log may take now, given what it uses on disk. More comes free all
   // the time, so a long wait for the state slows the group down instead of stopping it.

@@ -1,0 +1,1 @@
+tessera_test(state USES state rocks)

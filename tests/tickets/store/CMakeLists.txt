@@ -1,1 +1,0 @@
-tessera_test(store USES store rocks)
