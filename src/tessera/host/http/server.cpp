@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <netinet/tcp.h>
-#include <sys/resource.h>
 
 #include <atomic>
 #include <boost/asio/ip/tcp.hpp>
@@ -11,6 +10,7 @@
 
 #include "tessera/host/http/connection.h"
 #include "tessera/host/os/clock.h"
+#include "tessera/host/os/descriptor.h"
 #include "tessera/host/os/memory.h"
 
 namespace tessera::http {
@@ -27,17 +27,13 @@ constexpr int kAcceptsAtOnce = 64;
 // their way don't count, so a long path stays full.
 constexpr int kMaxUnsentBytes = 64 * kKiB;
 
-// How many connections may be open, in a quarter of the memory. Most systems start a process with
-// room for only 1,024 descriptors, so this raises that as far as it may.
+// How many connections may be open, in a quarter of the memory.
 size_t count_places(const ServerOptions& options) {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
+  const size_t descriptors = os::raise_descriptor_limit();
   // For the loops, and the handlers' own sockets and files.
-  const size_t others = std::min(kMaxLeaving + 64 + 16 * options.threads, limit.rlim_max / 2);
+  const size_t others = std::min(kMaxLeaving + 64 + 16 * options.threads, descriptors / 2);
   const size_t bytes_each = options.key_file.empty() ? kConnectionBytes : kTlsConnectionBytes;
-  return std::min({options.limits.max_connections + kSparePlaces, limit.rlim_max - others,
+  return std::min({options.limits.max_connections + kSparePlaces, descriptors - others,
                    os::usable_memory_bytes() / 4 / bytes_each});
 }
 

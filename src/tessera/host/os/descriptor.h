@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -30,5 +31,15 @@ class Descriptor {
  private:
   int fd_ = -1;
 };
+
+// Most systems start a process with room for only 1,024 descriptors. Raises that as far as it may,
+// and returns the new limit.
+inline size_t raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_max;
+}
 
 }  // namespace tessera::os

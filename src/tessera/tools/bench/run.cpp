@@ -1,11 +1,11 @@
 #include "tessera/tools/bench/run.h"
 
 #include <fmt/format.h>
-#include <sys/resource.h>
 
 #include "tessera/base/codec.h"
 #include "tessera/host/net/poll.h"
 #include "tessera/host/os/cores.h"
+#include "tessera/host/os/descriptor.h"
 #include "tessera/tools/bench/driver.h"
 #include "tessera/tools/bench/gateways.h"
 #include "tessera/tools/bench/moves.h"
@@ -38,14 +38,6 @@ T gather_sum(check::Exchange& exchange, T own) {
 template <class T>
 T broadcast(check::Exchange& exchange, const T& value) {
   return unpack<T>(exchange.broadcast(encode(value)));
-}
-
-// A thousand clients need more than the usual soft limit.
-void allow_many_sockets() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 // A thread whose result, or exception, waits to be taken.
@@ -294,7 +286,7 @@ void validate(const Plan& plan, size_t groups) {
 
 Results run(const Plan& plan, Testbed* testbed) {
   validate(plan, plan.cluster.groups.size());
-  allow_many_sockets();
+  os::raise_descriptor_limit();  // Each client has a socket.
   return Share(plan, testbed).run();
 }
 
