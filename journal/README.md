@@ -12,6 +12,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | Five copies of a payload, or three | [payload-copies](payload-copies.md) |
 | Which replicas keep a payload | [late-keepers](late-keepers.md) |
 | When a client sends a body | [batching](batching.md) |
+| Which digests decide identity | [digests](digests.md) |
 | How to compress payloads | [payload-compression](payload-compression.md) |
 | Whom to ask for a lost body | [repair-source](repair-source.md) |
 | How to mend a loss without a round trip | [parity](parity.md) |
@@ -46,6 +47,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | How to keep every result | [stored-results](stored-results.md) |
 | How to change an event that sells | [corrections](corrections.md) |
 | How to move an event that sells, and which | [moves](moves.md) |
+| What log time does when clocks that were ahead are set right | [log-time](log-time.md) |
 | What the CSV import refuses | [manifest-import](manifest-import.md) |
 | How to get payloads off the disk | [erasure](erasure.md) |
 | How a backup knows that it is complete | [backup-transport](backup-transport.md) |
@@ -58,6 +60,8 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | How the log writes and syncs | [log-writes](log-writes.md) |
 | How much of the disk the log goes round in | [log-footprint](log-footprint.md) |
 | How to tell an old disk from a good one, and what that costs | [rollback-defences](rollback-defences.md), [mark-cost](mark-cost.md) |
+| What a replica does in case its whole machine was rolled back | [probation](probation.md) |
+| How replicas notice that they differ | [divergence](divergence.md) |
 | How to write checkpoints once | [checkpoint-files](checkpoint-files.md), [volumes](volumes.md) |
 | How to keep recent clients and results off the disk | [warm-results](warm-results.md) |
 | How to read the state at a start | [start-up](start-up.md), [side-by-side](side-by-side.md), [start-after-a-cut](start-after-a-cut.md) |
@@ -90,6 +94,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | How to check every answer of a large run | [checker](checker.md) |
 | How to make the load | [load-generator](load-generator.md) |
 | How to test faults on real processes | [fault-tests](fault-tests.md) |
+| How the source tree is laid out | [layout](layout.md) |
 | Which checks each commit must pass | [ci](ci.md) |
 
 ## Where the time went
