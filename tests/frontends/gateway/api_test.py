@@ -147,7 +147,8 @@ class Operations(ClusterTest):
 
     def test_the_file_has_every_route_and_refusal(self) -> None:
         source = contract.ROOT / "src/tessera"
-        routes = re.findall(r'\{"(\w+)", "(/\S+)"', (source / "frontends/gateway/routes.cpp").read_text())
+        table = (source / "frontends/gateway/routes.cpp").read_text()
+        routes = re.findall(r'\{"(\w+)", "(/\S+)"', table)
         self.assertEqual({*routes, ("GET", "/healthz")}, set(contract.OPERATIONS))
         refusals = re.findall(r"X\(k\w+, (\w+),", (source / "tickets/api/status.h").read_text())
         codes = contract.SPEC["components"]["schemas"]["Problem"]["properties"]["code"]["enum"]
