@@ -131,7 +131,9 @@ Instant Channel::Parts::send_bodies(Instant now) {
 
     // A relay takes only whole datagrams.
     const size_t fits = std::min(route.room(), kThinBytes);
-    ReplicaId relay = batch <= kThinBytes ? route.relay(credit.grant(), now) : kNoReplica;
+    ReplicaId relay = backlog.bytes() <= 2 * kThinBytes && batch <= kThinBytes
+                          ? route.relay(credit.grant(), now)
+                          : kNoReplica;
     do {
       if (next->bytes() > fits) relay = kNoReplica;
       const size_t before = backlog.bytes();

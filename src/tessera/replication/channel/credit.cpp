@@ -48,11 +48,14 @@ void Credit::on_sent(size_t charge, Instant now) {
   }
   answered_ = owed_one_ = false;
   open_bytes_ += charge;
-  on_resent(charge, now);
+  if (!live(now)) reserve_bytes_ -= std::min(reserve_bytes_, charge);
 }
 
 void Credit::on_resent(size_t bytes, Instant now) {
-  if (!live(now)) reserve_bytes_ -= std::min(reserve_bytes_, bytes);
+  const Duration period = live(now) ? timing_.usual_wait() : Timing::kLongestProbeGap;
+  const size_t allowed = live(now) ? grant_.window_bytes : reserve_bytes_;
+  const Duration cost = period * bytes / std::max<size_t>(allowed, 1);
+  resends_paid_ = std::max(resends_paid_, now - period) + std::min<Duration>(cost, 2 * kGrantLife);
 }
 
 void Credit::on_ended(size_t charge, std::optional<Instant> sent, Instant now) {

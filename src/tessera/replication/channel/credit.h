@@ -16,8 +16,9 @@ class Credit {
   // Returns whether it is the best word that there is: a replica that is cut off has no say while
   // the group is heard.
   bool hear(const wire::Feedback& feedback, Instant now);
-  // For a body, or for part of one that is sent again.
   void on_sent(size_t charge, Instant now);
+  // What is sent again gets one window in each round trip. After an outage it is far more than
+  // that.
   void on_resent(size_t bytes, Instant now);
   // The body is over. `sent` is when it left, if it was answered.
   void on_ended(size_t charge, std::optional<Instant> sent, Instant now);
@@ -28,9 +29,10 @@ class Credit {
     bool alone = false;
   };
   [[nodiscard]] Room room(Instant now) const;
-  [[nodiscard]] bool may_resend(Instant now) const {
+  [[nodiscard]] bool may_send(Instant now) const {
     return live(now) || reserve_bytes_ > 0 || owed_one_;
   }
+  [[nodiscard]] bool may_resend(Instant now) const { return may_send(now) && now >= resends_paid_; }
   // Takes one of the early repeats that answers earn, a tenth each.
   [[nodiscard]] bool take_repeat(Instant now);
   // A body for another relay takes the place of a probe.
@@ -69,6 +71,7 @@ class Credit {
   size_t open_bytes_ = 0;
   bool answered_ = true;  // Since the last send.
   Instant rests_until_;
+  Instant resends_paid_ = Instant::min();
   int tenths_of_repeats_ = 0;
   Instant repeated_ = Instant::min();
   bool owed_one_ = false;

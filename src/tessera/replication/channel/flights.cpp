@@ -73,6 +73,8 @@ void Flights::on_missing(ReplicaId from, const wire::BodyMissing& missing, Insta
   const auto found = flights_.find(missing.sequence);
   if (found == flights_.end() || found->second.relay != kNoReplica || !credit_.may_resend(now))
     return;
+  // Its question may have crossed the word that its link is full.
+  if (!contains(credit_.grant().open, from)) return;
   Flight& flight = found->second;
   count_resent(flight);
   flight.piece.demand.awaited_ms = wire::Demand::ms_until(flight.awaited_until, now);
@@ -180,7 +182,7 @@ void Flights::probe(Instant now) {
   const bool full = probe.sequences.size() == wire::kMaxProbed;
   const bool began_at_first = std::exchange(probe_after_, full ? probe.sequences.back() : 0) == 0;
   if (probe.sequences.empty() && !began_at_first) return this->probe(now);
-  const bool wants_grant = backlog_.size() > 0 && !credit_.may_resend(now) && repeat_due_ == kNever;
+  const bool wants_grant = backlog_.size() > 0 && !credit_.may_send(now) && repeat_due_ == kNever;
   if (probe.sequences.empty() && !wants_grant) return;
   ++traffic_.probes;
   const bool long_wait = oldest < now - kLongWait;
@@ -195,7 +197,7 @@ void Flights::probe(Instant now) {
 
 Instant Flights::probe_due(Instant now) const {
   Instant oldest =
-      backlog_.size() > 0 && !idle_ && !credit_.may_resend(now) ? waiting_since_ : kNever;
+      backlog_.size() > 0 && !idle_ && !credit_.may_send(now) ? waiting_since_ : kNever;
   if (!flights_.empty()) oldest = std::min(oldest, flights_.begin()->second.sent);
   if (oldest == kNever) return kNever;
   if (probed_ <= oldest) return oldest + first_wait();

@@ -94,7 +94,7 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
     const Duration round_trip(run_clock_us() - std::min(echo, run_clock_us()));
     paths_.hear(header.from, run != peer.run, status,
                 next.answers ? std::optional(round_trip) : std::nullopt);
-    take(status.grant);
+    take(status.grant, paths_.queue_from(header.from));
   }
   peer = std::move(next);
   if (status.commit > furthest_commit_) {
@@ -104,10 +104,10 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
   return true;
 }
 
-void Roster::take(const wire::IssuedGrant& grant) {
+void Roster::take(const wire::IssuedGrant& grant, Duration age) {
   if (std::pair(grant.term, grant.serial) <= std::pair(grant_.term, grant_.serial)) return;
   grant_ = grant;
-  granted_ = context_.now;
+  granted_ = context_.now - age;
 }
 
 void Roster::time_paths() {
@@ -148,7 +148,9 @@ void Roster::poll() {
     if (!heard_within(id, silence) || lag(id) > context_.settings.election_timeout || !votes(id)) {
       failing_ |= only(id);
     }
-    if (heard_within(id, 2 * context_.settings.heartbeat) && peer.status.open) open_ |= only(id);
+    // After a pause it knows of its queue before it can tell a flood.
+    const bool takes_bodies = peer.status.open && peer.status.queue_ms * 1ms <= Paths::kShortQueue;
+    if (heard_within(id, 2 * context_.settings.heartbeat) && takes_bodies) open_ |= only(id);
     if (alive(id) && votes(id) && !peer.status.catching_up && !peer.status.draining) {
       (peer.slow_until < context_.now ? healthy_ : rested) |= only(id);
     }

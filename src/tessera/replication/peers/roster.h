@@ -93,7 +93,8 @@ class Roster {
   [[nodiscard]] bool grant_is_live() const {
     return grant_.committed && granted_ >= context_.now - 3 * context_.settings.heartbeat;
   }
-  void take(const wire::IssuedGrant& grant);
+  // `age` is how long it has queued on its way here.
+  void take(const wire::IssuedGrant& grant, Duration age = {});
   // Those of them that have the state to answer from.
   [[nodiscard]] ReplicaSet repliers() const { return healthy_ & whole(); }
   // Those that no reply should wait for: silent, an election timeout behind, or without a vote.

@@ -96,8 +96,20 @@ void Admission::set_pace(Duration queue, Duration elapsed, size_t clients, wire:
   grant.rest_us = turn_us * std::clamp(1.0 * queue / kTarget - 0.5, 0.0, 1.25);
   // A group that is queued, or has a new leader, orders less than it is sent.
   if (grant.relay && context_.now < std::max(began_, queued_) + kMemory) return;
-  grant.relay = fair > kLongestGap && sends_per_s_ > budget * (grant.relay ? 1 : 2) &&
+  grant.relay = fair > 2 * kLongestGap && sends_per_s_ > budget * (grant.relay ? 1 : 2) &&
                 context_.settings.spread == Spread::kMulticast;
+}
+
+// Where replicas have to wait for a processor there is always a queue, and no cut shortens it.
+Duration Admission::less_noise(Duration queue, Duration elapsed, size_t clients,
+                               const wire::Grant& grant) {
+  const bool next_to_nothing = grant.window_bytes * clients <= 2 * kLeastBytes &&
+                               sends_per_s_ < context_.settings.bodies_per_s / 4.0 &&
+                               context_.membership.is_quorum(grant.open);
+  if (!next_to_nothing) loaded_ = context_.now;
+  noise_ -= std::chrono::duration_cast<Duration>(noise_ * (0.05 * elapsed / kMemory));
+  if (context_.now > loaded_ + kMemory / 2) noise_ = std::max(noise_, std::min(queue, kShedAfter));
+  return std::max(queue - noise_, 0us);
 }
 
 Duration Admission::standstill() {
@@ -139,7 +151,8 @@ void Admission::review(bool backlog, Duration commit_time, size_t clients, wire:
   if (bytes_ > 0 || !backlog) pool_wait_ = bytes_ > 0 ? least_pool_wait_ : 0us;
   const Duration pool_wait = pool_wait_;
   // Bodies may have to wait for the last entry's commit, and the next entry then takes them all.
-  const Duration queue = std::max(group_queue(), pool_wait - commit_time);
+  const Duration queue =
+      less_noise(std::max(group_queue(), pool_wait - commit_time), elapsed, clients, grant);
   set_window(queue, commit_time, clients, grant);
   set_pace(queue, elapsed, clients, grant);
   set_shedding(commit_time, elapsed, grant);

@@ -42,6 +42,8 @@ class Admission {
  private:
   // The queue that a request meets at the quorum's slowest member, or at the leader.
   [[nodiscard]] Duration group_queue() const;
+  [[nodiscard]] Duration less_noise(Duration queue, Duration elapsed, size_t clients,
+                                    const wire::Grant& grant);
   void set_window(Duration queue, Duration commit_time, size_t clients, wire::Grant& grant);
   void set_pace(Duration queue, Duration elapsed, size_t clients, wire::Grant& grant);
   // How long a quorum has had entries to apply, and has applied none.
@@ -67,6 +69,8 @@ class Admission {
   double best_sends_per_s_ = 0;  // Fading. A stall must not lengthen the rest that follows it.
   double send_bytes_ = 0;        // The mean of what a client sends at once.
   Duration smooth_queue_{};
+  Duration noise_{};  // The queue that was left when clients sent next to nothing. It fades.
+  Instant loaded_ = began_;
   Instant queued_ = Instant::min();   // When the queue was last over its target.
   Instant stirred_ = Instant::min();  // When there last was one to speak of.
   Instant cut_ = Instant::min();

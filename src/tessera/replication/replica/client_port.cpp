@@ -69,8 +69,8 @@ bool ClientPort::answer_probe(const wire::BodyId& id, const wire::Origin& origin
   }
   // Only the leader needs the body now. For a follower it must not be in the way of an election.
   const bool takes_bodies =
-      context.leads() || (context.settings.spread == Spread::kMulticast &&
-                          context.leader != kNoReplica && !roster.paths().stays_queued());
+      context.leads() || (context.settings.spread == Spread::kMulticast && roster.grant_is_live() &&
+                          !roster.paths().stays_queued());
   const bool has_room = (body && body->known()) || pool.has_room(false);
   if ((body && body->queued) || !takes_bodies || !has_room) return true;
   TESSERA_MARK("probe finds a body missing");

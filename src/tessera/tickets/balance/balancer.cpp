@@ -59,6 +59,7 @@ class Balancer::Plan {
     const Report* report = nullptr;
     double strain = 1;
     bool in_pool = false;  // It is open, and its figures can be trusted.
+    bool full = false;     // It has lately been saturated.
     double work = 0;
     uint64_t events = 0;
     size_t leaving = 0;
@@ -77,6 +78,7 @@ class Balancer::Plan {
       Site& site = sites.emplace_back(Site{static_cast<GroupId>(id), &*report, groups[id].strain});
       site.in_pool = site.open() && now >= groups[id].heard_since + kWarmUp;
       site.work = work_of(report->load.rate);
+      site.full = groups[id].last_saturated > now - kRest / 2;
       site.events = report->load.events;
       for (const api::EventLoad& event : report->load.hottest) {
         if (!event.bound_for) at_rest.insert(event.event);
@@ -100,6 +102,11 @@ class Balancer::Plan {
     for (const Site& site : sites) {
       work += site.in_pool ? site.work : 0;
       room += site.in_pool ? 1 / site.strain : 0;
+    }
+    const double served = room > 0 ? work / room : 0;
+    // A saturated group is offered more than it serves, so it must not make the others look busy.
+    for (const Site& site : sites) {
+      if (site.in_pool && site.full) work += std::max(served / site.strain - site.work, 0.0);
     }
     return room > 0 ? work / room : 0;
   }
@@ -140,6 +147,7 @@ void Balancer::observe(Instant now, const std::vector<std::optional<Report>>& re
   for (size_t id = 0; id < reports.size(); ++id) {
     Group& group = groups_[id];
     track(group.heard_since, reports[id].has_value(), now);
+    if (reports[id] && reports[id]->saturated) group.last_saturated = now;
     group.strain = std::max(group.strain - kStrainFadePerS * elapsed_s, 1.0);
   }
   std::erase_if(ordered_, [&](const auto& entry) { return now > entry.second.at + kRemembered; });
@@ -190,7 +198,8 @@ bool Balancer::is_uneven(const Plan& plan, Instant now) {
     const bool counts = busy && site.in_pool;
     const bool high = counts && site.load() > kHigh * mean;
     uneven |= track(group.high_since, high, now) >= kHighFor;
-    uneven |= track(group.low_since, counts && site.load() < kLow * mean, now) >= kLowFor;
+    uneven |=
+        track(group.low_since, counts && !site.full && site.load() < kLow * mean, now) >= kLowFor;
     const bool strained = counts && telling && site.report->saturated && !high;
     if (track(group.saturated_since, strained, now) >= kStrainStepAfter) {
       group.strain = std::min(group.strain * kStrainStep, kMostStrain);
@@ -219,10 +228,8 @@ void Balancer::even_out(Plan& plan, Instant now) {
       const bool new_here = event->arrived_ms_ago && *event->arrived_ms_ago * 1ms < kRest;
       if (new_here || work < kLeastShare * source.work || rests(event->event, kRest, now)) continue;
       const std::optional<GroupId> failed = failed_target(event->event, source.id);
-      Plan::Site* target = plan.roomiest([&](const Plan::Site& site) {
-        return site.in_pool && site.id != failed &&
-               (source.report->saturated || !site.report->saturated);
-      });
+      Plan::Site* target = plan.roomiest(
+          [&](const Plan::Site& site) { return site.in_pool && site.id != failed && !site.full; });
       if (target == nullptr) continue;
       const double after = target->load() + work * target->strain;
       if (after > source.load() - kMargin * mean) continue;

@@ -40,6 +40,7 @@ class Balancer {
   struct Group {
     Instant heard_since = kNever;
     Instant saturated_since = kNever;
+    Instant last_saturated = Instant::min();
     Instant high_since = kNever;
     Instant low_since = kNever;
     double strain = 1;  // What its load counts for. It is above 1 if it has less room than others.
