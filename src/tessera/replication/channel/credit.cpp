@@ -3,7 +3,7 @@
 namespace tessera::channel {
 namespace {
 
-// After this an idle client takes a grant for out of date. No rest lasts longer.
+// After this an idle client takes a grant for out of date.
 constexpr Duration kGrantLife = 500ms;
 
 }  // namespace
@@ -23,7 +23,10 @@ bool Credit::hear(const wire::Feedback& feedback, Instant now) {
   if (!feedback.live) outage_heard_ = now;
   heard_ = now;
   last_word_was_live_ = feedback.live;
-  if (feedback.live) live_until_ = now + timing_.lease();
+  if (feedback.live) {
+    live_until_ = now + timing_.lease();
+    resends_paid_ = std::min(resends_paid_, now + 2 * kGrantLife);
+  }
   reserve_bytes_ = feedback.reserve_bytes;
   probe_gap_ = feedback.probe_gap_ms * 1ms;
   return true;
@@ -32,6 +35,8 @@ bool Credit::hear(const wire::Feedback& feedback, Instant now) {
 Credit::Room Credit::room(Instant now) const {
   const size_t bytes = grant_.window_bytes - used_bytes();
   if (!live(now) && !idle() && !owed_one_) {
+    // With thousands of clients one call is many reserves.
+    if (reserve_bytes_ < wire::kBodyCharge && now < resends_paid_) return {};
     return {std::min(bytes, reserve_bytes_), reserve_bytes_ > 0 && (bytes > 0 || open_bytes_ == 0)};
   }
   return {bytes, open_bytes_ == 0};
@@ -40,7 +45,7 @@ Credit::Room Credit::room(Instant now) const {
 void Credit::on_sent(size_t charge, Instant now) {
   if (idle()) {
     live_until_ = now + timing_.lease();
-    if (now - kGrantLife > heard_) {
+    if (now - kGrantLife > std::max(heard_, rests_until_)) {
       grant_.window_bytes = std::min(grant_.window_bytes, wire::Grant{}.window_bytes);
       grant_.open = wire::Grant{}.open;
       grant_.shed_after_ms = wire::Grant::kNoShedding;
@@ -48,14 +53,17 @@ void Credit::on_sent(size_t charge, Instant now) {
   }
   answered_ = owed_one_ = false;
   open_bytes_ += charge;
-  if (!live(now)) reserve_bytes_ -= std::min(reserve_bytes_, charge);
+  if (live(now)) return;
+  if (reserve_bytes_ > 0 && reserve_bytes_ < wire::kBodyCharge) on_resent(charge, now);
+  reserve_bytes_ -= std::min(reserve_bytes_, charge);
 }
 
 void Credit::on_resent(size_t bytes, Instant now) {
   const Duration period = live(now) ? timing_.usual_wait() : Timing::kLongestProbeGap;
   const size_t allowed = live(now) ? grant_.window_bytes : reserve_bytes_;
   const Duration cost = period * bytes / std::max<size_t>(allowed, 1);
-  resends_paid_ = std::max(resends_paid_, now - period) + std::min<Duration>(cost, 2 * kGrantLife);
+  resends_paid_ = std::max(resends_paid_, now - period) +
+                  std::min<Duration>(cost, (live(now) ? 2 : 8) * kGrantLife);
 }
 
 void Credit::on_ended(size_t charge, std::optional<Instant> sent, Instant now) {
@@ -64,7 +72,7 @@ void Credit::on_ended(size_t charge, std::optional<Instant> sent, Instant now) {
   answered_ = true;
   tenths_of_repeats_ = std::min(tenths_of_repeats_ + 1, 30);
   // A client that is served quickly is not sent away for long by one bad moment.
-  rests_until_ = now + std::min({grant_.rest_us * 1us, 16 * (now - *sent), kGrantLife});
+  rests_until_ = now + std::min({grant_.rest_us * 1us, 16 * (now - *sent), 4 * kGrantLife});
 }
 
 bool Credit::take_repeat(Instant now) {
@@ -77,7 +85,7 @@ bool Credit::take_repeat(Instant now) {
 
 std::optional<Duration> Credit::shed_after(bool shedding, Instant now) const {
   const bool current = shedding || (last_word_was_live_ &&
-                                    (now < heard_ + kGrantLife + 2us * grant_.rest_us || idle()));
+                                    (now < heard_ + kGrantLife + 3us * grant_.rest_us || idle()));
   if (!current || grant_.shed_after_ms == wire::Grant::kNoShedding) return std::nullopt;
   return grant_.shed_after_ms * 1ms;
 }

@@ -58,6 +58,7 @@ void Flights::on_parcel(ReplicaId from, const wire::ParcelPiece& piece, ByteView
     timing_.on_answer(wait, Duration(stages[Stage::kTrips]), now);
   }
   waiting_since_ = flight.touched = now;
+  doubts_ = flight.resent ? doubts_ / 2 : 0;
   flight.repeat_due = kNever;
   const Flight::Parcel* unfinished = flight.take(from, piece, bytes, stages);
   if (flight.open_calls == 0) {
@@ -97,6 +98,7 @@ void Flights::chase_relays(Instant now) {
     Flight& flight = it->second;
     if (flight.repeat_due <= now && relay_failed(flight, now)) {
       TESSERA_MARK("relay given up");
+      doubts_ += contains(route_.shunned(now), flight.relay) ? 0 : 1;
       route_.shun(flight.relay, now);
       credit_.on_relay_given_up();
       it = retire(it, now);
@@ -108,33 +110,42 @@ void Flights::chase_relays(Instant now) {
   }
 }
 
+// Two dead relays are left quickly. Any more silence is likelier a queue, which repeats would feed.
+Duration Flights::relay_wait() const {
+  const Duration usual = std::max(first_wait(), timing_.long_wait());
+  return std::min(usual * (1 << std::clamp(doubts_ - 1, 0, 4)), std::max(usual, 2 * kLongWait));
+}
+
 bool Flights::relay_failed(const Flight& flight, Instant now) const {
   // In an overload its answer may only be queued, and to go elsewhere would add to that.
-  const bool overload = credit_.grant().rest_us > 0;
+  const Duration overload = credit_.grant().rest_us > 0 ? kLongWait : 0us;
   // It may be heard, and yet be stuck or cut off from the leader.
-  if (now > flight.sent + (overload ? 3 : 1) * kLongWait + first_wait()) return true;
+  if (now > flight.sent + kLongWait + 2 * overload + relay_wait()) return true;
   const bool asked = flight.asked != kNever;
   const Instant since = asked ? flight.asked : flight.sent;
   const Instant heard = route_.heard(flight.relay);
   if (heard >= since) return false;
-  if (!contains(credit_.grant().open & ~route_.shunned(now), flight.relay)) return true;
+  if (contains(route_.shunned(now), flight.relay)) return true;
   // One that has lately answered gets a second datagram first.
-  return (asked || heard < since - 2 * kLongWait) &&
-         now >= since + first_wait() + (overload ? kLongWait : 0us);
+  return now >= since + relay_wait() + overload &&
+         (asked || heard < since - 2 * kLongWait || !contains(credit_.grant().open, flight.relay));
 }
 
 void Flights::repeat(Flight& flight, Instant now) {
-  const bool early = now < flight.sent + first_wait();
-  const bool awaits_word = flight.asked != kNever && route_.heard(flight.relay) < flight.asked;
+  const bool early = now < flight.sent + relay_wait();
   if (early && !credit_.take_repeat(now)) {
-    flight.repeat_due = flight.sent + first_wait();
+    flight.repeat_due = flight.sent + relay_wait();
     return;
   }
-  flight.repeat_due = now + first_wait();
-  if (awaits_word) return;
-  count_resent(flight);
-  flight.asked = now;
-  traffic_.extra_bytes += route_.send_encoded(only(flight.relay), flight.body);
+  // A second copy either got through, or would meet the same fate.
+  if (flight.asked == kNever || (route_.heard(flight.relay) >= flight.asked &&
+                                 now >= flight.asked + credit_.probe_gap() + relay_wait())) {
+    doubts_ += flight.asked != kNever ? 1 : 0;
+    count_resent(flight);
+    flight.asked = now;
+    traffic_.extra_bytes += route_.send_encoded(only(flight.relay), flight.body);
+  }
+  flight.repeat_due = now + relay_wait();
 }
 
 bool Flights::ask_for_parcels(uint64_t sequence, Flight& flight) {
@@ -182,7 +193,7 @@ void Flights::probe(Instant now) {
   const bool full = probe.sequences.size() == wire::kMaxProbed;
   const bool began_at_first = std::exchange(probe_after_, full ? probe.sequences.back() : 0) == 0;
   if (probe.sequences.empty() && !began_at_first) return this->probe(now);
-  const bool wants_grant = backlog_.size() > 0 && !credit_.may_send(now) && repeat_due_ == kNever;
+  const bool wants_grant = backlog_.size() > 0 && !credit_.may_resend(now) && repeat_due_ == kNever;
   if (probe.sequences.empty() && !wants_grant) return;
   ++traffic_.probes;
   const bool long_wait = oldest < now - kLongWait;
@@ -197,7 +208,7 @@ void Flights::probe(Instant now) {
 
 Instant Flights::probe_due(Instant now) const {
   Instant oldest =
-      backlog_.size() > 0 && !idle_ && !credit_.may_send(now) ? waiting_since_ : kNever;
+      backlog_.size() > 0 && !idle_ && !credit_.may_resend(now) ? waiting_since_ : kNever;
   if (!flights_.empty()) oldest = std::min(oldest, flights_.begin()->second.sent);
   if (oldest == kNever) return kNever;
   if (probed_ <= oldest) return oldest + first_wait();

@@ -46,6 +46,7 @@ class Flights {
   [[nodiscard]] Duration first_wait() const {
     return std::max(timing_.first_probe(), credit_.probe_gap() / 3);
   }
+  [[nodiscard]] Duration relay_wait() const;
   void chase_relays(Instant now);
   [[nodiscard]] bool relay_failed(const Flight& flight, Instant now) const;
   void repeat(Flight& flight, Instant now);
@@ -67,6 +68,7 @@ class Flights {
   Instant waiting_since_;
   bool idle_ = true;
   Instant repeat_due_ = kNever;  // The earliest of any flight, or before that.
+  int doubts_ = 0;               // Repeats and changes of relay since a plain answer.
   Instant probed_ = Instant::min();
   uint64_t probe_after_ = 0;  // Where the last probe ended, if it was full.
   Instant newest_probed_;     // When the newest body in that probe was sent.

@@ -18,7 +18,8 @@ void Paths::hear(ReplicaId from, bool new_run, const wire::Status& status,
   Path& path = paths_[from];
   if (new_run) path.least_delay = {};
   const Duration delay = now.time_since_epoch() - Duration(status.sent_us % (uint64_t{1} << 60));
-  path.least_delay.add(delay, now);
+  // A queue that takes long to drain must not become the empty path's delay.
+  if (!flooded() || delay < path.least_delay.get()) path.least_delay.add(delay, now);
   path.heard = now;
   path.queue = delay - path.least_delay.get();
   path.its_queue = status.queue_ms * 1ms;

@@ -93,7 +93,11 @@ void Admission::set_pace(Duration queue, Duration elapsed, size_t clients, wire:
   best_sends_per_s_ =
       std::max(best_sends_per_s_ * std::exp(-(0.5 * elapsed / kMemory)), sends_per_s_);
   const double turn_us = 1e6 * clients / std::max(0.8 * best_sends_per_s_, budget);
-  grant.rest_us = turn_us * std::clamp(1.0 * queue / kTarget - 0.5, 0.0, 1.25);
+  // On slow links even that is too fast, and the queue stays.
+  const double drift = queue > 3 * kTarget ? 2 : queue < kTarget ? -2 : 0;
+  stretch_ = std::clamp(stretch_ * std::exp(drift * elapsed / kMemory), 1.0, 8.0);
+  grant.rest_us =
+      std::min(turn_us * (std::clamp(1.0 * queue / kTarget - 0.5, 0.0, 1.25) + stretch_ - 1), 1e9);
   // A group that is queued, or has a new leader, orders less than it is sent.
   if (grant.relay && context_.now < std::max(began_, queued_) + kMemory) return;
   grant.relay = fair > 2 * kLongestGap && sends_per_s_ > budget * (grant.relay ? 1 : 2) &&

@@ -67,6 +67,7 @@ class Admission {
   double bytes_per_s_ = 0;
   double sends_per_s_ = 0;
   double best_sends_per_s_ = 0;  // Fading. A stall must not lengthen the rest that follows it.
+  double stretch_ = 1;           // Of the rest.
   double send_bytes_ = 0;        // The mean of what a client sends at once.
   Duration smooth_queue_{};
   Duration noise_{};  // The queue that was left when clients sent next to nothing. It fades.
