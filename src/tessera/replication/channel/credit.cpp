@@ -22,10 +22,10 @@ bool Credit::hear(const wire::Feedback& feedback, Instant now) {
   if (now < just_shut_.until) grant_.open &= ~just_shut_.replica;
   if (!feedback.live) outage_heard_ = now;
   heard_ = now;
-  last_word_was_live_ = feedback.live;
+  const bool was_live = std::exchange(last_word_was_live_, feedback.live) && live(now);
   if (feedback.live) {
     live_until_ = now + timing_.lease();
-    resends_paid_ = std::min(resends_paid_, now + 2 * kGrantLife);
+    if (!was_live) resends_paid_ = std::min(resends_paid_, now);
   }
   reserve_bytes_ = feedback.reserve_bytes;
   probe_gap_ = feedback.probe_gap_ms * 1ms;

@@ -202,8 +202,10 @@ void Flights::probe(Instant now) {
   const bool to_all =
       long_wait && credit_.probe_gap() * route_.size() < timing_.probe_gap(now - oldest);
   const Instant heard_since = long_wait ? Instant::min() : overdue;
-  traffic_.extra_bytes +=
-      route_.send(to_all ? route_.everyone() : only(route_.next_to_probe(heard_since)), probe);
+  traffic_.extra_bytes += route_.send(
+      to_all ? route_.everyone()
+             : only(route_.next_to_probe(heard_since, credit_.grant().open & ~route_.shunned(now))),
+      probe);
 }
 
 Instant Flights::probe_due(Instant now) const {

@@ -47,9 +47,12 @@ void Route::doubt_members(Instant now) {
   network_.send(displaced, identity_.key, encode(wire::ToReplica(wire::MembersAsk{})), {});
 }
 
-ReplicaId Route::next_to_probe(Instant heard_since) {
+ReplicaId Route::next_to_probe(Instant heard_since, ReplicaSet among) {
   for (size_t step = 1; step < size(); ++step) {
     if (heard_[(probe_turn_ + step) % size()] >= heard_since) return (probe_turn_ += step) % size();
+  }
+  for (size_t step = 1; step < size(); ++step) {
+    if (contains(among, (probe_turn_ + step) % size())) return (probe_turn_ += step) % size();
   }
   return ++probe_turn_ % size();
 }

@@ -94,7 +94,8 @@ void Admission::set_pace(Duration queue, Duration elapsed, size_t clients, wire:
       std::max(best_sends_per_s_ * std::exp(-(0.5 * elapsed / kMemory)), sends_per_s_);
   const double turn_us = 1e6 * clients / std::max(0.8 * best_sends_per_s_, budget);
   // On slow links even that is too fast, and the queue stays.
-  const double drift = queue > 3 * kTarget ? 2 : queue < kTarget ? -2 : 0;
+  const bool slow = queue > 3 * kTarget && best_sends_per_s_ < budget;
+  const double drift = slow ? 2 : queue < kTarget ? -2 : 0;
   stretch_ = std::clamp(stretch_ * std::exp(drift * elapsed / kMemory), 1.0, 8.0);
   grant.rest_us =
       std::min(turn_us * (std::clamp(1.0 * queue / kTarget - 0.5, 0.0, 1.25) + stretch_ - 1), 1e9);
