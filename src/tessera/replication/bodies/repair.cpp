@@ -126,6 +126,12 @@ ReplicaSet Repair::sources(const Body& body) const {
   // One slow peer would hold the whole window.
   open = roster_.paths().prompt_among(open & context_.others() & ~body.search.tried);
 
+  // Clients send nothing to a shut door, so a leader that seems deaf is still the best hope.
+  if (blocks_log(body) && !contains(post_.feedback().grant.open, context_.id) &&
+      context_.leader < context_.size() && !context_.leads() &&
+      !contains(body.search.tried, context_.leader) && open == 0) {
+    return only(context_.leader);
+  }
   // Only the leader is sure to have a core, and a try in vain would take long.
   if (blocks_log(body) && contains(open, context_.leader) &&
       roster_.paths().distance(context_.leader) > kDeafAfter) {

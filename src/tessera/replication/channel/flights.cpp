@@ -98,7 +98,7 @@ void Flights::chase_relays(Instant now) {
     Flight& flight = it->second;
     if (flight.repeat_due <= now && relay_failed(flight, now)) {
       TESSERA_MARK("relay given up");
-      doubts_ += contains(route_.shunned(now), flight.relay) ? 0 : 1;
+      doubts_ += route_.shunned_since(flight.relay, flight.sent) ? 0 : 1;
       route_.shun(flight.relay, now);
       credit_.on_relay_given_up();
       it = retire(it, now);
@@ -125,7 +125,7 @@ bool Flights::relay_failed(const Flight& flight, Instant now) const {
   const Instant since = asked ? flight.asked : flight.sent;
   const Instant heard = route_.heard(flight.relay);
   if (heard >= since) return false;
-  if (contains(route_.shunned(now), flight.relay)) return true;
+  if (route_.shunned_since(flight.relay, flight.sent)) return true;
   // One that has lately answered gets a second datagram first.
   return now >= since + relay_wait() + overload &&
          (asked || heard < since - 2 * kLongWait || !contains(credit_.grant().open, flight.relay));

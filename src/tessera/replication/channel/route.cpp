@@ -63,11 +63,19 @@ ReplicaId Route::relay(const wire::Grant& grant, Instant now) const {
   ReplicaSet among = followers & ~shunned(now);
   // If all have failed, their queues are the likelier cause, and a multicast would add most to
   // those.
-  if (among == 0 && grant.shed_after_ms != wire::Grant::kNoShedding) among = followers;
+  if (among == 0 && grant.shed_after_ms != wire::Grant::kNoShedding) {
+    for (size_t id = 0; id < size(); ++id) {
+      if (heard_[id] > now - kShunTime / 2) among |= followers & only(id);
+    }
+  }
   return wire::draw_one(identity_.run.high, grant.shares, among);
 }
 
 void Route::shun(ReplicaId relay, Instant now) { shunned_until_[relay] = now + kShunTime; }
+
+bool Route::shunned_since(ReplicaId relay, Instant since) const {
+  return shunned_until_[relay] > since + kShunTime;
+}
 
 ReplicaSet Route::shunned(Instant now) const {
   ReplicaSet shunned = 0;
