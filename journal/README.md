@@ -23,6 +23,8 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 
 | Decision | In |
 |---|---|
+| Who decides what clients may send | [admission](admission.md) |
+| Where a request waits, and what was tried against it | [stages](stages.md) |
 | Which calls to shed when disks are slow | [overload](overload.md) |
 | How to stay upright on a full network | [full-network](full-network.md) |
 | How to keep purchases moving past capacity | [full-logs](full-logs.md) |
