@@ -112,7 +112,8 @@ void Flights::chase_relays(Instant now) {
 
 // Two dead relays are left quickly. Any more silence is likelier a queue, which repeats would feed.
 Duration Flights::relay_wait() const {
-  const Duration usual = std::max(first_wait(), timing_.long_wait());
+  const Duration usual =
+      std::max({first_wait(), timing_.long_wait(), Duration(1ms * credit_.grant().commit_ms)});
   return std::min(usual * (1 << std::clamp(doubts_ - 1, 0, 4)), std::max(usual, 2 * kLongWait));
 }
 
@@ -120,7 +121,8 @@ bool Flights::relay_failed(const Flight& flight, Instant now) const {
   // In an overload its answer may only be queued, and to go elsewhere would add to that.
   const Duration overload = credit_.grant().rest_us > 0 ? kLongWait : 0us;
   // It may be heard, and yet be stuck or cut off from the leader.
-  if (now > flight.sent + kLongWait + 2 * overload + relay_wait()) return true;
+  const Duration commits = 2ms * credit_.grant().commit_ms;
+  if (now > flight.sent + kLongWait + std::max(2 * overload, commits) + relay_wait()) return true;
   const bool asked = flight.asked != kNever;
   const Instant since = asked ? flight.asked : flight.sent;
   const Instant heard = route_.heard(flight.relay);
@@ -139,7 +141,8 @@ void Flights::repeat(Flight& flight, Instant now) {
   }
   // A second copy either got through, or would meet the same fate.
   if (flight.asked == kNever || (route_.heard(flight.relay) >= flight.asked &&
-                                 now >= flight.asked + credit_.probe_gap() + relay_wait())) {
+                                 now >= flight.asked + credit_.probe_gap() + relay_wait() +
+                                            1ms * credit_.grant().commit_ms)) {
     doubts_ += flight.asked != kNever ? 1 : 0;
     count_resent(flight);
     flight.asked = now;

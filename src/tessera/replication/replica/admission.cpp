@@ -161,6 +161,7 @@ void Admission::review(bool backlog, Duration commit_time, size_t clients, wire:
   set_window(queue, commit_time, clients, grant);
   set_pace(queue, elapsed, clients, grant);
   set_shedding(commit_time, elapsed, grant);
+  grant.commit_ms = std::min<Duration>(commit_time, 1s) / 1ms;
   most_used_ = 0;
   used_sum_ = 0;
   bytes_ = sends_ = 0;

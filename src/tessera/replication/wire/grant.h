@@ -34,6 +34,8 @@ struct Grant {
   ReplicaSet open = first_replicas(kMaxReplicas);  // Those that take bodies now.
   // They add up to at least a majority's. All zero: everyone keeps everything.
   Shares shares{};
+  // How long the last entry took to commit, up to a second. A relay cannot answer any sooner.
+  uint16_t commit_ms = 0;
 };
 
 // Who keeps this body's extra: at least a majority, each as often as its share says. A replica that
