@@ -59,6 +59,9 @@ void Admission::set_window(Duration queue, Duration commit_time, size_t clients,
     const double idle = 1.0 * kIdleBytes / clients;
     if (!spare) {
       window = std::max(window, used * factor);
+    } else if (context_.now < queued_ + 4 * kMemory) {
+      // Clients may have a backlog, and a slow link must show its queue before they send it all.
+      window *= 1.08;
     } else if (2 * recent_use_ < window) {
       window = std::max({window, idle, kHeadroom * recent_use_});
     } else {
