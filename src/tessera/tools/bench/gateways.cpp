@@ -44,7 +44,9 @@ void finish_calls(const Plan& plan, http::Client& http) {
 }
 
 // By gateway. Empty for one that gave none, as an older release does.
-std::vector<Metrics> scrape(const Plan& plan, http::Client& http) {
+std::vector<Metrics> scrape(const Plan& plan) {
+  // Connections are new each time, since a gateway closes one that stays idle through a long run.
+  http::Client http(client_options(plan, 1));
   std::vector<Metrics> all(plan.gateways.urls.size());
   for (size_t gateway = 0; gateway < all.size(); ++gateway) {
     http.send(gateway,
@@ -59,8 +61,8 @@ std::vector<Metrics> scrape(const Plan& plan, http::Client& http) {
 }
 
 // The report gives the workload's loss as a condition of the run.
-void check_loss(const Plan& plan, http::Client& http) {
-  std::vector<Metrics> all = scrape(plan, http);
+void check_loss(const Plan& plan) {
+  std::vector<Metrics> all = scrape(plan);
   const net::Loss wanted = plan.loss();
   for (size_t gateway = 0; gateway < all.size(); ++gateway) {
     const double loss = all[gateway]["tessera_gateway_injected_loss"];
@@ -169,16 +171,15 @@ void warm_gateways(const Plan& plan, const std::vector<api::EventId>& events) {
   }
   finish_calls(plan, http);
   if (!failure.empty()) throw std::runtime_error(failure);
-  if (plan.gateways.shared && plan.share.rank == 0) check_loss(plan, http);
+  if (plan.gateways.shared && plan.share.rank == 0) check_loss(plan);
 }
 
 Tally watch_gateways(const Plan& plan, Instant start, const std::stop_token& stop) {
   Tally tally;
   if (plan.gateways.urls.empty() || (plan.gateways.shared && plan.share.rank > 0)) return tally;
-  http::Client http(client_options(plan, 1));
-  std::vector<Metrics> before = scrape(plan, http);
+  std::vector<Metrics> before = scrape(plan);
   if (!sleep_until(start + plan.workload.duration, stop)) return tally;
-  std::vector<Metrics> after = scrape(plan, http);
+  std::vector<Metrics> after = scrape(plan);
   for (size_t i = 0; i < before.size(); ++i) {
     const auto growth = [&](const std::string& name) { return after[i][name] - before[i][name]; };
     const std::string started = "process_start_time_seconds";
