@@ -6,6 +6,7 @@
 #include "tessera/host/client/outcome.h"
 #include "tessera/host/client/routes.h"
 #include "tessera/host/client/survey.h"
+#include "tessera/host/client/urgency.h"
 
 namespace tessera::client {
 namespace {
@@ -31,7 +32,8 @@ struct EmbeddedClient::Parts {
   };
 
   Parts(Options options, EmbeddedClient& owner)
-      : routes(std::move(options), std::bind_front(&Parts::complete, this)),
+      : role(options.role),
+        routes(std::move(options), std::bind_front(&Parts::complete, this)),
         survey(std::bind_front(&EmbeddedClient::submit, &owner)) {}
 
   // Open calls live in recycled slots, so that what a channel keeps is too small to allocate.
@@ -77,6 +79,7 @@ struct EmbeddedClient::Parts {
     for (auto& [done, reply] : std::exchange(refused, {})) done(std::move(reply));
   }
 
+  KeyKind role;
   Routes routes;
   Survey survey;
   struct Event {
@@ -129,7 +132,7 @@ RequestId EmbeddedClient::submit(Request request, Callback done) {
                      .id = id,
                      .command = std::move(command),
                      .payload = std::move(request.payload),
-                     .urgent = api::is_urgent(request.command),
+                     .urgent = goes_first(request.command, parts.role),
                      .deadline = now + std::clamp(request.timeout, Duration::zero(), kNever - now),
                      .new_id = fresh};
   parts.routes.router().submit(slot, std::move(call), now);
