@@ -36,9 +36,19 @@ std::set<std::string> marks_in_the_source() {
   return marks;
 }
 
-void expect_pass(uint64_t seed, const Hardship& hardship = {}) {
+void expect_one_pass(uint64_t seed, const Hardship& hardship) {
   const Outcome outcome = run_seed(seed, 0, hardship);
-  EXPECT_FALSE(outcome.violation) << "seed " << seed << ": " << outcome.violation.value_or("");
+  EXPECT_FALSE(outcome.violation) << "seed " << seed << (hardship.relays ? " --relays" : "")
+                                  << (hardship.rollbacks ? " --rollbacks" : "") << ": "
+                                  << outcome.violation.value_or("");
+}
+
+// Every third seed runs again with relays, and every fourth with rollbacks.
+void expect_pass(uint64_t seed, Hardship hardship = {}) {
+  expect_one_pass(seed, hardship);
+  hardship.relays = seed % 3 == 0;
+  hardship.rollbacks = seed % 4 == 0 && !hardship.narrow_links;
+  if (hardship.relays || hardship.rollbacks) expect_one_pass(seed, hardship);
 }
 
 TEST(Seeds, TheFixedSetPassesAndReachesEveryMark) {
@@ -97,10 +107,10 @@ TEST(Seeds, ASeedAlwaysGivesTheSameRun) {
 }
 
 // A fixed seed must fail the check that is meant for this bug.
-void expect_caught(const std::string& name, std::string_view check) {
+void expect_caught(const std::string& name, std::string_view check, const Hardship& hardship = {}) {
   const PlantedBug bug(name);
   for (uint64_t seed = 1; seed <= kFixedSeeds; ++seed) {
-    if (run_seed(seed).violation.value_or("").starts_with(check)) return;
+    if (run_seed(seed, 0, hardship).violation.value_or("").starts_with(check)) return;
   }
   ADD_FAILURE() << name << " passes the check on " << check;
 }
@@ -110,7 +120,7 @@ TEST(PlantedBugs, AckWithoutBody) { expect_caught("ack_without_body", "durabilit
 // transfer_test.cpp plants no_transfer_fencing.
 TEST(PlantedBugs, NoDuplicateCheck) { expect_caught("no_duplicate_check", "model"); }
 TEST(PlantedBugs, LocalRead) { expect_caught("local_read", "linearizable"); }
-TEST(PlantedBugs, NoProbation) { expect_caught("no_probation", "agreement"); }
+TEST(PlantedBugs, NoProbation) { expect_caught("no_probation", "agreement", {.rollbacks = true}); }
 TEST(PlantedBugs, WipedReplicaVotes) { expect_caught("wiped_replica_votes", "learner"); }
 
 }  // namespace

@@ -45,7 +45,6 @@ class Clients {
   // Clients that start from now on are configured with this address.
   void configure(ReplicaId id, Address address) { replicas_[id] = address; }
 
-  [[nodiscard]] const LoadShape& load() const { return shape_; }
   [[nodiscard]] size_t size() const { return clients_.size(); }
   [[nodiscard]] static Ip ip(size_t client) { return kFirstIp + client; }
   [[nodiscard]] const History& history() const { return history_; }

@@ -276,11 +276,7 @@ void Nemesis::roll_back(ReplicaId id) {
   for (const ReplicaId other : world_.all()) world_.revive(other);
   world_.run_for(random_.between(0s, 2s));
   world_.heal();
-  // With a seed's tiny chunks, a snapshot may never outrun the load.
-  const LoadShape load = world_.clients().load();
-  world_.clients().set_load({.patience = load.patience});
   world_.run_until("a return from a rollback", 60s, [&] { return !node.lost(); });
-  world_.clients().set_load(load);
   world_.fabric().weather() = usual_weather_;
   truce_ = false;
 }

@@ -140,13 +140,13 @@ Outcome run_seed(uint64_t seed, int verbosity, const Hardship& hardship) {
     setup.settings.retained_bytes = 8 * kKiB;
     setup.settings.log_bytes = 16 * kMiB;  // A hollow replica cannot trim.
   }
-  if (seed % 3 == 0) setup.settings.bodies_per_s = 20;  // So that even a few clients are relayed.
+  if (hardship.relays) setup.settings.bodies_per_s = 20;
   try {
     World world(setup, draw_workload(random));
     for (const ReplicaId id : world.all()) world.node(id).paces().most_sync = hardship.slow_syncs;
     if (hardship.narrow_links) narrow_some_links(world, seed);
     // A witness behind a queue without a bound is out of reach.
-    const bool rollbacks = seed % 4 == 0 && !hardship.narrow_links;
+    const bool rollbacks = hardship.rollbacks && !hardship.narrow_links;
     play(world, random, hardship.slow_snapshots > 0us, rollbacks);
     return {std::nullopt, world.clients().history().size(), world.fabric().fingerprint()};
   } catch (const std::exception& error) {

@@ -19,6 +19,8 @@ struct Hardship {
   Duration slow_syncs{};  // Each sync takes up to this much longer.
   bool narrow_links = false;
   Duration slow_snapshots{};  // Each takes this long, even after the healing, and many are needed.
+  bool relays = false;        // So few bodies are allowed that even a few clients are relayed.
+  bool rollbacks = false;     // Machines are rolled back, mark and all. Not on narrow links.
 };
 
 // Draws settings, weather, load and faults from the seed, and checks all that happens.

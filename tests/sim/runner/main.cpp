@@ -23,6 +23,8 @@ struct Options {
   unsigned slow_syncs_ms = 0;
   bool narrow_links = false;
   unsigned slow_snapshots_ms = 0;
+  bool relays = false;
+  bool rollbacks = false;
   bool moves = false;
   bool marks = false;
   std::string bug;
@@ -49,7 +51,7 @@ void name_the_seed(int signal) {
 void work(const Options& options, Totals& totals) {
   const PlantedBug bug(options.bug);
   const Hardship hardship{options.slow_syncs_ms * 1ms, options.narrow_links,
-                          options.slow_snapshots_ms * 1ms};
+                          options.slow_snapshots_ms * 1ms, options.relays, options.rollbacks};
   for (uint64_t offset = totals.taken++; offset < options.count; offset = totals.taken++) {
     const uint64_t seed = options.first + offset;
     last_words = fmt::format("seed {}: crashed\n", seed);
@@ -99,6 +101,9 @@ int main(int argc, char** argv) {
   app.add_option("--slow-syncs", options.slow_syncs_ms, "Up to this many ms more for each sync");
   app.add_flag("--narrow-links", options.narrow_links, "Up to three replicas take in little");
   app.add_option("--slow-snapshots", options.slow_snapshots_ms, "Each takes this many ms");
+  app.add_flag("--relays", options.relays, "Even a few clients send through relays");
+  app.add_flag("--rollbacks", options.rollbacks, "Machines are rolled back, mark and all")
+      ->excludes("--narrow-links");
   app.add_flag("--moves", options.moves, "Several groups, with events moving between them");
   app.add_flag("--marks", options.marks, "Print how many seeds reached each mark");
   app.add_option("--plant", options.bug, "Plant this bug");
