@@ -71,6 +71,16 @@ TEST(Marks, ACopyIsNotTrusted) {
   EXPECT_EQ(rig.start(), "");
 }
 
+TEST(Marks, ACopyOfOneWithoutABirthIsNotTrusted) {
+  Rig rig;
+  rig.start();
+  rig.commit(1, 3);
+  rig.stop();
+  rig.disk.record_births();
+  rig.disk.restore("/marks", rig.disk.copy("/marks"));
+  EXPECT_TRUE(mentions(rig.start(), "is a copy"));
+}
+
 TEST(Marks, MovingDoesNotLaunderACopy) {
   Used rig;
   rig.copy_marks_onto_themselves();

@@ -34,7 +34,7 @@ class Floods : public BenchTop {
 
 TEST_F(Floods, AQueueThatDrainsIsNoLongerPath) {
   for (const Duration step : {100ms, 10ms, 2ms}) {
-    EXPECT_FALSE(move_to(800ms, 9ms));
+    EXPECT_FALSE(move_to(2s, 9ms));
     EXPECT_FALSE(move_to(50ms, step));
     EXPECT_TRUE(paths.flooded());
     move_to(0ms, step);

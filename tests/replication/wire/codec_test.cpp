@@ -58,6 +58,8 @@ TEST(Codec, TheFullestStatusFitsTheSmallestDatagram) {
   status.sent_us = number(kFar);
   status.echoes_us.fill(number(kFar));
   status.state.emplace();
+  status.intake_wait_us = status.work_wait_us = status.relayed_clients = UINT32_MAX;
+  status.grant = {kLate, number(kFar), true, true, {UINT32_MAX, UINT16_MAX, UINT32_MAX}};
   EXPECT_LE(encode(status).size() + wire::kMaxPeerHeaderBytes + kSealBytes, kMinDatagramBytes);
 }
 
