@@ -40,11 +40,7 @@ bool has_all_of(const json::Value& now, const json::Value& then) {
 class OldData : public testing::TestWithParam<const char*> {
  protected:
   void SetUp() override {
-    const std::string archive = std::string(RELEASES "/") + GetParam() + ".tar.gz";
-    const fs::path log = scratch_ / "tar.log";
-    const cluster::Child tar(
-        {TAR_PROGRAM, {"--extract", "--file", archive, "--directory", scratch_ / ""}, log});
-    ASSERT_EQ(tar.wait(), 0) << config::read_text(log);
+    ASSERT_NO_FATAL_FAILURE(unpack_release(GetParam(), scratch_));
     const std::ifstream file(scratch_ / kRecordFile);
     record_ = value_of(decode<Record>(bytes_of((std::ostringstream() << file.rdbuf()).str())));
   }
@@ -200,7 +196,7 @@ TEST_P(OldData, AnotherServiceKeyIsRefusedAndChangesNothing) {
   EXPECT_EQ(value_of(admin_->call({0, 3}, admin::GetStatus{}, 30s).value).host.rejoins, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Releases, OldData, testing::Values("14945a9"));
+INSTANTIATE_TEST_SUITE_P(Releases, OldData, testing::Values("14945a9", "07bf891"));
 
 }  // namespace
 }  // namespace tessera::old_data

@@ -5,6 +5,8 @@
 
 #include "host/server/rig.h"
 #include "tessera/base/codec.h"
+#include "tessera/host/config/layout.h"
+#include "tessera/tools/cluster/replicas.h"
 
 namespace tessera::old_data {
 
@@ -35,5 +37,13 @@ struct Record {
   uint64_t inode = 0;
   int64_t birth_ns = 0;
 };
+
+inline void unpack_release(const std::string& name, const Scratch& scratch) {
+  const std::string archive = RELEASES "/" + name + ".tar.gz";
+  const std::filesystem::path log = scratch / "tar.log";
+  const cluster::Child tar(
+      {TAR_PROGRAM, {"--extract", "--file", archive, "--directory", scratch / ""}, log});
+  ASSERT_EQ(tar.wait(), 0) << config::read_text(log);
+}
 
 }  // namespace tessera::old_data
