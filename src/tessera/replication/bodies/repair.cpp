@@ -106,7 +106,9 @@ bool Repair::awaited() const {
 }
 
 void Repair::count_named() {
-  if (++named_ % 20 == 0) grace_ = std::max(grace_ - grace_ / 16, kMinGrace);
+  // One repair in this many may be needless. A full group has no bytes to spare for those.
+  const bool full = roster_.grant().grant.shed_after_ms != wire::Grant::kNoShedding;
+  if (++named_ % (full ? 200 : 20) == 0) grace_ = std::max(grace_ - grace_ / 16, kMinGrace);
 }
 
 // A peer can be heard and yet hear nothing, and each request to it would cost a timeout.

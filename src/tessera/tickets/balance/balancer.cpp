@@ -147,7 +147,11 @@ void Balancer::observe(Instant now, const std::vector<std::optional<Report>>& re
   for (size_t id = 0; id < reports.size(); ++id) {
     Group& group = groups_[id];
     track(group.heard_since, reports[id].has_value(), now);
-    if (reports[id] && reports[id]->saturated) group.last_saturated = now;
+    // A queue at next to no load shows a busy machine, not a full group.
+    if (reports[id] && reports[id]->saturated &&
+        reports[id]->load.rate.requests_per_s >= Policy{}.above_per_s) {
+      group.last_saturated = now;
+    }
     group.strain = std::max(group.strain - kStrainFadePerS * elapsed_s, 1.0);
   }
   std::erase_if(ordered_, [&](const auto& entry) { return now > entry.second.at + kRemembered; });
