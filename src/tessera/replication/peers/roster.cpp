@@ -149,7 +149,7 @@ void Roster::poll() {
       failing_ |= only(id);
     }
     // After a pause it knows of its queue before it can tell a flood.
-    const bool takes_bodies = peer.status.open && peer.status.queue_ms * 1ms <= Paths::kShortQueue;
+    const bool takes_bodies = peer.status.open && peer.status.queue_ms * 1ms <= Paths::kLongQueue;
     if (heard_within(id, 2 * context_.settings.heartbeat) && takes_bodies) open_ |= only(id);
     if (alive(id) && votes(id) && !peer.status.catching_up && !peer.status.draining) {
       (peer.slow_until < context_.now ? healthy_ : rested) |= only(id);
