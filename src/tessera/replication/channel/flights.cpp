@@ -179,11 +179,9 @@ void Flights::probe(Instant now) {
     bool awaited = true;
     if (flight.touched <= overdue && !ask_for_parcels(sequence, flight)) {
       newest_probed_ = flight.sent;
-      if (flight.answered_in_part) {
-        awaited = false;
-      } else if (flight.relay != kNoReplica) {
+      if (flight.relay != kNoReplica) {
         awaited = flight.repeat_due != kNever;  // Or its answer came in part, and no more will.
-      } else if (may_be_forgotten(flight, now)) {
+      } else if (flight.answered_in_part || may_be_forgotten(flight, now)) {
         awaited = false;
       } else if (probe.sequences.size() < wire::kMaxProbed && sequence > probe_after_) {
         probe.sequences.push_back(sequence);

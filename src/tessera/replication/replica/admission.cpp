@@ -141,10 +141,12 @@ void Admission::set_shedding(Duration commit_time, Duration elapsed, wire::Grant
   if (shut > 0us) excuse_ = std::max(excuse_, shut + commit_time);
   excuse_ = std::max({excuse_ - elapsed / (drains ? kExcuseFadesOver : 1),
                       commit_time - smooth_queue_, standstill()});
-  grant.shed_after_ms =
-      full ? std::min<int64_t>(
-                 std::max(kShedAfter + std::max(excuse_, 0us) / 2, excuse_ * 3 / 2) / 1ms, 60'000)
-           : wire::Grant::kNoShedding;
+  // A queue at so small a load shows a busy machine more often than a rush, and is waited out.
+  const bool light =
+      bytes_per_s_ < kIdleBytes && best_sends_per_s_ < context_.settings.bodies_per_s / 4.0;
+  const Duration limit = std::max(kShedAfter + std::max(excuse_, 0us) / 2, excuse_ * 3 / 2) +
+                         (light ? 2 * kMemory : 0us);
+  grant.shed_after_ms = full ? std::min<int64_t>(limit / 1ms, 60'000) : wire::Grant::kNoShedding;
 }
 
 void Admission::review(bool backlog, Duration commit_time, size_t clients, wire::Grant& grant) {

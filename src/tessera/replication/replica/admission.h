@@ -15,7 +15,7 @@ class Admission {
  public:
   static constexpr Duration kPeriod = 5ms;
   // The queue that an overloaded group keeps, so that it never runs dry.
-  static constexpr Duration kTarget = 12ms;
+  static constexpr Duration kTarget = 7ms;
   // With no queue the window is this many times what is used. All clients together get the bytes.
   static constexpr uint32_t kHeadroom = 4;
   static constexpr uint32_t kIdleBytes = 4 * kMiB;

@@ -10,14 +10,9 @@ namespace tessera::replies {
 // has synced the body's extra.
 class Duty {
  public:
-  Duty(peers::Context& context, const peers::Roster& roster, peers::Post& post, Keeping& keeping,
-       const Relay& relay, Courier& courier)
-      : context_(context),
-        roster_(roster),
-        post_(post),
-        keeping_(keeping),
-        relay_(relay),
-        courier_(courier) {}
+  Duty(peers::Context& context, const peers::Roster& roster, Keeping& keeping, const Relay& relay,
+       Courier& courier)
+      : context_(context), roster_(roster), keeping_(keeping), relay_(relay), courier_(courier) {}
 
   // The entry's bodies that are this replica's to answer: as its replier, or as their relay.
   [[nodiscard]] uint64_t share_of(const consensus::HeldEntry& entry) const;
@@ -75,7 +70,6 @@ class Duty {
 
   peers::Context& context_;
   const peers::Roster& roster_;
-  peers::Post& post_;
   Keeping& keeping_;
   const Relay& relay_;
   Courier& courier_;

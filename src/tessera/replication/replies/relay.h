@@ -22,9 +22,8 @@ class Relay {
     uint16_t unanswered = 0;
   };
 
-  Relay(peers::Context& context, const peers::Roster& roster, peers::Post& post, bodies::Pool& pool,
-        Run run)
-      : context_(context), roster_(roster), post_(post), pool_(pool), run_(run) {}
+  Relay(peers::Context& context, peers::Post& post, bodies::Pool& pool, Run run)
+      : context_(context), post_(post), pool_(pool), run_(run) {}
 
   // False if it makes no sense.
   [[nodiscard]] bool on_submit(Run client, const wire::Origin& origin, const wire::Submit& submit,
@@ -52,7 +51,6 @@ class Relay {
   void forget(Packs::iterator pack);
 
   peers::Context& context_;
-  const peers::Roster& roster_;
   peers::Post& post_;
   bodies::Pool& pool_;
   Run run_;
