@@ -94,7 +94,7 @@ void fuzz(FuzzedDataProvider& input) {
   const size_t least = looks_torn ? before_tear : written.size();
   try {
     storage::DataDirectory directory(disk, options());
-    replica::Recovery recovery({.membership = founding_membership(std::vector<Address>(3))});
+    replica::Recovery recovery({.membership = founding_membership(3)});
     bool makes_sense = true;
     std::vector<Record> found;
     const storage::OpenedLog log =
