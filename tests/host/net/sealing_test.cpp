@@ -48,6 +48,12 @@ TEST_F(Sealing, NeverEncryptsTheSameWayTwice) {
   EXPECT_EQ(all.size(), 5);
 }
 
+// A death test runs in the child of a fork.
+TEST_F(Sealing, RefusesToGoOnInTheChildOfAFork) {
+  EXPECT_DEATH(seal(sealer_), "client_was_made_in_this_process");
+  EXPECT_TRUE(opens(seal(sealer_)));
+}
+
 TEST_F(Sealing, RejectsEveryTruncationAndEveryFlippedBit) {
   const Bytes sealed = seal(sealer_);
   ASSERT_TRUE(opens(sealed));

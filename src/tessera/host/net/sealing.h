@@ -36,7 +36,8 @@ class Sealer {
   explicit Sealer(const Keyring& keyring, uint64_t first_counter = 0,
                   uint8_t version = kWireVersion);
 
-  // `out` is kSealBytes longer than the two parts. The keyring must hold the kind's secret.
+  // `out` is kSealBytes longer than the two parts. The keyring must hold the kind's secret. In the
+  // child of a fork, an inherited sealer ends the process, since it would repeat nonces.
   void seal(GroupId group, KeyKind kind, ByteView head, ByteView tail, std::span<uint8_t> out);
 
   [[nodiscard]] Run run() const { return run_; }
@@ -49,6 +50,7 @@ class Sealer {
 
   Keyring keyring_;
   Run run_;
+  uint64_t forks_;  // Those that lay behind this process when the sealer was made.
   uint64_t first_counter_;
   uint8_t version_;
   absl::flat_hash_map<std::pair<GroupId, KeyKind>, Stream> streams_;
