@@ -14,7 +14,7 @@ follower, which packs their requests.
 Receiving and unsealing on several threads was **not built**, so the two ways to make thin clients cheap were not
 compared. Relays already spread that work over four machines. On separate machines the tunnels use more
 processor time than the replica's thread, so I expect little there. On one machine the relays' threads are the limit.
-The two pull windows were not merged either. The protocol names about 145 constants, against 192 before and a goal of 130.
+The two pull windows were not merged either. The protocol names 144 constants, against 192 before and a goal of 130.
 
 ## Figures
 
@@ -51,6 +51,8 @@ second, whether they were offered 200,000 or 600,000, with 26,000 to 35,000 data
 | Resends outside the window | 7 MB went into a slow link in the moment that its door opened, and a failover took 4 s | They get one window a round trip |
 | Believing any replica's grant | One behind a queue passed on old news as live | A grant ages in the queue, and a shut replica speaks only for itself |
 | Sending as soon as any room came free | Each small answer made room for another small body | A third of the window first |
+| Jumping to the idle window 100 ms after a queue | Clients with a backlog put 3 s into a slow link | Steps of 8% for 2 s |
+| Leaving a relay after a fixed time | With syncs of 300 ms, 77% of bodies were sent again | The grant says how long a commit takes |
 | Cutting the window for any queue | On a starved machine it fell to one call: 5,000 answers a second of 50,000 | What is left at the least window counts as noise. Not measured afterwards |
 
 ## Still open

@@ -43,10 +43,26 @@ Anything smaller below is no proof.
 **The result is no gain in the headline.** The new build is about level with 14945a9 on the same machines; docs/performance.md has the pairs.
 Its gains are with many clients and uneven demand.
 
+## Past capacity
+
+On 25 machines, offered 2,000,000/s; 14945a9 answered 1,683,000. Two runs of a build are on one cluster, and the second always did worse.
+
+| Build | Answered | Median (ms) | 99% of refusals within | Longest silence |
+|---|---|---|---|---|
+| 99455dc | 1,447,000 | 136 | 2.0 s | 652 ms |
+| Needless repairs cut to 0.5% while full | 1,655,000, 1,416,000 | 102, 400 | 1.4, 4.9 s | 311, 787 ms |
+| And doors shut on a peer's word at 150 ms of queue, not 40 | 1,720,000, 1,541,000 | 107, 467 | 1.7, 3.0 s | 57, 422 ms |
+| And a target queue of 7 ms, not 12 | 1,587,000, 1,493,000 | 72, 77 | 57, 58 ms | 23, 26 ms |
+
+The controller reads the least wait of the quorum's middle member, while a request meets the mean wait of its slowest keeper. So 12 ms there were 100 ms
+for callers, and enough to shut doors. I kept the last row, which gives up some rate for steadiness. At 1,500,000/s it took the median from 45 to 49 ms down to 31 to 37.
+
+Five copies at 1,000,000/s had the same p99 as three (45 ms), with a keeper stage of 0.3 ms for 1.7. So the fixed threshold for thinning is too low for these machines. I did not replace it.
+
 ## Noticed
 
 - In most runs of either build, the second second has a p99 of 60 to 200 ms. It is when all replicas write their first checkpoint, but I have not shown that to be the cause.
 - At capacity the balancer made things worse: 1,396,000 answered of 1,500,000, against 1,484,000 with it off. A full group serves less than it is offered, so it looked
-  as if it had room, and got more events. A group that has been full in the last 5 s now gets none.
+  as if it had room, and got more events. A group that has been full in the last 5 s now gets none. That may be too strict: afterwards `moving-demand.toml` stayed at 1.5 times the mean for the 7 s that were left of its run.
 - With the leader killed at 1,000,000/s, the silence was 390 ms, but the p99 stayed over 250 ms for 5 s, and 130,000 calls were shed. Resends were still paying
   off a debt from the outage, which a live grant now clears.
