@@ -133,7 +133,11 @@ bool Duty::pay(Debt& debt) {
   if (context_.due(debt.next_want) ||
       (!debt.wanted && (keeping_.orphans(*entry) & debt.bodies) != 0)) {
     debt.wanted = true;
-    debt.next_want = context_.now + kKeeperPatience + (context_.now - debt.since) / 4;
+    // Debts ask again in step, and less often when they are many. A status for each would fill the
+    // slow link that they are waiting for.
+    debt.next_want = context_.now + kKeeperPatience / 2 + (context_.now - debt.since) / 4 +
+                     250us * debts_.size();
+    debt.next_want += kKeeperPatience - debt.next_want.time_since_epoch() % kKeeperPatience;
     context_.wake_at(debt.next_want);
     wanted_.push_back({entry->index, entry->term, debt.bodies});
     keeping_.on_wanted(entry, debt.bodies);
