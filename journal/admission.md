@@ -52,6 +52,7 @@ second, whether they were offered 200,000 or 600,000, with 26,000 to 35,000 data
 | Believing any replica's grant | One behind a queue passed on old news as live | A grant ages in the queue, and a shut replica speaks only for itself |
 | Sending as soon as any room came free | Each small answer made room for another small body | A third of the window first |
 | Jumping to the idle window 100 ms after a queue | Clients with a backlog put 3 s into a slow link | Steps of 8% for 2 s |
+| Each reply that waits for copies asking by itself | 10,000 statuses a second went into the slow link that it waited for: five failovers of six took over 3 s | They ask in step. One of seven did, in 4.2 s; 14945a9 took at most 1.3 s |
 | Leaving a relay after a fixed time | With syncs of 300 ms, 77% of bodies were sent again | The grant says how long a commit takes |
 | Cutting the window for any queue | On a starved machine it fell to one call: 5,000 answers a second of 50,000 | What is left at the least window counts as noise. Not measured afterwards |
 
