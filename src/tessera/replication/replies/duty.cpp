@@ -110,7 +110,12 @@ Stages Duty::stages_of(const Recent& recent, const bodies::Body& body) const {
 
 bool Duty::pay(Debt& debt) {
   const consensus::EntryPtr& entry = debt.recent->entry;
-  const uint64_t safe = keeping_.safe(*entry) & debt.bodies;
+  Recent& recent = *debt.recent;
+  if (std::exchange(recent.judged_in, polls_) != polls_) {
+    recent.safe = keeping_.safe(*entry);
+    recent.orphans = keeping_.orphans(*entry);
+  }
+  const uint64_t safe = recent.safe & debt.bodies;
   debt.bodies &= ~safe;
   for_each_body(safe, [&](size_t i) {
     const Stages stages = stages_of(*debt.recent, *entry->held[i]);
@@ -122,7 +127,9 @@ bool Duty::pay(Debt& debt) {
   });
   if (debt.bodies == 0) return true;
 
-  if (context_.now >= debt.since + copies_patience(*entry, debt.bodies)) {
+  const Duration waited = context_.now - debt.since;
+  if (waited >= std::min(kCopiesPatience, wire::kAnswerLife) &&
+      waited >= copies_patience(*entry, debt.bodies)) {
     for_each_body(debt.bodies, [&](size_t i) {
       TESSERA_MARK("reply expired");
       ++context_.counters.replies_expired;
@@ -130,8 +137,7 @@ bool Duty::pay(Debt& debt) {
     });
     return true;
   }
-  if (context_.due(debt.next_want) ||
-      (!debt.wanted && (keeping_.orphans(*entry) & debt.bodies) != 0)) {
+  if (context_.due(debt.next_want) || (!debt.wanted && (recent.orphans & debt.bodies) != 0)) {
     debt.wanted = true;
     // Debts ask again in step, and less often when they are many. A status for each would fill the
     // slow link that they are waiting for.
@@ -203,6 +209,7 @@ void Duty::poll() {
   stand_by(seen_applied_, std::min(roster_.round_trip() + kStandbyMargin, kMaxStandbyDelay),
            &wire::Status::applied);
   stand_by(seen_replied_, kMaxStandbyDelay, &wire::Status::replied);
+  ++polls_;
   std::erase_if(debts_, [&](Debt& debt) {
     const bool settled = pay(debt);
     changed_ |= settled;

@@ -45,6 +45,10 @@ class Duty {
     Instant applied;
     size_t bytes = 0;
     bool stood_in = false;
+    // Its bodies' copies as of that poll. In a stall, probes make hundreds of debts for one entry.
+    uint64_t judged_in = 0;
+    uint64_t safe = 0;
+    uint64_t orphans = 0;
   };
   struct Debt {
     std::shared_ptr<Recent> recent;
@@ -85,6 +89,7 @@ class Duty {
   std::deque<wire::EntryBodies> wanted_;
   std::array<uint32_t, kMaxReplicas> probes_against_{};
   bool changed_ = false;
+  uint64_t polls_ = 0;
 };
 
 }  // namespace tessera::replies
