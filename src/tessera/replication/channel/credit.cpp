@@ -8,8 +8,8 @@ constexpr Duration kGrantLife = 500ms;
 
 }  // namespace
 
-bool Credit::hear(const wire::Feedback& feedback, Instant now) {
-  if (!feedback.live && last_word_was_live_ && now < heard_ + timing_.lease()) return false;
+void Credit::hear(const wire::Feedback& feedback, Instant now) {
+  if (!feedback.live && last_word_was_live_ && now < heard_ + timing_.lease()) return;
   const ReplicaSet open = grant_.open;
   grant_ = feedback.grant;
   // What a replica behind a queue has heard of the others is old.
@@ -29,7 +29,6 @@ bool Credit::hear(const wire::Feedback& feedback, Instant now) {
   }
   reserve_bytes_ = feedback.reserve_bytes;
   probe_gap_ = feedback.probe_gap_ms * 1ms;
-  return true;
 }
 
 Credit::Room Credit::room(Instant now) const {

@@ -13,9 +13,8 @@ class Credit {
  public:
   explicit Credit(const Timing& timing) : timing_(timing) {}
 
-  // Returns whether it is the best word that there is: a replica that is cut off has no say while
-  // the group is heard.
-  bool hear(const wire::Feedback& feedback, Instant now);
+  // A replica that is cut off has no say while the group is heard.
+  void hear(const wire::Feedback& feedback, Instant now);
   void on_sent(size_t charge, Instant now);
   // What is sent again gets one window in each round trip. After an outage it is far more than
   // that.
@@ -29,10 +28,9 @@ class Credit {
     bool alone = false;
   };
   [[nodiscard]] Room room(Instant now) const;
-  [[nodiscard]] bool may_send(Instant now) const {
-    return live(now) || reserve_bytes_ > 0 || owed_one_;
+  [[nodiscard]] bool may_resend(Instant now) const {
+    return (live(now) || reserve_bytes_ > 0 || owed_one_) && now >= resends_paid_;
   }
-  [[nodiscard]] bool may_resend(Instant now) const { return may_send(now) && now >= resends_paid_; }
   // Takes one of the early repeats that answers earn, a tenth each.
   [[nodiscard]] bool take_repeat(Instant now);
   // A body for another relay takes the place of a probe.

@@ -159,10 +159,9 @@ void Admission::review(bool backlog, Duration commit_time, size_t clients, wire:
 
   // Waits are taken as work is done, so a stall makes none. A smaller window would not end it.
   if (bytes_ > 0 || !backlog) pool_wait_ = bytes_ > 0 ? least_pool_wait_ : 0us;
-  const Duration pool_wait = pool_wait_;
   // Bodies may have to wait for the last entry's commit, and the next entry then takes them all.
   const Duration queue =
-      less_noise(std::max(group_queue(), pool_wait - commit_time), elapsed, clients, grant);
+      less_noise(std::max(group_queue(), pool_wait_ - commit_time), elapsed, clients, grant);
   set_window(queue, commit_time, clients, grant);
   set_pace(queue, elapsed, clients, grant);
   set_shedding(commit_time, elapsed, grant);
