@@ -128,6 +128,27 @@ TEST(TicketService, AnArchivedEventRefusesEveryIdAndKeepsNothing) {
   });
 }
 
+TEST(TicketService, APayloadThatComesAgainAfterItsErasureAsksForAnotherWipe) {
+  Node node;
+  node.send(creation(1));
+  const auto purchase = [&](uint64_t counter, api::HoldId bought) {
+    return Call{kEvent, {kClient, counter}, api::Purchase{bought}, bytes_of("Ada Lovelace")};
+  };
+  const auto wipes_after = [&](const Call& call) {
+    node.send(call);
+    return node.service->take_erasures();
+  };
+  const api::HoldId first = std::get<api::Held>(result_of(node.send(hold(1, 0)))).hold;
+  const api::HoldId second = std::get<api::Held>(result_of(node.send(hold(2, 1)))).hold;
+  EXPECT_FALSE(wipes_after(purchase(3, first)));
+  EXPECT_FALSE(wipes_after(purchase(4, first)));
+  EXPECT_TRUE(wipes_after({kEvent, {kOperator, 2}, api::ErasePayload{1}}));
+  EXPECT_TRUE(wipes_after(purchase(3, first))) << "a retry";
+  EXPECT_TRUE(wipes_after(purchase(5, first))) << "under a new ID";
+  EXPECT_TRUE(wipes_after(purchase(6, {}))) << "refused";
+  EXPECT_FALSE(wipes_after(purchase(7, second))) << "a new order keeps its payload";
+}
+
 TEST(TicketService, AFailedInstallKeepsWhatNoCheckpointHas) {
   Node node;
   node.send(creation(1));

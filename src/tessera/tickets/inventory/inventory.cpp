@@ -242,6 +242,11 @@ class Inventory::Impl {
     if constexpr (api::OperatorCommand<T>) {
       tracked.alarm.reset();  // A shorter hold time needs an earlier one.
       return Correction(tracked.event, now).run(command);
+    } else if constexpr (std::same_as<T, api::Purchase>) {
+      const OrderNumber before = tracked.event.state().orders().count();
+      Result result = Write(tracked.event, cipher_, request, now).run(command);
+      sold_ = tracked.event.state().orders().count() > before;
+      return result;
     } else {
       return Write(tracked.event, cipher_, request, now).run(command);
     }
@@ -368,6 +373,7 @@ class Inventory::Impl {
   std::vector<EventId> unsaved_;
   std::vector<Tracked*> due_;                                        // Only during advance.
   std::vector<std::pair<const Request*, const Tracked*>> expected_;  // Only during expect.
+  bool sold_ = false;                                                // Only during write.
   Bytes read_buffer_;
 };
 
@@ -411,8 +417,9 @@ Inventory::~Inventory() = default;
 
 uint64_t Inventory::advance(UnixMs time) { return impl_->advance(time); }
 void Inventory::expect(std::span<const Request> requests) { impl_->expect(requests); }
-void Inventory::write(const Request& request, Stamp stamp, Bytes& result) {
+bool Inventory::write(const Request& request, Stamp stamp, Bytes& result) {
   impl_->write(request, stamp.time, result);
+  return std::exchange(impl_->sold_, false);
 }
 void Inventory::read(const Request& request, Stamp stamp, AnswerSink& sink) {
   impl_->read(request, stamp, sink);

@@ -34,8 +34,9 @@ class Inventory {
   // Optional, and changes nothing: these requests come next. In a large sale, announcing 16 to 64
   // at a time lets their cache misses overlap.
   void expect(std::span<const Request> requests);
-  // Appends an encoded api::Result to `result`. Archiving calls Store::drop_event.
-  void write(const Request& request, Stamp stamp, Bytes& result);
+  // Appends an encoded api::Result to `result`. Archiving calls Store::drop_event. Returns
+  // whether it made an order.
+  bool write(const Request& request, Stamp stamp, Bytes& result);
   // Changes nothing that another replica would have to know.
   void read(const Request& request, Stamp stamp, AnswerSink& sink);
 

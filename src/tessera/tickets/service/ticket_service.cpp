@@ -70,8 +70,8 @@ void TicketService::write(const Request& request, Stamp stamp, AnswerSink& sink)
   parts.written = request.scope;
   // The first three answers are not stored.
   if (!parts.custody.serves(request.scope, stamp) && request.format > 1) {
-    // This group will not hear if the payload is erased.
-    parts.erased |= request.kind == RequestKind::kKeptPayload;
+    // This group will not hear if the payload is erased, or its event archived.
+    parts.erased |= request.payload_size > 0;
     if (!TESSERA_PLANTED("elsewhere_stored")) {
       return sink.answer(stamp, encode(api::Result{parts.custody.whereabouts(request.scope)}));
     }
@@ -87,16 +87,17 @@ void TicketService::write(const Request& request, Stamp stamp, AnswerSink& sink)
   if (moves::Custody::is_step(request))
     return sink.answer(stamp, encode(parts.custody.write(request, stamp)));
 
+  bool sold = false;
   parts.results.apply(request, stamp, sink, [&] {
     if (moves::Custody::claims(request)) [[unlikely]] {
       parts.result = encode(parts.custody.write(request, stamp));
     } else {
-      parts.inventory.write(request, stamp, parts.result);
+      sold = parts.inventory.write(request, stamp, parts.result);
     }
     return ByteView(parts.result);
   });
-  // The retry of a purchase may have put an erased payload in the log again.
-  if (request.kind == RequestKind::kKeptPayload && parts.result.empty()) {
+  // A purchase that made no order, under whatever ID, may have logged an erased payload again.
+  if (!request.payload.empty() && !sold) {
     parts.erased |= parts.inventory.has_erased(request.scope);
   }
   // Only an operator can have archived it, which spares all other requests this look-up.
