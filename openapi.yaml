@@ -739,13 +739,17 @@ paths:
               type: object
               additionalProperties: false
               properties:
-                last_order:
-                  $ref: "#/components/schemas/OrderId"
-                  description: The last order in your export. Leave it out if there is none.
+                seen:
+                  $ref: "#/components/schemas/Seen"
+                  description: From the last page of your export. Leave it out if there are no orders.
+                discard_payloads:
+                  type: boolean
+                  default: false
+                  description: Even if that export left out payloads
                 force:
                   type: boolean
                   default: false
-                  description: Even while it sells, and without `last_order` even if it has orders
+                  description: Even while it sells, and without `seen` even if it has orders
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}
@@ -761,15 +765,17 @@ paths:
         - {name: after, in: query, schema: {$ref: "#/components/schemas/OrderId"}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 256}}
         - {name: payloads, in: query, schema: {type: boolean, default: false}}
+        - {name: seen, in: query, schema: {$ref: "#/components/schemas/Seen"}}
       responses:
         "200":
-          description: Pass `next` as `after` to go on. An empty page is the end.
+          description: Pass `next` as `after`, and `seen` as it is, to go on. An empty page is the end.
           content:
             application/json:
               schema:
                 allOf: [$ref: "#/components/schemas/Answer"]
-                required: [orders]
+                required: [orders, seen]
                 properties:
+                  seen: {$ref: "#/components/schemas/Seen"}
                   orders: {type: array, items: {$ref: "#/components/schemas/Order"}}
                   next: {$ref: "#/components/schemas/OrderId"}
         default: {$ref: "#/components/responses/Problem"}
@@ -990,6 +996,10 @@ components:
       type: string
       pattern: "^hold_[0-9a-f]{16}$"
       description: It can't be guessed. Whoever has it can buy or release the hold.
+    Seen:
+      type: string
+      pattern: "^[0-9]+$"
+      description: Stands for the orders as the pages of an export have shown them so far
     OrderId: {type: string, pattern: "^ord_[0-9]+$"}
     Time: {type: string, format: date-time}
     TimeOrNone:
@@ -1030,7 +1040,7 @@ components:
                  no_adjacent, over_limit, unknown_hold, expired, released, already_purchased,
                  not_in_hold, reference_taken, unknown_order, not_in_order, cursor_too_old,
                  no_seats, order_refunded, placed_otherwise, sale_open, holds_live, orders_unseen,
-                 unknown_channel, mismatch, too_many, name_reused, group_closed,
+                 unknown_channel, mismatch, too_many, name_reused, group_closed, payloads_unseen,
                  invalid_manifest, unauthorized, no_such_path, wrong_method, malformed_http,
                  head_too_large, body_too_large, too_slow, too_many_connections, overloaded,
                  timed_out, internal_error]

@@ -53,6 +53,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | What log time does when clocks that were ahead are set right | [log-time](log-time.md) |
 | What the CSV import refuses | [manifest-import](manifest-import.md) |
 | How to get payloads off the disk | [erasure](erasure.md) |
+| How archiving knows what the operator has seen | [archive-guard](archive-guard.md) |
 | How a backup knows that it is complete | [backup-transport](backup-transport.md) |
 | What identifiers mean after a restore | [restored-identifiers](restored-identifiers.md) |
 

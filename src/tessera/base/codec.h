@@ -266,7 +266,8 @@ class Reader {
       const size_t fields = T::kFirstFields + added;
       if (fields > boost::pfr::tuple_size_v<T>) fail();
       boost::pfr::for_each_field(value, [&](auto& field, auto place) {
-        if (place < T::kFirstFields || place < fields) this->get_one(field);
+        if (place < T::kFirstFields || place < fields) return this->get_one(field);
+        field = {};  // What the writer leaves out, whatever the field's default.
       });
     } else {
       extended ? fail() : get_one(value);

@@ -67,15 +67,31 @@ class Answers(ClusterTest):
         archive = f"{event}/archive"
         self.assertEqual(self.operator.post(archive).problem, (409, "sale_open", "not_done"))
         self.operator.post(f"{event}/pause")
-        seen = {"last_order": self.operator.get(f"{event}/orders")["next"]}
+        seen = {"seen": self.operator.get(f"{event}/orders")["seen"]}
         self.assertEqual(self.operator.post(archive, seen)["code"], "holds_live")
         self.sale.post(f"{event}/holds/{holds[1]}/purchase")
         self.assertEqual(self.operator.post(archive, seen)["code"], "orders_unseen")
         self.assertEqual(self.operator.post(archive)["code"], "orders_unseen")
-        last = self.operator.get(f"{event}/orders")["next"]
-        tessera("event", "archive", event.split("/")[-1], "--yes", "--last-order", last,
+        page = self.operator.get(f"{event}/orders?limit=1")
+        page = self.operator.get(f"{event}/orders?after={page['next']}&seen={page['seen']}")
+        tessera("event", "archive", event.split("/")[-1], "--yes", "--seen", page["seen"],
                 "-c", self.folder / "cluster.toml")
         self.assertEqual(self.operator.get(event)["code"], "event_archived")
+
+    def test_archiving_keeps_a_refund_and_a_payload_that_are_in_no_export(self) -> None:
+        event = self.create()
+        hold = self.sale.post(f"{event}/holds", {"buyer": "1", "seats": seats(1)})["hold"]
+        order = self.sale.post(f"{event}/holds/{hold}/purchase", {"payload": "Ada"})["order"]
+        self.operator.post(f"{event}/pause")
+        archive = f"{event}/archive"
+        seen = {"seen": self.operator.get(f"{event}/orders?payloads=true")["seen"]}
+        self.sale.post(f"{event}/orders/{order}/refund")
+        self.assertEqual(self.operator.post(archive, seen).problem,
+                         (409, "orders_unseen", "not_done"))
+        seen = {"seen": self.operator.get(f"{event}/orders")["seen"]}
+        self.assertEqual(self.operator.post(archive, seen).problem,
+                         (409, "payloads_unseen", "not_done"))
+        self.assertEqual(self.operator.post(archive, seen | {"discard_payloads": True}).status, 200)
 
 
 if __name__ == "__main__":

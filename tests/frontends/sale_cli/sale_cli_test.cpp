@@ -184,6 +184,22 @@ TEST_F(OnSale, AnOperatorManagesTheEvent) {
   EXPECT_EQ(field("outcome", "hold gala --buyer 1 --best 1 --key k", 3), "unknown");
 }
 
+TEST_F(OnSale, AnExportPrintsWhatArchivingAsksFor) {
+  const auto archive_after = [&](const std::string& flags) {
+    const std::string printed = run("event export gala" + flags).err;
+    EXPECT_TRUE(printed.starts_with("seen: ")) << printed;
+    return "event archive gala --yes --seen " + printed.substr(6, printed.size() - 7);
+  };
+  ask("buy gala " + field("hold", "hold gala --buyer 1 --best 1") + " --payload Ada");
+  ask("event pause gala");
+  const std::string before_refund = archive_after(" --json");
+  ask("refund gala ord_1");
+  EXPECT_EQ(refusal(before_refund), "orders_unseen");
+  EXPECT_EQ(refusal(archive_after("")), "payloads_unseen");
+  ask(archive_after(" --json"));
+  EXPECT_EQ(refusal("availability gala"), "event_archived");
+}
+
 TEST_F(OnSale, ASpreadsheetFromExcelComesBackInAFormThatExcelReads) {
   write("west.csv",
         "Block;Row;Seat;Price\r\nS\xFC"

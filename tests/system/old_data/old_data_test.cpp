@@ -19,6 +19,7 @@ json::Array lines_of(const std::string& output) {
   json::Array lines;
   std::istringstream in(output);
   for (std::string line; std::getline(in, line);) {
+    if (line.starts_with("seen: ")) continue;  // An export's standard error.
     json::Object object = json::parse(line).as_object();
     if (object.erase("position") > 0) object.erase("time");
     lines.push_back(object);

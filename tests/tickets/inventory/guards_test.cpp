@@ -13,21 +13,73 @@ using namespace api;
 
 constexpr uint64_t kDayMs = 86'400'000;
 
-struct Guards : testing::Test, Rig {};
+struct Guards : testing::Test, Rig {
+  // One order a page.
+  uint64_t exported(ExportOrders next = {.limit = 1, .with_payloads = true}) {
+    while (true) {
+      const auto page = get<OrderPage>(next);
+      if (page.orders.empty()) return page.seen;
+      next.after = page.orders[0].id;
+      next.seen = page.seen;
+    }
+  }
+};
 
-TEST_F(Guards, ArchivingTakesAClosedSaleAndTheLastOrder) {
+TEST_F(Guards, ArchivingTakesAClosedSaleAndAnExportOfEveryOrder) {
   create(one_row(10));
-  const OrderId exported = buy(hold(1, {0, 1})).order;
+  buy(hold(1, {0, 1}));
+  const uint64_t early = exported();
   const Held late = hold(2, {1, 1});
-  EXPECT_EQ(status(Archive{exported}), Status::kSaleOpen);
+  EXPECT_EQ(status(Archive{.seen = early}), Status::kSaleOpen);
   status(Pause{});
-  EXPECT_EQ(status(Archive{exported}), Status::kHoldsLive);
-  const OrderId unseen = buy(late).order;
+  EXPECT_EQ(status(Archive{.seen = early}), Status::kHoldsLive);
+  const OrderId last = buy(late).order;
+  const uint64_t without_first = exported({.after = 1, .limit = 1});
   for (const Archive archive :
-       {Archive{}, Archive{exported}, Archive{exported, true}, Archive{9}}) {
+       {Archive{}, Archive{.seen = early}, Archive{.force = true, .seen = early},
+        Archive{.seen = 9}, Archive{.seen = without_first}, Archive{.last_order = last}}) {
     EXPECT_EQ(status(archive), Status::kOrdersUnseen);
   }
-  EXPECT_EQ(status(Archive{unseen}), Status::kOk);
+  EXPECT_EQ(status(Archive{.seen = exported()}), Status::kOk);
+}
+
+TEST_F(Guards, ArchivingNoticesEveryChangeThatAnExportWouldShow) {
+  create(one_row(10, 0, 1000));
+  const OrderId order = buy(get<Held>(HoldSeats{1, {{0, 2}}, {0, 2}})).order;
+  status(Pause{});
+  for (const Command& change :
+       std::vector<Command>{Refund{order, Places{{{0, 1}}}}, Refund{order, Places{{}, {0, 1}}},
+                            ErasePayload{order}, Refund{order}}) {
+    const uint64_t before = exported();
+    ASSERT_EQ(status(change), Status::kOk);
+    EXPECT_EQ(status(Archive{.seen = before, .discard_payloads = true}), Status::kOrdersUnseen);
+  }
+  const uint64_t seen = exported();
+  status(Refund{order});  // It frees nothing, and the rest touches no order.
+  status(Amend{.prices = {{0, 7}}});
+  EXPECT_EQ(status(Archive{.seen = seen}), Status::kOk);
+}
+
+TEST_F(Guards, ArchivingNoticesARefundBehindAnExportUnderWay) {
+  create(one_row(10));
+  const OrderId first = buy(hold(1, {0, 1})).order;
+  buy(hold(2, {1, 1}));
+  status(Pause{});
+  const auto page = get<OrderPage>(ExportOrders{.limit = 1});
+  status(Refund{first});
+  EXPECT_EQ(status(Archive{.seen = exported({first, 1, false, page.seen})}), Status::kOrdersUnseen);
+}
+
+TEST_F(Guards, AnArchiveThatWasLoggedWithoutSeenKeepsItsRule) {
+  create(one_row(10));
+  const OrderId first = buy(hold(1, {0, 1})).order;
+  const OrderId last = buy(hold(2, {1, 1})).order;
+  status(Pause{});
+  status(Refund{first});
+  const Archive logged{last, false, std::nullopt};
+  EXPECT_EQ(encode(Command{logged}), (Bytes{128 + 20, 1, 2}));
+  EXPECT_EQ(status(Archive{first, false, std::nullopt}), Status::kOrdersUnseen);
+  EXPECT_EQ(status(logged), Status::kOk);
 }
 
 TEST_F(Guards, RefusalsNameTheirTrueCause) {

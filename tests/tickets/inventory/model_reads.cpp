@@ -1,3 +1,4 @@
+#include "tessera/tickets/api/seen.h"
 #include "tickets/inventory/model.h"
 
 namespace tessera::inventory {
@@ -116,12 +117,15 @@ Result Model::run(const ReadChanges& command) {
 
 Result Model::run(const ExportOrders& command) {
   if (command.limit == 0) return Status::kInvalid;
-  OrderPage page;
+  OrderPage page{.seen = command.seen};
   for (const Order& order : orders_) {
     if (order.shown.id <= command.after) continue;
     if (page.orders.size() == std::min(command.limit, kMaxOrdersPerPage)) break;
     page.orders.push_back(order.shown);
     if (!command.with_payloads) page.orders.back().payload.clear();
+    Seen seen(page.seen);
+    seen.add(order.shown.id, order.shown, false, !page.orders.back().payload.empty());
+    page.seen = seen.value();
   }
   return page;
 }

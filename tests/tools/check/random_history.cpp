@@ -30,10 +30,25 @@ class RandomSale : AnswerSink {
       const uint16_t requests = below(6);
       for (uint16_t ordinal = 0; ordinal < requests; ++ordinal) submit(draw_call(), ordinal);
     }
+    for (const auto& [event, orders] : orders_) export_and_archive(event);
     return std::move(history_);
   }
 
  private:
+  void export_and_archive(api::EventId event) {
+    const auto send = [&](const api::Command& command) {
+      service_->begin_entry(++history_.index, history_.time);
+      submit(
+          {.event = event, .id = {{0, 1}, ++counter_}, .command = command, .from_operator = true},
+          0);
+      const auto* page = std::get_if<api::OrderPage>(&history_.calls.back().result);
+      return page == nullptr ? 0 : page->seen;
+    };
+    const uint64_t seen = send(api::ExportOrders{.with_payloads = one_in(2)});
+    if (one_in(2)) send(draw_write(event));
+    send(api::Archive{.force = true, .seen = seen, .discard_payloads = one_in(2)});
+  }
+
   void restart() {
     const Checksum before = service_ ? service_->state_digest() : Checksum{};
     if (service_) service_->freeze({})();
@@ -178,7 +193,7 @@ class RandomSale : AnswerSink {
     if (kind < 94) return api::Unblock{one_in(2) ? draw_seats() : api::SeatRuns{{below(70), 1}}};
     if (kind < 95) return api::Pause{};
     if (kind < 98) return api::Resume{};
-    if (one_in(5)) return api::Archive{below(4), one_in(10)};
+    if (one_in(5)) return api::Archive{below(4), one_in(10), std::nullopt};
     return api::CreateEvent{one_in(9) ? Bytes{1, 2} : pack(draw_manifest())};
   }
 

@@ -1,6 +1,7 @@
 // Each test starts from a right history, then spoils it in one way.
 #include <gtest/gtest.h>
 
+#include "tessera/tickets/api/seen.h"
 #include "tools/check/history.h"
 
 namespace tessera::check {
@@ -106,10 +107,12 @@ TEST_F(WrongHistory, OrderReadBackWithAnotherPayload) {
   api::Order order{1, 1, std::string(100, 'r'), purchase.stamp.time, seats(0, 2), 200};
   order.payload = copy_of(bytes_of(purchase.payload));
   EXPECT_EQ(check().orders_read_back, 0U);
-  Try& page = add(api::ExportOrders{.with_payloads = true}, api::OrderPage{{order}});
+  api::Seen seen;
+  seen.add(1, order, false, true);
+  Try& page = add(api::ExportOrders{.with_payloads = true}, api::OrderPage{{order}, seen.value()});
   EXPECT_EQ(check().orders_read_back, 1U);
   order.payload[500] ^= 1;
-  expect_wrong(page, api::OrderPage{{order}});
+  expect_wrong(page, api::OrderPage{{order}, seen.value()});
 }
 
 TEST_F(WrongHistory, ReadShowsOldStateUnderANewStamp) {

@@ -1,4 +1,6 @@
 // `tessera event`: what an operator does with an event.
+#include <fmt/core.h>
+
 #include "tessera/frontends/cli/commands.h"
 #include "tessera/frontends/cli/event_corrections.h"
 #include "tessera/frontends/cli/event_create.h"
@@ -68,12 +70,13 @@ void export_orders(SaleSession& session, bool byte_order_mark) {
   session.index();  // So that a refusal comes before any output.
   if (byte_order_mark) write_output("\xEF\xBB\xBF");
   if (!session.wants_json()) write_output(order_csv_header());
-  for (api::OrderId after = 0;;) {
-    const client::Reply reply =
-        session.call(api::ExportOrders{.after = after, .with_payloads = session.wants_json()});
+  for (api::ExportOrders next{.with_payloads = session.wants_json()};;) {
+    const client::Reply reply = session.call(next);
     const std::vector<api::Order>& orders = reply.get<api::OrderPage>()->orders;
-    if (orders.empty()) return;
-    after = orders.back().id;
+    // Last, so that an export which fails gives nothing to archive with.
+    if (orders.empty()) return fmt::print(stderr, "seen: {}\n", next.seen);
+    next.after = orders.back().id;
+    next.seen = reply.get<api::OrderPage>()->seen;
     if (session.wants_json()) {
       const json::Object page = session.to_json(reply);
       for (const json::Value& order : page.at("orders").as_array())
@@ -86,19 +89,21 @@ void export_orders(SaleSession& session, bool byte_order_mark) {
 }
 
 void add_archive(CLI::App& event) {
-  const auto last_order = std::make_shared<std::string>("ord_0");
-  const auto force = std::make_shared<bool>(false);
+  const auto seen = std::make_shared<std::string>("0");
+  const auto archive = std::make_shared<api::Archive>();
   CLI::App& command = SaleSession::add(
       event, "archive", "Delete the event's holds and orders for good; pause and export first",
       Kind::kPlain, KeyKind::kOperator, [=](SaleSession& session) {
-        const api::Archive archive{json::parse_order(*last_order), *force};
+        archive->seen = json::parse_decimal(*seen, "--seen");
         session.print(session.require_done(session.client().archive_event(
-            session.event(/*may_be_retry=*/true), archive, session.timeout())));
+            session.event(/*may_be_retry=*/true), *archive, session.timeout())));
       });
   command.add_flag("--yes")->description("Confirms the deletion")->required();
-  command.add_option("--last-order", *last_order, "The last order in your export");
-  command.add_flag("--force", *force,
-                   "Even while it sells, and without --last-order even if it has orders");
+  command.add_option("--seen", *seen, "The number that `event export` printed at its end");
+  command.add_flag("--discard-payloads", archive->discard_payloads,
+                   "Even if that export was CSV, which has no payloads");
+  command.add_flag("--force", archive->force,
+                   "Even while it sells, and without --seen even if it has orders");
 }
 
 }  // namespace

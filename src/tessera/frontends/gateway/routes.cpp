@@ -58,7 +58,7 @@ Command read_changes(Input in) {
 Command export_orders(Input in) {
   return api::ExportOrders{json::parse_order(in.fields.text_or("after", "ord_0")),
                            in.fields.number_or("limit", api::kMaxOrdersPerPage),
-                           in.fields.flag("payloads")};
+                           in.fields.flag("payloads"), in.fields.number_or<uint64_t>("seen", 0)};
 }
 
 constexpr Role kSale = Role::kSale;

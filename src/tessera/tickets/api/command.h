@@ -136,19 +136,23 @@ struct Unblock {
 };
 struct Pause {};
 struct Resume {};
-// Deletes the event, once nothing more can be sold and the operator has seen every order. Gives
-// Status::kOk.
+// Deletes the event, once nothing more can be sold and the operator has seen every order as it is
+// now. Gives Status::kOk.
 struct Archive {
   static constexpr size_t kFirstFields = 0;
-  OrderId last_order = 0;  // The last that the operator's export has. 0: none.
-  bool force = false;      // Even while it sells, and without a last_order even if it has orders.
+  OrderId last_order = 0;  // Stands in for `seen` in commands that were logged without one.
+  bool force = false;      // Even while it sells, and with a `seen` of 0 even if it has orders.
+  std::optional<uint64_t> seen = 0;  // From the export's last page. 0: there are no orders.
+  bool discard_payloads = false;     // The export need not have had them.
 };
 
 // Gives OrderPage.
 struct ExportOrders {
+  static constexpr size_t kFirstFields = 3;
   OrderId after = 0;
   uint32_t limit = kMaxOrdersPerPage;
   bool with_payloads = false;
+  uint64_t seen = 0;  // The previous page's.
 };
 
 // Gives BlockPage.

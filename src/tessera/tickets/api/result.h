@@ -148,7 +148,9 @@ struct BuyerInfo {
 
 // Ascending. An empty page is the end.
 struct OrderPage {
+  static constexpr size_t kFirstFields = 1;
   std::vector<Order> orders;
+  uint64_t seen = 0;  // Covers these and the earlier pages. For the next page, and then Archive.
   bool operator==(const OrderPage&) const = default;
 };
 

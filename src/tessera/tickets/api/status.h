@@ -37,13 +37,16 @@
     "This event exists, in another group or with another expected demand")                        \
   X(kSaleOpen, sale_open, "The sale is open; pause it first")                                     \
   X(kHoldsLive, holds_live, "Some holds are live and can still be bought; let them end first")    \
-  X(kOrdersUnseen, orders_unseen, "Export the orders, and name the last one that the export has") \
+  X(kOrdersUnseen, orders_unseen,                                                                 \
+    "Export the orders as they are now, and give that export's seen")                             \
   X(kUnknownChannel, unknown_channel, "The event has no such channel")                            \
   X(kMismatch, mismatch, "These places cannot be added to the event; a dry run says why")         \
   X(kTooMany, too_many, "The event has as many channels, amendments or names as it may")          \
   X(kNameReused, name_reused,                                                                     \
     "An archived event had this name, and a retry could be meant for it; new work needs the ID")  \
-  X(kGroupClosed, group_closed, "That group is down, draining or retired")
+  X(kGroupClosed, group_closed, "That group is down, draining or retired")                        \
+  X(kPayloadsUnseen, payloads_unseen,                                                             \
+    "That export left out the payloads; export them too, or ask to discard them")
 
 namespace tessera::api {
 
@@ -53,7 +56,7 @@ enum class Status : uint8_t {
   TESSERA_STATUSES(TESSERA_ENUMERATOR)
 #undef TESSERA_ENUMERATOR
 };
-constexpr size_t kStatusCount = static_cast<size_t>(Status::kGroupClosed) + 1;
+constexpr size_t kStatusCount = static_cast<size_t>(Status::kPayloadsUnseen) + 1;
 
 // Such as "sold_out". A number outside the enum gives "unrecognised".
 std::string_view name_of(Status status);

@@ -1,5 +1,6 @@
 #include "tessera/tickets/inventory/corrections.h"
 
+#include "tessera/tickets/api/seen.h"
 #include "tessera/tickets/inventory/runs.h"
 #include "tessera/tickets/inventory/tables.h"
 
@@ -10,17 +11,42 @@ using api::SeatNumber;
 using api::SeatRuns;
 using api::Status;
 
+namespace {
+
+// What a whole export would give now.
+uint64_t seen_of(const Event& event, bool with_payloads) {
+  const EventState& state = event.state();
+  api::Seen seen;
+  for (OrderNumber number = 1; number <= state.orders().count(); ++number) {
+    const Order& order = state.orders()[number];
+    seen.add(event.id_of(number), order, state.erased().contains(number),
+             with_payloads && order.payload_size > 0);
+  }
+  return seen.value();
+}
+
+Status check_seen(const Event& event, const api::Archive& command) {
+  if (!command.seen) {
+    const bool is_last = command.last_order == event.id_of(event.state().orders().count());
+    return is_last ? Status::kOk : Status::kOrdersUnseen;
+  }
+  if (command.seen == seen_of(event, true)) return Status::kOk;
+  if (command.seen != seen_of(event, false)) return Status::kOrdersUnseen;
+  return command.discard_payloads ? Status::kOk : Status::kPayloadsUnseen;
+}
+
+}  // namespace
+
 Status check_archive(const Event& event, const api::Archive& command, UnixMs now) {
   const EventState& state = event.state();
-  if (command.force && command.last_order == 0) return Status::kOk;
+  if (command.force && command.last_order == 0 && command.seen.value_or(0) == 0) return Status::kOk;
   bool open = state.sale_at(now) == api::SaleState::kOpen;
   for (const auto& [name, channel] : state.channels().by_name()) {
     open |= state.sale_at(now, channel.opens_at, channel.closes_at) == api::SaleState::kOpen;
   }
   if (!command.force && open) return Status::kSaleOpen;
   if (!command.force && state.holds().live() > 0) return Status::kHoldsLive;
-  return command.last_order == event.id_of(state.orders().count()) ? Status::kOk
-                                                                   : Status::kOrdersUnseen;
+  return check_seen(event, command);
 }
 
 Status Correction::select(SeatRuns& seats, const std::vector<api::Area>& areas,

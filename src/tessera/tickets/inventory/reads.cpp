@@ -1,5 +1,6 @@
 #include "tessera/tickets/inventory/reads.h"
 
+#include "tessera/tickets/api/seen.h"
 #include "tessera/tickets/inventory/writes.h"
 
 namespace tessera::inventory {
@@ -227,12 +228,14 @@ void Read::run(const api::ExportOrders& command) const {
   const uint64_t last = std::min(count, after + std::min(command.limit, api::kMaxOrdersPerPage));
   api::OrderPage bare;
   std::vector<size_t> to_fetch;
+  api::Seen seen(command.seen);
   for (uint64_t id = after + 1; id <= last; ++id) {
-    if (command.with_payloads && state_.orders()[id].payload_size > 0) {
-      to_fetch.push_back(bare.orders.size());
-    }
-    bare.orders.push_back(describe_order(id));
+    const bool shows_payload = command.with_payloads && state_.orders()[id].payload_size > 0;
+    if (shows_payload) to_fetch.push_back(bare.orders.size());
+    const api::Order& order = bare.orders.emplace_back(describe_order(id));
+    seen.add(order.id, order, order.payload_erased, shows_payload);
   }
+  bare.seen = seen.value();
   if (to_fetch.empty()) return reply_.now(bare);
   reply_.later([bare = std::move(bare), to_fetch = std::move(to_fetch), after, event = event_.id(),
                 view = event_.store().view()] {

@@ -200,7 +200,9 @@ std::string read_channel(Fields& fields) {
 }
 
 api::Archive read_archive(Fields& fields) {
-  return {parse_order(fields.text_or("last_order", "ord_0")), fields.flag("force")};
+  return {.force = fields.flag("force"),
+          .seen = parse_decimal(fields.text_or("seen", "0"), "seen"),
+          .discard_payloads = fields.flag("discard_payloads")};
 }
 
 Bytes read_payload(Fields& fields) {

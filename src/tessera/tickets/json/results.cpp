@@ -213,6 +213,7 @@ class ResultWriter {
   void operator()(Object& out, const api::OrderPage& page) const {
     put_objects(out, "orders", page.orders, *this);
     if (!page.orders.empty()) out["next"] = order_text(page.orders.back().id);
+    out["seen"] = std::to_string(page.seen);
   }
 
   void operator()(Object& out, const api::ChangePage& page) const {

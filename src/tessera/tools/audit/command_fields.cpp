@@ -155,6 +155,8 @@ void put(Object& out, const api::AmendEntry& command) {
 void put(Object& out, const api::Archive& command) {
   if (command.last_order != 0) out["last_order"] = json::order_text(command.last_order);
   out["force"] = command.force;
+  if (command.seen) out["seen"] = std::to_string(*command.seen);
+  if (command.discard_payloads) out["discard_payloads"] = true;
 }
 
 void put(Object& out, const api::ReserveEvent& command) {

@@ -7,6 +7,7 @@
 #include <deque>
 #include <queue>
 
+#include "tessera/tickets/api/seen.h"
 #include "tessera/tools/check/venue.h"
 
 namespace tessera::check {

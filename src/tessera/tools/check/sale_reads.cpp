@@ -99,11 +99,15 @@ Result Sale::run(const api::ExportOrders& command) {
   if (command.limit == 0) return Status::kInvalid;
   api::OrderPage page;
   const size_t limit = std::min(command.limit, api::kMaxOrdersPerPage);
+  api::Seen seen(command.seen);
   for (size_t i = command.after; i < orders_.size() && page.orders.size() < limit; ++i) {
     page.orders.push_back(orders_[i].info);
     if (!command.with_payloads) page.orders.back().payload.clear();
     orders_[i].read_back |= command.with_payloads;
+    const api::Order& shown = page.orders.back();
+    seen.add(shown.id, shown, shown.payload_erased, !shown.payload.empty());
   }
+  page.seen = seen.value();
   return page;
 }
 

@@ -1,0 +1,30 @@
+// Proof of what an export has shown. Archiving asks for it.
+#pragma once
+
+#include "tessera/base/checksum.h"
+#include "tessera/base/codec.h"
+
+namespace tessera::api {
+
+// A running checksum of an event's orders, from the first, as the export showed them. It guards
+// against accidents only: whoever can archive can also force it. Logged commands depend on its
+// every bit, so what it covers must never change.
+class Seen {
+ public:
+  explicit Seen(uint64_t so_far = 0) : value_(so_far) {}
+
+  // `order` is an api::Order, or the inventory's own. Its prices follow from the rest.
+  void add(uint64_t id, const auto& order, bool erased, bool payload_shown) {
+    buffer_.clear();
+    Writer(buffer_).put(id, order.buyer, order.reference, order.time, order.places, order.refunded,
+                        erased, payload_shown);
+    value_ = checksum_of(buffer_, value_).value;
+  }
+  [[nodiscard]] uint64_t value() const { return value_; }
+
+ private:
+  uint64_t value_;
+  Bytes buffer_;
+};
+
+}  // namespace tessera::api
