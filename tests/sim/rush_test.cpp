@@ -75,6 +75,10 @@ TEST_P(Rush, FromThousandsOfClientsCostsOnlyTheExcess) {
   EXPECT_TRUE(reached("request relayed"));
   EXPECT_EQ(total(&Counters::elections), 1);
   expect_calm_within_a_second();
+  // Clients tell what they shed with their next body, which a relay may pack twice.
+  const auto shed =
+      std::ranges::count(world->clients().history(), channel::Ending::kShed, &Attempt::ending);
+  EXPECT_NEAR(node(a).report().counters.requests_shed, shed, shed / 10);
 }
 
 TEST_P(Rush, WithImpatientRetriesCostsOnlyTheExcess) {

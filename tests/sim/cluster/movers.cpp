@@ -103,10 +103,11 @@ void Movers::balance() {
   const Node* host = cluster_.group(api::kHeir).leader();
   if (std::exchange(balancing_, host) != host) balancer_.emplace(policy_);
   if (host == nullptr) return;
-  std::vector<std::optional<balance::Report>> reports(cluster_.size());
+  balance::Loads reports(cluster_.size());
   for (const GroupId id : cluster_.running()) {
     if (Node* leader = cluster_.group(id).leader()) {
-      reports[id] = {leader->machine().state().custody()->load(cluster_.now())};
+      reports[id] = leader->machine().state().custody()->load(
+          cluster_.now(), leader->report().counters.requests_shed);
     }
   }
   for (const balance::Order& order : balancer_->review(cluster_.now(), reports)) {

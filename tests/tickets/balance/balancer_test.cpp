@@ -28,20 +28,21 @@ class Balancing : public testing::Test {
     }
   }
 
-  std::vector<std::optional<Report>> reports() {
-    std::vector<std::optional<Report>> all(states_.size(), Report{});
+  Loads reports() {
+    Loads all(states_.size(), api::GroupLoad{});
     std::uniform_real_distribution noise(1 - noise_, 1 + noise_);
     for (size_t event = 0; event < shows_.size(); ++event) {
       const Show& show = shows_[event];
-      api::GroupLoad& load = all[show.group].value().load;
+      api::GroupLoad& load = all[show.group].value();
       const api::Rate rate{static_cast<uint64_t>(show.per_s * noise(random_))};
       load.hottest.push_back({event, rate, show.size_bytes, show.pinned});
       load.rate.requests_per_s += rate.requests_per_s;
       ++load.events;
     }
     for (size_t group = 0; group < all.size(); ++group) {
-      all[group].value().load.state = states_[group];
-      all[group].value().saturated = load_of(group) > room_[group];
+      all[group].value().state = states_[group];
+      all[group].value().shed_per_s =
+          static_cast<uint64_t>(std::max(load_of(group) - room_[group], 0.0));
     }
     if (down_) all[*down_].reset();
     return all;
@@ -120,6 +121,14 @@ TEST_F(Balancing, OfTwoEqualShowsTheSmallerMovesUnlessItIsPinned) {
   shows_ = {{0, 10'000, 900 * kMiB}, {0, 10'000, kMiB, /*pinned=*/true}};
   EXPECT_EQ(run_for(60s), 1);
   EXPECT_EQ(shows_[0].group, 1);
+}
+
+TEST_F(Balancing, TwoLargeShowsArePartedThoughNoGroupHasRoomForEither) {
+  shows_ = {{0, 83'000}, {0, 45'000}};
+  for (size_t small = 0; small < 4 * 31; ++small) shows_.push_back({GroupId(1 + small % 4), 3000});
+  run_for(5s);
+  EXPECT_LE(busiest_over_mean(), 1.10);
+  EXPECT_EQ(run_for(60s), 0);
 }
 
 TEST_F(Balancing, ANewGroupGetsItsShare) {

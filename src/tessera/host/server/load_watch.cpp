@@ -21,7 +21,7 @@ void LoadWatch::follow_file() {
   admin_ = std::make_unique<admin::Client>(std::move(cluster), options_.keys);
 }
 
-std::vector<std::optional<balance::Report>> LoadWatch::look() {
+balance::Loads LoadWatch::look() {
   follow_file();
   std::vector<admin::Target> asked = admin_->all_targets();
   const auto has_leader = [&](admin::Target target) {
@@ -37,14 +37,14 @@ std::vector<std::optional<balance::Report>> LoadWatch::look() {
                        patient ? admin::Client::kDefaultTimeout : balance::Balancer::kPeriod);
 
   const std::vector<Leader> before = std::exchange(leaders_, std::vector<Leader>(leaders_.size()));
-  std::vector<std::optional<balance::Report>> reports(leaders_.size());
+  balance::Loads reports(leaders_.size());
   for (size_t at = 0; at < asked.size(); ++at) {
     const std::optional<admin::Status>& status = answers[at].value;
     if (!status || status->report.role != Role::kLeader || !status->report.ready) continue;
     const GroupId group = asked[at].group;
     leaders_[group] = {asked[at].replica, status->report.term};
     if (before[group].term != status->report.term) continue;
-    reports[group] = {status->load, status->report.grant.shed_after_ms != wire::Grant::kNoShedding};
+    reports[group] = status->load;
   }
   return reports;
 }

@@ -13,7 +13,7 @@ class LoadWatch {
       : options_(options), whereabouts_(whereabouts) {}
 
   // By group. One that has no leader, or a new one, gives none. It blocks for up to a second.
-  std::vector<std::optional<balance::Report>> look();
+  balance::Loads look();
 
  private:
   struct Leader {

@@ -55,12 +55,13 @@ OperatorHandler::OperatorHandler(const Host& host, Link& link, ThreadedMachine& 
 void OperatorHandler::tidy(Instant now) {
   backups_.close_idle(now);
   if (gauge_->asked.exchange(true)) return;
-  machine_.visit([gauge = gauge_](moves::Custody& custody) {
-    api::GroupLoad load = custody.load(net::now());
-    const std::lock_guard lock(gauge->mutex);
-    gauge->load = std::move(load);
-    gauge->asked = false;
-  });
+  machine_.visit(
+      [gauge = gauge_, shed = replica_.report().counters.requests_shed](moves::Custody& custody) {
+        api::GroupLoad load = custody.load(net::now(), shed);
+        const std::lock_guard lock(gauge->mutex);
+        gauge->load = std::move(load);
+        gauge->asked = false;
+      });
 }
 
 admin::Status OperatorHandler::status() const {

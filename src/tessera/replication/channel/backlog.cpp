@@ -55,6 +55,7 @@ void Backlog::shed(std::optional<Duration> limit, Instant now) {
     bytes_ -= ordinary_.front().bytes();
     shed_.push_back(std::move(ordinary_.front()));
     last_shed_ = now;
+    ++shed_count_;
   }
   for (OpenCall& call : std::exchange(shed_, {})) call.end(Ending::kShed);
 }

@@ -42,6 +42,8 @@ class Backlog {
   // Sheds the calls that have waited longer than `limit`, but no urgent one, and those for which
   // there was no memory.
   void shed(std::optional<Duration> limit, Instant now);
+  // How many have waited too long since the last call.
+  uint64_t take_shed_count() { return std::exchange(shed_count_, 0); }
   [[nodiscard]] Instant next_shed(std::optional<Duration> limit, Instant now) const;
   template <class Visit>
   void for_each(Visit visit) {
@@ -58,6 +60,7 @@ class Backlog {
   std::deque<OpenCall> ordinary_;
   std::vector<OpenCall> shed_;
   size_t bytes_ = 0;
+  uint64_t shed_count_ = 0;
   Instant timed_out_ = Instant::min();
   Instant last_shed_ = Instant::min();
 };

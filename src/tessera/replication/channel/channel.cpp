@@ -94,7 +94,8 @@ void Channel::Parts::send_body(size_t most_bytes, ReplicaId relay, Instant now) 
   credit.on_sent(flight.charge, now);
   const uint64_t sequence = flights.next_sequence(relay != kNoReplica);
   const wire::Demand demand{.used_bytes = credit.used_bytes(),
-                            .awaited_ms = wire::Demand::ms_until(flight.awaited_until, now)};
+                            .awaited_ms = wire::Demand::ms_until(flight.awaited_until, now),
+                            .shed = backlog.take_shed_count()};
   relay != kNoReplica ? submit_to_relay(flight, sequence, demand)
                       : multicast(flight, sequence, demand);
   flights.add(sequence, std::move(flight), now);

@@ -31,7 +31,8 @@
   X(slots_fenced, "Receive slots freed by a new term or a restarted sender")                   \
   X(slots_timed_out, "Receive slots freed for lack of progress")                               \
   X(snapshots_installed, "Snapshots received and installed")                                   \
-  X(longest_transfer_stall_us, "The longest that the receive slots got nothing of use")
+  X(longest_transfer_stall_us, "The longest that the receive slots got nothing of use")        \
+  X(requests_shed, "About how many requests clients have shed unsent, by their word")
 
 namespace tessera {
 

@@ -135,6 +135,8 @@ void Applier::on_applied(std::vector<replies::AppliedEntry> entries) {
     for (const wire::BodyRef& body : applied.entry->bodies) {
       if (body.shape.extra_size > 0) ++context_.counters.payloads_ordered;
     }
+    for (const bodies::BodyPtr& body : applied.entry->held)
+      context_.counters.requests_shed += body->demand.shed;
     duty_.on_applied(std::move(applied));
   }
 }

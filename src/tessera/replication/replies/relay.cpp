@@ -47,6 +47,7 @@ bool Relay::on_submit(Run client, const wire::Origin& origin, const wire::Submit
                     packed.count});
   builder_.add(packed);
   used_bytes_ = std::max(used_bytes_, submit.demand.used_bytes);
+  shed_ += submit.demand.shed;
   awaited_until_ = std::max(awaited_until_, context_.now + submit.demand.awaited_ms * 1ms);
   return true;
 }
@@ -68,7 +69,8 @@ void Relay::cut() {
       .extra_size = static_cast<uint32_t>(built.bytes.size() - built.core_size),
       .keepers = keepers,
       .demand = {std::exchange(used_bytes_, 0), static_cast<uint16_t>(parts_.size()),
-                 wire::Demand::ms_until(std::exchange(awaited_until_, {}), context_.now)}};
+                 wire::Demand::ms_until(std::exchange(awaited_until_, {}), context_.now),
+                 std::exchange(shed_, 0)}};
   wire::for_each_piece_of(piece, built.bytes, grant.open & context_.others(),
                           post_.peer_room() - sizeof piece - 1,
                           [this](ReplicaSet to, const wire::BodyPiece& head, ByteView bytes) {

@@ -59,6 +59,7 @@ class Relay {
   wire::BodyBuilder builder_{{}};
   std::vector<Part> parts_;
   uint32_t used_bytes_ = 0;
+  uint64_t shed_ = 0;
   Instant awaited_until_;
   Instant next_cut_;
   uint64_t sequence_ = 0;

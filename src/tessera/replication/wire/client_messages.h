@@ -10,13 +10,14 @@
 
 namespace tessera::wire {
 
-// What admission learns from a body.
+// What a body tells of the load behind it.
 struct Demand {
   using RawEncoding = void;
   uint32_t used_bytes = 0;  // How much of its window the sender was using.
   uint16_t senders = 1;     // For a relay's body: how many clients' sends it holds.
   // When its last caller gives up. After that it is not ordered.
   uint16_t awaited_ms = UINT16_MAX;
+  uint64_t shed = 0;  // Calls that the sender has shed since its last body. No replica saw them.
 
   static uint16_t ms_until(Instant deadline, Instant now) {
     return std::clamp<int64_t>((std::min(deadline, now + 1h) - now) / 1ms + 1, 0, UINT16_MAX);
@@ -63,7 +64,7 @@ void for_each_piece_of(BodyPiece piece, ByteView body, ReplicaSet to, size_t roo
 // it again is to ask what became of it.
 struct Submit {
   using Growable = void;
-  static constexpr size_t kMaxHeadBytes = 32;
+  static constexpr size_t kMaxHeadBytes = 40;
   uint64_t sequence = 0;
   Demand demand;
   uint16_t count = 0;

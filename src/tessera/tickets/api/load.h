@@ -1,4 +1,5 @@
-// What a group has lately been asked, as one replica saw it. It is no part of the replicated state.
+// What a group has lately been offered, as one replica saw it. It is no part of the replicated
+// state.
 #pragma once
 
 #include "tessera/tickets/api/placement.h"
@@ -29,6 +30,7 @@ struct GroupLoad {
   // Busiest first. Those that are leaving are all there, and so are some idle ones of a group that
   // is being drained.
   std::vector<EventLoad> hottest;
+  uint64_t shed_per_s = 0;  // The part of its requests that clients shed, and never sent.
 };
 
 }  // namespace tessera::api

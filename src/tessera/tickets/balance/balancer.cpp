@@ -27,12 +27,17 @@ constexpr Duration kRestWhenDraining = 1s;
 constexpr int kMaxRepeats = 5;
 constexpr Duration kRemembered = 10min;
 constexpr size_t kMaxLeaving = 48;  // Of one group.
+// Moves share their source's pace, so past this the next is ordered later. The best then end first,
+// and the others are chosen from fresher figures.
+constexpr uint64_t kMaxLeavingBytes = 64 * kMiB;
 // What any move costs beside its copy, as bytes: its callers' pause, and their first reads.
-constexpr double kMoveBytes = 16 * kMiB;
+constexpr double kMoveBytes = 4 * kMiB;
 // The same for each unit of its work: it grows while it is copied, and more callers pause.
-constexpr double kMoveBytesPerWork = 300;
+constexpr double kMoveBytesPerWork = 50;
 
-// A group that stays saturated with no more than its share has less room than the others.
+// A group that goes on shedding while it serves a step less than the mean has less room than the
+// others. One that sheds nearer the mean only shows that the cluster is full.
+constexpr double kLeastShed = 0.01;
 constexpr Duration kStrainStepAfter = 3s;
 constexpr double kStrainStep = 1.1;
 constexpr double kMostStrain = 3;
@@ -51,42 +56,45 @@ Duration track(Instant& since, bool holds, Instant now) {
 
 }  // namespace
 
+struct Balancer::Site {
+  GroupId id = 0;
+  const api::GroupLoad* report = nullptr;
+  double strain = 1;
+  bool in_pool = false;  // It is open, and its figures can be trusted.
+  double work = 0;
+  uint64_t events = 0;
+  size_t leaving = 0;
+  uint64_t leaving_bytes = 0;
+  std::vector<const api::EventLoad*> movable;
+
+  [[nodiscard]] double load() const { return work * strain; }
+  [[nodiscard]] double shed_share() const {
+    return static_cast<double>(report->shed_per_s) /
+           static_cast<double>(report->rate.requests_per_s + 1);
+  }
+  [[nodiscard]] bool sheds() const { return shed_share() > kLeastShed; }
+  [[nodiscard]] bool open() const { return report->state == api::GroupState::kOpen; }
+};
+
 // The groups as they will be once the moves under way, and those chosen so far, are over.
 class Balancer::Plan {
  public:
-  struct Site {
-    GroupId id = 0;
-    const Report* report = nullptr;
-    double strain = 1;
-    bool in_pool = false;  // It is open, and its figures can be trusted.
-    bool full = false;     // It has lately been saturated.
-    double work = 0;
-    uint64_t events = 0;
-    size_t leaving = 0;
-    std::vector<const api::EventLoad*> movable;
-
-    [[nodiscard]] double load() const { return work * strain; }
-    [[nodiscard]] bool open() const { return report->load.state == api::GroupState::kOpen; }
-  };
-
-  Plan(const std::vector<std::optional<Report>>& reports, const std::vector<Group>& groups,
-       Instant now) {
+  Plan(const Loads& loads, const std::vector<Group>& groups, Instant now) {
     std::set<api::EventId> at_rest;
-    for (size_t id = 0; id < reports.size(); ++id) {
-      const std::optional<Report>& report = reports[id];
+    for (size_t id = 0; id < loads.size(); ++id) {
+      const std::optional<api::GroupLoad>& report = loads[id];
       if (!report) continue;
       Site& site = sites.emplace_back(Site{static_cast<GroupId>(id), &*report, groups[id].strain});
       site.in_pool = site.open() && now >= groups[id].heard_since + kWarmUp;
-      site.work = work_of(report->load.rate);
-      site.full = groups[id].last_saturated > now - kRest / 2;
-      site.events = report->load.events;
-      for (const api::EventLoad& event : report->load.hottest) {
+      site.work = work_of(report->rate);
+      site.events = report->events;
+      for (const api::EventLoad& event : report->hottest) {
         if (!event.bound_for) at_rest.insert(event.event);
         if (!event.bound_for && !event.pinned) site.movable.push_back(&event);
       }
     }
     for (Site& site : sites) {
-      for (const api::EventLoad& event : site.report->load.hottest) {
+      for (const api::EventLoad& event : site.report->hottest) {
         if (!event.bound_for) continue;
         // The two reports are not of one moment, so both may have the event.
         const auto target = std::ranges::find(sites, *event.bound_for, &Site::id);
@@ -102,11 +110,6 @@ class Balancer::Plan {
     for (const Site& site : sites) {
       work += site.in_pool ? site.work : 0;
       room += site.in_pool ? 1 / site.strain : 0;
-    }
-    const double served = room > 0 ? work / room : 0;
-    // A saturated group is offered more than it serves, so it must not make the others look busy.
-    for (const Site& site : sites) {
-      if (site.in_pool && site.full) work += std::max(served / site.strain - site.work, 0.0);
     }
     return room > 0 ? work / room : 0;
   }
@@ -135,23 +138,19 @@ class Balancer::Plan {
   static void shift(const api::EventLoad& event, Site& from, Site* to) {
     from.work -= work_of(event.rate);
     ++from.leaving;
+    from.leaving_bytes += event.size_bytes;
     if (to == nullptr) return;
     to->work += work_of(event.rate);
     ++to->events;
   }
 };
 
-void Balancer::observe(Instant now, const std::vector<std::optional<Report>>& reports) {
+void Balancer::observe(Instant now, const Loads& loads) {
   const double elapsed_s = (now - std::min(std::exchange(reviewed_, now), now)) / 1.0s;
-  groups_.resize(reports.size());
-  for (size_t id = 0; id < reports.size(); ++id) {
+  groups_.resize(loads.size());
+  for (size_t id = 0; id < loads.size(); ++id) {
     Group& group = groups_[id];
-    track(group.heard_since, reports[id].has_value(), now);
-    // A queue at next to no load shows a busy machine, not a full group.
-    if (reports[id] && reports[id]->saturated &&
-        reports[id]->load.rate.requests_per_s >= Policy{}.above_per_s) {
-      group.last_saturated = now;
-    }
+    track(group.heard_since, loads[id].has_value(), now);
     group.strain = std::max(group.strain - kStrainFadePerS * elapsed_s, 1.0);
   }
   std::erase_if(ordered_, [&](const auto& entry) { return now > entry.second.at + kRemembered; });
@@ -169,12 +168,12 @@ std::optional<GroupId> Balancer::failed_target(api::EventId event, GroupId from)
 }
 
 void Balancer::drain(Plan& plan, Instant now) {
-  for (Plan::Site& source : plan.sites) {
+  for (Site& source : plan.sites) {
     if (source.open()) continue;
     for (const api::EventLoad* event : std::vector(source.movable)) {
       if (source.leaving >= kMaxLeaving || rests(event->event, kRestWhenDraining, now)) continue;
       const std::optional<GroupId> failed = failed_target(event->event, source.id);
-      Plan::Site* target =
+      Site* target =
           plan.roomiest([&](const auto& site) { return site.open() && site.id != failed; });
       if (target == nullptr) target = plan.roomiest([](const auto& site) { return site.open(); });
       if (target != nullptr) plan.move(*event, source, *target);
@@ -188,78 +187,93 @@ bool Balancer::is_uneven(const Plan& plan, Instant now) {
     return std::ranges::any_of(plan.sites,
                                [&](const auto& site) { return site.in_pool && test(site); });
   };
-  const bool busy = any([&](const auto& site) {
-    return site.report->load.rate.requests_per_s >= policy_.above_per_s;
-  });
+  const bool busy = any(
+      [&](const auto& site) { return site.report->rate.requests_per_s >= policy_.above_per_s; });
   // A copy loads its groups, and trouble that most of them share says nothing of any one.
-  const auto saturated =
-      std::ranges::count_if(plan.sites, [](const auto& site) { return site.report->saturated; });
-  const bool telling = 2 * saturated <= std::ssize(plan.sites) &&
+  const auto shedding = std::ranges::count_if(plan.sites, &Site::sheds);
+  const bool telling = 2 * shedding <= std::ssize(plan.sites) &&
                        !any([](const auto& site) { return site.leaving > 0; });
-  bool uneven = false;
-  for (const Plan::Site& site : plan.sites) {
+  bool uneven = std::exchange(unfinished_, false) && busy;
+  for (const Site& site : plan.sites) {
     Group& group = groups_[site.id];
     const bool counts = busy && site.in_pool;
     const bool high = counts && site.load() > kHigh * mean;
     uneven |= track(group.high_since, high, now) >= kHighFor;
-    uneven |=
-        track(group.low_since, counts && !site.full && site.load() < kLow * mean, now) >= kLowFor;
-    const bool strained = counts && telling && site.report->saturated && !high;
-    if (track(group.saturated_since, strained, now) >= kStrainStepAfter) {
+    uneven |= track(group.low_since, counts && site.load() < kLow * mean, now) >= kLowFor;
+    const bool strained = counts && telling && site.sheds() && !high &&
+                          site.work * (1 - site.shed_share()) * kStrainStep < mean;
+    if (track(group.strained_since, strained, now) >= kStrainStepAfter) {
       group.strain = std::min(group.strain * kStrainStep, kMostStrain);
-      group.saturated_since = now;
+      group.strained_since = now;
     }
   }
   return uneven;
 }
 
-void Balancer::even_out(Plan& plan, Instant now) {
+bool Balancer::may_move(const api::EventLoad& event, Instant now) const {
+  return !(event.arrived_ms_ago && *event.arrived_ms_ago * 1ms < kRest) &&
+         !rests(event.event, kRest, now);
+}
+
+std::optional<Balancer::Choice> Balancer::choose(Plan& plan, const Site& source, bool displacing,
+                                                 Instant now) const {
   const double mean = plan.mean();
   const auto excess = [&](double load) { return std::max(load - mean, 0.0); };
-  std::vector<Plan::Site*> sources;
-  for (Plan::Site& site : plan.sites) {
+  std::optional<Choice> best;
+  double best_gain_per_byte = 0;
+  for (const api::EventLoad* event : source.movable) {
+    const double work = work_of(event->rate);
+    if (work < kLeastShare * source.work || !may_move(*event, now)) continue;
+    const std::optional<GroupId> failed = failed_target(event->event, source.id);
+    Site* target =
+        plan.roomiest([&](const Site& site) { return site.in_pool && site.id != failed; });
+    if (target == nullptr || target == &source) continue;
+    double after = target->load() + work * target->strain;
+    for (const api::EventLoad* other : target->movable) {
+      if (displacing && 2 * work_of(other->rate) < work && may_move(*other, now))
+        after -= work_of(other->rate) * target->strain;
+    }
+    if (after > source.load() - kMargin * mean) continue;
+    const double gain = excess(source.load()) - excess(source.load() - work * source.strain) -
+                        (excess(after) - excess(target->load()));
+    const double gain_per_byte =
+        gain / (kMoveBytes + work * kMoveBytesPerWork + static_cast<double>(event->size_bytes));
+    if (gain_per_byte > best_gain_per_byte) {
+      best = {event, target};
+      best_gain_per_byte = gain_per_byte;
+    }
+  }
+  return best;
+}
+
+bool Balancer::even_out(Plan& plan, Instant now) {
+  const double mean = plan.mean();
+  std::vector<Site*> sources;
+  for (Site& site : plan.sites) {
     if (site.in_pool) sources.push_back(&site);
   }
+  bool more = false;
   while (!sources.empty()) {
-    Plan::Site& source =
-        **std::ranges::max_element(sources, {}, [](const auto* site) { return site->load(); });
-    if (source.load() <= kEven * mean) return;
-    const api::EventLoad* best = nullptr;
-    Plan::Site* best_target = nullptr;
-    double best_gain_per_byte = 0;
-    for (const api::EventLoad* event : source.movable) {
-      const double work = work_of(event->rate);
-      const bool new_here = event->arrived_ms_ago && *event->arrived_ms_ago * 1ms < kRest;
-      if (new_here || work < kLeastShare * source.work || rests(event->event, kRest, now)) continue;
-      const std::optional<GroupId> failed = failed_target(event->event, source.id);
-      Plan::Site* target = plan.roomiest(
-          [&](const Plan::Site& site) { return site.in_pool && site.id != failed && !site.full; });
-      if (target == nullptr) continue;
-      const double after = target->load() + work * target->strain;
-      if (after > source.load() - kMargin * mean) continue;
-      const double gain = excess(source.load()) - excess(source.load() - work * source.strain) -
-                          (excess(after) - excess(target->load()));
-      const double gain_per_byte =
-          gain / (kMoveBytes + work * kMoveBytesPerWork + static_cast<double>(event->size_bytes));
-      if (gain_per_byte > best_gain_per_byte) {
-        std::tie(best, best_target, best_gain_per_byte) = std::tuple(event, target, gain_per_byte);
-      }
-    }
-    if (best != nullptr && source.leaving < kMaxLeaving) {
-      plan.move(*best, source, *best_target);
+    Site& source = **std::ranges::max_element(sources, {}, &Site::load);
+    if (source.load() <= kEven * mean) break;
+    std::optional<Choice> choice = choose(plan, source, false, now);
+    if (!choice && source.load() > kHigh * mean) choice = choose(plan, source, true, now);
+    if (choice && source.leaving < kMaxLeaving && source.leaving_bytes < kMaxLeavingBytes) {
+      plan.move(*choice->event, source, *choice->target);
     } else {
+      more |= choice.has_value();
       std::erase(sources, &source);
     }
   }
+  return more;
 }
 
-std::vector<Order> Balancer::review(Instant now,
-                                    const std::vector<std::optional<Report>>& reports) {
-  observe(now, reports);
-  Plan plan(reports, groups_, now);
+std::vector<Order> Balancer::review(Instant now, const Loads& loads) {
+  observe(now, loads);
+  Plan plan(loads, groups_, now);
   drain(plan, now);
   if (policy_.balances && is_uneven(plan, now)) {
-    even_out(plan, now);
+    unfinished_ = even_out(plan, now);
     // The next reports may not show these orders yet.
     for (Group& group : groups_) group.high_since = group.low_since = kNever;
   }

@@ -6,11 +6,8 @@
 
 namespace tessera::balance {
 
-// From a group's leader.
-struct Report {
-  api::GroupLoad load;
-  bool saturated = false;  // Requests queue there, so it may be offered more than it serves.
-};
+// By group, from each leader that gave one.
+using Loads = std::vector<std::optional<api::GroupLoad>>;
 
 struct Order {
   api::EventId event = 0;
@@ -21,7 +18,7 @@ struct Order {
 
 struct Policy {
   bool balances = true;  // If not, it only empties the groups that are being drained.
-  // A cluster whose busiest group serves fewer requests is left alone.
+  // A cluster whose busiest group is offered fewer requests is left alone.
   uint64_t above_per_s = 5000;
 };
 
@@ -33,14 +30,13 @@ class Balancer {
 
   explicit Balancer(Policy policy) : policy_(policy) {}
 
-  // Call about once a period, with a report for each group that gave one. An order may be lost.
-  std::vector<Order> review(Instant now, const std::vector<std::optional<Report>>& reports);
+  // Call about once a period. An order may be lost.
+  std::vector<Order> review(Instant now, const Loads& loads);
 
  private:
   struct Group {
     Instant heard_since = kNever;
-    Instant saturated_since = kNever;
-    Instant last_saturated = Instant::min();
+    Instant strained_since = kNever;
     Instant high_since = kNever;
     Instant low_since = kNever;
     double strain = 1;  // What its load counts for. It is above 1 if it has less room than others.
@@ -50,12 +46,23 @@ class Balancer {
     Order order;
     int repeats = 0;
   };
+  struct Site;
   class Plan;
+  struct Choice {
+    const api::EventLoad* event = nullptr;
+    Site* target = nullptr;
+  };
 
-  void observe(Instant now, const std::vector<std::optional<Report>>& reports);
+  void observe(Instant now, const Loads& loads);
   void drain(Plan& plan, Instant now);
   [[nodiscard]] bool is_uneven(const Plan& plan, Instant now);
-  void even_out(Plan& plan, Instant now);
+  // Returns whether it has left moves for later.
+  [[nodiscard]] bool even_out(Plan& plan, Instant now);
+  // The source's move with the most relief for each byte. With `displacing` the target may be
+  // overfilled, as far as it can pass on much smaller events.
+  [[nodiscard]] std::optional<Choice> choose(Plan& plan, const Site& source, bool displacing,
+                                             Instant now) const;
+  [[nodiscard]] bool may_move(const api::EventLoad& event, Instant now) const;
   [[nodiscard]] bool rests(api::EventId event, Duration rest, Instant now) const;
   // Where an order that has come to nothing sent the event.
   [[nodiscard]] std::optional<GroupId> failed_target(api::EventId event, GroupId from) const;
@@ -64,6 +71,7 @@ class Balancer {
   std::vector<Group> groups_;
   std::map<api::EventId, Ordered> ordered_;
   Instant reviewed_ = kNever;
+  bool unfinished_ = false;
 };
 
 }  // namespace tessera::balance

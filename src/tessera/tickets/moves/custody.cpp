@@ -228,19 +228,20 @@ NoteHomes Custody::homes(uint64_t& after) const {
   return note;
 }
 
-api::GroupLoad Custody::load(Instant now) {
+api::GroupLoad Custody::load(Instant now, uint64_t shed) {
   const Residences& residences = holdings_.residences;
   inventory::Inventory& inventory = holdings_.inventory;
   const auto sells_here = [&](api::EventId event) {
     const Residence* known = residences.find(event);
     return inventory.is_live(event) && (known == nullptr || known->stay == Stay::kHere);
   };
-  std::vector<Meter::Reading> readings = holdings_.meter.read(now);
+  std::vector<Meter::Reading> readings = holdings_.meter.read(now, shed);
   std::erase_if(readings,
                 [&](const Meter::Reading& reading) { return !sells_here(reading.event); });
   api::GroupLoad load{.state = residences.own().state,
                       .events = inventory.event_count(),
-                      .arrivals = residences.own().arrivals};
+                      .arrivals = residences.own().arrivals,
+                      .shed_per_s = holdings_.meter.shed_per_s()};
   for (const Meter::Reading& reading : readings) {
     load.rate.requests_per_s += reading.rate.requests_per_s;
     load.rate.bytes_per_s += reading.rate.bytes_per_s;

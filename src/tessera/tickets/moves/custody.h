@@ -70,7 +70,7 @@ class Custody {
 
   void count(std::span<const Request> requests) { holdings_.meter.count(requests); }
   // As Meter::read.
-  api::GroupLoad load(Instant now);
+  api::GroupLoad load(Instant now, uint64_t shed);
   [[nodiscard]] Agenda agenda() const;
   std::optional<Round> next_round(const Attempt& attempt, bool first) {
     return departures_.next_round(attempt, first);

@@ -7,7 +7,8 @@
 
 namespace tessera::moves {
 
-// How busy each event is, as this replica sees it.
+// What each event is offered, as this replica sees it. Clients shed calls by their age, whatever
+// their event, so what they shed is put down to the events in proportion to what they sent.
 class Meter {
  public:
   struct Reading {
@@ -22,7 +23,9 @@ class Meter {
   [[nodiscard]] api::Rate rate_of(api::EventId event) const;
 
   // Call a few times a second. It gives the events that are not idle, and forgets the others.
-  std::vector<Reading> read(Instant now);
+  // `shed` is a running count of what clients have shed.
+  std::vector<Reading> read(Instant now, uint64_t shed);
+  [[nodiscard]] uint64_t shed_per_s() const { return static_cast<uint64_t>(shed_per_s_); }
 
  private:
   struct Dial {
@@ -39,6 +42,9 @@ class Meter {
   absl::flat_hash_map<api::EventId, Dial> dials_;
   std::optional<Instant> read_at_;
   size_t batches_ = 0;
+  uint64_t requests_ = 0;  // Since the last reading.
+  uint64_t shed_ = 0;      // At that reading.
+  float shed_per_s_ = 0;
 };
 
 }  // namespace tessera::moves
