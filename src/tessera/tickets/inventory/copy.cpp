@@ -5,37 +5,64 @@
 namespace tessera::inventory {
 namespace {
 
-CopyMark mark_of(const Event& event) {
-  return {event.journal().cursor(), event.state().orders().count(), event.additions()};
+Bytes suffix_of(state::Table table, uint64_t number) {
+  return copy_of(
+      state::Key::of_event(0, table).add(number).bytes().subspan(state::Key::kEventBytes));
 }
 
 KeyRange after(state::Table table, uint64_t number) {
-  const state::Key first = state::Key::of_event(0, table).add(number + 1);
-  return {copy_of(first.bytes().subspan(state::Key::kEventBytes)),
-          {static_cast<uint8_t>(table + 1)}};
+  return {suffix_of(table, number + 1), {static_cast<uint8_t>(table + 1)}};
 }
 
 }  // namespace
 
-std::vector<KeyRange> whole_copy(Event& event, CopyMark& mark) {
-  event.save_image();
-  mark = mark_of(event);
-  return {{{kJournalTable}, {}}, {{}, {kJournalTable}}};
+std::vector<Bytes> CopyMark::take_gone(const Event& event) {
+  std::vector<Bytes> gone;
+  const std::vector<api::Cursor>& kept = event.journal().page_ends();
+  for (const api::Cursor end : std::exchange(page_ends_, kept)) {
+    if (kept.empty() || end < kept.front()) gone.push_back(suffix_of(kJournalTable, end));
+  }
+  const auto& erased = event.state().erased();
+  if (erased.size() == erased_.size()) return gone;
+  for (const OrderNumber order : erased) {
+    if (erased_.insert(order).second && order <= orders_)
+      gone.push_back(suffix_of(kPayloadTable, order));
+  }
+  return gone;
 }
 
-std::optional<std::vector<KeyRange>> copy_since(Event& event, CopyMark& mark) {
-  const CopyMark old = std::exchange(mark, mark_of(event));
-  if (mark.cursor - old.cursor >= api::kFeedRetention) return std::nullopt;
-  event.flush();
-  // A record may need the added places, and may erase a payload.
-  std::vector<KeyRange> ranges;
-  if (mark.additions > old.additions) ranges.push_back(after(kAdditionsTable, old.additions));
-  if (mark.orders > old.orders && !TESSERA_PLANTED("late_payloads_left")) {
-    ranges.push_back(after(kPayloadTable, old.orders));
+std::optional<CopyUpdate> CopyMark::advance(Event& event, CopyStage stage) {
+  const bool loaded = stage == CopyStage::kChanges;
+  const api::Cursor cursor = event.journal().cursor();
+  const OrderNumber orders = event.state().orders().count();
+  if (loaded && cursor - cursor_ >= api::kFeedRetention) return std::nullopt;
+  if (stage == CopyStage::kBulk) *this = {};
+  stage == CopyStage::kImage ? event.save_image() : event.flush();
+
+  CopyUpdate update;
+  if (!loaded) update.gone = take_gone(event);
+  std::vector<KeyRange>& ranges = update.ranges;
+  if (stage == CopyStage::kBulk) {
+    ranges.push_back({{kJournalTable}, {}});
+  } else {
+    // A record may need the added places, and may erase a payload.
+    if (event.additions() > additions_) ranges.push_back(after(kAdditionsTable, additions_));
+    if (orders > orders_ && !TESSERA_PLANTED("late_payloads_left"))
+      ranges.push_back(after(kPayloadTable, orders_));
+    if (cursor > cursor_ && !(loaded && TESSERA_PLANTED("late_changes_left")))
+      ranges.push_back(after(kJournalTable, cursor_));
   }
-  if (mark.cursor > old.cursor && !TESSERA_PLANTED("late_changes_left"))
-    ranges.push_back(after(kJournalTable, old.cursor));
-  return ranges;
+  // Last, so that the load finds them in memory.
+  if (stage == CopyStage::kImage) ranges.push_back({{}, {kJournalTable}});
+  cursor_ = cursor;
+  orders_ = orders;
+  additions_ = event.additions();
+  return update;
+}
+
+void erase_in_copy(state::Store& store, api::EventId event, ByteView suffix) {
+  const state::Key key = state::Key::whole_event(event).add(suffix);
+  suffix.front() == kPayloadTable ? store.shred(key) : store.erase(key);
 }
 
 void follow_copy(Event& event, ByteView suffix, ByteView value) {
@@ -61,7 +88,8 @@ void follow_copy(Event& event, ByteView suffix, ByteView value) {
 
 Checksum likeness_of(const Event& event) {
   const EventState& state = event.state();
-  return checksum_of(encode(event.digest_of_seats(), event.numbering().leaps(), mark_of(event),
+  return checksum_of(encode(event.digest_of_seats(), event.numbering().leaps(),
+                            event.journal().cursor(), state.orders().count(), event.additions(),
                             state.holds().issued(), state.holds().live(), state.revision()));
 }
 

@@ -11,21 +11,41 @@ struct KeyRange {
   Bytes until;
 };
 
-// How much of an event a copy has.
-struct CopyMark {
-  api::Cursor cursor = 0;
-  OrderNumber orders = 0;
-  uint64_t additions = 0;
+// To replay a change costs nearly as much as its request did, and to store it next to nothing. So
+// the copy is loaded as late as it can be.
+enum class CopyStage : uint8_t {
+  kBulk,     // Once: all but the manifest and the image, other modules' tables too.
+  kMore,     // Any number of times: what has been stored since.
+  kImage,    // Once: the same, and those two. The copy can then be loaded.
+  kChanges,  // Any number of times: for follow_copy.
 };
 
-// These two bring the store up to date with the event, and say what to copy from it, in order.
+// What brings a copy up to date.
+struct CopyUpdate {
+  std::vector<Bytes> gone;       // Suffixes, for erase_in_copy.
+  std::vector<KeyRange> ranges;  // To copy from the store, in order.
+};
 
-// Everything, other modules' tables too. It ends with what a load reads, which is then in memory.
-std::vector<KeyRange> whole_copy(Event& event, CopyMark& mark);
-// What has changed since. Empty if some of that is no longer kept.
-std::optional<std::vector<KeyRange>> copy_since(Event& event, CopyMark& mark);
+// How much of an event a copy has.
+class CopyMark {
+ public:
+  // Brings the store up to date with the event, and moves on. Empty if the changes since the image
+  // are no longer all kept.
+  std::optional<CopyUpdate> advance(Event& event, CopyStage stage);
 
-// Takes a key and a value from copy_since, into an event that was loaded from the whole copy.
+ private:
+  std::vector<Bytes> take_gone(const Event& event);
+
+  api::Cursor cursor_ = 0;
+  OrderNumber orders_ = 0;
+  uint64_t additions_ = 0;
+  // Until the image.
+  std::vector<api::Cursor> page_ends_;
+  absl::btree_set<OrderNumber> erased_;
+};
+
+void erase_in_copy(state::Store& store, api::EventId event, ByteView suffix);
+// Takes a key and a value into an event that was loaded from the copy.
 void follow_copy(Event& event, ByteView suffix, ByteView value);
 
 // Equal for an event and a copy that is in step. It takes microseconds.

@@ -311,7 +311,8 @@ class Inventory::Impl {
   // Any threads may call it at once.
   std::unique_ptr<Tracked> load(const state::View& view, EventId id) {
     std::shared_ptr<const Layout> layout =
-        layouts_.get(get_stored(view, state::Key::of_event(id, kManifestTable), "a lost manifest"));
+        layouts_.get(get_stored(view, state::Key::of_event(id, kManifestTable), "a lost manifest"),
+                     /*stored=*/true);
     expect_intact(layout != nullptr, "a manifest");
     auto tracked = std::make_unique<Tracked>(store_, id, std::move(layout));
     tracked->event.load(view);

@@ -32,6 +32,7 @@ class Journal {
 
   [[nodiscard]] api::Cursor cursor() const { return cursor_; }
   [[nodiscard]] size_t page_count() const { return page_ends_.size(); }
+  [[nodiscard]] const std::vector<api::Cursor>& page_ends() const { return page_ends_; }
   [[nodiscard]] bool flushed() const { return page_.empty(); }
   // Enough to read what follows the cursor.
   [[nodiscard]] JournalView view_after(api::Cursor after) const;

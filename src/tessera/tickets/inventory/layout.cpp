@@ -105,7 +105,7 @@ api::Money Layout::price_of(const api::Places& places, const Revision& revision)
   return total;
 }
 
-std::shared_ptr<const Layout> Layouts::get(ByteView packed_manifest) {
+std::shared_ptr<const Layout> Layouts::get(ByteView packed_manifest, bool stored) {
   const Digest digest = digest_of(packed_manifest);
   std::unique_lock lock(mutex_);
   if (by_digest_.size() >= sweep_at_) {
@@ -116,7 +116,7 @@ std::shared_ptr<const Layout> Layouts::get(ByteView packed_manifest) {
   lock.unlock();
 
   const std::optional<api::Manifest> manifest = api::unpack(packed_manifest);
-  if (!manifest || !validate_content(*manifest).empty()) return nullptr;
+  if (!manifest || (!stored && !validate_content(*manifest).empty())) return nullptr;
   auto layout = std::make_shared<const Layout>(*manifest, packed_manifest);
   lock.lock();
   std::weak_ptr<const Layout>& shared = by_digest_[digest.words];

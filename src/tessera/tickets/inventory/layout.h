@@ -82,8 +82,9 @@ struct Layout {
 // Lets the events of one venue share a layout, which saves unpacking it and keeps it in cache.
 class Layouts {
  public:
-  // Null unless the bytes are a valid manifest. Any threads may call it at once.
-  std::shared_ptr<const Layout> get(ByteView packed_manifest);
+  // Null unless the bytes are a valid manifest. Any threads may call it at once. One that was
+  // `stored` has passed the checks, which take half of the time.
+  std::shared_ptr<const Layout> get(ByteView packed_manifest, bool stored = false);
 
  private:
   std::mutex mutex_;

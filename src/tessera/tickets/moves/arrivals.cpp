@@ -132,6 +132,8 @@ MoveProblem Arrivals::unpack(api::EventId event, Residence& residence, ByteView 
         holdings_.store.put(state::Key::whole_event(event).add(pair->suffix), pair->value);
         holdings_.results.note_copied(event, pair->suffix.front(), pair->value);
       }
+    } else if (const auto* gone = std::get_if<Gone>(&item)) {
+      inventory::erase_in_copy(holdings_.store, event, gone->suffix);
     } else if (const auto* streak = std::get_if<results::Streak>(&item)) {
       holdings_.results.adopt(event, *streak);
     } else if (const auto* complete = std::get_if<Complete>(&item)) {

@@ -14,12 +14,14 @@ constexpr size_t kRecordWeight = 6;
 }  // namespace
 
 Round::Round(api::EventId event, std::shared_ptr<const state::View> view,
-             const std::vector<inventory::KeyRange>& ranges, bool whole, results::Trail trail,
+             const inventory::CopyUpdate& update, inventory::CopyStage stage, results::Trail trail,
              api::Rate rate, std::optional<Complete> complete)
     : event_(event),
       view_(std::move(view)),
-      ranges_(ranges.begin(), ranges.end()),
-      whole_(whole),
+      gone_(update.gone),
+      ranges_(update.ranges.begin(), update.ranges.end()),
+      replayed_(stage == inventory::CopyStage::kChanges),
+      whole_(stage == inventory::CopyStage::kImage),
       trail_(std::move(trail)),
       rate_(rate),
       complete_(complete),
@@ -31,9 +33,9 @@ void Round::pack_range(size_t bytes, Bytes& crate) {
   view_->scan(state::Key::whole_event(event_), range.from, [&](ByteView suffix, ByteView value) {
     if (!range.until.empty() && text_of(suffix) >= text_of(range.until)) return false;
     Writer(crate).put(Item{Pair{suffix, value}});
-    if (!whole_ && suffix.front() == inventory::kJournalTable)
+    if (replayed_ && suffix.front() == inventory::kJournalTable)
       replay_work_ += kRecordWeight * value.size();
-    if (crate.size() < bytes) return true;
+    if (std::max(crate.size(), replay_work_) < bytes) return true;
     ranges_.push_front({copy_of(suffix), range.until});
     ranges_.front().from.push_back(0);
     return false;
@@ -47,8 +49,11 @@ size_t Round::replay_work_per_s() const {
 Bytes Round::pack(size_t bytes) {
   Bytes crate;
   replay_work_ = 0;
-  while (crate.size() < bytes) {
-    if (!ranges_.empty()) {
+  while (std::max(crate.size(), replay_work_) < bytes) {
+    if (!gone_.empty()) {
+      Writer(crate).put(Item{Gone{gone_.back()}});
+      gone_.pop_back();
+    } else if (!ranges_.empty()) {
       pack_range(bytes, crate);
     } else if (std::exchange(whole_, false)) {
       Writer(crate).put(Item{Whole{}});

@@ -28,18 +28,23 @@ struct Complete {
   api::Rate rate;
 };
 
-// The order is the encoding, so new ones go last.
-using Item = std::variant<Pair, Whole, results::Streak, Complete>;
+// A key that an earlier round had, and the source has since erased.
+struct Gone {
+  ByteView suffix;
+};
 
-// The event at one moment, or its changes since the last round. Any one thread may pack it.
+// The order is the encoding, so new ones go last.
+using Item = std::variant<Pair, Whole, results::Streak, Complete, Gone>;
+
+// What the event has gained since the last round. Any one thread may pack it.
 class Round {
  public:
   Round(api::EventId event, std::shared_ptr<const state::View> view,
-        const std::vector<inventory::KeyRange>& ranges, bool whole, results::Trail trail,
+        const inventory::CopyUpdate& update, inventory::CopyStage stage, results::Trail trail,
         api::Rate rate, std::optional<Complete> complete);
 
-  // The next crate, which takes no further item past `bytes`. Empty at the end. It may wait for the
-  // disk, and throw state::Error.
+  // The next crate, which takes no further item past `bytes`, or that much replay_work. Empty at
+  // the end. It may wait for the disk, and throw state::Error.
   Bytes pack(size_t bytes);
   // What the last crate has for the target to replay, as bytes of outcomes. The rest it only
   // stores.
@@ -53,7 +58,9 @@ class Round {
 
   api::EventId event_;
   std::shared_ptr<const state::View> view_;
+  std::vector<Bytes> gone_;
   std::deque<inventory::KeyRange> ranges_;
+  bool replayed_;
   bool whole_;
   results::Trail trail_;
   api::Rate rate_;

@@ -72,8 +72,8 @@ class Custody {
   // As Meter::read.
   api::GroupLoad load(Instant now, uint64_t shed);
   [[nodiscard]] Agenda agenda() const;
-  std::optional<Round> next_round(const Attempt& attempt, bool first) {
-    return departures_.next_round(attempt, first);
+  std::optional<Round> next_round(const Attempt& attempt, inventory::CopyStage stage) {
+    return departures_.next_round(attempt, stage);
   }
   [[nodiscard]] Bequest bequest(api::EventId after) const { return estate_.bequest(after); }
   // Some of the events that are here by a later arrival than `after`, which it moves on.

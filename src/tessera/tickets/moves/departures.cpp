@@ -122,29 +122,25 @@ api::StepTaken Departures::take(const Leave& step, Stamp stamp) {
   return {};
 }
 
-std::optional<Round> Departures::next_round(const Attempt& attempt, bool first) {
+std::optional<Round> Departures::next_round(const Attempt& attempt, inventory::CopyStage stage) {
   const api::EventId id = attempt.event;
   const std::optional<Residence> residence = leaving(attempt);
   inventory::Event* event = holdings_.inventory.event(id);
   if (!residence || event == nullptr) return std::nullopt;
   const api::Rate rate = holdings_.meter.rate_of(id);
-  if (first) {
-    const auto ranges = inventory::whole_copy(*event, marks_[id]);
-    // One view for both, since a checkpoint may end at any moment.
-    const std::shared_ptr<const state::View> view = holdings_.store.view();
-    results::Trail trail = holdings_.results.start_trail(id, view);
-    return Round(id, view, ranges, true, std::move(trail), rate, std::nullopt);
-  }
-  std::optional<results::Trail> trail = holdings_.results.take_trail(id);
-  if (!trail) return std::nullopt;
-  const auto ranges = inventory::copy_since(*event, marks_.at(id));
-  if (!ranges) return std::nullopt;
+  const std::optional<inventory::CopyUpdate> update = marks_[id].advance(*event, stage);
+  // One view for both, since a checkpoint may end at any moment.
+  const std::shared_ptr<const state::View> view = holdings_.store.view();
+  std::optional<results::Trail> trail = stage == inventory::CopyStage::kBulk
+                                            ? holdings_.results.start_trail(id, view)
+                                            : holdings_.results.take_trail(id);
+  if (!update || !trail) return std::nullopt;
   std::optional<Complete> complete;
-  if (residence->stay == Stay::kFrozen) {
+  if (residence->stay == Stay::kFrozen && stage == inventory::CopyStage::kChanges) {
     complete = {inventory::likeness_of(*event), residence->frozen_at, residence->pinned, rate};
     if (TESSERA_PLANTED("last_results_left")) trail = results::Trail(holdings_.store.pool());
   }
-  return Round(id, holdings_.store.view(), *ranges, false, std::move(*trail), rate, complete);
+  return Round(id, view, *update, stage, std::move(*trail), rate, complete);
 }
 
 }  // namespace tessera::moves

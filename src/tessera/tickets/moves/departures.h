@@ -27,7 +27,7 @@ class Departures {
 
   // Changes nothing that another replica would have to know. Empty if the attempt is over, or if
   // this replica no longer has all that followed its last round.
-  std::optional<Round> next_round(const Attempt& attempt, bool first);
+  std::optional<Round> next_round(const Attempt& attempt, inventory::CopyStage stage);
 
  private:
   // Empty unless the event is leaving under that attempt.

@@ -16,7 +16,7 @@ constexpr Duration kErrandGap = 500ms;
 struct Mover::Visit {
   struct Wanted {
     Attempt attempt;
-    bool first = false;
+    inventory::CopyStage stage{};
     std::optional<Round> round;
   };
   std::vector<Wanted> rounds;
@@ -28,7 +28,7 @@ struct Mover::Visit {
   std::optional<Bequest> bequest;
 
   void pay(Custody& custody) {
-    for (Wanted& wanted : rounds) wanted.round = custody.next_round(wanted.attempt, wanted.first);
+    for (Wanted& wanted : rounds) wanted.round = custody.next_round(wanted.attempt, wanted.stage);
     agenda = custody.agenda();
     if (noted_arrivals && *noted_arrivals < agenda.arrivals) homes = custody.homes(*noted_arrivals);
     if (bequeathed && agenda.state == api::GroupState::kClosed)
@@ -62,7 +62,7 @@ void Mover::visit() {
   const auto visit = std::make_shared<Visit>();
   for (const auto& [event, job] : jobs_) {
     if (job->shipment && job->shipment->round_due() <= now_) {
-      visit->rounds.push_back({job->transit.attempt, !job->shipment->begun()});
+      visit->rounds.push_back({job->transit.attempt, job->shipment->stage()});
     }
   }
   if (!errand_->busy && errand_->due <= now_) {

@@ -4,6 +4,7 @@ namespace tessera::moves {
 namespace {
 
 using api::MoveProblem;
+using inventory::CopyStage;
 
 constexpr Duration kCallTimeout = 2s;
 constexpr Duration kResendAfter = 20ms;
@@ -14,6 +15,9 @@ constexpr Duration kLastRoundsGap = 1ms;
 constexpr Duration kShortRound = 15ms;
 // On a path so slow that none is, waiting longer gains nothing.
 constexpr uint64_t kMaxRounds = 100;
+// The same two for the image, whose round is what the target will have to replay.
+constexpr Duration kShortStoredRound = 200ms;
+constexpr uint64_t kMaxStoredRounds = 10;
 // Changes cost the target's apply thread nearly as much as their requests would, and at the full
 // pace they would take all its time. So they go only this much faster than the event makes them.
 // Each round goes faster still, in case that was guessed too low.
@@ -61,13 +65,14 @@ void Shipment::on_answer(int64_t number, const std::optional<api::StepTaken>& an
 
 Instant Shipment::round_due() const {
   if (round_ || complete_ || letters_.contains(kOpen)) return kNever;
-  return rounds_ == 0 ? now_ : round_began_ + (freezing_ ? kLastRoundsGap : kRoundGap);
+  return stage_ == CopyStage::kBulk ? now_
+                                    : round_began_ + (freezing_ ? kLastRoundsGap : kRoundGap);
 }
 
 void Shipment::take(std::optional<Round> round, Instant now) {
   if (!round)
-    failure_ =
-        rounds_ > 0 && now > round_began_ + 1s ? MoveProblem::kTooFast : MoveProblem::kInterrupted;
+    failure_ = stage_ != CopyStage::kBulk && now > round_began_ + 1s ? MoveProblem::kTooFast
+                                                                     : MoveProblem::kInterrupted;
   round_ = std::move(round);
   round_began_ = now;
   ++rounds_;
@@ -76,7 +81,15 @@ void Shipment::take(std::optional<Round> round, Instant now) {
 void Shipment::end_round(Instant now) {
   complete_ = round_ && round_->is_last();
   round_.reset();
-  if (rounds_ == 1) whole_pieces_ = pieces_;
+  if (stage_ < CopyStage::kImage) {
+    const bool close = now <= round_began_ + kShortStoredRound || rounds_ > kMaxStoredRounds;
+    stage_ = close ? CopyStage::kImage : CopyStage::kMore;
+    return;
+  }
+  if (std::exchange(stage_, CopyStage::kChanges) == CopyStage::kImage) {
+    whole_pieces_ = pieces_;
+    rounds_ = 1;
+  }
   const auto answered = [&](int64_t pieces) {
     return letters_.empty() || letters_.begin()->first >= pieces;
   };

@@ -28,7 +28,7 @@ class Shipment : public std::enable_shared_from_this<Shipment> {
 
   // When it next needs a round, or kNever.
   [[nodiscard]] Instant round_due() const;
-  [[nodiscard]] bool begun() const { return rounds_ > 0; }
+  [[nodiscard]] inventory::CopyStage stage() const { return stage_; }  // Of that round.
   // When its next piece may go, unless the event is freezing. kNever without a round.
   [[nodiscard]] Instant piece_due() const { return round_ ? piece_due_ : kNever; }
   // As Custody::next_round gave it.
@@ -73,13 +73,14 @@ class Shipment : public std::enable_shared_from_this<Shipment> {
   bool answered_ = false;
 
   std::optional<Round> round_;
-  uint64_t rounds_ = 0;
+  inventory::CopyStage stage_ = inventory::CopyStage::kBulk;
+  uint64_t rounds_ = 0;  // Since the image, once that has gone.
   Instant round_began_;
   Instant piece_due_;
   Bytes crate_;
   size_t crate_sent_ = 0;
   int64_t pieces_ = 0;
-  int64_t whole_pieces_ = 0;         // Of the first round.
+  int64_t whole_pieces_ = 0;         // Up to the end of the image.
   int64_t bulk_pieces_ = INT64_MAX;  // Later ones are urgent.
   bool freezing_ = false;
   bool complete_ = false;

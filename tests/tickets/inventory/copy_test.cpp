@@ -1,0 +1,72 @@
+// A copy of an event that changes while it is being made.
+#include "tessera/tickets/inventory/copy.h"
+
+#include "tickets/inventory/rig.h"
+
+namespace tessera::inventory {
+namespace {
+
+using namespace api;
+
+struct Copy : testing::Test, Rig {
+  void send(CopyStage stage) {
+    const CopyUpdate update = mark.advance(*inventory().event(kEvent), stage).value();
+    for (const Bytes& suffix : update.gone) erase_in_copy(target.store(), kEvent, suffix);
+    for (const KeyRange& range : update.ranges) {
+      store().view()->scan(all, range.from, [&](ByteView suffix, ByteView value) {
+        if (!range.until.empty() && text_of(suffix) >= text_of(range.until)) return false;
+        target.store().put(state::Key(all).add(suffix), value);
+        return true;
+      });
+    }
+  }
+
+  // Each key, with its value's checksum.
+  std::map<Bytes, uint64_t> contents(Rig& rig) const {
+    std::map<Bytes, uint64_t> found;
+    rig.store().view()->scan(all, {}, [&](ByteView suffix, ByteView value) {
+      found[copy_of(suffix)] = checksum_of(value).value;
+      return true;
+    });
+    return found;
+  }
+
+  void expect_a_true_copy() {
+    EXPECT_TRUE(contents(target) == contents(*this));
+    target.inventory().load_dormant(kEvent);
+    EXPECT_EQ(target.inventory().event(kEvent)->digest(), inventory().event(kEvent)->digest());
+  }
+
+  const state::Key all = state::Key::whole_event(kEvent);
+  CopyMark mark;
+  Rig target{1};
+};
+
+TEST_F(Copy, APayloadThatIsErasedMeanwhileIsShreddedThereToo) {
+  create(one_row(4));
+  const OrderId first = buy(hold(1, {0, 1}), "A", "first").order;
+  buy(hold(2, {1, 1}), "B", "kept");
+  send(CopyStage::kBulk);
+  const OrderId third = buy(hold(3, {2, 1}), "C", "third").order;
+  ASSERT_EQ(status(ErasePayload{first}), Status::kOk);
+  send(CopyStage::kMore);
+  ASSERT_EQ(status(ErasePayload{third}), Status::kOk);
+  buy(hold(4, {3, 1}), "D", "late");
+  send(CopyStage::kImage);
+  EXPECT_EQ(target.store().shreddings(), 2);
+  expect_a_true_copy();
+}
+
+TEST_F(Copy, TheFeedMayTurnOverBeforeTheImage) {
+  create(one_row(4));
+  hold(1, {0, 1});
+  send(CopyStage::kBulk);
+  Event& event = *inventory().event(kEvent);
+  for (uint64_t changes = 0; changes < kFeedRetention; ++changes)
+    event.commit(now(), record::Paused{false});
+  send(CopyStage::kImage);
+  expect_a_true_copy();
+}
+
+}  // namespace
+}  // namespace tessera::inventory
