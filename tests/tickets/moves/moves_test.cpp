@@ -208,6 +208,24 @@ TEST_F(Moves, AGroupThatIsDownGetsNoEvent) {
   expect_nothing_lost();
 }
 
+TEST_F(Moves, ALeaderThatWakesAfterItsTermLeavesTheMoveToItsSuccessor) {
+  // Each attempt adds to the epoch.
+  const auto epoch = [&] {
+    const client::Request where{
+        .event = api::group_scope(1), .command = api::Locate{{event_}}, .timeout = 30s};
+    return result_of<api::Located>(staff_.call(where)).places.at(0).epoch;
+  };
+  kill_group(2);
+  start_move(2);
+  ASSERT_TRUE(eventually([&] { return epoch() > 0; }));
+  const Target old = value_of(cluster_.admin().find_leader(1, 30s));
+  cluster_.pause(old);
+  ASSERT_TRUE(eventually([&] { return epoch() > 2; }));
+  cluster_.resume(old);
+  await_rest();
+  EXPECT_EQ(placement(event_).problem, api::MoveProblem::kUnreachable);
+}
+
 TEST_F(Moves, OnlyOperatorsMoveAndOnlyReplicasTakeSteps) {
   EXPECT_TRUE(web_.call({event_, api::MoveEvent{2}}).is(api::Status::kForbidden));
   const moves::Step open = moves::Open{{event_, 0, 1}};

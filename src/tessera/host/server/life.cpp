@@ -120,6 +120,8 @@ Instant Life::turn(bool data_ready, bool control_ready) {
   }
   mailbox_.run_tasks();
 
+  // Before it applies a successor's claim, or its mover would claim the move back.
+  if (!replica_.leads()) moving_.set_leading(false);
   const Instant due = replica_.poll();
   if (rejoin_reason_) throw MustRejoin(*rejoin_reason_);
   link_.flush(replica_.leads());  // First, since the followers' disks start later than this one.

@@ -100,8 +100,9 @@ void Moving::run_mover(const std::stop_token& stop) {
   moves::Mover mover(host_.options.group, config::random_uid().low | 1,
                      {.bytes_per_s = host_.options.cluster.settings.move_bytes_per_s}, ports);
   std::array<pollfd, 2> inputs{{{ports.client().fd(), POLLIN}, {mailbox_.fd(), POLLIN}}};
-  while (leading_ && !stop.stop_requested()) {
+  for (;;) {
     mailbox_.run_tasks();
+    if (!leading_ || stop.stop_requested()) return;
     const Instant due = mover.poll(net::now());
     const Instant next = std::min(due, ports.client().poll(inputs[0].revents != 0));
     mailbox_.wait(inputs, std::exchange(ports.completed, false) ? Instant{} : next);

@@ -17,7 +17,7 @@ class Moving {
       : host_(host), machine_(machine), home_(home) {}
   ~Moving();
 
-  // On the replica's thread, a few times a second. It does not block.
+  // On the replica's thread. It does not block. Once it is false, the mover acts on no later visit.
   void set_leading(bool leading);
 
  private:

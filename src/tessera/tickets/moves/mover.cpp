@@ -207,7 +207,10 @@ Instant Mover::send_pieces() {
 }
 
 Instant Mover::poll(Instant now) {
-  now_ = now;
+  // It has been asleep, and cannot tell whether a copy has stood still.
+  if (now > std::exchange(now_, now) + limits_.patience) {
+    for (const auto& [event, job] : jobs_) job->changed = now;
+  }
   size_t under_way = std::ranges::count_if(jobs_, [&](const auto& entry) {
     const Job& job = *entry.second;
     const Residence& residence = job.transit.residence;
