@@ -20,6 +20,18 @@ I/O threads, one run each. Unsent bytes in the kernel are in brackets.
 All of them at once, on 8 threads and 8,000 connections, with pages of 256-seat changes and ten
 uploaders, peaked at 878 to 930 MiB in three runs. The manual's sum for that is about 1,080.
 
+## Handshakes
+
+Without Asio's stream, 10,000 stalled handshakes still took 400 to 420 MiB. Nine bytes that announce the longest
+ClientHello took 1,515 MiB, since OpenSSL clears a buffer for all of it, and that broke the manual's 128 KiB a connection.
+With 1,024 at once they take 55 and 170 MiB (one run each).
+
+| When all 1,024 are running | Why not |
+|---|---|
+| Close the oldest at once | A pool that opens thousands of connections together would lose most of them |
+| Wait in order | A good peer would wait ten seconds behind 10,000 stalled ones |
+| **Wait, newest first, and close one that has had a second** | Chosen. The price: a lasting flood of over 1,024 stalled handshakes a second competes with new connections. Open ones are not touched |
+
 ## Options
 
 | Option | Why not |

@@ -6,6 +6,7 @@ TESSERA_PEERS=10000 runs it with as many peers as a gateway takes.
 import os
 import resource
 import socket
+import ssl
 import unittest
 from collections import Counter
 from collections.abc import Iterator
@@ -24,7 +25,7 @@ LARGEST_BODY = 64 * MIB
 ARRAY = b"[" + b"0," * (LARGEST_BODY // 2 - 2) + b"0]"
 PEERS = int(os.environ.get("TESSERA_PEERS", 800))
 # As in docs/gateway.md.
-CONNECTION_BYTES, TLS_CONNECTION_BYTES = 32 << 10, 128 << 10
+CONNECTION_BYTES, HANDSHAKES = 32 << 10, 1024
 
 
 def status_bytes(pid: int, name: str) -> int:
@@ -37,6 +38,13 @@ def unsent_bytes(caller: Caller) -> int:
     port = f":{urlsplit(caller.url).port:04X}"
     sockets = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
     return sum(int(fields[4].split(":")[0], 16) for fields in sockets if fields[1].endswith(port))
+
+
+def status_of_health(caller: Caller) -> int | None:
+    """In a crowd, a handshake is cut off if this process does not get to run for a second."""
+    with suppress(OSError):
+        return caller.get("/healthz").status
+    return None
 
 
 class Memory(ClusterTest):
@@ -159,16 +167,30 @@ class Memory(ClusterTest):
 
     def test_silent_peers(self) -> None:
         tls, context = self.make_certificate()
-        for what, flags, said, each in [("silent peers", [], b"", CONNECTION_BYTES),
-                                        ("silent peers of TLS", tls, b"", CONNECTION_BYTES),
-                                        ("stalled handshakes", tls, b"\x16", TLS_CONNECTION_BYTES)]:
-            most, limit = 16 * MIB + PEERS * each, ("--max-connections", PEERS)
+        for what, flags in [("silent peers", []), ("silent peers of TLS", tls)]:
+            most, limit = 16 * MIB + PEERS * CONNECTION_BYTES, ("--max-connections", PEERS)
             with self.subTest(), self.measured(f"{PEERS} {what}", most, *flags, *limit) as caller:
                 caller.tls = context if flags else None
                 for _ in range(PEERS):
-                    self.peers.enter_context(connect(caller)).sendall(said)
+                    self.peers.enter_context(connect(caller))
                 self.assertEqual(caller.get("/healthz").status, 200)
                 self.assert_sells(caller)
+
+    def test_stalled_handshakes(self) -> None:
+        tls, context = self.make_certificate()
+        hello = ssl.MemoryBIO()
+        with suppress(ssl.SSLWantReadError):
+            context.wrap_bio(ssl.MemoryBIO(), hello, server_hostname="127.0.0.1").do_handshake()
+        peers = max(PEERS, 4 * HANDSHAKES)
+        flags = [*tls, "--request-timeout-ms", 1000 * PATIENCE_S]
+        for what, said, most in [("after a byte", b"\x16", 80), ("after a hello", hello.read(), 96),
+                                 ("in the longest hello", b"\x16\3\1\0\4\1\2\0\0", 288)]:
+            with self.subTest(), \
+                    self.measured(f"{peers} stalled {what}", most * MIB, *flags) as caller:
+                caller.tls = context
+                for _ in range(peers):
+                    self.peers.enter_context(connect(caller)).sendall(said)
+                self.assertEqual(eventually(lambda: status_of_health(caller)), 200)
 
 
 if __name__ == "__main__":

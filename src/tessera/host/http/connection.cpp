@@ -21,6 +21,7 @@ void release(std::string& text) { std::string().swap(text); }
 class Connection final : public Watcher,
                          public Exchange,
                          public Closable,
+                         public Handshakes::Peer,
                          public std::enable_shared_from_this<Connection> {
  public:
   Connection(Site& site, os::Descriptor socket, Places::Ticket ticket)
@@ -89,6 +90,7 @@ class Connection final : public Watcher,
 
   void close() override {
     if (state_ == State::kClosed) return;
+    if (state_ == State::kStarting) site_.handshakes.leave(ticket_);
     enter(State::kClosed, std::nullopt);
     hung_up_ = true;
     stream_.reset();
@@ -140,9 +142,7 @@ class Connection final : public Watcher,
   void go_on() {
     switch (state_) {
       case State::kStarting:
-        if (stream_->start()) return await_request();
-        if (stream_->ended()) close();
-        return;
+        return shake_hands();
       case State::kIdle:
       case State::kReading:
         return read();
@@ -159,6 +159,23 @@ class Connection final : public Watcher,
       case State::kPaused:
       case State::kClosed:
         return;
+    }
+  }
+
+  void on_turn() override { shake_hands(); }
+  void on_ousted() override { close(); }
+
+  void shake_hands() {
+    if (site_.tls == nullptr) return await_request();
+    // A peer that has sent nothing needs no turn.
+    if (stream_->may_have_input()) spoke_ = true;
+    if (!spoke_) return;
+    if (!site_.handshakes.enter(ticket_, *this)) return;
+    if (stream_->start()) {
+      site_.handshakes.leave(ticket_);
+      await_request();
+    } else if (stream_->ended()) {
+      close();
     }
   }
 
@@ -388,6 +405,7 @@ class Connection final : public Watcher,
   Site& site_;
   State state_ = State::kStarting;
   Linger linger_ = Linger::kNo;
+  bool spoke_ = false;
   bool known_ = false;
   bool draining_ = false;
   bool going_on_ = false;

@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "tessera/host/http/event_loop.h"
+#include "tessera/host/http/handshakes.h"
 #include "tessera/host/http/places.h"
 #include "tessera/host/http/server.h"
 #include "tessera/host/http/stream.h"
@@ -24,6 +25,7 @@ struct Site {
   Limits limits;
   Places& places;
   const Tls* tls = nullptr;
+  Handshakes handshakes;
   // A connection keeps its place until its handler has let go of it, and then this runs.
   std::function<void()> on_gone;
   Handler* handler = nullptr;

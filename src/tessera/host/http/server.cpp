@@ -55,9 +55,15 @@ os::Descriptor listen_at(Endpoint& at) {
 // An I/O thread with its handler and its connections.
 class Worker {
  public:
-  Worker(Background& background, const Limits& limits, Places& places, const Tls* tls,
+  Worker(Background& background, const ServerOptions& options, Places& places, const Tls* tls,
          std::atomic<size_t>& open, const HandlerFactory& make_handler)
-      : loop_(&background), site_{loop_, limits, places, tls}, handler_(make_handler(loop_)) {
+      : loop_(&background),
+        site_{loop_,
+              options.limits,
+              places,
+              tls,
+              {loop_, std::max<size_t>(1, kMaxHandshakes / options.threads)}},
+        handler_(make_handler(loop_)) {
     site_.handler = handler_.get();
     site_.on_gone = [&open] {
       if (--open == 0) open.notify_all();
@@ -116,8 +122,8 @@ struct Server::Parts final : Watcher {
     }
     listen();
     for (size_t i = 0; i < options.threads; ++i) {
-      workers.push_back(std::make_unique<Worker>(background, options.limits, places,
-                                                 tls ? &*tls : nullptr, open, make_handler));
+      workers.push_back(std::make_unique<Worker>(background, options, places, tls ? &*tls : nullptr,
+                                                 open, make_handler));
     }
     EventLoop& loop = workers.front()->loop();
     loop.add(listener.get(), *this);

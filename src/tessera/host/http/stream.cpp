@@ -173,8 +173,6 @@ bool Stream::succeeded(int result) {
 bool Stream::start() {
   if (tls_ == nullptr) return true;
   if (ssl_ == nullptr) {
-    // A handshake takes tens of kilobytes, so a peer gets them only when it has sent something.
-    if (!readable_) return false;
     begin_tls();
     SSL_set_accept_state(ssl_);
   }
