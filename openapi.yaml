@@ -456,6 +456,7 @@ paths:
                 max_hold_ms: {type: integer, description: 0 is twice `hold_ms`}
                 max_per_buyer: {type: integer, description: 0 is no limit}
                 expected_demand: {type: integer}
+                decimals: {type: integer, description: Only for an event that was stored without them}
                 prices:
                   type: array
                   items:
@@ -981,6 +982,7 @@ components:
               standing: {type: integer}
               tiers: {type: array, items: {$ref: "#/components/schemas/Tier"}}
               decimals: {type: integer}
+              decimals_assumed: {type: boolean}
               channels: {$ref: "#/components/schemas/ChannelSummaries"}
               ignored_columns: {type: array, items: {type: string}}
     Problem:
@@ -1187,6 +1189,7 @@ components:
         order: {$ref: "#/components/schemas/OrderId"}
         buyer: {$ref: "#/components/schemas/Decimal"}
         reference: {type: string}
+        reference_base64: {type: string, description: All of a reference that is not UTF-8}
         purchased_at: {$ref: "#/components/schemas/Time"}
         refunded: {$ref: "#/components/schemas/Places"}
         payload: {type: string, description: The purchase's payload if it is UTF-8}
@@ -1303,6 +1306,9 @@ components:
           maximum: 4
           default: 2
           description: The currency's, which says how to show a price. 0 for yen
+        decimals_assumed:
+          type: boolean
+          description: The event was stored without its `decimals`, so 2 is a guess. `amend` states them
         terms: {$ref: "#/components/schemas/Terms"}
         channels:
           type: array

@@ -54,6 +54,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | What the CSV import refuses | [manifest-import](manifest-import.md) |
 | How to get payloads off the disk | [erasure](erasure.md) |
 | How archiving knows what the operator has seen | [archive-guard](archive-guard.md) |
+| What to do with events that were stored without decimals | [assumed-decimals](assumed-decimals.md) |
 | How a backup knows that it is complete | [backup-transport](backup-transport.md) |
 | What identifiers mean after a restore | [restored-identifiers](restored-identifiers.md) |
 

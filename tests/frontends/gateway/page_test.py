@@ -94,6 +94,14 @@ class Page(PageTest):
             self.see("#message", "Bought")
             self.assertTrue(self.find("#message").text.endswith(f", {shown}"))
 
+    def test_decimals_that_were_never_stored_are_not_guessed(self) -> None:
+        event = self.create(small_manifest() | {"decimals_assumed": True})
+        self.open(self.sale, event)
+        self.press("#hold-best")
+        self.see("#total", "10,000 minor units")
+        self.operator.post(f"{event}/amend", {"decimals": 1})
+        self.see("#total", "1,000.0")
+
     def test_the_basket_survives_a_reload_and_a_look_at_another_event(self) -> None:
         event, other = self.create(), self.create()
         self.open(self.sale, event)

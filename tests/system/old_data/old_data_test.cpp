@@ -183,6 +183,30 @@ TEST_P(OldData, ABackupIsRestoredWhole) {
   expect_to_sell_on();
 }
 
+TEST_P(OldData, NoPriceIsReadByGuessedDecimals) {
+  move_in();
+  start();
+  const auto event = [&](std::vector<std::string> arguments) {
+    arguments.insert(arguments.begin(), "event");
+    arguments.insert(arguments.end(), {"--json", "--config", config::cluster_file_in(folder_)});
+    return run_tessera(arguments).output;
+  };
+  const auto tier = [&] {
+    return json::parse(event({"show", "first"})).at_pointer("/manifest/tiers/0");
+  };
+  const json::Value before = tier();
+  const std::string name(before.at("name").as_string());
+  const std::vector<std::string> reprice{"amend", "first", "--price", name + "=6000"};
+  std::ofstream(scratch_ / "more.csv") << "section,row,seat,price\nNew,A,1,6000\n";
+  EXPECT_TRUE(mentions(event(reprice), "state them first"));
+  EXPECT_TRUE(
+      mentions(event({"add-seats", "first", "--csv", scratch_ / "more.csv"}), "state them"));
+  event({"amend", "first", "--decimals", "0"});
+  EXPECT_EQ(tier(), before);
+  event(reprice);
+  EXPECT_EQ(tier().at("price"), 6000);
+}
+
 TEST_P(OldData, AnotherServiceKeyIsRefusedAndChangesNothing) {
   move_in();
   const fs::path file = config::cluster_file_in(folder_);

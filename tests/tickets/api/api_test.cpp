@@ -68,6 +68,13 @@ TEST(Manifests, DecimalsAreKeptAndTheUsualOnesTakeNoRoom) {
   const Manifest usual = grid_manifest(1, 1, 2);
   EXPECT_EQ(manifest_checksum(usual),
             checksum_of(encode(usual.tiers, usual.sections, usual.pools, usual.terms)));
+  Manifest stored = usual;
+  stored.decimals_assumed = true;
+  EXPECT_EQ(manifest_digest(stored), manifest_digest(usual));
+  EXPECT_EQ(unpack(pack(usual)), usual);
+  EXPECT_EQ(unpack(pack(stored)), stored);
+  stored.channels.push_back({"presale", {{0, 1}}});
+  EXPECT_EQ(unpack(pack(stored)), stored);
   Manifest yen = usual;
   yen.decimals = 0;
   EXPECT_EQ(unpack(pack(yen)), yen);

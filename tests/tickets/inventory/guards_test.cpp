@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "tessera/tickets/inventory/event.h"
 #include "tickets/inventory/rig.h"
 
 namespace tessera::inventory {
@@ -80,6 +81,26 @@ TEST_F(Guards, AnArchiveThatWasLoggedWithoutSeenKeepsItsRule) {
   EXPECT_EQ(encode(Command{logged}), (Bytes{128 + 20, 1, 2}));
   EXPECT_EQ(status(Archive{first, false, std::nullopt}), Status::kOrdersUnseen);
   EXPECT_EQ(status(logged), Status::kOk);
+}
+
+TEST_F(Guards, OnlyDecimalsThatWereAssumedCanBeStated) {
+  Manifest manifest = one_row(10);
+  create(manifest, event_id(2, 0));
+  EXPECT_EQ(status(Amend{.decimals = 0}, event_id(2, 0)), Status::kInvalid);
+  EXPECT_EQ(get<Amended>(Amend{.decimals = 2}, event_id(2, 0)).revision, 0);
+  manifest.decimals_assumed = true;
+  create(manifest);
+  EXPECT_EQ(status(Amend{.decimals = 5}), Status::kInvalid);
+  manifest.decimals_assumed = false;
+  for (const uint8_t decimals : {2, 0}) {
+    manifest.decimals = decimals;
+    status(Amend{.decimals = decimals});
+    restart();
+    EXPECT_EQ(unpack(get<PackedManifest>(ReadManifest{}).bytes), manifest);
+  }
+  inventory().event(kEvent)->save_image();
+  restart();
+  EXPECT_EQ(unpack(get<PackedManifest>(ReadManifest{}).bytes), manifest);
 }
 
 TEST_F(Guards, RefusalsNameTheirTrueCause) {

@@ -80,6 +80,7 @@ class RandomSale : AnswerSink {
       manifest.channels.push_back({draw_channel(), {{below(9), 1 + below(5)}}, {{0, below(9)}}});
     manifest.terms = {below(12), 100 + below(500), one_in(2) ? 0 : 700U, history_.time + below(200),
                       one_in(2) ? 0 : history_.time + 5000};
+    manifest.decimals_assumed = counter_ % 2 == 0;
     return manifest;
   }
 
@@ -135,6 +136,7 @@ class RandomSale : AnswerSink {
     api::Amend amend{maybe(below(12)), maybe<uint64_t>(below(600)), maybe<uint64_t>(below(2) * 700),
                      draw_time(), maybe<UnixMs>(0)};
     while (one_in(2)) amend.prices.push_back({static_cast<uint16_t>(below(3)), below(9000)});
+    if (counter_ % 4 == 0) amend.decimals = counter_ % 7;
     return amend;
   }
 

@@ -4,6 +4,7 @@
 #include "tessera/frontends/cli/sale_session.h"
 #include "tessera/tickets/json/commands.h"
 #include "tessera/tickets/manifest/cells.h"
+#include "tessera/tickets/manifest/import.h"
 
 namespace tessera::cli {
 namespace {
@@ -19,6 +20,7 @@ struct Flags {
   Duration hold_time{};
   Duration max_hold_time{};
   std::optional<uint64_t> expected_demand;
+  std::optional<unsigned> decimals;
 
   [[nodiscard]] json::Value with_places() const {
     json::Object all = places.to_json(/*areas=*/true);
@@ -61,15 +63,17 @@ class Subcommand {
   CLI::App& app;
 };
 
-json::Array prices_of(const Flags& flags, unsigned decimals) {
+json::Array prices_of(const Flags& flags, const api::Manifest& event) {
+  const manifest::ImportOptions units = flags.decimals
+                                            ? manifest::ImportOptions{.decimals = flags.decimals}
+                                            : manifest::options_for_adding_to(event);
   json::Array prices;
   for (const std::string& text : flags.prices) {
     const size_t equals = text.rfind('=');
     if (equals == std::string::npos) throw json::Error("--price takes TIER=49.50");
     try {
-      prices.push_back(
-          json::Object{{"tier", text.substr(0, equals)},
-                       {"price", manifest::parse_price(text.substr(equals + 1), decimals)}});
+      prices.push_back(json::Object{{"tier", text.substr(0, equals)},
+                                    {"price", manifest::price_in(text.substr(equals + 1), units)}});
     } catch (const manifest::BadLine& bad) {
       throw json::Error(bad.what());
     }
@@ -82,7 +86,8 @@ void amend(SaleSession& session, const Flags& flags) {
   json::Object body = flags.body;
   if (flags.hold_time > 0us) body["hold_ms"] = to_ms(flags.hold_time);
   if (flags.max_hold_time > 0us) body["max_hold_ms"] = to_ms(flags.max_hold_time);
-  if (!flags.prices.empty()) body["prices"] = prices_of(flags, index.manifest().decimals);
+  if (!flags.prices.empty()) body["prices"] = prices_of(flags, index.manifest());
+  if (flags.decimals) body["decimals"] = *flags.decimals;
   if (body.empty() && !flags.expected_demand) throw json::Error("give something to change");
   const json::Value value = std::move(body);
   json::Fields fields(value);
@@ -127,6 +132,10 @@ void add_corrections(CLI::App& event) {
   amending.field<uint32_t>("--max-per-buyer", "max_per_buyer",
                            "Held and sold places, or 0 for no limit");
   amending.app.add_option("--price", amending.flags->prices, "TIER=49.50")->allow_extra_args(false);
+  amending.app
+      .add_option("--decimals", amending.flags->decimals,
+                  "The currency's, for an event that was stored without them")
+      ->check(CLI::Range(api::kMaxDecimals));
   amending.app.add_option("--expected-demand", amending.flags->expected_demand,
                           "In any unit that all events share");
 

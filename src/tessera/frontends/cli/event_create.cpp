@@ -41,7 +41,7 @@ manifest::ImportOptions options_for_creation(const Flags& flags) {
 void read_prices(const Flags& flags, manifest::ImportOptions& options) {
   for (const std::string& text : flags.prices) {
     const size_t equals = text.rfind('=');
-    const api::Money price = manifest::parse_price(text.substr(equals + 1), decimals_of(options));
+    const api::Money price = manifest::price_in(text.substr(equals + 1), options);
     if (equals == std::string::npos) {
       options.default_price = price;
     } else {

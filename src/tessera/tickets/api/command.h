@@ -167,12 +167,15 @@ struct TierPrice {
 
 // Changes what it names, as in Terms, for holds from now on. Gives Amended.
 struct Amend {
+  static constexpr size_t kFirstFields = 6;
   std::optional<uint32_t> max_per_buyer;
   std::optional<uint64_t> hold_ms;
   std::optional<uint64_t> max_hold_ms;
   std::optional<UnixMs> opens_at;
   std::optional<UnixMs> closes_at;
   std::vector<TierPrice> prices;
+  // Only for an event that was created with Manifest::decimals_assumed. No price changes by it.
+  std::optional<uint8_t> decimals;
 };
 
 inline Terms amended(const Terms& old, const Amend& amend) {

@@ -10,12 +10,15 @@ namespace {
 
 constexpr uint8_t kManifestVersion = 1;
 
-// What is packed and what identifies it. The decimals and the channels come last, and only
-// if they are needed, so that a manifest that is stored without them keeps its identity.
-Bytes content_of(const Manifest& manifest) {
-  Bytes content = encode(manifest);
-  if (!manifest.channels.empty()) return content;
-  content.resize(content.size() - (manifest.decimals == kUsualDecimals ? 2 : 1));
+// The decimals and the channels come last, and only if they are needed, so that a manifest that is
+// stored without them keeps its identity.
+Bytes content_of(const Manifest& manifest, bool with_usual_decimals = false) {
+  Bytes content = encode(manifest.tiers, manifest.sections, manifest.pools, manifest.terms);
+  if (!manifest.channels.empty()) {
+    Writer(content).put(manifest.decimals, manifest.channels);
+  } else if (with_usual_decimals || manifest.decimals != kUsualDecimals) {
+    Writer(content).put(manifest.decimals);
+  }
   return content;
 }
 
@@ -27,7 +30,9 @@ Checksum manifest_checksum(const Manifest& manifest) { return checksum_of(conten
 
 Bytes pack(const Manifest& manifest) {
   Bytes plain = encode(kManifestVersion);
-  append(plain, content_of(manifest));
+  append(plain, content_of(manifest, /*with_usual_decimals=*/!manifest.decimals_assumed));
+  // Without channels, the lack of the decimals says it.
+  if (manifest.decimals_assumed && !manifest.channels.empty()) Writer(plain).put(true);
   Bytes packed(ZSTD_compressBound(plain.size()));
   const size_t size =
       ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), ZSTD_CLEVEL_DEFAULT);
@@ -50,8 +55,12 @@ std::optional<Manifest> unpack(ByteView packed) {
       !reader.get(manifest.tiers, manifest.sections, manifest.pools, manifest.terms)) {
     return std::nullopt;
   }
-  if (reader.done() || (reader.get(manifest.decimals) && reader.done())) return manifest;
-  if (reader.get(manifest.channels) && reader.done()) return manifest;
+  manifest.decimals_assumed = reader.done();
+  const auto ends_with = [&](auto& field) { return reader.get(field) && reader.done(); };
+  if (reader.done() || ends_with(manifest.decimals) || ends_with(manifest.channels) ||
+      ends_with(manifest.decimals_assumed)) {
+    return manifest;
+  }
   return std::nullopt;
 }
 

@@ -69,6 +69,9 @@ struct Manifest {
   Terms terms;
   uint8_t decimals = kUsualDecimals;  // The currency's. It only says how to show a price.
   std::vector<Channel> channels;
+  // It was stored without its decimals, so they may not be the currency's. Nothing may be turned
+  // into major units or from them until an Amend has stated them.
+  bool decimals_assumed = false;
   bool operator==(const Manifest&) const = default;
 };
 

@@ -184,7 +184,14 @@ Result Correction::run(api::Amend& command) {
     if (tier >= amended.prices.size()) return Status::kUnknownSeat;
     amended.prices[tier] = price;
   }
-  if (amended.terms != old.terms || amended.prices != old.prices) {
+  if (command.decimals) {
+    // Other decimals than the event was created with would change what its orders were worth.
+    const std::optional<uint8_t> created = event_.first_layout().decimals;
+    if (command.decimals > api::kMaxDecimals || (created && created != command.decimals))
+      return Status::kInvalid;
+    if (!created && command.decimals != state_.decimals()) amended.decimals = command.decimals;
+  }
+  if (amended.terms != old.terms || amended.prices != old.prices || amended.decimals) {
     if (!may_revise(1, old.prices.size())) return Status::kTooMany;
     event_.commit(now_, amended);
   }

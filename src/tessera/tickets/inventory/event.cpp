@@ -53,6 +53,7 @@ void Event::load(const state::View& view) {
 
 std::function<api::Manifest()> Event::manifest() const {
   return [layout = venue_->first_layout, additions = venue_->additions, revision = state_.newest(),
+          decimals = state_.decimals(),
           channels = state_.channels().describe(state_.stock(), state_.layout().seat_count)] {
     api::Manifest manifest = api::unpack(layout->packed).value_or(api::Manifest{});
     for (const Bytes& addition : additions) {
@@ -63,6 +64,8 @@ std::function<api::Manifest()> Event::manifest() const {
       manifest.tiers[tier].price = revision.prices[tier];
     manifest.terms = revision.terms;
     manifest.channels = channels;
+    manifest.decimals = decimals.value_or(manifest.decimals);
+    manifest.decimals_assumed &= !decimals;
     return manifest;
   };
 }

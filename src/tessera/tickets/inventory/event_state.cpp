@@ -178,6 +178,7 @@ void EventState::apply(UnixMs time, const record::Reblocked& reblocked) {
 
 void EventState::apply(UnixMs /*time*/, const record::Amended& amended) {
   revise(amended.terms, amended.prices);
+  if (amended.decimals) seldom_->decimals = amended.decimals;
 }
 
 void EventState::apply(UnixMs /*time*/, const record::SetAside& set_aside) {
@@ -214,6 +215,7 @@ void EventState::write_image(Writer& image) const {
   image.put(seldom_->erased.size());
   for (const OrderNumber order : seldom_->erased) image.put(order);
   seldom_->channels.write_image(image, stock_, layout_->seat_count);
+  if (seldom_->decimals) image.put(seldom_->decimals);
 }
 
 void EventState::read_image(Reader& image) {
@@ -249,6 +251,7 @@ void EventState::read_image(Reader& image) {
   for (const auto& [pool, reason] : pools) apply(0, record::Reblocked{true, {}, {pool}, reason});
   seldom_->erased.insert(erased.begin(), erased.end());
   seldom_->channels.read_image(image, stock_);
+  expect_intact(image.done() || image.get(seldom_->decimals), "an event's image");
 }
 
 size_t EventState::image_weight() const {

@@ -28,6 +28,8 @@ class EventState {
   [[nodiscard]] const Channels& channels() const { return seldom_->channels; }
   [[nodiscard]] const auto& blocked_pools() const { return seldom_->blocked_pools; }
   [[nodiscard]] const auto& erased() const { return seldom_->erased; }
+  // Those that an amendment has stated.
+  [[nodiscard]] std::optional<uint8_t> decimals() const { return seldom_->decimals; }
   // Where the standing places of a hold, or of its order, go back to.
   [[nodiscard]] ChannelId origin_of(HoldNumber hold) const {
     return stock_.has_homes() ? channels().origin_of(hold) : kGeneralSale;
@@ -107,6 +109,7 @@ class EventState {
     absl::btree_map<uint16_t, std::string> blocked_pools;  // With their reasons.
     absl::btree_set<OrderNumber> erased;
     std::shared_ptr<const Revisions> revisions;
+    std::optional<uint8_t> decimals;
   };
   std::unique_ptr<Seldom> seldom_ = std::make_unique<Seldom>();
 };

@@ -49,6 +49,7 @@ Layout::Layout(const api::Manifest& manifest, ByteView packed_manifest)
   }
   fits_format_1 = last_parts.size() == parts.size() && channels.empty() &&
                   manifest.decimals == api::kUsualDecimals;
+  if (!manifest.decimals_assumed) decimals = manifest.decimals;
   unsold.tiers.resize(manifest.tiers.size());
   unsold.sections.resize(manifest.sections.size());
 

@@ -75,6 +75,7 @@ struct Layout {
   std::shared_ptr<const Revisions> revisions;
   std::vector<api::Channel> channels;
   bool fits_format_1 = true;
+  std::optional<uint8_t> decimals;  // Unless they are assumed.
   Digest digest;
   Bytes packed;
 };

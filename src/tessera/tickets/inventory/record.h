@@ -86,9 +86,11 @@ struct Reblocked {
 
 // Each of the next three begins a revision.
 struct Amended {
+  static constexpr size_t kFirstFields = 3;
   api::Revision revision = 0;
   api::Terms terms;
   std::vector<api::Money> prices;
+  std::optional<uint8_t> decimals;  // If it states them.
 };
 
 // The seats join those that the channel has. The window and the listed shares replace its own.

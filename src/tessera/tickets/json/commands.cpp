@@ -167,6 +167,7 @@ api::Amend read_amend(Fields& fields, const api::SeatIndex& index) {
                    number_if_given<uint64_t>(fields, "hold_ms"),
                    number_if_given<uint64_t>(fields, "max_hold_ms"),
                    time_if_given(fields, "opens_at"), time_if_given(fields, "closes_at")};
+  amend.decimals = number_if_given<uint8_t>(fields, "decimals");
   fields.each("prices", [&](Fields& price) {
     amend.prices.push_back({read_name(price, "tier", index, &api::SeatIndex::find_tier),
                             price.number<api::Money>("price")});
@@ -180,7 +181,14 @@ api::Amend read_amend(Fields& fields, const api::SeatIndex& index) {
 
 std::string explain_invalid(const api::Amend& amend, const api::SeatIndex& index) {
   const std::vector<std::string> problems = api::validate(amended(index.manifest().terms, amend));
-  return problems.empty() ? fmt::format("a price is at most {}", api::kMaxPrice) : problems.front();
+  if (!problems.empty()) return problems.front();
+  if (!amend.decimals || std::ranges::any_of(amend.prices, [](api::TierPrice given) {
+        return given.price > api::kMaxPrice;
+      }))
+    return fmt::format("a price is at most {}", api::kMaxPrice);
+  return fmt::format(
+      "decimals are at most {}, and those that an event was created with never change",
+      api::kMaxDecimals);
 }
 
 std::string read_event_name(Fields& fields) {

@@ -23,6 +23,7 @@ void write_tiers(Object& out, const api::Manifest& manifest) {
     item["price"] = tier.price;
   });
   out["decimals"] = manifest.decimals;
+  if (manifest.decimals_assumed) out["decimals_assumed"] = true;
 }
 
 api::Channel read_channel(Fields& fields, const std::vector<api::Pool>& pools) {
@@ -104,6 +105,8 @@ api::Manifest read_manifest(Fields& fields) {
     manifest.channels.push_back(read_channel(channel, manifest.pools));
   });
   manifest.decimals = fields.number_or("decimals", manifest.decimals);
+  manifest.decimals_assumed =
+      fields.flag("decimals_assumed") && manifest.decimals == api::kUsualDecimals;
   fields.object("terms", [&](Fields& terms) { manifest.terms = read_terms(terms); });
   return manifest;
 }

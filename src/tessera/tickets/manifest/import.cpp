@@ -231,7 +231,7 @@ class Draft {
   uint16_t tier_of(const Line& line) {
     std::optional<api::Money> price;
     if (!line[Column::kPrice].empty()) {
-      price = parse_price(line[Column::kPrice], decimals_of(options_));
+      price = price_in(line[Column::kPrice], options_);
     }
     if (!line[Column::kMinorPrice].empty()) {
       if (price) throw BadLine("the line has a price in both major and minor units");
@@ -344,7 +344,18 @@ class Draft {
 }  // namespace
 
 ImportOptions options_for_adding_to(const api::Manifest& event) {
-  return {.default_price = api::kPriceAsItIs, .decimals = event.decimals};
+  return {.default_price = api::kPriceAsItIs,
+          .decimals = event.decimals,
+          .decimals_assumed = event.decimals_assumed};
+}
+
+api::Money price_in(std::string_view text, const ImportOptions& options) {
+  if (options.decimals_assumed) {
+    throw BadLine(
+        "the event was created without its currency's decimals; state them first by amending "
+        "its decimals, as 2 for euros or 0 for yen");
+  }
+  return parse_price(text, decimals_of(options));
 }
 
 std::string describe(const Problem& problem) {

@@ -21,12 +21,15 @@ struct ImportOptions {
   // The currency's, at most api::kMaxDecimals. If they are not given, a price column that names a
   // currency with other decimals than the usual ones is refused.
   std::optional<unsigned> decimals;
+  bool decimals_assumed = false;   // As in api::Manifest.
   std::string encoding = "utf-8";  // Any name that ICU knows.
 };
 
 inline unsigned decimals_of(const ImportOptions& options) {
   return options.decimals.value_or(api::kUsualDecimals);
 }
+// Reads a price in major units. Throws BadLine, also if the decimals are assumed.
+api::Money price_in(std::string_view text, const ImportOptions& options);
 
 // For a file whose places are to be added to the event. Its tiers then need no prices.
 ImportOptions options_for_adding_to(const api::Manifest& event);

@@ -116,6 +116,7 @@ void put(Object& out, const api::Amend& command) {
   put_given(out, "max_hold_ms", command.max_hold_ms);
   put_given(out, "opens_at", command.opens_at);
   put_given(out, "closes_at", command.closes_at);
+  put_given(out, "decimals", command.decimals);
   json::put_objects(out, "prices", command.prices, [](Object& item, api::TierPrice price) {
     item = {{"tier", price.tier}, {"price", price.price}};
   });

@@ -67,6 +67,7 @@ class Sale {
   struct Edition {
     api::Terms terms;
     std::vector<api::Money> prices;
+    std::optional<uint8_t> decimals;
   };
   using Deadline = std::pair<UnixMs, uint32_t>;  // And the hold's number.
 

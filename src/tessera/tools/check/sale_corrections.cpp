@@ -25,6 +25,10 @@ api::Manifest Sale::manifest() {
   manifest.terms = editions_.back().terms;
   for (size_t tier = 0; tier < manifest.tiers.size(); ++tier)
     manifest.tiers[tier].price = editions_.back().prices[tier];
+  if (const std::optional<uint8_t> stated = editions_.back().decimals) {
+    manifest.decimals = *stated;
+    manifest.decimals_assumed = false;
+  }
   manifest.channels.clear();
   for (const auto& [name, channel] : channels_) {
     const auto is_its = [number = channel.number](const Seat& seat) {
@@ -209,6 +213,12 @@ Result Sale::run(const api::Amend& command) {
     if (price > api::kMaxPrice) return Status::kInvalid;
     if (tier >= edition.prices.size()) return Status::kUnknownSeat;
     edition.prices[tier] = price;
+  }
+  if (command.decimals > api::kMaxDecimals) return Status::kInvalid;
+  if (command.decimals && places().decimals_assumed) {
+    edition.decimals = command.decimals;
+  } else if (command.decimals && command.decimals != places().decimals) {
+    return Status::kInvalid;
   }
   if (encode(edition) == encode(editions_.back())) return api::Amended{revision()};
   if (!may_revise(1, edition.prices.size())) return Status::kTooMany;

@@ -123,8 +123,10 @@ function showEvent(sale, manifest) {
 }
 
 function saleOf(event, manifest) {
-  if (sales.has(event)) return sales.get(event);
-  const sale = new Sale(event, manifest.decimals, (changed) => {
+  // A guess could show a price at a hundredth of its worth. An amendment may have stated them since.
+  const decimals = manifest.decimals_assumed ? null : manifest.decimals;
+  if (sales.has(event)) return Object.assign(sales.get(event), {decimals});
+  const sale = new Sale(event, decimals, (changed) => {
     if (changed !== basket.sale) return;
     basket.show();
     orders.show(changed);

@@ -6,7 +6,7 @@ export const count = (number) => Math.round(number).toLocaleString('en');
 export const seatName = ({section, row, seat}) => `${section}, row ${row}, seat ${seat}`;
 
 // Prices are in minor units, and a manifest names no currency.
-export const money = (minor, decimals) =>
+export const money = (minor, decimals) => decimals === null ? `${minor.toLocaleString('en')} minor units` :
   (minor / 10 ** decimals).toLocaleString('en', {minimumFractionDigits: decimals, maximumFractionDigits: decimals});
 
 // Strings become text nodes, so a label is never read as markup.
