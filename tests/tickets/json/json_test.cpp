@@ -116,6 +116,7 @@ TEST(Results, BytesThatAreNotUtf8StillGiveJson) {
   const Object order = written(api::Order{.reference = "a\xff", .payload = {0xff, 0x00}});
   EXPECT_FALSE(order.contains("payload"));
   EXPECT_EQ(order.at("payload_base64"), "/wA=");
+  EXPECT_EQ(order.at("reference_base64"), "Yf8=");
   EXPECT_NO_THROW(parse(to_text(order)));
 }
 

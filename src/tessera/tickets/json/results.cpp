@@ -192,7 +192,9 @@ class ResultWriter {
   void operator()(Object& out, const api::Order& order) const {
     out["order"] = order_text(order.id);
     out["buyer"] = std::to_string(order.buyer);
-    out["reference"] = utf8_only(order.reference);
+    const std::string reference = utf8_only(order.reference);
+    out["reference"] = reference;
+    if (reference != order.reference) out["reference_base64"] = absl::Base64Escape(order.reference);
     out["purchased_at"] = time_text(order.time);
     put_places(out, order.places, {index(), order.revision});
     out["total"] = order.total;
