@@ -15,7 +15,12 @@ Events use 4,096 a millisecond from 2020, which stays under 2^53 until 2089. Ind
 
 The first design took the time of `tessera restore`. That fails for a spare that is restored together with the main cluster, and
 started after it has died. So the state only notes the restore, and leaps at the first entry with a fresh time. An index cannot wait for
-that, and keeps the weaker promise.
+that, so two clusters restored a second apart shared positions after 64,000 entries.
+
+A position need not be the index, as moves had shown. A restored group now adds a lead, which follows the clock until its first write and is then fixed.
+The first entry was the wrong moment for the other numbers too: a spare that was started at once, and idled, leapt to just above the main
+cluster's base. They now leap again at the first write. The first leap stays, since expiries give out cursors with no write. The cost is that `dump-log`'s
+positions are no longer the answers' in a restored group.
 
 Inside, an event still counts from 1, so its tables stay dense. `inventory/numbering.h` maps counts to numbers, and costs an event that
 was never restored one test for an empty list.

@@ -7,6 +7,7 @@
 
 #include "host/config/scratch.h"
 #include "tessera/host/rocks/rocks_backend.h"
+#include "tessera/tickets/inventory/numbering.h"
 #include "tessera/tickets/service/key_check.h"
 #include "tessera/tickets/state/memory_backend.h"
 #include "tickets/service/requests.h"
@@ -32,7 +33,7 @@ struct Node {
 
   // In an entry of its own.
   Answer send(const Call& call) {
-    const Stamp stamp{position_of(++index, 0), 1000 + 10 * number(index)};
+    const Stamp stamp{position_of(++index, 0), time ? * time += 10 : 1000 + 10 * number(index)};
     service->begin_entry(index, stamp.time);
     state::LastAnswer sink;
     if (call.head.kind == RequestKind::kRead) {
@@ -46,6 +47,7 @@ struct Node {
   std::shared_ptr<state::Backend> backend;
   std::unique_ptr<TicketService> service;
   Index index{};
+  std::optional<UnixMs> time;  // Otherwise it follows from the index.
 };
 
 api::Result result_of(const Answer& answer) {
@@ -147,6 +149,45 @@ TEST(TicketService, APayloadThatComesAgainAfterItsErasureAsksForAnotherWipe) {
   EXPECT_TRUE(wipes_after(purchase(5, first))) << "under a new ID";
   EXPECT_TRUE(wipes_after(purchase(6, {}))) << "refused";
   EXPECT_FALSE(wipes_after(purchase(7, second))) << "a new order keeps its payload";
+}
+
+TEST(TicketService, ASpareThatIdledGivesOutNothingThatAnotherRestoreDid) {
+  constexpr UnixMs kRestoredAt = 1'900'000'000'000;
+  const auto restore = [](Node& node, UnixMs at) {
+    node.send(creation(1));
+    node.index = Index{inventory::leap_from(node.service->note_restore(at, kEvent), at,
+                                            inventory::kSlowLeapPerMs)};
+    node.checkpoint();
+    node.restart();
+  };
+  const auto sell = [](Node& node, uint64_t counter) {
+    const auto held = std::get<api::Held>(result_of(node.send(hold(counter, counter))));
+    return node.send({kEvent, {kOperator, 1 + counter}, api::Purchase{held.hold}});
+  };
+  const auto order_of = [](const Answer& answer) {
+    return std::get<api::Purchased>(result_of(answer)).order;
+  };
+  Node main;
+  Node spare;
+  restore(main, kRestoredAt + 1);
+  restore(spare, kRestoredAt);
+  spare.time = kRestoredAt;
+  const Call read{kEvent, {}, api::ReadAvailability{}};
+  spare.send(read);
+  main.time = kRestoredAt + 5000;
+  const Answer lost = sell(main, 1);
+
+  spare.time = kRestoredAt + 5100;
+  EXPECT_GT(spare.send(read).stamp.position, lost.stamp.position);
+  const Answer kept = sell(spare, 1);
+  EXPECT_GT(kept.stamp.position, lost.stamp.position);
+  EXPECT_GT(order_of(kept), order_of(lost));
+  spare.checkpoint();
+  spare.restart();
+  spare.time = kRestoredAt + 10'000;
+  const Answer next = sell(spare, 2);
+  EXPECT_EQ(next.stamp.position, kept.stamp.position + position_of(Index{2}, 0));
+  EXPECT_EQ(order_of(next), order_of(kept) + 1);
 }
 
 TEST(TicketService, AFailedInstallKeepsWhatNoCheckpointHas) {

@@ -21,6 +21,8 @@ constexpr size_t kEventsExpiredTogether = 32;
 constexpr size_t kEventsFlushedAhead = 4;
 // A longer command is not one of the common ones, and not worth decoding twice.
 constexpr size_t kMaxLookaheadBytes = 160;
+// By then the clock has passed whatever expiries have added to the last leap.
+constexpr uint64_t kLeastLeapGapMs = 1000;
 
 // Routes each request to its event, and keeps track of which events have work to do.
 class Inventory::Impl {
@@ -63,6 +65,19 @@ class Inventory::Impl {
   void note_restore(UnixMs now, EventId newest) {
     own_.restored_at = now;
     own_.newest_restored = newest;
+    own_.spare = true;
+    own_.index_lead = 0;
+  }
+
+  void follow_clock(Index index) {
+    const uint64_t by_clock = count_by_clock(own_.time.value_or(0), kSlowLeapPerMs);
+    own_.index_lead = std::max(own_.index_lead, by_clock - std::min(by_clock, number(index)));
+  }
+
+  void begin_selling(const absl::btree_set<EventId>& in_transit) {
+    own_.spare = false;
+    const UnixMs now = own_.time.value_or(0);
+    if (!own_.restored_at && now > own_.leapt_at + kLeastLeapGapMs) leap(now, in_transit);
   }
 
   uint64_t advance(UnixMs now) {
@@ -165,6 +180,9 @@ class Inventory::Impl {
     std::optional<UnixMs> restored_at;  // Until the numbers have leapt.
     EventId newest_restored = 0;        // An event up to this may have been created, and lost.
     uint64_t leapt_serial = 0;
+    bool spare = false;  // It has had no write since its restore.
+    UnixMs leapt_at = 0;
+    uint64_t index_lead = 0;
   };
   struct alignas(kCacheLineBytes) Tracked {
     Tracked(state::Store& store, EventId id, std::shared_ptr<const Layout> layout)
@@ -252,11 +270,14 @@ class Inventory::Impl {
     }
   }
 
-  void leap(UnixMs now) {
+  void leap(UnixMs now, const absl::btree_set<EventId>& except = {}) {
     own_.restored_at.reset();
+    own_.leapt_at = now;
     own_.leapt_serial =
         leap_from(std::max(own_.leapt_serial, api::serial_of(newest_event())), now, kSlowLeapPerMs);
-    for (auto& [id, tracked] : events_) tracked->event.leap(now);
+    for (auto& [id, tracked] : events_) {
+      if (!except.contains(id)) tracked->event.leap(now);
+    }
   }
 
   void rewind(uint64_t ms, UnixMs now) {
@@ -427,6 +448,12 @@ void Inventory::read(const Request& request, Stamp stamp, AnswerSink& sink) {
 }
 void Inventory::assume_time(UnixMs time) { impl_->assume_time(time); }
 void Inventory::note_restore(UnixMs now, EventId newest) { impl_->note_restore(now, newest); }
+bool Inventory::is_spare() const { return impl_->own_.spare; }
+void Inventory::follow_clock(Index index) { impl_->follow_clock(index); }
+void Inventory::begin_selling(const absl::btree_set<EventId>& in_transit) {
+  impl_->begin_selling(in_transit);
+}
+Position Inventory::position_lead() const { return position_of(Index{impl_->own_.index_lead}, 0); }
 void Inventory::save() { impl_->save(); }
 Checksum Inventory::digest() const { return impl_->digest(); }
 Checksum Inventory::digest_of_seats(EventId event) const { return impl_->digest_of_seats(event); }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <memory>
 
 #include "tessera/base/for_each.h"
@@ -31,6 +33,15 @@ class Inventory {
   // The state is a backup's, and what followed it is lost. So numbers will leap before the next is
   // given out. `newest` is the newest_event() of the same backup's catalogue.
   void note_restore(UnixMs now, api::EventId newest);
+  // A restored group may run idle beside another copy of its backup that sells. So until its first
+  // write its positions follow the clock, and that write makes the numbers leap again.
+  [[nodiscard]] bool is_spare() const;
+  // Only while it is spare. The first follows advance. Events whose copy is on its way to or from
+  // another group must not change unseen, and are named in `in_transit`.
+  void follow_clock(Index index);
+  void begin_selling(const absl::btree_set<api::EventId>& in_transit);
+  // What callers' positions are ahead of the log's, in whole entries.
+  [[nodiscard]] Position position_lead() const;
   // Optional, and changes nothing: these requests come next. In a large sale, announcing 16 to 64
   // at a time lets their cache misses overlap.
   void expect(std::span<const Request> requests);

@@ -12,8 +12,12 @@ constexpr uint64_t kEventLeapPerMs = 4096;
 
 }  // namespace
 
+uint64_t count_by_clock(UnixMs now, uint64_t per_ms) {
+  return (now - std::min(now, kStartOf2020)) * per_ms;
+}
+
 uint64_t leap_from(uint64_t highest, UnixMs now, uint64_t per_ms) {
-  const uint64_t by_clock = (now - std::min(now, kStartOf2020)) * per_ms;
+  const uint64_t by_clock = count_by_clock(now, per_ms);
   // Otherwise some clock has been wrong. The time of day still sets two restores apart.
   return by_clock > highest ? by_clock : highest + (kDayMs + now % kDayMs) * per_ms;
 }

@@ -9,6 +9,9 @@
 
 namespace tessera::inventory {
 
+// How far a count of `per_ms` has come by `now`.
+uint64_t count_by_clock(UnixMs now, uint64_t per_ms);
+
 // Where numbers go on from after a restore: above `highest`, and above all that any other copy of
 // the same history has given out by `now`, as long as none gave out more than `per_ms` on average.
 uint64_t leap_from(uint64_t highest, UnixMs now, uint64_t per_ms);

@@ -55,6 +55,8 @@ void TicketService::begin_entry(Index index, UnixMs time) {
   parts_->written = api::kCatalogue;
   if (const uint64_t rewound_ms = parts_->inventory.advance(time))
     parts_->custody.on_rewound(rewound_ms, time);
+  if (parts_->inventory.is_spare()) [[unlikely]]
+    parts_->inventory.follow_clock(index);
   parts_->results.begin_entry(time);
 }
 
@@ -68,6 +70,9 @@ void TicketService::write(const Request& request, Stamp stamp, AnswerSink& sink)
   Parts& parts = *parts_;
   parts.result.clear();
   parts.written = request.scope;
+  stamp.position += parts.inventory.position_lead();
+  if (parts.inventory.is_spare() && !api::is_group_scope(request.scope)) [[unlikely]]
+    parts.inventory.begin_selling(parts.custody.holdings().residences.in_transit());
   // The first three answers are not stored.
   if (!parts.custody.serves(request.scope, stamp) && request.format > 1) {
     // This group will not hear if the payload is erased, or its event archived.
@@ -109,6 +114,8 @@ void TicketService::write(const Request& request, Stamp stamp, AnswerSink& sink)
 
 void TicketService::read(const Request& request, Stamp stamp, AnswerSink& sink) {
   moves::Custody& custody = parts_->custody;
+  // A backup finds the log's own index by a read of the group.
+  if (!api::is_group_scope(request.scope)) stamp.position += parts_->inventory.position_lead();
   if (!custody.serves(request.scope, stamp) && request.format > 1) {
     sink.answer(stamp, encode(api::Result{custody.whereabouts(request.scope)}));
   } else if (moves::Custody::claims(request)) {
@@ -150,8 +157,9 @@ bool TicketService::install(const Snapshot& snapshot) {
 moves::Custody& TicketService::custody() { return parts_->custody; }
 
 uint64_t TicketService::note_restore(UnixMs now, uint64_t newest_event) {
+  const uint64_t own_lead = parts_->inventory.position_lead() / position_of(Index{1}, 0);
   parts_->inventory.note_restore(now, newest_event);
-  return parts_->custody.note_restore();
+  return own_lead + parts_->custody.note_restore();
 }
 
 uint64_t TicketService::newest_event() const { return parts_->inventory.newest_event(); }
