@@ -28,6 +28,29 @@ TEST_P(Loss, TheLargestCommandGetsThroughAfterAnOutage) {
   until("an answer", [&] { return call.answered(); });
 }
 
+// B's first round trips all include its pause, and it has no quicker one to tell by.
+TEST_P(Loss, OfARepairJustAfterAPauseIsSoonMadeGood) {
+  start();
+  world->cut_from_clients(b);
+  node(b).kill();
+  for (const ReplicaId id : {a, c, d, e}) world->fabric().cut(node(id).ip(), node(b).ip());
+  node(b).start();
+  wait(100ms);
+  node(b).pause();
+  for (const ReplicaId id : {a, c, d, e}) world->fabric().mend(node(id).ip(), node(b).ip());
+  result_of(hold_the_seats());
+  wait(2s);
+  bool lost = false;
+  world->fabric().set_filter([&](const Packet& packet, Address /*to*/) {
+    return is<wire::RepairPiece>(packet) && !std::exchange(lost, true);
+  });
+  node(b).resume();
+  until("a lost repair", [&] { return lost; });
+  world->fabric().set_filter({});
+  until(
+      "catching up", [&] { return report(b).commit == report(a).commit; }, 300ms);
+}
+
 TEST_P(Loss, OnePercentCostsLittleAndIsRepairedByFollowers) {
   start();
   load(kFullLoad);

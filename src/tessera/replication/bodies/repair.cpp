@@ -20,6 +20,8 @@ constexpr Duration kMostQueueing = 15ms;
 constexpr Duration kStarvedLasts = 300ms;
 constexpr Duration kMinGrace = 100us;
 constexpr Duration kMaxGrace = 30ms;
+// Between rounds of a search that finds nothing.
+constexpr Duration kLongestBackoff = 80ms;
 // A peer that leaves its requests unanswered for the first of these is passed over until the
 // second.
 constexpr Duration kDeafAfter = 50ms;
@@ -40,6 +42,10 @@ std::pair<Rank, Index> place(const BodyPtr& body) {
 }  // namespace
 
 Duration Repair::allowed_wait() const { return roster_.distance() + kMostQueueing; }
+
+Duration Repair::timeout(ReplicaId peer) const {
+  return std::max(timeout(), peer != kNoReplica ? roster_.paths().distance(peer) * 5 / 4 : 0us);
+}
 
 bool Repair::wants_extra(const Body& body) const {
   if (body.names > 0) return context_.now < body.extra_wanted_until;
@@ -169,7 +175,7 @@ void Repair::ask(Body& body, Load& load, size_t budget) {
     search.asked_at = context_.now;
     count(load, body);
     search.tried |= only(peer);
-    search.due = context_.now + std::max(timeout(), roster_.paths().distance(peer) * 5 / 4);
+    search.due = context_.now + timeout(peer);
     asks_[peer].wants.push_back({body.ref.key, missing(body)});
     if ((asks_[peer].wants.size() + 1) * kMaxWantBytes + 16 > post_.peer_room()) flush(peer);
     return;
@@ -192,8 +198,8 @@ void Repair::ask_client(Body& body, Load& load) {
   search.tried = 0;
   search.in_vain = true;
   // An extra blocks no entry, and after a power cut thousands may be gone for good.
-  const Duration step = body.content.has_core() ? 4ms : 1ms;
-  search.due = context_.now + timeout() + std::min<int>(search.tries, 20) * step;
+  const Duration longest = kLongestBackoff / (body.content.has_core() ? 1 : 4);
+  search.due = context_.now + timeout() + longest * std::min<int>(search.tries, 20) / 20;
 }
 
 void Repair::flush(ReplicaId peer) {
@@ -215,6 +221,8 @@ Repair::Load Repair::review() {
     Search& search = body->search;
     search.listed = !satisfied(*body);
     if (!search.listed) return true;
+    // The wait may have been set by a round trip that has since proved far too long.
+    search.due = std::min(search.due, context_.now + timeout(search.asked) + kLongestBackoff);
     if (search.client_asked) {
       search.client_asked =
           context_.now < search.asked_at + timeout() ||
@@ -266,6 +274,7 @@ void Repair::poll(bool committed) {
     next_due_ = std::min(next_due_, body->search.due);
   }
   if (cores_first_ || held_back) next_due_ = std::min(next_due_, context_.now + timeout());
+  if (!listed_.empty()) next_due_ = std::min(next_due_, context_.now + kLongestBackoff);
   for (ReplicaId peer = 0; peer < context_.size(); ++peer) flush(peer);
   context_.wake_at(next_due_);
 }

@@ -57,6 +57,7 @@ class Repair {
   void answered(Body& body, ReplicaId from);
   [[nodiscard]] Duration allowed_wait() const;
   [[nodiscard]] Duration timeout() const { return 2 * roster_.round_trip() + 2ms; }
+  [[nodiscard]] Duration timeout(ReplicaId peer) const;
 
   peers::Context& context_;
   const peers::Roster& roster_;

@@ -24,6 +24,8 @@ void Paths::hear(ReplicaId from, bool new_run, const wire::Status& status,
   path.queue = delay - path.least_delay.get();
   path.its_queue = status.queue_ms * 1ms;
   if (round_trip) {
+    // No empty path is slower than this was. A pause at either end must have passed for distance.
+    if (path.distance.mean() > 2 * *round_trip + kShortQueue) path.round_trip = path.distance = {};
     path.round_trip.add(*round_trip);
     path.distance.add(std::max(*round_trip - path.queue - path.its_queue, 1us));
   }
