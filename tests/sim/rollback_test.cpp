@@ -104,6 +104,26 @@ TEST_P(Rollbacks, LoseNothingWhenTheOnlyWitnessCannotBeElected) {
   EXPECT_TRUE(reached("witness's log copied"));
 }
 
+// E has its leader's entry in memory only, and cannot even record that leader's term.
+TEST_P(Rollbacks, AreNotAwaitedForEverBehindAWitnessWhoseDiskHangs) {
+  start();
+  node(e).paces().log.hung = true;
+  node(c).kill();
+  world->fabric().set_filter([this](const Packet& packet, Address to) {
+    return is<wire::Append>(packet) && to.ip != node(e).ip();
+  });
+  const Term term = report(a).term;
+  until("E hearing a new leader", [&] { return report(e).term > term && world->leader(); });
+  const ReplicaId leader = *world->leader();
+  until("E following it", [&] { return report(e).leader == leader; });
+  ASSERT_EQ(report(e).last, report(leader).last);
+  node(leader).kill();
+  world->fabric().set_filter({});
+  node(c).start();
+  world->expect_progress();
+  EXPECT_TRUE(reached("witness's log copied"));
+}
+
 TEST_P(Rollbacks, GiveNoQuorumToALeaderThatSleptThroughTheSale) {
   start();
   wait(200ms);

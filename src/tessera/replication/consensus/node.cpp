@@ -228,6 +228,9 @@ void Node::poll_election() {
   // Nothing is promised while the vote is on its way to the disk. A mere new term leaves the timer
   // running, or a candidate that cannot win would keep one that can from standing.
   if (!parts_.log.vote_synced()) {
+    // Peers on probation would wait for that leader instead of copying this log.
+    if (leader_heard_ < context.now - context.settings.election_timeout)
+      context.leader = kNoReplica;
     if (voted_for_ != kNoReplica) restart_timer();
     return;
   }
