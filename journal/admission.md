@@ -64,7 +64,7 @@ and the group took 4 s to recover. There one call from each client is already a 
 Both runs came before the last changes to the rest.
 
 Of 25,000 random seeds on the final code, none gave a wrong answer, and five missed a time limit: 202962 (a follower appends nothing, and asks for nothing), 301104 with `--relays`,
-and 400754, 401383 and 403597 with `--rollbacks` (a rolled-back machine does not catch up under load in 60 s). Their causes are not known.
+and 400754, 401383 and 403597 with `--rollbacks` (a rolled-back machine does not catch up under load in 60 s). [Their causes](slow-seeds.md) were found later.
 
 The timing scripts were not run on 100 seeds each after the change; at 14945a9, 6 of 11,847 such runs failed.
 `OnABusyMachineTwoBehindTheWorstMakeTheMajority` was run on 31 seeds, and one took 3.6 s: the followers fetched an uncommitted tail of several megabytes.

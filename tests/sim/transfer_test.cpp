@@ -55,6 +55,22 @@ class Transfers : public Scenario {
     await_all_ready();
   }
 
+  // B returns under load, with one small slot and a long path.
+  void outrun_b(double calls_per_s = 1000) {
+    setup.settings.receive_slots = 1;
+    setup.settings.transfer_chunk_bytes = 4 * kKiB;
+    start();
+    load(calls_per_s);
+    world->isolate(b);
+    wait(2s);
+    world->fabric().move_away(node(b).ip(), 10ms);
+    world->fabric().mend_all();
+    const auto ready = [&] { return report(b).ready; };
+    until("falling behind", std::not_fn(ready));
+    until("catching up", ready, 15s);
+    EXPECT_TRUE(reached("chunks widened"));
+  }
+
  private:
   void note_transfer(const Packet& packet) {
     if (packet.from.ip != node(b).ip() || !is<wire::ChunkAsk>(packet)) return;
@@ -167,6 +183,25 @@ TEST_P(Transfers, CatchUpEndsBehindASlowLinkWithADeepQueue) {
   const Counters counters = report(b).counters;
   EXPECT_GT(counters.transfer_bytes_in, 4 * kMiB);
   EXPECT_EQ(counters.slots_timed_out, 0);
+}
+
+TEST_P(Transfers, CatchUpEndsThoughItsSlotsHoldLessThanARoundTripOfTheLoad) {
+  outrun_b();
+  EXPECT_EQ(report(b).counters.snapshots_installed, 0);
+}
+
+TEST_P(Transfers, ASnapshotEndsThoughTheLogFirstOutrunsIt) {
+  setup.settings.retained_bytes = 64 * kKiB;
+  setup.settings.log_bytes = 512 * kKiB;
+  outrun_b();
+  EXPECT_GT(report(b).counters.snapshots_installed, 0);
+}
+
+TEST_P(Transfers, ASnapshotEndsThoughPeersKeepLessThanARoundTripOfTheLog) {
+  setup.settings.retained_bytes = 4 * kKiB;
+  setup.settings.log_bytes = 32 * kKiB;
+  outrun_b(300);
+  EXPECT_GT(report(b).counters.snapshots_installed, 0);
 }
 
 TEST_P(Transfers, CatchUpReplacesAnOldLeadersUncommittedTail) {

@@ -19,6 +19,10 @@ constexpr uint64_t kUsualCheckpointBytes = 192 * kMiB;
 constexpr Duration kLeastCheckpointGap = 3s;
 // Bounds the results that the service holds in memory when requests are tiny.
 constexpr uint64_t kCheckpointRequests = 1'000'000;
+// A small budget may hold less than the shortest round of a snapshot, and must not keep a peer from
+// ever catching up.
+constexpr Duration kLongLag = 5s;
+constexpr size_t kKeptForALongLag = 64 * kMiB;
 
 uint64_t nearly_all(uint64_t budget) { return budget - budget / 16; }
 
@@ -235,17 +239,21 @@ bool Applier::skip_to(const CheckpointMeta& point) {
 // snapshot or a foothold.
 void Applier::forget_entries() {
   const size_t budget = context_.settings.retained_bytes;
-  if (log_.memory_bytes() <= budget) return;
   Index asked = checkpointed_;
+  bool awaited = false;
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     const wire::Status& peer = roster_[id].status;
-    if (id != context_.id && peer.catching_up && roster_.heard_within(id, 1s) &&
-        (peer.keep_after >= log_.base() || peer.keep_after == Index{})) {
+    if (id == context_.id || !peer.catching_up || !roster_.heard_within(id, 1s)) continue;
+    awaited = true;
+    if (peer.keep_after >= log_.base() || peer.keep_after == Index{}) {
       asked = std::min(asked, peer.keep_after);
     }
   }
+  if (!awaited) nobody_lagged_ = context_.now;
+  const size_t most =
+      std::max(3 * budget, context_.now > nobody_lagged_ + kLongLag ? kKeptForALongLag : 0);
   while (log_.base() < std::min({checkpointed_, applied_, context_.solid}) &&
-         log_.memory_bytes() > (log_.base() < asked ? budget : 3 * budget)) {
+         log_.memory_bytes() > (log_.base() < asked ? budget : most)) {
     log_.forget_oldest();
   }
 }

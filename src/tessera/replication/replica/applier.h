@@ -66,6 +66,7 @@ class Applier {
   Index timed_{};  // The commit, when it was last looked at.
   size_t batches_ = 0;
   Instant paused_until_;
+  Instant nobody_lagged_ = context_.now;  // The last time that no peer was catching up.
   Index checkpointed_;
   Index trimmed_for_;  // The checkpoint behind which the log was last trimmed.
   Instant checkpoint_began_;

@@ -18,6 +18,8 @@ constexpr Duration kPaceShows = 200ms;
 constexpr Duration kLongestSnapshotDelay = 1500ms;
 // Spans an election.
 constexpr Duration kCallLasts = 1s;
+// Spans several round trips of the longest path.
+constexpr Duration kLapTime = 1s;
 
 }  // namespace
 
@@ -130,11 +132,22 @@ bool CatchUp::trails_unheard_leader(Index held, Index goal) {
   return held < std::min(round_.goal, goal);
 }
 
+// A transfer that does not outrun the log by far may never end.
+void CatchUp::watch_pace(Index held, Index goal) {
+  if (!context_.lags()) slots_.reset_width();
+  const bool fetches =
+      context_.catching_up && (phase() == Phase::kEntries || phase() == Phase::kEntriesFirst);
+  if (fetches && context_.now < lap_.began + kLapTime) return;
+  if (fetches && lead(held, lap_.held) < 2 * lead(goal, lap_.goal)) slots_.widen();
+  lap_ = {context_.now, held, goal};
+}
+
 void CatchUp::decide(consensus::Follower& follower) {
   const Index held = have(follower);
   const std::optional<Index> heard = best_commit();
   if (!heard) return;  // Their statuses may only be queued behind the pieces.
   const Index goal = *heard;
+  watch_pace(held, goal);
   behind_ = lead(goal, held);
   const ReplicaId guide = context_.leader != kNoReplica ? context_.leader : context_.witness;
   const bool out_of_reach = behind_ > 0 && guide != kNoReplica && roster_[guide].status.base > held;
@@ -249,7 +262,7 @@ void CatchUp::fetch_entries(consensus::Follower& follower, bool room) {
         std::clamp<uint64_t>(slots_.chunk_bytes() / entry_bytes_, 1, most_entries_);
     const auto count = static_cast<uint32_t>(
         std::min<uint64_t>(fit, lead(roster_[source].status.commit + 1, next_)));
-    slots_.fetch(source, wire::EntriesChunk{next_, count});
+    slots_.fetch(source, wire::EntriesChunk{next_, count, slots_.enough_bytes()});
     next_ = next_ + count;
   }
   if (slots_.used() == 0 && slots_.has_free() && phase() == Phase::kEntries) {

@@ -74,6 +74,13 @@ class CatchUp {
     Index goal{};
   };
 
+  // How far this replica and the group were when the pace was last compared.
+  struct Lap {
+    Instant began;
+    Index held{};
+    Index goal{};
+  };
+
   [[nodiscard]] Phase phase() const;
   // Null unless one is being fetched.
   [[nodiscard]] SnapshotFetch* fetch() { return std::get_if<SnapshotFetch>(&snapshot_); }
@@ -88,6 +95,7 @@ class CatchUp {
   [[nodiscard]] Index have(const consensus::Follower& follower) const;
   [[nodiscard]] bool in_reach(const consensus::Follower& follower) const;
   [[nodiscard]] bool trails_unheard_leader(Index held, Index goal);
+  void watch_pace(Index held, Index goal);
   void decide(consensus::Follower& follower);
   void take_entries(consensus::Follower& follower, const wire::EntriesChunk& chunk, ByteView bytes);
   void restart_at(Index next);
@@ -123,6 +131,7 @@ class CatchUp {
   Priority priority_ = Priority::kState;
   Calls calls_;
   Round round_;
+  Lap lap_;
   // After a foothold the link is left to the entries until one commits, but no longer than this.
   Instant snapshot_due_ = Instant::min();
   ReplicaId last_source_ = 0;

@@ -53,7 +53,13 @@ Duration Slots::allowed_wait() const {
 size_t Slots::room() const { return window_.bytes(allowed_wait(), context_.now); }
 
 size_t Slots::chunk_bytes() const {
-  return std::min(room() / context_.settings.receive_slots, context_.settings.transfer_chunk_bytes);
+  return std::min(room() / context_.settings.receive_slots, most_bytes_);
+}
+
+void Slots::widen() {
+  if (chunk_bytes() < most_bytes_) return;
+  TESSERA_MARK("chunks widened");
+  most_bytes_ = std::min(2 * most_bytes_, wire::kMaxAskedBytes);
 }
 
 bool Slots::has_free() const {

@@ -24,6 +24,14 @@ class Slots {
   [[nodiscard]] bool has_free() const;
   // How much to ask for in a chunk. It is less on a slow link.
   [[nodiscard]] size_t chunk_bytes() const;
+  // Where a source should cut off a chunk whose entries are far larger than expected.
+  [[nodiscard]] uint32_t enough_bytes() const {
+    return static_cast<uint32_t>(std::min(4 * most_bytes_, wire::kMaxAskedBytes));
+  }
+  // The slots hold too little of a round trip to keep up with the group, so chunks may be twice as
+  // large. The link still bounds them.
+  void widen();
+  void reset_width() { most_bytes_ = context_.settings.transfer_chunk_bytes; }
   [[nodiscard]] std::vector<ReplicaId> sources() const;
 
   void fetch(ReplicaId source, const wire::Chunk& chunk);
@@ -77,6 +85,7 @@ class Slots {
   Instant polled_;
   Duration stall_{};  // Since any slot had a piece. Stale pieces do not end it.
   peers::PullWindow window_;
+  size_t most_bytes_ = context_.settings.transfer_chunk_bytes;
   bool gives_way_ = false;
 };
 

@@ -123,6 +123,8 @@ std::optional<std::pair<Snapshot, CheckpointMeta>> SnapshotFetch::poll(Index log
       if (roster_[source_].status.applied < log_from) failures_ = kMaxFailures;
     } else if (roster_[source_].status.base <= std::max(meta_.index, log_to)) {
       return std::pair(*snapshot_, meta_);
+    } else {
+      slots_.widen();
     }
     resume(true);
   }

@@ -8,8 +8,6 @@ namespace {
 constexpr Duration kLeaseLife = 3s;
 // Further requests for file chunks are dropped, and their receivers ask again.
 constexpr size_t kMaxReads = 32;
-// One entry may be far larger than a small chunk, and would then take a round trip for each part.
-constexpr size_t kLeastBurstBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -21,8 +19,7 @@ void Source::send(ReplicaId to, const wire::ChunkAsk& ask, ByteView bytes) {
   const auto total = static_cast<uint32_t>(bytes.size());
   wire::for_each_piece(
       wire::clip(ask.ranges, total), post_.peer_room() - sizeof(wire::ChunkPiece),
-      std::max(context_.settings.transfer_chunk_bytes, kLeastBurstBytes),
-      [&](wire::Range range, bool last) {
+      wire::kMaxAskedBytes, [&](wire::Range range, bool last) {
         context_.counters.transfer_bytes_out += range.size();
         post_.to_peers(only(to), wire::ChunkPiece{ask.transfer, total, range.begin, last ? 1U : 0U},
                        wire::slice(bytes, range));
@@ -40,7 +37,7 @@ void Source::serve(ReplicaId to, const wire::ChunkAsk& ask, const wire::EntriesC
       lead(context_.commit + 1, chunk.first) < chunk.count) {
     return refuse(to, ask);
   }
-  const size_t enough = std::min(4 * context_.settings.transfer_chunk_bytes, 4 * kMiB);
+  const size_t enough = std::min<size_t>(chunk.enough_bytes, wire::kMaxAskedBytes);
   scratch_.clear();
   Writer(scratch_).put(log_.term_at(chunk.first - 1), log_.chain_at(chunk.first - 1));
   Bytes head;

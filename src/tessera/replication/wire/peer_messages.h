@@ -180,6 +180,7 @@ struct EntriesChunk {
   using Growable = void;
   Index first{};
   uint32_t count = 0;
+  uint32_t enough_bytes = kMiB;  // No further entry is added past this.
 };
 // Freezes a snapshot for this round, and gives its description.
 struct ListingChunk {
@@ -195,6 +196,8 @@ struct FileChunk {
 };
 using Chunk = std::variant<EntriesChunk, ListingChunk, FileChunk>;
 constexpr size_t kMaxChunkBytes = 16 * kMiB;
+// The most that is asked for. The rest is room for a last entry of any size.
+constexpr size_t kMaxAskedBytes = kMaxChunkBytes / 4;
 
 struct ChunkAsk {
   using Growable = void;
