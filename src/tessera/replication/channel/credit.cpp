@@ -44,7 +44,8 @@ Credit::Room Credit::room(Instant now) const {
 void Credit::on_sent(size_t charge, Instant now) {
   if (idle()) {
     live_until_ = now + timing_.lease();
-    if (now - kGrantLife > std::max(heard_, rests_until_)) {
+    // Thousands of clients that each forgot a shut door would keep its link full.
+    if (now - std::max(kGrantLife, 16 * probe_gap_) > std::max(heard_, rests_until_)) {
       grant_.window_bytes = std::min(grant_.window_bytes, wire::Grant{}.window_bytes);
       grant_.open = wire::Grant{}.open;
       grant_.shed_after_ms = wire::Grant::kNoShedding;

@@ -70,7 +70,7 @@ class Credit {
   bool answered_ = true;  // Since the last send.
   Instant rests_until_;
   Instant resends_paid_ = Instant::min();
-  int tenths_of_repeats_ = 0;
+  int tenths_of_repeats_ = 10;
   Instant repeated_ = Instant::min();
   bool owed_one_ = false;
 };

@@ -6,7 +6,8 @@ namespace tessera::consensus {
 namespace {
 
 constexpr uint64_t kEntriesInFlight = 512;
-// A follower repeats its request for each append that it drops. One rewind answers them all.
+// A follower repeats its request for each append that it drops. One rewind answers all that come
+// within a round trip and this.
 constexpr Duration kRewindGap = 10ms;
 constexpr size_t kAppendOverheadBytes = 96;  // Also in a Tail.
 
@@ -48,7 +49,9 @@ void Streams::on_status(ReplicaId from, const wire::Status& status) {
 
   const Index wanted = std::min(status.resend_from, parts_.log.last() + 1);
   if (wanted <= parts_.log.base()) return;
-  if (wanted == stream.rewound_to && parts_.context.now < stream.rewound + kRewindGap) return;
+  const peers::Paths& paths = parts_.roster.paths();
+  const Duration trip = std::max(paths.round_trip(from), paths.queue_into(from));
+  if (wanted == stream.rewound_to && parts_.context.now < stream.rewound + trip + kRewindGap) return;
   stream.next = stream.rewound_to = wanted;
   stream.anchor = wanted - 1;
   stream.rewound = parts_.context.now;

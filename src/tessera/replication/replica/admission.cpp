@@ -81,7 +81,8 @@ void Admission::set_window(Duration queue, Duration commit_time, size_t clients,
       std::clamp<double>(window, std::max<size_t>(kLeastBytes / clients, 64), kMostBytes);
 }
 
-void Admission::set_pace(Duration queue, Duration elapsed, size_t clients, wire::Grant& grant) {
+void Admission::set_pace(Duration queue, Duration commit_time, Duration elapsed, size_t clients,
+                         wire::Grant& grant) {
   const double weight = std::min(elapsed / (4.0 * kPeriod), 1.0);
   sends_per_s_ += (sends_ / (elapsed / 1.0s) - sends_per_s_) * weight;
   if (sends_ > 0) send_bytes_ += (1.0 * bytes_ / sends_ - send_bytes_) * weight;
@@ -91,7 +92,8 @@ void Admission::set_pace(Duration queue, Duration elapsed, size_t clients, wire:
   const Duration fair = Duration(1s) * clients / context_.settings.bodies_per_s;
   // The relays share the work, and the gap bounds what a rush sends them before it hears a grant.
   const Duration longest = std::clamp<Duration>(fair / 4, kLongestGap, kShedAfter);
-  grant.gap_us = std::min(fair, longest).count();
+  // Beside a slow commit a longer wait costs little, and bodies would pile up behind it.
+  grant.gap_us = std::max(std::min(fair, longest), std::min(commit_time / 8, kShedAfter)).count();
   // With a rest of one turn, clients come back as fast as they are served.
   best_sends_per_s_ =
       std::max(best_sends_per_s_ * std::exp(-(0.5 * elapsed / kMemory)), sends_per_s_);
@@ -102,9 +104,8 @@ void Admission::set_pace(Duration queue, Duration elapsed, size_t clients, wire:
   stretch_ = std::clamp(stretch_ * std::exp(drift * elapsed / kMemory), 1.0, 8.0);
   grant.rest_us =
       std::min(turn_us * (std::clamp(1.0 * queue / kTarget - 0.5, 0.0, 1.25) + stretch_ - 1), 1e9);
-  // A group that is queued, or has a new leader, orders less than it is sent.
-  if (grant.relay && context_.now < std::max(began_, queued_) + kMemory) return;
-  grant.relay = fair > 2 * kLongestGap && sends_per_s_ > budget * (grant.relay ? 1 : 2) &&
+  // Whatever the load, since a rush would otherwise begin with a multicast from every client.
+  grant.relay = fair > kLongestGap * (grant.relay ? 1 : 2) &&
                 context_.settings.spread == Spread::kMulticast;
 }
 
@@ -163,7 +164,7 @@ void Admission::review(bool backlog, Duration commit_time, size_t clients, wire:
   const Duration queue =
       less_noise(std::max(group_queue(), pool_wait_ - commit_time), elapsed, clients, grant);
   set_window(queue, commit_time, clients, grant);
-  set_pace(queue, elapsed, clients, grant);
+  set_pace(queue, commit_time, elapsed, clients, grant);
   set_shedding(commit_time, elapsed, grant);
   grant.commit_ms = std::min<Duration>(commit_time, 1s) / 1ms;
   most_used_ = 0;

@@ -45,7 +45,8 @@ class Admission {
   [[nodiscard]] Duration less_noise(Duration queue, Duration elapsed, size_t clients,
                                     const wire::Grant& grant);
   void set_window(Duration queue, Duration commit_time, size_t clients, wire::Grant& grant);
-  void set_pace(Duration queue, Duration elapsed, size_t clients, wire::Grant& grant);
+  void set_pace(Duration queue, Duration commit_time, Duration elapsed, size_t clients,
+                wire::Grant& grant);
   // How long a quorum has had entries to apply, and has applied none.
   [[nodiscard]] Duration standstill();
   void set_shedding(Duration commit_time, Duration elapsed, wire::Grant& grant);

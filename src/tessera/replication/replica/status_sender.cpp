@@ -61,6 +61,20 @@ Instant StatusSender::offers_due() {
   return std::min(again, std::max(fresh + offer_age(), offered_ + kFreshOfferGap));
 }
 
+// At full pace, statuses alone would fill a slow link, and its queue would never drain.
+ReplicaSet StatusSender::audience() {
+  const ReplicaSet open = roster_.open() | only(context_.leader);
+  if (context_.membership.is_quorum(open) && context_.now < told_all_ + slow_gap()) {
+    return open & context_.others();
+  }
+  told_all_ = context_.now;
+  return context_.others();
+}
+
+Duration StatusSender::least_gap() const {
+  return std::clamp<Duration>(1000us * roster_.grant().grant.commit_ms / 32, kMinGap, slow_gap());
+}
+
 void StatusSender::send() {
   wire::Status next = status();
   next.log_full = !from_.applier.log_has_room();
@@ -82,7 +96,7 @@ void StatusSender::send() {
     offered_ = context_.now;
     next.offers = from_.pool.unordered_for(offer_age(), wire::Status::kMaxOffers);
   }
-  post_.to_peers(context_.others(), std::move(next));
+  post_.to_peers(audience(), std::move(next));
   sent_at_ = context_.now;
   due_ = context_.now + context_.settings.heartbeat;
 }
@@ -96,9 +110,9 @@ void StatusSender::poll() {
       from_.door.open() != sent_.open ||
       (context_.leads() && (roster_.grant().grant.open != sent_.grant.grant.open ||
                             roster_.grant().committed != sent_.grant.committed))) {
-    due_ = std::min(due_, sent_at_ + kMinGap);
+    due_ = std::min(due_, sent_at_ + least_gap());
   } else if (from_.duty.take_changed()) {
-    due_ = std::min(due_, context_.now + kLazyDelay);
+    due_ = std::min(due_, context_.now + std::max(kLazyDelay, least_gap()));
   }
   if (std::min(due_, offers_due()) <= context_.now) {
     from_.duty.take_changed();

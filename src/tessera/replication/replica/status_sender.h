@@ -35,6 +35,10 @@ class StatusSender {
   [[nodiscard]] wire::Status status() const;
   [[nodiscard]] Instant offers_due();
   [[nodiscard]] Duration offer_age() const;
+  [[nodiscard]] ReplicaSet audience();
+  [[nodiscard]] Duration least_gap() const;
+  // Between statuses that nothing quick waits for.
+  [[nodiscard]] Duration slow_gap() const { return context_.settings.heartbeat / 4; }
   void send();
 
   peers::Context& context_;
@@ -44,6 +48,7 @@ class StatusSender {
   Sources from_;
 
   wire::Status sent_;
+  Instant told_all_;
   Instant sent_at_;
   Instant due_;
   Instant offered_;
