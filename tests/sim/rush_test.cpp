@@ -111,5 +111,19 @@ TEST_P(Rush, ThinClientsLeaveARelayThatDiesOrCannotReachThem) {
   EXPECT_EQ(longest_wait_for_a_refusal(struck), 0us);
 }
 
+// Its log keeps up, so the group sees nothing wrong with it.
+TEST_P(Rush, ThinClientsLeaveARelayThatAppliesNothing) {
+  start_in_a_lull(500);
+  const Instant struck = world->now();
+  const Paces usual = node(b).paces();
+  node(b).paces().apply = {4s, 4s};
+  wait(3500ms);
+  offer(0);
+  node(b).paces() = usual;
+  wait(300ms);
+  EXPECT_TRUE(reached("relay is stuck"));
+  EXPECT_LT(waits_since(struck).back(), 3s);
+}
+
 }  // namespace
 }  // namespace tessera::sim

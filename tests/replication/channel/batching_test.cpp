@@ -160,10 +160,6 @@ TEST_F(Batching, TheGrantSetsHowOftenBodiesLeave) {
   EXPECT_GE(bodies_in_a_second(), 500);
   feedback.grant.gap_us = 5000;
   EXPECT_NEAR(bodies_in_a_second(), 200, 5);
-  feedback.grant.rest_us = 20'000;
-  EXPECT_LE(bodies_in_a_second(), 70);  // Two leave before the next answer.
-  urgent = true;
-  EXPECT_NEAR(bodies_in_a_second(), 200, 5);
 }
 
 TEST_F(Batching, ALongPathIsFilled) {

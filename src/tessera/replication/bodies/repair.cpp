@@ -113,7 +113,7 @@ bool Repair::awaited() const {
 
 void Repair::count_named() {
   // One repair in this many may be needless. A full group has no bytes to spare for those.
-  const bool full = roster_.grant().grant.shed_after_ms != wire::Grant::kNoShedding;
+  const bool full = roster_.grant().grant.sheds();
   if (++named_ % (full ? 200 : 20) == 0) grace_ = std::max(grace_ - grace_ / 16, kMinGrace);
 }
 
@@ -140,9 +140,11 @@ ReplicaSet Repair::sources(const Body& body) const {
       !contains(body.search.tried, context_.leader) && open == 0) {
     return only(context_.leader);
   }
-  // Only the leader is sure to have a core, and a try in vain would take long.
+  // Only the leader is sure to have a core. A try in vain would take long on a long path, and in a
+  // rush the other relays' copies are as deep in their sockets as this one's.
   if (blocks_log(body) && contains(open, context_.leader) &&
-      roster_.paths().distance(context_.leader) > kDeafAfter) {
+      (roster_.paths().distance(context_.leader) > kDeafAfter ||
+       (roster_.grant().grant.relay && body.ref.origin.is_client()))) {
     return only(context_.leader);
   }
 

@@ -5,8 +5,6 @@
 namespace tessera::channel {
 namespace {
 
-// A body of more gains little from a relay, which adds a trip.
-constexpr size_t kThinBytes = 12 * kKiB;
 constexpr Duration kLongestGap = 50ms;
 constexpr Duration kDeadlineGrain = 5ms;
 
@@ -120,9 +118,6 @@ Instant Channel::Parts::send_bodies(Instant now) {
     const size_t worthwhile =
         std::min<size_t>({backlog.bytes(), wire::kFullBodyBytes, credit.grant().window_bytes / 3});
     if (room.bytes < worthwhile && !room.alone && credit.live(now)) return kNever;
-    // A purchase goes out of turn.
-    const bool rests = !next->urgent && backlog.bytes() < wire::kFullBodyBytes;
-    if (rests && now < credit.rests_until()) return credit.rests_until();
     size_t batch = std::min(backlog.bytes(), bytes);
     // While the group answers nothing, a stream of small bodies would bury it once it does.
     const Duration unanswered = last_sent - flights.waiting_since() - timing.usual_wait();
@@ -131,10 +126,8 @@ Instant Channel::Parts::send_bodies(Instant now) {
     if (!flights.empty() && batch < wire::kFullBodyBytes && now < gathered) return gathered;
 
     // A relay takes only whole datagrams.
-    const size_t fits = std::min(route.room(), kThinBytes);
-    ReplicaId relay = backlog.bytes() <= 2 * kThinBytes && batch <= kThinBytes
-                          ? route.relay(credit.grant(), now)
-                          : kNoReplica;
+    const size_t fits = std::min(route.room(), wire::kThinBytes);
+    ReplicaId relay = batch <= wire::kThinBytes ? route.relay(credit.grant(), now) : kNoReplica;
     do {
       if (next->bytes() > fits) relay = kNoReplica;
       const size_t before = backlog.bytes();
@@ -177,6 +170,7 @@ void Channel::on_datagram(const Datagram& datagram, Instant now) {
     return;
   }
   parts.credit.hear(message.feedback, now);
+  parts.flights.hear(message.feedback, now);
   const ReplicaId from = message.feedback.from;
   if (const auto* piece = std::get_if<wire::ParcelPiece>(&message.news)) {
     parts.flights.on_parcel(from, *piece, reader.rest(), now);

@@ -3,7 +3,6 @@
 namespace tessera::channel {
 namespace {
 
-// After this an idle client takes a grant for out of date.
 constexpr Duration kGrantLife = 500ms;
 
 }  // namespace
@@ -31,9 +30,13 @@ void Credit::hear(const wire::Feedback& feedback, Instant now) {
   probe_gap_ = feedback.probe_gap_ms * 1ms;
 }
 
+bool Credit::recent(Instant now) const {
+  return heard_ >= now - std::max(kGrantLife, 16 * probe_gap_);
+}
+
 Credit::Room Credit::room(Instant now) const {
   const size_t bytes = grant_.window_bytes - used_bytes();
-  if (!live(now) && !idle() && !owed_one_) {
+  if (!live(now) && !idle()) {
     // With thousands of clients one call is many reserves.
     if (reserve_bytes_ < wire::kBodyCharge && now < resends_paid_) return {};
     return {std::min(bytes, reserve_bytes_), reserve_bytes_ > 0 && (bytes > 0 || open_bytes_ == 0)};
@@ -44,14 +47,13 @@ Credit::Room Credit::room(Instant now) const {
 void Credit::on_sent(size_t charge, Instant now) {
   if (idle()) {
     live_until_ = now + timing_.lease();
-    // Thousands of clients that each forgot a shut door would keep its link full.
-    if (now - std::max(kGrantLife, 16 * probe_gap_) > std::max(heard_, rests_until_)) {
+    if (!recent(now)) {
       grant_.window_bytes = std::min(grant_.window_bytes, wire::Grant{}.window_bytes);
       grant_.open = wire::Grant{}.open;
-      grant_.shed_after_ms = wire::Grant::kNoShedding;
     }
+    if (heard_ < now - kGrantLife) grant_.shed_after_ms = wire::Grant::kNoShedding;
   }
-  answered_ = owed_one_ = false;
+  answered_ = false;
   open_bytes_ += charge;
   if (live(now)) return;
   if (reserve_bytes_ > 0 && reserve_bytes_ < wire::kBodyCharge) on_resent(charge, now);
@@ -66,13 +68,11 @@ void Credit::on_resent(size_t bytes, Instant now) {
                   std::min<Duration>(cost, (live(now) ? 2 : 8) * kGrantLife);
 }
 
-void Credit::on_ended(size_t charge, std::optional<Instant> sent, Instant now) {
+void Credit::on_ended(size_t charge, bool answered) {
   open_bytes_ -= charge;
-  if (!sent) return;
+  if (!answered) return;
   answered_ = true;
   tenths_of_repeats_ = std::min(tenths_of_repeats_ + 1, 30);
-  // A client that is served quickly is not sent away for long by one bad moment.
-  rests_until_ = now + std::min({grant_.rest_us * 1us, 16 * (now - *sent), 4 * kGrantLife});
 }
 
 bool Credit::take_repeat(Instant now) {
@@ -84,9 +84,8 @@ bool Credit::take_repeat(Instant now) {
 }
 
 std::optional<Duration> Credit::shed_after(bool shedding, Instant now) const {
-  const bool current = shedding || (last_word_was_live_ &&
-                                    (now < heard_ + kGrantLife + 3us * grant_.rest_us || idle()));
-  if (!current || grant_.shed_after_ms == wire::Grant::kNoShedding) return std::nullopt;
+  const bool current = shedding || (last_word_was_live_ && (recent(now) || idle()));
+  if (!current || !grant_.sheds()) return std::nullopt;
   return grant_.shed_after_ms * 1ms;
 }
 

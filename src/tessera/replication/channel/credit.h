@@ -19,8 +19,7 @@ class Credit {
   // What is sent again gets one window in each round trip. After an outage it is far more than
   // that.
   void on_resent(size_t bytes, Instant now);
-  // The body is over. `sent` is when it left, if it was answered.
-  void on_ended(size_t charge, std::optional<Instant> sent, Instant now);
+  void on_ended(size_t charge, bool answered);
 
   // The largest charge that a body may have now. Its first call may pass that if `alone`.
   struct Room {
@@ -29,12 +28,10 @@ class Credit {
   };
   [[nodiscard]] Room room(Instant now) const;
   [[nodiscard]] bool may_resend(Instant now) const {
-    return (live(now) || reserve_bytes_ > 0 || owed_one_) && now >= resends_paid_;
+    return (live(now) || reserve_bytes_ > 0) && now >= resends_paid_;
   }
   // Takes one of the early repeats that answers earn, a tenth each.
   [[nodiscard]] bool take_repeat(Instant now);
-  // A body for another relay takes the place of a probe.
-  void on_relay_given_up() { owed_one_ = true; }
 
   [[nodiscard]] const wire::Grant& grant() const { return grant_; }
   [[nodiscard]] bool live(Instant now) const { return now < live_until_; }
@@ -45,13 +42,14 @@ class Credit {
   }
   [[nodiscard]] Instant heard() const { return heard_; }
   [[nodiscard]] Instant outage_heard() const { return outage_heard_; }
-  [[nodiscard]] Instant rests_until() const { return rests_until_; }
   [[nodiscard]] Duration probe_gap() const { return probe_gap_; }
   // How long a call may wait before it is the excess. Empty unless the group is past its capacity.
   // An outage is no overload, unless the client was `shedding` already.
   [[nodiscard]] std::optional<Duration> shed_after(bool shedding, Instant now) const;
 
  private:
+  // An older grant is out of date. With thousands of clients, each hears the group seldom.
+  [[nodiscard]] bool recent(Instant now) const;
   [[nodiscard]] bool idle() const { return open_bytes_ == 0 && answered_; }
 
   const Timing& timing_;
@@ -68,11 +66,9 @@ class Credit {
   Duration probe_gap_{};
   size_t open_bytes_ = 0;
   bool answered_ = true;  // Since the last send.
-  Instant rests_until_;
   Instant resends_paid_ = Instant::min();
   int tenths_of_repeats_ = 10;
   Instant repeated_ = Instant::min();
-  bool owed_one_ = false;
 };
 
 }  // namespace tessera::channel

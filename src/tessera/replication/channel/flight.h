@@ -23,10 +23,9 @@ struct Flight {
   Instant awaited_until;
   Instant sent;
   Instant touched;  // When it was sent, or when a piece of an answer last came.
-  // If it went to a relay: `body` is then the whole Submit, and these say how it was last repeated.
+  // If it went to a relay, `body` is the whole Submit.
   ReplicaId relay = kNoReplica;
   Instant repeat_due = kNever;
-  Instant asked = kNever;
   bool answered_in_part = false;
   bool resent = false;
   std::vector<Parcel> parcels;

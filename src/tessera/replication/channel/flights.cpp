@@ -17,7 +17,7 @@ void Flights::add(uint64_t sequence, Flight flight, Instant now) {
   if (std::exchange(idle_, false)) waiting_since_ = now;
   flight.sent = flight.touched = now;
   flight.open_calls = flight.calls.size();
-  if (flight.relay != kNoReplica) flight.repeat_due = now + timing_.likely_lost();
+  if (flight.relay != kNoReplica) flight.repeat_due = now + relay_wait_ + timing_.path();
   repeat_due_ = std::min(repeat_due_, flight.repeat_due);
   flights_.emplace_hint(flights_.end(), sequence, std::move(flight));
 }
@@ -26,7 +26,7 @@ void Flights::count_resent(Flight& flight) {
   if (!std::exchange(flight.resent, true)) ++traffic_.bodies_resent;
 }
 
-Flights::Map::iterator Flights::retire(Map::iterator found, Instant now) {
+Flights::Map::iterator Flights::retire(Map::iterator found) {
   Flight& flight = found->second;
   if (flight.open_calls > 0) {
     TESSERA_MARK("requests packed again");
@@ -35,8 +35,7 @@ Flights::Map::iterator Flights::retire(Map::iterator found, Instant now) {
       if (call.open()) backlog_.put_back(std::move(call));
     }
   }
-  credit_.on_ended(flight.charge,
-                   flight.answered_in_part ? std::optional(flight.sent) : std::nullopt, now);
+  credit_.on_ended(flight.charge, flight.answered_in_part);
   idle_ = flight.answered_in_part && flights_.size() == 1;
   if (flights_.size() == 1) repeat_due_ = kNever;
   return flights_.erase(found);
@@ -58,11 +57,10 @@ void Flights::on_parcel(ReplicaId from, const wire::ParcelPiece& piece, ByteView
     timing_.on_answer(wait, Duration(stages[Stage::kTrips]), now);
   }
   waiting_since_ = flight.touched = now;
-  doubts_ = flight.resent ? doubts_ / 2 : 0;
   flight.repeat_due = kNever;
   const Flight::Parcel* unfinished = flight.take(from, piece, bytes, stages);
   if (flight.open_calls == 0) {
-    retire(found, now);
+    retire(found);
   } else if (unfinished != nullptr && piece.last) {
     traffic_.extra_bytes += route_.send(
         only(from),
@@ -72,11 +70,15 @@ void Flights::on_parcel(ReplicaId from, const wire::ParcelPiece& piece, ByteView
 
 void Flights::on_missing(ReplicaId from, const wire::BodyMissing& missing, Instant now) {
   const auto found = flights_.find(missing.sequence);
-  if (found == flights_.end() || found->second.relay != kNoReplica || !credit_.may_resend(now))
-    return;
-  // Its question may have crossed the word that its link is full.
-  if (!contains(credit_.grant().open, from)) return;
+  if (found == flights_.end()) return;
   Flight& flight = found->second;
+  if (flight.relay != kNoReplica) {
+    // Unless its answer is coming in pieces, it goes again as new calls do.
+    if (flight.parcels.empty()) retire(found);
+    return;
+  }
+  // Its question may have crossed the word that its link is full.
+  if (!credit_.may_resend(now) || !contains(credit_.grant().open, from)) return;
   count_resent(flight);
   flight.piece.demand.awaited_ms = wire::Demand::ms_until(flight.awaited_until, now);
   const size_t bytes = route_.resend(from, flight.piece, flight.body, missing.ranges);
@@ -88,67 +90,62 @@ void Flights::on_gone(uint64_t sequence, Instant now) {
   const auto found = flights_.find(sequence);
   if (found == flights_.end()) return;
   if (found->second.relay != kNoReplica) route_.shun(found->second.relay, now);
-  retire(found, now);
+  retire(found);
 }
 
 // No other replica has a copy of what went to a relay, so only this client can make good its loss.
-void Flights::chase_relays(Instant now) {
+void Flights::repeat_late(Instant now) {
   repeat_due_ = kNever;
-  for (auto it = flights_.upper_bound(kFirstRelayed); it != flights_.end();) {
+  for (auto it = flights_.upper_bound(wire::kFirstRelayed); it != flights_.end(); ++it) {
     Flight& flight = it->second;
-    if (flight.repeat_due <= now && relay_failed(flight, now)) {
-      TESSERA_MARK("relay given up");
-      doubts_ += route_.shunned_since(flight.relay, flight.sent) ? 0 : 1;
-      route_.shun(flight.relay, now);
-      credit_.on_relay_given_up();
-      it = retire(it, now);
-      continue;
+    if (flight.repeat_due <= now) {
+      flight.repeat_due = kNever;
+      if (!credit_.take_repeat(now)) continue;
+      count_resent(flight);
+      traffic_.extra_bytes += route_.send_encoded(only(flight.relay), flight.body);
     }
-    if (flight.repeat_due <= now) repeat(flight, now);
     repeat_due_ = std::min(repeat_due_, flight.repeat_due);
-    ++it;
   }
 }
 
-// Two dead relays are left quickly. Any more silence is likelier a queue, which repeats would feed.
-Duration Flights::relay_wait() const {
-  const Duration usual =
-      std::max({first_wait(), timing_.long_wait(), Duration(1ms * credit_.grant().commit_ms)});
-  return std::min(usual * (1 << std::clamp(doubts_ - 1, 0, 4)), std::max(usual, 2 * kLongWait));
+Instant Flights::relay_due(Instant now) const {
+  const auto oldest = flights_.upper_bound(wire::kFirstRelayed);
+  if (oldest == flights_.end()) return kNever;
+  const Instant since = oldest->second.touched;
+  const Duration quick = first_wait();
+  const Duration slow = std::max({quick, credit_.probe_gap(), timing_.probe_gap(now - since)});
+  return std::max(since + std::max(quick, std::min(relay_wait_, kLongWait)),
+                  watch_.due(oldest->second.sent, quick, slow));
 }
 
-bool Flights::relay_failed(const Flight& flight, Instant now) const {
-  // In an overload its answer may only be queued, and to go elsewhere would add to that.
-  const Duration overload = credit_.grant().rest_us > 0 ? kLongWait : 0us;
-  // It may be heard, and yet be stuck or cut off from the leader.
-  const Duration commits = 2ms * credit_.grant().commit_ms;
-  if (now > flight.sent + kLongWait + std::max(2 * overload, commits) + relay_wait()) return true;
-  const bool asked = flight.asked != kNever;
-  const Instant since = asked ? flight.asked : flight.sent;
-  const Instant heard = route_.heard(flight.relay);
-  if (heard >= since) return false;
-  if (route_.shunned_since(flight.relay, flight.sent)) return true;
-  // One that has lately answered gets a second datagram first.
-  return now >= since + relay_wait() + overload &&
-         (asked || heard < since - 2 * kLongWait || !contains(credit_.grant().open, flight.relay));
+void Flights::ask_relay(Instant now) {
+  auto it = flights_.upper_bound(wire::kFirstRelayed);
+  const ReplicaId relay = it->second.relay;
+  wire::Probe probe;
+  if (watch_.on_ask(relay, it->second.sent, now)) {
+    if (it->second.sent < now - kLongWait) route_.doubt_members(now);
+    const ReplicaSet others = ~(only(relay) | credit_.grant().failing | route_.shunned(now));
+    traffic_.extra_bytes += route_.send(only(route_.next_to_probe(kNever, others)), probe);
+  }
+  for (; it != flights_.end() && probe.sequences.size() < wire::kMaxProbed; ++it) {
+    const auto& [sequence, flight] = *it;
+    if (flight.relay == relay && flight.touched <= now - timing_.first_probe()) {
+      probe.sequences.push_back(sequence);
+    }
+  }
+  ++traffic_.probes;
+  traffic_.extra_bytes += route_.send(only(relay), probe);
 }
 
-void Flights::repeat(Flight& flight, Instant now) {
-  const bool early = now < flight.sent + relay_wait();
-  if (early && !credit_.take_repeat(now)) {
-    flight.repeat_due = flight.sent + relay_wait();
-    return;
+void Flights::hear(const wire::Feedback& feedback, Instant now) {
+  relay_wait_ = feedback.relay_wait_ms > 0 ? 1ms * feedback.relay_wait_ms : timing_.first_probe();
+  if (!watch_.hear(feedback, now)) return;
+  TESSERA_MARK("relay given up");
+  const ReplicaId relay = std::exchange(watch_, {}).relay();
+  route_.shun(relay, now);
+  for (auto it = flights_.upper_bound(wire::kFirstRelayed); it != flights_.end();) {
+    it = it->second.relay == relay ? retire(it) : std::next(it);
   }
-  // A second copy either got through, or would meet the same fate.
-  if (flight.asked == kNever || (route_.heard(flight.relay) >= flight.asked &&
-                                 now >= flight.asked + credit_.probe_gap() + relay_wait() +
-                                            1ms * credit_.grant().commit_ms)) {
-    doubts_ += flight.asked != kNever ? 1 : 0;
-    count_resent(flight);
-    flight.asked = now;
-    traffic_.extra_bytes += route_.send_encoded(only(flight.relay), flight.body);
-  }
-  flight.repeat_due = now + relay_wait();
 }
 
 bool Flights::ask_for_parcels(uint64_t sequence, Flight& flight) {
@@ -180,7 +177,7 @@ void Flights::probe(Instant now) {
     if (flight.touched <= overdue && !ask_for_parcels(sequence, flight)) {
       newest_probed_ = flight.sent;
       if (flight.relay != kNoReplica) {
-        awaited = flight.repeat_due != kNever;  // Or its answer came in part, and no more will.
+        awaited = !flight.answered_in_part;
       } else if (flight.answered_in_part || may_be_forgotten(flight, now)) {
         awaited = false;
       } else if (probe.sequences.size() < wire::kMaxProbed && sequence > probe_after_) {
@@ -188,13 +185,14 @@ void Flights::probe(Instant now) {
         oldest = std::min(oldest, flight.sent);
       }
     }
-    it = awaited ? std::next(it) : retire(it, now);
+    it = awaited ? std::next(it) : retire(it);
   }
   // Those that only wait for a slow commit must not hide later ones that the group lacks.
   const bool full = probe.sequences.size() == wire::kMaxProbed;
   const bool began_at_first = std::exchange(probe_after_, full ? probe.sequences.back() : 0) == 0;
   if (probe.sequences.empty() && !began_at_first) return this->probe(now);
-  const bool wants_grant = backlog_.size() > 0 && !credit_.may_resend(now) && repeat_due_ == kNever;
+  const bool wants_grant =
+      backlog_.size() > 0 && !credit_.may_resend(now) && relay_due(now) == kNever;
   if (probe.sequences.empty() && !wants_grant) return;
   ++traffic_.probes;
   const bool long_wait = oldest < now - kLongWait;
@@ -224,7 +222,8 @@ Instant Flights::probe_due(Instant now) const {
 }
 
 void Flights::chase(Instant now) {
-  if (repeat_due_ <= now) chase_relays(now);
+  if (repeat_due_ <= now) repeat_late(now);
+  if (relay_due(now) <= now) ask_relay(now);
   if (probe_due(now) <= now) probe(now);
 }
 
@@ -233,7 +232,7 @@ Instant Flights::end_due(Instant now, Ending ending) {
   for (auto it = flights_.begin(); it != flights_.end();) {
     earliest = std::min(earliest, it->second.end_due(now, ending));
     if (it->second.open_calls == 0) backlog_.on_timeout(now);
-    it = it->second.open_calls == 0 ? retire(it, std::min(now, kNever - 1h)) : std::next(it);
+    it = it->second.open_calls == 0 ? retire(it) : std::next(it);
   }
   return earliest;
 }

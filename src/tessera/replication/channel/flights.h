@@ -4,6 +4,7 @@
 
 #include "tessera/replication/channel/credit.h"
 #include "tessera/replication/channel/flight.h"
+#include "tessera/replication/channel/relay_watch.h"
 #include "tessera/replication/channel/route.h"
 
 namespace tessera::channel {
@@ -14,7 +15,6 @@ class Flights {
   Flights(Route& route, Credit& credit, Timing& timing, Backlog& backlog, Traffic& traffic)
       : route_(route), credit_(credit), timing_(timing), backlog_(backlog), traffic_(traffic) {}
 
-  // Replicas see loss in gaps, so bodies for a relay have numbers of their own.
   [[nodiscard]] uint64_t next_sequence(bool relayed) { return ++(relayed ? last_relayed_ : last_); }
   void add(uint64_t sequence, Flight flight, Instant now);
   // The last answer, or the send that ended an idle time.
@@ -25,13 +25,15 @@ class Flights {
     for (auto& [sequence, flight] : flights_) std::ranges::for_each(flight.calls, visit);
   }
 
+  // Comes first for every word from a replica.
+  void hear(const wire::Feedback& feedback, Instant now);
   void on_parcel(ReplicaId from, const wire::ParcelPiece& piece, ByteView bytes, Instant now);
   void on_missing(ReplicaId from, const wire::BodyMissing& missing, Instant now);
   void on_gone(uint64_t sequence, Instant now);
 
   void chase(Instant now);
   [[nodiscard]] Instant next_chase(Instant now) const {
-    return std::min(repeat_due_, probe_due(now));
+    return std::min({repeat_due_, relay_due(now), probe_due(now)});
   }
   // Ends the calls that are due by `now`, and returns the earliest deadline left.
   Instant end_due(Instant now, Ending ending);
@@ -40,16 +42,15 @@ class Flights {
   using Map = std::map<uint64_t, Flight>;
 
   // Puts the calls that are still open back in the backlog.
-  Map::iterator retire(Map::iterator flight, Instant now);
+  Map::iterator retire(Map::iterator flight);
   void count_resent(Flight& flight);
   // Before a body is first asked about. With many clients their share of the probes decides it.
   [[nodiscard]] Duration first_wait() const {
     return std::max(timing_.first_probe(), credit_.probe_gap() / 3);
   }
-  [[nodiscard]] Duration relay_wait() const;
-  void chase_relays(Instant now);
-  [[nodiscard]] bool relay_failed(const Flight& flight, Instant now) const;
-  void repeat(Flight& flight, Instant now);
+  void repeat_late(Instant now);
+  [[nodiscard]] Instant relay_due(Instant now) const;
+  void ask_relay(Instant now);
   [[nodiscard]] Instant probe_due(Instant now) const;
   void probe(Instant now);
   // Returns whether the flight is still worth waiting for.
@@ -64,16 +65,15 @@ class Flights {
 
   Map flights_;
   uint64_t last_ = 0;
-  uint64_t last_relayed_ = kFirstRelayed;
+  uint64_t last_relayed_ = wire::kFirstRelayed;
   Instant waiting_since_;
   bool idle_ = true;
   Instant repeat_due_ = kNever;  // The earliest of any flight, or before that.
-  int doubts_ = 0;               // Repeats and changes of relay since a plain answer.
+  Duration relay_wait_{};
+  RelayWatch watch_;
   Instant probed_ = Instant::min();
   uint64_t probe_after_ = 0;  // Where the last probe ended, if it was full.
   Instant newest_probed_;     // When the newest body in that probe was sent.
-
-  static constexpr uint64_t kFirstRelayed = uint64_t{1} << 48;
 };
 
 }  // namespace tessera::channel

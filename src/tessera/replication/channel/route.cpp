@@ -59,11 +59,11 @@ ReplicaId Route::next_to_probe(Instant heard_since, ReplicaSet among) {
 
 ReplicaId Route::relay(const wire::Grant& grant, Instant now) const {
   if (!grant.relay || identity_.key != KeyKind::kSale) return kNoReplica;
-  const ReplicaSet followers = grant.open & everyone() & ~only(leader_);
+  const ReplicaSet followers = grant.open & ~grant.failing & everyone() & ~only(leader_);
   ReplicaSet among = followers & ~shunned(now);
   // If all have failed, their queues are the likelier cause, and a multicast would add most to
   // those.
-  if (among == 0 && grant.shed_after_ms != wire::Grant::kNoShedding) {
+  if (among == 0 && grant.sheds()) {
     for (size_t id = 0; id < size(); ++id) {
       if (heard_[id] > now - kShunTime / 2) among |= followers & only(id);
     }
@@ -72,10 +72,6 @@ ReplicaId Route::relay(const wire::Grant& grant, Instant now) const {
 }
 
 void Route::shun(ReplicaId relay, Instant now) { shunned_until_[relay] = now + kShunTime; }
-
-bool Route::shunned_since(ReplicaId relay, Instant since) const {
-  return shunned_until_[relay] > since + kShunTime;
-}
 
 ReplicaSet Route::shunned(Instant now) const {
   ReplicaSet shunned = 0;

@@ -33,7 +33,6 @@ class Route {
   [[nodiscard]] ReplicaId relay(const wire::Grant& grant, Instant now) const;
   // That relay has failed this client.
   void shun(ReplicaId relay, Instant now);
-  [[nodiscard]] bool shunned_since(ReplicaId relay, Instant since) const;
   [[nodiscard]] ReplicaSet shunned(Instant now) const;
 
   // The most of a body, or of a Submit's requests, that fits one datagram.

@@ -34,13 +34,7 @@ class Timing {
     const Duration least = measured() ? least_wait_.get() : kAssumedWait;
     return std::min<Duration>(least * percent / 100, kLongestBatchGap);
   }
-  // Few answers take longer, queues included.
-  [[nodiscard]] Duration long_wait() const { return wait_.mean() + 4 * wait_.spread(); }
-  // A datagram that has had no answer by then was more likely lost than slow.
-  [[nodiscard]] Duration likely_lost() const {
-    return measured() ? std::min(wait_.mean() + 3 * wait_.spread() + 1ms, first_probe())
-                      : first_probe();
-  }
+  [[nodiscard]] Duration path() const { return measured() ? path_.get() : kAssumedWait; }
   [[nodiscard]] Duration first_probe() const {
     return kFirstProbe + 2 * std::min(usual_wait(), path() + kMostInside);
   }
@@ -53,7 +47,6 @@ class Timing {
 
  private:
   [[nodiscard]] bool measured() const { return wait_.mean() > 0us; }
-  [[nodiscard]] Duration path() const { return measured() ? path_.get() : kAssumedWait; }
 
   wire::RoundTrip wait_;
   wire::RecentLeast least_wait_;

@@ -51,7 +51,8 @@ void Streams::on_status(ReplicaId from, const wire::Status& status) {
   if (wanted <= parts_.log.base()) return;
   const peers::Paths& paths = parts_.roster.paths();
   const Duration trip = std::max(paths.round_trip(from), paths.queue_into(from));
-  if (wanted == stream.rewound_to && parts_.context.now < stream.rewound + trip + kRewindGap) return;
+  if (wanted == stream.rewound_to && parts_.context.now < stream.rewound + trip + kRewindGap)
+    return;
   stream.next = stream.rewound_to = wanted;
   stream.anchor = wanted - 1;
   stream.rewound = parts_.context.now;

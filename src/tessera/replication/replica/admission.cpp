@@ -13,6 +13,7 @@ Admission::Admission(const peers::Context& context, const peers::Roster& roster)
       reviewed_(context.now),
       excuse_(context.commit == Index{} ? 0us : context.now - roster.commit_moved()),
       quorum_open_(context.now),
+      calm_(roster.grant().grant.sheds() ? Instant::min() : context.now),
       applied_at_(context.now) {}
 
 void Admission::on_ordered(const bodies::Body& body) {
@@ -41,78 +42,51 @@ Duration Admission::group_queue() const {
 void Admission::set_window(Duration queue, Duration commit_time, size_t clients,
                            wire::Grant& grant) {
   const Duration unqueued = std::max(commit_time - queue, 0us) + 2 * roster_.distance() + kPeriod;
-  // Small bodies make a queue by their number, and a smaller window would only make them smaller.
-  // So for those the rest acts first.
-  const double smallness = std::max(1 - 4 * send_bytes_ / wire::kFullBodyBytes, 0.0);
-  const auto target =
-      std::chrono::duration_cast<Duration>(kTarget * (clients > 1 ? 1 + smallness : 1));
-  const double factor = 1.0 * (unqueued + target) / (unqueued + queue);
-  double window = grant.window_bytes;
+  const double factor = 1.0 * (unqueued + kTarget) / (unqueued + queue);
+  double share = grant.share_bytes;
   if (queue > kTarget) queued_ = context_.now;
   if (queue >= kTarget / 4) stirred_ = context_.now;
-  if (queue <= target) {
+  if (queue <= kTarget) {
+    // Slow syncs need a large window and make no queue, so with none it grows whatever is used.
+    const bool spare = context_.now > std::min(queued_ + kMemory, stirred_ + kMemory / 5) &&
+                       stirred_ < context_.now;
     // Bodies that were sent under an earlier, larger window say nothing of this one.
-    const double used = std::min<double>(most_used_, window);
-    // Slow syncs need a large window and make no queue.
-    const bool spare =
-        queue < kTarget / 4 && context_.now > std::min(queued_ + kMemory, stirred_ + kMemory / 5);
-    const double idle = 1.0 * kIdleBytes / clients;
-    if (!spare) {
-      window = std::max(window, used * factor);
-    } else if (context_.now < queued_ + 4 * kMemory) {
-      // Clients may have a backlog, and a slow link must show its queue before they send it all.
-      window *= 1.08;
-    } else if (2 * recent_use_ < window) {
-      window = std::max({window, idle, kHeadroom * recent_use_});
-    } else {
-      window = std::max(window, 2.5 * used);
-    }
-    window = std::min(window, std::max(idle, kHeadroom * recent_use_));
+    const double used = std::min<double>(most_used_, share);
+    share = std::min(spare ? share * kGrowth : std::max(share, used * factor),
+                     std::max(1.0 * kIdleBytes / clients, kHeadroom * recent_use_));
   } else if (queue < last_queue_ - kPeriod / 2) {
     // What a stall has left is draining.
   } else if (context_.now - queue - unqueued > cut_ || queue > 2 * queue_at_cut_) {
     // Only a body that came after the last cut shows its effect, unless it was far too small.
     TESSERA_MARK("window cut");
-    window = std::min(window, 2 * usual_use_) * std::clamp(factor, 0.25, 0.9);
+    share = std::min(share, 2 * usual_use_) * std::clamp(factor, 0.25, 0.9);
     cut_ = context_.now;
     queue_at_cut_ = queue;
   }
-  grant.window_bytes =
-      std::clamp<double>(window, std::max<size_t>(kLeastBytes / clients, 64), kMostBytes);
+  grant.share_bytes =
+      std::clamp<double>(std::ceil(share), std::max<size_t>(kLeastBytes / clients, 16), kMostBytes);
+  // Thin clients may put more into the relays' queues, since one datagram is cheaper than two.
+  const double queueable = bytes_per_s_ * (kRelayQueue / 1.0s) / clients + wire::kBodyCharge;
+  grant.window_bytes = std::max<double>(
+      grant.share_bytes, grant.relay ? std::min<double>(queueable, wire::kThinBytes) : 0);
 }
 
-void Admission::set_pace(Duration queue, Duration commit_time, Duration elapsed, size_t clients,
-                         wire::Grant& grant) {
-  const double weight = std::min(elapsed / (4.0 * kPeriod), 1.0);
-  sends_per_s_ += (sends_ / (elapsed / 1.0s) - sends_per_s_) * weight;
-  if (sends_ > 0) send_bytes_ += (1.0 * bytes_ / sends_ - send_bytes_) * weight;
-  smooth_queue_ += std::chrono::duration_cast<Duration>((queue - smooth_queue_) * weight);
-
-  const auto budget = static_cast<double>(context_.settings.bodies_per_s);
+void Admission::set_pace(Duration commit_time, size_t clients, wire::Grant& grant) const {
   const Duration fair = Duration(1s) * clients / context_.settings.bodies_per_s;
   // The relays share the work, and the gap bounds what a rush sends them before it hears a grant.
-  const Duration longest = std::clamp<Duration>(fair / 4, kLongestGap, kShedAfter);
+  const Duration longest = std::max<Duration>(fair / 4, kLongestGap);
   // Beside a slow commit a longer wait costs little, and bodies would pile up behind it.
-  grant.gap_us = std::max(std::min(fair, longest), std::min(commit_time / 8, kShedAfter)).count();
-  // With a rest of one turn, clients come back as fast as they are served.
-  best_sends_per_s_ =
-      std::max(best_sends_per_s_ * std::exp(-(0.5 * elapsed / kMemory)), sends_per_s_);
-  const double turn_us = 1e6 * clients / std::max(0.8 * best_sends_per_s_, budget);
-  // On slow links even that is too fast, and the queue stays.
-  const bool slow = queue > 3 * kTarget && best_sends_per_s_ < budget;
-  const double drift = slow ? 2 : queue < kTarget ? -2 : 0;
-  stretch_ = std::clamp(stretch_ * std::exp(drift * elapsed / kMemory), 1.0, 8.0);
-  grant.rest_us =
-      std::min(turn_us * (std::clamp(1.0 * queue / kTarget - 0.5, 0.0, 1.25) + stretch_ - 1), 1e9);
+  const Duration gap = std::max(std::min(fair, longest), std::min(commit_time / 8, kShedAfter));
+  grant.gap_us = std::min(gap, kMemory / 2).count();
   // Whatever the load, since a rush would otherwise begin with a multicast from every client.
-  grant.relay = fair > kLongestGap * (grant.relay ? 1 : 2) &&
-                context_.settings.spread == Spread::kMulticast;
+  grant.relay =
+      fair > kLongestGap * (grant.relay ? 1 : 2) && context_.settings.spread == Spread::kMulticast;
 }
 
 // Where replicas have to wait for a processor there is always a queue, and no cut shortens it.
 Duration Admission::less_noise(Duration queue, Duration elapsed, size_t clients,
                                const wire::Grant& grant) {
-  const bool next_to_nothing = grant.window_bytes * clients <= 2 * kLeastBytes &&
+  const bool next_to_nothing = grant.share_bytes * clients <= 2 * kLeastBytes &&
                                sends_per_s_ < context_.settings.bodies_per_s / 4.0 &&
                                context_.membership.is_quorum(grant.open);
   if (!next_to_nothing) loaded_ = context_.now;
@@ -133,8 +107,17 @@ Duration Admission::standstill() {
   return std::min(context_.now - applied_at_, context_.now - roster_.commit_moved() + kMemory);
 }
 
+bool Admission::lost_a_peer() const {
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    const bool silent = !roster_.heard_within(id, 2 * context_.settings.heartbeat);
+    if (silent && roster_.heard_within(id, 4 * kMemory) && roster_[id].heard <= calm_) return true;
+  }
+  return false;
+}
+
 void Admission::set_shedding(Duration commit_time, Duration elapsed, wire::Grant& grant) {
-  const bool full = context_.now < queued_ + kMemory;
+  const bool full = context_.now < queued_ + std::max(kMemory / 2, 2 * commit_time);
+  if (!full && context_.now > began_ + kMemory) calm_ = context_.now;
   const bool drains = full || context_.now < began_ + kMemory;
   // Without a quorum that takes bodies, the group is recovering rather than overloaded.
   if (context_.membership.is_quorum(grant.open)) quorum_open_ = context_.now;
@@ -146,7 +129,7 @@ void Admission::set_shedding(Duration commit_time, Duration elapsed, wire::Grant
   const bool light =
       bytes_per_s_ < kIdleBytes && best_sends_per_s_ < context_.settings.bodies_per_s / 4.0;
   const Duration limit = std::max(kShedAfter + std::max(excuse_, 0us) / 2, excuse_ * 3 / 2) +
-                         (light ? 2 * kMemory : 0us);
+                         (light || lost_a_peer() ? 2 * kMemory : 0us);
   grant.shed_after_ms = full ? std::min<int64_t>(limit / 1ms, 60'000) : wire::Grant::kNoShedding;
 }
 
@@ -155,16 +138,19 @@ void Admission::review(bool backlog, Duration commit_time, size_t clients, wire:
   const double fade = std::exp(-(1.0 * elapsed / kMemory));
   recent_use_ = std::max<double>(recent_use_ * fade, most_used_);
   if (bytes_ > 0) usual_use_ = used_sum_ / bytes_;
-  bytes_per_s_ +=
-      (bytes_ / (elapsed / 1.0s) - bytes_per_s_) * std::min(elapsed / (8.0 * kPeriod), 1.0);
+  const double weight = std::min(elapsed / (8.0 * kPeriod), 1.0);
+  bytes_per_s_ += (bytes_ / (elapsed / 1.0s) - bytes_per_s_) * weight;
+  sends_per_s_ += (sends_ / (elapsed / 1.0s) - sends_per_s_) * weight;
+  best_sends_per_s_ = std::max(best_sends_per_s_ * fade, sends_per_s_);
 
   // Waits are taken as work is done, so a stall makes none. A smaller window would not end it.
   if (bytes_ > 0 || !backlog) pool_wait_ = bytes_ > 0 ? least_pool_wait_ : 0us;
   // Bodies may have to wait for the last entry's commit, and the next entry then takes them all.
   const Duration queue =
       less_noise(std::max(group_queue(), pool_wait_ - commit_time), elapsed, clients, grant);
+  smooth_queue_ += std::chrono::duration_cast<Duration>((queue - smooth_queue_) * weight);
+  set_pace(commit_time, clients, grant);
   set_window(queue, commit_time, clients, grant);
-  set_pace(queue, commit_time, elapsed, clients, grant);
   set_shedding(commit_time, elapsed, grant);
   grant.commit_ms = std::min<Duration>(commit_time, 1s) / 1ms;
   most_used_ = 0;

@@ -19,7 +19,10 @@ class Admission {
   // With no queue the window is this many times what is used. All clients together get the bytes.
   static constexpr uint32_t kHeadroom = 4;
   static constexpr uint32_t kIdleBytes = 4 * kMiB;
-  // And never less than this, which the slowest link carries in a heartbeat.
+  // It grows by this in each period, slowly enough for a slow link to show its queue before clients
+  // have sent all their backlog.
+  static constexpr double kGrowth = 1.08;
+  // It is never less than this, which the slowest link carries in a heartbeat.
   static constexpr uint32_t kLeastBytes = 64 * kKiB;
   static constexpr uint32_t kMostBytes = 64 * kMiB;
   // Past this a longer wait costs more than thin clients' relays do.
@@ -29,6 +32,8 @@ class Admission {
   static constexpr Duration kShedAfter = 50ms;
   static constexpr int kExcuseFadesOver = 6;
   static constexpr Duration kMemory = 500ms;
+  // How much work relays may have waiting, beyond one call from each client.
+  static constexpr Duration kRelayQueue = 200ms;
 
   Admission(const peers::Context& context, const peers::Roster& roster);
 
@@ -45,8 +50,9 @@ class Admission {
   [[nodiscard]] Duration less_noise(Duration queue, Duration elapsed, size_t clients,
                                     const wire::Grant& grant);
   void set_window(Duration queue, Duration commit_time, size_t clients, wire::Grant& grant);
-  void set_pace(Duration queue, Duration commit_time, Duration elapsed, size_t clients,
-                wire::Grant& grant);
+  void set_pace(Duration commit_time, size_t clients, wire::Grant& grant) const;
+  // Whether a peer has lately fallen silent, and the group had room until then.
+  [[nodiscard]] bool lost_a_peer() const;
   // How long a quorum has had entries to apply, and has applied none.
   [[nodiscard]] Duration standstill();
   void set_shedding(Duration commit_time, Duration elapsed, wire::Grant& grant);
@@ -67,9 +73,7 @@ class Admission {
   double usual_use_ = 0;   // In the last period that had a body.
   double bytes_per_s_ = 0;
   double sends_per_s_ = 0;
-  double best_sends_per_s_ = 0;  // Fading. A stall must not lengthen the rest that follows it.
-  double stretch_ = 1;           // Of the rest.
-  double send_bytes_ = 0;        // The mean of what a client sends at once.
+  double best_sends_per_s_ = 0;  // Fading.
   Duration smooth_queue_{};
   Duration noise_{};  // The queue that was left when clients sent next to nothing. It fades.
   Instant loaded_ = began_;
@@ -81,6 +85,7 @@ class Admission {
   Duration last_queue_{};
   Duration excuse_;
   Instant quorum_open_;
+  Instant calm_;  // When the group was last not full.
   Index applied_{};
   Instant applied_at_;
 };

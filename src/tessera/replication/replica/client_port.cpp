@@ -50,12 +50,28 @@ void ClientPort::on_offer(const wire::BodyKey& key) {
 }
 
 void ClientPort::on_probe(Run run, const wire::Origin& origin, const wire::Probe& probe) {
+  if (!probe.sequences.empty() && probe.sequences.front() > wire::kFirstRelayed) {
+    return on_relayed_probe(run, origin, probe);
+  }
   intake.on_probe(run, origin);
   // A hollow replica has no answers, but may be the only way for a body to reach the leader.
   const bool takes_part = context.votes() && !context.catching_up;
   bool pending = !takes_part || probe.sequences.empty();
   for (const uint64_t sequence : probe.sequences) {
     if (takes_part) pending |= answer_probe({run, sequence}, origin);
+  }
+  if (pending) post.to_client(origin, run, wire::BodiesPending{});
+}
+
+void ClientPort::on_relayed_probe(Run run, const wire::Origin& origin, const wire::Probe& probe) {
+  intake.on_relayed(run);
+  bool pending = false;
+  for (const uint64_t sequence : probe.sequences) {
+    if (relay.holds({run, sequence})) {
+      pending = true;
+    } else {
+      post.to_client(origin, run, wire::BodyMissing{sequence, {wire::kEverything}});
+    }
   }
   if (pending) post.to_client(origin, run, wire::BodiesPending{});
 }

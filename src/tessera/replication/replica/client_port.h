@@ -28,6 +28,7 @@ struct ClientPort {
 
  private:
   void on_probe(Run run, const wire::Origin& origin, const wire::Probe& probe);
+  void on_relayed_probe(Run run, const wire::Origin& origin, const wire::Probe& probe);
   // Returns whether the client should just wait.
   bool answer_probe(const wire::BodyId& id, const wire::Origin& origin);
 };

@@ -62,7 +62,7 @@ struct Replica::Parts {
         spare(context, roster, log, keeping),
         node({context, roster, post, log, [this](const auto& entry) { on_named(entry); }},
              load(log, recovery)),
-        relay(context, post, pool, identity.run),
+        relay(context, roster, post, pool, identity.run),
         courier(post, relay, ports.machine, [this] { return applier.state_stamp(); }),
         duty(context, roster, keeping, relay, courier),
         agreement(context, roster, log),
@@ -312,7 +312,7 @@ Instant Replica::poll() {
   parts.status_sender.tell_self();
   parts.roster.poll();
   parts.parities.poll();
-  parts.relay.poll();
+  parts.relay.poll(parts.intake.relayed_clients());
   parts.order();
   parts.node.advance_commit();
   parts.node.poll();

@@ -5,8 +5,8 @@
 namespace tessera::replies {
 namespace {
 
-// Longer than the slowest commit that is worth waiting for.
-constexpr Duration kPackLife = 15s;
+// Each takes a datagram to answer, and a turn that sends hundreds would hold up the commit.
+constexpr size_t kMostParts = 64;
 
 }  // namespace
 
@@ -17,80 +17,106 @@ bool Relay::on_submit(Run client, const wire::Origin& origin, const wire::Submit
       !wire::CoreReader::well_formed(packed)) {
     return false;
   }
-  if (!context_.votes() || context_.lags() || !pool_.has_room(false)) {
+  if (holds({client, submit.sequence})) return true;
+  if (!context_.votes() || context_.lags() || !pool_.has_room(false) ||
+      context_.now < refuses_until_ || waiting_bytes_ > context_.settings.pool_bytes / 2) {
     post_.to_client(origin, client, wire::BodyGone{submit.sequence});
     return true;
   }
   if (builder_.size() + packed.requests.size() + extra.size() > wire::kFullBodyBytes ||
-      builder_.packed().count + packed.count > kMaxRequestsPerBody) {
-    cut();
-  }
-  const auto [pending, is_new] = pending_.try_emplace({client, submit.sequence}, sequence_ + 1);
-  if (!is_new) {
-    const auto pack = packs_.find(pending->second);
-    if (pack != packs_.end() && !pack->second.body->pooled) {
-      give_up(pack->first);
-    } else if (pack != packs_.end() &&
-               context_.now > pack->second.body->first_seen + context_.settings.heartbeat) {
-      // Any sooner, the answer itself will say so.
-      post_.to_client(origin, client, wire::BodiesPending{});
-    }
-    return true;
+      builder_.packed().count + packed.count > kMaxRequestsPerBody ||
+      filling_.parts.size() == kMostParts) {
+    close_pack();
   }
   TESSERA_MARK("request relayed");
   context_.counters.requests_relayed += packed.count;
-  parts_.push_back({{client, submit.sequence},
-                    origin,
-                    context_.now,
-                    builder_.packed().count,
-                    packed.count,
-                    packed.count});
+  pending_.emplace(client, submit.sequence);
+  filling_.parts.push_back({{client, submit.sequence},
+                            origin,
+                            context_.now,
+                            builder_.packed().count,
+                            packed.count,
+                            packed.count});
   builder_.add(packed);
-  used_bytes_ = std::max(used_bytes_, submit.demand.used_bytes);
-  shed_ += submit.demand.shed;
-  awaited_until_ = std::max(awaited_until_, context_.now + submit.demand.awaited_ms * 1ms);
+  filling_.shed += submit.demand.shed;
+  filling_.awaited_until =
+      std::max(filling_.awaited_until, context_.now + submit.demand.awaited_ms * 1ms);
   return true;
 }
 
-void Relay::cut() {
-  if (parts_.empty()) return;
-  const wire::BuiltBody built = builder_.finish();
+void Relay::close_pack() {
+  if (filling_.parts.empty()) return;
+  const size_t parts = filling_.unanswered = filling_.parts.size();
+  filling_.built = builder_.finish();
+  filling_.charge = filling_.built.bytes.size() + wire::kBodyCharge;
+  waiting_bytes_ += filling_.charge;
+  packs_.emplace_hint(packs_.end(), ++last_closed_, std::exchange(filling_, {}));
+  filling_.parts.reserve(parts);
+}
+
+void Relay::send(Packs::iterator found, size_t clients) {
+  auto& [sequence, pack] = *found;
+  const wire::BuiltBody built = std::exchange(pack.built, {});
   const wire::Grant& grant = post_.feedback().grant;
-  const wire::BodyId id{run_, ++sequence_};
-  ReplicaSet keepers = wire::draw_keepers(id, grant.shares, context_.size());
+  ReplicaSet keepers = wire::draw_keepers({run_, sequence}, grant.shares, context_.size());
   if (!contains(keepers, context_.id)) {  // It has the extra anyway.
     keepers =
         (keepers & ~only(wire::draw_one(built.digest.words[0], {}, keepers))) | only(context_.id);
   }
   const wire::BodyPiece piece{
-      .sequence = id.sequence,
+      .sequence = sequence,
       .digest = built.digest,
       .core_size = built.core_size,
       .extra_size = static_cast<uint32_t>(built.bytes.size() - built.core_size),
       .keepers = keepers,
-      .demand = {std::exchange(used_bytes_, 0), static_cast<uint16_t>(parts_.size()),
-                 wire::Demand::ms_until(std::exchange(awaited_until_, {}), context_.now),
-                 std::exchange(shed_, 0)}};
+      .demand = {static_cast<uint32_t>(open_bytes_ / clients + 1),
+                 static_cast<uint16_t>(pack.parts.size()),
+                 wire::Demand::ms_until(pack.awaited_until, context_.now), pack.shed}};
+  if (context_.now < pack.awaited_until) pack.body = pool_.admit(run_, {}, piece, true);
+  if (!pack.body) return give_up(sequence);
   wire::for_each_piece_of(piece, built.bytes, grant.open & context_.others(),
                           post_.peer_room() - sizeof piece - 1,
                           [this](ReplicaSet to, const wire::BodyPiece& head, ByteView bytes) {
                             post_.to_peers(to, head, bytes);
                           });
-  const size_t count = parts_.size();
-  const bodies::BodyPtr body = pool_.admit(run_, {}, piece, true);
-  packs_.emplace_hint(packs_.end(), id.sequence, Pack{body, std::exchange(parts_, {}), count});
-  parts_.reserve(count);
-  next_cut_ = context_.now + 2 * context_.settings.entry_gap;
-  if (!body) return give_up(id.sequence);
-  body->from_client = true;
-  pool_.fill(body, 0, built.bytes);
+  pack.body->from_client = true;
+  pool_.fill(pack.body, 0, built.bytes);
 }
 
-void Relay::poll() {
-  if (!parts_.empty() && context_.due(next_cut_)) cut();
-  while (!packs_.empty() &&
-         packs_.begin()->second.parts.front().arrived + kPackLife < context_.now) {
-    forget(packs_.begin());
+bool Relay::has_credit(size_t clients) const {
+  const wire::Feedback& feedback = post_.feedback();
+  return open_bytes_ == 0 || (feedback.live && open_bytes_ < feedback.grant.share_bytes * clients);
+}
+
+// The oldest body may have left the pool unordered, or this replica may apply nothing.
+void Relay::give_up_stuck() {
+  const wire::Feedback& feedback = post_.feedback();
+  if (!feedback.live) last_without_leader_ = context_.now;
+  if (open_bytes_ == 0) return;
+  const auto& [sequence, oldest] = *packs_.begin();
+  if (!oldest.body->pooled) return give_up(sequence);
+  const Duration patience = 2 * wire::kAnswerLife + 4ms * feedback.grant.commit_ms;
+  if (!context_.due(std::max(oldest.body->first_seen, last_without_leader_) + patience)) return;
+  TESSERA_MARK("relay is stuck");
+  refuses_until_ = context_.now + patience;
+  close_pack();
+  while (!packs_.empty()) give_up(packs_.begin()->first);
+}
+
+void Relay::poll(size_t clients) {
+  give_up_stuck();
+  clients = std::max<size_t>(clients, 1);
+  while (has_credit(clients)) {
+    if (waiting_bytes_ == 0) {
+      if (filling_.parts.empty() || !context_.due(next_cut_)) return;
+      close_pack();
+    }
+    const auto pack = packs_.upper_bound(last_sent_);
+    last_sent_ = pack->first;
+    waiting_bytes_ -= pack->second.charge;
+    open_bytes_ += pack->second.charge;
+    next_cut_ = context_.now + 2 * context_.settings.entry_gap;
+    send(pack, clients);
   }
 }
 
@@ -116,24 +142,28 @@ void Relay::split(uint64_t sequence, ByteView parcel,
     send(part, parcel_);
     if (part.unanswered == 0) pack.unanswered -= pending_.erase({part.id.run, part.id.sequence});
   }
-  if (pack.unanswered == 0) packs_.erase(found);
+  if (pack.unanswered > 0) return;
+  wait_.add(context_.now - pack.parts.front().arrived);
+  const Duration late = wait_.mean() + 4 * wait_.spread() + roster_.paths().intake_wait();
+  post_.feedback().relay_wait_ms = std::min<int64_t>(late / 1ms + 2, UINT16_MAX);
+  forget(found);
 }
 
 void Relay::give_up(uint64_t sequence) {
   const auto pack = packs_.find(sequence);
   if (pack == packs_.end()) return;
   for (const Part& part : pack->second.parts) {
-    if (part.unanswered > 0)
-      post_.to_client(part.origin, part.id.run, wire::BodyGone{part.id.sequence});
+    if (part.unanswered == 0) continue;
+    post_.to_client(part.origin, part.id.run, wire::BodyGone{part.id.sequence});
+    pending_.erase({part.id.run, part.id.sequence});
   }
   forget(pack);
 }
 
 void Relay::forget(Packs::iterator pack) {
-  for (const Part& part : pack->second.parts) {
-    if (part.unanswered > 0) pending_.erase({part.id.run, part.id.sequence});
-  }
+  (pack->first <= last_sent_ ? open_bytes_ : waiting_bytes_) -= pack->second.charge;
   packs_.erase(pack);
+  if (waiting_bytes_ > 0 || !filling_.parts.empty()) context_.wake_at(context_.now);
 }
 
 }  // namespace tessera::replies

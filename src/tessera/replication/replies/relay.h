@@ -1,8 +1,9 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
+
+#include <map>
 
 #include "tessera/replication/bodies/intake.h"
 
@@ -10,6 +11,9 @@ namespace tessera::replies {
 
 // Packs thin clients' requests into bodies of this replica's own, and multicasts those. Such a
 // request costs the group one datagram in and one out, instead of one into every replica.
+//
+// It spends its clients' shares of the window. One call from each of thousands is far more than
+// that, and the rest wait here, where they are in nobody's way.
 class Relay {
  public:
   // One client's send.
@@ -22,13 +26,19 @@ class Relay {
     uint16_t unanswered = 0;
   };
 
-  Relay(peers::Context& context, peers::Post& post, bodies::Pool& pool, Run run)
-      : context_(context), post_(post), pool_(pool), run_(run) {}
+  Relay(peers::Context& context, const peers::Roster& roster, peers::Post& post, bodies::Pool& pool,
+        Run run)
+      : context_(context), roster_(roster), post_(post), pool_(pool), run_(run) {}
 
   // False if it makes no sense.
   [[nodiscard]] bool on_submit(Run client, const wire::Origin& origin, const wire::Submit& submit,
                                ByteView extra);
-  void poll();
+  // Whether that send is here, and still to be answered.
+  [[nodiscard]] bool holds(const wire::BodyId& id) const {
+    return pending_.contains({id.run, id.sequence});
+  }
+  // `clients` is how many have lately sent here.
+  void poll(size_t clients);
 
   [[nodiscard]] bool packed_here(const wire::BodyRef& body) const {
     return body.key.id.run == run_;
@@ -41,32 +51,42 @@ class Relay {
 
  private:
   struct Pack {
-    bodies::BodyPtr body;
     std::vector<Part> parts;
     size_t unanswered = 0;  // Parts.
+    uint64_t shed = 0;      // By its clients' word.
+    Instant awaited_until;
+    wire::BuiltBody built;  // Until it is sent.
+    bodies::BodyPtr body;   // From then on.
+    size_t charge = 0;
   };
-  using Packs = absl::btree_map<uint64_t, Pack>;
+  using Packs = std::map<uint64_t, Pack>;
 
-  void cut();
+  void close_pack();
+  void send(Packs::iterator pack, size_t clients);
+  [[nodiscard]] bool has_credit(size_t clients) const;
+  void give_up_stuck();
   void forget(Packs::iterator pack);
 
   peers::Context& context_;
+  const peers::Roster& roster_;
   peers::Post& post_;
   bodies::Pool& pool_;
   Run run_;
 
-  // The body that is being filled.
   wire::BodyBuilder builder_{{}};
-  std::vector<Part> parts_;
-  uint32_t used_bytes_ = 0;
-  uint64_t shed_ = 0;
-  Instant awaited_until_;
+  Pack filling_;
   Instant next_cut_;
-  uint64_t sequence_ = 0;
-
   Packs packs_;
-  // The body that each unanswered part is in, so that a repeat costs no second place in the log.
-  absl::flat_hash_map<std::pair<Run, uint64_t>, uint64_t> pending_;
+  uint64_t last_closed_ = 0;
+  uint64_t last_sent_ = 0;
+  size_t waiting_bytes_ = 0;
+  size_t open_bytes_ = 0;  // Sent and unanswered.
+  Instant last_without_leader_;
+  Instant refuses_until_ = Instant::min();
+  wire::RoundTrip wait_;  // Of each body's first part.
+
+  // The unanswered parts, so that a repeat costs no second place in the log.
+  absl::flat_hash_set<std::pair<Run, uint64_t>> pending_;
   std::vector<wire::ParcelAnswer> answers_;
   Bytes parcel_;
 };

@@ -60,8 +60,10 @@ void for_each_piece_of(BodyPiece piece, ByteView body, ReplicaSet to, size_t roo
   });
 }
 
-// Requests for one replica to pack with other clients', and to answer. The extra follows. To send
-// it again is to ask what became of it.
+// Replicas see loss in gaps, so what goes to a relay has numbers of its own, above this.
+constexpr uint64_t kFirstRelayed = uint64_t{1} << 48;
+
+// Requests for one replica to pack with other clients', and to answer. The extra follows.
 struct Submit {
   using Growable = void;
   static constexpr size_t kMaxHeadBytes = 40;
@@ -145,6 +147,9 @@ struct Feedback {
   // more before it hears again, and ask this often.
   uint32_t reserve_bytes = 0;
   uint16_t probe_gap_ms = 0;
+  // As a relay it answers nearly all within this, so a send that takes longer was probably lost.
+  // Zero if it has relayed nothing.
+  uint16_t relay_wait_ms = 0;
 };
 
 using ClientNews = std::variant<ParcelPiece, BodyMissing, BodyGone, BodiesPending, Membership>;

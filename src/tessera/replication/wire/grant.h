@@ -14,6 +14,9 @@ constexpr size_t kBodyCharge = kKiB;
 // One large datagram, or one segmented send of small ones. Only a single call makes a larger body.
 constexpr size_t kFullBodyBytes = 56 * kKiB;
 
+// A body of more gains little from a relay, which adds a trip.
+constexpr size_t kThinBytes = 12 * kKiB;
+
 // For each replica, the part of all payloads that it should keep, out of kWholeShare.
 using Shares = std::array<uint8_t, kMaxReplicas>;
 constexpr uint8_t kWholeShare = 255;
@@ -24,10 +27,7 @@ struct Grant {
 
   // How much may be unanswered. One call always may.
   uint32_t window_bytes = 224 * kKiB;
-  uint16_t gap_us = 0;  // Between bodies that are not full, while an earlier one is unanswered.
-  // After each answer, before a body that is not full. Thousands of clients with one call each are
-  // more than the group should have queued, so they wait their turns at home.
-  uint32_t rest_us = 0;
+  uint32_t gap_us = 0;  // Between bodies that are not full, while an earlier one is unanswered.
   // The group is past its capacity, and a call that has waited this long is the excess.
   uint16_t shed_after_ms = kNoShedding;
   bool relay = false;  // Bodies come too thick and fast, so small ones go through a follower.
@@ -36,6 +36,11 @@ struct Grant {
   Shares shares{};
   // How long the last entry took to commit, up to a second. A relay cannot answer any sooner.
   uint16_t commit_ms = 0;
+  // What a relay may have unanswered for each of its clients. It can be far less than one call.
+  uint32_t share_bytes = window_bytes;
+  ReplicaSet failing = 0;  // Silent or far behind, and so of no use as a relay.
+
+  [[nodiscard]] bool sheds() const { return shed_after_ms != kNoShedding; }
 };
 
 // Who keeps this body's extra: at least a majority, each as often as its share says. A replica that

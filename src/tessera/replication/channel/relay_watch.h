@@ -1,0 +1,47 @@
+#pragma once
+
+#include "tessera/replication/wire/client_messages.h"
+
+namespace tessera::channel {
+
+// Decides when a client asks the relay that owes it an answer, and when it leaves that relay.
+//
+// To leave is to have the same requests ordered twice, which would feed an overload. So no wait
+// alone is a reason. The group must say that the relay is failing, or another replica must speak
+// for a live group where the relay, asked again and again, has not.
+class RelayWatch {
+ public:
+  // Returns whether to leave the relay.
+  [[nodiscard]] bool hear(const wire::Feedback& feedback, Instant now) {
+    if (!feedback.live || unanswered_ == 0) return false;
+    if (feedback.from == relay_) {
+      unanswered_ = 0;
+      heard_ = now;
+    }
+    // In an overload its answer may only be queued.
+    return contains(feedback.grant.failing, relay_) ||
+           unanswered_ >= (feedback.grant.sheds() ? 2 * kAsks : kAsks);
+  }
+  // A new body, or a silence that is news, is asked about after `quick`. Otherwise after `slow`.
+  [[nodiscard]] Instant due(Instant sent, Duration quick, Duration slow) const {
+    return asked_ + (asked_ <= sent || (unanswered_ > 0 && unanswered_ < 2 * kAsks) ? quick : slow);
+  }
+  // About a body that left at `sent`. Returns whether to ask another replica too.
+  [[nodiscard]] bool on_ask(ReplicaId relay, Instant sent, Instant now) {
+    if (relay_ != relay) *this = {};
+    relay_ = relay;
+    asked_ = now;
+    return unanswered_++ > 0 || heard_ < sent;
+  }
+  [[nodiscard]] ReplicaId relay() const { return relay_; }
+
+ private:
+  static constexpr int kAsks = 2;
+
+  ReplicaId relay_ = kNoReplica;
+  int unanswered_ = 0;
+  Instant asked_ = Instant::min();
+  Instant heard_ = Instant::min();
+};
+
+}  // namespace tessera::channel
