@@ -128,8 +128,9 @@ void Admission::set_shedding(Duration commit_time, Duration elapsed, wire::Grant
   // A queue at so small a load shows a busy machine more often than a rush, and is waited out.
   const bool light =
       bytes_per_s_ < kIdleBytes && best_sends_per_s_ < context_.settings.bodies_per_s / 4.0;
-  const Duration limit = std::max(kShedAfter + std::max(excuse_, 0us) / 2, excuse_ * 3 / 2) +
-                         (light || lost_a_peer() ? 2 * kMemory : 0us);
+  const Duration least = light || lost_a_peer() ? 2 * kMemory : kShedAfter;
+  const Duration limit =
+      std::max({least, kShedAfter + std::max(excuse_, 0us) / 2, excuse_ * 3 / 2});
   grant.shed_after_ms = full ? std::min<int64_t>(limit / 1ms, 60'000) : wire::Grant::kNoShedding;
 }
 
