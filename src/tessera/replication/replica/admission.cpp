@@ -39,14 +39,14 @@ Duration Admission::group_queue() const {
   return std::max(quorums == Duration::max() ? 0us : quorums, roster_.paths().intake_wait());
 }
 
-void Admission::set_window(Duration queue, Duration commit_time, size_t clients,
+void Admission::set_window(Duration queue, bool held_back, Duration commit_time, size_t clients,
                            wire::Grant& grant) {
   const Duration unqueued = std::max(commit_time - queue, 0us) + 2 * roster_.distance() + kPeriod;
   const double factor = 1.0 * (unqueued + kTarget) / (unqueued + queue);
   double share = grant.share_bytes;
-  if (queue > kTarget) queued_ = context_.now;
+  if (queue > kTarget || held_back) queued_ = context_.now;
   if (queue >= kTarget / 4) stirred_ = context_.now;
-  if (queue <= kTarget) {
+  if (queue <= kTarget && !held_back) {
     // Slow syncs need a large window and make no queue, so with none it grows whatever is used.
     const bool spare = context_.now > std::min(queued_ + kMemory, stirred_ + kMemory / 5) &&
                        stirred_ < context_.now;
@@ -54,8 +54,8 @@ void Admission::set_window(Duration queue, Duration commit_time, size_t clients,
     const double used = std::min<double>(most_used_, share);
     share = std::min(spare ? share * kGrowth : std::max(share, used * factor),
                      std::max(1.0 * kIdleBytes / clients, kHeadroom * recent_use_));
-  } else if (queue < last_queue_ - kPeriod / 2) {
-    // What a stall has left is draining.
+  } else if (queue <= kTarget || queue < last_queue_ - kPeriod / 2) {
+    // No cut would end a stall, or is needed while what it has left drains.
   } else if (context_.now - queue - unqueued > cut_ || queue > 2 * queue_at_cut_) {
     // Only a body that came after the last cut shows its effect, unless it was far too small.
     TESSERA_MARK("window cut");
@@ -134,7 +134,7 @@ void Admission::set_shedding(Duration commit_time, Duration elapsed, wire::Grant
   grant.shed_after_ms = full ? std::min<int64_t>(limit / 1ms, 60'000) : wire::Grant::kNoShedding;
 }
 
-void Admission::review(bool backlog, Duration commit_time, size_t clients, wire::Grant& grant) {
+void Admission::review(Duration oldest, Duration commit_time, size_t clients, wire::Grant& grant) {
   const Duration elapsed = std::max(context_.now - std::exchange(reviewed_, context_.now), kPeriod);
   const double fade = std::exp(-(1.0 * elapsed / kMemory));
   recent_use_ = std::max<double>(recent_use_ * fade, most_used_);
@@ -145,13 +145,16 @@ void Admission::review(bool backlog, Duration commit_time, size_t clients, wire:
   best_sends_per_s_ = std::max(best_sends_per_s_ * fade, sends_per_s_);
 
   // Waits are taken as work is done, so a stall makes none. A smaller window would not end it.
-  if (bytes_ > 0 || !backlog) pool_wait_ = bytes_ > 0 ? least_pool_wait_ : 0us;
+  if (bytes_ > 0 || oldest == 0us) pool_wait_ = bytes_ > 0 ? least_pool_wait_ : 0us;
   // Bodies may have to wait for the last entry's commit, and the next entry then takes them all.
   const Duration queue =
       less_noise(std::max(group_queue(), pool_wait_ - commit_time), elapsed, clients, grant);
   smooth_queue_ += std::chrono::duration_cast<Duration>((queue - smooth_queue_) * weight);
   set_pace(commit_time, clients, grant);
-  set_window(queue, commit_time, clients, grant);
+  // The log has no room, or the repliers have none. Entries are otherwise a heartbeat apart at
+  // most.
+  const bool held_back = std::min(oldest, context_.now - began_) > 2 * context_.settings.heartbeat;
+  set_window(queue, held_back, commit_time, clients, grant);
   set_shedding(commit_time, elapsed, grant);
   grant.commit_ms = std::min<Duration>(commit_time, 1s) / 1ms;
   most_used_ = 0;

@@ -38,8 +38,8 @@ class Admission {
   Admission(const peers::Context& context, const peers::Roster& roster);
 
   void on_ordered(const bodies::Body& body);
-  // `backlog` says whether bodies are left waiting for an entry.
-  void review(bool backlog, Duration commit_time, size_t clients, wire::Grant& grant);
+  // `oldest` is how long a body has now waited for an entry.
+  void review(Duration oldest, Duration commit_time, size_t clients, wire::Grant& grant);
 
   [[nodiscard]] double sends_per_s() const { return sends_per_s_; }
   [[nodiscard]] double bytes_per_s() const { return bytes_per_s_; }
@@ -49,7 +49,8 @@ class Admission {
   [[nodiscard]] Duration group_queue() const;
   [[nodiscard]] Duration less_noise(Duration queue, Duration elapsed, size_t clients,
                                     const wire::Grant& grant);
-  void set_window(Duration queue, Duration commit_time, size_t clients, wire::Grant& grant);
+  void set_window(Duration queue, bool held_back, Duration commit_time, size_t clients,
+                  wire::Grant& grant);
   void set_pace(Duration commit_time, size_t clients, wire::Grant& grant) const;
   // Whether a peer has lately fallen silent, and the group had room until then.
   [[nodiscard]] bool lost_a_peer() const;

@@ -6,7 +6,8 @@
 namespace tessera::replica {
 namespace {
 
-// An entry takes no further body past this, which bounds its log record.
+// An entry takes no further body past this, which bounds its log record. In a small log it takes
+// less, or a few entries would span segments, and each segment costs a sync.
 constexpr size_t kEntryBytes = kMiB;
 
 }  // namespace
@@ -30,8 +31,8 @@ void Sequencer::issue_grant(const consensus::Leader& leader, size_t clients) {
   if ((context_.now < next_grant_ && !news) || !roster_.quorum_alive()) return;
   if (context_.now >= next_grant_) {
     next_grant_ = context_.now + Admission::kPeriod;
-    admission_.review(pool_.next_to_order() != nullptr, leader.commit_time(), clients,
-                      issued_.grant);
+    const Duration oldest = context_.now - std::min(pool_.oldest_unordered(), context_.now);
+    admission_.review(oldest, leader.commit_time(), clients, issued_.grant);
   }
   ++issued_.serial;
   issued_.committed = leader.has_committed();
@@ -57,7 +58,8 @@ Duration Sequencer::entry_gap(const consensus::Leader& leader) const {
 void Sequencer::cut_entry(consensus::Leader& leader, ReplicaId replier) {
   wire::Entry entry{.replier = replier};
   const size_t most = consensus::bodies_per_entry(post_);
-  const uint64_t enough = std::min<uint64_t>(kEntryBytes, leader.quorum_room());
+  const uint64_t enough =
+      std::min({kEntryBytes, context_.settings.log_bytes / 64, leader.quorum_room()});
   for (size_t bytes = 0; entry.bodies.size() < most && bytes < enough;) {
     const bodies::BodyPtr body = pool_.take_to_order();
     if (!body) break;
