@@ -7,6 +7,11 @@
 namespace tessera {
 namespace {
 
+constexpr wire::Grant kLargestGrant{.window_bytes = UINT32_MAX,
+                                    .gap_us = UINT32_MAX,
+                                    .commit_ms = UINT16_MAX,
+                                    .share_bytes = UINT32_MAX};
+
 struct Sample {
   int64_t balance = 0;
   uint16_t small = 0;
@@ -59,8 +64,20 @@ TEST(Codec, TheFullestStatusFitsTheSmallestDatagram) {
   status.echoes_us.fill(number(kFar));
   status.state.emplace();
   status.intake_wait_us = status.work_wait_us = status.relayed_clients = UINT32_MAX;
-  status.grant = {kLate, number(kFar), true, true, {UINT32_MAX, UINT16_MAX, UINT32_MAX}};
+  status.grant = {kLate, number(kFar), true, true, kLargestGrant};
   EXPECT_LE(encode(status).size() + wire::kMaxPeerHeaderBytes + kSealBytes, kMinDatagramBytes);
+}
+
+TEST(Codec, TheLargestHeadOfAParcelFitsItsRoom) {
+  wire::ParcelPiece piece{2 * wire::kFirstRelayed, Digest{}, wire::kMaxParcelBytes,
+                          wire::kMaxParcelBytes};
+  piece.inside.us.fill(UINT32_MAX);
+  const wire::Feedback feedback{.members_since = Index{uint64_t{1} << 40},
+                                .grant = kLargestGrant,
+                                .reserve_bytes = UINT32_MAX,
+                                .probe_gap_ms = UINT16_MAX,
+                                .relay_wait_ms = UINT16_MAX};
+  EXPECT_LE(encode(wire::ToClient{feedback, {}, piece}).size(), wire::kMaxParcelHeadBytes);
 }
 
 TEST(Codec, TheLargestChangeOfMembersFitsTheSmallestDatagram) {
