@@ -100,6 +100,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | How to check every answer of a large run | [checker](checker.md) |
 | How to make the load | [load-generator](load-generator.md) |
 | How to test faults on real processes | [fault-tests](fault-tests.md) |
+| Why a browser test failed on a busy machine | [page-test-races](page-test-races.md) |
 | How the source tree is laid out | [layout](layout.md) |
 | Which checks each commit must pass | [ci](ci.md) |
 

@@ -4,7 +4,7 @@ import os
 import shutil
 from typing import Any
 
-from harness import Caller, ClusterTest, eventually
+from harness import PATIENCE_S, Caller, ClusterTest, eventually
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.actions.action_builder import ActionBuilder
@@ -34,6 +34,7 @@ class PageTest(ClusterTest):
             options.add_argument(f"--{flag}")
         driver = Service(shutil.which("chromedriver") or "chromedriver")
         self.browser = self.enterContext(webdriver.Chrome(service=driver, options=options))
+        self.browser.set_script_timeout(PATIENCE_S)
 
     def find(self, selector: str) -> Any:
         return self.browser.find_element("css selector", selector)
@@ -54,7 +55,19 @@ class PageTest(ClusterTest):
         self.find(f"option[value={event.split('/')[-1]}]").click()
 
     def spot(self, colour: str) -> Any:
+        # The map is drawn at the next frame, and until then shows what it was before.
+        self.browser.execute_async_script("requestAnimationFrame(arguments[0])")
         return self.browser.execute_script(FIND_COLOUR, f"--{colour}")
+
+    def skip_an_hour(self) -> None:
+        """On the browser's clock, also after a reload."""
+        script = "{const now = Date.now; Date.now = () => now() + 3600e3}"
+        self.browser.execute_script(script)
+        self.browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": script})
+
+    def let_timers_run(self) -> None:
+        """The page's own timers, which are due sooner, have then had their turns."""
+        self.browser.execute_async_script("setTimeout(arguments[0], 1500)")
 
     def click_seat(self, colour: str) -> None:
         actions: Any = ActionBuilder(self.browser)

@@ -12,7 +12,7 @@ import time
 import unittest
 import uuid
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -38,6 +38,19 @@ def eventually(condition: Callable[[], Any]) -> Any:
         assert time.monotonic() < deadline, "the condition never came true"
         time.sleep(0.05)
     return result
+
+
+def send_signal(pid: int, number: int) -> None:
+    """A process's other threads run on until one has taken a SIGSTOP, so this waits for all."""
+    os.kill(pid, number)
+
+    def has_stopped(task: Path) -> bool:
+        with suppress(OSError):
+            return (task / "stat").read_text().rpartition(")")[2].split()[0] == "T"
+        return False
+
+    if number == signal.SIGSTOP:
+        eventually(lambda: all(map(has_stopped, Path(f"/proc/{pid}/task").iterdir())))
 
 
 def seats(*numbers: int, row: str = "A", section: str = "Stalls") -> list[dict[str, str]]:
@@ -192,4 +205,5 @@ class ClusterTest(unittest.TestCase):
         return flags, ssl.create_default_context(cafile=certificate)
 
     def signal_replica(self, group: int, replica: int, number: int) -> None:
-        os.kill(int((self.folder / f"run/g{group}-r{replica}.pid").read_text().split()[0]), number)
+        pid = (self.folder / f"run/g{group}-r{replica}.pid").read_text().split()[0]
+        send_signal(int(pid), number)

@@ -6,7 +6,7 @@ import time
 import unittest
 
 from browser import PageTest
-from harness import Caller, eventually, small_manifest
+from harness import Caller, eventually, seats, send_signal, small_manifest
 from relay import relay_to
 
 
@@ -43,12 +43,13 @@ class PageFaults(PageTest):
         self.assertEqual([self.sale.get(e)["total"]["held"] for e in (before, chosen)], [0, 2])
 
     def test_a_purchase_whose_answer_is_lost_is_never_called_expired(self) -> None:
-        event = self.create(small_manifest(hold_ms=5000))
+        event = self.create()
         self.relay.lose_answer = b"/purchase"
         self.hold_two(event)
         self.press("#buy")
         eventually(lambda: self.sale.get(event)["total"]["sold"] == 2)
-        time.sleep(5.5)
+        self.skip_an_hour()
+        self.let_timers_run()
         self.assertNotIn("expired", self.find("#message").text)
         self.see("#message", "not known whether the purchase went through")
         self.picture("unknown")
@@ -75,6 +76,15 @@ class PageFaults(PageTest):
         self.see("#message", "expired")
         self.assertEqual(self.find("#basket").text, "")
 
+    def test_a_change_that_comes_late_does_not_hide_the_next(self) -> None:
+        event = self.create()
+        self.open(self.clerk, event)
+        self.skip_an_hour()
+        self.relay.lose_request = b"/seat-map"
+        for seat in (1, 2):
+            self.sale.post(f"{event}/holds", {"buyer": "1", "seats": seats(seat)})
+            self.see("#feed", f"row A, seat {seat}")
+
     def test_each_outage_has_its_own_words(self) -> None:
         event = self.create()
         with self.gateway("--call-timeout-ms", 1000) as (caller, gateway):
@@ -90,7 +100,7 @@ class PageFaults(PageTest):
                     self.signal_replica(0, replica, signal.SIGCONT)
             self.see_recovery()
             try:
-                gateway.send_signal(signal.SIGSTOP)
+                send_signal(gateway.pid, signal.SIGSTOP)
                 self.press("#buy")
                 for place in ("#trouble", "#message"):
                     self.see(place, "The gateway has stopped answering")

@@ -14,6 +14,7 @@ class Relay(socketserver.ThreadingTCPServer):
 
     daemon_threads = True
     block_on_close = False
+    request_queue_size = socket.SOMAXCONN  # A browser opens more at once than the default.
     lose_request: bytes | None = None
     lose_answer: bytes | None = None
 

@@ -11,7 +11,9 @@ import {$, count, element, money, seatName} from './view.js';
 const kFeedLines = 14;
 const kTotalsPollMs = 500;
 const kEventsPollMs = 5000;
-// Past this, reading the map again is quicker than catching up.
+// After this many changes in a row that are this late, reading the map again is quicker than
+// catching up. It leaves a gap in the activity, so a mere pause must not cause it.
+const kMaxLateChanges = 200;
 const kMaxLagMs = 3000;
 const kNoEvent = {tiers: [], sections: [], pools: []};
 const kStateAfter = {held: 'held', sold: 'sold', blocked: 'blocked',
@@ -79,10 +81,12 @@ async function followMap(event, revision, signal, working) {
   map.states = [...snapshot.states];
   map.redraw();
   working();
+  let late = 0;
   for await (const batch of changes(path, snapshot.cursor, signal)) {
     if (batch.some(({kind}) => kind === 'amended')) return;
     apply(batch);
-    if (Date.now() - clockOffset - Date.parse(batch.at(-1)?.time) > kMaxLagMs) return;
+    late = Date.now() - clockOffset - Date.parse(batch.at(-1)?.time) > kMaxLagMs ? late + batch.length : 0;
+    if (late > kMaxLateChanges) return;
   }
 }
 
