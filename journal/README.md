@@ -66,6 +66,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | How much of the disk the log goes round in | [log-footprint](log-footprint.md) |
 | How to tell an old disk from a good one, and what that costs | [rollback-defences](rollback-defences.md), [mark-cost](mark-cost.md) |
 | What a replica does in case its whole machine was rolled back | [probation](probation.md) |
+| How a forgotten vote is kept from counting twice | [late-votes](late-votes.md) |
 | Why random seeds missed their time limits | [slow-seeds](slow-seeds.md) |
 | How replicas notice that they differ | [divergence](divergence.md) |
 | How to write checkpoints once | [checkpoint-files](checkpoint-files.md), [volumes](volumes.md) |

@@ -40,7 +40,7 @@ and at least two of those are on other disks. So no earlier copy has acknowledge
 
 We first argued that no earlier copy could even have voted, because a candidate synced its term before it asked for votes. It [no longer does](slow-disk-failover.md), so a copy may have
 voted for a candidate whose term a power cut then undid. That vote counts only if its datagram outlasts the candidate's restart and this roll call, and the candidate stands in the same term again. If the new
-copy then votes for another, the term has two leaders. We have not closed that. Their eras differ, so the group would [stop](divergence.md).
+copy then voted for another, the term had two leaders. [That is closed](late-votes.md).
 
 It asks with the operator's status call, from the replica's own ports. That needs no new message and
 no new firewall rule, and 0.1.0 answers it. Listening to heartbeats would have been shorter, but a late

@@ -24,7 +24,7 @@ outlasted the reply's 500 ms, and the client sent the requests through the log a
 them, lose them and its new term in a power cut, stand in the same term again, and count the late
 votes. So it asks once its entries are synced, which on busy disks costs about one sync. Asking at
 once needs a nonce in the vote, which is a wire change, or a term skipped after each start, which
-leaves a restarted replica's first election as slow as before. Neither was built.
+leaves a restarted replica's first election as slow as before. Neither was built then. A vote [now names its candidate's run](late-votes.md).
 
 ## Real processes
 

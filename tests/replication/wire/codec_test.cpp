@@ -54,6 +54,7 @@ TEST(Codec, TheFullestStatusFitsTheSmallestDatagram) {
   status.members_since = status.base = status.received = status.matched = status.commit = kFar;
   status.appended = status.applied = status.replied = status.resend_from = status.keep_after = kFar;
   status.probes_against.fill(UINT32_MAX);
+  status.last_era = UINT64_MAX;
   status.logged.assign(wire::Status::kMaxLogged, {kFar, kLate, UINT64_MAX});
   status.wanted.assign(wire::Status::kMaxWanted, {kFar, kLate, UINT64_MAX});
   status.offers.assign(wire::Status::kMaxOffers, {{{}, UINT64_MAX}, {}});

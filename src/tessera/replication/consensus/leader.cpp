@@ -159,6 +159,7 @@ void Leader::poll_hand_over() {
              context.now >= heir_told_ + context.settings.heartbeat) {
     TESSERA_MARK("leadership handed over");
     heir_told_ = context.now;
+    context.backed |= only(heir_);
     parts_.post.to_peers(only(heir_), wire::TakeOver{});
   }
 }

@@ -62,10 +62,14 @@ class RaftLog {
   [[nodiscard]] bool has(Index index, Term term, Chain chain) const {
     return index >= base_ && index <= last() && term_at(index) == term && chain_at(index) == chain;
   }
-  // Whether another entry than this is committed here, or this log ends with another leader's
-  // entries of that term. Either takes a rollback, and those entries may have been answered.
+  // Whether this log ends with another leader's entries of that term.
+  [[nodiscard]] bool has_rival(Term term, uint64_t era) const {
+    return term == term_at(last()) && era != chain_at(last()).era;
+  }
+  // Whether it does, or another entry than this is committed here. Either takes a rollback, and
+  // those entries may have been answered.
   [[nodiscard]] bool contradicts(Index index, Term term, Chain chain) const {
-    if (term == term_at(last()) && chain.era != chain_at(last()).era) return true;
+    if (has_rival(term, chain.era)) return true;
     return index >= base_ && index <= context_.commit && !has(index, term, chain);
   }
   // How up to date it is, as votes compare logs.

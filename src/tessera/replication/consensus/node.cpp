@@ -38,7 +38,7 @@ void Node::announce(const char* reason) {
 }
 
 void Node::set_vote(Term term, ReplicaId voted_for) {
-  parts_.context.term = term;
+  if (std::exchange(parts_.context.term, term) != term) parts_.context.backed = 0;
   voted_for_ = voted_for;
   gave_way_ = kNever;
   vote_to_send_.reset();
@@ -119,14 +119,16 @@ void Node::on_vote_ask(const peers::Sender& from, const wire::VoteAsk& ask) {
     // With a hung disk it could not follow this with a vote, and would only prop up a loser.
     if (led || !log.vote_synced()) return;
     if (probation_) probation_->on_trial_granted();
-    parts_.post.to_sender(from, wire::Vote{true, from.term});
+    note_spent_term();
+    context.backed |= only(from.from);
+    parts_.post.to_sender(from, wire::Vote{true, from.term, ask.run});
     give_way(from.from, ask);
     return;
   }
   if (voted_for_ != kNoReplica && voted_for_ != from.from) return;
-  if (probation_ && !probation_->may_vote()) return;
+  if (context.term <= spent_ || (probation_ && !probation_->may_vote())) return;
   if (voted_for_ == kNoReplica) set_vote(context.term, from.from);
-  vote_to_send_ = from;
+  vote_to_send_.emplace(from, ask.run);
   restart_timer();
 }
 
@@ -149,7 +151,7 @@ void Node::give_way(ReplicaId rival, const wire::VoteAsk& ask) {
 
 void Node::on_vote(const wire::PeerHeader& from, const wire::Vote& vote) {
   const peers::Context& context = parts_.context;
-  if (vote.asked_in != context.term) return;
+  if (vote.asked_in != context.term || vote.asked_by != context.run) return;
   if (!context.membership.votes(from.from, from.incarnation) &&
       !TESSERA_PLANTED("wiped_replica_votes")) {
     return;
@@ -187,9 +189,14 @@ bool Node::may_stand() const {
          (!probation_ || probation_->allows(parts_.log.end()));
 }
 
+void Node::note_spent_term() {
+  if (probation_) spent_ = std::max(spent_, probation_->doubtful_term());
+}
+
 void Node::stand(const char* reason) {
   ++parts_.context.counters.elections;
-  set_vote(next(parts_.context.term), parts_.context.id);
+  note_spent_term();
+  set_vote(next(std::max(parts_.context.term, spent_)), parts_.context.id);
   become<Candidate>(reason);
   std::get<Candidate>(role_).votes = only(parts_.context.id);
 }
@@ -199,8 +206,9 @@ void Node::ask_for_votes(bool trial) {
   const RaftLog& log = parts_.log;
   for (ReplicaId id = 0; id < context.size(); ++id) {
     if (id == context.id) continue;
-    parts_.post.to_peers(only(id), wire::VoteAsk{trial, log.last(), log.term_at(log.last()),
-                                                 context.membership.members[id].incarnation});
+    parts_.post.to_peers(only(id),
+                         wire::VoteAsk{trial, log.last(), log.term_at(log.last()),
+                                       context.membership.members[id].incarnation, context.run});
   }
 }
 
@@ -216,8 +224,8 @@ void Node::on_synced(WriteId write, Duration mark_wait) {
 
 void Node::poll_election() {
   peers::Context& context = parts_.context;
-  // The voters sync while this vote does. A power cut may then undo it, and the next run stand in
-  // the same term and count their votes. So the entries that won them must be safe from that cut.
+  // The voters sync while this vote does. A disk that is stuck on earlier writes would only waste
+  // their votes.
   if (auto* candidate = std::get_if<Candidate>(&role_); candidate != nullptr &&
                                                         candidate->asked == kNever &&
                                                         parts_.log.synced() == parts_.log.last()) {
@@ -235,7 +243,8 @@ void Node::poll_election() {
     return;
   }
   if (vote_to_send_) {
-    parts_.post.to_sender(*std::exchange(vote_to_send_, {}), wire::Vote{false, context.term});
+    const auto [candidate, run] = *std::exchange(vote_to_send_, {});
+    parts_.post.to_sender(candidate, wire::Vote{false, context.term, run});
   }
   if (context.due(std::max(election_due_, disks_due_))) {
     context.leader = kNoReplica;
@@ -271,7 +280,10 @@ void Node::poll() {
       restart_timer();
     }
   }
-  if (probation_ && probation_->over(acknowledged())) probation_.reset();
+  if (probation_ && probation_->over(acknowledged())) {
+    note_spent_term();
+    probation_.reset();
+  }
   parts_.context.on_probation = probation_.has_value();
   if (role() != announced_) announce("the members changed");
 }

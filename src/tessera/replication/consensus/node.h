@@ -58,6 +58,7 @@ class Node {
   void restart_timer();
   void ask_for_votes(bool trial);
   void give_way(ReplicaId rival, const wire::VoteAsk& ask);
+  void note_spent_term();
   void stand(const char* reason);
   void count_votes();
   void take_receipts();
@@ -69,9 +70,11 @@ class Node {
   Role announced_ = Role::kCandidate;
   ReplicaId voted_for_;
   std::optional<Probation> probation_;
-  std::optional<peers::Sender> vote_to_send_;  // Waits for the disk, and dies with the term.
-  std::optional<Instant> vote_written_;        // While it is on its way there.
-  ReplicaSet trial_votes_ = 0;                 // Empty unless a pre-vote is under way.
+  Term spent_{};  // It may have voted in this term before a rollback.
+  // Waits for the disk, and dies with the term.
+  std::optional<std::pair<peers::Sender, Run>> vote_to_send_;
+  std::optional<Instant> vote_written_;  // While it is on its way there.
+  ReplicaSet trial_votes_ = 0;           // Empty unless a pre-vote is under way.
   Instant gave_way_ = kNever;  // The first time since it last heard a leader or a new term.
 
   Instant leader_heard_ = Instant::min();

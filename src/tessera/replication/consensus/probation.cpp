@@ -56,7 +56,29 @@ ReplicaId Probation::best_witness(std::pair<Term, Index> beyond) const {
   return best;
 }
 
+void Probation::note_first_answers() {
+  for (ReplicaId id = 0; id < parts_.context.size(); ++id) {
+    const peers::Peer& peer = parts_.roster[id];
+    if (id == parts_.context.id || !peer.answers || contains(answered_, id)) continue;
+    answered_ |= only(id);
+    backings_[id] = {next(peer.header.term), peer.status.backed};
+  }
+}
+
+// Nobody stands without the leader's word or a quorum's, and such a quorum has a member here.
+Term Probation::doubtful_term() {
+  note_first_answers();
+  Term doubtful{};
+  for (const auto& [term, backed] : backings_) {
+    if ((backed & parts_.context.others() & ~answered_) == 0) continue;
+    TESSERA_MARK("an unheard peer may be standing");
+    doubtful = std::max(doubtful, term);
+  }
+  return doubtful;
+}
+
 bool Probation::over(Index acknowledged) {
+  note_first_answers();
   const peers::Context& context = parts_.context;
   if (context.leader == kNoReplica || context.leads()) return context.leads();
   const peers::Peer& leader = parts_.roster[context.leader];

@@ -29,6 +29,9 @@ class Probation {
   // trial.
   void on_trial_granted() { votes_in_ = next(parts_.context.term); }
   [[nodiscard]] bool may_vote() const { return votes_in_ == parts_.context.term; }
+  // A term that may have begun although no peer that it hears knows of it, or zero. It may have
+  // voted in that one too.
+  [[nodiscard]] Term doubtful_term();
   // Whether it now holds all that a leader had after this run began.
   [[nodiscard]] bool over(Index acknowledged);
 
@@ -40,6 +43,7 @@ class Probation {
   void stop_copying();
 
  private:
+  void note_first_answers();
   // Whether it has heard all of its peers, or enough voters to meet every majority that it was in.
   [[nodiscard]] bool has_heard_enough(bool count_probationers) const;
   [[nodiscard]] ReplicaId best_witness(std::pair<Term, Index> beyond) const;
@@ -50,6 +54,10 @@ class Probation {
   Instant led_;                        // When it last had a leader, or was listening.
   bool rolled_back_ = false;
   Term votes_in_{};
+  ReplicaSet answered_ = 0;
+  // Whom each peer had allowed to stand, and in which term, when it first answered. Later
+  // candidates cannot have had an earlier run's vote.
+  std::array<std::pair<Term, ReplicaSet>, kMaxReplicas> backings_{};
   std::pair<Term, Index> goal_;
 
   std::optional<Follower> copy_;

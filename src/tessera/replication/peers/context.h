@@ -33,6 +33,8 @@ struct Context {
   Index solid{};
   Membership membership;  // The newest in the log, committed or not.
 
+  Run run;
+  ReplicaSet backed = 0;  // Those that it has allowed to stand in the next term.
   bool on_probation = false;
   ReplicaId witness = kNoReplica;  // Whose log it is copying, for want of a leader.
   // Another replica has committed a different entry at this index. Whoever notices writes it.

@@ -15,6 +15,10 @@ void Agreement::on_status(ReplicaId from, const wire::Status& status,
                 : history.excludes(status.commit, status.commit_chain)) {
     context_.split = status.commit;
   }
+  // A term has had two leaders. What the peer acknowledges or commits is not this log's entries.
+  if (status.last_era != 0 && log_.has_rival(status.last_term, status.last_era)) {
+    context_.split = log_.last();
+  }
   Comparison& comparison = peers_[from];
   if (!status.state) comparison = {};  // It has started again.
   if (!status.state || comparison.waiting) return;

@@ -77,6 +77,7 @@ struct Replica::Parts {
         status_sender(
             context, roster, post, identity.run,
             {log, node, pool, intake, repair, door, keeping, duty, applier, agreement, catch_up}) {
+    context.run = identity.run;
     roster.poll();
   }
 

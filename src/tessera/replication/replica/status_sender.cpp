@@ -83,6 +83,8 @@ void StatusSender::send() {
   next.relayed_clients = from_.intake.relayed_clients();
   next.grant = roster_.grant();
   next.commit_chain = from_.log.chain_at(context_.commit);
+  next.backed = context_.backed;
+  next.last_era = from_.log.chain_at(next.last).era;
   next.solid = context_.solid;
   next.state = from_.agreement.state_at(next.applied);
   roster_.stamp(next);

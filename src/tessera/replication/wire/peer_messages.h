@@ -26,6 +26,7 @@ struct VoteAsk {
   Index last{};
   Term last_term{};
   Incarnation voter = Incarnation::kNone;  // Whom the sender takes the receiver for.
+  Run run;                                 // The sender's.
 };
 
 // Sent only when granted.
@@ -33,6 +34,7 @@ struct Vote {
   using Growable = void;
   bool trial = false;
   Term asked_in{};
+  Run asked_by;  // A power cut can undo a candidate's term, and its next run stand in it again.
 };
 
 struct TakeOver {
@@ -132,6 +134,8 @@ struct Status {
   std::vector<EntryBodies> logged;                      // Extras that it has synced.
   std::vector<EntryBodies> wanted;                      // Extras that still lack a majority.
   std::vector<BodyKey> offers;                          // Whole bodies that nobody has ordered.
+  ReplicaSet backed = 0;  // Those that it has allowed to stand in the next term.
+  uint64_t last_era = 0;
 
   // Its log starts past its state, so it can acknowledge, keep and lead, but not apply or answer.
   [[nodiscard]] bool hollow() const { return applied < base; }

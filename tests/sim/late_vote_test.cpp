@@ -1,0 +1,136 @@
+// A vote outlives the disk that recorded it, and the voter is asked again in the same term.
+#include "sim/harness/records.h"
+#include "sim/scenario.h"
+
+namespace tessera::sim {
+namespace {
+
+// The oracle fails these if a term gets a second leader.
+class LateVotes : public Scenario {
+ protected:
+  // No leader is heard any more, only chosen replicas may ask for votes, and word of a newer term
+  // passes only along chosen links.
+  void start_without_a_leader() {
+    start();
+    wait(200ms);
+    old_term = report(a).term;
+    world->fabric().set_filter([this](const Packet& packet, Address to) {
+      wire::PeerHeader header;
+      if (packet.key != KeyKind::kReplica || !Reader(packet.message).get(header)) return false;
+      if (header.term <= old_term) {
+        return is<wire::Append>(packet) || (is<wire::VoteAsk>(packet) && header.from != asker);
+      }
+      if (&packet == held.get()) return false;
+      const bool holds = !held && to_hold(packet, to.ip);
+      if (holds) held = std::make_shared<Packet>(packet);
+      return holds || !links.contains({header.from, to.ip});
+    });
+    until("A stepping down", [&] { return !world->leader(); });
+    wait(300ms);
+    before_the_vote = {node(b).backup(), node(b).mark()};
+  }
+
+  void link(const World::Places& places) {
+    for (const ReplicaId from : places) {
+      for (const ReplicaId to : places) links.emplace(from, node(to).ip());
+    }
+  }
+
+  void roll_b_back() {
+    links.clear();
+    node(b).restore_with_mark(before_the_vote.first, before_the_vote.second);
+    wait(10ms);
+    node(b).start();
+    wait(500ms);
+  }
+
+  void elect_d() {
+    asker = d;
+    link({b, d, e});
+    leader_among({b, d, e});
+  }
+
+  void deliver_held(ReplicaId to) {
+    world->fabric().send(held, std::array{node(to).address()});
+    wait(200ms);
+    world->heal();
+    world->expect_progress();
+  }
+
+  Term old_term{};
+  ReplicaId asker = kNoReplica;
+  std::set<std::pair<ReplicaId, Ip>> links;
+  std::function<bool(const Packet&, Ip to)> to_hold;  // The first such is delivered last.
+  PacketPtr held;
+  std::pair<Node::Backup, storage::FakeDisk::Image> before_the_vote;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LateVotes, kScriptSeeds);
+
+// No disk has any trace of the vote.
+TEST_P(LateVotes, DoNotCountForACandidateThatLostItsTermInAPowerCut) {
+  start_without_a_leader();
+  to_hold = [](const Packet& packet, Ip /*to*/) { return is<wire::Vote>(packet); };
+  node(c).paces().log.hung = true;
+  asker = c;
+  link({b, c});
+  until("B's vote", [&] { return held != nullptr; });
+  asker = kNoReplica;
+  node(c).cut_power();
+  roll_b_back();
+  world->revive(c);
+  wait(500ms);
+  ASSERT_EQ(report(c).term, old_term);
+
+  asker = c;
+  link({a, c});
+  until("C standing again", [&] { return report(a).term > old_term; });
+  wait(20ms);
+  elect_d();
+  deliver_held(c);
+}
+
+// B hears three of its peers after its rollback, and none of them has heard of the new term.
+TEST_P(LateVotes, AreNotGivenTwiceWhileACandidateIsOutOfReach) {
+  start_without_a_leader();
+  to_hold = [this](const Packet& packet, Ip to) {
+    return to == node(a).ip() && is<wire::VoteAsk>(packet);
+  };
+  asker = c;
+  link({b, c});
+  until("C standing", [&] { return held != nullptr; });
+  wait(20ms);
+  ASSERT_EQ(report(b).term, report(c).term);
+  roll_b_back();
+
+  elect_d();
+  EXPECT_TRUE(reached("an unheard peer may be standing"));
+  link({a, c});
+  deliver_held(a);
+}
+
+// The accepted case: B reaches nobody who knows of C's election.
+TEST_P(LateVotes, ThatDoGiveATermTwoLeadersCommitNothingOnTheOthersWord) {
+  start_without_a_leader();
+  world->oracle().expect_divergence();
+  to_hold = [](const Packet&, Ip) { return false; };
+  world->partition({a, c}, {d, e});
+  asker = c;
+  link({a, b, c});
+  leader_among({c});
+  world->partition({a, c}, {b});
+  const Index shared = report(d).last;
+  until("A having C's entry", [&] { return report(a).synced > shared; });
+  roll_b_back();
+  elect_d();
+  ASSERT_EQ(report(d).term, report(a).term);
+  until("D's entry committing", [&] { return report(e).commit > shared; });
+
+  link({a, e});
+  world->fabric().mend(node(e).ip(), node(a).ip());
+  until("A stopping", [&] { return !report(a).diverged.empty(); });
+  EXPECT_EQ(report(a).commit, shared);
+  world.reset();
+}
+
+}  // namespace
+}  // namespace tessera::sim
