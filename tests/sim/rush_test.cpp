@@ -111,6 +111,18 @@ TEST_P(Rush, ThinClientsLeaveARelayThatDiesOrCannotReachThem) {
   EXPECT_EQ(longest_wait_for_a_refusal(struck), 0us);
 }
 
+// Each of the two names the other as open, and the last grant that they heard is an overload's.
+TEST_P(Rush, ThinClientsLeaveRelaysThatAreCutOffFromTheLeader) {
+  start_in_a_lull(500);
+  offer(2 * kCapacity);
+  wait(500ms);
+  world->partition({b, c}, {a, d, e});
+  offer(0);
+  until(
+      "the end of all calls", [&] { return world->clients().open() == 0; }, 1500ms);
+  EXPECT_TRUE(reached("relay given up"));
+}
+
 // Its log keeps up, so the group sees nothing wrong with it.
 TEST_P(Rush, ThinClientsLeaveARelayThatAppliesNothing) {
   start_in_a_lull(500);
