@@ -1,6 +1,6 @@
 # Seeds that missed a time limit
 
-Five of 25,000 random seeds gave right answers too late. Further sweeps found more of the same kinds, and two new ones. Each kind now has a script, which failed before its fix.
+Five of 25,000 random seeds gave right answers too late. Further sweeps found more of the same kinds, and three new ones. Each kind now has a script, which failed before its fix.
 
 | Kind | Seeds | Cause | Fix |
 |---|---|---|---|
@@ -8,6 +8,8 @@ Five of 25,000 random seeds gave right answers too late. Further sweeps found mo
 | The log outruns a transfer | `--rollbacks` 400754, 401383, 403597 | Two slots of 2 KiB on a round trip of 8 ms carry less than the load. The defaults would do the same on a path of 240 ms, at 8 MB/s of cores | Chunks double after each second in which entries came at under twice the log's pace, and after each snapshot round that was outrun. The pull window still bounds them |
 | Peers keep less than one round | `--rollbacks` 4011248 | Thrice `retained_bytes` was about 50 ms of the load | After a peer has been catching up for 5 s, at least 64 MiB are kept for it. With the defaults that changes nothing |
 | A witness names a dead leader | `--rollbacks` 4008720 | Its disk hung before it had recorded the term, and only the election timer, which waits for that sync, cleared the leader. Replicas on probation waited for that leader instead of copying its log | It forgets the leader after an election timeout regardless |
+| A client clings to a relay that is cut off | `--relays` 301104 | The relay answered promptly that it had no leader, and the client asked nobody else | [`RelayWatch`](admission.md) asks another replica |
+| A client ignores a new leader's requests | `FarFollowers.MakeTheMajorityAfterAPowerCutOfAll`, seed 2 | It took the last bytes of its reserve for a tiny reserve, and charged itself up to 4 s for one call | The charge goes by the whole reserve |
 
 Our first guess for 202962, a full log or a foothold, was wrong.
 

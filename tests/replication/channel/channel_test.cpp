@@ -7,6 +7,7 @@
 
 #include "sim/harness/names.h"
 #include "tessera/base/codec.h"
+#include "tessera/replication/channel/credit.h"
 #include "tessera/replication/wire/client_messages.h"
 
 namespace tessera::channel {
@@ -73,6 +74,20 @@ TEST_F(OneWrite, IsSentAgainOnlyWithCredit) {
   EXPECT_EQ(miss_for(2s), 0);
   feedback.reserve_bytes = 1;
   EXPECT_GT(miss_for(1ms), 0);
+}
+
+TEST(CreditTest, SpendingTheLastOfAReserveLeavesNoDebt) {
+  const Timing timing;
+  Credit credit(timing);
+  const Instant now(1h);
+  const wire::Feedback outage{.reserve_bytes = 64 * kKiB};
+  credit.on_sent(2 * kKiB, now - 1s);
+  credit.hear(outage, now);
+  credit.on_sent(outage.reserve_bytes - 10, now);
+  credit.on_sent(2 * kKiB, now);
+  ASSERT_FALSE(credit.may_resend(now));
+  credit.hear(outage, now + 1ms);
+  EXPECT_TRUE(credit.may_resend(now + 1ms));
 }
 
 }  // namespace

@@ -26,7 +26,7 @@ void Credit::hear(const wire::Feedback& feedback, Instant now) {
     live_until_ = now + timing_.lease();
     if (!was_live) resends_paid_ = std::min(resends_paid_, now);
   }
-  reserve_bytes_ = feedback.reserve_bytes;
+  reserve_bytes_ = whole_reserve_ = feedback.reserve_bytes;
   probe_gap_ = feedback.probe_gap_ms * 1ms;
 }
 
@@ -38,7 +38,7 @@ Credit::Room Credit::room(Instant now) const {
   const size_t bytes = grant_.window_bytes - used_bytes();
   if (!live(now) && !idle()) {
     // With thousands of clients one call is many reserves.
-    if (reserve_bytes_ < wire::kBodyCharge && now < resends_paid_) return {};
+    if (whole_reserve_ < wire::kBodyCharge && now < resends_paid_) return {};
     return {std::min(bytes, reserve_bytes_), reserve_bytes_ > 0 && (bytes > 0 || open_bytes_ == 0)};
   }
   return {bytes, open_bytes_ == 0};
@@ -56,13 +56,13 @@ void Credit::on_sent(size_t charge, Instant now) {
   answered_ = false;
   open_bytes_ += charge;
   if (live(now)) return;
-  if (reserve_bytes_ > 0 && reserve_bytes_ < wire::kBodyCharge) on_resent(charge, now);
+  if (reserve_bytes_ > 0 && whole_reserve_ < wire::kBodyCharge) on_resent(charge, now);
   reserve_bytes_ -= std::min(reserve_bytes_, charge);
 }
 
 void Credit::on_resent(size_t bytes, Instant now) {
   const Duration period = live(now) ? timing_.usual_wait() : Timing::kLongestProbeGap;
-  const size_t allowed = live(now) ? grant_.window_bytes : reserve_bytes_;
+  const size_t allowed = live(now) ? grant_.window_bytes : whole_reserve_;
   const Duration cost = period * bytes / std::max<size_t>(allowed, 1);
   resends_paid_ = std::max(resends_paid_, now - period) +
                   std::min<Duration>(cost, (live(now) ? 2 : 8) * kGrantLife);

@@ -62,7 +62,8 @@ class Credit {
   Instant outage_heard_ = Instant::min();
   Instant live_until_ = Instant::min();
   bool last_word_was_live_ = false;
-  size_t reserve_bytes_ = 0;
+  size_t whole_reserve_ = 0;  // What the last word allowed.
+  size_t reserve_bytes_ = 0;  // What is left of it.
   Duration probe_gap_{};
   size_t open_bytes_ = 0;
   bool answered_ = true;  // Since the last send.
