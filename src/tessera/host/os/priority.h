@@ -14,4 +14,11 @@ inline void raise_priority(int steps) {
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) - steps);
 }
 
+// Makes this thread run as soon as it wakes, if root or RLIMIT_RTPRIO allows that. It is only for
+// threads that work briefly between waits.
+inline void wake_first() {
+  const sched_param lowest{1};
+  sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &lowest);
+}
+
 }  // namespace tessera::os

@@ -4,6 +4,7 @@
 
 #include "tessera/host/admin/names.h"
 #include "tessera/host/os/priority.h"
+
 namespace tessera::server {
 namespace {
 
@@ -53,7 +54,12 @@ storage::ThreadedLog::Callbacks Life::log_callbacks() {
               [this](const std::string& error) {
                 mailbox_.post([error] { throw storage::DiskError(error); });
               },
-          .began = [this] { hasten(); }};
+          .began =
+              [this] {
+                hasten();
+                // Each sync wakes them several times, and they would wait for a core each time.
+                if (host_.options.cluster.settings.priority > 0) os::wake_first();
+              }};
 }
 
 void Life::hasten() const {
@@ -65,7 +71,11 @@ void Life::hasten() const {
 void Life::run() {
   net::sharpen_timers();
   hasten();
-  machine_.on_apply_thread([this] { hasten(); });
+  machine_.on_apply_thread([this] {
+    hasten();
+    if (host_.options.cluster.settings.priority == 0) return;
+    mailbox_.post([this, apply = gettid()] { pinning_.emplace(gettid(), apply); });
+  });
   std::array<pollfd, 4> inputs{{{link_.socket(Link::Port::kData).fd(), POLLIN},
                                 {link_.socket(Link::Port::kControl).fd(), POLLIN},
                                 {host_.stop_fd, POLLIN},

@@ -2,6 +2,7 @@
 
 #include "tessera/host/server/moving.h"
 #include "tessera/host/server/operator_handler.h"
+#include "tessera/host/server/pinning.h"
 #include "tessera/host/server/recover.h"
 #include "tessera/host/storage/threaded_log.h"
 
@@ -46,6 +47,7 @@ class Life final : private Observer {
   replica::Replica replica_;
   OperatorHandler operator_handler_;
   Moving moving_{host_, machine_, mailbox_};
+  std::optional<Pinning> pinning_;
 };
 
 }  // namespace tessera::server

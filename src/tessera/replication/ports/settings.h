@@ -49,8 +49,9 @@ struct Settings {
   // Clusters on one machine are founded with none.
   size_t warm_bytes = 1792 * kMiB;
   // How many steps of `nice` the threads that a request waits for go before the machine's other
-  // work, where that is allowed. Clusters on one machine are founded with none.
-  size_t priority = 15;
+  // work, where that is allowed. More would hold up the network's own daemons. With none, the
+  // scheduler is left alone altogether, so clusters on one machine are founded with none.
+  size_t priority = 5;
   // The log on disk. A checkpoint starts when half is used, at the latest.
   size_t log_bytes = 1024 * kMiB;
 
