@@ -106,6 +106,16 @@ TEST_P(Crowding, ALeaderWhoseSyncsTrailKeepsLittleAndStays) {
   EXPECT_EQ(report(a).term, term);
 }
 
+TEST_P(Crowding, ALeaderThatIsQuickerThanItsFollowersKeepsTheMost) {
+  setup.settings = {.copies = Copies::kMajority, .log_bytes = 64 * kMiB};
+  start();
+  for (const ReplicaId id : {b, c, d, e})
+    node(id).paces().least_sync = node(id).paces().most_sync = 4ms;
+  load(kCallsPerSecond);
+  wait(2s);
+  EXPECT_GT(report(a).counters.payloads_logged, total(&Counters::payloads_logged) / 4);
+}
+
 TEST_P(Crowding, ALeaderHandsOverOnce) {
   start_with_narrow_link(a);
   const Term term = report(a).term;

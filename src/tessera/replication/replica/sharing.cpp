@@ -28,7 +28,7 @@ void Sharing::review_rooms(ReplicaSet able) {
       std::min(context_.now - std::exchange(reviewed_, context_.now), context_.settings.heartbeat);
   const auto adjust = [elapsed](double& room, Duration late) {
     const Duration excess = std::clamp<Duration>(late - kTolerated, 0us, kMostCounted);
-    if (excess == kMostCounted) TESSERA_MARK("keeper is late");
+    if (excess >= kMostCounted / 4) TESSERA_MARK("keeper is late");
     room *= std::exp(-(excess / 1.0ms) * (1.0 * elapsed / kShrinksIn));
     room = std::clamp(room + 1.0 * elapsed / kGrowsIn * std::sqrt(room), kLeastRoom, 1.0);
   };
@@ -39,6 +39,19 @@ void Sharing::review_rooms(ReplicaSet able) {
     if (id == context_.id) adjust(room_to_lead_, queue);
     if (!contains(able, id)) room_[id] = kLeastRoom;
   }
+  review_ease(able & context_.others(), elapsed);
+}
+
+// By logarithms, so that one long sync counts for little.
+void Sharing::review_ease(ReplicaSet followers, Duration elapsed) {
+  const auto strain = [this](ReplicaId id) { return std::log1p(roster_[id].status.strain_us); };
+  double gap = 0;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (contains(followers, id))
+      gap += (strain(id) - strain(context_.id)) / std::popcount(followers);
+  }
+  ease_ *= std::pow(std::exp(gap) / ease_, std::min(1.0 * elapsed / kEaseFollowsIn, 1.0));
+  ease_ = std::clamp(ease_, 1.0, kMostEase);
 }
 
 wire::Shares Sharing::review(ReplicaSet open, double bytes_per_s) {
@@ -57,10 +70,10 @@ wire::Shares Sharing::review(ReplicaSet open, double bytes_per_s) {
   const double most = settings.copies == Copies::kMajority
                           ? 0
                           : settings.thin_above_bytes_per_s / std::max(bytes_per_s, 1.0);
-  // The leader never trails, so its room flatters it. Every request waits for it, so it is spared.
   const double others = std::accumulate(room_.begin(), room_.end(), -room_[context_.id]);
   const double usual = std::max(others / std::max<size_t>(context_.size() - 1, 1), kLeastRoom);
-  const double leaders_room = std::min(room_[context_.id], usual) * 0.6;
+  const double leaders_room =
+      std::min(room_[context_.id], usual) * kLeadersPart * std::pow(ease_, 3);
   wire::Shares shares{};
   const auto total_at = [&](double scale) {
     size_t total = 0;
@@ -74,7 +87,7 @@ wire::Shares Sharing::review(ReplicaSet open, double bytes_per_s) {
   const size_t needed = context_.membership.quorum() * wire::kWholeShare;
   if (total_at(most) >= needed) return shares;
   double low = 0;
-  double high = 2 / kLeastRoom + 1;
+  double high = std::max(1 / kLeastRoom, 1 / leaders_room) + 1;
   for (int step = 0; step < 16; ++step) {
     const double middle = (low + high) / 2;
     (total_at(middle) >= needed ? high : low) = middle;

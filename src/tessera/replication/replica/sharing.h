@@ -15,9 +15,15 @@ class Sharing {
   // standing queue, and grows back in the second.
   static constexpr Duration kShrinksIn = 400ms;
   static constexpr Duration kGrowsIn = 1s;
-  static constexpr Duration kMostCounted = 12ms;
+  static constexpr Duration kMostCounted = 40ms;
   // Even the worst keeps a little, which shows when it has recovered.
   static constexpr double kLeastRoom = 0.02;
+  // The leader never trails, so its room flatters it, and every request waits for it. It gets this
+  // part of its followers' mean room, times the cube of their strain over its own if it is the
+  // quicker.
+  static constexpr double kLeadersPart = 0.8;
+  static constexpr double kMostEase = 1.6;
+  static constexpr Duration kEaseFollowsIn = 200ms;
 
   Sharing(const peers::Context& context, const peers::Roster& roster);
 
@@ -31,6 +37,7 @@ class Sharing {
 
  private:
   void review_rooms(ReplicaSet able);
+  void review_ease(ReplicaSet followers, Duration elapsed);
 
   const peers::Context& context_;
   const peers::Roster& roster_;
@@ -38,6 +45,7 @@ class Sharing {
   std::array<Duration, kMaxReplicas> longest_lag_{};  // In this period.
   std::array<double, kMaxReplicas> room_{};
   double room_to_lead_;
+  double ease_ = 1;  // The followers' strain over the leader's.
 };
 
 }  // namespace tessera::replica

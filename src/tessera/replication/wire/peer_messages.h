@@ -114,6 +114,8 @@ struct Status {
   // How long bodies now queue on their way in, and entries for their bodies and for apply.
   uint32_t intake_wait_us = 0;
   uint32_t work_wait_us = 0;
+  // Its last sync, and how late its peers' last statuses came. Leading changes neither by itself.
+  uint32_t strain_us = 0;
   uint32_t relayed_clients = 0;  // In the last second or so.
   IssuedGrant grant;             // The newest that it knows.
   Index last{};                  // The end of its log.
