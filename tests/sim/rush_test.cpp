@@ -78,7 +78,7 @@ TEST_P(Rush, FromThousandsOfClientsCostsOnlyTheExcess) {
   // Clients tell what they shed with their next body, which a relay may pack twice.
   const auto shed =
       std::ranges::count(world->clients().history(), channel::Ending::kShed, &Attempt::ending);
-  EXPECT_NEAR(node(a).report().counters.requests_shed, shed, shed / 10);
+  EXPECT_NEAR(node(a).report().counters.requests_shed, shed, 0.1 * shed);
 }
 
 TEST_P(Rush, WithImpatientRetriesCostsOnlyTheExcess) {

@@ -1,6 +1,8 @@
 // A copy of an event that changes while it is being made.
 #include "tessera/tickets/inventory/copy.h"
 
+#include <thread>
+
 #include "tickets/inventory/rig.h"
 
 namespace tessera::inventory {
@@ -54,6 +56,28 @@ TEST_F(Copy, APayloadThatIsErasedMeanwhileIsShreddedThereToo) {
   buy(hold(4, {3, 1}), "D", "late");
   send(CopyStage::kImage);
   EXPECT_EQ(target.store().shreddings(), 2);
+  expect_a_true_copy();
+}
+
+TEST_F(Copy, AnotherThreadMayPrepareTheLoad) {
+  create(one_row(4));
+  send(CopyStage::kBulk);
+  buy(hold(1, {0, 1}), "A", "first");
+  send(CopyStage::kImage);
+  const std::jthread other(target.inventory().prepare_load(kEvent));
+  expect_a_true_copy();
+}
+
+TEST_F(Copy, ALoadThatWasPreparedGoesWithItsCopy) {
+  create(one_row(4));
+  send(CopyStage::kBulk);
+  send(CopyStage::kImage);
+  const std::function<void()> late = target.inventory().prepare_load(kEvent);
+  target.inventory().drop(kEvent);
+  hold(1, {0, 1});
+  send(CopyStage::kBulk);
+  send(CopyStage::kImage);
+  late();
   expect_a_true_copy();
 }
 

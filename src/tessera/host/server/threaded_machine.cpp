@@ -2,6 +2,8 @@
 
 #include <future>
 
+#include "tessera/tickets/moves/custody.h"
+
 namespace tessera::server {
 namespace {
 
@@ -39,6 +41,7 @@ void ThreadedMachine::submit(std::unique_ptr<Job> job) {
       finish_at_home(held);
     }
     service_.take_due_digests();
+    for (auto& chore : service_.custody().take_chores()) fetch_.post(std::move(chore));
   });
 }
 

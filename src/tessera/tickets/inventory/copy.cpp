@@ -32,7 +32,7 @@ std::vector<Bytes> CopyMark::take_gone(const Event& event) {
 }
 
 std::optional<CopyUpdate> CopyMark::advance(Event& event, CopyStage stage) {
-  const bool loaded = stage == CopyStage::kChanges;
+  const bool loaded = stage > CopyStage::kImage;
   const api::Cursor cursor = event.journal().cursor();
   const OrderNumber orders = event.state().orders().count();
   if (loaded && cursor - cursor_ >= api::kFeedRetention) return std::nullopt;
@@ -52,8 +52,11 @@ std::optional<CopyUpdate> CopyMark::advance(Event& event, CopyStage stage) {
     if (cursor > cursor_ && !(loaded && TESSERA_PLANTED("late_changes_left")))
       ranges.push_back(after(kJournalTable, cursor_));
   }
-  // Last, so that the load finds them in memory.
-  if (stage == CopyStage::kImage) ranges.push_back({{}, {kJournalTable}});
+  if (stage == CopyStage::kImage) {
+    ranges.push_back({{}, {kJournalTable}});
+    update.time_to_load =
+        1us * (event.state().layout().seat_count + 4 * event.state().image_weight()) / 10;
+  }
   cursor_ = cursor;
   orders_ = orders;
   additions_ = event.additions();

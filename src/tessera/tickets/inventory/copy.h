@@ -16,7 +16,8 @@ struct KeyRange {
 enum class CopyStage : uint8_t {
   kBulk,     // Once: all but the manifest and the image, other modules' tables too.
   kMore,     // Any number of times: what has been stored since.
-  kImage,    // Once: the same, and those two. The copy can then be loaded.
+  kImage,    // Once: the same, and those two. The image is the last key.
+  kLoad,     // Once: as the next, after the copy has been loaded.
   kChanges,  // Any number of times: for follow_copy.
 };
 
@@ -24,6 +25,7 @@ enum class CopyStage : uint8_t {
 struct CopyUpdate {
   std::vector<Bytes> gone;       // Suffixes, for erase_in_copy.
   std::vector<KeyRange> ranges;  // To copy from the store, in order.
+  Duration time_to_load{};       // With the image. It is some four times what that usually takes.
 };
 
 // How much of an event a copy has.

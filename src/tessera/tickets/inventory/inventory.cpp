@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <future>
 #include <queue>
 
 #include "tessera/tickets/inventory/catalogue.h"
@@ -52,7 +53,8 @@ class Inventory::Impl {
     for_each_stretch(for_each, live.size(), [&](size_t begin, size_t end) {
       const auto ordered =
           saved->in_key_order({{kManifestTable, kJournalTable}, {kLeapsTable, kAdditionsTable}});
-      for (size_t at = begin; at < end; ++at) loaded[at] = load(*ordered, live[at]);
+      for (size_t at = begin; at < end; ++at)
+        loaded[at] = load(store_, *layouts_, *ordered, live[at]);
     });
     events_.reserve(live.size());
     for (size_t at = 0; at < live.size(); ++at) {
@@ -330,21 +332,36 @@ class Inventory::Impl {
   }
 
   // Any threads may call it at once.
-  std::unique_ptr<Tracked> load(const state::View& view, EventId id) {
+  static std::unique_ptr<Tracked> load(state::Store& store, Layouts& layouts,
+                                       const state::View& view, EventId id) {
     std::shared_ptr<const Layout> layout =
-        layouts_.get(get_stored(view, state::Key::of_event(id, kManifestTable), "a lost manifest"),
-                     /*stored=*/true);
+        layouts.get(get_stored(view, state::Key::of_event(id, kManifestTable), "a lost manifest"),
+                    /*stored=*/true);
     expect_intact(layout != nullptr, "a manifest");
-    auto tracked = std::make_unique<Tracked>(store_, id, std::move(layout));
+    auto tracked = std::make_unique<Tracked>(store, id, std::move(layout));
     tracked->event.load(view);
     return tracked;
+  }
+
+  // The first thread to wait for it does the work, which may outlive the inventory.
+  struct Loading {
+    std::shared_ptr<std::unique_ptr<Tracked>> result = std::make_shared<std::unique_ptr<Tracked>>();
+    std::shared_future<void> done;
+  };
+  Loading begin_load(EventId id) {
+    Loading loading;
+    loading.done =
+        std::async(std::launch::deferred,
+                   [&store = store_, layouts = layouts_, view = store_.view(), id,
+                    result = loading.result] { *result = load(store, *layouts, *view, id); });
+    return loading;
   }
 
   Status create(EventId id, ByteView packed_manifest, uint8_t format, UnixMs now) {
     // A repeat may come after the event has moved here.
     if ((api::group_of(id) != group_ && !is_live(id)) || api::is_group_scope(id))
       return Status::kInvalid;
-    std::shared_ptr<const Layout> layout = layouts_.get(packed_manifest);
+    std::shared_ptr<const Layout> layout = layouts_->get(packed_manifest);
     if (!layout || (format == 1 && !layout->fits_format_1)) return Status::kInvalid;
     if (const Tracked* known = find(id)) {
       const bool same = known->event.first_layout().digest == layout->digest;
@@ -370,6 +387,7 @@ class Inventory::Impl {
   void drop(EventId id, bool archived) {
     events_.erase(id);
     dormant_.erase(id);
+    loading_.erase(id);
     store_.drop_event(id);
     if (!archived) return store_.erase(state::Key::global(kEventsTable).add(id));
     archived_.insert(id);
@@ -386,10 +404,11 @@ class Inventory::Impl {
   HoldCipher cipher_;
   Lookahead lookahead_{cipher_};
   Catalogue catalogue_;
-  Layouts layouts_;
+  std::shared_ptr<Layouts> layouts_ = std::make_shared<Layouts>();
   absl::flat_hash_map<EventId, std::unique_ptr<Tracked>> events_;
   absl::flat_hash_set<EventId> archived_;
-  absl::flat_hash_set<EventId> dormant_;  // Among events_.
+  absl::flat_hash_set<EventId> dormant_;           // Among events_.
+  absl::flat_hash_map<EventId, Loading> loading_;  // On this replica.
   // Both may still name events that have been archived since.
   std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
   std::vector<EventId> unsaved_;
@@ -494,9 +513,16 @@ void Inventory::put_to_sleep(EventId event) {
   impl_->save_presence(event, Presence::kDormant);
 }
 
+std::function<void()> Inventory::prepare_load(EventId event) {
+  return [done = (impl_->loading_[event] = impl_->begin_load(event)).done] { done.wait(); };
+}
+
 void Inventory::load_dormant(EventId event) {
   put_to_sleep(event);
-  impl_->events_[event] = impl_->load(*impl_->store_.view(), event);
+  auto prepared = impl_->loading_.extract(event);
+  const Impl::Loading loading = prepared ? std::move(prepared.mapped()) : impl_->begin_load(event);
+  loading.done.get();
+  impl_->events_[event] = std::move(*loading.result);
 }
 
 void Inventory::wake(EventId event, UnixMs was, UnixMs now) {

@@ -81,6 +81,9 @@ class Inventory {
   // Null unless it is live or dormant. What is done to it gets saved.
   [[nodiscard]] Event* event(api::EventId event);
   void put_to_sleep(api::EventId event);
+  // For a copy that will not change before load_dormant. Any thread may run what it returns, at any
+  // time or never, to spare that call its work.
+  [[nodiscard]] std::function<void()> prepare_load(api::EventId event);
   // Makes a dormant event of the copy that has been put in the store. It may wait for the disk.
   void load_dormant(api::EventId event);
   // Its time steps from `was` to `now`, as in advance.

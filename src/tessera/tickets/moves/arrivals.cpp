@@ -131,6 +131,8 @@ MoveProblem Arrivals::unpack(api::EventId event, Residence& residence, ByteView 
       } else {
         holdings_.store.put(state::Key::whole_event(event).add(pair->suffix), pair->value);
         holdings_.results.note_copied(event, pair->suffix.front(), pair->value);
+        if (pair->suffix.front() == inventory::kImageTable)
+          chores_.push_back(holdings_.inventory.prepare_load(event));
       }
     } else if (const auto* gone = std::get_if<Gone>(&item)) {
       inventory::erase_in_copy(holdings_.store, event, gone->suffix);

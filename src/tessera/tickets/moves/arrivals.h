@@ -21,7 +21,12 @@ class Arrivals {
   api::StepTaken take(const Piece& step, Stamp stamp);
   api::StepTaken take(const Cancel& step, Stamp stamp);
 
-  void on_checkpoint() { unsaved_.clear(); }
+  void on_checkpoint() {
+    unsaved_.clear();
+    chores_.clear();
+  }
+  // Work that another thread may do, to spare a later step. Whether it does changes no outcome.
+  std::vector<std::function<void()>> take_chores() { return std::exchange(chores_, {}); }
 
  private:
   api::StepTaken refuse(const Attempt& attempt, api::MoveProblem problem);
@@ -34,6 +39,7 @@ class Arrivals {
   Holdings& holdings_;
   Residences& residences_;
   absl::btree_set<std::pair<api::EventId, uint64_t>> unsaved_;  // Stashed pieces, on this replica.
+  std::vector<std::function<void()>> chores_;
 };
 
 }  // namespace tessera::moves

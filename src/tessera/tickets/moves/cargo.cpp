@@ -20,8 +20,9 @@ Round::Round(api::EventId event, std::shared_ptr<const state::View> view,
       view_(std::move(view)),
       gone_(update.gone),
       ranges_(update.ranges.begin(), update.ranges.end()),
-      replayed_(stage == inventory::CopyStage::kChanges),
-      whole_(stage == inventory::CopyStage::kImage),
+      replayed_(stage > inventory::CopyStage::kImage),
+      whole_(stage == inventory::CopyStage::kLoad),
+      pause_(update.time_to_load),
       trail_(std::move(trail)),
       rate_(rate),
       complete_(complete),
@@ -50,13 +51,13 @@ Bytes Round::pack(size_t bytes) {
   Bytes crate;
   replay_work_ = 0;
   while (std::max(crate.size(), replay_work_) < bytes) {
-    if (!gone_.empty()) {
+    if (std::exchange(whole_, false)) {
+      Writer(crate).put(Item{Whole{}});
+    } else if (!gone_.empty()) {
       Writer(crate).put(Item{Gone{gone_.back()}});
       gone_.pop_back();
     } else if (!ranges_.empty()) {
       pack_range(bytes, crate);
-    } else if (std::exchange(whole_, false)) {
-      Writer(crate).put(Item{Whole{}});
     } else if (auto streaks = trail_.take((bytes - crate.size()) / kUsualOutcomeBytes + 64);
                !streaks.empty()) {
       for (results::Streak& streak : streaks) {

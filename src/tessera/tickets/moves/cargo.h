@@ -51,6 +51,8 @@ class Round {
   [[nodiscard]] size_t replay_work() const { return replay_work_; }
   // About how much of that the event makes.
   [[nodiscard]] size_t replay_work_per_s() const;
+  // What the target needs before the next round, or its other events will wait.
+  [[nodiscard]] Duration pause() const { return pause_; }
   [[nodiscard]] bool is_last() const { return is_last_; }
 
  private:
@@ -62,6 +64,7 @@ class Round {
   std::deque<inventory::KeyRange> ranges_;
   bool replayed_;
   bool whole_;
+  Duration pause_;
   results::Trail trail_;
   api::Rate rate_;
   std::optional<Complete> complete_;

@@ -69,6 +69,7 @@ class Custody {
   // The rest changes nothing that another replica would have to know.
 
   void count(std::span<const Request> requests) { holdings_.meter.count(requests); }
+  std::vector<std::function<void()>> take_chores() { return arrivals_.take_chores(); }
   // As Meter::read.
   api::GroupLoad load(Instant now, uint64_t shed);
   [[nodiscard]] Agenda agenda() const;

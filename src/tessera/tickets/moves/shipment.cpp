@@ -65,8 +65,8 @@ void Shipment::on_answer(int64_t number, const std::optional<api::StepTaken>& an
 
 Instant Shipment::round_due() const {
   if (round_ || complete_ || letters_.contains(kOpen)) return kNever;
-  return stage_ == CopyStage::kBulk ? now_
-                                    : round_began_ + (freezing_ ? kLastRoundsGap : kRoundGap);
+  if (stage_ == CopyStage::kBulk) return now_;
+  return std::max(paused_until_, round_began_ + (freezing_ ? kLastRoundsGap : kRoundGap));
 }
 
 void Shipment::take(std::optional<Round> round, Instant now) {
@@ -80,16 +80,19 @@ void Shipment::take(std::optional<Round> round, Instant now) {
 
 void Shipment::end_round(Instant now) {
   complete_ = round_ && round_->is_last();
+  if (round_) paused_until_ = now + round_->pause();
   round_.reset();
   if (stage_ < CopyStage::kImage) {
     const bool close = now <= round_began_ + kShortStoredRound || rounds_ > kMaxStoredRounds;
     stage_ = close ? CopyStage::kImage : CopyStage::kMore;
     return;
   }
-  if (std::exchange(stage_, CopyStage::kChanges) == CopyStage::kImage) {
-    whole_pieces_ = pieces_;
-    rounds_ = 1;
+  if (stage_ == CopyStage::kImage) {
+    stage_ = CopyStage::kLoad;
+    rounds_ = 0;
+    return;
   }
+  if (std::exchange(stage_, CopyStage::kChanges) == CopyStage::kLoad) whole_pieces_ = pieces_;
   const auto answered = [&](int64_t pieces) {
     return letters_.empty() || letters_.begin()->first >= pieces;
   };

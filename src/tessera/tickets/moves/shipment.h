@@ -77,10 +77,11 @@ class Shipment : public std::enable_shared_from_this<Shipment> {
   uint64_t rounds_ = 0;  // Since the image, once that has gone.
   Instant round_began_;
   Instant piece_due_;
+  Instant paused_until_;
   Bytes crate_;
   size_t crate_sent_ = 0;
   int64_t pieces_ = 0;
-  int64_t whole_pieces_ = 0;         // Up to the end of the image.
+  int64_t whole_pieces_ = 0;         // Through the round that loads the copy.
   int64_t bulk_pieces_ = INT64_MAX;  // Later ones are urgent.
   bool freezing_ = false;
   bool complete_ = false;
