@@ -48,6 +48,16 @@ TEST_F(BacklogTest, ShedsNothingUnlessTheGroupSaysSo) {
   EXPECT_EQ(backlog.next_shed(std::nullopt, now), kNever);
 }
 
+TEST_F(BacklogTest, CountsTheCallsThatItsGroupWillNeverSee) {
+  push(1, false);
+  push(2, true, now + 1s);
+  push(3, true, Instant{});  // It is to go to another group.
+  backlog.shed(60ms, now += 60ms);
+  backlog.end_due(now += 1s, Ending::kTimedOut);
+  EXPECT_EQ(backlog.take_shed_count(), 2);
+  EXPECT_EQ(backlog.take_shed_count(), 0);
+}
+
 TEST_F(BacklogTest, EndsOnlyTheCallsThatAreDue) {
   push(1, false, now + 5ms);
   push(2, false, now + 1ms);

@@ -78,6 +78,7 @@ Instant Backlog::end_due(Instant now, Ending ending) {
         return false;
       }
       bytes_ -= call.bytes();
+      if (call.tries == 0 && call.deadline > call.queued) ++shed_count_;
       due.push_back(std::move(call));
       return true;
     });

@@ -42,7 +42,7 @@ class Backlog {
   // Sheds the calls that have waited longer than `limit`, but no urgent one, and those for which
   // there was no memory.
   void shed(std::optional<Duration> limit, Instant now);
-  // How many have waited too long since the last call.
+  // How many have been shed, or have run out of time unsent, since the last call.
   uint64_t take_shed_count() { return std::exchange(shed_count_, 0); }
   [[nodiscard]] Instant next_shed(std::optional<Duration> limit, Instant now) const;
   template <class Visit>
