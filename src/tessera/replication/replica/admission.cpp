@@ -7,14 +7,7 @@
 namespace tessera::replica {
 
 Admission::Admission(const peers::Context& context, const peers::Roster& roster)
-    : context_(context),
-      roster_(roster),
-      began_(context.now),
-      reviewed_(context.now),
-      excuse_(context.commit == Index{} ? 0us : context.now - roster.commit_moved()),
-      quorum_open_(context.now),
-      calm_(roster.grant().grant.sheds() ? Instant::min() : context.now),
-      applied_at_(context.now) {}
+    : context_(context), roster_(roster), began_(context.now), reviewed_(context.now) {}
 
 void Admission::on_ordered(const bodies::Body& body) {
   most_used_ = std::max(most_used_, body.demand.used_bytes);
@@ -76,7 +69,8 @@ void Admission::set_pace(Duration commit_time, size_t clients, wire::Grant& gran
   // The relays share the work, and the gap bounds what a rush sends them before it hears a grant.
   const Duration longest = std::max<Duration>(fair / 4, kLongestGap);
   // Beside a slow commit a longer wait costs little, and bodies would pile up behind it.
-  const Duration gap = std::max(std::min(fair, longest), std::min(commit_time / 8, kShedAfter));
+  const Duration gap =
+      std::max(std::min(fair, longest), std::min(commit_time / 8, Shedding::kShedAfter));
   grant.gap_us = std::min(gap, kMemory / 2).count();
   // Whatever the load, since a rush would otherwise begin with a multicast from every client.
   grant.relay =
@@ -91,47 +85,9 @@ Duration Admission::less_noise(Duration queue, Duration elapsed, size_t clients,
                                context_.membership.is_quorum(grant.open);
   if (!next_to_nothing) loaded_ = context_.now;
   noise_ -= std::chrono::duration_cast<Duration>(noise_ * (0.05 * elapsed / kMemory));
-  if (context_.now > loaded_ + kMemory / 2) noise_ = std::max(noise_, std::min(queue, kShedAfter));
+  if (context_.now > loaded_ + kMemory / 2)
+    noise_ = std::max(noise_, std::min(queue, Shedding::kShedAfter));
   return std::max(queue - noise_, 0us);
-}
-
-Duration Admission::standstill() {
-  std::array<Index, kMaxReplicas> applied{};
-  for (ReplicaId id = 0; id < context_.size(); ++id) applied[id] = roster_[id].status.applied;
-  std::ranges::sort(applied, std::greater());
-  const Index quorums = applied[context_.membership.quorum() - 1];
-  if (std::exchange(applied_, quorums) != quorums || quorums >= roster_[context_.id].status.last) {
-    applied_at_ = context_.now;
-  }
-  // A hollow replica applies nothing for long.
-  return std::min(context_.now - applied_at_, context_.now - roster_.commit_moved() + kMemory);
-}
-
-bool Admission::lost_a_peer() const {
-  for (ReplicaId id = 0; id < context_.size(); ++id) {
-    const bool silent = !roster_.heard_within(id, 2 * context_.settings.heartbeat);
-    if (silent && roster_.heard_within(id, 4 * kMemory) && roster_[id].heard <= calm_) return true;
-  }
-  return false;
-}
-
-void Admission::set_shedding(Duration commit_time, Duration elapsed, wire::Grant& grant) {
-  const bool full = context_.now < queued_ + std::max(kMemory / 2, 2 * commit_time);
-  if (!full && context_.now > began_ + kMemory) calm_ = context_.now;
-  const bool drains = full || context_.now < began_ + kMemory;
-  // Without a quorum that takes bodies, the group is recovering rather than overloaded.
-  if (context_.membership.is_quorum(grant.open)) quorum_open_ = context_.now;
-  const Duration shut = context_.now - quorum_open_;
-  if (shut > 0us) excuse_ = std::max(excuse_, shut + commit_time);
-  excuse_ = std::max({excuse_ - elapsed / (drains ? kExcuseFadesOver : 1),
-                      commit_time - smooth_queue_, standstill()});
-  // A queue at so small a load shows a busy machine more often than a rush, and is waited out.
-  const bool light =
-      bytes_per_s_ < kIdleBytes && best_sends_per_s_ < context_.settings.bodies_per_s / 4.0;
-  const Duration least = light || lost_a_peer() ? 2 * kMemory : kShedAfter;
-  const Duration limit =
-      std::max({least, kShedAfter + std::max(excuse_, 0us) / 2, excuse_ * 3 / 2});
-  grant.shed_after_ms = full ? std::min<int64_t>(limit / 1ms, 60'000) : wire::Grant::kNoShedding;
 }
 
 void Admission::review(Duration oldest, Duration commit_time, size_t clients, wire::Grant& grant) {
@@ -155,7 +111,9 @@ void Admission::review(Duration oldest, Duration commit_time, size_t clients, wi
   // most.
   const bool held_back = std::min(oldest, context_.now - began_) > 2 * context_.settings.heartbeat;
   set_window(queue, held_back, commit_time, clients, grant);
-  set_shedding(commit_time, elapsed, grant);
+  const bool light =
+      bytes_per_s_ < kIdleBytes && best_sends_per_s_ < context_.settings.bodies_per_s / 4.0;
+  shedding_.review({queued_, commit_time, smooth_queue_, light}, elapsed, grant);
   grant.commit_ms = std::min<Duration>(commit_time, 1s) / 1ms;
   most_used_ = 0;
   used_sum_ = 0;

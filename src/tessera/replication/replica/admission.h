@@ -1,7 +1,7 @@
 #pragma once
 
 #include "tessera/replication/bodies/body.h"
-#include "tessera/replication/peers/roster.h"
+#include "tessera/replication/replica/shedding.h"
 
 namespace tessera::replica {
 
@@ -27,10 +27,6 @@ class Admission {
   static constexpr uint32_t kMostBytes = 64 * kMiB;
   // Past this a longer wait costs more than thin clients' relays do.
   static constexpr Duration kLongestGap = 10ms;
-  // Callers hear of overload within 100 ms. After a stall calls may be as much older, an excuse
-  // that fades at a pace which a group with a fifth to spare outruns.
-  static constexpr Duration kShedAfter = 50ms;
-  static constexpr int kExcuseFadesOver = 6;
   static constexpr Duration kMemory = 500ms;
   // How much work relays may have waiting, beyond one call from each client.
   static constexpr Duration kRelayQueue = 200ms;
@@ -52,11 +48,6 @@ class Admission {
   void set_window(Duration queue, bool held_back, Duration commit_time, size_t clients,
                   wire::Grant& grant);
   void set_pace(Duration commit_time, size_t clients, wire::Grant& grant) const;
-  // Whether a peer has lately fallen silent, and the group had room until then.
-  [[nodiscard]] bool lost_a_peer() const;
-  // How long a quorum has had entries to apply, and has applied none.
-  [[nodiscard]] Duration standstill();
-  void set_shedding(Duration commit_time, Duration elapsed, wire::Grant& grant);
 
   const peers::Context& context_;
   const peers::Roster& roster_;
@@ -84,11 +75,7 @@ class Admission {
   Duration queue_at_cut_{};
   Duration pool_wait_{};
   Duration last_queue_{};
-  Duration excuse_;
-  Instant quorum_open_;
-  Instant calm_;  // When the group was last not full.
-  Index applied_{};
-  Instant applied_at_;
+  Shedding shedding_{context_, roster_};
 };
 
 }  // namespace tessera::replica
