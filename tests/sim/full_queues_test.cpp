@@ -87,6 +87,21 @@ TEST_P(FullQueues, TheSourcesOfTwoThatReturnSendSlowly) {
   expect_answers_to_resume();
 }
 
+// Small requests make many entries and statuses, and each client learns of a shut door by itself.
+class FullQueuesOfThinClients : public Failover {};
+INSTANTIATE_TEST_SUITE_P(Seeds, FullQueuesOfThinClients, script_seeds(1));
+
+TEST_P(FullQueuesOfThinClients, TwoBehindTheWorstMakeTheMajorityWhenTwoDie) {
+  setup.clients = 3000;
+  setup.settings = {.log_bytes = 64 * kMiB};
+  start();
+  load(7000);
+  wait(1500ms);
+  narrow_to_the_worst({d, e});
+  node(b).kill();
+  expect_a_prompt_failover({d, e});
+}
+
 class Doors : public Scenario {
  protected:
   void start_sending_to_all(double calls_per_s) {
@@ -142,6 +157,22 @@ TEST_P(Doors, AllClientsHearAtOnceThatOneHasShut) {
   until("a flood", [] { return reached("replica is flooded"); });
   wait(10ms);
   EXPECT_LT(share_of_b(50ms), 2);
+  world->fabric().widen_all();
+}
+
+TEST_P(Doors, PeersLeaveAShutFollowersLinkToItsQueue) {
+  start_sending_to_all(8000);
+  world->fabric().narrow(node(b).ip(), 200'000);
+  wait(200ms);
+  std::map<Ip, size_t> statuses;
+  world->fabric().set_filter([&](const Packet& packet, Address to) {
+    statuses[to.ip] += is<wire::Status>(packet) ? 1 : 0;
+    return false;
+  });
+  wait(200ms);
+  world->fabric().set_filter({});
+  EXPECT_GT(statuses[node(b).ip()], 0);
+  EXPECT_LT(statuses[node(b).ip()], statuses[node(a).ip()] / 3);
   world->fabric().widen_all();
 }
 

@@ -68,5 +68,24 @@ TEST_P(Restarts, AReplicaThatStillReplaysIsNoStandby) {
   EXPECT_LT(waits_since(struck).back(), 35ms);
 }
 
+TEST_P(Restarts, OfAllFiveShedNoCallThatHasWaitedForThem) {
+  setup.clients = 50;
+  setup.settings.log_bytes = 64 * kMiB;
+  start();
+  for (const ReplicaId id : world->all()) node(id).paces().per_request = 100us;
+  world->clients().set_load({.calls_per_s = 5000,
+                             .least_payload_bytes = kKiB,
+                             .most_payload_bytes = kKiB,
+                             .most_open = 100'000});
+  wait(500ms);
+  for (const ReplicaId id : world->all()) node(id).cut_power();
+  wait(2s);
+  for (const ReplicaId id : world->all()) world->revive(id);
+  until(
+      "the calls that piled up", [&] { return world->clients().open() < 200; }, 5s);
+  EXPECT_EQ(
+      std::ranges::count(world->clients().history(), channel::Ending::kShed, &Attempt::ending), 0);
+}
+
 }  // namespace
 }  // namespace tessera::sim

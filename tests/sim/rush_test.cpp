@@ -123,6 +123,33 @@ TEST_P(Rush, ThinClientsLeaveRelaysThatAreCutOffFromTheLeader) {
   EXPECT_TRUE(reached("relay given up"));
 }
 
+// One call from each client is already half a second of these links.
+TEST_P(Rush, BehindSlowLinksFillsThemWithWork) {
+  constexpr size_t kBytesPerSecond = 5'000'000;
+  constexpr size_t kPayloadBytes = 1000;
+  setup.clients = 2000;
+  setup.settings = {.log_bytes = 64 * kMiB};
+  start();
+  for (const ReplicaId id : world->all()) {
+    world->fabric().narrow(node(id).ip(), kBytesPerSecond, 200ms);
+  }
+  LoadShape shape{.calls_per_s = 2000,
+                  .least_payload_bytes = kPayloadBytes,
+                  .most_payload_bytes = kPayloadBytes,
+                  .patience = 5s,
+                  .gives_up = true,
+                  .most_open = 1'000'000};
+  world->clients().set_load(shape);
+  wait(2s);
+  shape.calls_per_s = 15'000;
+  world->clients().set_load(shape);
+  wait(2s);
+  for (int second = 0; second < 2; ++second) {
+    EXPECT_GT((answer_rate() + answer_rate()) / 2, 0.6 * kBytesPerSecond / kPayloadBytes);
+  }
+  world->fabric().widen_all();
+}
+
 // Its log keeps up, so the group sees nothing wrong with it.
 TEST_P(Rush, ThinClientsLeaveARelayThatAppliesNothing) {
   start_in_a_lull(500);

@@ -10,7 +10,7 @@ namespace {
 constexpr wire::Grant kLargestGrant{.window_bytes = UINT32_MAX,
                                     .gap_us = UINT32_MAX,
                                     .commit_ms = UINT16_MAX,
-                                    .share_bytes = UINT32_MAX};
+                                    .quota_bytes = UINT32_MAX};
 
 struct Sample {
   int64_t balance = 0;

@@ -36,7 +36,7 @@ void Admission::set_window(Duration queue, bool held_back, Duration commit_time,
                            wire::Grant& grant) {
   const Duration unqueued = std::max(commit_time - queue, 0us) + 2 * roster_.distance() + kPeriod;
   const double factor = 1.0 * (unqueued + kTarget) / (unqueued + queue);
-  double share = grant.share_bytes;
+  double quota = grant.quota_bytes;
   if (queue > kTarget || held_back) queued_ = context_.now;
   if (queue >= kTarget / 4) stirred_ = context_.now;
   if (queue <= kTarget && !held_back) {
@@ -44,24 +44,24 @@ void Admission::set_window(Duration queue, bool held_back, Duration commit_time,
     const bool spare = context_.now > std::min(queued_ + kMemory, stirred_ + kMemory / 5) &&
                        stirred_ < context_.now;
     // Bodies that were sent under an earlier, larger window say nothing of this one.
-    const double used = std::min<double>(most_used_, share);
-    share = std::min(spare ? share * kGrowth : std::max(share, used * factor),
+    const double used = std::min<double>(most_used_, quota);
+    quota = std::min(spare ? quota * kGrowth : std::max(quota, used * factor),
                      std::max(1.0 * kIdleBytes / clients, kHeadroom * recent_use_));
   } else if (queue <= kTarget || queue < last_queue_ - kPeriod / 2) {
     // No cut would end a stall, or is needed while what it has left drains.
   } else if (context_.now - queue - unqueued > cut_ || queue > 2 * queue_at_cut_) {
     // Only a body that came after the last cut shows its effect, unless it was far too small.
     TESSERA_MARK("window cut");
-    share = std::min(share, 2 * usual_use_) * std::clamp(factor, 0.25, 0.9);
+    quota = std::min(quota, 2 * usual_use_) * std::clamp(factor, 0.25, 0.9);
     cut_ = context_.now;
     queue_at_cut_ = queue;
   }
-  grant.share_bytes =
-      std::clamp<double>(std::ceil(share), std::max<size_t>(kLeastBytes / clients, 16), kMostBytes);
+  grant.quota_bytes =
+      std::clamp<double>(std::ceil(quota), std::max<size_t>(kLeastBytes / clients, 16), kMostBytes);
   // Thin clients may put more into the relays' queues, since one datagram is cheaper than two.
   const double queueable = bytes_per_s_ * (kRelayQueue / 1.0s) / clients + wire::kBodyCharge;
   grant.window_bytes = std::max<double>(
-      grant.share_bytes, grant.relay ? std::min<double>(queueable, wire::kThinBytes) : 0);
+      grant.quota_bytes, grant.relay ? std::min<double>(queueable, wire::kThinBytes) : 0);
 }
 
 void Admission::set_pace(Duration commit_time, size_t clients, wire::Grant& grant) const {
@@ -80,7 +80,7 @@ void Admission::set_pace(Duration commit_time, size_t clients, wire::Grant& gran
 // Where replicas have to wait for a processor there is always a queue, and no cut shortens it.
 Duration Admission::less_noise(Duration queue, Duration elapsed, size_t clients,
                                const wire::Grant& grant) {
-  const bool next_to_nothing = grant.share_bytes * clients <= 2 * kLeastBytes &&
+  const bool next_to_nothing = grant.quota_bytes * clients <= 2 * kLeastBytes &&
                                sends_per_s_ < context_.settings.bodies_per_s / 4.0 &&
                                context_.membership.is_quorum(grant.open);
   if (!next_to_nothing) loaded_ = context_.now;

@@ -85,7 +85,7 @@ void Relay::send(Packs::iterator found, size_t clients) {
 
 bool Relay::has_credit(size_t clients) const {
   const wire::Feedback& feedback = post_.feedback();
-  return open_bytes_ == 0 || (feedback.live && open_bytes_ < feedback.grant.share_bytes * clients);
+  return open_bytes_ == 0 || (feedback.live && open_bytes_ < feedback.grant.quota_bytes * clients);
 }
 
 // The oldest body may have left the pool unordered, or this replica may apply nothing.

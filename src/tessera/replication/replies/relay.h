@@ -12,7 +12,7 @@ namespace tessera::replies {
 // Packs thin clients' requests into bodies of this replica's own, and multicasts those. Such a
 // request costs the group one datagram in and one out, instead of one into every replica.
 //
-// It spends its clients' shares of the window. One call from each of thousands is far more than
+// It spends its clients' quotas. One call from each of thousands is far more than
 // that, and the rest wait here, where they are in nobody's way.
 class Relay {
  public:

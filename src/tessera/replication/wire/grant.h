@@ -30,14 +30,14 @@ struct Grant {
   uint32_t gap_us = 0;  // Between bodies that are not full, while an earlier one is unanswered.
   // The group is past its capacity, and a call that has waited this long is the excess.
   uint16_t shed_after_ms = kNoShedding;
-  bool relay = false;  // Bodies come too thick and fast, so small ones go through a follower.
+  bool relay = false;  // Clients are many, so small bodies go through a follower.
   ReplicaSet open = first_replicas(kMaxReplicas);  // Those that take bodies now.
   // They add up to at least a majority's. All zero: everyone keeps everything.
   Shares shares{};
-  // How long the last entry took to commit, up to a second. A relay cannot answer any sooner.
+  // How long the last entry took to commit, up to a second.
   uint16_t commit_ms = 0;
   // What a relay may have unanswered for each of its clients. It can be far less than one call.
-  uint32_t share_bytes = window_bytes;
+  uint32_t quota_bytes = window_bytes;
   ReplicaSet failing = 0;  // Silent or far behind, and so of no use as a relay.
 
   [[nodiscard]] bool sheds() const { return shed_after_ms != kNoShedding; }
