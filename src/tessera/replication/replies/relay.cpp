@@ -85,7 +85,9 @@ void Relay::send(Packs::iterator found, size_t clients) {
 
 bool Relay::has_credit(size_t clients) const {
   const wire::Feedback& feedback = post_.feedback();
-  return open_bytes_ == 0 || (feedback.live && open_bytes_ < feedback.grant.quota_bytes * clients);
+  // One full body always may be under way, or a few small ones.
+  const size_t quota = feedback.live ? feedback.grant.quota_bytes * clients : 0;
+  return open_bytes_ < std::max(quota, wire::kFullBodyBytes / 2);
 }
 
 // The oldest body may have left the pool unordered, or this replica may apply nothing.
@@ -144,7 +146,9 @@ void Relay::split(uint64_t sequence, ByteView parcel,
   }
   if (pack.unanswered > 0) return;
   wait_.add(context_.now - pack.parts.front().arrived);
-  const Duration late = wait_.mean() + 4 * wait_.spread() + roster_.paths().intake_wait();
+  Duration late = wait_.mean() + 4 * wait_.spread() + roster_.paths().intake_wait();
+  // The queue of an overload changes more between a client's sends than between bodies.
+  if (post_.feedback().grant.sheds()) late += wait_.mean();
   post_.feedback().relay_wait_ms = std::min<int64_t>(late / 1ms + 2, UINT16_MAX);
   forget(found);
 }
