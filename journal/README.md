@@ -25,6 +25,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 |---|---|
 | Who decides what clients may send | [admission](admission.md) |
 | Where a request waits, and what was tried against it | [stages](stages.md) |
+| Which cores the threads run on, and at what priority | [cores](cores.md) |
 | What the release before the grant measured | [figures-of-14945a9](figures-of-14945a9.md) |
 | Which calls to shed when disks are slow | [overload](overload.md) |
 | How to stay upright on a full network | [full-network](full-network.md) |
