@@ -14,7 +14,7 @@ Placed by hand, one group at 350,000/s, one run each:
 | Each on one of the two that take interrupts | 36.4 | 10% shed |
 
 So a fixed choice of cores could be far worse than none, and `host/server/pinning` reads `/proc/interrupts` each second. It lets go when other processes use the machine,
-since a second replica would choose the same cores, and when the replica is idle, since the counts then say nothing.
+since a second replica would choose the same cores, and it begins only under load, since an idle machine's counts say nothing.
 
 Three groups at 300,000/s each, [switched by the second](stages.md#the-second-attempt). Each row is against the others of its own run.
 

@@ -28,9 +28,10 @@ TEST(Pinning, MovesOnlyForMuchQuieterCores) {
   EXPECT_EQ(choose_cores({{0, 300, 100, 8000}, 0, 1}, {0, 1, 2, 3}, {3, 1}), (Cores{1, 0}));
 }
 
-TEST(Pinning, LetsGoWhenIdleOrNotAlone) {
+TEST(Pinning, BeginsUnderLoadOutlastsALullAndLetsGoWhenNotAlone) {
   const std::vector<uint64_t> interrupts{0, 0, 5000, 8000};
-  EXPECT_EQ(choose_cores({interrupts, 0, 0.05}, {0, 1, 2, 3}, {0, 1}), Cores{});
+  EXPECT_EQ(choose_cores({interrupts, 0, 0.05}, {0, 1, 2, 3}, {}), Cores{});
+  EXPECT_EQ(choose_cores({{3, 0, 0, 9}, 0, 0.05}, {0, 1, 2, 3}, {3, 0}), (Cores{3, 0}));
   EXPECT_EQ(choose_cores({interrupts, 0.5, 1}, {0, 1, 2, 3}, {0, 1}), Cores{});
 }
 

@@ -25,6 +25,8 @@ constexpr size_t kFewestCores = 4;
 constexpr size_t kMostCores = 8;
 // In cores. Another replica would choose the same two.
 constexpr double kMostForOthers = 0.25;
+// An idle machine does not show where its interrupts go. A choice outlasts a lull, for the next
+// rush.
 constexpr double kLeastOwn = 0.2;
 // Interrupts a second that are not worth a move.
 constexpr uint64_t kFewInterrupts = 500;
@@ -128,7 +130,7 @@ std::vector<int> choose_cores(const MachineUse& second, std::vector<int> usable,
                               const std::vector<int>& held) {
   if (usable.size() < kFewestCores || usable.size() > kMostCores ||
       static_cast<size_t>(usable.back()) >= second.interrupts.size() ||
-      second.others_s > kMostForOthers || second.own_s < kLeastOwn) {
+      second.others_s > kMostForOthers || (held.empty() && second.own_s < kLeastOwn)) {
     return {};
   }
   std::ranges::stable_sort(usable, {}, [&](int core) {
