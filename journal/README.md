@@ -24,6 +24,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | Decision | In |
 |---|---|
 | Who decides what clients may send | [admission](admission.md) |
+| Where thousands of clients wait | [relay-metering](relay-metering.md) |
 | Where a request waits, and what was tried against it | [stages](stages.md) |
 | Which cores the threads run on, and at what priority | [cores](cores.md) |
 | What the release before the grant measured | [figures-of-14945a9](figures-of-14945a9.md) |

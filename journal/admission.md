@@ -56,7 +56,9 @@ second, whether they were offered 200,000 or 600,000, with 26,000 to 35,000 data
 | Leaving a relay after a fixed time | With syncs of 300 ms, 77% of bodies were sent again | The grant says how long a commit takes |
 | Cutting the window for any queue | On a starved machine it fell to one call: 5,000 answers a second of 50,000 | What is left at the least window counts as noise. Not measured afterwards |
 
-## Still open
+## Left open then
+
+[Relay metering](relay-metering.md) took up these, and replaced the rest.
 
 Where links are the limit, thousands of clients still cost more than the excess. With 4,000 clients and 200 Mbit/s into each replica,
 the seconds of a rush answered 5,000 to 25,000, of about 20,000; before the back-off, 100 to 13,000. With 40 Mbit/s they answered 0 to 3,400, of 4,000,
