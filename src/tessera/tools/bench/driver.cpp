@@ -44,8 +44,9 @@ uint64_t thread_cpu_us() {
 }
 
 // Local replicas may fill the cores, and the load must still come on time. Short slices let this
-// thread in as soon as it wakes (from Linux 6.12), and only a privileged one gets the priority too.
-void go_before_the_replicas() {
+// thread in as soon as it wakes (from Linux 6.12). With more priority than they have, it could
+// starve them.
+void go_before_the_replicas(size_t priority) {
   struct {  // The kernel's sched_attr, which glibc lacks before 2.41.
     uint32_t size = sizeof(*this);
     uint32_t policy = SCHED_OTHER;
@@ -57,7 +58,7 @@ void go_before_the_replicas() {
     uint64_t period = 0;
   } wish;
   syscall(SYS_sched_setattr, 0, &wish, 0);
-  os::raise_priority(15);
+  os::raise_priority(priority);
 }
 
 }  // namespace
@@ -105,7 +106,7 @@ class Driver::Loop {
 
   Tally run() {
     net::sharpen_timers();
-    go_before_the_replicas();
+    go_before_the_replicas(plan_.cluster.settings.priority);
     if (!await_start()) return {};
     const uint64_t cpu_before_us = thread_cpu_us();
     offer_load();
