@@ -76,7 +76,7 @@ at the target. The bulk, which it only stores, was not one of them.
 | And the load on another thread | 4 | 5.7 to 6.2 | 4.8 to 5.6 | 4.6 to 5.7 | 5.6 to 7.2 |
 | The same, while the processors waited 67 to 426 s for their host, against under 13 | 4 | 5.5 to 6.6 | 38, 16, 12, 9.4 | 50, 20, 5.5, 18 | 9 to 86 |
 
-The last row ran the same code as the one above it. It may hide a real cost where processors are short: a copy takes half a core at the source's leader, and as much at each of the target's replicas.
+The last row ran the same code as the one above it. It may hide a real cost where processors are short: a copy takes half a core at the source's leader, and about a quarter at each of the target's replicas.
 
 ## Balancing on what is offered
 
@@ -111,7 +111,7 @@ Real processes, one run each. The later build has other changes to admission too
 
 ## A leader that wakes
 
-A mover ran until its replica's next status, 100 ms after it was deposed. In that time it saw its successor's claim and claimed the move back, and so on five times.
+A mover ran until its replica's next status, up to 250 ms after it was deposed. In that time it saw its successor's claim and claimed the move back, and so on five times.
 A term in each claim would fence it in the log, but would have to survive a restore. Instead the replica stops its mover before it applies anything as a follower.
 The test failed in three runs of four before that.
 
@@ -123,4 +123,5 @@ Inlining two functions that had gained a second caller brought that to 3,565. Th
 ## Seeds
 
 About 50,000 passed after the last fix, spread over six builds as the pacing and the rest of the tree changed. The aim was 100,000.
-A seed takes 0.17 s. Another 30,000 passed while the copy and the balancer were changed as above, 5,000 of them with the load on another thread.
+A seed takes 0.17 s. Another 10,000 passed on 2fb415b, 15,000 with the image last, and 12,000 with the load prepared ahead.
+The simulator has one thread, so there the step that needs the event always does the load.
