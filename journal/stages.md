@@ -38,10 +38,8 @@ Anything smaller below is no proof.
 | Repair that allows 5% needless requests, not 1% | 200,000 | The slowest 1% wait 14 ms for a keeper | 9 ms | Yes |
 | The leader's room halved or quartered | 350,000 | It kept the most | It still did, or its peers overflowed | No. It never trails its own commit, so it now gets 0.6 of its peers' room |
 | Entries every 1.2, 2 or 4 ms | 400,000 | Medians of 52 | 60, 52 | 1.8 ms |
-| Cores in bulk between replicas; statuses only to the replier | | | | Not built |
 
-**The result is no gain in the headline.** The new build is about level with 14945a9 on the same machines; docs/performance.md has the pairs.
-Its gains are with many clients and uneven demand.
+That left the build about level with 14945a9 on the same machines.
 
 ## Past capacity
 
@@ -57,11 +55,59 @@ On 25 machines, offered 2,000,000/s; 14945a9 answered 1,683,000. Two runs of a b
 The controller reads the least wait of the quorum's middle member, while a request meets the mean wait of its slowest keeper. So 12 ms there were 100 ms
 for callers, and enough to shut doors. I kept the last row, which gives up some rate for steadiness. At 1,500,000/s it took the median from 45 to 49 ms down to 31 to 37.
 
-Five copies at 1,000,000/s had the same p99 as three (45 ms), with a keeper stage of 0.3 ms for 1.7. So the fixed threshold for thinning is too low for these machines. I did not replace it.
+Five copies at 1,000,000/s had the same p99 as three (45 ms), with a keeper stage of 0.3 ms for 1.7. So the threshold for thinning looked too low, but more copies gained nothing below.
+
+## The second attempt
+
+Runs of one build differ more than most changes do. So a scratch build switched variants by the wall clock, every second or two, and the seconds were sorted afterwards.
+The figures are means of the middle half of the seconds and groups: 6 for one group, and 12 to 25 for three or five. Differences under 1 ms in the median or 4 in the p99 are noise.
+Rates are for each group. What the scheduler gained is in [cores](cores.md), and it was the most.
+
+| Change | Rate | Before: p50, p99 | After | Kept |
+|---|---|---|---|---|
+| **Keepers** | | | | |
+| The leader's share follows its syncs and intake | 300,000 | 25.4, 55 | 22.7, 47 | Yes |
+| And starts from 0.9 of its followers' room, not 0.6 | 300,000 | 22.7, 47 | 21.7, 45 | 0.8 |
+| And may also fall below that; or shrinks sooner with its queue | 300,000 | 21.3, 42 | 21.4, 43; 22.4, 45 | No |
+| A keeper's stall counts up to 40 ms, not 12 | 300,000 | 20.1, 41 | 19.7, 36 | Yes |
+| Shares dodge a keeper that trails at this moment | 300,000 | 22.3, 42 | 22.9, 45 | No |
+| Four copies; five | 100,000 | 14.3, 27 | Five: 14.3, 27 | No |
+| | 200,000 | 17.5, 31 | 18.0, 30; 18.3, 33 | No |
+| A spare after 3 ms, not 15 | 200,000 | 17.5, 31 | 18.3, 33 | No |
+| **Datagrams** | | | | |
+| Cores go only to keepers and the leader, which passes them on with its append | 200,000 | 15.2, 30 | 15.5, 29 | No |
+| | 300,000 | 18.8, 37 | 18.5, 37 | No |
+| One replier for 80 ms at a time, and statuses only to it and the leader | 200,000 | 15.2, 30 | 15.8, 33 | No |
+| Both | 300,000 | 18.8, 37 | 18.8, 39 | No |
+| 12,000 bodies a second; 6,000 | 300,000 | 17.9, 35; 23.4, 44 | 19.2, 49; 21.5, 40 | No |
+| 16,000, with the lone repeats sent through relays | 200,000 | 19.7, 36 | 19.4, 36 | No |
+| Entries every 0.9 ms; every 3 | 300,000 | 17.0, 33 | 15.7, 32; 17.0, 32 | No |
+| **Loss** | | | | |
+| The leader asks for an offered body at once, three runs | 150,000 to 300,000 | 14.7, 29; 21.7, 43; 18.8, 37 | 14.9, 30; 20.7, 39; 19.6, 40 | No |
+| A parity with nearly every append | 300,000 | 21.7, 43 | 21.5, 41 | No |
+| A standby after a round trip and 0.5 ms; and 15 | 300,000 | 22.3, 42; 22.1, 43 | 23.8, 45; 23.1, 54 | No |
+| **Quick machines**, told by the time that a request takes to apply | | | | |
+| Only they reply, two runs | 300,000 | 26.6, 51; 22.1, 43 | 22.5, 45; 22.2, 44 | No |
+| And the quickest leads, in whole runs | 200,000 | 16.0, 29 | 16.1, 29 | No |
+| A turn sends replies and statuses before it reads bodies | 300,000 | 21.7, 43 | 23.4, 48 | No |
+| **Bounds**, which cannot ship | | | | |
+| No mark, where it shared the log's volume; where it had its own | 300,000; 100,000 | 17.0, 33; 14.3, 27 | 14.8, 29; 14.2, 30 | |
+| No checkpoints | 300,000 | 20.1, 41 | 19.5, 34 | |
+| No loss, in whole runs | 200,000 | 13.1, 26 | 12.0, 24 | |
+
+**What that says.** Every timer is at a flat optimum: what a shorter wait saves, the extra wake-ups take back. At 100,000/s a machine is already 2.1 cores busy, and at 300,000/s 2.7.
+Of those the replica has about 1.0, the tunnel's process 0.45, and kernel workers and interrupts the rest. Both builds that saved datagrams sent them in the same turn as others, or moved them to the leader, and gained nothing.
+Loss costs 2 ms of the p99, not 13: the slowest 1% are mostly requests that met a machine while it stalled.
+
+Bodies on disk before their entry were not built. They could save part of the log's 1.1 to 2.1 ms and the mark's 0.4, and need a new kind of record.
+
+**The regression against 14945a9** was chiefly the leader's share. With the best machine leading, one group answered 424,000 of 550,000/s against 544,000, as that machine took in 212 MB/s against 491.
+Five groups offered 2,000,000/s answered 1,617,000 before these changes and 1,851,000 after, and 14945a9 1,795,000.
 
 ## Noticed
 
-- In most runs of either build, the second second has a p99 of 60 to 200 ms. It is when all replicas write their first checkpoint, but I have not shown that to be the cause.
+- In most runs of either build, the second second has a p99 of 60 to 200 ms. That was the benchmark's haste: replicas were still touching `warm_bytes`, which took a quarter of a core. Runs that wait for it seldom show it.
+- The probe is no light load. Its 5,000 synced bodies a second into each group took the p99 at 1,000,000/s from 34 ms to 60, and 14945a9's to 66.
 - At capacity the balancer made things worse: 1,396,000 answered of 1,500,000, against 1,484,000 with it off. A full group serves less than it is offered, so it looked
   as if it had room, and got more events. A group that has been full in the last 5 s now gets none. That may be too strict: afterwards `moving-demand.toml` stayed at 1.5 times the mean for the 7 s that were left of its run.
 - With the leader killed at 1,000,000/s, the silence was 390 ms, but the p99 stayed over 250 ms for 5 s, and 130,000 calls were shed. Resends were still paying
