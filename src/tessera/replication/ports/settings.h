@@ -29,7 +29,7 @@ struct Settings {
   Duration heartbeat = 25ms;
   Duration election_timeout = 250ms;
   // Under load the leader cuts entries no more often than this, to save datagrams. It waits up to
-  // six times as long as the load passes `thin_above_bytes_per_s`.
+  // twelve times as long as the load passes `thin_above_bytes_per_s`.
   Duration entry_gap = 300us;
   // The most entries that one replier may owe.
   size_t reply_queue_bound = 64;

@@ -64,7 +64,8 @@ void Duty::on_applied(AppliedEntry applied) {
 
 void Duty::owe(const std::shared_ptr<Recent>& recent, uint64_t bodies, Cause cause) {
   if (bodies == 0 || !context_.votes()) return;
-  debts_.push_back({recent, bodies, cause, context_.now, context_.now + kKeeperPatience});
+  const Duration patience = kKeeperPatience * (full() ? 4 : 1);
+  debts_.push_back({recent, bodies, cause, context_.now, context_.now + patience});
 }
 
 bool Duty::on_probe(const bodies::Body& body) {
@@ -206,7 +207,8 @@ void Duty::forget_old() {
 
 void Duty::poll() {
   // A replier that has applied an entry waits only for copies, as a standby would.
-  stand_by(seen_applied_, std::min(roster_.round_trip() + kStandbyMargin, kMaxStandbyDelay),
+  const Duration margin = full() ? kMaxStandbyDelay : kStandbyMargin;
+  stand_by(seen_applied_, std::min(roster_.round_trip() + margin, kMaxStandbyDelay),
            &wire::Status::applied);
   stand_by(seen_replied_, kMaxStandbyDelay, &wire::Status::replied);
   ++polls_;

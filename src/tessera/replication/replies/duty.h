@@ -59,6 +59,8 @@ class Duty {
     bool wanted = false;
   };
 
+  // In a full group all are late, and stepping in for them takes what would have served others.
+  [[nodiscard]] bool full() const { return roster_.grant().grant.sheds(); }
   [[nodiscard]] Duration answer_life() const;
   [[nodiscard]] Duration copies_patience(const consensus::HeldEntry& entry, uint64_t bodies) const;
   void owe(const std::shared_ptr<Recent>& recent, uint64_t bodies, Cause cause);
