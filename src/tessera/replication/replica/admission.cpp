@@ -64,13 +64,18 @@ void Admission::set_window(Duration queue, bool held_back, Duration commit_time,
       grant.quota_bytes, grant.relay ? std::min<double>(queueable, wire::kThinBytes) : 0);
 }
 
-void Admission::set_pace(Duration commit_time, size_t clients, wire::Grant& grant) const {
+void Admission::set_pace(Duration commit_time, size_t clients, wire::Grant& grant) {
   const Duration fair = Duration(1s) * clients / context_.settings.bodies_per_s;
   // The relays share the work, and the gap bounds what a rush sends them before it hears a grant.
   const Duration longest = std::max<Duration>(fair / 4, kLongestGap);
+  // Clients that seldom send leave their part to the others. It moves more slowly than the rate is
+  // measured, or it would swing.
+  const double used = sends_per_s_ / context_.settings.bodies_per_s;
+  busy_part_ = std::clamp(busy_part_ * std::pow(used, 1.0 / 16), 0.5, 1.0);
+  const auto shared = std::chrono::duration_cast<Duration>(fair * busy_part_);
   // Beside a slow commit a longer wait costs little, and bodies would pile up behind it.
   const Duration gap =
-      std::max(std::min(fair, longest), std::min(commit_time / 8, Shedding::kShedAfter));
+      std::max(std::min(shared, longest), std::min(commit_time / 8, Shedding::kShedAfter));
   grant.gap_us = std::min(gap, kMemory / 2).count();
   // Whatever the load, since a rush would otherwise begin with a multicast from every client.
   grant.relay =

@@ -47,7 +47,7 @@ class Admission {
                                     const wire::Grant& grant);
   void set_window(Duration queue, bool held_back, Duration commit_time, size_t clients,
                   wire::Grant& grant);
-  void set_pace(Duration commit_time, size_t clients, wire::Grant& grant) const;
+  void set_pace(Duration commit_time, size_t clients, wire::Grant& grant);
 
   const peers::Context& context_;
   const peers::Roster& roster_;
@@ -66,6 +66,7 @@ class Admission {
   double bytes_per_s_ = 0;
   double sends_per_s_ = 0;
   double best_sends_per_s_ = 0;  // Fading.
+  double busy_part_ = 1;         // Of the clients: those that send a body after every gap.
   Duration smooth_queue_{};
   Duration noise_{};  // The queue that was left when clients sent next to nothing. It fades.
   Instant loaded_ = began_;
