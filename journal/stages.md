@@ -80,6 +80,7 @@ Rates are for each group. What the scheduler gained is in [cores](cores.md), and
 | One replier for 80 ms at a time, and statuses only to it and the leader | 200,000 | 15.2, 30 | 15.8, 33 | No |
 | Both | 300,000 | 18.8, 37 | 18.8, 39 | No |
 | 12,000 bodies a second; 6,000 | 300,000 | 17.9, 35; 23.4, 44 | 19.2, 49; 21.5, 40 | No |
+| The gap counts only clients that use it. With one client a machine, the benchmark has 50 more for its repeats | 20,000; 200,000 | 10.8, 19.9; 17.4, 31 | 10.5, 19.0; 16.4, 31 | Yes: the median fell at all four rates |
 | 16,000, with the lone repeats sent through relays | 200,000 | 19.7, 36 | 19.4, 36 | No |
 | Entries every 0.9 ms; every 3 | 300,000 | 17.0, 33 | 15.7, 32; 17.0, 32 | No |
 | **Loss** | | | | |
@@ -90,6 +91,11 @@ Rates are for each group. What the scheduler gained is in [cores](cores.md), and
 | Only they reply, two runs | 300,000 | 26.6, 51; 22.1, 43 | 22.5, 45; 22.2, 44 | No |
 | And the quickest leads, in whole runs | 200,000 | 16.0, 29 | 16.1, 29 | No |
 | A turn sends replies and statuses before it reads bodies | 300,000 | 21.7, 43 | 23.4, 48 | No |
+| **Near capacity**. In thousands answered by five groups, where 2,200 were offered | | | | |
+| Entries every 3 ms, not 1.8 | 350,000 | 27.4, 60 | 26.2, 55 | Yes, growing with the load to 3.6 ms |
+| Entries every 4 ms | 440,000 | 1,944 | 2,018 | |
+| A spare after 60 ms; a standby after 20 | 440,000 | 1,944 | 2,006; 1,947 | Yes, while the group sheds |
+| All three | 440,000 | 1,944 | 2,084 | |
 | **Bounds**, which cannot ship | | | | |
 | No mark, where it shared the log's volume; where it had its own | 300,000; 100,000 | 17.0, 33; 14.3, 27 | 14.8, 29; 14.2, 30 | |
 | No checkpoints | 300,000 | 20.1, 41 | 19.5, 34 | |
@@ -103,6 +109,7 @@ Bodies on disk before their entry were not built. They could save part of the lo
 
 **The regression against 14945a9** was chiefly the leader's share. With the best machine leading, one group answered 424,000 of 550,000/s against 544,000, as that machine took in 212 MB/s against 491.
 Five groups offered 2,000,000/s answered 1,617,000 before these changes and 1,851,000 after, and 14945a9 1,795,000.
+With the rows for a full group it was 1,967,000 and 1,985,000, against 1,815,000.
 
 ## Noticed
 
