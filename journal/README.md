@@ -70,6 +70,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | What a replica does in case its whole machine was rolled back | [probation](probation.md) |
 | How a forgotten vote is kept from counting twice | [late-votes](late-votes.md) |
 | Why random seeds missed their time limits | [slow-seeds](slow-seeds.md) |
+| How repairs and transfers share a link | [one-pull-window](one-pull-window.md) |
 | How replicas notice that they differ | [divergence](divergence.md) |
 | How to write checkpoints once | [checkpoint-files](checkpoint-files.md), [volumes](volumes.md) |
 | How to keep recent clients and results off the disk | [warm-results](warm-results.md) |

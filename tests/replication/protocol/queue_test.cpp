@@ -53,8 +53,18 @@ TEST(PullWindows, WhatGatheredDuringAPauseIsNoRate) {
   PullWindow window;
   const Instant now{1h};
   window.on_arrived(256 * kKiB, 100ms, now);
-  EXPECT_GT(window.bytes(100ms, now), 256 * kKiB);
-  EXPECT_LT(window.bytes(100ms, now), 512 * kKiB);
+  EXPECT_GT(window.for_repairs(100ms, now), 256 * kKiB);
+  EXPECT_LT(window.for_repairs(100ms, now), 512 * kKiB);
+}
+
+TEST(PullWindows, RepairsLeaveATransferItsFloor) {
+  PullWindow window;
+  const Instant now{1h};
+  const size_t whole = window.for_repairs(1ms, now);
+  window.set_transferring(true);
+  window.set_repairs_awaited(window.for_repairs(1ms, now));
+  EXPECT_GT(window.for_chunks(1ms, now), 0);
+  EXPECT_EQ(window.for_repairs(1ms, now) + window.for_chunks(1ms, now), whole);
 }
 
 }  // namespace

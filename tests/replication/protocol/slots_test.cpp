@@ -62,13 +62,12 @@ TEST_F(Slots, AreFreedBySilence) {
   EXPECT_EQ(context.now - start, 400ms);
 }
 
-TEST_F(Slots, TakeOneChunkAtATimeWhileTheyGiveWay) {
-  slots.clear();
-  slots.give_way(true);
-  while (slots.has_free()) slots.fetch(1, wire::FileChunk{});
-  EXPECT_EQ(slots.used(), 1);
-  slots.give_way(false);
-  EXPECT_TRUE(slots.has_free());
+TEST_F(Slots, TakeWhatRepairsLeaveOfTheWindowButAtLeastAQuarter) {
+  const size_t alone = slots.chunk_bytes();
+  context.pulls.set_repairs_awaited(64 * kKiB);
+  EXPECT_EQ(slots.chunk_bytes(), alone / 2);
+  context.pulls.set_repairs_awaited(kMiB);
+  EXPECT_EQ(slots.chunk_bytes(), alone / 4);
 }
 
 TEST_F(Slots, CountAWaitBehindStalePiecesAsAStall) {

@@ -13,9 +13,6 @@ constexpr size_t kMaxOptionalSearches = 2048;
 constexpr uint8_t kMaxOptionalTries = 12;
 constexpr size_t kMaxWantBytes = wire::kMaxBodyKeyBytes + 1 + 10 * wire::kMaxRangesAsked;
 constexpr size_t kUnknownBodyBytes = 16 * kKiB;
-// A long path holds at least this much, on the slowest link that a failover allows for.
-constexpr size_t kSlowestBytesPerMs = 2500;
-constexpr Duration kMostQueueing = 15ms;
 // Spans the lulls while entries, or a peer, are waited for.
 constexpr Duration kStarvedLasts = 300ms;
 constexpr Duration kMinGrace = 100us;
@@ -40,8 +37,6 @@ std::pair<Rank, Index> place(const BodyPtr& body) {
 }
 
 }  // namespace
-
-Duration Repair::allowed_wait() const { return roster_.distance() + kMostQueueing; }
 
 Duration Repair::timeout(ReplicaId peer) const {
   return std::max(timeout(), peer != kNoReplica ? roster_.paths().distance(peer) * 5 / 4 : 0us);
@@ -101,7 +96,7 @@ void Repair::came_from_client(Body& body) {
 
 void Repair::on_resent(const Body& body, size_t bytes) {
   if (!body.search.client_asked) return;
-  window_.on_arrived(bytes, allowed_wait(), context_.now);
+  context_.pulls.on_arrived(bytes, roster_.distance(), context_.now);
   if (satisfied(body)) next_due_ = context_.now;
 }
 
@@ -255,11 +250,11 @@ void Repair::poll(bool committed) {
       !committed && (starved_ || cores_first_) &&
       std::ranges::any_of(listed_, [](const BodyPtr& body) { return blocks_log(*body); });
   if (!std::ranges::is_sorted(listed_, {}, place)) std::ranges::stable_sort(listed_, {}, place);
-  const size_t most_bytes = std::max(window_.bytes(allowed_wait(), context_.now),
-                                     roster_.distance() / 1ms * kSlowestBytesPerMs);
-  const size_t most_asks = kAsksPerPeer * (1 + roster_.distance() / kMostQueueing);
+  const size_t most_bytes = context_.pulls.for_repairs(roster_.distance(), context_.now);
+  const size_t most_asks =
+      kAsksPerPeer * (1 + roster_.distance() / peers::PullWindow::kMostQueueing);
   // Extras never take the whole window, or the log could wait for ever.
-  const size_t log_share = cores_first_ ? most_bytes : most_bytes / 4;
+  const size_t log_share = cores_first_ ? most_bytes : peers::PullWindow::floor_of(most_bytes);
   next_due_ = kNever;
   if (std::exchange(starved_, false)) starved_until_ = context_.now + kStarvedLasts;
   bool held_back = false;
@@ -275,6 +270,7 @@ void Repair::poll(bool committed) {
     }
     next_due_ = std::min(next_due_, body->search.due);
   }
+  context_.pulls.set_repairs_awaited(load.bytes);
   if (cores_first_ || held_back) next_due_ = std::min(next_due_, context_.now + timeout());
   if (!listed_.empty()) next_due_ = std::min(next_due_, context_.now + kLongestBackoff);
   for (ReplicaId peer = 0; peer < context_.size(); ++peer) flush(peer);
@@ -289,7 +285,7 @@ void Repair::answered(Body& body, ReplicaId from) {
 
 void Repair::on_piece(ReplicaId from, const wire::RepairPiece& message, ByteView bytes) {
   awaited_since_[from].reset();
-  window_.on_arrived(bytes.size(), allowed_wait(), context_.now);
+  context_.pulls.on_arrived(bytes.size(), roster_.distance(), context_.now);
   const wire::BodyPiece& piece = message.piece;
   using Kind = wire::RepairPiece::Kind;
   // A late answer must not bring back a body that has left the pool.

@@ -2,7 +2,6 @@
 
 #include "tessera/replication/bodies/pool.h"
 #include "tessera/replication/peers/post.h"
-#include "tessera/replication/peers/pull_window.h"
 
 namespace tessera::bodies {
 
@@ -55,7 +54,6 @@ class Repair {
   void ask_client(Body& body, Load& load);
   void flush(ReplicaId peer);
   void answered(Body& body, ReplicaId from);
-  [[nodiscard]] Duration allowed_wait() const;
   [[nodiscard]] Duration timeout() const { return 2 * roster_.round_trip() + 2ms; }
   [[nodiscard]] Duration timeout(ReplicaId peer) const;
 
@@ -70,7 +68,6 @@ class Repair {
   // When each peer was first asked since its last answer.
   std::array<std::optional<Instant>, kMaxReplicas> awaited_since_;
   std::array<size_t, kMaxReplicas> unanswered_{};
-  peers::PullWindow window_;
   bool starved_ = false;
   Instant starved_until_;
   bool cores_first_ = false;

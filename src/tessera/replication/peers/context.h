@@ -3,6 +3,7 @@
 #include <optional>
 #include <random>
 
+#include "tessera/replication/peers/pull_window.h"
 #include "tessera/replication/ports/counters.h"
 #include "tessera/replication/ports/observer.h"
 #include "tessera/replication/ports/settings.h"
@@ -42,6 +43,7 @@ struct Context {
   bool catching_up = false;  // Written by transfers alone.
   bool hollow = false;       // Its log starts past its state. Written by the applier alone.
   bool draining = false;
+  PullWindow pulls;
 
   [[nodiscard]] ReplicaId size() const { return static_cast<ReplicaId>(membership.size()); }
   [[nodiscard]] bool leads() const { return leader == id; }

@@ -6,24 +6,37 @@ namespace tessera::peers {
 namespace {
 
 constexpr size_t kLeastBytes = 128 * kKiB;
-constexpr Duration kLeastMemory = 20ms;
+// A long path holds at least this much, on the slowest link that a failover allows for.
+constexpr size_t kSlowestBytesPerMs = 2500;
 
-// A shorter one would take what has gathered during a pause for a rate that can last.
-double memory_s(Duration wait) { return std::max(wait, kLeastMemory) / 1.0s; }
+// How long an answer may take. The rate is averaged over as long, so that what has gathered during
+// a pause counts only once.
+double wait_s(Duration distance) { return (distance + PullWindow::kMostQueueing) / 1.0s; }
 
 }  // namespace
 
-double PullWindow::bytes_per_s(Duration wait, Instant now) const {
-  return bytes_per_s_ * std::exp((arrived_ - now) / 1.0s / memory_s(wait));
+double PullWindow::bytes_per_s(Duration distance, Instant now) const {
+  return bytes_per_s_ * std::exp((arrived_ - now) / 1.0s / wait_s(distance));
 }
 
-void PullWindow::on_arrived(size_t bytes, Duration wait, Instant now) {
-  bytes_per_s_ = bytes_per_s(wait, now) + static_cast<double>(bytes) / memory_s(wait);
+void PullWindow::on_arrived(size_t bytes, Duration distance, Instant now) {
+  bytes_per_s_ = bytes_per_s(distance, now) + static_cast<double>(bytes) / wait_s(distance);
   arrived_ = now;
 }
 
-size_t PullWindow::bytes(Duration wait, Instant now) const {
-  return kLeastBytes + static_cast<size_t>(bytes_per_s(wait, now) * (wait / 1.0s));
+size_t PullWindow::whole(Duration distance, Instant now) const {
+  const auto arriving = static_cast<size_t>(bytes_per_s(distance, now) * wait_s(distance));
+  return std::max<size_t>(kLeastBytes + arriving, distance / 1ms * kSlowestBytesPerMs);
+}
+
+size_t PullWindow::for_repairs(Duration distance, Instant now) const {
+  const size_t bytes = whole(distance, now);
+  return bytes - (transferring_ ? floor_of(bytes) : 0);
+}
+
+size_t PullWindow::for_chunks(Duration distance, Instant now) const {
+  const size_t bytes = whole(distance, now);
+  return bytes - std::min(repairs_awaited_, bytes - floor_of(bytes));
 }
 
 }  // namespace tessera::peers

@@ -318,7 +318,7 @@ Instant Replica::poll() {
   parts.node.advance_commit();
   parts.node.poll();
   if (!parts.node.awaits_witnesses()) {
-    parts.catch_up.poll(parts.applier.log_has_room(), parts.repair.starved());
+    parts.catch_up.poll(parts.applier.log_has_room());
   }
   parts.applier.poll();
   parts.door.poll();

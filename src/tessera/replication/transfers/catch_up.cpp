@@ -337,12 +337,12 @@ void CatchUp::review_snapshot(const SnapshotFetch& fetch) {
   restart_at(next_);
 }
 
-void CatchUp::poll(bool room, bool starved) {
+void CatchUp::poll(bool room) {
   consensus::Follower* follower = node_.follower();
   const bool installing = std::holds_alternative<Installing>(snapshot_);
   if (follower != nullptr && (!installing || context_.hollow)) decide(*follower);
   share_slots(follower);
-  slots_.give_way(starved && context_.hollow && phase() != Phase::kEntriesFirst);
+  context_.pulls.set_transferring(slots_.used() > 0);
   // Only a follower catches up, but a hollow replica may also stand and lead.
   if (phase() == Phase::kInstalling || !context_.lags()) return;
 

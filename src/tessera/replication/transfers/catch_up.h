@@ -30,9 +30,9 @@ class CatchUp {
         state_(std::move(state)),
         slots_(context, roster, post) {}
 
-  // `room` says whether the log can take more, and `starved` whether repairs wait for the link.
-  void poll(bool room, bool starved);
-  // False if the point makes no sense.
+  // `room` says whether the log can take more.
+  void poll(bool room);
+  // `starved` says whether repairs wait for the link. False if the point makes no sense.
   bool on_foothold(ReplicaId leader, Term term, const wire::Foothold& foothold, bool starved);
 
   Slots& slots() { return slots_; }

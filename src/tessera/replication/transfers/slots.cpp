@@ -7,10 +7,6 @@ namespace {
 
 constexpr Duration kNoProgressLimit = 400ms;
 constexpr Duration kAskAgainAfter = 30ms;
-// The leader's heartbeats wait in the same queue as the pieces.
-constexpr Duration kMostQueueing = 30ms;
-// Every request waits for a hollow replica, and so behind any queue that its snapshot makes.
-constexpr Duration kMostQueueingInTheWay = 10ms;
 
 }  // namespace
 
@@ -42,15 +38,11 @@ void Slots::ask(Slot& slot) {
                                                    first_bytes(slot.assembly.missing(), share)});
 }
 
-Duration Slots::allowed_wait() const {
-  if (slots_.empty()) return roster_.distance() + kMostQueueing;
-  const Slot& slot = slots_.back();
-  const bool in_the_way = context_.hollow && std::holds_alternative<wire::FileChunk>(slot.chunk);
-  return roster_.paths().distance(slot.source) +
-         (in_the_way ? kMostQueueingInTheWay : kMostQueueing);
+Duration Slots::distance() const {
+  return slots_.empty() ? roster_.distance() : roster_.paths().distance(slots_.back().source);
 }
 
-size_t Slots::room() const { return window_.bytes(allowed_wait(), context_.now); }
+size_t Slots::room() const { return context_.pulls.for_chunks(distance(), context_.now); }
 
 size_t Slots::chunk_bytes() const {
   return std::min(room() / context_.settings.receive_slots, most_bytes_);
@@ -63,7 +55,7 @@ void Slots::widen() {
 }
 
 bool Slots::has_free() const {
-  return used() < (gives_way_ ? 1 : context_.settings.receive_slots) && !roster_.paths().flooded();
+  return used() < context_.settings.receive_slots && !roster_.paths().flooded();
 }
 
 std::optional<Slots::Fetched> Slots::take() {
@@ -101,7 +93,7 @@ void Slots::on_piece(ReplicaId from, Run run, const wire::ChunkPiece& piece, Byt
   }
   context_.counters.transfer_bytes_in += bytes.size();
   stall_ = {};
-  window_.on_arrived(bytes.size(), allowed_wait(), context_.now);
+  context_.pulls.on_arrived(bytes.size(), distance(), context_.now);
   slot->begun = true;
   excuse_since(slot->asked);
   if (piece.last != 0 && !slot->assembly.complete()) ask(*slot);

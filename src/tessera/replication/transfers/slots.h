@@ -4,7 +4,6 @@
 #include <deque>
 
 #include "tessera/replication/peers/post.h"
-#include "tessera/replication/peers/pull_window.h"
 
 namespace tessera::transfers {
 
@@ -37,8 +36,6 @@ class Slots {
   void fetch(ReplicaId source, const wire::Chunk& chunk);
   // Frees the oldest slot if its chunk is whole.
   std::optional<Fetched> take();
-  // While it gives way to repairs, it fetches one chunk at a time.
-  void give_way(bool yes) { gives_way_ = yes; }
   void clear() { slots_.clear(); }
 
   void on_piece(ReplicaId from, Run run, const wire::ChunkPiece& piece, ByteView bytes);
@@ -71,7 +68,7 @@ class Slots {
 
   Slot* find(ReplicaId from, uint64_t transfer);
   void ask(Slot& slot);
-  [[nodiscard]] Duration allowed_wait() const;
+  [[nodiscard]] Duration distance() const;
   [[nodiscard]] size_t room() const;
   void excuse_since(Instant asked);
   void time_stall(Duration elapsed);
@@ -84,9 +81,7 @@ class Slots {
   uint64_t next_transfer_;
   Instant polled_;
   Duration stall_{};  // Since any slot had a piece. Stale pieces do not end it.
-  peers::PullWindow window_;
   size_t most_bytes_ = context_.settings.transfer_chunk_bytes;
-  bool gives_way_ = false;
 };
 
 }  // namespace tessera::transfers
