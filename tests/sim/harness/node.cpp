@@ -169,6 +169,8 @@ void Node::found() {
 }
 
 void Node::start() {
+  // A process that is exiting would otherwise be taken for running, and then stay down.
+  if (up() && server_->exiting()) return surroundings_.scheduler.after(0us, [this] { start(); });
   if (up() || starting_) return;
   if (start_time_ == 0us) return boot({});
   starting_ = std::make_unique<Process>(
