@@ -19,3 +19,8 @@ Our first guess for 202962, a full log or a foothold, was wrong.
 - **Ending a catch-up by round trips.** It ends within an eighth of `catch_up_entries` of the commit. A follower whose round trip holds more entries than that stays in it while the load lasts, and is not ready.
   We allowed it two round trips' worth, and four before the next catch-up. It then swung between the two, and `FarFollowers.MakeTheMajorityAfterAPowerCutOfAll` took 3.9 s on 3 seeds of 10, against none before.
   Such a follower joins the quorum as soon as the commit waits for it, so we left it.
+
+## Still open
+
+One seed of 6,000 with `--slow-snapshots 5000` (8401814) missed the 3 s, and none of an earlier 15,000. The majority needed a replica on probation that was far behind. It alone was in touch with a better log, which could not be elected, so it had to
+copy that log, and first to fetch a snapshot. Only a leader offers footholds. A witness could offer one too, but we did not build that.
