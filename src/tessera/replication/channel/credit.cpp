@@ -77,9 +77,10 @@ void Credit::on_ended(size_t charge, bool answered) {
 
 bool Credit::take_repeat(Instant now) {
   // After a repeat that brought no word, lateness is no sign of loss.
-  if (tenths_of_repeats_ < 10 || heard_ < repeated_) return false;
+  if (heard_ < repeated_ || (tenths_of_repeats_ < 10 && repeated_ > now - 2 * kGrantLife))
+    return false;
   repeated_ = now;
-  tenths_of_repeats_ -= 10;
+  tenths_of_repeats_ = std::max(tenths_of_repeats_ - 10, 0);
   return true;
 }
 

@@ -30,7 +30,7 @@ class Credit {
   [[nodiscard]] bool may_resend(Instant now) const {
     return (live(now) || reserve_bytes_ > 0) && now >= resends_paid_;
   }
-  // Takes one of the early repeats that answers earn, a tenth each.
+  // Takes one of the early repeats that answers earn, a tenth each. One a second is free.
   [[nodiscard]] bool take_repeat(Instant now);
 
   [[nodiscard]] const wire::Grant& grant() const { return grant_; }
@@ -68,7 +68,7 @@ class Credit {
   size_t open_bytes_ = 0;
   bool answered_ = true;  // Since the last send.
   Instant resends_paid_ = Instant::min();
-  int tenths_of_repeats_ = 10;
+  int tenths_of_repeats_ = 0;
   Instant repeated_ = Instant::min();
 };
 

@@ -7,7 +7,9 @@
 namespace tessera::replica {
 
 Admission::Admission(const peers::Context& context, const peers::Roster& roster)
-    : context_(context), roster_(roster), began_(context.now), reviewed_(context.now) {}
+    : context_(context), roster_(roster), began_(context.now), reviewed_(context.now) {
+  if (roster.grant().busy) best_sends_per_s_ = context.settings.bodies_per_s;
+}
 
 void Admission::on_ordered(const bodies::Body& body) {
   most_used_ = std::max(most_used_, body.demand.used_bytes);
