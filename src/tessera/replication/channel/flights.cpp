@@ -124,8 +124,9 @@ void Flights::ask_relay(Instant now) {
   wire::Probe probe;
   if (watch_.on_ask(relay, it->second.sent, now)) {
     if (it->second.sent < now - kLongWait) route_.doubt_members(now);
-    const ReplicaSet others = ~(only(relay) | credit_.grant().failing | route_.shunned(now));
-    traffic_.extra_bytes += route_.send(only(route_.next_to_probe(kNever, others)), probe);
+    const ReplicaId other =
+        route_.next_to_probe(kNever, ~route_.shunned(now), only(relay) | credit_.unfit(now));
+    traffic_.extra_bytes += route_.send(only(other), probe);
   }
   for (; it != flights_.end() && probe.sequences.size() < wire::kMaxProbed; ++it) {
     const auto& [sequence, flight] = *it;
@@ -203,7 +204,7 @@ void Flights::probe(Instant now) {
   const Instant heard_since = long_wait ? Instant::min() : overdue;
   traffic_.extra_bytes += route_.send(
       to_all ? route_.everyone()
-             : only(route_.next_to_probe(heard_since, credit_.grant().open & ~route_.shunned(now))),
+             : only(route_.next_to_probe(heard_since, credit_.grant().open & ~route_.shunned(now), credit_.unfit(now))),
       probe);
 }
 

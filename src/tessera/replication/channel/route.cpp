@@ -47,12 +47,16 @@ void Route::doubt_members(Instant now) {
   network_.send(displaced, identity_.key, encode(wire::ToReplica(wire::MembersAsk{})), {});
 }
 
-ReplicaId Route::next_to_probe(Instant heard_since, ReplicaSet among) {
-  for (size_t step = 1; step < size(); ++step) {
-    if (heard_[(probe_turn_ + step) % size()] >= heard_since) return (probe_turn_ += step) % size();
+ReplicaId Route::next_to_probe(Instant heard_since, ReplicaSet among, ReplicaSet skipped) {
+  ReplicaSet heard = 0;
+  for (size_t id = 0; id < size(); ++id) {
+    if (heard_[id] >= heard_since) heard |= only(id);
   }
-  for (size_t step = 1; step < size(); ++step) {
-    if (contains(among, (probe_turn_ + step) % size())) return (probe_turn_ += step) % size();
+  for (const ReplicaSet choices : {heard, among}) {
+    for (size_t step = 1; step < size(); ++step) {
+      if (contains(choices & ~skipped, (probe_turn_ + step) % size()))
+        return (probe_turn_ += step) % size();
+    }
   }
   return ++probe_turn_ % size();
 }

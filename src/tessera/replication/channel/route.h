@@ -26,9 +26,9 @@ class Route {
   // The last that any replica named.
   [[nodiscard]] ReplicaId leader() const { return leader_; }
   [[nodiscard]] Instant heard(ReplicaId id) const { return heard_[id]; }
-  // A different replica each time, and one that has lately been heard if there is any, or else one
-  // of `among`.
-  [[nodiscard]] ReplicaId next_to_probe(Instant heard_since, ReplicaSet among);
+  // A different replica each time. If it can, it is none of `skipped`, and has lately been heard or
+  // else is one of `among`.
+  [[nodiscard]] ReplicaId next_to_probe(Instant heard_since, ReplicaSet among, ReplicaSet skipped);
   // The follower that should pack this client's requests, or kNoReplica. It seldom changes.
   [[nodiscard]] ReplicaId relay(const wire::Grant& grant, Instant now) const;
   // That relay has failed this client.
