@@ -204,7 +204,8 @@ void Flights::probe(Instant now) {
   const Instant heard_since = long_wait ? Instant::min() : overdue;
   traffic_.extra_bytes += route_.send(
       to_all ? route_.everyone()
-             : only(route_.next_to_probe(heard_since, credit_.grant().open & ~route_.shunned(now), credit_.unfit(now))),
+             : only(route_.next_to_probe(heard_since, credit_.grant().open & ~route_.shunned(now),
+                                         credit_.unfit(now))),
       probe);
 }
 

@@ -47,8 +47,13 @@ void Admission::set_window(Duration queue, bool held_back, Duration commit_time,
                        stirred_ < context_.now;
     // Bodies that were sent under an earlier, larger window say nothing of this one.
     const double used = std::min<double>(most_used_, quota);
-    quota = std::min(spare ? quota * kGrowth : std::max(quota, used * factor),
-                     std::max(1.0 * kIdleBytes / clients, kHeadroom * recent_use_));
+    // In a stall clients would otherwise send all that they have. This is fourfold in each commit.
+    const double idle = 1.0 * kIdleBytes / clients;
+    const double growth =
+        quota < idle ? kGrowth
+                     : std::min(kGrowth, 1 + 1.4 * kPeriod / std::max(commit_time, kPeriod));
+    quota = std::min(spare ? quota * growth : std::max(quota, used * factor),
+                     std::max(idle, kHeadroom * recent_use_));
   } else if (queue <= kTarget || queue < last_queue_ - kPeriod / 2) {
     // No cut would end a stall, or is needed while what it has left drains.
   } else if (context_.now - queue - unqueued > cut_ || queue > 2 * queue_at_cut_) {

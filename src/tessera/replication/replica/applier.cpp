@@ -133,7 +133,9 @@ void Applier::on_applied(std::vector<replies::AppliedEntry> entries) {
   for (replies::AppliedEntry& applied : entries) {
     TESSERA_CHECK(applied.entry->index == applied_ + 1 && applied_ < context_.commit);
     applied_ = applied.entry->index;
-    wait_ = batches_ > 0 ? context_.now - applied.entry->times.committed : 0us;
+    // A replay is no queue that a smaller load would shorten, and another replica may be done.
+    const bool queued = batches_ > 0 && applied.entry->live;
+    wait_ = queued ? context_.now - applied.entry->times.committed : 0us;
     agreement_.on_applied(applied_, applied.state);
     context_.counters.requests_applied += applied.requests;
     for (const wire::BodyRef& body : applied.entry->bodies) {

@@ -146,10 +146,10 @@ void Relay::split(uint64_t sequence, ByteView parcel,
   }
   if (pack.unanswered > 0) return;
   wait_.add(context_.now - pack.parts.front().arrived);
-  Duration late = wait_.mean() + 2 * wait_.spread() + roster_.paths().intake_wait();
+  Duration late = wait_.mean() + 4 * wait_.spread() + roster_.paths().intake_wait();
   // The queue of an overload changes more between a client's sends than between bodies.
   if (post_.feedback().grant.sheds()) late += wait_.mean();
-  post_.feedback().relay_wait_ms = std::min<int64_t>(late / 1ms + 1, UINT16_MAX);
+  post_.feedback().relay_wait_ms = std::min<int64_t>(late / 1ms + 2, UINT16_MAX);
   forget(found);
 }
 
