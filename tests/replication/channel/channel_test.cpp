@@ -46,11 +46,17 @@ class OneWrite : public testing::Test, Network {
     return sent_bytes_;
   }
 
+  void pass(Duration time) { channel_.poll(now_ += time); }
+
   wire::Feedback feedback;
+  size_t most_asked_for_members = 0;  // At once.
   std::optional<Ending> ending;
 
  private:
-  void send(std::span<const Address>, KeyKind, ByteView, ByteView tail) override {
+  void send(std::span<const Address> to, KeyKind, ByteView head, ByteView tail) override {
+    if (std::ranges::equal(head, encode(wire::ToReplica(wire::MembersAsk{})))) {
+      most_asked_for_members = std::max(most_asked_for_members, to.size());
+    }
     sent_bytes_ += tail.size();
   }
 
@@ -74,6 +80,19 @@ TEST_F(OneWrite, IsSentAgainOnlyWithCredit) {
   EXPECT_EQ(miss_for(2s), 0);
   feedback.reserve_bytes = 1;
   EXPECT_GT(miss_for(1ms), 0);
+}
+
+// All word comes just after a probe, and so just after the displaced address has been asked.
+TEST_F(OneWrite, AsksAllForNewerMembersThoughItDoubtsTheOnesThatItHas) {
+  Membership members = founding_membership(5);
+  members.since = Index{1};
+  members.members[4].moved_to = sim::name_at({2, 1});
+  hear(members);
+  pass(1s);
+  ASSERT_EQ(most_asked_for_members, 1);
+  feedback.members_since = Index{2};
+  hear(wire::BodiesPending{});
+  EXPECT_EQ(most_asked_for_members, 5);
 }
 
 TEST(CreditTest, SpendingTheLastOfAReserveLeavesNoDebt) {

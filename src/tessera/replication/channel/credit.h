@@ -40,10 +40,11 @@ class Credit {
   [[nodiscard]] uint32_t used_bytes() const {
     return std::min<size_t>(open_bytes_, grant_.window_bytes);
   }
-  // Those that are shut or failing. Old word of that could hide the only ones that this client
-  // reaches.
+  // Those that are shut or failing. Old word of that, or a minority's, could hide the only ones
+  // that can answer.
   [[nodiscard]] ReplicaSet unfit(Instant now) const {
-    return heard_ > now - 2 * Timing::kLongestProbeGap ? grant_.failing | ~grant_.open : 0;
+    const bool sound = last_word_was_live_ && heard_ > now - 2 * Timing::kLongestProbeGap;
+    return sound ? grant_.failing | ~grant_.open : 0;
   }
   [[nodiscard]] Instant heard() const { return heard_; }
   [[nodiscard]] Instant outage_heard() const { return outage_heard_; }

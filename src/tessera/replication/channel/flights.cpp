@@ -220,7 +220,9 @@ Instant Flights::probe_due(Instant now) const {
       credit_.last_word_was_live() && credit_.heard() >= probed_ && backlog_.size() > 0;
   const Duration waited =
       renews ? 0us : probed_ - std::min({waiting_since_, newest_probed_, probed_});
-  return probed_ + std::max(timing_.probe_gap(waited), credit_.probe_gap());
+  // One lost probe must not cost the whole of a gap that thousands of clients share.
+  const Duration shared = std::min(credit_.probe_gap(), std::max(first_wait(), probed_ - oldest));
+  return probed_ + std::max(timing_.probe_gap(waited), shared);
 }
 
 void Flights::chase(Instant now) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tessera/replication/channel/timing.h"
 #include "tessera/replication/wire/client_messages.h"
 
 namespace tessera::channel {
@@ -24,6 +25,7 @@ class RelayWatch {
   }
   // A new body, or a silence that is news, is asked about after `quick`. Otherwise after `slow`.
   [[nodiscard]] Instant due(Instant sent, Duration quick, Duration slow) const {
+    if (unanswered_ == 1) quick = std::min(quick, Timing::kFirstProbe);
     return asked_ + (asked_ <= sent || (unanswered_ > 0 && unanswered_ < 2 * kAsks) ? quick : slow);
   }
   // About a body that left at `sent`. Returns whether to ask another replica too.

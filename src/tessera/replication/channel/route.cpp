@@ -42,8 +42,8 @@ void Route::doubt_members(Instant now) {
     if (place.listed != place.address && place.listed != Address{})
       displaced.push_back(place.listed);
   }
-  if (displaced.empty() || members_asked_ >= now - kMembersAskGap) return;
-  members_asked_ = now;
+  if (displaced.empty() || doubted_ >= now - kMembersAskGap) return;
+  doubted_ = now;
   network_.send(displaced, identity_.key, encode(wire::ToReplica(wire::MembersAsk{})), {});
 }
 

@@ -57,6 +57,7 @@ class Route {
   std::array<Instant, kMaxReplicas> heard_{};
   std::array<Instant, kMaxReplicas> shunned_until_{};
   Instant members_asked_ = Instant::min();
+  Instant doubted_ = Instant::min();
   uint64_t probe_turn_;
 };
 

@@ -53,7 +53,8 @@ void ClientPort::on_probe(Run run, const wire::Origin& origin, const wire::Probe
   if (!probe.sequences.empty() && probe.sequences.front() > wire::kFirstRelayed) {
     return on_relayed_probe(run, origin, probe);
   }
-  intake.on_probe(run, origin);
+  // A thin client that asks about its relay is counted there.
+  if (!probe.sequences.empty() || !post.feedback().grant.relay) intake.on_probe(run, origin);
   // A hollow replica has no answers, but may be the only way for a body to reach the leader.
   const bool takes_part = context.votes() && !context.catching_up;
   bool pending = !takes_part || probe.sequences.empty();
