@@ -86,7 +86,7 @@ TEST_F(OneWrite, IsSentAgainOnlyWithCredit) {
 TEST_F(OneWrite, AsksAllForNewerMembersThoughItDoubtsTheOnesThatItHas) {
   Membership members = founding_membership(5);
   members.since = Index{1};
-  members.members[4].moved_to = sim::name_at({2, 1});
+  members.members[4] = Member{}.moved({tag_of(sim::name_at({1, 1}))}, sim::name_at({2, 1}));
   hear(members);
   pass(1s);
   ASSERT_EQ(most_asked_for_members, 1);
