@@ -25,6 +25,8 @@ class RelayWatch {
   }
   // A new body, or a silence that is news, is asked about after `quick`. Otherwise after `slow`.
   [[nodiscard]] Instant due(Instant sent, Duration quick, Duration slow) const {
+    // A relay that holds it for a live group will not forget it.
+    if (unanswered_ == 0 && asked_ > sent) slow = std::max(slow, (asked_ - sent) / 2);
     if (unanswered_ == 1) quick = std::min(quick, Timing::kFirstProbe);
     return asked_ + (asked_ <= sent || (unanswered_ > 0 && unanswered_ < 2 * kAsks) ? quick : slow);
   }

@@ -72,6 +72,8 @@ ReplicaId Route::relay(const wire::Grant& grant, Instant now) const {
       if (heard_[id] > now - kShunTime / 2) among |= followers & only(id);
     }
   }
+  // With no follower open it would get every body anyway, and as a relay it can hold them back.
+  if (followers == 0 && !contains(shunned(now), leader_)) return leader_;
   return wire::draw_one(identity_.run.high, grant.shares, among);
 }
 

@@ -29,7 +29,7 @@ class Route {
   // A different replica each time. If it can, it is none of `skipped`, and has lately been heard or
   // else is one of `among`.
   [[nodiscard]] ReplicaId next_to_probe(Instant heard_since, ReplicaSet among, ReplicaSet skipped);
-  // The follower that should pack this client's requests, or kNoReplica. It seldom changes.
+  // The replica that should pack this client's requests, or kNoReplica. It seldom changes.
   [[nodiscard]] ReplicaId relay(const wire::Grant& grant, Instant now) const;
   // That relay has failed this client.
   void shun(ReplicaId relay, Instant now);

@@ -25,7 +25,10 @@ Duration Admission::group_queue() const {
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     const wire::Status& status = roster_[id].status;
     if (!roster_.alive(id) || !roster_.votes(id)) continue;
-    queues[id] = Duration(status.intake_wait_us) + Duration(status.work_wait_us);
+    queues[id] = Duration(status.work_wait_us);
+    // The queue into it is its own snapshot's, and sales have their share of that link.
+    if (status.hollow()) continue;
+    queues[id] += Duration(status.intake_wait_us);
     // It has stopped taking in what the others take, so the queue is what it has yet to fetch.
     if (!status.open) queues[id] = std::max(queues[id], 4 * kTarget);
   }

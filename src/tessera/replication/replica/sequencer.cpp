@@ -39,7 +39,6 @@ void Sequencer::issue_grant(const consensus::Leader& leader, size_t clients) {
   issued_.busy = admission_.sends_per_s() > context_.settings.bodies_per_s / 3.0;
   issued_.grant.open = open;
   issued_.grant.failing = roster_.failing();
-  if (!context_.membership.is_quorum(open)) issued_.grant.shed_after_ms = wire::Grant::kNoShedding;
   issued_.grant.shares = sharing_.review(open, admission_.bytes_per_s());
   roster_.take(issued_);
 }

@@ -49,9 +49,11 @@ void Shedding::review(const Load& load, Duration elapsed, wire::Grant& grant) {
   const bool full = now < load.queued + std::max(kPatience / 4, 2 * load.commit_time);
   const bool drains = full || now < settles_;
   if (!drains) calm_ = now;
-  // Without a quorum that takes bodies, the group is recovering rather than overloaded.
+  // Without a quorum that takes bodies, the group is at first recovering rather than overloaded.
   if (context_.membership.is_quorum(grant.open)) quorum_open_ = now;
-  if (quorum_open_ < now) excuse_ = std::max(excuse_, now - quorum_open_ + load.commit_time);
+  if (quorum_open_ < now) {
+    excuse_ = std::max(excuse_, std::min(now - quorum_open_ + load.commit_time, kPatience));
+  }
   excuse_ = std::max({excuse_ - elapsed / (drains ? kExcuseFadesOver : 1),
                       load.commit_time - load.queue, standstill()});
   const Duration limit = std::max({load.light || lost_a_peer() ? kPatience : kShedAfter,

@@ -50,12 +50,25 @@ void Relay::close_pack() {
   filling_.built = builder_.finish();
   filling_.charge = filling_.built.bytes.size() + wire::kBodyCharge;
   waiting_bytes_ += filling_.charge;
-  packs_.emplace_hint(packs_.end(), ++last_closed_, std::exchange(filling_, {}));
+  waiting_.push_back(std::exchange(filling_, {}));
   filling_.parts.reserve(parts);
 }
 
-void Relay::send(Packs::iterator found, size_t clients) {
-  auto& [sequence, pack] = *found;
+// Once the oldest has used half of its time, a queue would serve only calls that are about to be
+// given up. So the newest goes first, and the oldest run out.
+Relay::Pack Relay::take_waiting() {
+  const Pack& oldest = waiting_.front();
+  const Instant now = context_.now;
+  const bool doomed =
+      now < oldest.awaited_until && oldest.awaited_until - now < now - oldest.parts.front().arrived;
+  Pack pack = std::move(doomed ? waiting_.back() : waiting_.front());
+  doomed ? waiting_.pop_back() : waiting_.pop_front();
+  waiting_bytes_ -= pack.charge;
+  return pack;
+}
+
+void Relay::send(Pack pack, size_t clients) {
+  const uint64_t sequence = last_sent_ + 1;
   const wire::BuiltBody built = std::exchange(pack.built, {});
   const wire::Grant& grant = post_.feedback().grant;
   ReplicaSet keepers = wire::draw_keepers({run_, sequence}, grant.shares, context_.size());
@@ -69,11 +82,11 @@ void Relay::send(Packs::iterator found, size_t clients) {
       .core_size = built.core_size,
       .extra_size = static_cast<uint32_t>(built.bytes.size() - built.core_size),
       .keepers = keepers,
-      .demand = {static_cast<uint32_t>(open_bytes_ / clients + 1),
+      .demand = {static_cast<uint32_t>((open_bytes_ + pack.charge) / clients + 1),
                  static_cast<uint16_t>(pack.parts.size()),
                  wire::Demand::ms_until(pack.awaited_until, context_.now), pack.shed}};
   if (context_.now < pack.awaited_until) pack.body = pool_.admit(run_, {}, piece, true);
-  if (!pack.body) return give_up(sequence);
+  if (!pack.body) return turn_away(pack);
   wire::for_each_piece_of(piece, built.bytes, grant.open & context_.others(),
                           post_.peer_room() - sizeof piece - 1,
                           [this](ReplicaSet to, const wire::BodyPiece& head, ByteView bytes) {
@@ -81,6 +94,8 @@ void Relay::send(Packs::iterator found, size_t clients) {
                           });
   pack.body->from_client = true;
   pool_.fill(pack.body, 0, built.bytes);
+  open_bytes_ += pack.charge;
+  packs_.emplace_hint(packs_.end(), ++last_sent_, std::move(pack));
 }
 
 bool Relay::has_credit(size_t clients) const {
@@ -102,6 +117,7 @@ void Relay::give_up_stuck() {
   TESSERA_MARK("relay is stuck");
   refuses_until_ = context_.now + patience;
   close_pack();
+  while (!waiting_.empty()) turn_away(take_waiting());
   while (!packs_.empty()) give_up(packs_.begin()->first);
 }
 
@@ -109,16 +125,12 @@ void Relay::poll(size_t clients) {
   give_up_stuck();
   clients = std::max<size_t>(clients, 1);
   while (has_credit(clients)) {
-    if (waiting_bytes_ == 0) {
+    if (waiting_.empty()) {
       if (filling_.parts.empty() || !context_.due(next_cut_)) return;
       close_pack();
     }
-    const auto pack = packs_.upper_bound(last_sent_);
-    last_sent_ = pack->first;
-    waiting_bytes_ -= pack->second.charge;
-    open_bytes_ += pack->second.charge;
     next_cut_ = context_.now + 2 * context_.settings.entry_gap;
-    send(pack, clients);
+    send(take_waiting(), clients);
   }
 }
 
@@ -153,21 +165,25 @@ void Relay::split(uint64_t sequence, ByteView parcel,
   forget(found);
 }
 
-void Relay::give_up(uint64_t sequence) {
-  const auto pack = packs_.find(sequence);
-  if (pack == packs_.end()) return;
-  for (const Part& part : pack->second.parts) {
+void Relay::turn_away(const Pack& pack) {
+  for (const Part& part : pack.parts) {
     if (part.unanswered == 0) continue;
     post_.to_client(part.origin, part.id.run, wire::BodyGone{part.id.sequence});
     pending_.erase({part.id.run, part.id.sequence});
   }
+}
+
+void Relay::give_up(uint64_t sequence) {
+  const auto pack = packs_.find(sequence);
+  if (pack == packs_.end()) return;
+  turn_away(pack->second);
   forget(pack);
 }
 
 void Relay::forget(Packs::iterator pack) {
-  (pack->first <= last_sent_ ? open_bytes_ : waiting_bytes_) -= pack->second.charge;
+  open_bytes_ -= pack->second.charge;
   packs_.erase(pack);
-  if (waiting_bytes_ > 0 || !filling_.parts.empty()) context_.wake_at(context_.now);
+  if (!waiting_.empty() || !filling_.parts.empty()) context_.wake_at(context_.now);
 }
 
 }  // namespace tessera::replies

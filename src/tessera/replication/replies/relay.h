@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
+#include <deque>
 #include <map>
 
 #include "tessera/replication/bodies/intake.h"
@@ -62,7 +63,9 @@ class Relay {
   using Packs = std::map<uint64_t, Pack>;
 
   void close_pack();
-  void send(Packs::iterator pack, size_t clients);
+  Pack take_waiting();
+  void send(Pack pack, size_t clients);
+  void turn_away(const Pack& pack);
   [[nodiscard]] bool has_credit(size_t clients) const;
   void give_up_stuck();
   void forget(Packs::iterator pack);
@@ -76,8 +79,8 @@ class Relay {
   wire::BodyBuilder builder_{{}};
   Pack filling_;
   Instant next_cut_;
-  Packs packs_;
-  uint64_t last_closed_ = 0;
+  std::deque<Pack> waiting_;
+  Packs packs_;  // Those that have been sent.
   uint64_t last_sent_ = 0;
   size_t waiting_bytes_ = 0;
   size_t open_bytes_ = 0;  // Sent and unanswered.
