@@ -14,14 +14,15 @@ class RelayWatch {
  public:
   // Returns whether to leave the relay.
   [[nodiscard]] bool hear(const wire::Feedback& feedback, Instant now) {
-    if (!feedback.live || unanswered_ == 0) return false;
-    if (feedback.from == relay_) {
+    if (unanswered_ == 0) return false;
+    // Behind a queue it hears the leader late, but it is not cut off.
+    if (feedback.from == relay_ && feedback.leader != kNoReplica) {
       unanswered_ = 0;
       heard_ = now;
     }
-    // In an overload its answer may only be queued.
-    return contains(feedback.grant.failing, relay_) ||
-           unanswered_ >= (feedback.grant.sheds() ? 2 * kAsks : kAsks);
+    // In an overload its answer may only be queued, and the others are as far behind in turn.
+    const int asks = contains(feedback.grant.failing, relay_) ? 0 : kAsks;
+    return feedback.live && unanswered_ >= asks + (feedback.grant.sheds() ? kAsks : 0);
   }
   // A new body, or a silence that is news, is asked about after `quick`. Otherwise after `slow`.
   [[nodiscard]] Instant due(Instant sent, Duration quick, Duration slow) const {

@@ -64,16 +64,13 @@ ReplicaId Route::next_to_probe(Instant heard_since, ReplicaSet among, ReplicaSet
 ReplicaId Route::relay(const wire::Grant& grant, Instant now) const {
   if (!grant.relay || identity_.key != KeyKind::kSale) return kNoReplica;
   const ReplicaSet followers = grant.open & ~grant.failing & everyone() & ~only(leader_);
-  ReplicaSet among = followers & ~shunned(now);
+  // With no follower open the leader would get every body anyway, and as a relay it can hold them
+  // back.
+  const ReplicaSet relays = followers != 0 ? followers : only(leader_);
+  ReplicaSet among = relays & ~shunned(now);
   // If all have failed, their queues are the likelier cause, and a multicast would add most to
   // those.
-  if (among == 0 && grant.sheds()) {
-    for (size_t id = 0; id < size(); ++id) {
-      if (heard_[id] > now - kShunTime / 2) among |= followers & only(id);
-    }
-  }
-  // With no follower open it would get every body anyway, and as a relay it can hold them back.
-  if (followers == 0 && !contains(shunned(now), leader_)) return leader_;
+  if (among == 0 && grant.sheds()) among = relays;
   return wire::draw_one(identity_.run.high, grant.shares, among);
 }
 
