@@ -36,6 +36,29 @@ With that in place I switched the rest off, and no figure of the simulator moved
 | A lasting excuse whenever a peer is silent for 50 ms | One pause made refusals take 750 ms for 3 s | Only while it is silent, and only if the group had room before |
 | Asking the leader first for a core that a client multicast, while relays are on | The first quarter second went from 7,900 to 10,000 | Yes |
 
+## What the tenth check found
+
+| Finding | Cause | Mended by | Answers a second: before, after |
+|---|---|---|---|
+| After a failover behind slow links, the group sold next to nothing for seconds | A hollow follower's snapshot keeps 80 ms of queue on its link, which held the window at its least | That queue does not count | 50 to 100; 350 to 1,000 |
+| With 20 Mbit/s into all five, a rush from 4,000 clients collapsed | With every follower shut, clients sent straight to the leader, unmetered, and nothing was shed | The leader relays then, the group sheds, and a relay serves its newest body once the oldest is doomed | In the simulator 450 to 1,300; 1,400 to 1,700. **No gain on real processes** |
+| The same | A relay behind a queue hears the leader too late to call the grant live. Its clients took it for cut off, left, and in the end multicast | Any word that names a leader counts, and in an overload no thin client multicasts | Under 100; 1,060 to 1,780 |
+
+I also took out the rule that a shut door counts as a queue. `FullQueues…AfterALongPowerCut` then failed on 4 of 100 seeds, so it is back.
+The simulator never showed the third row. Its links charge nothing for headers, but adding that did not show it either, and I do not know what else differs.
+
+## Repeats
+
+One send in a hundred is lost, so the p99 of thin clients is the time to notice that. With 2,000 clients at 200,000 a second on a quiet machine:
+
+| A send is repeated after | Sent again | p99 in each second (ms) |
+|---|---|---|
+| The relay's mean wait, four deviations and 2 ms (kept) | 2% | 19 to 23 with 8 generator threads, 25 to 31 with 16 |
+| Two deviations and 1 ms | 8 to 9% | 23 to 25, and 30 to 47 with 12. False alarms used up the repeats that real losses needed |
+
+One free repeat a second took the p99 of 10,000 clients, in the second second after a rush, from 9-106 ms to 7-15.
+At 200,000 a second each replica's own thread is busy 99% of the time. A third of that is `sendmmsg` and a tenth `recvmmsg`. So receiving on several threads, which I did not build, would free less than sending on them.
+
 ## The failed test
 
 My first guess was that the window was cut for the disk's delay. It was, and a gap of an eighth of the commit time mended that. But then 6 of 20 runs shed nothing. The pool held 13 MB, three commits' worth,
@@ -57,3 +80,4 @@ The simulator's cost of 100 µs a datagram was also put into 14945a9, outside th
 
 - A rush that begins at six times what the links carry overflows them before any grant is heard. For about 1.2 s the group then answers a fifth of its capacity, and refusals take 2 s.
 - A client whose send is lost just as a rush begins, with no repeat in hand, hears that the group sheds only when it probes. With 10,000 clients that takes 0.2 s. Each cure above cost more than it gave.
+- One window for all starves a gateway among thousands of thin clients. A window in proportion to each client's own rate would mend that, but it would pass the relays' metering, and I had no time to test it.
