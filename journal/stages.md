@@ -119,3 +119,15 @@ With the rows for a full group it was 1,967,000 and 1,985,000, against 1,815,000
   as if it had room, and got more events. A group that has been full in the last 5 s now gets none. That may be too strict: afterwards `moving-demand.toml` stayed at 1.5 times the mean for the 7 s that were left of its run.
 - With the leader killed at 1,000,000/s, the silence was 390 ms, but the p99 stayed over 250 ms for 5 s, and 130,000 calls were shed. Resends were still paying
   off a debt from the outage, which a live grant now clears.
+
+## The last measurements
+
+docs/performance.md has them. Sets D and E ran 0bf3e2e, but for E's last three pairs at 1,500,000, its five copies, its control and the cut-off. Those, set F, the twenty groups and the peer ran 0984a06, which differs only in
+how it treats relays, shut doors and hollow replicas. The one-machine rows ran the code of 0bf3e2e. D and E were loaded at the same time, while other machines ran simulator seeds, so they may have slowed each other.
+
+- **On the weakest set this build answered 9 to 11% less than 14945a9** in two of three pairs of 60 s, and the same in the third. On E it answered 9 to 13% more. I do not know why D differs.
+- Ten minutes at 1,250,000 on D answered 1,120,000 to 1,190,000 in each minute, with no drift. Its check never ended. Nor did that of the ten minutes on F, where the kernel killed the merging process for its memory (8 GB), so the cause was probably the same.
+- After an upgrade, on one machine with `cluster up`'s settings: 14945a9 answered 286,000 to 373,000 of 400,000 a second, and this build then answered all on the same data, with a median of 0.05 to 1.9 s. Both passed the check.
+  Both were past that set-up's capacity. The long waits are probably the excuse that a restart gives.
+- On the final code, 126,000 random seeds passed, 100,800 of them with rollbacks, and so did 100,800 with moves. Of 15,547 runs of the scripts on 100 seeds each, 11 missed a limit, against 6 of 11,847 at 14945a9.
+  Six are in the new scripts for rushes. Three are failovers of 3.06 to 3.35 s.
