@@ -82,7 +82,8 @@ endfunction()
 set(TESSERA_TEST_ENVIRONMENT XDG_STATE_HOME=${PROJECT_BINARY_DIR}/test-state)
 
 # tessera_test(NAME [USES module...] [LIBS library...] [PROPERTIES key value...])
-# Builds the current folder as the GoogleTest program NAME_test.
+# Builds the current folder as the GoogleTest program NAME_test. Tests that start clusters set
+# PROCESSORS, or CTest would run as many clusters at once as it runs unit tests.
 function(tessera_test name)
   cmake_parse_arguments(arg "" "" "USES;LIBS;PROPERTIES" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)

@@ -11,5 +11,5 @@ foreach(script IN LISTS scripts)
   add_test(NAME gateway.${name} COMMAND ${TESSERA_PYTHON} -B ${script} -v)
   set_tests_properties(gateway.${name} PROPERTIES
     ENVIRONMENT "TESSERA_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY};${TESSERA_TEST_ENVIRONMENT}"
-    TIMEOUT 600)
+    PROCESSORS 2 TIMEOUT 600)
 endforeach()

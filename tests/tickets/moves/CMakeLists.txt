@@ -1,3 +1,3 @@
-tessera_test(moves USES client cluster json moves)
+tessera_test(moves USES client cluster json moves PROPERTIES PROCESSORS 4)
 target_compile_definitions(moves_test PRIVATE TESSERA_PROGRAM="$<TARGET_FILE:tessera>")
 add_dependencies(moves_test tessera)

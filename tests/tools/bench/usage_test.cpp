@@ -46,13 +46,25 @@ TEST(PayloadCopies, WeighsGroupsByTheirPayloads) {
   EXPECT_DOUBLE_EQ(payload_copies(replicas).value_or(0), 3.5);
 }
 
+constexpr uint64_t kGiB = 1024 * kMiB;
+
+TEST(FitSettings, WarmsNoMoreThanTheRunCanUse) {
+  const auto warm_bytes = [](double requests) {
+    Settings settings;
+    fit_settings(settings, 5, requests, 100 * kGiB, 128 * kGiB);
+    return settings.warm_bytes;
+  };
+  EXPECT_EQ(warm_bytes(20'000), 0);
+  EXPECT_EQ(warm_bytes(512 * 1024), kGiB);
+  EXPECT_EQ(warm_bytes(1e12), Settings{}.warm_bytes);
+}
+
 TEST(FitSettings, KeepsTheDefaultsUntilTheMachineIsShort) {
-  constexpr uint64_t kGiB = 1024 * kMiB;
   Settings settings;
-  fit_settings(settings, 25, 100 * kGiB, 64 * kGiB);
+  fit_settings(settings, 25, 1e7, 100 * kGiB, 64 * kGiB);
   EXPECT_EQ(settings.log_bytes, Settings{}.log_bytes);
   EXPECT_EQ(settings.retained_bytes, Settings{}.retained_bytes);
-  fit_settings(settings, 200, 20 * kGiB, 64 * kGiB);
+  fit_settings(settings, 200, 1e7, 20 * kGiB, 64 * kGiB);
   EXPECT_LE(settings.log_bytes * 200, 10 * kGiB);
   EXPECT_LE(settings.retained_bytes * 200, 8 * kGiB);
 }

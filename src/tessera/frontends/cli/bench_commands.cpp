@@ -109,7 +109,8 @@ void apply_settings(const Flags& flags, const workload::Workload& workload, Sett
       settings.max_datagram_bytes, workload.network.max_datagram_bytes.value_or(UINT32_MAX));
 }
 
-cluster::LocalOptions local_options(const Flags& flags, const workload::Workload& workload) {
+cluster::LocalOptions local_options(const Flags& flags, const bench::Plan& plan) {
+  const workload::Workload& workload = plan.workload;
   cluster::LocalOptions options{.groups = flags.groups, .replicas = kReplicasPerGroup};
   options.folder = std::filesystem::path(flags.dir) /
                    fmt::format("tessera-bench-{:08x}", config::random_uid().low >> 32);
@@ -118,6 +119,7 @@ cluster::LocalOptions local_options(const Flags& flags, const workload::Workload
                                           &workload::Fault::action) > 0;
   bench::fit_settings(
       options.settings, flags.groups * kReplicasPerGroup,
+      plan.peak_rate_per_s() * workload::seconds_of(workload.duration) / flags.groups,
       std::min<uint64_t>(flags.disk_bytes, std::filesystem::space(flags.dir).available),
       flags.memory_bytes);
   apply_settings(flags, workload, options.settings);
@@ -126,7 +128,7 @@ cluster::LocalOptions local_options(const Flags& flags, const workload::Workload
 
 bench::Results run_on_fresh_cluster(const Flags& flags, bench::Plan& plan) {
   bench::validate(plan, flags.groups);
-  const cluster::LocalOptions options = local_options(flags, plan.workload);
+  const cluster::LocalOptions options = local_options(flags, plan);
   fmt::print(stderr, "Starting {} replicas in {}\n", flags.groups * kReplicasPerGroup,
              options.folder.string());
   bench::Testbed testbed(options);

@@ -18,6 +18,8 @@ constexpr uint64_t kLeastBudgetBytes = 16 * kMiB;
 // Laying out more log than this would take longer than most runs.
 constexpr uint64_t kMaxAllLogBytes = 25 * 1024 * kMiB;
 constexpr Duration kLongestWarming = 20s;
+// Twice the usual payload, as if a replica kept every request in memory.
+constexpr double kWarmBytesPerRequest = 2 * kKiB;
 
 std::atomic<int> caught_signal = 0;
 
@@ -49,12 +51,14 @@ void lower(size_t& budget, uint64_t room_bytes) {
 
 }  // namespace
 
-void fit_settings(Settings& settings, size_t replicas, uint64_t free_disk_bytes,
+void fit_settings(Settings& settings, size_t replicas, double requests, uint64_t free_disk_bytes,
                   uint64_t memory_bytes) {
   lower(settings.log_bytes, std::min(free_disk_bytes / 2, kMaxAllLogBytes) / replicas);
   lower(settings.retained_bytes, memory_bytes / 8 / replicas);
+  const size_t affordable = std::min<size_t>(Settings{}.warm_bytes, memory_bytes / 6 / replicas);
+  const auto warm_bytes =
+      static_cast<size_t>(std::min<double>(affordable, requests * kWarmBytesPerRequest));
   // A little would only waste huge pages.
-  const size_t warm_bytes = std::min<size_t>(Settings{}.warm_bytes, memory_bytes / 6 / replicas);
   settings.warm_bytes = warm_bytes < 512 * kMiB ? 0 : warm_bytes;
   settings.priority = 0;
   lower(settings.pool_bytes, memory_bytes / 4 / replicas);

@@ -6,8 +6,9 @@
 
 namespace tessera::bench {
 
-// Lowers the log and memory budgets until this many replicas fit the machine.
-void fit_settings(Settings& settings, size_t replicas, uint64_t free_disk_bytes,
+// Lowers the log and memory budgets until this many replicas fit the machine, and has each warm no
+// more memory than a run that sends its group so many `requests` could use.
+void fit_settings(Settings& settings, size_t replicas, double requests, uint64_t free_disk_bytes,
                   uint64_t memory_bytes);
 
 // A local cluster for one run. Its processes and files go when it does, and also on SIGINT, SIGTERM
