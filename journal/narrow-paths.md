@@ -36,3 +36,8 @@ together check together. With 200 clients at 100,000/s in namespaces, MTU 1,500,
 The final version waits a random time before each check, checks half as often, and reads the route only when the kernel refuses a
 send, when a probe is lost, or once a minute. Those three were not measured apart. In the last series a replica's median processor time was 12.9 s
 before and 13.1 s after. A short command on a sound path now sends no probe at all.
+
+**Between replicas, once a second.** A leader that sends 50 large entries a second took up to 6.5 s to check a path, and nothing committed meanwhile. It stepped down after 1.5 s, and its heir began the same wait.
+In 36 runs of `NarrowPaths.ThatNarrowUnderLoad…` on a busy machine, 11 changed leader and two were silent for 3.6 and 3.7 s. Only clients are many enough to need rare and scattered checks, so replicas
+now check each other every second in which they send a large datagram.
+In 30 runs after that, the longest silence was 0.9 s.

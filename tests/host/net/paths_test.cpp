@@ -24,7 +24,7 @@ class OnePath : public testing::Test {
       }
     };
     for (const Instant end = now_ + time; now_ < end; now_ += gap) {
-      paths_.on_sent(kHost, bytes, now_, probe);
+      paths_.on_sent(kHost, bytes, now_, probe, between_replicas_);
       for (; !echoes_.empty(); echoes_.pop_front()) paths_.on_echo(echoes_.front(), now_, probe);
       lowest_ = std::min(lowest_, limit());
     }
@@ -34,6 +34,7 @@ class OnePath : public testing::Test {
 
   size_t route_ = 8972;
   size_t carries_ = 8972;
+  bool between_replicas_ = false;
   double loss_ = 0;
   size_t probes_ = 0;
   size_t lowest_ = SIZE_MAX;
@@ -54,6 +55,17 @@ TEST_F(OnePath, ItIsFollowedDownAndUpAgain) {
     carries_ = carried;
     send_for(4s);
     EXPECT_EQ(limit(), carried);
+  }
+}
+
+TEST_F(OnePath, BetweenReplicasEvenAQuietOneIsFollowedSoonForAProbeASecond) {
+  between_replicas_ = true;
+  send_for(100s, 8000, 20ms);
+  EXPECT_LE(probes_, 101);
+  for (int round = 0; round < 100; ++round) {
+    carries_ = round % 2 == 0 ? 1252 : 8972;
+    send_for(1300ms, 8000, 20ms);
+    ASSERT_EQ(limit(), carries_);
   }
 }
 

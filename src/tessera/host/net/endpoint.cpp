@@ -72,8 +72,10 @@ void Endpoint::send(GroupId group, std::span<const Address> to, KeyKind key, Byt
   for (const Address receiver : to) {
     if (is_loopback(receiver.ip)) continue;
     if (time == Instant{}) time = now();
-    paths_.on_sent(receiver.ip, bytes, time,
-                   [&](const PathProbe& probe) { send_probe(group, receiver, key, probe); });
+    paths_.on_sent(
+        receiver.ip, bytes, time,
+        [&](const PathProbe& probe) { send_probe(group, receiver, key, probe); },
+        key == KeyKind::kReplica);
   }
 }
 

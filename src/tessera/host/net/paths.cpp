@@ -50,7 +50,7 @@ void Paths::read_route(uint32_t ip, Path& path) {
   path.check.wanted = std::min(path.check.wanted, path.limit);
 }
 
-void Paths::on_sent(uint32_t ip, size_t bytes, Instant now, SendProbe send) {
+void Paths::on_sent(uint32_t ip, size_t bytes, Instant now, SendProbe send, bool between_replicas) {
   Path& path = find(ip);
   Check& check = path.check;
   const Duration since = now - path.probed;
@@ -59,14 +59,15 @@ void Paths::on_sent(uint32_t ip, size_t bytes, Instant now, SendProbe send) {
     if (since < check.patience) return;
     check.patience = std::min(2 * check.patience, kLongestPatience);
   } else {
-    const bool stale = since >= std::max(kLeastCheckGap, kCheckProduct / path.sent);
+    const bool stale =
+        since >= kLeastCheckGap && (between_replicas || since >= kCheckProduct / path.sent);
     const bool proven = std::min<size_t>(bytes, path.limit) <= path.proven;
     if (proven && !stale) return;
     const Duration spread = proven ? kMostSpread : kLeastSpread;
     if (path.check_at > now + spread || path.check_at < now - kLull) {
       path.check_at = now + Duration(random_() % spread.count());
     }
-    if (now < path.check_at) return;
+    if (now < path.check_at && !between_replicas) return;
     path.check_at = kNever;
     // With room to spare, so that growing datagrams cause few checks.
     check = {

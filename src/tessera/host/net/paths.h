@@ -37,8 +37,10 @@ class Paths {
 
   // The largest datagram to send there.
   size_t limit(uint32_t ip) { return find(ip).limit; }
-  // Call after sending a datagram of more than kFloorBytes.
-  void on_sent(uint32_t ip, size_t bytes, Instant now, SendProbe send);
+  // Call after sending a datagram of more than kFloorBytes. A path `between_replicas` is checked
+  // often however little it carries: there are few, and one that narrows can stop the whole group.
+  void on_sent(uint32_t ip, size_t bytes, Instant now, SendProbe send,
+               bool between_replicas = false);
   void on_echo(const PathProbe& echo, Instant now, SendProbe send);
   // The kernel has refused a datagram as too large for the route.
   void on_refused(uint32_t ip) { read_route(ip, find(ip)); }
