@@ -21,6 +21,13 @@ class NarrowPaths : public Site {
                          mtu));
   }
 
+  // By all, since whoever leads sends the entries.
+  uint64_t sliced() {
+    uint64_t sum = 0;
+    for (const ReplicaId id : all) sum += status(id).host.datagrams_sliced;
+    return sum;
+  }
+
   // A new client each time, so each meets the path afresh.
   void expect_large_requests_and_answers() {
     const Instant began = net::now();
@@ -74,9 +81,15 @@ TEST_F(NarrowPaths, ThatNarrowUnderLoadCarryEntriesFromBeforeAndWidenAgain) {
   wait(500ms);
   for (const ReplicaId id : all) drop_large_packets_into(machine(id), 1300);
   until("smaller datagrams", [&] { return status(a).datagram_bytes == 1252; });
+  const Index missed = report(a).commit;
+  const uint64_t sliced_before = sliced();
+  const Instant healed = net::now();
   heal({e});
+  // A replica so few entries behind calls itself ready before it has been sent any of them.
+  until("the missed entries", [&] { return report(e).applied >= missed; });
+  print_figure("the missed entries applied", net::now() - healed);
   await_ready(all);
-  EXPECT_GT(status(a).host.datagrams_sliced, 0);
+  EXPECT_GT(sliced(), sliced_before);
   expect_large_requests_and_answers();
   for (const ReplicaId id : all) on(machine(id), "nft flush ruleset");
   until("larger datagrams", [&] { return status(a).datagram_bytes == 8972; });
