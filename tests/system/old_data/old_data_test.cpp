@@ -183,7 +183,9 @@ TEST_P(OldData, ABackupIsRestoredWhole) {
   expect_to_sell_on();
 }
 
-TEST_P(OldData, NoPriceIsReadByGuessedDecimals) {
+using WithoutDecimals = OldData;
+
+TEST_P(WithoutDecimals, NoPriceIsReadByGuessedDecimals) {
   move_in();
   start();
   const auto event = [&](std::vector<std::string> arguments) {
@@ -221,7 +223,8 @@ TEST_P(OldData, AnotherServiceKeyIsRefusedAndChangesNothing) {
   EXPECT_EQ(value_of(admin_->call({0, 3}, admin::GetStatus{}, 30s).value).host.rejoins, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Releases, OldData, testing::Values("14945a9", "07bf891"));
+INSTANTIATE_TEST_SUITE_P(Releases, OldData, testing::Values("14945a9", "07bf891", "d131133"));
+INSTANTIATE_TEST_SUITE_P(Releases, WithoutDecimals, testing::Values("14945a9", "07bf891"));
 
 }  // namespace
 }  // namespace tessera::old_data

@@ -10,7 +10,7 @@
 
 namespace tessera::storage {
 
-constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kFormatVersion = 3;
 
 // In a file they read TIDN, TMRK, TFRM, TBAK and TDIV.
 enum class Magic : uint32_t {

@@ -35,6 +35,7 @@ Index Leader::propose(wire::Entry entry) {
   entry.time = corrected_time().value_or(
       std::max(log.last_time(), parts_.roster.median_clock().value_or(0)));
   if (entry.membership) entry.membership->since = log.last() + 1;
+  entry.rules = kLogFormat;
   entry.chain.era = era_;
   entry.chain.hash = entry.hash_after(log.chain_at(log.last()));
   const EntryPtr held = log.hold(std::move(entry), log.last() + 1, true);

@@ -7,7 +7,8 @@
 namespace tessera::wire {
 
 bool Entry::valid(size_t group_size) const {
-  return bodies.size() <= kMaxBodiesPerEntry && (bodies.empty() || replier < group_size) &&
+  return rules >= 2 && rules <= kLogFormat && bodies.size() <= kMaxBodiesPerEntry &&
+         (bodies.empty() || replier < group_size) &&
          (!membership || membership->size() == group_size) &&
          std::ranges::all_of(bodies, [](const BodyRef& body) {
            return body.shape.valid() && body.key.digest != Digest{};
@@ -15,7 +16,9 @@ bool Entry::valid(size_t group_size) const {
 }
 
 uint64_t Entry::hash_after(Chain previous) const {
-  return digest_of(encode(previous, chain.era, term, time, replier, bodies, membership)).words[0];
+  Bytes covered = encode(previous, chain.era, term, time, replier, bodies, membership);
+  if (rules > 2) covered.push_back(rules);
+  return digest_of(covered).words[0];
 }
 
 std::optional<StoredEntry> take_checked_entry(ByteView& bytes) {

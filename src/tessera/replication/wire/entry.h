@@ -15,8 +15,10 @@ struct Entry {
   std::vector<BodyRef> bodies;
   std::optional<Membership> membership;
   Chain chain;
+  // The format by whose rules it is applied. Entries of format 2 end before this.
+  uint8_t rules = 2;
 
-  [[nodiscard]] uint8_t format() const { return chain == Chain{} ? 1 : kLogFormat; }
+  [[nodiscard]] uint8_t format() const { return chain == Chain{} ? 1 : rules; }
   // What chain.hash must be if it follows `previous`. It covers the bodies by their digests.
   [[nodiscard]] uint64_t hash_after(Chain previous) const;
 
@@ -24,7 +26,7 @@ struct Entry {
   [[nodiscard]] bool valid(size_t group_size) const;
 };
 // What an entry takes on the wire, apart from its bodies.
-constexpr size_t kMaxEntryOverheadBytes = 27 + sizeof(Chain);
+constexpr size_t kMaxEntryOverheadBytes = 28 + sizeof(Chain);
 
 // An entry record, in the log and in catch-up: this byte, the entry, then each body's core. Format
 // 1 began with the term, which is never 0.

@@ -5,7 +5,7 @@
 
 namespace tessera {
 
-constexpr uint8_t kWireVersion = 2;
+constexpr uint8_t kWireVersion = 3;
 
 // A set of replicas is one byte, and five is what the product is measured with.
 constexpr size_t kMaxReplicas = 7;

@@ -15,7 +15,7 @@ struct RequestId {
   auto operator<=>(const RequestId&) const = default;
 };
 
-constexpr uint8_t kLogFormat = 2;
+constexpr uint8_t kLogFormat = 3;
 
 enum class RequestKind : uint8_t {
   kRead,         // Has no ID, and runs on one replica.
