@@ -19,6 +19,11 @@ TEST(MoveSeeds, ThoseThatOnceFailedPass) {
   for (const uint64_t seed : {7903}) EXPECT_EQ(run_move_seed(seed).violation, std::nullopt) << seed;
 }
 
+TEST(MoveSeeds, ToursAmidBackupsAndRetirementsPass) {
+  for (uint64_t seed = 1; seed <= 40; ++seed)
+    EXPECT_EQ(run_move_seed(seed, 0, Plot::kTour).violation, std::nullopt) << seed;
+}
+
 TEST(MoveSeeds, ATargetRefusesACopyThatLacksChanges) {
   reached_marks().clear();
   const PlantedBug bug("late_changes_left");
@@ -30,6 +35,7 @@ TEST(MoveSeeds, ATargetRefusesACopyThatLacksChanges) {
 struct Bug {
   const char* name;
   const char* check;
+  Plot plot = Plot::kBustle;
   friend void PrintTo(const Bug& bug, std::ostream* out) { *out << bug.name; }
 };
 
@@ -38,7 +44,8 @@ class PlantedMoveBug : public testing::TestWithParam<Bug> {};
 TEST_P(PlantedMoveBug, IsCaught) {
   const PlantedBug bug(GetParam().name);
   for (uint64_t seed = 1; seed <= 2000; ++seed) {
-    if (run_move_seed(seed).violation.value_or("").starts_with(GetParam().check)) return;
+    const Outcome outcome = run_move_seed(seed, 0, GetParam().plot);
+    if (outcome.violation.value_or("").starts_with(GetParam().check)) return;
   }
   ADD_FAILURE() << "it passes the check on " << GetParam().check;
 }
@@ -58,6 +65,7 @@ constexpr auto kBugs = std::to_array<Bug>({
     {"late_payloads_left", "the inventory cannot read a lost payload"},
     {"backup_keeps_nothing", "backup"},
     {"backup_keeps_both", "backup"},
+    {"record_runs_backwards", "one seller", Plot::kTour},
 });
 
 INSTANTIATE_TEST_SUITE_P(HandOver, PlantedMoveBug, testing::ValuesIn(kBugs));

@@ -92,6 +92,12 @@ void Cluster::repeat(Duration gap, std::function<bool()> action) {
   scheduler_.after(gap, [this, gap, action = std::move(action)] { repeat(gap, action); });
 }
 
+void Cluster::switch_off(GroupId id) {
+  scheduler_.trace(1, "group {} is switched off", id);
+  groups_[id].retired = true;
+  for (Node& node : groups_[id].nodes) node.cut_power();
+}
+
 std::vector<GroupId> Cluster::running() const {
   std::vector<GroupId> ids;
   for (GroupId id = 0; id < size(); ++id) {

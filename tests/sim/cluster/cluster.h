@@ -45,6 +45,9 @@ class Cluster {
   // Runs `action` now, and again after each `gap` until it returns false.
   void repeat(Duration gap, std::function<bool()> action);
 
+  // Marks it retired in the newest cluster file, and stops its machines for good.
+  void switch_off(GroupId id);
+
   Group& group(GroupId id) { return groups_[id]; }
   [[nodiscard]] GroupId size() const { return static_cast<GroupId>(groups_.size()); }
   // Those that are not retired.

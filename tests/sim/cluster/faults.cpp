@@ -30,6 +30,11 @@ GroupId partner_in(const moves::Step& step, GroupId to, Cluster::Group& sender) 
 
 void Faults::strike(GroupId group) { strike(group, Kind(random_.below(kKinds.size()))); }
 
+void Faults::black_out(GroupId group) {
+  cluster_.scheduler().trace(1, "group {} loses its power for long", group);
+  for (Node& node : cluster_.group(group).nodes) node.cut_power();
+}
+
 void Faults::aim_at(const moves::Step& step, GroupId from, GroupId to, double chance) {
   // There are many more pieces than other steps.
   const auto* piece = std::get_if<moves::Piece>(&step);

@@ -11,6 +11,9 @@ class Faults {
 
   // Each ends by itself.
   void strike(GroupId group);
+  void crash_leader(GroupId group) { strike(group, kCrash); }
+  // Cuts the whole group's power until all is healed.
+  void black_out(GroupId group);
   // With this chance, strikes the step's sender, its receiver or the catalogue while the step is on
   // its way or just taken. It marks which step, which role and which fault.
   void aim_at(const moves::Step& step, GroupId from, GroupId to, double chance);

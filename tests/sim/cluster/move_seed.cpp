@@ -41,12 +41,17 @@ moves::MoveLimits draw_limits(Random& random) {
           .patience = random.one_of<Duration>({300ms, 1s})};
 }
 
+size_t draw_groups(Random& random, Plot plot) {
+  return plot == Plot::kTour ? random.one_of<size_t>({4, 4, 5})
+                             : random.one_of<size_t>({2, 3, 3, 3, 4});
+}
+
 class Story {
  public:
   // Braces, so that the draws have an order.
-  Story(Random& random, int verbosity)
-      : cluster_{random.next(), verbosity, draw_settings(random),
-                 random.one_of<size_t>({2, 3, 3, 3, 4}), random.one_of<size_t>({3, 3, 3, 3, 5})},
+  Story(Random& random, int verbosity, Plot plot)
+      : cluster_{random.next(), verbosity, draw_settings(random), draw_groups(random, plot),
+                 random.one_of<size_t>({3, 3, 3, 3, 5})},
         random_(cluster_.random()),
         chief_(cluster_, Cluster::kFirstClientIp, KeyKind::kOperator, cluster_.size()),
         // Sometimes the last group has just joined.
@@ -62,11 +67,13 @@ class Story {
                 draw_limits(random_),
                 {.balances = random_.chance(0.5), .above_per_s = 20}},
         backups_(cluster_, chief_, audience_),
-        faults_(cluster_) {}
+        faults_(cluster_),
+        plot_(plot) {}
 
   Outcome play() {
     open();
-    rage();
+    stir();
+    plot_ == Plot::kTour ? tour() : rage();
     settle();
     return {std::nullopt, audience_.history().size(), cluster_.fabric().fingerprint()};
   }
@@ -107,17 +114,22 @@ class Story {
                   });
   }
 
-  void rage() {
+  void stir() {
     movers_.set_lateness(random_.one_of({0.0, 0.1, 0.5}));
     movers_.set_linger(random_.one_of<Duration>({0ms, 100ms, 2s}));
-    movers_.watch([this, chance = random_.one_of({0.03, 0.1, 0.3})](const moves::Step& step,
-                                                                    GroupId from, GroupId to) {
+    // A tour needs its moves to end.
+    const double chance = random_.one_of({0.03, 0.1, 0.3}) / (plot_ == Plot::kTour ? 10 : 1);
+    movers_.watch([this, chance](const moves::Step& step, GroupId from, GroupId to) {
       cluster_.scheduler().trace(2, "step {} from group {} to {}", step.index(), from, to);
       faults_.aim_at(step, from, to, chance);
     });
+  }
+
+  void rage() {
     const Duration length = random_.between(1s, 3s);
     if (random_.chance(0.3)) {
-      cluster_.scheduler().after(random_.skewed(0us, length), [this] { retire(); });
+      cluster_.scheduler().after(random_.skewed(0us, length),
+                                 [this] { retire(random_.between(1, cluster_.size() - 1)); });
     }
     // With short gaps most moves are overtaken by the next.
     const auto least_gap = random_.one_of<Duration>({1ms, 30ms, 60ms});
@@ -125,6 +137,70 @@ class Story {
       act();
       cluster_.run_for(random_.skewed(least_gap, 300ms));
     }
+  }
+
+  template <class T>
+  void shuffle(std::vector<T>& items) {
+    for (size_t left = items.size(); left > 1; --left)
+      std::swap(items[left - 1], items[random_.below(left)]);
+  }
+
+  void run_at_most(Duration limit, const std::function<bool()>& done) {
+    for (const Instant end = cluster_.now() + limit; !done() && cluster_.now() < end;)
+      cluster_.run_for(10ms);
+  }
+
+  void keep_copies(GroupId group, Duration duration) {
+    constexpr uint64_t kBackup = 1000;
+    cluster_.scheduler().trace(1, "group {} keeps copies for {} ms", group, milliseconds(duration));
+    chief_.insist(api::group_scope(group),
+                  api::KeepForBackup{kBackup, static_cast<uint32_t>(duration / 1ms)});
+  }
+
+  void call_off_a_move(api::EventId event) {
+    const GroupId home = cluster_.seller_of(event).value_or(api::kHeir);
+    const auto any = static_cast<GroupId>(random_.below(cluster_.size()));
+    order(event, api::MoveEvent{random_.one_of({api::kHeir, api::kHeir, any})});
+    cluster_.run_for(random_.skewed(5ms, 300ms));
+    order(event, api::MoveEvent{home});
+  }
+
+  void tour() {
+    const api::EventId event = random_.element(audience_.events());
+    const auto travel = [&](GroupId to) {
+      order(event, api::MoveEvent{to});
+      run_at_most(3s, [&] { return cluster_.seller_of(event) == to; });
+    };
+    std::vector<GroupId> route = cluster_.running();
+    shuffle(route);
+    // The heir has a part of its own, so it is mostly among the first.
+    if (random_.chance(0.7)) std::iter_swap(route.begin(), std::ranges::find(route, api::kHeir));
+    travel(route.front());
+    for (const GroupId group : route) keep_copies(group, 20s);
+    std::ranges::for_each(route.begin() + 1, route.end(), travel);
+
+    // The one that retires mostly had the event from the one that is down.
+    const size_t stop = random_.below(route.size() - 1);
+    const GroupId absent = route[stop];
+    const GroupId retiree = route[random_.chance(0.8) ? stop + 1 : random_.below(route.size())];
+    if (absent != api::kHeir) faults_.black_out(absent);
+    std::vector<Action> turns = {[&] { faults_.strike(api::kHeir); }, [&] { act(); },
+                                 [&] { call_off_a_move(event); }, [&] { call_off_a_move(event); },
+                                 [&] { faults_.crash_leader(api::kHeir); }};
+    for (const GroupId group : route) turns.emplace_back([this, group] { keep_copies(group, 0s); });
+    if (retiree != api::kHeir) {
+      turns.emplace_back([&] {
+        keep_copies(retiree, 0s);
+        retire(retiree);
+        run_at_most(3s, [this] { return !retiring_; });
+      });
+    }
+    shuffle(turns);
+    for (const Action& turn : turns) {
+      turn();
+      cluster_.run_for(random_.skewed(10ms, 800ms));
+    }
+    if (random_.chance(0.5)) call_off_a_move(event);
   }
 
   void act() {
@@ -161,17 +237,14 @@ class Story {
                   [this](const std::optional<api::Result>&, Stamp) { --orders_open_; });
   }
 
-  void retire() {
-    const auto id = static_cast<GroupId>(random_.between(1, cluster_.size() - 1));
+  void retire(GroupId id) {
     cluster_.scheduler().trace(1, "group {} is to retire", id);
     retiring_ = true;
     chief_.insist(api::group_scope(id), api::SetGroupState{api::GroupState::kRetiring});
     cluster_.repeat(50ms, [this, id] {
-      Cluster::Group& group = cluster_.group(id);
-      if (group.state != api::GroupState::kRetired || backups_.under_way()) return true;
-      cluster_.scheduler().trace(1, "group {} is switched off", id);
-      group.retired = true;
-      for (Node& node : group.nodes) node.cut_power();
+      if (cluster_.group(id).state != api::GroupState::kRetired || backups_.under_way())
+        return true;
+      cluster_.switch_off(id);
       chief_.reread_file();
       retiring_ = false;
       return false;
@@ -237,6 +310,7 @@ class Story {
   Movers movers_;
   Backups backups_;
   Faults faults_;
+  Plot plot_;
   api::EventId doomed_ = 0;
   size_t orders_open_ = 0;
   bool retiring_ = false;
@@ -244,10 +318,10 @@ class Story {
 
 }  // namespace
 
-Outcome run_move_seed(uint64_t seed, int verbosity) {
+Outcome run_move_seed(uint64_t seed, int verbosity, Plot plot) {
   Random random(seed);
   try {
-    return Story(random, verbosity).play();
+    return Story(random, verbosity, plot).play();
   } catch (const std::exception& error) {
     return {error.what()};
   }

@@ -4,7 +4,14 @@
 
 namespace tessera::sim {
 
+enum class Plot : uint8_t {
+  kBustle,  // Many short moves and faults, each soon overtaken by the next.
+  // A backup has groups keep the copies that an event leaves on a tour. Then one of those groups is
+  // down for long, another retires, the backup's leases end one by one, and moves are called off.
+  kTour,
+};
+
 // Draws a cluster, a sale, moves, backups and faults from the seed, and checks all that happens.
-Outcome run_move_seed(uint64_t seed, int verbosity = 0);
+Outcome run_move_seed(uint64_t seed, int verbosity = 0, Plot plot = Plot::kBustle);
 
 }  // namespace tessera::sim

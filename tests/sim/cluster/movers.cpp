@@ -26,9 +26,16 @@ class Movers::Host final : private moves::MoverPorts {
  private:
   [[nodiscard]] bool died() const { return !node_.up() || node_.starts() != start_; }
 
+  void time_out(Duration after, const std::function<void(std::optional<api::StepTaken>)>& done) {
+    caller_.process().after(
+        after, [this, done] { caller_.process().post([done] { done(std::nullopt); }); });
+  }
+
   void send(GroupId group, api::MoveStep step, Duration timeout,
             std::function<void(std::optional<api::StepTaken>)> done) override {
-    if (owner_.watcher_) owner_.watcher_(decode<moves::Step>(step.step).value(), group_, group);
+    const moves::Step decoded = decode<moves::Step>(step.step).value();
+    if (owner_.watcher_) owner_.watcher_(decoded, group_, group);
+    if (owner_.held_back_ && owner_.held_back_(decoded)) return time_out(timeout, done);
     const Operation operation = operation_on(api::group_scope(group), step);
     Random& random = cluster_.random();
     owner_.sent_.push_back(operation);
@@ -38,9 +45,7 @@ class Movers::Host final : private moves::MoverPorts {
     }
     if (random.chance(owner_.lateness_ / 3)) {
       owner_.send_late(operation, random.skewed(1ms, 3s));
-      return caller_.process().after(random.skewed(1ms, timeout), [this, done] {
-        caller_.process().post([done] { done(std::nullopt); });
-      });
+      return time_out(random.skewed(1ms, timeout), done);
     }
     caller_.call(operation, timeout, [done = std::move(done)](const channel::Completion& end) {
       const auto result = decode<api::Result>(end.result);

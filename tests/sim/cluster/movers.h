@@ -21,6 +21,8 @@ class Movers {
   void set_lateness(double chance) { lateness_ = chance; }
   // A leader that has been deposed keeps its mover for up to this long.
   void set_linger(Duration linger) { linger_ = linger; }
+  // The steps that it picks are lost.
+  void hold_back(std::function<bool(const moves::Step&)> picks) { held_back_ = std::move(picks); }
   void watch(Watcher watcher) { watcher_ = std::move(watcher); }
 
  private:
@@ -37,6 +39,7 @@ class Movers {
   double lateness_ = 0;
   Duration linger_{};
   Watcher watcher_;
+  std::function<bool(const moves::Step&)> held_back_;
   std::vector<Operation> sent_;
   std::map<Ip, std::unique_ptr<Host>> hosts_;
   const Node* balancing_ = nullptr;

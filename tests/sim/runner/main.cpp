@@ -26,6 +26,7 @@ struct Options {
   bool relays = false;
   bool rollbacks = false;
   bool moves = false;
+  bool tours = false;
   bool marks = false;
   std::string bug;
 };
@@ -56,8 +57,10 @@ void work(const Options& options, Totals& totals) {
     const uint64_t seed = options.first + offset;
     last_words = fmt::format("seed {}: crashed\n", seed);
     reached_marks().clear();
-    const Outcome outcome = options.moves ? run_move_seed(seed, options.verbosity)
-                                          : run_seed(seed, options.verbosity, hardship);
+    const Outcome outcome =
+        options.moves
+            ? run_move_seed(seed, options.verbosity, options.tours ? Plot::kTour : Plot::kBustle)
+            : run_seed(seed, options.verbosity, hardship);
 
     const std::lock_guard lock(totals.mutex);
     ++totals.seeds;
@@ -105,6 +108,8 @@ int main(int argc, char** argv) {
   app.add_flag("--rollbacks", options.rollbacks, "Machines are rolled back, mark and all")
       ->excludes("--narrow-links");
   app.add_flag("--moves", options.moves, "Several groups, with events moving between them");
+  app.add_flag("--tours", options.tours, "Backups, retirements and called-off moves together")
+      ->needs("--moves");
   app.add_flag("--marks", options.marks, "Print how many seeds reached each mark");
   app.add_option("--plant", options.bug, "Plant this bug");
   CLI11_PARSE(app, argc, argv);

@@ -64,6 +64,7 @@ Status Custody::admit(const std::optional<api::Command>& command, const Request&
 }
 
 Result Custody::write(const Request& request, Stamp stamp) {
+  const auto rules = holdings_.residences.apply_as(request.format);
   const auto command = decode<api::Command>(request.command);
   if (const Status status = admit(command, request); status != Status::kOk || !command)
     return status;

@@ -115,10 +115,11 @@ api::StepTaken Departures::take(const Leave& step, Stamp stamp) {
   }
   marks_.erase(event);
   holdings_.drop(event);
-  residences_.put(event, {.stay = Stay::kAway,
-                          .epoch = residence->epoch + 1,
-                          .peer = residence->peer,
-                          .entered = residence->epoch + 1});
+  // A bequest may have told where it has gone since.
+  const uint64_t epoch =
+      std::max(residence->epoch + 1, residences_.first_rules() ? 0 : residence->entered);
+  residences_.put(event,
+                  {.stay = Stay::kAway, .epoch = epoch, .peer = residence->peer, .entered = epoch});
   return {};
 }
 

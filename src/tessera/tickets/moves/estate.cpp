@@ -61,6 +61,8 @@ void Estate::inherit(GroupId from, const Legacy& legacy, Stamp stamp) {
   inventory::Catalogue& catalogue = holdings_.inventory.catalogue();
   if (holdings_.inventory.is_archived(event)) return;
   Residence known = residences_.get(event);
+  const bool went_on = known.stay == Stay::kFrozen && !residences_.first_rules() &&
+                       legacy.entered > std::max(known.entered, known.epoch + 1);
   // A source that is still frozen will ask here whether the retired group started its event.
   known.entered = std::max(known.entered, legacy.entered);
   if (!legacy.group) {
@@ -70,6 +72,8 @@ void Estate::inherit(GroupId from, const Legacy& legacy, Stamp stamp) {
     residences_.admit(event, known, legacy.last, stamp);
   } else {
     catalogue.note_home(event, *legacy.group, legacy.epoch);
+    // The copy stays until it may leave, but the trail must not end in a retired group.
+    if (went_on) known.peer = *legacy.group;
     const bool elsewhere = known.stay == Stay::kAway || known.stay == Stay::kArriving;
     if (elsewhere && known.epoch < legacy.epoch) {
       if (known.stay == Stay::kArriving) holdings_.drop(event);

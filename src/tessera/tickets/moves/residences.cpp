@@ -1,5 +1,6 @@
 #include "tessera/tickets/moves/residences.h"
 
+#include "tessera/base/check.h"
 #include "tessera/base/codec.h"
 #include "tessera/base/hooks.h"
 #include "tessera/tickets/api/limits.h"
@@ -43,6 +44,11 @@ void Residences::index(api::EventId event, const Residence& residence) {
 }
 
 void Residences::put(api::EventId event, Residence residence) {
+  if (const Residence* before = find(event); before != nullptr && !first_rules_) {
+    TESSERA_CHECK(residence.epoch >= before->epoch);
+    if (!TESSERA_PLANTED("record_runs_backwards"))
+      residence.entered = std::max(residence.entered, before->entered);
+  }
   store_.put(Key::global(kResidencesTable).add(event), encode(residence));
   index(event, all_[event] = std::move(residence));
 }

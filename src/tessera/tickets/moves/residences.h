@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
@@ -94,6 +95,8 @@ class Residences {
   }
   // Without a record, an event is where it was created.
   [[nodiscard]] Residence get(api::EventId event) const;
+  // A record never runs backwards, which is what keeps a frozen copy from thawing once its event
+  // has started elsewhere. So `entered` keeps its highest value, and the epoch must not fall.
   void put(api::EventId event, Residence residence);
   [[nodiscard]] const auto& all() const { return all_; }
   // Those that are leaving or arriving.
@@ -117,6 +120,15 @@ class Residences {
   static std::vector<api::Arrival> read_arrivals(const state::View& view, uint64_t after);
   static constexpr uint64_t kArrivalsKept = 100'000;
 
+  // While it lasts, the rules are those of a request of that format.
+  [[nodiscard]] auto apply_as(uint8_t format) {
+    first_rules_ = format < 3;
+    return absl::Cleanup([this] { first_rules_ = false; });
+  }
+  // Whether the request was logged when records could still run backwards. Other replicas have its
+  // effects in their checkpoints, so it must have the same here.
+  [[nodiscard]] bool first_rules() const { return first_rules_; }
+
   void rewind(uint64_t ms, UnixMs now);
   [[nodiscard]] Checksum digest() const;
 
@@ -129,6 +141,7 @@ class Residences {
   absl::flat_hash_map<api::EventId, Residence> all_;
   absl::btree_set<api::EventId> in_transit_;
   Own own_;
+  bool first_rules_ = false;
 };
 
 }  // namespace tessera::moves
