@@ -9,7 +9,7 @@
 #include <sstream>
 
 #include "tessera/host/client/client.h"
-#include "tessera/tickets/api/addition.h"
+#include "tessera/tickets/compare/difference.h"
 #include "tessera/tickets/manifest/import.h"
 
 namespace tessera {
@@ -102,7 +102,8 @@ class Life {
     std::string grown = csv;
     for (int seat = 0; seat < 100; ++seat) grown += fmt::format("S0,new,{},,70\n", seat);
     timed("add seats, dry run", [&] {
-      return difference(api::SeatIndex(read_manifest()), manifest::import_csv(grown).manifest);
+      return compare::difference(api::SeatIndex(read_manifest()),
+                                 manifest::import_csv(grown).manifest);
     });
     timed("add seats", [&] {
       return ask<api::Amended>(api::AddSeats{pack(manifest::import_csv(grown).manifest)}, event_);

@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "tessera/tickets/api/addition.h"
+#include "tessera/tickets/compare/difference.h"
 #include "tickets/inventory/rig.h"
 
 namespace tessera::inventory {
@@ -46,7 +46,7 @@ TEST_F(Corrections, AddedSeatsJoinTheirSectionAndMoveNoOthers) {
   const OrderId order = buy(hold(1, {0, 3})).order;
   Manifest wanted = grid_manifest(2, 2, 2, 8, kPriceAsItIs);
   wanted.sections.pop_back();
-  const Difference found = difference(SeatIndex(first), wanted);
+  const Difference found = compare::difference(SeatIndex(first), wanted);
   EXPECT_EQ(std::tuple(found.seats_present, found.seats_absent, found.seats_differing),
             std::tuple(2, 2, 0));
   EXPECT_EQ(get<Amended>(AddSeats{pack(wanted)}), (Amended{1, 2, 3}));
@@ -65,6 +65,57 @@ TEST_F(Corrections, AddedSeatsJoinTheirSectionAndMoveNoOthers) {
   EXPECT_EQ(status(AddSeats{pack(misspelt)}), Status::kMismatch);
   EXPECT_EQ(status(AddSeats{pack(grid_manifest(1, 1, 1, 7, 100))}), Status::kMismatch);
   EXPECT_EQ(status(AddSeats{pack(grid_manifest(3, 1, 1, 0, 99))}), Status::kMismatch);
+}
+
+Manifest one_seat(std::string section, std::string row, std::string seat) {
+  return {{{"standard", 100}}, {{std::move(section), {{std::move(row), 0, {std::move(seat)}}}}}};
+}
+
+TEST_F(Corrections, ASeatThatIsSpeltAnotherWayIsNotAddedAgain) {
+  create(one_seat("Parterre Süd", "Ñ", "A01"));
+  ASSERT_EQ(get<Amended>(AddSeats{pack(one_seat("101.0", "1.0", "1.0"))}).seats, 1);
+  for (const Manifest& respelt :
+       {one_seat("PARTERRE SÜD", "Ñ", "A01"), one_seat("Parterre\u00A0Su\u0308d", "Ñ", "A01"),
+        one_seat("Parterre Süd", "ñ", "A02"), one_seat("Parterre Süd", "Ñ", "A1"),
+        one_seat("101", "1", "1"), one_seat("101.0", "1", "2"), one_seat("101.0", "1.0", "1")}) {
+    EXPECT_EQ(status(AddSeats{pack(respelt)}), Status::kMismatch) << respelt.sections[0].name;
+  }
+  EXPECT_EQ(get<Amended>(AddSeats{pack(one_seat("Parterre Süd", "N", "A01"))}).seats, 1);
+  EXPECT_EQ(total().free, 3);
+}
+
+TEST_F(Corrections, ALoggedAdditionKeepsItsEffect) {
+  create(one_seat("Süd", "A", "1"));
+  format = 2;
+  EXPECT_EQ(get<Amended>(AddSeats{pack(one_seat("SÜD", "A", "1"))}).seats, 1);
+  EXPECT_EQ(get<Amended>(AddSeats{pack(one_seat("Süd", "a", "2"))}).seats, 1);
+  EXPECT_EQ(status(AddSeats{pack(one_seat("Süd", "a", "01"))}), Status::kMismatch);
+  format = 3;
+  // Both spellings are the event's own by now.
+  EXPECT_EQ(get<Amended>(AddSeats{pack(one_seat("SÜD", "A", "2"))}).seats, 1);
+  EXPECT_EQ(get<Amended>(AddSeats{pack(one_seat("Süd", "a", "3"))}).seats, 1);
+}
+
+TEST_F(Corrections, AnOldFileGivesNoPlacesToAChannelThatHasChanged) {
+  const auto floor = [](uint32_t general, uint32_t presale) {
+    Manifest venue = one_row(1, 0, general + presale);
+    venue.channels.push_back({"presale", {}, {{0, presale}}});
+    return venue;
+  };
+  create(floor(800, 200));
+  EXPECT_EQ(get<Amended>(AddSeats{pack(floor(850, 210))}).standing, 60);
+  EXPECT_EQ(total(), (Counts{851, 0, 0, 210}));
+  get<Covered>(SetAside{"presale", {}, {}, {{0, 10}}});
+  EXPECT_EQ(status(AddSeats{pack(floor(900, 210))}), Status::kMismatch);
+  get<Covered>(OpenChannel{"presale"});
+  EXPECT_EQ(get<Amended>(AddSeats{pack(floor(850, 210))}).standing, 0);
+  for (const uint32_t general : {900, 1060, 2000}) {
+    EXPECT_EQ(status(AddSeats{pack(floor(general, 210))}), Status::kMismatch);
+  }
+  EXPECT_EQ(total(), (Counts{1061, 0, 0, 0}));
+  format = 2;
+  EXPECT_EQ(get<Amended>(AddSeats{pack(floor(900, 210))}).standing, 50);
+  EXPECT_EQ(total(), (Counts{1061, 0, 0, 50}));
 }
 
 TEST_F(Corrections, AChannelHasItsOwnPlacesAndWindowUntilItIsOpened) {

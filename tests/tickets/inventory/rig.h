@@ -85,7 +85,8 @@ class Rig {
                 .command = encode(command),
                 .payload_size = static_cast<uint32_t>(payload.size()),
                 .payload_checksum = payload.empty() ? Checksum{} : checksum_of(bytes_of(payload)),
-                .payload = bytes_of(payload)});
+                .payload = bytes_of(payload),
+                .format = format});
   }
 
   api::Status status(const api::Command& command, api::EventId event = kEvent) {
@@ -114,6 +115,7 @@ class Rig {
   api::Counts total() { return get<api::Availability>(api::ReadAvailability{}).total; }
 
   bool looks_ahead = true;
+  uint8_t format = Request{}.format;
 
  private:
   void open() {

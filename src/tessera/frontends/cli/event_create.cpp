@@ -6,6 +6,7 @@
 #include "tessera/frontends/cli/sale_input.h"
 #include "tessera/frontends/cli/sale_output.h"
 #include "tessera/frontends/cli/sale_session.h"
+#include "tessera/tickets/compare/difference.h"
 #include "tessera/tickets/json/manifest.h"
 #include "tessera/tickets/manifest/cells.h"
 
@@ -111,7 +112,7 @@ void add_seats(SaleSession& session, const Flags& flags) {
       return session.print(out);
     }
   }
-  const api::Difference difference = api::difference(event, import.manifest);
+  const api::Difference difference = compare::difference(event, import.manifest);
   if (!flags.dry_run || !difference.problems.empty()) {
     json::Array errors;
     for (const std::string& problem : difference.problems)

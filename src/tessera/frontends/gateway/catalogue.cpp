@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
+#include "tessera/tickets/compare/difference.h"
 #include "tessera/tickets/json/build.h"
 #include "tessera/tickets/json/commands.h"
 #include "tessera/tickets/json/manifest.h"
@@ -129,7 +130,7 @@ struct Addition {
 
 std::variant<Addition, http::Response> prepare_addition(Draft draft, const Event& event) {
   if (!draft.problems.empty()) return refuse(draft);
-  const api::Difference difference = api::difference(event.index, draft.event.manifest);
+  const api::Difference difference = compare::difference(event.index, draft.event.manifest);
   if (!draft.dry_run) {
     return Addition{{api::pack(draft.event.manifest)}, absl::StrJoin(difference.problems, "; ")};
   }

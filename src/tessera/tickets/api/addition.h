@@ -28,10 +28,6 @@ struct Difference {
   std::vector<std::string> problems;  // Why it cannot be added, one sentence each.
 };
 
-// `wanted` must be valid. It may be the whole venue, or only what is new. A pool's capacity in it
-// is the total. Its terms are ignored.
-Difference difference(const SeatIndex& event, const Manifest& wanted);
-
 void extend(Manifest& manifest, const Addition& addition);
 
 }  // namespace tessera::api

@@ -184,7 +184,7 @@ inline Terms amended(const Terms& old, const Amend& amend) {
           amend.closes_at.value_or(old.closes_at)};
 }
 
-// Adds the places that the event lacks; see api/addition.h. Gives Amended.
+// Adds the places that the event lacks; see docs/inventory.md. Gives Amended.
 struct AddSeats {
   Bytes packed_manifest;
 };

@@ -1,6 +1,7 @@
 #include "tessera/tickets/inventory/corrections.h"
 
 #include "tessera/tickets/api/seen.h"
+#include "tessera/tickets/compare/difference.h"
 #include "tessera/tickets/inventory/runs.h"
 #include "tessera/tickets/inventory/tables.h"
 
@@ -202,7 +203,8 @@ Result Correction::run(api::AddSeats& command) {
   const std::optional<api::Manifest> wanted = api::unpack(command.packed_manifest);
   if (!wanted || !validate_content(*wanted).empty()) return Status::kInvalid;
   const api::SeatIndex present(event_.manifest()());
-  api::Difference added = difference(present, *wanted);
+  api::Difference added = compare::difference(
+      present, *wanted, format_ >= 3 ? compare::Rules::kCurrent : compare::Rules::kOfFormat2);
   if (!added.problems.empty()) return Status::kMismatch;
   if (added.seats + added.standing == 0) return api::Amended{state_.revision()};
 

@@ -11,8 +11,8 @@ api::Status check_archive(const Event& event, const api::Archive& command, UnixM
 // The rules for one write of an operator to one event, as Write has a buyer's.
 class Correction {
  public:
-  Correction(Event& event, UnixMs now)
-      : event_(event), state_(event.state()), stock_(state_.stock()), now_(now) {}
+  Correction(Event& event, unsigned format, UnixMs now)
+      : event_(event), state_(event.state()), stock_(state_.stock()), format_(format), now_(now) {}
 
   api::Result run(api::Block& command);
   api::Result run(api::Unblock& command);
@@ -41,6 +41,7 @@ class Correction {
   Event& event_;
   const EventState& state_;
   const Stock& stock_;
+  unsigned format_;  // The request's.
   UnixMs now_;
 };
 

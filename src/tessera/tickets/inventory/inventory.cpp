@@ -261,7 +261,7 @@ class Inventory::Impl {
   Result run(Tracked& tracked, T& command, const Request& request, UnixMs now) {
     if constexpr (api::OperatorCommand<T>) {
       tracked.alarm.reset();  // A shorter hold time needs an earlier one.
-      return Correction(tracked.event, now).run(command);
+      return Correction(tracked.event, request.format, now).run(command);
     } else if constexpr (std::same_as<T, api::Purchase>) {
       const OrderNumber before = tracked.event.state().orders().count();
       Result result = Write(tracked.event, cipher_, request, now).run(command);

@@ -1,4 +1,3 @@
 find_library(CSV_LIBRARY csv REQUIRED)
-pkg_check_modules(icu REQUIRED IMPORTED_TARGET GLOBAL icu-uc)
-tessera_module(manifest USES api
+tessera_module(manifest USES api compare
                PRIVATE_LIBS ${CSV_LIBRARY} PkgConfig::icu absl::flat_hash_map absl::strings fmt::fmt)

@@ -68,7 +68,7 @@ bool among(std::string_view words, std::string_view word) {
 
 // Folded, and split at spaces and at ASCII punctuation but for "$" and "%".
 Words words_of(std::string_view text) {
-  return absl::StrSplit(likeness(text), absl::ByAnyChar(" \t\r\n!\"#&'()*+,-./:;<=>?@[\\]^_`{|}~"),
+  return absl::StrSplit(folded(text), absl::ByAnyChar(" \t\r\n!\"#&'()*+,-./:;<=>?@[\\]^_`{|}~"),
                         absl::SkipEmpty());
 }
 

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "tessera/tickets/api/addition.h"
+#include "tessera/tickets/compare/likeness.h"
 #include "tessera/tickets/manifest/cells.h"
 #include "tessera/tickets/manifest/labels.h"
 #include "tessera/tickets/manifest/text.h"
@@ -34,14 +35,14 @@ std::string_view label(std::string_view what, std::string_view cell) {
 // What exports put in the row's cell of a standing area.
 bool is_no_row(std::string_view row) {
   constexpr auto kNames = std::to_array<std::string_view>({"", "-", "n/a", "ga", "standing"});
-  return std::ranges::count(kNames, likeness(row)) > 0;
+  return std::ranges::count(kNames, folded(row)) > 0;
 }
 
 // A spreadsheet's sum must not go on sale as one more section.
 bool is_total(std::string_view section) {
   constexpr std::array<std::string_view, 5> kNames = {"total", "total:", "totals", "subtotal",
                                                       "sum"};
-  const std::string name = likeness(section);
+  const std::string name = folded(section);
   return std::ranges::count(kNames, name) > 0 || name.ends_with(" total") ||
          name.starts_with("total ");
 }
@@ -55,13 +56,13 @@ std::string_view channel_in(const Line& line) {
   constexpr auto kGeneral =
       std::to_array<std::string_view>({"public", "general", "general sale", "open"});
   if (line[Column::kAccessible].empty() && line[Column::kChannel].empty()) return {};
-  const std::string accessible = likeness(line[Column::kAccessible]);
+  const std::string accessible = folded(line[Column::kAccessible]);
   if (std::ranges::count(kYes, accessible) > 0) return "accessible";
   if (std::ranges::count(kNone, accessible) == 0) {
     throw BadLine(fmt::format("the accessible cell {} is neither yes nor no",
                               quoted(line[Column::kAccessible])));
   }
-  const std::string channel = likeness(line[Column::kChannel]);
+  const std::string channel = folded(line[Column::kChannel]);
   if (std::ranges::count(kNone, channel) + std::ranges::count(kGeneral, channel) > 0) return {};
   return channel == "accessible" ? "accessible" : line[Column::kChannel];
 }
@@ -79,7 +80,8 @@ class Named {
 
   size_t find_or_add(std::string_view what, std::string_view name, size_t line) {
     if (recent_ < items_.size() && items_[recent_].name == name) return recent_;
-    const auto [found, added] = by_name_.try_emplace(likeness(label(what, name)), items_.size());
+    const auto [found, added] =
+        by_name_.try_emplace(compare::likeness(label(what, name)), items_.size());
     if (added) items_.push_back({std::string(name), line});
     recent_ = found->second;
     if (const Item& item = items_[recent_]; !looks_the_same(item.name, name)) {
@@ -92,7 +94,7 @@ class Named {
     return items_[find_or_add(what, name, line)];
   }
   [[nodiscard]] size_t line_of(std::string_view name) const {
-    return items_[by_name_.at(likeness(name))].line;
+    return items_[by_name_.at(compare::likeness(name))].line;
   }
   std::vector<Item>& items() { return items_; }
 

@@ -102,15 +102,15 @@ std::string_view trim(std::string_view cell) {
   return cell;
 }
 
-std::string likeness(std::string_view name) {
-  std::string folded;
-  icu::StringByteSink<std::string> sink(&folded);
+std::string folded(std::string_view word) {
+  std::string plain;
+  icu::StringByteSink<std::string> sink(&plain);
   UErrorCode error = U_ZERO_ERROR;
   const icu::Normalizer2* normalizer = icu::Normalizer2::getNFKCCasefoldInstance(error);
   TESSERA_CHECK(normalizer != nullptr);
-  normalizer->normalizeUTF8(0, name, sink, nullptr, error);
-  if (folded.ends_with('.')) folded.pop_back();
-  return folded;
+  normalizer->normalizeUTF8(0, word, sink, nullptr, error);
+  if (plain.ends_with('.')) plain.pop_back();
+  return plain;
 }
 
 bool looks_the_same(std::string_view one, std::string_view other) {

@@ -13,8 +13,8 @@ std::optional<std::string> decode_text(std::string_view bytes, const std::string
 std::string_view take_line(std::string_view& text);
 std::string_view trim(std::string_view cell);
 
-// Equal for names that differ only in letter case, in Unicode form or by a final full stop.
-std::string likeness(std::string_view name);
+// For looking up our own words in any letter case or width, and with or without a final full stop.
+std::string folded(std::string_view word);
 // Whether no reader could tell them apart: they differ in how accents or spaces are encoded.
 bool looks_the_same(std::string_view one, std::string_view other);
 

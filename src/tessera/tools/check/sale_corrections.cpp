@@ -3,7 +3,7 @@
 #include <set>
 
 #include "tessera/base/codec.h"
-#include "tessera/tickets/api/addition.h"
+#include "tessera/tickets/compare/difference.h"
 #include "tessera/tools/check/places.h"
 #include "tessera/tools/check/sale.h"
 
@@ -229,7 +229,7 @@ Result Sale::run(const api::Amend& command) {
 Result Sale::run(const api::AddSeats& command) {
   const std::optional<api::Manifest> wanted = api::unpack(command.packed_manifest);
   if (!wanted || !api::validate_content(*wanted).empty()) return Status::kInvalid;
-  const api::Difference added = api::difference(api::SeatIndex(manifest()), *wanted);
+  const api::Difference added = compare::difference(api::SeatIndex(manifest()), *wanted);
   if (!added.problems.empty()) return Status::kMismatch;
   if (added.seats == 0 && added.standing == 0) return api::Amended{revision()};
 
