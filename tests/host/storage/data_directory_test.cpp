@@ -69,7 +69,7 @@ TEST_F(Directory, RefusesANewerFormat) {
         checksum_of(ByteView(bytes).first(envelope.size).subspan(sizeof(Checksum)));
     std::memcpy(bytes.data(), &checksum, sizeof checksum);
   });
-  expect_refusal(options(), "in format 3");
+  expect_refusal(options(), "in format " + std::to_string(kFormatVersion + 1));
 }
 
 TEST_F(Directory, RefusesAMarkInsideTheDataDirectory) {
@@ -141,7 +141,7 @@ TEST_F(Directory, KeepsOldFilesAsideUntilTheyAreDropped) {
   EXPECT_EQ(disk.copy(aside / "segments"), segments);
   EXPECT_TRUE(disk.exists(aside / "state/table"));
   EXPECT_FALSE(disk.exists(directory->state_folder()));
-  directory->drop_set_aside();
+  directory->drop(aside);
   EXPECT_EQ(disk.list("/data"), (std::vector<std::string>{"identity", "notes", "segments"}));
 }
 

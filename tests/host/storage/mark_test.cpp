@@ -46,7 +46,8 @@ const VoterReaders kReaders{
       const std::string text(text_of(record));
       if (!text.starts_with("voter ")) return std::nullopt;
       return Voter{index, Incarnation{std::stoull(text.substr(6))}};
-    }};
+    },
+    [](const Path& /*state*/, const LogSource& log) { return log([](auto...) { return true; }); }};
 
 Index vouch(Disk& disk, const DirectoryOptions& options) { return vouch(disk, options, kReaders); }
 
@@ -228,7 +229,7 @@ TEST(Vouch, AcceptsACopyBeforeItsFirstStart) {
   rig.expect_whole();
 }
 
-TEST(Vouch, BringsBackWhatWasSetAsideWhereverThePowerIsCut) {
+void cut_the_power_everywhere(bool start_between) {
   bool rejoined = false;
   for (uint64_t in_rejoin = 0; !rejoined; ++in_rejoin) {
     bool vouched = false;
@@ -241,10 +242,105 @@ TEST(Vouch, BringsBackWhatWasSetAsideWhereverThePowerIsCut) {
       rig.stop();
       ASSERT_FALSE(rig.disk.exists("/data/state"));
       vouched = survives(rig, in_vouch, [&] { vouch(rig.disk, rig.options()); });
+      if (!vouched && start_between) rig.start();
+      rig.stop();
       if (!vouched) vouch(rig.disk, rig.options());
       rig.expect_whole();
     }
   }
+}
+
+TEST(Vouch, BringsBackWhatWasSetAsideWhereverThePowerIsCut) { cut_the_power_everywhere(false); }
+
+TEST(Vouch, CanBeRepeatedAfterAStartOnWhatItLeft) { cut_the_power_everywhere(true); }
+
+// Has twelve writes in three segments, and has left its mark behind.
+struct Moved : Used {
+  Moved() {
+    start();
+    std::ranges::copy(commit(4, 12), std::back_inserter(records));
+    stop();
+    disk.remove("/marks");
+  }
+
+  std::string refusal() {
+    try {
+      vouch(disk, options());
+      return {};
+    } catch (const Refusal& refusal) {
+      return refusal.what();
+    }
+  }
+};
+
+TEST(Vouch, RefusesAChangedBitAnywhereInTheLog) {
+  for (const char* name : {"0000.seg", "0002.seg"}) {
+    for (size_t at = 0; at < 2 * 192; ++at) {
+      Moved rig;
+      rig.edit(Path("/data/segments") / name, [&](Bytes& bytes) { bytes[at] ^= 4; });
+      if (rig.refusal().empty()) rig.expect_whole();  // It was in the padding.
+      ASSERT_FALSE(HasFailure()) << name << ", byte " << at;
+    }
+  }
+}
+
+TEST(Vouch, RefusesACopyThatLacksAFileOrPartOfOne) {
+  const Path newest = "/data/segments/0002.seg";
+  for (const size_t size : {0, 100, 192}) {
+    Moved rig;
+    rig.edit(newest, [&](Bytes& bytes) { bytes.resize(size); });
+    EXPECT_TRUE(mentions(rig.refusal(), "damaged or incomplete")) << size;
+  }
+  Moved rig;
+  rig.disk.remove(newest);
+  EXPECT_TRUE(mentions(rig.refusal(), "only 15 of its 16 files"));
+  for (const auto& name : rig.disk.list("/data/segments")) {
+    rig.disk.remove(Path("/data/segments") / name);
+  }
+  EXPECT_TRUE(mentions(rig.refusal(), "holds no log"));
+  EXPECT_THROW(vouch(rig.disk, rig.options(), kReaders, ShortLog::kAccept), Refusal);
+}
+
+TEST(Vouch, TakesABrokenLastWriteOnlyIfTheLossIsAccepted) {
+  Moved rig;
+  rig.edit("/data/segments/0002.seg", [](Bytes& bytes) { bytes[192 + 100] ^= 1; });
+  Records seen;
+  EXPECT_NE(inspect_log(rig.disk, "/data", std::nullopt, collect_into(seen)).problem, "");
+  EXPECT_TRUE(mentions(rig.refusal(), "--accept-loss"));
+  EXPECT_EQ(vouch(rig.disk, rig.options(), kReaders, ShortLog::kAccept), Index{11});
+  rig.records.pop_back();
+  rig.expect_whole();
+}
+
+TEST(Vouch, HeedsTheMarkOfAnOldCopyEvenAfterItWasSetAside) {
+  Used rig;
+  const FakeDisk::Image old = rig.disk.copy("/data");
+  rig.start();
+  rig.commit(4, 6);
+  rig.stop();
+  rig.disk.restore("/data", old);
+  EXPECT_THROW(vouch(rig.disk, rig.options()), Refusal);
+  EXPECT_TRUE(mentions(rig.start(), "an old copy"));
+  rig.stop();
+  EXPECT_THROW(vouch(rig.disk, rig.options()), Refusal);
+}
+
+TEST(Vouch, PutsBackTheFrameThatOnlyTheMarkHas) {
+  MarkAhead rig;
+  rig.stop();
+  rig.disk.restore("/data", rig.before);
+  vouch(rig.disk, rig.options());
+  EXPECT_EQ(rig.start(), "");
+  EXPECT_EQ(rig.recovered, rig.records);
+}
+
+TEST(Vouch, RefusesWhatAStartWouldNotVoteWith) {
+  Moved rig;
+  VoterReaders readers = kReaders;
+  readers.try_start = [](auto...) { return "the checkpoint is damaged"; };
+  const FakeDisk::Image before = rig.disk.copy("/");
+  EXPECT_THROW(vouch(rig.disk, rig.options(), readers), Refusal);
+  EXPECT_EQ(rig.disk.copy("/"), before);
 }
 
 // Has set its files aside, and has fetched more entries than they hold.
@@ -274,6 +370,28 @@ TEST(Vouch, BringsBackWhatWasSetAsideThoughEntriesWereFetchedSince) {
   Rejoining rig;
   EXPECT_EQ(rig.stop_and_vouch(), Index{3});
   rig.expect_whole();
+}
+
+TEST(Vouch, KeepsTheEntriesThatWereFetchedSince) {
+  Rejoining rig;
+  rig.stop_and_vouch();
+  rig.start();
+  Records kept;
+  for (const Path& aside : rig.directory->set_aside_folders()) {
+    rig.directory->salvage(aside, collect_into(kept));
+  }
+  EXPECT_EQ(kept, rig.newer);
+}
+
+TEST(Vouch, BringsNothingBackWhileTheNewestFilesCannotBeRead) {
+  Rejoining rig;
+  rig.stop();
+  VoterReaders readers = kReaders;
+  readers.checkpoint = [](const Path& state) {
+    if (state == "/data/state") throw Refusal("the checkpoint is damaged");
+    return Voter{};
+  };
+  EXPECT_THROW(vouch(rig.disk, rig.options(), readers), Refusal);
 }
 
 TEST(Vouch, BringsBackTheVoterAfterASecondRejoin) {

@@ -197,7 +197,12 @@ TEST(PowerCut, AtEveryStepOfARejoinLeavesTheOldLifeWholeOrANewOneEmpty) {
       ASSERT_FALSE(old_life && done);
       ASSERT_EQ(rig.recovered, old_life ? records : Records());
       ASSERT_EQ(rig.disk.exists("/data/state/table"), old_life);
-      ASSERT_EQ(rig.disk.bytes_under("/data/set-aside"), old_life ? 0 : rig.log_bytes + 1000);
+      uint64_t set_aside = 0;
+      for (const Path& aside : rig.directory->set_aside_folders()) {
+        set_aside +=
+            rig.disk.bytes_under(aside / "segments") + rig.disk.bytes_under(aside / "state");
+      }
+      ASSERT_EQ(set_aside, old_life ? 0 : rig.log_bytes + 1000);
     }
   }
 }

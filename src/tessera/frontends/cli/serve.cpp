@@ -26,6 +26,7 @@ struct ServeFlags {
   bool hold_unsynced_writes = false;
   uint32_t sync_delay_ms = 0;
   std::vector<size_t> stopped;
+  bool accept_loss = false;
 
   void add_replica_to(CLI::App& command) {
     cluster.add_to(command);
@@ -84,7 +85,9 @@ void vouch(const ServeFlags& flags, bool confirmed) {
     config::name_of(options.cluster, options.group, id);
     stopped |= only(id);
   }
-  const Index highest = server::vouch(options, stopped);
+  const Index highest =
+      server::vouch(options, stopped,
+                    flags.accept_loss ? storage::ShortLog::kAccept : storage::ShortLog::kRefuse);
   fmt::print("{} will vote from its next start. Its log reaches index {}.\n",
              config::replica_name(options.group, options.replica), number(highest));
 }
@@ -102,6 +105,8 @@ void add_vouch(CLI::App& app) {
       .add_option("--stopped", flags->stopped,
                   "Other replicas that you know are not running, as 1,2,4")
       ->delimiter(',');
+  command.add_flag("--accept-loss", flags->accept_loss,
+                   "Also take a log that may lack its last writes, and give up their sales");
   command.callback([flags, yes] { vouch(*flags, yes->count() > 0); });
 }
 

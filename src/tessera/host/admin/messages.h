@@ -43,6 +43,13 @@ struct Build {
   std::string commit;
 };
 
+// What a replica keeps of the files that it had before a rejoin.
+enum class SetAside : uint8_t {
+  kNone,
+  kSome,
+  kLostEntries,  // They hold committed entries that the group lacks.
+};
+
 struct Status {
   using Growable = void;
   Run run;  // Counters start again when it changes.
@@ -55,6 +62,7 @@ struct Status {
   std::vector<std::string> unresolved;  // A sentence for each name.
   std::string file_problem;             // Why it has not taken its cluster file as that now stands.
   api::GroupLoad load;
+  SetAside set_aside = SetAside::kNone;
 };
 
 struct StateDigest {

@@ -83,7 +83,12 @@ class RollCall {
     const auto status =
         answer && answer->value ? decode<admin::Status>(*answer->value) : std::nullopt;
     if (!status) return;
-    unheard_ &= ~only(id);
+    if (status->incarnation == Incarnation::kFounder) {
+      unheard_ &= ~only(id);
+    } else {  // It has forgotten what it saw, so its term means nothing until it hears a leader.
+      rejoining_ |= only(id);
+      calls_[id] = {id, id, admin::GetStatus{}};
+    }
     if (status->report.term > founding_term_) {
       history_ =
           fmt::format("the directory is unused, but the group is not: replica {} is in term {}", id,
@@ -122,6 +127,13 @@ class RollCall {
     }
     spdlog::warn("a new group begins once all its replicas have started: waiting for {}",
                  fmt::join(names, ", "));
+    for (size_t id = 0; id < calls_.size(); ++id) {
+      if (!contains(unheard_ & rejoining_, id)) continue;
+      spdlog::warn(
+          "{} is rejoining, and cannot say whether the group is new. Run `tessera vouch` for a "
+          "majority: those with the group's data, or unused ones if it has never run",
+          whereabouts_.name_of(id));
+    }
     for (const std::string& problem : whereabouts_.unresolved(founding_membership(calls_.size()))) {
       spdlog::warn("{}", problem);
     }
@@ -136,6 +148,7 @@ class RollCall {
   std::vector<Address> peers_ = whereabouts_.addresses();
   ReplicaSet unheard_;
   ReplicaSet unanswered_;
+  ReplicaSet rejoining_ = 0;
   std::string history_;
 };
 

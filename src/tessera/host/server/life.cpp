@@ -30,7 +30,7 @@ Life::Life(const Host& host, Link& link, Recovered recovered)
                host.options.cluster.settings,
                {link_, host.whereabouts, log_, machine_, machine_, *this},
                std::move(recovered.recovery), net::now()),
-      operator_handler_(host, link_, machine_, replica_) {
+      operator_handler_(host, link_, machine_, replica_, set_aside_) {
   link_.set_peers(replica_.report().addresses);
   if (const std::optional<std::string>& reason = host.directory.divergence()) {
     replica_.stay_stopped(*reason);
@@ -146,7 +146,10 @@ void Life::publish_status() {
   admin::Status status = operator_handler_.status();
   if (status.report.ready && !std::exchange(was_ready_, true)) {
     spdlog::info("ready, at index {}", number(status.report.applied));
-    machine_.in_background([&directory = host_.directory] { directory.drop_set_aside(); });
+  }
+  if (set_aside_.can_be_judged(status.report)) {
+    machine_.in_background(
+        [this, history = replica_.history()] { set_aside_.drop_those_within(history); });
   }
   link_.set_peers(status.report.addresses);
   moving_.set_leading(replica_.leads() && status.report.ready);

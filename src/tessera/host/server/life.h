@@ -4,6 +4,7 @@
 #include "tessera/host/server/operator_handler.h"
 #include "tessera/host/server/pinning.h"
 #include "tessera/host/server/recover.h"
+#include "tessera/host/server/set_aside.h"
 #include "tessera/host/storage/threaded_log.h"
 
 namespace tessera::server {
@@ -42,6 +43,7 @@ class Life final : private Observer {
   std::vector<std::string> problems_;      // As last logged.
   bool was_ready_ = false;
   bool bodies_left_ = false;  // The last turn did not empty the data socket.
+  SetAsideFiles set_aside_{host_.directory};
   ThreadedMachine machine_;
   storage::ThreadedLog log_;
   replica::Replica replica_;

@@ -9,6 +9,7 @@
 #include "tessera/host/config/text_file.h"
 #include "tessera/host/os/path.h"
 #include "tessera/host/storage/mark.h"
+#include "tessera/host/storage/real_disk.h"
 
 namespace tessera::server {
 namespace {
@@ -26,10 +27,22 @@ fs::path resolve(const fs::path& data, const fs::path& folder) {
 }
 
 std::optional<fs::path> recorded_folder(const fs::path& data) {
-  std::error_code unreadable;
-  if (!fs::exists(data / kRecordFile, unreadable)) return std::nullopt;
+  if (!storage::RealDisk().exists(data / kRecordFile)) return std::nullopt;
   const std::string text = config::read_text(data / kRecordFile);
   return resolve(data, text.substr(0, text.rfind('\n')));
+}
+
+// Whether the directory has gone to another machine or user. If the mark cannot be reached for any
+// other reason it may well be there, and opening it will name the error.
+bool is_left_behind(fs::path mark) {
+  if (access(mark.c_str(), R_OK | W_OK) == 0) return false;
+  if (errno != EACCES) return errno == ENOENT || errno == ENOTDIR;
+  struct stat status {};
+  while (stat(mark.c_str(), &status) != 0) {
+    if (errno != EACCES || !mark.has_relative_path()) return false;
+    mark = mark.parent_path();
+  }
+  return status.st_uid != geteuid();
 }
 
 fs::path shared_candidate() {
@@ -107,9 +120,7 @@ storage::DirectoryOptions directory_options(const Options& options) {
                                    .log_bytes = options.cluster.settings.log_bytes,
                                    .random = [] { return config::random_uid().low; }};
   std::optional<fs::path> in_use = recorded_folder(data);
-  if (in_use && access(storage::mark_file(*in_use, chosen.owner).c_str(), R_OK | W_OK) != 0) {
-    in_use.reset();
-  }
+  if (in_use && is_left_behind(storage::mark_file(*in_use, chosen.owner))) in_use.reset();
   const fs::path beside = resolve(data, kBesideData);
   if (!options.marks_folder.empty()) {
     chosen.move_mark_from = in_use;

@@ -42,11 +42,12 @@ struct OperatorHandler::Gauge {
 };
 
 OperatorHandler::OperatorHandler(const Host& host, Link& link, ThreadedMachine& machine,
-                                 replica::Replica& replica)
+                                 replica::Replica& replica, const SetAsideFiles& set_aside)
     : host_(host),
       link_(link),
       machine_(machine),
       replica_(replica),
+      set_aside_(set_aside),
       backups_(machine, host.options.keys.service.value_or(config::Secret{})),
       responder_(host.options.replica, link.run(), link,
                  std::bind_front(&OperatorHandler::dispatch, this)),
@@ -80,6 +81,7 @@ admin::Status OperatorHandler::status() const {
                        .build = host_.options.build,
                        .datagram_bytes = static_cast<uint32_t>(link_.datagram_bytes()),
                        .file_problem = host_.whereabouts.file_problem()};
+  status.set_aside = set_aside_.status();
   status.unresolved = host_.whereabouts.unresolved(status.report.membership);
   const std::lock_guard lock(gauge_->mutex);
   status.load = gauge_->load;

@@ -4,6 +4,7 @@
 #include "tessera/host/server/backup_source.h"
 #include "tessera/host/server/host.h"
 #include "tessera/host/server/link.h"
+#include "tessera/host/server/set_aside.h"
 #include "tessera/host/server/threaded_machine.h"
 
 namespace tessera::server {
@@ -11,8 +12,8 @@ namespace tessera::server {
 // Carries out an operator's requests, on the replica's thread.
 class OperatorHandler {
  public:
-  OperatorHandler(const Host& host, Link& link, ThreadedMachine& machine,
-                  replica::Replica& replica);
+  OperatorHandler(const Host& host, Link& link, ThreadedMachine& machine, replica::Replica& replica,
+                  const SetAsideFiles& set_aside);
 
   void on_datagram(const Datagram& datagram, Instant now) { responder_.on_datagram(datagram, now); }
   // Call a few times a second.
@@ -41,6 +42,7 @@ class OperatorHandler {
   Link& link_;
   ThreadedMachine& machine_;
   replica::Replica& replica_;
+  const SetAsideFiles& set_aside_;
   BackupSource backups_;
   admin::Responder responder_;
   int64_t clock_offset_ms_ = 0;

@@ -17,23 +17,33 @@ CheckpointMeta meta_or_rejoin(ByteView meta) {
   return std::move(*decoded);
 }
 
-namespace {
-
 std::optional<CheckpointMeta> checkpoint_in(const storage::Path& state) {
   if (!std::filesystem::exists(state)) return std::nullopt;
-  const std::optional<Bytes> meta = state::open_rocks_backend(state)->meta();
+  const std::optional<Bytes> meta =
+      state::open_rocks_backend(state, {.verify_at_open = false})->meta();
   return meta ? std::optional(meta_or_rejoin(*meta)) : std::nullopt;
 }
 
-std::optional<Membership> members_in_checkpoint(const storage::Path& state) {
+namespace {
+
+// Returns why `step` calls for a rejoin, or nothing.
+template <class Step>
+std::string damage_met_by(Step step) {
   try {
-    const std::optional<CheckpointMeta> checkpoint = checkpoint_in(state);
-    return checkpoint ? std::optional(checkpoint->membership) : std::nullopt;
-  } catch (const state::Damaged&) {
-    return std::nullopt;
-  } catch (const MustRejoin&) {
-    return std::nullopt;
+    step();
+    return {};
+  } catch (const state::Damaged& damage) {
+    return damage.what();
+  } catch (const MustRejoin& reason) {
+    return reason.what();
   }
+}
+
+std::optional<Membership> members_in_checkpoint(const storage::Path& state) {
+  std::optional<CheckpointMeta> checkpoint;
+  const std::string damage = damage_met_by([&] { checkpoint = checkpoint_in(state); });
+  if (!damage.empty()) throw storage::Refusal(damage);
+  return checkpoint ? std::optional(checkpoint->membership) : std::nullopt;
 }
 
 std::optional<Membership> members_in_record(RecordKind kind, Index index, ByteView record) {
@@ -46,26 +56,16 @@ std::optional<Membership> members_in_record(RecordKind kind, Index index, ByteVi
   return Membership{index, stored->entry.membership->members};
 }
 
-}  // namespace
+struct Loaded {
+  std::shared_ptr<state::Backend> backend;
+  std::unique_ptr<service::TicketService> service;
+  replica::Recovery recovery;
+  std::string timings;
+};
 
-Term founding_term(const Options& options) {
-  const auto checkpoint = checkpoint_in(storage::state_folder_of(options.data_folder));
-  return checkpoint ? checkpoint->term : Term{};
-}
-
-storage::VoterReaders voter_readers(ReplicaId place) {
-  const auto voter =
-      [place](const std::optional<Membership>& all) -> std::optional<storage::Voter> {
-    if (!all || place >= all->size()) return std::nullopt;
-    return storage::Voter{all->since, all->members[place].incarnation};
-  };
-  return {[voter](const storage::Path& state) { return voter(members_in_checkpoint(state)); },
-          [voter](RecordKind kind, Index index, ByteView record) {
-            return voter(members_in_record(kind, index, record));
-          }};
-}
-
-Recovered recover(storage::DataDirectory& directory, const Options& options) {
+// All that a start checks.
+Loaded load_files(const storage::Path& state, const storage::LogSource& read_log,
+                  const Options& options) {
   const std::optional<config::Secret>& secret = options.keys.service;
   if (!secret) throw std::invalid_argument("a replica needs the service key");
   const Instant began = os::now();
@@ -80,7 +80,7 @@ Recovered recover(storage::DataDirectory& directory, const Options& options) {
   };
   std::future<std::unique_ptr<service::TicketService>> loading;
   std::optional<replica::Recovery> recovery;
-  storage::OpenedLog log;
+  std::string log_problem;
   double log_read_s = 0;
   const auto load_and_read_log = [&](const std::shared_ptr<state::Backend>& opened) {
     loading = std::async(std::launch::async, load, opened);
@@ -88,27 +88,65 @@ Recovered recover(storage::DataDirectory& directory, const Options& options) {
     recovery.emplace(meta
                          ? meta_or_rejoin(*meta)
                          : CheckpointMeta{.membership = founding_membership(options.group_size())});
-    log = directory.open_log(std::bind_front(&replica::Recovery::add, &*recovery));
+    log_problem = read_log(std::bind_front(&replica::Recovery::add, &*recovery));
     log_read_s = so_far();
   };
-  auto backend = state::open_rocks_backend(directory.state_folder(),
-                                           {.hold_unsynced_writes = options.hold_unsynced_writes},
-                                           load_and_read_log);
+  auto backend = state::open_rocks_backend(
+      state, {.hold_unsynced_writes = options.hold_unsynced_writes}, load_and_read_log);
   const double verified_s = so_far();
   // First, since a state of another version must stop the replica, and not be set aside.
   auto service = loading.get();
-  if (!log.parts) throw MustRejoin(log.problem);
+  if (!log_problem.empty()) throw MustRejoin(log_problem);
   if (!recovery->finish())
     throw MustRejoin("entries are missing between the checkpoint and the log");
-  recovery->set_vouched(log.vouched);
+  return {
+      std::move(backend), std::move(service), std::move(*recovery),
+      fmt::format("log read after {:.2f} s, all files verified after {:.2f} s, state loaded after "
+                  "{:.2f} s",
+                  log_read_s, verified_s, loaded_s)};
+}
+
+std::string try_start(const Options& options, const storage::Path& state,
+                      const storage::LogSource& read_log) {
+  const bool had_state = std::filesystem::exists(state);
+  std::string problem = damage_met_by([&] { load_files(state, read_log, options); });
+  if (!had_state) std::filesystem::remove_all(state);  // It would be in the way of a new copy.
+  return problem;
+}
+
+}  // namespace
+
+Term founding_term(const Options& options) {
+  const auto checkpoint = checkpoint_in(storage::state_folder_of(options.data_folder));
+  return checkpoint ? checkpoint->term : Term{};
+}
+
+storage::VoterReaders voter_readers(const Options& options) {
+  const auto voter = [place = options.replica](
+                         const std::optional<Membership>& all) -> std::optional<storage::Voter> {
+    if (!all || place >= all->size()) return std::nullopt;
+    return storage::Voter{all->since, all->members[place].incarnation};
+  };
+  return {[voter](const storage::Path& state) { return voter(members_in_checkpoint(state)); },
+          [voter](RecordKind kind, Index index, ByteView record) {
+            return voter(members_in_record(kind, index, record));
+          },
+          std::bind_front(try_start, std::cref(options))};
+}
+
+Recovered recover(storage::DataDirectory& directory, const Options& options) {
+  storage::OpenedLog log;
+  const auto open_log = [&](const storage::RecordVisitor& visit) {
+    log = directory.open_log(visit);
+    return log.problem;
+  };
+  Loaded loaded = load_files(directory.state_folder(), open_log, options);
+  loaded.recovery.set_vouched(log.vouched);
   if (log.torn_tail) spdlog::info("dropped a write that was cut short and never acknowledged");
-  const Index checkpoint = recovery->checkpoint().index;
-  spdlog::info(
-      "recovered from the checkpoint at index {}: log read after {:.2f} s, all files verified "
-      "after {:.2f} s, state loaded after {:.2f} s",
-      number(checkpoint), log_read_s, verified_s, loaded_s);
-  return {std::move(backend), std::move(service), checkpoint, std::move(log.parts),
-          std::move(*recovery)};
+  const Index checkpoint = loaded.recovery.checkpoint().index;
+  spdlog::info("recovered from the checkpoint at index {}: {}", number(checkpoint), loaded.timings);
+  return {std::move(loaded.backend), std::move(loaded.service), checkpoint, std::move(log.parts),
+          std::move(loaded.recovery)};
 }
 
 }  // namespace tessera::server

@@ -28,8 +28,11 @@ Recovered recover(storage::DataDirectory& directory, const Options& options);
 // The term that a founder starts in: 0, or its backup's. Throws as recover does.
 Term founding_term(const Options& options);
 
-// For storage::vouch. A damaged checkpoint names nobody.
-storage::VoterReaders voter_readers(ReplicaId place);
+// For storage::vouch. They keep a reference to `options`.
+storage::VoterReaders voter_readers(const Options& options);
+
+// Empty if that state has none. It verifies only what it reads, and throws as recover does.
+std::optional<CheckpointMeta> checkpoint_in(const storage::Path& state);
 
 // The `meta` of a checkpoint. Throws MustRejoin if it makes no sense.
 CheckpointMeta meta_or_rejoin(ByteView meta);

@@ -27,7 +27,18 @@ bool can_vote(ReplicaId id, const admin::Status& status) {
          status.report.membership.votes(id, status.incarnation);
 }
 
-void check_that_none_can_lead(const Options& options, ReplicaSet stopped) {
+void check_that_none_has_history(const Options& options, ReplicaId id,
+                                 const admin::Status& status) {
+  if (status.report.term <= founding_term(options) && status.set_aside == admin::SetAside::kNone) {
+    return;
+  }
+  throw std::runtime_error(fmt::format(
+      "this directory is unused, but the group is not: replica {} has files of earlier use. Vouch "
+      "for the others, and this replica will rejoin them",
+      id));
+}
+
+void check_the_others(const Options& options, ReplicaSet stopped, bool unused) {
   admin::Client admin(options.cluster, options.keys);
   std::vector<admin::Target> others = admin.targets(options.group);
   others.erase(others.begin() + options.replica);
@@ -43,6 +54,7 @@ void check_that_none_can_lead(const Options& options, ReplicaSet stopped) {
             "the group has a leader, so this replica needs no vouching: start it and it will catch "
             "up, on an empty directory if it has diverged");
       }
+      if (unused) check_that_none_has_history(options, id, *status);
       if (can_vote(id, *status)) voters.push_back(id);
     } else if (!contains(stopped, id) && !is_free_here(admin.address_of(others[i]))) {
       silent.push_back(id);
@@ -64,11 +76,12 @@ void check_that_none_can_lead(const Options& options, ReplicaSet stopped) {
 
 }  // namespace
 
-Index vouch(const Options& options, ReplicaSet stopped) {
-  check_that_none_can_lead(options, stopped);
+Index vouch(const Options& options, ReplicaSet stopped, storage::ShortLog short_log) {
   storage::RealDisk disk;
+  const auto identity = storage::read_identity(disk, options.data_folder);
+  check_the_others(options, stopped, identity && identity->stage == storage::Stage::kFounded);
   const storage::DirectoryOptions wanted = directory_options(options);
-  const Index highest = storage::vouch(disk, wanted, voter_readers(options.replica));
+  const Index highest = storage::vouch(disk, wanted, voter_readers(options), short_log);
   record_marks_folder(options.data_folder, wanted.marks_folder);
   return highest;
 }

@@ -1,12 +1,13 @@
 #pragma once
 
 #include "tessera/host/server/server.h"
+#include "tessera/host/storage/data_directory.h"
 
 namespace tessera::server {
 
 // storage::vouch, for the replica that `serve` would run. It throws std::runtime_error unless it is
 // sure that the other replicas cannot have a leader without this one. One that is silent counts as
 // a voter, unless it is among `stopped`, or its port is on this machine and free.
-Index vouch(const Options& options, ReplicaSet stopped);
+Index vouch(const Options& options, ReplicaSet stopped, storage::ShortLog short_log);
 
 }  // namespace tessera::server

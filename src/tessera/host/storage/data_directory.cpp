@@ -6,23 +6,10 @@
 #include "tessera/host/storage/directory_parts.h"
 #include "tessera/host/storage/files.h"
 #include "tessera/host/storage/log_parts.h"
+#include "tessera/host/storage/log_survey.h"
 
 namespace tessera::storage {
 namespace {
-
-std::string hex(Incarnation incarnation) {
-  return fmt::format("{:016x}", static_cast<uint64_t>(incarnation));
-}
-
-// The folder that was made for this rejoin, if there is one.
-Path aside_folder(Disk& disk, const Path& folder, Incarnation successor) {
-  const Path all = folder / kSetAside;
-  const std::string ending = "before-" + hex(successor);
-  for (const std::string& name : disk.exists(all) ? disk.list(all) : std::vector<std::string>()) {
-    if (name.ends_with(ending)) return all / name;
-  }
-  return all / ending;
-}
 
 // The file counts even if it is damaged.
 std::optional<std::string> read_divergence(Disk& disk, const Path& folder) {
@@ -60,7 +47,11 @@ FoundLog inspect_log(Disk& disk, const Path& folder, const std::optional<Path>& 
   const auto lock = take_lock(disk, folder);
   if (identity->stage != Stage::kLive) return {};
   const Checksum life = life_of(*identity);
-  if (!marks_folder) return read_log(disk, folder / kSegments, life, {}, visit);
+  if (!marks_folder) {
+    FoundLog log = read_log(disk, folder / kSegments, life, {}, visit);
+    if (log.problem.empty()) log.problem = find_sign_of_more(disk, folder / kSegments, life, log);
+    return log;
+  }
   const auto mark = Mark::open(disk, mark_file(*marks_folder, identity->owner), life);
   if (!mark) throw Refusal(fmt::format("{} has no mark for this log", marks_folder->string()));
   return read_log(disk, folder / kSegments, life, mark->end(), visit, mark->carried());
@@ -78,6 +69,7 @@ DataDirectory::DataDirectory(Disk& disk, DirectoryOptions options)
   } else {
     disk_.sync_folder(options_.folder);  // A killed process may have left its identity unsynced.
   }
+  disk_.remove(options_.folder / kSetAside / kDoomed);
 }
 
 std::string DataDirectory::find_reason_to_rejoin() {
@@ -89,8 +81,8 @@ std::string DataDirectory::find_reason_to_rejoin() {
   check_owner(*identity, options_);
   identity_ = *identity;
   if (identity_.stage == Stage::kClearing) {
-    move_aside(identity_.incarnation);  // Keeps the files of one life together.
-    return "an earlier rejoin was cut short";
+    finish_clearing(disk_, options_.folder, identity_.incarnation);
+    return "an earlier rejoin or vouch was cut short";
   }
   std::string reason = take_over_mark();
   if (reason.empty() && identity_.stage == Stage::kFounded && options_.find_history) {
@@ -173,29 +165,18 @@ void DataDirectory::rejoin(std::string reason) {
         options_.folder.string(), *divergence_, reason));
   }
   rejoin_reason_ = std::move(reason);
-  // The top bit keeps it apart from kNone and kFounder.
-  const Incarnation successor{options_.random() | uint64_t{1} << 63};
-  if (identity_.stage == Stage::kLive) {  // The name tells vouch whose files they were.
-    make_folders(disk_, options_.folder / kSetAside /
-                            (hex(identity_.incarnation) + "-before-" + hex(successor)));
-  }
-  identity_ = {options_.owner, successor, Stage::kClearing};
-  write_identity(disk_, options_.folder, identity_);
-  move_aside(successor);
+  identity_ = set_aside(disk_, options_, identity_);
   begin_life();
 }
 
-void DataDirectory::move_aside(Incarnation successor) {
-  const Path aside = aside_folder(disk_, options_.folder, successor);
-  for (const char* name : {kSegments, kState}) {
-    if (!disk_.exists(options_.folder / name) || disk_.exists(aside / name)) continue;
-    make_folders(disk_, aside);
-    disk_.rename(options_.folder / name, aside / name);
-    disk_.sync_folder(aside);
-  }
-  disk_.sync_folder(options_.folder);
+std::vector<Path> DataDirectory::set_aside_folders() const {
+  return aside_folders(disk_, options_.folder);
 }
 
-void DataDirectory::drop_set_aside() { disk_.remove(options_.folder / kSetAside); }
+void DataDirectory::salvage(const Path& aside, const RecordVisitor& visit) const {
+  if (disk_.exists(aside / kSegments)) salvage_log(disk_, aside / kSegments, visit);
+}
+
+void DataDirectory::drop(const Path& aside) { remove_aside(disk_, aside); }
 
 }  // namespace tessera::storage

@@ -60,22 +60,31 @@ struct Voter {
   Incarnation incarnation = Incarnation::kFounder;
 };
 
-// Each returns nothing if what it reads does not say.
+// Streams a log's records, and returns what is wrong with it, or nothing.
+using LogSource = std::function<std::string(const RecordVisitor&)>;
+
+// What storage cannot read by itself.
 struct VoterReaders {
+  // These two return nothing if what they read does not say. The first throws Refusal for damage.
   std::function<std::optional<Voter>(const Path& state_folder)> checkpoint;
   std::function<std::optional<Voter>(RecordKind, Index, ByteView)> record;
+  // Why a start on this state and log would rejoin, or nothing.
+  std::function<std::string(const Path& state_folder, const LogSource&)> try_start;
 };
+
+// What to do with a log that is sound as far as it goes, but may lack its last writes.
+enum class ShortLog : uint8_t { kRefuse, kAccept };
 
 // Takes the operator's word that a stopped replica's files are its newest: a founder need not hear
 // the others, and any other gets a new mark. Files that were set aside come back if the vote is
 // still theirs, and a divergence is forgotten. Returns the highest index in the log. Throws Refusal
-// if there is no such directory, no files in it have the vote, or their log is damaged. If it is
-// cut short, call it again.
-Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers);
+// if there is no such directory, no files in it have the vote, or they are damaged or incomplete.
+// If it is cut short, call it again.
+Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers,
+            ShortLog short_log = ShortLog::kRefuse);
 
-// Reads the log of a replica that is not running, and changes nothing. Without its mark, damage in
-// the newest segment looks like a torn tail. Throws Refusal unless `folder` is an idle data
-// directory.
+// Reads the log of a replica that is not running, and changes nothing. Without its mark, a torn
+// tail counts as a problem too. Throws Refusal unless `folder` is an idle data directory.
 FoundLog inspect_log(Disk& disk, const Path& folder, const std::optional<Path>& marks_folder,
                      const RecordVisitor& visit);
 
@@ -105,14 +114,18 @@ class DataDirectory {
   // Sets the log and the state aside and starts empty, as a new incarnation. Neither may be open.
   // If it is cut short, the next start does it again.
   void rejoin(std::string reason);
-  // Call once the group has admitted this incarnation. It may run beside an open log, on any
-  // thread.
-  void drop_set_aside();
+
+  // These three may run beside an open log, on any thread. Each folder has the files of one earlier
+  // life, with its state in state_folder_of(folder).
+  [[nodiscard]] std::vector<Path> set_aside_folders() const;
+  // Visits all the records that can still be read there.
+  void salvage(const Path& aside, const RecordVisitor& visit) const;
+  // Call once the group has admitted this incarnation, and has all that the folder holds.
+  void drop(const Path& aside);
 
  private:
   std::string find_reason_to_rejoin();
   std::string take_over_mark();
-  void move_aside(Incarnation successor);
   void begin_life();
 
   Disk& disk_;

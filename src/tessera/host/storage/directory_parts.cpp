@@ -2,9 +2,27 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <charconv>
+
 #include "tessera/host/os/path.h"
+#include "tessera/host/storage/files.h"
+#include "tessera/host/storage/mark.h"
 
 namespace tessera::storage {
+namespace {
+
+std::string hex(Incarnation incarnation) {
+  return fmt::format("{:016x}", static_cast<uint64_t>(incarnation));
+}
+
+std::optional<Incarnation> from_hex(std::string_view text) {
+  uint64_t value = 0;
+  std::from_chars(text.begin(), text.end(), value, 16);
+  return hex(Incarnation{value}) == text ? std::optional(Incarnation{value}) : std::nullopt;
+}
+
+}  // namespace
 
 DirectoryOptions checked(DirectoryOptions options) {
   options.folder = os::plain(options.folder);
@@ -26,6 +44,68 @@ void check_owner(const Identity& identity, const DirectoryOptions& options) {
   if (identity.owner == options.owner) return;
   throw Refusal(fmt::format("{} belongs to {}, not to {}", options.folder.string(),
                             describe(identity.owner), describe(options.owner)));
+}
+
+std::vector<Path> aside_folders(Disk& disk, const Path& folder) {
+  const Path all = folder / kSetAside;
+  std::vector<Path> folders;
+  if (!disk.exists(all)) return folders;
+  for (const std::string& name : disk.list(all)) {
+    if (successor_of_aside(name)) folders.push_back(all / name);
+  }
+  return folders;
+}
+
+std::optional<Incarnation> owner_of_aside(const Path& aside) {
+  const std::string name = aside.filename();
+  return from_hex(name.substr(0, name.find('-')));
+}
+
+std::optional<Incarnation> successor_of_aside(const Path& aside) {
+  const std::string name = aside.filename();
+  return from_hex(name.substr(name.rfind('-') + 1));
+}
+
+Identity set_aside(Disk& disk, const DirectoryOptions& options, const Identity& identity) {
+  // The top bit keeps it apart from kNone and kFounder.
+  const Incarnation successor{options.random() | uint64_t{1} << 63};
+  if (identity.stage == Stage::kLive) {
+    const Path aside =
+        options.folder / kSetAside / (hex(identity.incarnation) + "-before-" + hex(successor));
+    make_folders(disk, aside);
+    // It may be all that shows these files to be old, and the next life takes its place.
+    const Path home = mark_file(options.marks_folder, identity.owner);
+    if (const auto mark = Mark::open(disk, home, life_of(identity))) {
+      mark->write_anew(disk, aside / kKeptMark);
+    }
+  }
+  const Identity clearing{options.owner, successor, Stage::kClearing};
+  write_identity(disk, options.folder, clearing);
+  finish_clearing(disk, options.folder, successor);
+  return clearing;
+}
+
+void finish_clearing(Disk& disk, const Path& folder, Incarnation successor) {
+  const std::vector<Path> all = aside_folders(disk, folder);
+  const auto made = std::ranges::find(all, successor, successor_of_aside);
+  const Path aside = made != all.end() ? *made : folder / kSetAside / ("before-" + hex(successor));
+  for (const char* name : {kSegments, kState}) {
+    if (!disk.exists(folder / name) || disk.exists(aside / name)) continue;
+    make_folders(disk, aside);
+    disk.rename(folder / name, aside / name);
+    disk.sync_folder(aside);
+  }
+  disk.sync_folder(folder);
+}
+
+void remove_aside(Disk& disk, const Path& aside) {
+  // Half a log could pass for a voter's, or for one that holds what the group lacks.
+  const Path doomed = aside.parent_path() / kDoomed;
+  disk.remove(doomed);
+  disk.rename(aside, doomed);
+  disk.sync_folder(aside.parent_path());
+  disk.remove(doomed);
+  if (disk.list(aside.parent_path()).empty()) disk.remove(aside.parent_path());
 }
 
 }  // namespace tessera::storage

@@ -9,10 +9,27 @@ constexpr const char* kSegments = "segments";
 constexpr const char* kState = "state";
 constexpr const char* kSetAside = "set-aside";
 constexpr const char* kDiverged = "diverged";
+constexpr const char* kDoomed = "doomed";  // In kSetAside, while it is being deleted.
+constexpr const char* kKeptMark = "mark";  // Beside files that are set aside.
 
 // These three throw Refusal. The first makes the folders plain.
 DirectoryOptions checked(DirectoryOptions options);
 std::unique_ptr<Lock> take_lock(Disk& disk, const Path& folder);
 void check_owner(const Identity& identity, const DirectoryOptions& options);
+
+// The folders in kSetAside. Each is named INCARNATION-before-SUCCESSOR, or only before-SUCCESSOR if
+// its identity was lost.
+std::vector<Path> aside_folders(Disk& disk, const Path& folder);
+std::optional<Incarnation> owner_of_aside(const Path& aside);
+std::optional<Incarnation> successor_of_aside(const Path& aside);
+
+// Moves the log and the state to a new folder there, with a copy of their mark. `identity` is the
+// directory's. Returns its new one, which is in Stage::kClearing.
+Identity set_aside(Disk& disk, const DirectoryOptions& options, const Identity& identity);
+// In Stage::kClearing, whatever is in place belongs in the folder that is named for the directory's
+// incarnation as its successor. This puts it there.
+void finish_clearing(Disk& disk, const Path& folder, Incarnation successor);
+// Takes kSetAside along if that leaves it empty.
+void remove_aside(Disk& disk, const Path& aside);
 
 }  // namespace tessera::storage

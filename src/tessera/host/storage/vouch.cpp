@@ -1,11 +1,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "tessera/host/storage/directory_parts.h"
 #include "tessera/host/storage/files.h"
+#include "tessera/host/storage/log_survey.h"
 #include "tessera/host/storage/mark.h"
+#include "tessera/host/storage/segment_writer.h"
 
 namespace tessera::storage {
 namespace {
@@ -14,14 +15,13 @@ namespace {
 struct Life {
   Path folder;
   Identity identity;
+  FoundLog found;  // Without a mark.
   Index highest{};
-  std::string problem;
   Voter voter;  // The newest that its log names.
 };
 
-std::optional<Life> read_life(Disk& disk, const Path& folder, const Identity& identity,
-                              const VoterReaders& readers) {
-  if (identity.stage != Stage::kLive || !disk.exists(folder / kSegments)) return std::nullopt;
+Life read_life(Disk& disk, const Path& folder, const Identity& identity,
+               const VoterReaders& readers) {
   Life life{folder, identity};
   std::vector<Voter> voters(1);
   const auto note = [&](RecordKind kind, Index index, ByteView record) {
@@ -33,64 +33,162 @@ std::optional<Life> read_life(Disk& disk, const Path& folder, const Identity& id
     if (const auto voter = readers.record(kind, index, record)) voters.push_back(*voter);
     return true;
   };
-  life.problem = read_log(disk, folder / kSegments, life_of(identity), {}, note).problem;
+  life.found = read_log(disk, folder / kSegments, life_of(identity), {}, note);
   life.voter = voters.back();
   return life;
 }
 
 // A life that the group never admitted has promised nothing, however many entries it has fetched.
 // The promises are in the files of the one that it was to replace.
-std::optional<Life> voting_life(Disk& disk, const Path& folder, const Identity& identity,
-                                const VoterReaders& readers) {
+Life voting_life(Disk& disk, const Path& folder, const Identity& identity,
+                 const VoterReaders& readers) {
   std::vector<std::pair<Path, Identity>> places{{folder, identity}};
-  const Path aside = folder / kSetAside;
-  for (const auto& name : disk.exists(aside) ? disk.list(aside) : std::vector<std::string>()) {
-    uint64_t incarnation = 0;
-    const char* rest = std::from_chars(name.data(), name.data() + name.size(), incarnation, 16).ptr;
-    if (*rest != '-') continue;
-    places.emplace_back(aside / name,
-                        Identity{identity.owner, Incarnation{incarnation}, Stage::kLive});
+  for (const Path& aside : aside_folders(disk, folder)) {
+    if (const auto owner = owner_of_aside(aside)) {
+      places.emplace_back(aside, Identity{identity.owner, *owner, Stage::kLive});
+    }
   }
   std::vector<Life> lives;
   std::vector<Voter> voters(1);
+  std::string newest_damage;
   for (const auto& [path, whose] : places) {
-    if (const auto voter = readers.checkpoint(path / kState)) voters.push_back(*voter);
-    if (auto life = read_life(disk, path, whose, readers)) {
-      voters.push_back(life->voter);
-      lives.push_back(std::move(*life));
+    std::string damage;
+    try {
+      if (const auto voter = readers.checkpoint(path / kState)) voters.push_back(*voter);
+    } catch (const Refusal& refusal) {
+      damage = refusal.what();
     }
+    if (whose.stage == Stage::kLive && disk.exists(path / kSegments)) {
+      const Life& life = lives.emplace_back(read_life(disk, path, whose, readers));
+      voters.push_back(life.voter);
+      if (damage.empty()) damage = life.found.problem;
+    }
+    if (path == folder) newest_damage = damage;
   }
   const Incarnation voter = std::ranges::max(voters, {}, &Voter::since).incarnation;
   const auto found =
       std::ranges::find(lives, voter, [](const Life& life) { return life.identity.incarnation; });
-  return found == lives.end() ? std::nullopt : std::optional(*found);
+  if (found != lives.end() && found->folder == folder) return *found;
+  if (!newest_damage.empty()) {
+    throw Refusal("it cannot tell which of its files have the vote: " + newest_damage);
+  }
+  if (found != lives.end()) return *found;
+  throw Refusal(fmt::format(
+      "{} has no log of a voter. Vouch for the others, and this replica will rejoin them",
+      folder.string()));
 }
 
-// The segments go last, so that voting_life picks the same life until all of it is back.
-void bring_back(Disk& disk, const Life& life, const Path& folder) {
-  const auto move = [&](const char* name) {
-    disk.rename(life.folder / name, folder / name);
-    disk.sync_folder(folder);
-    disk.sync_folder(life.folder);
-  };
-  disk.remove(folder / kSegments);
-  if (disk.exists(life.folder / kState)) {
-    disk.remove(folder / kState);
-    move(kState);
+// A copy that was cut short may lack the very file that had the newest segment.
+std::string find_lack_of_files(Disk& disk, const Life& life, const Layout& layout) {
+  const Path folder = life.folder / kSegments;
+  const FoundSegment& last = life.found.segments.back();
+  uint64_t files = 0;
+  uint64_t expected = std::min(layout.segments, Layout::kLeastSegments);  // With any log_bytes.
+  for (const std::string& name : disk.list(folder)) {
+    const uint64_t size = disk.open(folder / name)->size();
+    if (size == layout.segment_bytes) expected = layout.segments;
+    if (size > 0) ++files;
+    if (name == last.file && size < layout.segment_bytes &&
+        size < last.used_bytes + layout.block_bytes) {
+      return fmt::format("{} is cut short", (folder / name).string());
+    }
   }
-  write_identity(disk, folder, life.identity);
-  move(kSegments);
+  if (files >= expected) return {};
+  return fmt::format("{} has only {} of its {} files", folder.string(), files, expected);
+}
+
+// The furthest that is left of that life.
+std::optional<Mark> find_mark(Disk& disk, const DirectoryOptions& options, const Life& life) {
+  std::vector<Path> files{mark_file(options.marks_folder, options.owner)};
+  if (options.move_mark_from) files.push_back(mark_file(*options.move_mark_from, options.owner));
+  for (const Path& aside : aside_folders(disk, options.folder)) files.push_back(aside / kKeptMark);
+  std::optional<Mark> furthest;
+  for (const Path& file : files) {
+    auto mark = Mark::open(disk, file, life_of(life.identity));
+    if (mark && (!furthest || mark->end().frame > furthest->end().frame)) {
+      furthest = std::move(mark);
+    }
+  }
+  return furthest;
+}
+
+// Throws Refusal unless a start would vote with these files, and nothing shows that they once held
+// more. Leaves `life.found` as that start will find it.
+void check(Disk& disk, const DirectoryOptions& options, const VoterReaders& readers, Life& life,
+           ShortLog short_log) {
+  const Path folder = life.folder / kSegments;
+  const Checksum id = life_of(life.identity);
+  const Layout layout(options.log_bytes, disk.block_bytes());
+  if (!life.found.problem.empty()) throw Refusal("its log is damaged: " + life.found.problem);
+
+  const std::optional<Mark> mark = find_mark(disk, options, life);
+  std::string lack;
+  if (mark) {
+    const FoundLog marked = read_log(
+        disk, folder, id, mark->end(), [](auto...) { return true; }, mark->carried());
+    lack = marked.problem;
+    if (lack.empty() && marked.lacking) {
+      SegmentWriter(disk, folder, layout, marked, id, 0).restore(*marked.lacking, mark->carried());
+      life = read_life(disk, life.folder, life.identity, readers);
+    }
+  }
+  // Any other mark may be older than the log, and so excuses no break in it.
+  const auto own = Mark::open(disk, mark_file(options.marks_folder, options.owner), id);
+  const bool believed =
+      own && !own->is_copy() && (own->end().frame > 0 || life.found.end.frame == 0);
+  if (!believed && life.found.end.frame == 0) {
+    throw Refusal(
+        fmt::format("{} holds no log. Copy it again, or vouch for the others, and this replica "
+                    "will rejoin them",
+                    folder.string()));
+  }
+  if (lack.empty() && !believed) lack = find_sign_of_more(disk, folder, id, life.found);
+  if (lack.empty() && !believed) lack = find_lack_of_files(disk, life, layout);
+  if (!lack.empty() && short_log == ShortLog::kRefuse) {
+    throw Refusal(
+        fmt::format("its log is damaged or incomplete: {}. Copy it again, or vouch for other "
+                    "replicas. If there "
+                    "is no majority without this one, --accept-loss gives up whatever it lacks",
+                    lack));
+  }
+
+  const std::string problem = readers.try_start(life.folder / kState, [&](const auto& visit) {
+    return read_log(disk, folder, id, {}, visit).problem;
+  });
+  if (!problem.empty()) throw Refusal("a start would not vote with these files: " + problem);
+}
+
+// Until the caller writes the life's own identity, a start or another vouch sets them aside again,
+// where they were.
+void bring_back(Disk& disk, const DirectoryOptions& options, const Identity& present,
+                const Path& aside) {
+  const Path& folder = options.folder;
+  if (present.stage == Stage::kLive) set_aside(disk, options, present);
+  write_identity(disk, folder,
+                 {options.owner, successor_of_aside(aside).value_or(Incarnation::kNone)});
+  for (const char* name : {kState, kSegments}) {
+    disk.remove(folder / name);  // A rejoin that was cut short may have left an empty folder.
+    if (disk.exists(aside / name)) disk.rename(aside / name, folder / name);
+    disk.sync_folder(folder);
+    disk.sync_folder(aside);
+  }
 }
 
 }  // namespace
 
-Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers) {
+Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers, ShortLog short_log) {
   options = checked(std::move(options));
   const Path& folder = options.folder;
   const auto identity = read_identity(disk, folder);
   if (!identity) throw Refusal(fmt::format("{} has no intact identity file", folder.string()));
   check_owner(*identity, options);
   if (identity->stage == Stage::kFounded) {
+    {
+      const auto lock = take_lock(disk, folder);
+      const std::string problem =
+          readers.try_start(folder / kState, [](const auto& /*visit*/) { return std::string(); });
+      if (!problem.empty()) throw Refusal("it cannot be a founder: " + problem);
+    }
     options.find_history = {};
     const std::string reason = DataDirectory(disk, options).rejoin_reason();
     if (!reason.empty()) throw Refusal("it cannot be a founder, and will rejoin: " + reason);
@@ -98,19 +196,20 @@ Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers) {
   }
 
   const auto lock = take_lock(disk, folder);
-  const std::optional<Life> life = voting_life(disk, folder, *identity, readers);
-  if (!life) {
-    throw Refusal(fmt::format(
-        "{} has no log of a voter. Vouch for the others, and this replica will rejoin them",
-        folder.string()));
-  }
-  if (!life->problem.empty()) throw Refusal("its log is damaged: " + life->problem);
-  if (life->folder != folder) bring_back(disk, *life, folder);
+  if (identity->stage == Stage::kClearing) finish_clearing(disk, folder, identity->incarnation);
+  Life life = voting_life(disk, folder, *identity, readers);
+  check(disk, options, readers, life, short_log);
+  const bool was_aside = life.folder != folder;
+  if (was_aside) bring_back(disk, options, *identity, life.folder);
   make_folders(disk, options.marks_folder);
-  Mark::reset(disk, mark_file(options.marks_folder, options.owner), life_of(life->identity));
+  Mark::reset(disk, mark_file(options.marks_folder, options.owner), life_of(life.identity));
+  if (was_aside) {
+    write_identity(disk, folder, life.identity);
+    remove_aside(disk, life.folder);
+  }
   disk.remove(folder / kDiverged);
   disk.sync_folder(folder);
-  return life->highest;
+  return life.highest;
 }
 
 }  // namespace tessera::storage

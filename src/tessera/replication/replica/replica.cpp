@@ -369,6 +369,8 @@ bool Replica::bodies_can_wait() const {
          !parts_->repair.awaited();
 }
 
+const CheckpointMeta& Replica::history() const { return parts_->applier.history(); }
+
 Report Replica::report() const {
   const Parts& parts = *parts_;
   const peers::Context& context = parts.context;

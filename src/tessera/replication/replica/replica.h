@@ -89,6 +89,8 @@ class Replica {
   void checkpoint(std::function<void()> durable);
 
   [[nodiscard]] Report report() const;
+  // What it has applied, or is about to.
+  [[nodiscard]] const CheckpointMeta& history() const;
   [[nodiscard]] bool leads() const;
   // Whether bodies come thick and fast, and none is needed before the next entry. The host may then
   // leave them in the socket for up to a millisecond, if it hands them over first in each turn.

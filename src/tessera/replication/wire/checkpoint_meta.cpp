@@ -16,6 +16,11 @@ bool CheckpointMeta::excludes(Index at, Chain other) const {
   return at <= index && later != eras.begin() && std::prev(later)->era != other.era;
 }
 
+bool CheckpointMeta::includes(Index at, Chain other) const {
+  const auto later = std::ranges::upper_bound(eras, at, {}, &EraStart::index);
+  return at <= index && (later == eras.begin() ? 0 : std::prev(later)->era) == other.era;
+}
+
 bool CheckpointMeta::has_rival(Term in, Chain other) const {
   const auto found = std::ranges::find(eras, in, &EraStart::term);
   return found != eras.end() && found->era != other.era;

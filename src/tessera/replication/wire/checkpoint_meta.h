@@ -38,6 +38,8 @@ struct CheckpointMeta {
 
   // Whether an entry with this chain certainly is not the one that this history has there.
   [[nodiscard]] bool excludes(Index at, Chain other) const;
+  // Whether it is that one. An entry of format 1 has no chain, and is known only by its index.
+  [[nodiscard]] bool includes(Index at, Chain other) const;
   // Whether this history had another leader in that term.
   [[nodiscard]] bool has_rival(Term in, Chain other) const;
 };

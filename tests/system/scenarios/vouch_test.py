@@ -1,0 +1,105 @@
+"""A group moves to new machines, and the operator vouches for directories that may not be whole."""
+
+import shutil
+import signal
+
+import scenario
+from rig import Cluster, tessera
+from scenario import eventually, promise, within
+
+
+def vouch(cluster, replica, *flags):
+    return cluster("vouch", "--group", 0, "--replica", replica, "--data", cluster.data(0, replica),
+                   "--marks", cluster.marks(0, replica), "--yes", *flags, check=False)
+
+
+def sell_without_replica_1_and_move():
+    """Only replicas 0 and 2 have the sales of buyers 1 to 3. `from-init` is 0's unused directory."""
+    cluster = Cluster.init()
+    shutil.copytree(cluster.data(0, 0), "from-init")
+    cluster.start_all()
+    cluster("event", "create", "gala", "--grid", "1x1x10")
+    cluster("backup", "checkpoint")
+    cluster.stop((0, 1), how=signal.SIGTERM)
+    for buyer in (1, 2, 3):
+        cluster.sell("gala", buyer)
+    cluster.stop()
+    for replica in range(3):
+        shutil.rmtree(cluster.marks(0, replica))
+    return cluster
+
+
+def expect_sales_without_replica_0(cluster):
+    for replica in (1, 2):
+        assert vouch(cluster, replica).returncode == 0
+    cluster.start_all()
+    for buyer in (1, 2, 3):
+        cluster("order", "gala", "--reference", f"buyer-{buyer}")
+
+
+def flip(file, at):
+    content = bytearray(file.read_bytes())
+    content[at] ^= 1
+    file.write_bytes(content)
+
+
+def test_a_changed_bit_in_the_last_segment_is_refused():
+    cluster = sell_without_replica_1_and_move()
+    segment = next(file for file in (cluster.data(0, 0) / "segments").iterdir()
+                   if b"buyer-1" in file.read_bytes())
+    flip(segment, segment.read_bytes().index(b"buyer-1"))
+    dump = tessera("dump-log", cluster.data(0, 0), check=False)
+    promise(dump.returncode == 1, "dump-log passed over the damage")
+    promise("damaged" in vouch(cluster, 0).stderr, "vouch took a damaged log")
+    expect_sales_without_replica_0(cluster)
+
+
+def test_a_directory_without_its_log_is_refused():
+    cluster = sell_without_replica_1_and_move()
+    for file in (cluster.data(0, 0) / "segments").iterdir():
+        file.unlink()
+    promise("holds no log" in vouch(cluster, 0, "--accept-loss").stderr, "vouch took no log")
+    expect_sales_without_replica_0(cluster)
+
+
+def test_a_damaged_state_is_refused():
+    cluster = sell_without_replica_1_and_move()
+    flip(max(cluster.data(0, 0).glob("state/*/*.sst")), 20)
+    promise("checkpoint is damaged" in vouch(cluster, 0).stderr, "vouch took a damaged state")
+    expect_sales_without_replica_0(cluster)
+
+
+def test_a_copy_from_init_does_not_vote_beside_replicas_that_rejoin():
+    cluster = sell_without_replica_1_and_move()
+    shutil.rmtree(cluster.data(0, 0))
+    shutil.copytree("from-init", cluster.data(0, 0))
+    cluster.start_all(wait=False)
+    promise(within(20, lambda: "is rejoining" in cluster.log(0, 0)), "the copy did not wait")
+    cluster.stop((0, 0))
+    promise("the group is not" in vouch(cluster, 0).stderr, "vouch made the copy a founder")
+    cluster.start(0, 0)
+    cluster.stop((0, 1), (0, 2))
+    expect_sales_without_replica_0(cluster)
+
+
+def test_set_aside_files_stay_while_they_hold_what_the_group_lacks():
+    cluster = sell_without_replica_1_and_move()
+    shutil.rmtree(cluster.data(0, 0))
+    shutil.copytree("from-init", cluster.data(0, 0))
+    for replica in (0, 1):  # The operator's mistake: the sales are only on replica 2.
+        assert vouch(cluster, replica).returncode == 0
+    cluster.start_all(wait=False)
+    promise(within(30, lambda: "that the group lacks" in cluster("status", check=False).stdout),
+            "nothing tells of the lost sales")
+    kept = cluster.data(0, 2).glob("set-aside/*/segments/*")
+    promise(any(b"buyer-3" in file.read_bytes() for file in kept), "their last copy is gone")
+
+
+def test_set_aside_files_go_once_the_group_has_all_that_they_hold():
+    cluster = sell_without_replica_1_and_move()
+    expect_sales_without_replica_0(cluster)
+    assert "joining as a new incarnation" in cluster.log(0, 0)
+    eventually(lambda: not (cluster.data(0, 0) / "set-aside").exists(), "their deletion")
+
+
+scenario.main()
