@@ -90,15 +90,17 @@ void export_orders(SaleSession& session, bool byte_order_mark) {
 
 void add_archive(CLI::App& event) {
   const auto seen = std::make_shared<std::string>("0");
+  const auto yes = std::make_shared<bool>();
   const auto archive = std::make_shared<api::Archive>();
   CLI::App& command = SaleSession::add(
       event, "archive", "Delete the event's holds and orders for good; pause and export first",
       Kind::kPlain, KeyKind::kOperator, [=](SaleSession& session) {
+        if (!*yes) throw CLI::ValidationError("--yes", "it was given as false, so nothing is done");
         archive->seen = json::parse_decimal(*seen, "--seen");
         session.print(session.require_done(session.client().archive_event(
             session.event(/*may_be_retry=*/true), *archive, session.timeout())));
       });
-  command.add_flag("--yes")->description("Confirms the deletion")->required();
+  command.add_flag("--yes", *yes, "Confirms the deletion")->required();
   command.add_option("--seen", *seen, "The number that `event export` printed at its end");
   command.add_flag("--discard-payloads", archive->discard_payloads,
                    "Even if that export was CSV, which has no payloads");

@@ -1,6 +1,7 @@
 #include <csignal>
 #include <iostream>
 
+#include "tessera/frontends/cli/arguments.h"
 #include "tessera/frontends/cli/build_name.h"
 #include "tessera/frontends/cli/commands.h"
 #include "tessera/host/admin/names.h"
@@ -28,7 +29,7 @@ int main(int argc, char** argv) {
   add_sale_commands(app);
 
   try {
-    app.parse(argc, argv);
+    parse_strictly(app, argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error);
   } catch (const std::exception& error) {

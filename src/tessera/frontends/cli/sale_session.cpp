@@ -31,10 +31,8 @@ CLI::App& SaleSession::add(CLI::App& parent, const std::string& name, const std:
   command.add_flag("--json", session->json_, "Print JSON, as the gateway does");
   add_duration(command, "--timeout", session->timeout_, "How long to wait for each answer");
   if (kind == Kind::kKeyed) {
-    // An empty key, from an unset variable, must not pass for a key or for none.
-    command
-        .add_option("--key", session->key_, "An idempotency key: a repeat gives the first answer")
-        ->check([](const std::string& key) { return key.empty() ? "the key is empty" : ""; });
+    command.add_option("--key", session->key_,
+                       "An idempotency key: a repeat gives the first answer");
     auto* text = command.add_option("--payload", session->payload_, "Text to log with the request");
     command
         .add_option_function<std::string>(

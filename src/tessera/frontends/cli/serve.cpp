@@ -27,6 +27,7 @@ struct ServeFlags {
   uint32_t sync_delay_ms = 0;
   std::vector<size_t> stopped;
   bool accept_loss = false;
+  bool yes = false;
 
   void add_replica_to(CLI::App& command) {
     cluster.add_to(command);
@@ -73,9 +74,9 @@ server::Options options_from(const ServeFlags& flags) {
   return options;
 }
 
-void vouch(const ServeFlags& flags, bool confirmed) {
+void vouch(const ServeFlags& flags) {
   const server::Options options = options_from(flags);
-  if (!confirmed) {
+  if (!flags.yes) {
     throw std::runtime_error(
         "if these files are not the replica's newest, confirmed purchases can be lost and their "
         "seats sold again; add --yes if you are sure");
@@ -99,15 +100,14 @@ void add_vouch(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "vouch", "Declare that a stopped replica's moved, unused or diverged files are to stand");
   flags->add_replica_to(command);
-  const CLI::Option* yes =
-      command.add_flag("--yes")->description("Confirm that no newer files ever existed");
+  command.add_flag("--yes", flags->yes, "Confirm that no newer files ever existed");
   command
       .add_option("--stopped", flags->stopped,
                   "Other replicas that you know are not running, as 1,2,4")
       ->delimiter(',');
   command.add_flag("--accept-loss", flags->accept_loss,
                    "Also take a log that may lack its last writes, and give up their sales");
-  command.callback([flags, yes] { vouch(*flags, yes->count() > 0); });
+  command.callback([flags] { vouch(*flags); });
 }
 
 void add_serve(CLI::App& app, const admin::Build& build) {

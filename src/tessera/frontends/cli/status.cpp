@@ -195,12 +195,12 @@ void add_status(CLI::App& app) {
       "Exits with 2 if a replica is not ready or has a warning, with 3 if a group has no majority, "
       "and with 4 if a replica has diverged.");
   flags->add_to(command);
-  const CLI::Option* json =
-      command.add_flag("--json")->description("Print JSON, with every counter");
+  const auto json = std::make_shared<bool>();
+  command.add_flag("--json", *json, "Print JSON, with every counter");
   command.callback([flags, json] {
     const std::vector<Row> rows = survey(*flags);
     const auto groups = describe_loads(loads_in(rows), *flags);
-    json->count() > 0 ? print_json(rows, groups) : (print_table(rows), print_loads(groups));
+    *json ? print_json(rows, groups) : (print_table(rows), print_loads(groups));
     if (const ExitCode code = verdict_on(rows); code != kAllWell) throw CLI::RuntimeError(code);
   });
 }

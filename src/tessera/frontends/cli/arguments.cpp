@@ -1,0 +1,53 @@
+#include "tessera/frontends/cli/arguments.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+#include <span>
+
+namespace tessera::cli {
+namespace {
+
+template <class Number>
+std::string to_plain_decimal(std::string& word) {
+  Number number = 0;
+  const char* end = word.data() + word.size();
+  if (const auto [stop, error] = std::from_chars(word.data(), end, number);
+      error != std::errc() || stop != end) {
+    return fmt::format("'{}' is not a whole decimal number in range", word);
+  }
+  word = std::to_string(number);
+  return {};
+}
+
+void make_numbers_decimal(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_items_expected_max() == 0) continue;
+    const std::string type = option->get_type_name();
+    if (type.starts_with("UINT")) option->transform(CLI::Validator(to_plain_decimal<uint64_t>, ""));
+    if (type.starts_with("INT")) option->transform(CLI::Validator(to_plain_decimal<int64_t>, ""));
+  }
+  for (CLI::App* below : command.get_subcommands({})) make_numbers_decimal(*below);
+}
+
+void refuse_empty(std::span<const char* const> words) {
+  for (size_t at = 1; at < words.size(); ++at) {
+    const std::string_view word = words[at];
+    if (word.empty()) {
+      throw CLI::ValidationError(fmt::format("the argument after '{}' is empty", words[at - 1]));
+    }
+    if (word.starts_with("--") && word.find('=') == word.size() - 1) {
+      throw CLI::ValidationError(fmt::format("the value of {} is empty", word));
+    }
+  }
+}
+
+}  // namespace
+
+void parse_strictly(CLI::App& app, int argc, const char* const* argv) {
+  refuse_empty({argv, static_cast<size_t>(argc)});
+  make_numbers_decimal(app);
+  app.parse(argc, argv);
+}
+
+}  // namespace tessera::cli
