@@ -6,6 +6,7 @@
 #include "tessera/frontends/cli/founding_flags.h"
 #include "tessera/frontends/gateway/gateway.h"
 #include "tessera/host/config/layout.h"
+#include "tessera/host/os/lock.h"
 #include "tessera/tools/cluster/detached.h"
 #include "tessera/tools/cluster/founding.h"
 #include "tessera/tools/cluster/ports.h"
@@ -27,6 +28,8 @@ struct UpFlags {
 
 void up(const UpFlags& flags, bool describes_cluster) {
   const fs::path file = config::cluster_file_in(flags.folder);
+  fs::create_directories(flags.folder);
+  const os::Descriptor lock = os::lock_folder(flags.folder);
   cluster::PortLeases ports;
   if (!fs::exists(file)) {
     cluster::found_cluster(file, ports.lease_groups(flags.founding.groups, flags.founding.replicas),
@@ -53,6 +56,7 @@ void down(const std::string& folder) {
   if (!fs::exists(config::cluster_file_in(folder))) {
     throw std::runtime_error("there is no cluster in " + folder);
   }
+  const os::Descriptor lock = os::lock_folder(folder);
   fmt::print("Stopped {} processes. The data stays in {}.\n",
              cluster::DetachedCluster(folder).stop_all(), folder);
 }

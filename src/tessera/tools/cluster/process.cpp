@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <spawn.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -22,6 +23,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kParentVariable = "TESSERA_PARENT_PID";
+constexpr const char* kRecordVariable = "TESSERA_PID_FILE";
 
 std::vector<char*> pointers_to(std::vector<std::string>& strings) {
   std::vector<char*> pointers;
@@ -100,6 +102,13 @@ std::string fingerprint(pid_t pid) {
                      fields[kStartTime]);
 }
 
+// Tells a folder from its copies.
+std::string identity_of(const fs::path& folder) {
+  struct stat status {};
+  stat(folder.c_str(), &status);
+  return fmt::format("{} {}", status.st_dev, status.st_ino);
+}
+
 }  // namespace
 
 Child::Child(const Launch& launch) {
@@ -141,17 +150,31 @@ int Child::wait() const {
 void die_with_parent() {
   const char* parent = std::getenv(kParentVariable);
   if (parent == nullptr) return;
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (std::to_string(getppid()) != parent) _exit(1);
+  const char* record = std::getenv(kRecordVariable);
+  if (record == nullptr) prctl(PR_SET_PDEATHSIG, SIGKILL);
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
+    const bool orphaned = std::to_string(getppid()) != parent;
+    if (record != nullptr && first_line(record) == fingerprint(getpid())) return;
+    if (orphaned) _exit(1);
+    if (record == nullptr) return;
+  }
 }
 
 void Daemon::start(const Launch& launch) const {
   fs::create_directories(pid_file_.parent_path());
-  config::replace_text(pid_file_, fingerprint(spawn(launch, Apart::kSession, {})) + "\n");
+  const pid_t pid = spawn(launch, Apart::kSession,
+                          {fmt::format("{}={}", kParentVariable, getpid()),
+                           fmt::format("{}={}", kRecordVariable, pid_file_.string())});
+  config::replace_text(
+      pid_file_, fmt::format("{}\n{}\n", fingerprint(pid), identity_of(pid_file_.parent_path())));
 }
 
 pid_t Daemon::live_pid() const {
-  const std::string recorded = first_line(pid_file_);
+  std::ifstream file(pid_file_);
+  std::string recorded;
+  std::string folder;
+  std::getline(file, recorded);
+  if (std::getline(file, folder) && folder != identity_of(pid_file_.parent_path())) return 0;
   pid_t pid = 0;
   std::istringstream(recorded) >> pid;
   return pid > 0 && fingerprint(pid) == recorded ? pid : 0;

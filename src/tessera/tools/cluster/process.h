@@ -33,7 +33,8 @@ class Child {
   std::thread parent_;
 };
 
-// The other half of Child, for the start of main. It does nothing in other processes.
+// The other half of Child and Daemon, for the start of main. A daemon waits here until its file
+// names it, and ends if its parent does so first. It does nothing in other processes.
 void die_with_parent();
 
 // A process that outlives this one, known by a file.
