@@ -797,6 +797,7 @@ paths:
                 required: [time, groups]
                 properties:
                   time: {$ref: "#/components/schemas/Time"}
+                  warning: {type: string, description: Why the gateway has not taken its cluster file as it now stands}
                   groups:
                     type: array
                     items:

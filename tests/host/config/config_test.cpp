@@ -24,6 +24,23 @@ testing::AssertionResult fails_with(std::string_view expected, Action action) {
   }
 }
 
+TEST(ClusterFile, AnEditChangesOnlyItsGroupsText) {
+  const Scratch scratch;
+  const std::string head = "version = 1  # Café\nid = '" + std::string(32, 'a') + "'\n";
+  const std::string tail = "[settings]\ncopies = 'auto'  # The default";
+  for (const char* groups :
+       {"[[group]]\nreplicas = ['a:10']  # Zürich\n[[group]]\r\nreplicas = [\r\n 'b:10',\r\n]\r\n",
+        "group = [{replicas = ['a:10']}, {replicas = ['b:10']}]  # Zürich\n"}) {
+    replace_text(scratch / "file", (head + groups).append(tail));
+    const std::vector<Group> wanted{{{"c:10"}}, {.retired = true}, {{"d:10"}}, {{"e:10"}}};
+    edit_cluster(scratch / "file", [&](Cluster& cluster) { cluster.groups = wanted; });
+    EXPECT_EQ(load_cluster(scratch / "file").groups, wanted);
+    const std::string text = read_text(scratch / "file");
+    for (const std::string& kept : {head, tail, std::string("# Zürich")})
+      EXPECT_NE(text.find(kept), std::string::npos) << text;
+  }
+}
+
 TEST(ClusterFile, ComesBackAsItWasSaved) {
   const Scratch scratch;
   Cluster saved{random_uid(),

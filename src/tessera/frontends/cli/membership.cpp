@@ -35,12 +35,17 @@ void hand_over(const Flags& flags) {
 void replace(const Flags& flags) {
   admin::Client client = flags.connect();
   const admin::Target place{flags.group, static_cast<ReplicaId>(flags.replica.value_or(0))};
-  config::Cluster changed = client.cluster();
-  changed.groups[place.group].names[place.replica] = flags.address;
-  config::validate(changed);
-
+  const auto rename = [&](config::Cluster& cluster) {
+    config::name_of(cluster, place.group, place.replica);
+    cluster.groups[place.group].names[place.replica] = flags.address;
+  };
+  // A bad address, or a file that cannot be written, must show before the group has changed.
+  config::edit_cluster(flags.cluster.file, [&](config::Cluster trial) {
+    rename(trial);
+    config::validate(trial);
+  });
   admin::replace(client, place, flags.address, kPatience);
-  config::save_cluster(changed, flags.cluster.file);
+  const config::Cluster changed = config::edit_cluster(flags.cluster.file, rename);
   fmt::print(
       "Replica {0} of group {1} is now at {2}, and {3} says so.\n"
       "Give that file to every host. Start the new machine with an empty data directory:\n"

@@ -144,9 +144,9 @@ void retire(const GroupFlags& flags) {
     GroupSession session(flags);
     session.set(GroupState::kRetiring);
     session.await(GroupState::kRetiring);
-    config::Cluster after = config::load_cluster(flags.cluster.file);
-    after.groups.at(flags.group) = {.retired = true};
-    config::save_cluster(after, flags.cluster.file);
+    config::edit_cluster(flags.cluster.file, [&](config::Cluster& cluster) {
+      cluster.groups.at(flags.group) = {.retired = true};
+    });
   }
   fmt::print(
       "Group {} is retired, and {} says so.\nGive that file to every host, then stop the group's "

@@ -51,24 +51,25 @@ void write_group(json::Object& out, const config::Group& group,
 }  // namespace
 
 ClusterView::ClusterView(const client::Options& options)
-    : options_(options), admin_(std::make_unique<admin::Client>(options.cluster, options.keys)) {}
+    : options_(options),
+      atlas_(options.cluster, {.file = options.cluster_file}),
+      admin_(std::make_unique<admin::Client>(options.cluster, options.keys)) {}
 
 // Groups are added, and machines replaced, while the gateway runs.
-void ClusterView::reread_cluster_file() {
-  std::error_code missing;
-  const auto written_at = std::filesystem::last_write_time(options_.cluster_file, missing);
-  if (missing || written_at == file_written_at_) return;
-  admin_ =
-      std::make_unique<admin::Client>(config::load_cluster(options_.cluster_file), options_.keys);
-  file_written_at_ = written_at;
+void ClusterView::follow_file() {
+  atlas_.refresh();
+  if (config::Cluster cluster = atlas_.cluster(); cluster.groups != admin_->cluster().groups)
+    admin_ = std::make_unique<admin::Client>(std::move(cluster), options_.keys);
 }
 
 http::Response ClusterView::describe() {
   const std::lock_guard lock(mutex_);
   if (os::now() < good_until_) return latest_;
-  reread_cluster_file();
+  follow_file();
   json::Object body = json::make_object();
   body["time"] = json::time_text(os::wall_clock());
+  if (const std::string problem = atlas_.file_problem(); !problem.empty())
+    body["warning"] = "the gateway keeps to its earlier cluster file: " + problem;
   const auto answers = admin_->call_all(admin_->all_targets(), admin::GetStatus{}, kTimeout);
   std::span statuses(answers);
   size_t id = 0;

@@ -3,6 +3,7 @@
 
 #include "tessera/frontends/gateway/call.h"
 #include "tessera/host/admin/client.h"
+#include "tessera/host/net/atlas.h"
 
 namespace tessera::gateway {
 
@@ -21,12 +22,12 @@ class ClusterView {
   http::Response describe();
 
  private:
-  void reread_cluster_file();
+  void follow_file();
 
   const client::Options& options_;
   std::mutex mutex_;
+  net::Atlas atlas_;
   std::unique_ptr<admin::Client> admin_;
-  std::filesystem::file_time_type file_written_at_;
   http::Response latest_;
   Instant good_until_{};
 };

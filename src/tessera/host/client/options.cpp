@@ -9,7 +9,7 @@ Options load_options(const std::filesystem::path& cluster_file, KeyKind role,
   return {.cluster = config::load_cluster(cluster_file),
           .keys = config::load_keys(folder, holder),
           .role = role,
-          .cluster_file = cluster_file};
+          .cluster_file = std::filesystem::absolute(cluster_file)};
 }
 
 }  // namespace tessera::client

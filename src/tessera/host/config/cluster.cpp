@@ -14,6 +14,7 @@
 #include "tessera/host/config/error.h"
 #include "tessera/host/config/settings.h"
 #include "tessera/host/config/text_file.h"
+#include "tessera/host/os/lock.h"
 #include "tessera/replication/wire/limits.h"
 
 namespace tessera::config {
@@ -85,6 +86,54 @@ Cluster parse_cluster(const toml::table& file) {
   return cluster;
 }
 
+Cluster parse_text(std::string_view text, const std::filesystem::path& file) {
+  try {
+    return parse_cluster(toml::parse(text));
+  } catch (const toml::parse_error& error) {
+    throw Error(
+        fmt::format("{}:{}: {}", file.string(), error.source().begin.line, error.description()));
+  } catch (const Error& error) {
+    throw Error(fmt::format("{}: {}", file.string(), error.what()));
+  }
+}
+
+toml::table to_toml(const Group& group) {
+  toml::array names;
+  for (const std::string& name : group.names) names.push_back(name);
+  return group.retired ? toml::table{{"retired", true}} : toml::table{{"replicas", names}};
+}
+
+std::string to_text(const toml::table& table) {
+  std::ostringstream text;
+  text << toml::toml_formatter(table, toml::format_flags::none);
+  return text.str();
+}
+
+// Only ASCII comes before a group's key, or the end of its value, on their lines.
+size_t offset_of(toml::source_position place, std::string_view text) {
+  size_t line_start = 0;
+  for (size_t line = 1; line < place.line; ++line) line_start = text.find('\n', line_start) + 1;
+  return line_start + place.column - 1;
+}
+
+// Rewrites only the groups that differ, from the last to the first, so that places stay true.
+std::string with_groups(std::string text, const std::vector<Group>& groups) {
+  const toml::table file = toml::parse(text);
+  const toml::array& listed = *file["group"].as_array();
+  const toml::table& last = *listed.back().as_table();
+  const size_t end = last.is_inline() ? offset_of(last.source().end, text) : text.size();
+  for (size_t id = groups.size(); id-- > 0;) {
+    const std::string fresh = to_text(to_toml(groups[id]));
+    if (id >= listed.size()) {
+      text.insert(end, last.is_inline() ? ", {" + fresh + "}" : "\n[[group]]\n" + fresh + "\n");
+    } else if (const toml::table& old = *listed[id].as_table(); parse_group(old) != groups[id]) {
+      const size_t from = offset_of(old.begin()->first.source().begin, text);
+      text.replace(from, offset_of(old.begin()->second.source().end, text) - from, fresh);
+    }
+  }
+  return text;
+}
+
 toml::table to_toml(const Cluster& cluster) {
   toml::table settings;
   for (const auto& [key, text] : changed_settings(cluster.settings)) {
@@ -92,12 +141,7 @@ toml::table to_toml(const Cluster& cluster) {
     absl::SimpleAtoi(text, &number) ? settings.insert(key, number) : settings.insert(key, text);
   }
   toml::array groups;
-  for (const Group& group : cluster.groups) {
-    toml::array names;
-    for (const std::string& name : group.names) names.push_back(name);
-    groups.push_back(group.retired ? toml::table{{"retired", true}}
-                                   : toml::table{{"replicas", names}});
-  }
+  for (const Group& group : cluster.groups) groups.push_back(to_toml(group));
   return toml::table{{"version", kFileVersion},
                      {"id", to_hex(std::bit_cast<UidBytes>(cluster.id))},
                      {"settings", settings},
@@ -157,24 +201,30 @@ void validate(const Cluster& cluster) {
 
 Cluster load_cluster(const std::filesystem::path& file) {
   const FileStamp stamp = stamp_of(file);  // First, so that no later change can hide behind it.
-  const std::string text = read_text(file);
-  try {
-    Cluster cluster = parse_cluster(toml::parse(text));
-    cluster.stamp = stamp;
-    return cluster;
-  } catch (const toml::parse_error& error) {
-    throw Error(
-        fmt::format("{}:{}: {}", file.string(), error.source().begin.line, error.description()));
-  } catch (const Error& error) {
-    throw Error(fmt::format("{}: {}", file.string(), error.what()));
-  }
+  Cluster cluster = parse_text(read_text(file), file);
+  cluster.stamp = stamp;
+  return cluster;
 }
 
 void save_cluster(const Cluster& cluster, const std::filesystem::path& file) {
   validate(cluster);
-  std::ostringstream text;
-  text << toml::toml_formatter(to_toml(cluster), toml::format_flags::none) << '\n';
-  replace_text(file, text.str());
+  replace_text(file, to_text(to_toml(cluster)) + '\n');
+}
+
+Cluster edit_cluster(const std::filesystem::path& file,
+                     const std::function<void(Cluster&)>& change) {
+  const os::Descriptor lock = os::lock_folder(
+      std::filesystem::weakly_canonical(std::filesystem::absolute(file)).parent_path());
+  const std::string before = read_text(file);
+  Cluster cluster = parse_text(before, file);
+  change(cluster);
+  validate(cluster);
+  const std::string after = with_groups(before, cluster.groups);
+  if (parse_text(after, file).groups != cluster.groups)
+    throw Error(file.string() + " is laid out in a way that cannot be edited; change it by hand");
+  if (read_text(file) != before) throw Error(file.string() + " was edited by hand meanwhile");
+  replace_text(file, after);
+  return cluster;
 }
 
 }  // namespace tessera::config

@@ -1,10 +1,14 @@
 #include "tessera/host/config/text_file.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <openssl/crypto.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <memory>
 #include <system_error>
@@ -30,6 +34,20 @@ void sync_folder_of(const std::filesystem::path& file) {
   if (!handle || fsync(fileno(handle.get())) != 0) fail("sync", folder);
 }
 
+File open_to_write(const std::filesystem::path& file, int flags, mode_t mode) {
+  const int fd = open(file.c_str(), O_WRONLY | O_CLOEXEC | flags, mode);
+  if (fd < 0) fail((flags & O_CREAT) != 0 ? "create" : "write", file);
+  return {fdopen(fd, "w"), std::fclose};
+}
+
+void write_whole(const File& handle, const std::filesystem::path& file, std::string_view text) {
+  if (!handle || std::fwrite(text.data(), 1, text.size(), handle.get()) != text.size() ||
+      std::fflush(handle.get()) != 0 || ftruncate(fileno(handle.get()), std::ssize(text)) != 0 ||
+      fsync(fileno(handle.get())) != 0) {
+    fail("write", file);
+  }
+}
+
 }  // namespace
 
 std::string read_text(const std::filesystem::path& file) {
@@ -52,22 +70,29 @@ std::string read_secret_text(const std::filesystem::path& file) {
 }
 
 void create_text(const std::filesystem::path& file, std::string_view text, mode_t mode) {
-  const int fd = open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
-  if (fd < 0) fail("create", file);
-  const File handle(fdopen(fd, "w"), std::fclose);
-  if (!handle || std::fwrite(text.data(), 1, text.size(), handle.get()) != text.size() ||
-      std::fflush(handle.get()) != 0 || fsync(fd) != 0) {
-    fail("write", file);
-  }
+  write_whole(open_to_write(file, O_CREAT | O_EXCL, mode), file, text);
   sync_folder_of(file);
 }
 
 void replace_text(const std::filesystem::path& file, std::string_view text) {
-  const std::filesystem::path draft = file.string() + ".new";
+  const std::filesystem::path target = std::filesystem::weakly_canonical(file);
+  struct stat old {};
+  const bool exists = stat(target.c_str(), &old) == 0;
+  if (!exists && errno != ENOENT) fail("replace", file);
+  // A new file would part it from its other names.
+  if (old.st_nlink > 1) return write_whole(open_to_write(target, 0, 0), file, text);
+
+  const std::filesystem::path draft = fmt::format("{}.new-{}", target.string(), gettid());
   unlink(draft.c_str());
-  create_text(draft, text, 0644);
-  if (std::rename(draft.c_str(), file.c_str()) != 0) fail("replace", file);
-  sync_folder_of(file);
+  const File handle = open_to_write(draft, O_CREAT | O_EXCL, 0644);
+  const absl::Cleanup remove_draft = [&] { unlink(draft.c_str()); };
+  if (exists && (fchown(fileno(handle.get()), old.st_uid, old.st_gid) != 0 ||
+                 fchmod(fileno(handle.get()), old.st_mode & ALLPERMS) != 0)) {
+    fail("keep the owner and mode of", file);
+  }
+  write_whole(handle, draft, text);
+  if (std::rename(draft.c_str(), target.c_str()) != 0) fail("replace", file);
+  sync_folder_of(target);
 }
 
 std::string to_hex(std::span<const uint8_t> bytes) {
@@ -75,10 +100,10 @@ std::string to_hex(std::span<const uint8_t> bytes) {
 }
 
 bool from_hex(std::string_view text, std::span<uint8_t> bytes) {
-  size_t size = 0;
-  return OPENSSL_hexstr2buf_ex(bytes.data(), bytes.size(), &size, std::string(text).c_str(),
-                               '\0') == 1 &&
-         size == bytes.size();
+  if (text.size() != 2 * bytes.size() || !std::ranges::all_of(text, absl::ascii_isxdigit))
+    return false;
+  std::ranges::copy(absl::HexStringToBytes(std::string(text)), bytes.begin());
+  return true;
 }
 
 }  // namespace tessera::config

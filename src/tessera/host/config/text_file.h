@@ -11,8 +11,10 @@ namespace tessera::config {
 std::string read_text(const std::filesystem::path& file);
 // Also fails if other users may read the file.
 std::string read_secret_text(const std::filesystem::path& file);
-// Both are durable on return.
+// This and the next are durable on return.
 void create_text(const std::filesystem::path& file, std::string_view text, mode_t mode);
+// Keeps the mode, the owner and the links of a file that is there. It is atomic, unless the file
+// has several hard links.
 void replace_text(const std::filesystem::path& file, std::string_view text);
 
 std::string to_hex(std::span<const uint8_t> bytes);

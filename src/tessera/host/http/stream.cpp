@@ -158,7 +158,11 @@ size_t Stream::send(std::string_view first, std::string_view second) {
   return std::max<ssize_t>(sent, 0);
 }
 
-bool Stream::succeeded(int result) {
+template <class... Arguments>
+bool Stream::succeeds(int (*call)(SSL*, Arguments...),
+                      std::type_identity_t<Arguments>... arguments) {
+  ERR_clear_error();  // Or an error that other code left on this thread would be taken for its own.
+  const int result = call(ssl_, arguments...);
   if (result > 0) return true;
   const int error = SSL_get_error(ssl_, result);
   if (error == SSL_ERROR_ZERO_RETURN) {
@@ -176,7 +180,7 @@ bool Stream::start() {
     begin_tls();
     SSL_set_accept_state(ssl_);
   }
-  return succeeded(SSL_do_handshake(ssl_));
+  return succeeds(SSL_do_handshake);
 }
 
 bool Stream::may_have_input() const {
@@ -186,7 +190,7 @@ bool Stream::may_have_input() const {
 size_t Stream::read(std::span<char> into) {
   if (ssl_ == nullptr) return receive(into);
   size_t got = 0;
-  return may_have_input() && succeeded(SSL_read_ex(ssl_, into.data(), into.size(), &got)) ? got : 0;
+  return may_have_input() && succeeds(SSL_read_ex, into.data(), into.size(), &got) ? got : 0;
 }
 
 void Stream::write(std::string_view& first, std::string_view& second) {
@@ -195,7 +199,7 @@ void Stream::write(std::string_view& first, std::string_view& second) {
     if (ssl_ == nullptr) {
       sent = send(first, second);
     } else if (const std::string_view next = first.empty() ? second : first;
-               !succeeded(SSL_write_ex(ssl_, next.data(), next.size(), &sent))) {
+               !succeeds(SSL_write_ex, next.data(), next.size(), &sent)) {
       sent = 0;
     }
     if (sent == 0) return;
@@ -209,7 +213,7 @@ bool Stream::finish() {
     // Without close_notify, the peer can't tell the end of a stream from a cut. Its own is not
     // worth waiting for, so it is taken as received.
     SSL_set_shutdown(ssl_, SSL_get_shutdown(ssl_) | SSL_RECEIVED_SHUTDOWN);
-    if (!succeeded(SSL_shutdown(ssl_))) return false;
+    if (!succeeds(SSL_shutdown)) return false;
     SSL_free(std::exchange(ssl_, nullptr));
   }
   shutdown(fd(), SHUT_WR);

@@ -63,8 +63,9 @@ class Stream {
   void begin_tls();
   size_t receive(std::span<char> into);
   size_t send(std::string_view first, std::string_view second);
-  // Takes what an OpenSSL call returned.
-  bool succeeded(int result);
+  // Makes an OpenSSL call, and notes how it failed.
+  template <class... Arguments>
+  bool succeeds(int (*call)(ssl_st*, Arguments...), std::type_identity_t<Arguments>... arguments);
 
   os::Descriptor socket_;
   int error_ = 0;

@@ -74,6 +74,15 @@ void Atlas::refresh() {
   }
 }
 
+config::Cluster Atlas::cluster() const {
+  const std::lock_guard lock(mutex_);
+  config::Cluster cluster = cluster_;
+  for (config::Group& group : cluster.groups) {
+    if (group.retired) group.names.clear();
+  }
+  return cluster;
+}
+
 size_t Atlas::group_count() const {
   const std::lock_guard lock(mutex_);
   return cluster_.groups.size();

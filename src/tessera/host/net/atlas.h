@@ -33,6 +33,8 @@ class Atlas {
 
   // The rest never do.
 
+  // As the file that was last taken has it, so without the names of retired groups.
+  [[nodiscard]] config::Cluster cluster() const;
   [[nodiscard]] size_t group_count() const;
   [[nodiscard]] config::Group group(GroupId group) const;
   [[nodiscard]] std::string name_of(GroupId group, ReplicaId id) const;

@@ -11,12 +11,7 @@ constexpr uint64_t kLooksPerPatientOne = 8;
 void LoadWatch::follow_file() {
   config::Cluster cluster = options_.cluster;
   cluster.groups = whereabouts_.groups();
-  for (config::Group& group : cluster.groups) {
-    if (group.retired) group.names.clear();
-  }
-  const auto names = &config::Group::names;
-  if (admin_ && std::ranges::equal(admin_->cluster().groups, cluster.groups, {}, names, names))
-    return;
+  if (admin_ && admin_->cluster().groups == cluster.groups) return;
   leaders_.resize(cluster.groups.size());
   admin_ = std::make_unique<admin::Client>(std::move(cluster), options_.keys);
 }

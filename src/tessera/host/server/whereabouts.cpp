@@ -50,11 +50,7 @@ std::string Whereabouts::name_of(ReplicaId id) {
   return id == options_.replica ? name_ : atlas_.name_of(options_.group, id);
 }
 
-std::vector<config::Group> Whereabouts::groups() const {
-  std::vector<config::Group> groups(atlas_.group_count());
-  for (size_t id = 0; id < groups.size(); ++id) groups[id] = atlas_.group(id);
-  return groups;
-}
+std::vector<config::Group> Whereabouts::groups() const { return atlas_.cluster().groups; }
 
 std::vector<Address> Whereabouts::addresses() {
   std::vector<Address> found(options_.group_size());

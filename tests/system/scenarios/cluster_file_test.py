@@ -1,0 +1,124 @@
+"""Commands that edit the cluster file or share a folder, and processes that follow the file."""
+
+import os
+import shutil
+import socket
+import ssl
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import scenario
+from rig import Cluster, tessera
+from scenario import PATIENCE_S, eventually, promise, system
+
+
+def at_once(*calls):
+    with ThreadPoolExecutor(len(calls)) as pool:
+        return [future.result() for future in [pool.submit(call) for call in calls]]
+
+
+def test_replacements_side_by_side_are_all_kept():
+    cluster = Cluster.up(groups=2)
+    # Its group has to elect first, so that command saves last.
+    places = [cluster.leader(0), (cluster.leader(1) + 1) % 3]
+    cluster.stop(*enumerate(places))
+    at_once(*(lambda g=g: cluster("replace", "-g", g, "-r", places[g], f"127.9.9.{g + 1}:9000")
+              for g in (0, 1)))
+    names = [group[place] for group, place in zip(cluster.groups(), places)]
+    promise(names == ["127.9.9.1:9000", "127.9.9.2:9000"], names)
+
+
+def test_an_edit_keeps_mode_links_and_comments():
+    cluster = Cluster.up()
+    real = cluster.file.rename("real.toml").absolute()
+    cluster.file.symlink_to(real)
+    real.write_text("# Ours\n" + real.read_text())
+    real.chmod(0o664)
+    cluster("replace", "-g", 0, "-r", (cluster.leader() + 1) % 3, "127.9.9.1:9000", umask=0o077)
+    promise(cluster.file.is_symlink() and real.stat().st_mode & 0o777 == 0o664, real.stat())
+    os.link(real, "other.toml")
+    cluster("replace", "-g", 0, "-r", (cluster.leader() + 1) % 3, "127.9.9.2:9000")
+    text = Path("other.toml").read_text()
+    promise("# Ours" in text and "127.9.9.2:9000" in text, text)
+
+
+def test_the_gateways_view_keeps_to_a_sound_file():
+    cluster = Cluster.up(replicas=1)
+    web = cluster.gateway()
+    ours = cluster.file.read_text()
+    for text in (ours[:40], Cluster.init(folder="other", site=2).file.read_text()):
+        cluster.file.write_text(text)
+        time.sleep(0.3)  # The view's lifetime.
+        status, view = web("GET", "/v1/cluster")
+        promise(status == 200 and "warning" in view, view)
+        promise([one["address"] in ours for one in view["groups"][0]["replicas"]] == [True], view)
+    cluster.file.write_text(ours)
+    eventually(lambda: "warning" not in web("GET", "/v1/cluster")[1], "the warning to end")
+
+
+def test_a_refused_file_cuts_no_tls_connection():
+    cluster = Cluster.up(replicas=1)
+    cluster("event", "create", "gala", "--grid", "1x1x9")
+    system("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=t", "-keyout",
+           "key", "-out", "chain", "-addext", "subjectAltName=DNS:t", capture_output=True)
+    cluster.spawn("tls", "gateway", "-c", cluster.file, "--threads", 1, "--port", 8443,
+                  "--url-file", "url", "--tls-cert", "chain", "--tls-key", "key")
+    eventually(Path("url").exists, "the gateway")
+    cluster.file.write_text(cluster.file.read_text().replace('id = "', 'id = "x'))
+    token = (cluster.folder / "keys/sale.token").read_text().strip()
+
+    link = socket.create_connection(("127.0.0.1", 8443), PATIENCE_S)
+    incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+    tls = ssl.create_default_context(cafile="chain").wrap_bio(incoming, outgoing,
+                                                              server_hostname="t")
+
+    def in_halves(step):
+        while True:
+            try:
+                return step()
+            except ssl.SSLWantReadError:
+                sent = outgoing.read()
+                got = b""
+                with suppress(ConnectionError):
+                    for half in (sent[:len(sent) // 2], sent[len(sent) // 2:]):
+                        link.sendall(half)
+                        time.sleep(0.02)
+                    got = link.recv(65536)
+                promise(got, "the connection was cut")
+                incoming.write(got)
+
+    in_halves(tls.do_handshake)
+    for _ in range(60):  # The file is read once a second.
+        tls.write(b"GET /v1/events/gala HTTP/1.1\r\nHost: t\r\n"
+                  b"Authorization: Bearer %s\r\n\r\n" % token.encode())
+        answer = b""
+        while not answer.endswith(b"}\n"):
+            answer += in_halves(lambda: tls.read(65536))
+        promise(answer.startswith(b"HTTP/1.1 200"), answer)
+
+
+def running():
+    states = (path.read_text() for path in Path("/proc").glob("[0-9]*/stat"))
+    return [state for state in states if "(tessera)" in state and ") Z " not in state]
+
+
+def test_down_stops_all_that_two_ups_started():
+    def up():
+        return tessera("cluster", "up", "local", check=False).returncode
+
+    tessera("cluster", "up", "local", "--groups", 1, "--replicas", 3)
+    shutil.copytree("local/run", "copy/run")
+    shutil.copy("local/cluster.toml", "copy")
+    tessera("cluster", "down", "copy")
+    promise(len(running()) == 4, "a copy of the folder stopped the original")
+    for _ in range(3):
+        tessera("cluster", "down", "local")
+        promise(at_once(up, up) == [0, 0], "one failed")
+    tessera("cluster", "down", "local")
+    promise(not running(), running())
+
+
+if __name__ == "__main__":
+    scenario.main()
