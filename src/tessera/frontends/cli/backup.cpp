@@ -71,11 +71,14 @@ void add_restore(CLI::App& app) {
   struct Flags {
     std::string backup;
     InitFlags init;
+    bool accept_loss = false;
   };
   const auto flags = std::make_shared<Flags>();
   CLI::App& command = *app.add_subcommand("restore", "Found a new cluster with a backup's state");
   command.add_option("backup", flags->backup, "The backup's folder")->required();
   flags->init.add_to(command);
+  command.add_flag("--accept-loss", flags->accept_loss,
+                   "Restore a backup that lacks a group, without that group's events");
   command.get_option("--groups")->description("It must be as in the backup")->default_str("");
   command.callback([flags, &command] {
     const backup::Contents contents = backup::read_contents(flags->backup);
@@ -85,11 +88,18 @@ void add_restore(CLI::App& app) {
           std::ranges::count(contents.groups, false, &backup::SavedGroup::retired);
     }
     cluster::PortLeases ports;
-    const config::Cluster restored = backup::restore(
-        flags->backup, contents, init.folder, init.groups(ports), init.founding.applied_to({}));
+    const backup::Restored restored =
+        backup::restore(flags->backup, contents, init.folder, init.groups(ports),
+                        init.founding.applied_to({}), flags->accept_loss);
+    for (const GroupId group : restored.lost) {
+      fmt::print(stderr,
+                 "Warning: the backup lacks group {}, which is now retired. An event that it had "
+                 "is archived, or is as it was before it moved there.\n",
+                 group);
+    }
     fmt::print("Restored into {}, with new keys. The old cluster must never sell again.\n",
                init.folder);
-    print_founders(config::cluster_file_in(init.folder), restored, 0);
+    print_founders(config::cluster_file_in(init.folder), restored.cluster, 0);
   });
 }
 

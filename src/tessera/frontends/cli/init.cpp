@@ -7,6 +7,7 @@
 
 #include "tessera/frontends/cli/cluster_flags.h"
 #include "tessera/frontends/cli/commands.h"
+#include "tessera/host/client/roster.h"
 #include "tessera/host/config/layout.h"
 #include "tessera/host/net/atlas.h"
 #include "tessera/tools/cluster/founding.h"
@@ -40,10 +41,14 @@ struct AddGroupFlags {
 void add_group(const AddGroupFlags& flags) {
   cluster::PortLeases ports;
   const std::string& file = flags.cluster.file;
+  const client::Options options =
+      client::load_options(file, KeyKind::kOperator, flags.cluster.key_folder());
+  client::Client client(options);
   const config::Cluster grown = cluster::found_group(
-      file, flags.group_list.empty()
-                ? ports.lease_group(config::load_cluster(file).groups[0].names.size())
-                : parse_group(flags.group_list));
+      file,
+      flags.group_list.empty() ? ports.lease_group(options.cluster.groups[0].names.size())
+                               : parse_group(flags.group_list),
+      [&](const config::Cluster& wanted) { client::claim_last_group(client, wanted); });
   fmt::print("Added group {} to {}.\n", grown.groups.size() - 1, file);
   print_founders(file, grown, grown.groups.size() - 1);
   fmt::print("Once the group is ready, give the new cluster file to every client.\n");

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "tessera/host/client/embedded_client.h"
+#include "tessera/host/server/enrolment.h"
 #include "tessera/host/server/load_watch.h"
 #include "tessera/tickets/moves/mover.h"
 
@@ -96,6 +97,8 @@ std::jthread Moving::start(const char* name, void (Moving::*run)(const std::stop
 
 void Moving::run_mover(const std::stop_token& stop) {
   net::sharpen_timers();
+  Enrolment enrolment(
+      {host_.options.group, static_cast<GroupId>(host_.whereabouts.groups().size())});
   HostPorts ports(host_, machine_, mailbox_);
   moves::Mover mover(host_.options.group, config::random_uid().low | 1,
                      {.bytes_per_s = host_.options.cluster.settings.move_bytes_per_s}, ports);
@@ -103,6 +106,7 @@ void Moving::run_mover(const std::stop_token& stop) {
   for (;;) {
     mailbox_.run_tasks();
     if (!leading_ || stop.stop_requested()) return;
+    enrolment.poll(ports.client(), net::now());
     const Instant due = mover.poll(net::now());
     const Instant next = std::min(due, ports.client().poll(inputs[0].revents != 0));
     mailbox_.wait(inputs, std::exchange(ports.completed, false) ? Instant{} : next);

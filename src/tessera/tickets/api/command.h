@@ -250,13 +250,14 @@ struct ListEvents {
 };
 
 // The order is the encoding, so new ones go last.
-using Command = std::variant<HoldSeats, HoldBest, HoldStanding, Extend, Release, Purchase, Refund,
-                             ReadAvailability, ReadSeatMap, ReadManifest, ReadHold, ReadOrder,
-                             FindOrder, ReadBuyer, ReadChanges, CreateEvent, Block, Unblock, Pause,
-                             Resume, Archive, ExportOrders, ReadBlocks, ReserveEvent, RetireEvent,
-                             FindEvent, ListEvents, Amend, AddSeats, SetAside, OpenChannel,
-                             ErasePayload, AmendEntry, MoveEvent, PinEvent, ReadPlacement, Locate,
-                             ReadGroup, SetGroupState, KeepForBackup, AvoidGroups, MoveStep>;
+using Command =
+    std::variant<HoldSeats, HoldBest, HoldStanding, Extend, Release, Purchase, Refund,
+                 ReadAvailability, ReadSeatMap, ReadManifest, ReadHold, ReadOrder, FindOrder,
+                 ReadBuyer, ReadChanges, CreateEvent, Block, Unblock, Pause, Resume, Archive,
+                 ExportOrders, ReadBlocks, ReserveEvent, RetireEvent, FindEvent, ListEvents, Amend,
+                 AddSeats, SetAside, OpenChannel, ErasePayload, AmendEntry, MoveEvent, PinEvent,
+                 ReadPlacement, Locate, ReadGroup, SetGroupState, KeepForBackup, AvoidGroups,
+                 MoveStep, RenewForBackup, ClaimGroup, NoteGroups>;
 
 // How many of them format 1 had.
 constexpr uint8_t kCommandsOfFormat1 = 27;
@@ -269,8 +270,8 @@ concept ReadCommand = OneOf<T, ReadAvailability, ReadSeatMap, ReadManifest, Read
                             FindOrder, ReadBuyer, ReadChanges, ExportOrders, ReadBlocks, FindEvent,
                             ListEvents, ReadPlacement, Locate, ReadGroup>;
 template <class T>
-concept GroupCommand =
-    OneOf<T, Locate, ReadGroup, SetGroupState, KeepForBackup, AvoidGroups, MoveStep>;
+concept GroupCommand = OneOf<T, Locate, ReadGroup, SetGroupState, KeepForBackup, AvoidGroups,
+                             MoveStep, RenewForBackup, ClaimGroup, NoteGroups>;
 // Those of placement.h. The inventory knows nothing of them.
 template <class T>
 concept PlacementCommand = GroupCommand<T> || OneOf<T, MoveEvent, PinEvent, ReadPlacement>;

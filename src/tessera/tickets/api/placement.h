@@ -2,6 +2,7 @@
 // commands and results of command.h and result.h.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 
@@ -86,6 +87,26 @@ struct KeepForBackup {
   uint32_t for_ms = 0;  // 0 ends it.
 };
 
+// The same, but only if the group has kept them without a break since the backup's KeepForBackup.
+// Otherwise it gives Status::kExpired.
+struct RenewForBackup {
+  uint64_t backup = 0;
+  uint32_t for_ms = 0;
+};
+
+// To group 0, before a group is founded. Gives Status::kNameTaken if the number has been given out.
+// It may be repeated with the same names, until that group has begun.
+struct ClaimGroup {
+  GroupNames names;
+};
+
+// To group 0, from each new leader: its group has begun, and its cluster file lists so many. That
+// is how group 0 hears of those that were founded without a claim. Gives Status::kOk.
+struct NoteGroups {
+  GroupId from = 0;
+  GroupId count = 0;
+};
+
 // To group 0: for some seconds, place no new event in these. Gives Status::kOk.
 struct AvoidGroups {
   std::vector<GroupId> groups;
@@ -141,6 +162,16 @@ struct Arrival {
   bool operator==(const Arrival&) const = default;
 };
 
+// The cluster's groups, as group 0 knows them. A cluster file may be older.
+struct Roster {
+  GroupId count = 1;                  // How many numbers have been given out.
+  std::vector<GroupId> closed;        // Those that have retired, and handed over all they knew.
+  std::optional<GroupNames> claimed;  // The newest, until it has begun.
+
+  void include(GroupId group) { count = std::max<GroupId>(count, group + 1); }
+  bool operator==(const Roster&) const = default;
+};
+
 struct GroupInfo {
   GroupState state = GroupState::kOpen;
   uint64_t events = 0;  // That are not archived, with those on their way in or out.
@@ -149,6 +180,7 @@ struct GroupInfo {
   MoveProblem problem = MoveProblem::kNone;  // With the last move from here that was given up.
   uint64_t arrivals = 0;
   std::vector<Arrival> page;  // Oldest first.
+  Roster roster;              // Only group 0's is whole.
   bool operator==(const GroupInfo&) const = default;
 };
 

@@ -90,7 +90,7 @@ class Balancer::Plan {
       site.events = report->events;
       for (const api::EventLoad& event : report->hottest) {
         if (!event.bound_for) at_rest.insert(event.event);
-        if (!event.bound_for && !event.pinned) site.movable.push_back(&event);
+        if (!event.bound_for && !event.pinned && !report->spare) site.movable.push_back(&event);
       }
     }
     for (Site& site : sites) {

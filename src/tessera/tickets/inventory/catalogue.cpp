@@ -1,6 +1,7 @@
 #include "tessera/tickets/inventory/catalogue.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "tessera/tickets/inventory/tables.h"
 
@@ -81,6 +82,56 @@ void Catalogue::close(GroupId group) {
   save_groups();
 }
 
+void Catalogue::reopen(GroupId group) {
+  if (std::erase(groups_.closed, group) > 0) save_groups();
+}
+
+api::Roster Catalogue::roster() const {
+  api::Roster roster{groups_.count, groups_.closed, groups_.claimed};
+  for (const GroupId group : groups_.closed) roster.include(group);
+  for (const Entry& entry : entries_) {
+    roster.include(api::group_of(entry.event));
+    roster.include(entry.group());
+  }
+  return roster;
+}
+
+Status Catalogue::claim(const api::GroupNames& names, GroupId known) {
+  if (names.group == std::numeric_limits<GroupId>::max()) return Status::kInvalid;
+  if (groups_.claimed == names && names.group + 1 == known) return Status::kOk;
+  if (names.group < known) return Status::kNameTaken;
+  groups_.count = names.group + 1;
+  groups_.claimed = names;
+  save_groups();
+  return Status::kOk;
+}
+
+void Catalogue::note_groups(GroupId from, GroupId count) {
+  groups_.count = std::max(groups_.count, count);
+  if (groups_.claimed && groups_.claimed->group == from) groups_.claimed.reset();
+  save_groups();
+}
+
+std::vector<Catalogue::Listing> Catalogue::listings() const {
+  const auto is_borne = [&](const std::string& name) { return !bearer_of(name)->retired; };
+  std::vector<Listing> listings;
+  for (const Entry& entry : entries_) {
+    const bool superseded = entry.retired && (is_borne(entry.name) ||
+                                              std::ranges::any_of(entry.former_names, is_borne));
+    listings.push_back({entry.event, entry.group(), entry.epoch, entry.retired, superseded});
+  }
+  return listings;
+}
+
+void Catalogue::set_retired(api::EventId event, bool retired) {
+  Entry* entry = find(event);
+  if (entry == nullptr || entry->retired == retired) return;
+  count(*entry, -1);
+  entry->retired = retired;
+  count(*entry, 1);
+  save(*entry);
+}
+
 std::vector<api::EventId> Catalogue::created_in(GroupId group) const {
   std::vector<api::EventId> events;
   for (const Entry& entry : entries_) {
@@ -143,12 +194,8 @@ Result Catalogue::reserve(const api::ReserveEvent& command, uint8_t format, uint
 }
 
 Result Catalogue::run(const api::RetireEvent& command) {
-  Entry* entry = find(command.event);
-  if (entry == nullptr) return Status::kUnknownEvent;
-  if (entry->retired) return Status::kOk;
-  count(*entry, -1);
-  entry->retired = true;
-  save(*entry);
+  if (find(command.event) == nullptr) return Status::kUnknownEvent;
+  set_retired(command.event, true);
   return Status::kOk;
 }
 

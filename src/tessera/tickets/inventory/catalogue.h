@@ -8,9 +8,19 @@
 
 namespace tessera::inventory {
 
-// Every event's name and group. It is empty except in group 0. A write goes to the store at once.
+// Every event's name and group, and which groups there are. It is empty except in group 0. A write
+// goes to the store at once.
 class Catalogue {
  public:
+  // What it says of an event.
+  struct Listing {
+    api::EventId event = 0;
+    GroupId group = 0;
+    uint64_t epoch = 0;
+    bool retired = false;
+    bool superseded = false;  // It is retired, and an event that is not has taken a name of its.
+  };
+
   // Loads what the store holds.
   explicit Catalogue(state::Store& store);
 
@@ -32,6 +42,19 @@ class Catalogue {
   }
   // Those that are not retired, and whose IDs name the group.
   [[nodiscard]] std::vector<api::EventId> created_in(GroupId group) const;
+
+  // It looks at every entry, since a release that kept no count left only those.
+  [[nodiscard]] api::Roster roster() const;
+  // Quick, and as high as roster's once every group has had a leader.
+  [[nodiscard]] GroupId noted_groups() const { return groups_.count; }
+  // `known` is how many numbers have been given out.
+  api::Status claim(const api::GroupNames& names, GroupId known);
+  void note_groups(GroupId from, GroupId count);
+
+  // For a backup, in which the catalogue is of a later moment than the other groups.
+  [[nodiscard]] std::vector<Listing> listings() const;
+  void set_retired(api::EventId event, bool retired);
+  void reopen(GroupId group);
 
   [[nodiscard]] Checksum digest() const;
   // 0 if there is none.
@@ -66,6 +89,8 @@ class Catalogue {
     std::vector<GroupId> closed;
     std::vector<GroupId> avoided;
     UnixMs avoided_at = 0;
+    GroupId count = 1;
+    std::optional<api::GroupNames> claimed;
   };
 
   [[nodiscard]] bool takes_events(GroupId group, UnixMs now) const;

@@ -76,10 +76,22 @@ class Inventory::Impl {
     own_.index_lead = std::max(own_.index_lead, by_clock - std::min(by_clock, number(index)));
   }
 
-  void begin_selling(const absl::btree_set<EventId>& in_transit) {
+  void begin_selling(const absl::btree_set<EventId>& in_transit, uint8_t format) {
     own_.spare = false;
     const UnixMs now = own_.time.value_or(0);
-    if (!own_.restored_at && now > own_.leapt_at + kLeastLeapGapMs) leap(now, in_transit);
+    if (own_.restored_at) return;
+    if (now > own_.leapt_at + kLeastLeapGapMs) return leap(now, in_transit);
+    if (format < 3) return;
+    // So soon after the first leap, a number that the clock has yet to pass is no wrong clock's.
+    own_.leapt_serial = std::max(own_.leapt_serial, count_by_clock(now, kSlowLeapPerMs));
+    for (auto& [id, tracked] : events_) {
+      Event& event = tracked->event;
+      const std::vector<Numbering::Leap>& leaps = event.numbering().leaps();
+      const uint64_t highest =
+          std::max(newest_cursor(event), leaps.empty() ? 0 : leaps.back().base);
+      if (highest < count_by_clock(now, kEventLeapPerMs) && !in_transit.contains(id))
+        event.leap(now);
+    }
   }
 
   uint64_t advance(UnixMs now) {
@@ -226,6 +238,20 @@ class Inventory::Impl {
     if (api::CatalogueCommand<T> != (request.scope == api::kCatalogue)) return Status::kInvalid;
     if (api::CatalogueCommand<T> && group_ != 0) return Status::kInvalid;
     return Status::kOk;
+  }
+
+  // No number that the event has given out is higher.
+  static api::Cursor newest_cursor(const Event& event) {
+    return event.numbering().number_of(Numbering::kChanges, event.journal().cursor());
+  }
+
+  // Until its numbers have leapt past the other copy's, a spare finds that one's cursors ahead.
+  template <class T>
+  [[nodiscard]] bool asks_for_lost_changes(const T& command, const Event& event) const {
+    if constexpr (std::same_as<T, api::ReadChanges>) {
+      return own_.spare && command.limit > 0 && command.after > newest_cursor(event);
+    }
+    return false;
   }
 
   void leap_if_restored() {
@@ -444,6 +470,7 @@ void Inventory::Impl::read(const Request& request, Stamp stamp, AnswerSink& sink
     } else if constexpr (api::CatalogueCommand<T>) {
       reply.now(catalogue_.run(parsed));
     } else if (const Tracked* tracked = find(request.scope)) {
+      if (asks_for_lost_changes(parsed, tracked->event)) return reply.now(Status::kCursorTooOld);
       Read(tracked->event, cipher_, reply).run(parsed);
     } else {
       reply.now(Status::kUnknownEvent);
@@ -469,8 +496,8 @@ void Inventory::assume_time(UnixMs time) { impl_->assume_time(time); }
 void Inventory::note_restore(UnixMs now, EventId newest) { impl_->note_restore(now, newest); }
 bool Inventory::is_spare() const { return impl_->own_.spare; }
 void Inventory::follow_clock(Index index) { impl_->follow_clock(index); }
-void Inventory::begin_selling(const absl::btree_set<EventId>& in_transit) {
-  impl_->begin_selling(in_transit);
+void Inventory::begin_selling(const absl::btree_set<EventId>& in_transit, uint8_t format) {
+  impl_->begin_selling(in_transit, format);
 }
 Position Inventory::position_lead() const { return position_of(Index{impl_->own_.index_lead}, 0); }
 void Inventory::save() { impl_->save(); }

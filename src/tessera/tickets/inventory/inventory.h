@@ -37,9 +37,9 @@ class Inventory {
   // write its positions follow the clock, and that write makes the numbers leap again.
   [[nodiscard]] bool is_spare() const;
   // Only while it is spare. The first follows advance. Events whose copy is on its way to or from
-  // another group must not change unseen, and are named in `in_transit`.
+  // another group must not change unseen, and are named in `in_transit`. `format` is the write's.
   void follow_clock(Index index);
-  void begin_selling(const absl::btree_set<api::EventId>& in_transit);
+  void begin_selling(const absl::btree_set<api::EventId>& in_transit, uint8_t format);
   // What callers' positions are ahead of the log's, in whole entries.
   [[nodiscard]] Position position_lead() const;
   // Optional, and changes nothing: these requests come next. In a large sale, announcing 16 to 64

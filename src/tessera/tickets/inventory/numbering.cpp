@@ -7,8 +7,6 @@ namespace {
 
 constexpr UnixMs kStartOf2020 = 1'577'836'800'000;
 constexpr uint64_t kDayMs = uint64_t{24} * 3600 * 1000;
-// Four million a second is more than a group can apply, and stays below 2^53 until the year 2089.
-constexpr uint64_t kEventLeapPerMs = 4096;
 
 }  // namespace
 

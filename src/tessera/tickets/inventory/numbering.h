@@ -18,6 +18,8 @@ uint64_t leap_from(uint64_t highest, UnixMs now, uint64_t per_ms);
 
 // With this, a log's indexes and the events' serial numbers fit their 48 bits until the year 2159.
 constexpr uint64_t kSlowLeapPerMs = 64;
+// Four million a second is more than a group can apply, and stays below 2^53 until the year 2089.
+constexpr uint64_t kEventLeapPerMs = 4096;
 
 // Inside, an event counts its holds, orders and changes from 1. This turns counts into numbers and
 // back. They are the same until a restore.

@@ -71,7 +71,9 @@ Result Custody::write(const Request& request, Stamp stamp) {
   return std::visit(
       [&]<class T>(const T& typed) -> Result {
         if constexpr (api::OneOf<T, api::MoveEvent, api::PinEvent>) {
-          departures_.run(request.scope, typed);
+          // Whatever moves a spare's event has first ended its time as a spare.
+          const bool stays = std::same_as<T, api::MoveEvent> && holdings_.inventory.is_spare();
+          if (!stays) departures_.run(request.scope, typed);
           return placement(request.scope);
         } else if constexpr (api::GroupCommand<T> && !api::ReadCommand<T>) {
           return run(typed, stamp);
@@ -105,6 +107,26 @@ Result Custody::run(const api::KeepForBackup& command, Stamp stamp) {
     own.leases.push_back({command.backup, stamp.time, command.for_ms});
   });
   return status;
+}
+
+// By the same time as decides whether a copy may go, so no clock's step or pause can hide a lapse.
+Result Custody::run(const api::RenewForBackup& command, Stamp stamp) {
+  const bool lasts =
+      std::ranges::any_of(holdings_.residences.own().leases, [&](const Residences::Lease& lease) {
+        return lease.backup == command.backup && stamp.time - lease.from < lease.for_ms;
+      });
+  return lasts ? run(api::KeepForBackup{command.backup, command.for_ms}, stamp) : Status::kExpired;
+}
+
+Result Custody::run(const api::ClaimGroup& command, Stamp /*stamp*/) {
+  if (group_ != api::kHeir) return Status::kInvalid;
+  return holdings_.inventory.catalogue().claim(command.names, roster().count);
+}
+
+Result Custody::run(const api::NoteGroups& command, Stamp /*stamp*/) {
+  if (group_ != api::kHeir || command.from >= command.count) return Status::kInvalid;
+  holdings_.inventory.catalogue().note_groups(command.from, command.count);
+  return Status::kOk;
 }
 
 Result Custody::run(const api::AvoidGroups& command, Stamp stamp) {
@@ -173,6 +195,7 @@ api::GroupInfo Custody::info() const {
   const Residences::Own& own = holdings_.residences.own();
   api::GroupInfo info{own.state,   holdings_.inventory.event_count(), 0, 0, own.problem,
                       own.arrivals};
+  info.roster = roster();
   for (const auto& [event, known] : holdings_.residences.all()) {
     const bool live = holdings_.inventory.is_live(event);
     if (known.stay == Stay::kArriving && !live) ++info.events;
@@ -181,6 +204,14 @@ api::GroupInfo Custody::info() const {
     if (known.pinned && live && !known.bound_for) ++info.pinned;
   }
   return info;
+}
+
+api::Roster Custody::roster() const {
+  api::Roster roster = holdings_.inventory.catalogue().roster();
+  roster.include(group_);
+  for (const api::GroupNames& names : holdings_.residences.own().groups)
+    roster.include(names.group);
+  return roster;
 }
 
 uint64_t Custody::note_restore() {
@@ -242,7 +273,9 @@ api::GroupLoad Custody::load(Instant now, uint64_t shed) {
   api::GroupLoad load{.state = residences.own().state,
                       .events = inventory.event_count(),
                       .arrivals = residences.own().arrivals,
-                      .shed_per_s = holdings_.meter.shed_per_s()};
+                      .shed_per_s = holdings_.meter.shed_per_s(),
+                      .spare = inventory.is_spare(),
+                      .groups = inventory.catalogue().noted_groups()};
   for (const Meter::Reading& reading : readings) {
     load.rate.requests_per_s += reading.rate.requests_per_s;
     load.rate.bytes_per_s += reading.rate.bytes_per_s;

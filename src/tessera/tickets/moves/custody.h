@@ -50,7 +50,7 @@ class Custody {
   // Whether it is one of api/placement.h. Those go to write or read, once `serves` has let them in.
   static bool claims(const Request& request) {
     return !request.command.empty() && request.command[0] >= kFirstTag &&
-           request.command[0] <= kStepTag && request.format > 1;
+           request.command[0] <= (request.format >= 3 ? kLastTag : kStepTag) && request.format > 1;
   }
   static bool is_step(const Request& request) {
     return claims(request) && request.command[0] == kStepTag;
@@ -64,6 +64,8 @@ class Custody {
   // The state is a backup's. Returns by how many entries any event's positions were ahead of the
   // log's. From now on none are.
   uint64_t note_restore();
+  // Every group that this one has heard of.
+  [[nodiscard]] api::Roster roster() const;
   [[nodiscard]] Holdings& holdings() { return holdings_; }
 
   // The rest changes nothing that another replica would have to know.
@@ -83,6 +85,7 @@ class Custody {
  private:
   static constexpr uint8_t kFirstTag = boost::mp11::mp_find<api::Command, api::MoveEvent>::value;
   static constexpr uint8_t kStepTag = boost::mp11::mp_find<api::Command, api::MoveStep>::value;
+  static constexpr uint8_t kLastTag = boost::mp11::mp_find<api::Command, api::NoteGroups>::value;
 
   [[nodiscard]] bool sells(const Residence& known) const {
     return (known.stay == Stay::kHere ||
@@ -95,6 +98,9 @@ class Custody {
                                   const Request& request) const;
   api::Result run(const api::SetGroupState& command, Stamp stamp);
   api::Result run(const api::KeepForBackup& command, Stamp stamp);
+  api::Result run(const api::RenewForBackup& command, Stamp stamp);
+  api::Result run(const api::ClaimGroup& command, Stamp stamp);
+  api::Result run(const api::NoteGroups& command, Stamp stamp);
   api::Result run(const api::AvoidGroups& command, Stamp stamp);
   api::Result run(const api::MoveStep& command, Stamp stamp);
   [[nodiscard]] api::Placement placement(api::EventId event) const;

@@ -9,19 +9,40 @@ namespace tessera::moves {
 namespace {
 
 // All are of one event.
-Ruling rule_on(std::span<const Stake> stakes, const std::vector<GroupId>& groups) {
+const Stake& best_of(std::span<const Stake> stakes) {
   // Each whole copy began as one with a lower epoch, so the highest has all that the others have.
-  const Stake& best = *std::ranges::max_element(
+  return *std::ranges::max_element(
       stakes, {}, [](const Stake& stake) { return std::pair(stake.kind, stake.epoch); });
+}
+
+bool is_retired(std::span<const Stake> stakes) {
+  return std::ranges::any_of(stakes, &Stake::retired);
+}
+
+bool needs_ruling(std::span<const Stake> stakes, const std::vector<GroupId>& groups) {
+  const Stake& best = best_of(stakes);
+  return std::ranges::any_of(stakes, &Stake::moved) ||
+         is_retired(stakes) != (best.kind == Stake::kArchived) ||
+         std::ranges::count(groups, api::group_of(best.event)) == 0;
+}
+
+Ruling rule_on(std::span<const Stake> stakes, const std::vector<GroupId>& groups,
+               bool accept_loss) {
+  const Stake& best = best_of(stakes);
   const uint64_t epoch = std::ranges::max(stakes, {}, &Stake::epoch).epoch + 1;
-  if (best.kind != Stake::kRecord) return {best.event, best.group, epoch};
+  if (best.kind == Stake::kArchived) return {best.event, best.group, epoch, true};
+  // One that was archived after its group was copied stays whole, unless it has a successor.
+  if (best.kind == Stake::kWhole)
+    return {best.event, best.group, epoch, std::ranges::any_of(stakes, &Stake::superseded)};
   const GroupId birthplace = api::group_of(best.event);
   const bool created_later = std::ranges::count(groups, birthplace) > 0 &&
-                             std::ranges::count(stakes, birthplace, &Stake::group) == 0;
-  if (created_later) return {best.event, birthplace, epoch};
+                             std::ranges::none_of(stakes, [&](const Stake& stake) {
+                               return stake.kind != Stake::kListed && stake.group == birthplace;
+                             });
+  if (created_later) return {best.event, birthplace, epoch, is_retired(stakes)};
+  if (accept_loss) return {best.event, api::kHeir, epoch, true};
   throw std::runtime_error("event " + std::to_string(best.event) +
-                           " is in none of the copied groups: the cluster file lacks its group, or "
-                           "the backup was held up for too long");
+                           " is in none of the copied groups");
 }
 
 }  // namespace
@@ -37,7 +58,8 @@ std::vector<Stake> stakes_of(const Holdings& holdings) {
     if (known.stay == Stay::kHere && !whole && !holdings.inventory.is_archived(event)) return;
     stakes.push_back({event, residences.group(),
                       holdings.inventory.is_archived(event) ? Stake::kArchived : live, known.epoch,
-                      residences.find(event) != nullptr});
+                      residences.find(event) != nullptr,
+                      known.stay == Stay::kHere ? residences.group() : known.peer});
   };
   for (const auto& [event, residence] : residences.all()) add(event);
   for (const auto& events : {holdings.inventory.events(), holdings.inventory.archived_events()}) {
@@ -45,17 +67,22 @@ std::vector<Stake> stakes_of(const Holdings& holdings) {
       if (residences.find(event) == nullptr) add(event);
     }
   }
+  for (const inventory::Catalogue::Listing& listing : holdings.inventory.catalogue().listings()) {
+    stakes.push_back({listing.event, listing.group, Stake::kListed, listing.epoch,
+                      listing.epoch > 0, listing.group, listing.retired, listing.superseded});
+  }
   return stakes;
 }
 
-std::vector<Ruling> rule(std::vector<Stake> stakes, const std::vector<GroupId>& groups) {
+std::vector<Ruling> rule(std::vector<Stake> stakes, const std::vector<GroupId>& groups,
+                         bool accept_loss) {
   std::ranges::sort(stakes, {},
                     [](const Stake& stake) { return std::pair(stake.event, stake.group); });
   std::vector<Ruling> rulings;
   for (size_t first = 0, end = 0; first < stakes.size(); first = end) {
     while (end < stakes.size() && stakes[end].event == stakes[first].event) ++end;
     const auto of_event = std::span(stakes).subspan(first, end - first);
-    if (std::ranges::any_of(of_event, &Stake::moved)) rulings.push_back(rule_on(of_event, groups));
+    if (needs_ruling(of_event, groups)) rulings.push_back(rule_on(of_event, groups, accept_loss));
   }
   return rulings;
 }
@@ -63,11 +90,14 @@ std::vector<Ruling> rule(std::vector<Stake> stakes, const std::vector<GroupId>& 
 void settle(Holdings& holdings, const std::vector<Ruling>& rulings) {
   Residences& residences = holdings.residences;
   inventory::Inventory& inventory = holdings.inventory;
-  for (const auto [event, group, epoch] : rulings) {
+  for (const auto [event, group, epoch, archived] : rulings) {
     inventory.catalogue().note_home(event, group, epoch);
+    inventory.catalogue().set_retired(event, archived);
+    if (archived && group == residences.group() && !inventory.is_archived(event))
+      holdings.drop(event, /*archived=*/true);
     const Residence known = residences.get(event);
     if (group == residences.group() || inventory.is_archived(event)) {
-      if (known.stay == Stay::kFrozen) {
+      if (known.stay == Stay::kFrozen && !archived) {
         TESSERA_MARK("backup thaws an event");
         inventory.wake(event, known.frozen_at.time, std::max(inventory.time(), known.floor));
       }

@@ -1,32 +1,38 @@
-// A backup copies its groups in turn, so it may catch an event in several. These say which keeps
-// it.
+// A backup copies its groups in turn, so it may catch an event in several, and its catalogue is of
+// a later moment than the rest. These say which group keeps an event, and make the catalogue agree.
 #pragma once
 
 #include "tessera/tickets/moves/holdings.h"
 
 namespace tessera::moves {
 
-// What one group's copy has of an event.
+// What one group's copy has of an event, or what the catalogue says of it.
 struct Stake {
-  enum Kind : uint8_t { kRecord, kWhole, kArchived };
+  enum Kind : uint8_t { kListed, kRecord, kWhole, kArchived };
   api::EventId event = 0;
-  GroupId group = 0;
+  GroupId group = 0;  // For kListed, the one that the catalogue names.
   Kind kind = kRecord;
   uint64_t epoch = 0;
-  bool moved = false;  // It has a residence.
+  bool moved = false;  // It has a residence, or the catalogue has heard of one.
+  GroupId peer = 0;    // Where it has gone, may have gone or comes from. Otherwise `group`.
+  // As in inventory::Catalogue::Listing.
+  bool retired = false;
+  bool superseded = false;
 };
 
 struct Ruling {
   api::EventId event = 0;
   GroupId group = 0;
   uint64_t epoch = 0;
+  bool archived = false;
 };
 
 std::vector<Stake> stakes_of(const Holdings& holdings);
 // `groups` are those of the backup, and `stakes` all of theirs. Throws std::runtime_error if an
-// event is in none.
-std::vector<Ruling> rule(std::vector<Stake> stakes, const std::vector<GroupId>& groups);
-// Afterwards each event is at rest in its one group, and the others know where.
+// event is in none, unless the loss is accepted. It then counts as archived.
+std::vector<Ruling> rule(std::vector<Stake> stakes, const std::vector<GroupId>& groups,
+                         bool accept_loss = false);
+// Afterwards each event is at rest in its one group, and the others and the catalogue know where.
 void settle(Holdings& holdings, const std::vector<Ruling>& rulings);
 
 }  // namespace tessera::moves

@@ -8,6 +8,21 @@
 #include "tessera/tickets/service/key_check.h"
 
 namespace tessera::service {
+namespace {
+
+// Whether it may lead to a number being given out, here or where it moves an event. What a cluster
+// does by itself must not, since a spare may idle for long.
+bool puts_spare_to_use(const Request& request) {
+  if (request.format < 3) return !api::is_group_scope(request.scope);
+  const auto command = decode<api::Command>(request.command);
+  if (!command || (api::is_operator_only(*command) && !request.from_operator)) return false;
+  if (const auto* move = std::get_if<api::MoveEvent>(&*command)) return !move->only_from;
+  if (const auto* set = std::get_if<api::SetGroupState>(&*command))
+    return set->state != api::GroupState::kOpen;
+  return std::visit([]<class T>(const T&) { return !api::PlacementCommand<T>; }, *command);
+}
+
+}  // namespace
 
 // Everything that an install replaces.
 struct TicketService::Parts {
@@ -71,8 +86,9 @@ void TicketService::write(const Request& request, Stamp stamp, AnswerSink& sink)
   parts.result.clear();
   parts.written = request.scope;
   stamp.position += parts.inventory.position_lead();
-  if (parts.inventory.is_spare() && !api::is_group_scope(request.scope)) [[unlikely]]
-    parts.inventory.begin_selling(parts.custody.holdings().residences.in_transit());
+  if (parts.inventory.is_spare() && puts_spare_to_use(request)) [[unlikely]] {
+    parts.inventory.begin_selling(parts.custody.holdings().residences.in_transit(), request.format);
+  }
   // The first three answers are not stored.
   if (!parts.custody.serves(request.scope, stamp) && request.format > 1) {
     // This group will not hear if the payload is erased, or its event archived.

@@ -175,6 +175,14 @@ void put(Object& out, const api::SetGroupState& command) { out["state"] = name_o
 
 void put(Object& out, const api::KeepForBackup& command) { out["for_ms"] = command.for_ms; }
 
+void put(Object& out, const api::RenewForBackup& command) { out["for_ms"] = command.for_ms; }
+
+void put(Object& out, const api::ClaimGroup& command) { out["group"] = command.names.group; }
+
+void put(Object& out, const api::NoteGroups& command) {
+  out = {{"group", command.from}, {"count", command.count}};
+}
+
 void put(Object& out, const api::AvoidGroups& command) {
   out["groups"] = json::Array(command.groups.begin(), command.groups.end());
 }

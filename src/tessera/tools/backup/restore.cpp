@@ -1,6 +1,7 @@
 #include "tessera/tools/backup/restore.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "tessera/base/codec.h"
 #include "tessera/host/config/layout.h"
@@ -8,9 +9,8 @@
 #include "tessera/host/rocks/rocks_backend.h"
 #include "tessera/host/storage/data_directory.h"
 #include "tessera/tickets/inventory/numbering.h"
-#include "tessera/tickets/moves/custody.h"
-#include "tessera/tickets/moves/settlement.h"
 #include "tessera/tickets/service/ticket_service.h"
+#include "tessera/tools/backup/census.h"
 #include "tessera/tools/backup/draft_folder.h"
 #include "tessera/tools/cluster/founding.h"
 
@@ -41,13 +41,6 @@ struct Loaded {
   std::unique_ptr<service::TicketService> service;
 };
 
-std::vector<moves::Stake> verify_group(const Path& folder, GroupId group, const SavedGroup& saved,
-                                       const Path& scratch) {
-  const DraftFolder copy(scratch / "tessera-verify");
-  const Loaded loaded(folder, group, saved, copy.path());
-  return moves::stakes_of(loaded.service->custody().holdings());
-}
-
 std::vector<GroupId> groups_in(const Contents& contents) {
   std::vector<GroupId> groups;
   for (size_t group = 0; group < contents.groups.size(); ++group) {
@@ -56,22 +49,48 @@ std::vector<GroupId> groups_in(const Contents& contents) {
   return groups;
 }
 
-// Returns the group's stakes from before the rulings.
-std::vector<moves::Stake> rewrite(const Path& folder, GroupId group, SavedGroup& saved,
-                                  const std::vector<moves::Ruling>& rulings) {
-  std::vector<moves::Stake> stakes;
+Census census_of(const Path& folder, const Contents& contents, const Path& scratch) {
+  Census census(contents.groups.size());
+  for (const GroupId group : groups_in(contents)) {
+    const DraftFolder copy(scratch / "tessera-verify");
+    census.add(Loaded(folder, group, contents.groups[group], copy.path()).service->custody());
+  }
+  std::map<api::EventId, GroupId> homes;
+  for (const moves::Stake& stake : census.stakes()) {
+    if (stake.kind != moves::Stake::kWhole || homes.emplace(stake.event, stake.group).second)
+      continue;
+    throw std::runtime_error(fmt::format("groups {} and {} both have event {}", homes[stake.event],
+                                         stake.group, stake.event));
+  }
+  return census;
+}
+
+void require_all_groups(const Census& census, std::string_view advice) {
+  const std::vector<GroupId> missing = census.missing();
+  if (missing.empty()) return;
+  throw std::runtime_error(fmt::format("the backup lacks the cluster's group{} {}. {}",
+                                       missing.size() > 1 ? "s" : "", fmt::join(missing, ", "),
+                                       advice));
+}
+
+constexpr std::string_view kOnlyInPart =
+    "Use another backup, or restore this one with --accept-loss, without those events";
+
+// What has become of a copy.
+enum class Handled { kUnchanged, kChanged, kPutOff };
+
+// Loads a group's copy for `handle`, and writes it anew if that changed it or it may hold erased
+// payloads.
+void rewrite(const Path& folder, GroupId group, SavedGroup& saved,
+             const std::function<Handled(moves::Custody&)>& handle) {
   {
     const DraftFolder copy(folder / "tessera-purge");
     Loaded loaded(folder, group, saved, copy.path());
-    stakes = moves::stakes_of(loaded.service->custody().holdings());
-    if (!rulings.empty()) {
-      moves::settle(loaded.service->custody().holdings(), rulings);
-      loaded.service->freeze(saved.snapshot.meta)();
-    }
+    const Handled handled = handle(loaded.service->custody());
+    if (handled == Handled::kPutOff) return;
+    if (handled == Handled::kChanged) loaded.service->freeze(saved.snapshot.meta)();
     loaded.service = nullptr;
-    // A group that has dealt with a move comes here again.
-    if (rulings.empty() && std::ranges::any_of(stakes, &moves::Stake::moved)) return stakes;
-    if (!loaded.backend->purge() && rulings.empty()) return stakes;
+    if (!loaded.backend->purge() && handled == Handled::kUnchanged) return;
     const std::shared_ptr<const state::Export> clean = loaded.backend->export_newest();
     saved.snapshot = clean->snapshot();
     write_group(folder, group, saved, [&](uint32_t number, const TakePiece& take) {
@@ -81,48 +100,59 @@ std::vector<moves::Stake> rewrite(const Path& folder, GroupId group, SavedGroup&
       }
     });
   }
-  verify_group(folder, group, saved, folder);
-  return stakes;
+  const DraftFolder copy(folder / "tessera-verify");
+  const Loaded verified(folder, group, saved, copy.path());
 }
 
 }  // namespace
 
 void verify(const Path& folder, const Contents& contents, const Path& scratch) {
-  std::map<api::EventId, GroupId> homes;
-  for (const GroupId group : groups_in(contents)) {
-    for (const moves::Stake& stake : verify_group(folder, group, contents.groups[group], scratch)) {
-      if (stake.kind != moves::Stake::kWhole || homes.emplace(stake.event, group).second) continue;
-      throw std::runtime_error(fmt::format("groups {} and {} both have event {}",
-                                           homes[stake.event], group, stake.event));
-    }
-  }
+  Census census = census_of(folder, contents, scratch);
+  require_all_groups(census, kOnlyInPart);
+  census.rule(/*accept_loss=*/false);
 }
 
 void finish(const Path& folder, Contents& contents) {
-  const std::vector<GroupId> groups = groups_in(contents);
-  std::vector<moves::Stake> stakes;
-  for (const GroupId group : groups) {
-    std::ranges::copy(rewrite(folder, group, contents.groups[group], {}),
-                      std::back_inserter(stakes));
+  Census census(contents.groups.size());
+  bool put_off = false;
+  for (const GroupId group : groups_in(contents)) {
+    rewrite(folder, group, contents.groups[group], [&](moves::Custody& copy) {
+      // A group that has dealt with a move comes here again.
+      const bool moved = census.add(copy);
+      put_off |= moved;
+      return moved ? Handled::kPutOff : Handled::kUnchanged;
+    });
   }
-  const std::vector<moves::Ruling> rulings = moves::rule(std::move(stakes), groups);
-  if (rulings.empty()) return;
-  for (const GroupId group : groups) rewrite(folder, group, contents.groups[group], rulings);
+  require_all_groups(census,
+                     "It was added meanwhile, or this cluster file lacks it. Take the backup "
+                     "again, with the newest file");
+  if (!census.rule(/*accept_loss=*/false) && !put_off) return;
+  for (const GroupId group : groups_in(contents)) {
+    rewrite(folder, group, contents.groups[group], [&](moves::Custody& copy) {
+      census.settle(copy);
+      return Handled::kChanged;
+    });
+  }
 }
 
-config::Cluster restore(const Path& folder, const Contents& contents, const Path& cluster_folder,
-                        std::vector<config::Group> groups, const Settings& settings) {
+Restored restore(const Path& folder, const Contents& contents, const Path& cluster_folder,
+                 std::vector<config::Group> groups, const Settings& settings, bool accept_loss) {
   const std::vector<GroupId> live = groups_in(contents);
   if (groups.size() != live.size()) {
     throw std::runtime_error(fmt::format(
         "the backup has {} groups, not {}; add or retire groups once it has been restored",
         live.size(), groups.size()));
   }
-  for (size_t group = 0; group < contents.groups.size(); ++group) {
-    if (contents.groups[group].retired()) groups.insert(groups.begin() + group, {.retired = true});
-  }
   // A founder without its state would vote for an empty history, so all appear at once.
   DraftFolder draft(cluster_folder);
+  // A backup that an earlier release took may lack a group, or be at odds with its catalogue.
+  Census census = census_of(folder, contents, draft.path());
+  if (!accept_loss) require_all_groups(census, kOnlyInPart);
+  census.rule(accept_loss);
+  for (GroupId group = 0; group < census.group_count(); ++group) {
+    if (!std::ranges::binary_search(live, group))
+      groups.insert(groups.begin() + group, {.retired = true});
+  }
   const Path file = config::cluster_file_in(draft.path());
   config::Keys keys = config::generate_keys();
   keys.service = contents.groups.front().service_key;
@@ -138,6 +168,7 @@ config::Cluster restore(const Path& folder, const Contents& contents, const Path
     for (size_t id = 0; id < replicas; ++id) {
       const Path state = storage::state_folder_of(config::default_data_folder(file, group, id));
       const Loaded loaded(folder, group, saved, state);
+      census.settle(loaded.service->custody());
       if (group == 0) newest_event = loaded.service->newest_event();
       const uint64_t lead = loaded.service->note_restore(now, newest_event);
       meta.index = Index{inventory::leap_from(last + lead, now, inventory::kSlowLeapPerMs)};
@@ -145,7 +176,7 @@ config::Cluster restore(const Path& folder, const Contents& contents, const Path
     }
   }
   draft.publish();
-  return cluster;
+  return {std::move(cluster), census.missing()};
 }
 
 }  // namespace tessera::backup

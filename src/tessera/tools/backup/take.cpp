@@ -3,14 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <condition_variable>
-#include <map>
 #include <thread>
 
 #include "tessera/host/admin/client.h"
 #include "tessera/host/client/client.h"
+#include "tessera/host/client/roster.h"
 #include "tessera/host/net/poll.h"
 #include "tessera/tools/backup/draft_folder.h"
+#include "tessera/tools/backup/keeping.h"
 #include "tessera/tools/backup/restore.h"
 
 namespace tessera::backup {
@@ -18,9 +18,6 @@ namespace {
 
 constexpr Duration kCheckpointTimeout = 30s;
 constexpr Duration kReadTimeout = 5s;
-// After a backup has been killed.
-constexpr Duration kKeptFor = 60s;
-constexpr Duration kReleaseTimeout = 1s;
 // A replica seals answers on the thread that also replicates, so bursts must stay short.
 constexpr size_t kMaxReadsInFlight = 8;
 
@@ -81,11 +78,6 @@ class Source {
   size_t window_ = 1;
 };
 
-std::string silence_of(GroupId group, const client::Reply& reply) {
-  return fmt::format("group {} does not answer ({}), so it cannot be backed up", group,
-                     name_of(reply.cause));
-}
-
 // A read is ordered after everything that was confirmed before it, whatever it finds. No replica's
 // own word would do, since it may be cut off without knowing.
 Index confirmed_index(client::Client& client, GroupId group) {
@@ -93,70 +85,6 @@ Index confirmed_index(client::Client& client, GroupId group) {
   if (reply.cause != client::Cause::kAnswered) throw std::runtime_error(silence_of(group, reply));
   return Index{reply.stamp.position >> 16};
 }
-
-// While it lives, a group keeps its copy of each event that leaves. So whichever order the groups
-// are copied in, one of them has the event.
-class Keeping {
- public:
-  Keeping(client::Client& client, std::vector<GroupId> groups)
-      : client_(client), groups_(std::move(groups)) {
-    for (const GroupId group : groups_) {
-      const client::Reply reply = renew(group, client::kDefaultTimeout);
-      if (reply.outcome == client::Outcome::kDone) continue;
-      release();
-      throw std::runtime_error(reply.result
-                                   ? fmt::format("group {} has too many backups under way", group)
-                                   : silence_of(group, reply));
-    }
-    renewer_ = std::jthread([this](const std::stop_token& stop) {
-      std::mutex mutex;
-      std::unique_lock lock(mutex);
-      while (!std::condition_variable_any().wait_for(lock, stop, kKeptFor / 6,
-                                                     [&] { return stop.stop_requested(); })) {
-        for (const GroupId group : groups_) renew(group, kReleaseTimeout);
-      }
-    });
-  }
-  ~Keeping() {
-    renewer_ = {};
-    release();
-  }
-
-  // Throws if a group may have let an event go.
-  void end() {
-    renewer_ = {};
-    for (const auto& [group, until] : sure_until_) {
-      if (net::now() < until) continue;
-      throw std::runtime_error(fmt::format(
-          "group {} was out of reach for so long that the backup may lack an event", group));
-    }
-  }
-
- private:
-  client::Reply renew(GroupId group, Duration timeout) {
-    const Instant asked = net::now();
-    client::Reply reply = ask(group, kKeptFor, timeout);
-    Instant& until = sure_until_.try_emplace(group, kNever).first->second;
-    // A sixth is left for the difference between the log's time and this machine's.
-    if (reply.outcome == client::Outcome::kDone && net::now() < until)
-      until = asked + kKeptFor * 5 / 6;
-    return reply;
-  }
-  client::Reply ask(GroupId group, Duration time, Duration timeout) {
-    return client_.call({.event = api::group_scope(group),
-                         .command = api::KeepForBackup{name_, static_cast<uint32_t>(time / 1ms)},
-                         .timeout = timeout});
-  }
-  void release() {
-    for (const GroupId group : groups_) ask(group, 0s, kReleaseTimeout);
-  }
-
-  client::Client& client_;
-  std::vector<GroupId> groups_;
-  uint64_t name_ = config::random_uid().low;
-  std::map<GroupId, Instant> sure_until_;
-  std::jthread renewer_;
-};
 
 // Followers first, to spare the leader.
 std::vector<admin::Target> ready_replicas(admin::Client& admin, GroupId group) {
@@ -216,10 +144,12 @@ Contents take(const client::Options& options, const Path& folder,
   client::Client client(options);
   admin::Client admin(options.cluster, options.keys);
   Contents contents{options.cluster.id, std::vector<SavedGroup>(options.cluster.groups.size())};
+  const api::Roster roster = client::require_every_group(client, options.cluster);
   // The catalogue's group goes last. It then knows every event in the others' copies.
   std::vector<GroupId> groups;
   for (size_t group = contents.groups.size(); group-- > 0;) {
-    if (!options.cluster.groups[group].retired) groups.push_back(group);
+    if (!options.cluster.groups[group].retired && std::ranges::count(roster.closed, group) == 0)
+      groups.push_back(group);
   }
   {
     Keeping keeping(client, contents.groups.size() > 1 ? groups : std::vector<GroupId>());

@@ -8,7 +8,7 @@ namespace tessera::backup {
 // Copies a running cluster into a new folder, and verifies the copy. It covers everything that was
 // confirmed before the call. `options` has the operator's key. If a replica fails, it tells `warn`
 // and tries another. It throws std::runtime_error, and leaves nothing, if a group has none to
-// offer.
+// offer, or the cluster has a group that `options` lacks.
 Contents take(const client::Options& options, const Path& folder,
               const std::function<void(const std::string&)>& warn);
 

@@ -1,6 +1,8 @@
 // The only code that makes founders: replicas that may vote although their disks are empty.
 #pragma once
 
+#include <functional>
+
 #include "tessera/host/config/cluster.h"
 #include "tessera/host/config/keys.h"
 
@@ -12,7 +14,9 @@ config::Cluster found_cluster(const std::filesystem::path& cluster_file,
                               std::vector<config::Group> groups, const Settings& settings,
                               const config::Keys& keys = config::generate_keys());
 
-// Makes one more group's data directories beside the file, and adds the group to the file.
-config::Cluster found_group(const std::filesystem::path& cluster_file, config::Group group);
+// Makes one more group's data directories beside the file, and adds the group to the file. First
+// `claim` sees what the file would be, and may throw. Only the file's one holder can do without it.
+config::Cluster found_group(const std::filesystem::path& cluster_file, config::Group group,
+                            const std::function<void(const config::Cluster&)>& claim = {});
 
 }  // namespace tessera::cluster

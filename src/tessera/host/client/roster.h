@@ -1,0 +1,15 @@
+// Group 0 knows which groups the cluster has. A cluster file only says where they are, and may be
+// old. These need the operator's key, and throw std::runtime_error if group 0 does not answer.
+#pragma once
+
+#include "tessera/host/client/client.h"
+
+namespace tessera::client {
+
+// Throws too if `file` lacks a group.
+api::Roster require_every_group(Client& client, const config::Cluster& file);
+
+// Takes the number of the last group of `grown`. Throws too if the cluster has given that out.
+void claim_last_group(Client& client, const config::Cluster& grown);
+
+}  // namespace tessera::client

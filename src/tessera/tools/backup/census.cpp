@@ -1,0 +1,49 @@
+#include "tessera/tools/backup/census.h"
+
+#include <set>
+
+#include "tessera/tickets/inventory/catalogue.h"
+
+namespace tessera::backup {
+
+bool Census::add(moves::Custody& copy) {
+  const moves::Residences& residences = copy.holdings().residences;
+  const api::Roster roster = copy.roster();
+  count_ = std::max(count_, roster.count);
+  copied_.push_back(residences.group());
+  if (!residences.closed()) open_.push_back(residences.group());
+  if (residences.group() == api::kHeir) closed_ = roster.closed;
+  for (const moves::Stake& stake : moves::stakes_of(copy.holdings())) {
+    count_ = std::max<GroupId>({count_, static_cast<GroupId>(stake.peer + 1),
+                                static_cast<GroupId>(api::group_of(stake.event) + 1)});
+    stakes_.push_back(stake);
+  }
+  return !residences.all().empty();
+}
+
+std::vector<GroupId> Census::missing() const {
+  // The file's word that a group has retired stands only if the catalogue agrees, or if no event
+  // has had to do with it.
+  std::set<GroupId> groups;
+  for (GroupId group = listed_; group < count_; ++group) groups.insert(group);
+  for (const moves::Stake& stake : stakes_) groups.insert({stake.peer, api::group_of(stake.event)});
+  for (const GroupId group : copied_) groups.erase(group);
+  for (const GroupId group : closed_) groups.erase(group);
+  return {groups.begin(), groups.end()};
+}
+
+bool Census::rule(bool accept_loss) {
+  rulings_ = moves::rule(stakes_, copied_, accept_loss);
+  return !rulings_.empty() || std::ranges::find_first_of(open_, closed_) != open_.end();
+}
+
+void Census::settle(moves::Custody& copy) const {
+  moves::settle(copy.holdings(), rulings_);
+  if (copy.holdings().residences.group() != api::kHeir) return;
+  inventory::Catalogue& catalogue = copy.holdings().inventory.catalogue();
+  catalogue.note_groups(count_ - 1, count_);
+  for (const GroupId group : open_) catalogue.reopen(group);
+  for (const GroupId group : missing()) catalogue.close(group);
+}
+
+}  // namespace tessera::backup
