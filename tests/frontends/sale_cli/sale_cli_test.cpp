@@ -82,7 +82,7 @@ TEST_F(Offline, BadInputGetsAMessage) {
            {"event create x --grid 1x1x1 --price 1.500", "thousands or decimals"},
            {"event archive x", "--yes"},
            {"buy x 17", "not a hold's ID"},
-           {"buy x hold_1 --key ''", "the key is empty"},
+           {"buy x hold_1 --key ''", "after '--key' is empty"},
            {"buy x hold_1 --payload-file /dev/zero", "larger than 16384 bytes"},
            {"refund x ord_1 --seats Stalls A", "at least one seat"},
            {"availability x", "none.toml"},
