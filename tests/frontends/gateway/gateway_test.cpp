@@ -15,7 +15,7 @@ SharedEvent event_of(api::EventId id, uint32_t seats) {
 }
 
 TEST(EventCache, DropsWhatWasUsedLongestAgo) {
-  EventCache cache(2'500);
+  EventCache cache(2'500 * EventCache::kBytesPerSeat);
   cache.insert(event_of(1, 1'000));
   cache.insert(event_of(2, 1'000));
   ASSERT_TRUE(cache.find(1));
@@ -23,6 +23,21 @@ TEST(EventCache, DropsWhatWasUsedLongestAgo) {
   EXPECT_TRUE(cache.find(1));
   EXPECT_FALSE(cache.find(2));
   EXPECT_TRUE(cache.find(3));
+}
+
+TEST(EventCache, VenuesOfSingleSeatsTakeOnlySoMuchMoreThanOthers) {
+  EventCache cache;
+  cache.insert(std::make_shared<const Event>(1, api::SeatIndex(api::grid_manifest(9, 99, 10))));
+  const api::PackedManifest singles{pack(api::grid_manifest(100, 2'500, 1))};
+  for (api::EventId id = 2; id < 10; ++id)
+    cache.insert(std::make_shared<const Event>(id, index_of(singles)));
+  size_t kept = 0;
+  for (api::EventId id = 2; id < 10; ++id) kept += cache.find(id) ? 1 : 0;
+  const size_t bytes = cache.find(9)->bytes;
+  EXPECT_GT(bytes, api::kMaxSeats * (sizeof(api::Row) + 3 * sizeof(std::string)));
+  EXPECT_LE(kept * (bytes - api::kMaxSeats * EventCache::kBytesPerSeat),
+            EventCache::kMaxExcessBytes);
+  EXPECT_TRUE(cache.find(1));
 }
 
 TEST(EventCache, KeepsTheFirstOfTwoCopies) {
@@ -35,6 +50,12 @@ TEST(Target, APathMeansTheSameWithAQueryAsWithout) {
   for (const std::string path : {"/", "/a", "/a/", "//a", "/a//b", "/./a", "/v1/evt_1/seat-map"}) {
     EXPECT_EQ(parse_target(path).segments, parse_target(path + "?x=1").segments) << path;
   }
+}
+
+TEST(Problems, AnAnswerThatCannotBeReadIsNoTimeout) {
+  const Problem problem = problem_of(client::Reply{.cause = Cause::kAnswered}, false);
+  EXPECT_EQ(problem.code, "internal_error");
+  EXPECT_TRUE(problem.unknown);
 }
 
 TEST(Problems, OverloadIs429WithRetryAfter) {

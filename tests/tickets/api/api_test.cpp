@@ -95,7 +95,8 @@ TEST(Manifests, DamagedOrOversizedBytesDoNotUnpack) {
   for (size_t size = 0; size < packed.size(); ++size) {
     EXPECT_FALSE(unpack(ByteView(packed).first(size))) << size;
   }
-  EXPECT_FALSE(unpack(pack({.tiers = {{std::string(kMaxManifestBytes, 'x')}}})));
+  EXPECT_FALSE(unpack(pack({.tiers = {{std::string(kMaxManifestBytes, 'x')}}}), kMaxManifestBytes));
+  EXPECT_FALSE(unpack(pack({.tiers = {{std::string(kMaxCorrectedManifestBytes, 'x')}}})));
 }
 
 TEST(Manifests, EachFaultIsNamed) {

@@ -1,6 +1,7 @@
 // What operators change while an event sells. The checker's random histories cover the rest.
 #include <gtest/gtest.h>
 
+#include <ctime>
 #include <random>
 
 #include "tessera/tickets/compare/difference.h"
@@ -203,6 +204,99 @@ TEST_F(Corrections, ChannelsAndRevisionsAreBounded) {
 }
 
 // Long enough for images to be saved with all of it in them.
+TEST_F(Corrections, AnAmendmentChangesNoEarlierChange) {
+  create(one_row(10, 0, 10));
+  get<Amended>(Amend{.prices = {{0, 200}}});
+  EXPECT_EQ(status(Block{{{0, 2}}}), Status::kOk);
+  EXPECT_EQ(status(Unblock{{{0, 1}}}), Status::kOk);
+  get<Covered>(SetAside{"presale", {{5, 2}}, {}, {{0, 4}}});
+  get<Held>(HoldStanding{1, {0, 2}, "presale"});
+  wait(1000);
+  std::vector<Change> before = get<ChangePage>(ReadChanges{}).changes;
+  ASSERT_EQ(before.back().kind, ChangeKind::kBlocked);
+  get<Amended>(Amend{.prices = {{0, 300}}});
+  restart();
+  for (Cursor after = 0; after < before.size(); ++after) {
+    EXPECT_EQ(get<ChangePage>(ReadChanges{after, 1}).changes.at(0), before[after]) << after;
+  }
+}
+
+TEST_F(Corrections, LoggedRequestsKeepTheirChangesAndTheirEmptyChannels) {
+  create(one_row(1, 0, 10));
+  const SetAside nothing{"presale", {}, {}, {{0, 0}}};
+  EXPECT_EQ(status(nothing), Status::kUnknownChannel);
+  format = 2;
+  EXPECT_EQ(status(nothing), Status::kOk);
+  get<Covered>(SetAside{"presale", {}, {}, {{0, 4}}});
+  const Cursor cursor = get<SeatMap>(ReadSeatMap{}).cursor;
+  get<Held>(HoldStanding{1, {0, 2}, "presale"});
+  EXPECT_EQ(get<SeatMap>(ReadSeatMap{}).cursor, cursor + 1);
+}
+
+TEST_F(Corrections, TheLargestManifestCanBeReadAfterTheLargestCorrections) {
+  // Its labels fill both limits: they are long, and partly random.
+  std::mt19937 random(1);
+  Manifest venue = grid_manifest(1, 1, 247'000, 0, kMaxPrice);
+  std::vector<Row>& rows = venue.sections[0].rows;
+  for (std::string& label : rows[0].seats) {
+    for (int i = 0; i < 11; ++i) label += static_cast<char>(random());
+    label.resize(kMaxLabelBytes, 'x');
+  }
+  // A row's own label takes as much again.
+  for (size_t room = kMaxManifestBytes - encode(venue).size(); room > 100; room -= 67) {
+    rows.push_back({std::string(kMaxLabelBytes, 'r'), 0, {rows[0].seats.back()}});
+    rows[0].seats.pop_back();
+  }
+  ASSERT_EQ(validate(venue), std::vector<std::string>{});
+  create(venue);
+  std::vector<SetAside> channels(kMaxChannels);
+  for (SeatNumber seat = 0; seat < 247'000; ++seat)
+    channels[random() % kMaxChannels].seats.push_back({seat, 1});
+  for (size_t i = 0; i < channels.size(); ++i) {
+    channels[i].channel = std::to_string(i);
+    ASSERT_EQ(status(channels[i]), Status::kOk);
+  }
+  for (Money price = kMaxPrice - 1; status(Amend{.prices = {{0, price}}}) == Status::kOk;) --price;
+  const SeatIndex index = index_of(get<PackedManifest>(ReadManifest{}));
+  EXPECT_EQ(index.manifest().channels.size(), kMaxChannels);
+  EXPECT_TRUE(index.manifest().sections == venue.sections);
+}
+
+// Work is compared with work, since the machine may be slow.
+template <class Work>
+std::clock_t cost_of(Work work) {
+  const std::clock_t start = std::clock();
+  work();
+  return std::clock() - start;
+}
+
+TEST_F(Corrections, ManyRowsCostLittleMoreThanOne) {
+  create(grid_manifest(1, kMaxSeats, 1));
+  std::vector<Area> rows;
+  while (rows.size() < kMaxSections) rows.push_back({0, std::to_string(1 + rows.size() * 50)});
+  const auto one = cost_of([&] { get<Covered>(Block{{}, "", {{0, "2"}}}); });
+  EXPECT_LT(cost_of([&] {
+              EXPECT_EQ(get<Covered>(Block{{}, "", rows}).places, rows.size());
+            }),
+            100 * one);
+  rows.back().row = "none";
+  EXPECT_EQ(status(Unblock{{}, rows}), Status::kUnknownSeat);
+}
+
+TEST_F(Corrections, AStartTakesTimeInProportionToTheAmendments) {
+  create(one_row(1));
+  Money price = 100;
+  const auto start_after = [&](int amendments) {
+    for (int i = 0; i < amendments; ++i) get<Amended>(Amend{.prices = {{0, ++price}}});
+    checkpoint();
+    return cost_of([&] {
+      for (int i = 0; i < 10; ++i) crash();
+    });
+  };
+  const std::clock_t few = start_after(500);
+  EXPECT_LT(start_after(19'000), 39 * 8 * few);
+}
+
 TEST_F(Corrections, AMapAndTheFeedStayTheWholeTruth) {
   Manifest venue = grid_manifest(2, 3, 10, 40);
   venue.terms.hold_ms = 60;
@@ -236,7 +330,15 @@ TEST_F(Corrections, AMapAndTheFeedStayTheWholeTruth) {
     // The changes of places, in the order of their kinds.
     constexpr std::array kAfter{1, 1, 0, 0, 2, 0, 3, 0};
     const auto page = get<ChangePage>(ReadChanges{map.cursor});
+    constexpr std::array kBefore{0, 1, 1, 1, 1, 2, 0, 3};
+    constexpr std::array kCounts{&Counts::free, &Counts::held, &Counts::sold, &Counts::blocked};
     for (const Change& change : page.changes) {
+      if (const auto [pool, count] = change.places.standing; count > 0) {
+        uint32_t& from = map.pools[pool].*kCounts.at(kBefore.at(static_cast<size_t>(change.kind)));
+        ASSERT_GE(from, count) << step;
+        from -= count;
+        map.pools[pool].*kCounts.at(kAfter.at(static_cast<size_t>(change.kind))) += count;
+      }
       for (const SeatNumber seat : numbers_of(change.places.seats)) {
         const int state = kAfter.at(static_cast<size_t>(change.kind));
         map.states[seat / 4] ^= (static_cast<int>(state_of(map, seat)) ^ state) << (seat % 4 * 2);
@@ -245,6 +347,7 @@ TEST_F(Corrections, AMapAndTheFeedStayTheWholeTruth) {
     const SeatMap fresh = get<SeatMap>(ReadSeatMap{});
     ASSERT_EQ(map.cursor = page.next, fresh.cursor);
     ASSERT_EQ(map.states, fresh.states) << step;
+    ASSERT_EQ(map.pools, fresh.pools) << step;
   }
 }
 

@@ -36,6 +36,28 @@ Object written(const api::Result& result) {
   return out;
 }
 
+TEST(Results, OneThatDoesNotFitItsEventIsAnError) {
+  for (const api::Result& result : std::vector<api::Result>{
+           api::Held{.places = {{{800, 1}}}}, api::Held{.places = {{}, {1, 1}}},
+           api::Held{.places = {{{0, 1}}}, .revision = 1}, api::Conflict{{{0, UINT32_MAX}}},
+           api::SeatMap{.seat_count = UINT32_MAX}, api::Availability{.sections = {{}, {}, {}}}}) {
+    EXPECT_THROW(written(result), std::exception) << result.index();
+  }
+  Object out = make_object();
+  EXPECT_THROW(write_result(out, api::Availability{}, {}, nullptr), std::exception);
+}
+
+TEST(Results, AManifestThatIsNotWholeIsAnError) {
+  EXPECT_THROW(index_of(api::PackedManifest{{1, 2, 3}}), std::runtime_error);
+  std::vector<api::Manifest> broken(4, api::grid_manifest(1, 1, 2, 5));
+  broken[0].sections[0].rows[0].tier = 1;
+  broken[1].sections[0].rows[0].seats.clear();
+  broken[2].pools[0].tier = 1;
+  broken[3].channels.push_back({"presale", {{1, UINT32_MAX}}});
+  for (const api::Manifest& manifest : broken)
+    EXPECT_THROW(index_of(api::PackedManifest{pack(manifest)}), std::runtime_error);
+}
+
 TEST(Scalars, IdsRoundTripAtTheirLargest) {
   constexpr uint64_t kLargest = ~uint64_t{0};
   EXPECT_EQ(parse_event(event_text(kLargest)), kLargest);

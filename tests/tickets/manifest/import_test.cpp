@@ -1,6 +1,7 @@
 #include <random>
 
 #include "loading.h"
+#include "tessera/tickets/manifest/csv_line.h"
 
 namespace tessera::manifest {
 namespace {
@@ -165,6 +166,10 @@ TEST(Import, DamagedFilesGiveProblemsOrAValidManifest) {
     const Import import = import_csv(text);
     EXPECT_TRUE(!import.problems.empty() || api::validate(import.manifest).empty()) << text;
   }
+}
+
+TEST(Export, WhiteSpaceAloneGetsAnApostropheToo) {
+  EXPECT_EQ(csv_line(Labels{"  ", " =1", "", "a"}), "\"'  \",\"' =1\",\"\",\"a\"\r\n");
 }
 
 TEST(Channels, AColumnSetsThemAndAnAccessiblePlaceIsInNoOther) {

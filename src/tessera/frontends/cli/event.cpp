@@ -36,7 +36,7 @@ void list_events(SaleSession& session) {
   api::EventId after = 0;
   print_pages(session, "events", [&] {
     client::Reply reply = session.call(api::ListEvents{after});
-    for (const api::EventEntry& entry : reply.get<api::EventPage>()->events) after = entry.event;
+    for (const api::EventEntry& entry : reply.as<api::EventPage>().events) after = entry.event;
     return reply;
   });
 }
@@ -45,7 +45,7 @@ void list_blocks(SaleSession& session) {
   api::SeatNumber from = 0;
   print_pages(session, "blocks", [&] {
     client::Reply reply = session.call(api::ReadBlocks{from});
-    for (const api::BlockedRun& run : reply.get<api::BlockPage>()->runs)
+    for (const api::BlockedRun& run : reply.as<api::BlockPage>().runs)
       from = run.seats.first + run.seats.count;
     return reply;
   });
@@ -72,11 +72,11 @@ void export_orders(SaleSession& session, bool byte_order_mark) {
   if (!session.wants_json()) write_output(order_csv_header());
   for (api::ExportOrders next{.with_payloads = session.wants_json()};;) {
     const client::Reply reply = session.call(next);
-    const std::vector<api::Order>& orders = reply.get<api::OrderPage>()->orders;
+    const std::vector<api::Order>& orders = reply.as<api::OrderPage>().orders;
     // Last, so that an export which fails gives nothing to archive with.
     if (orders.empty()) return fmt::print(stderr, "seen: {}\n", next.seen);
     next.after = orders.back().id;
-    next.seen = reply.get<api::OrderPage>()->seen;
+    next.seen = reply.as<api::OrderPage>().seen;
     if (session.wants_json()) {
       const json::Object page = session.to_json(reply);
       for (const json::Value& order : page.at("orders").as_array())

@@ -41,7 +41,7 @@ void move_event(SaleSession& session, const MoveFlags& flags) {
   }
   if (flags.pin) ask(session, api::PinEvent{});
   client::Reply reply = ask(session, api::MoveEvent{flags.to});
-  const auto placement = [&] { return *reply.get<api::Placement>(); };
+  const auto placement = [&] { return reply.as<api::Placement>(); };
   while (placement().bound_for == flags.to && !flags.no_wait) {
     std::this_thread::sleep_for(kLookGap);
     client::Reply next = session.client().call(
@@ -76,7 +76,7 @@ class GroupSession {
   void await(GroupState state) {
     Instant progressed = net::now();
     for (api::GroupInfo last;; std::this_thread::sleep_for(kLookGap)) {
-      const api::GroupInfo info = *call(api::ReadGroup{}).get<api::GroupInfo>();
+      const api::GroupInfo info = call(api::ReadGroup{}).as<api::GroupInfo>();
       if (info.state == GroupState::kRetired ||
           (state == GroupState::kDraining && info.events == 0))
         return;

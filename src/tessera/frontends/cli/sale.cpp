@@ -86,7 +86,7 @@ void show_order(SaleSession& session, const Flags& flags) {
                                   : session.call(api::ReadOrder{json::parse_order(flags.subject)});
   if (!flags.payload_file.empty()) {
     std::ofstream file(flags.payload_file, std::ios::binary);
-    file << text_of(reply.get<api::Order>()->payload) << std::flush;
+    file << text_of(reply.as<api::Order>().payload) << std::flush;
     if (!file)
       throw std::system_error(errno, std::generic_category(), "cannot write " + flags.payload_file);
   }
@@ -113,7 +113,7 @@ void show_changes(SaleSession& session, const Flags& flags) {
   constexpr Duration kPollGap = 200ms;
   for (api::Cursor cursor = json::parse_decimal(flags.cursor, "the cursor");;) {
     const client::Reply reply = session.call(api::ReadChanges{cursor});
-    const auto& [changes, next] = *reply.get<api::ChangePage>();
+    const auto& [changes, next] = reply.as<api::ChangePage>();
     const api::SeatIndex& index = session.index_for(reply);
     cursor = next - changes.size();
     for (const api::Change& change : changes) {

@@ -83,14 +83,13 @@ const api::PackedManifest& SaleSession::packed_manifest() {
   if (!packed_manifest_) {
     const client::Reply reply = require_done(
         client().call({.event = event(), .command = api::ReadManifest{}, .timeout = timeout_}));
-    packed_manifest_ = std::get<api::PackedManifest>(reply.result.value());
+    packed_manifest_ = reply.as<api::PackedManifest>();
   }
   return *packed_manifest_;
 }
 
 const api::SeatIndex& SaleSession::index() {
-  if (!index_)
-    index_.emplace(api::unpack(packed_manifest().bytes).value(), packed_manifest().past_prices);
+  if (!index_) index_ = index_of(packed_manifest());
   return *index_;
 }
 

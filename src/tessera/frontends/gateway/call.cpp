@@ -142,10 +142,10 @@ void Call::respond(http::Response response) const {
   exchange->respond(std::move(response));
 }
 
-http::Response render(const Call& call, const client::Reply& reply) {
+http::Response render(const Call& call, const client::Reply& reply) try {
   json::Object body = json::make_object();
   if (call.event) body["event"] = json::event_text(call.event->id);
-  if (reply.get<api::PackedManifest>() != nullptr) {
+  if (call.event && reply.get<api::PackedManifest>() != nullptr) {
     return render_manifest(call.event, std::move(body), reply.stamp);
   }
   if (reply.stamp != Stamp{} && reply.result) {
@@ -160,6 +160,8 @@ http::Response render(const Call& call, const client::Reply& reply) {
   Problem problem = problem_of(reply, call.key.has_value());
   problem.unknown = problem.unknown && call.is_write();
   return to_response(problem, body);
+} catch (const std::exception& error) {
+  return to_response(internal_error(error.what()));
 }
 
 void attempt(const SharedCall& call, bool heavy, std::function<void()> work,

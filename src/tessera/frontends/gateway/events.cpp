@@ -1,6 +1,5 @@
 #include "tessera/frontends/gateway/events.h"
 
-#include "tessera/base/check.h"
 #include "tessera/tickets/json/manifest.h"
 #include "tessera/tickets/json/results.h"
 #include "tessera/tickets/json/scalars.h"
@@ -11,21 +10,47 @@ namespace {
 // So that events without seats are bounded too.
 constexpr size_t kSeatsPerEntry = 100;
 
+// As the client gives for an answer that it cannot decode.
+client::Reply unreadable() { return {.cause = client::Cause::kAnswered}; }
+
 // The catalogue's scope is no event, so its ID is looked up as a name, in vain.
 std::optional<Named> as_id(const std::string& reference) {
   const auto id = json::parse_event(reference);
   return id && *id != api::kCatalogue ? std::optional(Named{*id}) : std::nullopt;
 }
 
-size_t weight_of(const Event& event) { return event.index.seat_count() + kSeatsPerEntry; }
+size_t share_of(const Event& event) {
+  return (event.index.seat_count() + kSeatsPerEntry) * EventCache::kBytesPerSeat;
+}
+
+size_t excess_of(const Event& event) {
+  return event.bytes - std::min(event.bytes, share_of(event));
+}
+
+// No less than manifest_text() takes, unless labels need escapes.
+size_t text_bytes_of(const api::Manifest& manifest) {
+  constexpr size_t kPerRow = std::string_view(R"({"label":"","tier":"","seats":[]},)").size();
+  size_t bytes = 0;
+  for (const api::Section& section : manifest.sections) {
+    for (const api::Row& row : section.rows) {
+      bytes += kPerRow + row.label.size() + manifest.tiers[row.tier].name.size();
+      for (const std::string& seat : row.seats) bytes += seat.size() + 3;
+    }
+  }
+  return bytes;
+}
 
 }  // namespace
+
+Event::Event(api::EventId id, api::SeatIndex labels)
+    : id(id), index(std::move(labels)), bytes(index.bytes() + text_bytes_of(index.manifest())) {}
 
 const std::string& Event::manifest_text() const {
   std::call_once(manifest_written_, [this] {
     json::Object manifest = json::make_object();
     json::write_manifest(manifest, index.manifest());
     manifest_text_ = json::to_text(manifest) + "}\n";
+    manifest_text_.shrink_to_fit();
   });
   return manifest_text_;
 }
@@ -39,7 +64,8 @@ SharedEvent EventCache::find(api::EventId id) {
 }
 
 void EventCache::erase(Entries::iterator entry) {
-  seats_ -= weight_of(**entry);
+  shares_ -= share_of(**entry);
+  excess_ -= excess_of(**entry);
   by_id_.erase((*entry)->id);
   entries_.erase(entry);
 }
@@ -53,8 +79,14 @@ SharedEvent EventCache::insert(SharedEvent event) {
     erase(found->second);
   }
   by_id_[event->id] = entries_.insert(entries_.begin(), event);
-  seats_ += weight_of(*event);
-  while (seats_ > max_seats_ && entries_.size() > 1) erase(std::prev(entries_.end()));
+  shares_ += share_of(*event);
+  excess_ += excess_of(*event);
+  for (auto at = std::prev(entries_.end()); at != entries_.begin();) {
+    const bool full = shares_ + excess_ > max_bytes_;
+    if (!full && excess_ <= kMaxExcessBytes) break;
+    const auto oldest = at--;
+    if (full || excess_of(**oldest) > 0) erase(oldest);
+  }
   return event;
 }
 
@@ -101,19 +133,21 @@ void EventFinder::load(api::EventId id) {
   const api::ReadManifest read{known ? std::optional(known->index.revision()) : std::nullopt};
   backend_.submit({id, read}, [this, id, known](client::Reply&& reply) {
     const auto* packed = reply.get<api::PackedManifest>();
-    if (packed == nullptr) return finish(id, nullptr, reply);
+    if (packed == nullptr)
+      return finish(id, nullptr, reply.is(api::Status::kOk) ? unreadable() : reply);
     if (packed->bytes.empty()) return finish(id, known, {});
     auto event = std::make_shared<SharedEvent>();
     loop_.offload(
         [this, id, event, packed = *packed] {
           *event = cache_.find(id);
           if (*event && (*event)->index.revision() >= packed.past_prices.size()) return;
-          auto manifest = api::unpack(packed.bytes);
-          TESSERA_CHECK(manifest);  // The replicas have unpacked it.
-          *event = cache_.insert(std::make_shared<const Event>(
-              id, api::SeatIndex(std::move(*manifest), packed.past_prices)));
+          try {
+            *event = cache_.insert(std::make_shared<const Event>(id, index_of(packed)));
+          } catch (const std::exception&) {
+            *event = nullptr;
+          }
         },
-        [this, id, event] { finish(id, *event, {}); });
+        [this, id, event] { finish(id, *event, *event ? client::Reply{} : unreadable()); });
   });
 }
 

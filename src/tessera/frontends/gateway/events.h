@@ -16,7 +16,7 @@ namespace tessera::gateway {
 // At one revision.
 class Event {
  public:
-  Event(api::EventId id, api::SeatIndex index) : id(id), index(std::move(index)) {}
+  Event(api::EventId id, api::SeatIndex labels);
 
   // The manifest as JSON, and the end of an answer whose last field it is, so that all readers
   // share it. Only the first call takes long. Any thread may call it.
@@ -24,6 +24,7 @@ class Event {
 
   const api::EventId id;
   const api::SeatIndex index;
+  const size_t bytes;  // Of the index and the text.
 
  private:
   mutable std::once_flag manifest_written_;
@@ -40,12 +41,16 @@ struct Named {
 // Shared by all threads. When it is full, the event that was used longest ago goes.
 class EventCache {
  public:
-  // Enough for the seats of a large on-sale, at about 45 bytes each.
-  static constexpr size_t kMaxSeats = 32'000'000;
+  // An event counts as this at least. One with runs of ten seats or more needs less.
+  static constexpr size_t kBytesPerSeat = 64;
+  // Enough for the seats of a large on-sale.
+  static constexpr size_t kMaxBytes = 32'000'000 * kBytesPerSeat;
+  // What all events together may take beyond that for each seat, as very short runs do.
+  static constexpr size_t kMaxExcessBytes = 96 * kMiB;
   // Past this, all are looked up again.
   static constexpr size_t kMaxNames = 100'000;
 
-  explicit EventCache(size_t max_seats = kMaxSeats) : max_seats_(max_seats) {}
+  explicit EventCache(size_t max_bytes = kMaxBytes) : max_bytes_(max_bytes) {}
 
   SharedEvent find(api::EventId id);
   // Returns the one that is kept, which differs if another thread came first with one as new.
@@ -59,12 +64,13 @@ class EventCache {
 
   void erase(Entries::iterator entry);
 
-  const size_t max_seats_;
+  const size_t max_bytes_;
   std::mutex mutex_;
   Entries entries_;  // Last used first.
   std::unordered_map<api::EventId, Entries::iterator> by_id_;
   std::unordered_map<std::string, Named> names_;
-  size_t seats_ = 0;
+  size_t shares_ = 0;
+  size_t excess_ = 0;
 };
 
 // One thread's way to the cache, and to the cluster for what the cache lacks.

@@ -38,6 +38,10 @@ void start(const SharedCall& call, std::optional<api::Cursor> after) {
   });
 }
 
+std::string problem_text(const Problem& problem) {
+  return fmt::format("event: problem\ndata: {}\n\n", json::to_text(to_json(problem)));
+}
+
 }  // namespace
 
 void serve_stream(const SharedCall& call) {
@@ -106,7 +110,7 @@ void Feeds::read_due() {
   }
 }
 
-Feeds::Delivery Feeds::render(const Audience& audience, const client::Reply& reply) {
+Feeds::Delivery Feeds::render(const Audience& audience, const client::Reply& reply) try {
   Delivery delivery{.next = audience.cursor};
   if (const auto* page = reply.get<api::ChangePage>()) {
     delivery.next = page->next - page->changes.size();
@@ -120,11 +124,11 @@ Feeds::Delivery Feeds::render(const Audience& audience, const client::Reply& rep
     delivery.more = written < page->changes.size() || written == audience.changes_asked;
     if (written > 0) delivery.change_bytes = delivery.text.size() / written;
   } else if (reply.result) {
-    delivery.text = fmt::format("event: problem\ndata: {}\n\n",
-                                json::to_text(to_json(problem_of(reply, false))));
-    delivery.last = true;
+    return {.text = problem_text(problem_of(reply, false)), .last = true};
   }  // Without an answer, the stream waits for the group to come back.
   return delivery;
+} catch (const std::exception& error) {
+  return {.text = problem_text(internal_error(error.what())), .last = true};
 }
 
 void Feeds::on_reply(const std::shared_ptr<Audience>& audience, client::Reply reply) {

@@ -16,10 +16,7 @@ namespace tessera::gateway {
 namespace {
 
 // Labels, which can be read again, get at most a quarter of the memory that there is.
-size_t seats_to_cache() {
-  constexpr size_t kBytesPerSeat = 64;
-  return std::min(EventCache::kMaxSeats, os::usable_memory_bytes() / 4 / kBytesPerSeat);
-}
+size_t bytes_to_cache() { return std::min(EventCache::kMaxBytes, os::usable_memory_bytes() / 4); }
 
 Senders make_senders(client::Options options, KeyKind role, size_t count) {
   options.role = role;
@@ -37,7 +34,7 @@ struct Shared {
 
   const Options options;
   Rooms rooms;
-  EventCache events{seats_to_cache()};
+  EventCache events{bytes_to_cache()};
   Senders sale = make_senders(options.client, KeyKind::kSale, options.server.threads);
   // A body's answers travel together, and a hold would wait for every datagram of a map.
   Senders seat_maps = make_senders(options.client, KeyKind::kSale, 1);

@@ -68,6 +68,11 @@ Problem problem_of(const client::Reply& reply, bool keyed) {
   }
   // Even if this try was never sent, another gateway may have sent the same key.
   const bool unknown = keyed || reply.outcome == client::Outcome::kUnknown;
+  if (reply.cause == client::Cause::kAnswered) {
+    Problem problem = internal_error("an answer of the event's group cannot be read");
+    problem.unknown = unknown;
+    return problem;
+  }
   if (reply.cause == client::Cause::kShed) {
     return {429, "overloaded", "The event's group is past its capacity", "", unknown};
   }

@@ -92,6 +92,12 @@ struct Reply {
   [[nodiscard]] const T* get() const {
     return result ? std::get_if<T>(&*result) : nullptr;
   }
+  // Throws unless the result is a T.
+  template <class T>
+  [[nodiscard]] const T& as() const {
+    if (const T* held = get<T>()) return *held;
+    throw std::runtime_error("the answer is not of the kind that was asked for");
+  }
 };
 
 // Called exactly once, and never from within submit. It may submit, and must not throw.

@@ -21,7 +21,7 @@ constexpr size_t kMaxPayloadBytes = 16 * kKiB;
 constexpr size_t kMaxCommandBytes = 4 * kMiB;
 constexpr size_t kMaxBodyBytes = kMaxCommandBytes + 512 * kKiB;
 // The largest result of one request. Reads that could give more are paged.
-constexpr size_t kMaxResultBytes = 5 * kMiB;
+constexpr size_t kMaxResultBytes = 6 * kMiB;
 
 // Together these keep a request's ordinal in its entry below kAfterEntry.
 constexpr size_t kMaxRequestsPerBody = 512;

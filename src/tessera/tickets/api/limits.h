@@ -24,7 +24,7 @@ constexpr size_t kMaxNameBytes = 200;
 constexpr size_t kMaxReferenceBytes = 128;
 constexpr size_t kMaxReasonBytes = 200;
 
-// What a manifest may unpack to, and what it must pack into.
+// What the manifest of a command may unpack to, and what it must pack into.
 constexpr size_t kMaxManifestBytes = 16 * kMiB;
 constexpr size_t kMaxPackedManifestBytes = kMaxCommandBytes - 16;
 
@@ -34,6 +34,15 @@ constexpr size_t kMaxChannels = 32;
 // its tiers plus kRevisionWeight, so an event of ten tiers can be amended 7,000 times.
 constexpr size_t kMaxRevisionWeight = 100'000;
 constexpr size_t kRevisionWeight = 4;
+// What all other corrections together can add to a manifest, so that it can always be read. Each
+// seat may be a run of its own in a channel, at four bytes; the rest is for shares, names and
+// prices.
+constexpr size_t kMaxCorrectionBytes = 4 * size_t{kMaxSeats} + 64 * kKiB;
+constexpr size_t kMaxCorrectedManifestBytes = kMaxManifestBytes + kMaxCorrectionBytes;
+// It is read with its past prices, at up to six bytes each. The rest is for a compressor that does
+// worse than the one that first packed it.
+static_assert(kMaxPackedManifestBytes + kMaxCorrectionBytes + 6 * kMaxRevisionWeight + 256 * kKiB <=
+              kMaxResultBytes);
 // The packed manifest and the plain encodings of all that is added to it, so that it can be read.
 constexpr size_t kMaxGrownManifestBytes = 3 * kMiB;
 // That one event has had.

@@ -40,10 +40,10 @@ Bytes pack(const Manifest& manifest) {
   return copy_of(ByteView(packed).first(size));
 }
 
-std::optional<Manifest> unpack(ByteView packed) {
+std::optional<Manifest> unpack(ByteView packed, size_t most) {
   // The codes for an unknown size and for a bad frame are both above the bound.
   const uint64_t size = ZSTD_getFrameContentSize(packed.data(), packed.size());
-  if (size > kMaxManifestBytes) return std::nullopt;
+  if (size > most) return std::nullopt;
   Bytes plain(size);
   if (ZSTD_decompress(plain.data(), size, packed.data(), packed.size()) != size) {
     return std::nullopt;

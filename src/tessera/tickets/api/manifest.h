@@ -89,8 +89,8 @@ Checksum manifest_checksum(const Manifest& manifest);
 
 // The form that travels and is stored: a version byte and the encoding, compressed.
 Bytes pack(const Manifest& manifest);
-// Empty if the bytes are damaged or unpack to more than kMaxManifestBytes. It does not validate.
-std::optional<Manifest> unpack(ByteView packed);
+// Empty if the bytes are damaged or unpack to more than `most`. It does not validate.
+std::optional<Manifest> unpack(ByteView packed, size_t most = kMaxCorrectedManifestBytes);
 
 // Sections "S1", "S2" and so on, with rows and seats numbered from 1, in the one tier "standard".
 // A `standing` above 0 adds the pool "floor".

@@ -99,9 +99,9 @@ struct SeatMap {
   Revision revision = 0;
   bool operator==(const SeatMap&) const = default;
 };
-// The seat must be below the map's count.
+// The seat must be below the map's count. Throws std::out_of_range if the map is cut short.
 inline SeatState state_of(const SeatMap& map, SeatNumber seat) {
-  return static_cast<SeatState>(map.states[seat / 4] >> (seat % 4 * 2) & 3);
+  return static_cast<SeatState>(map.states.at(seat / 4) >> (seat % 4 * 2) & 3);
 }
 
 struct PackedManifest {
@@ -179,7 +179,9 @@ struct Change {
   OrderId order = 0;         // For kSold and kRefunded.
   UnixMs deadline = 0;       // For kHeld and kExtended.
   uint64_t rewound_ms = 0;   // For kRewound.
-  Revision revision = 0;     // Its hold's or order's, the new one for kAmended, or else the newest.
+  // Its hold's or order's, or the new one for kAmended. Other changes with places have the one of
+  // their time, and the rest the newest.
+  Revision revision = 0;
   bool operator==(const Change&) const = default;
 };
 

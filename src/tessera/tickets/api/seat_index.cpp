@@ -1,8 +1,7 @@
 #include "tessera/tickets/api/seat_index.h"
 
 #include <algorithm>
-
-#include "tessera/base/check.h"
+#include <stdexcept>
 
 namespace tessera::api {
 namespace {
@@ -23,15 +22,64 @@ uint32_t hash_of(std::string_view section, std::string_view row) {
   return hash(section) * 31 + hash(row);
 }
 
+// Whether all that it refers to is there. Validating its labels too would double the work.
+bool is_whole(const Manifest& manifest) {
+  const auto has_tier = [&](const auto& item) { return item.tier < manifest.tiers.size(); };
+  uint64_t seats = 0;
+  for (const Section& section : manifest.sections) {
+    for (const Row& row : section.rows) {
+      if (row.seats.empty() || !has_tier(row)) return false;
+      seats += row.seats.size();
+    }
+  }
+  for (const Channel& channel : manifest.channels) {
+    for (const SeatRun run : channel.seats) {
+      if (run.count == 0 || uint64_t{run.first} + run.count > seats) return false;
+    }
+    for (const Share share : channel.standing) {
+      if (share.pool >= manifest.pools.size()) return false;
+    }
+  }
+  return seats <= kMaxSeats && manifest.decimals <= kMaxDecimals &&
+         std::ranges::all_of(manifest.pools, has_tier);
+}
+
+// With what the allocator keeps beside it.
+template <class T>
+size_t bytes_in(const std::vector<T>& items) {
+  return items.empty() ? 0 : items.capacity() * sizeof(T) + 16;
+}
+
 }  // namespace
+
+SeatIndex index_of(const PackedManifest& packed) {
+  std::optional<Manifest> manifest = unpack(packed.bytes);
+  if (!manifest || !is_whole(*manifest))
+    throw std::runtime_error("the event's manifest cannot be read");
+  return SeatIndex(std::move(*manifest), packed.past_prices);
+}
+
+size_t SeatIndex::bytes() const {
+  size_t bytes = sizeof *this + bytes_in(rows_) + bytes_in(signposts_) + bytes_in(by_label_) +
+                 bytes_in(named_rows_) + bytes_in(past_prices_) + bytes_in(manifest_.sections) +
+                 bytes_in(manifest_.tiers) + bytes_in(manifest_.pools);
+  for (const Section& section : manifest_.sections) bytes += bytes_in(section.rows);
+  for (const RowStart& start : rows_) bytes += bytes_in(start.row->seats);
+  for (const std::vector<Money>& prices : past_prices_) bytes += bytes_in(prices);
+  for (const Channel& channel : manifest_.channels)
+    bytes += sizeof channel + channel.seats.capacity() * sizeof(SeatRun);
+  return bytes;
+}
 
 // Sorts the rows, then the seats within each row label: far fewer comparisons than one sort of all
 // the seats, which every command line would wait for.
 SeatIndex::SeatIndex(Manifest manifest, PastPrices past_prices)
     : manifest_(std::move(manifest)), past_prices_(std::move(past_prices)) {
   SeatNumber count = 0;
-  for (const Section& section : manifest_.sections) {
-    for (const Row& row : section.rows) {
+  for (Section& section : manifest_.sections) {
+    section.rows.shrink_to_fit();
+    for (Row& row : section.rows) {
+      row.seats.shrink_to_fit();
       rows_.push_back({count, &section, &row});
       count += row.seats.size();
       signposts_.resize((count + kSeatsPerSignpost - 1) / kSeatsPerSignpost, rows_.size() - 1);
@@ -57,6 +105,7 @@ SeatIndex::SeatIndex(Manifest manifest, PastPrices past_prices)
                            static_cast<uint32_t>(by_label_.size())});
     seats.clear();
   }
+  rows_.shrink_to_fit();
   named_rows_.shrink_to_fit();
   std::ranges::sort(named_rows_, {}, &NamedRow::hash);
 }
@@ -104,7 +153,7 @@ SeatLabel SeatIndex::label_of(SeatNumber seat) const {
 }
 
 const SeatIndex::RowStart& SeatIndex::row_of(SeatNumber seat) const {
-  TESSERA_CHECK(seat < seat_count());
+  if (seat >= seat_count()) throw std::out_of_range("a seat is not in the event's manifest");
   size_t row = signposts_[seat / kSeatsPerSignpost];
   while (row + 1 < rows_.size() && rows_[row + 1].first <= seat) ++row;
   return rows_[row];

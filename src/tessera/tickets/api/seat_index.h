@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tessera/tickets/api/manifest.h"
+#include "tessera/tickets/api/result.h"
 
 namespace tessera::api {
 
@@ -32,13 +33,17 @@ class SeatIndex {
   }
   [[nodiscard]] uint32_t seat_count() const { return by_label_.size(); }
 
+  // Of memory, not counting labels that are too long to lie within a string.
+  [[nodiscard]] size_t bytes() const;
+
   [[nodiscard]] std::optional<SeatNumber> find(const SeatLabel& label) const;
   [[nodiscard]] bool has_row(std::string_view section, std::string_view row) const;
   [[nodiscard]] std::optional<uint16_t> find_section(std::string_view name) const;
   [[nodiscard]] std::optional<uint16_t> find_tier(std::string_view name) const;
   [[nodiscard]] std::optional<uint16_t> find_pool(std::string_view name) const;
 
-  // These need a seat below seat_count(). The views last as long as the index.
+  // These throw std::out_of_range unless the seat is below seat_count(). The views last as long as
+  // the index.
   [[nodiscard]] SeatLabel label_of(SeatNumber seat) const;
   [[nodiscard]] const Tier& tier_of(SeatNumber seat) const {
     return manifest_.tiers[tier_number_of(seat)];
@@ -71,5 +76,8 @@ class SeatIndex {
   std::vector<SeatNumber> by_label_;
   std::vector<NamedRow> named_rows_;  // By hash.
 };
+
+// From the answer to a ReadManifest. Throws std::runtime_error if that is not a manifest.
+SeatIndex index_of(const PackedManifest& packed);
 
 }  // namespace tessera::api

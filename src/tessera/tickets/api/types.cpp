@@ -1,6 +1,9 @@
 #include "tessera/tickets/api/types.h"
 
 #include <algorithm>
+#include <stdexcept>
+
+#include "tessera/tickets/api/limits.h"
 
 namespace tessera::api {
 
@@ -12,6 +15,7 @@ SeatRuns runs_of(std::vector<SeatNumber> numbers) {
 }
 
 std::vector<SeatNumber> numbers_of(const SeatRuns& seats) {
+  if (count_of(seats) > kMaxSeats) throw std::out_of_range("more seats than an event can have");
   std::vector<SeatNumber> numbers;
   for (const SeatRun run : seats) {
     for (uint32_t i = 0; i < run.count; ++i) numbers.push_back(run.first + i);

@@ -99,6 +99,7 @@ inline void append_run(SeatRuns& seats, SeatRun run) {
 
 // Sorts the numbers into runs. A repeated number stays repeated, which the inventory refuses.
 SeatRuns runs_of(std::vector<SeatNumber> numbers);
+// Throws std::out_of_range for more seats than an event can have.
 std::vector<SeatNumber> numbers_of(const SeatRuns& seats);
 
 }  // namespace tessera::api

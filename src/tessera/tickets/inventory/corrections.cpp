@@ -54,11 +54,9 @@ Status Correction::select(SeatRuns& seats, const std::vector<api::Area>& areas,
                           SeatRuns& in_areas) const {
   if (!normalize(seats) || areas.size() > api::kMaxSections) return Status::kInvalid;
   if (!state_.layout().has({seats})) return Status::kUnknownSeat;
-  for (const api::Area& area : areas) {
-    const SeatRuns more = state_.layout().seats_of(area);
-    if (more.empty()) return Status::kUnknownSeat;
-    in_areas = either(std::move(in_areas), more);
-  }
+  std::optional<SeatRuns> found = state_.layout().seats_of(areas);
+  if (!found) return Status::kUnknownSeat;
+  in_areas = std::move(*found);
   return Status::kOk;
 }
 
@@ -79,6 +77,10 @@ bool Correction::may_revise(size_t times, size_t tiers) const {
   return (state_.revision() + times) * (tiers + api::kRevisionWeight) <= api::kMaxRevisionWeight;
 }
 
+std::optional<api::Revision> Correction::stated_revision() const {
+  return format_ >= 3 ? std::optional(state_.revision()) : std::nullopt;
+}
+
 template <class Record>
 void Correction::rehome(const SeatRuns& seats, const Record& record) {
   const auto free_seats = [&] {
@@ -90,15 +92,15 @@ void Correction::rehome(const SeatRuns& seats, const Record& record) {
   const SeatRuns after = free_seats();
 
   for (const api::SeatRun run : without(before, after))
-    event_.commit(now_, record::Shown{{{run}}, true});
+    event_.commit(now_, record::Shown{{{run}}, true, stated_revision()});
   for (const api::SeatRun run : without(after, before))
-    event_.commit(now_, record::Shown{{{run}}, false});
+    event_.commit(now_, record::Shown{{{run}}, false, stated_revision()});
   for (size_t pool = 0; pool < pools.size(); ++pool) {
     const int64_t gone = int64_t{pools[pool].free} - stock_.totals().pools[pool].free;
     for (int64_t left = std::abs(gone); left > 0; left -= UINT16_MAX) {
       const api::Standing some{static_cast<uint16_t>(pool),
                                static_cast<uint16_t>(std::min<int64_t>(left, UINT16_MAX))};
-      event_.commit(now_, record::Shown{{{}, some}, gone > 0});
+      event_.commit(now_, record::Shown{{{}, some}, gone > 0, stated_revision()});
     }
   }
 }
@@ -133,7 +135,7 @@ Result Correction::run(api::Block& command) {
                                 return !stock_.is_free(seat, kGeneralSale);
                               }).empty()) {
     for (const api::SeatRun run : record.seats)
-      event_.commit(now_, record::Blocked{run, command.reason});
+      event_.commit(now_, record::Blocked{run, command.reason, stated_revision()});
   } else {
     rehome(record.seats, record);
   }
@@ -161,7 +163,8 @@ Result Correction::run(api::Unblock& command) {
     return stock_.is_taken(seat) || stock_.channel_of(seat) != kGeneralSale;
   };
   if (record.pools.empty() && Stock::where(record.seats, stays_out).empty()) {
-    for (const api::SeatRun run : record.seats) event_.commit(now_, record::Unblocked{run});
+    for (const api::SeatRun run : record.seats)
+      event_.commit(now_, record::Unblocked{run, stated_revision()});
   } else {
     rehome(record.seats, record);
   }
@@ -200,7 +203,8 @@ Result Correction::run(api::Amend& command) {
 }
 
 Result Correction::run(api::AddSeats& command) {
-  const std::optional<api::Manifest> wanted = api::unpack(command.packed_manifest);
+  const std::optional<api::Manifest> wanted =
+      api::unpack(command.packed_manifest, api::kMaxManifestBytes);
   if (!wanted || !validate_content(*wanted).empty()) return Status::kInvalid;
   const api::SeatIndex present(event_.manifest()());
   api::Difference added = compare::difference(
@@ -266,6 +270,7 @@ Result Correction::run(api::SetAside& command) {
     covered.places += count;
     covered.taken += taken;
   }
+  if (format_ >= 3 && known == nullptr && covered.places == 0) return Status::kUnknownChannel;
   rehome(added.seats, record::SetAside{state_.revision() + 1, old.id, added});
   return covered;
 }

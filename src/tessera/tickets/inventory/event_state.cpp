@@ -21,7 +21,8 @@ struct SavedHold {
 
 EventState::EventState(std::shared_ptr<const Layout> layout)
     : layout_(std::move(layout)), stock_(*layout_) {
-  set_revisions(layout_->revisions);
+  seldom_->shared_revisions = layout_->revisions;
+  newest_ = &revisions().back();
 }
 
 void EventState::begin_channels() {
@@ -34,16 +35,24 @@ void EventState::grow(std::shared_ptr<const Layout> layout) {
   layout_ = std::move(layout);
 }
 
-void EventState::set_revisions(std::shared_ptr<const Revisions> revisions) {
+std::shared_ptr<const Revisions> EventState::shared_revisions() const {
+  if (!seldom_->shared_revisions)
+    seldom_->shared_revisions = std::make_shared<const Revisions>(seldom_->revisions);
+  return seldom_->shared_revisions;
+}
+
+void EventState::set_revisions(Revisions revisions) {
   seldom_->revisions = std::move(revisions);
-  revision_ = seldom_->revisions->size() - 1;
-  newest_ = &seldom_->revisions->back();
+  seldom_->shared_revisions = nullptr;
+  revision_ = seldom_->revisions.size() - 1;
+  newest_ = &seldom_->revisions.back();
 }
 
 void EventState::revise(const api::Terms& terms, std::vector<api::Money> prices) {
-  auto longer = std::make_shared<Revisions>(*seldom_->revisions);
-  longer->push_back({holds_.issued(), terms, std::move(prices)});
-  set_revisions(std::move(longer));
+  Revision next{holds_.issued(), terms, std::move(prices)};
+  if (revision_ == 0) seldom_->revisions = revisions();
+  seldom_->revisions.push_back(std::move(next));
+  set_revisions(std::exchange(seldom_->revisions, {}));
 }
 
 api::SaleState EventState::sale_at(UnixMs time, UnixMs opens_at, UnixMs closes_at) const {
@@ -209,7 +218,7 @@ void EventState::write_image(Writer& image) const {
   image.put(seldom_->blocks.size());
   for (const auto& [first, block] : seldom_->blocks) image.put(block);
 
-  image.put(*seldom_->revisions, seldom_->blocked_pools.size());
+  image.put(revisions(), seldom_->blocked_pools.size());
   for (const auto& [pool, reason] : seldom_->blocked_pools)
     image.put(api::BlockedPool{pool, reason});
   image.put(seldom_->erased.size());
@@ -247,7 +256,7 @@ void EventState::read_image(Reader& image) {
   std::vector<api::BlockedPool> pools;
   std::vector<OrderNumber> erased;
   expect_intact(image.get(revisions, pools, erased) && !revisions.empty(), "an event's image");
-  if (revisions.size() > 1) set_revisions(std::make_shared<const Revisions>(std::move(revisions)));
+  if (revisions.size() > 1) set_revisions(std::move(revisions));
   for (const auto& [pool, reason] : pools) apply(0, record::Reblocked{true, {}, {pool}, reason});
   seldom_->erased.insert(erased.begin(), erased.end());
   seldom_->channels.read_image(image, stock_);

@@ -39,18 +39,19 @@ class EventState {
                                        UnixMs closes_at = 0) const;
   [[nodiscard]] const Buyers& buyers() const { return buyers_; }
 
-  [[nodiscard]] const std::shared_ptr<const Revisions>& revisions() const {
-    return seldom_->revisions;
+  [[nodiscard]] const Revisions& revisions() const {
+    return revision_ == 0 ? *seldom_->shared_revisions : seldom_->revisions;
   }
+  // A copy for other threads.
+  [[nodiscard]] std::shared_ptr<const Revisions> shared_revisions() const;
   [[nodiscard]] api::Revision revision() const { return revision_; }
   [[nodiscard]] const Revision& newest() const { return *newest_; }
   [[nodiscard]] api::Revision revision_of(HoldNumber hold) const {
-    return hold > newest_->holds_before ? revision_
-                                        : inventory::revision_of(hold, *seldom_->revisions);
+    return hold > newest_->holds_before ? revision_ : inventory::revision_of(hold, revisions());
   }
   // What the hold was granted on.
   [[nodiscard]] const Revision& terms_of(HoldNumber hold) const {
-    return hold > newest_->holds_before ? *newest_ : (*seldom_->revisions)[revision_of(hold)];
+    return hold > newest_->holds_before ? *newest_ : revisions()[revision_of(hold)];
   }
   [[nodiscard]] api::Money price_of(const api::Places& places, HoldNumber hold) const {
     return layout_->price_of(places, terms_of(hold));
@@ -91,7 +92,7 @@ class EventState {
   void end_hold(Slot slot, Fate fate, Buyer& buyer);
   void free_hold(Slot slot, Fate fate);
 
-  void set_revisions(std::shared_ptr<const Revisions> revisions);
+  void set_revisions(Revisions revisions);
   void revise(const api::Terms& terms, std::vector<api::Money> prices);
 
   bool paused_ = false;
@@ -108,7 +109,9 @@ class EventState {
     Blocks blocks;
     absl::btree_map<uint16_t, std::string> blocked_pools;  // With their reasons.
     absl::btree_set<OrderNumber> erased;
-    std::shared_ptr<const Revisions> revisions;
+    Revisions revisions;  // Empty until the first amendment.
+    // The layout's until then. Afterwards it is made when somebody asks for it.
+    std::shared_ptr<const Revisions> shared_revisions;
     std::optional<uint8_t> decimals;
   };
   std::unique_ptr<Seldom> seldom_ = std::make_unique<Seldom>();

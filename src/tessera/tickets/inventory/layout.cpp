@@ -79,19 +79,30 @@ bool Layout::has(const api::Places& places) const {
          places.seats.back().first + places.seats.back().count <= seat_count;
 }
 
-api::SeatRuns Layout::seats_of(const api::Area& area) const {
+std::optional<api::SeatRuns> Layout::seats_of(const std::vector<api::Area>& areas) const {
+  // By the section's first part and then the row, whether it has been found.
+  absl::flat_hash_map<uint16_t, absl::flat_hash_map<std::string_view, bool>> wanted;
+  size_t missing = 0;
+  for (const api::Area& area : areas) {
+    if (area.section >= parts.size()) return std::nullopt;
+    const bool is_new = wanted[parts[area.section].first].emplace(area.row, false).second;
+    missing += is_new && !area.row.empty() ? 1 : 0;
+  }
   api::SeatRuns seats;
-  if (area.section >= parts.size()) return seats;
-  uint16_t section = parts[area.section].first;
-  do {
+  for (size_t section = 0; section < parts.size() && !wanted.empty(); ++section) {
+    const auto named = wanted.find(parts[section].first);
+    if (named == wanted.end()) continue;
+    const bool whole = named->second.contains("");
     Reader rows(parts[section].rows);
     std::string_view label;
     api::SeatRun run{strips[section_starts[section]].first};
     for (; !rows.done() && rows.get(label, run.count); run.first += run.count) {
-      if (area.row.empty() || area.row == label) append_run(seats, run);
+      const auto row = named->second.find(label);
+      if (row != named->second.end() && !std::exchange(row->second, true)) --missing;
+      if (whole || row != named->second.end()) append_run(seats, run);
     }
-  } while ((section = parts[section].next) != 0);
-  return seats;
+  }
+  return missing == 0 ? std::optional(std::move(seats)) : std::nullopt;
 }
 
 api::Money Layout::price_of(const api::Places& places, const Revision& revision) const {
@@ -116,7 +127,8 @@ std::shared_ptr<const Layout> Layouts::get(ByteView packed_manifest, bool stored
   if (std::shared_ptr<const Layout> known = by_digest_[digest.words].lock()) return known;
   lock.unlock();
 
-  const std::optional<api::Manifest> manifest = api::unpack(packed_manifest);
+  const std::optional<api::Manifest> manifest =
+      api::unpack(packed_manifest, api::kMaxManifestBytes);
   if (!manifest || (!stored && !validate_content(*manifest).empty())) return nullptr;
   auto layout = std::make_shared<const Layout>(*manifest, packed_manifest);
   lock.lock();

@@ -39,8 +39,8 @@ struct Layout {
   // Whether the event has these canonical places.
   [[nodiscard]] bool has(const api::Places& places) const;
   [[nodiscard]] api::Money price_of(const api::Places& places, const Revision& revision) const;
-  // Canonical. Empty if there is no such area.
-  [[nodiscard]] api::SeatRuns seats_of(const api::Area& area) const;
+  // Canonical. Nothing if one of the areas is not there.
+  [[nodiscard]] std::optional<api::SeatRuns> seats_of(const std::vector<api::Area>& areas) const;
 
   // Calls visit(strip's number, seats in it) for each piece of the runs, in order.
   template <class Visit>

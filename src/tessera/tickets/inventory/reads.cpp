@@ -14,12 +14,14 @@ using api::Status;
 struct ToChange {
   UnixMs time;
   const Revisions& revisions;
+  std::optional<api::Revision> freed_at;  // Of the places that the record before this one freed.
 
-  [[nodiscard]] Change plain(ChangeKind kind, const api::Places& places = {}) const {
+  [[nodiscard]] Change plain(ChangeKind kind, const api::Places& places = {},
+                             std::optional<api::Revision> revision = {}) const {
     return {.kind = kind,
             .time = time,
             .places = places,
-            .revision = static_cast<api::Revision>(revisions.size() - 1)};
+            .revision = revision.value_or(revisions.size() - 1)};
   }
   [[nodiscard]] Change of_hold(ChangeKind kind, HoldNumber hold, const api::Places& places) const {
     return {.kind = kind,
@@ -58,16 +60,17 @@ struct ToChange {
             .revision = refunded.revision};
   }
   Change operator()(const record::Blocked& blocked) const {
-    return plain(ChangeKind::kBlocked, {{blocked.seats}});
+    return plain(ChangeKind::kBlocked, {{blocked.seats}}, blocked.revision);
   }
   Change operator()(const record::Unblocked& unblocked) const {
-    return plain(ChangeKind::kUnblocked, {{unblocked.seats}});
+    return plain(ChangeKind::kUnblocked, {{unblocked.seats}}, unblocked.revision);
   }
   Change operator()(const record::Shown& shown) const {
-    return plain(shown.blocked ? ChangeKind::kBlocked : ChangeKind::kUnblocked, shown.places);
+    return plain(shown.blocked ? ChangeKind::kBlocked : ChangeKind::kUnblocked, shown.places,
+                 shown.revision ? shown.revision : freed_at);
   }
   Change operator()(const record::Reblocked& reblocked) const {
-    return (*this)(record::Shown{{}, reblocked.blocked});
+    return plain(reblocked.blocked ? ChangeKind::kBlocked : ChangeKind::kUnblocked);
   }
   Change operator()(const record::Paused& paused) const {
     return plain(paused.paused ? ChangeKind::kPaused : ChangeKind::kResumed);
@@ -87,6 +90,11 @@ struct ToChange {
     return {.kind = ChangeKind::kAmended, .time = time, .revision = amended.revision};
   }
 };
+
+bool frees(ChangeKind kind) {
+  return kind == ChangeKind::kReleased || kind == ChangeKind::kExpired ||
+         kind == ChangeKind::kRefunded;
+}
 
 Bytes fetch_payload(const state::View& view, api::EventId event, OrderNumber order) {
   return get_stored(view, payload_key(event, order), "a lost payload");
@@ -120,12 +128,12 @@ void Read::run(const api::ReadSeatMap& command) const {
 void Read::run(const api::ReadManifest& command) const {
   api::PackedManifest result;
   for (api::Revision past = 0; past < state_.revision(); ++past)
-    result.past_prices.push_back((*state_.revisions())[past].prices);
+    result.past_prices.push_back(state_.revisions()[past].prices);
   if (command.known == state_.revision()) return reply_.now(result);
   if (state_.revision() == 0) return reply_.now(api::PackedManifest{event_.first_layout().packed});
   reply_.later([bare = std::move(result), packed = event_.packed_manifest()]() -> api::Result {
     const api::PackedManifest whole{packed(), bare.past_prices};
-    // Only a manifest that was close to its limit from the start can have grown so far.
+    // Only a manifest that pack() could not have brought within its limit.
     if (encode(whole).size() >= kMaxResultBytes) return Status::kTooMany;
     return whole;
   });
@@ -202,15 +210,23 @@ void Read::run(const api::ReadChanges& command) const {
 
   const uint64_t count = std::min<uint64_t>({command.limit, api::kMaxItemsPerPage, newest - after,
                                              numbering.unbroken_after(Numbering::kChanges, after)});
-  JournalView view = event_.journal().view_after(after);
+  // The first change may have the prices of the one before it, unless that may have been erased.
+  const bool looks_back = after > 0 && newest - after < api::kFeedRetention;
+  const uint64_t start = looks_back ? after - 1 : after;
+  JournalView view = event_.journal().view_after(start);
   const bool needs_disk = view.pages != nullptr;
-  auto read_page = [view = std::move(view), after, count, numbering,
-                    revisions = state_.revisions()] {
+  auto read_page = [view = std::move(view), start, after, count, numbering,
+                    revisions = state_.shared_revisions()] {
     api::ChangePage page{{}, numbering.number_of(Numbering::kChanges, after + count)};
-    view.read(after, [&](UnixMs time, const record::Record& record) {
-      Change& change = page.changes.emplace_back(std::visit(ToChange{time, *revisions}, record));
+    uint64_t at = start;
+    std::optional<api::Revision> freed_at;
+    view.read(start, [&](UnixMs time, const record::Record& record) {
+      Change change = std::visit(ToChange{time, *revisions, freed_at}, record);
+      freed_at = frees(change.kind) ? std::optional(change.revision) : std::nullopt;
+      if (++at <= after) return true;
       change.hold_number = numbering.number_of(Numbering::kHolds, change.hold_number);
       change.order = numbering.number_of(Numbering::kOrders, change.order);
+      page.changes.push_back(std::move(change));
       return page.changes.size() < count;
     });
     expect_intact(page.changes.size() == count, "a journal that ends early");

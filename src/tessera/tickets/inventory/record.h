@@ -51,14 +51,19 @@ struct Refunded {
   api::Revision revision = 0;  // The order's, for the feed.
 };
 
-// These two are for seats that are free in the general sale, before or after.
+// These two are for seats that are free in the general sale, before or after. Their revision is
+// the one whose prices the feed shows. Requests before format 3 give none.
 struct Blocked {
+  static constexpr size_t kFirstFields = 2;
   api::SeatRun seats;
   std::string_view reason;
+  std::optional<api::Revision> revision;
 };
 
 struct Unblocked {
+  static constexpr size_t kFirstFields = 1;
   api::SeatRun seats;
+  std::optional<api::Revision> revision;
 };
 
 struct Paused {
@@ -70,10 +75,14 @@ struct Rewound {
   uint64_t ms = 0;
 };
 
-// Only for the feed: after the record before it, the general sale sees these places otherwise.
+// Only for the feed: the general sale sees these places otherwise after the record before it, or
+// they leave a channel for the hold that follows.
 struct Shown {
+  static constexpr size_t kFirstFields = 2;
   api::Places places;
   bool blocked = false;
+  std::optional<api::Revision>
+      revision;  // None after a record that frees places: it has that one's.
 };
 
 // Seats in any state and channel, and pools. None is blocked already, or all are.

@@ -8,8 +8,8 @@
 
 namespace tessera::inventory {
 
-// Covers every table below. What format 1 wrote is read as it is.
-constexpr uint8_t kFormatVersion = 2;
+// Covers every table below. What earlier formats wrote is read as it is.
+constexpr uint8_t kFormatVersion = 3;
 
 enum Tables : state::Table {
   // Global.

@@ -112,6 +112,9 @@ Result Write::grant(api::BuyerId buyer, api::Places& places) {
     return Status::kOverLimit;
   }
   const HoldNumber number = state_.holds().issued() + 1;
+  // Standing places have no names, so the feed must say that these were not among the free ones.
+  if (channel_ != kGeneralSale && standing.count > 0 && request_.format >= 3)
+    event_.commit(now_, record::Shown{{{}, standing}, false, state_.revision()});
   event_.commit(now_, record::Held{number, buyer, places, channel_});
   const api::Money total = state_.layout().price_of(places, newest);
   return api::Held{event_.new_id_of(number, cipher_), std::move(places), total,

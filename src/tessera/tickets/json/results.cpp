@@ -4,9 +4,9 @@
 
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/serialize.hpp>
+#include <stdexcept>
 #include <unordered_map>
 
-#include "tessera/base/check.h"
 #include "tessera/tickets/api/command.h"
 #include "tessera/tickets/json/build.h"
 #include "tessera/tickets/json/manifest.h"
@@ -165,6 +165,7 @@ class ResultWriter {
   }
 
   void operator()(Object& out, const api::SeatMap& map) const {
+    if (map.seat_count > 4 * map.states.size()) throw std::out_of_range("a seat map is cut short");
     out["cursor"] = std::to_string(map.cursor);
     out["revision"] = map.revision;
     boost::json::string& states = out["states"].emplace_string();
@@ -278,7 +279,8 @@ class ResultWriter {
 
  private:
   [[nodiscard]] const api::SeatIndex& index() const {
-    TESSERA_CHECK(index_ != nullptr);
+    if (index_ == nullptr)
+      throw std::runtime_error("the answer is not of the kind that was asked for");
     return *index_;
   }
 

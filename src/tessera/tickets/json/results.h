@@ -12,6 +12,7 @@ Object make_object();
 
 // Adds the result's fields and the stamp's to `out`. A Status adds only the stamp's. `index` is the
 // event's, of the result's revision or a later one, and may be null unless the result has labels.
+// Both writers throw if the result does not fit the index.
 void write_result(Object& out, const api::Result& result, Stamp stamp, const api::SeatIndex* index);
 bool has_labels(const api::Result& result);
 void write_stamp(Object& out, Stamp stamp);

@@ -6,11 +6,7 @@ namespace tessera::manifest {
 namespace {
 
 // Some spreadsheets skip white space before they look for a formula.
-bool could_be_formula(std::string_view cell) {
-  const size_t first = cell.find_first_not_of(" \t\r\n");
-  return first != std::string_view::npos &&
-         (first > 0 || std::string_view("=+-@").find(cell[0]) != std::string_view::npos);
-}
+bool could_be_formula(std::string_view cell) { return cell.find_first_of("=+-@ \t\r\n\v\f") == 0; }
 
 }  // namespace
 

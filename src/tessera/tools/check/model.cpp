@@ -36,7 +36,8 @@ api::Result Model::apply(const Recorded& call) {
 }
 
 api::Result Model::create(const api::CreateEvent& command) {
-  const std::optional<api::Manifest> manifest = api::unpack(command.packed_manifest);
+  const std::optional<api::Manifest> manifest =
+      api::unpack(command.packed_manifest, api::kMaxManifestBytes);
   if (event_ == api::event_id(0, api::group_of(event_)) || !manifest ||
       !api::validate_content(*manifest).empty()) {
     return Status::kInvalid;

@@ -165,6 +165,11 @@ Result Sale::grant(api::BuyerId buyer_id, const Places& places, const Channel& c
   hold_numbers_[at_.new_hold.value] = number;
   deadlines_.emplace(deadline, number);
   venue_.claim(places, channel.number, SeatState::kFree, SeatState::kHeld);
+  if (channel.number != 0 && standing_count > 0)
+    note({.kind = ChangeKind::kUnblocked,
+          .time = at_.now,
+          .places = {{}, places.standing},
+          .revision = revision()});
   note({ChangeKind::kHeld, at_.now, places, number, 0, deadline, 0, revision()});
   return api::Held{at_.new_hold, places, total, terms.hold_ms, revision()};
 }
@@ -285,7 +290,11 @@ void Sale::give_back(api::BuyerId buyer, ChannelNumber channel, SeatState from,
   if (places.standing.count > 0 && (channel != 0 || venue_.pools()[places.standing.pool].blocked)) {
     withheld.standing = places.standing;
   }
-  if (count_of(withheld) > 0) note({ChangeKind::kBlocked, change.time, withheld});
+  if (count_of(withheld) > 0)
+    note({.kind = ChangeKind::kBlocked,
+          .time = change.time,
+          .places = withheld,
+          .revision = change.revision});
 }
 
 api::SeatRuns Sale::seats_where(const api::SeatRuns& runs,

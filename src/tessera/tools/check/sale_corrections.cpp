@@ -92,7 +92,8 @@ void Sale::show(const std::function<void()>& change) {
       if (state_of(after, seat) == state && state_of(before, seat) != state)
         append_run(changed, {seat, 1});
     }
-    for (const api::SeatRun run : changed) note({kind, at_.now, {{run}}});
+    for (const api::SeatRun run : changed)
+      note({.kind = kind, .time = at_.now, .places = {{run}}, .revision = revision()});
   }
   for (size_t pool = 0; pool < after.pools.size(); ++pool) {
     const auto [least, most] = std::minmax(before.pools[pool].free, after.pools[pool].free);
@@ -100,7 +101,10 @@ void Sale::show(const std::function<void()>& change) {
         least == after.pools[pool].free ? ChangeKind::kBlocked : ChangeKind::kUnblocked;
     for (uint32_t done = least; done < most; done += UINT16_MAX) {
       const auto count = static_cast<uint16_t>(std::min<uint32_t>(most - done, UINT16_MAX));
-      note({kind, at_.now, {{}, {static_cast<uint16_t>(pool), count}}});
+      note({.kind = kind,
+            .time = at_.now,
+            .places = {{}, {static_cast<uint16_t>(pool), count}},
+            .revision = revision()});
     }
   }
 }
@@ -227,7 +231,8 @@ Result Sale::run(const api::Amend& command) {
 }
 
 Result Sale::run(const api::AddSeats& command) {
-  const std::optional<api::Manifest> wanted = api::unpack(command.packed_manifest);
+  const std::optional<api::Manifest> wanted =
+      api::unpack(command.packed_manifest, api::kMaxManifestBytes);
   if (!wanted || !api::validate_content(*wanted).empty()) return Status::kInvalid;
   const api::Difference added = compare::difference(api::SeatIndex(manifest()), *wanted);
   if (!added.problems.empty()) return Status::kMismatch;
@@ -304,6 +309,7 @@ Result Sale::run(const api::SetAside& command) {
       return Status::kSoldOut;
     covered = {covered.places + count, covered.taken + taken};
   }
+  if (is_new && covered.places == 0) return Status::kUnknownChannel;
   revise(editions_.back());
   show([&] { set_aside(added); });
   return covered;

@@ -88,8 +88,8 @@ Result Sale::run(const api::ReadChanges& command) {
   const auto first = feed_.end() - static_cast<int64_t>(following);
   api::ChangePage page{{first, first + static_cast<int64_t>(count)}, command.after + count};
   for (api::Change& change : page.changes) {
-    const bool has_own =
-        change.kind <= api::ChangeKind::kRefunded || change.kind == api::ChangeKind::kAmended;
+    const bool has_own = change.kind <= api::ChangeKind::kRefunded ||
+                         change.kind == api::ChangeKind::kAmended || count_of(change.places) > 0;
     if (!has_own) change.revision = revision();
   }
   return page;
