@@ -71,6 +71,22 @@ class Transfers : public Scenario {
     EXPECT_TRUE(reached("chunks widened"));
   }
 
+  // B returns to an idle group, and gets a snapshot of several seconds' length.
+  void begin_slow_snapshot() {
+    setup.settings.log_bytes = 512 * kKiB;
+    setup.settings.retained_bytes = 128 * kKiB;
+    start();
+    node(b).kill();
+    load(4000);
+    wait(3s);
+    load(0);
+    wait(1s);
+    world->fabric().narrow(node(b).ip(), 64 * kKiB);
+    node(b).start();
+    until(
+        "a part of a snapshot", [&] { return node(b).machine().has_staged(); }, 20s);
+  }
+
  private:
   void note_transfer(const Packet& packet) {
     if (packet.from.ip != node(b).ip() || !is<wire::ChunkAsk>(packet)) return;
@@ -202,6 +218,42 @@ TEST_P(Transfers, ASnapshotEndsThoughPeersKeepLessThanARoundTripOfTheLog) {
   setup.settings.log_bytes = 32 * kKiB;
   outrun_b(300);
   EXPECT_GT(report(b).counters.snapshots_installed, 0);
+}
+
+TEST_P(Transfers, ASnapshotThatIsGivenUpLeavesNoFiles) {
+  begin_slow_snapshot();
+  world->isolate(b);
+  until(
+      "their removal", [&] { return !node(b).machine().has_staged(); }, 5s);
+  EXPECT_EQ(report(b).counters.snapshots_installed, 0);
+  world->fabric().mend_all();
+  world->fabric().widen_all();
+  await_all_ready();
+}
+
+TEST_P(Transfers, ASnapshotEndsThoughHeartbeatsAreSecondsApart) {
+  setup.settings.heartbeat = 1500ms;
+  setup.settings.election_timeout = 4500ms;
+  begin_slow_snapshot();
+  until(
+      "a snapshot", [&] { return report(b).counters.snapshots_installed > 0; }, 60s);
+  EXPECT_FALSE(reached("snapshot source lost"));
+}
+
+TEST_P(Transfers, CatchUpEndsThoughARoundTripHoldsHundredsOfEntries) {
+  start();
+  world->fabric().move_away(node(b).ip(), 240ms);
+  load(2000);
+  node(b).kill();
+  wait(5s);
+  node(b).start();
+  wait(2s);
+  until(
+      "catching up", [&] { return report(b).ready; }, 15s);
+  for (int look = 0; look < 100; ++look) {
+    wait(100ms);
+    ASSERT_FALSE(report(b).catching_up);
+  }
 }
 
 TEST_P(Transfers, CatchUpReplacesAnOldLeadersUncommittedTail) {

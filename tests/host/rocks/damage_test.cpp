@@ -5,6 +5,8 @@
 #include "host/rocks/rounds.h"
 #include "tessera/host/rocks/files.h"
 #include "tessera/host/rocks/rocks_backend.h"
+#include "tessera/host/rocks/run.h"
+#include "tessera/host/rocks/status.h"
 
 namespace tessera::state {
 namespace {
@@ -99,6 +101,44 @@ TEST_F(Damage, TheEndOfALargeFileIsVerifiedToo) {
   EXPECT_THROW(open_rocks_backend(temp_ / "copy"), Damaged);
 }
 
+// It has no checksum, and RocksDB reads it before anything has been verified.
+TEST_F(Damage, AFooterThatNamesAHugeBlockIsReported) {
+  for (const auto& file : files([](auto name) { return name.ends_with(".sst"); })) {
+    for (uint64_t from_end = 40; from_end <= 53; ++from_end) {
+      copy_afresh();
+      write_at(file, fs::file_size(file) - from_end, Bytes(8, 0xff));
+      EXPECT_THROW(open_rocks_backend(temp_ / "copy"), Damaged) << file << from_end;
+    }
+  }
+}
+
+TEST_F(Damage, IsFoundOnRequestInAStateThatIsInUse) {
+  for (const char* suffix : {".sst", ".blob", ".vol"}) {
+    copy_afresh();
+    const auto backend = open_rocks_backend(temp_ / "copy");
+    commit_round(backend, 3);
+    EXPECT_NO_THROW(backend->verify());
+    fs::path newest;
+    for (const auto& file : fs::directory_iterator(temp_ / "copy/1")) {
+      if (file.path().extension() == suffix) newest = std::max(newest, file.path());
+    }
+    write_at(newest, 100, Bytes(1, read_at(newest, 100, 1)[0] ^ 1));
+    EXPECT_THROW(backend->verify(), Damaged) << newest;
+  }
+}
+
+// RocksDB looks at each table's size, and calls any failure of that a corruption.
+TEST_F(Damage, AFileThatCannotBeExaminedIsAnErrorOfTheDisk) {
+  copy_afresh();
+  const fs::path table = files([](auto name) { return name.ends_with(".sst"); }).at(0);
+  fs::remove(table);
+  fs::create_symlink(table, table);
+  EXPECT_THROW(open_rocks_backend(temp_ / "copy"), DiskError);
+  const auto failed = rocksdb::Status::IOError("while stat a file for size", "Input/output error");
+  EXPECT_THROW(throw_if_failed(rocksdb::Status::Corruption("Can't access", failed.ToString())),
+               DiskError);
+}
+
 TEST_F(Damage, AMissingOrShortFileIsReportedAtOpen) {
   for (const auto& file :
        files([](auto name) { return is_data_file(name) || name == "CURRENT"; })) {
@@ -178,6 +218,7 @@ TEST_F(Damage, AnotherVersionOrASecondUserIsNotTakenForDamage) {
     ASSERT_TRUE(rocksdb::DB::Open({}, temp_ / "copy/1", &db).ok());
     const std::unique_ptr<rocksdb::DB> owner(db);
     ASSERT_TRUE(db->Put({}, text_of(Key::global(255).bytes()), "\x04").ok());
+    ASSERT_TRUE(db->Put({}, key_of_run(1, 1), "a run in a later format").ok());
   }
   EXPECT_THROW(open_rocks_backend(temp_ / "copy"), DiskError);
 }

@@ -102,7 +102,8 @@ TEST(Space, ARewriteGivesUpBeforeTheDiskIsFull) {
   throw_if_failed(db->Put({}, "live", "kept"));
   throw_if_failed(db->Flush({}));
 
-  Reclaimer reclaimer(*db, [&] { return disk->room(); });
+  FirstFailure failure;
+  Reclaimer reclaimer(*db, failure, [&] { return disk->room(); });
   reclaimer.before_erase({"d", "e"});
   throw_if_failed(db->DeleteRange({}, db->DefaultColumnFamily(), "d", "e"));
   reclaimer.after_commit();
@@ -110,6 +111,7 @@ TEST(Space, ARewriteGivesUpBeforeTheDiskIsFull) {
   EXPECT_TRUE(disk->ended.get_future().get().IsManualCompactionPaused());
   for (int i = 0; i < 10; ++i, std::this_thread::sleep_for(std::chrono::milliseconds(20))) {
     EXPECT_NO_THROW(reclaimer.after_commit());
+    EXPECT_NO_THROW(failure.rethrow());
   }
   std::string value;
   throw_if_failed(db->Get({}, "live", &value));

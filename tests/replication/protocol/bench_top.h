@@ -86,6 +86,7 @@ class BenchTop : public testing::Test, Observer, Network, Directory, public Log 
   }
   void trim(Index /*through*/) override {}
   Index wipe() override { return {}; }
+  void forget_after(Index) override {}
   [[nodiscard]] LogUsage usage() const override { return {}; }
 
   void send(std::span<const Address> to, KeyKind key, ByteView head, ByteView /*tail*/) override {

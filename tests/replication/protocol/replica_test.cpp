@@ -39,12 +39,14 @@ class LoneReplica : public testing::Test, Network, Directory, Log, Machine, Snap
   void diverged(std::string_view) override {}
   void trim(Index) override {}
   Index wipe() override { return {}; }
+  void forget_after(Index) override {}
   [[nodiscard]] LogUsage usage() const override { return {}; }
   void submit(std::unique_ptr<Job>) override {}
   void checkpoint(Bytes, std::function<void()>) override {}
   void open(uint64_t, std::function<void(Snapshot)>) override {}
   void read(uint64_t, std::string, uint64_t, uint32_t, std::function<void(Bytes)>) override {}
   void close(uint64_t) override {}
+  void verify(std::function<void(std::string)>) override {}
   void discard_staged() override {}
   void stage(std::string, uint64_t, Bytes, std::function<void()>) override {}
   void install(Snapshot, std::function<void(bool)>) override {}

@@ -115,13 +115,22 @@ void FakeMachine::close(uint64_t id) {
   outgoing_.push([this, id] { exports_.erase(id); });
 }
 
+void FakeMachine::verify(std::function<void(std::string)> done) {
+  outgoing_.push([this, done = std::move(done)] {
+    backend_->verify();
+    process_.post([done] { done({}); });
+  });
+}
+
 void FakeMachine::discard_staged() {
   staging_began_ = scheduler_.now();
+  has_staged_ = false;
   staging_.push([this] { backend_->discard_staged(); });
 }
 
 void FakeMachine::stage(std::string file, uint64_t offset, Bytes bytes,
                         std::function<void()> done) {
+  has_staged_ = true;
   staging_.push(
       [this, offset, file = std::move(file), bytes = std::move(bytes), done = std::move(done)] {
         backend_->stage(file, offset, bytes);
@@ -133,6 +142,7 @@ void FakeMachine::stage(std::string file, uint64_t offset, Bytes bytes,
 void FakeMachine::install(Snapshot snapshot, std::function<void(bool)> done) {
   require(!checkpointing_ && !installing_, "port: an install overlaps other work");
   installing_ = true;
+  has_staged_ = false;
   apply_.push([this, snapshot = std::move(snapshot), done = std::move(done)] {
     staging_.drain();
     const bool installed = state_->install(snapshot);

@@ -34,6 +34,7 @@ class FakeMachine final : public Machine, public Snapshots, private Service {
   void read(uint64_t id, std::string file, uint64_t offset, uint32_t size,
             std::function<void(Bytes)> done) override;
   void close(uint64_t id) override;
+  void verify(std::function<void(std::string)> done) override;
   void discard_staged() override;
   void stage(std::string file, uint64_t offset, Bytes bytes, std::function<void()> done) override;
   void install(Snapshot snapshot, std::function<void(bool)> done) override;
@@ -49,6 +50,7 @@ class FakeMachine final : public Machine, public Snapshots, private Service {
   [[nodiscard]] Checksum state_digest() { return state_->state_digest(); }
   [[nodiscard]] StateMachine& state() { return *state_; }
   [[nodiscard]] size_t open_snapshots() const { return exports_.size(); }
+  [[nodiscard]] bool has_staged() const { return has_staged_; }
   [[nodiscard]] bool checkpointing() const { return checkpointing_; }
 
  private:
@@ -77,6 +79,7 @@ class FakeMachine final : public Machine, public Snapshots, private Service {
   Instant staging_began_;
   bool checkpointing_ = false;
   bool installing_ = false;
+  bool has_staged_ = false;
   bool skips_write_ = false;
 };
 

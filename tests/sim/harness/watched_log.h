@@ -18,6 +18,7 @@ class WatchedLog final : public Log {
 
   WriteId append(RecordKind kind, Index index, std::span<const ByteView> parts) override;
   void trim(Index through) override;
+  void forget_after(Index last) override { log_.forget_after(last); }
   Index wipe() override {
     dirty_ = true;
     return log_.wipe();

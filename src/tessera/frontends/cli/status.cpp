@@ -55,6 +55,7 @@ void examine(Row& row, const admin::Status& status, UnixMs from, UnixMs to) {
         fmt::format("its log's time is {} ahead of this machine's clock", span_of(ahead)));
   }
   for (const std::string& problem : status.unresolved) row.warnings.push_back("there, " + problem);
+  if (!status.damage.empty()) row.warnings.push_back(status.damage);
   if (status.set_aside == admin::SetAside::kLostEntries) {
     row.warnings.emplace_back("its set-aside files hold committed entries that the group lacks");
   }

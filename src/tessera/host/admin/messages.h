@@ -63,6 +63,7 @@ struct Status {
   std::string file_problem;             // Why it has not taken its cluster file as that now stands.
   api::GroupLoad load;
   SetAside set_aside = SetAside::kNone;
+  std::string damage;  // To its state. It rejoins once the others are all ready.
 };
 
 struct StateDigest {
@@ -166,8 +167,14 @@ struct CloseBackup {
   uint64_t id = 0;
 };
 
+// A copy of its state has proved to be damaged. It answers at once, and then reads all its files.
+struct CheckState {
+  using Growable = void;
+  using Answer = Done;
+};
+
 // A new request goes on the end, and gets a handler in server/operator_handler.h.
 using Request = std::variant<GetStatus, GetDigest, HandOver, Replace, Checkpoint, Faults,
-                             OpenBackup, ReadBackup, CloseBackup>;
+                             OpenBackup, ReadBackup, CloseBackup, CheckState>;
 
 }  // namespace tessera::admin

@@ -1,15 +1,15 @@
 #include "tessera/host/rocks/database.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <rocksdb/listener.h>
 
 #include <algorithm>
-#include <future>
 
 #include "tessera/base/codec.h"
 #include "tessera/base/prefetch.h"
-#include "tessera/host/rocks/checksums.h"
 #include "tessera/host/rocks/files.h"
 #include "tessera/host/rocks/status.h"
+#include "tessera/host/rocks/verification.h"
 #include "tessera/host/rocks/view.h"
 
 namespace tessera::state {
@@ -27,14 +27,31 @@ struct Header {
 };
 // Once sorted, a batch's writes are scattered over its memory.
 constexpr size_t kWritesAhead = 8;
-// A start reads the tables and the newest blob files again, to load the state. So this much of
-// them is verified through the page cache.
-constexpr uint64_t kCachedBytes = 256 * kMiB;
-// With the log's, that makes three reads under way. More would hold up other replicas on the disk.
-constexpr size_t kVerifyingThreads = 2;
+// Twice the largest manifest.
+constexpr uint64_t kRoomToOpen = 32 * kMiB;
 
-std::unique_ptr<rocksdb::DB> open(const std::filesystem::path& directory,
-                                  const rocksdb::Options& options) {
+// After a full disk RocksDB would go on without compactions, or wait for room and try again. Here
+// any failure is final.
+class FailureListener final : public rocksdb::EventListener {
+ public:
+  explicit FailureListener(FirstFailure& failure) : failure_(failure) {}
+
+  void OnBackgroundError(rocksdb::BackgroundErrorReason /*why*/, rocksdb::Status* error) override {
+    failure_.guard([&] { throw_if_failed(*error); });
+  }
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*why*/, rocksdb::Status /*error*/,
+                            bool* recover) override {
+    *recover = false;
+  }
+
+ private:
+  FirstFailure& failure_;
+};
+
+// `failure` must outlast it.
+std::unique_ptr<rocksdb::DB> open(const std::filesystem::path& directory, rocksdb::Options options,
+                                  FirstFailure& failure) {
+  options.listeners.push_back(std::make_shared<FailureListener>(failure));
   rocksdb::DB* db = nullptr;
   throw_if_failed(rocksdb::DB::Open(options, directory, &db));
   return std::unique_ptr<rocksdb::DB>(db);
@@ -67,6 +84,27 @@ Header read_header(rocksdb::DB& db) {
     throw Damaged("the checkpoint's header is malformed");
   }
   return header;
+}
+
+// Deletes what an unfinished checkpoint, compaction or wipe has left. It writes nothing, whereas
+// RocksDB must write a manifest before it tidies up.
+void free_room(const std::filesystem::path& directory, const rocksdb::Options& options) {
+  rocksdb::DB* opened = nullptr;
+  throw_if_failed(rocksdb::DB::OpenForReadOnly(options, directory, &opened));
+  const std::unique_ptr<rocksdb::DB> db(opened);
+  read_header(*db);
+  FirstFailure unused;
+  Volumes(*db, unused, false).remove_leftovers();
+  std::vector<std::string> live;
+  uint64_t manifest_size = 0;
+  throw_if_failed(db->GetLiveFiles(live, &manifest_size, /*flush_memtable=*/false));
+  for (const auto& file : std::filesystem::directory_iterator(directory)) {
+    const std::string name = file.path().filename();
+    if (is_data_file(name) && !name.ends_with(kVolumeSuffix) &&
+        std::ranges::count(live, "/" + name) == 0) {
+      std::filesystem::remove(file);
+    }
+  }
 }
 
 using Writes = std::vector<const Batch::Write*>;
@@ -139,19 +177,6 @@ void add(const Writes& writes, rocksdb::WriteBatch& batch) {
   }
 }
 
-// RocksDB's files never change, but for the manifest, which only grows. So holding off their
-// deletion freezes a checkpoint without copying it.
-class KeptFiles {
- public:
-  explicit KeptFiles(rocksdb::DB& db) : db_(db) { throw_if_failed(db_.DisableFileDeletions()); }
-  KeptFiles(const KeptFiles&) = delete;
-  KeptFiles& operator=(const KeptFiles&) = delete;
-  ~KeptFiles() { db_.EnableFileDeletions(/*force=*/false).PermitUncheckedError(); }
-
- private:
-  rocksdb::DB& db_;
-};
-
 class RocksExport final : public Export {
  public:
   RocksExport(std::shared_ptr<rocksdb::DB> db, const Volumes& volumes, std::string name_prefix)
@@ -203,9 +228,13 @@ Database::Database(std::filesystem::path directory, std::shared_ptr<const Tuning
   if (!std::filesystem::exists(directory_ / "CURRENT")) {
     throw Damaged("the checkpoint is damaged: " + directory_.string() + " has no CURRENT file");
   }
-  db_ = open(directory_, tuning_->options());
-  volumes_.emplace(*db_, tuning_->choices().hold_unsynced_writes);
-  reclaimer_.emplace(*db_);
+  if (std::filesystem::space(directory_).available < kRoomToOpen) {
+    free_room(directory_, tuning_->options());
+  }
+  db_ = open(directory_, tuning_->options(), *failure_);
+  read_header(*db_);  // First, since what a later format has written would look like damage.
+  volumes_.emplace(*db_, *failure_, tuning_->choices().hold_unsynced_writes);
+  reclaimer_.emplace(*db_, *failure_);
 }
 
 Database::~Database() {
@@ -220,52 +249,19 @@ void Database::create(const std::filesystem::path& directory, const Tuning& tuni
   rocksdb::Options options = tuning.options();
   options.create_if_missing = true;
   rocksdb::WriteBatch writes;
-  write_durably(*open(directory, options), writes, {.holds_shredded = false});
+  FirstFailure failure;
+  write_durably(*open(directory, options, failure), writes, {.holds_shredded = false});
 }
 
-Janitor::Chores Database::verify() {
-  const KeptFiles kept(*db_);
-  std::vector<rocksdb::LiveFileStorageInfo> files;
-  throw_if_failed(db_->GetLiveFilesStorageInfo(
-      {.include_checksum_info = true, .wal_size_for_flush = UINT64_MAX}, &files));
-  std::erase_if(files, [](const auto& file) {
-    return !is_data_file(file.relative_filename) || file.file_checksum.empty();
-  });
-  std::ranges::sort(files, std::greater(), [](const auto& file) {
-    return std::pair(file.file_type == rocksdb::kTableFile, file.file_number);
-  });
-
-  std::vector<std::function<void(DirectReader&)>> checks;
-  for (uint64_t before = 0; const auto& file : files) {
-    checks.emplace_back([this, &file, cached = before < kCachedBytes](DirectReader& direct) {
-      const std::filesystem::path path = directory_ / file.relative_filename;
-      if (xxh3_of_file(path, cached ? nullptr : &direct) != file.file_checksum) {
-        throw Damaged("the checkpoint is damaged: " + path.string() + " has the wrong checksum");
-      }
-    });
-    before += file.size;
-  }
-  Janitor::Chores unwiped;
-  for (const auto& [volume, unused] : volumes_->list()) {
-    checks.emplace_back([this, number = volume, &places = unwiped.wipes[volume]](auto& direct) {
-      places = volumes_->verify(number, direct);
-    });
-  }
-
-  std::atomic<size_t> next = 0;
-  std::array<std::future<void>, kVerifyingThreads> threads;
-  for (std::future<void>& thread : threads) {
-    thread = std::async(std::launch::async, [&] {
-      DirectReader direct(kReadPieceBytes);
-      for (size_t at = next++; at < checks.size(); at = next++) checks[at](direct);
-    });
-  }
-  for (std::future<void>& thread : threads) thread.get();
-  std::erase_if(unwiped.wipes, [](const auto& volume) { return volume.second.empty(); });
-  return unwiped;
+std::function<Janitor::Chores()> Database::verifier() {
+  return std::bind_front(
+      &Verification::run,
+      std::make_shared<Verification>(std::shared_ptr<rocksdb::DB>(shared_from_this(), db_.get()),
+                                     *volumes_));
 }
 
 void Database::commit(std::span<const Batch* const> batches, ByteView meta) {
+  failure_->rethrow();
   count_nothing();
   const Sorted sorted = sort_by_table(batches);
   writes_.Clear();
@@ -290,6 +286,7 @@ void Database::commit(std::span<const Batch* const> batches, ByteView meta) {
 void Database::resume(const Janitor::Chores& unwiped) {
   if (read_header(*db_).holds_shredded) reclaimer_->note_shredded();
   came_unwiped_ = !unwiped.wipes.empty();
+  volumes_->remove_leftovers();
   volumes_->resume(unwiped);
 }
 

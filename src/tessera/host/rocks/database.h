@@ -20,16 +20,19 @@ class Database : public std::enable_shared_from_this<Database> {
   // Makes a directory that holds no checkpoint.
   static void create(const std::filesystem::path& directory, const Tuning& tuning);
 
-  // Reads every file, and throws Damaged unless it is as it was written. Returns what the volumes
-  // still hold of erased values.
-  Janitor::Chores verify();
+  // Returns a check of the files as they are now, which may run beside later commits. It reads them
+  // all, and throws Damaged unless they are as they were written. It returns what the volumes still
+  // hold of erased values.
+  [[nodiscard]] std::function<Janitor::Chores()> verifier();
   // Has that, and what the other files hold of shredded values, removed in time. It comes before
   // the first commit.
   void resume(const Janitor::Chores& unwiped);
   // Removes the directory once the last owner is gone.
   void remove_when_closed() { doomed_ = true; }
 
-  // These five must not overlap one another.
+  [[nodiscard]] std::shared_ptr<const FirstFailure> failure() const { return failure_; }
+
+  // These five must not overlap one another, or verifier().
   void commit(std::span<const Batch* const> batches, ByteView meta);
   bool purge();  // As in Backend.
   [[nodiscard]] std::optional<Bytes> meta() const;
@@ -40,6 +43,7 @@ class Database : public std::enable_shared_from_this<Database> {
  private:
   std::filesystem::path directory_;
   std::shared_ptr<const Tuning> tuning_;
+  std::shared_ptr<FirstFailure> failure_ = std::make_shared<FirstFailure>();
   std::unique_ptr<rocksdb::DB> db_;
   rocksdb::WriteBatch writes_;  // Kept for its memory.
   std::optional<Volumes> volumes_;

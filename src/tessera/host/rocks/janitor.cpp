@@ -21,8 +21,8 @@ struct Janitor::Era {
   std::shared_ptr<Era> next;
 };
 
-Janitor::Janitor(std::filesystem::path directory)
-    : directory_(std::move(directory)), era_(std::make_shared<Era>(*this)) {}
+Janitor::Janitor(std::filesystem::path directory, FirstFailure& failure)
+    : directory_(std::move(directory)), failure_(failure), era_(std::make_shared<Era>(*this)) {}
 
 Janitor::~Janitor() {
   era_ = nullptr;
@@ -35,7 +35,6 @@ Janitor::~Janitor() {
 }
 
 void Janitor::add(Chores chores) {
-  if (const std::lock_guard lock(mutex_); failure_) std::rethrow_exception(failure_);
   if (chores.deletions.empty() && chores.wipes.empty()) return;
   era_->chores_after = std::move(chores);
   era_->next = std::make_shared<Era>(*this);
@@ -61,9 +60,9 @@ void Janitor::finish() {
   hurried_ = true;
   changed_.notify_all();
   changed_.wait(
-      lock, [&] { return failure_ || (!busy_ && due_.deletions.empty() && due_.wipes.empty()); });
+      lock, [&] { return failed_ || (!busy_ && due_.deletions.empty() && due_.wipes.empty()); });
   hurried_ = false;
-  if (failure_) std::rethrow_exception(failure_);
+  failure_.rethrow();
 }
 
 // In a copy, so that no write touches a block that holds other values.
@@ -95,18 +94,15 @@ void Janitor::run() {
   const auto unlocked = [&](const auto& work) {
     busy_ = true;
     lock.unlock();
-    std::exception_ptr failure;
-    try {
-      reporting_disk_errors(work);
-    } catch (const Error&) {
-      failure = std::current_exception();
-    }
+    const bool done = failure_.guard([&] { reporting_disk_errors(work); });
+    std::error_code ignored;  // The next start removes it otherwise.
+    if (!done) std::filesystem::remove(volume_path(directory_, 0), ignored);
     lock.lock();
     busy_ = false;
-    failure_ = failure;
+    failed_ = !done;
     changed_.notify_all();
   };
-  while (!stopped_ && !failure_) {
+  while (!stopped_ && !failed_) {
     if (!due_.deletions.empty()) {
       const uint64_t volume = due_.deletions.back();
       due_.deletions.pop_back();

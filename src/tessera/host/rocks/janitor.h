@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "tessera/base/time.h"
+#include "tessera/host/rocks/first_failure.h"
 
 namespace tessera::state {
 
@@ -27,13 +28,13 @@ class Janitor {
   // While one is held, the chores that were added after it was made must wait.
   using Pin = std::shared_ptr<const void>;
 
-  explicit Janitor(std::filesystem::path directory);
+  // It does no more once a chore has failed.
+  Janitor(std::filesystem::path directory, FirstFailure& failure);
   // Leaves the chores to the next start, which finds them by itself. No pin may be left.
   ~Janitor();
 
   // One thread at a time calls these.
   [[nodiscard]] Pin pin() const { return era_; }
-  // Throws if an earlier chore has failed.
   void add(Chores chores);
   // For chores that no view can notice.
   void add_due(const Chores& chores);
@@ -47,6 +48,7 @@ class Janitor {
   void wipe(uint64_t volume, const std::vector<Place>& places) const;
 
   std::filesystem::path directory_;
+  FirstFailure& failure_;
   std::shared_ptr<Era> era_;
 
   std::mutex mutex_;  // For the rest.
@@ -56,7 +58,7 @@ class Janitor {
   bool busy_ = false;
   bool hurried_ = false;
   bool stopped_ = false;
-  std::exception_ptr failure_;
+  bool failed_ = false;
   std::thread thread_{[this] { run(); }};
 };
 

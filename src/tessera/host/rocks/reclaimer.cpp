@@ -34,8 +34,8 @@ constexpr Duration kDueCheckPeriod = 1s;
 
 }  // namespace
 
-Reclaimer::Reclaimer(rocksdb::DB& db)
-    : Reclaimer(db, [&db] {
+Reclaimer::Reclaimer(rocksdb::DB& db, FirstFailure& failure)
+    : Reclaimer(db, failure, [&db] {
         std::error_code unknown;  // Then the room reads as unlimited.
         return std::filesystem::space(db.GetName(), unknown).available;
       }) {}
@@ -124,10 +124,10 @@ rocksdb::Status Reclaimer::rewrite(std::unique_lock<std::mutex>& lock) {
 void Reclaimer::run() {
   pthread_setname_np(pthread_self(), "rewrite");
   std::unique_lock lock(mutex_);
-  while (!stopped_ && failure_.ok()) {
+  while (!stopped_) {
     if (rewrite_due()) {
       const rocksdb::Status status = rewrite(lock);
-      if (!status.IsManualCompactionPaused()) failure_ = status;
+      if (!status.IsManualCompactionPaused()) throw_if_failed(status);
     }
     if (stopped_) return;
     shredded_ ? void(changed_.wait_for(lock, kDueCheckPeriod)) : changed_.wait(lock);
@@ -155,7 +155,6 @@ bool Reclaimer::holds_shredded() {
 void Reclaimer::after_commit() {
   {
     const std::lock_guard lock(mutex_);
-    throw_if_failed(failure_);
     dead_bytes_ += std::exchange(unpinning_bytes_, std::exchange(pinned_bytes_, 0));
   }
   changed_.notify_one();

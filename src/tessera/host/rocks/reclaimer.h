@@ -11,6 +11,7 @@
 
 #include "tessera/base/bytes.h"
 #include "tessera/base/time.h"
+#include "tessera/host/rocks/first_failure.h"
 
 namespace tessera::state {
 
@@ -27,14 +28,15 @@ class Reclaimer {
   // How many bytes the disk has free.
   using Room = std::function<uint64_t()>;
 
-  explicit Reclaimer(rocksdb::DB& db);
-  Reclaimer(rocksdb::DB& db, Room room) : db_(db), room_(std::move(room)) {}
+  // It does no more once a rewrite has failed.
+  Reclaimer(rocksdb::DB& db, FirstFailure& failure);
+  Reclaimer(rocksdb::DB& db, FirstFailure& failure, Room room)
+      : db_(db), failure_(failure), room_(std::move(room)) {}
   // Abandons a rewrite that is under way.
   ~Reclaimer();
 
   // One thread at a time calls these.
   void before_erase(const rocksdb::Range& range);
-  // Throws if a rewrite has failed.
   void after_commit();
   // The files hold values that writes up to now have shredded.
   void note_shredded();
@@ -59,6 +61,7 @@ class Reclaimer {
   void steer_blob_collection();
 
   rocksdb::DB& db_;
+  FirstFailure& failure_;
   Room room_;
   // Views pin what this commit erases, and may still pin what the last one did.
   uint64_t pinned_bytes_ = 0;
@@ -71,9 +74,8 @@ class Reclaimer {
   std::optional<Shredded> shredded_;
   std::minstd_rand random_{std::random_device()()};
   double patience_ = 0.8;
-  rocksdb::Status failure_;
   bool stopped_ = false;
-  std::thread thread_{[this] { run(); }};
+  std::thread thread_{[this] { failure_.guard([this] { run(); }); }};
 };
 
 }  // namespace tessera::state

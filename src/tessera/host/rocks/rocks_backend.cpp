@@ -51,19 +51,30 @@ class RocksBackend final : public Backend {
     } else {
       sync_path(directory_);  // The last run may have died just after a rename.
       generation_ = *generations.rbegin();
+      // First, since they may have filled the disk. Only a verified state is given a number.
+      for (const uint64_t old : generations) {
+        if (old != generation_) fs::remove_all(path_of(old));
+      }
+      fs::remove_all(staged());
       database_ = std::make_shared<Database>(path_of(generation_), tuning_);
     }
     publish();
   }
 
-  Janitor::Chores verify() { return database_->verify(); }
+  Janitor::Chores verify_files() {
+    std::unique_lock lock(database_mutex_);
+    const auto verifier = database_->verifier();
+    lock.unlock();
+    return verifier();
+  }
 
-  void remove_leftovers(const Janitor::Chores& unwiped) {
-    for (const uint64_t old : generations_in(directory_)) {
-      if (old != generation_) fs::remove_all(path_of(old));
-    }
-    fs::remove_all(staged());
-    database_->resume(unwiped);
+  void resume(const Janitor::Chores& unwiped) { database_->resume(unwiped); }
+
+  void verify() override { verify_files(); }
+
+  void report_failure() const override {
+    const std::lock_guard lock(published_mutex_);
+    failure_->rethrow();
   }
 
   [[nodiscard]] std::optional<Bytes> meta() const override {
@@ -101,7 +112,14 @@ class RocksBackend final : public Backend {
     if (!rocks_name_of(file)) return;
     const std::lock_guard lock(staged_mutex_);
     reporting_disk_errors([&] { fs::create_directory(staged()); });
-    write_at(staged() / file, offset, bytes);
+    try {
+      write_at(staged() / file, offset, bytes);
+    } catch (const DiskError& error) {
+      std::error_code ignored;  // The next start removes it otherwise.
+      fs::remove_all(staged(), ignored);
+      throw DiskError(std::string(error.what()) +
+                      ", while fetching a snapshot beside the old state");
+    }
   }
 
   [[nodiscard]] bool install(const Snapshot& snapshot) override {
@@ -151,10 +169,10 @@ class RocksBackend final : public Backend {
   // Empty if they are damaged.
   std::optional<Janitor::Chores> verify_staged(const Snapshot& snapshot) {
     try {
-      Database candidate(staged(), tuning_);
-      Janitor::Chores unwiped = candidate.verify();
+      const auto candidate = std::make_shared<Database>(staged(), tuning_);
+      Janitor::Chores unwiped = candidate->verifier()();
       // RocksDB takes a damaged end of the manifest for a torn write, and opens an older state.
-      if (candidate.meta().value_or(Bytes()) != snapshot.meta) return std::nullopt;
+      if (candidate->meta().value_or(Bytes()) != snapshot.meta) return std::nullopt;
       return unwiped;
     } catch (const Damaged&) {
       return std::nullopt;
@@ -176,6 +194,7 @@ class RocksBackend final : public Backend {
     const std::lock_guard lock(published_mutex_);
     meta_.swap(meta);
     view_.swap(view);
+    failure_ = database_->failure();
   }
 
   const fs::path directory_;
@@ -190,6 +209,7 @@ class RocksBackend final : public Backend {
   mutable std::mutex published_mutex_;  // Never held while waiting for the disk.
   std::optional<Bytes> meta_;
   std::shared_ptr<const View> view_;
+  std::shared_ptr<const FirstFailure> failure_;
 };
 
 }  // namespace
@@ -199,10 +219,10 @@ std::shared_ptr<Backend> open_rocks_backend(const fs::path& directory, const Roc
   const auto backend =
       reporting_disk_errors([&] { return std::make_shared<RocksBackend>(directory, options); });
   std::future<Janitor::Chores> verified = std::async(std::launch::async, [&] {
-    return options.verify_at_open ? backend->verify() : Janitor::Chores();
+    return options.verify_at_open ? backend->verify_files() : Janitor::Chores();
   });
   if (meanwhile) meanwhile(backend);
-  reporting_disk_errors([&] { backend->remove_leftovers(verified.get()); });
+  reporting_disk_errors([&] { backend->resume(verified.get()); });
   return backend;
 }
 

@@ -2,10 +2,10 @@
 
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
-#include <rocksdb/listener.h>
 #include <rocksdb/table.h>
 #include <sys/stat.h>
 
+#include "tessera/base/codec.h"
 #include "tessera/host/rocks/checksums.h"
 #include "tessera/host/rocks/files.h"
 #include "tessera/host/rocks/held_writes.h"
@@ -13,28 +13,50 @@
 namespace tessera::state {
 namespace {
 
-// Every failure that matters comes back as a status.
+// Every failure that matters comes back as a status, or through a listener.
 class SilentLogger final : public rocksdb::Logger {
  public:
   using Logger::Logv;
   void Logv(const char* /*format*/, va_list /*arguments*/) override {}
 };
 
-// After a full disk RocksDB would wait for room and try again. Here any failure is final.
-class NoRecovery final : public rocksdb::EventListener {
- public:
-  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*error*/,
-                            bool* recover) override {
-    *recover = false;
+// A table's footer has no checksum, and RocksDB allocates whatever sizes it names. It is a byte,
+// then the offset and size of two blocks, as LEB128.
+void check_footer(const std::filesystem::path& table) {
+  constexpr uint32_t kFooterBytes = 53;
+  const uint64_t size = size_of(table);
+  const Bytes footer = read_at(table, size - std::min<uint64_t>(size, kFooterBytes), kFooterBytes);
+  Reader reader(ByteView(footer).subspan(1));
+  for (int block = 0; block < 2; ++block) {
+    uint64_t offset = 0;
+    uint64_t bytes = 0;
+    if (!reader.get(offset, bytes) || offset > size || bytes > size - offset) {
+      throw Damaged(table.string() + " has a malformed footer");
+    }
   }
-};
+}
 
-// RocksDB lets everyone read its files. Their folder shuts others out, but a copy might not.
-class PrivateFiles final : public rocksdb::FileSystemWrapper {
+class GuardedFiles final : public rocksdb::FileSystemWrapper {
  public:
   using FileSystemWrapper::FileSystemWrapper;
-  [[nodiscard]] const char* Name() const override { return "PrivateFiles"; }
+  [[nodiscard]] const char* Name() const override { return "GuardedFiles"; }
 
+  rocksdb::IOStatus NewRandomAccessFile(const std::string& path,
+                                        const rocksdb::FileOptions& options,
+                                        std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
+                                        rocksdb::IODebugContext* debug) override {
+    rocksdb::IOStatus status = target()->NewRandomAccessFile(path, options, file, debug);
+    try {
+      if (status.ok() && path.ends_with(".sst")) check_footer(path);
+    } catch (const Damaged& damage) {
+      return rocksdb::IOStatus::Corruption(damage.what());
+    } catch (const DiskError& error) {
+      return rocksdb::IOStatus::IOError(error.what());
+    }
+    return status;
+  }
+
+  // RocksDB lets everyone read its files. Their folder shuts others out, but a copy might not.
   rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                                     std::unique_ptr<rocksdb::FSWritableFile>* file,
                                     rocksdb::IODebugContext* debug) override {
@@ -67,9 +89,12 @@ void spare_the_disk(rocksdb::Options& options) {
   options.level0_file_num_compaction_trigger = 8;
   options.compaction_options_universal.size_ratio = 20;
   options.compaction_options_universal.min_merge_width = 4;
+  constexpr int kNeverFiles = 1 << 20;
   // A stalled checkpoint would stall the log, so slower reads are the lesser harm.
-  options.level0_slowdown_writes_trigger = 200;
-  options.level0_stop_writes_trigger = 400;
+  options.level0_slowdown_writes_trigger = kNeverFiles;
+  options.level0_stop_writes_trigger = kNeverFiles;
+  options.soft_pending_compaction_bytes_limit = 0;
+  options.hard_pending_compaction_bytes_limit = 0;
   options.compression = rocksdb::kNoCompression;
   options.enable_blob_files = true;
   options.min_blob_size = kLargeValueBytes;
@@ -83,7 +108,7 @@ void spare_the_disk(rocksdb::Options& options) {
 
 Tuning::Tuning(const std::filesystem::path& directory, const RocksOptions& choices)
     : choices_(choices) {
-  env_ = rocksdb::NewCompositeEnv(std::make_shared<PrivateFiles>(
+  env_ = rocksdb::NewCompositeEnv(std::make_shared<GuardedFiles>(
       choices.hold_unsynced_writes ? file_system_holding_writes()
                                    : rocksdb::FileSystem::Default()));
   options_.env = env_.get();
@@ -112,7 +137,6 @@ Tuning::Tuning(const std::filesystem::path& directory, const RocksOptions& choic
 
   options_.file_checksum_gen_factory = xxh3_file_checksums();
   options_.max_bgerror_resume_count = 0;
-  options_.listeners.push_back(std::make_shared<NoRecovery>());
   options_.info_log = std::make_shared<SilentLogger>();
   options_.stats_dump_period_sec = 0;
   options_.stats_persist_period_sec = 0;

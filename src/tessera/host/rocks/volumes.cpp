@@ -33,20 +33,26 @@ void save(uint64_t event, const Run& run, rocksdb::WriteBatch& batch) {
 
 }  // namespace
 
-Volumes::Volumes(rocksdb::DB& db, bool hold_unsynced_writes)
-    : db_(db), directory_(db.GetName()), writer_(hold_unsynced_writes), janitor_(directory_) {
+Volumes::Volumes(rocksdb::DB& db, FirstFailure& failure, bool hold_unsynced_writes)
+    : db_(db),
+      directory_(db.GetName()),
+      writer_(hold_unsynced_writes),
+      janitor_(directory_, failure) {
   scan_all_runs(db_, [&](uint64_t event, const Run& run) {
     Owned& owned = events_[event];
     owned.highest = run.last();
-    if (first_numbers_.emplace(run.volume, run.first).second) owned.volumes.push_back(run.volume);
-    volumes_[run.volume] = {event, round_up(run.offset_of(run.last() + 1), OpenFile::kBlockBytes)};
+    const auto [volume, is_new] = volumes_.try_emplace(run.volume, Volume{event, 0, run.first});
+    if (is_new) owned.volumes.push_back(run.volume);
+    volume->second.size = round_up(run.offset_of(run.last() + 1), OpenFile::kBlockBytes);
     newest_ = std::max(newest_, run.volume);
     return true;
   });
 }
 
-std::vector<Janitor::Place> Volumes::verify(uint64_t volume, DirectReader& reader) const {
-  const std::filesystem::path path = volume_path(directory_, volume);
+std::vector<Janitor::Place> verify_volume(rocksdb::DB& db, const rocksdb::Snapshot* snapshot,
+                                          uint64_t serial, const Volumes::Volume& volume,
+                                          DirectReader& reader) {
+  const std::filesystem::path path = volume_path(db.GetName(), serial);
   std::vector<Janitor::Place> unwiped;
   uint64_t at = 0;
   const auto pass_padding = [&](uint64_t end) {
@@ -56,7 +62,7 @@ std::vector<Janitor::Place> Volumes::verify(uint64_t volume, DirectReader& reade
     at = end;
   };
   const auto check = [&](uint64_t event, const Run& run) {
-    if (run.volume != volume) return false;
+    if (run.volume != serial) return false;
     pass_padding(run.offset);
     ByteView rest = reader.read(path, at, run.offset_of(run.last() + 1) - at);
     for (uint64_t number = run.first; const Run::Value value : run.values) {
@@ -69,13 +75,12 @@ std::vector<Janitor::Place> Volumes::verify(uint64_t volume, DirectReader& reade
     }
     return true;
   };
-  scan_runs(db_, nullptr, volumes_.at(volume).event, first_numbers_.at(volume), check);
-  pass_padding(volumes_.at(volume).size);
+  scan_runs(db, snapshot, volume.event, volume.first, check);
+  pass_padding(volume.size);
   return unwiped;
 }
 
-void Volumes::resume(const Janitor::Chores& unwiped) {
-  first_numbers_ = {};
+void Volumes::remove_leftovers() {
   for (const auto& file : std::filesystem::directory_iterator(directory_)) {
     const std::string name = file.path().filename();
     if (!name.ends_with(kVolumeSuffix)) continue;
@@ -87,7 +92,6 @@ void Volumes::resume(const Janitor::Chores& unwiped) {
       std::filesystem::resize_file(file, known->second.size);
     }
   }
-  janitor_.add_due(unwiped);
 }
 
 void Volumes::drop(uint64_t event, rocksdb::WriteBatch& batch) {
@@ -158,6 +162,7 @@ void Volumes::append(const Fresh& fresh, rocksdb::WriteBatch& batch) {
   for (auto next = fresh.puts.begin(); next != fresh.puts.end();) {
     const uint64_t serial = open_volume(fresh.event);
     Volume& volume = volumes_.at(serial);
+    if (volume.size == 0) volume.first = number_of(*next);
     while (next != fresh.puts.end() && volume.size < kVolumeBytes) {
       Run run{serial, volume.size, number_of(*next)};
       do {

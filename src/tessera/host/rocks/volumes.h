@@ -10,29 +10,28 @@
 namespace tessera::state {
 
 // One database's volumes. Which there are follows from its runs, so they change with its commits.
-// One thread at a time calls it, but any may verify.
+// One thread at a time calls it.
 class Volumes {
  public:
   struct Volume {
     uint64_t event = 0;
     uint64_t size = 0;
+    uint64_t first = 0;  // The number of its first value.
     bool sealed = true;  // Nothing more is appended.
   };
   // All that a commit does to one event's bulk table, in order.
   using Writes = std::vector<const Batch::Write*>;
 
-  Volumes(rocksdb::DB& db, bool hold_unsynced_writes);
+  Volumes(rocksdb::DB& db, FirstFailure& failure, bool hold_unsynced_writes);
 
   // By number, from 1.
   [[nodiscard]] const std::map<uint64_t, Volume>& list() const { return volumes_; }
   // Keeps readable all that a view made now can see.
   [[nodiscard]] Janitor::Pin pin() const { return janitor_.pin(); }
 
-  // Throws Damaged unless the volume is as it was written. Returns the struck places that have not
-  // been zeroed.
-  std::vector<Janitor::Place> verify(uint64_t volume, DirectReader& reader) const;
-  // Removes what a commit or the janitor left half done, and has the janitor go on.
-  void resume(const Janitor::Chores& unwiped);
+  // Removes what a commit or the janitor left half done.
+  void remove_leftovers();
+  void resume(const Janitor::Chores& unwiped) { janitor_.add_due(unwiped); }
   void finish_chores() { janitor_.finish(); }
 
   // A commit first drops, then writes, then makes `batch` durable, and then says so.
@@ -64,11 +63,16 @@ class Volumes {
   std::filesystem::path directory_;
   std::map<uint64_t, Volume> volumes_;
   std::map<uint64_t, Owned> events_;
-  std::map<uint64_t, uint64_t> first_numbers_;  // By volume. Only until resume.
   uint64_t newest_ = 0;
   VolumeWriter writer_;
   Janitor::Chores chores_;  // Of the commit under way.
   Janitor janitor_;
 };
+
+// Throws Damaged unless the volume is as it was written. Returns the struck places that have not
+// been zeroed. Any thread may call it, with a pin and a description from the time of the snapshot.
+std::vector<Janitor::Place> verify_volume(rocksdb::DB& db, const rocksdb::Snapshot* snapshot,
+                                          uint64_t serial, const Volumes::Volume& volume,
+                                          DirectReader& reader);
 
 }  // namespace tessera::state

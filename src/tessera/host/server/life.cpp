@@ -88,6 +88,7 @@ void Life::run() {
     const Instant now = net::now();
     if (now >= stop_by || (stop_by != kNever && replica_.drained())) return;
     if (now >= publish_at) {
+      machine_.report_failure();
       publish_status();
       operator_handler_.tidy(now);
       link_.set_home(host_.whereabouts.home(), !host_.options.listen_ip);

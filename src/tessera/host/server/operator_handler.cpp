@@ -81,6 +81,7 @@ admin::Status OperatorHandler::status() const {
                        .build = host_.options.build,
                        .datagram_bytes = static_cast<uint32_t>(link_.datagram_bytes()),
                        .file_problem = host_.whereabouts.file_problem()};
+  status.damage = replica_.damage();
   status.set_aside = set_aside_.status();
   status.unresolved = host_.whereabouts.unresolved(status.report.membership);
   const std::lock_guard lock(gauge_->mutex);
@@ -151,6 +152,7 @@ void OperatorHandler::handle(const admin::Faults& faults, const Respond<admin::F
 
 void OperatorHandler::handle(const admin::OpenBackup& /*request*/,
                              const Respond<admin::OpenBackup>& respond) {
+  if (!replica_.damage().empty()) return respond({.error = replica_.damage()});
   spdlog::info("an operator takes a backup");
   backups_.open(net::now(), respond);
 }
@@ -163,6 +165,12 @@ void OperatorHandler::handle(const admin::ReadBackup& request,
 void OperatorHandler::handle(const admin::CloseBackup& request,
                              const Respond<admin::CloseBackup>& respond) {
   backups_.close(request.id);
+  respond({.value = admin::Done{}});
+}
+
+void OperatorHandler::handle(const admin::CheckState& /*request*/,
+                             const Respond<admin::CheckState>& respond) {
+  replica_.check_state();
   respond({.value = admin::Done{}});
 }
 

@@ -37,6 +37,7 @@ class OperatorHandler {
   void handle(const admin::OpenBackup& request, const Respond<admin::OpenBackup>& respond);
   void handle(const admin::ReadBackup& request, const Respond<admin::ReadBackup>& respond);
   void handle(const admin::CloseBackup& request, const Respond<admin::CloseBackup>& respond);
+  void handle(const admin::CheckState& request, const Respond<admin::CheckState>& respond);
 
   const Host& host_;
   Link& link_;

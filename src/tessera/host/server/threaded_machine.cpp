@@ -3,6 +3,7 @@
 #include <future>
 
 #include "tessera/tickets/moves/custody.h"
+#include "tessera/tickets/state/error.h"
 
 namespace tessera::server {
 namespace {
@@ -98,6 +99,18 @@ void ThreadedMachine::read(uint64_t id, std::string file, uint64_t offset, uint3
 
 void ThreadedMachine::close(uint64_t id) {
   files_.post([this, id] { exports_.erase(id); });
+}
+
+void ThreadedMachine::verify(std::function<void(std::string)> done) {
+  files_.post([this, done = std::move(done)]() mutable {
+    std::string damage;
+    try {
+      backend_->verify();
+    } catch (const state::Damaged& found) {
+      damage = found.what();
+    }
+    home_.post([done = std::move(done), damage] { done(damage); });
+  });
 }
 
 void ThreadedMachine::discard_staged() {

@@ -23,6 +23,7 @@ class ThreadedMachine final : public Machine, public Snapshots {
   void read(uint64_t id, std::string file, uint64_t offset, uint32_t size,
             std::function<void(Bytes)> done) override;
   void close(uint64_t id) override;
+  void verify(std::function<void(std::string)> done) override;
   void discard_staged() override;
   void stage(std::string file, uint64_t offset, Bytes bytes, std::function<void()> done) override;
   void install(Snapshot snapshot, std::function<void(bool)> done) override;
@@ -35,6 +36,8 @@ class ThreadedMachine final : public Machine, public Snapshots {
   void on_apply_thread(Worker::Task task) { apply_.post(std::move(task)); }
   // For disk work that nothing waits for.
   void in_background(Worker::Task task) { files_.post(std::move(task)); }
+  // Throws if the state has failed in work that nobody waits for. Call a few times a second.
+  void report_failure() const { backend_->report_failure(); }
 
   // Ends the threads, and destroys all jobs and all that is in `home`. Later calls do nothing.
   void stop();

@@ -36,9 +36,7 @@ WriteId LogQueue::append(RecordKind kind, Index index, std::span<const ByteView>
   frame.tally = appended_ = {appended_.write + 1, appended_.bytes + size};
   segments_.back().highest = std::max(segments_.back().highest, index);
 
-  if (kind == RecordKind::kRestart) {
-    for (Segment& segment : segments_) segment.highest = std::min(segment.highest, index);
-  }
+  if (kind == RecordKind::kRestart) forget_after(index);
   if (kind == RecordKind::kVote) {
     vote_ = Vote{index};
     for (const ByteView part : parts) tessera::append(vote_->record, part);
@@ -63,6 +61,10 @@ Index LogQueue::wipe() {
   segments_.back().used_bytes > 0 ? open_segment(0) : open_frame(0);
   frames_.back().wipes = true;
   return highest;
+}
+
+void LogQueue::forget_after(Index last) {
+  for (Segment& segment : segments_) segment.highest = std::min(segment.highest, last);
 }
 
 LogUsage LogQueue::usage(const Tally& durable) const {

@@ -35,6 +35,7 @@ class LogQueue {
   WriteId append(RecordKind kind, Index index, std::span<const ByteView> parts);
   void trim(Index through);
   Index wipe();
+  void forget_after(Index last);
   [[nodiscard]] LogUsage usage(const Tally& durable) const;
 
   [[nodiscard]] bool empty() const { return frames_.empty(); }

@@ -14,6 +14,8 @@ void SteppedLog::trim(Index through) { parts_->queue.trim(through); }
 
 Index SteppedLog::wipe() { return parts_->queue.wipe(); }
 
+void SteppedLog::forget_after(Index last) { parts_->queue.forget_after(last); }
+
 LogUsage SteppedLog::usage() const { return parts_->queue.usage(parts_->durable().tally); }
 
 void SteppedLog::write() {

@@ -18,6 +18,7 @@ class SteppedLog final : public Log {
   WriteId append(RecordKind kind, Index index, std::span<const ByteView> parts) override;
   void trim(Index through) override;
   Index wipe() override;
+  void forget_after(Index last) override;
   [[nodiscard]] LogUsage usage() const override;
 
   // Hands all that was appended to the disk.

@@ -37,6 +37,11 @@ Index ThreadedLog::wipe() {
   return parts_->queue.wipe();
 }
 
+void ThreadedLog::forget_after(Index last) {
+  const std::lock_guard lock(mutex_);
+  parts_->queue.forget_after(last);
+}
+
 LogUsage ThreadedLog::usage() const {
   const std::lock_guard lock(mutex_);
   return parts_->queue.usage(parts_->durable().tally);

@@ -36,6 +36,7 @@ class ThreadedLog final : public Log {
   WriteId append(RecordKind kind, Index index, std::span<const ByteView> parts) override;
   void trim(Index through) override;
   Index wipe() override;
+  void forget_after(Index last) override;
   [[nodiscard]] LogUsage usage() const override;
 
   // Call after each poll. Only this wakes an idle writer, so that one turn's records share a sync.

@@ -5,8 +5,11 @@
 namespace tessera::consensus {
 namespace {
 
-// Further entries are dropped, and asked for again once there is room.
-constexpr size_t kWindowEntries = 1024;
+// Further entries are dropped, and asked for again once there is room. Far from its peers, a
+// follower must hold all that come while one waits for a repair.
+size_t window_entries(const Parts& parts) {
+  return 1024 + 4 * entries_within(parts.roster.distance());
+}
 
 }  // namespace
 
@@ -18,7 +21,7 @@ bool Follower::connects(const wire::Append& append) {
     return true;
   }
   if (window_.empty() && previous <= parts_.log.last()) conflict_ = true;
-  if (window_.size() < kWindowEntries / 2 && !parts_.context.catching_up) ask_for_entries();
+  if (window_.size() < window_entries(parts_) / 2 && !parts_.context.catching_up) ask_for_entries();
   return false;
 }
 
@@ -40,7 +43,7 @@ std::optional<Index> Follower::on_append(wire::Append append) {
     if (index <= received()) continue;
     if (window_.empty() && parts_.log.has(index, entry.term, entry.chain)) {
       matched_ = index;
-    } else if (window_.size() < kWindowEntries) {
+    } else if (window_.size() < window_entries(parts_)) {
       window_.push_back(parts_.log.hold(std::move(entry), index, true));
       parts_.named(window_.back());
     } else {

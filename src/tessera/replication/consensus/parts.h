@@ -17,4 +17,7 @@ struct Parts {
   std::function<void(const EntryPtr&)> named;
 };
 
+// The most entries that a leader orders in that time, unless its gap has been shortened.
+inline uint64_t entries_within(Duration time) { return time / Settings().entry_gap; }
+
 }  // namespace tessera::consensus

@@ -5,6 +5,7 @@
 namespace tessera::consensus {
 namespace {
 
+// Beside those that a long path holds.
 constexpr uint64_t kEntriesInFlight = 512;
 // A follower repeats its request for each append that it drops. One rewind answers all that come
 // within a round trip and this.
@@ -66,7 +67,8 @@ void Streams::send_after(ReplicaId id, Index index, Instant until) {
 }
 
 Index Streams::limit(ReplicaId id) const {
-  return std::min(parts_.log.last(), streams_[id].anchor + kEntriesInFlight);
+  const uint64_t on_the_path = entries_within(parts_.roster.paths().distance(id));
+  return std::min(parts_.log.last(), streams_[id].anchor + kEntriesInFlight + 2 * on_the_path);
 }
 
 // Followers that are level share one sealed datagram.

@@ -7,7 +7,6 @@ namespace {
 constexpr Duration kSlowLag = 20ms;
 // It then rests this long, so that a slow one isn't tried again on every request.
 constexpr Duration kSlowRest = 50ms;
-constexpr Duration kWordLasts = 1s;
 
 }  // namespace
 
@@ -80,7 +79,7 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
     std::shift_right(next.earlier_runs.begin(), next.earlier_runs.end(), 1);
     next.earlier_runs.front() = {peer.run, peer.status.serial};
   }
-  if (run != peer.run || !heard_within(header.from, kWordLasts)) next.first_heard = context_.now;
+  if (run != peer.run || !heard_lately(header.from)) next.first_heard = context_.now;
   next.heard = context_.now;
   if (status.leader == context_.id) next.followed = context_.now;
   next.run = run;
@@ -125,7 +124,7 @@ void Roster::time_paths() {
 void Roster::stamp(wire::Status& status) const {
   status.sent_us = run_clock_us();
   for (ReplicaId id = 0; id < context_.size(); ++id) {
-    if (id == context_.id || !heard_within(id, kWordLasts)) continue;
+    if (id == context_.id || !heard_lately(id)) continue;
     status.echoes_us[id] = peers_[id].status.sent_us + (context_.now - peers_[id].heard).count();
   }
 }
@@ -203,14 +202,14 @@ Address Roster::address(ReplicaId id) const {
   const Index since = context_.membership.since;
   const bool newer = peer.status.members_since > since ||
                      (id == context_.leader && peer.status.members_since != since);
-  const bool moved = newer && peer.header.name != book_[id].name && heard_within(id, kWordLasts);
+  const bool moved = newer && peer.header.name != book_[id].name && heard_lately(id);
   return moved ? peer.source : book_[id].address;
 }
 
 absl::InlinedVector<UnixMs, kMaxReplicas> Roster::clocks() const {
   absl::InlinedVector<UnixMs, kMaxReplicas> clocks;
   for (ReplicaId id = 0; id < context_.size(); ++id) {
-    if (!heard_within(id, kWordLasts)) continue;
+    if (!heard_lately(id)) continue;
     clocks.push_back(peers_[id].status.clock + (context_.now - peers_[id].heard) / 1ms);
   }
   std::ranges::sort(clocks);

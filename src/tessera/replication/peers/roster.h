@@ -51,6 +51,11 @@ class Roster {
   [[nodiscard]] bool alive(ReplicaId id) const {
     return heard_within(id, 3 * context_.settings.heartbeat);
   }
+  // How long what a peer has said stands without being repeated. It spans an election.
+  [[nodiscard]] Duration word_lasts() const {
+    return std::max<Duration>(1s, 4 * context_.settings.heartbeat);
+  }
+  [[nodiscard]] bool heard_lately(ReplicaId id) const { return heard_within(id, word_lasts()); }
   [[nodiscard]] ReplicaSet all_alive() const;
   [[nodiscard]] bool quorum_alive() const;
   // Whether any peer has sent its last heartbeat or the one before.

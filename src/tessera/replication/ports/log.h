@@ -34,6 +34,8 @@ class Log {
   // Has every record so far overwritten, in the background, once it is trimmed. Later ones begin a
   // new segment. Returns the `through` that trims them all.
   virtual Index wipe() = 0;
+  // The entries after `last` have been truncated, so their records need hold up no trim.
+  virtual void forget_after(Index last) = 0;
   [[nodiscard]] virtual LogUsage usage() const = 0;
 };
 

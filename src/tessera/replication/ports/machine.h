@@ -49,6 +49,8 @@ class Snapshots {
   virtual void read(uint64_t id, std::string file, uint64_t offset, uint32_t size,
                     std::function<void(Bytes)> done) = 0;
   virtual void close(uint64_t id) = 0;
+  // Reads all of the newest durable checkpoint. Reports what is damaged, or nothing.
+  virtual void verify(std::function<void(std::string)> done) = 0;
 
   // These three take effect in the order of the calls. A restart discards what was staged.
   virtual void discard_staged() = 0;

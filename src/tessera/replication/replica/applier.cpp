@@ -205,24 +205,24 @@ void Applier::when_checkpointed(std::function<void()> durable) {
   waiting_for_checkpoint_.emplace_back(context_.commit, std::move(durable));
 }
 
-bool Applier::install(Snapshot snapshot, CheckpointMeta meta, std::function<void()> done) {
+bool Applier::install(Snapshot snapshot, CheckpointMeta meta, std::function<void(bool)> done) {
   if (checkpointing_ || batches_ > 0) return false;
   installing_ = true;
-  snapshots_.install(
-      std::move(snapshot), [this, meta = std::move(meta), done = std::move(done)](bool whole) {
-        installing_ = false;
-        context_.observer.note(whole ? "installed a snapshot" : "discarded a damaged snapshot");
-        if (whole) {
-          TESSERA_MARK("snapshot installed");
-          ++context_.counters.snapshots_installed;
-          log_.restart(meta, false);
-          dispatched_ = meta;
-          applied_ = meta.index;
-          on_checkpoint(meta.index);
-          notice_hollow();
-        }
-        done();
-      });
+  snapshots_.install(std::move(snapshot),
+                     [this, meta = std::move(meta), done = std::move(done)](bool whole) {
+                       installing_ = false;
+                       if (whole) {
+                         context_.observer.note("installed a snapshot");
+                         TESSERA_MARK("snapshot installed");
+                         ++context_.counters.snapshots_installed;
+                         log_.restart(meta, false);
+                         dispatched_ = meta;
+                         applied_ = meta.index;
+                         on_checkpoint(meta.index);
+                         notice_hollow();
+                       }
+                       done(whole);
+                     });
   return true;
 }
 
@@ -245,7 +245,7 @@ void Applier::forget_entries() {
   bool awaited = false;
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     const wire::Status& peer = roster_[id].status;
-    if (id == context_.id || !peer.catching_up || !roster_.heard_within(id, 1s)) continue;
+    if (id == context_.id || !peer.catching_up || !roster_.heard_lately(id)) continue;
     awaited = true;
     if (peer.keep_after >= log_.base() || peer.keep_after == Index{}) {
       asked = std::min(asked, peer.keep_after);

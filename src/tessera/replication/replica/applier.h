@@ -17,7 +17,7 @@ class Applier {
 
   void poll();
   // For these two, see transfers::CatchUp::State.
-  bool install(Snapshot snapshot, CheckpointMeta meta, std::function<void()> done);
+  bool install(Snapshot snapshot, CheckpointMeta meta, std::function<void(bool)> done);
   bool skip_to(const CheckpointMeta& point);
   void when_checkpointed(std::function<void()> durable);
 

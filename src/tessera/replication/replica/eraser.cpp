@@ -42,6 +42,10 @@ void Eraser::poll(Index trimmed_for) {
   if (context_.now < next_turn_) return;
   next_turn_ = context_.now + kTurn;
 
+  if (wiped_through_ > log_.last()) {  // A slow sale could take days to get that far again.
+    wiped_through_ = log_.last();
+    disk_.forget_after(log_.last());
+  }
   if (wiped_through_ && trimmed_for > *wiped_through_) {
     wiped_through_.reset();
   } else if (wiped_through_ && trimmed_for == log_.last()) {

@@ -68,7 +68,8 @@ struct Replica::Parts {
         agreement(context, roster, log),
         applier(context, roster, post, log, keeping, duty, agreement, ports.log, ports.machine,
                 ports.snapshots, recovery.checkpoint()),
-        source(context, post, log, ports.snapshots),
+        self_check(context, roster, ports.snapshots),
+        source(context, post, log, ports.snapshots, self_check),
         catch_up(context, roster, post, node, log, ports.snapshots,
                  {std::bind_front(&Applier::install, &applier),
                   std::bind_front(&Applier::skip_to, &applier)}),
@@ -126,6 +127,7 @@ struct Replica::Parts {
   replies::Duty duty;
   Agreement agreement;
   Applier applier;
+  transfers::SelfCheck self_check;
   transfers::Source source;
   transfers::CatchUp catch_up;
   ClientPort clients;
@@ -216,6 +218,8 @@ bool Replica::Parts::handle(const From& from, Message& message) {
     repair.on_lack(from.from, message);
   } else if constexpr (std::same_as<Message, wire::ChunkAsk>) {
     source.on_ask(from.from, message);
+  } else if constexpr (std::same_as<Message, wire::SnapshotRefused>) {
+    self_check.begin();
   } else if constexpr (std::same_as<Message, wire::ChunkPiece>) {
     catch_up.slots().on_piece(from.from, from.run, message, from.bytes);
   } else {
@@ -330,6 +334,7 @@ Instant Replica::poll() {
   parts.pool.poll();
   parts.intake.poll();
   parts.source.poll();
+  parts.self_check.poll();
   parts.status_sender.poll();
   return parts.context.next_turn;
 }
@@ -368,6 +373,10 @@ bool Replica::bodies_can_wait() const {
          !parts_->context.catching_up && parts_->context.settings.spread == Spread::kMulticast &&
          !parts_->repair.awaited();
 }
+
+void Replica::check_state() { parts_->self_check.begin(); }
+
+const std::string& Replica::damage() const { return parts_->self_check.damage(); }
 
 const CheckpointMeta& Replica::history() const { return parts_->applier.history(); }
 

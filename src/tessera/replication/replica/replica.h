@@ -87,6 +87,10 @@ class Replica {
   [[nodiscard]] bool drained() const;
   // Calls `durable` once a checkpoint covers everything that is committed here now.
   void checkpoint(std::function<void()> durable);
+  // Has all of the state's files read. If they are damaged, it rejoins once it can be spared.
+  void check_state();
+  // What that has found, or nothing.
+  [[nodiscard]] const std::string& damage() const;
 
   [[nodiscard]] Report report() const;
   // What it has applied, or is about to.

@@ -16,10 +16,10 @@ constexpr Duration kLongestStandstill = 1s;
 // After this much of the wait, its pace on a full link is known.
 constexpr Duration kPaceShows = 200ms;
 constexpr Duration kLongestSnapshotDelay = 1500ms;
-// Spans an election.
-constexpr Duration kCallLasts = 1s;
 // Spans several round trips of the longest path.
 constexpr Duration kLapTime = 1s;
+// An entry may wait one round trip for a free slot, and takes another to come.
+constexpr int kTripsBehind = 2;
 
 }  // namespace
 
@@ -31,7 +31,9 @@ CatchUp::Phase CatchUp::phase() const {
 }
 
 void CatchUp::drop_fetch() {
-  if (fetch() != nullptr) snapshot_ = std::monostate{};
+  if (fetch() == nullptr) return;
+  snapshot_ = std::monostate{};
+  snapshots_.discard_staged();
 }
 
 std::optional<Index> CatchUp::best_commit() const {
@@ -71,7 +73,7 @@ bool CatchUp::on_foothold(ReplicaId leader, Term term, const wire::Foothold& foo
   if (point && (point->membership.size() != context_.size() || point->term > term)) return false;
   if (term != context_.term || node_.follower() == nullptr) return true;
   if (context_.now > calls_.until) calls_ = {.since = context_.now, .last_then = log_.last()};
-  calls_.until = context_.now + kCallLasts;
+  calls_.until = context_.now + roster_.word_lasts();
   // One that is too few entries behind for a catch-up may still need seconds to repair them.
   if (point && (context_.catching_up || (starved && !log_.reaches(*point)))) {
     take_foothold(leader, *point);
@@ -142,20 +144,36 @@ void CatchUp::watch_pace(Index held, Index goal) {
   lap_ = {context_.now, held, goal};
 }
 
+void CatchUp::watch_flow(Index goal) {
+  if (flow_.since == Instant::min()) flow_ = {context_.now, goal};
+  if (const Duration time = context_.now - flow_.since; time >= kLapTime) {
+    flow_ = {context_.now, goal, static_cast<double>(lead(goal, flow_.goal)) / time.count()};
+  }
+}
+
+uint64_t CatchUp::entries_on_the_way() const {
+  return static_cast<uint64_t>(flow_.entries_per_us * (kTripsBehind * roster_.distance()).count());
+}
+
 void CatchUp::decide(consensus::Follower& follower) {
   const Index held = have(follower);
   const std::optional<Index> heard = best_commit();
   if (!heard) return;  // Their statuses may only be queued behind the pieces.
   const Index goal = *heard;
   watch_pace(held, goal);
+  watch_flow(goal);
   behind_ = lead(goal, held);
   const ReplicaId guide = context_.leader != kNoReplica ? context_.leader : context_.witness;
   const bool out_of_reach = behind_ > 0 && guide != kNoReplica && roster_[guide].status.base > held;
   const uint64_t limit = context_.settings.catch_up_entries;
-  const bool wanted = trails_unheard_leader(held, goal) || out_of_reach ||
-                      behind_ > (context_.catching_up ? limit / 8 : limit);
+  const uint64_t on_the_way = entries_on_the_way();
+  const uint64_t allowed = context_.catching_up             ? limit / 8 + on_the_way
+                           : context_.now < settling_until_ ? limit + 2 * on_the_way
+                                                            : limit;
+  const bool wanted = trails_unheard_leader(held, goal) || out_of_reach || behind_ > allowed;
   if (wanted == context_.catching_up) return;
   context_.catching_up = wanted;
+  settling_until_ = context_.now + 4 * kTripsBehind * roster_.distance();
   follower.drop_window();
   if (context_.hollow) return;
   context_.observer.note(wanted ? "catching up" : "caught up");
@@ -284,14 +302,10 @@ void CatchUp::fetch_snapshot(SnapshotFetch& fetch) {
   if (staged->second.excludes(context_.commit, log_.chain_at(context_.commit)) ||
       staged->second.has_rival(log_.term_at(log_.last()), log_.chain_at(log_.last()))) {
     context_.split = log_.last();
-    return;
+    return drop_fetch();
   }
   const Index index = staged->second.index;
-  const auto installed = [this] {
-    snapshot_ = std::monostate{};
-    if (consensus::Follower* follower = node_.follower()) follower->drop_window();
-    restart_at(context_.commit + 1);
-  };
+  const auto installed = std::bind_front(&CatchUp::on_installed, this, fetch.source());
   if (context_.hollow || index > context_.commit) {
     if (!log_.vote_synced() ||
         !state_.install(std::move(staged->first), std::move(staged->second), installed)) {
@@ -302,6 +316,16 @@ void CatchUp::fetch_snapshot(SnapshotFetch& fetch) {
     drop_fetch();
   }
   restart_at(context_.commit + 1);
+}
+
+void CatchUp::on_installed(ReplicaId source, bool whole) {
+  snapshot_ = std::monostate{};
+  if (consensus::Follower* follower = node_.follower()) follower->drop_window();
+  restart_at(context_.commit + 1);
+  if (whole) return;
+  context_.observer.note("discarded a damaged snapshot from replica " + std::to_string(source));
+  shunned_until_[source] = context_.now + kShunTime;
+  post_.to_peers(only(source), wire::SnapshotRefused{});
 }
 
 bool CatchUp::in_reach(const consensus::Follower& follower) const {

@@ -14,8 +14,8 @@ class CatchUp {
  public:
   // Each returns false for "not now".
   struct State {
-    // Replaces the service's state with a staged snapshot, and calls back.
-    std::function<bool(Snapshot, CheckpointMeta, std::function<void()>)> install;
+    // Replaces the service's state with a staged snapshot, and reports whether it was whole.
+    std::function<bool(Snapshot, CheckpointMeta, std::function<void(bool)>)> install;
     // See consensus::RaftLog::skip_to.
     std::function<bool(const CheckpointMeta&)> skip_to;
   };
@@ -24,6 +24,7 @@ class CatchUp {
           consensus::Node& node, const consensus::RaftLog& log, Snapshots& snapshots, State state)
       : context_(context),
         roster_(roster),
+        post_(post),
         node_(node),
         log_(log),
         snapshots_(snapshots),
@@ -40,7 +41,9 @@ class CatchUp {
   // Peers should keep the entries after this one.
   [[nodiscard]] Index keep_after() const;
   // Whether live bodies would be stale before their entries got here.
-  [[nodiscard]] bool far_behind() const { return behind_ > 4 * context_.settings.catch_up_entries; }
+  [[nodiscard]] bool far_behind() const {
+    return behind_ > 4 * context_.settings.catch_up_entries + 2 * entries_on_the_way();
+  }
 
  private:
   // What a replica that lags is doing about it.
@@ -81,10 +84,17 @@ class CatchUp {
     Index goal{};
   };
 
+  // How fast the group commits.
+  struct Flow {
+    Instant since = Instant::min();
+    Index goal{};  // At `since`.
+    double entries_per_us = 0;
+  };
+
   [[nodiscard]] Phase phase() const;
   // Null unless one is being fetched.
   [[nodiscard]] SnapshotFetch* fetch() { return std::get_if<SnapshotFetch>(&snapshot_); }
-  // An install can't be called off.
+  // With all that it has staged. An install can't be called off.
   void drop_fetch();
   // Empty if nobody is heard.
   [[nodiscard]] std::optional<Index> best_commit() const;
@@ -96,6 +106,9 @@ class CatchUp {
   [[nodiscard]] bool in_reach(const consensus::Follower& follower) const;
   [[nodiscard]] bool trails_unheard_leader(Index held, Index goal);
   void watch_pace(Index held, Index goal);
+  // How far behind the path alone keeps a replica that fetches committed entries.
+  [[nodiscard]] uint64_t entries_on_the_way() const;
+  void watch_flow(Index goal);
   void decide(consensus::Follower& follower);
   void take_entries(consensus::Follower& follower, const wire::EntriesChunk& chunk, ByteView bytes);
   void restart_at(Index next);
@@ -111,10 +124,12 @@ class CatchUp {
   void begin_snapshot(bool entries_on_offer);
   void review_snapshot(const SnapshotFetch& fetch);
   void fetch_snapshot(SnapshotFetch& fetch);
+  void on_installed(ReplicaId source, bool whole);
   void share_slots(const consensus::Follower* follower);
 
   peers::Context& context_;
   const peers::Roster& roster_;
+  peers::Post& post_;
   consensus::Node& node_;
   const consensus::RaftLog& log_;
   Snapshots& snapshots_;
@@ -132,6 +147,9 @@ class CatchUp {
   Calls calls_;
   Round round_;
   Lap lap_;
+  Flow flow_;
+  // A catch-up has ended, and the leader's own entries may not have arrived yet.
+  Instant settling_until_ = Instant::min();
   // After a foothold the link is left to the entries until one commits, but no longer than this.
   Instant snapshot_due_ = Instant::min();
   ReplicaId last_source_ = 0;

@@ -7,7 +7,6 @@ namespace {
 
 // Leaves the source's link and disk mostly to live traffic, and outruns the growth of the state.
 constexpr uint64_t kBytesPerMicrosecond = 200;
-constexpr Duration kSourcePatience = 1s;
 // A source that hears a hollow replica makes a checkpoint for it, which takes a moment.
 constexpr Duration kCheckpointWait = 100ms;
 constexpr int kMaxFailures = 4;
@@ -34,7 +33,7 @@ SnapshotFetch::SnapshotFetch(peers::Context& context, const peers::Roster& roste
 }
 
 bool SnapshotFetch::viable() const {
-  return roster_[source_].run == source_run_ && roster_.heard_within(source_, kSourcePatience) &&
+  return roster_[source_].run == source_run_ && roster_.heard_lately(source_) &&
          !roster_[source_].status.lags() && failures_ < (on_trial_ ? 1 : kMaxFailures);
 }
 

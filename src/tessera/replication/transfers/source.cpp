@@ -55,7 +55,7 @@ void Source::serve(ReplicaId to, const wire::ChunkAsk& ask, const wire::ListingC
     if (lease->snapshot) send(to, ask, encode(*lease->snapshot));
     return;
   }
-  if (context_.lags()) return refuse(to, ask);
+  if (context_.lags() || !self_check_.damage().empty()) return refuse(to, ask);
   end_lease(to);
   const uint64_t id = ++last_snapshot_id_;
   lease = Lease{chunk.round, id, std::nullopt, context_.now};

@@ -2,7 +2,7 @@
 
 #include "tessera/replication/consensus/log.h"
 #include "tessera/replication/peers/post.h"
-#include "tessera/replication/ports/machine.h"
+#include "tessera/replication/transfers/self_check.h"
 
 namespace tessera::transfers {
 
@@ -11,8 +11,8 @@ namespace tessera::transfers {
 class Source {
  public:
   Source(peers::Context& context, peers::Post& post, const consensus::RaftLog& log,
-         Snapshots& snapshots)
-      : context_(context), post_(post), log_(log), snapshots_(snapshots) {}
+         Snapshots& snapshots, const SelfCheck& self_check)
+      : context_(context), post_(post), log_(log), snapshots_(snapshots), self_check_(self_check) {}
 
   void on_ask(ReplicaId from, const wire::ChunkAsk& ask);
   void poll();
@@ -37,6 +37,7 @@ class Source {
   peers::Post& post_;
   const consensus::RaftLog& log_;
   Snapshots& snapshots_;
+  const SelfCheck& self_check_;
   std::array<std::optional<Lease>, kMaxReplicas> leases_;
   uint64_t last_snapshot_id_ = 0;
   size_t reads_ = 0;

@@ -226,6 +226,11 @@ struct ChunkRefusal {
   uint64_t transfer = 0;
 };
 
+// The snapshot that came from the receiver of this message was damaged.
+struct SnapshotRefused {
+  using Growable = void;
+};
+
 // The envelope
 
 struct PeerHeader {
@@ -240,8 +245,9 @@ struct PeerHeader {
 };
 constexpr size_t kMaxPeerHeaderBytes = 1 + 1 + 10 + 4 + 10 + 1 + 1 + 3;
 
-using PeerMessage = std::variant<Append, VoteAsk, Vote, TakeOver, Status, RepairAsk, RepairPiece,
-                                 RepairLack, ChunkAsk, ChunkPiece, ChunkRefusal, Copied, Foothold,
-                                 Starting, TailAsk, Tail, Split, Receipt, BodyPiece>;
+using PeerMessage =
+    std::variant<Append, VoteAsk, Vote, TakeOver, Status, RepairAsk, RepairPiece, RepairLack,
+                 ChunkAsk, ChunkPiece, ChunkRefusal, Copied, Foothold, Starting, TailAsk, Tail,
+                 Split, Receipt, BodyPiece, SnapshotRefused>;
 
 }  // namespace tessera::wire

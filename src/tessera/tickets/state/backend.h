@@ -33,6 +33,11 @@ class Backend {
   virtual void discard_staged() = 0;
   virtual void stage(const std::string& file, uint64_t offset, ByteView bytes) = 0;
 
+  // Reads all of the newest durable checkpoint, and throws Damaged unless it is as it was written.
+  virtual void verify() = 0;
+  // Throws what has stopped the work in the background, if anything has. It never waits.
+  virtual void report_failure() const = 0;
+
   // Rewrites the files at once if they may hold anything that was shredded, and says whether they
   // did. No Store may be open. Otherwise that happens by itself, in the background.
   virtual bool purge() = 0;

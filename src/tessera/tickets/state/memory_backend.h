@@ -21,6 +21,8 @@ class MemoryBackend final : public Backend {
 
   [[nodiscard]] std::optional<Bytes> meta() const override;
   [[nodiscard]] std::shared_ptr<const Export> export_newest() override;
+  void verify() override { static_cast<void>(contents()); }
+  void report_failure() const override {}
   bool purge() override { return false; }
   void discard_staged() override;
   void stage(const std::string& file, uint64_t offset, ByteView bytes) override;

@@ -17,6 +17,11 @@
 namespace tessera::backup {
 namespace {
 
+class DamagedState : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 // One group's state, verified and loaded in a new folder as a replica would have it.
 struct Loaded {
   Loaded(const Path& folder, GroupId group, const SavedGroup& saved, const Path& state)
@@ -33,7 +38,7 @@ struct Loaded {
       }
     }
     if (!service->install(saved.snapshot)) {
-      throw std::runtime_error(fmt::format("the checkpoint of group {} is damaged", group));
+      throw DamagedState(fmt::format("the checkpoint of group {} is damaged", group));
     }
   }
 
@@ -105,6 +110,16 @@ void rewrite(const Path& folder, GroupId group, SavedGroup& saved,
 }
 
 }  // namespace
+
+bool is_intact(const Path& folder, GroupId group, const SavedGroup& saved) {
+  const DraftFolder copy(folder / "tessera-verify");
+  try {
+    const Loaded loaded(folder, group, saved, copy.path());
+    return true;
+  } catch (const DamagedState&) {
+    return false;
+  }
+}
 
 void verify(const Path& folder, const Contents& contents, const Path& scratch) {
   Census census = census_of(folder, contents, scratch);

@@ -6,6 +6,9 @@
 
 namespace tessera::backup {
 
+// Whether the replica from which a group has just been copied gave a state that loads.
+bool is_intact(const Path& folder, GroupId group, const SavedGroup& saved);
+
 // Checks every file's digest, then loads each group's state as a replica would, in a temporary copy
 // under `scratch`, and checks that no group or event is missing.
 void verify(const Path& folder, const Contents& contents, const Path& scratch);

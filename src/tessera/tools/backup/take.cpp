@@ -127,7 +127,10 @@ SavedGroup copy_group(client::Client& client, admin::Client& admin, GroupId grou
   const Index needed = confirmed_index(client, group);
   for (const admin::Target target : ready_replicas(admin, group)) {
     try {
-      return copy_replica(admin, target, needed, folder);
+      SavedGroup saved = copy_replica(admin, target, needed, folder);
+      if (is_intact(folder, group, saved)) return saved;
+      admin.call(target, admin::CheckState{});
+      throw SourceFailed("its state is damaged");
     } catch (const SourceFailed& failure) {
       warn(
           fmt::format("skipped replica {} of group {}: {}", target.replica, group, failure.what()));

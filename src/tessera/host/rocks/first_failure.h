@@ -1,0 +1,34 @@
+#pragma once
+
+#include <exception>
+#include <mutex>
+
+namespace tessera::state {
+
+// What has gone wrong in a database's background work, which nobody waits for. Any thread may call.
+class FirstFailure {
+ public:
+  // Runs `work`, and keeps what it throws. Returns whether it succeeded.
+  template <class Work>
+  bool guard(Work work) {
+    try {
+      work();
+      return true;
+    } catch (...) {
+      const std::lock_guard lock(mutex_);
+      if (!failure_) failure_ = std::current_exception();
+      return false;
+    }
+  }
+
+  void rethrow() const {
+    const std::lock_guard lock(mutex_);
+    if (failure_) std::rethrow_exception(failure_);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::exception_ptr failure_;
+};
+
+}  // namespace tessera::state

@@ -1,0 +1,138 @@
+"""Disks that are damaged, full or read-only, and what a replica makes of each."""
+
+import os
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import scenario
+from rig import Cluster
+from scenario import PATIENCE_S, eventually, promise, system, within
+
+MIB = 1 << 20
+
+
+def sell_enough_for_a_volume(cluster, count=100):
+    """Returns the gateway and the orders, once every replica has checkpointed them."""
+    cluster("event", "create", "gala", "--grid", "1x20x30")
+    web = cluster.gateway()
+
+    def sell(buyer):
+        held = web("POST", "/v1/events/gala/holds", {"buyer": str(buyer), "best": {"count": 1}},
+                   f"hold-{buyer}")[1]
+        return web("POST", f"/v1/events/gala/holds/{held['hold']}/purchase",
+                   {"payload": "x" * 16000}, f"buy-{buyer}")[1]["order"]
+
+    with ThreadPoolExecutor(8) as pool:
+        orders = list(pool.map(sell, range(count)))
+    for replica in range(len(cluster.groups()[0])):
+        eventually(lambda: sum(file.stat().st_size for file in volumes(cluster, replica))
+                   > count * 8000, "a checkpoint")
+    return web, orders
+
+
+def volumes(cluster, replica):
+    return sorted(cluster.data(0, replica).glob("state/*/[1-9]*.vol"))
+
+
+def damage_a_volume(cluster, replica):
+    with volumes(cluster, replica)[0].open("r+b") as file:
+        file.seek(5000)
+        file.write(b"y")
+
+
+def followers(cluster):
+    return [replica for replica in range(3) if replica != cluster.leader()]
+
+
+def test_a_new_replica_passes_over_a_damaged_source_which_then_rejoins():
+    cluster = Cluster.up(retained_bytes=MIB, log_bytes=16 * MIB)
+    sell_enough_for_a_volume(cluster, 600)
+    damaged, new = followers(cluster)
+    damage_a_volume(cluster, damaged)
+    for _ in range(20):  # It takes the leader's snapshot if it hears the leader first.
+        cluster.stop((0, new))
+        shutil.rmtree(cluster.data(0, new))
+        seen = len(cluster.log(0, new))
+        cluster.start(0, new)
+        promise(within(30, lambda: "ready, at" in cluster.log(0, new)[seen:]), "it never got in")
+        if "discarded a damaged snapshot" in cluster.log(0, new):
+            break
+    promise(within(30, lambda: "new incarnation" in cluster.log(0, damaged)), "it kept its damage")
+    cluster.wait_ready()
+
+
+def test_a_backup_passes_over_a_damaged_replica_which_votes_while_it_is_needed():
+    cluster = Cluster.up()
+    sell_enough_for_a_volume(cluster)
+    damaged, absent = followers(cluster)
+    cluster.stop((0, absent))
+    damage_a_volume(cluster, damaged)
+    taken = cluster("backup", "saved", check=False)
+    promise(taken.returncode == 0, taken.stderr)
+    assert f"skipped replica {damaged}" in taken.stderr
+    eventually(lambda: "is damaged" in cluster("status", check=False).stdout, "a warning")
+    cluster.sell("gala", 1000)
+    assert "new incarnation" not in cluster.log(0, damaged)
+    cluster.start_all()
+    assert "new incarnation" in cluster.log(0, damaged)
+
+
+def on_a_disk_of_its_own():
+    cluster = Cluster.init(replicas=1, log_bytes=16 * MIB)
+    data = cluster.data(0, 0)
+    shutil.move(data, "unused")
+    data.mkdir()
+    system("mount", "-t", "tmpfs", "-o", "size=200m", "tmpfs", data)
+    shutil.copytree("unused", data, dirs_exist_ok=True)
+    cluster.start_all()
+    return cluster
+
+
+def leave_free(folder, size):
+    disk = os.statvfs(folder)
+    used = (disk.f_blocks - disk.f_bfree) * disk.f_frsize
+    system("mount", "-o", f"remount,size={used + size}", folder)
+
+
+def test_a_failed_erasure_stops_an_idle_replica_at_once():
+    cluster = on_a_disk_of_its_own()
+    web, orders = sell_enough_for_a_volume(cluster, 300)
+    cluster("backup", "saved")  # It checkpoints the rest.
+    leave_free(cluster.data(0, 0), MIB)
+    assert web("POST", f"/v1/events/gala/orders/{orders[150]}/erase-payload", {}, "erase")[0] == 200
+    promise(within(PATIENCE_S, cluster.processes[0, 0].poll) == 1, "the failure is hidden")
+    assert "No space left" in cluster.log(0, 0)
+    assert not list(cluster.data(0, 0).glob("state/*/0.vol"))
+
+
+def test_no_leftover_keeps_a_disk_full():
+    cluster = on_a_disk_of_its_own()
+    sell_enough_for_a_volume(cluster)
+    state = cluster.data(0, 0) / "state"
+    for leftover in (state / "staged/1-1.vol", state / "0/1.vol", state / "1/0.vol",
+                     state / "1/999999.sst", volumes(cluster, 0)[-1]):
+        cluster.stop()
+        leave_free(state.parent, 50 * MIB)
+        leftover.parent.mkdir(exist_ok=True)
+        with leftover.open("ab") as file:
+            file.write(bytes(40 * MIB))
+        leave_free(state.parent, 0)
+        cluster.start(0, 0)
+        promise(within(20, lambda: cluster("status", check=False).returncode == 0), leftover)
+
+
+def test_a_read_only_marks_folder_costs_no_vote():
+    cluster = Cluster.up(replicas=1)
+    cluster("event", "create", "gala", "--grid", "1x1x10")
+    cluster.stop()
+    marks = cluster.marks(0, 0)
+    system("mount", "--bind", "-o", "ro", marks, marks)
+    start = cluster.spawn("g0-r0", "serve", "--config", cluster.file, "--group", 0, "--replica", 0)
+    promise(within(20, start.poll) == 1, "it chose another folder")
+    assert "Read-only file system" in cluster.log(0, 0)
+    system("umount", marks)
+    cluster.start_all()
+    cluster.sell("gala", 1)
+
+
+scenario.main()
