@@ -145,7 +145,10 @@ void CatchUp::watch_pace(Index held, Index goal) {
 }
 
 void CatchUp::watch_flow(Index goal) {
-  if (flow_.since == Instant::min()) flow_ = {context_.now, goal};
+  // A group that waits for this replica does not run away from it.
+  const bool flows = context_.leader != kNoReplica && context_.now > calls_.until &&
+                     context_.now < roster_.commit_moved() + roster_.word_lasts();
+  if (!flows || flow_.since == Instant::min()) flow_ = {context_.now, goal};
   if (const Duration time = context_.now - flow_.since; time >= kLapTime) {
     flow_ = {context_.now, goal, static_cast<double>(lead(goal, flow_.goal)) / time.count()};
   }

@@ -84,7 +84,7 @@ class CatchUp {
     Index goal{};
   };
 
-  // How fast the group commits.
+  // How fast the group commits without this replica.
   struct Flow {
     Instant since = Instant::min();
     Index goal{};  // At `since`.
