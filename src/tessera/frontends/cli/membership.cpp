@@ -5,6 +5,7 @@
 #include "tessera/frontends/cli/commands.h"
 #include "tessera/frontends/cli/init.h"
 #include "tessera/host/admin/procedures.h"
+#include "tessera/host/client/roster.h"
 
 namespace tessera::cli {
 namespace {
@@ -39,10 +40,13 @@ void replace(const Flags& flags) {
     config::name_of(cluster, place.group, place.replica);
     cluster.groups[place.group].names[place.replica] = flags.address;
   };
+  client::Client asker(
+      client::load_options(flags.cluster.file, KeyKind::kOperator, flags.cluster.key_folder()));
   // A bad address, or a file that cannot be written, must show before the group has changed.
   config::edit_cluster(flags.cluster.file, [&](config::Cluster trial) {
     rename(trial);
     config::validate(trial);
+    client::require_every_group_heard_of(asker, trial);  // It is to be given to every host.
   });
   admin::replace(client, place, flags.address, kPatience);
   const config::Cluster changed = config::edit_cluster(flags.cluster.file, rename);

@@ -7,6 +7,7 @@
 
 #include "tessera/frontends/cli/commands.h"
 #include "tessera/frontends/cli/sale_session.h"
+#include "tessera/host/client/roster.h"
 #include "tessera/host/net/poll.h"
 
 namespace tessera::cli {
@@ -70,6 +71,7 @@ class GroupSession {
         client_(client::load_options(flags.cluster.file, KeyKind::kOperator,
                                      flags.cluster.key_folder())) {}
 
+  client::Client& client() { return client_; }
   void set(GroupState state) { call(api::SetGroupState{state}); }
 
   // Until the group is retired, or for kDraining until it is empty.
@@ -142,6 +144,10 @@ void retire(const GroupFlags& flags) {
   if (flags.group >= before.groups.size() || !before.groups[flags.group].retired) {
     config::name_of(before, flags.group, 0);
     GroupSession session(flags);
+    // The file is to be given to every host. Its lock waits out an add-group.
+    config::edit_cluster(flags.cluster.file, [&](const config::Cluster& cluster) {
+      client::require_every_group(session.client(), cluster);
+    });
     session.set(GroupState::kRetiring);
     session.await(GroupState::kRetiring);
     config::edit_cluster(flags.cluster.file, [&](config::Cluster& cluster) {

@@ -77,6 +77,11 @@ std::vector<Row> survey(const ClusterFlags& flags) {
     Row row{target, config::name_of(client.cluster(), target.group, target.replica),
             std::move(answer)};
     if (row.status.value) examine(row, *row.status.value, from, to);
+    if (const size_t listed = client.cluster().groups.size();
+        row.status.value && row.status.value->load.groups > listed) {
+      row.warnings.push_back(fmt::format(
+          "it knows of group {}, which this cluster file lacks. Use the newest file", listed));
+    }
     rows.push_back(std::move(row));
   }
   return rows;

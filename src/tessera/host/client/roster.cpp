@@ -6,6 +6,9 @@
 namespace tessera::client {
 namespace {
 
+// Longer than a change of leader.
+constexpr Duration kBriefTimeout = 3s;
+
 std::string silence_of(const Reply& reply) {
   return fmt::format("group 0 does not answer ({}), and only it knows which groups there are{}{}",
                      name_of(reply.cause), reply.detail.empty() ? "" : ": ", reply.detail);
@@ -28,13 +31,22 @@ std::string describe_lack(const api::Roster& roster, size_t listed) {
   return text;
 }
 
+void compare(const api::Roster& roster, const config::Cluster& file) {
+  if (roster.count > file.groups.size())
+    throw std::runtime_error(describe_lack(roster, file.groups.size()));
+}
+
 }  // namespace
 
 api::Roster require_every_group(Client& client, const config::Cluster& file) {
   api::Roster roster = read_roster(client);
-  if (roster.count > file.groups.size())
-    throw std::runtime_error(describe_lack(roster, file.groups.size()));
+  compare(roster, file);
   return roster;
+}
+
+void require_every_group_heard_of(Client& client, const config::Cluster& file) {
+  const Reply reply = client.call({.command = api::ReadGroup{}, .timeout = kBriefTimeout});
+  if (const auto* info = reply.get<api::GroupInfo>()) compare(info->roster, file);
 }
 
 void claim_last_group(Client& client, const config::Cluster& grown) {

@@ -9,6 +9,9 @@ namespace tessera::client {
 // Throws too if `file` lacks a group.
 api::Roster require_every_group(Client& client, const config::Cluster& file);
 
+// The same, for a repair that must not need group 0. It lets that be silent.
+void require_every_group_heard_of(Client& client, const config::Cluster& file);
+
 // Takes the number of the last group of `grown`. Throws too if the cluster has given that out.
 void claim_last_group(Client& client, const config::Cluster& grown);
 

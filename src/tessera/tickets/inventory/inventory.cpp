@@ -395,7 +395,9 @@ class Inventory::Impl {
     }
     Event& event = add(id, std::move(layout)).event;
     event.create();
-    if (id <= own_.newest_restored) event.leap(now);
+    // Its ID, or else its name, may have been that of an event that a restore lost.
+    if (id <= own_.newest_restored || (format >= 3 && has_leapt(api::serial_of(id))))
+      event.leap(now);
     save_presence(id, Presence::kLive);
     return Status::kOk;
   }

@@ -7,9 +7,6 @@
 namespace tessera::backup {
 namespace {
 
-// After a backup has been killed.
-constexpr Duration kKeptFor = 60s;
-constexpr auto kKeptForMs = static_cast<uint32_t>(kKeptFor / 1ms);
 constexpr Duration kBriefTimeout = 1s;
 
 }  // namespace
@@ -19,24 +16,25 @@ std::string silence_of(GroupId group, const client::Reply& reply) {
                      name_of(reply.cause));
 }
 
-Keeping::Keeping(client::Client& client, std::vector<GroupId> groups)
+Keeping::Keeping(client::Client& client, std::vector<GroupId> groups, Duration kept_for)
     : client_(client), groups_(std::move(groups)) {
+  const auto for_ms = static_cast<uint32_t>(kept_for / 1ms);
   for (const GroupId group : groups_) {
     const client::Reply reply =
-        ask(group, api::KeepForBackup{name_, kKeptForMs}, client::kDefaultTimeout);
+        ask(group, api::KeepForBackup{name_, for_ms}, client::kDefaultTimeout);
     if (reply.outcome == client::Outcome::kDone) continue;
     release();
     throw std::runtime_error(reply.result
                                  ? fmt::format("group {} has too many backups under way", group)
                                  : silence_of(group, reply));
   }
-  renewer_ = std::jthread([this](const std::stop_token& stop) {
+  renewer_ = std::jthread([this, kept_for, for_ms](const std::stop_token& stop) {
     std::mutex mutex;
     std::unique_lock lock(mutex);
-    while (!std::condition_variable_any().wait_for(lock, stop, kKeptFor / 6,
+    while (!std::condition_variable_any().wait_for(lock, stop, kept_for / 6,
                                                    [&] { return stop.stop_requested(); })) {
       for (const GroupId group : groups_)
-        ask(group, api::RenewForBackup{name_, kKeptForMs}, kBriefTimeout);
+        ask(group, api::RenewForBackup{name_, for_ms}, kBriefTimeout);
     }
   });
 }

@@ -10,7 +10,8 @@ namespace tessera::backup {
 // are copied in, one of them has the event. It throws std::runtime_error.
 class Keeping {
  public:
-  Keeping(client::Client& client, std::vector<GroupId> groups);
+  // A group goes on for `kept_for` after the last word from this.
+  Keeping(client::Client& client, std::vector<GroupId> groups, Duration kept_for = 60s);
   ~Keeping();
 
   // Throws unless each group says that it has kept them all the time.

@@ -44,13 +44,12 @@ config::Cluster found_cluster(const fs::path& cluster_file, std::vector<config::
 
 config::Cluster found_group(const fs::path& cluster_file, config::Group group,
                             const std::function<void(const config::Cluster&)>& claim) {
-  config::Cluster cluster = config::load_cluster(cluster_file);
-  cluster.groups.push_back(std::move(group));
-  config::validate(cluster);
-  if (claim) claim(cluster);
-  found_replicas(cluster_file, cluster, cluster.groups.size() - 1);
-  config::save_cluster(cluster, cluster_file);
-  return cluster;
+  return config::edit_cluster(cluster_file, [&](config::Cluster& cluster) {
+    cluster.groups.push_back(std::move(group));
+    config::validate(cluster);
+    if (claim) claim(cluster);
+    found_replicas(cluster_file, cluster, cluster.groups.size() - 1);
+  });
 }
 
 }  // namespace tessera::cluster

@@ -15,7 +15,7 @@ config::Cluster found_cluster(const std::filesystem::path& cluster_file,
                               const config::Keys& keys = config::generate_keys());
 
 // Makes one more group's data directories beside the file, and adds the group to the file. First
-// `claim` sees what the file would be, and may throw. Only the file's one holder can do without it.
+// `claim` sees what the file would be, and may throw. It is needless only if the file has no copy.
 config::Cluster found_group(const std::filesystem::path& cluster_file, config::Group group,
                             const std::function<void(const config::Cluster&)>& claim = {});
 
