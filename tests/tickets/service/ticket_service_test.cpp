@@ -190,6 +190,117 @@ TEST(TicketService, ASpareThatIdledGivesOutNothingThatAnotherRestoreDid) {
   EXPECT_EQ(order_of(next), order_of(kept) + 1);
 }
 
+// Two copies of one backup, which start together.
+class Spare : public testing::Test {
+ protected:
+  static constexpr UnixMs kRestoredAt = 1'900'000'000'000;
+
+  Spare() {
+    for (Node* node : {&main_, &spare_}) {
+      node->send(creation(1));
+      node->service->note_restore(kRestoredAt, kEvent);
+      node->time = kRestoredAt;
+      node->send({kEvent, {}, api::ReadAvailability{}});
+    }
+  }
+
+  api::Result ask(Node& node, uint64_t after_ms, api::EventId scope, const api::Command& command) {
+    node.time = kRestoredAt + after_ms;
+    return result_of(node.send({scope, {kOperator, ++counter_}, command}));
+  }
+  api::Cursor sell(Node& node, uint64_t after_ms) {
+    EXPECT_TRUE(
+        std::holds_alternative<api::Held>(ask(node, after_ms, kEvent, api::HoldBest{1, 1})));
+    return std::get<api::SeatMap>(ask(node, after_ms + 10, kEvent, api::ReadSeatMap{})).cursor;
+  }
+
+  Node main_;
+  Node spare_;
+  uint64_t counter_ = 1;
+};
+
+TEST_F(Spare, WhatAClusterDoesByItselfIsNoFirstWrite) {
+  EXPECT_FALSE(std::get<api::Placement>(ask(spare_, 2000, kEvent, api::MoveEvent{1, 0})).bound_for);
+  ask(spare_, 2100, kEvent, api::PinEvent{});
+  for (const api::Command& command : {api::Command{api::KeepForBackup{1, 1000}},
+                                      {api::RenewForBackup{1, 0}},
+                                      {api::AvoidGroups{}},
+                                      {api::NoteGroups{0, 2}},
+                                      {api::SetGroupState{}}}) {
+    EXPECT_EQ(api::status_of(ask(spare_, 2200, api::kCatalogue, command)), Status::kOk);
+  }
+  const api::Cursor lost = sell(main_, 5000);
+  EXPECT_GT(sell(spare_, 6000), lost);
+}
+
+TEST_F(Spare, AReservationIsAFirstWrite) {
+  const auto reserve = [&](Node& node, uint64_t after_ms) {
+    return std::get<api::EventEntry>(ask(node, after_ms, api::kCatalogue, api::ReserveEvent{"new"}))
+        .event;
+  };
+  const api::EventId lost = reserve(main_, 5000);
+  EXPECT_GT(reserve(spare_, 6000), lost);
+}
+
+TEST_F(Spare, ItLeapsEvenIfItTakesOverAtOnce) {
+  const api::Cursor lost = sell(main_, 100);
+  const api::Cursor kept = sell(spare_, 200);
+  EXPECT_GT(kept, lost);
+  EXPECT_LT(kept, inventory::count_by_clock(kRestoredAt + 300, inventory::kEventLeapPerMs));
+}
+
+TEST_F(Spare, ALostCursorIsTooOldBeforeAndAfterItsFirstWrite) {
+  const api::ReadChanges lost{sell(main_, 5000)};
+  EXPECT_EQ(api::status_of(ask(spare_, 6000, kEvent, lost)), Status::kCursorTooOld);
+  const api::ReadChanges ahead{sell(spare_, 7000) + 1};
+  EXPECT_EQ(api::status_of(ask(spare_, 7100, kEvent, lost)), Status::kCursorTooOld);
+  EXPECT_EQ(api::status_of(ask(spare_, 7200, kEvent, ahead)), Status::kInvalid);
+}
+
+TEST_F(Spare, AnEarlierReleasesEntriesKeepTheirEffect) {
+  Call move{kEvent, {kOperator, 9}, api::MoveEvent{1, 0}};
+  move.head.format = 2;
+  EXPECT_EQ(std::get<api::Placement>(result_of(spare_.send(move))).bound_for, 1);
+  Call note{api::kCatalogue, {kOperator, 9}, api::NoteGroups{0, 2}};
+  note.head.format = 2;
+  EXPECT_EQ(status_of(spare_.send(note)), Status::kInvalid);
+}
+
+TEST(TicketService, ABackupsLeaseIsNotRenewedOnceTheClocksHaveSteppedPastIt) {
+  Node node;
+  uint64_t counter = 0;
+  const auto ask = [&](UnixMs time, const api::Command& command) {
+    node.time = time;
+    return status_of(node.send({api::kCatalogue, {kOperator, ++counter}, command}));
+  };
+  const api::RenewForBackup renewal{7, 60'000};
+  EXPECT_EQ(ask(100'000, renewal), Status::kExpired);
+  ASSERT_EQ(ask(100'000, api::KeepForBackup{7, 60'000}), Status::kOk);
+  EXPECT_EQ(ask(150'000, renewal), Status::kOk);
+  EXPECT_EQ(ask(200'000, renewal), Status::kOk);
+  // The step is taken back before the backup asks again.
+  ask(300'000, api::AvoidGroups{});
+  EXPECT_EQ(ask(201'000, renewal), Status::kExpired);
+  EXPECT_EQ(ask(202'000, api::RenewForBackup{7, 0}), Status::kExpired);
+}
+
+TEST(TicketService, ACatalogueThatKeptNoCountKnowsTheGroupsOfItsEvents) {
+  Node node;
+  uint64_t counter = 0;
+  const auto ask = [&](const api::Command& command) {
+    return status_of(node.send({api::kCatalogue, {kOperator, ++counter}, command}));
+  };
+  ASSERT_EQ(ask(api::ReserveEvent{.name = "gala", .group = 2, .group_count = 3}), Status::kOk);
+  EXPECT_EQ(ask(api::ClaimGroup{{2, {"a:1"}}}), Status::kNameTaken);
+  EXPECT_EQ(ask(api::ClaimGroup{{3, {"a:1"}}}), Status::kOk);
+  node.checkpoint();
+  node.restart();
+  EXPECT_EQ(ask(api::ClaimGroup{{3, {"b:1"}}}), Status::kNameTaken);
+  EXPECT_EQ(ask(api::ClaimGroup{{3, {"a:1"}}}), Status::kOk);
+  ASSERT_EQ(ask(api::NoteGroups{3, 4}), Status::kOk);
+  EXPECT_EQ(ask(api::ClaimGroup{{3, {"a:1"}}}), Status::kNameTaken) << "it has begun";
+}
+
 TEST(TicketService, AFailedInstallKeepsWhatNoCheckpointHas) {
   Node node;
   node.send(creation(1));

@@ -8,6 +8,7 @@
 #include "tessera/host/os/clock.h"
 #include "tessera/host/rocks/rocks_backend.h"
 #include "tessera/host/server/side_by_side.h"
+#include "tessera/host/storage/real_disk.h"
 
 namespace tessera::server {
 
@@ -116,7 +117,20 @@ std::string try_start(const Options& options, const storage::Path& state,
 
 }  // namespace
 
+void require_restored_state(const Options& options) {
+  storage::RealDisk disk;
+  const auto identity = storage::read_identity(disk, options.data_folder);
+  if (!identity || identity->stage != storage::Stage::kRestored) return;
+  const storage::Path state = storage::state_folder_of(options.data_folder);
+  if (checkpoint_in(state)) return;
+  throw storage::Refusal(fmt::format(
+      "{} is from a restore, but {} lacks the backup's state. Delete it, and copy the whole "
+      "directory again",
+      options.data_folder.string(), state.string()));
+}
+
 Term founding_term(const Options& options) {
+  require_restored_state(options);
   const auto checkpoint = checkpoint_in(storage::state_folder_of(options.data_folder));
   return checkpoint ? checkpoint->term : Term{};
 }

@@ -25,6 +25,10 @@ struct Recovered {
 // open, or a disk's error.
 Recovered recover(storage::DataDirectory& directory, const Options& options);
 
+// Throws storage::Refusal for an unused directory from a restore that has come without its state.
+// It would found an empty group.
+void require_restored_state(const Options& options);
+
 // The term that a founder starts in: 0, or its backup's. Throws as recover does.
 Term founding_term(const Options& options);
 

@@ -79,7 +79,8 @@ void check_the_others(const Options& options, ReplicaSet stopped, bool unused) {
 Index vouch(const Options& options, ReplicaSet stopped, storage::ShortLog short_log) {
   storage::RealDisk disk;
   const auto identity = storage::read_identity(disk, options.data_folder);
-  check_the_others(options, stopped, identity && identity->stage == storage::Stage::kFounded);
+  require_restored_state(options);
+  check_the_others(options, stopped, identity && identity->unused());
   const storage::DirectoryOptions wanted = directory_options(options);
   const Index highest = storage::vouch(disk, wanted, voter_readers(options), short_log);
   record_marks_folder(options.data_folder, wanted.marks_folder);

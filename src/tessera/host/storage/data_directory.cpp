@@ -26,13 +26,13 @@ bool may_resume(Disk& disk, const Path& folder) {
   return identity && identity->stage == Stage::kLive && !disk.exists(folder / kDiverged);
 }
 
-void found(Disk& disk, const Path& folder, const Owner& owner) {
+void found(Disk& disk, const Path& folder, const Owner& owner, Stage stage) {
   const Path path = os::plain(folder);
   if (disk.exists(identity_file(path)) || disk.exists(path / kSegments)) {
     throw Refusal(fmt::format("{} already belongs to a replica", path.string()));
   }
   make_folders(disk, path);
-  write_identity(disk, path, {owner, Incarnation::kFounder, Stage::kFounded});
+  write_identity(disk, path, {owner, Incarnation::kFounder, stage});
 }
 
 Path state_folder_of(const Path& folder) { return folder / kState; }
@@ -64,7 +64,7 @@ DataDirectory::DataDirectory(Disk& disk, DirectoryOptions options)
   divergence_ = read_divergence(disk_, options_.folder);
   if (std::string reason = find_reason_to_rejoin(); !reason.empty()) {
     rejoin(std::move(reason));
-  } else if (identity_.stage == Stage::kFounded) {
+  } else if (identity_.unused()) {
     begin_life();
   } else {
     disk_.sync_folder(options_.folder);  // A killed process may have left its identity unsynced.
@@ -85,7 +85,7 @@ std::string DataDirectory::find_reason_to_rejoin() {
     return "an earlier rejoin or vouch was cut short";
   }
   std::string reason = take_over_mark();
-  if (reason.empty() && identity_.stage == Stage::kFounded && options_.find_history) {
+  if (reason.empty() && identity_.unused() && options_.find_history) {
     return options_.find_history();
   }
   return reason;
@@ -97,7 +97,7 @@ std::string DataDirectory::take_over_mark() {
   const Path file = options_.move_mark_from && !disk_.exists(home)
                         ? mark_file(*options_.move_mark_from, identity_.owner)
                         : home;
-  const bool unused = identity_.stage == Stage::kFounded;
+  const bool unused = identity_.unused();
   if (!disk_.exists(file))
     return unused ? "" : fmt::format("the mark {} is missing", home.string());
   const auto mark = Mark::open(disk_, file, life_of(identity_));

@@ -46,7 +46,7 @@ struct DirectoryOptions {
 
 // Makes the directory of a founding replica: one small file. Only a new cluster may do this.
 // Throws Refusal if the folder already belongs to a replica.
-void found(Disk& disk, const Path& folder, const Owner& owner);
+void found(Disk& disk, const Path& folder, const Owner& owner, Stage stage = Stage::kFounded);
 
 // Where a directory keeps the service's files. The service creates that folder.
 Path state_folder_of(const Path& folder);

@@ -20,12 +20,17 @@ enum class Stage : uint8_t {
   kFounded,   // Never started, so it needs no mark yet.
   kClearing,  // Files of an earlier life may still be in place.
   kLive,
+  kRestored,  // As kFounded, but it belongs with a backup's state.
 };
 
 struct Identity {
   Owner owner;
   Incarnation incarnation = Incarnation::kNone;
   Stage stage = Stage::kClearing;
+
+  [[nodiscard]] bool unused() const {
+    return stage == Stage::kFounded || stage == Stage::kRestored;
+  }
 };
 
 // Names one life of one replica, in its mark and its frames.

@@ -182,7 +182,7 @@ Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers, S
   const auto identity = read_identity(disk, folder);
   if (!identity) throw Refusal(fmt::format("{} has no intact identity file", folder.string()));
   check_owner(*identity, options);
-  if (identity->stage == Stage::kFounded) {
+  if (identity->unused()) {
     {
       const auto lock = take_lock(disk, folder);
       const std::string problem =

@@ -171,7 +171,8 @@ Restored restore(const Path& folder, const Contents& contents, const Path& clust
   const Path file = config::cluster_file_in(draft.path());
   config::Keys keys = config::generate_keys();
   keys.service = contents.groups.front().service_key;
-  config::Cluster cluster = cluster::found_cluster(file, std::move(groups), settings, keys);
+  config::Cluster cluster =
+      cluster::found_cluster(file, std::move(groups), settings, keys, storage::Stage::kRestored);
   const UnixMs now = os::wall_clock();
   uint64_t newest_event = 0;
   for (const GroupId group : live) {

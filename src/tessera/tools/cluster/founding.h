@@ -5,6 +5,7 @@
 
 #include "tessera/host/config/cluster.h"
 #include "tessera/host/config/keys.h"
+#include "tessera/host/storage/identity.h"
 
 namespace tessera::cluster {
 
@@ -12,7 +13,8 @@ namespace tessera::cluster {
 // config::Error if the file or the keys are already there.
 config::Cluster found_cluster(const std::filesystem::path& cluster_file,
                               std::vector<config::Group> groups, const Settings& settings,
-                              const config::Keys& keys = config::generate_keys());
+                              const config::Keys& keys = config::generate_keys(),
+                              storage::Stage stage = storage::Stage::kFounded);
 
 // Makes one more group's data directories beside the file, and adds the group to the file. First
 // `claim` sees what the file would be, and may throw. It is needless only if the file has no copy.
