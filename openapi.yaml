@@ -1008,7 +1008,7 @@ components:
     TimeOrNone:
       description: With `none` an event has no such limit, and a channel has the event's
       anyOf: [$ref: "#/components/schemas/Time", {type: string, enum: [none]}]
-    Revision: {type: integer, description: Counts the changes of the event's manifest}
+    Revision: {type: integer, description: Rises with each change of the event's manifest}
     SaleState: {type: string, enum: [open, not_open, closed, paused]}
     Money: {type: integer, format: int64, minimum: 0, description: In minor units}
     Payload:

@@ -70,7 +70,7 @@ def test_a_revision_is_not_given_out_again():
     tier = cluster.json("event", "show", "gala")["manifest"]["tiers"][0]["name"]
 
     def reprice(copy, price):
-        return copy.json("event", "amend", "gala", "--price", tier, price)["revision"]
+        return copy.json("event", "amend", "gala", "--price", f"{tier}={price}")["revision"]
 
     def sell(copy, buyer):
         order = copy.sell("gala", buyer)

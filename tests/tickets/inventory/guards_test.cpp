@@ -250,7 +250,10 @@ TEST_F(Restores, NorInAnEventThatOnlyTheCatalogueWasSavedWith) {
   const Kept kept = sell(4);
   expect_unknown(lost, kept);
   create(one_row(10), kept.event);
-  EXPECT_EQ(sell(0, kept.event).order, 1);
+  // Its name may have been that of an event which was lost.
+  const Kept created = sell(0, kept.event);
+  EXPECT_GT(created.order, lost.order);
+  EXPECT_EQ(sell(2, kept.event).order, created.order + 1);
 }
 
 }  // namespace

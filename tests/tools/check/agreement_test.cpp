@@ -31,6 +31,15 @@ TEST(Agreement, TheServicePassesWithEveryKindOfAnswer) {
   EXPECT_EQ(statuses.size(), api::kStatusCount - 4);
 }
 
+TEST(Agreement, SoDoesARestoredClustersWhoseNumbersLeap) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    const History history = random_history(seed, 3000, /*restored=*/true);
+    const Verdict verdict = history.check();
+    ASSERT_TRUE(verdict.ok()) << "seed " << seed << '\n' << examples_of(verdict);
+    EXPECT_EQ(verdict.checked, history.calls.size());
+  }
+}
+
 TEST(Agreement, AnyFlippedBitInAnAnswerIsCaught) {
   History history = random_history(1, 1500);
   std::mt19937 random(1);

@@ -13,7 +13,11 @@ namespace {
 
 class RandomSale : AnswerSink {
  public:
-  explicit RandomSale(uint64_t seed) : random_(seed), corrects_(seed % 4 != 0) { restart(); }
+  RandomSale(uint64_t seed, bool restored)
+      : random_(seed), corrects_(seed % 4 != 0), first_serial_(restored ? uint64_t{1} << 40 : 1) {
+    if (restored) history_.time = 1'900'000'000'000;
+    restart();
+  }
 
   History run(size_t calls) {
     while (history_.calls.size() < calls) {
@@ -204,16 +208,19 @@ class RandomSale : AnswerSink {
   }
 
   api::Command draw_read(api::EventId event) {
+    // Mostly where its numbers have leapt to.
+    const bool leapt = first_serial_ > 1 && counter_ % 5 != 0 && !orders_[event].empty();
+    const uint64_t from = leapt ? orders_[event].front().id - 1 : 0;
     const std::array<api::Command, 10> reads = {
         api::ReadAvailability{},
         api::ReadSeatMap{one_in(2) ? draw_channel() : ""},
-        api::ReadManifest{maybe(below(3))},
+        api::ReadManifest{maybe(from + below(3))},
         api::ReadHold{draw_from(holds_[event]).hold},
-        api::ReadOrder{below(20)},
+        api::ReadOrder{from + below(20)},
         api::FindOrder{draw_reference()},
         api::ReadBuyer{below(21)},
-        api::ReadChanges{below(one_in(2) ? 200 : 30), below(one_in(2) ? 40 : 999)},
-        api::ExportOrders{below(10), below(8), one_in(2)},
+        api::ReadChanges{from + below(one_in(2) ? 200 : 30), below(one_in(2) ? 40 : 999)},
+        api::ExportOrders{from + below(10), below(8), one_in(2)},
         api::ReadBlocks{below(40)}};
     return reads.at(below(reads.size()));
   }
@@ -239,7 +246,7 @@ class RandomSale : AnswerSink {
       if (one_in(4)) again.payload += "altered";
       return again;
     }
-    Try call{.event = api::event_id(below(3) + 1, 0),
+    Try call{.event = api::event_id(below(3) + first_serial_, 0),
              .id = {{below(3), 1}, ++counter_},
              .payload = std::string(below(3) * 50, static_cast<char>(below(256))),
              .from_operator = !one_in(20)};
@@ -287,6 +294,7 @@ class RandomSale : AnswerSink {
 
   std::mt19937_64 random_;
   bool corrects_;
+  uint64_t first_serial_;
   std::shared_ptr<state::Backend> backend_ = std::make_shared<state::MemoryBackend>();
   std::unique_ptr<service::TicketService> service_;
   Instant clock_{1h};
@@ -299,6 +307,8 @@ class RandomSale : AnswerSink {
 
 }  // namespace
 
-History random_history(uint64_t seed, size_t calls) { return RandomSale(seed).run(calls); }
+History random_history(uint64_t seed, size_t calls, bool restored) {
+  return RandomSale(seed, restored).run(calls);
+}
 
 }  // namespace tessera::check

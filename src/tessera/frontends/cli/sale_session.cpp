@@ -94,7 +94,7 @@ const api::SeatIndex& SaleSession::index() {
 }
 
 const api::SeatIndex& SaleSession::index_for(const client::Reply& reply) {
-  if (revision_of(reply.result.value()) > packed_manifest().past_prices.size()) {
+  if (revision_of(reply.result.value()) > api::revision_after(packed_manifest().past_prices)) {
     packed_manifest_.reset();
     index_.reset();
   }

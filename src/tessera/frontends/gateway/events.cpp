@@ -140,7 +140,8 @@ void EventFinder::load(api::EventId id) {
     loop_.offload(
         [this, id, event, packed = *packed] {
           *event = cache_.find(id);
-          if (*event && (*event)->index.revision() >= packed.past_prices.size()) return;
+          if (*event && (*event)->index.revision() >= api::revision_after(packed.past_prices))
+            return;
           try {
             *event = cache_.insert(std::make_shared<const Event>(id, index_of(packed)));
           } catch (const std::exception&) {

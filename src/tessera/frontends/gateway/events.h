@@ -81,7 +81,7 @@ class EventFinder {
   using Found = std::function<void(SharedEvent, const client::Reply&)>;
 
   // As a revision: the one that the event has after the call.
-  static constexpr api::Revision kNewest = UINT32_MAX;
+  static constexpr api::Revision kNewest = UINT64_MAX;
 
   EventFinder(EventCache& cache, Backend& backend, http::Loop& loop)
       : cache_(cache), backend_(backend), loop_(loop) {}

@@ -39,8 +39,8 @@ constexpr size_t kRevisionWeight = 4;
 // prices.
 constexpr size_t kMaxCorrectionBytes = 4 * size_t{kMaxSeats} + 64 * kKiB;
 constexpr size_t kMaxCorrectedManifestBytes = kMaxManifestBytes + kMaxCorrectionBytes;
-// It is read with its past prices, at up to six bytes each. The rest is for a compressor that does
-// worse than the one that first packed it.
+// It is read with its past prices, at up to six bytes each, which leaves room for their revisions.
+// The rest is for a compressor that does worse than the one that first packed it.
 static_assert(kMaxPackedManifestBytes + kMaxCorrectionBytes + 6 * kMaxRevisionWeight + 256 * kKiB <=
               kMaxResultBytes);
 // The packed manifest and the plain encodings of all that is added to it, so that it can be read.

@@ -16,7 +16,7 @@ Revision revision_of(const Result& result) {
         if constexpr (!std::same_as<T, Amended> && requires { held.revision; })
           return held.revision;
         else if constexpr (std::same_as<T, PackedManifest>)
-          return held.past_prices.size();
+          return revision_after(held.past_prices);
         else if constexpr (std::same_as<T, BuyerInfo>)
           return newest(held.holds);
         else if constexpr (std::same_as<T, OrderPage>)

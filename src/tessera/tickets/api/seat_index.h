@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "tessera/tickets/api/manifest.h"
 #include "tessera/tickets/api/result.h"
 
@@ -26,10 +28,12 @@ class SeatIndex {
   ~SeatIndex() = default;
 
   [[nodiscard]] const Manifest& manifest() const { return manifest_; }
-  [[nodiscard]] Revision revision() const { return past_prices_.size(); }
+  [[nodiscard]] Revision revision() const { return revision_after(past_prices_); }
   // The revision must be at most this index's, and must have had the tier.
   [[nodiscard]] Money price_of(uint16_t tier, Revision at) const {
-    return at == revision() ? manifest_.tiers.at(tier).price : past_prices_.at(at).at(tier);
+    if (at == revision()) return manifest_.tiers.at(tier).price;
+    const auto past = std::ranges::upper_bound(past_prices_, at, {}, &PastRevision::next);
+    return past_prices_.at(past - past_prices_.begin()).prices.at(tier);
   }
   [[nodiscard]] uint32_t seat_count() const { return by_label_.size(); }
 

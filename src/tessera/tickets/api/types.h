@@ -17,6 +17,9 @@ using EventId = uint64_t;
 constexpr EventId kCatalogue = 0;
 constexpr EventId event_id(uint64_t serial, GroupId group) { return serial << 16 | group; }
 constexpr uint64_t serial_of(EventId event) { return event >> 16; }
+// Whether a restored cluster gave the ID out: no catalogue holds so many events, and no restore
+// leaps over fewer.
+constexpr bool follows_restore(EventId event) { return serial_of(event) > UINT32_MAX; }
 constexpr GroupId group_of(EventId event) { return static_cast<GroupId>(event); }
 
 using BuyerId = uint64_t;
@@ -58,12 +61,21 @@ struct Places {
   bool operator==(const Places&) const = default;
 };
 
-// Counts an event's amendments. It says which prices a result has, and that its seats are in every
-// manifest of that revision or a later one.
-using Revision = uint32_t;
+// Counts an event's amendments from 0, and leaps after a restore. It says which prices a result
+// has, and that its seats are in every manifest of that revision or a later one.
+using Revision = uint64_t;
 
-// By revision and then tier, for all revisions but the newest.
-using PastPrices = std::vector<std::vector<Money>>;
+struct PastRevision {
+  std::vector<Money> prices;  // By tier.
+  Revision next = 0;          // The one that followed it.
+  bool operator==(const PastRevision&) const = default;
+};
+// All revisions but the newest, oldest first.
+using PastPrices = std::vector<PastRevision>;
+
+inline Revision revision_after(const PastPrices& past) {
+  return past.empty() ? 0 : past.back().next;
+}
 
 // A section, or one row of it, by name.
 struct Area {

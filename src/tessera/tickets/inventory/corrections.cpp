@@ -116,7 +116,8 @@ Result Correction::run(api::Block& command) {
   const SeatRuns not_free = Stock::where(command.seats, [&](SeatNumber seat) {
     return stock_.is_taken(seat) || stock_.is_blocked(seat);
   });
-  if (!command.even_taken && !not_free.empty()) return api::Conflict{not_free, state_.revision()};
+  if (!command.even_taken && !not_free.empty())
+    return api::Conflict{not_free, event_.shown_revision()};
 
   const SeatRuns named = either(command.seats, in_areas);
   api::Covered covered = cover(named);
@@ -151,7 +152,7 @@ Result Correction::run(api::Unblock& command) {
   if (const Status status = select(command.pools); status != Status::kOk) return status;
   const SeatRuns others =
       Stock::where(command.seats, [&](SeatNumber seat) { return !stock_.is_blocked(seat); });
-  if (!others.empty()) return api::Conflict{others, state_.revision()};
+  if (!others.empty()) return api::Conflict{others, event_.shown_revision()};
 
   record::Reblocked record{false,
                            Stock::where(either(command.seats, in_areas),
@@ -199,7 +200,7 @@ Result Correction::run(api::Amend& command) {
     if (!may_revise(1, old.prices.size())) return Status::kTooMany;
     event_.commit(now_, amended);
   }
-  return api::Amended{state_.revision()};
+  return api::Amended{event_.shown_revision()};
 }
 
 Result Correction::run(api::AddSeats& command) {
@@ -210,7 +211,7 @@ Result Correction::run(api::AddSeats& command) {
   api::Difference added = compare::difference(
       present, *wanted, format_ >= 3 ? compare::Rules::kCurrent : compare::Rules::kOfFormat2);
   if (!added.problems.empty()) return Status::kMismatch;
-  if (added.seats + added.standing == 0) return api::Amended{state_.revision()};
+  if (added.seats + added.standing == 0) return api::Amended{event_.shown_revision()};
 
   api::Manifest grown = present.manifest();
   extend(grown, added.addition);
@@ -230,7 +231,7 @@ Result Correction::run(api::AddSeats& command) {
     const ChannelId id = known != nullptr ? known->id : state_.channels().unused_id();
     rehome(channel.seats, record::SetAside{state_.revision() + 1, id, channel});
   }
-  return api::Amended{state_.revision(), added.seats, added.standing};
+  return api::Amended{event_.shown_revision(), added.seats, added.standing};
 }
 
 Result Correction::run(api::SetAside& command) {

@@ -30,7 +30,10 @@ void Event::create() {
 void Event::load(const state::View& view) {
   if (const std::optional<Bytes> leaps = view.get(state::Key::of_event(id_, kLeapsTable))) {
     Reader reader(*leaps);
-    numbering_ = Numbering(read_stored<std::vector<Numbering::Leap>>(reader, "an event's leaps"));
+    using Leaps = std::vector<Numbering::Leap>;
+    numbering_ = Numbering(read_stored<Leaps>(reader, "an event's leaps"));
+    if (!reader.done())
+      venue_->revision_numbering = Numbering(read_stored<Leaps>(reader, "an event's leaps"));
   }
   // Places that are there before their time are in nobody's way, since a replay decides nothing.
   view.scan(state::Key::of_event(id_, kAdditionsTable), {},
@@ -114,7 +117,17 @@ void Event::show_withheld(UnixMs time, const api::Places& freed, ChannelId origi
 
 void Event::leap(UnixMs now) {
   numbering_.leap({state_.holds().issued(), state_.orders().count(), journal_.cursor()}, now);
-  store_.put(state::Key::of_event(id_, kLeapsTable), encode(numbering_.leaps()));
+  save_leaps();
+}
+
+void Event::leap_revisions(UnixMs now) {
+  venue_->revision_numbering.leap({state_.revision()}, now);
+  save_leaps();
+}
+
+void Event::save_leaps() {
+  store_.put(state::Key::of_event(id_, kLeapsTable),
+             encode(numbering_.leaps(), revision_numbering().leaps()));
 }
 
 Checksum Event::digest_of_seats() const {
@@ -125,7 +138,8 @@ Checksum Event::digest_of_seats() const {
 
 Checksum Event::digest() const {
   // The stock follows from the image. It is here so that a wrong derivation shows.
-  Bytes bytes = encode(digest_of_seats(), numbering_.leaps(), venue_->additions);
+  Bytes bytes = encode(digest_of_seats(), numbering_.leaps(), revision_numbering().leaps(),
+                       venue_->additions);
   Writer writer(bytes);
   state_.write_image(writer);
   return checksum_of(bytes);

@@ -46,6 +46,17 @@ class Event {
   }
   // From here on it gives out none of the numbers that a restore may have lost.
   void leap(UnixMs now);
+  // The same for revisions. Only a write begins one, so they need not leap before the first.
+  void leap_revisions(UnixMs now);
+  [[nodiscard]] const Numbering& revision_numbering() const { return venue_->revision_numbering; }
+  // What callers see for one of the state's revisions, and for its newest.
+  [[nodiscard]] api::Revision shown_revision(api::Revision count) const {
+    // The first test spares an event that was never restored a cache miss.
+    return numbering_.leaps().empty()
+               ? count
+               : revision_numbering().number_of(Numbering::kRevisions, count);
+  }
+  [[nodiscard]] api::Revision shown_revision() const { return shown_revision(state_.revision()); }
 
   // The only way to change the event's state.
   template <class Record>
@@ -87,6 +98,7 @@ class Event {
  private:
   void show_withheld(UnixMs time, const api::Places& freed, ChannelId origin);
   void consider_image();
+  void save_leaps();
 
   api::EventId id_;
   state::Store& store_;
@@ -102,6 +114,7 @@ class Event {
     std::shared_ptr<const Layout> first_layout;
     std::vector<Bytes> additions;  // Encoded.
     std::shared_ptr<Packing> packing;
+    Numbering revision_numbering;
   };
   std::unique_ptr<Venue> venue_;
 };

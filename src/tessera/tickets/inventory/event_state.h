@@ -96,7 +96,7 @@ class EventState {
   void revise(const api::Terms& terms, std::vector<api::Money> prices);
 
   bool paused_ = false;
-  api::Revision revision_ = 0;
+  uint32_t revision_ = 0;
   const Revision* newest_ = nullptr;
   std::shared_ptr<const Layout> layout_;
   Stock stock_;

@@ -79,6 +79,9 @@ class Inventory::Impl {
   void begin_selling(const absl::btree_set<EventId>& in_transit, uint8_t format) {
     own_.spare = false;
     const UnixMs now = own_.time.value_or(0);
+    for (auto& [id, tracked] : events_) {
+      if (format >= 3 && !in_transit.contains(id)) tracked->event.leap_revisions(now);
+    }
     if (own_.restored_at) return;
     if (now > own_.leapt_at + kLeastLeapGapMs) return leap(now, in_transit);
     if (format < 3) return;
@@ -396,8 +399,9 @@ class Inventory::Impl {
     Event& event = add(id, std::move(layout)).event;
     event.create();
     // Its ID, or else its name, may have been that of an event that a restore lost.
-    if (id <= own_.newest_restored || (format >= 3 && has_leapt(api::serial_of(id))))
-      event.leap(now);
+    const bool leaps = id <= own_.newest_restored || (format >= 3 && api::follows_restore(id));
+    if (leaps) event.leap(now);
+    if (leaps && format >= 3) event.leap_revisions(now);
     save_presence(id, Presence::kLive);
     return Status::kOk;
   }

@@ -21,15 +21,13 @@ constexpr uint64_t kSlowLeapPerMs = 64;
 // Four million a second is more than a group can apply, and stays below 2^53 until the year 2089.
 constexpr uint64_t kEventLeapPerMs = 4096;
 
-// Whether an event's serial number was given out after a restore. Even a group that was added later
-// can tell: no catalogue holds so many events, and no leap is shorter.
-constexpr bool has_leapt(uint64_t serial) { return serial > UINT32_MAX; }
-
 // Inside, an event counts its holds, orders and changes from 1. This turns counts into numbers and
 // back. They are the same until a restore.
 class Numbering {
  public:
   enum Series : uint8_t { kHolds, kOrders, kChanges };
+  // An event's revisions leap at other times, so they have a Numbering of their own.
+  static constexpr Series kRevisions = Series{};
   using Counts = std::array<uint64_t, 3>;
   // What follows the counts is numbered from base + 1.
   struct Leap {

@@ -105,7 +105,7 @@ Bytes fetch_payload(const state::View& view, api::EventId event, OrderNumber ord
 void Read::run(const api::ReadAvailability& /*command*/) const {
   api::Availability availability = state_.stock().totals();
   availability.sale = state_.sale_at(reply_.stamp.time);
-  availability.revision = state_.revision();
+  availability.revision = event_.shown_revision();
   for (const auto& [name, channel] : state_.channels().by_name()) {
     uint32_t free = state_.stock().free_seats(channel.id).count();
     for (const auto& [pool, count] : channel.shares)
@@ -121,15 +121,16 @@ void Read::run(const api::ReadSeatMap& command) const {
   if (channel == nullptr) return reply_.now(Status::kUnknownChannel);
   api::SeatMap map = state_.stock().map_for(channel->id);
   map.cursor = event_.numbering().number_of(Numbering::kChanges, event_.journal().cursor());
-  map.revision = state_.revision();
+  map.revision = event_.shown_revision();
   reply_.now(map);
 }
 
 void Read::run(const api::ReadManifest& command) const {
   api::PackedManifest result;
   for (api::Revision past = 0; past < state_.revision(); ++past)
-    result.past_prices.push_back(state_.revisions()[past].prices);
-  if (command.known == state_.revision()) return reply_.now(result);
+    result.past_prices.push_back(
+        {state_.revisions()[past].prices, event_.shown_revision(past + 1)});
+  if (command.known == event_.shown_revision()) return reply_.now(result);
   if (state_.revision() == 0) return reply_.now(api::PackedManifest{event_.first_layout().packed});
   reply_.later([bare = std::move(result), packed = event_.packed_manifest()]() -> api::Result {
     const api::PackedManifest whole{packed(), bare.past_prices};
@@ -141,9 +142,12 @@ void Read::run(const api::ReadManifest& command) const {
 
 api::HoldInfo Read::describe_hold(Slot slot) const {
   const Hold& hold = state_.holds()[slot];
-  return {
-      event_.id_of(hold.number, cipher_),        hold.buyer,    hold.places,
-      state_.price_of(hold.places, hold.number), hold.deadline, state_.revision_of(hold.number)};
+  return {event_.id_of(hold.number, cipher_),
+          hold.buyer,
+          hold.places,
+          state_.price_of(hold.places, hold.number),
+          hold.deadline,
+          event_.shown_revision(state_.revision_of(hold.number))};
 }
 
 void Read::run(const api::ReadHold& command) const {
@@ -165,7 +169,7 @@ api::Order Read::describe_order(OrderNumber id) const {
           .total = state_.price_of(order.places, order.hold),
           .refunded = order.refunded,
           .refunded_total = state_.price_of(order.refunded, order.hold),
-          .revision = state_.revision_of(order.hold),
+          .revision = event_.shown_revision(state_.revision_of(order.hold)),
           .payload_erased = state_.erased().contains(id)};
 }
 
@@ -216,6 +220,7 @@ void Read::run(const api::ReadChanges& command) const {
   JournalView view = event_.journal().view_after(start);
   const bool needs_disk = view.pages != nullptr;
   auto read_page = [view = std::move(view), start, after, count, numbering,
+                    revision_numbering = event_.revision_numbering(),
                     revisions = state_.shared_revisions()] {
     api::ChangePage page{{}, numbering.number_of(Numbering::kChanges, after + count)};
     uint64_t at = start;
@@ -226,6 +231,7 @@ void Read::run(const api::ReadChanges& command) const {
       if (++at <= after) return true;
       change.hold_number = numbering.number_of(Numbering::kHolds, change.hold_number);
       change.order = numbering.number_of(Numbering::kOrders, change.order);
+      change.revision = revision_numbering.number_of(Numbering::kRevisions, change.revision);
       page.changes.push_back(std::move(change));
       return page.changes.size() < count;
     });
@@ -270,7 +276,7 @@ void Read::run(const api::ExportOrders& command) const {
 }
 
 void Read::run(const api::ReadBlocks& command) const {
-  api::BlockPage page{.revision = state_.revision()};
+  api::BlockPage page{.revision = event_.shown_revision()};
   for (const auto& [pool, reason] : state_.blocked_pools()) page.pools.push_back({pool, reason});
   for (auto at = state_.blocks().lower_bound(command.from);
        at != state_.blocks().end() && page.runs.size() < api::kMaxItemsPerPage; ++at) {

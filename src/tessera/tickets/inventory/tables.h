@@ -23,7 +23,7 @@ enum Tables : state::Table {
   kImageTable = 4,      // -> the journal's index and the event's state, at some cursor
   kJournalTable = 5,    // the cursor at a page's end -> the page
   kPayloadTable = 6,    // order ID -> the purchase's payload, unless it is empty
-  kLeapsTable = 8,      // -> the leaps of its Numbering, if there are any
+  kLeapsTable = 8,      // -> the leaps of its Numbering, if any, and then its revisions'
   kAdditionsTable = 9,  // their count so far -> an api::Addition
 };
 

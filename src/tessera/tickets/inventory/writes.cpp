@@ -67,7 +67,7 @@ Result Write::hold_named(api::BuyerId buyer, api::Places places, std::string_vie
   if (const Status sale = check_sale(channel); sale != Status::kOk) return sale;
   api::SeatRuns taken = Stock::where(
       places.seats, [&](api::SeatNumber seat) { return !state_.stock().is_free(seat, channel_); });
-  if (!taken.empty()) return api::Conflict{std::move(taken), state_.revision()};
+  if (!taken.empty()) return api::Conflict{std::move(taken), event_.shown_revision()};
   return grant(buyer, places);
 }
 
@@ -118,7 +118,7 @@ Result Write::grant(api::BuyerId buyer, api::Places& places) {
   event_.commit(now_, record::Held{number, buyer, places, channel_});
   const api::Money total = state_.layout().price_of(places, newest);
   return api::Held{event_.new_id_of(number, cipher_), std::move(places), total,
-                   newest.terms.hold_ms, state_.revision()};
+                   newest.terms.hold_ms, event_.shown_revision()};
 }
 
 Result Write::run(api::Extend& command) {

@@ -18,7 +18,8 @@ api::Result Model::apply(const Recorded& call) {
   if (is_for_catalogue(*command)) {
     return Status::kInvalid;
   }
-  if (const auto* creation = std::get_if<api::CreateEvent>(&*command)) return create(*creation);
+  if (const auto* creation = std::get_if<api::CreateEvent>(&*command))
+    return create(*creation, call.stamp.time);
   if (!sale_) return Status::kUnknownEvent;
 
   Circumstances circumstances{call.stamp.time, call.payload};
@@ -35,7 +36,7 @@ api::Result Model::apply(const Recorded& call) {
   return result;
 }
 
-api::Result Model::create(const api::CreateEvent& command) {
+api::Result Model::create(const api::CreateEvent& command, UnixMs now) {
   const std::optional<api::Manifest> manifest =
       api::unpack(command.packed_manifest, api::kMaxManifestBytes);
   if (event_ == api::event_id(0, api::group_of(event_)) || !manifest ||
@@ -45,7 +46,10 @@ api::Result Model::create(const api::CreateEvent& command) {
   const Digest digest = api::manifest_digest(*manifest);
   if (sale_) return digest == manifest_ ? Status::kOk : Status::kEventExists;
   manifest_ = digest;
-  sale_.emplace(*manifest, command.packed_manifest, keep_feed_);
+  // As docs/backup.md has it.
+  constexpr UnixMs kStartOf2020 = 1'577'836'800'000;
+  const uint64_t base = api::follows_restore(event_) ? (now - kStartOf2020) * 4096 : 0;
+  sale_.emplace(*manifest, command.packed_manifest, keep_feed_, base);
   return Status::kOk;
 }
 

@@ -25,7 +25,7 @@ class Model {
   [[nodiscard]] const Sale* sale() const { return sale_ ? &*sale_ : nullptr; }
 
  private:
-  api::Result create(const api::CreateEvent& command);
+  api::Result create(const api::CreateEvent& command, UnixMs now);
 
   api::EventId event_;
   bool keep_feed_;

@@ -26,8 +26,9 @@ api::Standing standing(uint16_t pool, int count) {
 
 }  // namespace
 
-Sale::Sale(const api::Manifest& manifest, Bytes packed_manifest, bool keep_feed)
-    : editions_{{manifest.terms}},
+Sale::Sale(const api::Manifest& manifest, Bytes packed_manifest, bool keep_feed, uint64_t base)
+    : base_(base),
+      editions_{{manifest.terms}},
       packed_manifest_(std::move(packed_manifest)),
       keep_feed_(keep_feed) {
   for (const api::Tier& tier : manifest.tiers) editions_[0].prices.push_back(tier.price);
@@ -178,7 +179,7 @@ Result Sale::run(const api::Extend& command) {
   const uint32_t number = number_of(command.hold);
   if (status_of(number) != Status::kOk) return status_of(number);
   Hold& hold = holds_[number - 1];
-  const api::Terms& terms = editions_[hold.info.revision].terms;
+  const api::Terms& terms = editions_[counted(hold.info.revision)].terms;
   const uint64_t cap_ms = terms.max_hold_ms != 0 ? terms.max_hold_ms : 2 * terms.hold_ms;
   const UnixMs wanted = std::min(at_.now + std::min(command.for_ms, cap_ms), hold.created + cap_ms);
   if (wanted > hold.info.deadline) {
@@ -218,7 +219,7 @@ Result Sale::run(const api::Purchase& command) {
   if (references_.contains(command.reference)) return Status::kReferenceTaken;
 
   hold.status = Status::kAlreadyPurchased;
-  hold.order = orders_.size() + 1;
+  hold.order = shown(orders_.size() + 1);
   if (!command.reference.empty()) references_[command.reference] = hold.order;
   orders_.push_back(
       {.info = {.id = hold.order,
@@ -238,7 +239,7 @@ Result Sale::run(const api::Purchase& command) {
 }
 
 Result Sale::receipt_of(api::OrderId id) const {
-  const api::Order& order = orders_[id - 1].info;
+  const api::Order& order = orders_[counted(id) - 1].info;
   const auto refunded = static_cast<uint32_t>(count_of(order.refunded));
   if (refunded == count_of(order.places)) return api::OrderRefunded{id};
   return api::Purchased{id, order.total, {refunded, order.refunded_total}};
@@ -247,8 +248,8 @@ Result Sale::receipt_of(api::OrderId id) const {
 Result Sale::run(const api::Refund& command) {
   const auto part = command.part ? tidy_part(*command.part) : std::nullopt;
   if (command.part && !part) return Status::kInvalid;
-  if (command.order == 0 || command.order > orders_.size()) return Status::kUnknownOrder;
-  api::Order& order = orders_[command.order - 1].info;
+  if (!has_order(command.order)) return Status::kUnknownOrder;
+  api::Order& order = orders_[counted(command.order) - 1].info;
   const Places asked = part.value_or(order.places);
   if (!includes(order.places, asked)) return Status::kNotInOrder;
 
@@ -261,7 +262,7 @@ Result Sale::run(const api::Refund& command) {
   order.refunded = {without(order.places.seats, kept),
                     standing(pool, order.refunded.standing.count + freed.standing.count)};
   order.refunded_total = price_of(order.refunded, order.revision);
-  give_back(order.buyer, orders_[order.id - 1].channel, SeatState::kSold,
+  give_back(order.buyer, orders_[counted(order.id) - 1].channel, SeatState::kSold,
             {ChangeKind::kRefunded, at_.now, freed, 0, order.id, 0, 0, order.revision});
   return api::Refunded{static_cast<uint32_t>(count_of(freed)), price_of(freed, order.revision)};
 }
@@ -311,6 +312,7 @@ api::SeatRuns Sale::seats_where(const api::SeatRuns& runs,
 void Sale::note(api::Change change) {
   ++cursor_;
   if (!keep_feed_) return;
+  change.hold_number = shown(change.hold_number);
   feed_.push_back(std::move(change));
   if (feed_.size() > api::kFeedRetention) feed_.pop_front();
 }

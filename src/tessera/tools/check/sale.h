@@ -24,7 +24,8 @@ struct Circumstances {
 class Sale {
  public:
   // The manifest must be valid. The feed is large, so it is kept only for a record that reads it.
-  Sale(const api::Manifest& manifest, Bytes packed_manifest, bool keep_feed);
+  // Its holds, orders, changes and later revisions are numbered from `base` + 1.
+  Sale(const api::Manifest& manifest, Bytes packed_manifest, bool keep_feed, uint64_t base);
 
   // Takes any command but CreateEvent and the catalogue's. Of Archive it gives only the answer.
   api::Result apply(const api::Command& command, const Circumstances& circumstances);
@@ -102,6 +103,11 @@ class Sale {
   api::Result run(const api::ExportOrders& command);
   api::Result run(const api::ReadBlocks& command);
 
+  // Between a count and the number that callers see. What is below the first counts as 0.
+  [[nodiscard]] uint64_t shown(uint64_t count) const { return count == 0 ? 0 : base_ + count; }
+  [[nodiscard]] uint64_t counted(uint64_t number) const { return number - std::min(number, base_); }
+  [[nodiscard]] bool has_order(api::OrderId id) const { return counted(id) - 1 < orders_.size(); }
+
   void expire_holds();
   [[nodiscard]] api::Result receipt_of(api::OrderId id) const;
   // An empty name finds the general sale. Null if there is none.
@@ -119,9 +125,9 @@ class Sale {
   [[nodiscard]] api::SeatRuns all_seats() const {
     return {{0, static_cast<uint32_t>(venue_.seats().size())}};
   }
-  [[nodiscard]] api::Revision revision() const { return editions_.size() - 1; }
+  [[nodiscard]] api::Revision revision() const { return shown(editions_.size() - 1); }
   [[nodiscard]] api::Money price_of(const api::Places& places, api::Revision at) const {
-    return venue_.price(places, editions_[at].prices);
+    return venue_.price(places, editions_[counted(at)].prices);
   }
 
   struct Selection {
@@ -145,6 +151,7 @@ class Sale {
   api::Result set_paused(bool paused);
   void note(api::Change change);
 
+  uint64_t base_;
   Venue venue_;
   std::vector<Edition> editions_;  // By revision.
   std::map<std::string, Channel> channels_;

@@ -183,7 +183,7 @@ Result Sale::run(const api::Archive& command) {
   }
   if (command.force && command.last_order == 0 && command.seen.value_or(0) == 0) return Status::kOk;
   if (!command.seen)
-    return command.last_order == orders_.size() ? Status::kOk : Status::kOrdersUnseen;
+    return command.last_order == shown(orders_.size()) ? Status::kOk : Status::kOrdersUnseen;
   api::Seen whole;
   api::Seen bare;
   for (const Order& order : orders_) {
@@ -196,7 +196,7 @@ Result Sale::run(const api::Archive& command) {
 }
 
 bool Sale::may_revise(size_t times, size_t tiers) const {
-  return revision() + times <= api::kMaxRevisionWeight / (tiers + api::kRevisionWeight);
+  return counted(revision()) + times <= api::kMaxRevisionWeight / (tiers + api::kRevisionWeight);
 }
 
 void Sale::revise(Edition edition) {
@@ -345,8 +345,8 @@ Result Sale::run(const api::OpenChannel& command) {
 }
 
 Result Sale::run(const api::ErasePayload& command) {
-  if (command.order == 0 || command.order > orders_.size()) return Status::kUnknownOrder;
-  api::Order& order = orders_[command.order - 1].info;
+  if (!has_order(command.order)) return Status::kUnknownOrder;
+  api::Order& order = orders_[counted(command.order) - 1].info;
   order.payload.clear();
   if (!std::exchange(order.payload_erased, true))
     note({.kind = ChangeKind::kErased, .time = at_.now, .order = order.id});

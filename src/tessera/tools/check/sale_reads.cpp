@@ -28,7 +28,7 @@ Result Sale::run(const api::ReadSeatMap& command) {
   const Channel* channel = channel_named(command.channel);
   if (channel == nullptr) return Status::kUnknownChannel;
   api::SeatMap map = venue_.seat_map(channel->number);
-  map.cursor = cursor_;
+  map.cursor = shown(cursor_);
   map.revision = revision();
   return map;
 }
@@ -37,8 +37,8 @@ Result Sale::run(const api::ReadManifest& command) {
   api::PackedManifest result;
   if (command.known != revision())
     result.bytes = revision() == 0 ? packed_manifest_ : pack(manifest());
-  for (api::Revision past = 0; past < revision(); ++past)
-    result.past_prices.push_back(editions_[past].prices);
+  for (api::Revision past = 0; past + 1 < editions_.size(); ++past)
+    result.past_prices.push_back({editions_[past].prices, shown(past + 1)});
   return result;
 }
 
@@ -52,8 +52,8 @@ Result Sale::run(const api::ReadHold& command) {
 }
 
 Result Sale::run(const api::ReadOrder& command) {
-  if (command.order == 0 || command.order > orders_.size()) return Status::kUnknownOrder;
-  Order& order = orders_[command.order - 1];
+  if (!has_order(command.order)) return Status::kUnknownOrder;
+  Order& order = orders_[counted(command.order) - 1];
   order.read_back = true;
   return order.info;
 }
@@ -73,7 +73,7 @@ Result Sale::run(const api::ReadBuyer& command) {
     if (status_of(number) == Status::kOk) info.holds.push_back(holds_[number - 1].info);
   }
   for (api::OrderId id = buyer.newest_order; id != 0 && info.orders.size() < api::kMaxItemsPerPage;
-       id = orders_[id - 1].buyers_previous) {
+       id = orders_[counted(id) - 1].buyers_previous) {
     info.orders.push_back(id);
   }
   return info;
@@ -81,12 +81,14 @@ Result Sale::run(const api::ReadBuyer& command) {
 
 Result Sale::run(const api::ReadChanges& command) {
   TESSERA_CHECK(keep_feed_);
-  if (command.limit == 0 || command.after > cursor_) return Status::kInvalid;
-  const uint64_t following = cursor_ - command.after;
-  if (following > api::kFeedRetention) return Status::kCursorTooOld;
+  const uint64_t after = counted(command.after);
+  if (command.limit == 0 || after > cursor_) return Status::kInvalid;
+  const uint64_t following = cursor_ - after;
+  if (following > api::kFeedRetention || shown(after) != command.after)
+    return Status::kCursorTooOld;
   const auto count = std::min<uint64_t>({following, command.limit, api::kMaxItemsPerPage});
   const auto first = feed_.end() - static_cast<int64_t>(following);
-  api::ChangePage page{{first, first + static_cast<int64_t>(count)}, command.after + count};
+  api::ChangePage page{{first, first + static_cast<int64_t>(count)}, shown(after + count)};
   for (api::Change& change : page.changes) {
     const bool has_own = change.kind <= api::ChangeKind::kRefunded ||
                          change.kind == api::ChangeKind::kAmended || count_of(change.places) > 0;
@@ -100,12 +102,12 @@ Result Sale::run(const api::ExportOrders& command) {
   api::OrderPage page;
   const size_t limit = std::min(command.limit, api::kMaxOrdersPerPage);
   api::Seen seen(command.seen);
-  for (size_t i = command.after; i < orders_.size() && page.orders.size() < limit; ++i) {
+  for (size_t i = counted(command.after); i < orders_.size() && page.orders.size() < limit; ++i) {
     page.orders.push_back(orders_[i].info);
     if (!command.with_payloads) page.orders.back().payload.clear();
     orders_[i].read_back |= command.with_payloads;
-    const api::Order& shown = page.orders.back();
-    seen.add(shown.id, shown, shown.payload_erased, !shown.payload.empty());
+    const api::Order& listed = page.orders.back();
+    seen.add(listed.id, listed, listed.payload_erased, !listed.payload.empty());
   }
   page.seen = seen.value();
   return page;
