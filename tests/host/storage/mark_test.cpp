@@ -312,6 +312,23 @@ TEST(Vouch, TakesABrokenLastWriteOnlyIfTheLossIsAccepted) {
   rig.expect_whole();
 }
 
+TEST(Vouch, TakesALogWhoseOlderSegmentsWereWiped) {
+  for (const bool with_an_earlier_mark : {false, true}) {
+    Used rig;
+    const FakeDisk::Image earlier = rig.disk.copy("/marks");
+    rig.start();
+    rig.log->wipe();
+    rig.records = rig.commit(4, 5);
+    rig.log->trim(Index{3});
+    rig.settle();
+    rig.stop();
+    rig.disk.remove("/marks");
+    if (with_an_earlier_mark) rig.disk.restore("/marks", earlier);
+    EXPECT_EQ(vouch(rig.disk, rig.options()), Index{5});
+    rig.expect_whole();
+  }
+}
+
 TEST(Vouch, HeedsTheMarkOfAnOldCopyEvenAfterItWasSetAside) {
   Used rig;
   const FakeDisk::Image old = rig.disk.copy("/data");

@@ -29,6 +29,16 @@ class LogReader {
     return std::move(log_);
   }
 
+  // The oldest segment that the log's last frame still keeps.
+  SegmentNumber find_last_trim() && {
+    std::vector<FoundSegment> live = find_live_segments();
+    last_trim_ = log_.end.first_segment;
+    if (live.empty()) return last_trim_;
+    log_.end.first_segment = live.back().number;
+    read_segment(live.back());
+    return last_trim_;
+  }
+
  private:
   // A file's first frame says which segment it holds, and which older ones were trimmed by then.
   std::vector<FoundSegment> find_live_segments() {
@@ -114,6 +124,7 @@ class LogReader {
       log_.problem = fmt::format("a record makes no sense in write {} of the log ({}, byte {})",
                                  header.number, segment.file, segment.used_bytes);
     }
+    last_trim_ = std::max(last_trim_, header.first_segment);
     log_.end.frame = header.number;
     log_.end.checksum = frame->checksum;
     segment.used_bytes += round_up(frame->size, disk_.block_bytes());
@@ -162,13 +173,19 @@ class LogReader {
   const RecordVisitor& visit_;
   AlignedBuffer buffer_;
   FoundLog log_;
+  SegmentNumber last_trim_ = 0;
 };
 
 }  // namespace
 
 FoundLog read_log(Disk& disk, const Path& segments_folder, Checksum life, const LogEnd& mark,
                   const RecordVisitor& visit, ByteView carried) {
-  return LogReader(disk, segments_folder, life, mark, visit, carried).read();
+  LogEnd known = mark;
+  if (known.frame == 0) {  // No mark says which segments may have been wiped since their trim.
+    const RecordVisitor ignore = [](auto...) { return true; };
+    known.first_segment = LogReader(disk, segments_folder, life, mark, ignore, {}).find_last_trim();
+  }
+  return LogReader(disk, segments_folder, life, known, visit, carried).read();
 }
 
 }  // namespace tessera::storage

@@ -124,8 +124,10 @@ void check(Disk& disk, const DirectoryOptions& options, const VoterReaders& read
   const std::optional<Mark> mark = find_mark(disk, options, life);
   std::string lack;
   if (mark) {
+    LogEnd end = mark->end();  // A copy may be from before the last trim.
+    end.first_segment = std::max(end.first_segment, life.found.end.first_segment);
     const FoundLog marked = read_log(
-        disk, folder, id, mark->end(), [](auto...) { return true; }, mark->carried());
+        disk, folder, id, end, [](auto...) { return true; }, mark->carried());
     lack = marked.problem;
     if (lack.empty() && marked.lacking) {
       SegmentWriter(disk, folder, layout, marked, id, 0).restore(*marked.lacking, mark->carried());
