@@ -1,6 +1,7 @@
 // Moves whose faults come in a given order.
 #include <gtest/gtest.h>
 
+#include "sim/cluster/backups.h"
 #include "sim/cluster/faults.h"
 #include "sim/cluster/movers.h"
 
@@ -21,6 +22,8 @@ Settings small_settings() {
 
 class MoveScripts : public testing::Test {
  protected:
+  explicit MoveScripts(moves::MoveLimits limits = {}) : movers_(cluster_, chief_, limits, {}) {}
+
   api::Result ask(api::EventId scope, const api::Command& command) {
     std::optional<api::Result> result;
     chief_.insist(scope, command, [&](const std::optional<api::Result>& answer, Stamp) {
@@ -29,8 +32,8 @@ class MoveScripts : public testing::Test {
     cluster_.run_until(api::name_of(command), kLimit, [&] { return result.has_value(); });
     return result.value_or(api::Status::kInvalid);
   }
-  void reserve(GroupId group) {
-    const api::ReserveEvent command{.name = "gala", .group = group, .group_count = kGroups};
+  void reserve(GroupId group, const std::string& name = "gala") {
+    const api::ReserveEvent command{.name = name, .group = group, .group_count = kGroups};
     event_ = std::get<api::EventEntry>(ask(api::kCatalogue, command)).event;
   }
   api::Result create() {
@@ -64,6 +67,40 @@ class MoveScripts : public testing::Test {
     return std::get<api::Located>(ask(api::group_scope(group), api::Locate{{event_}})).places.at(0);
   }
 
+  void await_sale(Duration limit) {
+    cluster_.run_until("the event's sale", limit,
+                       [&] { return cluster_.seller_of(event_).has_value(); });
+  }
+  api::Placement await_rest() {
+    api::Placement placement;
+    cluster_.run_until("the move's end", 4 * kLimit, [&] {
+      placement = std::get<api::Placement>(ask(event_, api::ReadPlacement{}));
+      return !placement.bound_for;
+    });
+    return placement;
+  }
+  // Starts a move, whose last piece is lost.
+  void freeze(GroupId from, GroupId to) {
+    movers_.hold_back([frozen = false](const moves::Step& step) mutable {
+      frozen |= std::holds_alternative<moves::Freeze>(step);
+      return frozen && std::holds_alternative<moves::Piece>(step);
+    });
+    ask(event_, api::MoveEvent{to});
+    await_stay(from, Stay::kFrozen);
+  }
+  void cut_leader(GroupId of, GroupId from) {
+    const Ip mover = cluster_.group(of).leader()->ip() + Cluster::kMoverOffset;
+    for (const Node& node : cluster_.group(from).nodes) cluster_.fabric().cut(mover, node.ip());
+  }
+  void restart(GroupId group) {
+    faults_.black_out(group);
+    for (Node& node : cluster_.group(group).nodes) node.start();
+  }
+  std::vector<std::string> stalls_of(GroupId group) {
+    Node* leader = cluster_.group(group).leader();
+    return leader->machine().state().custody()->load(cluster_.now(), 0).stalls;
+  }
+
   // Groups 0 and 1 still have their frozen copies, group 1 is down, and its target has retired.
   void tour_and_retire() {
     create_in(0);
@@ -83,7 +120,7 @@ class MoveScripts : public testing::Test {
 
   Cluster cluster_{1, 0, small_settings(), kGroups, 3};
   Caller chief_{cluster_, Cluster::kFirstClientIp, KeyKind::kOperator, kGroups};
-  Movers movers_{cluster_, chief_, {}, {}};
+  Movers movers_;
   Faults faults_{cluster_};
   api::EventId event_ = 0;
 };
@@ -109,6 +146,169 @@ TEST_F(MoveScripts, AMoveToTheHeirThatIsCalledOffLeavesWhatItInherited) {
   await_stay(0, Stay::kAway);
   movers_.hold_back({});
   expect_group_1_to_give_up_its_copy();
+}
+
+TEST_F(MoveScripts, FollowersThawAnEventWhoseLeaderCannotReachTheTarget) {
+  create_in(1);
+  freeze(1, 2);
+  cut_leader(1, 2);
+  await_sale(3s);
+}
+
+TEST_F(MoveScripts, FollowersSendTheBequestOfALeaderThatCannotReachTheHeir) {
+  create_in(1);
+  move(2);
+  cut_leader(1, 0);
+  retire(1);
+}
+
+TEST_F(MoveScripts, AGroupWhoseFileLacksTheTargetSettlesAFrozenEvent) {
+  create_in(1);
+  freeze(1, 2);
+  movers_.shorten_file(1, 2);
+  restart(1);
+  await_sale(3s);
+}
+
+TEST_F(MoveScripts, AGroupWhoseFileIsFromBeforeTheTargetAndItsRetirementGivesUpItsCopy) {
+  tour_and_retire();
+  movers_.shorten_file(1, 2);
+  expect_group_1_to_give_up_its_copy();
+}
+
+TEST_F(MoveScripts, AFrozenCopyGoesWhileItsTargetIsDownIfTheEventHasMovedOn) {
+  create_in(1);
+  keep_copies(1);
+  for (const GroupId to : {2, 3}) move(to);
+  faults_.black_out(2);
+  restart(1);
+  keep_copies(1, false);
+  await_stay(1, Stay::kAway);
+}
+
+TEST_F(MoveScripts, TheHeirRefusesNothingForAGroupThatOnlyTheFileCallsRetired) {
+  create_in(1);
+  keep_copies(1);
+  move(2);
+  cluster_.switch_off(2);
+  restart(1);
+  cluster_.run_for(10s);
+  EXPECT_TRUE(place_known_to(1).underway);
+}
+
+TEST_F(MoveScripts, AnEventThatStaysFrozenIsReportedUntilItSells) {
+  create_in(1);
+  freeze(1, 2);
+  faults_.black_out(2);
+  cluster_.run_for(4s);
+  ASSERT_EQ(stalls_of(1).size(), 1);
+  EXPECT_TRUE(stalls_of(1)[0].starts_with("evt_65537 is frozen on its way to group 2"));
+  movers_.hold_back({});
+  faults_.heal();
+  await_sale(kLimit);
+  cluster_.run_for(1s);
+  EXPECT_TRUE(stalls_of(1).empty());
+}
+
+TEST_F(MoveScripts, ARefusedMoveLeavesATrailForACallerThatKnowsOnlyTheFirstGroup) {
+  const auto is_found = [&](Ip ip) {
+    Caller caller(cluster_, ip, KeyKind::kSale, 1);
+    bool found = false;
+    caller.call(operation_on(event_, api::ReadAvailability{}), 5s,
+                [&](const auto& end) { found = end.ending == channel::Ending::kAnswered; });
+    cluster_.run_for(6s);
+    return found;
+  };
+  create_in(0);
+  for (const GroupId to : {1, 2}) move(to);
+  // Group 0 is to hear of the event's group from the refused step alone.
+  movers_.hold_back(
+      [](const auto& step) { return std::holds_alternative<moves::NoteHomes>(step); });
+  move(3);
+  ask(api::group_scope(0), api::SetGroupState{GroupState::kDraining});
+  ask(event_, api::MoveEvent{0});
+  EXPECT_EQ(await_rest().problem, api::MoveProblem::kNotOpen);
+  EXPECT_TRUE(is_found(Cluster::kFirstClientIp + 1));
+}
+
+TEST_F(MoveScripts, AnEventThatWasReservedInAGroupThatHasRetiredIsCreatedInTheHeir) {
+  reserve(1);
+  retire(1);
+  const Audience nobody(cluster_, {});
+  Backups backups(cluster_, chief_, nobody);
+  backups.start();
+  cluster_.run_until("a backup", kLimit, [&] { return !backups.under_way(); });
+  ASSERT_EQ(create(), api::Result{api::Status::kOk});
+  EXPECT_EQ(cluster_.seller_of(event_), 0);
+  const auto entry = std::get<api::EventEntry>(ask(api::kCatalogue, api::FindEvent{"gala"}));
+  EXPECT_EQ(entry.group(), 0);
+  EXPECT_FALSE(entry.retired);
+  move(2);
+  event_ = api::event_id(99, 1);
+  EXPECT_EQ(create(), api::Result{api::Status::kInvalid}) << "one that was never reserved";
+}
+
+TEST_F(MoveScripts, AMovePinsItsEventOnlyIfItArrives) {
+  create_in(1);
+  ask(api::group_scope(2), api::SetGroupState{GroupState::kDraining});
+  ask(event_, api::MoveEvent{.to = 2, .pin = true});
+  EXPECT_EQ(await_rest(), (api::Placement{1, false, {}, api::MoveProblem::kNotOpen}));
+  ask(event_, api::MoveEvent{0});
+  EXPECT_EQ(await_rest(), (api::Placement{0, false}));
+  ask(event_, api::MoveEvent{.to = 3, .pin = true});
+  EXPECT_EQ(await_rest(), (api::Placement{3, true}));
+  ask(event_, api::PinEvent{false});
+  EXPECT_EQ(ask(event_, api::MoveEvent{.to = 3, .pin = true}),
+            (api::Result{api::Placement{3, true}}));
+}
+
+TEST_F(MoveScripts, ALateStepIsNotTakenForAWrongClock) {
+  create_in(1);
+  movers_.hold_back([this, until = cluster_.now() + 5500ms](const moves::Step& step) {
+    return std::holds_alternative<moves::Open>(step) && cluster_.now() < until;
+  });
+  ask(event_, api::MoveEvent{2});
+  EXPECT_EQ(await_rest(), api::Placement{2});
+}
+
+TEST_F(MoveScripts, AWrongClockUndoesAMove) {
+  create_in(1);
+  for (Node& node : cluster_.group(2).nodes) node.set_clock_error(-3s);
+  cluster_.run_for(5s);
+  ask(event_, api::MoveEvent{2});
+  EXPECT_EQ(await_rest().problem, api::MoveProblem::kClocks);
+}
+
+class SlowMoveScripts : public MoveScripts {
+ protected:
+  // The least pace that can be set. Pieces and patience are an eighth, so that events can be small.
+  SlowMoveScripts()
+      : MoveScripts({.bytes_per_s = 64 * kKiB, .piece_bytes = 6 * kKiB, .patience = 1s}) {}
+};
+
+TEST_F(SlowMoveScripts, EachOfManyMovesGetsItsTurns) {
+  std::vector<api::EventId> events;
+  for (int number = 0; number < 8; ++number) {
+    reserve(1, std::to_string(number));
+    create();
+    events.push_back(event_);
+    for (uint64_t buyer = 1; buyer <= 12; ++buyer) {
+      const auto held = std::get<api::Held>(ask(event_, api::HoldBest{buyer, 1}));
+      Operation purchase = operation_on(event_, api::Purchase{held.hold});
+      purchase.payload = cluster_.random().bytes(8 * kKiB);
+      chief_.call(purchase, kLimit, [](const channel::Completion&) {});
+    }
+  }
+  size_t claims = 0;
+  movers_.watch([&](const moves::Step& step, GroupId, GroupId) {
+    claims += std::holds_alternative<moves::Claim>(step) ? 1 : 0;
+  });
+  for (const api::EventId event : events) ask(event, api::MoveEvent{2});
+  for (const api::EventId event : events) {
+    event_ = event;
+    EXPECT_EQ(await_rest(), api::Placement{2});
+  }
+  EXPECT_EQ(claims, events.size());
 }
 
 }  // namespace

@@ -23,6 +23,7 @@ class Caller final : private routing::Channels {
 
   // Until then it has not heard that a group is retired.
   void reread_file();
+  void learn(const api::GroupNames& names) override { known_.insert(names.group); }
   bool can_reach(api::EventId scope) { return router_.can_reach(scope); }
   Process& process() { return process_; }
 
@@ -36,7 +37,6 @@ class Caller final : private routing::Channels {
   channel::Channel* find(GroupId group) override;
   size_t bound() override { return known_.empty() ? 0 : *known_.rbegin() + 1; }
   bool is_retired(GroupId group) override { return retired_.contains(group); }
-  void learn(const api::GroupNames& names) override { known_.insert(names.group); }
 
   void insist(const Operation& operation,
               const std::function<void(const std::optional<api::Result>&, Stamp)>& done);

@@ -10,13 +10,17 @@ class Movers::Host final : private moves::MoverPorts {
         group_(group),
         node_(node),
         start_(node.starts()),
-        caller_(cluster_, node.ip() + Cluster::kMoverOffset, KeyKind::kOperator, cluster_.size(),
+        leads_(node.leads()),
+        listed_(owner.files_.contains(group) ? owner.files_.at(group) : cluster_.size()),
+        caller_(cluster_, node.ip() + Cluster::kMoverOffset, KeyKind::kOperator, listed_,
                 [this] { return died() ? kNever : mover_.poll(cluster_.now()); }),
-        mover_(group, cluster_.random().next() | 1, owner.limits_, *this) {}
+        mover_(group, cluster_.random().next() | 1, leads_ ? Role::kLeads : Role::kAssists,
+               owner.limits_, *this) {}
 
   // Returns whether it goes on.
   bool tend() {
     caller_.reread_file();
+    if (!leads_) return !died() && !node_.leads();
     if (!node_.leads() && ends_ == kNever) {
       ends_ = cluster_.now() + cluster_.random().between(0us, owner_.linger_);
     }
@@ -24,6 +28,8 @@ class Movers::Host final : private moves::MoverPorts {
   }
 
  private:
+  using Role = moves::Mover::Role;
+
   [[nodiscard]] bool died() const { return !node_.up() || node_.starts() != start_; }
 
   void time_out(Duration after, const std::function<void(std::optional<api::StepTaken>)>& done) {
@@ -63,18 +69,23 @@ class Movers::Host final : private moves::MoverPorts {
   }
 
   std::optional<std::vector<std::string>> names_of(GroupId id) override {
-    if (id >= cluster_.size()) return std::nullopt;
+    if (id >= listed_) return std::nullopt;
     std::vector<std::string> names;
     const Cluster::Group& group = cluster_.group(id);
     if (!group.retired) std::ranges::transform(group.addresses, std::back_inserter(names), name_at);
     return names;
   }
 
+  void learn(const api::GroupNames& names) override { caller_.learn(names); }
+  void warn(const std::string& sentence) override { cluster_.scheduler().trace(1, "{}", sentence); }
+
   Movers& owner_;
   Cluster& cluster_;
   GroupId group_;
   Node& node_;
   uint64_t start_;
+  bool leads_;
+  GroupId listed_;
   Instant ends_ = kNever;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   Caller caller_;
@@ -98,7 +109,7 @@ void Movers::patrol() {
   std::erase_if(hosts_, [](const auto& host) { return !host.second->tend(); });
   for (const GroupId id : cluster_.running()) {
     for (Node& node : cluster_.group(id).nodes) {
-      if (hosts_.contains(node.ip()) || !node.running() || !node.leads()) continue;
+      if (hosts_.contains(node.ip()) || !node.running()) continue;
       hosts_[node.ip()] = std::make_unique<Host>(*this, id, node);
     }
   }

@@ -1,4 +1,4 @@
-// Runs the production mover beside each leader, and the balancer, as `tessera serve` does.
+// Runs the production mover beside each replica, and the balancer, as `tessera serve` does.
 #pragma once
 
 #include "sim/cluster/caller.h"
@@ -23,6 +23,8 @@ class Movers {
   void set_linger(Duration linger) { linger_ = linger; }
   // The steps that it picks are lost.
   void hold_back(std::function<bool(const moves::Step&)> picks) { held_back_ = std::move(picks); }
+  // The cluster file of that group's later movers has only the first `groups`.
+  void shorten_file(GroupId group, GroupId groups) { files_[group] = groups; }
   void watch(Watcher watcher) { watcher_ = std::move(watcher); }
 
  private:
@@ -40,6 +42,7 @@ class Movers {
   Duration linger_{};
   Watcher watcher_;
   std::function<bool(const moves::Step&)> held_back_;
+  std::map<GroupId, GroupId> files_;
   std::vector<Operation> sent_;
   std::map<Ip, std::unique_ptr<Host>> hosts_;
   const Node* balancing_ = nullptr;

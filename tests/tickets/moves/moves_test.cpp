@@ -6,6 +6,7 @@
 #include "host/server/rig.h"
 #include "tessera/base/codec.h"
 #include "tessera/host/config/layout.h"
+#include "tessera/tickets/moves/seal.h"
 #include "tessera/tickets/moves/steps.h"
 
 namespace tessera {
@@ -167,7 +168,9 @@ TEST_F(Moves, AGroupRetiresWhileItSells) {
   ASSERT_TRUE(says(run({"event", "archive", "over", "--yes", "--force"}), 0, ""));
   std::jthread load = keep_buying();
   ASSERT_TRUE(eventually([&] { return orders_ > 10; }));
-  ASSERT_TRUE(says(run({"group", "retire", "1"}), 0, "Group 1 is retired"));
+  const Ran retired = run({"group", "retire", "1"});
+  ASSERT_TRUE(says(retired, 0, "Group 1 is retired"));
+  EXPECT_TRUE(says(retired, 0, "delete their data directories"));
   kill_group(1);
   const size_t before = orders_;
   EXPECT_TRUE(eventually([&] { return orders_ > before + 10; }));
@@ -233,6 +236,23 @@ TEST_F(Moves, OnlyOperatorsMoveAndOnlyReplicasTakeSteps) {
                   .is(api::Status::kForbidden));
   EXPECT_TRUE(says(run({"event", "move", "gala", "--to", "7"}), 2, "no group 7"));
   EXPECT_EQ(placement(event_), api::Placement{1});
+}
+
+TEST_F(Moves, TheKeyThatABackupHoldsMakesNoStep) {
+  const config::Keys keys = config::load_keys(config::default_key_folder(cluster_.config_file()),
+                                              config::Holder::kReplica);
+  const auto place = [&] {
+    const client::Request where{
+        .event = api::group_scope(2), .command = api::Locate{{event_}}, .timeout = 30s};
+    return result_of<api::Located>(staff_.call(where)).places.at(0);
+  };
+  api::MoveStep step{moves::pass_of(value_of(keys.service)),
+                     encode(moves::Step{moves::Cancel{{event_, 0, 1}}})};
+  EXPECT_FALSE(staff_.call({.event = api::group_scope(2), .command = step, .timeout = 1s}).result);
+  EXPECT_EQ(place().epoch, 0);
+  step.seal = moves::seal_of(value_of(keys.replica));
+  EXPECT_TRUE(staff_.call({.event = api::group_scope(2), .command = step, .timeout = 30s}).result);
+  EXPECT_EQ(place().epoch, 2);
 }
 
 TEST_F(Moves, StatusNamesTheHottestEvent) {

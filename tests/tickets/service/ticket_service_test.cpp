@@ -8,6 +8,8 @@
 #include "host/config/scratch.h"
 #include "tessera/host/rocks/rocks_backend.h"
 #include "tessera/tickets/inventory/numbering.h"
+#include "tessera/tickets/moves/seal.h"
+#include "tessera/tickets/moves/steps.h"
 #include "tessera/tickets/service/key_check.h"
 #include "tessera/tickets/state/memory_backend.h"
 #include "tickets/service/requests.h"
@@ -149,6 +151,41 @@ TEST(TicketService, APayloadThatComesAgainAfterItsErasureAsksForAnotherWipe) {
   EXPECT_TRUE(wipes_after(purchase(5, first))) << "under a new ID";
   EXPECT_TRUE(wipes_after(purchase(6, {}))) << "refused";
   EXPECT_FALSE(wipes_after(purchase(7, second))) << "a new order keeps its payload";
+}
+
+TEST(TicketService, APieceOfAMoveThatIsLoggedToNoEffectAsksForAWipe) {
+  Node node;
+  const moves::Attempt attempt{api::event_id(1, 1), 2, 1};
+  const auto wipes_after = [&](const moves::Step& step) {
+    const api::MoveStep command{moves::pass_of(bytes_of("secret")), encode(step)};
+    node.send({api::group_scope(0), {kOperator, 1}, command});
+    return node.service->take_erasures();
+  };
+  const moves::Piece piece{attempt, 1, false, bytes_of("Ada Lovelace")};
+  EXPECT_FALSE(wipes_after(moves::Open{attempt, {}, 1000}));
+  EXPECT_FALSE(wipes_after(piece));
+  EXPECT_TRUE(wipes_after(piece)) << "a repeat, which may follow its payload's erasure";
+  EXPECT_TRUE(wipes_after(moves::Cancel{attempt}));
+  EXPECT_TRUE(wipes_after(piece)) << "after the copy was dropped";
+  EXPECT_FALSE(wipes_after(moves::Cancel{attempt}));
+}
+
+TEST(TicketService, ASaleKeyNeitherTakesNorReadsAnOperatorsResult) {
+  Node node;
+  node.send(creation(1));
+  const Call pause{kEvent, {kOperator, 0}, api::Pause{}};
+  Call from_buyer = pause;
+  from_buyer.head.from_operator = false;
+  EXPECT_EQ(status_of(node.send(from_buyer)), Status::kForbidden);
+  EXPECT_EQ(status_of(node.send(pause)), Status::kOk);
+  EXPECT_EQ(status_of(node.send(from_buyer)), Status::kForbidden);
+
+  Call resume{kEvent, {kClient, 0}, api::Resume{}};
+  from_buyer = resume;
+  from_buyer.head.from_operator = false;
+  from_buyer.head.format = 2;
+  node.send(from_buyer);
+  EXPECT_EQ(status_of(node.send(resume)), Status::kForbidden) << "as an earlier release stored it";
 }
 
 TEST(TicketService, ASpareThatIdledGivesOutNothingThatAnotherRestoreDid) {

@@ -40,8 +40,7 @@ void move_event(SaleSession& session, const MoveFlags& flags) {
   if (cluster.groups[flags.to].retired) {
     session.refuse(api::Status::kGroupClosed, fmt::format("group {} has been retired", flags.to));
   }
-  if (flags.pin) ask(session, api::PinEvent{});
-  client::Reply reply = ask(session, api::MoveEvent{flags.to});
+  client::Reply reply = ask(session, api::MoveEvent{.to = flags.to, .pin = flags.pin});
   const auto placement = [&] { return reply.as<api::Placement>(); };
   while (placement().bound_for == flags.to && !flags.no_wait) {
     std::this_thread::sleep_for(kLookGap);
@@ -156,7 +155,8 @@ void retire(const GroupFlags& flags) {
   }
   fmt::print(
       "Group {} is retired, and {} says so.\nGive that file to every host, then stop the group's "
-      "replicas.\n",
+      "replicas\nand delete their data directories. Those still hold buyers' payloads, which no "
+      "erasure will reach.\n",
       flags.group, flags.cluster.file);
 }
 

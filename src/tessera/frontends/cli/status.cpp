@@ -59,6 +59,7 @@ void examine(Row& row, const admin::Status& status, UnixMs from, UnixMs to) {
   if (status.set_aside == admin::SetAside::kLostEntries) {
     row.warnings.emplace_back("its set-aside files hold committed entries that the group lacks");
   }
+  std::ranges::copy(status.load.stalls, std::back_inserter(row.warnings));
   if (!status.file_problem.empty()) {
     row.warnings.push_back("it keeps to its earlier cluster file: " + status.file_problem);
   }

@@ -233,6 +233,8 @@ Instant EmbeddedClient::poll(bool readable) {
 
 int EmbeddedClient::fd() const { return parts_->routes.fd(); }
 
+void EmbeddedClient::learn(const api::GroupNames& names) { parts_->routes.learn(names); }
+
 Uid EmbeddedClient::uid() const { return parts_->routes.uid(); }
 
 size_t EmbeddedClient::open_calls() const {

@@ -47,6 +47,9 @@ class EmbeddedClient {
   // Ends every open call, and every later one, with Cause::kClosed. Not from a callback.
   void close();
 
+  // Says where a group is. It counts only while the cluster file lacks that group.
+  void learn(const api::GroupNames& names);
+
   [[nodiscard]] Uid uid() const;
   [[nodiscard]] size_t open_calls() const;
   // Over all groups.

@@ -20,6 +20,7 @@ class Routes final : private routing::Channels {
   // Takes a fresh look at the cluster file.
   GroupId group_count();
   bool is_retired(GroupId group) override;
+  void learn(const api::GroupNames& names) override;
 
   // As EmbeddedClient::poll.
   Instant poll(bool readable);
@@ -36,7 +37,6 @@ class Routes final : private routing::Channels {
 
   channel::Channel* find(GroupId group) override;
   size_t bound() override { return routes_.size(); }
-  void learn(const api::GroupNames& names) override;
 
   net::Endpoint open_endpoint();
   void follow_changes(Instant now);

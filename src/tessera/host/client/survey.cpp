@@ -5,33 +5,49 @@
 namespace tessera::client {
 
 void Survey::before(GroupId groups, std::function<void()> then) {
-  const bool recent = groups == groups_ && net::now() < made_ + kLasts;
-  if (waiting_.empty() && (groups == 1 || recent)) return then();
-  waiting_.push_back(std::move(then));
-  if (waiting_.size() > 1) return;
-  unanswered_ = groups_ = groups;
+  if (!under_way_ && groups == 1) return then();
+  groups_ = groups;
+  next_.push_back(std::move(then));
+  if (!under_way_) begin();
+}
+
+void Survey::begin() {
+  under_way_ = true;
+  waiting_ = std::exchange(next_, {});
   unfit_.clear();
-  for (GroupId group = 0; group < groups; ++group) {
+  unanswered_ = 1;
+  for (GroupId group = 0; group < groups_; ++group) {
+    if (net::now() < silent_until_[group]) {
+      unfit_.push_back(group);
+      continue;
+    }
+    ++unanswered_;
     submit_({.event = api::group_scope(group), .command = api::Locate{}, .timeout = kPatience},
             [this, group](Reply&& reply) {
               const auto* located = reply.get<api::Located>();
-              if (group == api::kHeir) catalogue_answers_ = located != nullptr;
+              if (located == nullptr) silent_until_[group] = net::now() + kSilenceLasts;
               if (located == nullptr || located->state != api::GroupState::kOpen)
                 unfit_.push_back(group);
-              if (--unanswered_ == 0) report();
+              count_answer();
             });
   }
+  count_answer();
+}
+
+void Survey::count_answer() {
+  if (--unanswered_ == 0) report();
 }
 
 void Survey::report() {
-  if (!catalogue_answers_) return finish();
+  if (net::now() < silent_until_[api::kHeir]) return finish();
   submit_({.command = api::AvoidGroups{unfit_}, .timeout = kPatience},
           [this](Reply&& /*reply*/) { finish(); });
 }
 
 void Survey::finish() {
-  made_ = net::now();
   for (const auto& then : std::exchange(waiting_, {})) then();
+  under_way_ = false;
+  if (!next_.empty()) begin();
 }
 
 }  // namespace tessera::client

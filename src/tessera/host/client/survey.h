@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "tessera/host/client/request.h"
 
 namespace tessera::client {
@@ -12,24 +14,28 @@ class Survey {
 
   // Longer than a change of leader.
   static constexpr Duration kPatience = 1s;
-  static constexpr Duration kLasts = 1s;
+  // A group that was silent is not asked again for this long.
+  static constexpr Duration kSilenceLasts = 1s;
 
   explicit Survey(Submit submit) : submit_(std::move(submit)) {}
 
-  // Calls `then` once the catalogue has a recent one, or cannot be given it. Calls keep their
-  // order.
+  // Calls `then` once the catalogue has one that began after this call, or cannot be given it.
+  // Calls keep their order.
   void before(GroupId groups, std::function<void()> then);
 
  private:
+  void begin();
+  void count_answer();
   void report();
   void finish();
 
   Submit submit_;
   std::vector<std::function<void()>> waiting_;
-  Instant made_ = Instant::min();
+  std::vector<std::function<void()>> next_;  // They came while one was under way.
+  std::map<GroupId, Instant> silent_until_;
   GroupId groups_ = 0;
   size_t unanswered_ = 0;
-  bool catalogue_answers_ = false;
+  bool under_way_ = false;
   std::vector<GroupId> unfit_;
 };
 

@@ -28,7 +28,8 @@ Life::Life(const Host& host, Link& link, Recovered recovered)
       log_(std::move(recovered.log), log_callbacks()),
       replica_({host.options.replica, host.directory.incarnation(), link_.run()},
                host.options.cluster.settings,
-               {link_, host.whereabouts, log_, machine_, machine_, *this},
+               {link_, host.whereabouts, log_, machine_, machine_, *this,
+                forged_steps(host.options.keys)},
                std::move(recovered.recovery), net::now()),
       operator_handler_(host, link_, machine_, replica_, set_aside_) {
   link_.set_peers(replica_.report().addresses);
@@ -154,6 +155,7 @@ void Life::publish_status() {
   }
   link_.set_peers(status.report.addresses);
   moving_.set_leading(replica_.leads() && status.report.ready);
+  if (!status.report.diverged.empty()) moving_.stop();
   log_problems(status);
   host_.board.publish(std::move(status));
 }

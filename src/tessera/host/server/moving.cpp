@@ -7,6 +7,7 @@
 #include "tessera/host/server/enrolment.h"
 #include "tessera/host/server/load_watch.h"
 #include "tessera/tickets/moves/mover.h"
+#include "tessera/tickets/moves/seal.h"
 
 namespace tessera::server {
 namespace {
@@ -23,13 +24,23 @@ client::Options client_options(const Options& options) {
 class HostPorts final : public moves::MoverPorts {
  public:
   HostPorts(const Host& host, ThreadedMachine& machine, net::Mailbox& mailbox)
-      : host_(host), machine_(machine), mailbox_(mailbox), client_(client_options(host.options)) {}
+      : host_(host),
+        machine_(machine),
+        mailbox_(mailbox),
+        seal_(moves::seal_of(host.options.keys.replica.value_or(config::Secret{}))) {}
 
-  client::EmbeddedClient& client() { return client_; }
+  // Most movers never send anything.
+  client::EmbeddedClient& client() {
+    if (!client_) client_ = std::make_unique<client::EmbeddedClient>(client_options(host_.options));
+    return *client_;
+  }
+  [[nodiscard]] int fd() const { return client_ ? client_->fd() : -1; }
+  Instant poll(bool readable) { return client_ ? client_->poll(readable) : kNever; }
 
   void send(GroupId group, api::MoveStep step, Duration timeout,
             std::function<void(std::optional<api::StepTaken>)> done) override {
-    client_.submit(
+    step.seal = seal_;
+    client().submit(
         {.event = api::group_scope(group), .command = std::move(step), .timeout = timeout},
         [this, done = std::move(done)](client::Reply&& reply) {
           const auto* taken = reply.get<api::StepTaken>();
@@ -49,6 +60,8 @@ class HostPorts final : public moves::MoverPorts {
     if (group >= groups.size()) return std::nullopt;
     return groups[group].retired ? std::vector<std::string>() : groups[group].names;
   }
+  void learn(const api::GroupNames& names) override { client().learn(names); }
+  void warn(const std::string& sentence) override { spdlog::warn("{}", sentence); }
 
   bool completed = false;
 
@@ -56,24 +69,32 @@ class HostPorts final : public moves::MoverPorts {
   const Host& host_;
   ThreadedMachine& machine_;
   net::Mailbox& mailbox_;
-  client::EmbeddedClient client_;
+  Uid seal_;
+  std::unique_ptr<client::EmbeddedClient> client_;
 };
 
 }  // namespace
 
-Moving::~Moving() {
-  mover_.request_stop();
+Screen forged_steps(const config::Keys& keys) {
+  return [pass = moves::pass_of(keys.service.value_or(config::Secret{})),
+          seal = moves::seal_of(keys.replica.value_or(config::Secret{}))](const Request& request) {
+    return moves::is_forged(request, pass, seal);
+  };
+}
+
+void Moving::stop() {
   balancer_.request_stop();
-  mailbox_.post([] {});
+  if (mover_.request_stop()) mailbox_.post([] {});
 }
 
 void Moving::set_leading(bool leading) {
-  if (leading == leading_ || (leading && host_.whereabouts.groups().size() == 1)) return;
+  if (leading == leading_ && mover_.joinable()) return;
   {
     const std::lock_guard lock(mutex_);
     leading_ = leading;
   }
   changed_.notify_all();
+  mailbox_.post([] {});
   if (mover_.joinable()) return;
   mover_ = start("mover", &Moving::run_mover);
   if (host_.options.group == api::kHeir) balancer_ = start("balancer", &Moving::run_balancer);
@@ -83,12 +104,7 @@ std::jthread Moving::start(const char* name, void (Moving::*run)(const std::stop
   return std::jthread([this, name, run](const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), name);
     try {
-      for (std::unique_lock lock(mutex_);
-           changed_.wait(lock, stop, [&] { return leading_.load(); }) && !stop.stop_requested();) {
-        lock.unlock();
-        (this->*run)(stop);
-        lock.lock();
-      }
+      while (!stop.stop_requested()) (this->*run)(stop);
     } catch (...) {
       home_.post([error = std::current_exception()] { std::rethrow_exception(error); });
     }
@@ -100,20 +116,30 @@ void Moving::run_mover(const std::stop_token& stop) {
   Enrolment enrolment(
       {host_.options.group, static_cast<GroupId>(host_.whereabouts.groups().size())});
   HostPorts ports(host_, machine_, mailbox_);
+  const bool leads = leading_;
   moves::Mover mover(host_.options.group, config::random_uid().low | 1,
+                     leads ? moves::Mover::Role::kLeads : moves::Mover::Role::kAssists,
                      {.bytes_per_s = host_.options.cluster.settings.move_bytes_per_s}, ports);
-  std::array<pollfd, 2> inputs{{{ports.client().fd(), POLLIN}, {mailbox_.fd(), POLLIN}}};
+  std::array<pollfd, 2> inputs{{{-1, POLLIN}, {mailbox_.fd(), POLLIN}}};
   for (;;) {
     mailbox_.run_tasks();
-    if (!leading_ || stop.stop_requested()) return;
-    enrolment.poll(ports.client(), net::now());
+    if (leading_ != leads || stop.stop_requested()) return;
+    if (leads) enrolment.poll(ports.client(), net::now());
     const Instant due = mover.poll(net::now());
-    const Instant next = std::min(due, ports.client().poll(inputs[0].revents != 0));
+    const Instant next = std::min(due, ports.poll(inputs[0].revents != 0));
+    inputs[0].fd = ports.fd();
     mailbox_.wait(inputs, std::exchange(ports.completed, false) ? Instant{} : next);
   }
 }
 
 void Moving::run_balancer(const std::stop_token& stop) {
+  {
+    std::unique_lock lock(mutex_);
+    if (!changed_.wait(lock, stop, [&] { return leading_.load(); })) return;
+    // The file may gain a group at any time.
+    if (host_.whereabouts.groups().size() == 1)
+      return void(changed_.wait_for(lock, stop, balance::Balancer::kPeriod, [] { return false; }));
+  }
   const Settings& settings = host_.options.cluster.settings;
   balance::Balancer balancer({settings.balance, settings.balance_above_per_s});
   client::EmbeddedClient client(client_options(host_.options));

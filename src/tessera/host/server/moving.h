@@ -1,5 +1,5 @@
-// The threads that move events: a mover beside each group's leader, and the balancer beside group
-// 0's. Each begins afresh with a new term of leadership.
+// The threads that move events: a mover beside each replica, and the balancer beside group 0's
+// leader. Each begins afresh when the replica gains or loses the lead.
 #pragma once
 
 #include <thread>
@@ -10,15 +10,20 @@
 
 namespace tessera::server {
 
+// Picks the steps that no replica has made.
+Screen forged_steps(const config::Keys& keys);
+
 class Moving {
  public:
   // Their errors are thrown from `home`. `machine` must be stopped before this is destroyed.
   Moving(const Host& host, ThreadedMachine& machine, net::Mailbox& home)
       : host_(host), machine_(machine), home_(home) {}
-  ~Moving();
+  ~Moving() { stop(); }
 
-  // On the replica's thread. It does not block. Once it is false, the mover acts on no later visit.
+  // On the replica's thread. It does not block. Once it is false, the mover begins no move.
   void set_leading(bool leading);
+  // For good. It does not block.
+  void stop();
 
  private:
   std::jthread start(const char* name, void (Moving::*run)(const std::stop_token&));

@@ -90,6 +90,15 @@ void Pool::fill(const BodyPtr& body, uint32_t offset, ByteView bytes, bool check
   queue_if_orderable(body);
 }
 
+bool Pool::is_refused(const Body& body) const {
+  if (!body.ref.origin.from_operator || !refuses_) return false;
+  wire::CoreReader reader(body.content.core(), /*from_operator=*/true);
+  for (Request request; reader.next(request);) {
+    if (refuses_(request)) return true;
+  }
+  return false;
+}
+
 void Pool::queue_if_orderable(const BodyPtr& body) {
   // An extra that all should keep is waited for, so that anyone can get it from the leader.
   const bool thinned = body->ref.shape.keepers != context_.everyone();
@@ -97,6 +106,7 @@ void Pool::queue_if_orderable(const BodyPtr& body) {
       !(thinned || body->content.has_extra())) {
     return;
   }
+  if (is_refused(*body)) return void(++context_.counters.malformed);
   body->queued = true;
   to_order_.push_back(body);
   to_offer_.push_back(body);

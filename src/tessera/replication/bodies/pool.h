@@ -7,6 +7,7 @@
 
 #include "tessera/replication/bodies/body.h"
 #include "tessera/replication/peers/context.h"
+#include "tessera/replication/ports/service.h"
 
 namespace tessera::bodies {
 
@@ -14,7 +15,9 @@ namespace tessera::bodies {
 // long as the entry. The others are bounded by Settings::pool_bytes, and by age.
 class Pool {
  public:
-  explicit Pool(peers::Context& context) : context_(context) {}
+  // An operator's body is never ordered if `refuses` picks one of its requests.
+  explicit Pool(peers::Context& context, Screen refuses = {})
+      : context_(context), refuses_(std::move(refuses)) {}
 
   // A zero digest matches any body of that ID.
   [[nodiscard]] BodyPtr find(const wire::BodyKey& key) const;
@@ -53,12 +56,14 @@ class Pool {
 
   BodyPtr create(const wire::BodyRef& ref);
   void reshape(Body& body, const wire::BodyRef& ref);
+  [[nodiscard]] bool is_refused(const Body& body) const;
   void queue_if_orderable(const BodyPtr& body);
   void erase(Body& body);
   // Erases the body if it has been unordered for `life`. False if that time is still to come.
   bool expire(const Arrival& arrival, Duration life);
 
   peers::Context& context_;
+  Screen refuses_;
   absl::flat_hash_map<Run, BySequence> senders_;
   BodyPtr latest_;  // Most datagrams belong to the same body as the one before.
   std::deque<BodyPtr> to_order_;

@@ -47,6 +47,10 @@ class Service {
   virtual bool take_erasures() { return false; }
 };
 
+// Picks the requests that must not be logged, by what apply may not depend on, such as a key that
+// can be changed. It runs on the replica's thread.
+using Screen = std::function<bool(const Request&)>;
+
 struct SnapshotFile {
   std::string name;  // Without a folder.
   uint64_t size = 0;

@@ -53,7 +53,7 @@ struct Replica::Parts {
                 now},
         roster(context, ports.directory),
         post(context, roster, ports.network),
-        pool(context),
+        pool(context, ports.refuses),
         repair(context, roster, post, pool),
         intake(context, pool, repair),
         parities(pool),

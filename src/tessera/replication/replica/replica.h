@@ -28,6 +28,7 @@ struct Ports {
   Machine& machine;
   Snapshots& snapshots;
   Observer& observer;
+  Screen refuses = {};  // Only an operator's requests pass it.
 };
 
 struct Report {

@@ -5,6 +5,7 @@
 
 #include <variant>
 
+#include "tessera/base/codec.h"
 #include "tessera/replication/wire/request.h"
 #include "tessera/tickets/api/manifest.h"
 #include "tessera/tickets/api/placement.h"
@@ -301,6 +302,17 @@ inline bool is_urgent(const Command& command) {
 }
 inline bool is_operator_only(const Command& command) {
   return std::visit([]<class T>(const T&) { return OperatorCommand<T>; }, command);
+}
+// Of an encoded command: its index in Command. Past the last if it is empty.
+inline uint8_t tag_of(ByteView command) {
+  return command.empty() ? UINT8_MAX : command[0] % codec::kExtendedTag;
+}
+// By the tag alone, so it is quick.
+inline bool is_operators_tag(uint8_t tag) {
+  static constexpr auto kTable = []<class... T>(std::type_identity<std::variant<T...>>) {
+    return std::array{OperatorCommand<T>...};
+  }(std::type_identity<Command>());
+  return tag < kTable.size() && kTable[tag];
 }
 inline bool is_for_catalogue(const Command& command) {
   return std::visit([]<class T>(const T&) { return CatalogueCommand<T>; }, command);

@@ -33,6 +33,7 @@ struct GroupLoad {
   uint64_t shed_per_s = 0;  // The part of its requests that clients shed, and never sent.
   bool spare = false;       // It has been restored and has had no write, so its events stay.
   GroupId groups = 1;       // From group 0: the cluster has at least so many.
+  std::vector<std::string> stalls;  // From a leader: a sentence for each thing that cannot go on.
 };
 
 }  // namespace tessera::api

@@ -17,15 +17,16 @@ std::string_view name_of(GroupState state) {
 }
 
 std::string_view meaning_of(MoveProblem problem) {
-  return pick(std::array{"nothing went wrong",
-                         "the source's cluster file lacks the target, or has it as retired",
-                         "the target did not answer", "the target is being drained or retired",
-                         "a backup under way needs the target's earlier copy of the event",
-                         "the two groups' clocks are too far apart",
-                         "the event changes faster than it can be copied",
-                         "the move was interrupted again and again",
-                         "the target's copy differed from the event"},
-              problem);
+  return pick(
+      std::array{
+          "nothing went wrong", "the source's cluster file lacks the target, or has it as retired",
+          "the target did not answer", "the target is being drained or retired",
+          "a backup under way needs the target's earlier copy of the event",
+          "the two groups' clocks are too far apart",
+          "the event changes faster than it can be copied",
+          "the move was interrupted again and again", "the target's copy differed from the event",
+          "the steps took seconds on their way, which is too long to compare the groups' clocks"},
+      problem);
 }
 
 }  // namespace tessera::api

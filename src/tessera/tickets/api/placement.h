@@ -38,6 +38,7 @@ enum class MoveProblem : uint8_t {
   kTooFast,
   kInterrupted,
   kMismatch,
+  kTooSlow,
 };
 // A clause for a person.
 std::string_view meaning_of(MoveProblem problem);
@@ -52,9 +53,11 @@ struct GroupNames {
 
 // Only starts the move, in place of any other. Naming the event's own group calls that off.
 struct MoveEvent {
+  static constexpr size_t kFirstFields = 2;
   GroupId to = 0;
   // The balancer's. Nothing happens unless the event is there, at rest and not pinned.
   std::optional<GroupId> only_from;
+  bool pin = false;  // Once it is there. A move that is undone pins nothing.
 };
 
 // Keeps the balancer off it, or lets it again.
@@ -115,9 +118,12 @@ struct AvoidGroups {
 // A step of a hand-over, which only replicas can make. Its result is not stored, since each may be
 // repeated. Gives StepTaken.
 struct MoveStep {
+  static constexpr size_t kFirstFields = 3;
   Uid pass;
   Bytes step;
-  bool can_wait = false;  // The bulk of a copy, which a target without room may shed.
+  bool can_wait = false;           // The bulk of a copy, which a target without room may shed.
+  Uid seal;                        // Checked before it is logged: see moves/seal.h.
+  std::vector<GroupNames> groups;  // The sender's, for the receiver to pass on to callers.
 };
 
 // ---- Results ----

@@ -40,6 +40,10 @@ class Catalogue {
   [[nodiscard]] bool is_closed(GroupId group) const {
     return std::ranges::count(groups_.closed, group) > 0;
   }
+  [[nodiscard]] bool has_moved_to(api::EventId event, GroupId group) const {
+    const auto entry = std::ranges::lower_bound(entries_, event, {}, &Entry::event);
+    return entry != entries_.end() && entry->event == event && entry->moved_to == group;
+  }
   // Those that are not retired, and whose IDs name the group.
   [[nodiscard]] std::vector<api::EventId> created_in(GroupId group) const;
 

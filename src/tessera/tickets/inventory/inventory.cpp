@@ -387,8 +387,10 @@ class Inventory::Impl {
   }
 
   Status create(EventId id, ByteView packed_manifest, uint8_t format, UnixMs now) {
-    // A repeat may come after the event has moved here.
-    if ((api::group_of(id) != group_ && !is_live(id)) || api::is_group_scope(id))
+    // A repeat may come after the event has moved here, and a first try after its group has
+    // retired.
+    const bool inherited = format >= 3 && catalogue_.has_moved_to(id, group_);
+    if ((api::group_of(id) != group_ && !is_live(id) && !inherited) || api::is_group_scope(id))
       return Status::kInvalid;
     std::shared_ptr<const Layout> layout = layouts_->get(packed_manifest);
     if (!layout || (format == 1 && !layout->fits_format_1)) return Status::kInvalid;

@@ -1,6 +1,7 @@
 #include "tessera/tickets/moves/arrivals.h"
 
 #include "tessera/base/hooks.h"
+#include "tessera/tickets/inventory/catalogue.h"
 
 namespace tessera::moves {
 namespace {
@@ -40,6 +41,12 @@ api::StepTaken Arrivals::take(const Cancel& step, Stamp /*stamp*/) {
   return refuse(step.attempt, MoveProblem::kInterrupted);
 }
 
+api::StepTaken Arrivals::take(const Inquire& step, Stamp /*stamp*/) {
+  if (holdings_.inventory.catalogue().is_closed(step.target))
+    return refuse(step.attempt, MoveProblem::kInterrupted);
+  return {.arrived = residences_.get(step.attempt.event).entered > step.attempt.epoch};
+}
+
 api::StepTaken Arrivals::take(const Open& step, Stamp stamp) {
   const Attempt& attempt = step.attempt;
   const Residence known = residences_.get(attempt.event);
@@ -70,12 +77,14 @@ api::StepTaken Arrivals::take(const Piece& step, Stamp stamp) {
   Residence residence = residences_.get(event);
   if (residence.stay != Stay::kArriving ||
       (residence.epoch != step.attempt.epoch && !TESSERA_PLANTED("target_ignores_epoch"))) {
+    strays_ = true;
     return refuse(step.attempt, MoveProblem::kInterrupted);
   }
   const auto place =
       std::ranges::lower_bound(residence.stashed, step.number, {}, &Residence::Stashed::number);
   if (step.number < residence.next_piece ||
       (place != residence.stashed.end() && place->number == step.number)) {
+    strays_ = true;
     return {};
   }
   residence.bytes += step.bytes.size();

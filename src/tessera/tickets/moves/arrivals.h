@@ -20,11 +20,15 @@ class Arrivals {
   api::StepTaken take(const Open& step, Stamp stamp);
   api::StepTaken take(const Piece& step, Stamp stamp);
   api::StepTaken take(const Cancel& step, Stamp stamp);
+  api::StepTaken take(const Inquire& step, Stamp stamp);
 
   void on_checkpoint() {
     unsaved_.clear();
     chores_.clear();
   }
+  // Whether a piece has been logged to no effect since the last call. This group will not hear if
+  // the payloads in it are erased.
+  bool take_strays() { return std::exchange(strays_, false); }
   // Work that another thread may do, to spare a later step. Whether it does changes no outcome.
   std::vector<std::function<void()>> take_chores() { return std::exchange(chores_, {}); }
 
@@ -40,6 +44,7 @@ class Arrivals {
   Residences& residences_;
   absl::btree_set<std::pair<api::EventId, uint64_t>> unsaved_;  // Stashed pieces, on this replica.
   std::vector<std::function<void()>> chores_;
+  bool strays_ = false;
 };
 
 }  // namespace tessera::moves

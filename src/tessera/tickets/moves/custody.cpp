@@ -1,6 +1,7 @@
 #include "tessera/tickets/moves/custody.h"
 
 #include "tessera/tickets/inventory/catalogue.h"
+#include "tessera/tickets/moves/seal.h"
 
 namespace tessera::moves {
 namespace {
@@ -13,12 +14,6 @@ using api::Status;
 constexpr size_t kEventsInLoad = 64;
 constexpr size_t kHomesPerNote = 1024;
 constexpr size_t kMaxLeases = 16;
-
-// Steps carry state that nothing checks, so even an operator's key must not be enough for one.
-Uid pass_of(ByteView secret) {
-  const Digest digest = digest_of(encode(std::string_view("pass for moving events"), secret));
-  return {digest.words[0], digest.words[1]};
-}
 
 uint64_t size_of(const inventory::Event& event, uint64_t requests) {
   constexpr uint64_t kChangeBytes = 15;
@@ -64,7 +59,8 @@ Status Custody::admit(const std::optional<api::Command>& command, const Request&
 }
 
 Result Custody::write(const Request& request, Stamp stamp) {
-  const auto rules = holdings_.residences.apply_as(request.format);
+  const auto rules =
+      holdings_.residences.apply_as(TESSERA_PLANTED("record_runs_backwards") ? 2 : request.format);
   const auto command = decode<api::Command>(request.command);
   if (const Status status = admit(command, request); status != Status::kOk || !command)
     return status;
@@ -139,11 +135,12 @@ Result Custody::run(const api::MoveStep& command, Stamp stamp) {
   if (command.pass != pass_) return Status::kForbidden;
   const std::optional<Step> step = decode<Step>(command.step);
   if (!step) return Status::kInvalid;
+  for (const api::GroupNames& names : command.groups) holdings_.residences.learn(names);
   return std::visit(
       [&]<class T>(const T& typed) -> api::StepTaken {
         if constexpr (api::OneOf<T, Claim, Freeze, Undo, Leave>) {
           return departures_.take(typed, stamp);
-        } else if constexpr (api::OneOf<T, Open, Piece, Cancel>) {
+        } else if constexpr (api::OneOf<T, Open, Piece, Cancel, Inquire>) {
           return arrivals_.take(typed, stamp);
         } else if constexpr (std::same_as<T, NoteHomes>) {
           for (const auto [event, epoch] : typed.homes) {
@@ -232,7 +229,8 @@ Agenda Custody::agenda() const {
                 .time = holdings_.inventory.time(),
                 .state = residences.own().state,
                 .may_close = estate_.may_close(),
-                .arrivals = residences.own().arrivals};
+                .arrivals = residences.own().arrivals,
+                .groups = residences.own().groups};
   for (const api::EventId event : residences.in_transit()) {
     const Residence known = residences.get(event);
     const GroupId source = known.stay == Stay::kArriving ? known.peer : group_;
@@ -275,7 +273,8 @@ api::GroupLoad Custody::load(Instant now, uint64_t shed) {
                       .arrivals = residences.own().arrivals,
                       .shed_per_s = holdings_.meter.shed_per_s(),
                       .spare = inventory.is_spare(),
-                      .groups = inventory.catalogue().noted_groups()};
+                      .groups = inventory.catalogue().noted_groups(),
+                      .stalls = stalls_};
   for (const Meter::Reading& reading : readings) {
     load.rate.requests_per_s += reading.rate.requests_per_s;
     load.rate.bytes_per_s += reading.rate.bytes_per_s;

@@ -24,6 +24,7 @@ struct Agenda {
   api::GroupState state = api::GroupState::kOpen;
   bool may_close = false;
   uint64_t arrivals = 0;
+  std::vector<api::GroupNames> groups;  // Each that it has dealt with.
 };
 
 // The part of a group's replicated state that knows which events it has. docs/moves.md has the
@@ -49,11 +50,15 @@ class Custody {
 
   // Whether it is one of api/placement.h. Those go to write or read, once `serves` has let them in.
   static bool claims(const Request& request) {
-    return !request.command.empty() && request.command[0] >= kFirstTag &&
-           request.command[0] <= (request.format >= 3 ? kLastTag : kStepTag) && request.format > 1;
+    const uint8_t tag = api::tag_of(request.command);
+    if (tag < kFirstTag) return false;
+    // Format 2 knew none with added fields.
+    return request.format >= 3
+               ? tag <= kLastTag
+               : request.format == 2 && tag <= kStepTag && request.command[0] == tag;
   }
   static bool is_step(const Request& request) {
-    return claims(request) && request.command[0] == kStepTag;
+    return claims(request) && api::tag_of(request.command) == kStepTag;
   }
   api::Result write(const Request& request, Stamp stamp);
   void read(const Request& request, Stamp stamp, AnswerSink& sink);
@@ -72,6 +77,9 @@ class Custody {
 
   void count(std::span<const Request> requests) { holdings_.meter.count(requests); }
   std::vector<std::function<void()>> take_chores() { return arrivals_.take_chores(); }
+  bool take_strays() { return arrivals_.take_strays(); }
+  // For `load` to pass on.
+  void note_stalls(std::vector<std::string> stalls) { stalls_ = std::move(stalls); }
   // As Meter::read.
   api::GroupLoad load(Instant now, uint64_t shed);
   [[nodiscard]] Agenda agenda() const;
@@ -113,6 +121,7 @@ class Custody {
   Departures departures_{holdings_};
   Arrivals arrivals_{holdings_};
   Estate estate_{holdings_};
+  std::vector<std::string> stalls_;
 };
 
 }  // namespace tessera::moves

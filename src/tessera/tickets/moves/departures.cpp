@@ -48,6 +48,8 @@ void Departures::run(api::EventId event, const api::MoveEvent& command) {
   if (before.bound_for != command.to) call_off(event);
   Residence residence = residences_.get(event);
   if (command.to != residences_.group()) residence.bound_for = command.to;
+  residence.pinned |= command.pin && !residence.bound_for;
+  residence.pin_there = command.pin;
   residence.by_balancer = command.only_from.has_value();
   residence.claims = 0;
   residence.problem = MoveProblem::kNone;
@@ -58,6 +60,7 @@ void Departures::run(api::EventId event, const api::PinEvent& command) {
   if (command.pinned && residences_.get(event).by_balancer) call_off(event);
   Residence residence = residences_.get(event);
   residence.pinned = command.pinned;
+  residence.pin_there &= command.pinned;
   residences_.put(event, std::move(residence));
 }
 
@@ -98,8 +101,9 @@ api::StepTaken Departures::take(const Undo& step, Stamp stamp) {
     holdings_.inventory.wake(event, residence->frozen_at.time, residence->shown(stamp).time);
   }
   end_attempt(event, *residence);
-  const bool passes =
-      step.problem == MoveProblem::kInterrupted || step.problem == MoveProblem::kMismatch;
+  const bool passes = step.problem == MoveProblem::kInterrupted ||
+                      step.problem == MoveProblem::kMismatch ||
+                      step.problem == MoveProblem::kTooSlow;
   if (!passes || residence->claims == kMaxClaims) give_up(*residence, step.problem);
   residences_.put(event, std::move(*residence));
   return {};
@@ -138,7 +142,8 @@ std::optional<Round> Departures::next_round(const Attempt& attempt, inventory::C
   if (!update || !trail) return std::nullopt;
   std::optional<Complete> complete;
   if (residence->stay == Stay::kFrozen && stage == inventory::CopyStage::kChanges) {
-    complete = {inventory::likeness_of(*event), residence->frozen_at, residence->pinned, rate};
+    complete = {inventory::likeness_of(*event), residence->frozen_at,
+                residence->pinned || residence->pin_there, rate};
     if (TESSERA_PLANTED("last_results_left")) trail = results::Trail(holdings_.store.pool());
   }
   return Round(id, view, *update, stage, std::move(*trail), rate, complete);

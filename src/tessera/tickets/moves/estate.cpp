@@ -88,13 +88,26 @@ void Estate::inherit(GroupId from, const Legacy& legacy, Stamp stamp) {
 
 api::StepTaken Estate::take(const Bequest& step, Stamp stamp) {
   for (const Legacy& legacy : step.events) inherit(step.from, legacy, stamp);
-  for (const api::GroupNames& names : step.groups) residences_.learn(names);
+  for (const api::GroupNames& names : step.groups) {
+    // Names that a group gave itself are likely to be newer.
+    const auto& known = residences_.own().groups;
+    if (residences_.first_rules() ||
+        std::ranges::count(known, names.group, &api::GroupNames::group) == 0)
+      residences_.learn(names);
+  }
   if (!step.last) return {};
   inventory::Catalogue& catalogue = holdings_.inventory.catalogue();
   catalogue.close(step.from);
-  // These were reserved and never created. Now they cannot be, so their names are freed.
+  // These were reserved and not yet created. Their creation may be on its way, or be retried under
+  // its key, and now comes here.
   for (const api::EventId event : catalogue.created_in(step.from)) {
-    if (residences_.find(event) == nullptr) inherit(step.from, {event, 1}, stamp);
+    if (residences_.find(event) != nullptr) continue;
+    if (residences_.first_rules()) {
+      inherit(step.from, {event, 1}, stamp);
+    } else {
+      residences_.put(event, {.epoch = 1, .peer = step.from, .entered = 1});
+      catalogue.note_home(event, api::kHeir, 1);
+    }
   }
   return {};
 }

@@ -9,7 +9,10 @@ constexpr Duration kIdleVisitGap = 100ms;
 constexpr Duration kEagerVisitGap = 2ms;
 constexpr Duration kEagerFor = 50ms;
 constexpr Duration kErrandTimeout = 1s;
+constexpr int kMaxTimeoutDoublings = 2;
 constexpr Duration kErrandGap = 500ms;
+// Between questions to a group that cannot tell.
+constexpr Duration kInquiryGap = 2s;
 
 }  // namespace
 
@@ -20,6 +23,7 @@ struct Mover::Visit {
     std::optional<Round> round;
   };
   std::vector<Wanted> rounds;
+  std::vector<std::string> stalls;
   Agenda agenda;
   // For the group's errand, if that is free.
   std::optional<uint64_t> noted_arrivals;
@@ -29,6 +33,7 @@ struct Mover::Visit {
 
   void pay(Custody& custody) {
     for (Wanted& wanted : rounds) wanted.round = custody.next_round(wanted.attempt, wanted.stage);
+    custody.note_stalls(std::move(stalls));
     agenda = custody.agenda();
     if (noted_arrivals && *noted_arrivals < agenda.arrivals) homes = custody.homes(*noted_arrivals);
     if (bequeathed && agenda.state == api::GroupState::kClosed)
@@ -36,22 +41,42 @@ struct Mover::Visit {
   }
 };
 
-Mover::Mover(GroupId group, uint64_t name, MoveLimits limits, MoverPorts& ports)
-    : group_(group), name_(name), limits_(limits), ports_(ports) {}
+Mover::Mover(GroupId group, uint64_t name, Role role, MoveLimits limits, MoverPorts& ports)
+    : group_(group), name_(name), role_(role), limits_(limits), ports_(ports) {}
 
 api::GroupNames Mover::names_of(GroupId group) const {
   return {group, ports_.names_of(group).value_or(std::vector<std::string>())};
 }
 
+std::vector<GroupId> Mover::known_groups() const {
+  std::vector<GroupId> groups;
+  GroupId listed = 0;
+  for (; const auto names = ports_.names_of(listed); ++listed) {
+    if (!names->empty()) groups.push_back(listed);
+  }
+  for (const api::GroupNames& names : agenda_.groups) {
+    if (names.group >= listed) groups.push_back(names.group);
+  }
+  return groups;
+}
+
 void Mover::run(const std::shared_ptr<Errand>& errand, GroupId to, const Step& step,
                 std::function<void(api::StepTaken)> then) {
   errand->busy = true;
-  ports_.send(to, {agenda_.pass, encode(step)}, kErrandTimeout,
+  api::MoveStep letter{agenda_.pass, encode(step)};
+  if (api::GroupNames own = names_of(group_); to != group_ && !own.replicas.empty())
+    letter.groups = {std::move(own)};
+  const auto stored = std::ranges::find(agenda_.groups, to, &api::GroupNames::group);
+  if (stored != agenda_.groups.end()) ports_.learn(*stored);
+  // A slow group may need longer than the first try gives it.
+  const Duration timeout = kErrandTimeout * (1 << std::min(errand->silences, kMaxTimeoutDoublings));
+  ports_.send(to, std::move(letter), timeout,
               [this, alive = std::weak_ptr(alive_), errand, own = to == group_,
                then = std::move(then)](const std::optional<api::StepTaken>& answer) {
                 if (alive.expired()) return;
                 // A step in this group changes the agenda, and with it what is to be done.
-                *errand = {.due = answer && then ? now_ : now_ + kErrandGap};
+                *errand = {.due = answer && then ? now_ : now_ + kErrandGap,
+                           .silences = answer ? 0 : errand->silences + 1};
                 if (!answer) return;
                 if (own && answer->problem == MoveProblem::kNone) eager_until_ = now_ + kEagerFor;
                 if (then) then(*answer);
@@ -65,10 +90,16 @@ void Mover::visit() {
       visit->rounds.push_back({job->transit.attempt, job->shipment->stage()});
     }
   }
-  if (!errand_->busy && errand_->due <= now_) {
+  const bool leads = role_ == Role::kLeads;
+  if (!errand_->busy && errand_->due <= now_ && (leads || closed_ <= now_ - kAssistAfter)) {
     visit->noted_arrivals = noted_arrivals_;
     visit->bequeathed = bequeathed_;
   }
+  if (leads) visit->stalls = stalls();
+  for (const std::string& stall : visit->stalls) {
+    if (std::ranges::count(stalls_, stall) == 0) ports_.warn(stall);
+  }
+  stalls_ = visit->stalls;
   visiting_ = true;
   visited_ = now_;
   ports_.visit([visit](Custody& custody) { visit->pay(custody); },
@@ -91,13 +122,17 @@ void Mover::follow(Visit& visit) {
     if (known != before.end() && known->second->transit.attempt.epoch == transit.attempt.epoch) {
       job = std::move(before.extract(known).mapped());
     } else {
-      job = std::make_shared<Job>(Job{.changed = now_});
+      job = std::make_shared<Job>(
+          Job{.changed = now_, .claimed = known != before.end() ? known->second->claimed : now_});
     }
+    if (transit.residence.stay == Stay::kFrozen) job->frozen = std::min(job->frozen, now_);
     if (job->transit.residence.bytes != transit.residence.bytes) job->changed = now_;
     job->transit = std::move(transit);
   }
   for (const auto& [event, job] : before) end_job(*job);
   agenda_ = std::move(visit.agenda);
+  closed_ = agenda_.state == api::GroupState::kClosed ? std::min(closed_, now_) : kNever;
+  if (role_ == Role::kLeads) tell_partners();
 
   if (visit.bequest) {
     const std::optional<api::EventId> through =
@@ -127,12 +162,69 @@ void Mover::tend_group() {
   if (agenda_.state == api::GroupState::kClosed && !bequeathed_) run(errand_, group_, Retire{});
 }
 
+// A group's replicas change, and others pass on the names that they were last given.
+void Mover::tell_partners() {
+  if (agenda_.groups.empty() || agenda_.state >= api::GroupState::kClosed) return;
+  const std::vector<std::string> names = names_of(group_).replicas;
+  for (const GroupId group : known_groups()) {
+    // The heir may have inherited them.
+    const bool has_names = group == api::kHeir ||
+                           std::ranges::count(agenda_.groups, group, &api::GroupNames::group) > 0;
+    if (group == group_ || !has_names) continue;
+    std::shared_ptr<Partner>& partner = partners_[group];
+    if (!partner) partner = std::make_shared<Partner>();
+    if (partner->told == names || partner->errand.busy || now_ < partner->errand.due) continue;
+    run({partner, &partner->errand}, group, NoteHomes{group_},
+        [partner, names](api::StepTaken) { partner->told = names; });
+  }
+}
+
+std::vector<std::string> Mover::stalls() const {
+  std::vector<std::string> sentences;
+  for (const auto& [event, job] : jobs_) {
+    if (job->verdict || job->frozen > now_ - kStalledAfter) continue;
+    const GroupId target = job->transit.residence.bound_for.value_or(group_);
+    const bool retired = ports_.names_of(target) == std::vector<std::string>();
+    sentences.push_back(
+        "evt_" + std::to_string(event) + " is frozen on its way to group " +
+        std::to_string(target) + ", and may sell nowhere until " +
+        (retired ? "group 0 answers for that retired group" : "that group answers"));
+  }
+  if (bequeathed_ && closed_ <= now_ - kStalledAfter && errand_->silences > 0)
+    sentences.emplace_back("its group cannot finish retiring until group 0 answers");
+  return sentences;
+}
+
+// Asks the target. If that is silent or retired, the others may know.
+void Mover::settle(const std::shared_ptr<Job>& job) {
+  const Attempt& attempt = job->transit.attempt;
+  const GroupId target = job->transit.residence.bound_for.value_or(group_);
+  const std::vector<GroupId> groups = known_groups();
+  const bool asks_all =
+      job->questions[target].silences > 0 || std::ranges::count(groups, target) == 0;
+  for (const GroupId group : groups) {
+    const std::shared_ptr<Errand> question(job, &job->questions[group]);
+    if ((group != target && !asks_all) || question->busy || now_ < question->due) continue;
+    run(question, group, group == target ? Step{Cancel{attempt}} : Inquire{attempt, target},
+        [this, job, question](api::StepTaken answer) {
+          question->due = now_ + kInquiryGap;
+          if (!job->verdict && answer != api::StepTaken{}) job->verdict = answer;
+        });
+  }
+}
+
 void Mover::send_off(const std::shared_ptr<Job>& job, size_t& under_way) {
   const auto& [attempt, residence] = job->transit;
+  if (role_ == Role::kAssists && job->frozen > now_ - kAssistAfter) return;
   if (job->shipment) {
     job->verdict = job->shipment->verdict();
     job->failure = job->shipment->failure();
     if (!job->verdict && job->failure == MoveProblem::kNone) return;
+    // The target cannot tell a wrong clock from a late step.
+    if (job->verdict && job->verdict->problem == MoveProblem::kClocks &&
+        now_ > job->shipment->timed() + Arrivals::kMaxBehindMs * 1ms) {
+      job->failure = MoveProblem::kTooSlow;
+    }
     job->shipment = nullptr;
   }
   const std::shared_ptr<Errand> errand(job, &job->errand);
@@ -154,19 +246,19 @@ void Mover::send_off(const std::shared_ptr<Job>& job, size_t& under_way) {
     TESSERA_MARK("target asked about a frozen event");
     if (TESSERA_PLANTED("thaw_unasked"))
       return run(errand, group_, Undo{attempt, MoveProblem::kInterrupted});
-    const auto names = ports_.names_of(target);
-    return run(errand, names && names->empty() ? api::kHeir : target, Cancel{attempt},
-               [job](api::StepTaken verdict) { job->verdict = verdict; });
+    return settle(job);
   }
   if (job->failure != MoveProblem::kNone) return run(errand, group_, Undo{attempt, job->failure});
   if (residence.mover == name_) {
     job->shipped = true;
-    job->shipment = std::make_shared<Shipment>(
-        ports_, limits_, agenda_.pass, Open{attempt, names_of(group_), agenda_.time}, target, now_);
+    job->shipment = std::make_shared<Shipment>(ports_, limits_, agenda_.pass,
+                                               Open{attempt, names_of(group_), agenda_.time},
+                                               target, job->claimed, now_);
   } else if (api::GroupNames names = names_of(target); names.replicas.empty()) {
     run(errand, group_, Undo{attempt, MoveProblem::kNoSuchGroup});
   } else if (under_way < limits_.moves) {
     ++under_way;
+    job->claimed = now_;
     run(errand, group_, Claim{attempt, name_, std::move(names)});
   }
 }
@@ -189,8 +281,8 @@ Instant Mover::send_pieces() {
   }
   // One piece a poll, since packing it may take a while, and a frozen event cannot wait.
   Instant next = kNever;
-  for (size_t tries = 0; tries < turns.size(); ++tries) {
-    Shipment& shipment = *turns[turn_++ % turns.size()];
+  for (size_t tries = 0; tries < turns.size(); ++tries, ++turn_) {
+    Shipment& shipment = *turns[turn_ % turns.size()];
     // A target that is slow must not use up the others' window.
     const bool has_room = unanswered < limits_.window_bytes ||
                           shipment.unanswered_bytes() < limits_.window_bytes / limits_.moves;
@@ -198,6 +290,7 @@ Instant Mover::send_pieces() {
     next = std::min(next, shipment.piece_due());
     if (now_ < shipment.piece_due()) continue;
     if (now_ < paced_until_) return paced_until_;
+    ++turn_;
     const size_t bytes = shipment.send_piece(now_);
     paced_until_ =
         std::max(paced_until_, now_ - kBurst) + Duration(1s) * bytes / limits_.bytes_per_s;

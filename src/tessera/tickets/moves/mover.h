@@ -5,12 +5,23 @@
 namespace tessera::moves {
 
 // Carries out what a group's log says is to be moved, and clears up what others left unfinished.
-// The group's leader runs one. Safety does not depend on that: any number may run, on any replicas.
+// Each replica runs one. Safety does not depend on which leads: any number may do so.
 // It has no sockets, clocks or threads, and one thread drives it.
 class Mover {
  public:
+  enum class Role : uint8_t {
+    kLeads,
+    // It only settles a frozen event, or sends a bequest, that the leader's is slow with. That one
+    // may lack a path, or have an old cluster file.
+    kAssists,
+  };
+  // A freeze lasts a few commits. This leaves time to end it within the bound on a failover.
+  static constexpr Duration kAssistAfter = 1500ms;
+  // What has waited this long for another group is reported.
+  static constexpr Duration kStalledAfter = 3s;
+
   // `name` is not 0, and no other mover has had it.
-  Mover(GroupId group, uint64_t name, MoveLimits limits, MoverPorts& ports);
+  Mover(GroupId group, uint64_t name, Role role, MoveLimits limits, MoverPorts& ports);
 
   // Call after any completion. Returns when to poll again. It may wait for the disk.
   Instant poll(Instant now);
@@ -20,14 +31,23 @@ class Mover {
   struct Errand {
     bool busy = false;
     Instant due;
+    int silences = 0;  // In a row.
   };
   struct Job {
     Agenda::Transit transit;
     Instant changed;
+    Instant claimed;
+    Instant frozen = kNever;  // When this mover first saw it so.
     std::shared_ptr<Shipment> shipment;
     bool shipped = false;
     std::optional<api::StepTaken> verdict;
     api::MoveProblem failure = api::MoveProblem::kNone;
+    Errand errand;
+    std::map<GroupId, Errand> questions;  // Whether the frozen event has arrived.
+  };
+  // A group that may send callers here.
+  struct Partner {
+    std::vector<std::string> told;  // This group's names.
     Errand errand;
   };
   struct Visit;
@@ -38,12 +58,18 @@ class Mover {
   void run(const std::shared_ptr<Errand>& errand, GroupId to, const Step& step,
            std::function<void(api::StepTaken)> then = {});
   void send_off(const std::shared_ptr<Job>& job, size_t& under_way);
+  void settle(const std::shared_ptr<Job>& job);
   void tend_group();
+  void tell_partners();
+  [[nodiscard]] std::vector<std::string> stalls() const;
+  // Itself too, but none that is retired.
+  [[nodiscard]] std::vector<GroupId> known_groups() const;
   Instant send_pieces();
   [[nodiscard]] api::GroupNames names_of(GroupId group) const;
 
   GroupId group_;
   uint64_t name_;
+  Role role_;
   MoveLimits limits_;
   MoverPorts& ports_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
@@ -60,6 +86,9 @@ class Mover {
   std::shared_ptr<Errand> errand_ = std::make_shared<Errand>();  // For the group as a whole.
   uint64_t noted_arrivals_ = 0;
   std::optional<api::EventId> bequeathed_ = 0;  // Absent once all is.
+  Instant closed_ = kNever;                     // When this mover first saw the group so.
+  std::map<GroupId, std::shared_ptr<Partner>> partners_;
+  std::vector<std::string> stalls_;
 };
 
 }  // namespace tessera::moves

@@ -17,6 +17,10 @@ class MoverPorts {
   virtual void visit(std::function<void(Custody&)> work, std::function<void()> done) = 0;
   // From the cluster file. Absent if it lacks the group, and empty if that is retired.
   virtual std::optional<std::vector<std::string>> names_of(GroupId group) = 0;
+  // Lets `send` reach a group that the cluster file lacks.
+  virtual void learn(const api::GroupNames& names) = 0;
+  // For the operator's log.
+  virtual void warn(const std::string& sentence) = 0;
 };
 
 }  // namespace tessera::moves

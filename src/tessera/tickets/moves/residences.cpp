@@ -46,8 +46,7 @@ void Residences::index(api::EventId event, const Residence& residence) {
 void Residences::put(api::EventId event, Residence residence) {
   if (const Residence* before = find(event); before != nullptr && !first_rules_) {
     TESSERA_CHECK(residence.epoch >= before->epoch);
-    if (!TESSERA_PLANTED("record_runs_backwards"))
-      residence.entered = std::max(residence.entered, before->entered);
+    residence.entered = std::max(residence.entered, before->entered);
   }
   store_.put(Key::global(kResidencesTable).add(event), encode(residence));
   index(event, all_[event] = std::move(residence));

@@ -60,6 +60,8 @@ struct Residence {
   std::vector<Stashed> stashed;  // Ascending.
   uint64_t bytes = 0;
 
+  bool pin_there = false;  // While it leaves: its target is to pin it.
+
   [[nodiscard]] Stamp shown(Stamp stamp) const {
     return {stamp.position + lead, std::max(stamp.time, floor)};
   }

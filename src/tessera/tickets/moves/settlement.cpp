@@ -34,6 +34,7 @@ Ruling rule_on(std::span<const Stake> stakes, const std::vector<GroupId>& groups
   // One that was archived after its group was copied stays whole, unless it has a successor.
   if (best.kind == Stake::kWhole)
     return {best.event, best.group, epoch, std::ranges::any_of(stakes, &Stake::superseded)};
+  if (best.kind == Stake::kAwaited) return {best.event, best.group, epoch, is_retired(stakes)};
   const GroupId birthplace = api::group_of(best.event);
   const bool created_later = std::ranges::count(groups, birthplace) > 0 &&
                              std::ranges::none_of(stakes, [&](const Stake& stake) {
@@ -53,9 +54,11 @@ std::vector<Stake> stakes_of(const Holdings& holdings) {
   const auto add = [&](api::EventId event) {
     const Residence known = residences.get(event);
     const bool whole = holdings.inventory.is_live(event) && known.stay != Stay::kArriving;
-    const Stake::Kind live = whole ? Stake::kWhole : Stake::kRecord;
+    const bool awaited =
+        known.stay == Stay::kHere && !whole && !holdings.inventory.is_archived(event);
+    const Stake::Kind live = whole ? Stake::kWhole : awaited ? Stake::kAwaited : Stake::kRecord;
     // An earlier restore may have ruled on an event that has yet to be created here.
-    if (known.stay == Stay::kHere && !whole && !holdings.inventory.is_archived(event)) return;
+    if (awaited && api::group_of(event) == residences.group()) return;
     stakes.push_back({event, residences.group(),
                       holdings.inventory.is_archived(event) ? Stake::kArchived : live, known.epoch,
                       residences.find(event) != nullptr,

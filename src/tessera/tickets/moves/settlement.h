@@ -8,7 +8,8 @@ namespace tessera::moves {
 
 // What one group's copy has of an event, or what the catalogue says of it.
 struct Stake {
-  enum Kind : uint8_t { kListed, kRecord, kWhole, kArchived };
+  // kAwaited: it was reserved in a group that has retired, and is to be created in this one.
+  enum Kind : uint8_t { kListed, kRecord, kAwaited, kWhole, kArchived };
   api::EventId event = 0;
   GroupId group = 0;  // For kListed, the one that the catalogue names.
   Kind kind = kRecord;

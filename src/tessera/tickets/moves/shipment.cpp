@@ -27,12 +27,14 @@ constexpr size_t kLeastReplayWorkPerS = 16 * kMiB;
 }  // namespace
 
 Shipment::Shipment(MoverPorts& ports, const MoveLimits& limits, Uid pass, Open open, GroupId target,
-                   Instant now)
+                   Instant claimed, Instant now)
     : ports_(ports),
       limits_(limits),
       pass_(pass),
       attempt_(open.attempt),
       target_(target),
+      source_{open.source},
+      timed_(claimed),
       now_(now),
       heard_(now) {
   post(kOpen, target_, std::move(open), now);
@@ -46,7 +48,10 @@ void Shipment::post(int64_t number, GroupId to, const Step& step, Instant now) {
 
 void Shipment::send(int64_t number, Letter& letter) {
   letter.due = kNever;
-  ports_.send(letter.to, {pass_, letter.step, number >= 0 && number < bulk_pieces_}, kCallTimeout,
+  api::MoveStep step{pass_, letter.step, number >= 0 && number < bulk_pieces_};
+  // A target that refuses the attempt sends callers here too.
+  if (number == kOpen) step.groups = source_;
+  ports_.send(letter.to, std::move(step), kCallTimeout,
               [weak = weak_from_this(), number](const std::optional<api::StepTaken>& answer) {
                 if (const auto self = weak.lock()) self->on_answer(number, answer);
               });
@@ -103,6 +108,7 @@ void Shipment::end_round(Instant now) {
   bulk_pieces_ = std::min(bulk_pieces_, pieces_);
   if (!answered(bulk_pieces_)) return;
   freezing_ = true;
+  timed_ = now;
   post(kFreeze, attempt_.source, Freeze{attempt_}, now);
   send(kFreeze, letters_.at(kFreeze));
 }

@@ -22,9 +22,9 @@ constexpr Duration kBurst = 2ms;
 // Sends one attempt's copy to its target, and has the source freeze the event once little is left.
 class Shipment : public std::enable_shared_from_this<Shipment> {
  public:
-  // It sends Open at its first poll.
+  // It sends Open at its first poll. The attempt's Claim was sent at `claimed`.
   Shipment(MoverPorts& ports, const MoveLimits& limits, Uid pass, Open open, GroupId target,
-           Instant now);
+           Instant claimed, Instant now);
 
   // When it next needs a round, or kNever.
   [[nodiscard]] Instant round_due() const;
@@ -40,6 +40,8 @@ class Shipment : public std::enable_shared_from_this<Shipment> {
   Instant poll(Instant now);
 
   [[nodiscard]] bool freezing() const { return freezing_; }
+  // The source's time that the target was last given is from no earlier than this.
+  [[nodiscard]] Instant timed() const { return timed_; }
   [[nodiscard]] size_t unanswered_bytes() const { return unanswered_bytes_; }
   // With either of these it is over. The verdict is the target's.
   [[nodiscard]] const std::optional<api::StepTaken>& verdict() const { return verdict_; }
@@ -65,6 +67,8 @@ class Shipment : public std::enable_shared_from_this<Shipment> {
   Uid pass_;
   Attempt attempt_;
   GroupId target_;
+  std::vector<api::GroupNames> source_;
+  Instant timed_;
 
   std::map<int64_t, Letter> letters_;
   size_t unanswered_bytes_ = 0;

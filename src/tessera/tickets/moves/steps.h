@@ -96,8 +96,17 @@ struct NoteHomes {
   std::vector<Home> homes;
 };
 
+// ---- To any group, while a frozen event's target is silent or retired ----
+
+// Any group may know that the event has arrived. Only the heir can refuse, and only for a target
+// whose whole bequest it has. Otherwise the answer says neither.
+struct Inquire {
+  Attempt attempt;
+  GroupId target = 0;
+};
+
 // The order is the encoding, so new ones go last.
 using Step = std::variant<Claim, Freeze, Undo, Leave, Open, Piece, Cancel, Close, Retire, Bequest,
-                          NoteHomes>;
+                          NoteHomes, Inquire>;
 
 }  // namespace tessera::moves

@@ -89,7 +89,7 @@ void TicketService::write(const Request& request, Stamp stamp, AnswerSink& sink)
   if (parts.inventory.is_spare() && puts_spare_to_use(request)) [[unlikely]] {
     parts.inventory.begin_selling(parts.custody.holdings().residences.in_transit(), request.format);
   }
-  // The first three answers are not stored.
+  // The first four answers are not stored.
   if (!parts.custody.serves(request.scope, stamp) && request.format > 1) {
     // This group will not hear if the payload is erased, or its event archived.
     parts.erased |= request.payload_size > 0;
@@ -104,6 +104,12 @@ void TicketService::write(const Request& request, Stamp stamp, AnswerSink& sink)
   if (parts.inventory.is_archived(request.scope)) {
     parts.erased |= request.payload_size > 0;
     return sink.answer(stamp, encode(api::Result{api::Status::kEventArchived}));
+  }
+  // Whatever its ID has, so that it neither takes an operator's key nor reads that one's result.
+  if (!request.from_operator && api::is_operators_tag(api::tag_of(request.command)) &&
+      request.format >= 3) [[unlikely]] {
+    parts.erased |= request.payload_size > 0;
+    return sink.answer(stamp, encode(api::Result{api::Status::kForbidden}));
   }
   if (moves::Custody::is_step(request))
     return sink.answer(stamp, encode(parts.custody.write(request, stamp)));
@@ -154,6 +160,7 @@ bool TicketService::take_erasures() {
   Parts& parts = *parts_;
   parts.store.tidy();
   const uint64_t before = std::exchange(parts.shreddings, parts.store.shreddings());
+  parts.erased |= parts.custody.take_strays();
   return std::exchange(parts.erased, false) || parts.shreddings != before;
 }
 

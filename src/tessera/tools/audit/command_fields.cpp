@@ -167,6 +167,7 @@ void put(Object& out, const api::ReserveEvent& command) {
 
 void put(Object& out, const api::MoveEvent& command) {
   out = {{"to", command.to}, {"by_balancer", command.only_from.has_value()}};
+  if (command.pin) out["pin"] = true;
 }
 
 void put(Object& out, const api::PinEvent& command) { out["pinned"] = command.pinned; }

@@ -48,8 +48,7 @@ class EventCheck {
     for (Recorded& call : calls_) {
       reads_feed_ |= holds<api::ReadChanges, api::Command>(call.command);
       if (call.write) writes.push_back({call.id, &call});
-      // The archive deletes stored results, so that answer stands alone even for a known ID.
-      if (call.answered && (!call.write || met_archive(call))) add_step(call);
+      if (call.answered && (!call.write || stands_alone(call))) add_step(call);
     }
     sort_by_key(writes);
     for (size_t first = 0, end = 0; first < writes.size(); first = end) {
@@ -81,9 +80,11 @@ class EventCheck {
     verdict_.calls += calls_.size();
   }
 
-  // The catalogue gives that status too, but as an ordinary result.
-  [[nodiscard]] bool met_archive(const Recorded& call) const {
-    return event_ != api::kCatalogue && got(call, Status::kEventArchived);
+  // These answers are not stored. The catalogue gives event_archived too, but as an ordinary
+  // result.
+  [[nodiscard]] bool stands_alone(const Recorded& call) const {
+    return (event_ != api::kCatalogue && got(call, Status::kEventArchived)) ||
+           (!call.from_operator && got(call, Status::kForbidden));
   }
 
   void add_step(Recorded& call) { steps_.push_back({call.stamp.position, &call}); }
@@ -101,26 +102,26 @@ class EventCheck {
   // Reduces the tries of one ID to the one request that took effect.
   void settle(std::span<const Keyed> tries) {
     Recorded* winner = nullptr;
-    bool archived = false;
+    bool refused = false;
     for (const auto& [id, call] : tries) {
-      archived |= met_archive(*call);
-      if (!call->answered || met_archive(*call) || got(*call, Status::kIdReused)) continue;
+      refused |= stands_alone(*call);
+      if (!call->answered || stands_alone(*call) || got(*call, Status::kIdReused)) continue;
       if (winner == nullptr || call->stamp < winner->stamp) winner = call;
     }
-    if (winner == nullptr) return settle_without_result(tries, archived);
+    if (winner == nullptr) return settle_without_result(tries, refused);
 
     add_step(*winner);
     for (const auto& [id, call] : tries) {
       if (call == winner) continue;
       // Any try with the winning content may be the one that was ordered first.
       if (same_content(*call, *winner)) winner->sent_us = std::min(winner->sent_us, call->sent_us);
-      if (!call->answered || met_archive(*call)) continue;
+      if (!call->answered || stands_alone(*call)) continue;
       winner->ended_us = std::min(winner->ended_us, call->ended_us);
       check_repeat(*call, *winner);
     }
   }
 
-  void settle_without_result(std::span<const Keyed> tries, bool archived) {
+  void settle_without_result(std::span<const Keyed> tries, bool refused) {
     for (const auto& [id, call] : tries) {
       if (got(*call, Status::kIdReused)) {
         return report(Flaw::kUnsettled, *call, "got id_reused, but no try of its ID got a result");
@@ -129,7 +130,7 @@ class EventCheck {
         unanswered_archive_us_ = std::min(unanswered_archive_us_, call->sent_us);
       }
     }
-    if (!archived) report(Flaw::kUnsettled, *tries.front().call, "was never answered");
+    if (!refused) report(Flaw::kUnsettled, *tries.front().call, "was never answered");
   }
 
   void check_repeat(const Recorded& call, const Recorded& winner) {

@@ -1,0 +1,82 @@
+"""Moves, drains and creations, where the hosts' cluster files or the moment matter."""
+
+import shutil
+
+import scenario
+from rig import Cluster, addresses
+from scenario import eventually, promise, within
+
+MANIFEST = {"tiers": [{"name": "t", "price": 100}],
+            "pools": [{"name": "P", "tier": "t", "capacity": 100}]}
+
+
+def create(web, name, **more):
+    return web("POST", "/v1/events", {"name": name, "manifest": MANIFEST} | more, key=name)
+
+
+def test_a_first_move_to_a_group_that_the_sources_file_lacks_is_undone():
+    cluster = Cluster.init(1, 1)
+    old_file = shutil.copy(cluster.file, cluster.folder / "old.toml")
+    cluster.start(0, 0, file=old_file)
+    cluster.wait_ready()
+    assert create(cluster.gateway(), "gala")[0] == 201
+    cluster("add-group", addresses(1, 1))
+    cluster.start_all()
+    cluster("event", "move", "gala", "--to", 1, "--no-wait")
+    problem = within(20, lambda: cluster.json("event", "where", "gala").get("problem"))
+    promise(problem and "cluster file lacks the target" in problem, problem)
+
+
+def test_a_group_gets_no_event_from_the_moment_that_it_is_drained():
+    cluster = Cluster.up(2, 1)
+    web = cluster.gateway()
+    for turn in range(3):
+        assert create(web, f"before-{turn}", group=0)[0] == 201
+        cluster("group", "drain", 1)
+        named = create(web, f"named-{turn}", group=1)
+        promise(named[1].get("code") == "group_closed", named)
+        placed = create(web, f"placed-{turn}")
+        promise(placed[1].get("group") == 0, placed)
+        cluster("group", "open", 1)
+
+
+def test_a_move_that_is_undone_pins_nothing():
+    cluster = Cluster.up(2, 1)
+    assert create(cluster.gateway(), "gala", group=0)[0] == 201
+    cluster("group", "drain", 1)
+    assert cluster("event", "move", "gala", "--to", 1, "--pin", check=False).returncode == 2
+    promise(not cluster.json("event", "where", "gala")["pinned"], "it is pinned")
+    cluster("group", "open", 1)
+    promise(cluster.json("event", "move", "gala", "--to", 1, "--pin")["pinned"], "it is not pinned")
+
+
+def test_a_retirement_that_cannot_end_shows_in_status_and_the_log():
+    cluster = Cluster.up(2, 1)
+    assert create(cluster.gateway(), "gala", group=0)[0] == 201
+    cluster.stop((0, 0))
+    retirement = cluster.spawn("retire", "group", "retire", 1, "--config", cluster.file)
+    reason = "cannot finish retiring until group 0 answers"
+    promise(within(20, lambda: reason in cluster("status", check=False).stdout), "not in status")
+    promise(within(20, lambda: reason in cluster.log(1, 0)), "not in the log")
+    cluster.start(0, 0)
+    eventually(lambda: retirement.poll() == 0, "the retirement")
+
+
+def test_a_group_passes_on_another_ones_new_address():
+    cluster = Cluster.up(2, 3)
+    assert create(cluster.gateway(), "gala", group=0)[0] == 201
+    cluster("event", "move", "gala", "--to", 1)
+    text = cluster.file.read_text()
+    web_file = cluster.folder / "web.toml"
+    web_file.write_text(text[:text.rindex("[[group]]")])
+    for replica, name in enumerate(addresses(1, 3, site=2).split(",")):
+        cluster.stop((1, replica))
+        for folder in (cluster.data(1, replica), cluster.marks(1, replica)):
+            shutil.rmtree(folder)
+        cluster("replace", "--group", 1, "--replica", replica, name)
+        cluster.start_all()
+    promise(within(20, lambda: cluster("event", "where", "gala", "--timeout", "1s", file=web_file,
+                                       check=False).returncode == 0), "the event is out of reach")
+
+
+scenario.main()
