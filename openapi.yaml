@@ -450,6 +450,8 @@ paths:
               type: object
               additionalProperties: false
               properties:
+                payload: {$ref: "#/components/schemas/Payload"}
+                payload_base64: {$ref: "#/components/schemas/PayloadBase64"}
                 opens_at: {$ref: "#/components/schemas/TimeOrNone"}
                 closes_at: {$ref: "#/components/schemas/TimeOrNone"}
                 hold_ms: {type: integer}
@@ -490,6 +492,8 @@ paths:
               required: [name]
               additionalProperties: false
               properties:
+                payload: {$ref: "#/components/schemas/Payload"}
+                payload_base64: {$ref: "#/components/schemas/PayloadBase64"}
                 name: {type: string, minLength: 1, maxLength: 200}
       responses:
         "200": {$ref: "#/components/responses/Created"}

@@ -78,7 +78,9 @@ class Corrections(ClusterTest):
         hold = {"buyer": "1", "seats": seats(1)}
         with self.gateway() as (other, _):
             first = other.post(f"{by_name}/holds", hold, "cart")
-            self.operator.post(f"{by_name}/rename", {"name": f"{name}-2"}, "cart")
+            rename = (f"{by_name}/rename", {"name": f"{name}-2"})
+            self.assertEqual(self.operator.post(*rename, "cart")["code"], "id_reused")
+            self.assertEqual(self.operator.post(*rename, "rename").status, 200)
             self.assertEqual(self.sale.post(f"{by_name}/holds", hold, "cart").text, first.text)
             self.operator.post(f"{by_name}-2/archive", {"force": True})
             new = self.operator.post("/v1/events", creation)["event"]

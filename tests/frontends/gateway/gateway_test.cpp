@@ -3,6 +3,7 @@
 #include "tessera/frontends/gateway/events.h"
 #include "tessera/frontends/gateway/problems.h"
 #include "tessera/frontends/gateway/target.h"
+#include "tessera/host/client/outcome.h"
 
 namespace tessera::gateway {
 namespace {
@@ -53,14 +54,16 @@ TEST(Target, APathMeansTheSameWithAQueryAsWithout) {
 }
 
 TEST(Problems, AnAnswerThatCannotBeReadIsNoTimeout) {
-  const Problem problem = problem_of(client::Reply{.cause = Cause::kAnswered}, false);
+  const Problem problem = problem_of(client::Reply{.cause = Cause::kAnswered});
   EXPECT_EQ(problem.code, "internal_error");
   EXPECT_TRUE(problem.unknown);
 }
 
+constexpr auto kKeyed = client::Operation::Tries::kKeyed;
+
 TEST(Problems, OverloadIs429WithRetryAfter) {
   const http::Response response =
-      to_response(problem_of({.outcome = Outcome::kUnknown, .cause = Cause::kShed}, false));
+      to_response(problem_of({.outcome = Outcome::kUnknown, .cause = Cause::kShed}));
   EXPECT_EQ(response.status, 429);
   EXPECT_EQ(response.headers.back().name, "Retry-After");
   EXPECT_EQ(json::parse(response.body).at("outcome"), "unknown");
@@ -69,18 +72,20 @@ TEST(Problems, OverloadIs429WithRetryAfter) {
 TEST(Problems, AKeyedWriteThatWasNotSentIsStillUnknown) {
   for (const Cause cause : {Cause::kShed, Cause::kTimedOut, Cause::kClosed}) {
     const client::Reply unsent{.outcome = Outcome::kNotDone, .cause = cause};
-    EXPECT_FALSE(problem_of(unsent, false).unknown);
-    EXPECT_TRUE(problem_of(unsent, true).unknown);
+    EXPECT_FALSE(problem_of(client::Operation().after_look_up(unsent)).unknown);
+    EXPECT_TRUE(problem_of(client::Operation(kKeyed).after_look_up(unsent)).unknown);
   }
 }
 
 TEST(Problems, ALoggedRefusalIsCertainUnlessTheEventIsGone) {
   for (size_t number = 1; number < api::kStatusCount; ++number) {
     const auto status = static_cast<api::Status>(number);
-    const Problem problem = problem_of(
-        {.outcome = Outcome::kNotDone, .cause = Cause::kAnswered, .result = status}, true);
+    const Problem problem = problem_of(client::Operation(kKeyed).after_write(
+        {.outcome = Outcome::kNotDone, .cause = Cause::kAnswered, .result = status}));
     EXPECT_EQ(problem.status / 100, 4);
-    EXPECT_EQ(problem.unknown, status == api::Status::kEventArchived) << problem.code;
+    EXPECT_EQ(problem.unknown,
+              status == api::Status::kEventArchived || status == api::Status::kNameReused)
+        << problem.code;
   }
 }
 

@@ -75,7 +75,7 @@ TEST_F(Offline, BadInputGetsAMessage) {
   for (const auto& [arguments, message] : std::to_array<std::pair<const char*, const char*>>({
            {"event create x --csv missing.csv", "cannot read missing.csv"},
            {"event create x", "--csv or --grid"},
-           {"event create evt_1 --grid 1x1x1", "look like an ID"},
+           {"event create evt_1 --grid 1x1x1", "look like an event's ID"},
            {"event create x --grid 9999x9999x9999", "at most 250000 seats"},
            {"event create x --grid 1x1x1 --hold-time 15", "such as 90s"},
            {"event create x --grid 1x1x1 --opens-at 2031-05-01T10:00:00", "with an offset"},

@@ -209,6 +209,47 @@ TEST_P(WithoutDecimals, NoPriceIsReadByGuessedDecimals) {
   EXPECT_EQ(tier().at("price"), 6000);
 }
 
+using WithoutDigests = OldData;
+
+TEST_P(WithoutDigests, ACreationIsRepeatedInAnyCurrency) {
+  move_in();
+  start();
+  client::Client staff(client::load_options(config::cluster_file_in(folder_), KeyKind::kOperator));
+  api::Manifest manifest = value_of(api::unpack(
+      std::get<api::CreateEvent>(value_of(decode<api::Command>(record_.writes[1].command)))
+          .packed_manifest));
+  manifest.decimals_assumed = false;
+  manifest.decimals = 0;
+  const client::Reply keyed =
+      staff.create_event({.name = "first", .manifest = manifest, .id = record_.writes[0].id});
+  EXPECT_EQ(keyed.stamp, record_.writes[0].stamp);
+  EXPECT_EQ(result_of<api::EventEntry>(staff.create_event({"first", manifest})).event,
+            result_of<api::EventEntry>(keyed).event);
+
+  result_of<api::EventEntry>(staff.create_event({"in yen", manifest}));
+  manifest.decimals = 3;
+  EXPECT_TRUE(staff.create_event({"in yen", manifest}).is(api::Status::kNameTaken));
+}
+
+// Earlier releases logged its two steps as two plain requests.
+TEST_P(OldData, AnAmendmentOfTwoStepsIsRepeated) {
+  move_in();
+  start();
+  client::Client staff(client::load_options(config::cluster_file_in(folder_), KeyKind::kOperator));
+  const api::EventId event = record_.writes[1].event;
+  client::Amendment amendment{event, {.max_per_buyer = 9}, 5, client::id_from_key("both")};
+  const Stamp first = staff.call({event, amendment.amend, {}, amendment.id}).stamp;
+  staff.call({.command = api::AmendEntry{event, {}, 5},
+              .id = client::id_in_catalogue(event, value_of(amendment.id))});
+  const client::Reply again = staff.amend_event(amendment);
+  EXPECT_EQ(again.outcome, client::Outcome::kDone);
+  EXPECT_EQ(again.stamp, first);
+  amendment.expected_demand = 6;
+  const client::Reply other = staff.amend_event(amendment);
+  EXPECT_TRUE(other.is(api::Status::kIdReused));
+  EXPECT_EQ(other.outcome, client::Outcome::kNotDone);
+}
+
 TEST_P(OldData, AnotherServiceKeyIsRefusedAndChangesNothing) {
   move_in();
   const fs::path file = config::cluster_file_in(folder_);
@@ -224,6 +265,7 @@ TEST_P(OldData, AnotherServiceKeyIsRefusedAndChangesNothing) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, OldData, testing::Values("14945a9", "07bf891", "d131133"));
+INSTANTIATE_TEST_SUITE_P(Releases, WithoutDigests, testing::Values("14945a9"));
 INSTANTIATE_TEST_SUITE_P(Releases, WithoutDecimals, testing::Values("14945a9", "07bf891"));
 
 }  // namespace

@@ -98,7 +98,7 @@ void add_archive(CLI::App& event) {
         if (!*yes) throw CLI::ValidationError("--yes", "it was given as false, so nothing is done");
         archive->seen = json::parse_decimal(*seen, "--seen");
         session.print(session.require_done(session.client().archive_event(
-            session.event(/*may_be_retry=*/true), *archive, session.timeout())));
+            session.event(/*needs_id=*/true), *archive, session.timeout())));
       });
   command.add_flag("--yes", *yes, "Confirms the deletion")->required();
   command.add_option("--seen", *seen, "The number that `event export` printed at its end");

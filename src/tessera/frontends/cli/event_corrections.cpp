@@ -92,18 +92,16 @@ void amend(SaleSession& session, const Flags& flags) {
   const json::Value value = std::move(body);
   json::Fields fields(value);
   const api::Amend change = json::read_amend(fields, index);
-  const client::Reply reply = session.client().amend_event(
-      {session.event(), change, flags.expected_demand, session.request_id(), session.timeout()});
-  if (reply.is(api::Status::kInvalid))
-    session.refuse(api::Status::kInvalid, json::explain_invalid(change, index));
+  client::Reply reply =
+      session.try_amend({.amend = change, .expected_demand = flags.expected_demand});
+  if (reply.is(api::Status::kInvalid)) reply.detail = json::explain_invalid(change);
   session.print(session.require_done(reply));
 }
 
 void rename(SaleSession& session, const Flags& flags) {
   const json::Value value = flags.body;
   json::Fields fields(value);
-  const std::string name = json::read_event_name(fields);
-  session.run(api::AmendEntry{session.event(), name});
+  session.print(session.require_done(session.try_amend({.name = json::read_event_name(fields)})));
 }
 
 template <auto kRead>
@@ -118,6 +116,7 @@ void change_places(SaleSession& session, const Flags& flags) {
 }
 
 void erase_payload(SaleSession& session, const Flags& flags) {
+  session.event(/*needs_id=*/true);
   session.run(api::ErasePayload{json::parse_order(flags.subject)});
 }
 
@@ -162,7 +161,8 @@ void add_corrections(CLI::App& event) {
       ->required();
   aside.add_places();
   aside.app.add_option("--standing", aside.flags->shares, "The channel's total in a pool")
-      ->option_text("POOL COUNT");
+      ->option_text("POOL COUNT")
+      ->allow_extra_args(false);
   aside.add_window(" to follow the event");
 
   Subcommand open(event, "open-channel", "Give a channel's places to the general sale",

@@ -7,6 +7,7 @@
 #include "tessera/frontends/cli/sale_output.h"
 #include "tessera/frontends/cli/sale_session.h"
 #include "tessera/tickets/compare/difference.h"
+#include "tessera/tickets/json/commands.h"
 #include "tessera/tickets/json/manifest.h"
 #include "tessera/tickets/manifest/cells.h"
 
@@ -105,8 +106,10 @@ void add_seats(SaleSession& session, const Flags& flags) {
   json::Object out{{"dry_run", true}};
   if (!flags.dry_run) {
     // It is sent even if it seems to have problems, since it may be the retry of one that had none.
+    // The errors below are the event's as it is now, and a repeat must give the first answer.
+    const bool may_be_repeat = session.has_key();
     const client::Reply reply = session.try_call(api::AddSeats{api::pack(import.manifest)});
-    if (!reply.is(api::Status::kMismatch)) {
+    if (!reply.is(api::Status::kMismatch) || may_be_repeat) {
       out = session.to_json(session.require_done(reply));
       put_ignored_columns(out, import);
       return session.print(out);
@@ -125,7 +128,9 @@ void add_seats(SaleSession& session, const Flags& flags) {
 }
 
 void create(SaleSession& session, const Flags& flags) {
-  if (json::parse_event(flags.name)) throw json::Error("an event's name must not look like an ID");
+  const json::Value named = json::Object{{"name", flags.name}};
+  json::Fields fields(named);
+  json::read_event_name(fields);
   const manifest::Import import = import_of(flags, options_for_creation(flags));
   refuse_if_any(session, import.problems);
 

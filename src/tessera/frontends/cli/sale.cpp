@@ -25,7 +25,7 @@ struct Flags {
   Duration extension{};
   std::string reference;
   std::string payload_file;
-  std::string cursor = "0";
+  std::optional<std::string> cursor;
   bool follow = false;
 };
 
@@ -71,7 +71,9 @@ void buy(SaleSession& session, const Flags& flags) {
 }
 
 void refund(SaleSession& session, const Flags& flags) {
-  session.run(api::Refund{json::parse_order(flags.subject), part_of(session, flags)});
+  const api::Refund command{json::parse_order(flags.subject), part_of(session, flags)};
+  session.event(/*needs_id=*/true);
+  session.run(command);
 }
 
 void show_hold(SaleSession& session, const Flags& flags) {
@@ -98,7 +100,12 @@ void show_buyer(SaleSession& session, const Flags& flags) {
 }
 
 void show_availability(SaleSession& session, const Flags& /*flags*/) {
-  session.run(api::ReadAvailability{});
+  // Its terms are known for the newest revision only.
+  for (;;) {
+    const client::Reply reply = session.call(api::ReadAvailability{});
+    if (session.index_for(reply).revision() == reply.as<api::Availability>().revision)
+      return session.print(reply);
+  }
 }
 
 void show_map(SaleSession& session, const Flags& flags) {
@@ -111,7 +118,8 @@ void show_map(SaleSession& session, const Flags& flags) {
 
 void show_changes(SaleSession& session, const Flags& flags) {
   constexpr Duration kPollGap = 200ms;
-  for (api::Cursor cursor = json::parse_decimal(flags.cursor, "the cursor");;) {
+  session.event(/*needs_id=*/flags.cursor.has_value());
+  for (api::Cursor cursor = json::parse_decimal(flags.cursor.value_or("0"), "the cursor");;) {
     const client::Reply reply = session.call(api::ReadChanges{cursor});
     const auto& [changes, next] = reply.as<api::ChangePage>();
     const api::SeatIndex& index = session.index_for(reply);

@@ -41,7 +41,10 @@ CLI::Option* add_duration(CLI::App& command, const std::string& flag, Duration& 
 uint64_t to_ms(Duration duration) { return duration / 1ms; }
 
 void PlaceFlags::add_seats_to(CLI::App& command, const std::string& help) {
-  command.add_option("--seats", seats, help)->option_text("SECTION ROW SEAT...");
+  // With extra arguments allowed, the parser would read a label such as [Box] as a list.
+  command.add_option("--seats", seats, help)
+      ->option_text("SECTION ROW SEAT...")
+      ->allow_extra_args(false);
 }
 
 void PlaceFlags::add_standing_to(CLI::App& command, const std::string& help) {

@@ -44,6 +44,8 @@ CLI::App& SaleSession::add(CLI::App& parent, const std::string& name, const std:
         ->excludes(text);
   }
   command.callback([session, action = std::move(action)] {
+    if (session->has_key())
+      session->operation_ = client::Operation(client::Operation::Tries::kKeyed);
     try {
       action(*session);
     } catch (const json::Error& error) {
@@ -61,30 +63,32 @@ client::Client& SaleSession::client() {
   return *client_;
 }
 
-api::EventId SaleSession::event(bool may_be_retry) {
+client::Reply SaleSession::look_up(api::EventId scope, api::Command command) {
+  const bool writes = kind_ == Kind::kKeyed;
+  client::Reply reply = client().call(
+      {.event = scope, .command = std::move(command), .timeout = timeout_, .urgent = urgent_});
+  return require_done(writes ? operation_.after_look_up(std::move(reply)) : std::move(reply));
+}
+
+api::EventId SaleSession::event(bool needs_id) {
   if (!event_) event_ = json::parse_event(event_text_);
   if (!event_) {
-    const client::Reply reply =
-        require_done(client().call({.command = api::FindEvent{event_text_}, .timeout = timeout_}));
-    const auto& entry = std::get<api::EventEntry>(reply.result.value());
+    const client::Reply reply = look_up(api::kCatalogue, api::FindEvent{event_text_});
+    const auto& entry = reply.as<api::EventEntry>();
     event_ = entry.event;
-    if (entry.name_reused && (may_be_retry || !key_.empty())) {
-      constexpr api::Status kStatus = api::Status::kNameReused;
-      // An earlier try with this key may have reached the archived event.
-      fail(!key_.empty(), api::name_of(kStatus), api::meaning_of(kStatus),
-           {{"event", json::event_text(entry.event)}});
-    }
     name_reused_ = entry.name_reused;
+    needs_id |= has_key();
+  }
+  if (name_reused_ && needs_id) {
+    report(operation_.after_look_up(client::rejection(api::Status::kNameReused)),
+           {{"event", json::event_text(*event_)}});
   }
   return *event_;
 }
 
 const api::PackedManifest& SaleSession::packed_manifest() {
-  if (!packed_manifest_) {
-    const client::Reply reply = require_done(
-        client().call({.event = event(), .command = api::ReadManifest{}, .timeout = timeout_}));
-    packed_manifest_ = reply.as<api::PackedManifest>();
-  }
+  if (!packed_manifest_)
+    packed_manifest_ = look_up(event(), api::ReadManifest{}).as<api::PackedManifest>();
   return *packed_manifest_;
 }
 
@@ -108,41 +112,43 @@ RequestId SaleSession::request_id() {
 
 client::Reply SaleSession::try_call(api::Command command) {
   client::Request request{.command = std::move(command), .timeout = timeout_};
-  const bool for_catalogue = api::is_for_catalogue(request.command);
-  if (!for_catalogue) {
+  urgent_ = api::is_urgent(request.command);
+  if (!api::is_for_catalogue(request.command)) {
     // First, so that little can fail between a write and the showing of its answer. Unpacking it
     // takes as long as all the rest, so that waits until a label is needed.
     packed_manifest();
     request.event = event();
   }
-  if (kind_ == Kind::kKeyed) {
-    const api::EventId about = event();
-    request.id = for_catalogue ? client::id_in_catalogue(about, request_id()) : request_id();
-    request.payload = copy_of(bytes_of(payload_));
-  }
-  return client().call(std::move(request));
+  if (kind_ != Kind::kKeyed) return client().call(std::move(request));
+  request.id = request_id();
+  request.payload = copy_of(bytes_of(payload_));
+  return operation_.after_write(client().call(std::move(request)));
+}
+
+client::Reply SaleSession::try_amend(client::Amendment amendment) {
+  amendment.event = event();
+  amendment.id = request_id();
+  amendment.timeout = timeout_;
+  amendment.payload = copy_of(bytes_of(payload_));
+  return operation_.after_write(client().amend_event(std::move(amendment)));
 }
 
 client::Reply SaleSession::require_done(client::Reply reply) {
   if (reply.outcome == client::Outcome::kDone) return reply;
-  // Without a key, a write's command has got no further than its look-ups.
-  const bool keyed = !key_.empty();
-  if (!reply.result) {
-    const bool unknown = kind_ == Kind::kKeyed ? keyed : reply.outcome == client::Outcome::kUnknown;
-    if (reply.cause == client::Cause::kShed) {
-      fail(unknown, "overloaded", "The event's group is past its capacity", {});
-    }
-    json::Object why = json::make_object();
-    if (!reply.detail.empty()) why["detail"] = json::utf8_only(reply.detail);
-    fail(unknown, "timed_out", "The event's group did not answer in time", std::move(why));
+  json::Object extra = reply.result && reply.stamp != Stamp{} ? to_json(reply) : json::Object();
+  if (!reply.detail.empty()) extra["detail"] = json::utf8_only(reply.detail);
+  report(reply, std::move(extra));
+}
+
+void SaleSession::report(const client::Reply& reply, json::Object extra) const {
+  const bool unknown = reply.outcome == client::Outcome::kUnknown;
+  if (reply.result) {
+    const api::Status status = api::status_of(*reply.result);
+    fail(unknown, api::name_of(status), api::meaning_of(status), std::move(extra));
   }
-  const api::Status status = api::status_of(*reply.result);
-  if (reply.cause == client::Cause::kRejected) refuse(status, reply.detail);
-  // A look-up's position would say that the write was logged, and its key used up.
-  const bool only_looked_up = kind_ == Kind::kKeyed && reply.id == RequestId{};
-  // Archiving drops the stored results, and with them the answer to an earlier try.
-  fail(keyed && status == api::Status::kEventArchived, api::name_of(status),
-       api::meaning_of(status), only_looked_up ? json::Object() : to_json(reply));
+  if (reply.cause == client::Cause::kShed)
+    fail(unknown, "overloaded", "The event's group is past its capacity", std::move(extra));
+  fail(unknown, "timed_out", "The event's group did not answer in time", std::move(extra));
 }
 
 json::Object SaleSession::to_json(const client::Reply& reply) {
@@ -159,7 +165,7 @@ void SaleSession::print(const json::Object& object) const {
 
 void SaleSession::refuse(api::Status status, const std::string& detail, json::Object extra) const {
   extra["detail"] = json::utf8_only(detail);
-  fail(false, api::name_of(status), api::meaning_of(status), std::move(extra));
+  report(operation_.after_look_up(client::rejection(status)), std::move(extra));
 }
 
 void SaleSession::fail(bool unknown, std::string_view code, std::string_view title,

@@ -6,6 +6,7 @@
 
 #include "tessera/frontends/cli/cluster_flags.h"
 #include "tessera/host/client/client.h"
+#include "tessera/host/client/outcome.h"
 #include "tessera/tickets/api/seat_index.h"
 #include "tessera/tickets/json/fields.h"
 
@@ -30,22 +31,24 @@ class SaleSession {
   static CLI::App& add(CLI::App& parent, const std::string& name, const std::string& help,
                        Kind kind, KeyKind role, std::function<void(SaleSession&)> action);
 
-  // These ask the cluster, once. `may_be_retry` refuses a name that an archived event had.
-  api::EventId event(bool may_be_retry = false);
+  // These ask the cluster, once. A name that an archived event had is refused with a key, and
+  // with `needs_id`: for a command that may be meant for that event.
+  api::EventId event(bool needs_id = false);
   const api::SeatIndex& index();
   // This one asks again if the event has been amended since. That ends the last index's life.
   const api::SeatIndex& index_for(const client::Reply& reply);
-  // Of a keyed command, which is then taken to have been sent.
-  RequestId request_id();
 
   client::Client& client();
   [[nodiscard]] Duration timeout() const { return timeout_; }
   [[nodiscard]] const std::string& cluster_file() const { return cluster_.file; }
+  [[nodiscard]] bool has_key() const { return !key_.empty(); }
   [[nodiscard]] bool wants_json() const { return json_; }
 
   // Sends the command to the event, or to the catalogue if it is one of those.
   client::Reply call(api::Command command) { return require_done(try_call(std::move(command))); }
   client::Reply try_call(api::Command command);
+  // The session fills in the event, the key, the payload and the timeout.
+  client::Reply try_amend(client::Amendment amendment);
   // Gives back a reply that is done.
   client::Reply require_done(client::Reply reply);
   [[nodiscard]] json::Object to_json(const client::Reply& reply);
@@ -61,7 +64,11 @@ class SaleSession {
                          json::Object extra) const;
 
  private:
+  client::Reply look_up(api::EventId scope, api::Command command);
   const api::PackedManifest& packed_manifest();
+  // Draws a key if none was given.
+  RequestId request_id();
+  [[noreturn]] void report(const client::Reply& reply, json::Object extra) const;
 
   Kind kind_ = Kind::kPlain;
   KeyKind role_ = KeyKind::kSale;
@@ -71,6 +78,8 @@ class SaleSession {
   std::string event_text_;
   std::string key_;
   std::string payload_;
+  client::Operation operation_;
+  bool urgent_ = false;
   std::unique_ptr<client::Client> client_;
   std::optional<api::EventId> event_;
   bool name_reused_ = false;

@@ -37,10 +37,6 @@ client::Request build_request(const Call& call) {
     request.command = call.route.build({query, call.item, call.event->id, call.event->index});
   }
   query.finish();
-  if (api::is_for_catalogue(request.command)) {
-    if (request.id) request.id = client::id_in_catalogue(request.event, *request.id);
-    request.event = api::kCatalogue;
-  }
   return request;
 }
 
@@ -88,25 +84,37 @@ void attempt_in(std::optional<http::Lane> lane, const SharedCall& call, Work wor
   call->services.loop.offload([away] { away->run(); }, [away, call] { away->finish(call); }, *lane);
 }
 
+// A key, an order's number or a cursor means something in one event only.
+bool needs_id(const Call& call) {
+  if (call.is_write()) return call.key || call.route.path.find("{order}") != std::string::npos;
+  return call.exchange->request().last_event_id || call.query.get_object().contains("after");
+}
+
 void with_named(const SharedCall& call, Named named, std::function<void()> then) {
-  if (named.reused && call->key) return call->exchange->respond(name_reused(named.event, true));
+  if (named.reused && needs_id(*call)) return refuse_name(call, named.event);
   call->services.events.find(
       named.event, 0, [call, then = std::move(then)](SharedEvent event, const client::Reply& why) {
-        if (!event) return answer_unsent(call, why);
+        if (!event) return answer_look_up(call, why);
         call->event = std::move(event);
         then();
       });
 }
 
+// Someone who has a hold waits for it.
+bool is_urgent(const Call& call) { return call.route.path.find("{hold}/") != std::string::npos; }
+
+void deliver(const SharedCall& call, client::Reply&& reply);
+
 // Its event has been archived, so the name may have gone to another.
 void ask_for_name_again(const SharedCall& call, const client::Reply& archived) {
-  call->services.events.find_id(call->reference,
+  call->services.events.find_id(call->reference, is_urgent(*call),
                                 [call, before = std::exchange(call->recalled, {}), archived](
-                                    std::optional<Named> named, const client::Reply&) {
-                                  if (!named || named->event == before)
-                                    return answer(call, client::Reply(archived));
+                                    std::optional<Named> named, const client::Reply& why) {
+                                  if (named && named->event == before)
+                                    return deliver(call, client::Reply(archived));
                                   call->event = nullptr;
                                   call->has_newest = false;
+                                  if (!named) return answer_look_up(call, why);
                                   with_named(call, *named, [call] { call->route.serve(call); });
                                 });
 }
@@ -115,14 +123,16 @@ void fetch_labels(const SharedCall& call, client::Reply&& reply) {
   const api::Revision needed = api::revision_of(reply.result.value_or(api::Result{}));
   call->services.events.find(
       call->event->id, needed,
-      [call, reply = std::move(reply)](SharedEvent event, client::Reply why) mutable {
-        if (event) {
-          call->event = std::move(event);
-          return answer(call, std::move(reply));
+      [call, needed, reply = std::move(reply)](SharedEvent event, client::Reply why) mutable {
+        if (!event) {
+          call->recalled.reset();
+          return answer_look_up(call, std::move(why));
         }
-        why.outcome = client::Outcome::kUnknown;  // It was done, but there is no telling what.
-        why.stamp = {};
-        call->exchange->respond(render(*call, why));
+        // These show terms, which are known for the newest revision only.
+        const bool outdated = event->index.revision() != needed &&
+                              (reply.get<api::Availability>() || reply.get<api::PackedManifest>());
+        call->event = std::move(event);
+        outdated ? call->route.serve(call) : deliver(call, std::move(reply));
       });
 }
 
@@ -131,6 +141,34 @@ http::Lane lane_for(bool huge) { return huge ? http::Lane::kSingleFile : http::L
 std::optional<http::Lane> lane_for_body(const Call& call, bool heavy) {
   if (!heavy) return std::nullopt;
   return lane_for(call.exchange->request().body.size() > kHugeBodyBytes);
+}
+
+void deliver(const SharedCall& call, client::Reply&& reply) {
+  if (call->recalled && reply.is(api::Status::kEventArchived))
+    return ask_for_name_again(call, reply);
+  // The group that is silent may have only an archived event of this name.
+  if (call->recalled && reply.cause == client::Cause::kTimedOut)
+    call->services.events.find_id(call->reference, false, [](auto&&...) {});
+  if (call->event && reply.result &&
+      api::revision_of(*reply.result) > call->event->index.revision()) {
+    return fetch_labels(call, std::move(reply));
+  }
+  // A write has taken effect, so its answer is not turned away here.
+  http::Claim waiting(call->is_write() ? nullptr : &call->services.rooms.backlog);
+  std::optional<http::Lane> lane;
+  if (reply.result && json::is_large(*reply.result)) {
+    const size_t items = json::items_in(*reply.result);
+    if (!waiting.grow_to(std::min(items, 2 * kHugeItems) * kItemBytes)) {
+      return call->exchange->respond(to_response(problem_of(http::Fault::kNoRoom)));
+    }
+    lane = lane_for(items > kHugeItems);
+  }
+  attempt_in(
+      lane, call,
+      [call = call.get(), reply = std::move(reply), waiting = std::move(waiting)] {
+        return render(*call, reply);
+      },
+      [call = call.get()](http::Response response) { call->respond(std::move(response)); });
 }
 
 }  // namespace
@@ -157,7 +195,7 @@ http::Response render(const Call& call, const client::Reply& reply) try {
       return to_response(problem_of(http::Fault::kNoRoom));
     }
   }
-  Problem problem = problem_of(reply, call.key.has_value());
+  Problem problem = problem_of(reply);
   problem.unknown = problem.unknown && call.is_write();
   return to_response(problem, body);
 } catch (const std::exception& error) {
@@ -174,14 +212,16 @@ void attempt(const SharedCall& call, bool heavy, std::function<void()> work,
 
 void with_event(const SharedCall& call, std::function<void()> then) {
   if (call->event) return then();
-  if (const std::optional<Named> named = call->services.events.recall(call->reference)) {
+  // A refusal names the event, and nothing would show that the one in the cache is archived by now.
+  if (const std::optional<Named> named = call->services.events.recall(call->reference);
+      named && !(named->reused && needs_id(*call))) {
     call->recalled = named->event;
     return with_named(call, *named, std::move(then));
   }
   call->services.events.find_id(
-      call->reference,
+      call->reference, is_urgent(*call),
       [call, then = std::move(then)](std::optional<Named> named, const client::Reply& why) {
-        named ? with_named(call, *named, then) : answer_unsent(call, why);
+        named ? with_named(call, *named, then) : answer_look_up(call, why);
       });
 }
 
@@ -189,7 +229,7 @@ void with_revision(const SharedCall& call, api::Revision least, std::function<vo
   call->services.events.find(
       call->event->id, least,
       [call, least, then = std::move(then)](SharedEvent event, const client::Reply& why) {
-        if (!event) return answer_unsent(call, why);
+        if (!event) return answer_look_up(call, why);
         call->event = std::move(event);
         call->has_newest |= least == EventFinder::kNewest;
         then();
@@ -197,35 +237,19 @@ void with_revision(const SharedCall& call, api::Revision least, std::function<vo
 }
 
 void answer(const SharedCall& call, client::Reply&& reply) {
-  if (call->recalled && reply.is(api::Status::kEventArchived))
-    return ask_for_name_again(call, reply);
-  if (call->event && reply.result &&
-      api::revision_of(*reply.result) > call->event->index.revision()) {
-    return fetch_labels(call, std::move(reply));
-  }
-  // A write has taken effect, so its answer is not turned away here.
-  http::Claim waiting(call->is_write() ? nullptr : &call->services.rooms.backlog);
-  std::optional<http::Lane> lane;
-  if (reply.result && json::is_large(*reply.result)) {
-    const size_t items = json::items_in(*reply.result);
-    if (!waiting.grow_to(std::min(items, 2 * kHugeItems) * kItemBytes)) {
-      return call->exchange->respond(to_response(problem_of(http::Fault::kNoRoom)));
-    }
-    lane = lane_for(items > kHugeItems);
-  }
-  attempt_in(
-      lane, call,
-      [call = call.get(), reply = std::move(reply), waiting = std::move(waiting)] {
-        return render(*call, reply);
-      },
-      [call = call.get()](http::Response response) { call->respond(std::move(response)); });
+  deliver(call,
+          call->is_write() ? call->operation.after_write(std::move(reply)) : std::move(reply));
 }
 
-void answer_unsent(const SharedCall& call, client::Reply reply) {
-  reply.outcome = client::Outcome::kNotDone;
-  // The read's position would say that the write was logged, and its key used up.
-  if (call->is_write()) reply.stamp = {};
-  answer(call, std::move(reply));
+void answer_look_up(const SharedCall& call, client::Reply reply) {
+  deliver(call,
+          call->is_write() ? call->operation.after_look_up(std::move(reply)) : std::move(reply));
+}
+
+void refuse_name(const SharedCall& call, api::EventId event) {
+  const Problem problem =
+      problem_of(call->operation.after_look_up(client::rejection(api::Status::kNameReused)));
+  call->exchange->respond(to_response(problem, {{"event", json::event_text(event)}}));
 }
 
 void serve_command(const SharedCall& call) {

@@ -5,6 +5,7 @@
 #include "tessera/frontends/gateway/problems.h"
 #include "tessera/frontends/gateway/rooms.h"
 #include "tessera/frontends/gateway/tokens.h"
+#include "tessera/host/client/outcome.h"
 
 namespace tessera::gateway {
 
@@ -59,6 +60,7 @@ struct Call {
   std::string reference;  // The path's {event}.
   std::string item;       // The path's other parameter.
   json::Value query;
+  client::Operation operation;
   std::optional<RequestId> key;  // Set for a write with an Idempotency-Key.
   SharedEvent event;             // Set by with_event.
   // The event that its name had when it was last looked up, if it has not been for this call.
@@ -86,8 +88,10 @@ void with_revision(const SharedCall& call, api::Revision least, std::function<vo
 http::Response render(const Call& call, const client::Reply& reply);
 // Answers with that.
 void answer(const SharedCall& call, client::Reply&& reply);
-// For a failed read that was to prepare the call.
-void answer_unsent(const SharedCall& call, client::Reply reply);
+// For a failed read that was to prepare the call, or to show its result.
+void answer_look_up(const SharedCall& call, client::Reply reply);
+// The call's name is ambiguous, and `event` has it now.
+void refuse_name(const SharedCall& call, api::EventId event);
 
 // Finds the event, builds the route's command, submits it and answers.
 void serve_command(const SharedCall& call);

@@ -150,7 +150,8 @@ void serve_addition(const SharedCall& call, Draft (*read)(const Call&)) {
     call->services.operators->submit(
         {.event = call->event->id, .command = std::move(addition->command), .id = call->key},
         [call, problems = std::move(addition->problems)](client::Reply&& reply) {
-          if (reply.is(api::Status::kMismatch)) reply.detail = problems;
+          // They are the event's as it is now, and a retry must get the first answer's bytes.
+          if (reply.is(api::Status::kMismatch) && !call->key) reply.detail = problems;
           answer(call, std::move(reply));
         });
   };
@@ -162,28 +163,33 @@ void serve_addition(const SharedCall& call, Draft (*read)(const Call&)) {
   });
 }
 
-}  // namespace
+client::Amendment read_terms(json::Fields& body, const api::SeatIndex& index) {
+  client::Amendment amendment{.amend = json::read_amend(body, index)};
+  if (body.has("expected_demand"))
+    amendment.expected_demand = body.number<uint64_t>("expected_demand");
+  return amendment;
+}
 
-void serve_add_seats(const SharedCall& call) { serve_addition(call, read_json); }
-void serve_import_seats(const SharedCall& call) { serve_addition(call, read_csv); }
+client::Amendment read_name(json::Fields& body, const api::SeatIndex& /*index*/) {
+  return {.name = json::read_event_name(body)};
+}
 
-void serve_amend(const SharedCall& call) {
+void serve_amendment(const SharedCall& call,
+                     client::Amendment (*read_body)(json::Fields&, const api::SeatIndex&)) {
   auto amendment = std::make_shared<client::Amendment>();
-  const auto read = [call, amendment] {
+  const auto read = [call, amendment, read_body] {
     call->query_fields().finish();
     const json::Value parsed = json::parse(call->exchange->request().body);
     json::Fields body(parsed);
-    *amendment = {.event = call->event->id,
-                  .amend = json::read_amend(body, call->event->index),
-                  .id = call->key};
-    if (body.has("expected_demand"))
-      amendment->expected_demand = body.number<uint64_t>("expected_demand");
+    *amendment = read_body(body, call->event->index);
+    amendment->event = call->event->id;
+    amendment->id = call->key;
+    amendment->payload = json::read_payload(body);
     body.finish();
   };
   const auto send = [call, amendment] {
     call->services.operators->amend_event(*amendment, [call, amendment](client::Reply&& reply) {
-      if (reply.is(api::Status::kInvalid))
-        reply.detail = json::explain_invalid(amendment->amend, call->event->index);
+      if (reply.is(api::Status::kInvalid)) reply.detail = json::explain_invalid(amendment->amend);
       answer(call, std::move(reply));
     });
   };
@@ -191,6 +197,14 @@ void serve_amend(const SharedCall& call) {
     with_revision(call, EventFinder::kNewest, [=] { attempt(call, true, read, send); });
   });
 }
+
+}  // namespace
+
+void serve_add_seats(const SharedCall& call) { serve_addition(call, read_json); }
+void serve_import_seats(const SharedCall& call) { serve_addition(call, read_csv); }
+
+void serve_amend(const SharedCall& call) { serve_amendment(call, read_terms); }
+void serve_rename(const SharedCall& call) { serve_amendment(call, read_name); }
 
 void serve_create(const SharedCall& call) { serve_draft(call, read_json); }
 void serve_import(const SharedCall& call) { serve_draft(call, read_csv); }
@@ -221,10 +235,11 @@ void serve_archive(const SharedCall& call) {
   };
   attempt(call, true, read, [call, archive] {
     call->services.events.find_id(
-        call->reference, [call, archive](std::optional<Named> named, const client::Reply& why) {
-          if (!named) return answer_unsent(call, why);
+        call->reference, false,
+        [call, archive](std::optional<Named> named, const client::Reply& why) {
+          if (!named) return answer_look_up(call, why);
           // It is repeated without a key, so any call may be a retry.
-          if (named->reused) return call->exchange->respond(name_reused(named->event, false));
+          if (named->reused) return refuse_name(call, named->event);
           call->services.operators->archive_event(named->event, *archive, answering(call));
         });
   });

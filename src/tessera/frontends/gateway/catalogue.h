@@ -11,6 +11,7 @@ void serve_import(const SharedCall& call);  // From a spreadsheet in CSV.
 void serve_add_seats(const SharedCall& call);
 void serve_import_seats(const SharedCall& call);
 void serve_amend(const SharedCall& call);
+void serve_rename(const SharedCall& call);
 void serve_list(const SharedCall& call);
 void serve_archive(const SharedCall& call);
 

@@ -107,9 +107,9 @@ std::optional<Named> EventFinder::recall(const std::string& reference) {
   return id ? id : cache_.find_name(reference);
 }
 
-void EventFinder::find_id(const std::string& reference, FoundId found) {
+void EventFinder::find_id(const std::string& reference, bool urgent, FoundId found) {
   if (const std::optional<Named> id = as_id(reference)) return found(id, {});
-  backend_.submit({.command = api::FindEvent{reference}},
+  backend_.submit({.command = api::FindEvent{reference}, .urgent = urgent},
                   [this, reference, found = std::move(found)](client::Reply&& reply) {
                     const auto* entry = reply.get<api::EventEntry>();
                     if (entry == nullptr) return found(std::nullopt, reply);
@@ -131,7 +131,9 @@ void EventFinder::find(api::EventId id, api::Revision least, Found found) {
 void EventFinder::load(api::EventId id) {
   const SharedEvent known = cache_.find(id);
   const api::ReadManifest read{known ? std::optional(known->index.revision()) : std::nullopt};
-  backend_.submit({id, read}, [this, id, known](client::Reply&& reply) {
+  // Purchases may wait for it, and a thread has only one under way for an event.
+  const client::Request request{.event = id, .command = read, .urgent = true};
+  backend_.submit(request, [this, id, known](client::Reply&& reply) {
     const auto* packed = reply.get<api::PackedManifest>();
     if (packed == nullptr)
       return finish(id, nullptr, reply.is(api::Status::kOk) ? unreadable() : reply);

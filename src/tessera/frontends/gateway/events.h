@@ -89,7 +89,7 @@ class EventFinder {
   // A reference is a name or an ID. This one asks nobody.
   std::optional<Named> recall(const std::string& reference);
   // These two may call back at once. The first asks the catalogue about any name.
-  void find_id(const std::string& reference, FoundId found);
+  void find_id(const std::string& reference, bool urgent, FoundId found);
   void find(api::EventId id, api::Revision least, Found found);
 
  private:

@@ -124,7 +124,7 @@ Feeds::Delivery Feeds::render(const Audience& audience, const client::Reply& rep
     delivery.more = written < page->changes.size() || written == audience.changes_asked;
     if (written > 0) delivery.change_bytes = delivery.text.size() / written;
   } else if (reply.result) {
-    return {.text = problem_text(problem_of(reply, false)), .last = true};
+    return {.text = problem_text(problem_of(reply)), .last = true};
   }  // Without an answer, the stream waits for the group to come back.
   return delivery;
 } catch (const std::exception& error) {

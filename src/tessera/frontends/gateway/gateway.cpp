@@ -58,6 +58,11 @@ RequestId read_key(std::string key) {
   return client::id_from_key(key);
 }
 
+client::Operation operation_of(const http::Request& head) {
+  using enum client::Operation::Tries;
+  return client::Operation(head.method != "GET" && head.idempotency_key ? kKeyed : kFirst);
+}
+
 // What needs no token.
 std::optional<http::Response> find_public(const Target& target) {
   if (target.segments.size() > 1) return std::nullopt;
@@ -111,9 +116,11 @@ class Handler final : public http::Handler {
       }
       const Role role = shared_->options.tokens.role_of(head.authorization);
       const bool is_write = head.method != "GET";
-      const bool keyed = is_write && head.idempotency_key;
-      if (role == Role::kAnyone) return to_response(unauthorized(keyed));
-      if (role < found.route->role) return to_response(forbidden(keyed));
+      if (role == Role::kAnyone || role < found.route->role) {
+        const Problem forbidden = problem_of(
+            operation_of(head).after_look_up(client::rejection(api::Status::kForbidden)));
+        return to_response(role == Role::kAnyone ? unauthorized(forbidden) : forbidden);
+      }
       Rooms& rooms = shared_->rooms;
       if (!is_write) return http::Admission{0, true, &rooms.reads, found.operation};
       return found.route->role == Role::kOperator
@@ -132,7 +139,7 @@ class Handler final : public http::Handler {
 
     auto call = std::make_shared<Call>(Call{services_, *found.route, std::move(exchange),
                                             std::move(found.reference), std::move(found.item),
-                                            std::move(target.query)});
+                                            std::move(target.query), operation_of(request)});
     attempt(
         call, false,
         [&] {

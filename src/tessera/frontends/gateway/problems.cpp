@@ -54,20 +54,13 @@ Problem problem_of(http::Fault fault) {
   return {400, "malformed_http", "The request is not well-formed HTTP"};
 }
 
-Problem problem_of(const client::Reply& reply, bool keyed) {
+Problem problem_of(const client::Reply& reply) {
+  const bool unknown = reply.outcome == client::Outcome::kUnknown;
   if (reply.result) {
-    const api::Status status = api::status_of(*reply.result);
-    Problem problem = problem_of(status, reply.detail);
-    // Archiving drops the stored results, so nobody can say how an earlier try ended. And a group
-    // that this gateway's cluster file lacks may be in another's.
-    const bool blind =
-        status == api::Status::kEventArchived ||
-        (status == api::Status::kUnknownEvent && reply.cause == client::Cause::kRejected);
-    problem.unknown = reply.outcome == client::Outcome::kUnknown || (keyed && blind);
+    Problem problem = problem_of(api::status_of(*reply.result), reply.detail);
+    problem.unknown = unknown;
     return problem;
   }
-  // Even if this try was never sent, another gateway may have sent the same key.
-  const bool unknown = keyed || reply.outcome == client::Outcome::kUnknown;
   if (reply.cause == client::Cause::kAnswered) {
     Problem problem = internal_error("an answer of the event's group cannot be read");
     problem.unknown = unknown;
@@ -79,14 +72,8 @@ Problem problem_of(const client::Reply& reply, bool keyed) {
   return {504, "timed_out", "The event's group did not answer in time", "", unknown};
 }
 
-Problem unauthorized(bool keyed) {
-  return {401, "unauthorized", "A valid bearer token is required", "", keyed};
-}
-
-Problem forbidden(bool keyed) {
-  Problem problem = problem_of(api::Status::kForbidden);
-  problem.unknown = keyed;
-  return problem;
+Problem unauthorized(const Problem& forbidden) {
+  return {401, "unauthorized", "A valid bearer token is required", "", forbidden.unknown};
 }
 
 Problem no_such_path() {
@@ -124,12 +111,6 @@ http::Response to_response(const Problem& problem, const json::Object& extra) {
     response.headers.push_back({"Retry-After", "1"});
   }
   return response;
-}
-
-http::Response name_reused(api::EventId event, bool keyed) {
-  Problem problem = problem_of(api::Status::kNameReused);
-  problem.unknown = keyed;  // An earlier try may have reached the archived event.
-  return to_response(problem, {{"event", json::event_text(event)}});
 }
 
 http::Response json_response(unsigned status, const json::Object& body) {

@@ -19,11 +19,11 @@ struct Problem {
 // A refusal of the request's content, which no try of it could have got past.
 Problem problem_of(api::Status status, std::string detail = "");
 Problem problem_of(http::Fault fault);
-// For a reply that is not a success. `keyed`: it is a write with the caller's own key.
-Problem problem_of(const client::Reply& reply, bool keyed);
+// For a reply that is not a success.
+Problem problem_of(const client::Reply& reply);
 
-Problem unauthorized(bool keyed);
-Problem forbidden(bool keyed);
+// For a request without any valid token, which ends as one with a lesser token does.
+Problem unauthorized(const Problem& forbidden);
 Problem no_such_path();
 Problem wrong_method();
 Problem invalid_manifest(std::string detail);
@@ -32,8 +32,6 @@ Problem internal_error(std::string detail);
 // `extra` holds more members, such as the seats of a conflict.
 json::Object to_json(const Problem& problem, const json::Object& extra = {});
 http::Response to_response(const Problem& problem, const json::Object& extra = {});
-// `event` has the name now.
-http::Response name_reused(api::EventId event, bool keyed);
 http::Response json_response(unsigned status, const json::Object& body);
 
 }  // namespace tessera::gateway

@@ -28,7 +28,6 @@ Command unblock(Input in) { return json::read_unblock(in.fields, in.index); }
 Command set_aside(Input in) { return json::read_set_aside(in.item, in.fields, in.index); }
 Command open_channel(Input in) { return json::read_open_channel(in.item, in.fields, in.index); }
 Command erase_payload(Input in) { return api::ErasePayload{json::parse_order(in.item)}; }
-Command rename(Input in) { return api::AmendEntry{in.event, json::read_event_name(in.fields)}; }
 
 Command extend(Input in) {
   return api::Extend{json::parse_hold(in.item), in.fields.number<uint64_t>("for_ms")};
@@ -86,7 +85,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/events", kOperator, serve_create, nullptr, 201},
     {"POST", "/v1/imports", kOperator, serve_import, nullptr, 201},
     {"POST", "/v1/events/{event}/amend", kOperator, serve_amend},
-    {"POST", "/v1/events/{event}/rename", kOperator, kCommand, rename},
+    {"POST", "/v1/events/{event}/rename", kOperator, serve_rename},
     {"POST", "/v1/events/{event}/seats", kOperator, serve_add_seats},
     {"POST", "/v1/events/{event}/imports", kOperator, serve_import_seats},
     {"POST", "/v1/events/{event}/channels/{channel}", kOperator, kCommand, set_aside},

@@ -5,6 +5,7 @@
 #include "tessera/base/codec.h"
 #include "tessera/host/client/outcome.h"
 #include "tessera/host/client/routes.h"
+#include "tessera/host/client/steps.h"
 #include "tessera/host/client/survey.h"
 #include "tessera/host/client/urgency.h"
 
@@ -68,11 +69,8 @@ struct EmbeddedClient::Parts {
     if (routes.is_retired(group)) {
       return rejection(api::Status::kGroupClosed, fmt::format("group {} has been retired", group));
     }
-    Reply reply = rejection(api::Status::kUnknownEvent,
-                            fmt::format("this client's cluster file has no group {}", group));
-    // Another client, with a newer file, may have sent this ID.
-    if (!fresh) reply.outcome = Outcome::kUnknown;
-    return reply;
+    return rejection(api::Status::kUnknownEvent,
+                     fmt::format("this client's cluster file has no group {}", group));
   }
 
   void deliver_refusals() {
@@ -115,7 +113,8 @@ RequestId EmbeddedClient::submit(Request request, Callback done) {
   if (std::optional<Reply> reply = parts.refuse(request, command, fresh)) {
     // It takes no counter, because the servers would remember the gap for good.
     reply->id = id;
-    parts.refused.emplace_back(std::move(done), std::move(*reply));
+    const Operation operation(fresh ? Operation::Tries::kFirst : Operation::Tries::kKeyed);
+    parts.refused.emplace_back(std::move(done), operation.after_look_up(std::move(*reply)));
     return id;
   }
   bool harmless = fresh;
@@ -132,7 +131,7 @@ RequestId EmbeddedClient::submit(Request request, Callback done) {
                      .id = id,
                      .command = std::move(command),
                      .payload = std::move(request.payload),
-                     .urgent = goes_first(request.command, parts.role),
+                     .urgent = request.urgent || goes_first(request.command, parts.role),
                      .deadline = now + std::clamp(request.timeout, Duration::zero(), kNever - now),
                      .new_id = fresh};
   parts.routes.router().submit(slot, std::move(call), now);
@@ -149,80 +148,21 @@ void EmbeddedClient::create_event(NewEvent event, Callback done) {
   create_event(pack_event(std::move(event)), std::move(done));
 }
 
-// The first try may have had fewer groups to choose from, or have come from a release that sent no
-// digest. Both are part of a reservation's content.
-void EmbeddedClient::reserve_event(Request reserve, GroupId groups, Callback done) {
-  submit(reserve, [this, reserve, groups, done = std::move(done)](Reply&& reply) mutable {
-    auto& command = std::get<api::ReserveEvent>(reserve.command);
-    if (!reply.is(api::Status::kIdReused)) return done(std::move(reply));
-    if (--command.group_count == 0) {
-      if (std::exchange(command.digest, {}) == Digest{}) return done(std::move(reply));
-      command.group_count = groups;
-    }
-    reserve_event(std::move(reserve), groups, std::move(done));
-  });
-}
-
 void EmbeddedClient::create_event(PackedEvent event, Callback done) {
   parts_->survey.before(parts_->routes.group_count(),
                         [this, event = std::move(event), done = std::move(done)]() mutable {
-                          place_event(std::move(event), std::move(done));
+                          event.reserve.group_count = parts_->routes.group_count();
+                          steps::create(*this, std::move(event), std::move(done));
                         });
 }
 
-void EmbeddedClient::place_event(PackedEvent event, Callback done) {
-  const GroupId groups = event.reserve.group_count = parts_->routes.group_count();
-  Request create{.command = std::move(event.create), .timeout = event.timeout};
-  reserve_event(
-      {.command = std::move(event.reserve), .id = event.id, .timeout = event.timeout}, groups,
-      [this, create = std::move(create), done = std::move(done)](Reply&& reserved) mutable {
-        reserved.encoded = {};
-        const auto* entry = reserved.get<api::EventEntry>();
-        if (entry == nullptr) return done(std::move(reserved));
-        create.event = entry->event;
-        submit(std::move(create),
-               [reserved = std::move(reserved), done = std::move(done)](Reply&& created) mutable {
-                 // The name is reserved by now, so only a refusal is "not done".
-                 if (created.cause != Cause::kAnswered) created.outcome = Outcome::kUnknown;
-                 created.id = reserved.id;
-                 done(std::move(created.outcome == Outcome::kDone ? reserved : created));
-               });
-      });
-}
-
 void EmbeddedClient::amend_event(Amendment amendment, Callback done) {
-  Request first{amendment.event, std::move(amendment.amend), {}, amendment.id, amendment.timeout};
-  submit(std::move(first), [this, amendment, done = std::move(done)](Reply&& amended) mutable {
-    if (amended.outcome != Outcome::kDone || !amendment.expected_demand)
-      return done(std::move(amended));
-    amended.encoded = {};
-    Request second{.command = api::AmendEntry{amendment.event, {}, amendment.expected_demand},
-                   .id = id_in_catalogue(amendment.event, amended.id),
-                   .timeout = amendment.timeout};
-    submit(std::move(second),
-           [amended = std::move(amended), done = std::move(done)](Reply&& noted) mutable {
-             if (noted.outcome == Outcome::kDone) return done(std::move(amended));
-             // The first step has taken effect, unless it too was a repeat.
-             if (!noted.is(api::Status::kIdReused)) noted.outcome = Outcome::kUnknown;
-             noted.id = amended.id;
-             done(std::move(noted));
-           });
-  });
+  steps::amend(*this, std::move(amendment), std::move(done));
 }
 
 void EmbeddedClient::archive_event(api::EventId event, api::Archive archive, Callback done,
                                    Duration timeout) {
-  submit({.event = event, .command = archive, .timeout = timeout},
-         [this, event, timeout, done = std::move(done)](Reply&& archived) mutable {
-           const bool repeated = archived.is(api::Status::kEventArchived);
-           if (archived.outcome != Outcome::kDone && !repeated) return done(std::move(archived));
-           submit({.command = api::RetireEvent{event}, .timeout = timeout},
-                  [done = std::move(done)](Reply&& retired) {
-                    // The first step has taken effect, so "not done" would be untrue.
-                    if (retired.outcome != Outcome::kDone) retired.outcome = Outcome::kUnknown;
-                    done(std::move(retired));
-                  });
-         });
+  steps::archive(*this, event, archive, timeout, std::move(done));
 }
 
 Instant EmbeddedClient::poll(bool readable) {

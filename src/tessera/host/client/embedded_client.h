@@ -29,7 +29,8 @@ class EmbeddedClient {
   // Reserves the name and a group, then creates the event there. Gives EventEntry.
   void create_event(NewEvent event, Callback done);
   void create_event(PackedEvent event, Callback done);
-  // Amends the event, then its expected demand if that is given. Gives Amended.
+  // Amends the event, then its expected demand or name if given. Gives Amended, or with a name
+  // EventEntry.
   void amend_event(Amendment amendment, Callback done);
   // Archives the event, then retires it from the catalogue. Safe to repeat. Gives Status::kOk.
   void archive_event(api::EventId event, api::Archive archive, Callback done,
@@ -58,9 +59,6 @@ class EmbeddedClient {
   [[nodiscard]] size_t datagram_bytes(GroupId group) const;
 
  private:
-  void place_event(PackedEvent event, Callback done);
-  void reserve_event(Request reserve, GroupId groups, Callback done);
-
   struct Parts;
   std::unique_ptr<Parts> parts_;
 };

@@ -19,11 +19,23 @@ Cause cause_of(channel::Ending ending) {
   return Cause::kClosed;
 }
 
-Outcome outcome_of(api::Status status, bool harmless) {
-  if (status == api::Status::kOk) return Outcome::kDone;
-  // Archiving drops the stored results, and with them the answer to an earlier copy. Even a body
-  // that was sent once can be ordered twice.
-  return status == api::Status::kEventArchived && !harmless ? Outcome::kUnknown : Outcome::kNotDone;
+// Whether the reply shows that no try of the request has taken effect, wherever it was made.
+bool is_proof(const Reply& reply) {
+  if (!reply.result) return false;
+  switch (api::status_of(*reply.result)) {
+    // Archiving drops the stored results, and with them the answer to an earlier copy. Even a body
+    // that was sent once can be ordered twice.
+    case api::Status::kEventArchived:
+    case api::Status::kNameReused:
+      return false;
+    // Another host may have a newer cluster file, or a better token.
+    case api::Status::kUnknownEvent:
+    case api::Status::kGroupClosed:
+    case api::Status::kForbidden:
+      return reply.cause == Cause::kAnswered;
+    default:
+      return true;
+  }
 }
 
 }  // namespace
@@ -35,7 +47,11 @@ Reply judge(const channel::Completion& completion, RequestId id, bool fresh, boo
     reply.encoded = completion.result;
     reply.stages = completion.stages;
     reply.result = decode<api::Result>(completion.result);
-    if (reply.result) reply.outcome = outcome_of(api::status_of(*reply.result), harmless);
+    if (reply.is(api::Status::kOk)) {
+      reply.outcome = Outcome::kDone;
+    } else if (is_proof(reply) || (reply.result && harmless)) {
+      reply.outcome = Outcome::kNotDone;
+    }
   } else if (fresh && !completion.sent) {
     reply.outcome = Outcome::kNotDone;
   }
@@ -47,6 +63,21 @@ Reply rejection(api::Status status, std::string detail) {
           .cause = Cause::kRejected,
           .result = status,
           .detail = std::move(detail)};
+}
+
+Reply Operation::after_write(Reply reply) {
+  const bool unproven = may_have_effect_ || (tries_ == Tries::kKeyed && !is_proof(reply));
+  if (reply.outcome == Outcome::kNotDone && unproven) reply.outcome = Outcome::kUnknown;
+  may_have_effect_ |= reply.outcome != Outcome::kNotDone;
+  return reply;
+}
+
+Reply Operation::after_look_up(Reply reply) const {
+  if (reply.outcome == Outcome::kDone) return reply;
+  const bool unproven = may_have_effect_ || (tries_ == Tries::kKeyed && !is_proof(reply));
+  reply.outcome = unproven ? Outcome::kUnknown : Outcome::kNotDone;
+  reply.stamp = {};
+  return reply;
 }
 
 }  // namespace tessera::client

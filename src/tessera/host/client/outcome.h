@@ -1,4 +1,4 @@
-// The rules that tell done, not done and unknown apart.
+// The rules that tell done, not done and unknown apart. "Not done" takes proof.
 #pragma once
 
 #include "tessera/host/client/request.h"
@@ -6,11 +6,32 @@
 
 namespace tessera::client {
 
-// `fresh` says that this client made the ID up for this call, so that no earlier try can have won.
-// `harmless` says that no copy of the call can have changed its event before an archive.
+// One call. `fresh` says that this client made the ID up for it, so that no earlier try can have
+// won. `harmless` says that no copy of the call can have changed its event before an archive.
 Reply judge(const channel::Completion& completion, RequestId id, bool fresh, bool harmless);
 
-// For a request that this client will not send.
-Reply rejection(api::Status status, std::string detail);
+// For a request that is not sent. Its outcome is that of a first try.
+Reply rejection(api::Status status, std::string detail = "");
+
+// What a caller asked for, with all its steps: the look-ups before it, its writes, and the reads
+// that show its result. A step's reply comes back with the outcome that the whole has if it ends
+// there.
+class Operation {
+ public:
+  enum class Tries : uint8_t {
+    kFirst,  // It has no key, so this is its only try.
+    kKeyed,  // An earlier try may have taken effect, here or on another host.
+  };
+
+  explicit Operation(Tries tries = Tries::kFirst) : tries_(tries) {}
+
+  [[nodiscard]] Reply after_write(Reply reply);
+  // Also for a rejection. It loses its stamp, which would say that the write was logged.
+  [[nodiscard]] Reply after_look_up(Reply reply) const;
+
+ private:
+  Tries tries_;
+  bool may_have_effect_ = false;  // By a step of this try.
+};
 
 }  // namespace tessera::client

@@ -17,14 +17,21 @@ RequestId id_in_catalogue(api::EventId event, RequestId id) {
 }
 
 PackedEvent pack_event(NewEvent event) {
-  return {.reserve = {.name = std::move(event.name),
-                      .manifest = api::manifest_checksum(event.manifest),
-                      .expected_demand = event.expected_demand,
-                      .group = event.group,
-                      .digest = api::manifest_digest(event.manifest)},
-          .create = {api::pack(event.manifest)},
-          .timeout = event.timeout,
-          .id = event.id};
+  PackedEvent packed{.reserve = {.name = std::move(event.name),
+                                 .manifest = api::manifest_checksum(event.manifest),
+                                 .expected_demand = event.expected_demand,
+                                 .group = event.group,
+                                 .digest = api::manifest_digest(event.manifest)},
+                     .create = {api::pack(event.manifest)},
+                     .timeout = event.timeout,
+                     .id = event.id};
+  if (api::Manifest& manifest = event.manifest;
+      manifest.decimals != api::kUsualDecimals && manifest.channels.empty()) {
+    manifest.decimals = api::kUsualDecimals;
+    manifest.decimals_assumed = true;
+    packed.without_decimals = {api::manifest_checksum(manifest), {api::pack(manifest)}};
+  }
+  return packed;
 }
 
 std::string_view name_of(Outcome outcome) {

@@ -18,6 +18,7 @@ struct Request {
   // To retry a write, from any client. If it is absent the client assigns one. Reads ignore it.
   std::optional<RequestId> id;
   Duration timeout = kDefaultTimeout;
+  bool urgent = false;  // For a look-up that a purchase waits for: it is shed no sooner than that.
 };
 
 // The ID for a free-form idempotency key: the first half of its SHA-256, with counter 0.
@@ -41,17 +42,21 @@ struct PackedEvent {
   api::CreateEvent create;
   Duration timeout = kDefaultTimeout;
   std::optional<RequestId> id;
+  // As format 1 knew the manifest, if that differs. A repeat must match an event of that time too.
+  std::optional<std::pair<Checksum, api::CreateEvent>> without_decimals;
 };
 // The manifest must have passed api::validate.
 PackedEvent pack_event(NewEvent event);
 
-// Its terms and prices are in the event's log, and its expected demand is in the catalogue's.
+// Its terms and prices are in the event's log, and its expected demand and name in the catalogue's.
 struct Amendment {
   api::EventId event = 0;
   api::Amend amend;
   std::optional<uint64_t> expected_demand;
   std::optional<RequestId> id;         // For both steps.
   Duration timeout = kDefaultTimeout;  // For each.
+  std::optional<std::string> name;
+  Bytes payload;
 };
 
 // The ID in the catalogue, which all events share, for one that is unique only within the event.

@@ -1,6 +1,7 @@
 #include "tessera/tickets/json/commands.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -179,16 +180,22 @@ api::Amend read_amend(Fields& fields, const api::SeatIndex& index) {
   return amend;
 }
 
-std::string explain_invalid(const api::Amend& amend, const api::SeatIndex& index) {
-  const std::vector<std::string> problems = api::validate(amended(index.manifest().terms, amend));
+std::string explain_invalid(const api::Amend& amend) {
+  const std::vector<std::string> problems = api::validate(amended({.hold_ms = 1}, amend));
   if (!problems.empty()) return problems.front();
-  if (!amend.decimals || std::ranges::any_of(amend.prices, [](api::TierPrice given) {
-        return given.price > api::kMaxPrice;
-      }))
+  if (std::ranges::any_of(amend.prices,
+                          [](api::TierPrice given) { return given.price > api::kMaxPrice; }))
     return fmt::format("a price is at most {}", api::kMaxPrice);
-  return fmt::format(
-      "decimals are at most {}, and those that an event was created with never change",
-      api::kMaxDecimals);
+  std::vector<std::string> causes;
+  if (amend.hold_ms || amend.max_hold_ms)
+    causes.emplace_back("the longest hold time is shorter than the hold time");
+  if (amend.opens_at || amend.closes_at) causes.emplace_back("the sale must close after it opens");
+  if (amend.decimals) {
+    causes.push_back(fmt::format(
+        "decimals are at most {}, and those that an event was created with never change",
+        api::kMaxDecimals));
+  }
+  return absl::StrJoin(causes, ", or ");
 }
 
 std::string read_event_name(Fields& fields) {

@@ -22,7 +22,8 @@ api::OpenChannel read_open_channel(std::string_view channel, Fields& fields,
                                    const api::SeatIndex& index);
 api::Amend read_amend(Fields& fields, const api::SeatIndex& index);
 // Why the event refused it.
-std::string explain_invalid(const api::Amend& amend, const api::SeatIndex& index);
+// It goes by the amendment alone, since the event may have changed by the time of a retry.
+std::string explain_invalid(const api::Amend& amend);
 api::Archive read_archive(Fields& fields);
 // From "name": one for an event.
 std::string read_event_name(Fields& fields);

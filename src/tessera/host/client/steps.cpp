@@ -1,0 +1,120 @@
+// Amending and archiving, which go to the event's group first, and then to the catalogue.
+#include "tessera/host/client/steps.h"
+
+#include "tessera/base/codec.h"
+#include "tessera/host/client/outcome.h"
+
+namespace tessera::client::steps {
+namespace {
+
+// An amendment with a step in the catalogue. A key is unique within its event, so the event's log
+// decides first what the key stands for: the first step logs the second as its payload.
+class TwoSteps : public std::enable_shared_from_this<TwoSteps> {
+ public:
+  TwoSteps(EmbeddedClient& client, Amendment amendment, Callback done)
+      : client_(client),
+        amendment_(std::move(amendment)),
+        entry_{amendment_.event, amendment_.name, amendment_.expected_demand},
+        done_(std::move(done)),
+        operation_(amendment_.id ? Operation::Tries::kKeyed : Operation::Tries::kFirst) {}
+
+  void start() {
+    to_event(encode(entry_, digest_of(amendment_.payload)), &TwoSteps::on_first_answer);
+  }
+
+ private:
+  using Next = void (TwoSteps::*)(Reply&&);
+
+  Callback calling(Next next) {
+    return [self = shared_from_this(), next](Reply&& reply) {
+      reply.encoded = {};
+      ((*self).*next)(std::move(reply));
+    };
+  }
+
+  void to_event(Bytes payload, Next next) {
+    amendment_.id = client_.submit(
+        {amendment_.event, amendment_.amend, std::move(payload), amendment_.id, amendment_.timeout},
+        calling(next));
+  }
+
+  void to_catalogue(const api::AmendEntry& entry, Next next) {
+    client_.submit({api::kCatalogue, entry, amendment_.payload,
+                    id_in_catalogue(amendment_.event, amendment_.id.value_or(RequestId{})),
+                    amendment_.timeout},
+                   calling(next));
+  }
+
+  void on_first_answer(Reply&& reply) {
+    if (!reply.is(api::Status::kIdReused) || amendment_.name) return on_amended(std::move(reply));
+    // Format 2 logged the first step without the second. The ID is used, so this takes no effect.
+    refusal_ = std::move(reply);
+    to_event({}, &TwoSteps::on_bare_answer);
+  }
+
+  void on_bare_answer(Reply&& reply) {
+    if (reply.outcome != Outcome::kDone) return finish(std::move(reply));
+    // That may also have been an amendment of one step. A change of nothing tells them apart.
+    amended_ = std::move(reply);
+    to_catalogue({amendment_.event}, &TwoSteps::on_probed);
+  }
+
+  void on_probed(Reply&& reply) {
+    if (reply.is(api::Status::kIdReused)) return to_catalogue(entry_, &TwoSteps::on_noted);
+    finish(std::move(reply.result ? refusal_ : reply));
+  }
+
+  void on_amended(Reply&& reply) {
+    if (reply.outcome != Outcome::kDone) return finish(std::move(reply));
+    // One that changes nothing has only claimed the key.
+    const bool changes = encode(amendment_.amend) != encode(api::Amend{});
+    amended_ = changes ? operation_.after_write(std::move(reply)) : std::move(reply);
+    to_catalogue(entry_, &TwoSteps::on_noted);
+  }
+
+  void on_noted(Reply&& reply) {
+    finish(std::move(reply.outcome == Outcome::kDone && !amendment_.name ? amended_ : reply));
+  }
+
+  void finish(Reply&& reply) {
+    reply.id = amendment_.id.value_or(RequestId{});
+    done_(operation_.after_write(std::move(reply)));
+  }
+
+  EmbeddedClient& client_;
+  Amendment amendment_;
+  api::AmendEntry entry_;
+  Callback done_;
+  Operation operation_;
+  Reply amended_;
+  Reply refusal_;
+};
+
+}  // namespace
+
+void amend(EmbeddedClient& client, Amendment amendment, Callback done) {
+  // The second step's payload must not be refused after the first has taken effect.
+  const bool fits = amendment.payload.size() <= kMaxPayloadBytes;
+  if (fits && (amendment.name || amendment.expected_demand))
+    return std::make_shared<TwoSteps>(client, std::move(amendment), std::move(done))->start();
+  client.submit({amendment.event, std::move(amendment.amend), std::move(amendment.payload),
+                 amendment.id, amendment.timeout},
+                std::move(done));
+}
+
+void archive(EmbeddedClient& client, api::EventId event, api::Archive archive, Duration timeout,
+             Callback done) {
+  client.submit({.event = event, .command = archive, .timeout = timeout},
+                [&client, event, timeout, done = std::move(done)](Reply&& archived) mutable {
+                  if (archived.is(api::Status::kEventArchived)) archived.outcome = Outcome::kDone;
+                  Operation operation;
+                  archived = operation.after_write(std::move(archived));
+                  if (archived.outcome != Outcome::kDone) return done(std::move(archived));
+                  client.submit({.command = api::RetireEvent{event}, .timeout = timeout},
+                                [operation, done = std::move(done)](Reply&& retired) mutable {
+                                  done(operation.after_write(std::move(retired)));
+                                });
+                });
+}
+
+}  // namespace tessera::client::steps
