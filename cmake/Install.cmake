@@ -49,7 +49,7 @@ install(DIRECTORY ${PROJECT_BINARY_DIR}/include/ TYPE INCLUDE COMPONENT library)
 set(config_folder ${CMAKE_INSTALL_LIBDIR}/cmake/tessera)
 install(EXPORT tessera NAMESPACE tessera:: FILE Targets.cmake DESTINATION ${config_folder}
         COMPONENT library)
-write_basic_package_version_file(tessera-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(tessera-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/tessera-config.cmake cmake/Dependencies.cmake
               ${PROJECT_BINARY_DIR}/tessera-config-version.cmake
         DESTINATION ${config_folder} COMPONENT library)
