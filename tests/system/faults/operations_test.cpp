@@ -22,6 +22,19 @@ TEST_F(Operations, ARollingRestartFailsNoRequest) {
   EXPECT_EQ(finish().tally.waits.infinite, 0) << "requests were shed or left unanswered";
 }
 
+// The other tests turn it off, so that their replicas do not starve each other's.
+TEST_F(Operations, TheDefaultPrioritySurvivesALeadersPowerCut) {
+  setup.settings.priority = Settings{}.priority;
+  start();
+  buy_the_seats();
+  power_cut({a});
+  expect_the_seats_sold();
+  restart({a});
+  await_ready(all);
+  power_cut({b, c});
+  expect_the_seats_sold();
+}
+
 TEST_F(Operations, ADeadLeadersMachineIsReplacedAndThenCounts) {
   start();
   buy_the_seats();
