@@ -5,7 +5,7 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import scenario
-from rig import Cluster
+from rig import Cluster, drop, ip_of
 from scenario import PATIENCE_S, eventually, promise, system, within
 
 MIB = 1 << 20
@@ -41,7 +41,7 @@ def damage_a_volume(cluster, replica):
 
 
 def followers(cluster):
-    return [replica for replica in range(3) if replica != cluster.leader()]
+    return sorted({0, 1, 2} - {cluster.leader()})
 
 
 def test_a_new_replica_passes_over_a_damaged_source_which_then_rejoins():
@@ -49,14 +49,15 @@ def test_a_new_replica_passes_over_a_damaged_source_which_then_rejoins():
     sell_enough_for_a_volume(cluster, 600)
     damaged, new = followers(cluster)
     damage_a_volume(cluster, damaged)
-    for _ in range(20):  # It takes the leader's snapshot if it hears the leader first.
-        cluster.stop((0, new))
-        shutil.rmtree(cluster.data(0, new))
-        seen = len(cluster.log(0, new))
-        cluster.start(0, new)
-        promise(within(30, lambda: "ready, at" in cluster.log(0, new)[seen:]), "it never got in")
-        if "discarded a damaged snapshot" in cluster.log(0, new):
-            break
+    leader = cluster.leader()
+    cluster.stop((0, new))
+    shutil.rmtree(cluster.data(0, new))
+    drop(f"ip saddr {ip_of(0, leader)} ip daddr {ip_of(0, new)}")  # So it tries the follower first.
+    seen = len(cluster.log(0, new))
+    cluster.start(0, new)
+    eventually(lambda: "discarded a damaged snapshot" in cluster.log(0, new), "a refusal")
+    drop()
+    promise(within(30, lambda: "ready, at" in cluster.log(0, new)[seen:]), "it never got in")
     promise(within(30, lambda: "new incarnation" in cluster.log(0, damaged)), "it kept its damage")
     cluster.wait_ready()
 

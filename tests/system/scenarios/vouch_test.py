@@ -14,7 +14,7 @@ def vouch(cluster, replica, *flags):
 
 
 def sell_without_replica_1_and_move():
-    """Only replicas 0 and 2 have the sales of buyers 1 to 3. `from-init` is 0's unused directory."""
+    """Only replicas 0 and 2 have the sales of buyers 1 to 3. `from-init` is 0's, unused."""
     cluster = Cluster.init()
     shutil.copytree(cluster.data(0, 0), "from-init")
     cluster.start_all()
