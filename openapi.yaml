@@ -967,6 +967,7 @@ components:
                         price: {$ref: "#/components/schemas/Money"}
                   channels: {$ref: "#/components/schemas/ChannelSummaries"}
                   ignored_columns: {type: array, items: {type: string}}
+                  ignored_lines: {type: array, items: {type: integer}, description: Above the header}
     Created:
       description: The event is ready to sell
       content:
@@ -990,6 +991,7 @@ components:
               decimals_assumed: {type: boolean}
               channels: {$ref: "#/components/schemas/ChannelSummaries"}
               ignored_columns: {type: array, items: {type: string}}
+              ignored_lines: {type: array, items: {type: integer}, description: Above the header}
     Problem:
       description: An error, as in RFC 9457
       headers:

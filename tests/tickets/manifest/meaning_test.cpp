@@ -116,6 +116,110 @@ TEST(Meaning, NamesThatNobodyCanTellApartAreOne) {
             (std::vector<api::Section>{{"Le Café", {{"É", 0, {"1", "2"}}}}}));
 }
 
+TEST(Meaning, AnOpenQuotationMarkSwallowsNoSeats) {
+  for (const std::string end : {"\n", "\r", "\r\n"}) {
+    for (const std::string below :
+         {"S,A,3,", "S,A,3,\"quoted\"", "S,A,3,5\"", "S,A,3,\"", "S,A,3,\"a\nb\""}) {
+      std::string text = "section,row,seat,notes";
+      for (const char* line : {"S,A,1,", "S,A,2,\"Royal seat"}) text += end + line;
+      const std::string said = problems(text += end + below);
+      EXPECT_TRUE(said.starts_with("line 3: ") && said.find("quotation mark") != std::string::npos)
+          << text << said;
+    }
+  }
+  EXPECT_SAYS("section\trow\tseat\tnotes\nS\tA\t1\t\"Royal\" seat\nS\tA\t2",
+              "line 2: a cell has a quotation");
+  EXPECT_EQ(runs_of("section,row,seat,notes\nS,A,1,\"5\"\", left,\nlow\"\nS,A,2,\"\""), "1 2");
+}
+
+TEST(Meaning, ATotalIsRefusedHoweverItIsCalled) {
+  for (const std::string name : {"Grand Total:", "Totals:", "Sub-total", "SUM:", "** Total **",
+                                 "Gesamt", "Итого", "Lawn (total)"}) {
+    EXPECT_SAYS("section,capacity\nFloor,12\n" + name + ",99\nLawn,3",
+                "line 3: this looks like a total");
+  }
+  for (const char* text : {"section,capacity\nFloor,12\nLawn,3\nAll told,15\n,\n",
+                           "section,capacity,price\nFloor,12,5\nLawn,3,6\nAll told,15,11\nBar,1,1",
+                           "section,row,from,to,capacity\nS,A,1,12,\nS,B,1,3,\nHouse,,,,15",
+                           "section,row,seat\nS,A,1\nS,A,2\nS,Total,2",
+                           "section,row,seat\nS,A,1\nS,A,2\nTotal,seats,2"}) {
+    EXPECT_SAYS(text, "line 4: this looks like a total");
+  }
+  EXPECT_EQ(load("section,capacity,price\nLeft,5,9\nRight,5,9\nLawn,10,9").pools.size(), 3U);
+  EXPECT_EQ(load("section,capacity\nLeft,5\nLawn,10\nRight,5").pools.size(), 3U);
+  EXPECT_EQ(runs_of("section,row,seat\nTotal Energies Stand,A,1\nSummer Stage,A,1"), "1|1");
+}
+
+TEST(Meaning, AFurtherHeaderIsNoSeat) {
+  for (const std::string second :
+       {"\uFEFFSection,Row,Seat\nS,B,2", "\uFEFF\"Section\",Row,Seat,\nS,B,2,",
+        "SECTION,ROW,SEAT\nS,B,2", "Seat No.,Block,Row\n2,S,B", "---,:--,===\nS,B,2"}) {
+    EXPECT_EQ(load("Section,Row,Seat\nS,A,1\n" + second), load("section,row,seat\nS,A,1\nS,B,2"))
+        << second;
+  }
+  EXPECT_SAYS("Section,Row,Seat\nS,A,1\nWing,Row,Seat", "line 3: this looks like a header");
+  EXPECT_SAYS("Section,Row,Seat\nS,A,1\n...,...,...", "line 3: the section \"...\" has no letter");
+  EXPECT_EQ(import_csv("section,row,seat\nS,A,1\nsection,row,seat,Gate\nS,A,2,N").ignored_columns,
+            Labels{"Gate"});
+}
+
+TEST(Meaning, RangesAndDatesAreRefusedBesideTheirLikeToo) {
+  EXPECT_SAYS("section,row,from,to\nS,A-F,1,10\nS,A-H,11,20", "line 3: the row \"A-H\" looks like");
+  EXPECT_SAYS("section,row,from,to\nS,Rows A-F,1,10", "looks like several rows");
+  for (const auto& [one, other] : Cases{{"1-Jul", "2-Jul"},
+                                        {"Jul-01", "Jul-02"},
+                                        {"01. Okt", "02. Okt"},
+                                        {"2031-01-10", "2031-01-20"},
+                                        {"7/1/2031", "7/2/2031"},
+                                        {"07.01.31", "07.02.31"},
+                                        {"7月1日", "7月2日"}}) {
+    const std::string text = "section,row,seat\nS,A," + one + "\nS,A,";
+    EXPECT_SAYS(text + other, "line 2: the seat \"" + one + "\" looks like");
+  }
+}
+
+TEST(Meaning, ASignThatMayHaveNoDecimalsNeedsThemGiven) {
+  for (const char* heading : {"Price (₩)", "Price ₫", "Price (¥)", "Price₲", "Ticket price ￥",
+                              "Price 円", "Price (CLP$)"}) {
+    EXPECT_SAYS(headed(heading, "5000"), "give the decimals");
+    EXPECT_EQ(load(headed(heading, "5000"), {.decimals = 0}).tiers.at(0).price, 5000U) << heading;
+  }
+  EXPECT_SAYS(headed("Price", "¥5000"), "give the decimals");
+  for (const char* heading : {"Price (k€)", "Price %", "Price 万円"})
+    EXPECT_SAYS(headed(heading, "5"), "could be a unit");
+  EXPECT_SAYS(headed("Price", "$5\nS;A;2;€5"), "one currency");
+}
+
+TEST(Meaning, NoCellIsDroppedUnsaid) {
+  for (const auto& [text, cause] : Cases{
+           {"section,row,seat,price,,\nS,A,1,1,250.00,,", "\"250.00\" is past the header's last"},
+           {"section,row,seat,price,,notes\nS,A,1,49,50,",
+            "\"50\" is in column 5, which has no heading"},
+           {"section,row,seat,price,notes\nS,A,1,$1,250.00", "could be one price"},
+           {"section,row,seat,price,tier\nS,A,1,49,50,", "could be one price"},
+           {"section,row,seat\nS,A,1" + std::string(2000, ',') + "x", "more than 1024 cells"},
+           {"section,row,seats,last seat\nS,A,1-5,9", "do not end at"},
+           {"section,row,from,count,standing\nFloor,,,50,40", "but a count of"},
+           {"section,row,seat\nS,A,É\nS,A,E\u0301", "is already on line 2"},
+       }) {
+    EXPECT_SAYS(text, cause);
+  }
+  EXPECT_EQ(runs_of("section,row,seat,price,gate\nS,A,1,49,50"), "1");
+  const Import numbered = import_csv(",section,row,seat,price\n0,S,A,1,5\n1,S,A,2,5");
+  EXPECT_TRUE(numbered.problems.empty());
+  EXPECT_EQ(numbered.ignored_columns, Labels{"column 1, which has no heading"});
+}
+
+TEST(Meaning, PlacesAboveTheHeaderAreRefusedAndTitlesListed) {
+  EXPECT_SAYS("Circle,A,1,30\nSection,Row,From,To\nStalls,A,1,30",
+              "line 1: this looks like places");
+  EXPECT_SAYS("Plan\nFloor,300\nSection,Capacity\nYard,20", "line 2: this looks like places");
+  const Import titled = import_csv(
+      "The \"Grand\", seating plan\n\nPrinted:,1 May,2031\nsection,row,seat,price\nS,A,1,5");
+  EXPECT_TRUE(titled.problems.empty());
+  EXPECT_EQ(titled.ignored_lines, (std::vector<size_t>{1, 3}));
+}
+
 TEST(Headings, OrdinaryOnesLoad) {
   for (const char* text : {
            "Block,Row,Seat\nS,A,1\nS,A,2",

@@ -92,7 +92,9 @@ void refuse_if_any(SaleSession& session, const std::vector<manifest::Problem>& p
   session.refuse(api::Status::kInvalid, "the manifest has errors", {{"errors", errors}});
 }
 
-void put_ignored_columns(json::Object& out, const manifest::Import& import) {
+void put_ignored(json::Object& out, const manifest::Import& import) {
+  if (!import.ignored_lines.empty())
+    out["ignored_lines"] = json::Array(import.ignored_lines.begin(), import.ignored_lines.end());
   if (import.ignored_columns.empty()) return;
   out["ignored_columns"] =
       json::Array(import.ignored_columns.begin(), import.ignored_columns.end());
@@ -111,7 +113,7 @@ void add_seats(SaleSession& session, const Flags& flags) {
     const client::Reply reply = session.try_call(api::AddSeats{api::pack(import.manifest)});
     if (!reply.is(api::Status::kMismatch) || may_be_repeat) {
       out = session.to_json(session.require_done(reply));
-      put_ignored_columns(out, import);
+      put_ignored(out, import);
       return session.print(out);
     }
   }
@@ -123,7 +125,7 @@ void add_seats(SaleSession& session, const Flags& flags) {
     session.refuse(api::Status::kMismatch, "the file does not fit the event", {{"errors", errors}});
   }
   json::write_difference(out, difference, event.manifest());
-  put_ignored_columns(out, import);
+  put_ignored(out, import);
   session.print(out);
 }
 
@@ -140,7 +142,7 @@ void create(SaleSession& session, const Flags& flags) {
         {flags.name, import.manifest, flags.expected_demand, flags.group, session.timeout()})));
   }
   json::write_summary(out, import.manifest);
-  put_ignored_columns(out, import);
+  put_ignored(out, import);
   if (flags.list_seats) out["rows"] = rows_of(import.manifest);
   session.print(out);
 }

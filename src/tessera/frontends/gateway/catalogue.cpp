@@ -19,6 +19,7 @@ struct Draft {
   bool dry_run = false;
   std::vector<manifest::Problem> problems;
   std::vector<std::string> ignored_columns;
+  std::vector<size_t> ignored_lines;
 };
 
 client::Callback answering(const SharedCall& call) {
@@ -75,6 +76,7 @@ Draft read_csv(const Call& call) {
   draft.event.manifest = std::move(import.manifest);
   draft.problems = std::move(import.problems);
   draft.ignored_columns = std::move(import.ignored_columns);
+  draft.ignored_lines = std::move(import.ignored_lines);
   return draft;
 }
 
@@ -89,6 +91,8 @@ http::Response refuse(const Draft& draft) {
 }
 
 http::Response dry_run_response(const Draft& draft, json::Object body) {
+  if (!draft.ignored_lines.empty())
+    body["ignored_lines"] = json::Array(draft.ignored_lines.begin(), draft.ignored_lines.end());
   json::Array& ignored = body["ignored_columns"].emplace_array();
   for (const std::string& column : draft.ignored_columns) {
     ignored.emplace_back(json::utf8_only(column));

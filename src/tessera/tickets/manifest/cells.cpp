@@ -39,11 +39,8 @@ std::string ungroup(std::string_view whole) {
 // A sign stands before or after the amount. One within it, as in "12€50", is left to be refused.
 std::string_view without_sign(std::string_view cell) {
   cell = trim(cell);
-  for (const std::string_view sign : kCurrencySigns) {
-    if (cell.starts_with(sign)) return trim(cell.substr(sign.size()));
-    if (cell.ends_with(sign)) return trim(cell.substr(0, cell.size() - sign.size()));
-  }
-  return cell;
+  const std::string_view sign = sign_of(cell);
+  return trim(cell.substr(cell.starts_with(sign) ? sign.size() : 0, cell.size() - sign.size()));
 }
 
 // The first and the last seat as the line gives them. The last may be empty.
@@ -53,7 +50,11 @@ Range ends_of(const Line& line) {
     return {line[line[Column::kFirstSeat].empty() ? Column::kSeat : Column::kFirstSeat],
             line[Column::kLastSeat]};
   }
-  if (const auto range = range_in(cell)) return *range;
+  if (const auto range = range_in(cell)) {
+    if (line[Column::kLastSeat].empty() || line[Column::kLastSeat] == range->last) return *range;
+    throw BadLine(fmt::format("the seats {} do not end at the last seat {}", quoted(cell),
+                              quoted(line[Column::kLastSeat])));
+  }
   throw BadLine(fmt::format(
       "the seats {} are not a range such as 1-20; write one seat as 7-7, or call the column "
       "\"seat\" if each line is one seat",
@@ -99,6 +100,25 @@ uint32_t parse_count(std::string_view what, std::string_view cell, uint32_t most
   if (value && *value >= 1 && *value <= most) return *value;
   throw BadLine(fmt::format("the {} {} is not a whole number from 1 to {}, in plain digits", what,
                             quoted(cell), most));
+}
+
+std::string_view sign_of(std::string_view cell) {
+  cell = trim(cell);
+  for (const std::string_view sign : kCurrencySigns) {
+    if (cell.starts_with(sign) || cell.ends_with(sign)) return sign;
+  }
+  return {};
+}
+
+bool could_be_one_price(std::string_view cell, std::string_view next, bool line_is_long) {
+  const std::string_view whole = without_sign(cell);
+  const std::string_view rest = without_sign(next);
+  if (!is_number(whole) || !(cell.ends_with(whole) && next.starts_with(rest))) return false;
+  const bool has_thousands = whole.size() <= 3 && whole[0] != '0' && rest.size() > 4 &&
+                             rest[3] == '.' && is_number(rest.substr(0, 3)) &&
+                             is_number(rest.substr(4));
+  return has_thousands ||
+         (is_number(rest) && rest.size() <= 3 && (line_is_long || rest == "00" || rest == "000"));
 }
 
 api::Money parse_price(std::string_view cell, unsigned decimals) {

@@ -11,7 +11,13 @@ uint32_t parse_count(std::string_view what, std::string_view cell, uint32_t most
 // Such as "49.50", "49,5", "$1,250.00" or "1 250 €". Gives minor units.
 api::Money parse_price(std::string_view cell, unsigned decimals);
 
-// The same for a cell in minor units, such as "4950".
+// The currency's sign that stands before or after the amount, or nothing.
+std::string_view sign_of(std::string_view cell);
+// Whether two cells could be a price that its own comma has split, as "1" and "250.00". On a line
+// that is longer than the header, so could "49" and "50".
+bool could_be_one_price(std::string_view cell, std::string_view next, bool line_is_long);
+
+// For a cell in minor units, such as "4950".
 api::Money parse_minor_price(std::string_view cell);
 
 // The labels from the line's first seat to its last, or as many as it counts.

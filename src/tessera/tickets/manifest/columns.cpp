@@ -1,11 +1,11 @@
 #include "tessera/tickets/manifest/columns.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <unicode/uchar.h>
 #include <unicode/ucurr.h>
 #include <unicode/unistr.h>
+#include <unicode/utf8.h>
 
 #include <algorithm>
 
@@ -60,18 +60,6 @@ constexpr std::string_view kHarmlessWords =
 constexpr std::string_view kCountingWords =
     "count qty quantity total range first last from to seated seats sold";
 
-bool among(std::string_view words, std::string_view word) {
-  const auto all = absl::StrSplit(absl::string_view(words.data(), words.size()), ' ');
-  return !word.empty() && std::find(all.begin(), all.end(),
-                                    absl::string_view(word.data(), word.size())) != all.end();
-}
-
-// Folded, and split at spaces and at ASCII punctuation but for "$" and "%".
-Words words_of(std::string_view text) {
-  return absl::StrSplit(folded(text), absl::ByAnyChar(" \t\r\n!\"#&'()*+,-./:;<=>?@[\\]^_`{|}~"),
-                        absl::SkipEmpty());
-}
-
 // Empty unless the word is a code of ISO 4217.
 std::optional<unsigned> decimals_of_currency(std::string_view word) {
   if (word.size() != 3) return std::nullopt;
@@ -82,27 +70,63 @@ std::optional<unsigned> decimals_of_currency(std::string_view word) {
   return ucurr_getDefaultFractionDigits(code.c_str(), &error);
 }
 
+// Of currencies that have two decimals. Any other sign may have none, as "₩", or stand for both
+// kinds, as "¥".
+constexpr std::string_view kUsualSigns =
+    "$ € £ ¢ ₹ ₽ ₺ ₪ ₴ ₱ ₦ ฿ ₸ ₼ ₾ ₵ ₡";
+// Before "$", as in "US$".
+constexpr std::string_view kUsualDollars = "us u ca can c au a nz hk s sg r mx nt";
+
+// "US$" as "us" and "$". The sign is empty if the word does not end in one.
+std::pair<std::string, std::string> split_sign(const std::string& word) {
+  const auto letters = icu::UnicodeString::fromUTF8(word);
+  const UChar32 last = letters.char32At(letters.length() - 1);
+  const bool is_sign = u_charType(last) == U_CURRENCY_SYMBOL || last == U'円' || last == U'원';
+  const size_t at = word.size() - (is_sign ? U8_LENGTH(last) : 0);
+  return {word.substr(0, at), word.substr(at)};
+}
+
 struct Heading {
   std::optional<Column> column;
   bool loose = false;
   Words remark;
 };
 
+// What is not plain letters, such as a currency's sign, is its remark.
 Heading find_name(const Words& words) {
   std::string key;
+  Words rest;
   for (const std::string& word : words) {
-    std::ranges::copy_if(word, std::back_inserter(key), absl::ascii_isalnum);
+    std::string& signs = rest.emplace_back();
+    for (const char letter : word) (absl::ascii_isalnum(letter) ? key : signs) += letter;
+    if (signs.empty()) rest.pop_back();
   }
   for (const auto& [column, plain, loose] : kNames) {
-    if (among(plain, key) || among(loose, key)) return {column, !among(plain, key)};
+    if (among(plain, key) || among(loose, key)) return {column, !among(plain, key), rest};
   }
   return {};
 }
 
 bool is_price_word(const std::string& word) {
-  const auto letters = icu::UnicodeString::fromUTF8(word);
-  return among(kMinorUnits, word) || among(kHarmlessWords, word) || decimals_of_currency(word) ||
-         u_charType(letters.char32At(letters.length() - 1)) == U_CURRENCY_SYMBOL;
+  const auto [name, sign] = split_sign(word);
+  if (sign.empty())
+    return among(kMinorUnits, word) || among(kHarmlessWords, word) || decimals_of_currency(word);
+  // "k€" and "1000$" are other units.
+  return name.empty() || (name.size() <= 3 && std::ranges::all_of(name, absl::ascii_isalpha) &&
+                          !among("k m mn t", name));
+}
+
+// Whether the word names a currency whose decimals are not, or may not be, the usual ones.
+std::optional<std::string> doubt_about_currency(const std::string& word) {
+  const auto [name, sign] = split_sign(word);
+  if (const auto its = decimals_of_currency(name == "yen" ? "jpy" : name)) {
+    if (its == api::kUsualDecimals) return std::nullopt;
+    return fmt::format("that currency has {} decimals; give the decimals with the import", *its);
+  }
+  if (sign.empty() || (among(kUsualSigns, sign) && (name.empty() || among(kUsualDollars, name))))
+    return std::nullopt;
+  return fmt::format("the currency {} may not have 2 decimals; give the decimals with the import",
+                     quoted(word));
 }
 
 Heading read_heading(std::string_view text) {
@@ -116,7 +140,8 @@ Heading read_heading(std::string_view text) {
   }
   const size_t bracket = std::min(text.find_first_of("(["), text.size());
   Heading heading = find_name(words_of(text.substr(0, bracket)));
-  heading.remark = words_of(text.substr(bracket));
+  for (std::string& word : words_of(text.substr(bracket)))
+    heading.remark.push_back(std::move(word));
   // "Seat (from)" is a name, and "Price (%)" is not.
   const Heading whole = find_name(words);
   return whole.column && whole.column != heading.column ? whole : heading;
@@ -140,10 +165,7 @@ std::optional<std::string> doubt_about(const Heading& heading, std::optional<uns
           "such as 4950",
           quoted(word));
     }
-    const auto its = decimals_of_currency(word == "yen" ? "jpy" : word);
-    if (its && !decimals && its != api::kUsualDecimals) {
-      return fmt::format("that currency has {} decimals; give the decimals with the import", *its);
-    }
+    if (auto doubt = doubt_about_currency(word); doubt && !decimals) return doubt;
   }
   return std::nullopt;
 }

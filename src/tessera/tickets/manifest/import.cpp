@@ -11,6 +11,7 @@
 #include "tessera/tickets/manifest/cells.h"
 #include "tessera/tickets/manifest/labels.h"
 #include "tessera/tickets/manifest/text.h"
+#include "tessera/tickets/manifest/totals.h"
 
 namespace tessera::manifest {
 namespace {
@@ -25,6 +26,10 @@ std::string_view label(std::string_view what, std::string_view cell) {
     throw BadLine(fmt::format("the {} {} is a spreadsheet's error or exponent; type it as text",
                               what, quoted(cell)));
   }
+  // A dash is what some venues have for a row.
+  if (what != "row" && what != "tier" && std::ranges::all_of(cell, absl::ascii_ispunct)) {
+    throw BadLine(fmt::format("the {} {} has no letter or digit", what, quoted(cell)));
+  }
   if (cell.size() > api::kMaxLabelBytes) {
     throw BadLine(
         fmt::format("the {} {} is longer than {} bytes", what, quoted(cell), api::kMaxLabelBytes));
@@ -36,15 +41,6 @@ std::string_view label(std::string_view what, std::string_view cell) {
 bool is_no_row(std::string_view row) {
   constexpr auto kNames = std::to_array<std::string_view>({"", "-", "n/a", "ga", "standing"});
   return std::ranges::count(kNames, folded(row)) > 0;
-}
-
-// A spreadsheet's sum must not go on sale as one more section.
-bool is_total(std::string_view section) {
-  constexpr std::array<std::string_view, 5> kNames = {"total", "total:", "totals", "subtotal",
-                                                      "sum"};
-  const std::string name = folded(section);
-  return std::ranges::count(kNames, name) > 0 || name.ends_with(" total") ||
-         name.starts_with("total ");
 }
 
 // Empty for the general sale. An accessible place is never part of another channel's best seats.
@@ -84,7 +80,7 @@ class Named {
         by_name_.try_emplace(compare::likeness(label(what, name)), items_.size());
     if (added) items_.push_back({std::string(name), line});
     recent_ = found->second;
-    if (const Item& item = items_[recent_]; !looks_the_same(item.name, name)) {
+    if (const Item& item = items_[recent_]; appearance(item.name) != appearance(name)) {
       throw BadLine(fmt::format("the {} {} differs only in letter case or form from {} on line {}",
                                 what, quoted(name), quoted(item.name), item.line));
     }
@@ -114,7 +110,7 @@ struct Stretch {
 struct RowDraft {
   std::vector<Stretch> stretches;
   std::optional<std::string> open_run;  // The `run` cell, while single seats may join the last.
-  absl::flat_hash_map<std::string, size_t> line_of_seat;
+  absl::flat_hash_map<std::string, size_t> line_of_seat;     // By appearance.
   absl::flat_hash_map<std::string, size_t> channel_of_seat;  // Only for those that have one.
 };
 
@@ -153,16 +149,22 @@ void review_labels(Named<RowDraft>& rows, Import& import) {
       seats.insert(seats.end(), stretch.row.seats.begin(), stretch.row.seats.end());
     }
     for (const std::string_view seat : find_several(seats)) {
-      note(
-          row.line_of_seat.at(std::string(seat)),
-          fmt::format("the seat {} looks like several seats; call the column \"seats\" if it holds "
-                      "ranges such as 1-20, or give each seat a line",
-                      quoted(seat)));
+      note(row.line_of_seat.at(appearance(seat)),
+           fmt::format("the seat {} looks like several seats, or a date; call the column \"seats\" "
+                       "if it holds "
+                       "ranges such as 1-20, or give each seat a line",
+                       quoted(seat)));
     }
   }
-  for (const std::string_view name : find_several(names)) {
+  const auto seats_of = [&](size_t row) {
+    std::vector<std::string_view> seats;
+    for (const auto& [seat, line] : rows.items()[row].value.line_of_seat) seats.emplace_back(seat);
+    return seats;
+  };
+  for (const std::string_view name : find_several(names, seats_of)) {
     note(rows.line_of(name),
-         fmt::format("the row {} looks like several rows; give each its own lines", quoted(name)));
+         fmt::format("the row {} looks like several rows, or a date; give each its own lines",
+                     quoted(name)));
   }
 }
 
@@ -172,9 +174,7 @@ class Draft {
   explicit Draft(const ImportOptions& options) : options_(options) {}
 
   void add(const Line& line) {
-    if (is_no_row(line[Column::kRow]) && is_total(line[Column::kSection])) {
-      throw BadLine("this looks like a total; delete the line");
-    }
+    totals_.begin(line);
     const bool seated = !line[Column::kSeat].empty() || !line[Column::kFirstSeat].empty() ||
                         !line[Column::kSeatRange].empty();
     const std::string_view standing = line[Column::kStanding];
@@ -189,6 +189,7 @@ class Draft {
   }
 
   void finish(Import& import) {
+    totals_.finish(import);
     api::Manifest& manifest = import.manifest;
     manifest.terms = options_.terms;
     manifest.decimals = decimals_of(options_);
@@ -230,15 +231,26 @@ class Draft {
   }
 
  private:
-  uint16_t tier_of(const Line& line) {
+  std::optional<api::Money> price_of(const Line& line) {
     std::optional<api::Money> price;
     if (!line[Column::kPrice].empty()) {
       price = price_in(line[Column::kPrice], options_);
+      const std::string_view sign = sign_of(line[Column::kPrice]);
+      if (sign_.empty()) sign_ = sign;
+      if (!sign.empty() && sign != sign_) {
+        throw BadLine(
+            fmt::format("this price is in {}, and an earlier one in {}; an event has one currency",
+                        sign, sign_));
+      }
     }
     if (!line[Column::kMinorPrice].empty()) {
       if (price) throw BadLine("the line has a price in both major and minor units");
       price = parse_minor_price(line[Column::kMinorPrice]);
     }
+    return price;
+  }
+
+  uint16_t tier_of(const Line& line, std::optional<api::Money> price) {
     std::string name(line[Column::kTier]);
     if (name.empty()) name = price ? fmt::format("P{}", *price) : "standard";
 
@@ -278,6 +290,13 @@ class Draft {
           "give a first seat and a count, and for standing places leave the row empty",
           capacity));
     }
+    if (const std::string_view count = line[Column::kCount];
+        !count.empty() && count != "0" && count != line[Column::kStanding]) {
+      throw BadLine(fmt::format("the line has {} standing places, but a count of {}", capacity,
+                                quoted(count)));
+    }
+    const std::optional<api::Money> price = price_of(line);
+    totals_.add_standing(line, capacity, price);
     const size_t number = pools_.find_or_add("section", line[Column::kSection], line.number);
     auto& pool = pools_.items()[number];
     const std::optional<size_t> channel = channel_of(line);
@@ -290,7 +309,7 @@ class Draft {
       throw BadLine(
           fmt::format("an event has at most {} pools of standing places", api::kMaxPools));
     }
-    const uint16_t tier = tier_of(line);
+    const uint16_t tier = tier_of(line, price);
     if (pool.value.capacity > 0 && pool.value.tier != tier) {
       throw BadLine(fmt::format("{} has another tier on line {}", quoted(pool.name), pool.line));
     }
@@ -306,7 +325,8 @@ class Draft {
     }
     auto& section = sections_.at("section", line[Column::kSection], line.number);
     auto& [row_name, first_line, row] = section.value.at("row", line[Column::kRow], line.number);
-    const uint16_t tier = tier_of(line);
+    const std::optional<api::Money> price = price_of(line);
+    const uint16_t tier = tier_of(line, price);
     const std::optional<size_t> channel = channel_of(line);
     for (const Column column : {Column::kSeat, Column::kFirstSeat, Column::kSeatRange}) {
       if (!line[column].empty()) label("seat", line[column]);
@@ -314,6 +334,7 @@ class Draft {
     std::vector<std::string> seats =
         is_run ? expand_run(line) : std::vector{std::string(line[Column::kSeat])};
     seats_ += seats.size();
+    totals_.add_seats(seats.size(), price);
     if (seats_ > api::kMaxSeats) {
       throw BadLine(fmt::format("an event has at most {} seats", api::kMaxSeats));
     }
@@ -323,7 +344,7 @@ class Draft {
     }
     row.open_run = is_run ? std::nullopt : std::optional<std::string>(line[Column::kRun]);
     for (std::string& seat : seats) {
-      const auto [first, added] = row.line_of_seat.try_emplace(seat, line.number);
+      const auto [first, added] = row.line_of_seat.try_emplace(appearance(seat), line.number);
       if (!added) {
         throw BadLine(fmt::format("section {}, row {}, seat {} is already on line {}",
                                   quoted(line[Column::kSection]), quoted(line[Column::kRow]),
@@ -341,6 +362,8 @@ class Draft {
   Named<std::map<uint16_t, uint32_t>> channels_;  // With their shares of the pools.
   std::map<std::pair<size_t, std::optional<size_t>>, size_t> pool_lines_;  // By pool and channel.
   size_t seats_ = 0;
+  std::string_view sign_;  // The first that a price had.
+  Totals totals_;
 };
 
 }  // namespace
@@ -356,6 +379,11 @@ api::Money price_in(std::string_view text, const ImportOptions& options) {
     throw BadLine(
         "the event was created without its currency's decimals; state them first by amending "
         "its decimals, as 2 for euros or 0 for yen");
+  }
+  if (!options.decimals && sign_of(text) == "¥") {
+    throw BadLine(fmt::format(
+        "the price {} could be in yen or in yuan; give the decimals with the import, as 0 or 2",
+        quoted(text)));
   }
   return parse_price(text, decimals_of(options));
 }

@@ -46,6 +46,7 @@ struct Import {
   api::Manifest manifest;  // Valid if, and only if, there are no problems.
   std::vector<Problem> problems;
   std::vector<std::string> ignored_columns;
+  std::vector<size_t> ignored_lines;  // Those above the header that are not empty.
 };
 
 // Takes any bytes. It changes nothing anywhere, so a dry run is this call alone.

@@ -21,8 +21,15 @@ constexpr auto kRangeMarks =
                                      ":", " to ", " thru ", " through "});
 constexpr auto kListMarks =
     std::to_array<std::string_view>({",", ";", "/", "&", "+", " and ", " "});
-constexpr auto kMonths = std::to_array<std::string_view>(
-    {"jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"});
+constexpr std::string_view kMonths =
+    "jan feb mar apr may jun jul aug sep sept oct nov dec january february march april june july "
+    "august september october november december";
+// As spreadsheets shorten them in other languages. Some are also words, as in "Set 1".
+constexpr std::string_view kOtherMonths =
+    "jän mär mrz mai okt dez janv févr mars avr juin juil août déc ene abr ago dic gen mag giu lug "
+    "set ott fev out mrt mei maj des sty lut kwi cze lip sie wrz paź lis gru янв фев мар апр май "
+    "июн "
+    "июл авг сен окт ноя дек";
 
 // The text on both sides of the first of the marks that the cell has.
 std::optional<Range> split_at(std::string_view cell, std::span<const std::string_view> marks) {
@@ -36,24 +43,39 @@ std::optional<Range> split_at(std::string_view cell, std::span<const std::string
   return std::nullopt;
 }
 
-bool is_month(std::string_view text) {
-  return std::ranges::count(kMonths, absl::AsciiStrToLower({text.data(), text.size()})) > 0;
-}
-
 // Whether the two could be labels of one row, as "1" and "20", "A1" and "20", or "A" and "F".
 bool are_peers(const Range& sides) {
   const auto is_letters = [](std::string_view text) {
-    return text.size() <= 2 && std::ranges::all_of(text, absl::ascii_isalpha);
+    return (text.size() <= 2 && std::ranges::all_of(text, absl::ascii_isalpha)) ||
+           (text.size() == 2 && !absl::ascii_isascii(text[0]));
   };
-  if (is_letters(sides.first) && is_letters(sides.last)) return true;
+  // A word may come first, as in "Rows A-F".
+  const auto last_word = [](std::string_view text) { return text.substr(text.rfind(' ') + 1); };
+  if (is_letters(last_word(sides.first)) && is_letters(last_word(sides.last))) return true;
   const auto number = number_in(sides.first);
   return number && number->suffix.size() <= 1 &&
          (absl::ascii_isdigit(sides.last[0]) || distance(sides.first, sides.last));
 }
 
-bool is_date(const Range& sides) {
-  return (is_month(sides.first) && absl::ascii_isdigit(sides.last[0])) ||
-         (absl::ascii_isdigit(sides.first[0]) && is_month(sides.last.substr(0, 3)));
+// Such as "1-Jul", "01. Okt", "2031-01-10", "1/7/31" or "1月7日".
+bool is_date(std::string_view label) {
+  if (std::ranges::all_of(label, absl::ascii_isalnum) || !has_digit(label)) return false;
+  if (label.find("月") != kNowhere && label.ends_with("日")) return true;
+  const std::vector<std::string> words = words_of(label);
+  const bool has_mark = label.find_first_of("-./") != kNowhere;
+  const auto is_month = [&](const std::string& word) {
+    return among(kMonths, word) || (has_mark && among(kOtherMonths, word));
+  };
+  const size_t numbers = std::ranges::count_if(words, is_number);
+  if (numbers + 1 == words.size() && std::ranges::any_of(words, is_month)) return true;
+  if (words.size() < 3 || !std::all_of(words.begin(), words.begin() + 2, is_number)) return false;
+  const auto is_year = [](const std::string& word) {
+    return word.size() == 4 && (word.starts_with("19") || word.starts_with("20"));
+  };
+  if (words[1].size() > 2) return false;
+  return is_year(words[0]) || (words[0].size() <= 2 && is_year(words[2])) ||
+         (std::ranges::count(label, '/') == 2 && words[0].size() <= 2 && words[2].size() == 2) ||
+         (label.size() == 8 && numbers == 3 && label[2] == '.' && label[5] == '.');
 }
 
 // Both are empty for a label without a mark.
@@ -119,22 +141,35 @@ bool is_spoilt(std::string_view label) {
 
 std::optional<Range> range_in(std::string_view cell) { return split_at(cell, kRangeMarks); }
 
-std::vector<std::string_view> find_several(std::span<const std::string_view> labels) {
-  absl::flat_hash_map<std::string_view, size_t> firsts;
-  absl::flat_hash_map<std::string_view, size_t> lasts;
-  std::vector<std::pair<std::string_view, Range>> suspects;
-  for (const std::string_view label : labels) {
-    const Range sides = sides_of(label);
-    if (sides.first.empty()) continue;
-    ++firsts[sides.first];
-    ++lasts[sides.last];
-    if (sides.first != sides.last && (are_peers(sides) || is_date(sides))) {
-      suspects.emplace_back(label, sides);
-    }
-  }
+std::vector<std::string_view> find_several(std::span<const std::string_view> labels,
+                                           const SeatsOf& seats_of) {
+  const auto seats_at = [&](size_t at) {
+    return seats_of ? seats_of(at) : std::vector<std::string_view>(1);
+  };
+  // How often each seat would be listed in each end of a range.
+  absl::flat_hash_map<std::pair<std::string_view, std::string_view>, size_t> firsts;
+  absl::flat_hash_map<std::pair<std::string_view, std::string_view>, size_t> lasts;
+  std::vector<std::pair<size_t, Range>> suspects;
   std::vector<std::string_view> found;
-  for (const auto& [label, sides] : suspects) {
-    if (firsts[sides.first] == 1 && lasts[sides.last] == 1) found.push_back(label);
+  for (size_t at = 0; at < labels.size(); ++at) {
+    if (is_date(labels[at])) {
+      found.push_back(labels[at]);
+      continue;
+    }
+    const Range sides = sides_of(labels[at]);
+    if (sides.first.empty()) continue;
+    for (const std::string_view seat : seats_at(at)) {
+      ++firsts[{sides.first, seat}];
+      ++lasts[{sides.last, seat}];
+    }
+    if (sides.first != sides.last && are_peers(sides)) suspects.emplace_back(at, sides);
+  }
+  for (const std::pair<size_t, Range>& suspect : suspects) {
+    const auto is_listed_twice = [&](std::string_view seat) {
+      return firsts[{suspect.second.first, seat}] > 1 || lasts[{suspect.second.last, seat}] > 1;
+    };
+    if (std::ranges::none_of(seats_at(suspect.first), is_listed_twice))
+      found.push_back(labels[suspect.first]);
   }
   return found;
 }

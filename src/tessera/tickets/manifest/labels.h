@@ -2,6 +2,7 @@
 // a file from meaning something else than its author did.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -41,8 +42,11 @@ struct Range {
 std::optional<Range> range_in(std::string_view cell);
 // Those among a row's seats, or a section's rows, that seem to name several: a range, a list such
 // as "1, 2" or "1 & 2", or the date that a spreadsheet made of a range. "1-2" beside "1-3" is no
-// range, since the two would overlap.
-std::vector<std::string_view> find_several(std::span<const std::string_view> labels);
+// range if the two would then list a seat twice. For rows, `seats_of` gives the seats of the label
+// at a place in the list.
+using SeatsOf = std::function<std::vector<std::string_view>(size_t)>;
+std::vector<std::string_view> find_several(std::span<const std::string_view> labels,
+                                           const SeatsOf& seats_of = nullptr);
 
 // The places in a row's labels, in order, at which the numbering shows that seats were left out.
 std::vector<size_t> find_gaps(std::span<const std::string> labels);

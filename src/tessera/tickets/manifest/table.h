@@ -21,7 +21,8 @@ struct BadLine : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// Calls `on_line` for each line that is not empty, and notes each BadLine that it throws.
+// Calls `on_line` for each line that is not empty, and notes each BadLine that it throws. Every
+// other cell with something in it is listed as ignored, or is a problem.
 void read_table(std::string_view bytes, const ImportOptions& options,
                 const std::function<void(const Line&)>& on_line, Import& import);
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 #include <unicode/bytestream.h>
 #include <unicode/normalizer2.h>
@@ -16,7 +17,6 @@ namespace tessera::manifest {
 namespace {
 
 constexpr std::string_view kNoBreakSpace = "\xC2\xA0";
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 // Null for an unknown name. ICU itself would look for a file of that name.
 icu::LocalUConverterPointer open_converter(const std::string& encoding) {
@@ -113,15 +113,32 @@ std::string folded(std::string_view word) {
   return plain;
 }
 
-bool looks_the_same(std::string_view one, std::string_view other) {
-  const auto form_of = [](std::string_view name) {
-    UErrorCode error = U_ZERO_ERROR;
-    const icu::Normalizer2* normalizer = icu::Normalizer2::getNFCInstance(error);
-    TESSERA_CHECK(normalizer != nullptr);
-    return normalizer->normalize(icu::UnicodeString::fromUTF8(name), error)
-        .findAndReplace(u"\u00A0", u" ");
-  };
-  return one == other || form_of(one) == form_of(other);
+std::vector<std::string> words_of(std::string_view text) {
+  return absl::StrSplit(folded(text), absl::ByAnyChar(" \t\r\n!\"#&'()*+,-./:;<=>?@[\\]^_`{|}~"),
+                        absl::SkipEmpty());
+}
+
+bool among(std::string_view words, std::string_view word) {
+  const auto all = absl::StrSplit(absl::string_view(words.data(), words.size()), ' ');
+  return !word.empty() && std::find(all.begin(), all.end(),
+                                    absl::string_view(word.data(), word.size())) != all.end();
+}
+
+bool is_number(std::string_view text) {
+  return !text.empty() && std::ranges::all_of(text, absl::ascii_isdigit);
+}
+
+bool has_digit(std::string_view text) { return std::ranges::any_of(text, absl::ascii_isdigit); }
+
+std::string appearance(std::string_view label) {
+  if (std::ranges::all_of(label, absl::ascii_isascii)) return std::string(label);
+  UErrorCode error = U_ZERO_ERROR;
+  const icu::Normalizer2* normalizer = icu::Normalizer2::getNFCInstance(error);
+  TESSERA_CHECK(normalizer != nullptr);
+  std::string form;
+  return normalizer->normalize(icu::UnicodeString::fromUTF8(label), error)
+      .findAndReplace(u"\u00A0", u" ")
+      .toUTF8String(form);
 }
 
 std::string quoted(std::string_view cell) {

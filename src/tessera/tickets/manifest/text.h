@@ -5,6 +5,8 @@
 
 namespace tessera::manifest {
 
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
 // Gives UTF-8 without a byte-order mark, or else notes a problem.
 std::optional<std::string> decode_text(std::string_view bytes, const std::string& encoding,
                                        Import& import);
@@ -15,8 +17,14 @@ std::string_view trim(std::string_view cell);
 
 // For looking up our own words in any letter case or width, and with or without a final full stop.
 std::string folded(std::string_view word);
-// Whether no reader could tell them apart: they differ in how accents or spaces are encoded.
-bool looks_the_same(std::string_view one, std::string_view other);
+// Folded, and split at spaces and at ASCII punctuation but for "$" and "%".
+std::vector<std::string> words_of(std::string_view text);
+// `words` has spaces between them.
+bool among(std::string_view words, std::string_view word);
+bool is_number(std::string_view text);
+bool has_digit(std::string_view text);
+// Equal if no reader could tell the labels apart: they differ in how accents or spaces are encoded.
+std::string appearance(std::string_view label);
 
 // A cell as a message shows it: in quotes, escaped and cut short.
 std::string quoted(std::string_view cell);
