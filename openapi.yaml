@@ -1211,7 +1211,7 @@ components:
         kind:
           type: string
           enum: [held, extended, released, expired, sold, refunded, blocked, unblocked, paused,
-                 resumed, rewound, amended, erased]
+                 resumed, rewound, returned, amended, erased]
         revision:
           $ref: "#/components/schemas/Revision"
           description: For `amended`. Read the manifest and the map again.
@@ -1220,6 +1220,9 @@ components:
         hold_number:
           $ref: "#/components/schemas/Decimal"
           description: Ties together the changes of one hold
+        returned_ms:
+          type: integer
+          description: The clocks went forward again by this much, and every live hold's deadline with them
         rewound_ms:
           type: integer
           description: The clocks were set back this far, and every live hold's deadline with them

@@ -157,6 +157,40 @@ TEST_F(Guards, WhenTheClocksAreSetRightNoTimeHasPassed) {
   EXPECT_EQ(total().held, 0);
 }
 
+TEST_F(Guards, ClocksThatFallBehindAndReturnExpireNoHold) {
+  constexpr uint64_t kHourMs = 3'600'000;
+  create(one_row(10));
+  set_back(24 * kHourMs);  // An earlier correction, from which they never return.
+  const UnixMs deadline = now() + 1000;
+  const Held early = hold(1, {0, 1});
+  set_back(kHourMs);
+  set_back(kHourMs);
+  wait(100);
+  const Held meanwhile = hold(2, {1, 1});
+  restart();
+  wait(2 * kHourMs - 20'000);
+  wait(20'200);
+  restart();
+
+  EXPECT_EQ(get<HoldInfo>(ReadHold{early.hold}).deadline, deadline);
+  EXPECT_EQ(get<HoldInfo>(ReadHold{meanwhile.hold}).deadline, deadline + 100);
+  EXPECT_EQ(get<ChangePage>(ReadChanges{}).changes.back().kind, ChangeKind::kReturned);
+  EXPECT_EQ(get<Extended>(Extend{meanwhile.hold, kHourMs}).expires_in_ms, 1800);
+  wait(700);
+  EXPECT_EQ(total().held, 1);
+  wait(kHourMs);
+  EXPECT_EQ(total().held, 0);
+}
+
+TEST_F(Guards, ALoggedReturnOfTheClocksStillExpiresItsHolds) {
+  format = 2;
+  create(one_row(10));
+  const Held held = hold(1, {0, 1});
+  set_back(60'000);
+  wait(60'000);
+  EXPECT_EQ(status(ReadHold{held.hold}), Status::kExpired);
+}
+
 // The rig's last checkpoint is the backup.
 struct Restores : Guards {
   struct Kept {

@@ -165,9 +165,10 @@ enum class ChangeKind : uint8_t {
   kUnblocked,
   kPaused,
   kResumed,
-  kRewound,  // The clocks were set back, and the deadlines of all live holds with them.
-  kAmended,  // The manifest has changed. It may have more places, which a map then lacks.
-  kErased,   // An order's payload.
+  kRewound,   // The clocks were set back, and the deadlines of all live holds with them.
+  kAmended,   // The manifest has changed. It may have more places, which a map then lacks.
+  kErased,    // An order's payload.
+  kReturned,  // The clocks went forward again after kRewound, and those deadlines with them.
 };
 
 // It names no buyer and no hold ID, so a feed can be shown to anyone. Unused fields are zero.
@@ -178,7 +179,7 @@ struct Change {
   uint64_t hold_number = 0;  // Ascends with the event's holds. For kHeld to kSold.
   OrderId order = 0;         // For kSold and kRefunded.
   UnixMs deadline = 0;       // For kHeld and kExtended.
-  uint64_t rewound_ms = 0;   // For kRewound.
+  uint64_t rewound_ms = 0;   // For kRewound and kReturned.
   // Its hold's or order's, or the new one for kAmended. Other changes with places have the one of
   // their time, and the rest the newest.
   Revision revision = 0;

@@ -170,7 +170,11 @@ void EventState::apply(UnixMs /*time*/, const record::Unblocked& unblocked) {
 void EventState::apply(UnixMs /*time*/, const record::Paused& paused) { paused_ = paused.paused; }
 
 void EventState::apply(UnixMs /*time*/, const record::Rewound& rewound) {
-  holds_.rewind(rewound.ms);
+  holds_.shift(-static_cast<int64_t>(rewound.ms));
+}
+
+void EventState::apply(UnixMs /*time*/, const record::Returned& returned) {
+  holds_.shift(static_cast<int64_t>(returned.ms));
 }
 
 void EventState::apply(UnixMs time, const record::Reblocked& reblocked) {

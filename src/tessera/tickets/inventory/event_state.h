@@ -71,6 +71,7 @@ class EventState {
   void apply(UnixMs time, const record::Unblocked& unblocked);
   void apply(UnixMs time, const record::Paused& paused);
   void apply(UnixMs time, const record::Rewound& rewound);
+  void apply(UnixMs time, const record::Returned& returned);
   void apply(UnixMs /*time*/, const record::Shown& /*shown*/) {}
   void apply(UnixMs time, const record::Reblocked& reblocked);
   void apply(UnixMs time, const record::Amended& amended);

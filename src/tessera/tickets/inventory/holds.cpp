@@ -85,15 +85,15 @@ void Holds::extend(Slot slot, UnixMs deadline) {
   extended_due_.emplace(deadline, hold.number);
 }
 
-void Holds::rewind(uint64_t ms) {
+void Holds::shift(int64_t ms) {
   for (const Slot slot : queue_) {
-    if (slot != kNoSlot) slots_[slot].deadline -= ms;
+    if (slot != kNoSlot) slots_[slot].deadline += ms;
   }
-  last_deadline_ -= std::min(ms, last_deadline_);
+  last_deadline_ = std::max<int64_t>(0, static_cast<int64_t>(last_deadline_) + ms);
   extended_due_.clear();
   for (auto& [number, extension] : extended_) {
-    extension.first_deadline -= ms;
-    extended_due_.emplace(slots_[extension.slot].deadline -= ms, number);
+    extension.first_deadline += ms;
+    extended_due_.emplace(slots_[extension.slot].deadline += ms, number);
   }
 }
 

@@ -63,8 +63,8 @@ class Holds {
   Slot add(HoldNumber number, UnixMs deadline);
   void extend(Slot slot, UnixMs deadline);
   void end(Slot slot, Fate fate);
-  // Moves every live hold's times back.
-  void rewind(uint64_t ms);
+  // Moves every live hold's times.
+  void shift(int64_t ms);
 
   // For Lookahead.
   [[nodiscard]] HoldNumber oldest_queued() const { return queue_start_; }

@@ -9,6 +9,7 @@
 #include "tessera/tickets/inventory/corrections.h"
 #include "tessera/tickets/inventory/lookahead.h"
 #include "tessera/tickets/inventory/reads.h"
+#include "tessera/tickets/inventory/steps_back.h"
 #include "tessera/tickets/inventory/writes.h"
 
 namespace tessera::inventory {
@@ -102,7 +103,13 @@ class Inventory::Impl {
     // Two restores of a backup may be made together, but the second sells only after the first. So
     // the log's time sets them further apart, once it is more than a copy of the backup's.
     if (own_.restored_at && now != before) leap(now);
-    if (now < before) rewind(before - now, now);
+    if (now < before) {
+      move_holds(record::Rewound{before - now}, now);
+      if (own_.steps_back) own_.steps_back->add(before - now);
+    } else if (own_.steps_back) {
+      if (const uint64_t ms = own_.steps_back->take_return(now - before))
+        move_holds(record::Returned{ms}, now);
+    }
     // Each round expires one hold in each of several events, so that their cache misses overlap.
     while (gather_due(now)) {
       for (const Tracked* tracked : due_) lookahead_.add_expiry(tracked->event);
@@ -200,6 +207,8 @@ class Inventory::Impl {
     bool spare = false;  // It has had no write since its restore.
     UnixMs leapt_at = 0;
     uint64_t index_lead = 0;
+    // Kept from the first write of format 3, so that older entries keep their effect.
+    std::optional<StepsBack> steps_back;
   };
   struct alignas(kCacheLineBytes) Tracked {
     Tracked(state::Store& store, EventId id, std::shared_ptr<const Layout> layout)
@@ -311,11 +320,12 @@ class Inventory::Impl {
     }
   }
 
-  void rewind(uint64_t ms, UnixMs now) {
+  template <class Record>
+  void move_holds(const Record& record, UnixMs now) {
     alarms_ = {};
     for (auto& [id, tracked] : events_) {
       if (tracked->event.state().holds().live() > 0 && !dormant_.contains(id))
-        tracked->event.commit(now, record::Rewound{ms});
+        tracked->event.commit(now, record);
       tracked->alarm.reset();
       tend(*tracked, now);
     }
@@ -453,6 +463,7 @@ class Inventory::Impl {
 };
 
 void Inventory::Impl::write(const Request& request, UnixMs now, Bytes& result) {
+  if (request.format >= 3 && !own_.steps_back) own_.steps_back.emplace();
   api::Command command;
   if (!parse(request, command)) return put(unreadable(request), result);
   const auto run = [&]<class T>(T& parsed) -> Result {

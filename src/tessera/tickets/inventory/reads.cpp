@@ -80,6 +80,11 @@ struct ToChange {
     change.rewound_ms = rewound.ms;
     return change;
   }
+  Change operator()(const record::Returned& returned) const {
+    Change change = plain(ChangeKind::kReturned);
+    change.rewound_ms = returned.ms;
+    return change;
+  }
   Change operator()(const record::Erased& erased) const {
     Change change = plain(ChangeKind::kErased);
     change.order = erased.order;

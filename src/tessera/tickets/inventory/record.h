@@ -75,6 +75,11 @@ struct Rewound {
   uint64_t ms = 0;
 };
 
+// It stepped forward again by this much.
+struct Returned {
+  uint64_t ms = 0;
+};
+
 // Only for the feed: the general sale sees these places otherwise after the record before it, or
 // they leave a channel for the hold that follows.
 struct Shown {
@@ -121,7 +126,8 @@ struct Erased {
 };
 
 // The order is the encoding. The views point into a command or a page.
-using Record = std::variant<Held, Extended, Released, Expired, Sold, Refunded, Blocked, Unblocked,
-                            Paused, Rewound, Shown, Reblocked, Amended, SetAside, Opened, Erased>;
+using Record =
+    std::variant<Held, Extended, Released, Expired, Sold, Refunded, Blocked, Unblocked, Paused,
+                 Rewound, Shown, Reblocked, Amended, SetAside, Opened, Erased, Returned>;
 
 }  // namespace tessera::inventory::record

@@ -21,7 +21,7 @@ constexpr size_t kManyItems = 1000;
 constexpr std::array kSaleStates{"open", "not_open", "closed", "paused"};
 constexpr std::array kChangeKinds{"held",     "extended", "released",  "expired", "sold",
                                   "refunded", "blocked",  "unblocked", "paused",  "resumed",
-                                  "rewound",  "amended",  "erased"};
+                                  "rewound",  "amended",  "erased",    "returned"};
 constexpr std::string_view kSeatLetters = "fhsb";
 // The letters of the four seats in each value of a map's byte.
 constexpr auto kLettersOfByte = [] {
@@ -342,7 +342,9 @@ void write_change(Object& out, const api::Change& change, api::Cursor cursor,
   if (change.hold_number != 0) out["hold_number"] = std::to_string(change.hold_number);
   if (change.order != 0) out["order"] = order_text(change.order);
   if (change.deadline != 0) out["expires_at"] = time_text(change.deadline);
-  if (change.rewound_ms != 0) out["rewound_ms"] = change.rewound_ms;
+  if (change.rewound_ms != 0)
+    out[change.kind == api::ChangeKind::kReturned ? "returned_ms" : "rewound_ms"] =
+        change.rewound_ms;
 }
 
 bool has_labels(const api::Result& result) {

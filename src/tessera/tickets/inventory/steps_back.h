@@ -1,0 +1,36 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+namespace tessera::inventory {
+
+// When log time steps back, nobody can tell whether the clocks were ahead or are now behind. If
+// they are behind, they will step forward again, and no time passes in that step either.
+struct StepsBack {
+  static constexpr size_t kMaxKept = 8;
+  // A shorter rest of a step would be found in any pause.
+  static constexpr uint64_t kLeastRestMs = 1000;
+
+  std::vector<uint64_t> ms;  // Those not yet made up for, oldest first.
+
+  void add(uint64_t step_ms) {
+    if (ms.size() == kMaxKept) ms.erase(ms.begin());
+    ms.push_back(step_ms);
+  }
+
+  // Gives the part of a gap between two entries that is taken for the clocks' return. Clocks may
+  // return one by one, so half of a step is enough.
+  uint64_t take_return(uint64_t gap_ms) {
+    uint64_t returned = 0;
+    while (!ms.empty() && gap_ms - returned > ms.back() / 2) {
+      const uint64_t part = std::min(ms.back(), gap_ms - returned);
+      returned += part;
+      if ((ms.back() -= part) < kLeastRestMs) ms.pop_back();
+    }
+    return returned;
+  }
+};
+
+}  // namespace tessera::inventory
