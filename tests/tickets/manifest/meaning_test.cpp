@@ -78,6 +78,7 @@ TEST(Meaning, LabelsWithADashStayLabels) {
     EXPECT_EQ(runs_of(row_of(seats)), seats);
   }
   EXPECT_EQ(runs_of("section,row,seat\nS,A-L,1\nS,A-R,1"), "1|1");
+  EXPECT_EQ(runs_of("section,row,seat\nS,GA Row B,1\nS,Table A,1"), "1|1");
   EXPECT_EQ(runs_of("section,row,first seat,count\nS,A,7-1,1"), "7-1");
 }
 
@@ -215,7 +216,7 @@ TEST(Meaning, PlacesAboveTheHeaderAreRefusedAndTitlesListed) {
               "line 1: this looks like places");
   EXPECT_SAYS("Plan\nFloor,300\nSection,Capacity\nYard,20", "line 2: this looks like places");
   const Import titled = import_csv(
-      "The \"Grand\", seating plan\n\nPrinted:,1 May,2031\nsection,row,seat,price\nS,A,1,5");
+      "The \"Grand\", seating plan\n\nPrinted,1 May,2031\nsection,row,seat,price\nS,A,1,5");
   EXPECT_TRUE(titled.problems.empty());
   EXPECT_EQ(titled.ignored_lines, (std::vector<size_t>{1, 3}));
 }

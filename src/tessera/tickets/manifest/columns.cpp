@@ -200,6 +200,8 @@ void settle_loose_names(std::vector<Heading>& all) {
 
 }  // namespace
 
+bool is_heading(std::string_view cell) { return !cell.empty() && read_heading(cell).column; }
+
 Columns read_headings(std::span<const std::string> headings, std::optional<unsigned> decimals) {
   std::vector<Heading> all;
   for (const std::string& text : headings) {

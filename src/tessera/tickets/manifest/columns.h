@@ -34,6 +34,8 @@ struct Columns {
   std::vector<std::string> problems;
 };
 
+bool is_heading(std::string_view cell);
+
 // Takes any line's cells. `decimals` are those that the import was given.
 Columns read_headings(std::span<const std::string> headings, std::optional<unsigned> decimals);
 

@@ -50,8 +50,11 @@ bool are_peers(const Range& sides) {
            (text.size() == 2 && !absl::ascii_isascii(text[0]));
   };
   // A word may come first, as in "Rows A-F".
-  const auto last_word = [](std::string_view text) { return text.substr(text.rfind(' ') + 1); };
-  if (is_letters(last_word(sides.first)) && is_letters(last_word(sides.last))) return true;
+  const std::string_view word = sides.first.substr(0, sides.first.rfind(' ') + 1);
+  if (is_letters(sides.first.substr(word.size())) &&
+      is_letters(sides.last.substr(sides.last.starts_with(word) ? word.size() : 0))) {
+    return true;
+  }
   const auto number = number_in(sides.first);
   return number && number->suffix.size() <= 1 &&
          (absl::ascii_isdigit(sides.last[0]) || distance(sides.first, sides.last));
@@ -69,9 +72,6 @@ bool is_date(std::string_view label) {
   const size_t numbers = std::ranges::count_if(words, is_number);
   if (numbers + 1 == words.size() && std::ranges::any_of(words, is_month)) return true;
   if (words.size() < 3 || !std::all_of(words.begin(), words.begin() + 2, is_number)) return false;
-  const auto is_year = [](const std::string& word) {
-    return word.size() == 4 && (word.starts_with("19") || word.starts_with("20"));
-  };
   if (words[1].size() > 2) return false;
   return is_year(words[0]) || (words[0].size() <= 2 && is_year(words[2])) ||
          (std::ranges::count(label, '/') == 2 && words[0].size() <= 2 && words[2].size() == 2) ||

@@ -129,6 +129,7 @@ bool could_be_places(const Line& line) {
   if (line[Column::kSection].empty() || line[Column::kSection].ends_with(':')) return false;
   const auto is_seat = [&](Column column) {
     const std::string_view cell = line[column];
+    if (std::ranges::any_of(words_of(cell), is_year)) return false;  // A title has one.
     return !cell.empty() && (has_digit(cell) || cell.size() <= 3);
   };
   return is_seat(Column::kSeat) || is_seat(Column::kFirstSeat) || is_seat(Column::kSeatRange) ||
@@ -193,8 +194,13 @@ void check_price(const Header& header, const std::vector<std::string>& cells) {
   }
 }
 
-bool ends_in_digit(std::string_view cell) {
-  return !cell.empty() && absl::ascii_isdigit(cell.back());
+// Reading all of a line as headings is slow, and few lines get past this.
+bool could_be_header(const Line& line) {
+  const auto ends_in_digit = [](std::string_view cell) {
+    return !cell.empty() && absl::ascii_isdigit(cell.back());
+  };
+  return std::ranges::none_of(line.cells, ends_in_digit) &&
+         std::ranges::any_of(line.cells, is_heading);
 }
 
 // Joined exports repeat their header, and each may have its own columns. Returns whether it was
@@ -202,10 +208,7 @@ bool ends_in_digit(std::string_view cell) {
 bool follow_header(Header& header, const Records& records, const ImportOptions& options,
                    Import& import) {
   if (records.cells() == header.headings) return true;
-  // Reading headings is slow, and nearly every other line has a number.
-  if (std::ranges::any_of(line_of(header, records).cells, ends_in_digit)) {
-    return false;
-  }
+  if (!could_be_header(line_of(header, records))) return false;
   Header next{.delimiter = header.delimiter,
               .line = records.line(),
               .headings = records.cells(),

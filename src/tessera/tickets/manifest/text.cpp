@@ -128,6 +128,10 @@ bool is_number(std::string_view text) {
   return !text.empty() && std::ranges::all_of(text, absl::ascii_isdigit);
 }
 
+bool is_year(std::string_view text) {
+  return text.size() == 4 && is_number(text) && (text.starts_with("19") || text.starts_with("20"));
+}
+
 bool has_digit(std::string_view text) { return std::ranges::any_of(text, absl::ascii_isdigit); }
 
 std::string appearance(std::string_view label) {

@@ -22,6 +22,7 @@ std::vector<std::string> words_of(std::string_view text);
 // `words` has spaces between them.
 bool among(std::string_view words, std::string_view word);
 bool is_number(std::string_view text);
+bool is_year(std::string_view text);
 bool has_digit(std::string_view text);
 // Equal if no reader could tell the labels apart: they differ in how accents or spaces are encoded.
 std::string appearance(std::string_view label);
