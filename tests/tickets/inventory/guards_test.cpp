@@ -77,6 +77,7 @@ TEST_F(Guards, AnArchiveThatWasLoggedWithoutSeenKeepsItsRule) {
   const OrderId last = buy(hold(2, {1, 1})).order;
   status(Pause{});
   status(Refund{first});
+  format = 2;
   const Archive logged{last, false, std::nullopt};
   EXPECT_EQ(encode(Command{logged}), (Bytes{128 + 20, 1, 2}));
   EXPECT_EQ(status(Archive{first, false, std::nullopt}), Status::kOrdersUnseen);
@@ -155,6 +156,15 @@ TEST_F(Guards, WhenTheClocksAreSetRightNoTimeHasPassed) {
   EXPECT_EQ(total().held, 1);
   wait(1000);
   EXPECT_EQ(total().held, 0);
+}
+
+TEST_F(Guards, AnExportWithoutOrdersDoesNotCoverALaterOne) {
+  create(one_row(10));
+  const Archive forced{.force = true, .seen = exported()};
+  buy(hold(1, {0, 1}));
+  EXPECT_EQ(status(forced), Status::kOrdersUnseen);
+  format = 2;
+  EXPECT_EQ(status(forced), Status::kOk);
 }
 
 TEST_F(Guards, ClocksThatFallBehindAndReturnExpireNoHold) {

@@ -89,14 +89,14 @@ void export_orders(SaleSession& session, bool byte_order_mark) {
 }
 
 void add_archive(CLI::App& event) {
-  const auto seen = std::make_shared<std::string>("0");
+  const auto seen = std::make_shared<std::optional<std::string>>();
   const auto yes = std::make_shared<bool>();
   const auto archive = std::make_shared<api::Archive>();
   CLI::App& command = SaleSession::add(
       event, "archive", "Delete the event's holds and orders for good; pause and export first",
       Kind::kPlain, KeyKind::kOperator, [=](SaleSession& session) {
         if (!*yes) throw CLI::ValidationError("--yes", "it was given as false, so nothing is done");
-        archive->seen = json::parse_decimal(*seen, "--seen");
+        if (*seen) archive->seen = json::parse_decimal(**seen, "--seen");
         session.print(session.require_done(session.client().archive_event(
             session.event(/*needs_id=*/true), *archive, session.timeout())));
       });

@@ -141,10 +141,10 @@ struct Resume {};
 // now. Gives Status::kOk.
 struct Archive {
   static constexpr size_t kFirstFields = 0;
-  OrderId last_order = 0;  // Stands in for `seen` in commands that were logged without one.
-  bool force = false;      // Even while it sells, and with a `seen` of 0 even if it has orders.
-  std::optional<uint64_t> seen = 0;  // From the export's last page. 0: there are no orders.
-  bool discard_payloads = false;     // The export need not have had them.
+  OrderId last_order = 0;         // Stands in for `seen` in commands that were logged without one.
+  bool force = false;             // Even while it sells, and without `seen` even if it has orders.
+  std::optional<uint64_t> seen;   // From the export's last page. Not needed if there are no orders.
+  bool discard_payloads = false;  // The export need not have had them.
 };
 
 // Gives OrderPage.

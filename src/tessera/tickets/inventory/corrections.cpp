@@ -40,7 +40,7 @@ Status check_seen(const Event& event, const api::Archive& command) {
 
 Status check_archive(const Event& event, const api::Archive& command, UnixMs now) {
   const EventState& state = event.state();
-  if (command.force && command.last_order == 0 && command.seen.value_or(0) == 0) return Status::kOk;
+  if (command.force && command.last_order == 0 && !command.seen) return Status::kOk;
   bool open = state.sale_at(now) == api::SaleState::kOpen;
   for (const auto& [name, channel] : state.channels().by_name()) {
     open |= state.sale_at(now, channel.opens_at, channel.closes_at) == api::SaleState::kOpen;

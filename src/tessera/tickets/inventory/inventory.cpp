@@ -281,6 +281,10 @@ class Inventory::Impl {
       return create(request.scope, command.packed_manifest, request.format, now);
     } else if constexpr (std::same_as<T, api::Archive>) {
       command.force |= request.format == 1;
+      // Earlier formats sent 0 for none.
+      if (request.format < 3 && command.force && command.seen == 0) command.seen.reset();
+      // And only they may give the last order instead.
+      if (request.format >= 3 && command.last_order != 0) command.seen = command.seen.value_or(0);
       return archive(request.scope, command, now);
     } else {
       return apply_to(find(request.scope), command, request, now);

@@ -10,12 +10,13 @@ namespace tessera::inventory {
 // they are behind, they will step forward again, and no time passes in that step either.
 struct StepsBack {
   static constexpr size_t kMaxKept = 8;
-  // A shorter rest of a step would be found in any pause.
-  static constexpr uint64_t kLeastRestMs = 1000;
+  // Log time takes no step so short, and any pause would pass for its return.
+  static constexpr uint64_t kLeastMs = 1000;
 
   std::vector<uint64_t> ms;  // Those not yet made up for, oldest first.
 
   void add(uint64_t step_ms) {
+    if (step_ms < kLeastMs) return;
     if (ms.size() == kMaxKept) ms.erase(ms.begin());
     ms.push_back(step_ms);
   }
@@ -27,7 +28,7 @@ struct StepsBack {
     while (!ms.empty() && gap_ms - returned > ms.back() / 2) {
       const uint64_t part = std::min(ms.back(), gap_ms - returned);
       returned += part;
-      if ((ms.back() -= part) < kLeastRestMs) ms.pop_back();
+      if ((ms.back() -= part) < kLeastMs) ms.pop_back();
     }
     return returned;
   }

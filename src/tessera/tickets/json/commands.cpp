@@ -216,7 +216,8 @@ std::string read_channel(Fields& fields) {
 
 api::Archive read_archive(Fields& fields) {
   return {.force = fields.flag("force"),
-          .seen = parse_decimal(fields.text_or("seen", "0"), "seen"),
+          .seen = fields.has("seen") ? std::optional(parse_decimal(fields.text("seen"), "seen"))
+                                     : std::nullopt,
           .discard_payloads = fields.flag("discard_payloads")};
 }
 

@@ -181,17 +181,16 @@ Result Sale::run(const api::Archive& command) {
     }
     if (venue_.totals().total.held > 0) return Status::kHoldsLive;
   }
-  if (command.force && command.last_order == 0 && command.seen.value_or(0) == 0) return Status::kOk;
-  if (!command.seen)
-    return command.last_order == shown(orders_.size()) ? Status::kOk : Status::kOrdersUnseen;
+  if (command.force && command.last_order == 0 && !command.seen) return Status::kOk;
+  const uint64_t seen = command.seen.value_or(0);
   api::Seen whole;
   api::Seen bare;
   for (const Order& order : orders_) {
     whole.add(order.info.id, order.info, order.info.payload_erased, !order.info.payload.empty());
     bare.add(order.info.id, order.info, order.info.payload_erased, false);
   }
-  if (command.seen == whole.value()) return Status::kOk;
-  if (command.seen != bare.value()) return Status::kOrdersUnseen;
+  if (seen == whole.value()) return Status::kOk;
+  if (seen != bare.value()) return Status::kOrdersUnseen;
   return command.discard_payloads ? Status::kOk : Status::kPayloadsUnseen;
 }
 
