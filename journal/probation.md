@@ -1,5 +1,7 @@
 # A rolled-back machine whose mark is believed
 
+The timers, `Starting` and the accepted loss below were later replaced by [a proof in memory](proof-in-memory.md).
+
 **Problem.** C, D and E sell while A and B are down. All lose power, C is restored with its mark, and all five start. A, B and C elected one of themselves, though D and E were
 reachable: replicas diverged on 36 seeds of 40, and the seats were sold twice on 18. Only a leader's memory exposed an old disk, and after a power cut nobody has any.
 

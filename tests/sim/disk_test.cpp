@@ -74,11 +74,10 @@ TEST_P(LoneWitness, WithAnEarlierCopyOfItsDiskItDoesNotVote) {
 
 TEST_P(Disks, AWholeMachineRolledBackIsFoundOutByTheLeader) {
   start();
-  const Node::Backup earlier = node(b).backup();
-  const storage::FakeDisk::Image mark = node(b).mark();
+  const Node::Image earlier = node(b).image();
   buy_the_seats();
   wait(100ms);
-  node(b).restore_with_mark(earlier, mark);
+  node(b).roll_back(earlier, Node::Memory::kKept);
   node(b).start();
   ASSERT_EQ(node(b).incarnation(), Incarnation::kFounder);
   until("a rejoin", [&] { return node(b).incarnation() != Incarnation::kFounder; });

@@ -27,7 +27,7 @@ class LateVotes : public Scenario {
     });
     until("A stepping down", [&] { return !world->leader(); });
     wait(300ms);
-    before_the_vote = {node(b).backup(), node(b).mark()};
+    before_the_vote = node(b).image();
   }
 
   void link(const World::Places& places) {
@@ -36,9 +36,9 @@ class LateVotes : public Scenario {
     }
   }
 
-  void roll_b_back() {
+  void roll_b_back(Node::Memory memory = Node::Memory::kCleared) {
     links.clear();
-    node(b).restore_with_mark(before_the_vote.first, before_the_vote.second);
+    node(b).roll_back(before_the_vote, memory);
     wait(10ms);
     node(b).start();
     wait(500ms);
@@ -62,9 +62,9 @@ class LateVotes : public Scenario {
   std::set<std::pair<ReplicaId, Ip>> links;
   std::function<bool(const Packet&, Ip to)> to_hold;  // The first such is delivered last.
   PacketPtr held;
-  std::pair<Node::Backup, storage::FakeDisk::Image> before_the_vote;
+  Node::Image before_the_vote;
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, LateVotes, kScriptSeeds);
+INSTANTIATE_TEST_SUITE_P(Seeds, LateVotes, script_seeds(4));
 
 // No disk has any trace of the vote.
 TEST_P(LateVotes, DoNotCountForACandidateThatLostItsTermInAPowerCut) {
@@ -76,7 +76,7 @@ TEST_P(LateVotes, DoNotCountForACandidateThatLostItsTermInAPowerCut) {
   until("B's vote", [&] { return held != nullptr; });
   asker = kNoReplica;
   node(c).cut_power();
-  roll_b_back();
+  roll_b_back(Node::Memory::kRestored);  // So that it votes again.
   world->revive(c);
   wait(500ms);
   ASSERT_EQ(report(c).term, old_term);
@@ -100,15 +100,21 @@ TEST_P(LateVotes, AreNotGivenTwiceWhileACandidateIsOutOfReach) {
   until("C standing", [&] { return held != nullptr; });
   wait(20ms);
   ASSERT_EQ(report(b).term, report(c).term);
+  if (GetParam() % 2 == 0) {  // They forget whom they have allowed to stand.
+    for (const ReplicaId id : {a, d, e}) node(id).kill();
+    for (const ReplicaId id : {a, d, e}) node(id).start();
+  }
   roll_b_back();
 
+  link({a, b});
   elect_d();
+  EXPECT_GT(report(d).term, report(c).term);
   EXPECT_TRUE(reached("an unheard peer may be standing"));
   link({a, c});
   deliver_held(a);
 }
 
-// The accepted case: B reaches nobody who knows of C's election.
+// Beyond any rule: B is restored with its memory, and reaches nobody who knows of C's election.
 TEST_P(LateVotes, ThatDoGiveATermTwoLeadersCommitNothingOnTheOthersWord) {
   start_without_a_leader();
   world->oracle().expect_divergence();
@@ -120,7 +126,7 @@ TEST_P(LateVotes, ThatDoGiveATermTwoLeadersCommitNothingOnTheOthersWord) {
   world->partition({a, c}, {b});
   const Index shared = report(d).last;
   until("A having C's entry", [&] { return report(a).synced > shared; });
-  roll_b_back();
+  roll_b_back(Node::Memory::kRestored);
   elect_d();
   ASSERT_EQ(report(d).term, report(a).term);
   until("D's entry committing", [&] { return report(e).commit > shared; });

@@ -1,4 +1,6 @@
 // Whole machines rolled back, mark and all, and replicas that come to differ.
+#include "sim/harness/records.h"
+#include "sim/harness/violation.h"
 #include "sim/scenario.h"
 
 namespace tessera::sim {
@@ -6,33 +8,39 @@ namespace {
 
 class Rollbacks : public Scenario {
  protected:
+  // Half of the seeds roll back a volume under a machine that stays up, and half reboot it too.
+  Node::Memory memory = GetParam() % 2 == 0 ? Node::Memory::kKept : Node::Memory::kCleared;
+
+  // No rule can save such a machine's last sales, but their loss must not be silent.
+  void restore_memory_too() { memory = Node::Memory::kRestored; }
+
   // C, D and E sell while A and B are down. C's machine is then rolled back to before the sale.
   void sell_and_roll_back(ReplicaId leader, const World::Places& losing_power) {
     steer_to(leader);
     wait(200ms);
-    const Node::Backup earlier = node(c).backup();
-    const storage::FakeDisk::Image mark = node(c).mark();
+    const Node::Image earlier = node(c).image();
     for (const ReplicaId id : {a, b}) node(id).kill();
     buy_the_seats();
     wait(100ms);
     for (const ReplicaId id : losing_power) node(id).cut_power();
     if (!losing_power.empty()) wait(10ms);  // A heartbeat that is still on its way would expose it.
-    node(c).restore_with_mark(earlier, mark);
+    node(c).roll_back(earlier, memory);
   }
 
   // Returns what cuts the power of all, and takes C's machine back to the end of the wait.
   auto snapshot_c(Duration after = 200ms) {
     wait(after);
-    return [this, earlier = node(c).backup(), mark = node(c).mark()] {
+    return [this, earlier = node(c).image()] {
       for (const ReplicaId id : world->all()) node(id).cut_power();
       wait(10ms);
-      node(c).restore_with_mark(earlier, mark);
+      node(c).roll_back(earlier, memory);
     };
   }
 
   // C, D and E elect a leader, and D has its first entry but cannot know that it has committed.
   // A, B and C then use that term again.
   void use_a_term_twice() {
+    restore_memory_too();
     const auto roll_back = snapshot_c();
     const Index shared = report(d).last;
     for (const ReplicaId id : {a, b}) node(id).kill();
@@ -49,6 +57,37 @@ class Rollbacks : public Scenario {
 
   void start_all() {
     for (const ReplicaId id : world->all()) node(id).start();
+  }
+
+  void expect_no_leader_among(const World::Places& places) {
+    for (const Instant end = world->now() + 5s; world->now() < end; wait(10ms)) {
+      for (const ReplicaId id : places) ASSERT_FALSE(node(id).leads());
+    }
+  }
+
+  // C acknowledges a hold to E, is rolled back, and hears A, B and D, which lack it. D then takes
+  // it, and E commits it on C's old word.
+  void commit_on_an_old_word() {
+    steer_to(e);
+    wait(200ms);
+    const Node::Image earlier = node(c).image();
+    const Index shared = report(c).last;
+    world->fabric().set_filter([this](const Packet& packet, Address to) {
+      const auto message = peer_message(packet);
+      const auto* append = message ? std::get_if<wire::Append>(&*message) : nullptr;
+      return append != nullptr && !append->entries.empty() && to.ip != node(c).ip();
+    });
+    const Attempt& hold = hold_the_seats();
+    until("C having the hold", [&] { return report(c).synced > shared; });
+    wait(10ms);
+    world->partition({c}, {e});
+    wait(10ms);
+    node(c).roll_back(earlier, memory);
+    node(c).start();
+    wait(100ms);
+    world->partition({a, b, c}, {d, e});
+    world->fabric().set_filter({});
+    ASSERT_EQ(status_of(hold), api::Status::kOk);
   }
 
   bool seats_are_free() { return std::holds_alternative<api::Held>(result_of(hold_the_seats())); }
@@ -121,19 +160,17 @@ TEST_P(Rollbacks, AreNotAwaitedForEverBehindAWitnessWhoseDiskHangs) {
   world->fabric().set_filter({});
   node(c).start();
   world->expect_progress();
-  EXPECT_TRUE(reached("witness's log copied"));
 }
 
 TEST_P(Rollbacks, GiveNoQuorumToALeaderThatSleptThroughTheSale) {
   start();
   wait(200ms);
-  const Node::Backup earlier = node(c).backup();
-  const storage::FakeDisk::Image mark = node(c).mark();
+  const Node::Image earlier = node(c).image();
   for (const ReplicaId id : {a, b}) node(id).pause();
   world->partition({a, b}, {d, e});
   for (const ReplicaId id : {a, b}) world->fabric().cut(node(c).ip(), node(id).ip());
   buy_the_seats();
-  node(c).restore_with_mark(earlier, mark);
+  node(c).roll_back(earlier, memory);
   for (const ReplicaId id : {a, b}) world->fabric().mend(node(c).ip(), node(id).ip());
   for (const ReplicaId id : {d, e}) world->fabric().delay_from(node(id).ip(), 100ms);
   for (const ReplicaId id : {d, e}) node(id).pause();
@@ -146,8 +183,137 @@ TEST_P(Rollbacks, GiveNoQuorumToALeaderThatSleptThroughTheSale) {
   EXPECT_EQ(status_of(hold), api::Status::kConflict);
 }
 
-// The one accepted loss.
+// Neither A nor B knows better, and a second start must not take the first for a proof.
+TEST_P(Rollbacks, WaitForAWitnessHoweverLongItTakes) {
+  start();
+  sell_and_roll_back(e, {d, e});
+  for (int starts = 0; starts < 3; ++starts) {
+    for (const ReplicaId id : {a, b, c}) node(id).kill();
+    for (const ReplicaId id : {a, b, c}) node(id).start();
+    expect_no_leader_among({a, b, c});
+    EXPECT_EQ(report(c).awaited, only(d) | only(e));
+  }
+  node(d).start();
+  EXPECT_FALSE(seats_are_free());
+  EXPECT_EQ(report(c).awaited, 0);
+}
+
+TEST_P(Rollbacks, RememberAWitnessThatDiesOnceItIsHeard) {
+  start();
+  sell_and_roll_back(e, {d, e});
+  world->partition({d}, {a, b});
+  for (const ReplicaId id : {a, b, c}) node(id).start();
+  wait(1s);
+  node(d).start();
+  wait(GetParam() % 10 * 40ms + 10ms);
+  node(d).kill();
+  expect_no_leader_among({a, b, c});
+  EXPECT_EQ(report(c).awaited, only(d) | only(e));
+  node(c).kill();
+  node(c).start();
+  expect_no_leader_among({a, b, c});
+  node(e).start();
+  EXPECT_FALSE(seats_are_free());
+}
+
+TEST_P(Rollbacks, TakeNoWipedPeerForAWitness) {
+  start();
+  sell_and_roll_back(e, {d, e});
+  node(d).wipe();
+  for (const ReplicaId id : {a, b, c, d}) node(id).start();
+  expect_no_leader_among({a, b, c});
+  node(e).start();
+  EXPECT_FALSE(seats_are_free());
+}
+
+// By C's old members, D's old disk still has the vote.
+TEST_P(Rollbacks, TakeNoReplacedPeerForAWitness) {
+  start();
+  steer_to(e);
+  wait(200ms);
+  const Node::Image earlier = node(c).image();
+  const Node::Image old_d = node(d).image();
+  node(d).wipe();
+  node(d).start();
+  await_all_ready();
+  for (const ReplicaId id : {a, b}) node(id).kill();
+  buy_the_seats();
+  node(e).kill();
+  node(c).roll_back(earlier, memory);
+  node(d).roll_back(old_d, Node::Memory::kRestored);
+  wait(10ms);
+  for (const ReplicaId id : {a, b, c, d}) node(id).start();
+  expect_no_leader_among({a, b, c, d});
+  node(e).start();
+  EXPECT_FALSE(seats_are_free());
+}
+
+TEST_P(Rollbacks, LoseNothingThatIsCommittedLaterOnTheirOldWord) {
+  start();
+  commit_on_an_old_word();
+  expect_no_leader_among({a, b, c});
+  world->heal();
+  EXPECT_FALSE(seats_are_free());
+}
+
+TEST_P(Rollbacks, WouldLoseThatIfAnyWordOfAWitnessWereEnough) {
+  const PlantedBug bug("late_word_counts");
+  start();
+  commit_on_an_old_word();
+  EXPECT_THROW(wait(5s), Violation);
+  world.reset();
+}
+
+// D's log has moved past C's, so C's copy of it goes on across a snapshot.
+TEST_P(Rollbacks, CopyAWitnessWhoseLogIsTrimmed) {
+  setup.settings.log_bytes = 256 * kKiB;
+  setup.settings.retained_bytes = 8 * kKiB;
+  start();
+  steer_to(e);
+  const auto roll_back = snapshot_c();
+  for (const ReplicaId id : {a, b}) node(id).kill();
+  load(1000);
+  wait(2s);
+  load(0);
+  wait(500ms);
+  buy_the_seats();
+  roll_back();
+  world->partition({d}, {a, b});
+  for (const ReplicaId id : {a, b, c, d}) node(id).start();
+  EXPECT_FALSE(seats_are_free());
+  EXPECT_GT(report(c).counters.snapshots_installed, 0);
+}
+
+// The solid commit stands still meanwhile, so it is no record of what was answered.
+TEST_P(Rollbacks, WithNoWitnessStopTheGroupThoughTheQuorumNeededAHollowReplica) {
+  restore_memory_too();
+  setup.settings.retained_bytes = 8 * kKiB;
+  setup.snapshot_time = 8s;
+  start();
+  steer_to(e);
+  const auto roll_back = snapshot_c();
+  node(c).kill();
+  load(1000);
+  wait(1s);
+  for (const ReplicaId id : {a, b, d, e}) node(id).tell([](auto& it) { it.checkpoint([] {}); });
+  wait(200ms);
+  load(0);
+  wait(200ms);
+  for (const ReplicaId id : {a, b}) node(id).kill();
+  node(c).start();
+  buy_the_seats();
+  wait(500ms);
+  ASSERT_TRUE(report(c).hollow());
+  roll_back();
+  world->oracle().expect_divergence();
+  for (const ReplicaId id : {a, b, c}) node(id).start();
+  ASSERT_TRUE(seats_are_free());
+  start_all();
+  expect_all_to_stop();
+}
+
 TEST_P(Rollbacks, WithNoWitnessStopTheGroupOnceOneReturns) {
+  restore_memory_too();
   start();
   sell_and_roll_back(e, {d, e});
   world->oracle().expect_divergence();
@@ -159,6 +325,7 @@ TEST_P(Rollbacks, WithNoWitnessStopTheGroupOnceOneReturns) {
 }
 
 TEST_P(Rollbacks, WithNoWitnessAreFoundOutLongAfterTheLogIsTrimmed) {
+  restore_memory_too();
   setup.settings.log_bytes = 256 * kKiB;
   setup.settings.retained_bytes = 8 * kKiB;
   start();
@@ -174,6 +341,7 @@ TEST_P(Rollbacks, WithNoWitnessAreFoundOutLongAfterTheLogIsTrimmed) {
 }
 
 TEST_P(Rollbacks, WithNoWitnessStopTheGroupThoughThePowerFailsAsTheSaleIsAnswered) {
+  restore_memory_too();
   start();
   steer_to(e);
   wait(200ms);
@@ -217,6 +385,7 @@ TEST_P(Rollbacks, ThatGiveATermTwoLeadersAreFoundOutLongAfterTheLogIsTrimmed) {
 
 // Neither A nor B has the sale, and no disk says that it was answered.
 TEST_P(Rollbacks, ToBeforeWhatAAndBRememberWaitForAWitness) {
+  if (GetParam() % 3 == 0) restore_memory_too();
   start();
   steer_to(e);
   const auto roll_back = snapshot_c();

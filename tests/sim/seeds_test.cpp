@@ -47,7 +47,7 @@ void expect_one_pass(uint64_t seed, const Hardship& hardship) {
 void expect_pass(uint64_t seed, Hardship hardship = {}) {
   expect_one_pass(seed, hardship);
   hardship.relays = seed % 3 == 0;
-  hardship.rollbacks = seed % 4 == 0 && !hardship.narrow_links;
+  hardship.rollbacks = seed % 4 == 0;
   if (hardship.relays || hardship.rollbacks) expect_one_pass(seed, hardship);
 }
 
@@ -83,8 +83,8 @@ TEST(Seeds, SomePassWithSlowSnapshots) {
   for (uint64_t seed = 1; seed <= 60; ++seed) expect_pass(seed, {.slow_snapshots = 5s});
   EXPECT_GT(reached_marks()["foothold taken"], 20);
   for (const uint64_t seed :
-       {112,  184,  403,  550,  782,  939,   1619,   1636,    2167,    2393,
-        3357, 3634, 4294, 6612, 9060, 10921, 710262, 2301863, 5302332, 8302931})
+       {112,  184,  403,  550,  782,   939,    1619,    1636,    2167,    2393,   3357,
+        3634, 4294, 6612, 9060, 10921, 710262, 2301863, 5302332, 8302931, 8401814})
     expect_pass(seed, {.slow_snapshots = 5s});
 }
 

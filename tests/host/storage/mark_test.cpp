@@ -173,10 +173,8 @@ TEST(Marks, ACopyThatLacksMoreThanTheCarriedRecordRejoins) {
 
 TEST(Divergence, OutlastsAPowerCutAndKeepsTheFilesUntilAVouch) {
   Used rig;
-  EXPECT_TRUE(may_resume(rig.disk, "/data"));
   DataDirectory(rig.disk, rig.options()).record_divergence("two entries at 3");
   rig.power_cut();
-  EXPECT_FALSE(may_resume(rig.disk, "/data"));
   {
     DataDirectory directory(rig.disk, rig.options());
     EXPECT_EQ(directory.divergence(), "two entries at 3");

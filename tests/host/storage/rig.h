@@ -5,6 +5,7 @@
 
 #include "tessera/host/storage/data_directory.h"
 #include "tessera/host/storage/fake_disk.h"
+#include "tessera/host/storage/fake_memory.h"
 #include "tessera/host/storage/stepped_log.h"
 
 namespace tessera::storage {
@@ -48,7 +49,9 @@ struct Rig {
   }
 
   DirectoryOptions options() {
-    return {"/data", "/marks", kOwner, log_bytes, [this] { return random(); }};
+    DirectoryOptions made{"/data", "/marks", kOwner, log_bytes, [this] { return random(); }};
+    made.memory = memory;
+    return made;
   }
 
   // Returns why it rejoined, or nothing.
@@ -60,6 +63,7 @@ struct Rig {
       const OpenedLog opened = directory->open_log(collect_into(recovered));
       if (opened.parts) {
         torn_tail = opened.torn_tail;
+        proof = opened.proof;
         log = std::make_unique<SteppedLog>(opened.parts);
         return directory->rejoin_reason();
       }
@@ -104,6 +108,7 @@ struct Rig {
   }
 
   FakeDisk disk;
+  std::shared_ptr<FakeMemory> memory = std::make_shared<FakeMemory>();
   std::mt19937_64 random;
   // Sixteen segments of 1 KiB. A write of one entry() takes 192 bytes, so a segment holds five.
   uint64_t log_bytes = 16 * kKiB;
@@ -111,6 +116,7 @@ struct Rig {
   std::unique_ptr<SteppedLog> log;
   Records recovered;
   bool torn_tail = false;
+  Proof proof = Proof::kNone;
 };
 
 }  // namespace tessera::storage

@@ -74,6 +74,7 @@ class BenchTop : public testing::Test, Observer, Network, Directory, public Log 
  private:
   void role_changed(Role /*role*/, Term /*term*/, std::string_view /*reason*/) override {}
   void note(std::string_view /*event*/) override {}
+  void proof_changed(Proof /*proof*/) override {}
   void must_rejoin(std::string_view /*reason*/) override {}
 
   void diverged(std::string_view /*reason*/) override {}

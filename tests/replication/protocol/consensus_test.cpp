@@ -11,7 +11,6 @@ class Consensus : public BenchTop {
     ASSERT_TRUE(node.on_append(header(1, term), std::move(append)));
     node.follower()->append_ready(UINT64_MAX);
   }
-  // It has heard its peers since it started, as it must before it promises anything.
   Consensus() { hear_everyone(); }
 
   void sync() { node.on_synced(writes); }
@@ -20,7 +19,7 @@ class Consensus : public BenchTop {
     node.advance_commit();
   }
 
-  consensus::Node node{{context, roster, post, log, [](const auto&) {}}, {}};
+  consensus::Node node{{context, roster, post, log, [](const auto&) {}}, {}, Proof::kNewest};
 };
 
 TEST_F(Consensus, AcknowledgesOnlyWhatIsPresentAndSynced) {

@@ -12,8 +12,11 @@ namespace {
 // Replica 0 of five, on ports that do nothing.
 class LoneReplica : public testing::Test, Network, Directory, Log, Machine, Snapshots, Observer {
  protected:
-  // Past the time for which it listens for its peers.
-  LoneReplica() { replica.set_time(Instant(1h + 1s), 0); }
+  static replica::Recovery proven_disk() {
+    replica::Recovery recovery({.membership = founding_membership(5)});
+    recovery.set_proof(Proof::kNewest);
+    return recovery;
+  }
 
   void receive(ReplicaId from, ReplicaSet to, uint64_t term, const wire::PeerMessage& message) {
     const wire::PeerHeader header{from, Incarnation::kFounder, {}, Term{term}, to};
@@ -28,7 +31,7 @@ class LoneReplica : public testing::Test, Network, Directory, Log, Machine, Snap
   replica::Replica replica{{0, Incarnation::kFounder},
                            {},
                            {*this, *this, *this, *this, *this, *this},
-                           replica::Recovery({.membership = founding_membership(5)}),
+                           proven_disk(),
                            Instant(1h)};
 
  private:
@@ -52,6 +55,7 @@ class LoneReplica : public testing::Test, Network, Directory, Log, Machine, Snap
   void install(Snapshot, std::function<void(bool)>) override {}
   void role_changed(Role, Term, std::string_view) override {}
   void note(std::string_view) override {}
+  void proof_changed(Proof) override {}
   void must_rejoin(std::string_view) override { told_to_rejoin = true; }
 };
 

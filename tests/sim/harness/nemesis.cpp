@@ -22,6 +22,9 @@ Nemesis::Nemesis(World& world, bool rollbacks)
       if (random_.chance(share)) faults_.insert(faults_.end(), random_.between(1, 3), fault);
     }
   }
+  if (!rollbacks) return;
+  faults_.insert(faults_.end(), random_.one_of({0, 2, 6}), &Nemesis::reboot);
+  faults_.insert(faults_.end(), random_.one_of({0, 1}), &Nemesis::reboot_many);
 }
 
 void Nemesis::rage(Duration duration) {
@@ -36,18 +39,38 @@ void Nemesis::rage(Duration duration) {
     if (rollbacks_ && random_.chance(0.4)) roll_back(pick_victim());
   }
   raging_.reset();
+  vouch_if_need_be();
   world_.fabric().weather() = usual_weather_;
   world_.fabric().weather().loss = std::min(usual_weather_.loss, 0.01);
   // On a quiet link a burst would otherwise be a partition of many seconds.
   world_.fabric().weather().longest_burst = 50ms;
 }
 
-void Nemesis::spare_a_majority() {
+// Until the group has recorded a new machine, it waits for the old one, which may be gone for good.
+// If that leaves too few witnesses, only the operator can end the wait.
+void Nemesis::vouch_if_need_be() {
+  const World::Places good = good_disks();
+  if (!world_.replacing() || good.size() > majority_of(world_.all().size())) return;
+  for (const ReplicaId id : good) {
+    if (!world_.node(id).proven()) world_.node(id).vouch();
+  }
+}
+
+World::Places Nemesis::good_disks() {
   World::Places good = world_.all();
-  const size_t quorum = good.size() / 2 + 1;
   std::erase_if(good, [this](ReplicaId id) { return world_.node(id).lost(); });
+  return good;
+}
+
+void Nemesis::spare_a_majority() {
+  World::Places good = good_disks();
+  const size_t quorum = majority_of(world_.all().size());
   random_.shuffle(good);
-  good.resize(quorum);
+  const auto unproven = std::ranges::stable_partition(
+      good, [this](ReplicaId id) { return world_.node(id).proven(); });
+  const size_t enough = good.size() - unproven.size() >= quorum ? quorum : quorum + 1;
+  if (good.size() < enough) return world_.heal();
+  good.resize(enough);
   world_.scheduler().trace(1, "only {} are healed", fmt::join(good, " "));
   std::vector<Ip> connected;
   for (size_t c = 0; c < world_.clients().size(); ++c) connected.push_back(Clients::ip(c));
@@ -67,12 +90,13 @@ void Nemesis::spare_a_majority() {
 void Nemesis::ambush(ReplicaId id) {
   if (ambushes_left_ == 0 || !random_.chance(world_.node(id).leads() ? 0.5 : 0.1)) return;
   --ambushes_left_;
-  const Fault fault =
-      random_.one_of({&Nemesis::power_cut, &Nemesis::power_cut, &Nemesis::pause, &Nemesis::split,
-                      &Nemesis::cut_one_way, &Nemesis::hang_disk, &Nemesis::lose_disk});
+  const Fault fault = random_.one_of(
+      {&Nemesis::power_cut, rollbacks_ ? &Nemesis::roll_back_at_once : &Nemesis::power_cut,
+       &Nemesis::pause, &Nemesis::split, &Nemesis::cut_one_way, &Nemesis::hang_disk,
+       &Nemesis::lose_disk});
   world_.scheduler().after(random_.skewed(0us, 20ms),
                            [this, id, fault, raging = std::weak_ptr(raging_)] {
-                             if (!raging.expired() && !truce_) (this->*fault)(id);
+                             if (!raging.expired()) (this->*fault)(id);
                            });
 }
 
@@ -122,6 +146,17 @@ void Nemesis::crash(ReplicaId id) {
 void Nemesis::power_cut(ReplicaId id) {
   world_.node(id).cut_power();
   restart_later(id);
+}
+
+void Nemesis::reboot(ReplicaId id) {
+  world_.node(id).reboot();
+  restart_later(id);
+}
+
+void Nemesis::reboot_many(ReplicaId /*id*/) {
+  for (const ReplicaId id : world_.all()) {
+    if (random_.chance(0.8)) reboot(id);
+  }
 }
 
 void Nemesis::blackout(ReplicaId /*id*/) {
@@ -248,37 +283,43 @@ void Nemesis::lose_disk(ReplicaId id) {
   restart_later(id);
 }
 
-// It is the accepted loss unless a witness can be reached. So this machine alone is connected to
-// all the others, whatever their own links, and no new fault comes until it has caught up.
+// Returns whether the machine may go back to its snapshot. Only one at a time may be behind.
+bool Nemesis::may_roll_back(ReplicaId id) {
+  if (!snapshots_.contains(id) || random_.chance(0.1)) snapshots_[id] = world_.node(id).image();
+  const bool another =
+      rolled_back_ != kNoReplica && rolled_back_ != id && world_.node(rolled_back_).lost();
+  return !another && may_lose(id);
+}
+
+void Nemesis::roll_back_at_once(ReplicaId id) {
+  if (!may_roll_back(id)) return reboot(id);
+  rolled_back_ = id;
+  world_.node(id).roll_back(snapshots_[id],
+                            random_.one_of({Node::Memory::kKept, Node::Memory::kCleared}));
+  restart_later(id);
+}
+
+// A majority needs it for what it will forget, and it then meets those that were away.
 void Nemesis::roll_back(ReplicaId id) {
-  Node& node = world_.node(id);
-  if (world_.replacing() || replacements_ > 0) return;
-  if (!snapshots_.contains(id) || random_.chance(0.2))
-    snapshots_[id] = {node.backup(), node.mark()};
-  if (!may_lose(id) || random_.chance(0.3)) return;
-  if (random_.chance(0.7)) {  // So that a majority needs it for what it will forget.
-    World::Places others = world_.all_but({id});
-    random_.shuffle(others);
-    others.resize(world_.all().size() / 2);
-    for (const ReplicaId other : others) random_.chance(0.5) ? crash(other) : pause(other);
-    world_.run_for(random_.between(0ms, 600ms));
-    if (!may_lose(id)) return;
+  if (!may_roll_back(id) || random_.chance(0.3)) return;
+  World::Places others = world_.all_but({id});
+  random_.shuffle(others);
+  const std::span away(others.data(), others.size() / 2);
+  const std::span holders(others.begin() + std::ssize(away), others.end());
+  for (const ReplicaId other : away) {
+    (this->*random_.one_of({&Nemesis::crash, &Nemesis::pause, &Nemesis::split}))(other);
   }
-  truce_ = true;
-  const bool blackout = random_.chance(0.5);
-  for (const ReplicaId other : world_.all()) {
-    if (blackout) world_.node(other).cut_power();
+  world_.run_for(random_.between(0ms, 600ms));
+  roll_back_at_once(id);
+  for (const ReplicaId other : holders) {
+    if (random_.chance(0.2)) continue;
+    (this->*random_.one_of(
+                {&Nemesis::power_cut, &Nemesis::reboot, &Nemesis::pause, &Nemesis::split}))(other);
   }
-  node.restore_with_mark(snapshots_[id].first, snapshots_[id].second);
-  world_.fabric().mend_all_of(node.ip());
-  world_.fabric().weather() = usual_weather_;
-  world_.fabric().weather().longest_burst = 50ms;
-  for (const ReplicaId other : world_.all()) world_.revive(other);
-  world_.run_for(random_.between(0s, 2s));
-  world_.heal();
-  world_.run_until("a return from a rollback", 60s, [&] { return !node.lost(); });
-  world_.fabric().weather() = usual_weather_;
-  truce_ = false;
+  if (random_.chance(0.2)) return;
+  for (const ReplicaId other : away) world_.revive(other);
+  world_.revive(id);
+  world_.run_for(random_.between(0ms, 1s));
 }
 
 void Nemesis::replace(ReplicaId id) {
@@ -286,6 +327,7 @@ void Nemesis::replace(ReplicaId id) {
   // Otherwise the old machine runs on, and must do no harm.
   if (random_.chance(0.6)) world_.node(id).kill();
   backups_.erase(id);
+  snapshots_.erase(id);
   world_.replace(id);
   // A client finds new machines through old ones, so its list must reach into every majority.
   if (++replacements_ % (world_.all().size() / 2 + 1) != 0) return;

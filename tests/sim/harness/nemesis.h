@@ -7,26 +7,33 @@ namespace tessera::sim {
 
 class Nemesis {
  public:
-  // Each run uses only some kinds of fault, which lets those go deeper.
+  // Each run uses only some kinds of fault, which lets those go deeper. With `rollbacks`, machines
+  // are also rebooted and restored.
   Nemesis(World& world, bool rollbacks);
 
   // Strikes for this long. Faults still in force at the end stay so.
   void rage(Duration duration);
-  // Heals a random majority of good disks, and its links to clients. The rest stay as they are.
+  // Heals a random majority of good disks, or one more if some lack a proof, and their links to
+  // clients. The rest stay as they are.
   void spare_a_majority();
 
  private:
   using Fault = void (Nemesis::*)(ReplicaId);
 
   ReplicaId pick_victim();
+  World::Places good_disks();
+  void vouch_if_need_be();
   void ambush(ReplicaId id);
   void undo_later(Action undo);
   void restart_later(ReplicaId id);
   void cut_for_a_while(const std::vector<std::pair<Ip, Ip>>& links);
   [[nodiscard]] bool may_lose(ReplicaId id);
+  [[nodiscard]] bool may_roll_back(ReplicaId id);
 
   void crash(ReplicaId id);
   void power_cut(ReplicaId id);
+  void reboot(ReplicaId id);
+  void reboot_many(ReplicaId id);
   void blackout(ReplicaId id);
   void pause(ReplicaId id);
   void split(ReplicaId id);
@@ -39,6 +46,7 @@ class Nemesis {
   void fail_disk(ReplicaId id);
   void lose_disk(ReplicaId id);
   void roll_back(ReplicaId id);
+  void roll_back_at_once(ReplicaId id);
   void replace(ReplicaId id);
   void hand_over(ReplicaId id);
   void drain(ReplicaId id);
@@ -56,9 +64,9 @@ class Nemesis {
   uint64_t ambushes_left_;
   size_t replacements_ = 0;
   std::map<ReplicaId, Node::Backup> backups_;
-  std::map<ReplicaId, std::pair<Node::Backup, storage::FakeDisk::Image>> snapshots_;
+  std::map<ReplicaId, Node::Image> snapshots_;
   bool rollbacks_;
-  bool truce_ = false;  // While a machine that was rolled back finds its witnesses.
+  ReplicaId rolled_back_ = kNoReplica;  // The last one.
   std::shared_ptr<bool> raging_;
 };
 

@@ -123,6 +123,11 @@ class Node::Server final : private Observer {
             "rejoin: replica {} has a good disk, but says: {}", life_.id, event);
   }
 
+  void proof_changed(Proof proof) override {
+    directory_->set_proof(proof);
+    node_.proven_ = proof != Proof::kNone;
+  }
+
   void must_rejoin(std::string_view reason) override {
     require(node_.lost_, "rejoin: replica {} has a good disk, but is told: {}", life_.id, reason);
     exit(reason, true);
@@ -175,23 +180,10 @@ void Node::start() {
   if (start_time_ == 0us) return boot({});
   starting_ = std::make_unique<Process>(
       surroundings_.scheduler, [] {}, [] { return kNever; });
-  announce_start(surroundings_.scheduler.now() + start_time_);
-}
-
-void Node::announce_start(Instant until) {
-  if (surroundings_.scheduler.now() >= until) {
+  starting_->after(start_time_, [this] {
     starting_.reset();
-    return boot({});
-  }
-  const wire::PeerHeader header{.from = id_, .to = first_replicas(addresses_.size())};
-  surroundings_.fabric.send(
-      std::make_shared<const Packet>(Packet{address(),
-                                            KeyKind::kReplica,
-                                            {},
-                                            encode(header, wire::PeerMessage(wire::Starting{})),
-                                            surroundings_.scheduler.now()}),
-      addresses_);
-  starting_->after(surroundings_.settings.heartbeat, [this, until] { announce_start(until); });
+    boot({});
+  });
 }
 
 void Node::boot(std::string rejoin_reason) {
@@ -200,9 +192,12 @@ void Node::boot(std::string rejoin_reason) {
   ++starts_;
   try {
     auto directory = std::make_unique<storage::DataDirectory>(
-        disk_, storage::DirectoryOptions{kDataFolder, kMarksFolder, owner_of(id_),
-                                         surroundings_.settings.log_bytes,
-                                         [&scheduler] { return scheduler.random().next(); }});
+        disk_, storage::DirectoryOptions{.folder = kDataFolder,
+                                         .marks_folder = kMarksFolder,
+                                         .owner = owner_of(id_),
+                                         .log_bytes = surroundings_.settings.log_bytes,
+                                         .random = [&] { return scheduler.random().next(); },
+                                         .memory = memory_});
     for (;;) {
       if (!rejoin_reason.empty()) directory->rejoin(std::exchange(rejoin_reason, {}));
       if (directory->incarnation() != incarnation_) {
@@ -226,6 +221,11 @@ void Node::boot(std::string rejoin_reason) {
               return recovery.add(kind, index, record);
             });
         if (log.parts && recovery.finish()) {
+          if (std::exchange(vouched_, false)) directory->set_proof(log.proof = Proof::kVouched);
+          require(lost_ || !proven_ || log.proof != Proof::kNone,
+                  "proof: replica {} has lost its proof, but neither its disk nor its memory", id_);
+          proven_ = log.proof != Proof::kNone;
+          recovery.set_proof(log.proof);
           server_ = std::make_unique<Server>(
               *this, Found{std::move(directory), std::move(log.parts), std::move(recovery),
                            surroundings_.workload.open(state_)});
@@ -252,6 +252,19 @@ void Node::cut_power() {
   server_.reset();
   starting_.reset();
   disk_.power_cut();
+}
+
+void Node::reboot() {
+  cut_power();
+  surroundings_.scheduler.trace(1, "r{} is rebooted", id_);
+  memory_->contents.clear();
+  proven_ = false;
+}
+
+void Node::vouch() {
+  kill();
+  surroundings_.scheduler.trace(1, "r{} is vouched for", id_);
+  vouched_ = proven_ = true;
 }
 
 void Node::pause() {
@@ -285,9 +298,11 @@ void Node::restore(const Backup& backup) {
   incarnation_ = backup.incarnation;
 }
 
-void Node::restore_with_mark(const Backup& backup, const storage::FakeDisk::Image& mark) {
-  restore(backup);
-  disk_.restore(kMarksFolder, mark);
+void Node::roll_back(const Image& image, Memory memory) {
+  restore(image.data);
+  disk_.restore(kMarksFolder, image.mark);
+  if (memory == Memory::kCleared) reboot();
+  if (memory == Memory::kRestored) memory_->contents = image.memory;
 }
 
 void Node::flip_log_bit() {
@@ -309,7 +324,7 @@ Node::Backup Node::backup() const {
   return {disk_.copy(kDataFolder), state_->clone(), incarnation_};
 }
 
-storage::FakeDisk::Image Node::mark() const { return disk_.copy(kMarksFolder); }
+Node::Image Node::image() const { return {backup(), disk_.copy(kMarksFolder), memory_->contents}; }
 
 void Node::tell(std::function<void(replica::Replica&)> command) {
   if (!up()) return;

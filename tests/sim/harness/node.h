@@ -5,6 +5,7 @@
 #include "sim/harness/fake_machine.h"
 #include "sim/harness/names.h"
 #include "tessera/host/storage/fake_disk.h"
+#include "tessera/host/storage/fake_memory.h"
 #include "tessera/replication/replica/replica.h"
 #include "tessera/tickets/state/memory_backend.h"
 
@@ -29,6 +30,15 @@ class Node {
     Incarnation incarnation = Incarnation::kNone;
   };
 
+  // A whole machine at one moment.
+  struct Image {
+    Backup data;
+    storage::FakeDisk::Image mark;
+    Bytes memory;
+  };
+  // What becomes of a machine's memory as its disks are restored.
+  enum class Memory { kKept, kCleared, kRestored };
+
   // It starts with an empty disk, stopped. `addresses` is its configuration.
   Node(Surroundings surroundings, ReplicaId id, std::vector<Address> addresses);
   ~Node();
@@ -38,7 +48,12 @@ class Node {
   // Each does nothing if the node is not in a state for it. A failing disk makes a start fail.
   void start();
   void kill();
+  // Loses unsynced writes, but not the machine's memory.
   void cut_power();
+  // Loses both.
+  void reboot();
+  // Kills it, and gives its next start the operator's word.
+  void vouch();
   void pause();
   void resume();
 
@@ -48,15 +63,15 @@ class Node {
   void flip_log_bit();
   void flip_mark_bit();
   void damage_checkpoint();
-  // The whole machine is rolled back, so nothing on it can tell.
-  void restore_with_mark(const Backup& backup, const storage::FakeDisk::Image& mark);
+  // The mark goes back along with the data, so nothing on the disks can tell.
+  void roll_back(const Image& image, Memory memory);
 
   [[nodiscard]] Backup backup() const;
   [[nodiscard]] std::shared_ptr<state::MemoryBackend> checkpoint() const { return state_->clone(); }
-  [[nodiscard]] storage::FakeDisk::Image mark() const;
+  [[nodiscard]] Image image() const;
   storage::FakeDisk& disk() { return disk_; }
   Paces& paces() { return paces_; }
-  // Each start takes this long from now on, during which it tells its peers so.
+  // Each start takes this long from now on.
   void set_start_time(Duration time) { start_time_ = time; }
   void set_clock_error(Duration error) { clock_error_ = error; }
 
@@ -72,6 +87,8 @@ class Node {
   [[nodiscard]] bool running() const;
   // Its disk was harmed, and it has not been a ready voter since.
   [[nodiscard]] bool lost();
+  // Its memory says that its disk is its newest.
+  [[nodiscard]] bool proven() const { return proven_; }
   // Empty of all news while it is down.
   [[nodiscard]] replica::Report report() const;
   [[nodiscard]] bool leads() const;
@@ -85,13 +102,13 @@ class Node {
   class Server;
 
   void harm(std::string_view how);
-  void announce_start(Instant until);
   void boot(std::string rejoin_reason);
 
   Surroundings surroundings_;
   ReplicaId id_;
   std::vector<Address> addresses_;
   storage::FakeDisk disk_;
+  std::shared_ptr<storage::FakeMemory> memory_ = std::make_shared<storage::FakeMemory>();
   std::shared_ptr<state::MemoryBackend> state_ = std::make_shared<state::MemoryBackend>();
   // The life that `state_` belongs to. The state is not on `disk_`, so a rejoin cannot move it.
   Incarnation incarnation_ = Incarnation::kNone;
@@ -101,6 +118,8 @@ class Node {
   std::unique_ptr<Process> starting_;
   uint64_t starts_ = 0;
   bool lost_ = true;
+  bool proven_ = true;
+  bool vouched_ = false;
   std::string diverged_;
   std::unique_ptr<Server> server_;
 };

@@ -145,9 +145,7 @@ Outcome run_seed(uint64_t seed, int verbosity, const Hardship& hardship) {
     World world(setup, draw_workload(random));
     for (const ReplicaId id : world.all()) world.node(id).paces().most_sync = hardship.slow_syncs;
     if (hardship.narrow_links) narrow_some_links(world, seed);
-    // A witness behind a queue without a bound is out of reach.
-    const bool rollbacks = hardship.rollbacks && !hardship.narrow_links;
-    play(world, random, hardship.slow_snapshots > 0us, rollbacks);
+    play(world, random, hardship.slow_snapshots > 0us, hardship.rollbacks);
     return {std::nullopt, world.clients().history().size(), world.fabric().fingerprint()};
   } catch (const std::exception& error) {
     return {error.what()};

@@ -105,8 +105,7 @@ int main(int argc, char** argv) {
   app.add_flag("--narrow-links", options.narrow_links, "Up to three replicas take in little");
   app.add_option("--slow-snapshots", options.slow_snapshots_ms, "Each takes this many ms");
   app.add_flag("--relays", options.relays, "Even a few clients send through relays");
-  app.add_flag("--rollbacks", options.rollbacks, "Machines are rolled back, mark and all")
-      ->excludes("--narrow-links");
+  app.add_flag("--rollbacks", options.rollbacks, "Machines are rebooted, and rolled back");
   app.add_flag("--moves", options.moves, "Several groups, with events moving between them");
   app.add_flag("--tours", options.tours, "Backups, retirements and called-off moves together")
       ->needs("--moves");

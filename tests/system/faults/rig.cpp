@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "tessera/host/admin/procedures.h"
+#include "tessera/host/storage/real_memory.h"
 
 namespace tessera::faults {
 
@@ -119,6 +120,15 @@ void Rig::power_cut(const Replicas& replicas) {
   std::vector<Target> targets;
   for (const ReplicaId id : replicas) targets.push_back({0, id});
   cluster->power_cut(targets);
+}
+
+void Rig::reboot(const Replicas& replicas) {
+  power_cut(replicas);
+  for (const ReplicaId id : replicas) EXPECT_TRUE(std::filesystem::remove(memory_file(id)));
+}
+
+std::filesystem::path Rig::memory_file(ReplicaId id) const {
+  return storage::memory_file({cluster->config().id, 0, id});
 }
 
 void Rig::pause(const Replicas& replicas) {

@@ -22,7 +22,7 @@ inline void wait(Duration time) { std::this_thread::sleep_for(time); }
 // Throws, which fails the test, if the condition does not come true in time.
 void until(std::string_view what, const std::function<bool()>& condition, Duration limit = 30s);
 
-// Replicas are those of group 0. Every kill is a power cut.
+// Replicas are those of group 0. Every kill loses unsynced writes, on a machine that stays up.
 class Rig : public testing::Test {
  protected:
   // Starts the cluster and the load, and casts the replicas.
@@ -39,6 +39,9 @@ class Rig : public testing::Test {
   void inject(const Replicas& replicas, const Faults& faults);
   void heal(const Replicas& replicas) { inject(replicas, {}); }
   void power_cut(const Replicas& replicas);
+  // The same, but their machines also lose their memory.
+  void reboot(const Replicas& replicas);
+  [[nodiscard]] std::filesystem::path memory_file(ReplicaId id) const;
   void pause(const Replicas& replicas);
   void resume(const Replicas& replicas);
   // Returns once they have recovered, whether or not they have a leader.

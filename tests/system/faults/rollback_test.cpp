@@ -20,6 +20,7 @@ class Rollbacks : public Rig {
     power_cut({c});
     fs::copy(data, scratch / "data", fs::copy_options::recursive);
     const std::string earlier_mark = config::read_text(mark);
+    const std::string earlier_memory = config::read_text(memory_file(c));
     restart({c});
     await_ready(all);
     while_all_run();
@@ -29,10 +30,12 @@ class Rollbacks : public Rig {
     fs::remove_all(data);
     fs::rename(scratch / "data", data);
     std::fstream(mark) << earlier_mark;  // In place, as a snapshot of the volume would.
+    if (with_memory) std::fstream(memory_file(c)) << earlier_memory;
   }
 
   // As above, but A and B remember that C had come further. The three must elect nobody.
   void expose_the_rollback() {
+    with_memory = true;
     start();
     finish();
     sell_and_roll_back([&] {
@@ -75,7 +78,23 @@ class Rollbacks : public Rig {
     }
     EXPECT_EQ(call({event, api::ReadAvailability{}}, 700ms).cause, client::Cause::kTimedOut);
   }
+
+  bool with_memory = false;  // C gets its proof back too, so its own start cannot tell.
 };
+
+TEST_F(Rollbacks, ARebootOfAllNeedsOnlyFourBack) {
+  start();
+  buy_the_seats();
+  without_a_majority([&] {
+    reboot(all);
+    restart({b, c, d, e});
+    const Instant recovered = net::now();
+    EXPECT_EQ(call({event, api::ReadAvailability{}}).cause, client::Cause::kAnswered);
+    print_figure("from their recovery to an answer", net::now() - recovered);
+    EXPECT_LE((net::now() - recovered) / 1ms, kResumeLimit / 1ms);
+  });
+  expect_the_seats_sold();
+}
 
 TEST_F(Rollbacks, LoseNothingWhenAllFiveStartAndTheWitnessesAreSlowest) {
   start();
@@ -123,8 +142,9 @@ TEST_F(Rollbacks, ThatAPeerRemembersGoOnAtTheOperatorsWord) {
   await_ready({a, b, c});
 }
 
-// The one accepted loss. The load ends first, since what it was told is about to be lost.
+// No rule prevents this loss. The load ends first, since what it was told is about to be lost.
 TEST_F(Rollbacks, WithNoWitnessStopTheGroupLoudlyUntilTheOperatorHasChosen) {
+  with_memory = true;
   start();
   finish();
   sell_and_roll_back();

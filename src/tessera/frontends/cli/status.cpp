@@ -54,6 +54,10 @@ void examine(Row& row, const admin::Status& status, UnixMs from, UnixMs to) {
     row.warnings.push_back(
         fmt::format("its log's time is {} ahead of this machine's clock", span_of(ahead)));
   }
+  if (report.awaited != 0) {
+    row.warnings.push_back(
+        admin::describe_wait(row.target.group, row.target.replica, report.awaited));
+  }
   for (const std::string& problem : status.unresolved) row.warnings.push_back("there, " + problem);
   if (!status.damage.empty()) row.warnings.push_back(status.damage);
   if (status.set_aside == admin::SetAside::kLostEntries) {

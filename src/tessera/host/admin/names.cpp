@@ -1,6 +1,7 @@
 #include "tessera/host/admin/names.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
@@ -23,6 +24,19 @@ std::string_view name_of(Role role) {
 }
 
 std::string name_of(const Build& build) { return build.version + " (" + build.commit + ")"; }
+
+std::string describe_wait(GroupId group, ReplicaId replica, ReplicaSet awaited) {
+  std::vector<int> ids;
+  for (ReplicaId id = 0; id < kMaxReplicas; ++id) {
+    if (contains(awaited, id)) ids.push_back(id);
+  }
+  return fmt::format(
+      "it waits for replica {}: it cannot prove that its disk is its newest, as after a reboot, so "
+      "it counts in no majority until it has heard most of the others. If they are gone for good, "
+      "stop it, run `tessera vouch --group {} --replica {} --yes` on its host, and start it. If "
+      "this machine was restored, that loses what only they had",
+      fmt::join(ids, " or "), group, replica);
+}
 
 std::vector<Figure> figures_of(const Status& status) {
   const replica::Report& report = status.report;
@@ -48,6 +62,8 @@ std::vector<Figure> figures_of(const Status& status) {
       {"relaying", "1 while thin clients send through followers", report.grant.relay ? 1U : 0U},
       {"diverged", "1 once it has stopped because it differs from another replica",
        report.diverged.empty() ? 0U : 1U},
+      {"awaited_peers", "Peers that it waits for, having no proof that its disk is its newest",
+       static_cast<uint64_t>(std::popcount(report.awaited))},
       {"clock_unix_ms", "Its wall clock", report.clock},
       {"log_time_unix_ms", "The time of the last entry, which an idle log does not advance",
        report.log_time},

@@ -10,6 +10,9 @@ std::string_view name_of(Role role);
 // Such as "0.2.0 (1a2b3c4)".
 std::string name_of(const Build& build);
 
+// What a replica with a Report::awaited is waiting for, and how to end that.
+std::string describe_wait(GroupId group, ReplicaId replica, ReplicaSet awaited);
+
 struct Figure {
   std::string_view name;
   std::string_view help;

@@ -74,6 +74,7 @@ const std::vector<Field>& fields() {
       number("receive_slots", &S::receive_slots, 1, 256),
       number("transfer_chunk_bytes", &S::transfer_chunk_bytes, 4 * kKiB, 4 * kMiB),
       number("catch_up_entries", &S::catch_up_entries, 1, 1'000'000),
+      choice("trust_unproven_disks", &S::trust_unproven_disks, {"off", "on"}),
       choice("balance", &S::balance, {"off", "on"}),
       number("balance_above_per_s", &S::balance_above_per_s, 0, 1'000'000'000),
       number("move_bytes_per_s", &S::move_bytes_per_s, 64 * kKiB, kTiB),

@@ -157,6 +157,9 @@ void Life::publish_status() {
   moving_.set_leading(replica_.leads() && status.report.ready);
   if (!status.report.diverged.empty()) moving_.stop();
   log_problems(status);
+  if (std::exchange(awaited_, status.report.awaited) != awaited_ && awaited_ != 0) {
+    spdlog::warn("{}", admin::describe_wait(host_.options.group, host_.options.replica, awaited_));
+  }
   host_.board.publish(std::move(status));
 }
 
@@ -176,6 +179,8 @@ void Life::role_changed(Role role, Term term, std::string_view reason) {
 }
 
 void Life::note(std::string_view event) { spdlog::info("{}", event); }
+
+void Life::proof_changed(Proof proof) { host_.directory.set_proof(proof); }
 
 void Life::diverged(std::string_view reason) {
   log_divergence(reason);

@@ -24,6 +24,7 @@ class Life final : private Observer {
  private:
   void role_changed(Role role, Term term, std::string_view reason) override;
   void note(std::string_view event) override;
+  void proof_changed(Proof proof) override;
   void must_rejoin(std::string_view reason) override;
   void diverged(std::string_view reason) override;
 
@@ -41,6 +42,7 @@ class Life final : private Observer {
   std::optional<std::string> rejoin_reason_;
   std::optional<std::string> divergence_;  // Until it is on the disk.
   std::vector<std::string> problems_;      // As last logged.
+  ReplicaSet awaited_ = 0;                 // As last logged.
   bool was_ready_ = false;
   bool bodies_left_ = false;  // The last turn did not empty the data socket.
   SetAsideFiles set_aside_{host_.directory};

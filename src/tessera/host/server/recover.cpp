@@ -155,7 +155,7 @@ Recovered recover(storage::DataDirectory& directory, const Options& options) {
     return log.problem;
   };
   Loaded loaded = load_files(directory.state_folder(), open_log, options);
-  loaded.recovery.set_vouched(log.vouched);
+  loaded.recovery.set_proof(log.proof);
   if (log.torn_tail) spdlog::info("dropped a write that was cut short and never acknowledged");
   const Index checkpoint = loaded.recovery.checkpoint().index;
   spdlog::info("recovered from the checkpoint at index {}: {}", number(checkpoint), loaded.timings);

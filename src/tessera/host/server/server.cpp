@@ -11,10 +11,10 @@
 #include "tessera/host/config/cluster_id.h"
 #include "tessera/host/config/layout.h"
 #include "tessera/host/os/signals.h"
-#include "tessera/host/server/announcer.h"
 #include "tessera/host/server/founders.h"
 #include "tessera/host/server/life.h"
 #include "tessera/host/server/marks_folder.h"
+#include "tessera/host/storage/real_memory.h"
 #include "tessera/tickets/service/key_check.h"
 
 namespace tessera::server {
@@ -50,13 +50,21 @@ void open_link(std::optional<Link>& link, const Options& options, Whereabouts& w
   spdlog::info("listening on {}", config::to_string({ip, options.port}));
 }
 
+std::shared_ptr<storage::Memory> memory_if_any(const Options& options,
+                                               const storage::Owner& owner) {
+  try {
+    return options.group_size() > 1 ? storage::open_memory(owner) : nullptr;
+  } catch (const storage::Refusal& reason) {
+    spdlog::warn("{}. So every start is like one after a reboot", reason.what());
+    return nullptr;
+  }
+}
+
 // Returns why the replica must rejoin, or nothing once it has been told to stop.
-std::optional<std::string> live_once(const Host& host, Link& link,
-                                     std::optional<Announcer>& announcer) {
+std::optional<std::string> live_once(const Host& host, Link& link) {
   try {
     Life life(host, link, recover(host.directory, host.options));
     link.discard_waiting();
-    announcer.reset();
     life.run();
     return std::nullopt;
   } catch (const MustRejoin& reason) {
@@ -75,14 +83,10 @@ void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
 
   storage::RealDisk disk(options.hold_unsynced_writes ? Writes::kHeldUntilSync : Writes::kDirect);
   disk.set_sync_delay(options.sync_delay);
-  std::optional<Announcer> announcer;
-  if (storage::may_resume(disk, options.data_folder)) {
-    announcer.emplace(options, whereabouts, link->socket(Link::Port::kData));
-  }
   storage::DirectoryOptions wanted = directory_options(options);
   wanted.find_history = [&] { return find_history(options, whereabouts, *link, stop_fd); };
+  wanted.memory = memory_if_any(options, wanted.owner);
   storage::DataDirectory directory(disk, wanted);
-  if (!directory.rejoin_reason().empty()) announcer.reset();
   record_marks_folder(options.data_folder, wanted.marks_folder);
   spdlog::info("its mark is in {}", wanted.marks_folder.string());
   Host host{options, whereabouts, disk, directory, board, stop_fd};
@@ -92,8 +96,7 @@ void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
       spdlog::warn("joining as a new incarnation, with no vote until caught up: {}",
                    directory.rejoin_reason());
     }
-    std::optional<std::string> reason = live_once(host, *link, announcer);
-    announcer.reset();
+    std::optional<std::string> reason = live_once(host, *link);
     if (!reason) return;
     board.clear();
     directory.rejoin(std::move(*reason));

@@ -7,6 +7,7 @@
 #include "tessera/host/server/marks_folder.h"
 #include "tessera/host/server/recover.h"
 #include "tessera/host/storage/real_disk.h"
+#include "tessera/host/storage/real_memory.h"
 
 namespace tessera::server {
 namespace {
@@ -81,7 +82,9 @@ Index vouch(const Options& options, ReplicaSet stopped, storage::ShortLog short_
   const auto identity = storage::read_identity(disk, options.data_folder);
   require_restored_state(options);
   check_the_others(options, stopped, identity && identity->unused());
-  const storage::DirectoryOptions wanted = directory_options(options);
+  storage::DirectoryOptions wanted = directory_options(options);
+  // The operator's word is kept where a snapshot cannot bring it back.
+  if (options.group_size() > 1) wanted.memory = storage::open_memory(wanted.owner);
   const Index highest = storage::vouch(disk, wanted, voter_readers(options), short_log);
   record_marks_folder(options.data_folder, wanted.marks_folder);
   return highest;

@@ -21,11 +21,6 @@ std::optional<std::string> read_divergence(Disk& disk, const Path& folder) {
 
 }  // namespace
 
-bool may_resume(Disk& disk, const Path& folder) {
-  const auto identity = read_identity(disk, folder);
-  return identity && identity->stage == Stage::kLive && !disk.exists(folder / kDiverged);
-}
-
 void found(Disk& disk, const Path& folder, const Owner& owner, Stage stage) {
   const Path path = os::plain(folder);
   if (disk.exists(identity_file(path)) || disk.exists(path / kSegments)) {
@@ -121,7 +116,9 @@ std::string DataDirectory::take_over_mark() {
 void DataDirectory::begin_life() {
   make_folders(disk_, options_.folder / kSegments);
   make_folders(disk_, options_.marks_folder);
-  Mark::reset(disk_, mark_file(options_.marks_folder, identity_.owner), life_of(identity_));
+  // It has promised nothing yet.
+  Mark::reset(disk_, mark_file(options_.marks_folder, identity_.owner), life_of(identity_))
+      .lead(proof_, Proof::kNewest);
   identity_.stage = Stage::kLive;
   write_identity(disk_, options_.folder, identity_);
 }
@@ -135,12 +132,11 @@ OpenedLog DataDirectory::open_log(const RecordVisitor& visit) {
   const FoundLog found = read_log(disk_, folder, life, mark->end(), visit, mark->carried());
   if (!found.problem.empty()) return {.problem = found.problem};
 
-  const bool vouched = mark->end().frame == 0 && found.end.frame > 0;
-
   // The replica may act on all that it found, so the mark must cover it.
   const Layout layout(options_.log_bytes, disk_.block_bytes());
   SegmentWriter writer(disk_, folder, layout, found, life, options_.random());
   mark->sync();
+  const Proof proof = mark->lead(proof_);
   if (found.lacking) writer.restore(*found.lacking, mark->carried());
   mark->move_to(found.end);
   for (const FramePlace& torn : found.torn) writer.erase(torn);
@@ -149,7 +145,7 @@ OpenedLog DataDirectory::open_log(const RecordVisitor& visit) {
   return {.parts = std::make_shared<LogParts>(
               LogParts{{layout, found}, std::move(writer), std::move(*mark), start, start}),
           .torn_tail = !found.torn.empty(),
-          .vouched = vouched};
+          .proof = proof};
 }
 
 void DataDirectory::record_divergence(std::string reason) {

@@ -15,6 +15,7 @@
 #include "tessera/host/storage/disk.h"
 #include "tessera/host/storage/identity.h"
 #include "tessera/host/storage/log_reader.h"
+#include "tessera/host/storage/proof.h"
 
 namespace tessera::storage {
 
@@ -24,7 +25,7 @@ struct OpenedLog {
   std::shared_ptr<LogParts> parts;  // Null if the log cannot be trusted.
   std::string problem;              // Why not.
   bool torn_tail = false;           // A write that was never reported was found cut short.
-  bool vouched = false;             // This is the first start since a vouch.
+  Proof proof = Proof::kNone;
 };
 
 struct DirectoryOptions {
@@ -42,6 +43,8 @@ struct DirectoryOptions {
   // Returns how the group has shown a history, or nothing if it is new. It may block or throw.
   // Leave it out only if the group is known to be new.
   std::function<std::string()> find_history;
+  // Where the proof is kept. Without it no start has one.
+  std::shared_ptr<Memory> memory;
 };
 
 // Makes the directory of a founding replica: one small file. Only a new cluster may do this.
@@ -50,9 +53,6 @@ void found(Disk& disk, const Path& folder, const Owner& owner, Stage stage = Sta
 
 // Where a directory keeps the service's files. The service creates that folder.
 Path state_folder_of(const Path& folder);
-
-// Whether the folder claims a log to go on from. It takes one small read, and verifies nothing.
-bool may_resume(Disk& disk, const Path& folder);
 
 // Which incarnation votes in this replica's place, from an entry on.
 struct Voter {
@@ -111,6 +111,9 @@ class DataDirectory {
   // is a problem, forget the records and rejoin. No earlier log may still be open.
   OpenedLog open_log(const RecordVisitor& visit);
 
+  // For the next start. It may run beside an open log.
+  void set_proof(Proof proof) { proof_->set(proof); }
+
   // Sets the log and the state aside and starts empty, as a new incarnation. Neither may be open.
   // If it is cut short, the next start does it again.
   void rejoin(std::string reason);
@@ -131,6 +134,7 @@ class DataDirectory {
   Disk& disk_;
   DirectoryOptions options_;
   std::unique_ptr<Lock> lock_;
+  std::shared_ptr<ProofRecord> proof_ = std::make_shared<ProofRecord>(options_.memory);
   Identity identity_;
   std::string rejoin_reason_;
   std::optional<std::string> divergence_;

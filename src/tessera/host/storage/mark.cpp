@@ -62,7 +62,11 @@ void Mark::write(Disk& disk, const Path& file, const Slot& slot, ByteView carrie
   });
 }
 
-void Mark::reset(Disk& disk, const Path& file, Checksum life) { write(disk, file, {life}, {}); }
+Mark Mark::reset(Disk& disk, const Path& file, Checksum life, const LogEnd& end) {
+  const Slot slot{.life = life, .end = end};
+  write(disk, file, slot, {});
+  return {disk.open(file), disk.block_bytes(), slot};
+}
 
 std::optional<Mark> Mark::open(Disk& disk, const Path& file, Checksum life) {
   if (!disk.exists(file)) return std::nullopt;
@@ -115,8 +119,21 @@ void Mark::move_to(const LogEnd& synced, ByteView next) {
   ++slot_.count;
   slot_.end = synced;
   carried_.assign(next.begin(), next.end());
+  if (record_) record_->mark_is_moving(slot_digest());
   write_slot(*file_, block_bytes_, slot_, carried_);
   file_->sync();
+  if (record_) record_->mark_has_moved(whole_digest());
+}
+
+// A frame's checksum stands for the whole log up to it.
+Checksum Mark::slot_digest() const { return checksum_of(encode(slot_)); }
+Checksum Mark::whole_digest() const { return checksum_of(encode(slot_, end())); }
+
+Proof Mark::lead(std::shared_ptr<ProofRecord> record, std::optional<Proof> given) {
+  record_ = std::move(record);
+  const Proof proof = given ? *given : record_->proof_of(slot_digest(), whole_digest());
+  record_->begin(whole_digest(), proof);
+  return proof;
 }
 
 void Mark::sync() { file_->sync(); }

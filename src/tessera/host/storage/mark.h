@@ -4,6 +4,7 @@
 
 #include "tessera/host/storage/frame.h"
 #include "tessera/host/storage/identity.h"
+#include "tessera/host/storage/proof.h"
 
 namespace tessera::storage {
 
@@ -16,8 +17,8 @@ Path mark_file(const Path& marks_folder, const Owner& owner);
 // as the frame: if only the mark reaches the disk, the log is made whole from it.
 class Mark {
  public:
-  // Atomically replaces the file with the mark of an empty log.
-  static void reset(Disk& disk, const Path& file, Checksum life);
+  // Atomically replaces the file with the mark of a log that ends there.
+  static Mark reset(Disk& disk, const Path& file, Checksum life, const LogEnd& end = {});
   // Empty if the file is missing or damaged, or belongs to another life.
   static std::optional<Mark> open(Disk& disk, const Path& file, Checksum life);
 
@@ -36,6 +37,9 @@ class Mark {
   // A killed process may have left its last write unsynced. Call before the first move_to, which
   // overwrites the other block.
   void sync();
+  // Has the record follow this mark from now on, which must be synced. Returns its proof: the one
+  // that is given, or else whatever the record said of this very mark.
+  Proof lead(std::shared_ptr<ProofRecord> record, std::optional<Proof> given = {});
 
  private:
   struct Slot {
@@ -48,11 +52,14 @@ class Mark {
   static void write(Disk& disk, const Path& file, const Slot& slot, ByteView carried);
   static void write_slot(File& file, size_t block_bytes, const Slot& slot, ByteView carried);
   void read_carried();
+  [[nodiscard]] Checksum slot_digest() const;
+  [[nodiscard]] Checksum whole_digest() const;
 
   std::unique_ptr<File> file_;
   size_t block_bytes_;
   Slot slot_;
   Bytes carried_;
+  std::shared_ptr<ProofRecord> record_;
 };
 
 }  // namespace tessera::storage

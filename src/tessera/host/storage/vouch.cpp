@@ -204,7 +204,9 @@ Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers, S
   const bool was_aside = life.folder != folder;
   if (was_aside) bring_back(disk, options, *identity, life.folder);
   make_folders(disk, options.marks_folder);
-  Mark::reset(disk, mark_file(options.marks_folder, options.owner), life_of(life.identity));
+  Mark::reset(disk, mark_file(options.marks_folder, options.owner), life_of(life.identity),
+              life.found.end)
+      .lead(std::make_shared<ProofRecord>(options.memory), Proof::kVouched);
   if (was_aside) {
     write_identity(disk, folder, life.identity);
     remove_aside(disk, life.folder);

@@ -73,6 +73,8 @@ void Follower::adopt(wire::StoredEntry stored, Index index) {
 void Follower::drop_window() {
   for (const EntryPtr& entry : window_) parts_.log.release(*entry);
   window_.clear();
+  // Unlike the leader's log, a witness's need not agree with what is committed next.
+  if (parts_.context.witness != kNoReplica) matched_ = {};
 }
 
 }  // namespace tessera::consensus

@@ -5,6 +5,7 @@
 namespace tessera::consensus {
 
 // A follower's place in one term's log. It dies with the term, and its window with it.
+// While Context::witness is set, that replica's log stands in for the leader's.
 class Follower {
  public:
   explicit Follower(Parts& parts) : parts_(parts), matched_(parts.context.commit) {}

@@ -73,7 +73,7 @@ bool Leader::may_change(ReplicaId id) const {
   for (ReplicaId other = 0; other < context.size(); ++other) {
     const bool in_touch =
         parts_.roster.alive(other) && contains(parts_.roster[other].status.hears, context.id);
-    if (other != id && in_touch && parts_.roster.votes(other)) ++others;
+    if (other != id && in_touch && parts_.roster.would_vote(other)) ++others;
   }
   return id != context.id && id < context.size() && takes_entries() &&
          context.solid >= std::max(no_op_, context.membership.since) &&

@@ -9,6 +9,8 @@ namespace {
 // With no entry to take it along, the commit gets a sync of its own at most this often. A request
 // that comes during that sync waits for it.
 constexpr Duration kSolidPeriod = 40ms;
+// Behind entries that have yet to commit it waits longer, so as not to hold up an election's syncs.
+constexpr Duration kStuckTailPatience = 2s;
 
 }  // namespace
 
@@ -143,7 +145,8 @@ void RaftLog::load_vote(const wire::VoteRecord& record, Index solid) {
   vote_ = record;
   vote_.receipts.resize(context_.size());
   solid_saved_ = std::min(solid, last());
-  context_.commit = std::max(context_.commit, solid_saved_);
+  const Index commit = std::min(receipt(context_.id).index, last());
+  context_.commit = std::max({context_.commit, solid_saved_, commit});
   raise_solid(solid_saved_);
 }
 
@@ -218,8 +221,9 @@ void RaftLog::save_solid() {
 
 void RaftLog::poll() {
   // Under load an entry's sync takes it along first.
-  const bool idle = unsynced_.empty() && context_.commit == last();
-  if (idle && has_news() && context_.due(solid_due_)) write_vote();
+  if (!unsynced_.empty() || !has_news()) return;
+  const Duration patience = context_.commit == last() ? 0us : kStuckTailPatience;
+  if (context_.due(solid_due_ + patience)) write_vote();
 }
 
 WriteId RaftLog::write_vote() {

@@ -112,10 +112,11 @@ class RaftLog {
 
   // The commit is solid up to here, which may be past this replica's own.
   void raise_solid(Index index);
-  // The furthest that a peer is known to have come, in this run or an earlier one.
+  // The furthest that a replica is known to have come, in this run or an earlier one.
   [[nodiscard]] const wire::Receipt& receipt(ReplicaId id) const { return vote_.receipts[id]; }
   void raise_receipt(ReplicaId id, const wire::Receipt& receipt);
-  // Records the solid commit and the receipts, if they have moved. Each entry takes them along.
+  // Records the solid commit, the commit and the receipts, if they have moved. Each entry takes
+  // them along.
   void save_solid();
   // Does so soon after the last entry too. After a power cut, only that shows what was answered.
   void poll();

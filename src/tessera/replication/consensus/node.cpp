@@ -5,14 +5,13 @@
 
 namespace tessera::consensus {
 
-Node::Node(Parts parts, wire::StoredVote vote)
+Node::Node(Parts parts, wire::StoredVote vote, Proof proof)
     : parts_(std::move(parts)), voted_for_(vote.voted_for) {
   // A restored checkpoint brings a term with it, but no vote record.
   const Term log_term = parts_.log.term_at(parts_.log.last());
   parts_.context.term = vote.term;
   if (log_term > vote.term) set_vote(log_term, kNoReplica);
-  probation_.emplace(parts_);
-  parts_.context.on_probation = true;
+  probation_.emplace(parts_, proof);
   become<Follower>("started", parts_);
   restart_timer();
 }
@@ -25,7 +24,7 @@ Role Node::role() const {
 
 template <class NewRole, class... Args>
 void Node::become(const char* reason, Args&... args) {
-  if (probation_) probation_->stop_copying();
+  parts_.context.witness = kNoReplica;
   trial_votes_ = 0;
   parts_.context.leader = std::same_as<NewRole, Leader> ? parts_.context.id : kNoReplica;
   role_.emplace<NewRole>(args...);
@@ -67,7 +66,7 @@ void Node::observe_term(Term term) {
 bool Node::on_append(const wire::PeerHeader& from, wire::Append append) {
   peers::Context& context = parts_.context;
   if (from.term != context.term || leader() != nullptr) return true;
-  if (probation_) probation_->stop_copying();
+  copy_from(kNoReplica);
   if (append.incarnation == context.incarnation && append.acknowledged > parts_.log.last()) {
     TESSERA_MARK("leader exposes an old disk");
     return false;
@@ -85,12 +84,22 @@ bool Node::on_append(const wire::PeerHeader& from, wire::Append append) {
   return true;
 }
 
-void Node::on_starting() {
-  if (probation_) probation_->on_starting();
+void Node::on_inquiry(const peers::Sender& from, const wire::Inquiry& inquiry) {
+  const peers::Context& context = parts_.context;
+  const RaftLog& log = parts_.log;
+  parts_.post.to_sender(
+      from, wire::Testimony{inquiry.run, log.vote_synced(), log.last(), log.term_at(log.last()),
+                            context.backed, context.membership});
+}
+
+void Node::on_testimony(const wire::PeerHeader& from, wire::Testimony testimony) {
+  if (probation_) probation_->on_testimony(from, std::move(testimony));
 }
 
 void Node::on_receipt(const wire::Receipt& receipt) {
-  if (probation_) probation_->on_receipt(receipt);
+  if (!probation_ || !probation_->on_receipt(receipt)) return;
+  vote_to_send_.reset();
+  become<Follower>("its disk is an old one", parts_);
 }
 
 void Node::on_tail_ask(ReplicaId from, const wire::TailAsk& ask) {
@@ -102,7 +111,15 @@ void Node::on_tail_ask(ReplicaId from, const wire::TailAsk& ask) {
 }
 
 void Node::on_tail(ReplicaId from, wire::Tail tail) {
-  if (probation_) probation_->on_tail(from, std::move(tail));
+  if (from != parts_.context.witness || parts_.context.catching_up) return;
+  // A late answer may be of a log that the witness has since given up.
+  if (Reach(tail.last_term, tail.last) <= parts_.log.end()) return;
+  Follower& copy = *follower();
+  if (std::exchange(copied_end_, tail.end) != tail.end) copy.drop_window();
+  TESSERA_MARK("witness's log copied");
+  const Index wanted = copy.wanted();
+  // A tail that was never committed may contradict the commit. It cannot be elected either.
+  if (!copy.on_append(std::move(tail.append)) && copy.wanted() != wanted) tail_due_ = {};
 }
 
 void Node::on_vote_ask(const peers::Sender& from, const wire::VoteAsk& ask) {
@@ -111,22 +128,20 @@ void Node::on_vote_ask(const peers::Sender& from, const wire::VoteAsk& ask) {
   // A new incarnation votes only once a candidate's log has admitted it.
   if (ask.voter != context.incarnation && !TESSERA_PLANTED("wiped_replica_votes")) return;
   if (from.term != context.term) return;
-  const std::pair end(ask.last_term, ask.last);
+  const Reach end(ask.last_term, ask.last);
   if (end < log.end() || (probation_ && !probation_->allows(end))) return;
   if (ask.trial) {
     const bool led = leader() != nullptr ||
                      leader_heard_ > context.now - context.settings.election_timeout * 3 / 4;
     // With a hung disk it could not follow this with a vote, and would only prop up a loser.
     if (led || !log.vote_synced()) return;
-    if (probation_) probation_->on_trial_granted();
-    note_spent_term();
     context.backed |= only(from.from);
     parts_.post.to_sender(from, wire::Vote{true, from.term, ask.run});
     give_way(from.from, ask);
     return;
   }
   if (voted_for_ != kNoReplica && voted_for_ != from.from) return;
-  if (context.term <= spent_ || (probation_ && !probation_->may_vote())) return;
+  if (probation_ && probation_->term_spent()) return;
   if (voted_for_ == kNoReplica) set_vote(context.term, from.from);
   vote_to_send_.emplace(from, ask.run);
   restart_timer();
@@ -189,14 +204,9 @@ bool Node::may_stand() const {
          (!probation_ || probation_->allows(parts_.log.end()));
 }
 
-void Node::note_spent_term() {
-  if (probation_) spent_ = std::max(spent_, probation_->doubtful_term());
-}
-
 void Node::stand(const char* reason) {
   ++parts_.context.counters.elections;
-  note_spent_term();
-  set_vote(next(std::max(parts_.context.term, spent_)), parts_.context.id);
+  set_vote(next(parts_.context.term), parts_.context.id);
   become<Candidate>(reason);
   std::get<Candidate>(role_).votes = only(parts_.context.id);
 }
@@ -257,18 +267,45 @@ void Node::poll_election() {
   count_votes();
 }
 
-void Node::append_ready(uint64_t room) {
-  if (follower() != nullptr) follower()->append_ready(room);
-  if (!probation_) return;
-  const ReplicaId witness = probation_->witness_to_copy();
-  if (witness == kNoReplica) return probation_->stop_copying();
+void Node::copy_from(ReplicaId witness) {
   peers::Context& context = parts_.context;
-  if (context.witness == kNoReplica) {
-    // The copy may replace entries that were acknowledged to this term's leader.
+  if (witness == context.witness) return;
+  if (witness == kNoReplica) {
+    role_.emplace<Follower>(parts_);
+  } else {
+    // The copy may replace entries that were acknowledged to this term's leader. An earlier run
+    // acknowledged none in this term, or there would be no floor yet.
     if (matched() > context.commit) set_vote(next(context.term), kNoReplica);
     become<Follower>("another replica has a better log", parts_);
   }
-  probation_->copy_from(witness, room);
+  context.witness = witness;
+}
+
+void Node::append_ready(uint64_t room) {
+  if (follower() != nullptr) follower()->append_ready(room);
+}
+
+void Node::poll_probation() {
+  peers::Context& context = parts_.context;
+  probation_->poll();
+  if (probation_->wants_new_term()) {
+    TESSERA_MARK("new term for want of a proof");
+    set_vote(next(context.term), kNoReplica);
+    become<Follower>("what it said before it started must count no more", parts_);
+  }
+  if (probation_->term_spent()) {
+    // A later run will have a proof, and then only this shows that the term's vote is gone.
+    if (voted_for_ == kNoReplica) set_vote(context.term, context.id);
+    context.backed = context.everyone();
+  }
+  if (probation_->over(acknowledged())) {
+    probation_.reset();
+    return context.observer.proof_changed(Proof::kNewest);
+  }
+  copy_from(probation_->witness_to_copy());
+  if (!copying() || context.catching_up || !context.due(tail_due_)) return;
+  tail_due_ = context.now + context.settings.heartbeat;
+  parts_.post.to_peers(only(context.witness), wire::TailAsk{follower()->wanted()});
 }
 
 void Node::poll() {
@@ -280,15 +317,12 @@ void Node::poll() {
       restart_timer();
     }
   }
-  if (probation_ && probation_->over(acknowledged())) {
-    note_spent_term();
-    probation_.reset();
-  }
-  parts_.context.on_probation = probation_.has_value();
+  if (probation_) poll_probation();
   if (role() != announced_) announce("the members changed");
 }
 
 Index Node::matched() const {
+  if (copying()) return parts_.context.commit;
   if (const auto* following = std::get_if<Follower>(&role_)) return following->matched();
   return std::holds_alternative<Leader>(role_) ? parts_.log.last() : parts_.context.commit;
 }
@@ -299,7 +333,7 @@ Index Node::acknowledged() const {
       following != nullptr && TESSERA_PLANTED("ack_without_body")) {
     if (following->received() > following->matched()) return following->received();
   }
-  if (!parts_.log.vote_synced() || (probation_ && probation_->listening())) return {};
+  if (!parts_.log.vote_synced() || (probation_ && !probation_->may_acknowledge())) return {};
   return std::min(matched(), parts_.log.synced());
 }
 
@@ -324,6 +358,9 @@ void Node::advance_commit() {
 // A peer may yet give up an earlier term's entry, even a committed one, for a witness's better log.
 void Node::take_receipts() {
   const peers::Context& context = parts_.context;
+  if (context.commit > parts_.log.receipt(context.id).index) {
+    parts_.log.raise_receipt(context.id, {context.incarnation, context.commit});
+  }
   for (ReplicaId id = 0; id < context.size(); ++id) {
     const Index index = std::min(parts_.roster.matched(id), context.commit);
     if (id != context.id && parts_.roster.votes(id) && parts_.log.holds(index, context.term)) {

@@ -16,13 +16,14 @@ struct Candidate {
 // Terms, elections and the commit. Every change of role passes through here.
 class Node {
  public:
-  Node(Parts parts, wire::StoredVote vote);
+  Node(Parts parts, wire::StoredVote vote, Proof proof);
 
   // Comes first for every peer message.
   void observe_term(Term term);
   // False if the leader knows of an acknowledgement that this disk has lost.
   [[nodiscard]] bool on_append(const wire::PeerHeader& from, wire::Append append);
-  void on_starting();
+  void on_inquiry(const peers::Sender& from, const wire::Inquiry& inquiry);
+  void on_testimony(const wire::PeerHeader& from, wire::Testimony testimony);
   void on_receipt(const wire::Receipt& receipt);
   void on_tail_ask(ReplicaId from, const wire::TailAsk& ask);
   void on_tail(ReplicaId from, wire::Tail tail);
@@ -44,7 +45,11 @@ class Node {
   // What this replica may acknowledge: the durable part of that.
   [[nodiscard]] Index acknowledged() const;
   [[nodiscard]] Role role() const;
-  [[nodiscard]] bool awaits_witnesses() const { return probation_ && probation_->exposed(); }
+  // These four are explained in Probation.
+  [[nodiscard]] bool on_probation() const { return probation_.has_value(); }
+  [[nodiscard]] bool awaits_witnesses() const { return probation_ && probation_->waiting(); }
+  [[nodiscard]] bool abstains() const { return probation_ && probation_->abstains(); }
+  [[nodiscard]] ReplicaSet awaited() const { return probation_ ? probation_->awaited() : 0; }
   // Whether it stood in this term because the last leader asked it to.
   [[nodiscard]] bool is_heir() const { return inherited_term_ == parts_.context.term; }
   Leader* leader() { return std::get_if<Leader>(&role_); }
@@ -58,11 +63,15 @@ class Node {
   void restart_timer();
   void ask_for_votes(bool trial);
   void give_way(ReplicaId rival, const wire::VoteAsk& ask);
-  void note_spent_term();
   void stand(const char* reason);
   void count_votes();
   void take_receipts();
   void poll_election();
+  void poll_probation();
+  // Has the follower take a witness's log, or else the leader's again. A copy is as safe as late
+  // appends from the leader that wrote it.
+  void copy_from(ReplicaId witness);
+  [[nodiscard]] bool copying() const { return parts_.context.witness != kNoReplica; }
   [[nodiscard]] bool may_stand() const;
 
   Parts parts_;
@@ -70,7 +79,8 @@ class Node {
   Role announced_ = Role::kCandidate;
   ReplicaId voted_for_;
   std::optional<Probation> probation_;
-  Term spent_{};  // It may have voted in this term before a rollback.
+  Chain copied_end_;  // Of the witness's log, when it last answered.
+  Instant tail_due_;
   // Waits for the disk, and dies with the term.
   std::optional<std::pair<peers::Sender, Run>> vote_to_send_;
   std::optional<Instant> vote_written_;  // While it is on its way there.

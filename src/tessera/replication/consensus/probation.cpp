@@ -3,82 +3,126 @@
 #include "tessera/base/hooks.h"
 
 namespace tessera::consensus {
+namespace {
 
-void Probation::on_receipt(const wire::Receipt& receipt) {
+// In election timeouts. A new term costs the others an election, so they first get time to finish
+// one of their own, and a last witness gets time to answer.
+constexpr int kNewTermPatience = 4;
+// A witness gets this many to be elected before its log is copied.
+constexpr int kCopyPatience = 2;
+// A wait of fewer is part of any start, and not worth a word.
+constexpr int kQuietWait = 2;
+
+}  // namespace
+
+Probation::Probation(Parts& parts, Proof proof)
+    : parts_(parts), vouched_(proof == Proof::kVouched), began_(parts.context.now) {
+  const peers::Context& context = parts.context;
+  if (proof == Proof::kNone && context.size() > 1 && !context.settings.trust_unproven_disks &&
+      !TESSERA_PLANTED("no_probation")) {
+    TESSERA_MARK("start without a proof");
+    witnesses_.emplace(context.id);
+  }
+}
+
+void Probation::on_testimony(const wire::PeerHeader& from, wire::Testimony testimony) {
   const peers::Context& context = parts_.context;
-  if (receipt.incarnation != context.incarnation || receipt.index <= parts_.log.last()) return;
-  if (TESSERA_PLANTED("no_probation") || std::exchange(rolled_back_, true)) return;
+  if (!witnesses_ || testimony.asked_by != context.run) return;
+  if (waiting()) hindered_ = context.now;
+  if (abstains()) led_ = context.now;
+  witnesses_->hear(from, std::move(testimony), parts_.log.end(), context.membership);
+}
+
+bool Probation::on_receipt(const wire::Receipt& receipt) {
+  const peers::Context& context = parts_.context;
+  if (receipt.incarnation != context.incarnation || receipt.index <= parts_.log.last()) {
+    return false;
+  }
+  if (vouched_ || TESSERA_PLANTED("no_probation") || std::exchange(exposed_, true)) return false;
   TESSERA_MARK("receipt exposes a rollback");
   context.observer.note(
       "this machine was rolled back: a peer remembers that it acknowledged more than it holds. It "
       "takes no part until it has heard a majority of the group besides itself");
+  if (witnesses_) return false;
+  witnesses_.emplace(context.id);
+  context.observer.proof_changed(Proof::kNone);
+  return true;
 }
 
-bool Probation::has_heard_enough(bool count_probationers) const {
+void Probation::poll() {
+  peers::Context& context = parts_.context;
+  if (!witnesses_ || !context.due(inquiry_due_)) return;
+  inquiry_due_ = context.now + context.settings.heartbeat;
+  context.wake_at(inquiry_due_);
+  parts_.post.to_peers(context.others(), wire::Inquiry{context.run});
+}
+
+// A vote was also a promise to the candidate to acknowledge nothing more in earlier terms.
+bool Probation::may_acknowledge() const {
+  return !witnesses_ || (verdict() != nullptr && parts_.context.term >= verdict()->spent);
+}
+
+bool Probation::term_spent() const {
+  return verdict() != nullptr && parts_.context.term <= verdict()->spent;
+}
+
+bool Probation::leader_known() const {
   const peers::Context& context = parts_.context;
-  size_t heard = 0;
-  size_t voters = 0;
   for (ReplicaId id = 0; id < context.size(); ++id) {
-    const peers::Peer& peer = parts_.roster[id];
-    if (id == context.id || !peer.answers) continue;
-    ++heard;
-    if (parts_.roster.votes(id) && (count_probationers || !peer.status.on_probation)) ++voters;
+    if (parts_.roster.alive(id) && parts_.roster[id].status.leader != kNoReplica) return true;
   }
-  return heard + 1 == context.size() || voters + context.membership.quorum() > context.size();
+  return context.leader != kNoReplica;
 }
 
-bool Probation::exposed() const { return rolled_back_ && !has_heard_enough(true); }
-
-bool Probation::listening() const {
+bool Probation::wants_new_term() {
   const peers::Context& context = parts_.context;
-  if (TESSERA_PLANTED("no_probation") || has_heard_enough(false)) return false;
-  if (exposed()) return true;
-  const Duration timeout = context.settings.election_timeout;
-  return context.now < std::max(began_ + timeout * 3 / 2, starting_ + timeout);
+  const peers::Roster& roster = parts_.roster;
+  if (verdict() == nullptr || context.term > verdict()->begun) return false;
+  const bool led = leader_known();
+  // It can catch up with a leader instead. Until the statuses have come, there may be one.
+  if ((led && may_acknowledge()) ||
+      !context.membership.is_quorum(roster.all_alive() & context.others())) {
+    hindered_ = context.now;
+    return false;
+  }
+  ReplicaSet able = 0;
+  for (ReplicaId id = 0; id < context.size(); ++id) {
+    if (roster.alive(id) && roster.would_vote(id)) able |= only(id);
+  }
+  return (!led && !context.membership.is_quorum(able & context.others())) ||
+         context.now > hindered_ + kNewTermPatience * context.settings.election_timeout;
 }
 
-ReplicaId Probation::best_witness(std::pair<Term, Index> beyond) const {
+ReplicaId Probation::best_witness() const {
   const peers::Context& context = parts_.context;
-  if (TESSERA_PLANTED("no_probation")) return kNoReplica;
-  const Duration timeout = context.settings.election_timeout;
   ReplicaId best = kNoReplica;
+  Reach furthest;
   for (ReplicaId id = 0; id < context.size(); ++id) {
     const peers::Peer& peer = parts_.roster[id];
-    const std::pair end(peer.status.last_term, peer.status.last);
-    // On a long path it takes a while to show that a peer hears this replica.
-    const bool reachable = parts_.roster.heard_within(id, 2 * timeout) &&
-                           (peer.answers || context.now < peer.first_heard + 3 * timeout);
-    if (id != context.id && reachable && end > beyond) {
+    const Reach end(peer.status.last_term, peer.status.last);
+    const bool reachable =
+        peer.answers && parts_.roster.heard_within(id, 2 * context.settings.election_timeout);
+    if (id != context.id && reachable && allows(end) && end > furthest) {
       best = id;
-      beyond = end;
+      furthest = end;
     }
   }
   return best;
 }
 
-void Probation::note_first_answers() {
-  for (ReplicaId id = 0; id < parts_.context.size(); ++id) {
-    const peers::Peer& peer = parts_.roster[id];
-    if (id == parts_.context.id || !peer.answers || contains(answered_, id)) continue;
-    answered_ |= only(id);
-    backings_[id] = {next(peer.header.term), peer.status.backed};
+ReplicaId Probation::witness_to_copy() {
+  const peers::Context& context = parts_.context;
+  if (context.leader != kNoReplica) led_ = context.now;
+  if (abstains() || allows(parts_.log.end()) ||
+      context.now < led_ + kCopyPatience * context.settings.election_timeout) {
+    return kNoReplica;
   }
-}
-
-// Nobody stands without the leader's word or a quorum's, and such a quorum has a member here.
-Term Probation::doubtful_term() {
-  note_first_answers();
-  Term doubtful{};
-  for (const auto& [term, backed] : backings_) {
-    if ((backed & parts_.context.others() & ~answered_) == 0) continue;
-    TESSERA_MARK("an unheard peer may be standing");
-    doubtful = std::max(doubtful, term);
-  }
-  return doubtful;
+  const ReplicaId witness = best_witness();
+  const bool led = witness != kNoReplica && parts_.roster[witness].status.leader != kNoReplica;
+  return led ? kNoReplica : witness;
 }
 
 bool Probation::over(Index acknowledged) {
-  note_first_answers();
   const peers::Context& context = parts_.context;
   if (context.leader == kNoReplica || context.leads()) return context.leads();
   const peers::Peer& leader = parts_.roster[context.leader];
@@ -89,41 +133,14 @@ bool Probation::over(Index acknowledged) {
   return goal_.first == context.term && acknowledged >= goal_.second;
 }
 
-ReplicaId Probation::witness_to_copy() {
+ReplicaSet Probation::awaited() const {
   const peers::Context& context = parts_.context;
-  if (context.leader != kNoReplica || listening()) led_ = context.now;
-  if (context.now < led_ + 2 * context.settings.election_timeout) return kNoReplica;
-  const ReplicaId witness = best_witness(parts_.log.end());
-  const bool led = witness != kNoReplica && parts_.roster[witness].status.leader != kNoReplica;
-  return led ? kNoReplica : witness;
-}
-
-void Probation::copy_from(ReplicaId witness, uint64_t room) {
-  peers::Context& context = parts_.context;
-  if (std::exchange(context.witness, witness) != witness || context.catching_up) copy_.reset();
-  if (context.catching_up) return;
-  if (!copy_) copy_.emplace(parts_);
-  copy_->append_ready(room);
-  if (!context.due(ask_due_)) return;
-  ask_due_ = context.now + context.settings.heartbeat;
-  parts_.post.to_peers(only(witness), wire::TailAsk{copy_->wanted()});
-}
-
-void Probation::on_tail(ReplicaId from, wire::Tail tail) {
-  const peers::Context& context = parts_.context;
-  if (!copy_ || from != context.witness || context.catching_up) return;
-  // A late answer may be of a log that the witness has since given up.
-  if (std::pair(tail.last_term, tail.last) <= parts_.log.end()) return;
-  if (std::exchange(copied_end_, tail.end) != tail.end) copy_.emplace(parts_);
-  TESSERA_MARK("witness's log copied");
-  const Index wanted = copy_->wanted();
-  // A tail that was never committed may contradict the commit. It cannot be elected either.
-  if (!copy_->on_append(std::move(tail.append)) && copy_->wanted() != wanted) ask_due_ = {};
-}
-
-void Probation::stop_copying() {
-  copy_.reset();
-  parts_.context.witness = kNoReplica;
+  if (!witnesses_ || context.now < began_ + kQuietWait * context.settings.election_timeout) {
+    return 0;
+  }
+  if (waiting()) return context.others() & ~witnesses_->heard();
+  const bool held_back = abstains() || (!allows(parts_.log.end()) && best_witness() == kNoReplica);
+  return held_back && !leader_known() ? context.others() & ~parts_.roster.all_alive() : 0;
 }
 
 }  // namespace tessera::consensus

@@ -7,6 +7,7 @@
 #include "tessera/replication/ports/counters.h"
 #include "tessera/replication/ports/observer.h"
 #include "tessera/replication/ports/settings.h"
+#include "tessera/replication/wire/limits.h"
 #include "tessera/replication/wire/membership.h"
 
 namespace tessera::peers {
@@ -35,8 +36,8 @@ struct Context {
   Membership membership;  // The newest in the log, committed or not.
 
   Run run;
-  ReplicaSet backed = 0;  // Those that it has allowed to stand in the next term.
-  bool on_probation = false;
+  // Those that it may have allowed to stand in the next term. An earlier run may have allowed any.
+  ReplicaSet backed = first_replicas(kMaxReplicas);
   ReplicaId witness = kNoReplica;  // Whose log it is copying, for want of a leader.
   // Another replica has committed a different entry at this index. Whoever notices writes it.
   std::optional<Index> split;

@@ -57,9 +57,9 @@ bool Roster::electable(ReplicaId id) const {
   size_t voters = 0;
   for (ReplicaId other = 0; other < context_.size(); ++other) {
     // One that is silent here is judged by the candidate's word alone.
-    const bool would_vote =
-        !alive(other) || (votes(other) && contains(peers_[other].status.hears, id));
-    if (would_vote && contains(peers_[id].status.hears, other)) ++voters;
+    const bool willing =
+        !alive(other) || (would_vote(other) && contains(peers_[other].status.hears, id));
+    if (willing && contains(peers_[id].status.hears, other)) ++voters;
   }
   return voters >= context_.membership.quorum();
 }
@@ -79,7 +79,6 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
     std::shift_right(next.earlier_runs.begin(), next.earlier_runs.end(), 1);
     next.earlier_runs.front() = {peer.run, peer.status.serial};
   }
-  if (run != peer.run || !heard_lately(header.from)) next.first_heard = context_.now;
   next.heard = context_.now;
   if (status.leader == context_.id) next.followed = context_.now;
   next.run = run;
@@ -150,7 +149,7 @@ void Roster::poll() {
     // After a pause it knows of its queue before it can tell a flood.
     const bool takes_bodies = peer.status.open && peer.status.queue_ms * 1ms <= Paths::kLongQueue;
     if (heard_within(id, 2 * context_.settings.heartbeat) && takes_bodies) open_ |= only(id);
-    if (alive(id) && votes(id) && !peer.status.catching_up && !peer.status.draining) {
+    if (alive(id) && would_vote(id) && !peer.status.catching_up && !peer.status.draining) {
       (peer.slow_until < context_.now ? healthy_ : rested) |= only(id);
     }
   }

@@ -9,8 +9,7 @@ namespace tessera::peers {
 // One replica's last word. The roster holds one for this replica too.
 struct Peer {
   Instant heard = Instant::min();
-  Instant first_heard = Instant::min();  // Since its last long silence.
-  Instant followed = Instant::min();     // When it last said that this replica leads.
+  Instant followed = Instant::min();  // When it last said that this replica leads.
   Run run;
   // The runs before this one, newest first, with the last serial heard from each.
   std::array<std::pair<Run, uint64_t>, 3> earlier_runs;
@@ -64,6 +63,9 @@ class Roster {
   [[nodiscard]] bool electable(ReplicaId id) const;
   [[nodiscard]] bool votes(ReplicaId id) const {
     return context_.membership.votes(id, peers_[id].header.incarnation);
+  }
+  [[nodiscard]] bool would_vote(ReplicaId id) const {
+    return votes(id) && !peers_[id].status.abstains;
   }
   // Whether it votes, and has said within `time` that this replica leads. A later word to the
   // contrary does not count: one heartbeat held up behind a burst is enough to cause it.

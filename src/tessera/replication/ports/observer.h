@@ -8,6 +8,14 @@ namespace tessera {
 
 enum class Role : uint8_t { kLearner, kFollower, kCandidate, kLeader };
 
+// Whether a replica's disk is known to hold all that it has promised. The host keeps this where a
+// restored disk cannot bring it back.
+enum class Proof : uint8_t {
+  kNone,
+  kNewest,
+  kVouched,  // The operator has said that it is to stand, whatever the peers remember.
+};
+
 // What a replica tells its host. Calls come on the replica's thread, and must not call back in.
 class Observer {
  public:
@@ -16,6 +24,8 @@ class Observer {
   virtual void role_changed(Role role, Term term, std::string_view reason) = 0;
   // Something rare that belongs in the operator's log.
   virtual void note(std::string_view event) = 0;
+  // For the next start to find, unless the disk is then an older one.
+  virtual void proof_changed(Proof proof) = 0;
   // The disk holds less than this incarnation once acknowledged. The replica has gone silent. The
   // host must set the files aside and start a new incarnation.
   virtual void must_rejoin(std::string_view reason) = 0;

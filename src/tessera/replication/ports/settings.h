@@ -28,6 +28,10 @@ struct Settings {
   // Ten missed heartbeats start an election, which keeps a failover under 400 ms.
   Duration heartbeat = 25ms;
   Duration election_timeout = 250ms;
+  // Lets any majority go on after a reboot, without hearing a majority of the others. It is off,
+  // because one machine that is restored from a snapshot can then lose a confirmed sale. Turn it on
+  // only if no machine or volume is ever restored. See journal/proof-in-memory.md.
+  bool trust_unproven_disks = false;
   // Under load the leader cuts entries no more often than this, to save datagrams. It waits up to
   // twelve times as long as the load passes `thin_above_bytes_per_s`.
   Duration entry_gap = 300us;

@@ -8,7 +8,7 @@
 namespace tessera::replica {
 
 // Compares this replica's history and state with what its peers report. They can differ only after
-// a rollback that no witness could expose, or through a fault in memory or in the code.
+// a rollback that nothing could expose, or through a fault in memory or in the code.
 class Agreement {
  public:
   Agreement(peers::Context& context, const peers::Roster& roster, const consensus::RaftLog& log)

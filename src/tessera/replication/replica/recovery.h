@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "tessera/replication/ports/log.h"
+#include "tessera/replication/ports/observer.h"
 #include "tessera/replication/wire/entry.h"
 
 namespace tessera::replica {
@@ -22,9 +23,8 @@ class Recovery {
   // Where the log goes on from: the checkpoint, or a later point if the replica is hollow.
   [[nodiscard]] const CheckpointMeta& start() const { return start_; }
   [[nodiscard]] const wire::VoteRecord& vote() const { return vote_; }
-  // The operator has said since the last run that these files are to stand, however old.
-  void set_vouched(bool vouched) { vouched_ = vouched; }
-  [[nodiscard]] bool vouched() const { return vouched_; }
+  void set_proof(Proof proof) { proof_ = proof; }
+  [[nodiscard]] Proof proof() const { return proof_; }
   [[nodiscard]] Index solid() const { return solid_; }
   // False if the checkpoint got ahead of the log, which must then start again from it.
   [[nodiscard]] bool log_follows_checkpoint() const { return follows_; }
@@ -40,7 +40,7 @@ class Recovery {
   CheckpointMeta checkpoint_;
   CheckpointMeta start_;
   wire::VoteRecord vote_;
-  bool vouched_ = false;
+  Proof proof_ = Proof::kNone;
   Index solid_{};
   std::deque<Bytes> entries_;
   std::deque<Bytes> covered_;

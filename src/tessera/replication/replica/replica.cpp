@@ -61,7 +61,7 @@ struct Replica::Parts {
         keeping(context, roster, repair, log, ports.log),
         spare(context, roster, log, keeping),
         node({context, roster, post, log, [this](const auto& entry) { on_named(entry); }},
-             load(log, recovery)),
+             load(log, recovery), recovery.proof()),
         relay(context, roster, post, pool, identity.run),
         courier(post, relay, ports.machine, [this] { return applier.state_stamp(); }),
         duty(context, roster, keeping, relay, courier),
@@ -134,7 +134,6 @@ struct Replica::Parts {
   Door door;
   StatusSender status_sender;
 
-  bool vouched = false;
   bool silenced = false;
   std::string diverged;
   Instant warning_due;
@@ -200,10 +199,13 @@ bool Replica::Parts::handle(const From& from, Message& message) {
     node.on_take_over(from);
   } else if constexpr (std::same_as<Message, wire::BodyPiece>) {
     return clients.on_piece(from.run, {}, message, from.bytes);
-  } else if constexpr (std::same_as<Message, wire::Starting>) {
-    node.on_starting();
+  } else if constexpr (std::same_as<Message, wire::Inquiry>) {
+    node.on_inquiry(from, message);
+  } else if constexpr (std::same_as<Message, wire::Testimony>) {
+    if (message.members.size() != context.size()) return false;
+    node.on_testimony(from, std::move(message));
   } else if constexpr (std::same_as<Message, wire::Receipt>) {
-    if (!vouched) node.on_receipt(message);
+    node.on_receipt(message);
   } else if constexpr (std::same_as<Message, wire::TailAsk>) {
     node.on_tail_ask(from.from, message);
   } else if constexpr (std::same_as<Message, wire::Split>) {
@@ -211,7 +213,8 @@ bool Replica::Parts::handle(const From& from, Message& message) {
   } else if constexpr (std::same_as<Message, wire::Copied>) {
     if (context.membership.votes(from.from, from.incarnation)) keeping.on_copied(message.extras);
   } else if constexpr (std::same_as<Message, wire::Foothold>) {
-    return catch_up.on_foothold(from.from, from.term, message, repair.starved_lately());
+    return node.awaits_witnesses() ||
+           catch_up.on_foothold(from.from, from.term, message, repair.starved_lately());
   } else if constexpr (std::same_as<Message, wire::RepairAsk>) {
     bodies::serve_repair(context, post, pool, from.from, message);
   } else if constexpr (std::same_as<Message, wire::RepairLack>) {
@@ -275,9 +278,7 @@ bool Replica::Parts::stop_if_diverged() {
 
 Replica::Replica(const Identity& identity, const Settings& settings, Ports ports, Recovery recovery,
                  Instant now)
-    : parts_(std::make_unique<Parts>(identity, settings, ports, recovery, now)) {
-  parts_->vouched = recovery.vouched();
-}
+    : parts_(std::make_unique<Parts>(identity, settings, ports, recovery, now)) {}
 
 Replica::~Replica() = default;
 
@@ -391,7 +392,8 @@ Report Replica::report() const {
           .term = context.term,
           .leader = led ? context.leader : kNoReplica,
           .ready = led && context.votes() && !context.lags() && !context.draining &&
-                   !context.on_probation && parts.log.term_at(context.commit) == context.term &&
+                   !parts.node.on_probation() &&
+                   parts.log.term_at(context.commit) == context.term &&
                    lead(commit, parts.applier.applied()) <= context.settings.catch_up_entries,
           .catching_up = context.lags(),
           .first = parts.log.base() + 1,
@@ -411,7 +413,8 @@ Report Replica::report() const {
           .diverged = parts.diverged,
           .waits = parts.duty.waits(),
           .grant = parts.roster.grant().grant,
-          .clients = parts.door.clients()};
+          .clients = parts.door.clients(),
+          .awaited = parts.silenced ? ReplicaSet{} : parts.node.awaited()};
 }
 
 }  // namespace tessera::replica

@@ -56,6 +56,8 @@ struct Report {
   StageWaits waits;      // Of the bodies that it has answered.
   wire::Grant grant;     // What it tells clients.
   uint64_t clients = 0;  // How many the group has lately had.
+  // It cannot prove its disk to be its newest, and takes no part until it hears more of these.
+  ReplicaSet awaited = 0;
 
   // Its log starts past its state.
   [[nodiscard]] bool hollow() const { return first > applied + 1; }

@@ -26,7 +26,7 @@ wire::Status StatusSender::status() const {
           .leader = context_.leader,
           .catching_up = context_.catching_up,
           .draining = context_.draining,
-          .on_probation = context_.on_probation,
+          .abstains = from_.node.abstains(),
           .open = from_.door.open(),
           .intake_wait_us = microseconds(roster_.paths().intake_wait()),
           .work_wait_us = microseconds(for_bodies + from_.applier.wait()),
@@ -93,7 +93,6 @@ void StatusSender::send() {
   next.relayed_clients = from_.intake.relayed_clients();
   next.grant = roster_.grant();
   next.commit_chain = from_.log.chain_at(context_.commit);
-  next.backed = context_.backed;
   next.last_era = from_.log.chain_at(next.last).era;
   next.solid = context_.solid;
   next.state = from_.agreement.state_at(next.applied);

@@ -61,7 +61,8 @@ struct Receipt {
 
 struct VoteRecord {
   StoredVote vote;
-  std::vector<Receipt> receipts;  // By place. Format 1 ends before them.
+  // By place. The replica's own is its commit. Format 1 ends before them.
+  std::vector<Receipt> receipts;
 };
 std::optional<VoteRecord> decode_vote(ByteView record);
 

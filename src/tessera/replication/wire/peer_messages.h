@@ -48,10 +48,20 @@ struct Foothold {
   std::optional<CheckpointMeta> point;  // Empty if the leader no longer has what follows it.
 };
 
-// "I am reading my disk, and may know more than you do." The host sends it, before there is a
-// replica.
-struct Starting {
+// "I cannot prove that my disk is my newest."
+struct Inquiry {
   using Growable = void;
+  Run run;  // The sender's.
+};
+
+struct Testimony {
+  using Growable = void;
+  Run asked_by;
+  bool term_synced = false;  // It will never acknowledge anything in an earlier term.
+  Index last{};
+  Term last_term{};
+  ReplicaSet backed = 0;  // Those that it may have allowed to stand in the next term.
+  Membership members;
 };
 
 // Asks a replica that does not lead for its entries from `first` on, committed or not.
@@ -109,8 +119,8 @@ struct Status {
   bool catching_up = false;
   bool draining = false;
   bool log_full = false;
-  bool on_probation = false;
-  bool open = true;  // It takes bodies from clients.
+  bool abstains = false;  // It may not vote yet, for want of a proof that its disk is its newest.
+  bool open = true;       // It takes bodies from clients.
   // How long bodies now queue on their way in, and entries for their bodies and for apply.
   uint32_t intake_wait_us = 0;
   uint32_t work_wait_us = 0;
@@ -136,7 +146,6 @@ struct Status {
   std::vector<EntryBodies> logged;                      // Extras that it has synced.
   std::vector<EntryBodies> wanted;                      // Extras that still lack a majority.
   std::vector<BodyKey> offers;                          // Whole bodies that nobody has ordered.
-  ReplicaSet backed = 0;  // Those that it has allowed to stand in the next term.
   uint64_t last_era = 0;
 
   // Its log starts past its state, so it can acknowledge, keep and lead, but not apply or answer.
@@ -247,7 +256,7 @@ constexpr size_t kMaxPeerHeaderBytes = 1 + 1 + 10 + 4 + 10 + 1 + 1 + 3;
 
 using PeerMessage =
     std::variant<Append, VoteAsk, Vote, TakeOver, Status, RepairAsk, RepairPiece, RepairLack,
-                 ChunkAsk, ChunkPiece, ChunkRefusal, Copied, Foothold, Starting, TailAsk, Tail,
-                 Split, Receipt, BodyPiece, SnapshotRefused>;
+                 ChunkAsk, ChunkPiece, ChunkRefusal, Copied, Foothold, Inquiry, TailAsk, Tail,
+                 Split, Receipt, BodyPiece, SnapshotRefused, Testimony>;
 
 }  // namespace tessera::wire

@@ -1,0 +1,82 @@
+#include "tessera/host/storage/real_memory.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include "tessera/host/os/descriptor.h"
+#include "tessera/host/storage/mark.h"
+
+namespace tessera::storage {
+namespace {
+
+// More than a record takes.
+constexpr size_t kRoomBytes = 256;
+
+class RealMemory final : public Memory {
+ public:
+  RealMemory(os::Descriptor file, Path path) : file_(std::move(file)), path_(std::move(path)) {}
+
+  Bytes read() override {
+    Bytes bytes(kRoomBytes);
+    const ssize_t size = pread(file_.get(), bytes.data(), bytes.size(), 0);
+    if (size < 0) fail();
+    bytes.resize(size);
+    return bytes;
+  }
+
+  void write(ByteView bytes) override {
+    if (pwrite(file_.get(), bytes.data(), bytes.size(), 0) != std::ssize(bytes)) fail();
+  }
+
+ private:
+  [[noreturn]] void fail() const {
+    throw DiskError(fmt::format("{}: {}", path_.string(), std::generic_category().message(errno)));
+  }
+
+  os::Descriptor file_;
+  Path path_;
+};
+
+// Anyone could have taken the name first.
+os::Descriptor open_private_folder(const Path& path) {
+  mkdir(path.c_str(), S_IRWXU);
+  os::Descriptor folder(open(path.c_str(), O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC), "its folder");
+  struct stat status {};
+  if (fstat(folder.get(), &status) != 0 || status.st_uid != geteuid() ||
+      (status.st_mode & (S_IWGRP | S_IWOTH)) != 0) {
+    throw std::runtime_error("another user can change its folder");
+  }
+  struct statfs system {};
+  if (fstatfs(folder.get(), &system) != 0 || static_cast<uint32_t>(system.f_type) != TMPFS_MAGIC) {
+    throw std::runtime_error("its folder is not on a tmpfs");
+  }
+  return folder;
+}
+
+}  // namespace
+
+Path memory_file(const Owner& owner) {
+  return mark_file(fmt::format("/dev/shm/tessera-{}", geteuid()), owner).replace_extension("proof");
+}
+
+std::shared_ptr<Memory> open_memory(const Owner& owner) {
+  const Path path = memory_file(owner);
+  try {
+    const os::Descriptor folder = open_private_folder(path.parent_path());
+    os::Descriptor file(openat(folder.get(), path.filename().c_str(),
+                               O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR),
+                        "open");
+    // So that no write can find the place full. Any other failure leaves that to the first write.
+    if (fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, kRoomBytes) != 0 && errno == ENOSPC) {
+      throw std::runtime_error("there is no room");
+    }
+    return std::make_shared<RealMemory>(std::move(file), path);
+  } catch (const std::runtime_error& error) {
+    throw Refusal(fmt::format("cannot keep {}: {}", path.string(), error.what()));
+  }
+}
+
+}  // namespace tessera::storage

@@ -1,0 +1,16 @@
+// A replica's share of the machine's memory, as a file in /dev/shm. Every user and the packaged
+// service can write there, and its place depends on no setting: a run that kept its record
+// elsewhere would leave this one behind, to prove an old disk.
+#pragma once
+
+#include "tessera/host/storage/proof.h"
+
+namespace tessera::storage {
+
+Path memory_file(const Owner& owner);
+
+// Makes the file if need be, and changes nothing in it. Throws Refusal if the machine has no such
+// place for this user.
+std::shared_ptr<Memory> open_memory(const Owner& owner);
+
+}  // namespace tessera::storage

@@ -1,0 +1,101 @@
+#include "tessera/replication/consensus/witnesses.h"
+
+#include "tessera/base/hooks.h"
+
+namespace tessera::consensus {
+namespace {
+
+Reach reach_of(const wire::Testimony& testimony) { return {testimony.last_term, testimony.last}; }
+
+// The least value that `count` of them do not exceed. Any that many witnesses will do.
+template <class T>
+std::optional<T> bound_of(size_t count, std::vector<T> values) {
+  if (values.size() < count) return std::nullopt;
+  std::ranges::sort(values);
+  return count == 0 ? T{} : values[count - 1];
+}
+
+}  // namespace
+
+void Witnesses::hear(const wire::PeerHeader& from, wire::Testimony testimony, Reach own,
+                     const Membership& members) {
+  Witness& witness =
+      witnesses_.try_emplace({from.from, from.incarnation}, Witness{from.term, testimony.backed})
+          .first->second;
+  last_heard_[from.from] = from.incarnation;
+  witness.name = from.name;
+  witness.latest = std::move(testimony);
+  if (witness.latest.term_synced) note_settled(witness, from.term);
+
+  // The best of these logs has every change of members that has been committed.
+  const Membership* newest = &members;
+  for (const auto& [who, other] : witnesses_) {
+    if (reach_of(other.latest) <= own) continue;
+    own = reach_of(other.latest);
+    newest = &other.latest.members;
+  }
+  judge(*newest);
+}
+
+// Of its logs in later terms the shortest will do, and a longer one may never be seen again.
+void Witnesses::note_settled(Witness& witness, Term term) const {
+  const auto counts = [this](Term settled) { return verdict_ && settled > verdict_->begun; };
+  const Reach reach = reach_of(witness.latest);
+  if (counts(witness.settled_term) && !(counts(term) && reach < witness.settled)) return;
+  witness.settled_term = term;
+  witness.settled = reach;
+}
+
+ReplicaSet Witnesses::wiped(const Membership& members) const {
+  ReplicaSet places = 0;
+  for (const auto& [who, witness] : witnesses_) {
+    const auto [id, incarnation] = who;
+    if (incarnation != last_heard_[id] || members.votes(id, incarnation)) continue;
+    // A replaced machine that runs on says nothing of its successor.
+    const Member& member = members.members[id];
+    const bool succeeded =
+        member.incarnation != Incarnation::kNone && witness.latest.members.votes(id, incarnation);
+    if (!succeeded && !member.has_left(witness.name)) places |= only(id);
+  }
+  return places;
+}
+
+void Witnesses::judge(const Membership& members) {
+  std::map<ReplicaId, const Witness*> voters;
+  heard_ = 0;
+  for (const auto& [who, witness] : witnesses_) {
+    if (!members.votes(who.first, who.second)) continue;
+    voters[who.first] = &witness;
+    heard_ |= only(who.first);
+  }
+  size_t needed = members.size() - members.quorum() + 1;
+  const ReplicaSet gone = wiped(members);
+  const auto left = static_cast<size_t>(std::popcount<ReplicaSet>(heard_ & ~gone));
+  if (left < needed && (heard_ | gone | only(self_)) == first_replicas(members.size())) {
+    needed = left;
+    std::erase_if(voters, [gone](const auto& voter) { return contains(gone, voter.first); });
+  }
+  std::vector<Term> first_terms;
+  first_terms.reserve(voters.size());
+  for (const auto& [id, witness] : voters) first_terms.push_back(witness->first_term);
+  verdict_.reset();
+  const std::optional<Term> begun = bound_of(needed, std::move(first_terms));
+  if (!begun) return;
+
+  // Nobody stands without the word of a leader or a quorum in the term before.
+  ReplicaSet backed = 0;
+  ReplicaSet not_standing = only(self_);
+  std::vector<Reach> logs;
+  for (const auto& [id, witness] : voters) {
+    if (witness->first_term == *begun) backed |= witness->first_backed;
+    if (witness->first_term <= *begun) not_standing |= only(id);
+    if (witness->settled_term > *begun || TESSERA_PLANTED("late_word_counts")) {
+      logs.push_back(witness->settled);
+    }
+  }
+  const bool doubtful = (backed & first_replicas(members.size()) & ~not_standing) != 0;
+  if (doubtful) TESSERA_MARK("an unheard peer may be standing");
+  verdict_ = {*begun, doubtful ? next(*begun) : *begun, bound_of(needed, std::move(logs))};
+}
+
+}  // namespace tessera::consensus

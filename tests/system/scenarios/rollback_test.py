@@ -1,0 +1,153 @@
+"""Machines that are rebooted, or restored from a snapshot along with their marks."""
+
+import os
+import shutil
+from pathlib import Path
+
+import scenario
+from rig import Cluster
+from scenario import eventually, promise
+
+A, B, C, D, E = ALL = [(0, replica) for replica in range(5)]
+
+
+def founded(**settings):
+    cluster = Cluster.up(1, 5, log_bytes=16 << 20, **settings)
+    cluster("event", "create", "gala", "--grid", "1x1x20")
+    return cluster
+
+
+def start(cluster, *replicas):
+    for replica in replicas:
+        cluster.start(*replica)
+
+
+def reboot(*replicas):
+    """Clears the memory of stopped replicas' machines."""
+    for group, replica in replicas:
+        for record in Path("/dev/shm").glob(f"*/*-g{group}-r{replica}.*"):
+            record.unlink()
+
+
+def files_of(cluster, replica):
+    tops = cluster.data(*replica), cluster.marks(*replica)
+    return [path for top in tops for path in top.rglob("*") if path.is_file()]
+
+
+def snapshot(cluster, replica):
+    return {path: path.read_bytes() for path in files_of(cluster, replica)}
+
+
+def restore(cluster, replica, image):
+    """Writes in place, as the snapshot of a volume does, so that the mark is believed."""
+    for path in set(files_of(cluster, replica)) - set(image):
+        path.unlink()
+    for path, content in image.items():
+        with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+            file.write(content)
+            if path.stat().st_size > len(content):
+                file.truncate()
+
+
+def vouch(cluster, replica):
+    cluster("vouch", "--group", 0, "--replica", replica[1], "--data", cluster.data(*replica),
+            "--marks", cluster.marks(*replica), "--yes")
+
+
+def hold_the_seat(cluster, buyer, timeout="60s"):
+    return cluster("hold", "gala", "--buyer", buyer, "--seats", "S1", 1, 3, "--json",
+                   "--timeout", timeout, check=False)
+
+
+def sell_without_a_and_b(cluster):
+    cluster.sell("gala", 100, "--seats", "S1", 1, 3, "--timeout", "60s")
+    cluster.stop()
+
+
+def expect_c_to_wait(cluster):
+    promise(hold_the_seat(cluster, 200, "2s").returncode != 0, "the seat was held again")
+    for told in (lambda: cluster("status", check=False).stdout, lambda: cluster.log(*C)):
+        eventually(lambda: "waits for replica 3 or 4" in told(), "word of the wait")
+        assert "tessera vouch --group 0 --replica 2" in told()
+    assert "new incarnation" not in cluster.log(*C), "its mark was not believed"
+
+
+def expect_the_sale_once_d_is_back(cluster):
+    start(cluster, D)
+    promise("conflict" in hold_the_seat(cluster, 300).stdout, "the sale was lost")
+
+
+def roll_back_unknown_to_a_and_b(rebooted):
+    cluster = founded()
+    cluster.stop(A, B, C)
+    image = snapshot(cluster, C)
+    start(cluster, C)
+    sell_without_a_and_b(cluster)
+    restore(cluster, C, image)
+    reboot(*rebooted)
+    start(cluster, A, B, C)
+    expect_c_to_wait(cluster)
+    cluster.stop(C)
+    start(cluster, C)
+    expect_c_to_wait(cluster)
+    expect_the_sale_once_d_is_back(cluster)
+
+
+def test_a_restored_volume_waits_for_a_witness():
+    roll_back_unknown_to_a_and_b(rebooted=[])
+
+
+def test_a_restored_machine_waits_for_a_witness():
+    roll_back_unknown_to_a_and_b(rebooted=[C])
+
+
+def roll_back_to_a_vouch(rebooted):
+    cluster = founded()
+    cluster.stop()
+    shutil.rmtree(cluster.marks(*C))
+    vouch(cluster, C)
+    image = snapshot(cluster, C)
+    start(cluster, C, D, E)
+    sell_without_a_and_b(cluster)
+    restore(cluster, C, image)
+    reboot(*rebooted)
+    start(cluster, A, B, C)
+    expect_c_to_wait(cluster)
+    expect_the_sale_once_d_is_back(cluster)
+
+
+def test_a_restored_volume_brings_no_vouch_back():
+    roll_back_to_a_vouch(rebooted=[])
+
+
+def test_a_restored_machine_brings_no_vouch_back():
+    roll_back_to_a_vouch(rebooted=[C])
+
+
+def test_a_vouch_ends_the_wait():
+    cluster = founded()
+    cluster.stop()
+    reboot(C)
+    start(cluster, A, B, C)
+    expect_c_to_wait(cluster)
+    cluster.stop(C)
+    vouch(cluster, C)
+    start(cluster, C)
+    promise(hold_the_seat(cluster, 300).returncode == 0, "the group still waits")
+
+
+def test_any_three_go_on_if_unproven_disks_are_trusted():
+    cluster = founded(trust_unproven_disks="on")
+    cluster.stop()
+    reboot(*ALL)
+    start(cluster, A, B, C)
+    promise(hold_the_seat(cluster, 100).returncode == 0, "the group waits")
+
+
+def test_a_machine_without_shared_memory_says_so_and_serves():
+    scenario.system("mount", "-o", "remount,ro", "/dev/shm")
+    cluster = founded()
+    assert "every start is like one after a reboot" in cluster.log(*C)
+
+
+scenario.main()
