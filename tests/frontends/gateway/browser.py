@@ -52,7 +52,14 @@ class PageTest(ClusterTest):
         return chains(self.browser)
 
     def choose(self, event: str) -> None:
-        self.find(f"option[value={event.split('/')[-1]}]").click()
+        option = f"option[value={event.split('/')[-1]}]"
+        eventually(lambda: self.browser.find_elements("css selector", option))[0].click()
+
+    def pick(self, name: str) -> None:
+        before = self.find("#basket").text
+        eventually(self.find("#seat-text").is_enabled)
+        self.find("#seat-text").send_keys(f"{name}\n")
+        eventually(lambda: self.find("#basket").text != before)
 
     def spot(self, colour: str) -> Any:
         # The map is drawn at the next frame, and until then shows what it was before.

@@ -4,6 +4,7 @@ import shutil
 import signal
 import time
 import unittest
+from collections.abc import Callable
 
 from browser import PageTest
 from harness import Caller, eventually, seats, send_signal, small_manifest
@@ -20,6 +21,26 @@ class PageFaults(PageTest):
         self.open(self.clerk, event)
         self.press("#hold-best")
         self.see("#countdown", "held for")
+
+    def buy_a_short_hold(self, in_time: Callable[[str], bool]) -> str:
+        """Returns the event, once a hold made after the page's has expired on the server.
+
+        `in_time` says whether Buy came before the deadline. If a busy machine made it late, the
+        case has not been set up, so it is set up anew with twice the time."""
+        for hold_ms in (3000, 6000, 12000, 24000, 48000):
+            event = self.create(small_manifest(hold_ms=hold_ms))
+            self.browser.get("about:blank")
+            self.open(self.clerk, event)
+            self.press("#hold-best")
+            self.see("#feed", "held")
+            eventually(lambda: self.find("#buy").is_enabled() or self.find("#message").text)
+            self.find("#buy").click()
+            if in_time(event):
+                later = self.sale.post(f"{event}/holds", {"buyer": "1", "seats": seats(1, row="B")})
+                eventually(lambda: self.sale.get(f"{event}/holds/{later['hold']}").status == 410)
+                self.let_timers_run()
+                return event
+        self.fail("Buy never came before the hold's deadline")
 
     def see_recovery(self) -> None:
         eventually(lambda: not self.find("#trouble").is_displayed())
@@ -43,20 +64,34 @@ class PageFaults(PageTest):
         self.assertEqual([self.sale.get(e)["total"]["held"] for e in (before, chosen)], [0, 2])
 
     def test_a_purchase_whose_answer_is_lost_is_never_called_expired(self) -> None:
-        event = self.create()
+        def is_sold(event: str) -> bool:
+            eventually(lambda: self.sale.get(event)["total"]["held"] == 0)
+            return bool(self.sale.get(event)["total"]["sold"] == 2)
+
         self.relay.lose_answer = b"/purchase"
-        self.hold_two(event)
-        self.press("#buy")
-        eventually(lambda: self.sale.get(event)["total"]["sold"] == 2)
+        self.buy_a_short_hold(is_sold)
+        self.assertNotIn("expired", self.find("#message").text)
+        self.see("#message", "not known whether the purchase went through")
         self.skip_an_hour()
         self.let_timers_run()
         self.assertNotIn("expired", self.find("#message").text)
-        self.see("#message", "not known whether the purchase went through")
         self.picture("unknown")
         self.browser.refresh()
         self.see("#countdown", "waiting for the answer")
         self.relay.lose_answer = None
         self.see("#message", "Bought: order ord_1, 100.00")
+
+    def test_a_lost_purchase_is_called_expired_only_by_its_own_answer(self) -> None:
+        def is_sent(_: str) -> bool:
+            return "not known" in eventually(lambda: self.find("#message").text)
+
+        self.relay.lose_request = b"/purchase"
+        event = self.buy_a_short_hold(is_sent)
+        self.assertEqual(self.sale.get(event)["total"]["held"], 0)
+        self.assertIn("not known whether the purchase went through", self.find("#message").text)
+        self.relay.lose_request = None
+        self.see("#message", "expired")
+        self.assertEqual(self.sale.get(event)["total"]["sold"], 0)
 
     def test_a_hold_whose_answer_is_lost_is_made_once(self) -> None:
         event = self.create()

@@ -1,6 +1,6 @@
 // The gateway's API as the page uses it, with each failure in a clerk's words.
 
-// The gateway answers within 5 s even if the cluster does not, and a stream has a beat every 5 s.
+// The gateway answers within 5 s even if the cluster does not.
 const kPatienceMs = 8000;
 // For the rest of an answer that has begun: a stadium's manifest on a slow line.
 const kBodyPatienceMs = 60000;
@@ -23,6 +23,13 @@ export class Problem extends Error {
 }
 
 export const sleep = (ms) => new Promise((done) => setTimeout(done, ms));
+
+// A browser has six connections to the gateway for all its tabs. So none keeps a stream open, and
+// one that is out of sight reads nothing.
+export async function inSight() {
+  while (document.hidden) await new Promise((done) => document.addEventListener('visibilitychange', done, {once: true}));
+}
+
 export const randomId = () => crypto.getRandomValues(new BigUint64Array(1))[0].toString();
 
 // Tells of a token that the gateway has refused, by the event "refused".
@@ -81,24 +88,6 @@ export async function post(path, body, key) {
   const headers = {'Content-Type': 'application/json', 'Idempotency-Key': key};
   const options = {method: 'POST', headers, body: JSON.stringify(body)};
   return request.within(kPatienceMs, (await request.send(path, options)).json());
-}
-
-// Yields batches of changes. EventSource can't send a token, so this reads the stream itself.
-export async function* changes(path, cursor, signal) {
-  const request = new Request(signal);
-  const response = await request.send(`${path}/changes/stream`, {headers: {'Last-Event-ID': cursor}});
-  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  try {
-    for (let rest = '', piece; !(piece = await request.within(2 * kPatienceMs, reader.read())).done;) {
-      const lines = (rest + piece.value).split('\n');
-      rest = lines.pop();
-      const batch = lines.filter((line) => line.startsWith('data: ')).map((line) => JSON.parse(line.slice(6)));
-      if (batch.at(-1)?.code) throw new Problem(batch.at(-1));
-      yield batch;
-    }
-  } finally {
-    reader.cancel().catch(() => {});
-  }
 }
 
 // The number by which the limit per buyer counts a customer: the one given, or one made from a name.

@@ -1,7 +1,8 @@
 // Signs in, and keeps the chosen event's map, totals and activity live.
-import {changes, get, session, sleep} from './api.js';
+import {get, inSight, session, sleep} from './api.js';
 import {Basket} from './basket.js';
 import {watchCluster} from './cluster.js';
+import {EventMenu} from './event_menu.js';
 import {Orders} from './orders.js';
 import {Sale} from './sale.js';
 import {SeatMap} from './seat_map.js';
@@ -10,6 +11,7 @@ import {$, count, element, money, seatName} from './view.js';
 
 const kFeedLines = 14;
 const kTotalsPollMs = 500;
+const kChangesPollMs = 200;
 const kEventsPollMs = 5000;
 // After this many changes in a row that are this late, reading the map again is quicker than
 // catching up. It leaves a gap in the activity, so a mere pause must not cause it.
@@ -21,6 +23,7 @@ const kStateAfter = {held: 'held', sold: 'sold', blocked: 'blocked',
 
 const map = new SeatMap($('map'), {onPick: (seat) => basket.toggle(seat), onHover: showTip});
 const basket = new Basket(map);
+const menu = new EventMenu();
 const orders = new Orders();
 const search = new SeatSearch(map, (seat) => basket.toggle(seat));
 // By event. One that is out of sight still waits for its answer.
@@ -68,62 +71,86 @@ function apply(batch) {
     for (const run of runs) map.states.fill(kStateAfter[kind][0], run.first, run.first + run.count);
   }
   if (batch.length > 0) map.redraw();
+  basket.followMap();
   $('feed').prepend(...batch.slice(-kFeedLines).reverse().map(feedLine));
   while ($('feed').children.length > kFeedLines) $('feed').lastChild.remove();
 }
 
 // A map and the changes after its cursor are the whole truth, so every recovery starts there.
-async function followMap(event, revision, signal, working) {
+// `known` keeps the manifest from one call to the next.
+async function followMap(event, known, signal, working) {
   const path = `events/${event}`;
   const snapshot = await get(`${path}/seat-map`, signal);
-  if (snapshot.revision !== revision) return watchEvent(event);  // Its seats or prices have changed.
+  if (snapshot.revision !== known.revision) {
+    const {manifest, revision} = await get(`${path}/manifest`, signal);
+    if (revision !== snapshot.revision) return;
+    Object.assign(known, {manifest, revision});
+  }
+  showEvent(saleOf(event, known.manifest), known.manifest, snapshot.states);
+  showNote(known.manifest.sections.length > 0 ? '' : 'This event has standing places only.');
   const clockOffset = Date.now() - Date.parse(snapshot.time);
-  map.states = [...snapshot.states];
-  map.redraw();
-  working();
-  let late = 0;
-  for await (const batch of changes(path, snapshot.cursor, signal)) {
-    if (batch.some(({kind}) => kind === 'amended')) return;
-    apply(batch);
+  for (let cursor = snapshot.cursor, late = 0; late <= kMaxLateChanges && !document.hidden;) {
+    const {changes: batch, next} = await get(`${path}/changes?after=${cursor}`, signal);
+    working();
+    const amended = batch.findIndex(({kind}) => kind === 'amended');
+    apply(amended < 0 ? batch : batch.slice(0, amended));
+    if (amended >= 0) return;
+    cursor = next;
     late = Date.now() - clockOffset - Date.parse(batch.at(-1)?.time) > kMaxLagMs ? late + batch.length : 0;
-    if (late > kMaxLateChanges) return;
+    if (batch.length < kMaxLateChanges) await sleep(kChangesPollMs);
   }
 }
 
-async function readTotals(path, signal) {
-  const {total, sale} = await get(path, signal);
+function showTotals({total, sale}) {
   for (const [state, number] of Object.entries(total)) $(`count-${state}`).textContent = count(number);
   showLink(sale === 'open' ? 'on sale' : sale.replace('_', ' '), sale === 'open');
 }
 
-// Runs `step` again and again, until it returns true or the signal aborts. A step that lasts says
+// Runs `step` again and again, until the signal aborts. A step that lasts says
 // when it is working again, through its argument.
 async function repeat(step, pauseMs, signal) {
   const working = () => noteTrouble(step, '');
   signal.addEventListener('abort', working);
-  for (; !signal.aborted; await sleep(pauseMs)) {
+  for (; !signal.aborted; await sleep(pauseMs).then(inSight)) {
     try {
-      const done = await step(working);
+      await step(working);
       working();
-      if (done) return;
     } catch (error) {
       if (signal.aborted) return;
-      if (error.body?.code === 'event_archived') {
-        watching.abort();
-        showLink('archived', false);
-        return showNote('This event has been archived.');
-      }
+      if (error.body?.code === 'event_archived') return showArchived();
       noteTrouble(step, error.message);
     }
   }
 }
 
-function showEvent(sale, manifest) {
-  map.show(manifest);
+// A correction must not disturb the clerk's work, so only another event starts afresh.
+function showEvent(sale, manifest, states = '') {
+  if (sale && sale === basket.sale && !sale.archived) {
+    map.amend(manifest);
+  } else {
+    map.show(manifest);
+    search.reset();
+  }
+  map.states = [...states];
+  $('seat-text').disabled = manifest.sections.length === 0;
   basket.open(sale, manifest);
   orders.show(sale);
-  search.reset(manifest.sections.length > 0);
   showTip(null);
+}
+
+function showNoEvent(sale, link, note) {
+  showEvent(sale, kNoEvent);
+  $('feed').replaceChildren();
+  for (const total of $('totals').querySelectorAll('dd')) total.textContent = '–';
+  showLink(link, false);
+  showNote(note);
+}
+
+function showArchived() {
+  watching.abort();
+  const sale = sales.get(menu.chosen) ?? saleOf(menu.chosen, {decimals_assumed: true});
+  sale.noteArchived();
+  showNoEvent(sale, 'archived', 'This event has been archived.');
 }
 
 function saleOf(event, manifest) {
@@ -145,49 +172,43 @@ function watchEvent(event) {
   watching?.abort();
   watching = new AbortController();
   const signal = watching.signal;
-  const path = `events/${event}`;
-  sessionStorage.setItem('event', event);
-  showEvent(null, kNoEvent);
-  $('feed').replaceChildren();
-  for (const total of $('totals').querySelectorAll('dd')) total.textContent = '–';
-  showLink('loading', false);
-  showNote('Loading…');
+  menu.choose(event);
+  showNoEvent(null, 'loading', 'Loading…');
+  const known = {};
+  repeat((working) => followMap(event, known, signal, working), kChangesPollMs, signal);
   repeat(async () => {
-    const {manifest, revision} = await get(`${path}/manifest`, signal);
-    showEvent(saleOf(event, manifest), manifest);
-    showNote(manifest.sections.length > 0 ? '' : 'This event has standing places only.');
-    repeat((working) => followMap(event, revision, signal, working), 200, signal);
-    repeat(() => readTotals(path, signal).catch((error) => {
+    try {
+      const totals = await get(`events/${event}`, signal);
+      if (basket.sale) showTotals(totals);
+    } catch (error) {
       if (!signal.aborted) showLink('offline', false);
       throw error;
-    }), kTotalsPollMs, signal);
-    return true;
-  }, 1000, signal);
-}
-
-let lastListed = 'evt_0';
-
-// Adds the events that are new since the last call, and watches one if none is watched.
-async function listEvents(signal) {
-  const menu = $('events');
-  for (let page; (page = await get(`events?after=${lastListed}`, signal)).next; lastListed = page.next) {
-    for (const {name, event, archived} of page.events) {
-      if (!archived) menu.add(new Option(name, event, false, event === sessionStorage.getItem('event')));
     }
-  }
-  menu.hidden = menu.length === 0;
-  if (menu.hidden) showNote('No events yet. Import a venue, and it will appear here.');
-  else if (!watching) watchEvent(menu.value);
+  }, kTotalsPollMs, signal);
 }
 
-const nameOfEvent = (id) => [...$('events').options].find((option) => option.value === id)?.text ?? id;
+// Watches the first event, if the tab has none yet.
+async function listEvents(signal) {
+  try {
+    await menu.read(signal);
+  } catch (error) {
+    if (!watching) throw error;
+    // This says nothing about the watched event, which has its own reads.
+    $('events-note').hidden = signal.aborted;
+    return;
+  }
+  $('events-note').hidden = true;
+  if (watching) return;
+  if (menu.first) watchEvent(menu.first);
+  else showNote('No events yet. Import a venue, and it will appear here.');
+}
 
 function showSignIn(complaint) {
   signedIn.abort();
   watching?.abort();
   watching = null;
   sessionStorage.removeItem('token');
-  $('main').hidden = $('sign-out').hidden = $('events').hidden = $('live').hidden = true;
+  $('main').hidden = $('sign-out').hidden = $('events').hidden = $('events-note').hidden = $('live').hidden = true;
   $('sign-in').hidden = false;
   $('sign-in-error').textContent = complaint;
   $('token').focus();
@@ -201,7 +222,8 @@ function signIn() {
   $('main').hidden = $('sign-out').hidden = false;
   showEvent(null, kNoEvent);
   showNote('Loading…');
-  watchCluster($('groups'), $('cluster-note'), nameOfEvent, signal);
+  watchCluster($('groups'), $('cluster-note'), (id) => menu.nameOf(id), signal);
+  if (menu.chosen) watchEvent(menu.chosen);
   repeat(() => listEvents(signal), kEventsPollMs, signal);
 }
 

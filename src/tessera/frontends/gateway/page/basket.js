@@ -1,5 +1,5 @@
 // Shows the chosen event's sale, and takes the clerk's steps in it.
-import {$, element, money, placesOf} from './view.js';
+import {$, element, money, placesOf, setOptions, totalOf} from './view.js';
 
 const kTickMs = 500;
 
@@ -18,7 +18,9 @@ export class Basket {
     };
     // No button ever takes another's place, and a double click is one click.
     for (const [id, step] of Object.entries(steps)) $(id).onclick = ({detail}) => void (detail > 1 || step());
-    for (const id of ['customer', 'reference']) $(id).oninput = () => this.sale.update({[id]: $(id).value});
+    for (const id of ['customer', 'reference', 'area']) {
+      $(id).oninput = $(id).onchange = () => this.sale?.update({[id]: $(id).value});
+    }
     setInterval(() => this.#tick(), kTickMs);
     this.show();
   }
@@ -27,28 +29,36 @@ export class Basket {
     this.sale = sale;
     const area = (text, value) => new Option(text, JSON.stringify(value));
     const sections = new Set(manifest.sections.map(({name}) => name));
-    $('area').replaceChildren(area('Any section', {}),
-                              ...[...sections].map((name) => area(name, {section: name})),
-                              ...manifest.pools.map(({name}) => area(`${name} (standing)`, {pool: name})));
+    const areas = [area('Any section', {}), ...[...sections].map((name) => area(name, {section: name})),
+                   ...manifest.pools.map(({name}) => area(`${name} (standing)`, {pool: name}))];
+    setOptions($('area'), areas);
+    this.followMap();
     this.show();
   }
 
+  // Picked seats are nobody's yet, so they go by what the map says now.
+  followMap() {
+    this.sale?.repick((seat) => this.map.isFree(seat) ? this.map.priced(seat) : null);
+  }
+
   toggle(seat) {
-    this.sale.toggle(seat, this.map.states[seat.number] === 'f');
+    this.sale.toggle(this.map.priced(seat), this.map.isFree(seat));
   }
 
   show() {
     const sale = this.sale;
-    const {picked = [], hold = null, pending = null, customer = '', reference = '', message = '', tone = ''} = sale?.state ?? {};
+    const {picked = [], hold = null, pending = null, customer = '', reference = '', area = '{}', message = '', tone = ''} =
+        sale?.state ?? {};
     const places = placesOf(hold ?? {seats: picked});
     const amount = (minor) => sale ? money(minor, sale.decimals) : '';
     $('basket').replaceChildren(
         ...places.map(({name, price}) => element('li', '', element('span', '', name), amount(price))));
-    $('total').textContent = amount(places.reduce((sum, {price}) => sum + price, 0));
+    $('total').textContent = amount(totalOf(hold ?? {seats: picked}));
     $('hint').hidden = places.length > 0;
-    if ($('customer').value !== customer) $('customer').value = customer;
-    if ($('reference').value !== reference) $('reference').value = reference;
-    for (const id of ['customer', 'party', 'area', 'hold-best']) $(id).disabled = !sale || sale.busy;
+    for (const [id, value] of Object.entries({customer, reference, area})) {
+      if ($(id).value !== value) $(id).value = value;
+    }
+    for (const id of ['customer', 'party', 'area', 'hold-best']) $(id).disabled = !sale || sale.archived || sale.busy;
     for (const id of ['reference', 'buy', 'release']) $(id).disabled = !hold || pending !== null;
     $('hold').disabled = picked.length === 0 || sale.busy;
     // A disabled button drops the keyboard. It goes to a field, where a key held down does no harm.
@@ -65,13 +75,14 @@ export class Basket {
 
   #holdBest() {
     if (!$('party').reportValidity()) return;
-    const wanted = {...JSON.parse($('area').value), count: Number($('party').value)};
+    const wanted = {...JSON.parse($('area').value || '{}'), count: Number($('party').value)};
     this.sale.take('pool' in wanted ? {standing: wanted} : {best: wanted});
   }
 
   #tick() {
     this.#showCountdown();
-    if (this.sale?.state.deadline <= Date.now()) this.sale.checkHold();
+    this.followMap();
+    if (!document.hidden) this.sale?.checkHold();
   }
 
   #showCountdown() {

@@ -1,5 +1,5 @@
 // Each group's leader, rate and reply shares, from the growth of the replicas' counters, and its hottest events.
-import {get, sleep} from './api.js';
+import {get, inSight, sleep} from './api.js';
 import {count, element} from './view.js';
 
 const kPollMs = 1000;
@@ -41,7 +41,7 @@ function groupCard(group, before, seconds, nameOf) {
 }
 
 export async function watchCluster(groups, note, nameOf, signal) {
-  for (let before = null; !signal.aborted; await sleep(kPollMs)) {
+  for (let before = null; !signal.aborted; await sleep(kPollMs).then(inSight)) {
     try {
       const now = await get('cluster');
       const seconds = (Date.parse(now.time) - Date.parse(before?.time)) / 1000;

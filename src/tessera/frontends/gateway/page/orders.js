@@ -1,6 +1,6 @@
 // Finds orders again, by ID, reference or customer, and a customer's live holds.
 import {buyerOf, get} from './api.js';
-import {$, button, element, money, placesOf} from './view.js';
+import {$, button, element, money, namesOf} from './view.js';
 
 const kMostShown = 20;
 
@@ -23,8 +23,6 @@ async function search(path, text) {
   const orders = new Map([byId, byReference, ...theirs].filter(Boolean).map((order) => [order.order, order]));
   return {orders: [...orders.values()], buyer};
 }
-
-const namesOf = (places) => placesOf(places).map(({name}) => name).join('; ');
 
 export class Orders {
   #sale = null;

@@ -1,12 +1,22 @@
 // One event's sale in this tab: what is picked, held and bought. It is saved at each step, so a
 // reload loses nothing, not even a request whose answer has not come.
 import {buyerOf, get, post, randomId, sleep} from './api.js';
-import {money, seatName} from './view.js';
+import {money, namesOf, seatName, totalOf} from './view.js';
 
 const kRetryMs = 1000;
+// Less than this is the network's doing, and would only make the countdown stutter.
+const kDeadlineSlackMs = 1000;
 const kOrdersKept = 10;
+const kArchived = 'The event has been archived, and the places in the basket are gone.';
+
+const deadlineOf = (hold, time) => Date.now() + Date.parse(hold.expires_at) - Date.parse(time);
+const isGone = ({body}) => [404, 410].includes(body.status);
+const areSame = (one, other) => namesOf(one) === namesOf(other) && totalOf(one) === totalOf(other);
+const notAvailable = (names) => `${names.join('; ')} ${names.length > 1 ? 'are' : 'is'} not available any more.`;
 
 export class Sale {
+  archived = false;
+
   #checking = false;
 
   // `event` is its ID. `onChange` hears of every change.
@@ -17,6 +27,7 @@ export class Sale {
     this.state = JSON.parse(sessionStorage.getItem(this.path)) ?? {
       customer: '',
       reference: '',
+      area: '{}',
       picked: [],
       hold: null,
       deadline: 0,    // By this browser's clock, which may differ from the cluster's.
@@ -62,6 +73,25 @@ export class Sale {
     this.say('', '', {picked: [...others, seat]});
   }
 
+  // `current` gives a picked seat as it is now, or null if it is not free.
+  repick(current) {
+    if (this.busy) return;
+    const before = this.state.picked;
+    const picked = before.map(current).filter(Boolean);
+    if (areSame({seats: before}, {seats: picked})) return;
+    const lost = before.filter((seat) => !current(seat)).map(seatName);
+    const repriced = before.some((seat) => current(seat) && current(seat).price !== seat.price);
+    const news = [lost.length > 0 && notAvailable(lost), repriced && this.#newPrice(before, totalOf({seats: picked}))];
+    this.say(news.filter(Boolean).join(' '), 'bad', {picked});
+  }
+
+  // A request that is under way finds out for itself.
+  noteArchived() {
+    this.archived = true;
+    if (this.state.pending) this.update({});
+    else if (this.state.hold || this.state.picked.length > 0) this.#end(kArchived, 'bad');
+  }
+
   async take(wanted) {
     try {
       // Without a customer, each sale is to a new one.
@@ -83,57 +113,137 @@ export class Sale {
 
   // Takes over a hold as a read or the hold's own answer gives it, at the cluster's `time`.
   adopt(hold, time, changes = {}) {
-    const deadline = Date.now() + Date.parse(hold.expires_at) - Date.parse(time);
-    this.update({...changes, hold, deadline, picked: []});
+    this.update({...changes, hold, deadline: deadlineOf(hold, time), picked: []});
   }
 
-  // Only the cluster can say that a hold has expired: it may have been extended, or bought.
+  // Others may extend, cut, release or buy the hold, and only the cluster can say that it has expired.
   async checkHold() {
     const id = this.state.hold?.hold;
     if (!id || this.state.pending || this.#checking) return;
     this.#checking = true;
     const current = () => this.state.hold?.hold === id && !this.state.pending;
     try {
-      const answer = await get(`${this.path}/holds/${id}`);
-      if (current() && answer.order) this.#bought(answer);
-      else if (current()) this.adopt(answer, answer.time);
+      const answer = await this.#readHold();
+      if (current()) this.#follow(answer);
     } catch (error) {
-      if (current() && [404, 410].includes(error.body.status)) this.#refused(error);
+      if (current() && isGone(error)) this.#refused(error);
     }
     this.#checking = false;
   }
 
+  // The hold, or the order that it has become.
+  async #readHold() {
+    const answer = await get(`${this.path}/holds/${this.state.hold.hold}`);
+    return answer.order ? get(`${this.path}/orders/${answer.order}`) : answer;
+  }
+
+  // Takes what #readHold gave. If that is not what the basket shows, it says so, ends a purchase that
+  // has not been sent, and returns false.
+  #follow(answer) {
+    const {hold, deadline} = this.state;
+    if (answer.order) {
+      this.#boughtElsewhere(answer);
+      return false;
+    }
+    if (!areSame(hold, answer)) {
+      const message = `The hold was changed elsewhere, and is not bought yet. The total is now ${this.#money(answer.total)}, ` +
+                      `not ${this.#money(hold.total)}.`;
+      this.adopt(answer, answer.time, {pending: null, message, tone: 'bad'});
+      return false;
+    }
+    if (Math.abs(deadlineOf(answer, answer.time) - deadline) > kDeadlineSlackMs) this.adopt(answer, answer.time);
+    return true;
+  }
+
   #send(action, suffix, body) {
     if (this.state.pending) return;
-    this.say('', '', {pending: {action, suffix, body, key: randomId() + randomId()}});
+    this.say('', '', {pending: {action, suffix, body, key: randomId() + randomId(), unsent: action === 'purchase'}});
     this.#settlePending();
   }
 
-  // Repeats the request under its key until the outcome is known, however long that takes.
+  // Goes on with the request until its outcome is known, however long that takes.
   async #settlePending() {
-    const {action, suffix, body, key} = this.state.pending;
     for (; ; await sleep(kRetryMs)) {
-      let answer;
       try {
-        answer = await post(`${this.path}/${suffix}`, body, key);
+        return await this.#tryPending();
       } catch (error) {
-        if (error.body.outcome === 'not_done') return this.#refused(error);
-        const doubt = `It is not known whether the ${action} went through.`;
+        const {action, unsent, answer} = this.state.pending;
+        if (unsent ? isGone(error) : !answer && error.body.outcome === 'not_done') return this.#refused(error);
+        const doubt = unsent ? 'The purchase has not been sent yet.' :
+                      answer ? `The hold is now order ${answer.order}, but it is not known whether it was sold here.` :
+                               `It is not known whether the ${action} went through.`;
         if (error.body.code === 'event_archived') return this.#end(`The event has been archived. ${doubt}`, 'bad');
+        if (answer && isGone(error)) return this.#end(`${error.message} ${doubt}`, 'bad');
         this.say(`${error.message} ${doubt} Do not sell these places again: the page keeps asking.`, 'bad');
-        continue;
       }
-      if (action === 'purchase') return this.#bought(answer);
-      if (action === 'release') return this.#end('Released', 'good');
-      this.adopt(answer, answer.time, {pending: null, message: ''});
-      // The answer to a retry is the first one, and may be minutes old.
-      return this.checkHold();
     }
   }
 
-  #bought({order, total}) {
-    const orders = [order, ...this.state.orders.filter((other) => other !== order)].slice(0, kOrdersKept);
-    this.#end(`Bought: order ${order}, ${money(total, this.decimals)}`, 'good', {orders, customer: '', reference: ''});
+  // Each step is safe to repeat, and is noted in `pending` once it is past.
+  async #tryPending() {
+    const {action, suffix, body, key, unsent} = this.state.pending;
+    const note = (changes) => this.update({pending: {...this.state.pending, ...changes}});
+    if (unsent) {
+      if (!this.#follow(await this.#readHold())) return;
+      note({unsent: false});
+    }
+    const answer = this.state.pending.answer ?? await post(`${this.path}/${suffix}`, body, key);
+    if (action === 'release') return this.#end('Released', 'good');
+    if (action === 'hold') return this.#held(answer, body.seats ? this.state.picked : null);
+    note({answer});
+    const order = await get(`${this.path}/orders/${answer.order}`);
+    if (await this.#madeHere(order)) this.#bought(order);
+    else this.#boughtElsewhere(order);
+  }
+
+  // Every purchase of a hold is answered with its one order, whoever made that.
+  async #madeHere(order) {
+    const {suffix, body, key, answer} = this.state.pending;
+    if (order.purchased_at !== answer.time || order.reference !== (body.reference ?? '')) return false;
+    // Two tills' purchases can share a time, as after an outage. So each buys again, which changes
+    // nothing, under a key that all tills share. Only the first to use that key can have it.
+    try {
+      await post(`${this.path}/${suffix}`, {...body, payload: key}, `page/${this.state.hold.hold}`);
+    } catch (error) {
+      if (error.body.code === 'id_reused') return false;
+      if (error.body.code !== 'order_refunded') throw error;
+    }
+    return true;
+  }
+
+  #held(hold, picked) {
+    const repriced = picked && totalOf({seats: picked}) !== hold.total;
+    this.adopt(hold, hold.time, {pending: null, message: repriced ? this.#newPrice(picked, hold.total) : '', tone: 'bad'});
+    // The answer to a retry is the first one, and may be minutes old.
+    this.checkHold();
+  }
+
+  #bought(order) {
+    const shown = this.state.hold;
+    const orders = [order.order, ...this.state.orders.filter((other) => other !== order.order)].slice(0, kOrdersKept);
+    const receipt = `order ${order.order}, ${this.#money(order.total)}`;
+    const refunded = this.#refundsOf(order);
+    if (areSame(shown, order)) return this.#end(`Bought: ${receipt}${refunded && `.${refunded}`}`, refunded ? 'bad' : 'good', {orders});
+    this.#end(`The hold was changed elsewhere just before the purchase, so do not charge ${this.#money(shown.total)}. ` +
+              `Only this was sold, as ${receipt}: ${namesOf(order)}.${refunded}`, 'bad', {orders});
+  }
+
+  #boughtElsewhere(order) {
+    const reference = order.reference ? `the reference ${order.reference}` : 'no reference';
+    this.#end(`This hold had already been bought, as order ${order.order} with ${reference}.${this.#refundsOf(order)} ` +
+              'Nothing was sold now, so do not charge for it.', 'bad');
+  }
+
+  #refundsOf({refunded}) {
+    return namesOf(refunded) && ` Refunded since: ${namesOf(refunded)}.`;
+  }
+
+  #newPrice(seats, total) {
+    return `The price has changed. The total is now ${this.#money(total)}, not ${this.#money(totalOf({seats}))}.`;
+  }
+
+  #money(minor) {
+    return money(minor, this.decimals);
   }
 
   #refused({body, message}) {
@@ -141,14 +251,16 @@ export class Sale {
       this.say(message, 'bad', {pending: null});
       return this.checkHold();
     }
-    if (body.status === 410 || body.code === 'unknown_hold') return this.#end(message, 'bad');
+    if (body.code === 'event_archived') return this.#end(kArchived, 'bad');
+    if (body.status === 410 || ['unknown_hold', 'unknown_event'].includes(body.code)) return this.#end(message, 'bad');
     const taken = (body.seats ?? []).map(seatName);
-    if (taken.length > 0) message = `${taken.join('; ')} ${taken.length > 1 ? 'are' : 'is'} not available any more.`;
+    if (taken.length > 0) message = notAvailable(taken);
     if (body.code === 'over_limit') message = 'That would take this customer over the limit of places for each buyer.';
     this.say(message, 'bad', {pending: null, picked: this.state.picked.filter((seat) => !taken.includes(seatName(seat)))});
   }
 
+  // However a sale ends, nothing of its customer may reach the next one.
   #end(message, tone, changes = {}) {
-    this.say(message, tone, {...changes, hold: null, pending: null, picked: []});
+    this.say(message, tone, {...changes, hold: null, pending: null, picked: [], customer: '', reference: ''});
   }
 }

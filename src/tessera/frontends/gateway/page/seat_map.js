@@ -54,6 +54,9 @@ export class SeatMap {
   #sections = [];
   #view = {x: 0, y: 0, scale: 1, least: 1};
   #drawAsked = false;
+  #moved = false;    // By the clerk, since it was last fitted.
+  #pointedAt = false;
+  #grown = false;    // Since it was last fitted.
 
   constructor(canvas, {onPick, onHover}) {
     this.canvas = canvas;
@@ -66,6 +69,32 @@ export class SeatMap {
   }
 
   show(manifest) {
+    this.#take(manifest);
+    this.states = [];
+    this.mine.clear();
+    this.fit();
+  }
+
+  // Takes a later manifest of the same event. No seat moves under the pointer, or in a view that the
+  // clerk has chosen, so added seats lie below the others until the map is next fitted.
+  amend(manifest) {
+    const before = this.#sections;
+    this.#take(manifest);
+    let y = before.reduce((most, section) => Math.max(most, section.y + section.height + kSectionGap / 2), 0);
+    this.#sections.forEach((section, place) => {
+      Object.assign(section, {x: before[place]?.x ?? 0, y: before[place]?.y ?? y});
+      if (place >= before.length) y += section.height + kSectionGap / 2;
+    });
+    this.#grown ||= this.#sections.length > before.length;
+    this.#fitAddedSeats();
+    this.redraw();
+  }
+
+  #fitAddedSeats() {
+    if (this.#grown && !this.#moved && !this.#pointedAt) this.fit();
+  }
+
+  #take(manifest) {
     let seats = 0;
     this.#sections = manifest.sections.map((section) => {
       const laid = layOutSection(section, seats);
@@ -75,12 +104,10 @@ export class SeatMap {
     this.runs = this.#sections.flatMap((section) => section.rows.flatMap((row, place) =>
       row.runs.map((run) => ({...run, section, left: (section.width - row.width) / 2 + run.x, top: kTitleHeight + place}))));
     this.#prices = new Map(manifest.tiers.map((tier) => [tier.name, tier.price]));
-    this.states = [];
-    this.mine.clear();
-    this.fit();
   }
 
   fit() {
+    this.#moved = this.#grown = false;
     const {clientWidth, clientHeight} = this.canvas;
     this.canvas.width = clientWidth * devicePixelRatio;
     this.canvas.height = clientHeight * devicePixelRatio;
@@ -102,6 +129,7 @@ export class SeatMap {
     view.x = x - (x - view.x) * scale / view.scale;
     view.y = y - (y - view.y) * scale / view.scale;
     view.scale = scale;
+    this.#moved = true;
     this.redraw();
   }
 
@@ -110,6 +138,7 @@ export class SeatMap {
     const run = this.#runOf(seat);
     const view = this.#view;
     if (view.least >= kReadableScale) return;
+    this.#moved = true;
     view.scale = Math.max(view.scale, kReadableScale);
     view.x = this.canvas.clientWidth / 2 - (run.section.x + run.left + seat.number - run.first + 0.5) * view.scale;
     view.y = this.canvas.clientHeight / 2 - (run.section.y + run.top + 0.5) * view.scale;
@@ -119,6 +148,15 @@ export class SeatMap {
   seatOf(run, place) {
     return {number: run.first + place, section: run.section.name, row: run.label, seat: run.seats[place],
             tier: run.tier, price: this.#prices.get(run.tier)};
+  }
+
+  // The seat at today's price.
+  priced(seat) {
+    return {...seat, price: this.#prices.get(seat.tier)};
+  }
+
+  isFree(seat) {
+    return this.states[seat.number] === 'f';
   }
 
   numberOf(seat) {
@@ -165,6 +203,7 @@ export class SeatMap {
       }
       press.dragged ||= Math.hypot(offsetX - press.x, offsetY - press.y) > kDragPixels;
       if (!press.dragged) return;
+      this.#moved = true;
       this.#view.x = press.view.x + offsetX - press.x;
       this.#view.y = press.view.y + offsetY - press.y;
       this.redraw();
@@ -174,7 +213,12 @@ export class SeatMap {
       press = null;
       if (seat) onPick(seat);
     });
-    canvas.addEventListener('pointerleave', () => onHover(null));
+    canvas.addEventListener('pointerenter', () => this.#pointedAt = true);
+    canvas.addEventListener('pointerleave', () => {
+      this.#pointedAt = false;
+      this.#fitAddedSeats();
+      onHover(null);
+    });
     canvas.addEventListener('wheel', (event) => {
       event.preventDefault();
       this.zoom(Math.exp(-event.deltaY / 400), event.offsetX, event.offsetY);
@@ -230,7 +274,7 @@ export class SeatMap {
   }
 
   #colourOf(seat) {
-    return this.colours[this.mine.has(seat) ? 'mine' : this.states[seat] ?? 's'];
+    return this.colours[this.mine.has(seat) ? 'mine' : this.states[seat]];
   }
 
   #drawRow(context, row, left, top) {

@@ -12,7 +12,7 @@ function keyOf(text) {
 }
 
 export class SeatSearch {
-  #runs = null;  // With their keys. Made at the first search of an event.
+  #keys = new Map();  // By label. A venue has few different ones.
 
   constructor(map, onPick) {
     this.map = map;
@@ -35,24 +35,32 @@ export class SeatSearch {
     };
   }
 
-  reset(enabled) {
-    this.#runs = null;
-    $('seat-text').disabled = !enabled;
+  reset() {
+    this.#keys.clear();
     $('seat-text').value = '';
     $('matches').replaceChildren();
   }
 
-  #match(query) {
-    this.#runs ??= this.map.runs.map((run) => ({run, row: keyOf(run.label), section: keyOf(run.section.name)}));
+  #keyOf(label) {
+    if (!this.#keys.has(label)) this.#keys.set(label, keyOf(label));
+    return this.#keys.get(label);
+  }
+
+  // A name may leave out the row of a seat whose own label's key passes `standsAlone`.
+  #match(query, standsAlone) {
     const exact = [];
     const near = [];
-    for (const {run, row, section} of this.#runs) {
-      const heads = [section + row, row].filter((head) => query.startsWith(head) || head.startsWith(query.trimEnd()));
-      if (heads.length === 0 || (near.length >= kMostShown && !heads.some((head) => query.startsWith(head)))) continue;
+    const start = query.trimEnd();
+    const fits = (head) => query.startsWith(head) || (near.length < kMostShown && head.startsWith(start));
+    for (const run of this.map.runs) {
+      const [section, row] = [this.#keyOf(run.section.name), this.#keyOf(run.label)];
+      const withRow = [section + row, row].filter(fits);
+      const all = [...withRow, ...[section, ''].filter(fits)];
       run.seats.forEach((label, place) => {
-        const keys = heads.map((head) => head + keyOf(label));
+        const own = this.#keyOf(label);
+        const keys = (standsAlone(own) ? all : withRow).map((head) => head + own);
         if (keys.includes(query)) exact.push(this.map.seatOf(run, place));
-        else if (near.length < kMostShown && keys.some((key) => key.startsWith(query.trimEnd()))) near.push(this.map.seatOf(run, place));
+        else if (near.length < kMostShown && keys.some((key) => key.startsWith(start))) near.push(this.map.seatOf(run, place));
       });
       if (exact.length >= kMostShown) break;
     }
@@ -61,7 +69,9 @@ export class SeatSearch {
 
   #suggest() {
     const query = keyOf($('seat-text').value);
-    const {exact, near} = query ? this.#match(query) : {exact: [], near: []};
+    // A bare number is more likely a row than a seat, so it is tried as a seat last.
+    let {exact, near} = query ? this.#match(query, (key) => !/^\d+ $/.test(key)) : {exact: [], near: []};
+    if (query && exact.length + near.length === 0) ({exact, near} = this.#match(query, () => true));
     const lines = [...exact, ...near].slice(0, kMostShown).map((seat) => element('li', '',
         button(() => this.#pick(seat), element('span', '', seatName(seat)), kStateNames[this.map.states[seat.number]] ?? '')));
     if (query && lines.length === 0) lines.push(element('li', 'none', 'No seat has that name.'));
