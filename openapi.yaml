@@ -201,6 +201,18 @@ paths:
         "200": {$ref: "#/components/responses/Order"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/events/{event}/references:
+    parameters: [$ref: "#/components/parameters/Event"]
+    get:
+      operationId: findOrderByQuery
+      tags: [reads]
+      summary: Read an order by any reference, even `.` or `..`, which browsers take out of a path
+      parameters:
+        - {name: reference, in: query, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Order"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/events/{event}/buyers/{buyer}:
     parameters:
       - $ref: "#/components/parameters/Event"

@@ -48,6 +48,8 @@ class Operations(ClusterTest):
         self.assertEqual(sale.get(hold)["order"], bought["order"])
         found = sale.get(f"{event}/references/{quote('a/b c+é', safe='+')}")
         self.assertEqual((found["order"], found["payload_base64"]), (bought["order"], payload))
+        found = sale.get(f"{event}/references?reference={quote('a/b c+é')}")
+        self.assertEqual(found["order"], bought["order"])
 
         order = f"{event}/orders/{bought['order']}"
         self.assertEqual(sale.post(f"{order}/refund", {"seats": seats(2)})["amount"], 5000)

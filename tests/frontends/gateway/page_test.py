@@ -204,6 +204,22 @@ class Page(PageTest):
         refused = "try { document.body.innerHTML = '<p>'; } catch (error) { return error.name; }"
         self.assertEqual(self.browser.execute_script(refused), "TypeError")
 
+    def test_signing_out_forgets_all_but_a_hold(self) -> None:
+        held, picked = self.create(), self.create()
+        self.open(self.sale, held)
+        self.press("#hold-best")
+        self.see("#countdown", "held for")
+        self.choose(picked)
+        self.pick("A1")
+        self.press("#sign-out")
+        stored = "return Object.keys(sessionStorage).sort()"
+        kept = ["cluster", held.removeprefix("/v1/")]
+        eventually(lambda: self.browser.execute_script(stored) == kept)
+        self.see("#sign-in", "Paste the token")
+        self.find("#token").send_keys(f"{self.sale.token}\n")
+        self.choose(held)
+        self.see("#countdown", "held for")
+
     def test_sign_in(self) -> None:
         self.create()
         self.browser.get(self.sale.url)

@@ -177,6 +177,7 @@ void Call::respond(http::Response response) const {
   if (event) {
     response.headers.push_back({"Tessera-Group", std::to_string(services.homes.of(event->id))});
   }
+  if (!is_write()) response.headers.push_back({"Tessera-Cluster", services.cluster_id});
   exchange->respond(std::move(response));
 }
 

@@ -34,6 +34,7 @@ struct Services {
   Rooms& rooms;
   const Homes& homes;
   const Metrics& metrics;
+  const std::string& cluster_id;  // As in the cluster file.
 };
 
 // What a command is built from.

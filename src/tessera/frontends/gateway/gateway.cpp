@@ -10,6 +10,7 @@
 #include "tessera/frontends/gateway/routes.h"
 #include "tessera/frontends/gateway/seat_maps.h"
 #include "tessera/frontends/gateway/target.h"
+#include "tessera/host/config/text_file.h"
 #include "tessera/host/os/memory.h"
 
 namespace tessera::gateway {
@@ -33,6 +34,8 @@ struct Shared {
   }
 
   const Options options;
+  const std::string cluster_id =
+      config::to_hex(std::bit_cast<std::array<uint8_t, sizeof(Uid)>>(options.client.cluster.id));
   Rooms rooms;
   EventCache events{bytes_to_cache()};
   Senders sale = make_senders(options.client, KeyKind::kSale, options.server.threads);
@@ -101,7 +104,8 @@ class Handler final : public http::Handler {
                   seat_maps_,
                   shared_->rooms,
                   station_.homes,
-                  shared_->metrics} {}
+                  shared_->metrics,
+                  shared_->cluster_id} {}
 
   // Only a caller with the right token gets to send a body.
   std::variant<http::Admission, http::Response> admit(const http::Request& head) override {

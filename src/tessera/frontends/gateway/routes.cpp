@@ -21,6 +21,8 @@ Command hold(Input in) { return json::read_hold(in.fields, in.index); }
 Command read_hold(Input in) { return api::ReadHold{json::parse_hold(in.item)}; }
 Command read_order(Input in) { return api::ReadOrder{json::parse_order(in.item)}; }
 Command find_order(Input in) { return api::FindOrder{std::string(in.item)}; }
+// A browser takes the references "." and ".." out of a path, however they are encoded.
+Command query_order(Input in) { return api::FindOrder{std::string(in.fields.text("reference"))}; }
 Command read_buyer(Input in) { return api::ReadBuyer{json::parse_decimal(in.item, "buyer")}; }
 Command read_manifest(Input in) { return api::ReadManifest{in.index.revision()}; }
 Command block(Input in) { return json::read_block(in.fields, in.index); }
@@ -77,6 +79,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/events/{event}/holds/{hold}", kSale, kCommand, read_hold},
     {"GET", "/v1/events/{event}/orders/{order}", kSale, kCommand, read_order},
     {"GET", "/v1/events/{event}/references/{reference}", kSale, kCommand, find_order},
+    {"GET", "/v1/events/{event}/references", kSale, kCommand, query_order},
     {"GET", "/v1/events/{event}/buyers/{buyer}", kSale, kCommand, read_buyer},
     {"GET", "/v1/events/{event}/changes", kSale, kCommand, read_changes},
     {"GET", "/v1/events/{event}/changes/stream", kSale, serve_stream},

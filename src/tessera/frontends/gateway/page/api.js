@@ -7,6 +7,7 @@ const kBodyPatienceMs = 60000;
 
 const kUnreachable = 'The gateway cannot be reached. Check the network.';
 const kHung = 'The gateway has stopped answering.';
+export const kReplaced = 'This is another cluster than before, so the tab has started afresh.';
 const kWords = {
   unauthorized: 'The gateway does not accept this bearer token. It may be mistyped, or have been revoked.',
   timed_out: 'The ticket servers are not answering.',
@@ -32,8 +33,20 @@ export async function inSight() {
 
 export const randomId = () => crypto.getRandomValues(new BigUint64Array(1))[0].toString();
 
-// Tells of a token that the gateway has refused, by the event "refused".
+// Tells of a token that the gateway has refused, by the event "refused". Another cluster at the same
+// address gives its events the same IDs, and the event "replaced" tells of that.
 export const session = new EventTarget();
+let provenToken = null;  // A read with it was answered by the cluster that this tab knows.
+
+function checkCluster(response, token) {
+  const cluster = response.headers.get('Tessera-Cluster');
+  if (cluster !== null && cluster !== (sessionStorage.getItem('cluster') ?? cluster)) {
+    session.dispatchEvent(new Event('replaced'));
+    throw new Problem({}, kReplaced);
+  }
+  if (cluster !== null) sessionStorage.setItem('cluster', cluster);
+  if (response.ok) provenToken = token;
+}
 
 // One request, which gives up on a gateway that keeps silent.
 class Request {
@@ -66,6 +79,7 @@ class Request {
       ...options, cache: 'no-store', signal: this.#stop.signal,
       headers: {...headers, Authorization: `Bearer ${token.replace(/[^ -~]/g, '?')}`},
     }));
+    checkCluster(response, token);
     if (response.ok) return response;
     // A proxy in front has error pages of its own.
     if (response.headers.get('Content-Type') !== 'application/problem+json') throw new Problem({}, kUnreachable);
@@ -84,6 +98,7 @@ export async function get(path, signal) {
 
 // One try. Unless its problem's outcome is "not_done", only another with the same key tells how it ended.
 export async function post(path, body, key) {
+  if (provenToken !== sessionStorage.getItem('token')) throw new Problem({}, 'The page is not signed in yet.');
   const request = new Request();
   const headers = {'Content-Type': 'application/json', 'Idempotency-Key': key};
   const options = {method: 'POST', headers, body: JSON.stringify(body)};

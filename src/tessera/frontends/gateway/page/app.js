@@ -1,5 +1,5 @@
 // Signs in, and keeps the chosen event's map, totals and activity live.
-import {get, inSight, session, sleep} from './api.js';
+import {get, inSight, kReplaced, session, sleep} from './api.js';
 import {Basket} from './basket.js';
 import {watchCluster} from './cluster.js';
 import {EventMenu} from './event_menu.js';
@@ -163,6 +163,8 @@ function saleOf(event, manifest) {
     orders.show(changed);
   });
   sales.set(event, sale);
+  if (sessionStorage.getItem('replaced')) sale.say(kReplaced, 'bad');
+  sessionStorage.removeItem('replaced');
   sale.resume();
   return sale;
 }
@@ -227,6 +229,20 @@ function signIn() {
   repeat(() => listEvents(signal), kEventsPollMs, signal);
 }
 
+// Reloads the page with `added` and the stored entries that `keep` passes, given the key and its sale's state.
+function startAfresh(keep, added = {}) {
+  signedIn.abort();
+  watching?.abort();
+  // Only as the page goes, since until then a sale may still save itself.
+  addEventListener('pagehide', () => {
+    for (const [key, text] of Object.entries(sessionStorage)) {
+      if (!keep(key, Sale.stateIn(key, text))) sessionStorage.removeItem(key);
+    }
+    Object.assign(sessionStorage, added);
+  });
+  location.reload();
+}
+
 session.addEventListener('refused', (/** @type {CustomEvent} */ {detail}) => {
   const kept = [...sales.values()].some((sale) => sale.busy || sale.state.picked.length > 0);
   showSignIn(kept ? `${detail} Your basket is kept.` : detail);
@@ -235,13 +251,15 @@ $('events').onchange = () => watchEvent($('events').value);
 $('zoom-in').onclick = () => map.zoom(1.6);
 $('zoom-out').onclick = () => map.zoom(1 / 1.6);
 $('zoom-fit').onclick = () => map.fit();
+// A hold, or a purchase whose answer has not come, must not be forgotten with the rest.
 $('sign-out').onclick = () => {
-  // A hold, or a purchase whose answer has not come, must not be forgotten with the rest.
-  const unfinished = Object.entries(sessionStorage).filter(([key, text]) => Sale.isUnfinished(key, text));
-  sessionStorage.clear();
-  for (const [key, text] of unfinished) sessionStorage.setItem(key, text);
-  location.reload();
+  sessionStorage.removeItem('token');
+  startAfresh((key, {hold, pending}) => key === 'cluster' || hold || pending);
 };
+// A cluster that was restored from a backup may have the hold. No other knows its ID.
+session.addEventListener('replaced', () => {
+  startAfresh((key, {hold}) => key === 'token' || hold, {replaced: 'yes'});
+}, {once: true});
 $('sign-in').onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.setItem('token', $('token').value.trim());

@@ -15,7 +15,7 @@ function read(path) {
 async function search(path, text) {
   const [byId, byReference, buyer] = await Promise.all([
     text.startsWith('ord_') ? read(`${path}/orders/${encodeURIComponent(text)}`) : null,
-    read(`${path}/references/${encodeURIComponent(text)}`),
+    read(`${path}/references?reference=${encodeURIComponent(text)}`),
     // A text that can't be a customer here may still be a reference.
     buyerOf(text).then((number) => get(`${path}/buyers/${number}`), () => ({orders: [], holds: []})),
   ]);

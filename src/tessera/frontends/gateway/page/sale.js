@@ -39,9 +39,8 @@ export class Sale {
   }
 
   // Takes an entry of the tab's storage.
-  static isUnfinished(key, text) {
-    const state = key.startsWith('events/') ? JSON.parse(text) : {};
-    return Boolean(state.hold || state.pending);
+  static stateIn(key, text) {
+    return key.startsWith('events/') ? JSON.parse(text) : {};
   }
 
   // Finds out what became of the request or the hold that a reload left behind.
