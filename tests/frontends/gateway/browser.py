@@ -35,6 +35,7 @@ class PageTest(ClusterTest):
         driver = Service(shutil.which("chromedriver") or "chromedriver")
         self.browser = self.enterContext(webdriver.Chrome(service=driver, options=options))
         self.browser.set_script_timeout(PATIENCE_S)
+        self.browser.set_page_load_timeout(PATIENCE_S)
 
     def find(self, selector: str) -> Any:
         return self.browser.find_element("css selector", selector)
