@@ -80,7 +80,8 @@ Letters fold(std::string_view label) {
   Letters out;
   // Most labels need no tables, and an event may have 250,000.
   if (std::ranges::all_of(label, [](char byte) { return U8_IS_SINGLE(byte); })) {
-    for (const char byte : label) out += byte >= 'A' && byte <= 'Z' ? byte - 'A' + 'a' : byte;
+    for (const char byte : label)
+      out += static_cast<char32_t>(byte >= 'A' && byte <= 'Z' ? byte - 'A' + 'a' : byte);
     return out;
   }
   icu::UnicodeString settled;
@@ -94,7 +95,8 @@ Letters fold(std::string_view label) {
     }
     append_folded(std::exchange(settled, {}), out);
     if (letter < 0) at = start + 1;
-    out += letter >= 0 ? letter : kFirstStrayByte + static_cast<uint8_t>(label[start]);
+    out += static_cast<char32_t>(
+        letter >= 0 ? letter : kFirstStrayByte + static_cast<uint8_t>(label[start]));
   }
   append_folded(settled, out);
   return out;
