@@ -7,7 +7,7 @@
 **Cause.** A revision was a plain count.
 
 **Fix.** Revisions leap at the group's first write, and at the creation of an event in a restored cluster. Inside they are still counts. The cost: `api::Revision`
-has 64 bits, and each item of `past_prices` says which revision followed it. Until its first correction a restored event shows the backup's revision,
+has 64 bits, and `past_prices` ends in a marked row if they have leapt, so that a program which hands it to its `SeatIndex` keeps working. Until its first correction a restored event shows the backup's revision,
 which may be below a lost one. It still means what it meant, and the lost one's index has its seats and prices.
 
 **Tests.** `scenarios.restore.a_revision_is_not_given_out_again`.

@@ -36,7 +36,7 @@ TEST_F(Corrections, LiveHoldsKeepTheirPricesDeadlinesAndCaps) {
   EXPECT_EQ(order.total, 100);
   EXPECT_EQ(get<Refunded>(Refund{order.order}).amount, 100);
   EXPECT_EQ(get<Extended>(Extend{waiting.hold, 9999}).expires_in_ms, 1900);
-  EXPECT_EQ(get<PackedManifest>(ReadManifest{}).past_prices, (PastPrices{{{100}, 1}}));
+  EXPECT_EQ(get<PackedManifest>(ReadManifest{}).past_prices, PastPrices{{100}});
   EXPECT_EQ(manifest().tiers[0].price, 250);
   EXPECT_EQ(status(CreateEvent{pack(one_row(10))}), Status::kOk);
 }

@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "tessera/base/checksum.h"
+#include "tessera/tickets/api/past_prices.h"
 #include "tessera/tickets/api/placement.h"
 #include "tessera/tickets/api/status.h"
 #include "tessera/tickets/api/types.h"

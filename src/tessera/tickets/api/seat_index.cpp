@@ -65,7 +65,7 @@ size_t SeatIndex::bytes() const {
                  bytes_in(manifest_.tiers) + bytes_in(manifest_.pools);
   for (const Section& section : manifest_.sections) bytes += bytes_in(section.rows);
   for (const RowStart& start : rows_) bytes += bytes_in(start.row->seats);
-  for (const PastRevision& past : past_prices_) bytes += bytes_in(past.prices);
+  for (const std::vector<Money>& prices : past_prices_) bytes += bytes_in(prices);
   for (const Channel& channel : manifest_.channels)
     bytes += sizeof channel + channel.seats.capacity() * sizeof(SeatRun);
   return bytes;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-
 #include "tessera/tickets/api/manifest.h"
 #include "tessera/tickets/api/result.h"
 
@@ -31,9 +29,7 @@ class SeatIndex {
   [[nodiscard]] Revision revision() const { return revision_after(past_prices_); }
   // The revision must be at most this index's, and must have had the tier.
   [[nodiscard]] Money price_of(uint16_t tier, Revision at) const {
-    if (at == revision()) return manifest_.tiers.at(tier).price;
-    const auto past = std::ranges::upper_bound(past_prices_, at, {}, &PastRevision::next);
-    return past_prices_.at(past - past_prices_.begin()).prices.at(tier);
+    return at == revision() ? manifest_.tiers.at(tier).price : prices_at(past_prices_, at).at(tier);
   }
   [[nodiscard]] uint32_t seat_count() const { return by_label_.size(); }
 

@@ -65,17 +65,9 @@ struct Places {
 // has, and that its seats are in every manifest of that revision or a later one.
 using Revision = uint64_t;
 
-struct PastRevision {
-  std::vector<Money> prices;  // By tier.
-  Revision next = 0;          // The one that followed it.
-  bool operator==(const PastRevision&) const = default;
-};
-// All revisions but the newest, oldest first.
-using PastPrices = std::vector<PastRevision>;
-
-inline Revision revision_after(const PastPrices& past) {
-  return past.empty() ? 0 : past.back().next;
-}
+// By revision and then tier, for all revisions but the newest. If revisions have leapt, a last row
+// says where; past_prices.h reads that.
+using PastPrices = std::vector<std::vector<Money>>;
 
 // A section, or one row of it, by name.
 struct Area {

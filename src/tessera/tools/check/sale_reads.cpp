@@ -38,7 +38,8 @@ Result Sale::run(const api::ReadManifest& command) {
   if (command.known != revision())
     result.bytes = revision() == 0 ? packed_manifest_ : pack(manifest());
   for (api::Revision past = 0; past + 1 < editions_.size(); ++past)
-    result.past_prices.push_back({editions_[past].prices, shown(past + 1)});
+    result.past_prices.push_back(editions_[past].prices);
+  api::note_leaps(result.past_prices, [&](size_t place) { return shown(place); });
   return result;
 }
 
