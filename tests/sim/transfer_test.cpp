@@ -72,7 +72,7 @@ class Transfers : public Scenario {
   }
 
   // B returns to an idle group, and gets a snapshot of several seconds' length.
-  void begin_slow_snapshot() {
+  void begin_slow_snapshot(Duration longest_queue = 1h) {
     setup.settings.log_bytes = 512 * kKiB;
     setup.settings.retained_bytes = 128 * kKiB;
     start();
@@ -81,7 +81,7 @@ class Transfers : public Scenario {
     wait(3s);
     load(0);
     wait(1s);
-    world->fabric().narrow(node(b).ip(), 64 * kKiB);
+    world->fabric().narrow(node(b).ip(), 64 * kKiB, longest_queue);
     node(b).start();
     until(
         "a part of a snapshot", [&] { return node(b).machine().has_staged(); }, 20s);
@@ -221,12 +221,15 @@ TEST_P(Transfers, ASnapshotEndsThoughPeersKeepLessThanARoundTripOfTheLog) {
 }
 
 TEST_P(Transfers, ASnapshotThatIsGivenUpLeavesNoFiles) {
-  begin_slow_snapshot();
-  world->isolate(b);
-  until(
-      "their removal", [&] { return !node(b).machine().has_staged(); }, 5s);
+  begin_slow_snapshot(200ms);
+  // No source is left, so no new fetch begins.
+  world->fabric().set_filter([receiver = node(b).ip()](const Packet& packet, Address to) {
+    return to.ip == receiver && is<wire::Status>(packet);
+  });
+  wait(10s);
+  EXPECT_FALSE(node(b).machine().has_staged());
   EXPECT_EQ(report(b).counters.snapshots_installed, 0);
-  world->fabric().mend_all();
+  world->fabric().set_filter({});
   world->fabric().widen_all();
   await_all_ready();
 }
