@@ -14,6 +14,16 @@ def create(web, name, **more):
     return web("POST", "/v1/events", {"name": name, "manifest": MANIFEST} | more, key=name)
 
 
+def replace(cluster, replica):
+    """Gives that place in group 1 a new machine."""
+    cluster.stop((1, replica))
+    for folder in (cluster.data(1, replica), cluster.marks(1, replica)):
+        shutil.rmtree(folder)
+    name = addresses(1, 3, site=2).split(",")[replica]
+    cluster("replace", "--group", 1, "--replica", replica, name)
+    cluster.start_all()
+
+
 def test_a_first_move_to_a_group_that_the_sources_file_lacks_is_undone():
     cluster = Cluster.init(1, 1)
     old_file = shutil.copy(cluster.file, cluster.folder / "old.toml")
@@ -69,14 +79,25 @@ def test_a_group_passes_on_another_ones_new_address():
     text = cluster.file.read_text()
     web_file = cluster.folder / "web.toml"
     web_file.write_text(text[:text.rindex("[[group]]")])
-    for replica, name in enumerate(addresses(1, 3, site=2).split(",")):
-        cluster.stop((1, replica))
-        for folder in (cluster.data(1, replica), cluster.marks(1, replica)):
-            shutil.rmtree(folder)
-        cluster("replace", "--group", 1, "--replica", replica, name)
-        cluster.start_all()
+    for replica in range(3):
+        replace(cluster, replica)
     promise(within(20, lambda: cluster("event", "where", "gala", "--timeout", "1s", file=web_file,
                                        check=False).returncode == 0), "the event is out of reach")
+
+
+def test_a_drain_and_a_hand_over_follow_a_machine_that_their_files_lack():
+    cluster = Cluster.init(2, 3)
+    old_file = shutil.copy(cluster.file, cluster.folder / "old.toml")
+    for replica in range(3):
+        cluster.start(0, replica, file=old_file)
+    cluster.start_all()
+    assert create(cluster.gateway(), "gala", group=1)[0] == 201
+    replace(cluster, 2)
+    cluster("hand-over", "--group", 1, "--to", 2)
+    cluster("group", "drain", 1, "--no-wait")
+    promise(within(20, lambda: cluster.json("event", "where", "gala")["group"] == 0), "it stays")
+    done = cluster("hand-over", "--group", 1, "--to", 0, file=old_file, check=False)
+    promise(done.returncode == 0, done.stderr)
 
 
 scenario.main()

@@ -166,5 +166,15 @@ TEST_F(Balancing, ADrainEmptiesAGroupEvenWithBalancingOffAndSparesOneThatIsDown)
   EXPECT_EQ(load_of(3), before);
 }
 
+TEST_F(Balancing, EachOfManyDrainsInARowBeginsAtOnce) {
+  add_zipf_shows(1, 0);
+  for (int drain = 0; drain < 10; ++drain) {
+    const GroupId group = shows_[0].group;
+    states_[group] = api::GroupState::kDraining;
+    EXPECT_EQ(run_for(500ms), 1) << drain;
+    states_[group] = api::GroupState::kOpen;
+  }
+}
+
 }  // namespace
 }  // namespace tessera::balance

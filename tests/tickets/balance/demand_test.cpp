@@ -1,5 +1,6 @@
 // workloads/moving-demand.toml on a model of five groups that have a capacity, whose meters lag,
 // and whose moves take time.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -167,21 +168,33 @@ TEST(MovingDemand, UpToCapacityItIsEvenWithinFiveSecondsAndThenLeftAlone) {
 }
 
 // How soon depends on how fast they can be copied.
+void expect_to_get_even(double of_capacity, unsigned seed) {
+  SCOPED_TRACE(testing::Message() << of_capacity << " of capacity, seed " << seed);
+  Market market(of_capacity * kGroups * kCapacity, seed);
+  for (int ranking = 0; ranking < 3; ++ranking) {
+    market.run_for(ranking > 0 ? 20s : 0s);
+    market.rerank();
+  }
+  market.run_for(of_capacity > 1 ? 120s : 20s);
+  EXPECT_LE(market.take_orders(), 60);
+  EXPECT_LE(market.run_for(60s), 1.15);
+  EXPECT_EQ(market.take_orders(), 0);
+}
+
 TEST(MovingDemand, WithLargeEventsOrPastCapacityItGetsEvenAndIsThenLeftAlone) {
   for (const double of_capacity : {0.9, 1.0, 1.1, 1.33}) {
-    for (unsigned seed = 1; seed <= kSeeds; ++seed) {
-      SCOPED_TRACE(testing::Message() << of_capacity << " of capacity, seed " << seed);
-      Market market(of_capacity * kGroups * kCapacity, seed);
-      for (int ranking = 0; ranking < 3; ++ranking) {
-        market.run_for(ranking > 0 ? 20s : 0s);
-        market.rerank();
-      }
-      market.run_for(of_capacity > 1 ? 120s : 20s);
-      EXPECT_LE(market.take_orders(), 60);
-      EXPECT_LE(market.run_for(60s), 1.15);
-      EXPECT_EQ(market.take_orders(), 0);
-    }
+    for (unsigned seed = 1; seed <= kSeeds; ++seed) expect_to_get_even(of_capacity, seed);
   }
+}
+
+// A known issue: in one seed a hot show grows as fast as a full group takes its copy, so its move
+// does not end.
+TEST(MovingDemand, AtTwiceTheCapacityItIsExpectedToFailToGetEven) {
+  constexpr unsigned kStuck = 8;
+  for (unsigned seed = 1; seed <= kSeeds; ++seed) {
+    if (seed != kStuck) expect_to_get_even(2, seed);
+  }
+  EXPECT_NONFATAL_FAILURE(expect_to_get_even(2, kStuck), "1.15");
 }
 
 // There a busy event may change faster than any group takes its copy, but no group has room to

@@ -8,6 +8,7 @@
 #include "host/config/scratch.h"
 #include "tessera/host/rocks/rocks_backend.h"
 #include "tessera/tickets/inventory/numbering.h"
+#include "tessera/tickets/moves/custody.h"
 #include "tessera/tickets/moves/seal.h"
 #include "tessera/tickets/moves/steps.h"
 #include "tessera/tickets/service/key_check.h"
@@ -168,6 +169,34 @@ TEST(TicketService, APieceOfAMoveThatIsLoggedToNoEffectAsksForAWipe) {
   EXPECT_TRUE(wipes_after(moves::Cancel{attempt}));
   EXPECT_TRUE(wipes_after(piece)) << "after the copy was dropped";
   EXPECT_FALSE(wipes_after(moves::Cancel{attempt}));
+}
+
+TEST(TicketService, AnEventThatHasMovedSellsAfterLogTimeWasNearZero) {
+  constexpr UnixMs kToday = 1'800'000'000'000;
+  Node node;
+  node.time = kToday;
+  node.send(creation(1));
+  node.service->custody().holdings().residences.put(kEvent, {.floor = kToday - 8000, .epoch = 3});
+  node.time = 1000;
+  node.send({kEvent, {}, api::ReadAvailability{}});
+  node.time = kToday + 5000;
+  Call earlier = hold(1, 0);
+  earlier.head.format = 2;
+  EXPECT_GT(node.send(earlier).stamp.time, UINT64_MAX / 2) << "as an earlier release applied it";
+  node.checkpoint();
+  node.restart();
+
+  const Answer held = node.send(hold(2, 1));
+  EXPECT_EQ(held.stamp.time, node.time);
+  const api::Purchase purchase{std::get<api::Held>(result_of(held)).hold};
+  EXPECT_EQ(status_of(node.send({kEvent, {kClient, 3}, purchase})), Status::kOk);
+  EXPECT_EQ(status_of(node.send(hold(4, 2))), Status::kOk);
+  node.time = kToday + 10'000;
+  EXPECT_EQ(status_of(node.send(hold(5, 2))), Status::kOk) << "holds expire";
+  node.checkpoint();
+  const Checksum digest = node.service->state_digest();
+  node.restart();
+  EXPECT_EQ(node.service->state_digest(), digest);
 }
 
 TEST(TicketService, ASaleKeyNeitherTakesNorReadsAnOperatorsResult) {

@@ -55,7 +55,10 @@ struct Client::Parts {
   }
 
   [[nodiscard]] const std::string& name_of(Target target) const {
-    return config::name_of(cluster, target.group, target.replica);
+    const std::string& listed = config::name_of(cluster, target.group, target.replica);
+    const auto known = memberships.find(target.group);
+    if (known == memberships.end() || target.replica >= known->second.size()) return listed;
+    return known->second.members[target.replica].name_given(listed);
   }
 
   std::string explain_silence(Target target) {
@@ -111,6 +114,7 @@ struct Client::Parts {
   }
 
   config::Cluster cluster;
+  std::map<GroupId, Membership> memberships;
   net::Atlas atlas;
   std::map<Address, uint8_t> strangers;  // The wire versions met in the last run.
   net::Endpoint endpoint;
@@ -155,10 +159,18 @@ std::optional<Target> Client::find_leader(GroupId group, Duration timeout) {
   for (Duration round = kResendAfter; net::now() < deadline; round += kResendAfter) {
     const Instant end = std::min(deadline, net::now() + round);
     const auto calls = parts_->run(to_all(targets(group), GetStatus{}), end, agreed);
-    if (const auto leader = agreed_leader(statuses_in(calls))) return Target{group, *leader};
+    const std::vector<std::optional<Status>> statuses = statuses_in(calls);
+    if (const auto leader = agreed_leader(statuses)) return Target{group, *leader};
+    for (const std::optional<Status>& status : statuses) {
+      if (status && status->report.ready) follow(group, status->report.membership);
+    }
     std::this_thread::sleep_for(kLeaderPollGap);
   }
   return std::nullopt;
+}
+
+void Client::follow(GroupId group, const Membership& membership) {
+  parts_->memberships[group] = membership;
 }
 
 std::vector<Target> Client::targets(GroupId group) const {

@@ -54,6 +54,10 @@ class Client {
   // Waits until a replica leads the group, and a majority names it as the leader of its term.
   std::optional<Target> find_leader(GroupId group, Duration timeout = kDefaultTimeout);
 
+  // From now on it calls the group's replicas where this says that they have moved to, if its file
+  // is from before that. find_leader does so by itself.
+  void follow(GroupId group, const Membership& membership);
+
   [[nodiscard]] std::vector<Target> targets(GroupId group) const;
   [[nodiscard]] std::vector<Target> all_targets() const;
   [[nodiscard]] const config::Cluster& cluster() const;

@@ -35,8 +35,10 @@ balance::Loads LoadWatch::look() {
   balance::Loads reports(leaders_.size());
   for (size_t at = 0; at < asked.size(); ++at) {
     const std::optional<admin::Status>& status = answers[at].value;
-    if (!status || status->report.role != Role::kLeader || !status->report.ready) continue;
+    if (!status || !status->report.ready) continue;
     const GroupId group = asked[at].group;
+    admin_->follow(group, status->report.membership);
+    if (status->report.role != Role::kLeader) continue;
     leaders_[group] = {asked[at].replica, status->report.term};
     if (before[group].term != status->report.term) continue;
     reports[group] = status->load;

@@ -25,6 +25,7 @@ constexpr Duration kWarmUp = 2s;
 constexpr Duration kRest = 10s;
 constexpr Duration kRestWhenDraining = 1s;
 constexpr int kMaxRepeats = 5;
+constexpr int kMaxRepeatsWhenDraining = 3;  // An operator is waiting.
 constexpr Duration kRemembered = 10min;
 constexpr size_t kMaxLeaving = 48;  // Of one group.
 // Moves share their source's pace, so past this the next is ordered later. The best then end first,
@@ -156,9 +157,10 @@ void Balancer::observe(Instant now, const Loads& loads) {
   std::erase_if(ordered_, [&](const auto& entry) { return now > entry.second.at + kRemembered; });
 }
 
-bool Balancer::rests(api::EventId event, Duration rest, Instant now) const {
+bool Balancer::rests(api::EventId event, Duration rest, int most_repeats, Instant now) const {
   const auto found = ordered_.find(event);
-  return found != ordered_.end() && now < found->second.at + rest * (1 << found->second.repeats);
+  return found != ordered_.end() &&
+         now < found->second.at + rest * (1 << std::min(found->second.repeats, most_repeats));
 }
 
 std::optional<GroupId> Balancer::failed_target(api::EventId event, GroupId from) const {
@@ -171,8 +173,12 @@ void Balancer::drain(Plan& plan, Instant now) {
   for (Site& source : plan.sites) {
     if (source.open()) continue;
     for (const api::EventLoad* event : std::vector(source.movable)) {
-      if (source.leaving >= kMaxLeaving || rests(event->event, kRestWhenDraining, now)) continue;
+      // Only an order that may still be on its way, or has come to nothing, is a reason to wait.
       const std::optional<GroupId> failed = failed_target(event->event, source.id);
+      if (source.leaving >= kMaxLeaving ||
+          (failed && rests(event->event, kRestWhenDraining, kMaxRepeatsWhenDraining, now))) {
+        continue;
+      }
       Site* target =
           plan.roomiest([&](const auto& site) { return site.open() && site.id != failed; });
       if (target == nullptr) target = plan.roomiest([](const auto& site) { return site.open(); });
@@ -212,7 +218,7 @@ bool Balancer::is_uneven(const Plan& plan, Instant now) {
 
 bool Balancer::may_move(const api::EventLoad& event, Instant now) const {
   return !(event.arrived_ms_ago && *event.arrived_ms_ago * 1ms < kRest) &&
-         !rests(event.event, kRest, now);
+         !rests(event.event, kRest, kMaxRepeats, now);
 }
 
 std::optional<Balancer::Choice> Balancer::choose(Plan& plan, const Site& source, bool displacing,

@@ -63,7 +63,7 @@ class Balancer {
   [[nodiscard]] std::optional<Choice> choose(Plan& plan, const Site& source, bool displacing,
                                              Instant now) const;
   [[nodiscard]] bool may_move(const api::EventLoad& event, Instant now) const;
-  [[nodiscard]] bool rests(api::EventId event, Duration rest, Instant now) const;
+  [[nodiscard]] bool rests(api::EventId event, Duration rest, int most_repeats, Instant now) const;
   // Where an order that has come to nothing sent the event.
   [[nodiscard]] std::optional<GroupId> failed_target(api::EventId event, GroupId from) const;
 

@@ -36,14 +36,14 @@ class Custody {
           GroupId group, ByteView secret);
 
   // Whether this group answers for the scope. If so, it makes `stamp` what the event shows.
-  [[nodiscard]] bool serves(api::EventId scope, Stamp& stamp) const {
+  [[nodiscard]] bool serves(api::EventId scope, Stamp& stamp, uint8_t format = 3) const {
     const Residence* known = holdings_.residences.find(scope);
     if (known == nullptr) {
       return (api::group_of(scope) == group_ && !holdings_.residences.closed()) ||
              serves_stranger(scope);
     }
     if (!sells(*known)) return false;
-    stamp = known->shown(stamp);
+    stamp = known->shown(stamp, format < 3);
     return true;
   }
   [[nodiscard]] api::Elsewhere whereabouts(api::EventId event) const;

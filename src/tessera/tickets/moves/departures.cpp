@@ -85,7 +85,7 @@ api::StepTaken Departures::take(const Freeze& step, Stamp stamp) {
   holdings_.inventory.put_to_sleep(step.attempt.event);
   residence->stay = Stay::kFrozen;
   residence->peer = *residence->bound_for;
-  residence->frozen_at = residence->shown(stamp);
+  residence->frozen_at = residence->shown(stamp, residences_.first_rules());
   residences_.put(step.attempt.event, std::move(*residence));
   return {};
 }
@@ -98,7 +98,8 @@ api::StepTaken Departures::take(const Undo& step, Stamp stamp) {
     if (!step.refused && !TESSERA_PLANTED("thaw_unasked")) return kOvertaken;
     TESSERA_MARK("event thawed");
     residence->stay = Stay::kHere;
-    holdings_.inventory.wake(event, residence->frozen_at.time, residence->shown(stamp).time);
+    holdings_.inventory.wake(event, residence->frozen_at.time,
+                             residence->shown(stamp, residences_.first_rules()).time);
   }
   end_attempt(event, *residence);
   const bool passes = step.problem == MoveProblem::kInterrupted ||

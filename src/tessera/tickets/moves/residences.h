@@ -62,8 +62,11 @@ struct Residence {
 
   bool pin_there = false;  // While it leaves: its target is to pin it.
 
-  [[nodiscard]] Stamp shown(Stamp stamp) const {
-    return {stamp.position + lead, std::max(stamp.time, floor)};
+  // Log time that steps far back takes `floor` below zero. Under the first rules that read as the
+  // end of time.
+  [[nodiscard]] Stamp shown(Stamp stamp, bool first_rules = false) const {
+    const bool binds = first_rules || static_cast<int64_t>(floor) > 0;
+    return {stamp.position + lead, binds ? std::max(stamp.time, floor) : stamp.time};
   }
 };
 
@@ -127,8 +130,8 @@ class Residences {
     first_rules_ = format < 3;
     return absl::Cleanup([this] { first_rules_ = false; });
   }
-  // Whether the request was logged when records could still run backwards. Other replicas have its
-  // effects in their checkpoints, so it must have the same here.
+  // Whether the request is of a format before 3. Other replicas have its effects in their
+  // checkpoints, so it must have the same here.
   [[nodiscard]] bool first_rules() const { return first_rules_; }
 
   void rewind(uint64_t ms, UnixMs now);

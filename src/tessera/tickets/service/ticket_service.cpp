@@ -90,7 +90,7 @@ void TicketService::write(const Request& request, Stamp stamp, AnswerSink& sink)
     parts.inventory.begin_selling(parts.custody.holdings().residences.in_transit(), request.format);
   }
   // The first four answers are not stored.
-  if (!parts.custody.serves(request.scope, stamp) && request.format > 1) {
+  if (!parts.custody.serves(request.scope, stamp, request.format) && request.format > 1) {
     // This group will not hear if the payload is erased, or its event archived.
     parts.erased |= request.payload_size > 0;
     if (!TESSERA_PLANTED("elsewhere_stored")) {
