@@ -61,14 +61,18 @@ def test_a_move_that_is_undone_pins_nothing():
 
 
 def test_a_retirement_that_cannot_end_shows_in_status_and_the_log():
-    cluster = Cluster.up(2, 1)
-    assert create(cluster.gateway(), "gala", group=0)[0] == 201
-    cluster.stop((0, 0))
+    cluster = Cluster.init(2, 1)
+    text = cluster.file.read_text()
+    own_file = cluster.folder / "own.toml"
+    own_file.write_text(text.replace(addresses(0, 1), addresses(0, 1, site=2)))
+    cluster.start(1, 0, file=own_file)
+    cluster.start_all()
     retirement = cluster.spawn("retire", "group", "retire", 1, "--config", cluster.file)
     reason = "cannot finish retiring until group 0 answers"
     promise(within(20, lambda: reason in cluster("status", check=False).stdout), "not in status")
+    promise(cluster("status", check=False).returncode == 2, "status exits otherwise")
     promise(within(20, lambda: reason in cluster.log(1, 0)), "not in the log")
-    cluster.start(0, 0)
+    own_file.write_text(text)
     eventually(lambda: retirement.poll() == 0, "the retirement")
 
 
