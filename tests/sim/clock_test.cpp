@@ -27,5 +27,67 @@ TEST_P(Clocks, LogTimeFollowsThemBackOnceTheyAreSetRight) {
   EXPECT_LT(std::chrono::abs(log_time_error()), 100ms);
 }
 
+class WrongClocks : public Scenario {
+ protected:
+  void kill(const World::Places& places) {
+    for (const ReplicaId id : places) node(id).kill();
+  }
+  void revive(const World::Places& places) {
+    for (const ReplicaId id : places) node(id).start();
+  }
+  void expect_the_right_time() {
+    leader_among(world->all());
+    const Attempt& read = send(api::ReadAvailability{});
+    result_of(read);
+    EXPECT_NEAR(read.stamp.time, true_time(world->now()), 1000);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, WrongClocks, kScriptSeeds);
+
+TEST_P(WrongClocks, DecideNothingWhicheverAreDown) {
+  start();
+  for (const Duration error : std::initializer_list<Duration>{1h, -1h, 8s, -8s, 3s, -3s}) {
+    for (const ReplicaId id : {b, c}) node(id).set_clock_error(error);
+    wait(1s);
+    kill({a, d});
+    wait(10s);
+    expect_the_right_time();
+    // Each learns the time from the others again.
+    for (const ReplicaId id : {e, b, c}) {
+      kill({id});
+      revive({id});
+      wait(3s);
+    }
+    wait(10s);
+    expect_the_right_time();
+    revive({a, d});
+    await_all_ready();
+  }
+}
+
+TEST_P(WrongClocks, DoNotStopTimeInAGroupOfThree) {
+  setup.replicas = 3;
+  start();
+  node(b).set_clock_error(-1h);
+  wait(1s);
+  kill({a});
+  wait(16s);
+  expect_the_right_time();
+}
+
+TEST_P(WrongClocks, StopTheSaleIfNobodyCanTellThem) {
+  start();
+  for (const ReplicaId id : {b, c}) node(id).set_clock_error(1h);
+  kill(world->all());
+  revive({a, b, c});
+  leader_among({a, b, c});
+  const Attempt& read = send(api::ReadAvailability{});
+  wait(2s);
+  EXPECT_TRUE(reached("clocks cannot be told apart"));
+  revive({d, e});
+  result_of(read);
+  EXPECT_NEAR(read.stamp.time, true_time(world->now()), 1000);
+}
+
 }  // namespace
 }  // namespace tessera::sim

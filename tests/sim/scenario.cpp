@@ -13,6 +13,7 @@ void Scenario::start() {
   a = leader_among(world->all());
   World::Places followers = world->all_but({a});
   world->random().shuffle(followers);
+  followers.resize(4, kNoReplica);  // A group of three has no D or E.
   std::tie(b, c, d, e) = std::tie(followers[0], followers[1], followers[2], followers[3]);
 }
 

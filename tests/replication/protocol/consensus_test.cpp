@@ -115,9 +115,11 @@ TEST_F(Consensus, OneWrongClockDoesNotMoveLogTime) {
   context.now += 2s;
   hear(0, {.clock = 3'601'000});
   hear(1, {.clock = 1'000});
-  EXPECT_EQ(roster.median_clock(), std::nullopt);
+  EXPECT_EQ(roster.clocks().after(0), std::nullopt);
   hear(2, {.clock = 1'002});
-  EXPECT_EQ(roster.median_clock(), 1'002);
+  EXPECT_EQ(roster.clocks().after(0), std::nullopt);  // The two may be the wrong ones.
+  hear(0, {.clock = 3'601'000, .reckoned = 1'002});
+  EXPECT_EQ(roster.clocks().after(0), 1'002);
 }
 
 }  // namespace

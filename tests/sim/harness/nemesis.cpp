@@ -358,8 +358,7 @@ void Nemesis::kill_client(ReplicaId /*id*/) {
 }
 
 void Nemesis::set_clock(ReplicaId /*id*/) {
-  // A quorum of two has no median.
-  if (world_.all().size() < 5) return;
+  if (world_.all().size() == 1) return;
   const auto error = random_.one_of<Duration>({1h, -1h, 0h});
   world_.scheduler().trace(1, "r{} has a clock {} ms off", wrong_clock_, milliseconds(error));
   world_.node(wrong_clock_).set_clock_error(error);

@@ -10,8 +10,6 @@ constexpr uint64_t kWaitingShare = 256;
 // If voting was slow, entries follow the first footholds at once, which saves a round trip. The
 // very first may find the follower's apply thread busy.
 constexpr int kEagerOffers = 3;
-// Log time waits for clocks that are less far behind it. No status is this late.
-constexpr UnixMs kMostAheadMs = 5000;
 
 }  // namespace
 
@@ -32,8 +30,7 @@ Leader::Leader(Parts& parts, Duration voting_took)
 Index Leader::propose(wire::Entry entry) {
   RaftLog& log = parts_.log;
   entry.term = parts_.context.term;
-  entry.time = corrected_time().value_or(
-      std::max(log.last_time(), parts_.roster.median_clock().value_or(0)));
+  entry.time = corrected_time().value_or(std::max(log.last_time(), time().value_or(0)));
   if (entry.membership) entry.membership->since = log.last() + 1;
   entry.rules = kLogFormat;
   entry.chain.era = era_;
@@ -45,9 +42,13 @@ Index Leader::propose(wire::Entry entry) {
   return held->index;
 }
 
+std::optional<UnixMs> Leader::time() const {
+  return parts_.roster.clocks().after(parts_.log.last_time());
+}
+
 std::optional<UnixMs> Leader::corrected_time() const {
-  const std::optional<UnixMs> clock = parts_.roster.quorum_clock();
-  return clock && *clock + kMostAheadMs < parts_.log.last_time() ? clock : std::nullopt;
+  const std::optional<UnixMs> clock = parts_.roster.clocks().latest();
+  return clock && *clock + peers::kMostClockGapMs < parts_.log.last_time() ? clock : std::nullopt;
 }
 
 uint64_t Leader::quorum_room() const {

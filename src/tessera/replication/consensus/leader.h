@@ -12,6 +12,8 @@ class Leader {
 
   // False while it is handing over.
   [[nodiscard]] bool takes_entries() const { return heir_ == kNoReplica; }
+  // Empty while the clocks that are heard are too few, or cannot be told apart.
+  [[nodiscard]] std::optional<UnixMs> time() const;
   // How many more bytes of bodies it should order. While the quorum needs a hollow replica, whose
   // log takes them slowly, the rest wait in the pool, where new ones can pass those long given up.
   [[nodiscard]] uint64_t quorum_room() const;

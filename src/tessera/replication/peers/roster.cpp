@@ -120,7 +120,10 @@ void Roster::time_paths() {
   round_trip_ = std::min(round_trip_ + paths_.intake_wait(), distance_ + Paths::kShortQueue);
 }
 
-void Roster::stamp(wire::Status& status) const {
+void Roster::stamp(wire::Status& status) {
+  reckon_time();
+  if (known_time_)
+    status.reckoned = known_time_->first + (context_.now - known_time_->second) / 1ms;
   status.sent_us = run_clock_us();
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     if (id == context_.id || !heard_lately(id)) continue;
@@ -205,26 +208,23 @@ Address Roster::address(ReplicaId id) const {
   return moved ? peer.source : book_[id].address;
 }
 
-absl::InlinedVector<UnixMs, kMaxReplicas> Roster::clocks() const {
-  absl::InlinedVector<UnixMs, kMaxReplicas> clocks;
+Clocks Roster::clocks() const {
+  Clocks clocks(context_.membership.quorum());
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     if (!heard_lately(id)) continue;
-    clocks.push_back(peers_[id].status.clock + (context_.now - peers_[id].heard) / 1ms);
+    const wire::Status& status = peers_[id].status;
+    const UnixMs since = (context_.now - peers_[id].heard) / 1ms;
+    clocks.add(status.clock + since,
+               status.reckoned ? std::optional(*status.reckoned + since) : std::nullopt);
   }
-  std::ranges::sort(clocks);
   return clocks;
 }
 
-std::optional<UnixMs> Roster::median_clock() const {
-  const auto heard = clocks();
-  if (heard.size() < context_.membership.quorum()) return std::nullopt;
-  return heard[(heard.size() - 1) / 2];
-}
-
-std::optional<UnixMs> Roster::quorum_clock() const {
-  const auto heard = clocks();
-  if (heard.size() < context_.membership.quorum()) return std::nullopt;
-  return heard[context_.membership.quorum() - 1];
+// While the clocks disagree, none of them may drag the reckoning along.
+void Roster::reckon_time() {
+  const Clocks heard = clocks();
+  if (const std::optional<UnixMs> time = known_time_ ? heard.agreed() : heard.reckoned())
+    known_time_.emplace(*time, context_.now);
 }
 
 }  // namespace tessera::peers

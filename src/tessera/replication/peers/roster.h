@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tessera/replication/peers/clocks.h"
 #include "tessera/replication/peers/paths.h"
 #include "tessera/replication/ports/address_book.h"
 #include "tessera/replication/wire/peer_messages.h"
@@ -35,7 +36,7 @@ class Roster {
   bool hear(const wire::PeerHeader& header, Run run, const wire::Status& status,
             Address source = {});
   // Fills in the clock readings of this replica's next status.
-  void stamp(wire::Status& status) const;
+  void stamp(wire::Status& status);
   // Works out healthy() and failing() anew.
   void poll();
 
@@ -109,10 +110,8 @@ class Roster {
   // Those that take bodies. One that has missed a heartbeat may not be running, and then cannot say
   // that its queue is filling.
   [[nodiscard]] ReplicaSet open() const { return open_; }
-  // The median of the replicas' clocks, once a quorum has been heard.
-  [[nodiscard]] std::optional<UnixMs> median_clock() const;
-  // The earliest time that a quorum's clocks have not passed.
-  [[nodiscard]] std::optional<UnixMs> quorum_clock() const;
+  // Of those that were heard lately.
+  [[nodiscard]] Clocks clocks() const;
 
  private:
   [[nodiscard]] bool replaced(const Peer& peer) const;
@@ -124,8 +123,7 @@ class Roster {
   [[nodiscard]] uint64_t run_clock_us() const {
     return first_us_ + (context_.now - began_).count();
   }
-  // Ascending.
-  [[nodiscard]] absl::InlinedVector<UnixMs, kMaxReplicas> clocks() const;
+  void reckon_time();
 
   Context& context_;
   Paths paths_;
@@ -137,6 +135,8 @@ class Roster {
   Instant began_;
   uint64_t first_us_;  // Random, so that an echo of an earlier run's clock is out of range.
   std::array<Peer, kMaxReplicas> peers_;
+  // The group's time, and when it was that.
+  std::optional<std::pair<UnixMs, Instant>> known_time_;
   Index furthest_commit_{};
   Instant commit_moved_;
   ReplicaSet healthy_ = 0;

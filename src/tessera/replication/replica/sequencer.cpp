@@ -74,13 +74,22 @@ void Sequencer::cut_entry(consensus::Leader& leader, ReplicaId replier) {
   repliers_.assign(replier, leader.propose(std::move(entry)), count);
 }
 
+void Sequencer::note_clocks() {
+  if (!roster_.clocks().latest() || std::exchange(clocks_noted_, true)) return;
+  TESSERA_MARK("clocks cannot be told apart");
+  context_.observer.note(
+      "ordering nothing: the clocks of the replicas that are up disagree, and none has run long "
+      "enough to know which is right; set them, or start another replica");
+}
+
 void Sequencer::poll(consensus::Leader& leader, size_t clients, const std::function<bool()>& room) {
   issue_grant(leader, clients);
   fitness_.poll(leader, !pool_.next_to_order() || room());
   if (issued_.busy && between_entries()) context_.wake_at(next_cut_);
   if (!leader.takes_entries() || !pool_.next_to_order() || !context_.due(next_cut_)) return;
-  // Until a quorum's clocks are heard, an entry would get an old time, and revive expired holds.
-  if (!roster_.median_clock()) return;
+  // Until the time is known, an entry would get an old one, and revive expired holds.
+  if (!leader.time()) return note_clocks();
+  clocks_noted_ = false;
   // The next leader would have to sync these entries before it could even ask for votes.
   if (!roster_.quorum_alive()) return;
   while (pool_.next_to_order() && room() && leader.quorum_room() > 0) {

@@ -20,6 +20,7 @@ class Sequencer {
  private:
   void issue_grant(const consensus::Leader& leader, size_t clients);
   [[nodiscard]] Duration entry_gap(const consensus::Leader& leader) const;
+  void note_clocks();
   void cut_entry(consensus::Leader& leader, ReplicaId replier);
 
   peers::Context& context_;
@@ -33,6 +34,7 @@ class Sequencer {
   wire::IssuedGrant issued_;
   Instant next_grant_;
   Instant next_cut_;
+  bool clocks_noted_ = false;
 };
 
 }  // namespace tessera::replica

@@ -109,6 +109,7 @@ struct Status {
 
   uint64_t serial = 0;  // Counts up within a run.
   UnixMs clock = 0;
+  std::optional<UnixMs> reckoned;  // The group's time, as peers/clocks.h has it.
   // A clock of its run, in microseconds, and each peer's last such reading plus the time since.
   uint64_t sent_us = 0;
   std::array<uint64_t, kMaxReplicas> echoes_us{};

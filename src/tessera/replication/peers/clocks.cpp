@@ -1,0 +1,55 @@
+#include "tessera/replication/peers/clocks.h"
+
+#include <algorithm>
+
+namespace tessera::peers {
+namespace {
+
+// A wrong clock that is this close may decide.
+constexpr UnixMs kAgreeMs = 1'000;
+
+std::optional<UnixMs> median_of(std::span<const UnixMs> ascending, UnixMs most_apart) {
+  if (ascending.empty() || ascending.back() - ascending.front() > most_apart) return std::nullopt;
+  return ascending[(ascending.size() - 1) / 2];
+}
+
+}  // namespace
+
+void Clocks::add(UnixMs clock, std::optional<UnixMs> reckoned) {
+  clocks_.insert(std::ranges::upper_bound(clocks_, clock), clock);
+  if (reckoned) reckonings_.push_back(*reckoned);
+}
+
+std::span<const UnixMs> Clocks::possible() const {
+  if (clocks_.size() < quorum_) return {};
+  return {&clocks_[clocks_.size() - quorum_], 2 * quorum_ - clocks_.size()};
+}
+
+std::optional<UnixMs> Clocks::agreed() const { return median_of(possible(), kAgreeMs); }
+
+std::optional<UnixMs> Clocks::reckoned() const {
+  if (const std::optional<UnixMs> time = agreed()) return time;
+  std::optional<UnixMs> nearest;
+  UnixMs least_gap = kMostClockGapMs;
+  for (const UnixMs clock : possible()) {
+    for (const UnixMs reckoning : reckonings_) {
+      const UnixMs gap = std::max(clock, reckoning) - std::min(clock, reckoning);
+      if (gap < least_gap) std::tie(nearest, least_gap) = std::pair(clock, gap);
+    }
+  }
+  return nearest;
+}
+
+std::optional<UnixMs> Clocks::after(UnixMs log_time) const {
+  if (const std::optional<UnixMs> time = reckoned()) return time;
+  const std::span<const UnixMs> all = possible();
+  const auto first = std::ranges::partition_point(
+      all, [&](UnixMs clock) { return clock + kMostClockGapMs < log_time; });
+  return median_of({first, all.end()}, kMostClockGapMs);
+}
+
+std::optional<UnixMs> Clocks::latest() const {
+  return possible().empty() ? std::nullopt : std::optional(possible().back());
+}
+
+}  // namespace tessera::peers

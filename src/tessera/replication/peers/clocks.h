@@ -1,0 +1,44 @@
+// What time it is, by clocks of which a minority may be wrong. See journal/log-time.md.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+
+#include "tessera/replication/wire/ids.h"
+#include "tessera/replication/wire/limits.h"
+
+namespace tessera::peers {
+
+// Clocks that are no further apart tell the same time. No status is this late.
+constexpr UnixMs kMostClockGapMs = 5'000;
+
+// The clocks of the replicas that are heard. Any quorum has a right one, but only in a whole group
+// are the right ones sure to be the most.
+class Clocks {
+ public:
+  explicit Clocks(size_t quorum) : quorum_(quorum) {}
+
+  // `reckoned` is the time on which that replica last saw a quorum agree, plus the time that has
+  // passed since. It has none after a restart.
+  void add(UnixMs clock, std::optional<UnixMs> reckoned);
+
+  // The time, if a quorum's clocks agree on it.
+  [[nodiscard]] std::optional<UnixMs> agreed() const;
+  // That, or else the clock that has gone on from such a time.
+  [[nodiscard]] std::optional<UnixMs> reckoned() const;
+  // That, or else the one time which the clocks give that is not before the log's.
+  [[nodiscard]] std::optional<UnixMs> after(UnixMs log_time) const;
+  // The earliest time that a quorum's clocks have not passed.
+  [[nodiscard]] std::optional<UnixMs> latest() const;
+
+ private:
+  // Those that no quorum is wholly before or after. One of them is right.
+  [[nodiscard]] std::span<const UnixMs> possible() const;
+
+  size_t quorum_;
+  absl::InlinedVector<UnixMs, kMaxReplicas> clocks_;  // Ascending.
+  absl::InlinedVector<UnixMs, kMaxReplicas> reckonings_;
+};
+
+}  // namespace tessera::peers
