@@ -56,6 +56,10 @@ The old guard for forgotten votes let a candidate skip a term. That broke step 2
 - **A directory that ran elsewhere meanwhile**, on another machine or as another user, and is then started from the copy that stayed behind, with its old mark and memory. That is the first case again.
 
 Receipts still catch these whenever A or B remembers, and the group stops once D or E shows a committed entry that differs.
+`scenarios.rollback.a_machine_restored_with_its_memory_loses_no_sale` shows the first case, and is expected to fail.
+
+**Left open.** Such a loss is still silent if D and E had recorded none of it as committed. If C's snapshot is from just before, no disk has a trace. If it is older, D's receipt for C may show that C went back,
+though not that anything was lost. Using that would need C to store, for each start, where its log ended and when it first acknowledged again, and D to compare that before it gives up a tail. We designed that, and did not build it.
 
 ## What it costs
 

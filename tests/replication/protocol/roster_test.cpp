@@ -18,6 +18,23 @@ TEST_F(RosterTest, AReplacedMachineThatRunsOnDoesNotHideItsLeadingSuccessor) {
   EXPECT_EQ(roster[1].header.name, successor.name);
 }
 
+TEST_F(RosterTest, AnOldMachineOfTheSameNameDoesNotTakeTurnsWithItsSuccessor) {
+  for (const bool successor_votes : {false, true}) {
+    wire::PeerHeader old_machine = header(1, 0);
+    wire::PeerHeader successor = old_machine;
+    (successor_votes ? old_machine : successor).incarnation = Incarnation{77};
+    context.now += 1s;
+    for (uint64_t turn = 1; turn < 10; ++turn) {
+      context.now += 10ms;
+      wire::Status own;
+      roster.stamp(own);
+      const uint64_t serial = own.sent_us;
+      EXPECT_TRUE(roster.hear(successor, {2, 2}, {.serial = serial, .echoes_us = {own.sent_us}}));
+      EXPECT_FALSE(roster.hear(old_machine, {1, 1}, {.serial = serial}));
+    }
+  }
+}
+
 TEST_F(RosterTest, AFollowerThatMissesAHeartbeatStillCountsForAWhile) {
   hear(1, {.leader = 0});
   context.now += 400ms;

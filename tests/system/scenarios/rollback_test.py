@@ -6,7 +6,7 @@ from pathlib import Path
 
 import scenario
 from rig import Cluster
-from scenario import eventually, promise
+from scenario import eventually, known_issue, promise
 
 A, B, C, D, E = ALL = [(0, replica) for replica in range(5)]
 
@@ -22,10 +22,14 @@ def start(cluster, *replicas):
         cluster.start(*replica)
 
 
+def memory_of(replica):
+    return list(Path("/dev/shm").glob("*/*-g%d-r%d.*" % replica))
+
+
 def reboot(*replicas):
     """Clears the memory of stopped replicas' machines."""
-    for group, replica in replicas:
-        for record in Path("/dev/shm").glob(f"*/*-g{group}-r{replica}.*"):
+    for replica in replicas:
+        for record in memory_of(replica):
             record.unlink()
 
 
@@ -99,6 +103,18 @@ def test_a_restored_volume_waits_for_a_witness():
 
 def test_a_restored_machine_waits_for_a_witness():
     roll_back_unknown_to_a_and_b(rebooted=[C])
+
+
+@known_issue
+def test_a_machine_restored_with_its_memory_loses_no_sale():
+    cluster = founded()
+    cluster.stop(A, B, C)
+    image = snapshot(cluster, C) | {path: path.read_bytes() for path in memory_of(C)}
+    start(cluster, C)
+    sell_without_a_and_b(cluster)
+    restore(cluster, C, image)
+    start(cluster, A, B, C)
+    promise(hold_the_seat(cluster, 200).returncode != 0, "the seat was held again")
 
 
 def roll_back_to_a_vouch(rebooted):

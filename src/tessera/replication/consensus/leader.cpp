@@ -122,6 +122,24 @@ void Leader::admit_learners() {
   }
 }
 
+// Hosts would otherwise go on taking that name for the sign of an old cluster file. No vote
+// changes.
+void Leader::record_moves_back() {
+  const peers::Context& context = parts_.context;
+  const peers::Roster& roster = parts_.roster;
+  for (ReplicaId id = 0; id < context.size(); ++id) {
+    if (!roster.moved_back(id) || !roster.alive(id) || !takes_entries() ||
+        context.solid < std::max(no_op_, context.membership.since)) {
+      continue;
+    }
+    std::string name = roster.listed_name(id);
+    if (tag_of(name) != roster[id].header.name || name.size() > Member::kMaxNameBytes) continue;
+    Member member = context.membership.members[id].moved({}, std::move(name));
+    member.incarnation = roster[id].header.incarnation;
+    set_member(id, std::move(member));
+  }
+}
+
 // One that cannot take over would be chosen again and again, each time at the cost of an election.
 bool Leader::fit_heir(ReplicaId id) const {
   const peers::Roster& roster = parts_.roster;
@@ -273,6 +291,7 @@ const char* Leader::poll() {
     propose({});
   }
   admit_learners();
+  record_moves_back();
   offer_footholds();
   streams_.poll();
   poll_hand_over();

@@ -34,6 +34,7 @@ class Leader {
   [[nodiscard]] bool may_change(ReplicaId id) const;
   void set_member(ReplicaId id, Member member);
   void admit_learners();
+  void record_moves_back();
   [[nodiscard]] ReplicaId best_heir() const;
   void poll_hand_over();
   [[nodiscard]] bool waits_for_disks(Index reached) const;

@@ -20,7 +20,17 @@ Roster::Roster(Context& context, Directory& directory)
 bool Roster::replaced(const Peer& peer) const {
   const Membership& members = context_.membership;
   return members.members[peer.header.from].has_left(peer.header.name) &&
+         !members.votes(peer.header.from, peer.header.incarnation) &&
          peer.status.members_since <= members.since && peer.header.from != context_.leader;
+}
+
+// Only the machine that has the name now gets this replica's statuses, and so can echo them.
+bool Roster::displaced(const Peer& peer) const {
+  const ReplicaId id = peer.header.from;
+  const Peer& last = peers_[id];
+  return peer.header.incarnation != last.header.incarnation &&
+         peer.header.name == last.header.name && !peer.answers && alive(id) &&
+         (last.answers || votes(id));
 }
 
 bool Roster::outdated(const wire::PeerHeader& header, Run run, const wire::Status& status) const {
@@ -87,7 +97,7 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
   next.source = source;
   const uint64_t echo = status.echoes_us[context_.id];
   next.answers = echo >= first_us_ && echo <= run_clock_us() + context_.settings.heartbeat.count();
-  if (header.from != context_.id && replaced(next)) return false;
+  if (header.from != context_.id && (replaced(next) || displaced(next))) return false;
   if (header.from != context_.id) {
     const Duration round_trip(run_clock_us() - std::min(echo, run_clock_us()));
     paths_.hear(header.from, run != peer.run, status,
@@ -201,6 +211,9 @@ Duration Roster::lag(ReplicaId id) const {
 Address Roster::address(ReplicaId id) const {
   // A peer with newer members than ours knows better where it lives.
   const Peer& peer = peers_[id];
+  // The log's names are then the old ones, until a leader has corrected them.
+  const bool heard = id != context_.id && heard_lately(id);
+  if (moved_back(heard ? id : context_.id)) return heard ? peer.source : book_[id].listed;
   const Index since = context_.membership.since;
   const bool newer = peer.status.members_since > since ||
                      (id == context_.leader && peer.status.members_since != since);

@@ -44,6 +44,12 @@ class Roster {
   // Zero if it is not known.
   [[nodiscard]] Address address(ReplicaId id) const;
   [[nodiscard]] NameTag name(ReplicaId id) const { return book_[id].name; }
+  // As this host's cluster file has it.
+  [[nodiscard]] std::string listed_name(ReplicaId id) const { return book_.listed_name(id); }
+  // Whether its voter runs under a name that the place had left. Its files were moved back there.
+  [[nodiscard]] bool moved_back(ReplicaId id) const {
+    return votes(id) && context_.membership.members[id].has_left(peers_[id].header.name);
+  }
   [[nodiscard]] bool heard_within(ReplicaId id, Duration time) const {
     return peers_[id].heard >= context_.now - time;
   }
@@ -115,6 +121,8 @@ class Roster {
 
  private:
   [[nodiscard]] bool replaced(const Peer& peer) const;
+  // Whether it comes from a machine that has lost the place's name to the one last heard.
+  [[nodiscard]] bool displaced(const Peer& peer) const;
   [[nodiscard]] bool outdated(const wire::PeerHeader& header, Run run,
                               const wire::Status& status) const;
 

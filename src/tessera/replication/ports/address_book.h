@@ -22,6 +22,7 @@ class AddressBook {
   // Call before each use.
   void update(const Membership& membership, Instant now);
   [[nodiscard]] const Place& operator[](ReplicaId id) const { return places_[id]; }
+  [[nodiscard]] std::string listed_name(ReplicaId id) const { return directory_.name_of(id); }
 
  private:
   Directory& directory_;

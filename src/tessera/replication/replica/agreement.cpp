@@ -20,7 +20,8 @@ void Agreement::on_status(ReplicaId from, const wire::Status& status,
     context_.split = log_.last();
   }
   Comparison& comparison = peers_[from];
-  if (!status.state) comparison = {};  // It has started again.
+  // Without a sample it has a new state, from its disk or from a snapshot.
+  if (comparison.run != roster_[from].run || !status.state) comparison = {roster_[from].run};
   if (!status.state || comparison.waiting) return;
   comparison.waiting = {status.applied, *status.state};
   compare(comparison);

@@ -28,7 +28,9 @@ class Agreement {
     Index index{};
     Checksum state;
   };
+  // With one run of a peer. The next may have been repaired.
   struct Comparison {
+    Run run;
     std::optional<Sample> waiting;  // For this replica to get as far.
     std::optional<Index> differed;  // If the last one did.
   };
