@@ -129,7 +129,13 @@ TEST_F(BackupAmidChanges, TheCatalogueNamesTheGroupThatHasAnEvent) {
 }
 
 TEST_F(BackupAmidChanges, AGroupThatRetiresMeanwhileIsRestoredOpen) {
-  back_up([&] { run(folder_, {"group", "retire", "2"}); });
+  back_up([&] {
+    run(folder_, {"group", "retire", "2"});
+    // So the backup has had time to see the new cluster file too.
+    ASSERT_TRUE(eventually([&] {
+      return staff_.call({api::group_scope(2), api::Locate{}}).is(Status::kGroupClosed);
+    }));
+  });
   client::Client& staff = restore();
   EXPECT_TRUE(sells(staff, create(staff, "gala", 2)));
 }

@@ -24,7 +24,7 @@ Keeping::Keeping(client::Client& client, std::vector<GroupId> groups, Duration k
         ask(group, api::KeepForBackup{name_, for_ms}, client::kDefaultTimeout);
     if (reply.outcome == client::Outcome::kDone) continue;
     release();
-    throw std::runtime_error(reply.result
+    throw std::runtime_error(reply.is(api::Status::kTooMany)
                                  ? fmt::format("group {} has too many backups under way", group)
                                  : silence_of(group, reply));
   }
@@ -50,7 +50,7 @@ void Keeping::end() {
     const GroupId group = groups_.back();
     const client::Reply reply = ask(group, api::RenewForBackup{name_, 0}, client::kDefaultTimeout);
     if (reply.outcome == client::Outcome::kDone) continue;
-    if (!reply.result) throw std::runtime_error(silence_of(group, reply));
+    if (!reply.is(api::Status::kExpired)) throw std::runtime_error(silence_of(group, reply));
     throw std::runtime_error(fmt::format(
         "by its clocks, group {} was out of reach for so long that the backup may lack an event",
         group));

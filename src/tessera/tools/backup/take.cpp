@@ -144,7 +144,10 @@ SavedGroup copy_group(client::Client& client, admin::Client& admin, GroupId grou
 Contents take(const client::Options& options, const Path& folder,
               const std::function<void(const std::string&)>& warn) {
   DraftFolder draft(folder);
-  client::Client client(options);
+  // A group that retires meanwhile must still be asked, whatever the file comes to say.
+  client::Options fixed = options;
+  fixed.cluster_file.clear();
+  client::Client client(std::move(fixed));
   admin::Client admin(options.cluster, options.keys);
   Contents contents{options.cluster.id, std::vector<SavedGroup>(options.cluster.groups.size())};
   const api::Roster roster = client::require_every_group(client, options.cluster);
