@@ -1,4 +1,6 @@
 // Names that vanish, move, or mean different things on different hosts.
+#include <fmt/format.h>
+
 #include "system/hosts/site.h"
 
 namespace tessera::hosts {
@@ -69,6 +71,40 @@ TEST_F(Names, ARunningReplicaFollowsItsName) {
   publish_names();
   expect_it_to_carry_the_quorum(e);
   EXPECT_TRUE(logs(e, "now listens on 10.9.0.77:7000"));
+}
+
+TEST_F(Names, OneThatListensOnEveryAddressGoesOnSendingFromItsNewOne) {
+  serve_flags = {"--listen", "0.0.0.0"};
+  start();
+  // A replica probes the paths of its large datagrams, and the echoes come to its old address.
+  steer_to(e);
+  call({.event = event, .command = api::Release{}, .payload = Bytes(4000)});
+  steer_to(a);
+  give_address(e, "10.9.0.77");
+  names[machine(e)] = "10.9.0.77";
+  publish_names();
+  expect_it_to_carry_the_quorum(e);
+}
+
+TEST_F(Names, ARunningReplicaListensOnAnAddressThatItsNameGains) {
+  start();
+  on(machine(e), "ip address add 10.9.0.77/24 dev eth");
+  names[machine(e)] = "10.9.0.77";  // Others use the first of the two.
+  local_names[machine(e)] = fmt::format("10.9.0.77 {0}\n{1} {0}", machine(e), ip_of(e));
+  publish_names();
+  EXPECT_TRUE(logs(e, "now listens on 0.0.0.0:7000"));
+  EXPECT_TRUE(eventually([&] { return run_on(kWeb, {"status"}).code == 0; }));
+}
+
+TEST_F(Names, ARunningReplicaStandsAsideWhileItsNameLeadsElsewhere) {
+  start();
+  local_names[machine(e)] = "10.9.0.77 " + machine(e);
+  publish_names();
+  EXPECT_TRUE(logs(e, "not an address of this machine"));
+  EXPECT_TRUE(eventually([&] { return run_on(kWeb, {"status"}).code == 2; }));
+  local_names.clear();
+  publish_names();
+  expect_it_to_carry_the_quorum(e);
 }
 
 TEST_F(Names, AChangedClusterFileIsTakenWithoutARestart) {

@@ -25,6 +25,8 @@ KeyKind opposite_of(KeyKind key) {
   return kOpposites[static_cast<size_t>(key)];
 }
 
+bool is_callers(KeyKind key) { return key == KeyKind::kSale || key == KeyKind::kOperator; }
+
 }  // namespace
 
 std::string describe(const Stranger& stranger) {
@@ -123,7 +125,7 @@ bool Endpoint::receive(size_t max_reads, Handler handle) {
       ++received_.rejected;
       return;
     }
-    sources_.note(from);
+    if (is_callers(opened->datagram.key)) sources_.note(from);
     opened->datagram.waited = from.waited;
     const ByteView message = opened->datagram.message;
     if (opened->version != kWireVersion) {
@@ -162,8 +164,7 @@ void Endpoint::on_stranger(const Opened& opened) {
   const Datagram& datagram = opened.datagram;
   ++received_.other_version;
   if (on_stranger_) on_stranger_({datagram.from, opened.version});
-  const bool caller = datagram.key == KeyKind::kSale || datagram.key == KeyKind::kOperator;
-  if (!caller || now() < notice_due_) return;
+  if (!is_callers(datagram.key) || now() < notice_due_) return;
   notice_due_ = now() + kNoticeGap;
   seal(opened.group, opposite_of(datagram.key), encode(kNoticeTag), {});
   outbox_.address_to(datagram.from);

@@ -92,9 +92,17 @@ void Outbox::lay_out() {
 // By errno.
 void Outbox::count_refusal(const msghdr& refused) {
   sent_.unsent += refused.msg_iovlen;
-  if (errno != EMSGSIZE) return;
-  const uint32_t ip = ntohl(static_cast<const sockaddr_in*>(refused.msg_name)->sin_addr.s_addr);
-  if (std::ranges::count(narrow_routes_, ip) == 0) narrow_routes_.push_back(ip);
+  const auto* name = static_cast<const sockaddr_in*>(refused.msg_name);
+  const Address to{ntohl(name->sin_addr.s_addr), ntohs(name->sin_port)};
+  if (errno == EMSGSIZE) {
+    if (std::ranges::count(narrow_routes_, to.ip) == 0) narrow_routes_.push_back(to.ip);
+  } else if (errno != EAGAIN && errno != ENOBUFS) {
+    sent_.failed += refused.msg_iovlen;
+    sent_.failed_to = to;
+    sent_.failed_errno = errno;
+    // Kernels differ in which of these they give for a source that the machine lacks.
+    if (errno == ENETUNREACH || errno == EINVAL) sources_.forget(to);
+  }
 }
 
 // The kernel refuses GSO on a device without checksum offload, and on a route whose MTU shrank.

@@ -14,6 +14,10 @@ struct Sent {
   uint64_t bytes = 0;
   uint64_t unsent = 0;   // Datagrams that the kernel refused. They count as lost.
   uint64_t detours = 0;  // Times that the send buffer was full.
+  // Of the unsent, those for which neither their size nor a full buffer is to blame, and the last.
+  uint64_t failed = 0;
+  Address failed_to;
+  int failed_errno = 0;
 };
 
 // Gathers a turn's datagrams and sends them with one system call. A receiver's datagrams keep
@@ -21,7 +25,7 @@ struct Sent {
 // not neighbours in memory.
 class Outbox {
  public:
-  Outbox(const Socket& socket, const Sources& sources) : socket_(socket), sources_(sources) {}
+  Outbox(const Socket& socket, Sources& sources) : socket_(socket), sources_(sources) {}
 
   // Room for the next datagram, to be filled before the next compose or flush. A full outbox
   // flushes first.
@@ -64,7 +68,7 @@ class Outbox {
   void send_singly(int fd, msghdr train);
 
   const Socket& socket_;
-  const Sources& sources_;
+  Sources& sources_;
   Bytes arena_;
   uint32_t newest_ = 0;  // Where the last composed datagram starts.
   uint32_t used_ = 0;

@@ -18,6 +18,11 @@ class Recent {
     newer_[key] = value;
   }
 
+  void forget(const Key& key) {
+    newer_.erase(key);
+    older_.erase(key);
+  }
+
   [[nodiscard]] Value find(const Key& key, Value otherwise) const {
     for (const auto* callers : {&newer_, &older_}) {
       if (callers->empty()) continue;

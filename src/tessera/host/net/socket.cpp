@@ -137,7 +137,9 @@ size_t route_datagram_bytes(uint32_t ip) {
 bool is_local(uint32_t ip) {
   ifaddrs* all = nullptr;
   if (is_loopback(ip)) return true;
-  if (getifaddrs(&all) != 0) return false;
+  if (getifaddrs(&all) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot list this machine's addresses");
+  }
   bool found = false;
   for (const ifaddrs* one = all; one != nullptr; one = one->ifa_next) {
     const auto* name = reinterpret_cast<const sockaddr_in*>(one->ifa_addr);
@@ -147,7 +149,7 @@ bool is_local(uint32_t ip) {
   return found;
 }
 
-Socket::Socket(Address local, size_t buffer_bytes)
+Socket::Socket(Address local, size_t buffer_bytes, const Socket* predecessor)
     : socket_(socket(AF_INET, kSocketType, 0), "socket") {
   // Only a privileged process may pass the system's limit. Others get as much as it allows.
   const int size = static_cast<int>(buffer_bytes);
@@ -160,8 +162,15 @@ Socket::Socket(Address local, size_t buffer_bytes)
   set_option(fd(), SOL_UDP, UDP_GRO, 1);
   set_option(fd(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);  // It never fragments.
   if (local.ip == 0 && local.port != 0) set_option(fd(), IPPROTO_IP, IP_PKTINFO, 1);
-  if (!bind_to(fd(), local)) {
-    const int error = errno;
+  // Only for the moment, so that a second replica still finds the port in use.
+  const auto let_overlap = [&](int on) {
+    if (predecessor == nullptr) return;
+    for (const int one : {fd(), predecessor->fd()}) set_option(one, SOL_SOCKET, SO_REUSEADDR, on);
+  };
+  let_overlap(1);
+  const int error = bind_to(fd(), local) ? 0 : errno;
+  let_overlap(0);
+  if (error != 0) {
     throw std::system_error(error, std::generic_category(),
                             "cannot listen on UDP " + config::to_string(local));
   }

@@ -19,7 +19,7 @@ sockaddr_in to_sockaddr(Address address);
 
 // The largest UDP payload that the route to `ip` carries unfragmented.
 size_t route_datagram_bytes(uint32_t ip);
-// Whether it is one of this machine's addresses.
+// Whether it is one of this machine's addresses. Throws std::system_error if it cannot tell.
 bool is_local(uint32_t ip);
 
 // Where a datagram came from.
@@ -36,7 +36,8 @@ class Socket {
 
   // Port 0 picks a free one. A known port on every address notes where each arrival was sent.
   // Throws std::system_error, whose text names the address.
-  Socket(Address local, size_t buffer_bytes);
+  // The address may overlap with that of a `predecessor`, which it is about to replace.
+  Socket(Address local, size_t buffer_bytes, const Socket* predecessor = nullptr);
 
   void time_arrivals();
   // Takes waiting datagrams, with at most `max_reads` system calls of up to 1 MiB each. Returns

@@ -12,6 +12,8 @@ class Sources {
   void note(const Arrival& from) {
     if (from.local_ip != 0) used_.note(key_of(from), from.local_ip);
   }
+  // The machine may have lost the address.
+  void forget(Address caller) { used_.forget(key_of(caller)); }
   // For those that have not called. Zero leaves it to the route.
   void set_usual(uint32_t ip) { usual_ = ip; }
   [[nodiscard]] uint32_t toward(Address to) const { return used_.find(key_of(to), usual_); }

@@ -36,9 +36,6 @@ class RollCall {
   }
 
   std::string run(int stop_fd) {
-    std::array<pollfd, 3> inputs{{{stop_fd, POLLIN},
-                                  {link_.socket(Link::Port::kData).fd(), POLLIN},
-                                  {link_.socket(Link::Port::kControl).fd(), POLLIN}}};
     Instant ask_at{};
     Instant report_at = net::now() + kFirstReport;
     Instant leave_at = kNever;
@@ -53,6 +50,9 @@ class RollCall {
         report();
         report_at = now + kReportPeriod;
       }
+      std::array<pollfd, 3> inputs{{{stop_fd, POLLIN},
+                                    {link_.socket(Link::Port::kData).fd(), POLLIN},
+                                    {link_.socket(Link::Port::kControl).fd(), POLLIN}}};
       net::wait(inputs, ask_at);
       if (inputs[0].revents != 0) throw StoppedWaiting();
       link_.receive(Link::Port::kData, [this](const Datagram& in) { on_answer(in); });
@@ -64,6 +64,7 @@ class RollCall {
 
  private:
   void ask() {
+    link_.follow(whereabouts_.binding());
     peers_ = whereabouts_.addresses();
     for (size_t id = 0; id < calls_.size(); ++id) {
       if (!contains(unheard_, id) || peers_[id] == Address{}) continue;

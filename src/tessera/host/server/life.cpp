@@ -92,7 +92,7 @@ void Life::run() {
       machine_.report_failure();
       publish_status();
       operator_handler_.tidy(now);
-      link_.set_home(host_.whereabouts.home(), !host_.options.listen_ip);
+      link_.follow(host_.whereabouts.binding());
       data.fd = link_.socket(Link::Port::kData).fd();
       control.fd = link_.socket(Link::Port::kControl).fd();
       publish_at = now + kStatusPeriod;

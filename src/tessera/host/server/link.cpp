@@ -21,6 +21,8 @@ constexpr size_t kReadsPerTurn = 4;
 constexpr size_t kReadsToDiscard = 8192;
 constexpr Duration kWarningGap = 10s;
 
+void ignore(const net::Arrival& /*from*/, std::span<uint8_t> /*datagram*/) {}
+
 }  // namespace
 
 net::Endpoint Link::open_endpoint(const Options& options, Address local, size_t buffer_bytes) {
@@ -35,13 +37,14 @@ net::Endpoint Link::open_endpoint(const Options& options, Address local, size_t 
        .on_stranger = std::bind_front(&Link::warn_of, this)}};
 }
 
-Link::Link(const Options& options, uint32_t ip)
+Link::Link(const Options& options, Binding binding)
     : group_(options.group),
-      local_{ip, options.port},
+      local_{binding.listen_ip, options.port},
       data_(open_endpoint(options, local_, kDataBufferBytes)),
       control_(open_endpoint(options, control_of(local_), kControlBufferBytes)),
       deep_buffer_(data_.socket().receive_buffer_bytes() >= kAdvisedBufferBytes) {
   data_.socket().time_arrivals();
+  follow(binding);
 }
 
 void Link::warn_of_shallow_buffer() const {
@@ -53,6 +56,7 @@ void Link::warn_of_shallow_buffer() const {
 }
 
 void Link::send(std::span<const Address> to, KeyKind key, ByteView head, ByteView tail) {
+  if (!bound_) return;
   if (admin::Responder::claims(head)) {
     return (key == KeyKind::kOperatorReply ? control_ : data_).send(group_, to, key, head, tail);
   }
@@ -75,6 +79,7 @@ void Link::flush(bool leading) {
 
 bool Link::receive(Port port, Handler handle) {
   net::Endpoint& endpoint = port == Port::kData ? data_ : control_;
+  if (!bound_) return endpoint.socket().receive(kReadsPerTurn, ignore);
   return endpoint.receive(kReadsPerTurn, [&](GroupId /*group*/, const Datagram& datagram) {
     if (admin::Responder::claims(datagram.message)) {
       // An ask on the data port would be answered from the other.
@@ -98,7 +103,7 @@ void Link::warn_of(const net::Stranger& stranger) {
 
 void Link::discard_waiting() {
   for (net::Endpoint* endpoint : {&data_, &control_}) {
-    endpoint->socket().receive(kReadsToDiscard, [](const auto& /*from*/, auto /*datagram*/) {});
+    endpoint->socket().receive(kReadsToDiscard, ignore);
   }
   overflow_offset_ -= overflows();
 }
@@ -116,14 +121,23 @@ void Link::fit_to_paths() {
   spdlog::info("the paths to its peers carry datagrams of up to {} bytes", bytes);
 }
 
-void Link::set_home(uint32_t ip, bool may_move) {
-  if (net::is_loopback(ip) && !net::is_loopback(local_.ip)) ip = 0;  // It would reach no peer.
-  if (local_.ip == 0) return data_.sources().set_usual(ip);
-  if (!may_move || ip == 0 || ip == local_.ip) return;
+void Link::follow(std::optional<Binding> binding) {
+  warn_of_failed_sends();
+  if (!std::exchange(bound_, binding.has_value()) && bound_) {
+    spdlog::info("its name leads to this machine again");
+  }
+  if (!binding) return;
+  if (binding->listen_ip != local_.ip) listen_on(binding->listen_ip);
+  for (net::Endpoint* endpoint : {&data_, &control_}) {
+    endpoint->sources().set_usual(local_.ip == 0 ? binding->source_ip : 0);
+  }
+}
+
+void Link::listen_on(uint32_t ip) {
   const Address home{ip, local_.port};
   try {
-    net::Socket data(home, kDataBufferBytes);
-    net::Socket control(control_of(home), kControlBufferBytes);
+    net::Socket data(home, kDataBufferBytes, &data_.socket());
+    net::Socket control(control_of(home), kControlBufferBytes, &control_.socket());
     overflow_offset_ = overflows();
     data.time_arrivals();
     data_.socket() = std::move(data);
@@ -131,9 +145,18 @@ void Link::set_home(uint32_t ip, bool may_move) {
     local_ = home;
     spdlog::info("its name has moved, so it now listens on {}", config::to_string(home));
   } catch (const std::system_error& error) {
-    if (std::exchange(refused_home_, ip) != ip)
-      spdlog::warn("its name has moved: {}", error.what());
+    if (std::exchange(refused_ip_, ip) != ip) spdlog::warn("its name has moved: {}", error.what());
   }
+}
+
+void Link::warn_of_failed_sends() {
+  const net::Sent& sent = data_.sent();
+  if (sent.failed == failed_sends_ || net::now() < failure_warning_due_) return;
+  failure_warning_due_ = net::now() + kWarningGap;
+  spdlog::warn("the kernel has refused to send {} datagrams, the last to {}: {}",
+               sent.failed - std::exchange(failed_sends_, sent.failed),
+               config::to_string(sent.failed_to),
+               std::generic_category().message(sent.failed_errno));
 }
 
 void Link::set_faults(const admin::Faults& faults, std::vector<Address> peers) {

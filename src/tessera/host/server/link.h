@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tessera/host/net/endpoint.h"
+#include "tessera/host/server/binding.h"
 #include "tessera/host/server/fault_filter.h"
 #include "tessera/host/server/server.h"
 
@@ -15,7 +16,7 @@ class Link final : public Network {
   enum class Port : uint8_t { kData, kControl };
 
   // Throws std::system_error if a port is in use, or the address is not this machine's.
-  Link(const Options& options, uint32_t ip);
+  Link(const Options& options, Binding binding);
 
   void send(std::span<const Address> to, KeyKind key, ByteView head, ByteView tail) override;
   [[nodiscard]] size_t datagram_bytes() const override { return datagram_bytes_; }
@@ -31,9 +32,9 @@ class Link final : public Network {
 
   // Where the group's replicas are now. Zero if that is not known.
   void set_peers(std::vector<Address> peers);
-  // This machine's address under the replica's name, or zero. On every address, peers are sent to
-  // from that one. On another, the sockets move there if `may_move`.
-  void set_home(uint32_t ip, bool may_move);
+  // Call it a few times a second. It may replace the sockets. Without a binding, it neither sends
+  // nor receives.
+  void follow(std::optional<Binding> binding);
   // Operator messages pass through it.
   void set_faults(const admin::Faults& faults, std::vector<Address> peers);
 
@@ -47,6 +48,8 @@ class Link final : public Network {
 
  private:
   net::Endpoint open_endpoint(const Options& options, Address local, size_t buffer_bytes);
+  void listen_on(uint32_t ip);
+  void warn_of_failed_sends();
   void fit_to_paths();
   void warn_of(const net::Stranger& stranger);
   [[nodiscard]] uint64_t overflows() const;
@@ -60,7 +63,10 @@ class Link final : public Network {
   std::vector<Address> peers_;
   size_t datagram_bytes_ = kMaxDatagramBytes;
   uint64_t path_changes_ = 0;
-  uint32_t refused_home_ = 0;
+  bool bound_ = true;
+  std::optional<uint32_t> refused_ip_;
+  uint64_t failed_sends_ = 0;
+  Instant failure_warning_due_;
   Instant warning_due_;
   std::optional<FaultFilter> faults_;
   uint64_t faulted_ = 0;

@@ -37,17 +37,16 @@ net::Descriptor catch_stop_signals() {
 
 void open_link(std::optional<Link>& link, const Options& options, Whereabouts& whereabouts,
                int stop_fd) {
-  const uint32_t ip = whereabouts.await_listening_ip(stop_fd);
+  const Binding binding = whereabouts.await_binding(stop_fd);
   try {
-    link.emplace(options, ip);
+    link.emplace(options, binding);
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::address_not_available) throw;
     throw std::runtime_error(
         fmt::format("{}. If that address is forwarded to this machine, start with --listen 0.0.0.0",
                     error.what()));
   }
-  link->set_home(whereabouts.home(), false);
-  spdlog::info("listening on {}", config::to_string({ip, options.port}));
+  spdlog::info("listening on {}", config::to_string({binding.listen_ip, options.port}));
 }
 
 std::shared_ptr<storage::Memory> memory_if_any(const Options& options,

@@ -23,27 +23,60 @@ Whereabouts::Whereabouts(const Options& options)
       name_(config::name_of(options.cluster, options.group, options.replica)),
       atlas_(options.cluster, {.file = options.cluster_file, .max_age = kNameMaxAge}) {
   atlas_.await_names(options.group);
-  home_ = find_home();
+  update_binding();
   watcher_ = std::jthread(std::bind_front(&Whereabouts::watch, this));
 }
 
 void Whereabouts::watch(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "names");
-  // A literal address that is bound needs no watching.
-  const bool may_matter = options_.listen_ip == 0 || !config::parse_name(name_).ip;
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any never;
   while (!never.wait_for(lock, stop, kWatchPeriod, [&] { return stop.stop_requested(); })) {
     atlas_.refresh();
-    if (may_matter) home_ = find_home();
+    update_binding();
   }
 }
 
-uint32_t Whereabouts::find_home() {
+void Whereabouts::update_binding() try {
   const std::vector<uint32_t> ips = atlas_.look_up(name_).ips;
-  const auto found = std::ranges::find_if(ips, net::is_local);
-  return found == ips.end() ? 0 : *found;
+  const std::optional<Binding> found = find_binding(ips);
+  if (!found && net::now() >= report_at_) {
+    spdlog::warn(
+        "{} leads to {}, which is not an address of this machine: waiting for the name to move "
+        "here. If that address is forwarded to this machine, start with --listen 0.0.0.0",
+        name_, config::ip_to_string(ips.front()));
+    report_at_ = net::now() + kReportPeriod;
+  }
+  const std::lock_guard lock(mutex_);
+  binding_ = found;
+} catch (const std::system_error& error) {
+  if (net::now() < report_at_) return;
+  report_at_ = net::now() + kReportPeriod;
+  spdlog::warn("{}", error.what());
+}
+
+// The table in docs/hosts.md, for a name with these addresses.
+std::optional<Binding> Whereabouts::find_binding(const std::vector<uint32_t>& ips) {
+  const std::optional<uint32_t> fixed =
+      options_.listen_ip ? options_.listen_ip : config::parse_name(name_).ip;
+  if (fixed.value_or(0) != 0) return Binding{*fixed};
+  std::vector<uint32_t> own;
+  std::ranges::copy_if(ips, std::back_inserter(own), net::is_local);
+  const auto outward = std::ranges::find_if_not(own, net::is_loopback);
+  const Binding everywhere{.source_ip = outward == own.end() ? 0 : *outward};
+  if (fixed || ips.empty()) return everywhere;
+  // This may be a machine that has been replaced, or the wrong one, and the two would take turns.
+  if (own.empty()) return std::nullopt;
+  if (ips.size() > 1 || (net::is_loopback(own[0]) && hides_behind(own[0]))) return everywhere;
+  // Callers go on using an address for a while after the name has lost it.
+  if (const auto before = binding(); before && before->listen_ip == 0) return everywhere;
+  return Binding{own[0]};
+}
+
+std::optional<Binding> Whereabouts::binding() const {
+  const std::lock_guard lock(mutex_);
+  return binding_;
 }
 
 std::string Whereabouts::name_of(ReplicaId id) {
@@ -64,26 +97,9 @@ bool Whereabouts::hides_behind(uint32_t loopback) {
   return loopback == kDebianOwnIp || std::ranges::any_of(addresses(), elsewhere);
 }
 
-// It does not fall back to every address for a name that leads elsewhere. That may be a machine
-// that has been replaced, or the wrong one, and the two would take turns in one place.
-uint32_t Whereabouts::await_listening_ip(int stop_fd) {
-  if (options_.listen_ip) return *options_.listen_ip;
-  if (const std::optional<uint32_t> literal = config::parse_name(name_).ip) return *literal;
-  for (Instant report_at{};;) {
-    const std::vector<uint32_t> ips = atlas_.look_up(name_).ips;
-    const uint32_t home = home_ = find_home();
-    if (ips.empty()) return 0;
-    if (home != 0) {
-      const bool only_there = ips.size() == 1 && !(net::is_loopback(home) && hides_behind(home));
-      return only_there ? home : 0;
-    }
-    if (net::now() >= report_at) {
-      spdlog::warn(
-          "{} leads to {}, which is not an address of this machine: waiting for the name to move "
-          "here. If that address is forwarded to this machine, start with --listen 0.0.0.0",
-          name_, config::ip_to_string(ips.front()));
-      report_at = net::now() + kReportPeriod;
-    }
+Binding Whereabouts::await_binding(int stop_fd) const {
+  for (;;) {
+    if (const std::optional<Binding> found = binding()) return *found;
     pollfd stop{.fd = stop_fd, .events = POLLIN};
     net::wait({&stop, 1}, net::now() + kWatchPeriod / 4);
     if (stop.revents != 0) throw StoppedWaiting();

@@ -1,9 +1,10 @@
 #pragma once
 
-#include <atomic>
+#include <mutex>
 #include <thread>
 
 #include "tessera/host/net/atlas.h"
+#include "tessera/host/server/binding.h"
 #include "tessera/host/server/server.h"
 #include "tessera/replication/wire/membership.h"
 
@@ -25,11 +26,10 @@ class Whereabouts final : public Directory {
   // By replica, as the cluster file has them. Zero if that is not known.
   std::vector<Address> addresses();
 
-  // The address to bind, or zero for all. While its name leads to another machine it waits, and
-  // throws StoppedWaiting if `stop_fd` becomes readable.
-  uint32_t await_listening_ip(int stop_fd);
-  // This machine's address under the replica's name, or zero.
-  [[nodiscard]] uint32_t home() const { return home_; }
+  // Nothing while its name leads to another machine.
+  [[nodiscard]] std::optional<Binding> binding() const;
+  // Throws StoppedWaiting if `stop_fd` becomes readable first.
+  [[nodiscard]] Binding await_binding(int stop_fd) const;
 
   // A sentence for each name in use that does not resolve.
   std::vector<std::string> unresolved(const Membership& membership);
@@ -38,13 +38,16 @@ class Whereabouts final : public Directory {
 
  private:
   void watch(const std::stop_token& stop);
-  uint32_t find_home();
+  void update_binding();
+  std::optional<Binding> find_binding(const std::vector<uint32_t>& ips);
   bool hides_behind(uint32_t loopback);
 
   const Options& options_;
   const std::string name_;
   net::Atlas atlas_;
-  std::atomic<uint32_t> home_ = 0;
+  mutable std::mutex mutex_;
+  std::optional<Binding> binding_;
+  Instant report_at_{};
   std::jthread watcher_;
 };
 

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstdint>
+
+namespace tessera::server {
+
+// Which of this machine's addresses a replica uses.
+struct Binding {
+  uint32_t listen_ip = 0;  // Zero is every address.
+  uint32_t source_ip = 0;  // Of all that is no answer to a caller. Zero leaves it to the route.
+};
+
+}  // namespace tessera::server
