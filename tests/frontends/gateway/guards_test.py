@@ -160,6 +160,29 @@ class Guards(ClusterTest):
                 self.assertEqual(caller.get("/healthz").status, 200)
             eventually(lambda: caller.get(self.event).status == 200)
 
+    def test_viewers_that_have_left_keep_no_place(self) -> None:
+        with self.gateway("--max-connections", 4) as (caller, _):
+            for _visit in range(40):
+                with connect(caller) as peer:
+                    peer.sendall(f"GET {self.event}/changes/stream HTTP/1.1\r\nHost: t\r\n"
+                                 f"Authorization: Bearer {caller.token}\r\n\r\n".encode())
+                    self.assertEqual(peer.recv(12), b"HTTP/1.1 200")
+                    peer.shutdown(socket.SHUT_WR)
+                    self.assertNotIn(b"\n:\n", read_to_end(peer), "it waited for a heartbeat")
+
+    def test_empty_lines_before_a_request_are_ignored(self) -> None:
+        last = HEALTH.replace(b"t\r\n", b"t\r\nConnection: close\r\n")
+        answers = self.send(b"\r\n" + HEALTH + b"\r\n\r\n" + HEALTH + b"\n" + last)
+        self.assertEqual(re.findall(rb"HTTP/1.1 (\d+)", answers), [b"200"] * 3)
+
+    def test_a_tls_key_that_all_can_read_is_refused(self) -> None:
+        flags, _ = self.make_certificate()
+        flags[-1].chmod(0o644)
+        self.addCleanup(flags[-1].unlink)
+        refused = tessera(*self.gateway_command("--port", 0, *flags), check=False)
+        self.assertEqual(refused.returncode, 1)
+        self.assertIn("tls.key is open to all users", refused.stderr)
+
     def test_peers_without_a_token_make_way(self) -> None:
         with self.gateway("--max-connections", 2) as (caller, _), ExitStack() as peers:
             known = peers.enter_context(closing(caller.connect()))

@@ -60,12 +60,16 @@ std::string read_text(const std::filesystem::path& file) {
   return text;
 }
 
-std::string read_secret_text(const std::filesystem::path& file) {
+void check_is_private(const std::filesystem::path& file) {
   using std::filesystem::perms;
-  std::string text = read_text(file);
   if ((std::filesystem::status(file).permissions() & perms::others_all) != perms::none) {
     throw Error(fmt::format("{0} is open to all users; run: chmod 600 {0}", file.string()));
   }
+}
+
+std::string read_secret_text(const std::filesystem::path& file) {
+  std::string text = read_text(file);
+  check_is_private(file);
   return text;
 }
 

@@ -9,7 +9,8 @@
 namespace tessera::config {
 
 std::string read_text(const std::filesystem::path& file);
-// Also fails if other users may read the file.
+// These two fail if the file is open to all users.
+void check_is_private(const std::filesystem::path& file);
 std::string read_secret_text(const std::filesystem::path& file);
 // This and the next are durable on return.
 void create_text(const std::filesystem::path& file, std::string_view text, mode_t mode);

@@ -31,7 +31,7 @@ class Connection final : public Watcher,
         ticket_(ticket) {}
 
   ~Connection() override {
-    site_.places.leave(ticket_, known_);
+    if (state_ != State::kClosed) site_.places.leave(ticket_, known_);
     site_.on_gone();
   }
 
@@ -44,7 +44,6 @@ class Connection final : public Watcher,
 
   Request& request() override { return request_; }
   [[nodiscard]] bool is_open() const override { return state_ < State::kFinishing; }
-  [[nodiscard]] bool has_hung_up() const override { return hung_up_; }
 
   void respond(Response response) override {
     if (!is_open()) return;
@@ -92,7 +91,7 @@ class Connection final : public Watcher,
     if (state_ == State::kClosed) return;
     if (state_ == State::kStarting) site_.handshakes.leave(ticket_);
     enter(State::kClosed, std::nullopt);
-    hung_up_ = true;
+    site_.places.leave(ticket_, known_);
     stream_.reset();
     // This turn may still have an event for it.
     site_.loop.post([self = shared_from_this()] {});
@@ -134,7 +133,6 @@ class Connection final : public Watcher,
   void on_ready(uint32_t events) override {
     if (state_ == State::kClosed) return;
     stream_->note(events);
-    if (stream_->hung_up()) hung_up_ = true;
     go_on();
   }
 
@@ -155,8 +153,11 @@ class Connection final : public Watcher,
         return end_output();
       case State::kLingering:
         return discard();
-      case State::kHandling:
       case State::kPaused:
+        if (stream_->hung_up()) close();
+        return;
+      // The peer may have closed only its own side, and still listen: TCP does not say which.
+      case State::kHandling:
       case State::kClosed:
         return;
     }
@@ -234,8 +235,13 @@ class Connection final : public Watcher,
 
   // Parses what was left over and then `more`, and keeps what is left over after that.
   void take(std::string_view more) {
-    if (state_ == State::kIdle) begin_request();
     std::string_view rest = input_.empty() ? more : std::string_view(input_ += more);
+    if (state_ == State::kIdle) {
+      // Some clients end a body with a line break (RFC 9112, section 2.2).
+      rest.remove_prefix(std::min(rest.find_first_not_of("\r\n"), rest.size()));
+      if (rest.empty()) return release(input_);
+      begin_request();
+    }
     const bool whole = parse(rest);
     if (!input_.empty() || !rest.empty()) std::string(rest).swap(input_);
     if (!whole) return;
@@ -370,7 +376,7 @@ class Connection final : public Watcher,
       unparsed_ = true;
       go_on_soon();
     } else if (state_ == State::kStreaming) {
-      if (draining_) return finish(Linger::kNo);
+      if (draining_ || stream_->hung_up()) return finish(Linger::kNo);
       enter(State::kPaused, std::nullopt);
       site_.loop.post([self = shared_from_this()] {
         if (self->is_open()) std::exchange(self->written_, nullptr)();
@@ -412,7 +418,6 @@ class Connection final : public Watcher,
   bool unparsed_ = false;  // The parser has not seen `input_` in its present state.
   bool keep_alive_ = false;
   bool head_only_ = false;
-  std::atomic<bool> hung_up_ = false;
   unsigned version_ = 11;
   size_t operation_ = 0;
   size_t head_bytes_ = 0;

@@ -26,7 +26,7 @@ struct Site {
   Places& places;
   const Tls* tls = nullptr;
   Handshakes handshakes;
-  // A connection keeps its place until its handler has let go of it, and then this runs.
+  // Runs once a connection has closed, and its handler has let go of it.
   std::function<void()> on_gone;
   Handler* handler = nullptr;
   std::unordered_map<Places::Ticket, std::shared_ptr<Closable>> open;

@@ -20,14 +20,11 @@ class Exchange {
   virtual void respond(Response response) = 0;
 
   // Starts an answer that lasts until `end_stream`. `written` runs once the kernel has the bytes,
-  // and never if the peer has gone. One step at a time.
+  // and never if the peer has gone. A peer that closes its own side ends it. One step at a time.
   virtual void open_stream(Response head, std::function<void()> written) = 0;
   virtual void write_stream(SharedText text, std::function<void()> written) = 0;
   virtual void end_stream() = 0;
   [[nodiscard]] virtual bool is_open() const = 0;
-  // The peer has gone, or else has closed only its own side and still listens: TCP does not say
-  // which. Any thread may call it.
-  [[nodiscard]] virtual bool has_hung_up() const = 0;
 };
 
 // An alarm on a loop. Destroying it cancels it.

@@ -74,6 +74,7 @@ class Worker {
 
   void start() {
     thread_ = std::thread([this] {
+      pthread_setname_np(pthread_self(), "http");
       net::sharpen_timers();
       while (!stopping_) loop_.turn(kNever);
     });

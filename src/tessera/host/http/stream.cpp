@@ -11,6 +11,7 @@
 #include <array>
 
 #include "tessera/base/check.h"
+#include "tessera/host/config/text_file.h"
 
 namespace tessera::http {
 namespace {
@@ -51,6 +52,7 @@ Tls Tls::for_server(const std::string& certificate_file, const std::string& key_
           certificate_file);
   require(SSL_CTX_use_PrivateKey_file(context, key_file.c_str(), SSL_FILETYPE_PEM), "key",
           key_file);
+  config::check_is_private(key_file);
   if (SSL_CTX_check_private_key(context) != 1) {
     throw std::runtime_error(
         fmt::format("cannot use the TLS key '{}': it is not the certificate's", key_file));
