@@ -3,9 +3,12 @@
 #include <cstdlib>
 #include <iostream>
 
+#include "tessera/base/last_words.h"
+
 namespace tessera {
 
 void check_failed(const char* condition, const char* file, int line) {
+  end_soon(Exit::kAbort);
   std::cerr << file << ':' << line << ": broken invariant: " << condition << '\n';
   std::abort();
 }

@@ -1,6 +1,7 @@
 #include <csignal>
 #include <iostream>
 
+#include "tessera/base/last_words.h"
 #include "tessera/frontends/cli/arguments.h"
 #include "tessera/frontends/cli/build_name.h"
 #include "tessera/frontends/cli/commands.h"
@@ -9,6 +10,7 @@
 
 int main(int argc, char** argv) {
   using namespace tessera::cli;
+  tessera::report_uncaught_exceptions();
   tessera::cluster::die_with_parent();
   std::signal(SIGPIPE, SIG_IGN);
 

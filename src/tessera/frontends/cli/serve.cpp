@@ -1,6 +1,7 @@
 // tessera serve, tessera vouch
 #include <fmt/format.h>
 
+#include "tessera/base/last_words.h"
 #include "tessera/frontends/cli/cluster_flags.h"
 #include "tessera/frontends/cli/commands.h"
 #include "tessera/frontends/cli/heap.h"
@@ -130,7 +131,12 @@ void add_serve(CLI::App& app, const admin::Build& build) {
     server::Options options = options_from(*flags);
     options.build = build;
     const std::jthread warmer = warm_heap(options.cluster.settings.warm_bytes, Warming::kStayAhead);
-    server::serve(options);
+    try {
+      server::serve(options);
+    } catch (...) {
+      end_soon(Exit::kWithOne);
+      throw;
+    }
   });
 }
 

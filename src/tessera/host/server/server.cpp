@@ -1,6 +1,5 @@
 #include "tessera/host/server/server.h"
 
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/signalfd.h>
 
@@ -13,6 +12,7 @@
 #include "tessera/host/os/signals.h"
 #include "tessera/host/server/founders.h"
 #include "tessera/host/server/life.h"
+#include "tessera/host/server/logging.h"
 #include "tessera/host/server/marks_folder.h"
 #include "tessera/host/storage/real_memory.h"
 #include "tessera/tickets/service/key_check.h"
@@ -22,12 +22,6 @@ namespace {
 
 // Keeps a disk that damages every fresh start from making the process spin.
 constexpr Duration kRejoinPause = 100ms;
-
-void start_logging(const Options& options) {
-  spdlog::set_default_logger(
-      spdlog::stderr_logger_mt(config::replica_name(options.group, options.replica)));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
-}
 
 // From here on these signals only make the descriptor readable.
 net::Descriptor catch_stop_signals() {
@@ -115,7 +109,7 @@ void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
 
 void serve(const Options& options) {
   const net::Descriptor stop = catch_stop_signals();
-  start_logging(options);
+  const Logging logging(config::replica_name(options.group, options.replica));
   if (const auto& key = options.keys.service;
       key && config::is_founded_with_another(options.cluster.id, *key)) {
     throw service::WrongKey();

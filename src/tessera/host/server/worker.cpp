@@ -5,15 +5,20 @@
 namespace tessera::server {
 
 Worker::Worker(const char* name, net::Mailbox& home, size_t threads) {
-  while (threads_.size() < threads) {
-    threads_.emplace_back([this, name, &home] {
-      pthread_setname_np(pthread_self(), name);
-      try {
-        run();
-      } catch (...) {
-        home.post([error = std::current_exception()] { std::rethrow_exception(error); });
-      }
-    });
+  const auto work = [this, name, &home] {
+    pthread_setname_np(pthread_self(), name);
+    try {
+      run();
+    } catch (...) {
+      home.post([error = std::current_exception()] { std::rethrow_exception(error); });
+    }
+  };
+  try {
+    while (threads_.size() < threads) threads_.emplace_back(work);
+  } catch (...) {
+    stop();
+    join();
+    throw;
   }
 }
 
