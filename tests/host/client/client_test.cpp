@@ -2,6 +2,7 @@
 #include "tessera/host/client/client.h"
 
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include "tessera/base/codec.h"
 #include "tessera/host/client/embedded_client.h"
@@ -86,6 +87,49 @@ TEST_F(SilentGroup, ClosingEndsEveryCallAndThoseThatCallbacksAdd) {
     });
   }
   EXPECT_EQ(causes, std::vector(2, Cause::kClosed));
+}
+
+template <class AnyClient>
+void retry_while_unknown(AnyClient& client, Request request, int& tries) {
+  client.submit(request, [&client, request, &tries](Reply&& reply) mutable {
+    request.id = reply.id;
+    if (reply.outcome == Outcome::kUnknown && ++tries < 100'000)
+      retry_while_unknown(client, request, tries);
+  });
+}
+
+TEST_F(SilentGroup, ACallbackThatAlwaysRetriesDoesNotHoldUpAClose) {
+  Request request = hold();
+  request.id = RequestId{{1, 2}, 1};
+  int tries = 0;
+  {
+    Client client(options_);
+    retry_while_unknown(client, request, tries);
+  }
+  EXPECT_GE(tries, 100);
+  EXPECT_LT(tries, 1000);
+}
+
+TEST_F(SilentGroup, RetriesOfWhatCannotBeSentLetTheLoopSleep) {
+  Request request = hold(api::event_id(1, 7));
+  request.id = RequestId{{1, 2}, 1};
+  int tries = 0;
+  EmbeddedClient client(options_);
+  retry_while_unknown(client, request, tries);
+  for (const Instant end = net::now() + 200ms; net::now() < end;) {
+    net::wait_readable(client.fd(), std::min(client.poll(), end));
+  }
+  EXPECT_GE(tries, 1);
+  EXPECT_LE(tries, 21);
+}
+
+// A death test runs in the child of a fork.
+TEST_F(SilentGroup, AChildMayDestroyAnInheritedClientButNotUseIt) {
+  std::optional<Client> client(options_);
+  client->call(hold());
+  EXPECT_DEATH((alarm(30), client->call(hold())), "made_in_this_process");
+  EXPECT_DEATH(client->submit(hold(), [](Reply&& /*reply*/) {}), "made_in_this_process");
+  EXPECT_EXIT((alarm(30), client.reset(), _exit(0)), testing::ExitedWithCode(0), "");
 }
 
 TEST_F(SilentGroup, AMissingKeyIsAnError) {

@@ -1,6 +1,8 @@
 #include "tessera/host/net/atlas.h"
 
 #include <gtest/gtest.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <condition_variable>
 #include <map>
@@ -65,6 +67,27 @@ TEST_F(Atlases, LiteralAddressesAskNobody) {
   EXPECT_EQ(atlas.resolve("nonsense"), Address{});
   EXPECT_EQ(server_->questions, 0);
 }
+
+// The sanitizers' own locks do not survive a fork amid other threads' work.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+TEST_F(Atlases, AChildLooksUpWhatWasUnderWayAtItsFork) {
+  // The system answers for these without a name server.
+  for (int last = 1; last <= 200; ++last) {
+    const auto resolves = [host = "127.0.0." + std::to_string(last)] {
+      return !Resolver::of_process().find(host, 1h).ips.empty();
+    };
+    resolves();
+    const pid_t child = fork();
+    if (child == 0) {
+      alarm(60);
+      _exit(eventually(resolves) ? 0 : 1);
+    }
+    int status = -1;
+    waitpid(child, &status, 0);
+    ASSERT_EQ(status, 0);
+  }
+}
+#endif
 
 TEST_F(Atlases, ANameThatHangsHoldsUpNoOtherAndIsReported) {
   Atlas atlas = atlas_of({"slow:10", "a:10", "b:10"});

@@ -7,6 +7,7 @@
 #include "tessera/base/check.h"
 #include "tessera/host/client/embedded_client.h"
 #include "tessera/host/net/mailbox.h"
+#include "tessera/host/os/forks.h"
 
 namespace tessera::client {
 
@@ -26,6 +27,8 @@ struct Client::Parts {
   }
 
   void post(net::Mailbox::Task task) {
+    const bool client_was_made_in_this_process = birthplace.is_this_process();
+    TESSERA_CHECK(client_was_made_in_this_process);
     for (size_t seen = waiting_calls; seen >= kMaxWaitingCalls; seen = waiting_calls) {
       waiting_calls.wait(seen);
     }
@@ -49,6 +52,7 @@ struct Client::Parts {
 
   static thread_local const Parts* running;  // The client whose thread this is.
 
+  os::Birthplace birthplace;
   EmbeddedClient client;
   net::Mailbox mailbox;
   std::atomic<size_t> waiting_calls = 0;
@@ -60,12 +64,18 @@ thread_local const Client::Parts* Client::Parts::running = nullptr;
 
 Client::Client(Options options) : parts_(std::make_unique<Parts>(std::move(options))) {
   parts_->thread = std::thread([parts = parts_.get()] {
+    pthread_setname_np(pthread_self(), "tessera-client");
     Parts::running = parts;
     parts->run();
   });
 }
 
 Client::~Client() {
+  // The child of a fork has no thread to stop, and the calls are its parent's.
+  if (!parts_->birthplace.is_this_process()) {
+    std::ignore = parts_.release();
+    return;
+  }
   parts_->post([this] { parts_->stopping = true; });
   parts_->thread.join();
 }

@@ -8,12 +8,13 @@
 namespace tessera::client {
 
 // A client with a thread of its own. Any threads may call it at once. Callbacks run on its thread,
-// so they should be quick, and must not use the blocking calls.
+// so they should be quick, and must neither throw nor use the blocking calls. The child of a fork
+// may destroy an inherited client, and is aborted if it uses one.
 class Client {
  public:
   // Throws as EmbeddedClient does.
   explicit Client(Options options);
-  // Ends every open call with Cause::kClosed.
+  // Ends every open call with Cause::kClosed, as EmbeddedClient::close does.
   ~Client();
 
   // If kMaxWaitingCalls already wait for the client's thread, it blocks until they are taken.

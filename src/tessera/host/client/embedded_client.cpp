@@ -14,6 +14,10 @@ namespace {
 
 // Most commands fit, so that encoding one allocates once.
 constexpr size_t kUsualCommandBytes = 40;
+// A callback that retries on kUnknown would never let a close end.
+constexpr int kClosingRounds = 100;
+// Nor would it let the caller's loop sleep, while its request cannot be sent.
+constexpr Duration kRetryPause = 10ms;
 
 std::optional<Reply> check_size(std::string_view what, size_t size, size_t limit) {
   if (size <= limit) return std::nullopt;
@@ -98,7 +102,7 @@ EmbeddedClient::~EmbeddedClient() { close(); }
 
 void EmbeddedClient::close() {
   if (!std::exchange(parts_->closed, true)) parts_->routes.router().close();
-  while (!parts_->refused.empty()) parts_->deliver_refusals();
+  for (int round = 0; round < kClosingRounds; ++round) parts_->deliver_refusals();
 }
 
 RequestId EmbeddedClient::submit(Request request, Callback done) {
@@ -167,8 +171,13 @@ void EmbeddedClient::archive_event(api::EventId event, api::Archive archive, Cal
 
 Instant EmbeddedClient::poll(bool readable) {
   parts_->deliver_refusals();
+  const bool retried = !parts_->refused.empty();
   const Instant next = parts_->routes.poll(readable);
-  return parts_->refused.empty() ? next : net::now();
+  if (parts_->refused.empty()) return next;
+  const bool in_vain = retried && std::ranges::all_of(parts_->refused, [](const auto& refusal) {
+                         return refusal.second.outcome == Outcome::kUnknown;
+                       });
+  return std::min(next, net::now() + (in_vain ? kRetryPause : Duration::zero()));
 }
 
 int EmbeddedClient::fd() const { return parts_->routes.fd(); }

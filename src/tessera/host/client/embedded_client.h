@@ -45,7 +45,9 @@ class EmbeddedClient {
   // readable. A callback must not poll.
   Instant poll(bool readable = true);
   [[nodiscard]] int fd() const;
-  // Ends every open call, and every later one, with Cause::kClosed. Not from a callback.
+  // Ends every open call, and every later one, with Cause::kClosed. Not from a callback. If
+  // callbacks still submit after 100 rounds, it returns, and leaves their calls to a later poll.
+  // The destructor drops those.
   void close();
 
   // Says where a group is. It counts only while the cluster file lacks that group.

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "tessera/base/check.h"
 #include "tessera/host/os/clock.h"
 #include "tessera/host/os/resolve.h"
 
@@ -40,6 +41,7 @@ struct Resolver::Shared {
   };
 
   void work() {
+    pthread_setname_np(pthread_self(), "resolver");
     std::unique_lock lock(mutex);
     while (!waiting.empty()) {
       const std::string name = std::move(waiting.front());
@@ -77,6 +79,10 @@ Resolver::Resolver(LookUp look_up) : shared_(std::make_shared<Shared>()) {
 Resolver& Resolver::of_process() {
   // Never destroyed, since a client may outlive the other statics.
   static auto* const resolver = new Resolver(os::resolve_all);
+  // The child of a fork has none of the threads, and one of them may have held the mutex.
+  static const int refused =
+      pthread_atfork(nullptr, nullptr, [] { std::construct_at(resolver, os::resolve_all); });
+  TESSERA_CHECK(refused == 0);
   return *resolver;
 }
 

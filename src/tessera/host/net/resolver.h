@@ -30,7 +30,7 @@ class Resolver {
   using LookUp = std::function<std::vector<uint32_t>(const std::string& host)>;
 
   explicit Resolver(LookUp look_up);
-  // The one that asks the system.
+  // The one that asks the system. In the child of a fork it begins afresh.
   static Resolver& of_process();
 
   // What is known now. If that is older than `max_age`, a look-up begins.

@@ -3,7 +3,6 @@
 #include <openssl/core_names.h>
 #include <openssl/evp.h>
 #include <openssl/kdf.h>
-#include <pthread.h>
 
 #include <algorithm>
 #include <cstring>
@@ -12,14 +11,6 @@
 
 namespace tessera::net {
 namespace {
-
-// Unlike the process ID, it takes no system call. It changes only while a child has one thread.
-uint64_t forks_so_far() {
-  static uint64_t forks = 0;
-  static const int refused = pthread_atfork(nullptr, nullptr, [] { ++forks; });
-  TESSERA_CHECK(refused == 0);
-  return forks;
-}
 
 struct [[gnu::packed]] Header {
   uint8_t version;
@@ -104,14 +95,13 @@ void FreeCipher::operator()(evp_cipher_ctx_st* context) const { EVP_CIPHER_CTX_f
 Sealer::Sealer(const Keyring& keyring, uint64_t first_counter, uint8_t version)
     : keyring_(keyring),
       run_(config::random_uid()),
-      forks_(forks_so_far()),
       first_counter_(first_counter),
       version_(version) {}
 
 void Sealer::seal(GroupId group, KeyKind kind, ByteView head, ByteView tail,
                   std::span<uint8_t> out) {
   TESSERA_CHECK(out.size() == head.size() + tail.size() + kSealBytes);
-  const bool client_was_made_in_this_process = forks_ == forks_so_far();
+  const bool client_was_made_in_this_process = birthplace_.is_this_process();
   TESSERA_CHECK(client_was_made_in_this_process);
   Stream& stream = streams_[{group, kind}];
   const Header header{version_,  kind,     group,

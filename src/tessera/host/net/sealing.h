@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "tessera/host/config/keys.h"
+#include "tessera/host/os/forks.h"
 #include "tessera/replication/ports/network.h"
 #include "tessera/replication/wire/limits.h"
 
@@ -50,7 +51,7 @@ class Sealer {
 
   Keyring keyring_;
   Run run_;
-  uint64_t forks_;  // Those that lay behind this process when the sealer was made.
+  os::Birthplace birthplace_;
   uint64_t first_counter_;
   uint8_t version_;
   absl::flat_hash_map<std::pair<GroupId, KeyKind>, Stream> streams_;
