@@ -40,13 +40,6 @@ def unsent_bytes(caller: Caller) -> int:
     return sum(int(fields[4].split(":")[0], 16) for fields in sockets if fields[1].endswith(port))
 
 
-def status_of_health(caller: Caller) -> int | None:
-    """In a crowd, a handshake is cut off if this process does not get to run for a second."""
-    with suppress(OSError):
-        return caller.get("/healthz").status
-    return None
-
-
 class Memory(ClusterTest):
     @classmethod
     def setUpClass(cls) -> None:
@@ -190,7 +183,8 @@ class Memory(ClusterTest):
                 caller.tls = context
                 for _ in range(peers):
                     self.peers.enter_context(connect(caller)).sendall(said)
-                self.assertEqual(eventually(lambda: status_of_health(caller)), 200)
+                self.assertEqual(caller.get("/healthz").status, 200)
+                self.assert_sells(caller)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 #include "tessera/host/net/paths.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -32,6 +33,28 @@ class OnePath : public testing::Test {
 
   size_t limit() { return paths_.limit(kHost); }
 
+  bool finds_a_narrow_one_at_once() {
+    carries_ = 1450;
+    send_for(1ms);
+    return limit() == 1422;
+  }
+
+  bool checks_a_larger_datagram_at_once() {
+    carries_ = 1472;
+    send_for(10ms, 600);
+    const size_t before = limit();
+    send_for(1ms, 3000);
+    return before == 8972 && limit() == 1472;
+  }
+
+  bool follows_promptly(size_t& size, std::initializer_list<size_t> steps) {
+    return std::ranges::all_of(steps, [&](size_t step) {
+      size = step;
+      send_for(1500ms);
+      return limit() == step;
+    });
+  }
+
   size_t route_ = 8972;
   size_t carries_ = 8972;
   bool between_replicas_ = false;
@@ -43,6 +66,39 @@ class OnePath : public testing::Test {
   Instant now_{1h};
   Paths paths_{[this](uint32_t /*ip*/) { return route_; }, 7};
 };
+
+// The parameter says whether the path is between replicas.
+class PromptPath : public OnePath, public testing::WithParamInterface<bool> {
+ protected:
+  PromptPath() { between_replicas_ = GetParam(); }
+
+  // A known issue: a client's checks are spread out, and so come later.
+  void expect(bool prompt) const {
+    if (between_replicas_) {
+      EXPECT_TRUE(prompt);
+    } else {
+      EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(prompt), "prompt");
+    }
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Paths, PromptPath, testing::Bool(), [](const auto& info) {
+  return info.param ? "BetweenReplicas" : "OfAClientIsExpectedToFail";
+});
+
+TEST_P(PromptPath, ANarrowOneIsFoundWithoutWaitingForATimer) {
+  expect(finds_a_narrow_one_at_once());
+}
+
+TEST_P(PromptPath, ALargerDatagramThanAnyBeforeIsCheckedAtOnce) {
+  expect(checks_a_larger_datagram_at_once());
+}
+
+TEST_P(PromptPath, ItIsFollowedDownAndUpAgain) {
+  expect(follows_promptly(carries_, {8972, 1472, 548, 4048, 8972}));
+}
+
+TEST_P(PromptPath, TheRouteIsReadAgain) { expect(follows_promptly(route_, {1372, 8972, 1372})); }
 
 TEST_F(OnePath, ANarrowOneIsFoundSoon) {
   carries_ = 1450;

@@ -74,7 +74,8 @@ void Paths::on_sent(uint32_t ip, size_t bytes, Instant now, SendProbe send, bool
         .id = ++last_check_,
         .wanted = std::clamp<uint32_t>(2 * bytes, std::min(path.proven, path.limit), path.limit),
         .patience = kFirstPatience};
-    if (now >= path.route_due) {  // Nothing else tells that a route has widened.
+    // Nothing else tells that a route has widened.
+    if (between_replicas || now >= path.route_due) {
       if (path.route_due != Instant{}) read_route(ip, path);
       path.route_due = now + kRouteGap;
     }
