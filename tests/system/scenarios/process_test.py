@@ -52,7 +52,8 @@ def test_a_start_that_is_refused_a_thread_says_so():
     for words, running in (serve, "ready, at"), (["gateway", "--threads", 4], "listening"):
         # Each thread's stack takes 1 GiB of the address space.
         for threads in range(64):
-            limits = ["prlimit", f"--stack={1 << 30}", f"--as={(2 * threads + 1) << 29}"]
+            limits = ["timeout", "--signal=KILL", PATIENCE_S,
+                      "prlimit", f"--stack={1 << 30}", f"--as={(2 * threads + 1) << 29}"]
             with subprocess.Popen(
                     [*map(str, [*limits, PROGRAM, *words, "--config", cluster.file])], text=True,
                     stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
@@ -61,7 +62,7 @@ def test_a_start_that_is_refused_a_thread_says_so():
                 while running not in said and (line := process.stdout.readline()):
                     said += line
                 if running in said:
-                    process.kill()
+                    process.terminate()
                     break
             if "Sanitizer" in said:  # It cannot start under such a limit.
                 return

@@ -161,7 +161,8 @@ void deliver(const SharedCall& call, client::Reply&& reply) {
     if (!waiting.grow_to(std::min(items, 2 * kHugeItems) * kItemBytes)) {
       return call->exchange->respond(to_response(problem_of(http::Fault::kNoRoom)));
     }
-    lane = lane_for(items > kHugeItems);
+    const bool sells = call->is_write() && call->route.role != Role::kOperator;
+    lane = sells ? http::Lane::kUrgent : lane_for(items > kHugeItems);
   }
   attempt_in(
       lane, call,

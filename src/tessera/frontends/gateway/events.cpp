@@ -150,7 +150,8 @@ void EventFinder::load(api::EventId id) {
             *event = nullptr;
           }
         },
-        [this, id, event] { finish(id, *event, *event ? client::Reply{} : unreadable()); });
+        [this, id, event] { finish(id, *event, *event ? client::Reply{} : unreadable()); },
+        http::Lane::kUrgent);
   });
 }
 

@@ -2,12 +2,15 @@
 
 #include <sys/epoll.h>
 
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
+#include <thread>
 
 namespace tessera::http {
 namespace {
 
+constexpr size_t kUrgentThreads = 2;
 constexpr size_t kWideThreads = 3;
 // Keeps a turn under a millisecond, since tasks and alarms wait for its end.
 constexpr int kEventsPerTurn = 64;
@@ -21,22 +24,40 @@ class Watch final : public Watcher {
   std::function<void()> ready_;
 };
 
+// Its end waits for its work. Asio's own pool hangs if one of its threads cannot be started.
+class Pool {
+ public:
+  explicit Pool(size_t count) {
+    while (threads_.size() < count) {
+      threads_.emplace_back([this] {
+        pthread_setname_np(pthread_self(), "http-work");
+        context_.run();
+      });
+    }
+  }
+
+  void run(std::function<void()> work) { boost::asio::post(context_, std::move(work)); }
+
+ private:
+  using Context = boost::asio::io_context;
+
+  Context context_;
+  std::vector<std::jthread> threads_;
+  boost::asio::executor_work_guard<Context::executor_type> in_use_{context_.get_executor()};
+};
+
 }  // namespace
 
 struct Background::Threads {
-  boost::asio::thread_pool wide{kWideThreads};
-  boost::asio::thread_pool single_file{1};
+  std::array<Pool, 3> by_lane{Pool(kUrgentThreads), Pool(kWideThreads), Pool(1)};
 };
 
 Background::Background() : threads_(std::make_unique<Threads>()) {}
 
-Background::~Background() {
-  threads_->wide.join();
-  threads_->single_file.join();
-}
+Background::~Background() = default;
 
 void Background::run(std::function<void()> work, Lane lane) {
-  boost::asio::post(lane == Lane::kWide ? threads_->wide : threads_->single_file, std::move(work));
+  threads_->by_lane.at(static_cast<size_t>(lane)).run(std::move(work));
 }
 
 class EventLoop::Timer final : public Alarm {

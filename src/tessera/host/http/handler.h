@@ -35,8 +35,9 @@ class Alarm {
   virtual void ring_by(Instant when) = 0;
 };
 
-// Where work runs in the background. Work that needs over some 30 MB goes in single file.
-enum class Lane { kWide, kSingleFile };
+// Where work runs in the background. Work that needs over some 30 MB goes in single file. What
+// is urgent has threads of its own, and so never waits behind the rest.
+enum class Lane { kUrgent, kWide, kSingleFile };
 
 // One I/O thread. Every callback but `work` runs on it.
 class Loop {

@@ -98,6 +98,7 @@ class Worker {
   }
 
   void stop() {
+    if (!thread_.joinable()) return;
     loop_.post([this] { stopping_ = true; });
     thread_.join();
   }
@@ -194,7 +195,13 @@ struct Server::Parts final : Watcher {
 
 Server::Server(const ServerOptions& options, const HandlerFactory& make_handler) {
   parts_ = std::make_unique<Parts>(options, make_handler);
-  for (const auto& worker : parts_->workers) worker->start();
+  try {
+    // The first accepts, so no connection is open unless all have started.
+    for (size_t i = parts_->workers.size(); i-- > 0;) parts_->workers[i]->start();
+  } catch (...) {
+    for (const auto& worker : parts_->workers) worker->stop();
+    throw;
+  }
 }
 
 Server::~Server() {

@@ -13,8 +13,15 @@ namespace tessera::storage {
 ThreadedLog::ThreadedLog(std::shared_ptr<LogParts> parts, Callbacks callbacks)
     : parts_(std::move(parts)),
       callbacks_(std::move(callbacks)),
-      writer_([this] { run("log-writer", &ThreadedLog::write_until_stopped); }),
-      marker_([this] { run("log-marker", &ThreadedLog::mark_until_stopped); }) {}
+      writer_([this] { run("log-writer", &ThreadedLog::write_until_stopped); }) {
+  try {
+    marker_ = std::thread([this] { run("log-marker", &ThreadedLog::mark_until_stopped); });
+  } catch (...) {
+    stop();
+    writer_.join();
+    throw;
+  }
+}
 
 ThreadedLog::~ThreadedLog() {
   stop();
