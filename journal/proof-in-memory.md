@@ -39,7 +39,8 @@ Or else C catches up with a leader of a term from T on, as that leader's log sto
 Nothing that C learns is stored. It has no proof until then, so a restart asks again.
 
 **Members** change one place at a time, and a change commits by a quorum too. So the best log among the witnesses has every committed change, and its members say who is a witness. If every place has answered
-and too few are voters, the others' disks are gone, and waiting would bring nothing.
+and too few are voters, the others' disks are gone, and C goes on with those that are left. Otherwise a power cut that damages two disks would need the operator.
+But not if a receipt shows that C's own disk is old: the others' files may only be set aside.
 
 | For the late word | Verdict |
 |---|---|
@@ -73,4 +74,5 @@ though not that anything was lost. Using that would need C to store, for each st
 ## What the simulator found
 
 Random rollbacks used to come with a truce, in which the replica could reach everyone. Now the other faults go on. Our first version then stalled on 9 seeds of 1,500: a witness answered, was wiped, and was still
-awaited for the floor. A place now counts as gone by its last answer.
+awaited for the floor. A place now counts as gone by its last answer. Seed 14723 stalled because a replaced machine that ran on hid its successor from a replica
+with old members. That replica now asks such a successor too, and nobody waits for statuses for ever before it leaves the term.

@@ -226,6 +226,23 @@ TEST_P(Rollbacks, TakeNoWipedPeerForAWitness) {
   EXPECT_FALSE(seats_are_free());
 }
 
+// Their files may only be set aside, and the operator can bring those back.
+TEST_P(Rollbacks, ThatAreKnownWaitThoughTheOtherHoldersAnswerFromNewDisks) {
+  start();
+  steer_to(e);
+  const auto roll_back = snapshot_c();
+  result_of(send(api::ReadAvailability{}));
+  wait(200ms);
+  for (const ReplicaId id : {a, b}) node(id).kill();
+  buy_the_seats();
+  roll_back();
+  for (const ReplicaId id : {d, e}) node(id).wipe();
+  start_all();
+  expect_no_leader_among(world->all());
+  EXPECT_EQ(report(c).awaited, only(d) | only(e));
+  world.reset();
+}
+
 // By C's old members, D's old disk still has the vote.
 TEST_P(Rollbacks, TakeNoReplacedPeerForAWitness) {
   start();

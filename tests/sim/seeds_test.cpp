@@ -100,6 +100,9 @@ TEST(Seeds, ThoseThatOnceFailedPass) {
 // A new call waited behind thousands of one-call bodies from an outage.
 TEST(Seeds, OneThatFailedOnSlowDisksPasses) { expect_pass(400683, {.slow_syncs = 150ms}); }
 
+// A replaced machine that ran on hid its successor from a replica that was rolled back.
+TEST(Seeds, OneThatFailedWithRollbacksPasses) { expect_one_pass(14723, {.rollbacks = true}); }
+
 TEST(Seeds, ASeedAlwaysGivesTheSameRun) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     EXPECT_EQ(run_seed(seed).fingerprint, run_seed(seed).fingerprint) << "seed " << seed;

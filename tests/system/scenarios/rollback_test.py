@@ -53,9 +53,9 @@ def restore(cluster, replica, image):
                 file.truncate()
 
 
-def vouch(cluster, replica):
-    cluster("vouch", "--group", 0, "--replica", replica[1], "--data", cluster.data(*replica),
-            "--marks", cluster.marks(*replica), "--yes")
+def vouch(cluster, replica, **options):
+    return cluster("vouch", "--group", 0, "--replica", replica[1], "--data", cluster.data(*replica),
+                   "--marks", cluster.marks(*replica), "--yes", **options)
 
 
 def hold_the_seat(cluster, buyer, timeout="60s"):
@@ -152,6 +152,18 @@ def test_a_vouch_ends_the_wait():
     promise(hold_the_seat(cluster, 300).returncode == 0, "the group still waits")
 
 
+def test_a_moved_replica_is_vouched_for_while_three_wait_for_it():
+    cluster = founded()
+    cluster.stop(A, B)
+    sell_without_a_and_b(cluster)
+    reboot(*ALL)
+    shutil.rmtree(cluster.marks(*D))
+    start(cluster, A, B, C)
+    expect_c_to_wait(cluster)
+    promise(vouch(cluster, D, check=False).returncode == 0, "the waiting three count as voters")
+    expect_the_sale_once_d_is_back(cluster)
+
+
 def test_any_three_go_on_if_unproven_disks_are_trusted():
     cluster = founded(trust_unproven_disks="on")
     cluster.stop()
@@ -164,6 +176,11 @@ def test_a_machine_without_shared_memory_says_so_and_serves():
     scenario.system("mount", "-o", "remount,ro", "/dev/shm")
     cluster = founded()
     assert "every start is like one after a reboot" in cluster.log(*C)
+    cluster.stop()
+    for replica in ALL:
+        shutil.rmtree(cluster.marks(*replica))
+        promise(vouch(cluster, replica, check=False).returncode == 0, "it cannot be moved")
+    cluster.start_all()
 
 
 scenario.main()

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -10,6 +11,7 @@
 #include "tessera/host/os/path.h"
 #include "tessera/host/storage/mark.h"
 #include "tessera/host/storage/real_disk.h"
+#include "tessera/host/storage/real_memory.h"
 
 namespace tessera::server {
 namespace {
@@ -131,6 +133,17 @@ storage::DirectoryOptions directory_options(const Options& options) {
     chosen.marks_folder = options.group_size() == 1 ? beside : state_folder(data).value_or(beside);
   }
   return chosen;
+}
+
+std::shared_ptr<storage::Memory> memory_if_any(const Options& options) {
+  if (options.group_size() == 1) return nullptr;
+  try {
+    return storage::open_memory({options.cluster.id, options.group, options.replica});
+  } catch (const storage::Refusal& reason) {
+    spdlog::warn("{}. So every start is like one after a reboot, and no vouch ends its wait",
+                 reason.what());
+    return nullptr;
+  }
 }
 
 void record_marks_folder(const fs::path& data, const fs::path& marks) {

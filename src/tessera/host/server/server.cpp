@@ -14,7 +14,6 @@
 #include "tessera/host/server/life.h"
 #include "tessera/host/server/logging.h"
 #include "tessera/host/server/marks_folder.h"
-#include "tessera/host/storage/real_memory.h"
 #include "tessera/tickets/service/key_check.h"
 
 namespace tessera::server {
@@ -43,16 +42,6 @@ void open_link(std::optional<Link>& link, const Options& options, Whereabouts& w
   spdlog::info("listening on {}", config::to_string({binding.listen_ip, options.port}));
 }
 
-std::shared_ptr<storage::Memory> memory_if_any(const Options& options,
-                                               const storage::Owner& owner) {
-  try {
-    return options.group_size() > 1 ? storage::open_memory(owner) : nullptr;
-  } catch (const storage::Refusal& reason) {
-    spdlog::warn("{}. So every start is like one after a reboot", reason.what());
-    return nullptr;
-  }
-}
-
 // Returns why the replica must rejoin, or nothing once it has been told to stop.
 std::optional<std::string> live_once(const Host& host, Link& link) {
   try {
@@ -78,7 +67,7 @@ void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
   disk.set_sync_delay(options.sync_delay);
   storage::DirectoryOptions wanted = directory_options(options);
   wanted.find_history = [&] { return find_history(options, whereabouts, *link, stop_fd); };
-  wanted.memory = memory_if_any(options, wanted.owner);
+  wanted.memory = memory_if_any(options);
   storage::DataDirectory directory(disk, wanted);
   record_marks_folder(options.data_folder, wanted.marks_folder);
   spdlog::info("its mark is in {}", wanted.marks_folder.string());

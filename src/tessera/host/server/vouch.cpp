@@ -7,7 +7,6 @@
 #include "tessera/host/server/marks_folder.h"
 #include "tessera/host/server/recover.h"
 #include "tessera/host/storage/real_disk.h"
-#include "tessera/host/storage/real_memory.h"
 
 namespace tessera::server {
 namespace {
@@ -24,7 +23,7 @@ bool is_free_here(Address address) {
 }
 
 bool can_vote(ReplicaId id, const admin::Status& status) {
-  return !status.founding && status.report.diverged.empty() &&
+  return !status.founding && status.report.diverged.empty() && status.report.awaited == 0 &&
          status.report.membership.votes(id, status.incarnation);
 }
 
@@ -84,7 +83,7 @@ Index vouch(const Options& options, ReplicaSet stopped, storage::ShortLog short_
   check_the_others(options, stopped, identity && identity->unused());
   storage::DirectoryOptions wanted = directory_options(options);
   // The operator's word is kept where a snapshot cannot bring it back.
-  if (options.group_size() > 1) wanted.memory = storage::open_memory(wanted.owner);
+  wanted.memory = memory_if_any(options);
   const Index highest = storage::vouch(disk, wanted, voter_readers(options), short_log);
   record_marks_folder(options.data_folder, wanted.marks_folder);
   return highest;

@@ -89,11 +89,16 @@ void Node::on_inquiry(const peers::Sender& from, const wire::Inquiry& inquiry) {
   const RaftLog& log = parts_.log;
   parts_.post.to_sender(
       from, wire::Testimony{inquiry.run, log.vote_synced(), log.last(), log.term_at(log.last()),
-                            context.backed, context.membership});
+                            context.backed, context.membership, log.receipt(from.from)});
 }
 
 void Node::on_testimony(const wire::PeerHeader& from, wire::Testimony testimony) {
+  on_receipt(testimony.receipt);
   if (probation_) probation_->on_testimony(from, std::move(testimony));
+}
+
+void Node::on_unheard(const peers::Sender& from) {
+  if (abstains()) parts_.post.to_sender(from, wire::Inquiry{parts_.context.run});
 }
 
 void Node::on_receipt(const wire::Receipt& receipt) {

@@ -24,6 +24,8 @@ class Node {
   [[nodiscard]] bool on_append(const wire::PeerHeader& from, wire::Append append);
   void on_inquiry(const peers::Sender& from, const wire::Inquiry& inquiry);
   void on_testimony(const wire::PeerHeader& from, wire::Testimony testimony);
+  // The roster has passed over its status. By newer members than these it may yet be a witness.
+  void on_unheard(const peers::Sender& from);
   void on_receipt(const wire::Receipt& receipt);
   void on_tail_ask(ReplicaId from, const wire::TailAsk& ask);
   void on_tail(ReplicaId from, wire::Tail tail);

@@ -43,8 +43,8 @@ bool Probation::on_receipt(const wire::Receipt& receipt) {
   context.observer.note(
       "this machine was rolled back: a peer remembers that it acknowledged more than it holds. It "
       "takes no part until it has heard a majority of the group besides itself");
-  if (witnesses_) return false;
-  witnesses_.emplace(context.id);
+  if (!witnesses_) witnesses_.emplace(context.id);
+  witnesses_->insist();
   context.observer.proof_changed(Proof::kNone);
   return true;
 }
@@ -79,9 +79,7 @@ bool Probation::wants_new_term() {
   const peers::Roster& roster = parts_.roster;
   if (verdict() == nullptr || context.term > verdict()->begun) return false;
   const bool led = leader_known();
-  // It can catch up with a leader instead. Until the statuses have come, there may be one.
-  if ((led && may_acknowledge()) ||
-      !context.membership.is_quorum(roster.all_alive() & context.others())) {
+  if (led && may_acknowledge()) {  // It can catch up with that leader instead.
     hindered_ = context.now;
     return false;
   }
@@ -89,7 +87,9 @@ bool Probation::wants_new_term() {
   for (ReplicaId id = 0; id < context.size(); ++id) {
     if (roster.alive(id) && roster.would_vote(id)) able |= only(id);
   }
-  return (!led && !context.membership.is_quorum(able & context.others())) ||
+  // Until the statuses have come, there may be a leader.
+  const bool informed = context.membership.is_quorum(roster.all_alive() & context.others());
+  return (informed && !led && !context.membership.is_quorum(able & context.others())) ||
          context.now > hindered_ + kNewTermPatience * context.settings.election_timeout;
 }
 

@@ -15,7 +15,7 @@ class Probation {
   Probation(Parts& parts, Proof proof);
 
   void on_testimony(const wire::PeerHeader& from, wire::Testimony testimony);
-  // Returns whether it has just overturned a proof.
+  // Returns whether it has just learnt that its disk is an old one.
   [[nodiscard]] bool on_receipt(const wire::Receipt& receipt);
   void poll();
 

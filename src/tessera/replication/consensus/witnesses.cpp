@@ -69,7 +69,7 @@ void Witnesses::judge(const Membership& members) {
     heard_ |= only(who.first);
   }
   size_t needed = members.size() - members.quorum() + 1;
-  const ReplicaSet gone = wiped(members);
+  const ReplicaSet gone = insists_ ? 0 : wiped(members);
   const auto left = static_cast<size_t>(std::popcount<ReplicaSet>(heard_ & ~gone));
   if (left < needed && (heard_ | gone | only(self_)) == first_replicas(members.size())) {
     needed = left;

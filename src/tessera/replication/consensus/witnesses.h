@@ -30,6 +30,12 @@ class Witnesses {
   // The testimony must answer this run. `own` and `members` are those of this replica's log.
   void hear(const wire::PeerHeader& from, wire::Testimony testimony, Reach own,
             const Membership& members);
+  // Its disk is known to be old. What it lost may be in files that peers have set aside, so from
+  // now on only a full majority of the others will do.
+  void insist() {
+    insists_ = true;
+    verdict_.reset();
+  }
   // Empty until it has heard a majority of the others that vote, or else all who are there.
   [[nodiscard]] const std::optional<Verdict>& verdict() const { return verdict_; }
   // The places whose voters it has heard.
@@ -57,6 +63,7 @@ class Witnesses {
   std::map<std::pair<ReplicaId, Incarnation>, Witness> witnesses_;
   std::array<Incarnation, kMaxReplicas> last_heard_{};
   ReplicaSet heard_ = 0;
+  bool insists_ = false;
   std::optional<Verdict> verdict_;
 };
 

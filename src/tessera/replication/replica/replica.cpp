@@ -164,6 +164,7 @@ bool Replica::Parts::handle(const From& from, wire::Status& status) {
   const auto offers = std::exchange(status.offers, {});
   const bool newest = roster.hear(from, from.run, status, from.source);
   if (newest) agreement.on_status(from.from, status, applier.history());
+  if (!newest && from.name != roster[from.from].header.name) node.on_unheard(from);
   log.raise_solid(status.solid);
   if (context.membership.votes(from.from, from.incarnation)) {
     for (const wire::EntryBodies& bodies : logged) keeping.on_logged(from.from, bodies);
