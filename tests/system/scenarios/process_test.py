@@ -66,7 +66,8 @@ def test_a_start_that_is_refused_a_thread_says_so():
                     break
             if "Sanitizer" in said:  # It cannot start under such a limit.
                 return
-            assert process.returncode == 1 and re.search("^tessera: ", said, re.M), said
+            assert process.returncode == 1 and re.search("^tessera: ", said, re.M), (
+                threads, process.returncode, said)
         else:
             raise AssertionError("it never started")
 

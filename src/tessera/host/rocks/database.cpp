@@ -53,7 +53,8 @@ std::unique_ptr<rocksdb::DB> open(const std::filesystem::path& directory, rocksd
                                   FirstFailure& failure) {
   options.listeners.push_back(std::make_shared<FailureListener>(failure));
   rocksdb::DB* db = nullptr;
-  throw_if_failed(rocksdb::DB::Open(options, directory, &db));
+  // RocksDB throws if it is refused a thread, and its others then run on in a half-made database.
+  throw_if_failed([&]() noexcept { return rocksdb::DB::Open(options, directory, &db); }());
   return std::unique_ptr<rocksdb::DB>(db);
 }
 
