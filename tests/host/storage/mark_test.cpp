@@ -254,7 +254,7 @@ TEST(Vouch, CanBeRepeatedAfterAStartOnWhatItLeft) { cut_the_power_everywhere(tru
 
 // Has twelve writes in three segments, and has left its mark behind.
 struct Moved : Used {
-  Moved() {
+  explicit Moved(uint64_t seed = 1) : Used(seed) {
     start();
     std::ranges::copy(commit(4, 12), std::back_inserter(records));
     stop();
@@ -270,6 +270,40 @@ struct Moved : Used {
     }
   }
 };
+
+// Two tries at a move, each started without its mark. The first copy had three entries.
+struct MovedTwice : Moved {
+  explicit MovedTwice(uint64_t seed) : Moved(seed) {
+    Used earlier(seed);
+    const FakeDisk::Image newer = disk.copy("/data");
+    disk.restore("/data", earlier.disk.copy("/data"));
+    start();
+    stop();
+    const FakeDisk::Image aside = disk.copy("/data/set-aside");
+    disk.restore("/data", newer);
+    disk.restore("/data/set-aside", aside);
+  }
+};
+
+TEST(Vouch, BringsBackTheNewerOfTwoCopies) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    MovedTwice rig(seed);
+    if (seed > 1) rig.start();
+    rig.stop();
+    EXPECT_EQ(vouch(rig.disk, rig.options()), Index{12});
+    rig.expect_whole();
+  }
+}
+
+TEST(Vouch, RefusesACopyInPlaceThatIsOlderThanOneSetAside) {
+  Moved rig;
+  rig.start();
+  rig.stop();
+  const FakeDisk::Image aside = rig.disk.copy("/data/set-aside");
+  rig.disk.restore("/data", Used().disk.copy("/data"));
+  rig.disk.restore("/data/set-aside", aside);
+  EXPECT_TRUE(mentions(rig.refusal(), "two copies of its files"));
+}
 
 TEST(Vouch, RefusesAChangedBitAnywhereInTheLog) {
   for (const char* name : {"0000.seg", "0002.seg"}) {

@@ -38,6 +38,24 @@ Life read_life(Disk& disk, const Path& folder, const Identity& identity,
   return life;
 }
 
+// A move that is tried twice leaves two copies of one life. If `in_place`, the first is the
+// directory's own, which may have run since the others were set aside.
+Life newest_copy(const std::vector<Life>& copies, bool in_place) {
+  const Life& furthest =
+      *std::ranges::max_element(copies, {}, [](const Life& life) { return life.found.end.frame; });
+  for (const Life& other : copies) {
+    // A damaged log may have gone further than can be read.
+    const bool rival = in_place ? &other == &copies.front() : !other.found.problem.empty();
+    if (!rival || &other == &furthest) continue;
+    throw Refusal(fmt::format(
+        "it has two copies of its files, and cannot tell which is the newest: {} reaches index {}, "
+        "and {} can be read up to index {}. Move the older one's files away",
+        furthest.folder.string(), number(furthest.highest), other.folder.string(),
+        number(other.highest)));
+  }
+  return furthest;
+}
+
 // A life that the group never admitted has promised nothing, however many entries it has fetched.
 // The promises are in the files of the one that it was to replace.
 Life voting_life(Disk& disk, const Path& folder, const Identity& identity,
@@ -66,13 +84,12 @@ Life voting_life(Disk& disk, const Path& folder, const Identity& identity,
     if (path == folder) newest_damage = damage;
   }
   const Incarnation voter = std::ranges::max(voters, {}, &Voter::since).incarnation;
-  const auto found =
-      std::ranges::find(lives, voter, [](const Life& life) { return life.identity.incarnation; });
-  if (found != lives.end() && found->folder == folder) return *found;
-  if (!newest_damage.empty()) {
+  std::erase_if(lives, [voter](const Life& life) { return life.identity.incarnation != voter; });
+  const bool in_place = !lives.empty() && lives.front().folder == folder;
+  if (!in_place && !newest_damage.empty()) {
     throw Refusal("it cannot tell which of its files have the vote: " + newest_damage);
   }
-  if (found != lives.end()) return *found;
+  if (!lives.empty()) return newest_copy(lives, in_place);
   throw Refusal(fmt::format(
       "{} has no log of a voter. Vouch for the others, and this replica will rejoin them",
       folder.string()));
