@@ -103,7 +103,7 @@ class Memory(ClusterTest):
             ("/v1/events", filled, "string too large"),
             ("/v1/imports?name=x", b"section,standing,price\n" +
              b"".join(b"%x,1,1\n" % n for n in range(5 << 20)), "pools"),
-            ("/v1/imports?name=x", b"section,row,seat\n" + filled[:-20], "no seat"),
+            ("/v1/imports?name=x", b"section,row,seat\n" + b"x" * (LARGEST_BODY - 30), "no seat"),
         ]
         with self.subTest(), self.measured("One JSON array of 64 MiB", 256 * MIB) as caller:
             self.assertEqual(self.upload(caller, "/v1/events", ARRAY).status, 400)
