@@ -9,5 +9,6 @@ later one was refused: `std::thread` then aborts, and Asio's pool waits for ever
 **Fix.** One handler reports any uncaught exception with the thread's name, and exits with 1. It covers the libraries'
 threads too. Those constructors stop what they have started. A throw from within RocksDB's opening ends the process at once, since its
 threads would crash on what the unwinding frees.
+A throw from within RocksDB's opening ends the process at once: its threads ran on, and crashed it before the message.
 
 **Test.** `scenarios.process.a_start_that_is_refused_a_thread_says_so`, and `server.LastWords`.

@@ -168,7 +168,8 @@ class Guards(ClusterTest):
                                  f"Authorization: Bearer {caller.token}\r\n\r\n".encode())
                     self.assertEqual(peer.recv(12), b"HTTP/1.1 200")
                     peer.shutdown(socket.SHUT_WR)
-                    self.assertNotIn(b"\n:\n", read_to_end(peer), "it waited for a heartbeat")
+                    while got := peer.recv(4096):
+                        self.assertFalse(got.endswith(b":\n\n"), "it went on with heartbeats")
 
     def test_empty_lines_before_a_request_are_ignored(self) -> None:
         last = HEALTH.replace(b"t\r\n", b"t\r\nConnection: close\r\n")

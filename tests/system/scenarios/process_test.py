@@ -64,8 +64,6 @@ def test_a_start_that_is_refused_a_thread_says_so():
                 if running in said:
                     process.terminate()
                     break
-            if "Sanitizer" in said:  # It cannot start under such a limit.
-                return
             assert process.returncode == 1 and re.search("^tessera: ", said, re.M), (
                 threads, process.returncode, said)
         else:
