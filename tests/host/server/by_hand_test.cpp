@@ -130,6 +130,14 @@ TEST_F(ByHand, ThreeFoundersBeginOnTheOperatorsWordAndTheOthersJoinLater) {
   expect_the_order();
 }
 
+TEST_F(ByHand, RootDoesNotVouchForAnotherUsersReplica) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can give a file away";
+  ASSERT_EQ(chown((folder_ / "g0-r0/identity").c_str(), 65534, 65534), 0);
+  const Ran refused = vouch(0);
+  EXPECT_EQ(refused.code, 1);
+  EXPECT_TRUE(mentions(refused.output, "as the replica's user")) << refused.output;
+}
+
 TEST_F(ByHand, ACopyAndTwoLateFoundersDoNotFoundTheGroupAgain) {
   for (const ReplicaId id : {2, 3, 4}) ASSERT_EQ(vouch(id).code, 0);
   start({2, 3, 4});

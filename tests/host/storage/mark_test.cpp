@@ -271,6 +271,16 @@ struct Moved : Used {
   }
 };
 
+TEST(Vouch, ForALeftoverFoundingDirectoryLeavesTheMarkOfTheOneInUse) {
+  Used rig;
+  DirectoryOptions leftover = rig.options();
+  leftover.folder = "/leftover";
+  found(rig.disk, leftover.folder, kOwner);
+  EXPECT_THROW(vouch(rig.disk, leftover), Refusal);
+  rig.expect_whole();
+  EXPECT_EQ(rig.proof, Proof::kNewest);
+}
+
 // Two tries at a move, each started without its mark. The first copy had three entries.
 struct MovedTwice : Moved {
   explicit MovedTwice(uint64_t seed) : Moved(seed) {

@@ -33,7 +33,8 @@ std::string describe_wait(GroupId group, ReplicaId replica, ReplicaSet awaited) 
   return fmt::format(
       "it waits for replica {}: it cannot prove that its disk is its newest, as after a reboot, so "
       "it counts in no majority until it has heard most of the others. If they are gone for good, "
-      "stop it, run `tessera vouch --group {} --replica {} --yes` on its host, and start it. If "
+      "stop it, run `tessera vouch --group {} --replica {} --yes` on its host and as its user, and "
+      "start it. If "
       "this machine was restored, that loses what only they had",
       fmt::join(ids, " or "), group, replica);
 }

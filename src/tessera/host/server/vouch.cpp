@@ -1,6 +1,8 @@
 #include "tessera/host/server/vouch.h"
 
 #include <fmt/ranges.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include "tessera/host/admin/client.h"
 #include "tessera/host/net/socket.h"
@@ -74,9 +76,20 @@ void check_the_others(const Options& options, ReplicaSet stopped, bool unused) {
   }
 }
 
+// Its user could open neither the new mark nor the proof.
+void refuse_root_for_another_user(const std::filesystem::path& data) {
+  struct stat status {};
+  if (geteuid() != 0 || stat(storage::identity_file(data).c_str(), &status) != 0) return;
+  if (status.st_uid == 0) return;
+  throw std::runtime_error(fmt::format(
+      "{} belongs to user {}, and vouch must run as the replica's user: use sudo -u '#{}'",
+      data.string(), status.st_uid, status.st_uid));
+}
+
 }  // namespace
 
 Index vouch(const Options& options, ReplicaSet stopped, storage::ShortLog short_log) {
+  refuse_root_for_another_user(options.data_folder);
   storage::RealDisk disk;
   const auto identity = storage::read_identity(disk, options.data_folder);
   require_restored_state(options);

@@ -154,6 +154,9 @@ void DataDirectory::record_divergence(std::string reason) {
 }
 
 void DataDirectory::rejoin(std::string reason) {
+  if (!options_.may_rejoin) {
+    throw Refusal(fmt::format("{} cannot vote: {}", options_.folder.string(), reason));
+  }
   if (divergence_) {
     throw Refusal(fmt::format(
         "{} is left as it is, because this replica has diverged ({}). It also cannot run on those "

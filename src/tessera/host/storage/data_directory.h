@@ -45,6 +45,8 @@ struct DirectoryOptions {
   std::function<std::string()> find_history;
   // Where the proof is kept. Without it no start has one.
   std::shared_ptr<Memory> memory;
+  // If not, whatever would rejoin throws Refusal, and leaves the files and the mark as they are.
+  bool may_rejoin = true;
 };
 
 // Makes the directory of a founding replica: one small file. Only a new cluster may do this.

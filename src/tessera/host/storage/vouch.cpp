@@ -209,8 +209,8 @@ Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers, S
       if (!problem.empty()) throw Refusal("it cannot be a founder: " + problem);
     }
     options.find_history = {};
-    const std::string reason = DataDirectory(disk, options).rejoin_reason();
-    if (!reason.empty()) throw Refusal("it cannot be a founder, and will rejoin: " + reason);
+    options.may_rejoin = false;  // The mark may be that of the directory in use.
+    const DataDirectory founder(disk, options);
     return {};
   }
 
