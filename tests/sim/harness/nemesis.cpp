@@ -52,7 +52,10 @@ void Nemesis::vouch_if_need_be() {
   const World::Places good = good_disks();
   if (!world_.replacing() || good.size() > majority_of(world_.all().size())) return;
   for (const ReplicaId id : good) {
-    if (!world_.node(id).proven()) world_.node(id).vouch();
+    if (world_.node(id).proven()) continue;
+    world_.node(id).vouch();
+    // A bare majority that has just booted cannot tell which clock is wrong, and asks for this too.
+    world_.node(wrong_clock_).set_clock_error({});
   }
 }
 
@@ -66,9 +69,9 @@ void Nemesis::spare_a_majority() {
   World::Places good = good_disks();
   const size_t quorum = majority_of(world_.all().size());
   random_.shuffle(good);
-  const auto unproven = std::ranges::stable_partition(
-      good, [this](ReplicaId id) { return world_.node(id).proven(); });
-  const size_t enough = good.size() - unproven.size() >= quorum ? quorum : quorum + 1;
+  const auto unproven = std::stable_partition(
+      good.begin(), good.end(), [this](ReplicaId id) { return world_.node(id).proven(); });
+  const size_t enough = std::cmp_less(unproven - good.begin(), quorum) ? quorum + 1 : quorum;
   if (good.size() < enough) return world_.heal();
   good.resize(enough);
   world_.scheduler().trace(1, "only {} are healed", fmt::join(good, " "));

@@ -277,8 +277,8 @@ bool Replica::Parts::stop_if_diverged() {
   return true;
 }
 
-Replica::Replica(const Identity& identity, const Settings& settings, Ports ports, Recovery recovery,
-                 Instant now)
+Replica::Replica(const Identity& identity, const Settings& settings, const Ports& ports,
+                 Recovery recovery, Instant now)
     : parts_(std::make_unique<Parts>(identity, settings, ports, recovery, now)) {}
 
 Replica::~Replica() = default;

@@ -66,7 +66,7 @@ struct Report {
 // One thread drives it. Each turn: set_time, then any events and completions, then poll.
 class Replica {
  public:
-  Replica(const Identity& identity, const Settings& settings, Ports ports, Recovery recovery,
+  Replica(const Identity& identity, const Settings& settings, const Ports& ports, Recovery recovery,
           Instant now);
   ~Replica();
 
