@@ -118,6 +118,14 @@ TEST_F(Unproven, ACopyOfAWitnessesLogGivesWayToAJumpOfTheCommit) {
   node.on_tail(3, {Index{20}, Term{1}, {}, {Index{9}, Term{1}, {}, {}, {}, {waiting}}});
   node.append_ready(UINT64_MAX);
   EXPECT_EQ(log.last(), Index{10});
+
+  // What it has copied turns out not to be what was committed.
+  node.on_tail(3, {Index{20}, Term{1}, {}, {Index{10}, Term{1}, {}, {}, {}, {{Term{1}}}}});
+  node.append_ready(UINT64_MAX);
+  ASSERT_EQ(log.last(), Index{11});
+  node.follower()->drop_window();
+  log.skip_to({.index = Index{10}, .term = Term{2}, .membership = context.membership});
+  EXPECT_EQ(node.follower()->received(), Index{10});
 }
 
 // The leader takes a log that is shorter than what it was told for an old disk.
