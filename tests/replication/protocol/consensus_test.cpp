@@ -111,6 +111,14 @@ TEST_F(Consensus, ACopyOfAStatusIsNoSignOfLife) {
   EXPECT_FALSE(roster.alive(1));
 }
 
+TEST_F(Consensus, AMachineThatWasSuspendedDoesNotVouchForItsOwnClock) {
+  context.now += 2s;
+  hear(0, {.clock = 100'000, .reckoned = 100'000});
+  hear(1, {.clock = 100'001, .reckoned = 100'001});
+  hear(2, {.clock = 114'000, .reckoned = 114'002});
+  EXPECT_EQ(roster.clocks().after(99'000), 114'000);
+}
+
 TEST_F(Consensus, OneWrongClockDoesNotMoveLogTime) {
   context.now += 2s;
   hear(0, {.clock = 3'601'000});

@@ -244,6 +244,8 @@ TEST_P(OldData, AnAmendmentOfTwoStepsIsRepeated) {
   const client::Reply again = staff.amend_event(amendment);
   EXPECT_EQ(again.outcome, client::Outcome::kDone);
   EXPECT_EQ(again.stamp, first);
+  amendment.payload = {1};  // The command line took one, and dropped it.
+  EXPECT_EQ(staff.amend_event(amendment).stamp, first);
   amendment.expected_demand = 6;
   const client::Reply other = staff.amend_event(amendment);
   EXPECT_TRUE(other.is(api::Status::kIdReused));

@@ -35,6 +35,9 @@ def test_a_key_stands_for_one_correction():
     def state():
         return web("GET", "/v1/events")[1]["events"], web("GET", GALA + "/manifest")[1]["manifest"]
 
+    def terms_of(body):
+        return {name: body[name] for name in body.keys() - {"expected_demand", "payload"}}
+
     def corrections(number):
         return [("rename", {"name": f"name-{number}"}), ("pause", {}), ("amend", {}),
                 ("amend", {"expected_demand": number}), ("amend", cheap),
@@ -51,7 +54,12 @@ def test_a_key_stands_for_one_correction():
             if other == (path, body):
                 promise((status, answer) == first, answer)
             else:
-                promise(status == 422 and b"not_done" in answer, (path, body, other, answer))
+                # The key has made that very change, so "not done" would lack proof.
+                adds_to_it = (other[0] == path == "amend" and body in ({}, cheap)
+                              and terms_of(other[1]) == body)
+                outcome = "unknown" if adds_to_it else "not_done"
+                promise((status, json.loads(answer)["outcome"]) == (422, outcome),
+                        (path, body, other, answer))
         promise(state() == before, state())
 
 
@@ -98,6 +106,35 @@ def test_a_retry_on_a_host_with_an_older_file_is_never_not_done():
     cluster(*buy)
     again = cluster(*buy, file=older, check=False)
     promise(again.returncode in (0, 3), again.stderr)
+
+
+def test_a_bad_file_is_not_done_only_if_no_try_can_have_taken_it():
+    cluster = with_gala()
+    web = cluster.gateway()
+    bad = HEAD + 'S,A,1,5" step,1\n'
+    Path("bad.csv").write_text(bad)
+
+    def outcomes(key):
+        add = ("event", "add-seats", "gala", "--csv", "bad.csv", *(("--key", key) if key else ()))
+        return [web("POST", path, bad, key)[1]["outcome"] for path in (
+            "/v1/imports?name=new", "/v1/imports?name=gala", GALA + "/imports"
+        )] + [cluster.json(*add, check=False)["outcome"]]
+
+    promise(outcomes("k") == ["not_done", "unknown", "not_done", "not_done"], outcomes("k"))
+    web("POST", GALA + "/imports", HEAD + "S,B,1,t,1\n")
+    promise(outcomes("k") == ["not_done", "unknown", "unknown", "unknown"], outcomes("k"))
+    promise(outcomes(None) == ["not_done"] * 4, outcomes(None))
+
+
+def test_a_refused_creation_stays_refused_in_any_currency():
+    cluster = with_gala()
+    web = cluster.gateway()
+    create = ("POST", "/v1/imports?name=gala&decimals=0", HEAD + "S,A,1,t,1\n", "k")
+    first = web.raw(*create)
+    assert first[0] == 409, first
+    cluster("event", "archive", "gala", "--yes", "--force")
+    promise(web.raw(*create) == first, first)
+    promise(web("GET", GALA)[0] == 410, "it was created")
 
 
 def test_a_live_event_is_not_called_archived():

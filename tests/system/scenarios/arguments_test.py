@@ -39,6 +39,14 @@ def test_numbers_are_decimal():
         refused(cluster, "hold", "gala", "--buyer", 2, "--best", word)
 
 
+def test_a_channels_share_is_decimal():
+    cluster = Cluster.up(replicas=1)
+    cluster("event", "create", "gala", "--grid", "1x1x1", "--standing", 200)
+    cluster("event", "set-aside", "gala", "club", "--standing", "floor", "0100")
+    channels = cluster.json("availability", "gala")["channels"]
+    promise(channels[0]["free"] == 100, channels)
+
+
 def test_a_false_yes_confirms_nothing():
     cluster = Cluster.up(replicas=1)
     cluster("event", "create", "gala", "--grid", "1x1x20")

@@ -15,7 +15,7 @@ struct Flags {
   std::string subject;  // A channel or an order.
   PlaceFlags places;
   std::vector<std::string> prices;
-  std::vector<std::pair<std::string, uint32_t>> shares;
+  std::vector<std::pair<std::string, std::string>> shares;
   std::vector<std::string> pools;
   Duration hold_time{};
   Duration max_hold_time{};
@@ -28,7 +28,8 @@ struct Flags {
     if (!pools.empty()) all["pools"] = json::Array(pools.begin(), pools.end());
     json::Array standing;
     for (const auto& [pool, count] : shares)
-      standing.push_back(json::Object{{"pool", pool}, {"count", count}});
+      standing.push_back(
+          json::Object{{"pool", pool}, {"count", json::parse_decimal(count, "the count")}});
     if (!standing.empty()) all["standing"] = standing;
     return all;
   }

@@ -83,13 +83,15 @@ manifest::Import import_of(const Flags& flags, manifest::ImportOptions options) 
   }
 }
 
-void refuse_if_any(SaleSession& session, const std::vector<manifest::Problem>& problems) {
+void refuse_if_any(SaleSession& session, const std::vector<manifest::Problem>& problems,
+                   bool may_have_it = false) {
   if (problems.empty()) return;
   json::Array errors;
   for (const auto& [line, message] : problems) {
     errors.push_back(json::Object{{"line", line}, {"message", json::utf8_only(message)}});
   }
-  session.refuse(api::Status::kInvalid, "the manifest has errors", {{"errors", errors}});
+  session.report(session.operation().after_bad_file(may_have_it),
+                 {{"errors", errors}, {"detail", "the manifest has errors"}});
 }
 
 void put_ignored(json::Object& out, const manifest::Import& import) {
@@ -104,7 +106,7 @@ void add_seats(SaleSession& session, const Flags& flags) {
   const api::SeatIndex& event = session.index();
   const manifest::Import import =
       import_of(flags, manifest::options_for_adding_to(event.manifest()));
-  refuse_if_any(session, import.problems);
+  refuse_if_any(session, import.problems, !flags.dry_run && event.revision() > 0);
   json::Object out{{"dry_run", true}};
   if (!flags.dry_run) {
     // It is sent even if it seems to have problems, since it may be the retry of one that had none.

@@ -41,6 +41,7 @@ class SaleSession {
   client::Client& client();
   [[nodiscard]] Duration timeout() const { return timeout_; }
   [[nodiscard]] const std::string& cluster_file() const { return cluster_.file; }
+  [[nodiscard]] const client::Operation& operation() const { return operation_; }
   [[nodiscard]] bool has_key() const { return !key_.empty(); }
   [[nodiscard]] bool wants_json() const { return json_; }
 
@@ -56,6 +57,7 @@ class SaleSession {
   void print(const json::Object& object) const;
   void run(api::Command command) { print(call(std::move(command))); }
 
+  [[noreturn]] void report(const client::Reply& reply, json::Object extra) const;
   // Reports input that cannot become a command.
   [[noreturn]] void refuse(api::Status status, const std::string& detail,
                            json::Object extra = {}) const;
@@ -68,7 +70,6 @@ class SaleSession {
   const api::PackedManifest& packed_manifest();
   // Draws a key if none was given.
   RequestId request_id();
-  [[noreturn]] void report(const client::Reply& reply, json::Object extra) const;
 
   Kind kind_ = Kind::kPlain;
   KeyKind role_ = KeyKind::kSale;

@@ -17,6 +17,7 @@ constexpr std::string_view kPricePrefix = "price.";
 struct Draft {
   client::NewEvent event;
   bool dry_run = false;
+  bool is_spreadsheet = false;
   std::vector<manifest::Problem> problems;
   std::vector<std::string> ignored_columns;
   std::vector<size_t> ignored_lines;
@@ -52,7 +53,7 @@ Draft read_json(const Call& call) {
 }
 
 Draft read_csv(const Call& call) {
-  Draft draft;
+  Draft draft{.is_spreadsheet = true};
   json::Fields query = call.query_fields();
   draft.dry_run = query.flag("dry_run");
   manifest::ImportOptions options;
@@ -80,14 +81,16 @@ Draft read_csv(const Call& call) {
   return draft;
 }
 
-http::Response refuse(const Draft& draft) {
+http::Response refuse(const Call& call, const Draft& draft, bool may_have_it) {
   json::Object extra = json::make_object();
   json::put_objects(extra, "errors", draft.problems,
                     [](json::Object& item, const manifest::Problem& problem) {
                       if (problem.line != 0) item["line"] = problem.line;
                       item["message"] = json::utf8_only(problem.message);
                     });
-  return to_response(invalid_manifest(manifest::describe(draft.problems.front())), extra);
+  Problem problem = invalid_manifest(manifest::describe(draft.problems.front()));
+  problem.unknown = problem_of(call.operation.after_bad_file(may_have_it)).unknown;
+  return to_response(problem, extra);
 }
 
 http::Response dry_run_response(const Draft& draft, json::Object body) {
@@ -100,29 +103,40 @@ http::Response dry_run_response(const Draft& draft, json::Object body) {
   return json_response(200, body);
 }
 
-// An event to create, or the final answer.
-using Prepared = std::variant<client::PackedEvent, http::Response>;
+bool may_be_imported(const Call& call, const Draft& draft) {
+  return call.key && draft.is_spreadsheet && !draft.dry_run;
+}
 
-Prepared prepare(Draft draft, std::optional<RequestId> key) {
-  if (!draft.problems.empty()) return refuse(draft);
+// An event to create, the final answer, or a bad file that an earlier try may have imported.
+using Prepared = std::variant<client::PackedEvent, http::Response, Draft>;
+
+Prepared prepare(const Call& call, Draft draft) {
+  if (!draft.problems.empty())
+    return may_be_imported(call, draft) ? Prepared(std::move(draft)) : refuse(call, draft, false);
   if (draft.dry_run) {
     json::Object body{{"name", draft.event.name}};
     json::write_summary(body, draft.event.manifest);
     return dry_run_response(draft, std::move(body));
   }
-  draft.event.id = key;
+  draft.event.id = call.key;
   return client::pack_event(std::move(draft.event));
 }
 
 void serve_draft(const SharedCall& call, Draft (*read)(const Call&)) {
   auto prepared = std::make_shared<Prepared>();
   attempt(
-      call, true, [call, prepared, read] { *prepared = prepare(read(*call), call->key); },
+      call, true, [call, prepared, read] { *prepared = prepare(*call, read(*call)); },
       [call, prepared] {
         if (auto* event = std::get_if<client::PackedEvent>(prepared.get())) {
           return call->services.operators->create_event(std::move(*event), answering(call));
         }
-        call->exchange->respond(std::get<http::Response>(std::move(*prepared)));
+        const auto* bad = std::get_if<Draft>(prepared.get());
+        if (bad == nullptr)
+          return call->exchange->respond(std::get<http::Response>(std::move(*prepared)));
+        call->services.events.find_id(
+            bad->event.name, false, [call, prepared, bad](auto named, const client::Reply& why) {
+              call->exchange->respond(refuse(*call, *bad, named || !why.result));
+            });
       });
 }
 
@@ -132,14 +146,16 @@ struct Addition {
   std::string problems;
 };
 
-std::variant<Addition, http::Response> prepare_addition(Draft draft, const Event& event) {
-  if (!draft.problems.empty()) return refuse(draft);
+std::variant<Addition, http::Response> prepare_addition(const Call& call, Draft draft) {
+  const Event& event = *call.event;
+  if (!draft.problems.empty())
+    return refuse(call, draft, may_be_imported(call, draft) && event.index.revision() > 0);
   const api::Difference difference = compare::difference(event.index, draft.event.manifest);
   if (!draft.dry_run) {
     return Addition{{api::pack(draft.event.manifest)}, absl::StrJoin(difference.problems, "; ")};
   }
   for (const std::string& problem : difference.problems) draft.problems.push_back({0, problem});
-  if (!draft.problems.empty()) return refuse(draft);
+  if (!draft.problems.empty()) return refuse(call, draft, false);
   json::Object body{{"event", json::event_text(event.id)}, {"dry_run", true}};
   json::write_difference(body, difference, event.index.manifest());
   return dry_run_response(draft, std::move(body));
@@ -162,7 +178,7 @@ void serve_addition(const SharedCall& call, Draft (*read)(const Call&)) {
   with_event(call, [=] {
     with_revision(call, EventFinder::kNewest, [=] {
       attempt(
-          call, true, [=] { *prepared = prepare_addition(read(*call), *call->event); }, send);
+          call, true, [=] { *prepared = prepare_addition(*call, read(*call)); }, send);
     });
   });
 }

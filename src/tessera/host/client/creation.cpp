@@ -54,17 +54,32 @@ class Creation : public std::enable_shared_from_this<Creation> {
     reserve(id_, &Creation::on_guess);
   }
 
-  bool drop_decimals() {
-    if (!event_.without_decimals) return false;
+  void drop_decimals() {
+    if (!event_.without_decimals) return;
     std::tie(event_.reserve.manifest, event_.create) = std::move(*event_.without_decimals);
     event_.without_decimals.reset();
-    return true;
+  }
+
+  // A second reservation would take a name that has come free, so it follows a look at the bearer.
+  void on_bearer(Reply&& reply) {
+    if (!reply.result) return finish(operation_.after_look_up(std::move(reply)));
+    const auto* entry = reply.get<api::EventEntry>();
+    drop_decimals();
+    if (entry == nullptr || entry->retired || entry->manifest != event_.reserve.manifest)
+      return finish(std::move(name_taken_));
+    reserve(id_in_catalogue(api::kCatalogue, id_), &Creation::on_second_answer);
+  }
+
+  // An entry that has a digest has refused again. So only one of format 1 can match.
+  void on_second_answer(Reply&& reply) {
+    on_reserved(std::move(reply.is(api::Status::kNameTaken) ? name_taken_ : reply));
   }
 
   void on_reserved(Reply&& reply) {
-    // An entry that has a digest still refuses this. So only one of format 1 can match.
-    if (reply.is(api::Status::kNameTaken) && drop_decimals())
-      return reserve(id_in_catalogue(api::kCatalogue, id_), &Creation::on_reserved);
+    if (reply.is(api::Status::kNameTaken) && event_.without_decimals) {
+      name_taken_ = std::move(reply);
+      return submit({.command = api::FindEvent{event_.reserve.name}}, &Creation::on_bearer);
+    }
     const auto* entry = reply.get<api::EventEntry>();
     if (entry == nullptr) return finish(std::move(reply));
     const api::EventId event = entry->event;
@@ -89,6 +104,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
   Operation operation_{Operation::Tries::kKeyed};
   RequestId id_;
   GroupId most_groups_ = 0;
+  Reply name_taken_;
   Reply reserved_;
 };
 

@@ -80,4 +80,10 @@ Reply Operation::after_look_up(Reply reply) const {
   return reply;
 }
 
+Reply Operation::after_bad_file(bool may_have_it) const {
+  Reply reply = rejection(api::Status::kInvalid);
+  if (tries_ == Tries::kKeyed && may_have_it) reply.outcome = Outcome::kUnknown;
+  return reply;
+}
+
 }  // namespace tessera::client

@@ -28,6 +28,9 @@ class Operation {
   [[nodiscard]] Reply after_write(Reply reply);
   // Also for a rejection. It loses its stamp, which would say that the write was logged.
   [[nodiscard]] Reply after_look_up(Reply reply) const;
+  // For a spreadsheet that is refused. Another release may have read it, so that is no proof if the
+  // cluster `may_have_it`.
+  [[nodiscard]] Reply after_bad_file(bool may_have_it) const;
 
  private:
   Tries tries_;

@@ -7,11 +7,11 @@
 namespace tessera::client::steps {
 namespace {
 
-// An amendment with a step in the catalogue. A key is unique within its event, so the event's log
-// decides first what the key stands for: the first step logs the second as its payload.
-class TwoSteps : public std::enable_shared_from_this<TwoSteps> {
+// A key is unique within its event, so the event's log decides first what the key stands for. If
+// there is a step in the catalogue, the first step logs that as its payload.
+class Amending : public std::enable_shared_from_this<Amending> {
  public:
-  TwoSteps(EmbeddedClient& client, Amendment amendment, Callback done)
+  Amending(EmbeddedClient& client, Amendment amendment, Callback done)
       : client_(client),
         amendment_(std::move(amendment)),
         entry_{amendment_.event, amendment_.name, amendment_.expected_demand},
@@ -19,11 +19,16 @@ class TwoSteps : public std::enable_shared_from_this<TwoSteps> {
         operation_(amendment_.id ? Operation::Tries::kKeyed : Operation::Tries::kFirst) {}
 
   void start() {
-    to_event(encode(entry_, digest_of(amendment_.payload)), &TwoSteps::on_first_answer);
+    // The second step's payload must not be refused after the first has taken effect.
+    const bool logs_second = has_second_step() && amendment_.payload.size() <= kMaxPayloadBytes;
+    to_event(logs_second ? encode(entry_, digest_of(amendment_.payload)) : amendment_.payload,
+             &Amending::on_first_answer);
   }
 
  private:
-  using Next = void (TwoSteps::*)(Reply&&);
+  using Next = void (Amending::*)(Reply&&);
+
+  [[nodiscard]] bool has_second_step() const { return entry_.name || entry_.expected_demand; }
 
   Callback calling(Next next) {
     return [self = shared_from_this(), next](Reply&& reply) {
@@ -46,30 +51,38 @@ class TwoSteps : public std::enable_shared_from_this<TwoSteps> {
   }
 
   void on_first_answer(Reply&& reply) {
-    if (!reply.is(api::Status::kIdReused) || amendment_.name) return on_amended(std::move(reply));
-    // Format 2 logged the first step without the second. The ID is used, so this takes no effect.
+    const bool is_bare = !has_second_step() && amendment_.payload.empty();
+    if (!reply.is(api::Status::kIdReused) || is_bare || amendment_.name)
+      return on_amended(std::move(reply));
+    // Format 2 logged neither the second step here nor a payload. The ID is used, so this is no
+    // write.
     refusal_ = std::move(reply);
-    to_event({}, &TwoSteps::on_bare_answer);
+    amendment_.payload.clear();
+    to_event({}, &Amending::on_bare_answer);
   }
 
+  // If the key has made this very amendment, nothing says whether it was sent with the rest.
   void on_bare_answer(Reply&& reply) {
     if (reply.outcome != Outcome::kDone) return finish(std::move(reply));
-    // That may also have been an amendment of one step. A change of nothing tells them apart.
     amended_ = std::move(reply);
-    to_catalogue({amendment_.event}, &TwoSteps::on_probed);
+    refusal_.outcome = Outcome::kUnknown;
+    refusal_.detail = "this key has made the amendment, but with no expected demand or payload";
+    if (!has_second_step()) return finish(std::move(refusal_));
+    to_catalogue({amendment_.event}, &Amending::on_probed);
   }
 
+  // A change of nothing has shown whether a second step was ever logged.
   void on_probed(Reply&& reply) {
-    if (reply.is(api::Status::kIdReused)) return to_catalogue(entry_, &TwoSteps::on_noted);
+    if (reply.is(api::Status::kIdReused)) return to_catalogue(entry_, &Amending::on_noted);
     finish(std::move(reply.result ? refusal_ : reply));
   }
 
   void on_amended(Reply&& reply) {
-    if (reply.outcome != Outcome::kDone) return finish(std::move(reply));
+    if (reply.outcome != Outcome::kDone || !has_second_step()) return finish(std::move(reply));
     // One that changes nothing has only claimed the key.
     const bool changes = encode(amendment_.amend) != encode(api::Amend{});
     amended_ = changes ? operation_.after_write(std::move(reply)) : std::move(reply);
-    to_catalogue(entry_, &TwoSteps::on_noted);
+    to_catalogue(entry_, &Amending::on_noted);
   }
 
   void on_noted(Reply&& reply) {
@@ -93,13 +106,7 @@ class TwoSteps : public std::enable_shared_from_this<TwoSteps> {
 }  // namespace
 
 void amend(EmbeddedClient& client, Amendment amendment, Callback done) {
-  // The second step's payload must not be refused after the first has taken effect.
-  const bool fits = amendment.payload.size() <= kMaxPayloadBytes;
-  if (fits && (amendment.name || amendment.expected_demand))
-    return std::make_shared<TwoSteps>(client, std::move(amendment), std::move(done))->start();
-  client.submit({amendment.event, std::move(amendment.amend), std::move(amendment.payload),
-                 amendment.id, amendment.timeout},
-                std::move(done));
+  std::make_shared<Amending>(client, std::move(amendment), std::move(done))->start();
 }
 
 void archive(EmbeddedClient& client, api::EventId event, api::Archive archive, Duration timeout,

@@ -17,7 +17,7 @@ std::optional<UnixMs> median_of(std::span<const UnixMs> ascending, UnixMs most_a
 
 void Clocks::add(UnixMs clock, std::optional<UnixMs> reckoned) {
   clocks_.insert(std::ranges::upper_bound(clocks_, clock), clock);
-  if (reckoned) reckonings_.push_back(*reckoned);
+  reckoning_ = std::max(reckoning_, reckoned);
 }
 
 std::span<const UnixMs> Clocks::possible() const {
@@ -29,15 +29,12 @@ std::optional<UnixMs> Clocks::agreed() const { return median_of(possible(), kAgr
 
 std::optional<UnixMs> Clocks::reckoned() const {
   if (const std::optional<UnixMs> time = agreed()) return time;
-  std::optional<UnixMs> nearest;
-  UnixMs least_gap = kMostClockGapMs;
-  for (const UnixMs clock : possible()) {
-    for (const UnixMs reckoning : reckonings_) {
-      const UnixMs gap = std::max(clock, reckoning) - std::min(clock, reckoning);
-      if (gap < least_gap) std::tie(nearest, least_gap) = std::pair(clock, gap);
-    }
-  }
-  return nearest;
+  if (!reckoning_ || possible().empty()) return std::nullopt;
+  const auto gap = [to = *reckoning_](UnixMs clock) {
+    return std::max(clock, to) - std::min(clock, to);
+  };
+  const UnixMs nearest = std::ranges::min(possible(), {}, gap);
+  return gap(nearest) < kMostClockGapMs ? std::optional(nearest) : std::nullopt;
 }
 
 std::optional<UnixMs> Clocks::after(UnixMs log_time) const {

@@ -38,7 +38,8 @@ class Clocks {
 
   size_t quorum_;
   absl::InlinedVector<UnixMs, kMaxReplicas> clocks_;  // Ascending.
-  absl::InlinedVector<UnixMs, kMaxReplicas> reckonings_;
+  // The latest, since a machine that is suspended loses time by all of its clocks.
+  std::optional<UnixMs> reckoning_;
 };
 
 }  // namespace tessera::peers
