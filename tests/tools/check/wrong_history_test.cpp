@@ -206,6 +206,16 @@ TEST_F(WrongHistory, UnknownOutcomeLeftUnsettled) {
   expect_caught(Flaw::kUnsettled, [&] { retry.fate = Fate::kUnknown; });
 }
 
+TEST_F(WrongHistory, UnknownOutcomeThatOnlyAnotherKeysRefusalFollows) {
+  Try& lost = add(api::Pause{}, Status::kForbidden);
+  lost.fate = Fate::kUnknown;
+  lost.from_operator = false;
+  Try& refused = add(api::Pause{}, Status::kForbidden);
+  refused.id = lost.id;
+  refused.from_operator = false;
+  expect_caught(Flaw::kUnsettled, [&] { lost.from_operator = true; });
+}
+
 TEST_F(WrongHistory, IdReusedOnAFreshId) {
   Try& release = add(api::Release{kFirst}, Status::kOk);
   expect_caught(Flaw::kUnsettled, [&] { release.result = Status::kIdReused; });

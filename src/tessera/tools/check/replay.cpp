@@ -102,13 +102,11 @@ class EventCheck {
   // Reduces the tries of one ID to the one request that took effect.
   void settle(std::span<const Keyed> tries) {
     Recorded* winner = nullptr;
-    bool refused = false;
     for (const auto& [id, call] : tries) {
-      refused |= stands_alone(*call);
       if (!call->answered || stands_alone(*call) || got(*call, Status::kIdReused)) continue;
       if (winner == nullptr || call->stamp < winner->stamp) winner = call;
     }
-    if (winner == nullptr) return settle_without_result(tries, refused);
+    if (winner == nullptr) return settle_without_result(tries);
 
     add_step(*winner);
     for (const auto& [id, call] : tries) {
@@ -121,7 +119,16 @@ class EventCheck {
     }
   }
 
-  void settle_without_result(std::span<const Keyed> tries, bool refused) {
+  // An archive ends every try of an ID. A refusal of the key ends only those that are like it.
+  [[nodiscard]] bool is_ended(const Recorded& call, std::span<const Keyed> tries) const {
+    return std::ranges::any_of(tries, [&](const Keyed& keyed) {
+      const auto& [id, other] = keyed;
+      return stands_alone(*other) && (got(*other, Status::kEventArchived) ||
+                                      (!call.from_operator && same_content(call, *other)));
+    });
+  }
+
+  void settle_without_result(std::span<const Keyed> tries) {
     for (const auto& [id, call] : tries) {
       if (got(*call, Status::kIdReused)) {
         return report(Flaw::kUnsettled, *call, "got id_reused, but no try of its ID got a result");
@@ -130,7 +137,9 @@ class EventCheck {
         unanswered_archive_us_ = std::min(unanswered_archive_us_, call->sent_us);
       }
     }
-    if (!refused) report(Flaw::kUnsettled, *tries.front().call, "was never answered");
+    for (const auto& [id, call] : tries) {
+      if (!is_ended(*call, tries)) return report(Flaw::kUnsettled, *call, "was never answered");
+    }
   }
 
   void check_repeat(const Recorded& call, const Recorded& winner) {
