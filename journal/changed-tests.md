@@ -1,0 +1,60 @@
+# Were the changed tests kept as strict?
+
+A second model, which made none of the changes, read each line that was changed or removed since d131133 in a test, the simulator's harness, the checker, the lint
+script or CI. It went by the diff, up to b521142. It ran only what is said to have been run.
+
+## Weaker, and mended
+
+The checker took a sale key's `forbidden` as the answer to every try of its ID. That answer is no longer stored, so an operator's try could go unanswered unseen.
+It now settles only tries that are like it. `WrongHistory.UnknownOutcomeThatOnlyAnotherKeysRefusalFollows` failed before.
+
+## Weaker, because the product now promises less
+
+All follow from [the proof in memory](proof-in-memory.md), whose cost the manual states.
+
+| Change | Verdict |
+|---|---|
+| A "power cut" in the fault tests and the simulator keeps the machine's memory | The tests in which any three go on after one now show a restart. Reboots have their own tests, and come in a quarter of the seeds |
+| `AreNotAwaitedForEverBehindAWitnessWhoseDiskHangs` asserts no copied log | Its C has a proof, so it needs no witness. With C rebooted the old form fails on 40 seeds of 40, since a witness must sync a term. With one replica dead, one disk hung and one rebooted, the group waits, and C names the dead one. It goes on when that returns (run) |
+| The nemesis heals four if proofs are lacking, and may vouch and set a clock right | Needed, and only where a replica has no proof. Otherwise it is harsher: no truce, rollbacks behind narrow links, wrong clocks in groups of three |
+| Tests of a loss, or of a second vote, restore the memory too | Without that the loss is now prevented. Their assertions stand, and new tests cover the old set-ups |
+
+## As strict, or stricter
+
+| Change | Why the old form had to go |
+|---|---|
+| `OneWrongClockDoesNotMoveLogTime` wants more before it takes a time | Two of three clocks may be the wrong ones |
+| An event that is created after a restore does not count from 1, also in the checker | That was the bug |
+| The checker's feed, `set-aside` and `archive` | They follow fixes, and are still compared exactly. It no longer models the `archive` of format 2, which `guards_test` keeps |
+| `name_reused` is `unknown` for a keyed write | An earlier try may have taken effect in the archived event |
+| A rename under a hold's key gets `id_reused` | The test asserts that, and then all that it did before |
+| The largest CSV cell has no quotation marks | A stray one is now refused early, so it measured nothing |
+| Bytes set aside are summed over `segments` and `state` | A copy of the mark lies beside them. The sum is still exact |
+| Two messages, a format's number, a cache's unit, a count of commands, the limit given to `unpack`, `may_resume`, renamed calls | They follow the code |
+| CI fails on a skipped test | Stricter. Only the new scenarios are left out of the sanitizers and mypy |
+
+The harness draws differently, so a seed that is pinned because it once failed is now another run. The planted bugs are what shows that the seeds still find things.
+
+## The tests that had been weakened before d131133
+
+| Test | Now |
+|---|---|
+| The page's lost purchase | As strict: the deadline passes on the server again. Only its set-up is repeated, if Buy came late |
+| `NarrowPaths.ThatNarrowUnderLoad` | Unchanged, and sound: any leader may send the slices. It still waits for the entries because a replica calls itself ready too soon |
+| Stalled handshakes | As strict: one try of `/healthz`, and a sale. It again needs its process to run within a second |
+| `MovingDemand` at twice the capacity | Nine seeds meet the limits of the other loads. The tenth is expected to fail, and does so for the stated reason: two moves were still behind after 180 s (run). The first strict form was never committed |
+| The paths | The first limits hold between replicas. For clients they are expected to fail, since checks are spread out |
+
+## New tests
+
+Each asserts something, itself or through a helper that throws. `ByHand.RootDoesNotVouchForAnotherUsersReplica` skips itself unless root runs it, and the scenarios
+do without user namespaces. CI sees both. It does not see the gateway's memory tests skip themselves, which they do only under sanitizers.
+
+## Four bugs' scripts
+
+| Script | Verdict |
+|---|---|
+| moves-6 | Made wrong by a sound fix: `add-group` must ask group 0. With group 0 started first it shows the bug at d131133 and passes now (run). Its simulated test takes the same steps |
+| backup2-7 | Still exits with 1 (run), as its own notes foresaw. A backup's key now makes no step, and the new test shows that with a control. The key is still in each backup, so that half is a corrected manual and no fix |
+| core2-13 | Cannot tell, also with C's proof removed (run): C then waits for a third witness, which the script cuts off. The second window is gone, so the fix is sound. The new test is narrower: it makes the foothold's two calls itself, and no test takes a real foothold during a copy |
+| disk-6 | Passes (run) with the volumes counted twice, as its notes allow. That is a weaker rule, and the need for room is unchanged. The script no longer fills the disk, so `no_leftover_keeps_a_disk_full` alone tests the blocked start, with five kinds of leftover |
