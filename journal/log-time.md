@@ -32,4 +32,4 @@ Clocks alone cannot settle it. With three heard, one right and two an hour ahead
 | Each replica reckons on from the last time that a quorum agreed, and the leader takes the clock that is nearest to the latest reckoning | **Chosen.** The reckoning only picks a clock, so its drift never enters the log |
 
 A restarted replica takes its reckoning from its peers. If all that are up have restarted together, clocks that are before the log's time are ruled out. If the rest still differ by over 5 s,
-nothing can tell which is right, so the leader orders nothing and says why. That is the cost. A wrong clock within 1 s of the right ones may still decide.
+nothing can tell which is right, so the leader orders nothing and says why. That is the cost.

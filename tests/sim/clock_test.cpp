@@ -75,6 +75,25 @@ TEST_P(WrongClocks, DoNotStopTimeInAGroupOfThree) {
   expect_the_right_time();
 }
 
+TEST_P(WrongClocks, AreNotMadeOfStatusesThatWaitedThroughAPause) {
+  setup.replicas = 3;
+  start();
+  kill({b});
+  for (const Duration pause : {800ms, 2400ms, 7000ms}) {
+    for (const ReplicaId id : {a, c}) {
+      wait(2s);
+      node(id).pause();
+      wait(pause);
+      const UnixMs sent = true_time(world->now());
+      const Attempt& read = send(api::ReadAvailability{});
+      wait(100ms);
+      node(id).resume();
+      result_of(read);
+      EXPECT_GE(read.stamp.time, sent);
+    }
+  }
+}
+
 TEST_P(WrongClocks, StopTheSaleIfNobodyCanTellThem) {
   start();
   for (const ReplicaId id : {b, c}) node(id).set_clock_error(1h);

@@ -5,7 +5,7 @@
 namespace tessera::peers {
 namespace {
 
-// A wrong clock that is this close may decide.
+// Clocks that are this close may set the reckoning.
 constexpr UnixMs kAgreeMs = 1'000;
 
 std::optional<UnixMs> median_of(std::span<const UnixMs> ascending, UnixMs most_apart) {
@@ -28,13 +28,12 @@ std::span<const UnixMs> Clocks::possible() const {
 std::optional<UnixMs> Clocks::agreed() const { return median_of(possible(), kAgreeMs); }
 
 std::optional<UnixMs> Clocks::reckoned() const {
-  if (const std::optional<UnixMs> time = agreed()) return time;
-  if (!reckoning_ || possible().empty()) return std::nullopt;
+  if (!reckoning_ || possible().empty()) return agreed();
   const auto gap = [to = *reckoning_](UnixMs clock) {
     return std::max(clock, to) - std::min(clock, to);
   };
   const UnixMs nearest = std::ranges::min(possible(), {}, gap);
-  return gap(nearest) < kMostClockGapMs ? std::optional(nearest) : std::nullopt;
+  return gap(nearest) < kMostClockGapMs ? std::optional(nearest) : agreed();
 }
 
 std::optional<UnixMs> Clocks::after(UnixMs log_time) const {

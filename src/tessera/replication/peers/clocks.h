@@ -25,7 +25,8 @@ class Clocks {
 
   // The time, if a quorum's clocks agree on it.
   [[nodiscard]] std::optional<UnixMs> agreed() const;
-  // That, or else the clock that has gone on from such a time.
+  // The clock that has gone on from such a time, or else that. So a status that comes late, and
+  // makes its clock look slow, decides nothing.
   [[nodiscard]] std::optional<UnixMs> reckoned() const;
   // That, or else the one time which the clocks give that is not before the log's.
   [[nodiscard]] std::optional<UnixMs> after(UnixMs log_time) const;

@@ -132,8 +132,7 @@ void Roster::time_paths() {
 
 void Roster::stamp(wire::Status& status) {
   reckon_time();
-  if (known_time_)
-    status.reckoned = known_time_->first + (context_.now - known_time_->second) / 1ms;
+  status.reckoned = reckoning();
   status.sent_us = run_clock_us();
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     if (id == context_.id || !heard_lately(id)) continue;
@@ -227,17 +226,22 @@ Clocks Roster::clocks() const {
     if (!heard_lately(id)) continue;
     const wire::Status& status = peers_[id].status;
     const UnixMs since = (context_.now - peers_[id].heard) / 1ms;
-    clocks.add(status.clock + since,
-               status.reckoned ? std::optional(*status.reckoned + since) : std::nullopt);
+    const auto reckoned = status.reckoned ? std::optional(*status.reckoned + since) : std::nullopt;
+    clocks.add(status.clock + since, id == context_.id ? reckoning() : reckoned);
   }
   return clocks;
+}
+
+std::optional<UnixMs> Roster::reckoning() const {
+  if (!known_time_) return std::nullopt;
+  return known_time_->first + (context_.now - known_time_->second) / 1ms;
 }
 
 // While the clocks disagree, none of them may drag the reckoning along.
 void Roster::reckon_time() {
   const Clocks heard = clocks();
-  if (const std::optional<UnixMs> time = known_time_ ? heard.agreed() : heard.reckoned())
-    known_time_.emplace(*time, context_.now);
+  if (known_time_ && !heard.agreed()) return;
+  if (const std::optional<UnixMs> time = heard.reckoned()) known_time_.emplace(*time, context_.now);
 }
 
 }  // namespace tessera::peers

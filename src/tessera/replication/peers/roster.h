@@ -132,6 +132,7 @@ class Roster {
     return first_us_ + (context_.now - began_).count();
   }
   void reckon_time();
+  [[nodiscard]] std::optional<UnixMs> reckoning() const;
 
   Context& context_;
   Paths paths_;
