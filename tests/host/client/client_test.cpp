@@ -110,6 +110,17 @@ TEST_F(SilentGroup, ACallbackThatAlwaysRetriesDoesNotHoldUpAClose) {
   EXPECT_LT(tries, 1000);
 }
 
+TEST_F(SilentGroup, NoCallbackRunsOnTheThreadThatDestroysAClient) {
+  std::optional<Client> client(options_);
+  Client& used = *client;
+  Callback again = [&, owner = std::this_thread::get_id()](Reply&& /*reply*/) {
+    ASSERT_FALSE(std::this_thread::get_id() == owner);
+    used.submit(hold(), again);
+  };
+  used.submit(hold(), again);
+  client.reset();
+}
+
 TEST_F(SilentGroup, RetriesOfWhatCannotBeSentLetTheLoopSleep) {
   Request request = hold(api::event_id(1, 7));
   request.id = RequestId{{1, 2}, 1};

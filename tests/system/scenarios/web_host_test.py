@@ -3,6 +3,8 @@
 import os
 import signal
 import subprocess
+import socket
+import time
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, HTTPServer
@@ -72,6 +74,27 @@ def test_the_curl_example_outlasts_a_timeout_of_each_step():
         "PATH": os.environ["PATH"], "TESSERA_URL": "http://127.0.0.1:8000",
         "TESSERA_SALE_TOKEN": web.token, "TESSERA_OPERATOR_TOKEN": web.token})
     assert cluster.json("availability", "gala")["total"]["sold"] == 2
+
+
+def test_viewers_that_left_a_silent_group_keep_nobody_out():
+    cluster = Cluster.up(replicas=1)
+    cluster("event", "create", "gala", "--grid", "1x1x9")
+    web = cluster.gateway("--max-connections", 400, "--call-timeout-ms", 60_000)
+
+    def view():
+        link = socket.create_connection(("127.0.0.1", web.port))
+        link.sendall(b"GET /v1/events/gala/changes/stream?after=0 HTTP/1.1\r\nHost: x\r\n"
+                     b"Authorization: Bearer %s\r\n\r\n" % web.token.encode())
+        return link
+
+    viewers = [view() for _ in range(350)]
+    assert all(b" 200 " in link.recv(4096) for link in viewers)
+    cluster.stop((0, 0))
+    time.sleep(0.5)  # The gateway looks for changes every 100 ms.
+    for link in viewers:
+        link.close()
+    viewers = [view() for _ in range(350)]
+    assert web("GET", "/healthz", timeout=30)[0] == 200
 
 
 scenario.main()

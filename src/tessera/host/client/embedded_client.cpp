@@ -93,16 +93,20 @@ struct EmbeddedClient::Parts {
   std::vector<uint32_t> free_slots;
   std::vector<std::pair<Callback, Reply>> refused;  // Until the next poll.
   bool closed = false;
+  bool endless = false;  // Its callbacks outlasted the close, and what they refer to may be gone.
 };
 
 EmbeddedClient::EmbeddedClient(Options options)
     : parts_(std::make_unique<Parts>(std::move(options), *this)) {}
 
-EmbeddedClient::~EmbeddedClient() { close(); }
+EmbeddedClient::~EmbeddedClient() {
+  if (!parts_->endless) close();
+}
 
 void EmbeddedClient::close() {
   if (!std::exchange(parts_->closed, true)) parts_->routes.router().close();
   for (int round = 0; round < kClosingRounds; ++round) parts_->deliver_refusals();
+  parts_->endless = !parts_->refused.empty();
 }
 
 RequestId EmbeddedClient::submit(Request request, Callback done) {

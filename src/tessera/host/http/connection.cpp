@@ -31,7 +31,7 @@ class Connection final : public Watcher,
         ticket_(ticket) {}
 
   ~Connection() override {
-    if (state_ != State::kClosed) site_.places.leave(ticket_, known_);
+    if (state_ != State::kClosed) leave();
     site_.on_gone();
   }
 
@@ -91,8 +91,8 @@ class Connection final : public Watcher,
     if (state_ == State::kClosed) return;
     if (state_ == State::kStarting) site_.handshakes.leave(ticket_);
     enter(State::kClosed, std::nullopt);
-    site_.places.leave(ticket_, known_);
     stream_.reset();
+    leave();
     // This turn may still have an event for it.
     site_.loop.post([self = shared_from_this()] {});
     site_.open.erase(ticket_);
@@ -128,6 +128,11 @@ class Connection final : public Watcher,
     if (state_ == State::kIdle) return finish(Linger::kNo);
     if (state_ != State::kReading) return close();
     refuse(Fault::kTooSlow);
+  }
+
+  void leave() {
+    site_.places.leave(ticket_, known_);
+    site_.on_closed();
   }
 
   void on_ready(uint32_t events) override {

@@ -26,7 +26,8 @@ struct Site {
   Places& places;
   const Tls* tls = nullptr;
   Handshakes handshakes;
-  // Runs once a connection has closed, and its handler has let go of it.
+  // These run once a connection has closed, and once its handler has let go of it too.
+  std::function<void()> on_closed;
   std::function<void()> on_gone;
   Handler* handler = nullptr;
   std::unordered_map<Places::Ticket, std::shared_ptr<Closable>> open;

@@ -53,10 +53,15 @@ os::Descriptor listen_at(Endpoint& at) {
 }
 
 // An I/O thread with its handler and its connections.
+struct Counts {
+  std::atomic<size_t> open = 0;
+  std::atomic<size_t> alive = 0;  // Also those that are closed, and that a handler still holds.
+};
+
 class Worker {
  public:
   Worker(Background& background, const ServerOptions& options, Places& places, const Tls* tls,
-         std::atomic<size_t>& open, const HandlerFactory& make_handler)
+         Counts& counts, const HandlerFactory& make_handler)
       : loop_(&background),
         site_{loop_,
               options.limits,
@@ -65,8 +70,9 @@ class Worker {
               {loop_, std::max<size_t>(1, kMaxHandshakes / options.threads)}},
         handler_(make_handler(loop_)) {
     site_.handler = handler_.get();
-    site_.on_gone = [&open] {
-      if (--open == 0) open.notify_all();
+    site_.on_closed = [&counts] { --counts.open; };
+    site_.on_gone = [&counts] {
+      if (--counts.alive == 0) counts.alive.notify_all();
     };
   }
 
@@ -125,7 +131,7 @@ struct Server::Parts final : Watcher {
     listen();
     for (size_t i = 0; i < options.threads; ++i) {
       workers.push_back(std::make_unique<Worker>(background, options, places, tls ? &*tls : nullptr,
-                                                 open, make_handler));
+                                                 counts, make_handler));
     }
     EventLoop& loop = workers.front()->loop();
     loop.add(listener.get(), *this);
@@ -159,11 +165,12 @@ struct Server::Parts final : Watcher {
   void accept() {
     if (listener.get() < 0) return;
     for (int i = 0; i < kAcceptsAtOnce; ++i) {
-      if (open >= place_count + kMaxLeaving) return pause->ring_by(os::now() + kAcceptPause);
+      if (counts.open >= place_count + kMaxLeaving) return pause->ring_by(os::now() + kAcceptPause);
       const int peer = accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
       if (peer < 0) return pause->ring_by(errno == EAGAIN ? kNever : os::now() + kAcceptPause);
       setsockopt(peer, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes, sizeof kMaxUnsentBytes);
-      ++open;
+      ++counts.open;
+      ++counts.alive;
       Worker& worker = *workers[accepted++ % workers.size()];
       worker.serve(peer, places.enter([&worker](Places::Ticket own) { worker.evict(own); }));
     }
@@ -184,7 +191,7 @@ struct Server::Parts final : Watcher {
   const size_t place_count;
   Places places;
   std::optional<Tls> tls;
-  std::atomic<size_t> open = 0;
+  Counts counts;
   std::vector<std::unique_ptr<Worker>> workers;
   Background background;  // After the workers, because its last work posts to their loops.
   os::Descriptor listener;
@@ -208,7 +215,7 @@ Server::~Server() {
   parts_->stop_accepting();
   for (const auto& worker : parts_->workers) worker->drain();
   // Every loop runs until all are done, since one thread's requests may need another's.
-  while (const size_t open = parts_->open) parts_->open.wait(open);
+  while (const size_t alive = parts_->counts.alive) parts_->counts.alive.wait(alive);
   for (const auto& worker : parts_->workers) worker->stop();
 }
 

@@ -127,7 +127,8 @@ void Link::follow(std::optional<Binding> binding) {
     spdlog::info("its name leads to this machine again");
   }
   if (!binding) return;
-  if (binding->listen_ip != local_.ip) listen_on(binding->listen_ip);
+  const bool stays = binding->may_stay_on_all && local_.ip == 0;
+  if (binding->listen_ip != local_.ip && !stays) listen_on(binding->listen_ip);
   for (net::Endpoint* endpoint : {&data_, &control_}) {
     endpoint->sources().set_usual(local_.ip == 0 ? binding->source_ip : 0);
   }

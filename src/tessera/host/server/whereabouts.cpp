@@ -40,7 +40,12 @@ void Whereabouts::watch(const std::stop_token& stop) {
 
 void Whereabouts::update_binding() try {
   const std::vector<uint32_t> ips = atlas_.look_up(name_).ips;
-  const std::optional<Binding> found = find_binding(ips);
+  std::optional<Binding> found = find_binding(ips);
+  // The file may have renamed this very machine, and its first name have gone to another since.
+  if (const std::string listed = atlas_.name_of(options_.group, options_.replica);
+      !found && config::parse_name(listed).port == config::parse_name(name_).port) {
+    if (const auto now = atlas_.look_up(listed).ips; !now.empty()) found = find_binding(now);
+  }
   if (!found && net::now() >= report_at_) {
     spdlog::warn(
         "{} leads to {}, which is not an address of this machine: waiting for the name to move "
@@ -51,6 +56,10 @@ void Whereabouts::update_binding() try {
   const std::lock_guard lock(mutex_);
   binding_ = found;
 } catch (const std::system_error& error) {
+  if (options_.listen_ip) {  // It needs the machine's addresses only to choose a source.
+    const std::lock_guard lock(mutex_);
+    binding_ = binding_.value_or(Binding{*options_.listen_ip});
+  }
   if (net::now() < report_at_) return;
   report_at_ = net::now() + kReportPeriod;
   spdlog::warn("{}", error.what());
@@ -69,9 +78,7 @@ std::optional<Binding> Whereabouts::find_binding(const std::vector<uint32_t>& ip
   // This may be a machine that has been replaced, or the wrong one, and the two would take turns.
   if (own.empty()) return std::nullopt;
   if (ips.size() > 1 || (net::is_loopback(own[0]) && hides_behind(own[0]))) return everywhere;
-  // Callers go on using an address for a while after the name has lost it.
-  if (const auto before = binding(); before && before->listen_ip == 0) return everywhere;
-  return Binding{own[0]};
+  return Binding{own[0], everywhere.source_ip, /*may_stay_on_all=*/true};
 }
 
 std::optional<Binding> Whereabouts::binding() const {
