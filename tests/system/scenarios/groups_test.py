@@ -1,11 +1,12 @@
 """The cluster knows its groups, however old a host's cluster file is."""
 
+import re
 import shutil
 from pathlib import Path
 
 import scenario
 from rig import Cluster, addresses, settings, tessera
-from scenario import promise, within
+from scenario import eventually, promise, within
 
 
 def copy_folder(cluster, folder):
@@ -87,6 +88,65 @@ def test_a_backup_passes_over_a_group_that_has_retired_since_its_file():
     restored = Cluster("restored")
     restored.start_all()
     restored("order", "gala", order)
+
+
+def test_a_group_that_never_started_is_written_off():
+    cluster = Cluster.up(replicas=1)
+    cluster("add-group", addresses(1, 1))
+    shutil.copy(cluster.file, "before.toml")
+    promise(cluster("group", "retire", 1, check=False).returncode == 0, "it cannot be given up")
+    cluster("group", "retire", 1)
+    cluster("backup", "saved")
+    promise(cluster("group", "retire", 2, check=False).returncode == 1, "there is no such group")
+    promise("Added group 2" in cluster("add-group", addresses(2, 1)).stdout, "the next number")
+    # Its machine comes after all.
+    before = cluster.folder / "before.toml"
+    shutil.copy("before.toml", before)
+    cluster.start(1, 0, file=before)
+    promise(within(60, lambda: re.search(r"^1 +retired", cluster(
+        "status", file=before, check=False).stdout, re.MULTILINE)), "it stays open")
+
+
+def test_a_group_that_has_run_is_not_written_off():
+    cluster = Cluster.up(groups=2, replicas=1)
+    behind = copy_folder(cluster, "behind")
+    text = behind.file.read_text()
+    behind.file.write_text(text[:text.rindex("[[group]]")])
+    eventually(lambda: "write it off" not in refused(behind, "backup", "saved"), "its note")
+    cluster.stop((1, 0))
+    refused(behind, "group", "retire", 1, "--accept-loss")
+    done = cluster("group", "retire", 1, "--accept-loss", check=False)
+    promise(done.returncode == 1 and cluster.file.read_text() == text, done)
+
+
+def test_a_group_that_no_file_has_is_written_off_with_its_events_only_if_asked():
+    """As an earlier release's restore left it out: only events tell of group 2."""
+    whole = Cluster.init(groups=3, replicas=1)
+    text = whole.file.read_text()
+    cluster = copy_folder(whole, "rest")
+    cluster.file.write_text(text[:text.rindex("[[group]]")])
+    deaf = whole.folder / "deaf.toml"
+    deaf.write_text(text.replace(addresses(0, 1), addresses(9, 1)))
+    whole.start(0, 0, file=cluster.file)
+    whole.start(1, 0, file=cluster.file)
+    whole.start(2, 0, file=deaf)
+    whole.wait_ready()
+    for name in ("lost", "emigrant"):
+        whole("event", "create", name, "--grid", "1x1x5", "--group", 2)
+    order = whole.sell("emigrant", 1)["order"]
+    whole("event", "move", "emigrant", "--to", 1)
+    whole.stop((2, 0))
+
+    promise("group retire 2" in refused(cluster, "backup", "saved"), "no way on is shown")
+    done = cluster("group", "retire", 2, check=False)
+    promise(done.returncode == 1 and '1 live event, such as "lost"' in done.stderr, done)
+    cluster("group", "retire", 2, "--accept-loss")
+    archived = {one["name"]: one["archived"] for one in cluster.json("event", "list")["events"]}
+    promise(archived == {"lost": True, "emigrant": False}, archived)
+    cluster("order", "emigrant", order)
+    cluster("backup", "saved")
+    tessera("verify-backup", "saved")
+    promise("Added group 3" in cluster("add-group", addresses(3, 1)).stdout, "the next number")
 
 
 if __name__ == "__main__":

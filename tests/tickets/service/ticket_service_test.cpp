@@ -367,6 +367,65 @@ TEST(TicketService, ACatalogueThatKeptNoCountKnowsTheGroupsOfItsEvents) {
   EXPECT_EQ(ask(api::ClaimGroup{{3, {"a:1"}}}), Status::kNameTaken) << "it has begun";
 }
 
+// Group 0, and what it believes of group 2.
+class Heir : public testing::Test {
+ protected:
+  api::Result ask(const api::Command& command, uint8_t format = 3) {
+    Call call{api::kCatalogue, {kOperator, ++counter_}, command};
+    call.head.format = format;
+    return result_of(node_.send(call));
+  }
+  api::StepTaken take(const moves::Step& step, uint8_t format = 3) {
+    return std::get<api::StepTaken>(
+        ask(api::MoveStep{moves::pass_of(bytes_of("secret")), encode(step)}, format));
+  }
+  void bequeath(uint8_t format) { take(moves::Bequest{.from = 2, .last = true}, format); }
+  // Whether it lets group 1 thaw an event that was on its way to group 2.
+  bool thaws(bool retired_in_file) {
+    return take(moves::Inquire{{api::event_id(9, 1), 2, 1}, 2, retired_in_file}) !=
+           api::StepTaken{};
+  }
+  api::Roster roster() {
+    node_.checkpoint();
+    node_.restart();
+    return std::get<api::GroupInfo>(ask(api::ReadGroup{})).roster;
+  }
+
+  Node node_;
+  uint64_t counter_ = 0;
+};
+
+TEST_F(Heir, AGroupThatAnEarlierReleaseClosedMayStillSell) {
+  bequeath(2);
+  EXPECT_FALSE(roster().is_gone(2));
+  EXPECT_FALSE(thaws(false));
+  EXPECT_TRUE(thaws(true));
+  ask(api::NoteGroups{2, 3, false});
+  EXPECT_EQ(roster().closed, std::vector<GroupId>{2});
+  ask(api::NoteGroups{2, 3, true});
+  EXPECT_TRUE(roster().closed.empty());
+}
+
+TEST_F(Heir, ALateNoteDoesNotReopenAGroupThatHasRetired) {
+  bequeath(2);
+  bequeath(3);
+  ask(api::NoteGroups{2, 3, true});
+  EXPECT_TRUE(roster().is_gone(2));
+  EXPECT_TRUE(thaws(false));
+}
+
+TEST_F(Heir, ItNeverRefusesForAGroupThatWasWrittenOff) {
+  ask(api::NoteGroups{1, 2, true});
+  EXPECT_EQ(api::status_of(ask(api::WriteOffGroup{1})), Status::kNameTaken);
+  EXPECT_EQ(api::status_of(ask(api::WriteOffGroup{0})), Status::kInvalid);
+  ASSERT_EQ(api::status_of(ask(api::WriteOffGroup{2})), Status::kOk);
+  EXPECT_TRUE(roster().is_gone(2));
+  EXPECT_FALSE(thaws(true));
+  EXPECT_EQ(api::status_of(ask(api::ClaimGroup{{2, {"a:1"}}})), Status::kNameTaken);
+  EXPECT_EQ(api::status_of(ask(api::NoteGroups{2, 3, true})), Status::kGroupClosed);
+  EXPECT_TRUE(roster().is_gone(2));
+}
+
 TEST(TicketService, AFailedInstallKeepsWhatNoCheckpointHas) {
   Node node;
   node.send(creation(1));

@@ -128,6 +128,22 @@ TEST_F(BackupAmidChanges, TheCatalogueNamesTheGroupThatHasAnEvent) {
   EXPECT_TRUE(eventually([&] { return entry_of(staff, gala).group() == 0; }));
 }
 
+TEST_F(BackupAmidChanges, AnEventThatIsListedButMissingOutlastsItsGroup) {
+  api::EventId late = 0;
+  back_up([&] {
+    late = create(staff_, "late", 2);
+    run(folder_, {"event", "move", "late", "--to", "1"});
+    ASSERT_TRUE(eventually([&] { return entry_of(staff_, late).group() == 1; }));
+  });
+
+  client::Client& staff = restore();
+  run(restored_, {"group", "retire", "2"});
+  EXPECT_FALSE(entry_of(staff, late).retired);
+  EXPECT_EQ(create(staff, "late", 0), late);
+  EXPECT_TRUE(sells(staff, late));
+  run(restored_, {"backup", scratch_ / "again"});
+}
+
 TEST_F(BackupAmidChanges, AGroupThatRetiresMeanwhileIsRestoredOpen) {
   back_up([&] {
     run(folder_, {"group", "retire", "2"});

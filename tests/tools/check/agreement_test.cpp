@@ -25,7 +25,7 @@ TEST(Agreement, TheServicePassesWithEveryKindOfAnswer) {
     }
   }
   // The commands and results of api/placement.h are in no record.
-  EXPECT_EQ(done.size(), std::variant_size_v<api::Command> - 12);
+  EXPECT_EQ(done.size(), std::variant_size_v<api::Command> - 13);
   EXPECT_EQ(kinds.size(), std::variant_size_v<api::Result> - 5);
   // All but cursor_too_old, too_many, name_reused and group_closed.
   EXPECT_EQ(statuses.size(), api::kStatusCount - 4);

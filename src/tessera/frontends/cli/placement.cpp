@@ -8,6 +8,7 @@
 #include "tessera/frontends/cli/commands.h"
 #include "tessera/frontends/cli/sale_session.h"
 #include "tessera/host/client/roster.h"
+#include "tessera/host/client/write_off.h"
 #include "tessera/host/net/poll.h"
 
 namespace tessera::cli {
@@ -61,6 +62,7 @@ struct GroupFlags {
   ClusterFlags cluster;
   GroupId group = 0;
   bool no_wait = false;
+  bool accept_loss = false;
 };
 
 class GroupSession {
@@ -71,6 +73,9 @@ class GroupSession {
                                      flags.cluster.key_folder())) {}
 
   client::Client& client() { return client_; }
+  bool answers() {
+    return client_.call({api::group_scope(group_), api::Locate{}}).result.has_value();
+  }
   void set(GroupState state) { call(api::SetGroupState{state}); }
 
   // Until the group is retired, or for kDraining until it is empty.
@@ -135,14 +140,36 @@ void drain(const GroupFlags& flags) {
              flags.no_wait ? "is giving up its events" : "has no events", flags.group);
 }
 
+void write_off(const GroupFlags& flags, GroupSession& session) {
+  size_t lost = 0;
+  config::edit_cluster(flags.cluster.file, [&](config::Cluster& cluster) {
+    lost = client::write_off(session.client(), cluster, flags.group, flags.accept_loss);
+    if (flags.group == cluster.groups.size()) cluster.groups.emplace_back();
+    cluster.groups.at(flags.group) = {.retired = true};
+  });
+  fmt::print(
+      "Group {} has never been heard from, so it is written off, with {} live events.\n{} says "
+      "that "
+      "it is retired. Give that file to every host.\n",
+      flags.group, lost, flags.cluster.file);
+}
+
 void retire(const GroupFlags& flags) {
   if (flags.group == api::kHeir) {
     throw std::runtime_error("group 0 has the catalogue, so it can be drained but not retired");
   }
   const config::Cluster before = config::load_cluster(flags.cluster.file);
-  if (flags.group >= before.groups.size() || !before.groups[flags.group].retired) {
-    config::name_of(before, flags.group, 0);
-    GroupSession session(flags);
+  GroupSession session(flags);
+  const api::Roster roster = client::read_roster(session.client());
+  const bool listed = flags.group < before.groups.size();
+  const bool marked = listed && before.groups[flags.group].retired;
+  if (!marked || std::ranges::count(roster.closed, flags.group) == 0) {
+    const bool has_run = std::ranges::count(roster.begun, flags.group) > 0;
+    if (flags.group > before.groups.size() || (!listed && has_run)) {
+      client::require_every_group(session.client(), before);
+      config::name_of(before, flags.group, 0);
+    }
+    if (!listed || marked || (!has_run && !session.answers())) return write_off(flags, session);
     // The file is to be given to every host. Its lock waits out an add-group.
     config::edit_cluster(flags.cluster.file, [&](const config::Cluster& cluster) {
       client::require_every_group(session.client(), cluster);
@@ -195,7 +222,9 @@ void add_group_commands(CLI::App& app) {
     GroupSession(given).set(GroupState::kOpen);
     fmt::print("Group {} takes events.\n", given.group);
   });
-  add("retire", "Drain it, and take it out of the cluster for good", retire);
+  add("retire", "Drain it, and take it out of the cluster for good", retire)
+      ->add_flag("--accept-loss", flags->accept_loss,
+                 "If the group does not exist, archive the events that were in it");
 }
 
 }  // namespace tessera::cli

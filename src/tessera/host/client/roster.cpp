@@ -14,19 +14,15 @@ std::string silence_of(const Reply& reply) {
                      name_of(reply.cause), reply.detail.empty() ? "" : ": ", reply.detail);
 }
 
-api::Roster read_roster(Client& client) {
-  const Reply reply = client.call({.command = api::ReadGroup{}});
-  const auto* info = reply.get<api::GroupInfo>();
-  if (info == nullptr) throw std::runtime_error(silence_of(reply));
-  return info->roster;
-}
-
 std::string describe_lack(const api::Roster& roster, size_t listed) {
   std::string text = fmt::format(
       "this cluster file is old: it lacks the cluster's group {}. Use the newest file", listed);
   if (roster.claimed && roster.claimed->group == listed) {
     text += fmt::format(". If no file has that group, finish adding it: tessera add-group {}",
                         fmt::join(roster.claimed->replicas, ","));
+  } else if (std::ranges::count(roster.begun, listed) == 0) {
+    text +=
+        fmt::format(". If no file has that group, write it off: tessera group retire {}", listed);
   }
   return text;
 }
@@ -37,6 +33,13 @@ void compare(const api::Roster& roster, const config::Cluster& file) {
 }
 
 }  // namespace
+
+api::Roster read_roster(Client& client) {
+  const Reply reply = client.call({.command = api::ReadGroup{}});
+  const auto* info = reply.get<api::GroupInfo>();
+  if (info == nullptr) throw std::runtime_error(silence_of(reply));
+  return info->roster;
+}
 
 api::Roster require_every_group(Client& client, const config::Cluster& file) {
   api::Roster roster = read_roster(client);

@@ -6,6 +6,8 @@
 
 namespace tessera::client {
 
+api::Roster read_roster(Client& client);
+
 // Throws too if `file` lacks a group.
 api::Roster require_every_group(Client& client, const config::Cluster& file);
 

@@ -49,7 +49,8 @@ std::string_view name_of(const Command& command) {
                                                                   "move_step",
                                                                   "renew_for_backup",
                                                                   "claim_group",
-                                                                  "note_groups"});
+                                                                  "note_groups",
+                                                                  "write_off_group"});
   static_assert(kNames.size() == std::variant_size_v<Command>);
   return kNames[command.index()];
 }

@@ -258,7 +258,7 @@ using Command =
                  ExportOrders, ReadBlocks, ReserveEvent, RetireEvent, FindEvent, ListEvents, Amend,
                  AddSeats, SetAside, OpenChannel, ErasePayload, AmendEntry, MoveEvent, PinEvent,
                  ReadPlacement, Locate, ReadGroup, SetGroupState, KeepForBackup, AvoidGroups,
-                 MoveStep, RenewForBackup, ClaimGroup, NoteGroups>;
+                 MoveStep, RenewForBackup, ClaimGroup, NoteGroups, WriteOffGroup>;
 
 // How many of them format 1 had.
 constexpr uint8_t kCommandsOfFormat1 = 27;
@@ -272,7 +272,7 @@ concept ReadCommand = OneOf<T, ReadAvailability, ReadSeatMap, ReadManifest, Read
                             ListEvents, ReadPlacement, Locate, ReadGroup>;
 template <class T>
 concept GroupCommand = OneOf<T, Locate, ReadGroup, SetGroupState, KeepForBackup, AvoidGroups,
-                             MoveStep, RenewForBackup, ClaimGroup, NoteGroups>;
+                             MoveStep, RenewForBackup, ClaimGroup, NoteGroups, WriteOffGroup>;
 // Those of placement.h. The inventory knows nothing of them.
 template <class T>
 concept PlacementCommand = GroupCommand<T> || OneOf<T, MoveEvent, PinEvent, ReadPlacement>;

@@ -104,10 +104,26 @@ struct ClaimGroup {
 };
 
 // To group 0, from each new leader: its group has begun, and its cluster file lists so many. That
-// is how group 0 hears of those that were founded without a claim. Gives Status::kOk.
+// is how group 0 hears of those that were founded without a claim. Gives Status::kOk, or
+// Status::kGroupClosed if the group has been written off.
 struct NoteGroups {
   GroupId from = 0;
   GroupId count = 0;
+  bool open = false;  // A read of that group has found that it has not closed.
+};
+
+// To group 0: it is to answer for a group that has never sent NoteGroups, and for any other gives
+// Status::kNameTaken. It may be repeated. Gives Status::kOk.
+struct WriteOffGroup {
+  // Of an event whose trail leads through the group.
+  struct Trace {
+    EventId event = 0;
+    uint64_t epoch = 0;
+    GroupId group = 0;  // If this is the same group, the event is archived.
+  };
+  GroupId group = 0;
+  std::vector<Trace> traces;  // At most kMaxItemsPerPage.
+  bool last = true;
 };
 
 // To group 0: for some seconds, place no new event in these. Gives Status::kOk.
@@ -171,10 +187,16 @@ struct Arrival {
 // The cluster's groups, as group 0 knows them. A cluster file may be older.
 struct Roster {
   GroupId count = 1;                  // How many numbers have been given out.
-  std::vector<GroupId> closed;        // Those that have retired, and handed over all they knew.
+  std::vector<GroupId> closed;        // They get no new events. An earlier release's may yet sell.
   std::optional<GroupNames> claimed;  // The newest, until it has begun.
+  std::vector<GroupId> inherited;     // Of the closed: they have handed over all that they knew.
+  std::vector<GroupId> written_off;   // Of the closed: nothing was ever heard from them.
+  std::vector<GroupId> begun;         // Those that have sent NoteGroups.
 
   void include(GroupId group) { count = std::max<GroupId>(count, group + 1); }
+  [[nodiscard]] bool is_gone(GroupId group) const {
+    return std::ranges::count(inherited, group) + std::ranges::count(written_off, group) > 0;
+  }
   bool operator==(const Roster&) const = default;
 };
 

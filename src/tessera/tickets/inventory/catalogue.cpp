@@ -77,17 +77,33 @@ void Catalogue::avoid(std::vector<GroupId> groups, UnixMs now) {
   save_groups();
 }
 
-void Catalogue::close(GroupId group) {
+void Catalogue::close(GroupId group, Closure why) {
+  if (closure_of(group) == Closure::kInherited) return;
   if (!is_closed(group)) groups_.closed.push_back(group);
+  if (why != Closure::kUnproven) {
+    std::erase(groups_.written_off, group);
+    (why == Closure::kInherited ? groups_.inherited : groups_.written_off).push_back(group);
+    groups_.count = std::max<GroupId>(groups_.count, group + 1);
+    if (groups_.claimed && groups_.claimed->group == group) groups_.claimed.reset();
+  }
   save_groups();
 }
 
+std::optional<Catalogue::Closure> Catalogue::closure_of(GroupId group) const {
+  if (std::ranges::count(groups_.inherited, group) > 0) return Closure::kInherited;
+  if (std::ranges::count(groups_.written_off, group) > 0) return Closure::kWrittenOff;
+  return is_closed(group) ? std::optional(Closure::kUnproven) : std::nullopt;
+}
+
 void Catalogue::reopen(GroupId group) {
+  std::erase(groups_.inherited, group);
+  std::erase(groups_.written_off, group);
   if (std::erase(groups_.closed, group) > 0) save_groups();
 }
 
 api::Roster Catalogue::roster() const {
-  api::Roster roster{groups_.count, groups_.closed, groups_.claimed};
+  api::Roster roster{groups_.count,     groups_.closed,      groups_.claimed,
+                     groups_.inherited, groups_.written_off, groups_.begun};
   for (const GroupId group : groups_.closed) roster.include(group);
   for (const Entry& entry : entries_) {
     roster.include(api::group_of(entry.event));
@@ -106,19 +122,28 @@ Status Catalogue::claim(const api::GroupNames& names, GroupId known) {
   return Status::kOk;
 }
 
-void Catalogue::note_groups(GroupId from, GroupId count) {
+Status Catalogue::run(const api::NoteGroups& command) {
+  if (command.from >= command.count) return Status::kInvalid;
+  const std::optional<Closure> closure = closure_of(command.from);
+  // Had it closed since that read, its bequest would have proved the closure.
+  if (command.open && closure == Closure::kUnproven) reopen(command.from);
+  if (groups_.claimed && groups_.claimed->group == command.from) groups_.claimed.reset();
+  if (!has_begun(command.from)) groups_.begun.push_back(command.from);
+  note_count(command.count);
+  return closure == Closure::kWrittenOff ? Status::kGroupClosed : Status::kOk;
+}
+
+void Catalogue::note_count(GroupId count) {
   groups_.count = std::max(groups_.count, count);
-  if (groups_.claimed && groups_.claimed->group == from) groups_.claimed.reset();
   save_groups();
 }
 
 std::vector<Catalogue::Listing> Catalogue::listings() const {
-  const auto is_borne = [&](const std::string& name) { return !bearer_of(name)->retired; };
   std::vector<Listing> listings;
   for (const Entry& entry : entries_) {
-    const bool superseded = entry.retired && (is_borne(entry.name) ||
-                                              std::ranges::any_of(entry.former_names, is_borne));
-    listings.push_back({entry.event, entry.group(), entry.epoch, entry.retired, superseded});
+    listings.push_back(
+        {entry.event, entry.group(), entry.epoch, entry.retired, entry.former_names});
+    listings.back().names.push_back(entry.name);
   }
   return listings;
 }

@@ -18,7 +18,15 @@ class Catalogue {
     GroupId group = 0;
     uint64_t epoch = 0;
     bool retired = false;
-    bool superseded = false;  // It is retired, and an event that is not has taken a name of its.
+    std::vector<std::string> names;  // All that it has had.
+  };
+
+  // Why a group is closed.
+  enum class Closure : uint8_t {
+    // By an entry of format 2. That release could restore a group open, and leave it closed here.
+    kUnproven,
+    kInherited,
+    kWrittenOff,
   };
 
   // Loads what the store holds.
@@ -36,7 +44,9 @@ class Catalogue {
   void note_home(api::EventId event, GroupId group, uint64_t epoch);
   // New events go elsewhere: for some seconds, and for good.
   void avoid(std::vector<GroupId> groups, UnixMs now);
-  void close(GroupId group);
+  void close(GroupId group, Closure why);
+  // Absent if it is open.
+  [[nodiscard]] std::optional<Closure> closure_of(GroupId group) const;
   [[nodiscard]] bool is_closed(GroupId group) const {
     return std::ranges::count(groups_.closed, group) > 0;
   }
@@ -53,7 +63,11 @@ class Catalogue {
   [[nodiscard]] GroupId noted_groups() const { return groups_.count; }
   // `known` is how many numbers have been given out.
   api::Status claim(const api::GroupNames& names, GroupId known);
-  void note_groups(GroupId from, GroupId count);
+  api::Status run(const api::NoteGroups& command);
+  void note_count(GroupId count);
+  [[nodiscard]] bool has_begun(GroupId group) const {
+    return std::ranges::count(groups_.begun, group) > 0;
+  }
 
   // For a backup, in which the catalogue is of a later moment than the other groups.
   [[nodiscard]] std::vector<Listing> listings() const;
@@ -94,7 +108,11 @@ class Catalogue {
     std::vector<GroupId> avoided;
     UnixMs avoided_at = 0;
     GroupId count = 1;
+    // As in api::Roster.
     std::optional<api::GroupNames> claimed;
+    std::vector<GroupId> inherited;
+    std::vector<GroupId> written_off;
+    std::vector<GroupId> begun;
   };
 
   [[nodiscard]] bool takes_events(GroupId group, UnixMs now) const;

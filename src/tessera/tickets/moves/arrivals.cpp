@@ -42,7 +42,9 @@ api::StepTaken Arrivals::take(const Cancel& step, Stamp /*stamp*/) {
 }
 
 api::StepTaken Arrivals::take(const Inquire& step, Stamp /*stamp*/) {
-  if (holdings_.inventory.catalogue().is_closed(step.target))
+  using Closure = inventory::Catalogue::Closure;
+  const std::optional<Closure> closure = holdings_.inventory.catalogue().closure_of(step.target);
+  if (closure == Closure::kInherited || (closure == Closure::kUnproven && step.retired))
     return refuse(step.attempt, MoveProblem::kInterrupted);
   return {.arrived = residences_.get(step.attempt.event).entered > step.attempt.epoch};
 }

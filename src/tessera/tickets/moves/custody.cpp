@@ -120,9 +120,13 @@ Result Custody::run(const api::ClaimGroup& command, Stamp /*stamp*/) {
 }
 
 Result Custody::run(const api::NoteGroups& command, Stamp /*stamp*/) {
-  if (group_ != api::kHeir || command.from >= command.count) return Status::kInvalid;
-  holdings_.inventory.catalogue().note_groups(command.from, command.count);
-  return Status::kOk;
+  if (group_ != api::kHeir) return Status::kInvalid;
+  return holdings_.inventory.catalogue().run(command);
+}
+
+Result Custody::run(const api::WriteOffGroup& command, Stamp stamp) {
+  if (group_ != api::kHeir) return Status::kInvalid;
+  return estate_.write_off(command, stamp);
 }
 
 Result Custody::run(const api::AvoidGroups& command, Stamp stamp) {

@@ -93,7 +93,7 @@ class Custody {
  private:
   static constexpr uint8_t kFirstTag = boost::mp11::mp_find<api::Command, api::MoveEvent>::value;
   static constexpr uint8_t kStepTag = boost::mp11::mp_find<api::Command, api::MoveStep>::value;
-  static constexpr uint8_t kLastTag = boost::mp11::mp_find<api::Command, api::NoteGroups>::value;
+  static constexpr uint8_t kLastTag = boost::mp11::mp_find<api::Command, api::WriteOffGroup>::value;
 
   [[nodiscard]] bool sells(const Residence& known) const {
     return (known.stay == Stay::kHere ||
@@ -109,6 +109,7 @@ class Custody {
   api::Result run(const api::RenewForBackup& command, Stamp stamp);
   api::Result run(const api::ClaimGroup& command, Stamp stamp);
   api::Result run(const api::NoteGroups& command, Stamp stamp);
+  api::Result run(const api::WriteOffGroup& command, Stamp stamp);
   api::Result run(const api::AvoidGroups& command, Stamp stamp);
   api::Result run(const api::MoveStep& command, Stamp stamp);
   [[nodiscard]] api::Placement placement(api::EventId event) const;

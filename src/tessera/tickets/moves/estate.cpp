@@ -7,6 +7,7 @@ namespace tessera::moves {
 namespace {
 
 using api::GroupState;
+using Closure = inventory::Catalogue::Closure;
 
 constexpr size_t kLegaciesPerBequest = 1024;
 
@@ -48,6 +49,8 @@ Bequest Estate::bequest(api::EventId after) const {
     const Residence known = residences_.get(event);
     if (known.stay == Stay::kAway) {
       bequest.events.push_back({event, known.epoch, known.entered, known.peer});
+    } else if (!holdings_.inventory.is_archived(event)) {
+      bequest.events.push_back({event, known.epoch + 1, known.entered, residences_.group()});
     } else {
       bequest.events.push_back({event, known.epoch + 1, known.entered, std::nullopt,
                                 known.shown(residences_.own().closed_at)});
@@ -70,6 +73,9 @@ void Estate::inherit(GroupId from, const Legacy& legacy, Stamp stamp) {
     catalogue.run(api::RetireEvent{event});
     known = {.epoch = std::max(known.epoch, legacy.epoch), .peer = from, .since = stamp.time};
     residences_.admit(event, known, legacy.last, stamp);
+  } else if (legacy.group == from) {
+    if (known.stay == Stay::kAway && known.epoch < legacy.epoch)
+      return await(event, legacy.epoch, from);
   } else {
     catalogue.note_home(event, *legacy.group, legacy.epoch);
     // The copy stays until it may leave, but the trail must not end in a retired group.
@@ -86,6 +92,11 @@ void Estate::inherit(GroupId from, const Legacy& legacy, Stamp stamp) {
   residences_.put(event, std::move(known));
 }
 
+void Estate::await(api::EventId event, uint64_t epoch, GroupId from) {
+  residences_.put(event, {.epoch = epoch, .peer = from, .entered = epoch});
+  holdings_.inventory.catalogue().note_home(event, api::kHeir, epoch);
+}
+
 api::StepTaken Estate::take(const Bequest& step, Stamp stamp) {
   for (const Legacy& legacy : step.events) inherit(step.from, legacy, stamp);
   for (const api::GroupNames& names : step.groups) {
@@ -95,21 +106,38 @@ api::StepTaken Estate::take(const Bequest& step, Stamp stamp) {
         std::ranges::count(known, names.group, &api::GroupNames::group) == 0)
       residences_.learn(names);
   }
-  if (!step.last) return {};
+  if (step.last)
+    succeed(step.from, residences_.first_rules() ? Closure::kUnproven : Closure::kInherited, stamp);
+  return {};
+}
+
+api::Status Estate::write_off(const api::WriteOffGroup& command, Stamp stamp) {
+  const GroupId absent = command.group;
+  if (absent == api::kHeir || absent == std::numeric_limits<GroupId>::max() ||
+      command.traces.size() > api::kMaxItemsPerPage) {
+    return api::Status::kInvalid;
+  }
+  if (holdings_.inventory.catalogue().has_begun(absent)) return api::Status::kNameTaken;
+  for (const auto [event, epoch, group] : command.traces) {
+    // What this group knows at first hand stands.
+    const Residence known = residences_.get(event);
+    if (api::is_group_scope(event) || known.stay != Stay::kAway || known.epoch > epoch) continue;
+    inherit(absent, group == absent ? Legacy{event, epoch + 1} : Legacy{event, epoch, 0, group},
+            stamp);
+  }
+  if (command.last) succeed(absent, Closure::kWrittenOff, stamp);
+  return api::Status::kOk;
+}
+
+void Estate::succeed(GroupId group, Closure why, Stamp stamp) {
   inventory::Catalogue& catalogue = holdings_.inventory.catalogue();
-  catalogue.close(step.from);
+  catalogue.close(group, why);
   // These were reserved and not yet created. Their creation may be on its way, or be retried under
   // its key, and now comes here.
-  for (const api::EventId event : catalogue.created_in(step.from)) {
+  for (const api::EventId event : catalogue.created_in(group)) {
     if (residences_.find(event) != nullptr) continue;
-    if (residences_.first_rules()) {
-      inherit(step.from, {event, 1}, stamp);
-    } else {
-      residences_.put(event, {.epoch = 1, .peer = step.from, .entered = 1});
-      catalogue.note_home(event, api::kHeir, 1);
-    }
+    residences_.first_rules() ? inherit(group, {event, 1}, stamp) : await(event, 1, group);
   }
-  return {};
 }
 
 }  // namespace tessera::moves

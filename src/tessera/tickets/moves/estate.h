@@ -1,6 +1,7 @@
 // Retiring a group. It leaves group 0 what it knew, so that no trail ends with it.
 #pragma once
 
+#include "tessera/tickets/inventory/catalogue.h"
 #include "tessera/tickets/moves/holdings.h"
 #include "tessera/tickets/moves/steps.h"
 
@@ -17,8 +18,14 @@ class Estate {
   api::StepTaken take(const Close& step, Stamp stamp);
   api::StepTaken take(const Retire& step, Stamp stamp);
   api::StepTaken take(const Bequest& step, Stamp stamp);
+  // In place of the bequest of a group that is not there to make one.
+  api::Status write_off(const api::WriteOffGroup& command, Stamp stamp);
 
  private:
+  // The event is to be created here.
+  void await(api::EventId event, uint64_t epoch, GroupId from);
+  // From now on this group answers for that one.
+  void succeed(GroupId group, inventory::Catalogue::Closure why, Stamp stamp);
   void inherit(GroupId from, const Legacy& legacy, Stamp stamp);
 
   Holdings& holdings_;

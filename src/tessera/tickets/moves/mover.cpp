@@ -48,6 +48,10 @@ api::GroupNames Mover::names_of(GroupId group) const {
   return {group, ports_.names_of(group).value_or(std::vector<std::string>())};
 }
 
+bool Mover::is_retired(GroupId group) const {
+  return ports_.names_of(group) == std::vector<std::string>();
+}
+
 std::vector<GroupId> Mover::known_groups() const {
   std::vector<GroupId> groups;
   GroupId listed = 0;
@@ -184,11 +188,10 @@ std::vector<std::string> Mover::stalls() const {
   for (const auto& [event, job] : jobs_) {
     if (job->verdict || job->frozen > now_ - kStalledAfter) continue;
     const GroupId target = job->transit.residence.bound_for.value_or(group_);
-    const bool retired = ports_.names_of(target) == std::vector<std::string>();
     sentences.push_back(
         "evt_" + std::to_string(event) + " is frozen on its way to group " +
         std::to_string(target) + ", and may sell nowhere until " +
-        (retired ? "group 0 answers for that retired group" : "that group answers"));
+        (is_retired(target) ? "group 0 answers for that retired group" : "that group answers"));
   }
   if (bequeathed_ && closed_ <= now_ - kStalledAfter && errand_->silences > 0)
     sentences.emplace_back("its group cannot finish retiring until group 0 answers");
@@ -205,7 +208,8 @@ void Mover::settle(const std::shared_ptr<Job>& job) {
   for (const GroupId group : groups) {
     const std::shared_ptr<Errand> question(job, &job->questions[group]);
     if ((group != target && !asks_all) || question->busy || now_ < question->due) continue;
-    run(question, group, group == target ? Step{Cancel{attempt}} : Inquire{attempt, target},
+    run(question, group,
+        group == target ? Step{Cancel{attempt}} : Inquire{attempt, target, is_retired(target)},
         [this, job, question](api::StepTaken answer) {
           question->due = now_ + kInquiryGap;
           if (!job->verdict && answer != api::StepTaken{}) job->verdict = answer;

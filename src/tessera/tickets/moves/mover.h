@@ -66,6 +66,7 @@ class Mover {
   [[nodiscard]] std::vector<GroupId> known_groups() const;
   Instant send_pieces();
   [[nodiscard]] api::GroupNames names_of(GroupId group) const;
+  [[nodiscard]] bool is_retired(GroupId group) const;
 
   GroupId group_;
   uint64_t name_;

@@ -1,5 +1,7 @@
 #include "tessera/tickets/moves/settlement.h"
 
+#include <ranges>
+#include <set>
 #include <stdexcept>
 
 #include "tessera/base/hooks.h"
@@ -31,9 +33,7 @@ Ruling rule_on(std::span<const Stake> stakes, const std::vector<GroupId>& groups
   const Stake& best = best_of(stakes);
   const uint64_t epoch = std::ranges::max(stakes, {}, &Stake::epoch).epoch + 1;
   if (best.kind == Stake::kArchived) return {best.event, best.group, epoch, true};
-  // One that was archived after its group was copied stays whole, unless it has a successor.
-  if (best.kind == Stake::kWhole)
-    return {best.event, best.group, epoch, std::ranges::any_of(stakes, &Stake::superseded)};
+  if (best.kind == Stake::kWhole) return {best.event, best.group, epoch};
   if (best.kind == Stake::kAwaited) return {best.event, best.group, epoch, is_retired(stakes)};
   const GroupId birthplace = api::group_of(best.event);
   const bool created_later = std::ranges::count(groups, birthplace) > 0 &&
@@ -44,6 +44,23 @@ Ruling rule_on(std::span<const Stake> stakes, const std::vector<GroupId>& groups
   if (accept_loss) return {best.event, api::kHeir, epoch, true};
   throw std::runtime_error("event " + std::to_string(best.event) +
                            " is in none of the copied groups");
+}
+
+// An event that was archived after its group was copied stays whole, but a name has only one live
+// event. That is the catalogue's, or else the newest. Both lists are in the order of their events.
+void archive_superseded(const std::vector<Stake>& stakes, std::vector<Ruling>& rulings) {
+  std::set<std::string_view> taken;
+  for (const Stake& stake : stakes) {
+    if (!stake.retired) taken.insert(stake.names.begin(), stake.names.end());
+  }
+  for (const Stake& stake : std::views::reverse(stakes)) {
+    if (!stake.retired) continue;
+    const auto ruling = std::ranges::lower_bound(rulings, stake.event, {}, &Ruling::event);
+    if (ruling == rulings.end() || ruling->event != stake.event || ruling->archived) continue;
+    ruling->archived = std::ranges::any_of(
+        stake.names, [&](const std::string& name) { return taken.contains(name); });
+    if (!ruling->archived) taken.insert(stake.names.begin(), stake.names.end());
+  }
 }
 
 }  // namespace
@@ -72,7 +89,7 @@ std::vector<Stake> stakes_of(const Holdings& holdings) {
   }
   for (const inventory::Catalogue::Listing& listing : holdings.inventory.catalogue().listings()) {
     stakes.push_back({listing.event, listing.group, Stake::kListed, listing.epoch,
-                      listing.epoch > 0, listing.group, listing.retired, listing.superseded});
+                      listing.epoch > 0, listing.group, listing.retired, listing.names});
   }
   return stakes;
 }
@@ -87,6 +104,7 @@ std::vector<Ruling> rule(std::vector<Stake> stakes, const std::vector<GroupId>& 
     const auto of_event = std::span(stakes).subspan(first, end - first);
     if (needs_ruling(of_event, groups)) rulings.push_back(rule_on(of_event, groups, accept_loss));
   }
+  archive_superseded(stakes, rulings);
   return rulings;
 }
 

@@ -18,7 +18,7 @@ struct Stake {
   GroupId peer = 0;    // Where it has gone, may have gone or comes from. Otherwise `group`.
   // As in inventory::Catalogue::Listing.
   bool retired = false;
-  bool superseded = false;
+  std::vector<std::string> names;
 };
 
 struct Ruling {

@@ -75,8 +75,9 @@ struct Legacy {
   api::EventId event = 0;
   uint64_t epoch = 0;
   uint64_t entered = 0;
-  std::optional<GroupId> group;  // Absent: it is archived.
-  Stamp last;                    // Of one that is archived.
+  // Absent: it is archived. The closed group itself: it has yet to be created.
+  std::optional<GroupId> group;
+  Stamp last;  // Of one that is archived.
 };
 
 struct Bequest {
@@ -103,6 +104,7 @@ struct NoteHomes {
 struct Inquire {
   Attempt attempt;
   GroupId target = 0;
+  bool retired = false;  // By the asker's cluster file. That proves an earlier release's closure.
 };
 
 // The order is the encoding, so new ones go last.

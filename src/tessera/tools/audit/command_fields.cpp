@@ -184,6 +184,8 @@ void put(Object& out, const api::NoteGroups& command) {
   out = {{"group", command.from}, {"count", command.count}};
 }
 
+void put(Object& out, const api::WriteOffGroup& command) { out["group"] = command.group; }
+
 void put(Object& out, const api::AvoidGroups& command) {
   out["groups"] = json::Array(command.groups.begin(), command.groups.end());
 }

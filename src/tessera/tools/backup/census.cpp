@@ -12,7 +12,10 @@ bool Census::add(moves::Custody& copy) {
   count_ = std::max(count_, roster.count);
   copied_.push_back(residences.group());
   if (!residences.closed()) open_.push_back(residences.group());
-  if (residences.group() == api::kHeir) closed_ = roster.closed;
+  if (residences.group() == api::kHeir) {
+    closed_ = roster.closed;
+    written_off_ = roster.written_off;
+  }
   for (const moves::Stake& stake : moves::stakes_of(copy.holdings())) {
     count_ = std::max<GroupId>({count_, static_cast<GroupId>(stake.peer + 1),
                                 static_cast<GroupId>(api::group_of(stake.event) + 1)});
@@ -29,6 +32,11 @@ std::vector<GroupId> Census::missing() const {
   for (const moves::Stake& stake : stakes_) groups.insert({stake.peer, api::group_of(stake.event)});
   for (const GroupId group : copied_) groups.erase(group);
   for (const GroupId group : closed_) groups.erase(group);
+  // One that has been sent an event is there after all, and a frozen copy cannot stand in for it.
+  for (const moves::Stake& stake : stakes_) {
+    if (stake.kind == moves::Stake::kWhole && std::ranges::count(written_off_, stake.peer) > 0)
+      groups.insert(stake.peer);
+  }
   return {groups.begin(), groups.end()};
 }
 
@@ -41,9 +49,10 @@ void Census::settle(moves::Custody& copy) const {
   moves::settle(copy.holdings(), rulings_);
   if (copy.holdings().residences.group() != api::kHeir) return;
   inventory::Catalogue& catalogue = copy.holdings().inventory.catalogue();
-  catalogue.note_groups(count_ - 1, count_);
+  catalogue.note_count(count_);
   for (const GroupId group : open_) catalogue.reopen(group);
-  for (const GroupId group : missing()) catalogue.close(group);
+  for (const GroupId group : missing())
+    catalogue.close(group, inventory::Catalogue::Closure::kInherited);
 }
 
 }  // namespace tessera::backup

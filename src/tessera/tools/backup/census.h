@@ -33,6 +33,7 @@ class Census {
   std::vector<GroupId> copied_;
   std::vector<GroupId> open_;    // By their own copies.
   std::vector<GroupId> closed_;  // By the catalogue.
+  std::vector<GroupId> written_off_;
   std::vector<moves::Ruling> rulings_;
 };
 

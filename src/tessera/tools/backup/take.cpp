@@ -154,8 +154,7 @@ Contents take(const client::Options& options, const Path& folder,
   // The catalogue's group goes last. It then knows every event in the others' copies.
   std::vector<GroupId> groups;
   for (size_t group = contents.groups.size(); group-- > 0;) {
-    if (!options.cluster.groups[group].retired && std::ranges::count(roster.closed, group) == 0)
-      groups.push_back(group);
+    if (!options.cluster.groups[group].retired && !roster.is_gone(group)) groups.push_back(group);
   }
   {
     Keeping keeping(client, contents.groups.size() > 1 ? groups : std::vector<GroupId>());

@@ -1,0 +1,38 @@
+#include "tessera/tickets/moves/settlement.h"
+
+#include <gtest/gtest.h>
+
+namespace tessera::moves {
+namespace {
+
+struct Caught {
+  std::vector<std::string> names;
+  bool retired = true;               // In the catalogue's copy.
+  Stake::Kind kind = Stake::kWhole;  // In its group's.
+};
+
+// Whether each is live after a restore.
+std::vector<bool> survivors(const std::vector<Caught>& events) {
+  std::vector<Stake> stakes;
+  std::vector<bool> live;
+  for (const auto& [names, retired, kind] : events) {
+    const api::EventId event = api::event_id(live.size() + 1, 1);
+    stakes.push_back({event, 1, kind});
+    stakes.push_back({.event = event, .group = 1, .retired = retired, .names = names});
+    live.push_back(!retired);
+  }
+  for (const Ruling& ruling : rule(stakes, {0, 1}))
+    live.at(api::serial_of(ruling.event) - 1) = !ruling.archived;
+  return live;
+}
+
+TEST(Settlement, ANameHasOneLiveEvent) {
+  using Live = std::vector<bool>;
+  EXPECT_EQ(survivors({{{"gala"}}, {{"gala"}}, {{"fair"}}}), (Live{false, true, true}));
+  EXPECT_EQ(survivors({{{"gala", "ball"}}, {{"fair", "gala"}}}), (Live{false, true}));
+  EXPECT_EQ(survivors({{{"fair", "gala"}, false}, {{"gala"}}}), (Live{true, false}));
+  EXPECT_EQ(survivors({{{"gala"}}, {{"gala"}, true, Stake::kArchived}}), (Live{true, false}));
+}
+
+}  // namespace
+}  // namespace tessera::moves
