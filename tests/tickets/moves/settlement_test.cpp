@@ -11,7 +11,7 @@ struct Caught {
   Stake::Kind kind = Stake::kWhole;  // In its group's.
 };
 
-// Whether each is live after a restore.
+// Whether each is listed as live after a restore.
 std::vector<bool> survivors(const std::vector<Caught>& events) {
   std::vector<Stake> stakes;
   std::vector<bool> live;
@@ -22,7 +22,7 @@ std::vector<bool> survivors(const std::vector<Caught>& events) {
     live.push_back(!retired);
   }
   for (const Ruling& ruling : rule(stakes, {0, 1}))
-    live.at(api::serial_of(ruling.event) - 1) = !ruling.archived;
+    live.at(api::serial_of(ruling.event) - 1) = !ruling.archived && !ruling.superseded;
   return live;
 }
 

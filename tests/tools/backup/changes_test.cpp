@@ -107,6 +107,21 @@ TEST_F(BackupAmidChanges, AnEventIsRestoredEitherLiveOrArchived) {
   }
 }
 
+TEST_F(BackupAmidChanges, AnEventThatSellsIsKeptThoughItHasLostItsName) {
+  const api::EventId first = create(staff_, "gala", 1);
+  // As an earlier release's restore could leave it.
+  ASSERT_TRUE(staff_.call({.command = api::RetireEvent{first}}).is(Status::kOk));
+  const api::EventId second = create(staff_, "gala", 2);
+  const auto held = result_of<api::Held>(staff_.call({first, api::HoldBest{2, 1}}));
+  const auto sold = result_of<api::Purchased>(staff_.call({first, api::Purchase{held.hold}}));
+  back_up([] {});
+
+  client::Client& staff = restore();
+  EXPECT_EQ(staff.call({first, api::ReadOrder{sold.order}}).outcome, client::Outcome::kDone);
+  EXPECT_EQ(result_of<api::EventEntry>(staff.call({.command = api::FindEvent{"gala"}})).event,
+            second);
+}
+
 TEST_F(BackupAmidChanges, TheCatalogueNamesTheGroupThatHasAnEvent) {
   const api::EventId gala = create(staff_, "gala", 2);
   api::EventId late = 0;

@@ -48,7 +48,7 @@ Ruling rule_on(std::span<const Stake> stakes, const std::vector<GroupId>& groups
 
 // An event that was archived after its group was copied stays whole, but a name has only one live
 // event. That is the catalogue's, or else the newest. Both lists are in the order of their events.
-void archive_superseded(const std::vector<Stake>& stakes, std::vector<Ruling>& rulings) {
+void mark_superseded(const std::vector<Stake>& stakes, std::vector<Ruling>& rulings) {
   std::set<std::string_view> taken;
   for (const Stake& stake : stakes) {
     if (!stake.retired) taken.insert(stake.names.begin(), stake.names.end());
@@ -57,9 +57,9 @@ void archive_superseded(const std::vector<Stake>& stakes, std::vector<Ruling>& r
     if (!stake.retired) continue;
     const auto ruling = std::ranges::lower_bound(rulings, stake.event, {}, &Ruling::event);
     if (ruling == rulings.end() || ruling->event != stake.event || ruling->archived) continue;
-    ruling->archived = std::ranges::any_of(
+    ruling->superseded = std::ranges::any_of(
         stake.names, [&](const std::string& name) { return taken.contains(name); });
-    if (!ruling->archived) taken.insert(stake.names.begin(), stake.names.end());
+    if (!ruling->superseded) taken.insert(stake.names.begin(), stake.names.end());
   }
 }
 
@@ -104,16 +104,16 @@ std::vector<Ruling> rule(std::vector<Stake> stakes, const std::vector<GroupId>& 
     const auto of_event = std::span(stakes).subspan(first, end - first);
     if (needs_ruling(of_event, groups)) rulings.push_back(rule_on(of_event, groups, accept_loss));
   }
-  archive_superseded(stakes, rulings);
+  mark_superseded(stakes, rulings);
   return rulings;
 }
 
 void settle(Holdings& holdings, const std::vector<Ruling>& rulings) {
   Residences& residences = holdings.residences;
   inventory::Inventory& inventory = holdings.inventory;
-  for (const auto [event, group, epoch, archived] : rulings) {
+  for (const auto [event, group, epoch, archived, superseded] : rulings) {
     inventory.catalogue().note_home(event, group, epoch);
-    inventory.catalogue().set_retired(event, archived);
+    inventory.catalogue().set_retired(event, archived || superseded);
     if (archived && group == residences.group() && !inventory.is_archived(event))
       holdings.drop(event, /*archived=*/true);
     const Residence known = residences.get(event);

@@ -26,6 +26,9 @@ struct Ruling {
   GroupId group = 0;
   uint64_t epoch = 0;
   bool archived = false;
+  // It is whole, but the catalogue has it as archived, and another event has a name of its. Only
+  // its own group can tell whether it was archived after its copy, or still sells under its ID.
+  bool superseded = false;
 };
 
 std::vector<Stake> stakes_of(const Holdings& holdings);

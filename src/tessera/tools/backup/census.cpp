@@ -45,6 +45,12 @@ bool Census::rule(bool accept_loss) {
   return !rulings_.empty() || std::ranges::find_first_of(open_, closed_) != open_.end();
 }
 
+void Census::drop_superseded(const std::function<bool(api::EventId)>& is_archived) {
+  for (moves::Ruling& ruling : rulings_) {
+    if (ruling.superseded) ruling.archived = is_archived(ruling.event);
+  }
+}
+
 void Census::settle(moves::Custody& copy) const {
   moves::settle(copy.holdings(), rulings_);
   if (copy.holdings().residences.group() != api::kHeir) return;

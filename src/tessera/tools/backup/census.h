@@ -23,6 +23,8 @@ class Census {
   [[nodiscard]] std::vector<GroupId> missing() const;
   // As moves::rule. Returns whether any copy has to be settled.
   bool rule(bool accept_loss);
+  // After that: the superseded events of which `is_archived` says so are to be dropped.
+  void drop_superseded(const std::function<bool(api::EventId)>& is_archived);
   // A missing group counts as retired afterwards.
   void settle(moves::Custody& copy) const;
 

@@ -127,7 +127,8 @@ void verify(const Path& folder, const Contents& contents, const Path& scratch) {
   census.rule(/*accept_loss=*/false);
 }
 
-void finish(const Path& folder, Contents& contents) {
+void finish(const Path& folder, Contents& contents,
+            const std::function<bool(api::EventId)>& is_archived) {
   Census census(contents.groups.size());
   bool put_off = false;
   for (const GroupId group : groups_in(contents)) {
@@ -142,6 +143,7 @@ void finish(const Path& folder, Contents& contents) {
                      "It was added meanwhile, or this cluster file lacks it. Take the backup "
                      "again, with the newest file");
   if (!census.rule(/*accept_loss=*/false) && !put_off) return;
+  census.drop_superseded(is_archived);
   for (const GroupId group : groups_in(contents)) {
     rewrite(folder, group, contents.groups[group], [&](moves::Custody& copy) {
       census.settle(copy);

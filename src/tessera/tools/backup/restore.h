@@ -2,6 +2,7 @@
 #pragma once
 
 #include "tessera/host/config/cluster.h"
+#include "tessera/tickets/api/types.h"
 #include "tessera/tools/backup/contents.h"
 
 namespace tessera::backup {
@@ -16,7 +17,9 @@ void verify(const Path& folder, const Contents& contents, const Path& scratch);
 // Verifies a fresh copy in the same way. It rewrites the groups whose files may hold erased
 // payloads, or an event that was on the move, so that each event is in exactly one, as the
 // catalogue says.
-void finish(const Path& folder, Contents& contents);
+// `is_archived` asks the running cluster about an event.
+void finish(const Path& folder, Contents& contents,
+            const std::function<bool(api::EventId)>& is_archived);
 
 struct Restored {
   config::Cluster cluster;

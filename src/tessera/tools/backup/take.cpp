@@ -86,6 +86,13 @@ Index confirmed_index(client::Client& client, GroupId group) {
   return Index{reply.stamp.position >> 16};
 }
 
+bool is_archived(client::Client& client, api::EventId event) {
+  const client::Reply reply = client.call({event, api::ReadPlacement{}});
+  if (reply.cause != client::Cause::kAnswered)
+    throw std::runtime_error(silence_of(reply.group, reply));
+  return reply.is(api::Status::kEventArchived);
+}
+
 // Followers first, to spare the leader.
 std::vector<admin::Target> ready_replicas(admin::Client& admin, GroupId group) {
   const std::vector<admin::Target> all = admin.targets(group);
@@ -163,7 +170,7 @@ Contents take(const client::Options& options, const Path& folder,
     }
     keeping.end();
   }
-  finish(draft.path(), contents);
+  finish(draft.path(), contents, [&](api::EventId event) { return is_archived(client, event); });
   write_contents(draft.path(), contents);
   draft.publish();
   return contents;
