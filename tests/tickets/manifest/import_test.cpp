@@ -129,7 +129,8 @@ TEST(Import, ListsEveryErrorWithItsLine) {
             "line 8: the tier \"Gold\" has another price on line 3\n"
             "line 9: the section \"s\" differs only in letter case or form from \"S\" on line 3\n"
             "line 10: \"x\" is past the header's last column; quote cells that contain \",\"\n"
-            "line 11: this looks like a total; delete the line\n"
+            "line 11: this looks like a total; delete the line, or if it has places of its own, "
+            "rename it\n"
             "line 12: a quotation mark is never closed\n");
 }
 

@@ -221,6 +221,104 @@ TEST(Meaning, PlacesAboveTheHeaderAreRefusedAndTitlesListed) {
   EXPECT_EQ(titled.ignored_lines, (std::vector<size_t>{1, 3}));
 }
 
+TEST(Meaning, TwoStrayQuotationMarksSwallowNoLineOfAnyShape) {
+  for (const auto& [text, line] : Cases{
+           {"Section,Row,Seat,\"Notes\nS,A,1,\nS,A,2,gap 12\"\nS,A,3,", "1"},
+           {"Section,Row,Seat\nS,A,1\nSection,Row,Seat,\"Notes\nS,A,2,12\"\nS,A,3,", "3"},
+           {"Section,Row,Seat,Standing,Notes\nS,A,1,,\"aisle\nFloor,,,500\"\nS,A,3,,", "2"},
+           {"Notes,Section,Row,Seat\n\"aisle,S,A,1\n5\",S,A,2", "2"},
+           {"Section,Row,Seat,Notes\nS,A,1,\"aisle\nS,A,Left chair\"", "2"},
+           {"Section, Row, Seat, Notes\nS, A, 1, \"aisle\nS, A, 2, 5\"", "2"},
+       }) {
+    EXPECT_SAYS(text, "line " + line + ": the quoted cell");
+  }
+}
+
+TEST(Meaning, NotesAndNamesMayHaveCommasLinesAndQuotationMarks) {
+  for (const std::string note : {"\"Low, dark, narrow\nAsk first\"", "\"Ask\nlow, dark, narrow\"",
+                                 "\"Low,\ndark, narrow\"", "18\" wide", "the \"good\" one"}) {
+    EXPECT_EQ(runs_of("Section,Row,Seat,Notes,Tier,Price\nS,A,1," + note + ",A,5\nS,A,2,,A,5"),
+              "1 2");
+  }
+  EXPECT_EQ(load("Section\tRow\tSeat\nThe \"Gods\"\tA\t1").sections.at(0).name, "The \"Gods\"");
+  EXPECT_SAYS("Section,Row,Seat,Notes\nBox \"A, left\",B,1", "line 2: a cell has a quotation");
+}
+
+TEST(Meaning, AFurtherHeaderMayHaveDigits) {
+  const std::string start = "Section,Row,Seat,Tier\nS,A,1,\n";
+  EXPECT_EQ(runs_of(start + "Section,Row,Seat,Tier 2031\nT,A,1,Gold"), "1|1");
+  EXPECT_SAYS(start + "Section,Row,2031,Seat\nT,A,x,1", "line 3: this could be a further header");
+  EXPECT_EQ(load("Section,Row,Capacity\nZone,Standing,50").pools.size(), 1U);
+}
+
+TEST(Meaning, ASumIsRefusedWhateverFillsItsOtherCells) {
+  for (const std::string last :
+       {"Both,15,Total,,", "Both,15,-,-,", "Both,15,n/a,public,", "Both,15,A,,40", "Both,15,,,40",
+        "Gesamtkapazität,15,B,,35", "Overall,15,,,35", "Soma dos dois,15,B,,1", "Floor,15,A,,40"}) {
+    EXPECT_SAYS("Section,Capacity,Tier,Channel,Price\nFloor left,12,A,,40\nLawn,3,A,,40\n" + last,
+                "line 4: this looks like a total");
+  }
+  EXPECT_SAYS("Section,Capacity\nBoth,15\nFloor,12\nLawn,3", "line 2: this looks like a total");
+}
+
+TEST(Meaning, AnAreaThatOnlyResemblesATotalLoadsOrIsToldHowTo) {
+  for (const std::string areas :
+       {"North,500\nSouth,500\nFloor,1000", "Floor,1000\nNorth,500\nSouth,500",
+        "Soma Lounge,80\nClub Soma,70\nFloor,900", "A,500\nOval,1000\nB,500"}) {
+    EXPECT_EQ(load("Section,Capacity\n" + areas).pools.size(), 3U) << areas;
+  }
+  EXPECT_SAYS("Section,Capacity\nA,500\nB,500\nOval,1000", "move it between those lines");
+}
+
+TEST(Meaning, ANumberThatItsCommaSplitIsRefused) {
+  for (const char* text :
+       {"Section,Capacity,Price\nFloor,12,000", "Section,Capacity,Notes\nF,1,200",
+        "Section,Capacity,Price\nFloor,1,200\nLawn,300",
+        "Section,Row,Seat,Price,Notes\nBox,A,1,1,250",
+        "Section,Row,Seat,Price,Hinweis\nBox,A,1,49,50 €",
+        "Section,Row,Seat,Price,Hinweis\nBox,A,1,1,250\nS,A,1,40"}) {
+    const std::string said = problems(text);
+    EXPECT_TRUE(said.starts_with("line 2: ") && said.find("could be one") != std::string::npos)
+        << text << said;
+  }
+  for (const std::string gross : {"104.5", "104.50", "104", "99 €"})
+    EXPECT_EQ(load("Section,Row,Seat,Price,Gross\nS,A,1,95," + gross).tiers.at(0).price, 9500U);
+  EXPECT_EQ(load("Section,Capacity,Price\nBox,8,250\nFloor,500,120").pools.at(0).capacity, 8U);
+  EXPECT_EQ(load("Section,Capacity,Price\nBox,8.00,250\nFloor,500").pools.at(0).capacity, 8U);
+}
+
+TEST(Meaning, SeatsThatLookAlikeAreOneSeatTwice) {
+  for (const std::string other : {"A1\u200B", "\uFEFFA1", "A1\u2009", "A1\u3000", "a1", "A-1"})
+    EXPECT_SAYS(row_of("A1 " + other), "is already on line 2");
+  EXPECT_EQ(load(row_of("1 01 001 10")).sections.size(), 1U);
+}
+
+TEST(Meaning, AFileHasOneCurrencyWhereverItIsNamed) {
+  for (const std::string& text :
+       {headed("Price (EUR)", "5\nsection;row;seat;Price (GBP)\nS;A;2;5"),
+        headed("Price (USD)", "5\nsection;row;seat;Price (CAD)\nS;A;2;5"),
+        headed("Price (EUR)", "$50"), headed("Price in euros", "£50"), headed("Price (CHF)", "€5"),
+        headed("Price;Currency", "5;EUR\nS;A;2;5;GBP"), headed("Price;Currency", "$5;EUR")}) {
+    EXPECT_SAYS(text, "one currency");
+  }
+  EXPECT_SAYS(headed("Price;Currency", "5000;JPY"), "line 2: for \"JPY\", that currency has 0");
+  EXPECT_SAYS(headed("Price;Currency", "5000;Won"), "give the decimals");
+  EXPECT_EQ(load(headed("Price;Currency", "5000;JPY"), {.decimals = 0}).tiers.at(0).price, 5000U);
+  for (const std::string& text :
+       {headed("Price (CAD)", "$5"), headed("Price (€);Currency", "5 €;EUR"),
+        headed("Price;Currency", "5;US Dollar"), headed("Price;Currency", "5;-")}) {
+    EXPECT_EQ(load(text).tiers.at(0).price, 500U) << text;
+  }
+}
+
+TEST(Meaning, ACellThatItsKindOfLineHasNoUseForIsListed) {
+  EXPECT_EQ(import_csv("Section,Row,Seat,Count,Standing,Step,Run\n"
+                       "S,A,1,,,banana,\nS,B,1,2,,,left\nFloor,,,,9,banana,")
+                .ignored_columns,
+            (Labels{"Step, on lines of single seats", "Run, on lines of runs",
+                    "Step, on lines of standing places"}));
+}
+
 TEST(Headings, OrdinaryOnesLoad) {
   for (const char* text : {
            "Block,Row,Seat\nS,A,1\nS,A,2",

@@ -36,13 +36,6 @@ std::string ungroup(std::string_view whole) {
   return digits;
 }
 
-// A sign stands before or after the amount. One within it, as in "12€50", is left to be refused.
-std::string_view without_sign(std::string_view cell) {
-  cell = trim(cell);
-  const std::string_view sign = sign_of(cell);
-  return trim(cell.substr(cell.starts_with(sign) ? sign.size() : 0, cell.size() - sign.size()));
-}
-
 // The first and the last seat as the line gives them. The last may be empty.
 Range ends_of(const Line& line) {
   const std::string_view cell = line[Column::kSeatRange];
@@ -110,15 +103,11 @@ std::string_view sign_of(std::string_view cell) {
   return {};
 }
 
-bool could_be_one_price(std::string_view cell, std::string_view next, bool line_is_long) {
-  const std::string_view whole = without_sign(cell);
-  const std::string_view rest = without_sign(next);
-  if (!is_number(whole) || !(cell.ends_with(whole) && next.starts_with(rest))) return false;
-  const bool has_thousands = whole.size() <= 3 && whole[0] != '0' && rest.size() > 4 &&
-                             rest[3] == '.' && is_number(rest.substr(0, 3)) &&
-                             is_number(rest.substr(4));
-  return has_thousands ||
-         (is_number(rest) && rest.size() <= 3 && (line_is_long || rest == "00" || rest == "000"));
+// A sign stands before or after the amount. One within it, as in "12€50", is left to be refused.
+std::string_view without_sign(std::string_view cell) {
+  cell = trim(cell);
+  const std::string_view sign = sign_of(cell);
+  return trim(cell.substr(cell.starts_with(sign) ? sign.size() : 0, cell.size() - sign.size()));
 }
 
 api::Money parse_price(std::string_view cell, unsigned decimals) {

@@ -13,9 +13,7 @@ api::Money parse_price(std::string_view cell, unsigned decimals);
 
 // The currency's sign that stands before or after the amount, or nothing.
 std::string_view sign_of(std::string_view cell);
-// Whether two cells could be a price that its own comma has split, as "1" and "250.00". On a line
-// that is longer than the header, so could "49" and "50".
-bool could_be_one_price(std::string_view cell, std::string_view next, bool line_is_long);
+std::string_view without_sign(std::string_view cell);
 
 // For a cell in minor units, such as "4950".
 api::Money parse_minor_price(std::string_view cell);

@@ -2,13 +2,10 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
-#include <unicode/uchar.h>
-#include <unicode/ucurr.h>
-#include <unicode/unistr.h>
-#include <unicode/utf8.h>
 
 #include <algorithm>
 
+#include "tessera/tickets/manifest/currency.h"
 #include "tessera/tickets/manifest/text.h"
 
 namespace tessera::manifest {
@@ -43,6 +40,7 @@ constexpr auto kNames = std::to_array<Names>({
     {kTier, "tier pricetier pricelevel category", ""},
     {kPrice, "price", "ticketprice seatprice facevalue"},
     {kMinorPrice, "priceminor pricecents", ""},
+    {kCurrency, "currency currencycode", "ccy"},
     {kChannel, "channel saleschannel", ""},
     {kAccessible, "accessible", "wheelchair accessibility accessibleseat"},
     {kStanding, "standing capacity", "standingplaces standingcapacity"},
@@ -53,38 +51,12 @@ constexpr std::string_view kMinorUnits =
     "minor pence penny pennies ct cts cent cents ¢ centime centimes centavos öre øre rappen "
     "paise grosze";
 constexpr std::string_view kHarmlessWords =
-    "major unit units us euro euros dollar dollars pound pounds sterling franc francs kr yen "
+    "major unit units us franc francs kr "
     "in of per each seat ticket person adult full face value gross net inc incl including ex excl "
     "excluding with without before after and vat tax taxes fee fees booking";
 // In a remark on another column, these say that it holds something else than its name does.
 constexpr std::string_view kCountingWords =
     "count qty quantity total range first last from to seated seats sold";
-
-// Empty unless the word is a code of ISO 4217.
-std::optional<unsigned> decimals_of_currency(std::string_view word) {
-  if (word.size() != 3) return std::nullopt;
-  std::u16string code;
-  for (const char letter : word) code += static_cast<char16_t>(absl::ascii_toupper(letter));
-  if (ucurr_getNumericCode(code.c_str()) == 0) return std::nullopt;
-  UErrorCode error = U_ZERO_ERROR;
-  return ucurr_getDefaultFractionDigits(code.c_str(), &error);
-}
-
-// Of currencies that have two decimals. Any other sign may have none, as "₩", or stand for both
-// kinds, as "¥".
-constexpr std::string_view kUsualSigns =
-    "$ € £ ¢ ₹ ₽ ₺ ₪ ₴ ₱ ₦ ฿ ₸ ₼ ₾ ₵ ₡";
-// Before "$", as in "US$".
-constexpr std::string_view kUsualDollars = "us u ca can c au a nz hk s sg r mx nt";
-
-// "US$" as "us" and "$". The sign is empty if the word does not end in one.
-std::pair<std::string, std::string> split_sign(const std::string& word) {
-  const auto letters = icu::UnicodeString::fromUTF8(word);
-  const UChar32 last = letters.char32At(letters.length() - 1);
-  const bool is_sign = u_charType(last) == U_CURRENCY_SYMBOL || last == U'円' || last == U'원';
-  const size_t at = word.size() - (is_sign ? U8_LENGTH(last) : 0);
-  return {word.substr(0, at), word.substr(at)};
-}
 
 struct Heading {
   std::optional<Column> column;
@@ -108,25 +80,7 @@ Heading find_name(const Words& words) {
 }
 
 bool is_price_word(const std::string& word) {
-  const auto [name, sign] = split_sign(word);
-  if (sign.empty())
-    return among(kMinorUnits, word) || among(kHarmlessWords, word) || decimals_of_currency(word);
-  // "k€" and "1000$" are other units.
-  return name.empty() || (name.size() <= 3 && std::ranges::all_of(name, absl::ascii_isalpha) &&
-                          !among("k m mn t", name));
-}
-
-// Whether the word names a currency whose decimals are not, or may not be, the usual ones.
-std::optional<std::string> doubt_about_currency(const std::string& word) {
-  const auto [name, sign] = split_sign(word);
-  if (const auto its = decimals_of_currency(name == "yen" ? "jpy" : name)) {
-    if (its == api::kUsualDecimals) return std::nullopt;
-    return fmt::format("that currency has {} decimals; give the decimals with the import", *its);
-  }
-  if (sign.empty() || (among(kUsualSigns, sign) && (name.empty() || among(kUsualDollars, name))))
-    return std::nullopt;
-  return fmt::format("the currency {} may not have 2 decimals; give the decimals with the import",
-                     quoted(word));
+  return among(kMinorUnits, word) || among(kHarmlessWords, word) || is_currency(word);
 }
 
 Heading read_heading(std::string_view text) {
@@ -200,7 +154,7 @@ void settle_loose_names(std::vector<Heading>& all) {
 
 }  // namespace
 
-bool is_heading(std::string_view cell) { return !cell.empty() && read_heading(cell).column; }
+std::optional<Column> column_named(std::string_view cell) { return read_heading(cell).column; }
 
 Columns read_headings(std::span<const std::string> headings, std::optional<unsigned> decimals) {
   std::vector<Heading> all;
@@ -223,6 +177,8 @@ Columns read_headings(std::span<const std::string> headings, std::optional<unsig
                                              quoted(headings[first]), quoted(headings[i])));
     } else if (const auto doubt = doubt_about(all[i], decimals)) {
       columns.problems.push_back(fmt::format("in the column {}, {}", quoted(headings[i]), *doubt));
+    } else if (all[i].column == kPrice || all[i].column == kMinorPrice) {
+      std::ranges::copy(all[i].remark, std::back_inserter(columns.price_remarks));
     }
   }
   const auto has = [&](Column column) { return std::ranges::count(columns.meanings, column) > 0; };

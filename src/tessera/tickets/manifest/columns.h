@@ -20,6 +20,7 @@ enum class Column : uint8_t {
   kTier,
   kPrice,
   kMinorPrice,
+  kCurrency,
   kChannel,
   kAccessible,
   kStanding,
@@ -32,9 +33,11 @@ struct Columns {
   std::vector<std::string_view> missing;
   // Headings that would be misread.
   std::vector<std::string> problems;
+  std::vector<std::string> price_remarks;  // Their words, which may name a currency.
 };
 
-bool is_heading(std::string_view cell);
+// What the cell could mean as a heading, whatever stands beside it.
+std::optional<Column> column_named(std::string_view cell);
 
 // Takes any line's cells. `decimals` are those that the import was given.
 Columns read_headings(std::span<const std::string> headings, std::optional<unsigned> decimals);

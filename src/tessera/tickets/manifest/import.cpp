@@ -100,6 +100,22 @@ class Named {
   size_t recent_ = 0;
 };
 
+// Equal for seats that look alike, but that "1" and "01" are two seats.
+std::string seat_key(std::string_view seat) {
+  const std::string plain =
+      std::ranges::all_of(seat, absl::ascii_isascii) ? std::string(seat) : folded(seat);
+  char padding = 0;
+  bool in_number = false;
+  for (size_t at = 0; at < plain.size(); ++at) {
+    if (plain[at] == '0' && !in_number && absl::ascii_isdigit(plain[at + 1])) {
+      ++padding;
+    } else {
+      in_number = absl::ascii_isdigit(plain[at]);
+    }
+  }
+  return compare::likeness(seat) + padding;
+}
+
 // Seats that the file lists together.
 struct Stretch {
   api::Row row;
@@ -110,7 +126,7 @@ struct Stretch {
 struct RowDraft {
   std::vector<Stretch> stretches;
   std::optional<std::string> open_run;  // The `run` cell, while single seats may join the last.
-  absl::flat_hash_map<std::string, size_t> line_of_seat;     // By appearance.
+  absl::flat_hash_map<std::string, size_t> line_of_seat;     // By seat_key.
   absl::flat_hash_map<std::string, size_t> channel_of_seat;  // Only for those that have one.
 };
 
@@ -149,7 +165,7 @@ void review_labels(Named<RowDraft>& rows, Import& import) {
       seats.insert(seats.end(), stretch.row.seats.begin(), stretch.row.seats.end());
     }
     for (const std::string_view seat : find_several(seats)) {
-      note(row.line_of_seat.at(appearance(seat)),
+      note(row.line_of_seat.at(seat_key(seat)),
            fmt::format("the seat {} looks like several seats, or a date; call the column \"seats\" "
                        "if it holds "
                        "ranges such as 1-20, or give each seat a line",
@@ -171,7 +187,7 @@ void review_labels(Named<RowDraft>& rows, Import& import) {
 // Gathers lines into a manifest.
 class Draft {
  public:
-  explicit Draft(const ImportOptions& options) : options_(options) {}
+  Draft(const ImportOptions& options, Import& import) : options_(options), import_(import) {}
 
   void add(const Line& line) {
     totals_.begin(line);
@@ -188,15 +204,15 @@ class Draft {
     add_pool(line);
   }
 
-  void finish(Import& import) {
-    totals_.finish(import);
-    api::Manifest& manifest = import.manifest;
+  void finish() {
+    totals_.finish(import_);
+    api::Manifest& manifest = import_.manifest;
     manifest.terms = options_.terms;
     manifest.decimals = decimals_of(options_);
     for (auto& [name, line, price] : tiers_.items()) {
       if (!price) price = options_.default_price;
       if (!price) {
-        import.problems.push_back(
+        import_.problems.push_back(
             {line, fmt::format("the tier {} has no price; add a price column, "
                                "or give a price with the import",
                                quoted(name))});
@@ -205,7 +221,8 @@ class Draft {
     }
     for (const auto& [name, price] : options_.prices) {
       if (std::ranges::count(manifest.tiers, name, &api::Tier::name) > 0) continue;
-      import.problems.push_back({0, fmt::format("the file has no tier {} to price", quoted(name))});
+      import_.problems.push_back(
+          {0, fmt::format("the file has no tier {} to price", quoted(name))});
     }
     for (const auto& [name, line, shares] : channels_.items()) {
       api::Channel& channel = manifest.channels.emplace_back(api::Channel{name});
@@ -214,7 +231,7 @@ class Draft {
     api::SeatNumber number = 0;
     for (auto& [name, line, rows] : sections_.items()) {
       std::vector<api::Row>& runs = manifest.sections.emplace_back(api::Section{name}).rows;
-      review_labels(rows, import);
+      review_labels(rows, import_);
       for (auto& row : rows.items()) {
         for (Stretch& stretch : row.value.stretches) {
           for (const std::string& seat : stretch.row.seats) {
@@ -231,18 +248,16 @@ class Draft {
   }
 
  private:
+  // For a cell that means nothing on this kind of line.
+  void pass_over(const Line& line, Column column, std::string_view kind) {
+    if (line[column].empty()) return;
+    ignore(fmt::format("{}, on lines of {}", line.headings.at(static_cast<size_t>(column)), kind),
+           import_);
+  }
+
   std::optional<api::Money> price_of(const Line& line) {
     std::optional<api::Money> price;
-    if (!line[Column::kPrice].empty()) {
-      price = price_in(line[Column::kPrice], options_);
-      const std::string_view sign = sign_of(line[Column::kPrice]);
-      if (sign_.empty()) sign_ = sign;
-      if (!sign.empty() && sign != sign_) {
-        throw BadLine(
-            fmt::format("this price is in {}, and an earlier one in {}; an event has one currency",
-                        sign, sign_));
-      }
-    }
+    if (!line[Column::kPrice].empty()) price = price_in(line[Column::kPrice], options_);
     if (!line[Column::kMinorPrice].empty()) {
       if (price) throw BadLine("the line has a price in both major and minor units");
       price = parse_minor_price(line[Column::kMinorPrice]);
@@ -296,7 +311,9 @@ class Draft {
                                 quoted(count)));
     }
     const std::optional<api::Money> price = price_of(line);
-    totals_.add_standing(line, capacity, price);
+    totals_.add_standing(line, capacity, {price, line[Column::kTier], channel_in(line)});
+    pass_over(line, Column::kStep, "standing places");
+    pass_over(line, Column::kRun, "standing places");
     const size_t number = pools_.find_or_add("section", line[Column::kSection], line.number);
     auto& pool = pools_.items()[number];
     const std::optional<size_t> channel = channel_of(line);
@@ -334,7 +351,8 @@ class Draft {
     std::vector<std::string> seats =
         is_run ? expand_run(line) : std::vector{std::string(line[Column::kSeat])};
     seats_ += seats.size();
-    totals_.add_seats(seats.size(), price);
+    totals_.add_seats(seats.size(), {price, line[Column::kTier], channel_in(line)});
+    pass_over(line, is_run ? Column::kRun : Column::kStep, is_run ? "runs" : "single seats");
     if (seats_ > api::kMaxSeats) {
       throw BadLine(fmt::format("an event has at most {} seats", api::kMaxSeats));
     }
@@ -344,7 +362,7 @@ class Draft {
     }
     row.open_run = is_run ? std::nullopt : std::optional<std::string>(line[Column::kRun]);
     for (std::string& seat : seats) {
-      const auto [first, added] = row.line_of_seat.try_emplace(appearance(seat), line.number);
+      const auto [first, added] = row.line_of_seat.try_emplace(seat_key(seat), line.number);
       if (!added) {
         throw BadLine(fmt::format("section {}, row {}, seat {} is already on line {}",
                                   quoted(line[Column::kSection]), quoted(line[Column::kRow]),
@@ -356,13 +374,13 @@ class Draft {
   }
 
   const ImportOptions& options_;
+  Import& import_;
   Named<Named<RowDraft>> sections_;
   Named<std::optional<api::Money>> tiers_;
   Named<api::Pool> pools_;
   Named<std::map<uint16_t, uint32_t>> channels_;  // With their shares of the pools.
   std::map<std::pair<size_t, std::optional<size_t>>, size_t> pool_lines_;  // By pool and channel.
   size_t seats_ = 0;
-  std::string_view sign_;  // The first that a price had.
   Totals totals_;
 };
 
@@ -402,10 +420,10 @@ Import import_csv(std::string_view text, const ImportOptions& options) {
         .problems = {{0, fmt::format("a currency has at most {} decimals", api::kMaxDecimals)}}};
   }
   Import import;
-  Draft draft(options);
+  Draft draft(options, import);
   read_table(
       text, options, [&](const Line& line) { draft.add(line); }, import);
-  draft.finish(import);
+  draft.finish();
   if (import.problems.empty()) {
     for (std::string& message : api::validate(import.manifest)) {
       import.problems.push_back({0, std::move(message)});

@@ -1,5 +1,10 @@
 #include "tessera/tickets/manifest/records.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
 #include "tessera/tickets/manifest/text.h"
 
 namespace tessera::manifest {
@@ -10,6 +15,22 @@ constexpr std::string_view kOpenQuote = "a quotation mark is never closed";
 constexpr std::string_view kStrayQuote =
     "a cell has a quotation mark of its own; delete it, or double it and put the whole cell in "
     "quotation marks";
+
+constexpr unsigned char kNotInUtf8 = 0xFF;
+
+// Whether the line's quotation marks can only be text, as in `The "Gods"` or `18" wide`: none opens
+// a cell, and none could be what is left of a pair around a delimiter.
+bool has_marks_as_text(std::string_view line, char delimiter) {
+  if (line.find('"') == std::string_view::npos) return false;
+  const auto cells = absl::StrSplit(absl::string_view(line.data(), line.size()), delimiter);
+  return std::all_of(cells.begin(), cells.end(), [](absl::string_view cell) {
+    bool open = false;
+    for (size_t at = 0; at < cell.size(); ++at) {
+      if (cell[at] == '"') open = !open && !(at > 0 && absl::ascii_isdigit(cell[at - 1]));
+    }
+    return !open && !trim({cell.data(), cell.size()}).starts_with('"');
+  });
+}
 
 }  // namespace
 
@@ -34,6 +55,10 @@ bool Records::next() {
     ++next_line_;
     // Each of several joined files may have one.
     if (!started && line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
+    if (!started) {
+      const auto delimiter = static_cast<char>(csv_get_delim(&parser_));
+      csv_set_quote(&parser_, has_marks_as_text(line, delimiter) ? kNotInUtf8 : '"');
+    }
     started = started || line.find_first_not_of(" \t\r\n") != std::string_view::npos;
     if (csv_parse(&parser_, line.data(), line.size(), on_cell, on_end, this) == line.size())
       continue;

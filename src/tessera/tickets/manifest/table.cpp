@@ -1,12 +1,15 @@
 #include "tessera/tickets/manifest/table.h"
 
-#include <absl/strings/ascii.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include "tessera/tickets/manifest/cells.h"
+#include "tessera/tickets/manifest/currency.h"
 #include "tessera/tickets/manifest/records.h"
+#include "tessera/tickets/manifest/splits.h"
 #include "tessera/tickets/manifest/text.h"
 
 namespace tessera::manifest {
@@ -58,15 +61,6 @@ Header find_header(std::string_view text, const ImportOptions& options) {
   return closest;
 }
 
-void ignore(const std::string& column, Import& import) {
-  constexpr size_t kMaxListed = 1024;
-  std::vector<std::string>& listed = import.ignored_columns;
-  if (std::ranges::count(listed, column) > 0) return;
-  if (listed.size() == kMaxListed)
-    throw BadLine("the file has too many columns that mean nothing here");
-  listed.push_back(column);
-}
-
 void review(const Header& header, Import& import) {
   if (header.known() == 0) {
     import.problems.push_back(
@@ -103,12 +97,12 @@ std::string_view without_zero_fraction(std::string_view cell) {
                                                                         : cell;
 }
 
-Line line_of(const Header& header, const Records& records) {
-  Line line{.number = records.line()};
-  const std::vector<std::string>& cells = records.cells();
+Line line_of(const Header& header, const std::vector<std::string>& cells, size_t number = 0) {
+  Line line{.number = number};
   for (size_t i = 0; i < std::min(cells.size(), header.headings.size()); ++i) {
     const auto column = header.columns.meanings[i];
     if (!column) continue;
+    line.headings.at(static_cast<size_t>(*column)) = header.headings[i];
     // A tier's name is also given outside the file, with its price.
     line.cells.at(static_cast<size_t>(*column)) =
         column == Column::kTier ? cells[i] : without_zero_fraction(cells[i]);
@@ -141,7 +135,7 @@ void review_above(std::string_view text, const Header& header, Import& import) {
     Records records(take_line(text), header.delimiter, number);
     if (!records.next() || is_blank(records)) continue;
     import.ignored_lines.push_back(number);
-    if (!could_be_places(line_of(header, records))) continue;
+    if (!could_be_places(line_of(header, records.cells()))) continue;
     import.problems.push_back(
         {number, fmt::format("this looks like places, but the header is on line {}; move the "
                              "header to the top, or delete this line",
@@ -149,16 +143,47 @@ void review_above(std::string_view text, const Header& header, Import& import) {
   }
 }
 
+bool gives_places(std::optional<Column> column) {
+  return column == Column::kSeat || column == Column::kFirstSeat || column == Column::kSeatRange ||
+         column == Column::kStanding;
+}
+
+// Whether one line of the quoted cell `at` would have places of its own, were the marks not there.
+bool hides_places(const Header& header, const std::vector<std::string>& cells, size_t at,
+                  const std::string& piece, bool is_first, bool is_last) {
+  const std::vector<std::string> parts = absl::StrSplit(
+      piece, absl::MaxSplits(header.delimiter, static_cast<int>(header.headings.size())));
+  if (parts.size() < 2) return false;
+  const auto cell = cells.begin() + static_cast<ptrdiff_t>(at);
+  std::vector<std::string> bare(cells.begin(), is_first ? cell : cells.begin());
+  bool has_places = false;
+  for (const std::string& part : parts) {
+    const size_t column = bare.size();
+    bare.emplace_back(trim(part));
+    has_places |= column < header.headings.size() && !bare.back().empty() &&
+                  gives_places(header.columns.meanings[column]);
+  }
+  if (!has_places) return false;
+  if (is_last) bare.insert(bare.end(), cell + 1, cells.end());
+  const bool is_prose = std::all_of(parts.begin() + 1, parts.end() - (parts.back().empty() ? 1 : 0),
+                                    [](const std::string& part) { return part.starts_with(' '); });
+  return !is_prose || could_be_places(line_of(header, bare));
+}
+
 // Two stray quotation marks make valid CSV of the lines between them.
 void check_line_breaks(const Header& header, const std::vector<std::string>& cells) {
-  for (size_t i = 0; i < cells.size(); ++i) {
-    if (cells[i].find_first_of("\r\n") == std::string::npos) continue;
-    const size_t delimiters = std::ranges::count(cells[i], header.delimiter);
-    if (delimiters < std::max(i, header.known() - 1)) continue;
-    throw BadLine(fmt::format(
-        "the quoted cell {} seems to hold the lines below it; close its quotation mark, or take "
-        "out its line breaks",
-        quoted(cells[i])));
+  for (size_t at = 0; at < cells.size(); ++at) {
+    if (cells[at].find_first_of("\r\n") == std::string::npos) continue;
+    bool is_first = true;
+    for (std::string_view rest = cells[at]; !rest.empty(); is_first = false) {
+      std::string piece(take_line(rest));
+      piece.erase(piece.find_last_not_of("\r\n") + 1);
+      if (!hides_places(header, cells, at, piece, is_first, rest.empty())) continue;
+      throw BadLine(fmt::format(
+          "the quoted cell {} seems to hold the lines below it; close its quotation mark, or take "
+          "out its line breaks",
+          quoted(cells[at])));
+    }
   }
 }
 
@@ -179,70 +204,119 @@ void check_headless(const Header& header, const std::vector<std::string>& cells,
   }
 }
 
-// The rest of a price may also have been pushed under a heading whose own cell was empty.
-void check_price(const Header& header, const std::vector<std::string>& cells) {
-  if (header.delimiter != ',') return;
-  for (size_t i = 0; i + 1 < std::min(cells.size(), header.headings.size()); ++i) {
-    const auto column = header.columns.meanings[i];
-    if (column != Column::kPrice && column != Column::kMinorPrice) continue;
-    if (!could_be_one_price(cells[i], cells[i + 1], cells.size() > header.headings.size()))
-      continue;
-    throw BadLine(fmt::format(
-        "{} and {} could be one price; put it in quotation marks, or if they are two cells, write "
-        "the price with its decimals",
-        quoted(cells[i]), quoted(cells[i + 1])));
-  }
-}
+// Reads the lines below the first header.
+class Table {
+ public:
+  Table(const ImportOptions& options, Import& import) : options_(options), import_(import) {}
 
-// Reading all of a line as headings is slow, and few lines get past this.
-bool could_be_header(const Line& line) {
-  const auto ends_in_digit = [](std::string_view cell) {
-    return !cell.empty() && absl::ascii_isdigit(cell.back());
-  };
-  return std::ranges::none_of(line.cells, ends_in_digit) &&
-         std::ranges::any_of(line.cells, is_heading);
-}
-
-// Joined exports repeat their header, and each may have its own columns. Returns whether it was
-// one.
-bool follow_header(Header& header, const Records& records, const ImportOptions& options,
-                   Import& import) {
-  if (records.cells() == header.headings) return true;
-  if (!could_be_header(line_of(header, records))) return false;
-  Header next{.delimiter = header.delimiter,
-              .line = records.line(),
-              .headings = records.cells(),
-              .columns = read_headings(records.cells(), options.decimals)};
-  if (!next.columns.missing.empty()) {
-    if (next.known() < 2 || could_be_places(line_of(header, records))) return false;
-    throw BadLine(
-        fmt::format("this looks like a header, but it has no {} column", next.columns.missing[0]));
+  void begin(Header header) {
+    finish();
+    header_ = std::move(header);
+    splits_ = header_.delimiter == ',' ? Splits(header_.headings, header_.columns) : Splits();
+    check_line_breaks(header_, header_.headings);
+    review(header_, import_);
+    for (const std::string& word : header_.columns.price_remarks) currency_.hear(word);
   }
-  header = std::move(next);
-  review(header, import);
-  return true;
-}
+
+  void read(const Records& records, const std::function<void(const Line&)>& on_line) {
+    if (!records.flaw().empty()) throw BadLine(std::string(records.flaw()));
+    const std::vector<std::string>& cells = records.cells();
+    const Line line = line_of(header_, cells, records.line());
+    if (is_blank(records) || follow_header(cells, line)) return;
+    check_line_breaks(header_, cells);
+    check_headless(header_, cells, import_);
+    splits_.check(line.number, cells);
+    currency_.hear_cell(line[Column::kCurrency], options_.decimals.has_value());
+    currency_.hear(std::string(sign_of(line[Column::kPrice])));
+    on_line(line);
+  }
+
+  void finish() { splits_.finish(import_); }
+
+ private:
+  // Reading a heading is slow, and a file's cells repeat.
+  std::optional<Column> named_by(const std::string& cell) {
+    constexpr size_t kMaxKept = 4096;
+    if (cell.empty() || has_digit(std::string_view(cell).substr(0, cell.find_first_of("(["))))
+      return std::nullopt;
+    if (named_.size() == kMaxKept) named_.clear();
+    const auto [found, added] = named_.try_emplace(cell);
+    if (added) found->second = column_named(cell);
+    return found->second;
+  }
+
+  // Joined exports repeat their header, and each may have its own columns. Returns whether the line
+  // was one.
+  bool follow_header(const std::vector<std::string>& cells, const Line& line) {
+    if (cells == header_.headings) return true;
+    size_t names = 0;
+    bool names_section = false;
+    for (const std::string& cell : cells) {
+      const std::optional<Column> column = named_by(cell);
+      names += column ? 1 : 0;
+      names_section |= column == Column::kSection;
+    }
+    // An area may be called "Zone", with "Standing" for its row or its tier.
+    if (names < 2 || is_number(line[Column::kStanding]) ||
+        (!names_section && could_be_places(line))) {
+      return false;
+    }
+    Header next{.delimiter = header_.delimiter,
+                .line = line.number,
+                .headings = cells,
+                .columns = read_headings(cells, options_.decimals)};
+    if (!next.columns.missing.empty()) {
+      if (next.known() < 2 || could_be_places(line)) return false;
+      throw BadLine(fmt::format("this looks like a header, but it has no {} column",
+                                next.columns.missing[0]));
+    }
+    for (const Column column : {Column::kSeat, Column::kFirstSeat, Column::kSeatRange}) {
+      if (!has_digit(line[column])) continue;
+      throw BadLine(
+          fmt::format("this could be a further header, or the seat {}; rename that column if it "
+                      "is a header, or else the section",
+                      quoted(line[column])));
+    }
+    begin(std::move(next));
+    return true;
+  }
+
+  const ImportOptions& options_;
+  Import& import_;
+  Header header_;
+  Splits splits_;
+  OneCurrency currency_;
+  absl::flat_hash_map<std::string, std::optional<Column>> named_;
+};
 
 }  // namespace
+
+void ignore(const std::string& column, Import& import) {
+  constexpr size_t kMaxListed = 1024;
+  std::vector<std::string>& listed = import.ignored_columns;
+  if (std::ranges::count(listed, column) > 0) return;
+  if (listed.size() == kMaxListed)
+    throw BadLine("the file has too many columns that mean nothing here");
+  listed.push_back(column);
+}
 
 void read_table(std::string_view bytes, const ImportOptions& options,
                 const std::function<void(const Line&)>& on_line, Import& import) {
   const std::optional<std::string> text = decode_text(bytes, options.encoding, import);
   if (!text) return;
-  Header header = find_header(*text, options);
-  review(header, import);
+  const Header header = find_header(*text, options);
+  Table table(options, import);
+  try {
+    table.begin(header);
+  } catch (const BadLine& bad) {
+    import.problems.push_back({header.line, bad.what()});
+  }
   if (!import.problems.empty()) return;
   review_above(*text, header, import);
 
   for (Records records(header.below, header.delimiter, header.line_below); records.next();) {
     try {
-      if (!records.flaw().empty()) throw BadLine(std::string(records.flaw()));
-      if (!is_blank(records) && !follow_header(header, records, options, import)) {
-        check_line_breaks(header, records.cells());
-        check_headless(header, records.cells(), import);
-        check_price(header, records.cells());
-        on_line(line_of(header, records));
-      }
+      table.read(records, on_line);
     } catch (const BadLine& bad) {
       import.problems.push_back({records.line(), bad.what()});
     }
@@ -252,6 +326,7 @@ void read_table(std::string_view bytes, const ImportOptions& options,
       return;
     }
   }
+  table.finish();
 }
 
 }  // namespace tessera::manifest

@@ -13,6 +13,7 @@ namespace tessera::manifest {
 struct Line {
   size_t number = 0;
   std::array<std::string_view, kColumnCount> cells;
+  std::array<std::string_view, kColumnCount> headings;
   std::string_view operator[](Column column) const { return cells.at(static_cast<size_t>(column)); }
 };
 
@@ -20,6 +21,9 @@ struct Line {
 struct BadLine : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
+
+// Lists a column as ignored, once. Throws BadLine if there are too many.
+void ignore(const std::string& column, Import& import);
 
 // Calls `on_line` for each line that is not empty, and notes each BadLine that it throws. Every
 // other cell with something in it is listed as ignored, or is a problem.

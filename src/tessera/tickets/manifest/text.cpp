@@ -124,6 +124,11 @@ bool among(std::string_view words, std::string_view word) {
                                     absl::string_view(word.data(), word.size())) != all.end();
 }
 
+bool is_nothing(std::string_view cell) {
+  return std::ranges::all_of(cell, absl::ascii_ispunct) ||
+         among("n/a na none null – — −", folded(cell));
+}
+
 bool is_number(std::string_view text) {
   return !text.empty() && std::ranges::all_of(text, absl::ascii_isdigit);
 }

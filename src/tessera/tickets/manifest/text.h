@@ -21,6 +21,8 @@ std::string folded(std::string_view word);
 std::vector<std::string> words_of(std::string_view text);
 // `words` has spaces between them.
 bool among(std::string_view words, std::string_view word);
+// Empty, or what people type for that, such as a dash.
+bool is_nothing(std::string_view cell);
 bool is_number(std::string_view text);
 bool is_year(std::string_view text);
 bool has_digit(std::string_view text);

@@ -1,0 +1,120 @@
+#include "tessera/tickets/manifest/currency.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+#include <unicode/uchar.h>
+#include <unicode/ucurr.h>
+#include <unicode/unistr.h>
+#include <unicode/utf8.h>
+
+#include <algorithm>
+
+#include "tessera/tickets/manifest/table.h"
+#include "tessera/tickets/manifest/text.h"
+
+namespace tessera::manifest {
+namespace {
+
+// Empty unless the word is a code of ISO 4217.
+std::optional<unsigned> decimals_of_currency(std::string_view word) {
+  if (word.size() != 3) return std::nullopt;
+  std::u16string code;
+  for (const char letter : word) code += static_cast<char16_t>(absl::ascii_toupper(letter));
+  if (ucurr_getNumericCode(code.c_str()) == 0) return std::nullopt;
+  UErrorCode error = U_ZERO_ERROR;
+  return ucurr_getDefaultFractionDigits(code.c_str(), &error);
+}
+
+// Of currencies that have two decimals. Any other sign may have none, as "₩", or stand for both
+// kinds, as "¥".
+constexpr std::string_view kUsualSigns =
+    "$ € £ ¢ ₹ ₽ ₺ ₪ ₴ ₱ ₦ ฿ ₸ ₼ ₾ ₵ ₡";
+// Before "$", as in "US$".
+constexpr std::string_view kUsualDollars = "us u ca can c au a nz hk s sg r mx nt";
+
+// "US$" as "us" and "$". The sign is empty if the word does not end in one.
+std::pair<std::string, std::string> split_sign(const std::string& word) {
+  const auto letters = icu::UnicodeString::fromUTF8(word);
+  const UChar32 last = letters.char32At(letters.length() - 1);
+  const bool is_sign = u_charType(last) == U_CURRENCY_SYMBOL || last == U'円' || last == U'원';
+  const size_t at = word.size() - (is_sign ? U8_LENGTH(last) : 0);
+  return {word.substr(0, at), word.substr(at)};
+}
+
+// The sign that the word has, names or is the code for. Empty if there is none.
+std::string sign_for(const std::string& word) {
+  if (among("euro euros", word)) return "€";
+  if (among("dollar dollars", word)) return "$";
+  if (among("pound pounds sterling", word)) return "£";
+  if (among("yen 円", word)) return "¥";
+  if (word == "원") return "₩";
+  if (word == "¢") return "";  // A part of several.
+  if (!decimals_of_currency(word)) return split_sign(word).second;
+  auto code = icu::UnicodeString::fromUTF8(absl::AsciiStrToUpper(word));
+  UErrorCode error = U_ZERO_ERROR;
+  int32_t size = 0;
+  const UChar* name = ucurr_getName(code.getTerminatedBuffer(), "en", UCURR_NARROW_SYMBOL_NAME,
+                                    nullptr, &size, &error);
+  std::string text;
+  icu::UnicodeString(name, size).toUTF8String(text);
+  const std::string sign = split_sign(text).second;
+  return sign.empty() ? text : sign;
+}
+
+}  // namespace
+
+bool is_currency(const std::string& word) {
+  const auto [name, sign] = split_sign(word);
+  if (sign.empty()) return !sign_for(word).empty();
+  // "k€" and "1000$" are other units.
+  return name.empty() || (name.size() <= 3 && std::ranges::all_of(name, absl::ascii_isalpha) &&
+                          !among("k m mn t", name));
+}
+
+std::optional<std::string> doubt_about_currency(const std::string& word) {
+  const auto [name, sign] = split_sign(word);
+  if (const auto its = decimals_of_currency(name == "yen" ? "jpy" : name)) {
+    if (its == api::kUsualDecimals) return std::nullopt;
+    return fmt::format("that currency has {} decimals; give the decimals with the import", *its);
+  }
+  if (sign.empty() || (among(kUsualSigns, sign) && (name.empty() || among(kUsualDollars, name))))
+    return std::nullopt;
+  return fmt::format("the currency {} may not have 2 decimals; give the decimals with the import",
+                     quoted(word));
+}
+
+void OneCurrency::agree(Said& said, const std::string& value, const std::string& word) {
+  if (said.value.empty()) said = {value, word};
+  if (value.empty() || value == said.value) return;
+  throw BadLine(fmt::format("this line has {}, and the file also has {}; an event has one currency",
+                            absl::AsciiStrToUpper(word), absl::AsciiStrToUpper(said.word)));
+}
+
+void OneCurrency::hear(const std::string& word) {
+  if (word.empty() || word == last_word_ || !is_currency(word)) return;
+  if (decimals_of_currency(word)) agree(code_, word, word);
+  agree(sign_, sign_for(word), word);
+  last_word_ = word;
+}
+
+void OneCurrency::hear_cell(std::string_view cell, bool has_decimals) {
+  if (cell == last_cell_ || is_nothing(cell)) return;
+  const std::vector<std::string> words = words_of(cell);
+  if (std::ranges::none_of(words, is_currency)) {
+    if (!has_decimals) {
+      throw BadLine(fmt::format(
+          "the currency {} is not a code such as EUR; write that, or give the decimals with the "
+          "import",
+          quoted(cell)));
+    }
+    agree(code_, folded(cell), std::string(cell));
+  }
+  for (const std::string& word : words) {
+    if (const auto doubt = doubt_about_currency(word); doubt && !has_decimals)
+      throw BadLine(fmt::format("for {}, {}", quoted(cell), *doubt));
+    hear(word);
+  }
+  last_cell_ = cell;
+}
+
+}  // namespace tessera::manifest

@@ -1,0 +1,37 @@
+// What a word says about a currency, and the rule that a file has only one.
+#pragma once
+
+#include <optional>
+#include <string>
+
+namespace tessera::manifest {
+
+// Words are folded, as `words_of` gives them.
+
+// A code of ISO 4217, a name such as "euros", or a sign such as "€" or "us$".
+bool is_currency(const std::string& word);
+// Says why, if the word names a currency whose decimals are not, or may not be, the usual ones.
+std::optional<std::string> doubt_about_currency(const std::string& word);
+
+// Hears all that a file says about its currency: in headings, in prices and in a column of its own.
+class OneCurrency {
+ public:
+  // Both throw BadLine if an earlier word named another. This one passes over other words.
+  void hear(const std::string& word);
+  // For a cell that can only be a currency. Unless the decimals are given, it must have the usual.
+  void hear_cell(std::string_view cell, bool has_decimals);
+
+ private:
+  struct Said {
+    std::string value;
+    std::string word;
+  };
+  static void agree(Said& said, const std::string& value, const std::string& word);
+
+  Said code_;
+  Said sign_;
+  std::string last_word_;
+  std::string last_cell_;
+};
+
+}  // namespace tessera::manifest
