@@ -1,5 +1,6 @@
 // What must not be lost or misread: orders at an archive, holds when the clocks are set right, and
 // identifiers after a restore.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -201,6 +202,42 @@ TEST_F(Guards, ALoggedReturnOfTheClocksStillExpiresItsHolds) {
   EXPECT_EQ(status(ReadHold{held.hold}), Status::kExpired);
 }
 
+// Each of these expects the right answer, and passes for as long as that expectation fails.
+struct KnownIssues : Guards {
+  static constexpr uint64_t kStepMs = 3'600'000;
+};
+
+TEST_F(KnownIssues, ClocksThatStepForwardEndNoHoldEarly) {
+  create(one_row(10));
+  hold(1, {0, 1});
+  ASSERT_EQ(total().held, 1);
+  wait(kStepMs);  // No time has passed, but the log says the same as if it had.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(total().held, 1), "held");
+}
+
+TEST_F(KnownIssues, AnEventThatMovesWhileTheClocksAreBehindKeepsItsHolds) {
+  create(one_row(10));
+  const Held held = hold(1, {0, 1});
+  set_back(kStepMs);
+  // Another group, which has only ever seen the clocks behind.
+  Rig target(1);
+  target.set_back(kStepMs);
+  checkpoint();
+  const state::Key all = state::Key::whole_event(kEvent);
+  store().view()->scan(all, {}, [&](ByteView suffix, ByteView value) {
+    target.store().put(state::Key(all).add(suffix), value);
+    return true;
+  });
+  target.inventory().load_dormant(kEvent);
+  target.inventory().wake(kEvent, now(), target.now());
+  ASSERT_EQ(target.total().held, 1);
+
+  wait(kStepMs);
+  ASSERT_EQ(status(ReadHold{held.hold}), Status::kOk);  // Had it stayed.
+  target.wait(kStepMs);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(target.total().held, 1), "held");
+}
+
 // The rig's last checkpoint is the backup.
 struct Restores : Guards {
   struct Kept {
@@ -237,6 +274,16 @@ struct Restores : Guards {
 
   int names = 0;
 };
+
+TEST_F(Restores, TheTimeSinceTheBackupIsNotTakenForAReturnOfTheClocks) {
+  create(one_row(10));
+  set_back(kDayMs);
+  const Held held = hold(1, {0, 1});
+  checkpoint();
+  restore();
+  wait(kDayMs);
+  EXPECT_EQ(status(ReadHold{held.hold}), Status::kExpired);
+}
 
 TEST_F(Restores, NoIdentifierComesToMeanSomethingElse) {
   Manifest manifest = one_row(100);

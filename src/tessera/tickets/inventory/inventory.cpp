@@ -70,6 +70,8 @@ class Inventory::Impl {
     own_.newest_restored = newest;
     own_.spare = true;
     own_.index_lead = 0;
+    // The time since the backup has truly passed.
+    if (own_.steps_back) own_.steps_back.emplace();
   }
 
   void follow_clock(Index index) {
