@@ -6,7 +6,7 @@
 
 **Cause.** Two set-aside folders held one incarnation, and `vouch` took the first by their names, which are partly random.
 
-**Fix.** It takes the copy with the most frames. It refuses, and names both, if another is damaged and may have gone further, or if the
-directory's own files are the shorter ones, since those may have run since.
+**Fix.** It refuses, and names both, unless the directory's own files are such a copy and reach furthest. Our first fix took the
+longer one, which [damage can make the older](history4-1-vouch-takes-the-older-copy-if-the-newer-is-damaged.md).
 
-**Test.** `storage.Vouch.BringsBackTheNewerOfTwoCopies` and `RefusesACopyInPlaceThatIsOlderThanOneSetAside`.
+**Test.** `storage.Vouch.LeavesTheChoiceOfTwoSetAsideCopiesToTheOperator` and `RefusesACopyInPlaceThatIsOlderThanOneSetAside`.

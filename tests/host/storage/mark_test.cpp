@@ -295,13 +295,24 @@ struct MovedTwice : Moved {
   }
 };
 
-TEST(Vouch, BringsBackTheNewerOfTwoCopies) {
+TEST(Vouch, TakesACopyInPlaceThatIsNewerThanOneSetAside) {
+  MovedTwice rig(1);
+  EXPECT_EQ(vouch(rig.disk, rig.options()), Index{12});
+  rig.expect_whole();
+}
+
+TEST(Vouch, LeavesTheChoiceOfTwoSetAsideCopiesToTheOperator) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     MovedTwice rig(seed);
-    if (seed > 1) rig.start();
+    const std::string older = rig.disk.list("/data/set-aside").at(0);
+    const bool damaged = seed % 2 == 0;
+    if (damaged) rig.edit("/data/segments/0000.seg", [](Bytes& bytes) { bytes[192 + 100] ^= 1; });
+    rig.start();
     rig.stop();
-    EXPECT_EQ(vouch(rig.disk, rig.options()), Index{12});
-    rig.expect_whole();
+    EXPECT_TRUE(mentions(rig.refusal(), older));
+    rig.disk.remove(Path("/data/set-aside") / older);
+    EXPECT_EQ(rig.refusal().empty(), !damaged);
+    if (!damaged) rig.expect_whole();
   }
 }
 

@@ -38,22 +38,19 @@ Life read_life(Disk& disk, const Path& folder, const Identity& identity,
   return life;
 }
 
-// A move that is tried twice leaves two copies of one life. If `in_place`, the first is the
-// directory's own, which may have run since the others were set aside.
+// A move that is tried twice leaves two copies of one life, and the shorter may be a newer one that
+// is damaged. So only the directory's own files can win, which are the first if `in_place`.
 Life newest_copy(const std::vector<Life>& copies, bool in_place) {
-  const Life& furthest =
-      *std::ranges::max_element(copies, {}, [](const Life& life) { return life.found.end.frame; });
+  const Life& first = copies.front();
   for (const Life& other : copies) {
-    // A damaged log may have gone further than can be read.
-    const bool rival = in_place ? &other == &copies.front() : !other.found.problem.empty();
-    if (!rival || &other == &furthest) continue;
+    if (&other == &first || (in_place && other.found.end.frame <= first.found.end.frame)) continue;
     throw Refusal(fmt::format(
-        "it has two copies of its files, and cannot tell which is the newest: {} reaches index {}, "
-        "and {} can be read up to index {}. Move the older one's files away",
-        furthest.folder.string(), number(furthest.highest), other.folder.string(),
+        "it has two copies of its files, and cannot tell which is the newest: {} can be read up to "
+        "index {}, and {} up to index {}. Move away the one that was copied earlier",
+        first.folder.string(), number(first.highest), other.folder.string(),
         number(other.highest)));
   }
-  return furthest;
+  return first;
 }
 
 // A life that the group never admitted has promised nothing, however many entries it has fetched.
