@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "tessera/frontends/gateway/seat_maps.h"
 #include "tessera/host/os/clock.h"
 
 namespace tessera::gateway {
@@ -25,16 +26,21 @@ std::optional<api::Cursor> read_start(const Call& call) {
 }
 
 // One read comes before the stream opens, so that a bad cursor gets an HTTP status.
-void start(const SharedCall& call, std::optional<api::Cursor> after) {
-  const api::Command probe = after ? api::Command(api::ReadChanges{*after, 1}) : api::ReadSeatMap{};
-  call->services.sale.submit({call->event->id, probe}, [call, after](client::Reply&& reply) {
+void start_after(const SharedCall& call, api::Cursor after) {
+  call->services.sale.submit(
+      {call->event->id, api::ReadChanges{after, 1}}, [call, after](client::Reply&& reply) {
+        if (reply.get<api::ChangePage>() != nullptr) return call->services.feeds.open(call, after);
+        answer(call, std::move(reply));
+      });
+}
+
+// Only a seat map tells the present cursor.
+void start_now(const SharedCall& call) {
+  call->services.seat_maps.read(call->event, [call](const client::Reply& reply) {
     if (const auto* map = reply.get<api::SeatMap>()) {
       return call->services.feeds.open(call, map->cursor);
     }
-    if (after && reply.get<api::ChangePage>() != nullptr) {
-      return call->services.feeds.open(call, *after);
-    }
-    answer(call, std::move(reply));
+    answer(call, client::Reply(reply));
   });
 }
 
@@ -49,7 +55,7 @@ void serve_stream(const SharedCall& call) {
     auto after = std::make_shared<std::optional<api::Cursor>>();
     attempt(
         call, false, [call, after] { *after = read_start(*call); },
-        [call, after] { start(call, *after); });
+        [call, after] { *after ? start_after(call, **after) : start_now(call); });
   });
 }
 

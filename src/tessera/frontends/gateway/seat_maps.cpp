@@ -40,23 +40,33 @@ void serve_seat_map(const SharedCall& call) {
 SeatMaps::SeatMaps(Station& station, Senders& senders)
     : alarm_(station.loop.make_alarm([this] { read_due(); })), backend_(station, senders) {}
 
+SeatMaps::Waiting& SeatMaps::wait_for(const SharedEvent& event, std::string channel) {
+  const auto [place, is_new] = waiting_.try_emplace({event->id, std::move(channel)});
+  if (is_new) turns_.push_back(place->first);
+  place->second.seats = event->index.seat_count();
+  return place->second;
+}
+
 void SeatMaps::serve(const SharedCall& call, std::string channel) {
-  const Map map{call->event->id, std::move(channel)};
-  std::vector<SharedCall>& calls = waiting_[map];
-  if (calls.empty()) turns_.push_back(map);
-  calls.push_back(call);
+  wait_for(call->event, std::move(channel)).calls.push_back(call);
+  read_due();
+}
+
+void SeatMaps::read(const SharedEvent& event, Reader reader) {
+  wait_for(event, {}).readers.push_back(std::move(reader));
   read_due();
 }
 
 void SeatMaps::read_due() {
   const Instant now = os::now();
   for (; !turns_.empty() && next_read_ <= now; turns_.pop_front()) {
-    std::vector<SharedCall> calls = std::move(waiting_.extract(turns_.front()).mapped());
-    next_read_ =
-        now + duration_cast<Duration>(kPausePerSeat * calls.front()->event->index.seat_count());
-    backend_.submit(
-        {turns_.front().first, api::ReadSeatMap{turns_.front().second}},
-        [calls = std::move(calls)](client::Reply&& reply) { answer_all(calls, reply); });
+    Waiting waiting = std::move(waiting_.extract(turns_.front()).mapped());
+    next_read_ = now + duration_cast<Duration>(kPausePerSeat * waiting.seats);
+    backend_.submit({turns_.front().first, api::ReadSeatMap{turns_.front().second}},
+                    [waiting = std::move(waiting)](client::Reply&& reply) {
+                      for (const Reader& reader : waiting.readers) reader(reply);
+                      if (!waiting.calls.empty()) answer_all(waiting.calls, reply);
+                    });
   }
   if (!turns_.empty()) alarm_->ring_by(next_read_);
 }

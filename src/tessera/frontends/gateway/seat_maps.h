@@ -20,17 +20,27 @@ class SeatMaps {
 
   // The call must have its event.
   void serve(const SharedCall& call, std::string channel);
+  // For a caller that makes its own use of the read.
+  using Reader = std::function<void(const client::Reply&)>;
+  void read(const SharedEvent& event, Reader reader);
 
  private:
   using Map = std::pair<api::EventId, std::string>;  // With its channel.
 
+  struct Waiting {
+    size_t seats = 0;
+    std::vector<SharedCall> calls;
+    std::vector<Reader> readers;
+  };
+
+  Waiting& wait_for(const SharedEvent& event, std::string channel);
   void read_due();
 
   std::unique_ptr<http::Alarm> alarm_;
   Instant next_read_;
   // Both are bounded by the connections.
   std::deque<Map> turns_;
-  std::map<Map, std::vector<SharedCall>> waiting_;
+  std::map<Map, Waiting> waiting_;
   Backend backend_;
 };
 

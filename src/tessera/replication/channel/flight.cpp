@@ -3,48 +3,54 @@
 namespace tessera::channel {
 namespace {
 
-// A replier and a standby may each send two at once. A further one displaces the oldest.
+// A replier and a standby may each send two at once. A further one displaces the newest.
 constexpr size_t kMaxParcels = 4;
 
 }  // namespace
 
-void Flight::answer(ByteView parcel, Stages stages) {
+void Flight::answer(ByteView parcel, Stages stages, Backlog& backlog) {
   Reader reader(parcel);
   for (wire::ParcelAnswer answer; !reader.done() && reader.get(answer);) {
     if (answer.request >= calls.size() || !calls[answer.request].open()) continue;
     --open_calls;
     answered_in_part = true;
     OpenCall& call = calls[answer.request];
+    if (answer.stamp == wire::ParcelAnswer::kNoRoom) {
+      backlog.put_back(std::exchange(call, {}));
+      continue;
+    }
     stages[Stage::kBody] = (sent - call.queued).count();
     call.end(Ending::kAnswered, answer.stamp, answer.result, stages);
   }
 }
 
-Flight::Parcel* Flight::take(ReplicaId from, const wire::ParcelPiece& parcel, ByteView bytes,
-                             const Stages& stages) {
-  if (parcel.total > wire::kMaxParcelBytes) return nullptr;
-  if (!parcel.digest) {
-    answer(bytes, stages);
-    return nullptr;
-  }
-  if (std::ranges::count(finished, *parcel.digest) > 0) return nullptr;
-  auto found = std::ranges::find(parcels, *parcel.digest, &Parcel::digest);
+void Flight::take(ReplicaId from, const wire::ParcelPiece& parcel, ByteView bytes,
+                  const Stages& stages, Backlog& backlog, Instant now) {
+  if (parcel.total > wire::kMaxParcelBytes) return;
+  if (!parcel.digest) return answer(bytes, stages, backlog);
+  if (std::ranges::count(finished, *parcel.digest) > 0) return;
+  auto found = std::ranges::find(parcels, *parcel.digest, &Pull::digest);
   if (found == parcels.end()) {
-    if (parcels.size() == kMaxParcels) parcels.erase(parcels.begin());
-    found = parcels.insert(parcels.end(), {*parcel.digest});
+    if (parcels.size() == kMaxParcels) parcels.pop_back();
+    found = parcels.emplace(parcels.end(), *parcel.digest);
   }
-  found->from = from;
-  found->idle_asks = 0;
-  if (found->assembly.add(parcel.total, parcel.offset, bytes) && !found->assembly.complete()) {
-    return &*found;
-  }
-  if (found->assembly.complete()) {
+  if (found->add(from, parcel, bytes, now)) {
+    if (!found->assembly().complete()) return;
     if (finished.size() == kMaxParcels) finished.erase(finished.begin());
     finished.push_back(*parcel.digest);
-    answer(found->assembly.bytes(), stages);
+    answer(found->assembly().bytes(), stages, backlog);
   }
   parcels.erase(found);
-  return nullptr;
+}
+
+Pull* Flight::pulled() {
+  const auto found = std::ranges::find(parcels, false, &Pull::stalled);
+  return found == parcels.end() ? nullptr : &*found;
+}
+
+bool Flight::progresses(Instant now) const {
+  return std::ranges::any_of(
+      parcels, [now](const Pull& parcel) { return now < parcel.heard() + wire::kAnswerLife; });
 }
 
 Instant Flight::end_due(Instant now, Ending ending) {

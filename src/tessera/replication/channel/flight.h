@@ -1,20 +1,12 @@
 #pragma once
 
 #include "tessera/replication/channel/backlog.h"
-#include "tessera/replication/wire/client_messages.h"
+#include "tessera/replication/channel/pull.h"
 
 namespace tessera::channel {
 
 // A body that has been sent and not fully answered.
 struct Flight {
-  // A parcel of which pieces are still missing.
-  struct Parcel {
-    Digest digest;
-    ReplicaId from = 0;
-    wire::Assembly assembly;
-    int idle_asks = 0;
-  };
-
   wire::BodyPiece piece;
   Bytes body;
   std::vector<OpenCall> calls;
@@ -25,22 +17,26 @@ struct Flight {
   Instant touched;  // When it was sent, or when a piece of an answer last came.
   // If it went to a relay, `body` is the whole Submit.
   ReplicaId relay = kNoReplica;
-  Instant repeat_due = kNever;
+  Instant repeat_due = kNever;  // Of that Submit, or of the ask for a parcel.
   bool answered_in_part = false;
   bool resent = false;
-  std::vector<Parcel> parcels;
+  std::vector<Pull> parcels;  // In the order in which they began.
   // The latest that came whole. A late piece of one must not have all the rest asked for again.
   std::vector<Digest> finished;
 
-  // Takes a piece of a parcel, and ends the calls that a whole one answers. Returns the parcel if
-  // it is still incomplete.
-  Parcel* take(ReplicaId from, const wire::ParcelPiece& parcel, ByteView bytes,
-               const Stages& stages);
+  // Takes a piece of a parcel. A whole one ends the calls that it answers, and puts those that it
+  // had no room for back in the backlog.
+  void take(ReplicaId from, const wire::ParcelPiece& parcel, ByteView bytes, const Stages& stages,
+            Backlog& backlog, Instant now);
+  // The one parcel to ask for, or null. Several replicas may be offering the same answers.
+  [[nodiscard]] Pull* pulled();
+  // Whether a piece has come so lately that the rest is worth more than a new start.
+  [[nodiscard]] bool progresses(Instant now) const;
   // Ends the calls that are due by `now`, and returns the earliest deadline left.
   Instant end_due(Instant now, Ending ending);
 
  private:
-  void answer(ByteView parcel, Stages stages);
+  void answer(ByteView parcel, Stages stages, Backlog& backlog);
 };
 
 }  // namespace tessera::channel

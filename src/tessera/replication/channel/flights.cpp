@@ -7,7 +7,6 @@
 namespace tessera::channel {
 namespace {
 
-constexpr int kMaxIdleParcelAsks = 3;
 // By then a failover would be over. Few replicas may be able to answer, so all are asked.
 constexpr Duration kLongWait = 400ms;
 
@@ -17,9 +16,19 @@ void Flights::add(uint64_t sequence, Flight flight, Instant now) {
   if (std::exchange(idle_, false)) waiting_since_ = now;
   flight.sent = flight.touched = now;
   flight.open_calls = flight.calls.size();
-  if (flight.relay != kNoReplica) flight.repeat_due = now + relay_wait_ + timing_.path();
-  repeat_due_ = std::min(repeat_due_, flight.repeat_due);
+  if (flight.relay != kNoReplica) repeat_at(flight, now + relay_wait_ + timing_.whole_path());
   flights_.emplace_hint(flights_.end(), sequence, std::move(flight));
+}
+
+void Flights::repeat_at(Flight& flight, Instant due) {
+  flight.repeat_due = due;
+  repeat_due_ = std::min(repeat_due_, due);
+}
+
+void Flights::release_answered(Flight& flight) {
+  size_t charge = wire::kBodyCharge;
+  for (const OpenCall& call : flight.calls) charge += call.open() ? call.bytes() : 0;
+  credit_.on_ended(std::exchange(flight.charge, charge) - charge, false);
 }
 
 void Flights::count_resent(Flight& flight) {
@@ -57,15 +66,31 @@ void Flights::on_parcel(ReplicaId from, const wire::ParcelPiece& piece, ByteView
     timing_.on_answer(wait, Duration(stages[Stage::kTrips]), now);
   }
   waiting_since_ = flight.touched = now;
-  flight.repeat_due = kNever;
-  const Flight::Parcel* unfinished = flight.take(from, piece, bytes, stages);
+  const size_t open_before = flight.open_calls;
+  flight.take(from, piece, bytes, stages, backlog_, now);
   if (flight.open_calls == 0) {
     retire(found);
-  } else if (unfinished != nullptr && piece.last) {
-    traffic_.extra_bytes += route_.send(
-        only(from),
-        wire::ParcelAsk{piece.sequence, unfinished->digest, unfinished->assembly.missing()});
+    return;
   }
+  if (flight.open_calls < open_before) release_answered(flight);
+  Pull* parcel = flight.pulled();
+  if (flight.parcels.empty()) {
+    flight.repeat_due = kNever;
+  } else if (parcel != nullptr && parcel->round_is_over()) {
+    pull(piece.sequence, flight, *parcel, now);
+  } else if (parcel != nullptr && 
+             ((parcel->heard() == now && parcel->round_has_begun()) || flight.repeat_due == kNever)) {
+    // The pieces of a round come close together, however long the path.
+    repeat_at(flight, now + Timing::kFirstProbe);
+  }
+}
+
+void Flights::pull(uint64_t sequence, Flight& flight, Pull& parcel, Instant now) {
+  parcel.ask(now, [&](const wire::Ranges& ranges) {
+    traffic_.extra_bytes +=
+        route_.send(only(parcel.from()), wire::ParcelAsk{sequence, parcel.digest(), ranges});
+  });
+  repeat_at(flight, now + std::max(timing_.first_probe(), timing_.probe_gap(now - parcel.heard())));
 }
 
 void Flights::on_missing(ReplicaId from, const wire::BodyMissing& missing, Instant now) {
@@ -74,7 +99,7 @@ void Flights::on_missing(ReplicaId from, const wire::BodyMissing& missing, Insta
   Flight& flight = found->second;
   if (flight.relay != kNoReplica) {
     // Unless its answer is coming in pieces, it goes again as new calls do.
-    if (flight.parcels.empty()) retire(found);
+    if (!flight.progresses(now)) retire(found);
     return;
   }
   // Its question may have crossed the word that its link is full.
@@ -88,21 +113,25 @@ void Flights::on_missing(ReplicaId from, const wire::BodyMissing& missing, Insta
 
 void Flights::on_gone(uint64_t sequence, Instant now) {
   const auto found = flights_.find(sequence);
-  if (found == flights_.end()) return;
+  if (found == flights_.end() || found->second.progresses(now)) return;
   if (found->second.relay != kNoReplica) route_.shun(found->second.relay, now);
   retire(found);
 }
 
 // No other replica has a copy of what went to a relay, so only this client can make good its loss.
+// The same goes for an ask.
 void Flights::repeat_late(Instant now) {
   repeat_due_ = kNever;
-  for (auto it = flights_.upper_bound(wire::kFirstRelayed); it != flights_.end(); ++it) {
-    Flight& flight = it->second;
+  for (auto& [sequence, flight] : flights_) {
     if (flight.repeat_due <= now) {
       flight.repeat_due = kNever;
-      if (!credit_.take_repeat(now)) continue;
-      count_resent(flight);
-      traffic_.extra_bytes += route_.send_encoded(only(flight.relay), flight.body);
+      // A stalled parcel is kept, since its sender may only be further away than it seemed.
+      if (Pull* parcel = flight.pulled()) {
+        pull(sequence, flight, *parcel, now);
+      } else if (flight.parcels.empty() && credit_.take_repeat(now)) {
+        count_resent(flight);
+        traffic_.extra_bytes += route_.send_encoded(only(flight.relay), flight.body);
+      }
     }
     repeat_due_ = std::min(repeat_due_, flight.repeat_due);
   }
@@ -149,20 +178,10 @@ void Flights::hear(const wire::Feedback& feedback, Instant now) {
   }
 }
 
-bool Flights::ask_for_parcels(uint64_t sequence, Flight& flight) {
-  std::erase_if(flight.parcels,
-                [](Flight::Parcel& parcel) { return ++parcel.idle_asks > kMaxIdleParcelAsks; });
-  for (const Flight::Parcel& parcel : flight.parcels) {
-    traffic_.extra_bytes += route_.send(
-        only(parcel.from), wire::ParcelAsk{sequence, parcel.digest, parcel.assembly.missing()});
-  }
-  return !flight.parcels.empty();
-}
-
 // Only the leader can say that a body was ordered long ago. A huge one may still be on its way.
 bool Flights::may_be_forgotten(const Flight& flight, Instant now) const {
   const Instant long_ago = now - wire::kAnswerLife;
-  return flight.sent < long_ago && flight.body.size() <= 2 * wire::kFullBodyBytes &&
+  return flight.touched < long_ago && flight.body.size() <= 2 * wire::kFullBodyBytes &&
          credit_.last_word_was_live() && credit_.live(now) && route_.leader() != kNoReplica &&
          route_.heard(route_.leader()) < long_ago;
 }
@@ -175,11 +194,11 @@ void Flights::probe(Instant now) {
   for (auto it = flights_.begin(); it != flights_.end();) {
     auto& [sequence, flight] = *it;
     bool awaited = true;
-    if (flight.touched <= overdue && !ask_for_parcels(sequence, flight)) {
-      newest_probed_ = flight.sent;
+    if (flight.touched <= overdue && flight.pulled() == nullptr) {
+      newest_probed_ = flight.touched;
       if (flight.relay != kNoReplica) {
-        awaited = !flight.answered_in_part;
-      } else if (flight.answered_in_part || may_be_forgotten(flight, now)) {
+        // Its relay is asked.
+      } else if (may_be_forgotten(flight, now)) {
         awaited = false;
       } else if (probe.sequences.size() < wire::kMaxProbed && sequence > probe_after_) {
         probe.sequences.push_back(sequence);

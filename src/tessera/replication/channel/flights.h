@@ -43,18 +43,20 @@ class Flights {
 
   // Puts the calls that are still open back in the backlog.
   Map::iterator retire(Map::iterator flight);
+  // The window has no more need of what the answered calls took.
+  void release_answered(Flight& flight);
   void count_resent(Flight& flight);
   // Before a body is first asked about. With many clients their share of the probes decides it.
   [[nodiscard]] Duration first_wait() const {
     return std::max(timing_.first_probe(), credit_.probe_gap() / 3);
   }
+  void repeat_at(Flight& flight, Instant due);
   void repeat_late(Instant now);
   [[nodiscard]] Instant relay_due(Instant now) const;
   void ask_relay(Instant now);
   [[nodiscard]] Instant probe_due(Instant now) const;
   void probe(Instant now);
-  // Returns whether the flight is still worth waiting for.
-  bool ask_for_parcels(uint64_t sequence, Flight& flight);
+  void pull(uint64_t sequence, Flight& flight, Pull& parcel, Instant now);
   [[nodiscard]] bool may_be_forgotten(const Flight& flight, Instant now) const;
 
   Route& route_;
@@ -73,7 +75,7 @@ class Flights {
   RelayWatch watch_;
   Instant probed_ = Instant::min();
   uint64_t probe_after_ = 0;  // Where the last probe ended, if it was full.
-  Instant newest_probed_;     // When the newest body in that probe was sent.
+  Instant newest_probed_;     // When the newest body in that probe was last touched.
 };
 
 }  // namespace tessera::channel

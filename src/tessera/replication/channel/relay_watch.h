@@ -9,7 +9,8 @@ namespace tessera::channel {
 //
 // To leave is to have the same requests ordered twice, which would feed an overload. So no wait
 // alone is a reason. The group must say that the relay is failing, or another replica must speak
-// for a live group where the relay, asked again and again, has not.
+// for a live group where the relay, asked again and again, has not. An ask counts against it only
+// once the other has spoken since, as on a long path many are under way before any answer can be.
 class RelayWatch {
  public:
   // Returns whether to leave the relay.
@@ -17,12 +18,14 @@ class RelayWatch {
     if (unanswered_ == 0) return false;
     // Behind a queue it hears the leader late, but it is not cut off.
     if (feedback.from == relay_ && feedback.leader != kNoReplica) {
-      unanswered_ = 0;
+      unanswered_ = passed_over_ = 0;
       heard_ = now;
+    } else if (std::exchange(just_asked_, false)) {
+      ++passed_over_;
     }
     // In an overload its answer may only be queued, and the others are as far behind in turn.
     const int asks = contains(feedback.grant.failing, relay_) ? 0 : kAsks;
-    return feedback.live && unanswered_ >= asks + (feedback.grant.sheds() ? kAsks : 0);
+    return feedback.live && passed_over_ >= asks + (feedback.grant.sheds() ? kAsks : 0);
   }
   // A new body, or a silence that is news, is asked about after `quick`. Otherwise after `slow`.
   [[nodiscard]] Instant due(Instant sent, Duration quick, Duration slow) const {
@@ -36,6 +39,7 @@ class RelayWatch {
     if (relay_ != relay) *this = {};
     relay_ = relay;
     asked_ = now;
+    just_asked_ = true;
     return unanswered_++ > 0 || heard_ < sent;
   }
   [[nodiscard]] ReplicaId relay() const { return relay_; }
@@ -45,6 +49,8 @@ class RelayWatch {
 
   ReplicaId relay_ = kNoReplica;
   int unanswered_ = 0;
+  int passed_over_ = 0;      // Those of them after which other word came.
+  bool just_asked_ = false;  // No word has come since.
   Instant asked_ = Instant::min();
   Instant heard_ = Instant::min();
 };

@@ -26,7 +26,7 @@ class Timing {
     // One failover must not stretch the other waits for long.
     wait_.add(std::min(wait, trips + 4 * kMostInside));
     least_wait_.add(wait, now);
-    path_.add(std::min(trips, kLongestProbeGap), now);
+    path_.add(trips, now);
   }
 
   [[nodiscard]] Duration usual_wait() const { return measured() ? wait_.mean() : kAssumedWait; }
@@ -34,7 +34,10 @@ class Timing {
     const Duration least = measured() ? least_wait_.get() : kAssumedWait;
     return std::min<Duration>(least * percent / 100, kLongestBatchGap);
   }
-  [[nodiscard]] Duration path() const { return measured() ? path_.get() : kAssumedWait; }
+  // There and back.
+  [[nodiscard]] Duration whole_path() const { return measured() ? path_.get() : kAssumedWait; }
+  // As much of that as a probe waits for. One that comes too early does no harm.
+  [[nodiscard]] Duration path() const { return std::min(whole_path(), kLongestProbeGap); }
   [[nodiscard]] Duration first_probe() const {
     return kFirstProbe + 2 * std::min(usual_wait(), path() + kMostInside);
   }

@@ -44,7 +44,8 @@ void ClientPort::on_offer(const wire::BodyKey& key) {
   const bodies::BodyPtr body = pool.find(key);
   if (!body || body->names == 0) return intake.on_offer(key);
   // The follower has forgotten its entry, and the client's probes may not reach this replica.
-  if (body->index <= applier.applied() && !duty.keeps_answers_of(body->index)) {
+  if (body->index <= applier.applied() && !duty.keeps_answers_of(body->index) &&
+      !courier.prepares(body->ref.key)) {
     courier.give_up(body->ref);
   }
 }
@@ -81,7 +82,9 @@ bool ClientPort::answer_probe(const wire::BodyId& id, const wire::Origin& origin
   const bodies::BodyPtr body = pool.find({id, {}});
   if (body && body->names > 0) {
     if (body->index > applier.applied()) return true;
-    if (!duty.on_probe(*body)) post.to_client(origin, id.run, wire::BodyGone{id.sequence});
+    if (duty.on_probe(*body)) return courier.prepares(body->ref.key);
+    if (courier.prepares(body->ref.key)) return true;
+    post.to_client(origin, id.run, wire::BodyGone{id.sequence});
     return false;
   }
   // Only the leader needs the body now. For a follower it must not be in the way of an election.

@@ -5,8 +5,9 @@
 namespace tessera::replies {
 namespace {
 
-// Past this, a body's further reads go unanswered, and its client sends them again.
-bool full(const Answers& answers) { return answers.parcel.size() >= kMiB; }
+// Past this, a body's further reads are not run, and their clients are told to send them again.
+// The answers that need the disk get as much again.
+constexpr size_t kEnoughBytes = kMiB;
 
 class Collector final : public AnswerSink {
  public:
@@ -24,8 +25,10 @@ class Collector final : public AnswerSink {
 
 void run_read(Service& service, const Request& request, uint16_t number, Stamp stamp,
               Answers& answers) {
-  if (full(answers)) return;
   Collector collector(answers, number);
+  if (answers.parcel.size() >= kEnoughBytes) {
+    return collector.answer(wire::ParcelAnswer::kNoRoom, {});
+  }
   service.read(request, stamp, collector);
 }
 
@@ -75,9 +78,9 @@ class Batcher {
 }  // namespace
 
 void Answers::fetch() {
+  const size_t full = parcel.size() + kEnoughBytes;
   for (const auto& [request, produce] : std::exchange(late, {})) {
-    if (full(*this)) return;
-    const Answer answer = produce();
+    const Answer answer = parcel.size() < full ? produce() : Answer{wire::ParcelAnswer::kNoRoom};
     Collector(*this, request).answer(answer.stamp, answer.result);
   }
 }

@@ -5,9 +5,9 @@
 namespace tessera::replies {
 namespace {
 
-// The oldest go first. A client that still wants one sends its requests again.
+// The longest unused go first. A client that still wants one sends its requests again.
 constexpr size_t kKeptBytes = 32 * kMiB;
-// Further ones are not started, and the client sends those requests again.
+// Further ones are not started, and the client asks again.
 constexpr size_t kMaxSecondParcels = 4096;
 
 }  // namespace
@@ -31,7 +31,7 @@ class Courier::SecondParcel final : public Job {
   }
   void fetch() override { answers_.fetch(); }
   void finish() override {
-    --courier_.second_parcels_;
+    courier_.preparing_.erase(ref_.key);
     courier_.send(ref_, *body_, answers_.parcel, {});
   }
 
@@ -46,7 +46,8 @@ class Courier::SecondParcel final : public Job {
 void Courier::deliver(const wire::BodyRef& ref, const bodies::BodyPtr& body, BodyAnswers& answers,
                       const Stages& inside) {
   Answers later{.late = answers.writes.late};
-  std::optional<Stamp> read_at;
+  const bool reads_left = answers.has_reads && !answers.reads;
+  const std::optional<Stamp> read_at = reads_left ? state_stamp_() : std::nullopt;
   if (answers.has_reads && answers.reads) {
     append(answers.reads->parcel, answers.writes.parcel);
     send(ref, *body, answers.reads->parcel, inside);
@@ -54,11 +55,15 @@ void Courier::deliver(const wire::BodyRef& ref, const bodies::BodyPtr& body, Bod
     answers.reads.reset();
   } else {
     send(ref, *body, answers.writes.parcel, inside);
-    if (answers.has_reads) read_at = state_stamp_();
   }
-  if ((later.late.empty() && !read_at) || second_parcels_ >= kMaxSecondParcels) return;
+  if ((later.late.empty() && !reads_left) || prepares(ref.key)) return;
+  if ((reads_left && !read_at) || preparing_.size() >= kMaxSecondParcels) {
+    // Other clients probe other replicas, but a relay's have only their relay to ask.
+    if (relay_.packed_here(ref)) give_up(ref);
+    return;
+  }
   if (read_at) TESSERA_MARK("read run afresh");
-  ++second_parcels_;
+  preparing_.insert(ref.key);
   machine_.submit(std::make_unique<SecondParcel>(*this, ref, body, read_at, std::move(later)));
 }
 
@@ -81,10 +86,11 @@ void Courier::send_to(const wire::BodyId& id, const wire::Origin& origin, ByteVi
                       const Stages& inside) {
   const wire::BodyKey key{id, parcel.size() > post_.parcel_room() ? digest_of(parcel) : Digest{}};
   send_ranges(key, origin, parcel, wire::clip({wire::kEverything}, parcel.size()), inside);
-  if (parcel.size() <= post_.parcel_room() || !kept_.emplace(key, copy_of(parcel)).second) return;
-  kept_order_.push_back(key);
-  for (kept_bytes_ += parcel.size(); kept_bytes_ > kKeptBytes; kept_order_.pop_front()) {
-    kept_bytes_ -= kept_.extract(kept_order_.front()).mapped().size();
+  if (parcel.size() <= post_.parcel_room() || kept_by_key_.contains(key)) return;
+  kept_by_key_.emplace(key, kept_.emplace(kept_.end(), key, copy_of(parcel)));
+  for (kept_bytes_ += parcel.size(); kept_bytes_ > kKeptBytes; kept_.pop_front()) {
+    kept_bytes_ -= kept_.front().second.size();
+    kept_by_key_.erase(kept_.front().first);
   }
 }
 
@@ -102,8 +108,10 @@ void Courier::send_ranges(const wire::BodyKey& key, const wire::Origin& origin, 
 }
 
 void Courier::on_parcel_ask(Run run, const wire::Origin& origin, const wire::ParcelAsk& ask) {
-  const auto parcel = kept_.find({{run, ask.sequence}, ask.digest});
-  if (parcel == kept_.end()) return;
+  const auto found = kept_by_key_.find({{run, ask.sequence}, ask.digest});
+  if (found == kept_by_key_.end()) return;
+  const Kept::iterator parcel = found->second;
+  kept_.splice(kept_.end(), kept_, parcel);
   TESSERA_MARK("rest of a parcel sent");
   send_ranges(parcel->first, origin, parcel->second, wire::clip(ask.ranges, parcel->second.size()));
 }

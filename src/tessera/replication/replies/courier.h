@@ -1,6 +1,9 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <list>
 
 #include "tessera/replication/peers/post.h"
 #include "tessera/replication/ports/machine.h"
@@ -21,6 +24,8 @@ class Courier {
   // follow in a second parcel.
   void deliver(const wire::BodyRef& ref, const bodies::BodyPtr& body, BodyAnswers& answers,
                const Stages& inside = {});
+  // Whether a second parcel for that body is being made, and will be sent however long that takes.
+  [[nodiscard]] bool prepares(const wire::BodyKey& key) const { return preparing_.contains(key); }
   // The body will get no answer from here.
   void give_up(const wire::BodyRef& ref);
   void on_parcel_ask(Run run, const wire::Origin& origin, const wire::ParcelAsk& ask);
@@ -39,11 +44,13 @@ class Courier {
   Relay& relay_;
   Machine& machine_;
   std::function<std::optional<Stamp>()> state_stamp_;
-  size_t second_parcels_ = 0;
+  absl::btree_set<wire::BodyKey> preparing_;
 
   // Parcels of several datagrams, by body ID and parcel digest, for clients that lost a piece.
-  absl::btree_map<wire::BodyKey, Bytes> kept_;
-  std::deque<wire::BodyKey> kept_order_;
+  // The last to have been sent or asked for is at the back.
+  using Kept = std::list<std::pair<wire::BodyKey, Bytes>>;
+  Kept kept_;
+  absl::btree_map<wire::BodyKey, Kept::iterator> kept_by_key_;
   size_t kept_bytes_ = 0;
 };
 

@@ -148,9 +148,12 @@ void Relay::split(uint64_t sequence, ByteView parcel,
   for (Part& part : pack.parts) {
     parcel_.clear();
     for (; answer != answers_.end() && answer->request < part.first + part.count; ++answer) {
+      // As a standby it answers again, which must not pass for the answers that are still to come.
+      if (pack.answered[answer->request]) continue;
+      pack.answered.set(answer->request);
       answer->request -= part.first;
       Writer(parcel_).put(*answer);
-      part.unanswered -= part.unanswered > 0 ? 1 : 0;
+      --part.unanswered;
     }
     if (parcel_.empty()) continue;
     send(part, parcel_);

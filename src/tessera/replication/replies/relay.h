@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
+#include <bitset>
 #include <deque>
 #include <map>
 
@@ -53,6 +54,7 @@ class Relay {
  private:
   struct Pack {
     std::vector<Part> parts;
+    std::bitset<kMaxRequestsPerBody> answered;
     size_t unanswered = 0;  // Parts.
     uint64_t shed = 0;      // By its clients' word.
     Instant awaited_until;

@@ -100,6 +100,9 @@ using ToReplica = std::variant<BodyPiece, Submit, Probe, ParcelAsk, MembersAsk>;
 
 // A parcel is a run of these, for some or all of one body's requests.
 struct ParcelAnswer {
+  // "There was no room for this answer. Put the request in a new body." No log gets that far.
+  static constexpr Stamp kNoRoom{.position = UINT64_MAX};
+
   uint16_t request = 0;  // Its number in the body.
   Stamp stamp;
   ByteView result;

@@ -75,7 +75,9 @@ class Assembly {
   // False if the piece doesn't fit, or disagrees with earlier ones about the total.
   [[nodiscard]] bool add(uint32_t total, uint32_t offset, ByteView piece);
   [[nodiscard]] bool complete() const { return started_ && coverage_.covers(whole()); }
-  [[nodiscard]] Ranges missing() const { return coverage_.missing(whole()); }
+  [[nodiscard]] Ranges missing(uint32_t from = 0) const {
+    return coverage_.missing({from, whole().end});
+  }
   [[nodiscard]] const Bytes& bytes() const { return bytes_; }
   Bytes take() { return std::move(bytes_); }
 

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "tessera/replication/wire/client_messages.h"
+
+namespace tessera::channel {
+
+// A parcel of which pieces are still missing. Its sender offers one burst, and the client pulls the
+// rest in rounds. A round is as large as the path has shown that it carries: less than a burst
+// behind a short queue, and many bursts on a long path.
+class Pull {
+ public:
+  using Ask = absl::FunctionRef<void(const wire::Ranges&)>;
+
+  explicit Pull(const Digest& digest) : digest_(digest) {}
+
+  // False if the piece does not fit the others.
+  [[nodiscard]] bool add(ReplicaId from, const wire::ParcelPiece& piece, ByteView bytes,
+                         Instant now);
+  [[nodiscard]] bool round_has_begun() const { return arrived_ > 0; }
+  // Whether the last piece that was asked for has come.
+  [[nodiscard]] bool round_is_over() const { return round_is_over_; }
+  // Asks for the next round. If this one is not over, its end is taken for lost.
+  void ask(Instant now, Ask send);
+
+  [[nodiscard]] const Digest& digest() const { return digest_; }
+  [[nodiscard]] ReplicaId from() const { return from_; }
+  [[nodiscard]] const wire::Assembly& assembly() const { return assembly_; }
+  [[nodiscard]] Instant heard() const { return heard_; }
+  // Its sender has not answered several asks, so it may be dead, or have dropped the parcel.
+  [[nodiscard]] bool stalled() const { return idle_asks_ > kMaxIdleAsks; }
+
+ private:
+  static constexpr int kMaxIdleAsks = 3;
+
+  void resize();
+
+  Digest digest_;
+  ReplicaId from_ = 0;
+  wire::Assembly assembly_;
+  Instant heard_;
+  int idle_asks_ = 0;
+  size_t window_ = wire::kBurstBytes;
+  int caution_ = 0;  // The window grows by its 2^caution_th part.
+
+  // Of this round.
+  Instant asked_ = kNever;  // Nobody asks for the first.
+  Instant first_heard_;
+  size_t arrived_ = 0;
+  std::optional<uint32_t> end_;
+  bool round_is_over_ = false;
+};
+
+}  // namespace tessera::channel

@@ -1,0 +1,168 @@
+// Answers that are large, slow or far are waited for, and are not asked for again.
+#include "sim/harness/tally.h"
+#include "sim/scenario.h"
+#include "tessera/base/codec.h"
+
+namespace tessera::sim {
+namespace {
+
+constexpr size_t kMegabit = 125'000;
+constexpr uint32_t kMapBytes = 62'000;
+constexpr uint32_t kLargestBytes = kMiB - 1;
+
+class Answers : public Scenario {
+ protected:
+  void start_a_tally(size_t clients = 3) {
+    setup.clients = clients;
+    setup.settings.log_bytes = 64 * kMiB;
+    world = std::make_unique<World>(setup, std::make_unique<Tally>(0));
+    reached_marks().clear();
+    world->fabric().weather().delay = 1500us;
+    await_all_ready();
+  }
+
+  // A tally defers the reads whose commands have an odd size.
+  const Attempt& read(size_t client, uint32_t bytes, bool from_disk = false) {
+    Bytes command = encode(bytes, Bytes());
+    if ((command.size() % 2 == 1) != from_disk) command = encode(bytes, Bytes(1));
+    return world->clients().call(client, {.scope = 1, .command = command});
+  }
+  const Attempt& write(size_t client) {
+    Clients& clients = world->clients();
+    return clients.call(client, clients.make(client, RequestKind::kWrite));
+  }
+  Duration wait_for(const Attempt& attempt) {
+    until(
+        "an answer", [&] { return attempt.answered(); }, 30s);
+    return attempt.wait();
+  }
+  void set_disk_reads(Duration time) {
+    for (const ReplicaId id : world->all()) node(id).paces().state = {time, time};
+  }
+  // Each client writes once in each period.
+  void write_in_turn(Duration period, Duration length) {
+    const size_t clients = world->clients().size();
+    size_t client = 0;
+    for (const Instant end = world->now() + length; world->now() < end; wait(period / clients)) {
+      write(1 + client++ % (clients - 1));
+    }
+  }
+  // From now on. The bytes are counted before any is lost.
+  void count_bytes_to(size_t client) {
+    world->fabric().set_filter([this, client](const Packet& packet, Address to) {
+      if (to.ip == Clients::ip(client)) bytes_sent += packet.message.size();
+      return false;
+    });
+  }
+
+  size_t bytes_sent = 0;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Answers, script_seeds(2));
+
+TEST_P(Answers, ThatAreLargeFillALinkWithAShortQueue) {
+  start_a_tally();
+  world->fabric().narrow(Clients::ip(1), 100 * kMegabit, 3ms);
+  EXPECT_LT(wait_for(read(1, kLargestBytes)), 700ms);
+  world->fabric().narrow(Clients::ip(2), 20 * kMegabit, 30ms);
+  EXPECT_LT(wait_for(read(2, kLargestBytes)), 900ms);
+}
+
+TEST_P(Answers, ThatAreLargeCrossALongPathInFewTrips) {
+  start_a_tally();
+  world->fabric().move_away(Clients::ip(1), 250ms);
+  EXPECT_LT(wait_for(read(1, kLargestBytes)), 2200ms);
+  EXPECT_LT(wait_for(read(1, kLargestBytes)), 2200ms);
+}
+
+TEST_P(Answers, ThatAreLargeAreKeptWhileThePathGrows) {
+  start_a_tally();
+  wait_for(write(1));
+  world->fabric().move_away(Clients::ip(1), 250ms);
+  EXPECT_LT(wait_for(read(1, kLargestBytes)), 2200ms);
+}
+
+TEST_P(Answers, ThatAreLargeComeThoughPiecesAreLost) {
+  start_a_tally();
+  world->fabric().weather().loss = 0.05;
+  EXPECT_LT(wait_for(read(1, kLargestBytes)), 700ms);
+}
+
+TEST_P(Answers, ThatSeveralReplicasOfferAreFetchedFromOne) {
+  start_a_tally();
+  set_disk_reads(150ms);
+  world->fabric().narrow(Clients::ip(1), 20 * kMegabit);
+  count_bytes_to(1);
+  wait_for(read(1, kLargestBytes, true));
+  EXPECT_LT(bytes_sent, 2 * kLargestBytes);
+}
+
+TEST_P(Answers, ThatAreLargeComeFromAnotherReplicaIfTheirsDies) {
+  start_a_tally();
+  world->fabric().narrow(Clients::ip(1), 20 * kMegabit);
+  Ip sender = 0;
+  world->fabric().set_filter([&](const Packet& packet, Address to) {
+    if (to.ip == Clients::ip(1) && packet.message.size() > kKiB) sender = packet.from.ip;
+    return false;
+  });
+  const Attempt& large = read(1, kLargestBytes);
+  wait(200ms);
+  world->fabric().set_filter({});
+  for (const ReplicaId id : world->all()) {
+    if (node(id).ip() == sender) node(id).kill();
+  }
+  EXPECT_LT(wait_for(large), 1500ms);
+}
+
+TEST_P(Answers, FromASlowDiskReachABusyClient) {
+  start_a_tally();
+  for (const Duration disk : {100ms, 1500ms}) {
+    set_disk_reads(disk);
+    write(1);
+    const Attempt& slow = read(1, 0, true);
+    const Instant began = world->now();
+    for (; !slow.answered() && world->now() < began + 3s; wait(1ms)) write(1);
+    ASSERT_TRUE(slow.answered());
+    EXPECT_LT(slow.wait(), disk + 20ms);
+    wait(2 * disk);
+  }
+  EXPECT_FALSE(reached("requests packed again"));
+  set_disk_reads(1ms);
+}
+
+TEST_P(Answers, ThatOverfillAParcelAreAskedForAgainAtOnce) {
+  start_a_tally();
+  const Instant began = world->now();
+  for (int maps = 0; maps < 100; ++maps) read(1, kMapBytes, maps % 2 == 0);
+  until("all answers", [&] { return world->clients().open() == 0; });
+  EXPECT_LT(waits_since(began).back(), 250ms);
+}
+
+TEST_P(Answers, ThatOverfillARelaysParcelDoNotStopIt) {
+  start_a_tally(300);
+  write_in_turn(200ms, 1s);
+  ASSERT_TRUE(reached("request relayed"));
+  const Instant began = world->now();
+  for (size_t client = 1; client < 300; ++client) read(client, kMapBytes, client % 2 == 0);
+  until(
+      "all answers", [&] { return world->clients().open() == 0; }, 10s);
+  EXPECT_LT(waits_since(began).back(), 300ms);
+  EXPECT_FALSE(reached("relay is stuck"));
+}
+
+TEST_P(Answers, FromAFarRelayAreWaitedFor) {
+  start_a_tally(300);
+  world->fabric().weather().delay = 240ms;
+  write_in_turn(1s, 15s);
+  ASSERT_TRUE(reached("request relayed"));
+  reached_marks().clear();
+  const Instant began = world->now();
+  const uint64_t applied = report(0).counters.requests_applied;
+  write_in_turn(1s, 5s);
+  EXPECT_FALSE(reached("relay given up"));
+  EXPECT_LT(waits_since(began).back(), 2s);
+  EXPECT_LT(report(0).counters.requests_applied - applied, 1.1 * waits_since(began).size());
+  world->fabric().weather().delay = 1500us;
+}
+
+}  // namespace
+}  // namespace tessera::sim
