@@ -196,6 +196,7 @@ void Flights::probe(Instant now) {
     bool awaited = true;
     if (flight.touched <= overdue && flight.pulled() == nullptr) {
       newest_probed_ = flight.touched;
+      for (Pull& stalled : flight.parcels) pull(sequence, flight, stalled, now);
       if (flight.relay != kNoReplica) {
         // Its relay is asked.
       } else if (may_be_forgotten(flight, now)) {

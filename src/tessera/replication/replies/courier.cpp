@@ -9,6 +9,9 @@ namespace {
 constexpr size_t kKeptBytes = 32 * kMiB;
 // Further ones are not started, and the client asks again.
 constexpr size_t kMaxSecondParcels = 4096;
+// A client's path may carry smaller datagrams than the peers' do. A piece then goes in slices, and
+// is lost with any of them, so it must fit a short queue.
+constexpr size_t kMaxPieceBytes = 16 * kKiB;
 
 }  // namespace
 
@@ -82,11 +85,13 @@ void Courier::send(const wire::BodyRef& ref, const bodies::Body& body, ByteView 
   });
 }
 
+size_t Courier::piece_bytes() const { return std::min(post_.parcel_room(), kMaxPieceBytes); }
+
 void Courier::send_to(const wire::BodyId& id, const wire::Origin& origin, ByteView parcel,
                       const Stages& inside) {
-  const wire::BodyKey key{id, parcel.size() > post_.parcel_room() ? digest_of(parcel) : Digest{}};
+  const wire::BodyKey key{id, parcel.size() > piece_bytes() ? digest_of(parcel) : Digest{}};
   send_ranges(key, origin, parcel, wire::clip({wire::kEverything}, parcel.size()), inside);
-  if (parcel.size() <= post_.parcel_room() || kept_by_key_.contains(key)) return;
+  if (parcel.size() <= piece_bytes() || kept_by_key_.contains(key)) return;
   kept_by_key_.emplace(key, kept_.emplace(kept_.end(), key, copy_of(parcel)));
   for (kept_bytes_ += parcel.size(); kept_bytes_ > kKeptBytes; kept_.pop_front()) {
     kept_bytes_ -= kept_.front().second.size();
@@ -99,7 +104,7 @@ void Courier::send_ranges(const wire::BodyKey& key, const wire::Origin& origin, 
   const auto total = static_cast<uint32_t>(parcel.size());
   const auto digest = key.digest == Digest{} ? std::nullopt : std::optional(key.digest);
   wire::for_each_piece(
-      ranges, post_.parcel_room(), wire::kBurstBytes, [&](wire::Range range, bool last) {
+      ranges, piece_bytes(), wire::kBurstBytes, [&](wire::Range range, bool last) {
         post_.to_client(
             origin, key.id.run,
             wire::ParcelPiece{key.id.sequence, digest, total, range.begin, last, inside},

@@ -35,6 +35,7 @@ class Courier {
 
   void send(const wire::BodyRef& ref, const bodies::Body& body, ByteView parcel,
             const Stages& inside);
+  [[nodiscard]] size_t piece_bytes() const;
   void send_to(const wire::BodyId& id, const wire::Origin& origin, ByteView parcel,
                const Stages& inside);
   void send_ranges(const wire::BodyKey& key, const wire::Origin& origin, ByteView parcel,
