@@ -67,6 +67,17 @@ TEST_P(Answers, ThatAreLargeFillALinkWithAShortQueue) {
   EXPECT_LT(wait_for(read(2, kLargestBytes)), 900ms);
 }
 
+// A host slices what is too large for the client's path, and one lost slice loses the piece.
+TEST_P(Answers, ThatAreLargeComeInPiecesThatFitAShortQueue) {
+  setup.settings.max_datagram_bytes = kMaxDatagramBytes;
+  start_a_tally();
+  world->fabric().set_filter([](const Packet& packet, Address to) {
+    return to.ip == Clients::ip(1) && packet.message.size() > 32 * kKiB;
+  });
+  EXPECT_LT(wait_for(read(1, kMapBytes)), 100ms);
+  EXPECT_LT(wait_for(read(1, kLargestBytes)), 100ms);
+}
+
 TEST_P(Answers, ThatAreLargeCrossALongPathInFewTrips) {
   start_a_tally();
   world->fabric().move_away(Clients::ip(1), 250ms);

@@ -3,13 +3,15 @@
 import base64
 import re
 import shutil
+import signal
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from itertools import islice
 from urllib.parse import quote
 
 import contract
-from harness import ClusterTest, eventually, seats, small_manifest, tessera
+from harness import ClusterTest, connect, eventually, seats, small_manifest, tessera
 
 
 class Operations(ClusterTest):
@@ -263,6 +265,29 @@ class Operations(ClusterTest):
             list(pool.map(hold_and_look, range(400)))
             self.assertEqual(caller.get(f"/v1/events/{names[0]}/seat-map?x=1").status, 400)
         self.assertLess(len(positions), 400, "no read was shared")
+
+    def test_streams_that_start_now_share_their_reads(self) -> None:
+        tessera("event", "create", "watched", "--grid", "1x1001x249",
+                "-c", self.folder / "cluster.toml")
+        event, viewers = "/v1/events/watched", 400
+
+        def applied() -> int:
+            return sum(max(replica.get("requests", 0) for replica in group["replicas"])
+                       for group in self.operator.get("/v1/cluster")["groups"])
+
+        with self.gateway(threads=1) as (caller, gateway), ExitStack() as stack:
+            self.assertEqual(caller.get(f"{event}/seat-map").status, 200)
+            peers = [stack.enter_context(connect(caller)) for _ in range(viewers)]
+            before = applied()
+            gateway.send_signal(signal.SIGSTOP)  # So that they arrive together.
+            for peer in peers:
+                peer.sendall(f"GET {event}/changes/stream HTTP/1.1\r\nHost: t\r\n"
+                             f"Authorization: Bearer {caller.token}\r\n\r\n".encode())
+            gateway.send_signal(signal.SIGCONT)
+            for peer in peers:
+                self.assertIn(b" 200 ", peer.recv(64))
+            stack.close()
+            self.assertLess(applied() - before, viewers, "no read was shared")
 
 
 class Growth(ClusterTest):

@@ -27,11 +27,12 @@ std::optional<api::Cursor> read_start(const Call& call) {
 
 // One read comes before the stream opens, so that a bad cursor gets an HTTP status.
 void start_after(const SharedCall& call, api::Cursor after) {
-  call->services.sale.submit(
-      {call->event->id, api::ReadChanges{after, 1}}, [call, after](client::Reply&& reply) {
-        if (reply.get<api::ChangePage>() != nullptr) return call->services.feeds.open(call, after);
-        answer(call, std::move(reply));
-      });
+  call->services.sale.submit({call->event->id, api::ReadChanges{after, 1}},
+                             [call, after](client::Reply&& reply) {
+                               if (reply.get<api::ChangePage>() != nullptr)
+                                 return call->services.feeds.open(call, after);
+                               answer(call, std::move(reply));
+                             });
 }
 
 // Only a seat map tells the present cursor.

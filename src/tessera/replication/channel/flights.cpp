@@ -78,8 +78,8 @@ void Flights::on_parcel(ReplicaId from, const wire::ParcelPiece& piece, ByteView
     flight.repeat_due = kNever;
   } else if (parcel != nullptr && parcel->round_is_over()) {
     pull(piece.sequence, flight, *parcel, now);
-  } else if (parcel != nullptr && 
-             ((parcel->heard() == now && parcel->round_has_begun()) || flight.repeat_due == kNever)) {
+  } else if (parcel != nullptr && ((parcel->heard() == now && parcel->round_has_begun()) ||
+                                   flight.repeat_due == kNever)) {
     // The pieces of a round come close together, however long the path.
     repeat_at(flight, now + Timing::kFirstProbe);
   }

@@ -16,6 +16,9 @@ void Paths::hear(ReplicaId from, bool new_run, const wire::Status& status,
                  std::optional<Duration> round_trip) {
   const Instant now = context_.now;
   Path& path = paths_[from];
+  if (path.heard < now - context_.settings.election_timeout) {
+    silence_forgotten_ = now + recent_silence();
+  }
   if (new_run) path.least_delay = {};
   const Duration delay = now.time_since_epoch() - Duration(status.sent_us % (uint64_t{1} << 60));
   // A queue that takes long to drain must not become the empty path's delay.
@@ -75,6 +78,18 @@ void Paths::measure_flood(Duration queue) {
 
 Duration Paths::own_queue() const {
   return std::max<Duration>(context_.now - drained_ - context_.settings.heartbeat, 0us);
+}
+
+Duration Paths::recent_silence() const {
+  const Instant now = context_.now;
+  std::array<Instant, kMaxReplicas> heard{};
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    heard[id] = id == context_.id ? now : paths_[id].heard;
+  }
+  std::ranges::sort(heard, std::greater());
+  const Instant quorums = heard[context_.membership.quorum() - 1];
+  const bool silent = quorums != Instant{} && quorums < now - context_.settings.election_timeout;
+  return std::max({silent ? now - quorums : 0us, silence_forgotten_ - now, 0us});
 }
 
 bool Paths::may_queue(ReplicaId from, Instant due) const {

@@ -41,6 +41,9 @@ class Paths {
     return link_wait_.last(context_.now) + socket_wait_.last(context_.now);
   }
 
+  // For how long no quorum was last heard, less the time since. A pause of this process counts.
+  [[nodiscard]] Duration recent_silence() const;
+
   [[nodiscard]] bool queued_lately() const { return backed_up_ > 0us; }
   // For longer than a pause or a restart leaves a queue.
   [[nodiscard]] bool stays_queued() const { return backed_up_ >= kShortQueue; }
@@ -105,6 +108,7 @@ class Paths {
   Duration backed_up_{};
   Duration last_queue_{};
   Instant measured_;
+  Instant silence_forgotten_;
   Flood flood_;
 };
 

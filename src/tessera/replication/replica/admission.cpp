@@ -19,22 +19,37 @@ void Admission::on_ordered(const bodies::Body& body) {
   least_pool_wait_ = std::min(least_pool_wait_, context_.now - std::max(body.first_seen, began_));
 }
 
-Duration Admission::group_queue() const {
+Duration Admission::at_quorum(Duration (*queue_of)(const wire::Status&)) const {
   std::array<Duration, kMaxReplicas> queues;
   queues.fill(Duration::max());
   for (ReplicaId id = 0; id < context_.size(); ++id) {
-    const wire::Status& status = roster_[id].status;
-    if (!roster_.alive(id) || !roster_.votes(id)) continue;
-    queues[id] = Duration(status.work_wait_us);
-    // The queue into it is its own snapshot's, and sales have their share of that link.
-    if (status.hollow()) continue;
-    queues[id] += Duration(status.intake_wait_us);
-    // It has stopped taking in what the others take, so the queue is what it has yet to fetch.
-    if (!status.open) queues[id] = std::max(queues[id], 4 * kTarget);
+    if (roster_.alive(id) && roster_.votes(id)) queues[id] = queue_of(roster_[id].status);
   }
   std::ranges::sort(queues);
   const Duration quorums = queues[context_.membership.quorum() - 1];
   return std::max(quorums == Duration::max() ? 0us : quorums, roster_.paths().intake_wait());
+}
+
+Duration Admission::group_queue() const {
+  return at_quorum([](const wire::Status& status) {
+    // The queue into it is its own snapshot's, and sales have their share of that link.
+    if (status.hollow()) return Duration(status.work_wait_us);
+    const Duration queue = Duration(status.work_wait_us) + Duration(status.intake_wait_us);
+    // It has stopped taking in what the others take, so the queue is what it has yet to fetch.
+    return status.open ? queue : std::max(queue, 4 * kTarget);
+  });
+}
+
+Duration Admission::less_detour(Duration queue, wire::Grant& grant) {
+  const Duration delay =
+      at_quorum([](const wire::Status& status) { return Duration(status.intake_wait_us); });
+  if (queued_ < context_.now - kMemory) calm_quota_ = grant.quota_bytes;
+  if (detour_.review(delay, bytes_per_s_, context_.now)) {
+    grant.quota_bytes = std::max(grant.quota_bytes, calm_quota_);
+    queued_ = Instant::min();
+  }
+  grant.longer_path_ms = detour_.length() / 1ms;
+  return std::max(queue - detour_.length(), 0us);
 }
 
 void Admission::set_window(Duration queue, bool held_back, Duration commit_time, size_t clients,
@@ -118,8 +133,8 @@ void Admission::review(Duration oldest, Duration commit_time, size_t clients, wi
   // Waits are taken as work is done, so a stall makes none. A smaller window would not end it.
   if (bytes_ > 0 || oldest == 0us) pool_wait_ = bytes_ > 0 ? least_pool_wait_ : 0us;
   // Bodies may have to wait for the last entry's commit, and the next entry then takes them all.
-  const Duration queue =
-      less_noise(std::max(group_queue(), pool_wait_ - commit_time), elapsed, clients, grant);
+  const Duration met = std::max(less_detour(group_queue(), grant), pool_wait_ - commit_time);
+  const Duration queue = less_noise(met, elapsed, clients, grant);
   smooth_queue_ += std::chrono::duration_cast<Duration>((queue - smooth_queue_) * weight);
   set_pace(commit_time, clients, grant);
   // The log has no room, or the repliers have none. Entries are otherwise a heartbeat apart at
@@ -128,7 +143,8 @@ void Admission::review(Duration oldest, Duration commit_time, size_t clients, wi
   set_window(queue, held_back, commit_time, clients, grant);
   const bool light =
       bytes_per_s_ < kIdleBytes && best_sends_per_s_ < context_.settings.bodies_per_s / 4.0;
-  shedding_.review({queued_, commit_time, smooth_queue_, light}, elapsed, grant);
+  shedding_.review({queued_, commit_time, smooth_queue_, light, detour_.on_trial(context_.now)},
+                   elapsed, grant);
   grant.commit_ms = std::min<Duration>(commit_time, 1s) / 1ms;
   most_used_ = 0;
   used_sum_ = 0;

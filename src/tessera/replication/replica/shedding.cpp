@@ -54,10 +54,13 @@ void Shedding::review(const Load& load, Duration elapsed, wire::Grant& grant) {
   if (quorum_open_ < now) {
     excuse_ = std::max(excuse_, std::min(now - quorum_open_ + load.commit_time, kPatience));
   }
-  excuse_ = std::max({excuse_ - elapsed / (drains ? kExcuseFadesOver : 1),
-                      load.commit_time - load.queue, standstill()});
+  excuse_ =
+      std::max({excuse_ - elapsed / (drains ? kExcuseFadesOver : 1), load.commit_time - load.queue,
+                standstill(), roster_.paths().recent_silence()});
+  // A delay that proves to be a queue leaves no excuse behind.
+  const Duration excuse = std::max(excuse_, load.on_trial);
   const Duration limit = std::max({load.light || lost_a_peer() ? kPatience : kShedAfter,
-                                   kShedAfter + excuse_ / 2, excuse_ * 3 / 2});
+                                   kShedAfter + excuse / 2, excuse * 3 / 2});
   grant.shed_after_ms = full ? std::min<int64_t>(limit / 1ms, 60'000) : wire::Grant::kNoShedding;
 }
 

@@ -21,6 +21,7 @@ class Shedding {
     Duration commit_time;
     Duration queue;  // The part of that which is the load's doing.
     bool light = false;
+    Duration on_trial{};  // Detour::on_trial
   };
 
   Shedding(const peers::Context& context, const peers::Roster& roster);

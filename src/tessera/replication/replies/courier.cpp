@@ -103,13 +103,11 @@ void Courier::send_ranges(const wire::BodyKey& key, const wire::Origin& origin, 
                           const wire::Ranges& ranges, const Stages& inside) {
   const auto total = static_cast<uint32_t>(parcel.size());
   const auto digest = key.digest == Digest{} ? std::nullopt : std::optional(key.digest);
-  wire::for_each_piece(
-      ranges, piece_bytes(), wire::kBurstBytes, [&](wire::Range range, bool last) {
-        post_.to_client(
-            origin, key.id.run,
-            wire::ParcelPiece{key.id.sequence, digest, total, range.begin, last, inside},
-            wire::slice(parcel, range));
-      });
+  wire::for_each_piece(ranges, piece_bytes(), wire::kBurstBytes, [&](wire::Range range, bool last) {
+    post_.to_client(origin, key.id.run,
+                    wire::ParcelPiece{key.id.sequence, digest, total, range.begin, last, inside},
+                    wire::slice(parcel, range));
+  });
 }
 
 void Courier::on_parcel_ask(Run run, const wire::Origin& origin, const wire::ParcelAsk& ask) {

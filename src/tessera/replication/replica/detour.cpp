@@ -1,0 +1,43 @@
+#include "tessera/replication/replica/detour.h"
+
+#include "tessera/base/hooks.h"
+#include "tessera/replication/peers/paths.h"
+
+namespace tessera::replica {
+namespace {
+
+// A path changes in one step, which all have seen within this. A queue builds up.
+constexpr Duration kStep = 25ms;
+// A true queue may seem level for this long, as it turns from growing to falling.
+constexpr Duration kTurn = 25ms;
+// The rate of a light load swings too much to show anything in less.
+constexpr Duration kShortestTrial = 100ms;
+constexpr Duration kLongestTrial = 1s;
+
+}  // namespace
+
+bool Detour::review(Duration delay, double bytes_per_s, Instant now) {
+  length_ = std::min(length_, delay);
+  if (delay <= length_ + harmless_ / 2) clear_ = now;
+  // A longer one is a flood, which each replica puts to a test of its own.
+  if (delay <= length_ + harmless_ || delay > peers::Paths::kLongQueue) {
+    trial_ = {};
+  } else if (std::chrono::abs(delay - trial_.level) > std::min(trial_.level / 4, harmless_)) {
+    trial_ = now < clear_ + kStep ? Trial{now, delay} : Trial{};
+  } else {
+    trial_.most_bytes_per_s = std::max(trial_.most_bytes_per_s, bytes_per_s);
+    if (now >= trial_.began + kShortestTrial && 3 * bytes_per_s < 2 * trial_.most_bytes_per_s) {
+      TESSERA_MARK("level delay is no queue");
+      length_ = delay;
+      return true;
+    }
+  }
+  return false;
+}
+
+Duration Detour::on_trial(Instant now) const {
+  if (trial_.began >= now - kTurn) return 0us;
+  return std::min(now - trial_.began + 2 * trial_.level, kLongestTrial);
+}
+
+}  // namespace tessera::replica

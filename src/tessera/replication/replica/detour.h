@@ -1,0 +1,35 @@
+#pragma once
+
+#include "tessera/base/time.h"
+
+namespace tessera::replica {
+
+// A path that has got longer looks like a queue, until its old length is forgotten some seconds
+// later. This tells the two apart. A link with a queue carries all that it can until the queue is
+// gone, so a delay that stays level while cuts of the window take a third off the rate is no queue.
+class Detour {
+ public:
+  // A delay of up to `harmless` causes no cut. `known` is what the last leader had found.
+  Detour(Duration harmless, Duration known) : harmless_(harmless), length_(known) {}
+
+  // Returns whether the delay has just proved to be the path's.
+  [[nodiscard]] bool review(Duration delay, double bytes_per_s, Instant now);
+  [[nodiscard]] Duration length() const { return length_; }
+  // While the cuts have yet to show what a level delay is: for how long they have held calls up,
+  // with the way to the clients and back. Otherwise zero.
+  [[nodiscard]] Duration on_trial(Instant now) const;
+
+ private:
+  struct Trial {
+    Instant began = kNever;
+    Duration level{};
+    double most_bytes_per_s = 0;
+  };
+
+  Duration harmless_;
+  Duration length_;
+  Instant clear_ = Instant::min();  // When there last was no new delay to speak of.
+  Trial trial_;
+};
+
+}  // namespace tessera::replica
