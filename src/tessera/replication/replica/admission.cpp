@@ -16,6 +16,7 @@ void Admission::on_ordered(const bodies::Body& body) {
   used_sum_ += 1.0 * body.demand.used_bytes * body.ref.shape.size();
   bytes_ += body.ref.shape.size();
   sends_ += body.demand.senders;
+  if (body.demand.shed > 0) detour_.on_shed(context_.now);
   least_pool_wait_ = std::min(least_pool_wait_, context_.now - std::max(body.first_seen, began_));
 }
 

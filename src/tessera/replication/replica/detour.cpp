@@ -13,12 +13,13 @@ constexpr Duration kTurn = 25ms;
 // The rate of a light load swings too much to show anything in less.
 constexpr Duration kShortestTrial = 100ms;
 constexpr Duration kLongestTrial = 1s;
+constexpr Duration kOverloadLasts = 250ms;
 
 }  // namespace
 
 bool Detour::review(Duration delay, double bytes_per_s, Instant now) {
   length_ = std::min(length_, delay);
-  if (delay <= length_ + harmless_ / 2) clear_ = now;
+  if (delay <= length_ + harmless_ / 2 && shed_ < now - kOverloadLasts) clear_ = now;
   // A longer one is a flood, which each replica puts to a test of its own.
   if (delay <= length_ + harmless_ || delay > peers::Paths::kLongQueue) {
     trial_ = {};

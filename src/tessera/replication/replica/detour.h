@@ -12,6 +12,8 @@ class Detour {
   // A delay of up to `harmless` causes no cut. `known` is what the last leader had found.
   Detour(Duration harmless, Duration known) : harmless_(harmless), length_(known) {}
 
+  // Clients have shed calls. No delay is tried that comes in the midst of that.
+  void on_shed(Instant now) { shed_ = now; }
   // Returns whether the delay has just proved to be the path's.
   [[nodiscard]] bool review(Duration delay, double bytes_per_s, Instant now);
   [[nodiscard]] Duration length() const { return length_; }
@@ -29,6 +31,7 @@ class Detour {
   Duration harmless_;
   Duration length_;
   Instant clear_ = Instant::min();  // When there last was no new delay to speak of.
+  Instant shed_ = Instant::min();
   Trial trial_;
 };
 
