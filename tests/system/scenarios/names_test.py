@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import scenario
-from rig import Cluster, settings, tessera
+from rig import Cluster, drop, settings, tessera
 from scenario import PATIENCE_S, eventually, promise, system, within
 
 
@@ -54,6 +54,28 @@ def test_a_renamed_replica_outlives_its_old_name():
     publish(old="10.9.0.99", new="10.9.0.1")
     time.sleep(3)  # It looks its name up every second.
     promise(is_well(cluster), "it has gone mute")
+
+
+def test_answers_leave_from_the_address_that_it_has_moved_to():
+    publish(other="10.9.0.2")
+    system("ip", "address", "add", "10.9.0.1/32", "dev", "lo")
+    tessera("init", "cluster", "--group", "one:7000", *settings())
+    cluster = Cluster()
+    cluster.start(0, 0)
+    eventually(lambda: "listening on 0.0.0.0" in cluster.log(0, 0))
+    publish(one="10.9.0.1")
+    cluster.wait_ready()
+    cluster("event", "create", "gala", "--grid", "1x1x9")
+    web = cluster.gateway("--call-timeout-ms", 1000)
+    eventually(lambda: web("GET", "/v1/events/gala")[0] == 200)
+    publish(one="10.9.0.3")
+    eventually(lambda: "not an address of this machine" in cluster.log(0, 0))
+    # The gateway keeps its own address, as on another host.
+    system("ip", "address", "add", "10.9.0.3/32", "dev", "lo")
+    system("ip", "route", "replace", "local", "10.9.0.3", "dev", "lo", "src", "10.9.0.1", "table",
+           "local")
+    drop("ip saddr 10.9.0.1 udp sport 7000")
+    promise(within(PATIENCE_S / 2, lambda: web("GET", "/v1/events/gala")[0] == 200), "no answer")
 
 
 def refuse_netlink():

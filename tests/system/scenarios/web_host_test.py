@@ -79,7 +79,7 @@ def test_the_curl_example_outlasts_a_timeout_of_each_step():
 def test_viewers_that_left_a_silent_group_keep_nobody_out():
     cluster = Cluster.up(replicas=1)
     cluster("event", "create", "gala", "--grid", "1x1x9")
-    web = cluster.gateway("--max-connections", 400, "--call-timeout-ms", 60_000)
+    web = cluster.gateway("--max-connections", 1000, "--call-timeout-ms", 60_000)
 
     def view():
         link = socket.create_connection(("127.0.0.1", web.port))
@@ -87,13 +87,13 @@ def test_viewers_that_left_a_silent_group_keep_nobody_out():
                      b"Authorization: Bearer %s\r\n\r\n" % web.token.encode())
         return link
 
-    viewers = [view() for _ in range(350)]
+    viewers = [view() for _ in range(900)]
     assert all(b" 200 " in link.recv(4096) for link in viewers)
     cluster.stop((0, 0))
     time.sleep(0.5)  # The gateway looks for changes every 100 ms.
     for link in viewers:
         link.close()
-    viewers = [view() for _ in range(350)]
+    viewers = [view() for _ in range(900)]
     assert web("GET", "/healthz", timeout=30)[0] == 200
 
 

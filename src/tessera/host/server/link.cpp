@@ -143,6 +143,7 @@ void Link::listen_on(uint32_t ip) {
     data.time_arrivals();
     data_.socket() = std::move(data);
     control_.socket() = std::move(control);
+    data_.sources() = control_.sources() = {};
     local_ = home;
     spdlog::info("its name has moved, so it now listens on {}", config::to_string(home));
   } catch (const std::system_error& error) {
