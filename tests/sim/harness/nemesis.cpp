@@ -364,7 +364,10 @@ void Nemesis::set_clock(ReplicaId /*id*/) {
   if (world_.all().size() == 1) return;
   const auto error = random_.one_of<Duration>({1h, -1h, 0h});
   world_.scheduler().trace(1, "r{} has a clock {} ms off", wrong_clock_, milliseconds(error));
-  world_.node(wrong_clock_).set_clock_error(error);
+  Node& wrong = world_.node(wrong_clock_);
+  wrong.set_clock_error(error);
+  for (const ReplicaId id : world_.all())
+    world_.node(id).on_unclear_clocks([&wrong] { wrong.set_clock_error(0h); });
 }
 
 }  // namespace tessera::sim

@@ -121,6 +121,7 @@ class Node::Server final : private Observer {
     around_.scheduler.trace(1, "r{} {}", life_.id, event);
     require(node_.lost_ || !event.starts_with("this machine was rolled back"),
             "rejoin: replica {} has a good disk, but says: {}", life_.id, event);
+    if (event.starts_with("ordering nothing") && node_.set_clocks_) node_.set_clocks_();
   }
 
   void proof_changed(Proof proof) override {

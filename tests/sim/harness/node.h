@@ -74,6 +74,8 @@ class Node {
   // Each start takes this long from now on.
   void set_start_time(Duration time) { start_time_ = time; }
   void set_clock_error(Duration error) { clock_error_ = error; }
+  // What the operator does when its log says that the clocks cannot be told apart.
+  void on_unclear_clocks(std::function<void()> set_clocks) { set_clocks_ = std::move(set_clocks); }
 
   // Runs `command` in the replica's next turn, if it has one.
   void tell(std::function<void(replica::Replica&)> command);
@@ -114,6 +116,7 @@ class Node {
   Incarnation incarnation_ = Incarnation::kNone;
   Paces paces_;
   Duration clock_error_{};
+  std::function<void()> set_clocks_;
   Duration start_time_{};
   std::unique_ptr<Process> starting_;
   uint64_t starts_ = 0;
