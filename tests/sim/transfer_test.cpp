@@ -69,6 +69,10 @@ class Transfers : public Scenario {
     until("falling behind", std::not_fn(ready));
     until("catching up", ready, 15s);
     EXPECT_TRUE(reached("chunks widened"));
+    const uint64_t snapshots = report(b).counters.snapshots_installed;
+    wait(2s);
+    EXPECT_TRUE(ready());
+    EXPECT_EQ(report(b).counters.snapshots_installed, snapshots);
   }
 
   // B returns to an idle group, and gets a snapshot of several seconds' length.

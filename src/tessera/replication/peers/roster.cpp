@@ -103,6 +103,9 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
     paths_.hear(header.from, run != peer.run, status,
                 next.answers ? std::optional(round_trip) : std::nullopt);
     take(status.grant, paths_.queue_from(header.from));
+    // A replica that was paused has had no turn in which to miss its leader.
+    const bool was_silent = !heard_within(header.from, context_.settings.election_timeout);
+    if (was_silent && header.from == context_.leader) commit_on_return_.reset();
   }
   peer = std::move(next);
   if (status.commit > furthest_commit_) {
@@ -166,6 +169,16 @@ void Roster::poll() {
     }
   }
   wake_rested(rested);
+  note_return();
+}
+
+void Roster::note_return() {
+  const ReplicaId leader = context_.leader;
+  if (leader == kNoReplica || context_.lags()) {
+    commit_on_return_.reset();
+  } else if (!commit_on_return_ && alive(leader)) {
+    commit_on_return_ = peers_[leader].status.commit;
+  }
 }
 
 // On a full network replicas are slow in turn. Resting them all would overload the others, and with

@@ -93,6 +93,9 @@ class Roster {
   [[nodiscard]] Duration lag(ReplicaId id) const;
   // When the furthest commit that anyone has reported was first reported.
   [[nodiscard]] Instant commit_moved() const { return commit_moved_; }
+  // The leader's commit when this replica last got back in touch with it, or ended a catch-up.
+  // Empty until then.
+  [[nodiscard]] std::optional<Index> commit_on_return() const { return commit_on_return_; }
   // The voters that are alive, keep up, and can take duties.
   [[nodiscard]] ReplicaSet healthy() const { return healthy_; }
   [[nodiscard]] const Paths& paths() const { return paths_; }
@@ -127,6 +130,7 @@ class Roster {
                               const wire::Status& status) const;
 
   void wake_rested(ReplicaSet rested);
+  void note_return();
   void time_paths();
   [[nodiscard]] uint64_t run_clock_us() const {
     return first_us_ + (context_.now - began_).count();
@@ -148,6 +152,7 @@ class Roster {
   std::optional<std::pair<UnixMs, Instant>> known_time_;
   Index furthest_commit_{};
   Instant commit_moved_;
+  std::optional<Index> commit_on_return_;
   ReplicaSet healthy_ = 0;
   ReplicaSet failing_ = 0;
   ReplicaSet open_ = 0;

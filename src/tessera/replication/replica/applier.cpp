@@ -245,11 +245,14 @@ void Applier::forget_entries() {
   bool awaited = false;
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     const wire::Status& peer = roster_[id].status;
-    if (id == context_.id || !peer.catching_up || !roster_.heard_lately(id)) continue;
+    if (id == context_.id || !roster_.heard_lately(id)) continue;
+    // A catch-up ends short of the commit, and leaves the rest to the leader's stream. A peer that
+    // has just missed this log would go on missing it if the log's start kept moving.
+    const Index needs = peer.catching_up ? peer.keep_after : peer.commit;
+    const bool in_reach = lead(log_.base(), needs) <= context_.settings.catch_up_entries;
+    if (!peer.catching_up && (needs >= checkpointed_ || !in_reach)) continue;
     awaited = true;
-    if (peer.keep_after >= log_.base() || peer.keep_after == Index{}) {
-      asked = std::min(asked, peer.keep_after);
-    }
+    if (in_reach || needs == Index{}) asked = std::min(asked, needs);
   }
   if (!awaited) nobody_lagged_ = context_.now;
   const size_t most =

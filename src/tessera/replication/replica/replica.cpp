@@ -389,19 +389,21 @@ Report Replica::report() const {
   std::vector<Address> addresses(context.size());
   for (ReplicaId id = 0; id < context.size(); ++id) addresses[id] = parts.roster.address(id);
   const Index commit = led ? parts.roster[context.leader].status.commit : Index{};
+  const std::optional<Index> missed = parts.roster.commit_on_return();
+  const Index applied = parts.applier.applied();
+  const bool caught_up = !context.lags() && missed && applied >= *missed &&
+                         lead(commit, applied) <= context.settings.catch_up_entries;
   return {.role = parts.silenced ? Role::kLearner : parts.node.role(),
           .term = context.term,
           .leader = led ? context.leader : kNoReplica,
-          .ready = led && context.votes() && !context.lags() && !context.draining &&
-                   !parts.node.on_probation() &&
-                   parts.log.term_at(context.commit) == context.term &&
-                   lead(commit, parts.applier.applied()) <= context.settings.catch_up_entries,
+          .ready = led && context.votes() && caught_up && !context.draining &&
+                   !parts.node.on_probation() && parts.log.term_at(context.commit) == context.term,
           .catching_up = context.lags(),
           .first = parts.log.base() + 1,
           .last = parts.log.last(),
           .synced = parts.log.synced(),
           .commit = context.commit,
-          .applied = parts.applier.applied(),
+          .applied = applied,
           .checkpoint = parts.applier.checkpointed(),
           .membership = context.membership,
           .pool_bytes = parts.pool.unordered_bytes(),
