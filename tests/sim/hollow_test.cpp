@@ -266,6 +266,44 @@ TEST_P(Hollow, ASnapshotThatNeverEndsFillsNobodysMemory) {
   EXPECT_GT(memory(), kLogBytes);
 }
 
+// It takes seven: a solid majority, and three behind it in different ways.
+TEST_P(Hollow, ALeaderWhoseLogStartsPastTheSolidCommitMakesWayForOneWithAFoothold) {
+  setup.replicas = 7;
+  setup.settings.catch_up_entries = 32;
+  start_under_load(64 * kMiB);
+  const ReplicaId f = world->all_but({a, b, c, d, e}).front();
+  const World::Places whole = world->all_but({a, d, e, f});
+  strand({d, e, f});
+  for (const ReplicaId id : {a, e, f}) node(id).kill();
+  world->fabric().mend_all();
+  wait(3s);
+  for (const ReplicaId id : whole) {
+    node(id).tell([](replica::Replica& replica) { replica.checkpoint([] {}); });
+  }
+  // D stays hollow, and E does not become so.
+  world->fabric().set_filter([this](const Packet& packet, Address to) {
+    return (packet.from.ip == node(d).ip() && is<wire::ChunkAsk>(packet)) ||
+           (to.ip == node(e).ip() && is<wire::Foothold>(packet));
+  });
+  wait(500ms);
+  node(e).start();
+  wait(kSnapshotTime - 100ms);
+  const ReplicaId leader = leader_among(whole);
+  node(leader).kill();
+  until(
+      "E's snapshot", [&] { return report(e).ready; }, 10s);
+  steer_to(e);
+  wait(1s);
+  ASSERT_EQ(world->leader(), e);
+  ASSERT_GT(report(e).first, report(d).first + 50);
+  node(whole.front() == leader ? whole.back() : whole.front()).kill();
+  node(f).start();
+  const Attempt& hold = hold_the_seats();
+  result_of(hold);
+  EXPECT_LT(hold.wait(), 1500ms);
+  EXPECT_TRUE(hollow(f));
+}
+
 TEST_P(Hollow, ASecondSkipsOnlyWhatAMajorityHoldsWhole) { strand_a_second_while_one_is_hollow(); }
 
 TEST_P(Hollow, CountingAHollowReplicaAsWholeIsCaught) {

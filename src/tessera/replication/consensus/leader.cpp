@@ -103,19 +103,17 @@ void Leader::admit_learners() {
   for (ReplicaId id = 0; id < context.size(); ++id) {
     const peers::Peer& peer = parts_.roster[id];
     const Member& member = context.membership.members[id];
-    if (!parts_.roster.alive(id) || parts_.roster.votes(id) || member.has_left(peer.header.name)) {
+    auto& [learner, goal] = learner_goals_[id];
+    if (!parts_.roster.alive(id) || parts_.roster.votes(id) || member.has_left(peer.header.name) ||
+        peer.status.lags()) {
+      learner = Incarnation::kNone;
       continue;
     }
-    auto& [learner, goal] = learner_goals_[id];
     if (learner != peer.header.incarnation) {
       learner = peer.header.incarnation;
       goal = std::max(no_op_, context.commit);
     }
-    const Index matched = parts_.roster.matched(id);
-    if (peer.status.lags() || matched < goal ||
-        lead(context.commit, matched) > context.settings.catch_up_entries || !may_change(id)) {
-      continue;
-    }
+    if (parts_.roster.matched(id) < goal || !may_change(id)) continue;
     const bool empty = member.incarnation == Incarnation::kNone;
     if (empty) TESSERA_MARK("learner admitted");
     set_member(id, {empty ? learner : Incarnation::kNone, member.moved_to, member.left});
@@ -166,14 +164,24 @@ bool Leader::hand_over(ReplicaId to) {
     return false;
   }
   heir_ = to;
-  hand_over_ends_ = parts_.context.now + parts_.context.settings.election_timeout;
+  hand_over_began_ = parts_.context.now;
+  hand_over_ends_ = hand_over_began_ + commit_time() + heirs_time(commit_time());
   return true;
+}
+
+// It may trail the quorum by as long as that took. Then it must be told, and be heard standing.
+Duration Leader::heirs_time(Duration quorum_took) const {
+  return parts_.context.settings.election_timeout + quorum_took + parts_.roster.distance();
 }
 
 void Leader::poll_hand_over() {
   peers::Context& context = parts_.context;
   if (takes_entries()) return;
-  if (context.due(hand_over_ends_)) {
+  if (context.commit == parts_.log.last()) {
+    hand_over_ends_ =
+        std::min(hand_over_ends_, context.now + heirs_time(context.now - hand_over_began_));
+  }
+  if (context.due(hand_over_ends_) || !parts_.roster.heard_lately(heir_)) {
     heir_ = kNoReplica;
   } else if (parts_.roster.matched(heir_) == parts_.log.last() &&
              context.now >= heir_told_ + context.settings.heartbeat) {
@@ -246,6 +254,7 @@ void Leader::offer_footholds() {
         status.lags() || (parts_.roster.alive(id) && status.appended < context.solid);
     if (id != context.id && parts_.roster.votes(id) && behind) {
       parts_.post.to_peers(only(id), foothold);
+      if (!foothold.point && parts_.roster.alive(id) && status.last < context.solid) make_way();
       if (offers_with_entries_ > 0 && foothold.point && status.catching_up) {
         TESSERA_MARK("entries follow a foothold unasked");
         streams_.send_after(id, context.solid, known_by_ + context.settings.election_timeout);
@@ -253,6 +262,15 @@ void Leader::offer_footholds() {
     }
   }
   offers_with_entries_ = std::max(offers_with_entries_ - 1, 0);
+}
+
+// Its log starts at a snapshot past the solid commit, so only a peer can offer a foothold there.
+void Leader::make_way() {
+  for (ReplicaId id = 0; id < parts_.context.size() && takes_entries(); ++id) {
+    if (fit_heir(id) && parts_.roster[id].status.base <= parts_.context.solid && hand_over(id)) {
+      parts_.context.observer.note("handing over leadership: there is no foothold to offer");
+    }
+  }
 }
 
 const char* Leader::reason_to_step_down() {

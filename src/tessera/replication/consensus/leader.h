@@ -36,6 +36,7 @@ class Leader {
   void admit_learners();
   void record_moves_back();
   [[nodiscard]] ReplicaId best_heir() const;
+  [[nodiscard]] Duration heirs_time(Duration quorum_took) const;
   void poll_hand_over();
   [[nodiscard]] bool waits_for_disks(Index reached) const;
   [[nodiscard]] bool disk_is_stuck() const;
@@ -43,6 +44,7 @@ class Leader {
   [[nodiscard]] std::optional<UnixMs> corrected_time() const;
   void time_commits();
   void offer_footholds();
+  void make_way();
   [[nodiscard]] const char* reason_to_step_down();
 
   Parts& parts_;
@@ -53,10 +55,11 @@ class Leader {
   Index no_op_{};
 
   ReplicaId heir_ = kNoReplica;
+  Instant hand_over_began_;
   Instant hand_over_ends_;
   Instant heir_told_;
 
-  // What each learner must reach: the commit when it was first heard.
+  // What each learner must sync: the commit when it was last found to have caught up.
   std::array<std::pair<Incarnation, Index>, kMaxReplicas> learner_goals_{};
   Index furthest_{};
   Index commit_seen_{};
