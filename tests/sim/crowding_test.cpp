@@ -61,6 +61,19 @@ TEST_P(Crowding, AFollowerGetsReliefFromManyClientsWithinHalfASecond) {
   const Instant began = world->now();
   wait(500ms);
   EXPECT_LE(percentile(waits_since(began), 99), 20ms);
+
+  // The relief lasts, and is no exclusion: B stays level with the others, and keeps some payloads.
+  const uint64_t kept_before = report(b).counters.payloads_logged;
+  const uint64_t all_before = total(&Counters::payloads_logged);
+  for (int step = 0; step < 20; ++step) {
+    const Index commit = report(a).commit;
+    wait(100ms);
+    ASSERT_GE(report(b).applied, commit);
+  }
+  EXPECT_LE(percentile(waits_since(began), 99), 20ms);
+  const uint64_t kept = report(b).counters.payloads_logged - kept_before;
+  EXPECT_GT(kept, 0);
+  EXPECT_LT(kept, (total(&Counters::payloads_logged) - all_before) / 8);
 }
 
 // Its link is too narrow even with relief, so it falls behind, and must catch up once the load

@@ -83,8 +83,8 @@ TEST(Seeds, SomePassWithSlowSnapshots) {
   for (uint64_t seed = 1; seed <= 60; ++seed) expect_pass(seed, {.slow_snapshots = 5s});
   EXPECT_GT(reached_marks()["foothold taken"], 20);
   for (const uint64_t seed :
-       {112,  184,  403,  550,  782,   939,    1619,    1636,    2167,    2393,   3357,
-        3634, 4294, 6612, 9060, 10921, 710262, 2301863, 5302332, 8302931, 8401814})
+       {112,  184,  403,  550,  782,  939,   1273,   1619,    1636,    2167,    2393,
+        3357, 3634, 4294, 6612, 9060, 10921, 710262, 2301863, 5302332, 8302931, 8401814})
     expect_pass(seed, {.slow_snapshots = 5s});
 }
 
@@ -94,6 +94,13 @@ TEST(Seeds, ThoseThatOnceFailedPass) {
   for (std::string line; std::getline(list, line);) {
     std::istringstream seeds(line);  // A comment does not start with a number.
     for (uint64_t seed = 0; seeds >> seed;) expect_pass(seed);
+  }
+}
+
+TEST(Seeds, ThoseThatFailedWithRelaysOrRollbacksPassWithThem) {
+  expect_one_pass(301104, {.relays = true});
+  for (const uint64_t seed : {400754, 401383, 403597, 4008720, 4011248}) {
+    expect_one_pass(seed, {.rollbacks = true});
   }
 }
 

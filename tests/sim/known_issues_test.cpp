@@ -1,0 +1,221 @@
+// Limits of time that are missed today. Each script asserts the miss, so it fails once that is
+// mended. Then turn its assertion round, move it, and take it out of the README's known issues.
+#include "sim/failover.h"
+#include "sim/harness/violation.h"
+
+namespace tessera::sim {
+namespace {
+
+class KnownIssues : public Failover {
+ protected:
+  static constexpr Duration kLimit = 3s;
+
+  void slow_all_syncs(Duration sync) {
+    for (const ReplicaId id : world->all()) {
+      node(id).paces().least_sync = node(id).paces().most_sync = sync;
+    }
+  }
+
+  // The waits of the calls that began within `span` of then and were answered, ascending.
+  std::vector<Duration> answered_waits(Instant since, Duration span) {
+    std::vector<Duration> waits;
+    for (const Attempt& attempt : world->clients().history()) {
+      if (attempt.answered() && attempt.started >= since && attempt.started < since + span) {
+        waits.push_back(attempt.wait());
+      }
+    }
+    std::ranges::sort(waits);
+    return waits;
+  }
+
+  Instant kill(const World::Places& places) {
+    for (const ReplicaId id : places) node(id).kill();
+    return world->now();
+  }
+
+  // Twelve times what the slowest link that the manual allows carries.
+  void start_at_30_mb_a_second() {
+    setup.clients = 16;
+    setup.settings = {.max_datagram_bytes = 8972, .copies = Copies::kAll, .log_bytes = 256 * kMiB};
+    start();
+    world->clients().set_load({.calls_per_s = 3750,
+                               .least_payload_bytes = 8000,
+                               .most_payload_bytes = 8000,
+                               .patience = 5s,
+                               .most_open = 6000});
+    wait(500ms);
+  }
+
+  // The majority is then B, C and D.
+  void start_with_d_hollow(size_t log_bytes, const LoadShape& calls) {
+    setup.snapshot_time = 90s;
+    setup.settings.retained_bytes = 8 * kKiB;
+    setup.settings.log_bytes = log_bytes;
+    start();
+    world->clients().set_load(calls);
+    kill({d, e});
+    wait(1500ms);
+    for (const ReplicaId id : {a, b, c}) {
+      node(id).tell([](replica::Replica& replica) { replica.checkpoint([] {}); });
+    }
+    wait(500ms);
+    kill({a});
+    node(d).start();
+    wait(2s);
+    ASSERT_TRUE(report(d).hollow());
+  }
+
+  // Other scripts show that the group recovers, which takes long to simulate.
+  void TearDown() override {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, KnownIssues, script_seeds(1));
+
+// Until clients hear of a shut door they fill the link's queue, and the election waits behind it.
+TEST_P(KnownIssues, ClientsThatHearLateFillASlowLinkAndTheFailoverTakesOver3s) {
+  start_at_30_mb_a_second();
+  for (size_t client = 0; client < world->clients().size(); ++client) {
+    world->fabric().delay_into(Clients::ip(client), 450ms);
+  }
+  wait(3s);
+  link_bytes_per_s = 2'500'000;
+  longest_queue = 3s;
+  narrow({d, e});
+  wait(400ms);
+  const Instant killed = kill({a, b});
+  wait(5s);
+  EXPECT_GT(longest_silence(killed), kLimit);
+  EXPECT_TRUE(reached("replica is flooded"));
+}
+
+TEST_P(KnownIssues, BehindSlowLinksAnswersResumeButCallsWaitOver3s) {
+  start_at_30_mb_a_second();
+  link_bytes_per_s = 2'500'000;
+  longest_queue = 3s;
+  narrow({d, e});
+  wait(1s);
+  const Instant killed = kill({a, b});
+  wait(7s);
+  EXPECT_LT(longest_silence(killed), kLimit);
+  EXPECT_GT(percentile(answered_waits(killed, 2s), 90), kLimit);
+}
+
+// The election and the first commit leave less than the round trips that a payload's repair takes.
+TEST_P(KnownIssues, WhenTheMajorityIsFarManyCallsOfTheFailoverWaitOver3s) {
+  start_under_load({.calls_per_s = 8000, .least_payload_bytes = 1000, .most_payload_bytes = 1000});
+  for (const ReplicaId id : {d, e}) world->fabric().move_away(node(id).ip(), 248ms);
+  wait(3s);
+  for (const ReplicaId id : world->all()) node(id).cut_power();
+  wait(300ms);
+  for (const ReplicaId id : {b, d, e}) world->revive(id);
+  const Instant revived = world->now();
+  wait(6s);
+  EXPECT_GT(percentile(answered_waits(revived, 1s), 75), kLimit);
+}
+
+TEST_P(KnownIssues, WithSyncsOf300MsSomeOfThousandsOfClientsWaitOver3s) {
+  setup.clients = 4000;
+  setup.settings = {.log_bytes = 256 * kMiB};
+  start();
+  load(4000);
+  slow_all_syncs(300ms);
+  wait(4s);
+  const Instant killed = kill({a});
+  wait(5s);
+  EXPECT_LT(longest_silence(killed), kLimit);
+  const std::vector<Duration> waits = answered_waits(killed, 1s);
+  EXPECT_LT(percentile(waits, 50), kLimit);
+  EXPECT_GT(waits.back(), kLimit);
+}
+
+// The votes, the term's first entry and the call's own are synced one after the other.
+TEST_P(KnownIssues, WithSyncsOf1400MsAFailoverTakesOver3s) {
+  constexpr Duration kSync = 1400ms;
+  start();
+  slow_all_syncs(kSync);
+  wait(3s);
+  const Term term = report(a).term;
+  const Instant killed = kill({a});
+  load(4);
+  wait(8s);
+  EXPECT_EQ(report(b).term, next(term));
+  EXPECT_GT(longest_silence(killed), kLimit);
+  EXPECT_LT(longest_silence(killed), 5 * kSync);
+}
+
+// The least window, of 128 KiB, takes longer than an election timeout to pass such a link.
+TEST_P(KnownIssues, BehindLinksOf1200KbitAFailoverTakesOver3s) {
+  start_at_30_mb_a_second();
+  link_bytes_per_s = 150'000;
+  longest_queue = 3s;
+  narrow({d, e});
+  wait(3s);
+  const Instant killed = kill({a, b});
+  wait(8s);
+  EXPECT_GT(longest_silence(killed), kLimit);
+}
+
+// A hollow log takes a 32nd of `log_bytes` a second, which is four such calls.
+TEST_P(KnownIssues, ACallIsShedForOver3sWhileLargeOnesTakeAHollowReplicasRation) {
+  setup.clients = 8;
+  start_with_d_hollow(2 * kMiB, {.calls_per_s = 300});
+  world->clients().set_load({.calls_per_s = 800,
+                             .least_payload_bytes = kMaxPayloadBytes,
+                             .most_payload_bytes = kMaxPayloadBytes,
+                             .most_open = 100});
+  wait(4s);
+  const Instant full = world->now();
+  std::string violation;
+  try {
+    world->expect_progress();
+  } catch (const Violation& error) {
+    violation = error.what();
+  }
+  EXPECT_TRUE(violation.starts_with("progress")) << violation;
+  EXPECT_TRUE(report(d).hollow());
+  EXPECT_LT(longest_silence(full), 1s);
+}
+
+// Entries that it fetches are not paced, and past twice the paced memory it takes no live one.
+TEST_P(KnownIssues, AReplicaThatIsHollowThroughTwoOutagesOverfillsAndStopsTheGroup) {
+  const LoadShape tiny_calls{.calls_per_s = 100, .most_payload_bytes = 0, .most_open = 20};
+  const auto held_by = [this](ReplicaId id) { return lead(report(id).last, report(id).first); };
+  start_with_d_hollow(kMiB, tiny_calls);
+  wait(23s);
+  const uint64_t paced = held_by(d);
+
+  // A returns for a moment, so the solid commit moves on. Then E takes D's part.
+  world->clients().set_load({});
+  node(a).start();
+  wait(5s);
+  kill({a, d});
+  node(e).start();
+  world->clients().set_load(tiny_calls);
+  wait(25s);
+  kill({e});
+  node(d).start();
+  wait(5s);
+
+  const Instant fetched = world->now();
+  wait(5s);
+  ASSERT_TRUE(report(d).hollow());
+  EXPECT_EQ(report(d).commit, report(b).commit);
+  EXPECT_GT(held_by(d), paced * 19 / 10);
+  EXPECT_EQ(longest_silence(fetched), 5s);
+}
+
+// The leader stops ordering only for about as long as its quorum needs.
+TEST_P(KnownIssues, UnderLoadNoHandOverReachesAReplicaMuchFartherThanTheOthers) {
+  start();
+  load(200);
+  world->fabric().move_away(node(b).ip(), 200ms);
+  wait(3s);
+  const Term term = report(a).term;
+  for (int tries = 0; tries < 50; ++tries, wait(100ms)) {
+    node(a).tell([this](replica::Replica& replica) { EXPECT_TRUE(replica.hand_over(b)); });
+  }
+  EXPECT_EQ(world->leader(), a);
+  EXPECT_EQ(report(a).term, term);
+}
+
+}  // namespace
+}  // namespace tessera::sim
