@@ -1,6 +1,5 @@
 #include "tessera/tickets/moves/settlement.h"
 
-#include <ranges>
 #include <set>
 #include <stdexcept>
 
@@ -53,7 +52,8 @@ void mark_superseded(const std::vector<Stake>& stakes, std::vector<Ruling>& ruli
   for (const Stake& stake : stakes) {
     if (!stake.retired) taken.insert(stake.names.begin(), stake.names.end());
   }
-  for (const Stake& stake : std::views::reverse(stakes)) {
+  for (size_t at = stakes.size(); at-- > 0;) {
+    const Stake& stake = stakes[at];
     if (!stake.retired) continue;
     const auto ruling = std::ranges::lower_bound(rulings, stake.event, {}, &Ruling::event);
     if (ruling == rulings.end() || ruling->event != stake.event || ruling->archived) continue;
