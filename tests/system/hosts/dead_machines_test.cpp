@@ -41,6 +41,8 @@ TEST_F(DeadMachines, CostALiveOneNoDatagram) {
 TEST_F(DeadMachines, TwoOfFiveCauseNoElectionAndFailNoRequest) {
   start();
   const Term term = report(a).term;
+  // Two queues of the default size fill the buffer only if the datagrams' size divides it evenly.
+  on(machine(a), "echo 220000 > /proc/sys/net/ipv4/neigh/eth/unres_qlen_bytes");
   switch_off(d);
   switch_off(e);
   wait(3s);
