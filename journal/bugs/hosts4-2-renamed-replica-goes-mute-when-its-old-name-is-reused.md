@@ -8,6 +8,6 @@
 
 **Cause.** A running replica went only by the name that it had started with.
 
-**Fix.** If that leads elsewhere, it goes by the file's present name, as long as that has its port and leads to this machine. The present name does not come first, or a replaced process would take its successor's address on a shared machine.
+**Fix.** It takes the file's name as its own once that leads to the address and port which it has. Taking any name that leads to its machine would let a replaced process take its successor's address there.
 
 **Test.** `scenarios.names.a_renamed_replica_outlives_its_old_name`.

@@ -54,6 +54,8 @@ def test_a_renamed_replica_outlives_its_old_name():
     publish(old="10.9.0.99", new="10.9.0.1")
     time.sleep(3)  # It looks its name up every second.
     promise(is_well(cluster), "it has gone mute")
+    publish(old="10.9.0.1", new="10.9.0.3")
+    promise(is_well(cluster), "it does not follow its new name")
 
 
 def test_answers_leave_from_the_address_that_it_has_moved_to():

@@ -38,19 +38,26 @@ void Whereabouts::watch(const std::stop_token& stop) {
   }
 }
 
+// A new name for the address that it has is a rename. One for another address is its successor's,
+// even on this machine.
+void Whereabouts::follow_rename() {
+  const std::string listed = atlas_.name_of(options_.group, options_.replica);
+  if (listed == binding_name_ || config::parse_name(listed).port != config::parse_name(name_).port)
+    return;
+  const std::vector<uint32_t> ips = atlas_.look_up(listed).ips;
+  if (std::ranges::find_first_of(ips, last_ips_) != ips.end()) binding_name_ = listed;
+}
+
 void Whereabouts::update_binding() try {
-  const std::vector<uint32_t> ips = atlas_.look_up(name_).ips;
-  std::optional<Binding> found = find_binding(ips);
-  // The file may have renamed this very machine, and its first name have gone to another since.
-  if (const std::string listed = atlas_.name_of(options_.group, options_.replica);
-      !found && config::parse_name(listed).port == config::parse_name(name_).port) {
-    if (const auto now = atlas_.look_up(listed).ips; !now.empty()) found = find_binding(now);
-  }
+  follow_rename();
+  const std::vector<uint32_t> ips = atlas_.look_up(binding_name_).ips;
+  const std::optional<Binding> found = find_binding(ips);
+  if (found && !ips.empty()) last_ips_ = ips;
   if (!found && net::now() >= report_at_) {
     spdlog::warn(
         "{} leads to {}, which is not an address of this machine: waiting for the name to move "
         "here. If that address is forwarded to this machine, start with --listen 0.0.0.0",
-        name_, config::ip_to_string(ips.front()));
+        binding_name_, config::ip_to_string(ips.front()));
     report_at_ = net::now() + kReportPeriod;
   }
   const std::lock_guard lock(mutex_);
@@ -68,7 +75,7 @@ void Whereabouts::update_binding() try {
 // The table in docs/hosts.md, for a name with these addresses.
 std::optional<Binding> Whereabouts::find_binding(const std::vector<uint32_t>& ips) {
   const std::optional<uint32_t> fixed =
-      options_.listen_ip ? options_.listen_ip : config::parse_name(name_).ip;
+      options_.listen_ip ? options_.listen_ip : config::parse_name(binding_name_).ip;
   if (fixed.value_or(0) != 0) return Binding{*fixed};
   std::vector<uint32_t> own;
   std::ranges::copy_if(ips, std::back_inserter(own), net::is_local);

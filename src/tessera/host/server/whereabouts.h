@@ -38,12 +38,15 @@ class Whereabouts final : public Directory {
 
  private:
   void watch(const std::stop_token& stop);
+  void follow_rename();
   void update_binding();
   std::optional<Binding> find_binding(const std::vector<uint32_t>& ips);
   bool hides_behind(uint32_t loopback);
 
   const Options& options_;
   const std::string name_;
+  std::string binding_name_ = name_;
+  std::vector<uint32_t> last_ips_;  // Of that name, when it last led here.
   net::Atlas atlas_;
   mutable std::mutex mutex_;
   std::optional<Binding> binding_;
