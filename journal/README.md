@@ -57,6 +57,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | How to get payloads off the disk | [erasure](erasure.md) |
 | How archiving knows what the operator has seen | [archive-guard](archive-guard.md) |
 | What to do with events that were stored without decimals | [assumed-decimals](assumed-decimals.md) |
+| How the cluster knows its groups | [roster-of-groups](roster-of-groups.md) |
 | How a backup knows that it is complete | [backup-transport](backup-transport.md) |
 | What identifiers mean after a restore | [restored-identifiers](restored-identifiers.md) |
 
@@ -68,6 +69,8 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | How much of the disk the log goes round in | [log-footprint](log-footprint.md) |
 | How to tell an old disk from a good one, and what that costs | [rollback-defences](rollback-defences.md), [mark-cost](mark-cost.md) |
 | What a replica does in case its whole machine was rolled back | [probation](probation.md) |
+| How a replica proves that its disk is its newest | [proof-in-memory](proof-in-memory.md) |
+| When set-aside files may go | [set-aside-files](set-aside-files.md) |
 | How a forgotten vote is kept from counting twice | [late-votes](late-votes.md) |
 | Why random seeds missed their time limits | [slow-seeds](slow-seeds.md) |
 | How repairs and transfers share a link | [one-pull-window](one-pull-window.md) |
@@ -105,6 +108,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | How to make the load | [load-generator](load-generator.md) |
 | How to test faults on real processes | [fault-tests](fault-tests.md) |
 | Why a browser test failed on a busy machine | [page-test-races](page-test-races.md) |
+| Whether changed tests are as strict as they were | [changed-tests](changed-tests.md) |
 | How the source tree is laid out | [layout](layout.md) |
 | Which checks each commit must pass | [ci](ci.md) |
 
@@ -113,6 +117,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | Question | In |
 |---|---|
 | Where did we start? | [baseline](baseline.md) |
+| What did d131133 measure? | [figures-of-d131133](figures-of-d131133.md) |
 | What limits one machine? | [one-machine](one-machine.md) |
 | Where does a replica's processor time go? | [processor-time](processor-time.md) |
 | What makes the slow seconds on separate machines? | [spikes](spikes.md) |
@@ -129,3 +134,189 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | Eighth | [independent-check-8](independent-check-8.md) | [independent-check-8-machines](independent-check-8-machines.md) |
 | Ninth | [independent-check-9](independent-check-9.md) | In the same file |
 | Tenth | [independent-check-10](independent-check-10.md) | In the same file |
+
+## Bugs
+
+Each file says who found it, how it showed, its cause, the fix or what was tried, and its test.
+
+| Bug | In |
+|---|---|
+| A forced archive took `seen` 0 for none | [archive-with-seen-0](bugs/archive-with-seen-0.md) |
+| A backup saved an outdated copy of a moved event | [backup2-1](bugs/backup2-1-backup-saves-an-outdated-copy-of-a-moved-event.md) |
+| A move to group 0 that was called off let a stale copy thaw | [backup2-2](bugs/backup2-2-called-off-move-lets-two-groups-sell.md) |
+| A spare from a draining group gave out the other copy's hold IDs | [backup2-3](bugs/backup2-3-draining-spare-reissues-hold-ids.md) |
+| A spare gave out the other copy's event IDs | [backup2-4](bugs/backup2-4-spare-reissues-event-ids.md) |
+| A suspended backup missed its lapsed lease | [backup2-5](bugs/backup2-5-suspended-backup-misses-a-lapsed-lease.md) |
+| A new leader whose file lacked the target left events frozen | [backup2-6](bugs/backup2-6-new-leader-without-the-target-leaves-events-frozen.md) |
+| The operator's key was enough to obtain what guards a move's steps | [backup2-7](bugs/backup2-7-operator-key-obtains-the-service-key.md) |
+| Reading a spare ended its time as a spare | [backup2-8](bugs/backup2-8-reading-a-spare-ends-its-time-as-a-spare.md) |
+| A group that sold was taken for retired | [backup4-1](bugs/backup4-1-upgraded-open-group-is-taken-for-retired.md) |
+| Commands asked for a cluster file that did not exist | [backup4-2](bugs/backup4-2-upgraded-cluster-asks-for-a-file-that-does-not-exist.md) |
+| A restore had two live events of one name | [backup4-3](bugs/backup4-3-restore-has-two-live-events-of-one-name.md) |
+| A restored reservation was archived when its group retired | [backup4-4](bugs/backup4-4-restored-reservation-is-archived-at-retirement.md) |
+| A retirement failed a backup, which blamed the clocks | [backup4-5](bugs/backup4-5-retirement-fails-a-backup-and-blames-the-clocks.md) |
+| A backup archived an event that was selling | [backup4-6](bugs/backup4-6-backup-archives-an-event-that-sells.md) |
+| Purchases were shed with the read of their labels | [clients3-1](bugs/clients3-1-purchases-are-shed-with-their-label-read.md) |
+| The page needed group 0 to sell | [clients3-2](bugs/clients3-2-page-needs-group-0-to-sell.md) |
+| A reference went on the next customer's order | [clients3-3](bugs/clients3-3-page-gives-a-reference-to-the-next-customer.md) |
+| A name waited for its archived event's group | [clients3-4](bugs/clients3-4-cached-name-waits-for-an-archived-events-group.md) |
+| `--seats` dropped square brackets | [clients3-5](bugs/clients3-5-seats-flag-strips-brackets.md) |
+| `event amend` dropped its payload | [clients3-6](bugs/clients3-6-amend-drops-its-payload.md) |
+| A hold waited behind operators' imports | [clients3-7](bugs/clients3-7-holds-wait-behind-operators-imports.md) |
+| An empty argument refunded the whole order | [clients-1](bugs/clients-1-empty-argument-refunds-the-whole-order.md) |
+| An amendment was "not done" and changed the prices | [clients-2](bugs/clients-2-amend-is-not-done-yet-takes-effect.md) |
+| A retried refusal had another body | [clients-3](bugs/clients-3-retried-refusal-has-another-body.md) |
+| A burst of seat maps stopped a relay for 2 s | [clients-4](bugs/clients-4-relay-leaves-reads-unanswered-for-2-s.md) |
+| A retry on a host with an older cluster file was "not done" | [clients-5](bugs/clients-5-retry-on-a-host-with-the-older-file-is-not-done.md) |
+| A live event was called archived | [clients-6](bugs/clients-6-live-event-is-called-archived.md) |
+| The curl example broke on its own retry | [clients-7](bugs/clients-7-curl-example-breaks-on-its-own-retry.md) |
+| Streams without a cursor each read a whole seat map | [clients-8](bugs/clients-8-streams-that-start-now-time-out.md) |
+| A forked child hung on its parent's client | [clients-9](bugs/clients-9-forked-child-hangs-for-good.md) |
+| The gateway's labels took more than 64 bytes a seat | [clients-10](bugs/clients-10-labels-take-more-than-64-bytes-a-seat.md) |
+| `event archive --yes=false` archived | [clients-11](bugs/clients-11-archive-takes-yes-false-for-a-yes.md) |
+| A busy client never got a read that took the disk over 40 ms | [clients-12](bugs/clients-12-busy-client-never-gets-a-slow-read.md) |
+| One slow clock stopped time in a group of three | [core2-1](bugs/core2-1-one-slow-clock-stops-time-in-a-group-of-three.md) |
+| `vouch` accepted a directory with no log | [core2-2](bugs/core2-2-vouch-accepts-a-directory-with-no-log.md) |
+| A snapshot brought back the operator's word | [core2-3](bugs/core2-3-snapshot-after-vouch-ignores-receipts.md) |
+| A failed `stat` was taken for damage | [core2-4](bugs/core2-4-a-failed-stat-is-taken-for-damage.md) |
+| A read-only marks volume cost the vote | [core2-5](bugs/core2-5-a-read-only-marks-volume-costs-the-vote.md) |
+| No snapshot ended with a heartbeat of over a second | [core2-6](bugs/core2-6-no-snapshot-ends-with-a-heartbeat-over-a-second.md) |
+| A foothold hid a known rollback | [core2-7](bugs/core2-7-a-foothold-hides-a-known-rollback.md) |
+| A repaired peer stopped a healthy replica | [core2-8](bugs/core2-8-a-repaired-peer-stops-a-healthy-replica.md) |
+| A good disk was told to rejoin | [core2-9](bugs/core2-9-a-good-disk-is-told-to-rejoin.md) |
+| `vouch --yes=false` vouched | [core2-10](bugs/core2-10-vouch-takes-yes-false-for-a-yes.md) |
+| `vouch` promised a vote to a broken state | [core2-11](bugs/core2-11-vouch-promises-a-vote-to-a-broken-state.md) |
+| A slow learner got no vote under load | [core2-12](bugs/core2-12-a-slow-learner-gets-no-vote-under-load.md) |
+| A foothold during the copy of a witness's log aborted the replica | [core2-13](bugs/core2-13-foothold-during-a-witness-copy-aborts.md) |
+| A rolled-back replica went on when the holders rejoined | [core4-1](bugs/core4-1-rolled-back-replica-goes-on-when-the-holders-rejoin.md) |
+| `vouch` counted waiting replicas as voters | [core4-2](bugs/core4-2-vouch-counts-waiting-replicas-as-voters.md) |
+| `vouch` failed without shared memory | [core4-3](bugs/core4-3-vouch-fails-without-shared-memory.md) |
+| `vouch` brought back the older of two copies | [core4-4](bugs/core4-4-vouch-brings-back-the-older-of-two-copies.md) |
+| `vouch` as root locked the replica out | [core4-5](bugs/core4-5-vouch-as-root-locks-the-replica-out.md) |
+| A refused `vouch` destroyed the mark in use | [core4-6](bugs/core4-6-refused-vouch-destroys-the-live-mark.md) |
+| A rolled-back replica forgot its witness | [core-1](bugs/core-1-rolled-back-replica-forgets-its-witness.md) |
+| A witness with slow syncs was taken for hung | [core-2](bugs/core-2-a-witness-with-slow-syncs-is-taken-for-hung.md) |
+| A slow start skipped its listening | [core-3](bugs/core-3-a-slow-start-skips-listening.md) |
+| A hand-over never finished with slow syncs | [core-4](bugs/core-4-hand-over-never-finishes-with-slow-syncs.md) |
+| A loss was silent after a hollow quorum | [core-5](bugs/core-5-loss-is-silent-after-a-hollow-quorum.md) |
+| A snapshot during the copy of a witness's log aborted the replica | [core-6](bugs/core-6-snapshot-during-a-witness-copy-aborts.md) |
+| An old machine with the same name hid its successor | [core-7](bugs/core-7-old-machine-with-the-same-name-hides-its-successor.md) |
+| An erased payload stayed in a snapshot that was given up | [disk-1](bugs/disk-1-erased-payload-stays-in-an-abandoned-snapshot.md) |
+| A damaged follower kept a new replica out | [disk-2](bugs/disk-2-rotten-follower-keeps-a-new-replica-out.md) |
+| A damaged follower failed every backup | [disk-3](bugs/disk-3-rotten-follower-fails-every-backup.md) |
+| A damaged footer aborted every start | [disk-4](bugs/disk-4-damaged-table-footer-aborts-every-start.md) |
+| A failed erasure was hidden, and stopped the group later | [disk-5](bugs/disk-5-hidden-write-failure-stops-the-group-later.md) |
+| A snapshot overfilled the disk, and blocked every start | [disk-6](bugs/disk-6-snapshot-overfills-a-disk-of-the-planned-size.md) |
+| An empty line before a request got 400 | [empty-line-before-a](bugs/empty-line-before-a-request.md) |
+| `name_reused` named an archived event | [history3-1](bugs/history3-1-name-reused-gives-an-archived-id.md) |
+| Clocks that were behind for a second expired every hold | [history3-2](bugs/history3-2-clocks-behind-at-boot-expire-all-holds.md) |
+| The seventh drain in a row failed | [history3-3](bugs/history3-3-seventh-drain-in-a-row-fails.md) |
+| After a boot with clocks in 1970, a moved event was in the year 9999 for good | [history3-4](bugs/history3-4-moved-event-is-stuck-in-year-9999.md) |
+| `vouch` took the older copy if the newer was damaged | [history4-1](bugs/history4-1-vouch-takes-the-older-copy-if-the-newer-is-damaged.md) |
+| A read mixed two revisions | [history-1](bugs/history-1-availability-mixes-two-revisions.md) |
+| On long paths thin clients kept leaving healthy relays | [history-2](bugs/history-2-thin-clients-leave-healthy-relays-and-time-out.md) |
+| A large answer timed out behind a short queue | [history-3](bugs/history-3-large-answer-times-out-on-a-100-mbit-link.md) |
+| A rolled-back machine sold a seat twice | [history-known-1](bugs/history-known-1-rolled-back-machine-sells-a-seat-twice.md) |
+| Two wrong clocks of five expired every live hold | [history-known-5](bugs/history-known-5-two-wrong-clocks-expire-live-holds.md) |
+| With slow syncs, a failover takes over 3 s | [history-known-12](bugs/history-known-12-slow-syncs-pass-3-s.md) |
+| A rush on slow links lowers the answers (open) | [history-known-24](bugs/history-known-24-a-rush-on-slow-links-halves-the-answers.md) |
+| A stall of all replicas shed half of the calls that waited (partly open) | [history-known-a](bugs/history-known-a-a-stall-sheds-the-calls-of-thin-clients.md) |
+| A far follower never got ready under load | [history-known-e](bugs/history-known-e-a-far-follower-never-gets-ready.md) |
+| A replica on a shared port never followed its name | [hosts4-1](bugs/hosts4-1-replica-on-a-shared-port-never-follows-its-name.md) |
+| A renamed replica went mute when its old name was reused | [hosts4-2](bugs/hosts4-2-renamed-replica-goes-mute-when-its-old-name-is-reused.md) |
+| `--listen 0.0.0.0` needed netlink | [hosts4-3](bugs/hosts4-3-listen-on-all-needs-netlink.md) |
+| Destroying a client whose callbacks retry corrupted the heap | [hosts4-4](bugs/hosts4-4-closing-client-runs-callbacks-on-freed-memory.md) |
+| Viewers that had left stopped the gateway from accepting | [hosts4-5](bugs/hosts4-5-viewers-that-left-stop-the-gateway-accepting.md) |
+| Answers left from a replica's former address | [hosts4-6](bugs/hosts4-6-answers-leave-from-the-former-address.md) |
+| A renamed replica did not follow its new name | [hosts4-7](bugs/hosts4-7-renamed-replica-does-not-follow-its-new-name.md) |
+| A renumbered replica went mute | [hosts-1](bugs/hosts-1-renumbered-replica-goes-mute-and-stays-ready.md) |
+| A stalled reader of standard error stopped the group | [hosts-2](bugs/hosts-2-stalled-standard-error-stops-the-group.md) |
+| A replica did not listen on an address that its name had gained | [hosts-3](bugs/hosts-3-name-with-a-second-address-is-not-listened-on.md) |
+| Viewers that had left kept buyers out | [hosts-4](bugs/hosts-4-closed-viewers-keep-their-places.md) |
+| Two `replace` at once lost one change | [hosts-5](bugs/hosts-5-two-replaces-lose-one-from-the-file.md) |
+| An edit of the cluster file dropped its mode and owner | [hosts-6](bugs/hosts-6-rewritten-cluster-file-loses-its-mode.md) |
+| A forked worker never resolved its names again | [hosts-7](bugs/hosts-7-forked-worker-never-resolves-again.md) |
+| `/v1/cluster` took any cluster file | [hosts-8](bugs/hosts-8-cluster-view-takes-any-cluster-file.md) |
+| A refused cluster file cut TLS connections | [hosts-9](bugs/hosts-9-refused-cluster-file-cuts-tls-connections.md) |
+| `cluster down` left a replica running | [hosts-10](bugs/hosts-10-cluster-down-leaves-a-replica-running.md) |
+| A failover behind slow links can take over 3 s | [known-9](bugs/known-9-failover-behind-slow-links.md) |
+| Calls wait over 3 s when the majority is far away | [known-10](bugs/known-10-failover-to-a-far-majority.md) |
+| Behind slow links, calls wait over 3 s after answers have resumed | [known-11](bugs/known-11-calls-wait-behind-slow-links.md) |
+| A leader had no foothold to offer | [known-17](bugs/known-17-a-leader-with-no-foothold.md) |
+| A replica that stays hollow through two outages overfills, and stops the group | [known-18](bugs/known-18-a-hollow-replica-overfills.md) |
+| A call waits over 3 s for a hollow replica's ration, or behind a very slow link | [known-19](bugs/known-19-a-hollow-ration-and-very-slow-links.md) |
+| A replica said that it was ready before it had caught up | [known-26](bugs/known-26-ready-before-caught-up.md) |
+| Tests that went with the client's own window | [known-36](bugs/known-36-deleted-tests-of-the-client.md) |
+| Seeds that had failed were in no test | [known-37](bugs/known-37-failing-seeds-in-no-test.md) |
+| A test of relief may have passed for another reason | [known-40](bugs/known-40-relief-passed-for-another-reason.md) |
+| With syncs of 300 ms, a few of thousands of clients wait over 3 s | [known-b](bugs/known-b-slow-syncs-and-thousands-of-clients.md) |
+| Moves were undone for "clocks too far apart" with one clock | [late-step-taken-for-a](bugs/late-step-taken-for-a-wrong-clock.md) |
+| After a retirement a stale frozen copy thawed, and two groups sold one event | [moves-1](bugs/moves-1-retire-thaws-a-stale-copy-seat-sold-twice.md) |
+| A first move to a group that the source's file lacked never ended | [moves-2](bugs/moves-2-first-move-from-one-group-hangs.md) |
+| A restored catalogue named the wrong group for good | [moves-3](bugs/moves-3-restored-catalogue-names-wrong-group.md) |
+| An event that was created while a group retired was archived at birth | [moves-4](bugs/moves-4-event-created-during-retirement-is-archived-at-birth.md) |
+| One cut path left an event frozen | [moves-5](bugs/moves-5-one-cut-path-leaves-an-event-frozen.md) |
+| A refused move hid an event from clients with an older file | [moves-6](bugs/moves-6-refused-move-hides-event-from-older-files.md) |
+| A restored event could not be reached, and was then in two groups | [moves-7](bugs/moves-7-restored-event-unreachable-then-in-two-groups.md) |
+| A late piece of a move left payloads in the target's log | [moves-8](bugs/moves-8-late-piece-leaves-erased-payloads-in-a-log.md) |
+| A TLS key that all users could read was accepted | [open-tls-key](bugs/open-tls-key.md) |
+| A kept order number refunded a stranger, in an event that was created again | [operator3-1](bugs/operator3-1-recreated-event-reissues-order-numbers.md) |
+| A restore gave out a revision again | [operator3-2](bugs/operator3-2-restore-reissues-revisions.md) |
+| A restored group without its state began empty | [operator3-3](bugs/operator3-3-restored-group-without-its-state-begins-empty.md) |
+| A retired group kept its buyers' payloads | [operator3-4](bugs/operator3-4-retired-group-keeps-erased-payloads.md) |
+| A move that was undone left its event pinned | [operator3-5](bugs/operator3-5-undone-move-leaves-the-event-pinned.md) |
+| A step of the clocks ended a backup's lease unseen | [operator3-6](bugs/operator3-6-clock-step-ends-a-backups-lease-unseen.md) |
+| The balancer and the operator's commands did not learn of a `replace` | [operator3-7](bugs/operator3-7-drain-does-not-follow-a-replaced-machine.md) |
+| A leader that handed over during a move erased nothing again | [operator3-8](bugs/operator3-8-leader-deposed-during-a-move-never-erases-again.md) |
+| After an erasure, `vouch` called every log damaged | [operator3-9](bugs/operator3-9-vouch-refuses-every-log-after-an-erasure.md) |
+| A group that moved back to replaced addresses never elected | [operator3-10](bugs/operator3-10-group-moved-back-to-replaced-addresses-never-elects.md) |
+| A backup left out a group that was added later | [operator-1](bugs/operator-1-backup-omits-added-group.md) |
+| A copy from `init` voted in a group that had sold | [operator-2](bugs/operator-2-init-copy-votes-after-a-move.md) |
+| After the upgrade, a repeated creation in yen was refused | [operator-3](bugs/operator-3-upgrade-refuses-a-repeated-yen-import.md) |
+| `vouch` took damage for a torn tail | [operator-4](bugs/operator-4-vouch-accepts-a-damaged-log.md) |
+| `add-group` founded a second group under a number in use | [operator-5](bugs/operator-5-add-group-founds-a-number-twice.md) |
+| One changed bit failed every backup | [operator-6](bugs/operator-6-one-damaged-follower-fails-every-backup.md) |
+| A new machine kept to a damaged source | [operator-7](bugs/operator-7-new-machine-keeps-to-a-damaged-source.md) |
+| A spare called a lost cursor invalid | [operator-8](bugs/operator-8-spare-calls-a-lost-cursor-invalid.md) |
+| An interrupted `vouch` parted the state from its log | [operator-9](bugs/operator-9-interrupted-vouch-splits-the-files.md) |
+| `cluster down` left a replica running, as a second tester found | [operator-10](bugs/operator-10-cluster-down-leaves-a-replica-running.md) |
+| An event was restored both archived and on sale | [operator-11](bugs/operator-11-restored-event-is-archived-and-sells.md) |
+| The basket kept the old price of picked seats | [page-1](bugs/page-1-basket-keeps-old-price-of-picked-seats.md) |
+| A correction reset the chosen area | [page-2](bugs/page-2-correction-resets-area-and-sells-other-places.md) |
+| Buy sold fewer seats than the basket showed | [page-3](bugs/page-3-buy-sells-fewer-seats-than-the-basket-shows.md) |
+| Two clerks were both told "Bought" for one hold | [page-4](bugs/page-4-two-clerks-are-both-told-bought.md) |
+| A correction cut off what the clerk was typing | [page-5](bugs/page-5-correction-cuts-off-a-typed-reference.md) |
+| The menu of events kept old names | [page-6](bugs/page-6-event-menu-keeps-old-names.md) |
+| An archived event kept a live basket | [page-7](bugs/page-7-archived-event-keeps-a-live-basket.md) |
+| With six tabs open, nothing sold | [page-8](bugs/page-8-six-tabs-blame-the-gateway.md) |
+| Every seat showed as sold until the map arrived | [page-9](bugs/page-9-all-seats-sold-until-the-map-arrives.md) |
+| "Find a seat" denied seats labelled A7 | [page-10](bugs/page-10-find-a-seat-denies-seats-labelled-a7.md) |
+| A client's path is checked later than the first tests asked | [paths-of-clients-are-checked-late](bugs/paths-of-clients-are-checked-late.md) |
+| A callback that retried never let its client close | [sale2-1](bugs/sale2-1-retrying-callback-never-lets-the-client-close.md) |
+| A stream went on in another event | [sale2-2](bugs/sale2-2-resumed-stream-follows-another-event.md) |
+| A cell under an empty heading was dropped | [sale2-3](bugs/sale2-3-cell-under-an-empty-heading-sells-for-1.00.md) |
+| Seats that were sorted above the header were dropped | [sale2-4](bugs/sale2-4-seats-sorted-above-the-header-are-dropped.md) |
+| `add-seats` revived a presale that had ended | [sale2-5](bugs/sale2-5-add-seats-revives-an-ended-presale.md) |
+| A block of many rows stopped its group | [sale2-6](bugs/sale2-6-block-of-many-rows-stops-the-group.md) |
+| Many amendments slowed every start | [sale2-7](bugs/sale2-7-many-amendments-slow-every-start.md) |
+| A path that got 10 ms longer was taken for an overload | [sale2-8](bugs/sale2-8-a-longer-path-is-taken-for-an-overload.md) |
+| A machine that was suspended decided the time | [sale4-1](bugs/sale4-1-paused-machine-decides-the-time.md) |
+| An amendment from before the upgrade was "not done" | [sale4-2](bugs/sale4-2-amend-from-before-the-upgrade-is-not-done.md) |
+| An import from before the upgrade was "not done" | [sale4-3](bugs/sale4-3-import-from-before-the-upgrade-is-not-done.md) |
+| `set-aside --standing` read octal | [sale4-4](bugs/sale4-4-set-aside-reads-octal.md) |
+| The importer still misread odd files, and refused ordinary ones | [sale4-5](bugs/sale4-5-importer-still-misreads-in-silence.md) |
+| The retry of a refused import in yen created the event | [sale4-6](bugs/sale4-6-refused-yen-import-is-created-by-its-retry.md) |
+| A leader that woke from a pause sold after the close | [sale4-7](bugs/sale4-7-closed-sale-sells-after-a-pause.md) |
+| `add-seats` sold a respelt section twice | [sale-1](bugs/sale-1-add-seats-sells-a-respelt-section-twice.md) |
+| An open quotation mark dropped the rest of a venue | [sale-2](bugs/sale-2-unclosed-quote-drops-the-rest-of-a-venue.md) |
+| A total went on sale | [sale-3](bugs/sale-3-a-total-line-goes-on-sale.md) |
+| A second header was sold as a seat | [sale-4](bugs/sale-4-repeated-header-becomes-a-seat.md) |
+| A set-aside at the manifest's limit aborted every gateway | [sale-5](bugs/sale-5-set-aside-at-the-manifest-limit-aborts-gateways.md) |
+| The feed misstated a channel's standing places | [sale-6](bugs/sale-6-feed-misstates-standing-places-of-a-channel.md) |
+| After an upgrade, an event's own file doubled its seats | [sale-7](bugs/sale-7-after-the-upgrade-the-same-file-doubles-the-seats.md) |
+| Ranges and dates passed when two shared an end | [sale-8](bugs/sale-8-ranges-and-dates-pass-when-two-share-an-end.md) |
+| A price in won was stored a hundred times over | [sale-9](bugs/sale-9-price-in-won-is-stored-a-hundred-times-over.md) |
+| A sale key could take an operator's idempotency key, or read its result | [sale-key-under-an-operators-id](bugs/sale-key-under-an-operators-id.md) |
+| A slow move starved into "interrupted" | [slow-move-starves](bugs/slow-move-starves.md) |
+| A thread that failed, or could not start, gave no useful message | [threads-that-fail](bugs/threads-that-fail.md) |
+| Past capacity the load may not get even (open) | [uneven-load-past-capacity](bugs/uneven-load-past-capacity.md) |

@@ -188,3 +188,32 @@ but the generator was late enough to make them [void](../docs/benchmarking.md#ho
 |---|---|---|---|
 | No erasure | 35, 20 | 138, 92 | 19,535; 0 |
 | One every 5 s | 22, 34 | 94, 101 | 978; 10,135 |
+
+## From the guarantees
+
+Others answer for a failed replier within 250 ms in every simulated run, but loss is random, so that is no
+bound. For one that reaches no client, after a stall and at 1% loss, the longest wait on 5,000 seeds of
+`sim.Seeds/ReplierAfterAStall` was 188 ms.
+
+| Each sync, on all five | From a leader's kill to the answers to calls made then | Test |
+|---|---|---|
+| 150 to 350 ms | 2.0 s, and at most 2.5 s | `sim.Seeds/SlowDisks`, on 1,000 seeds |
+| 300 ms | 2.3 s, and at most 2.7 s | `faults.Disks.TheLeaderIsKilledWhile`, on one machine |
+| 350 ms | 2.6 s, and at most 2.81 s | `sim.Seeds/SlowDisks`, on 1,000 seeds. Its disk takes no extra sync at a segment's end |
+
+If the leader's disk hangs while the others' syncs take 150 to 350 ms, the longest wait of any call is
+2.0 s, and at most 2.8 s on 3,000 seeds of `sim.Seeds/SlowDisks.ALeaderWhoseDiskHangs`.
+
+**At that edge the 3 s are a measured result, not a bound**, since a deep queue still fills if clients hear of it late. With 20 Mbit/s and a 3 s queue, real processes
+resumed within 2.0 s with 16 clients, and 2.6 s with 4,000. Of 100 simulated runs on a busy machine, two take up to 3.4 s, and of 100 with far followers, one takes 3.1 s.
+The 3 s are the group's: with one call from each of thousands of clients ahead of it on such a link, a gateway has waited 3.2 s for an answer, and 5 s on paths of 240 ms.
+
+The times of long paths, slow syncs and slow links add up, so each of those bounds assumes that the other two are ordinary.
+All of them assume that replicas get to run. With pauses of 100 to 460 ms for seconds on end, a failover took 3.3 s. With five replicas
+and four busy loops on two cores, full logs of 64 MiB waited 3.0 s for their checkpoints.
+
+With every sync at 0.8 to 1.5 s, a failover costs its syncs: the longest wait of any call was 12.5 s in 80 simulated
+runs, and real processes were once silent for 13.1 s. The answers stay right in all these cases.
+
+- With 4,000 clients, 20 Mbit/s into each replica and one of them dead, a rush cut the answers to between a third and four fifths, and the group took 8 s to recover after it.
+- All clients get the same window. So among thousands of thin clients, a busy one such as a gateway loses far more than its part of the excess, down to one call in each round trip. On paths of 240 ms one lost 70% of its calls, while thin clients lost 14%.
