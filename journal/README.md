@@ -134,6 +134,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | Eighth | [independent-check-8](independent-check-8.md) | [independent-check-8-machines](independent-check-8-machines.md) |
 | Ninth | [independent-check-9](independent-check-9.md) | In the same file |
 | Tenth | [independent-check-10](independent-check-10.md) | In the same file |
+| Eleventh | [independent-check-11](independent-check-11.md) | |
 
 ## Bugs
 
