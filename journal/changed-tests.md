@@ -1,7 +1,7 @@
 # Were the changed tests kept as strict?
 
 A second model, which made none of the changes, read each line that was changed or removed since d131133 in a test, the simulator's harness, the checker, the lint
-script or CI. It went by the diff, up to b521142. It ran only what is said to have been run.
+script or CI. It went by the diff, up to 9cf1010. It ran only what is said to have been run.
 
 ## Weaker, and mended
 
@@ -10,7 +10,7 @@ It now settles only tries that are like it. `WrongHistory.UnknownOutcomeThatOnly
 
 ## Weaker, because the product now promises less
 
-All follow from [the proof in memory](proof-in-memory.md), whose cost the manual states.
+All but the last follow from [the proof in memory](proof-in-memory.md), whose cost the manual states.
 
 | Change | Verdict |
 |---|---|
@@ -18,19 +18,21 @@ All follow from [the proof in memory](proof-in-memory.md), whose cost the manual
 | `AreNotAwaitedForEverBehindAWitnessWhoseDiskHangs` asserts no copied log | Its C has a proof, so it needs no witness. With C rebooted the old form fails on 40 seeds of 40, since a witness must sync a term. With one replica dead, one disk hung and one rebooted, the group waits, and C names the dead one. It goes on when that returns (run) |
 | The nemesis heals four if proofs are lacking, and may vouch and set a clock right | Needed, and only where a replica has no proof. Otherwise it is harsher: no truce, rollbacks behind narrow links, wrong clocks in groups of three |
 | Tests of a loss, or of a second vote, restore the memory too | Without that the loss is now prevented. Their assertions stand, and new tests cover the old set-ups |
+| The nemesis sets its wrong clock right once a leader says that it cannot judge the clocks | Needed, since [that refusal](log-time.md) replaces a guess. It does not check that the refusal was due, so only `WrongClocks` would catch a needless one. It came in none of 700 seeds, 300 of them with rollbacks (run) |
 
 ## As strict, or stricter
 
 | Change | Why the old form had to go |
 |---|---|
-| `OneWrongClockDoesNotMoveLogTime` wants more before it takes a time | Two of three clocks may be the wrong ones |
+| `DeadMachines.TwoOfFive` enlarges the kernel's queues for dead neighbours | The fault had ceased to strike, and the test said so. It is harsher, with the same assertions |
+| `vouch` must refuse to choose between two set-aside copies | The shorter may be a newer one that is damaged. The right copy must still come back whole |
 | An event that is created after a restore does not count from 1, also in the checker | That was the bug |
 | The checker's feed, `set-aside` and `archive` | They follow fixes, and are still compared exactly. It no longer models the `archive` of format 2, which `guards_test` keeps |
 | `name_reused` is `unknown` for a keyed write | An earlier try may have taken effect in the archived event |
 | A rename under a hold's key gets `id_reused` | The test asserts that, and then all that it did before |
 | The largest CSV cell has no quotation marks | A stray one is now refused early, so it measured nothing |
 | Bytes set aside are summed over `segments` and `state` | A copy of the mark lies beside them. The sum is still exact |
-| Two messages, a format's number, a cache's unit, a count of commands, the limit given to `unpack`, `may_resume`, renamed calls | They follow the code |
+| Three messages, a format's number, a cache's unit, a count of commands, the limit given to `unpack`, `may_resume`, renamed calls | They follow the code |
 | CI fails on a skipped test | Stricter. Only the new scenarios are left out of the sanitizers and mypy |
 
 The harness draws differently, so a seed that is pinned because it once failed is now another run. The planted bugs are what shows that the seeds still find things.
@@ -49,6 +51,9 @@ The harness draws differently, so a seed that is pinned because it once failed i
 
 Each asserts something, itself or through a helper that throws. `ByHand.RootDoesNotVouchForAnotherUsersReplica` skips itself unless root runs it, and the scenarios
 do without user namespaces. CI sees both. It does not see the gateway's memory tests skip themselves, which they do only under sanitizers.
+
+The `sim.KnownIssues` scripts assert their misses, so a fix makes them fail. `KnownIssues.ClocksThatStepForwardEndNoHoldEarly` cannot do that: its steps are those of
+an ordinary expiry, and no correct inventory could keep the hold. It states a limit, and would not notice a fix.
 
 ## Four bugs' scripts
 
