@@ -8,17 +8,27 @@ from browser import PageTest
 from harness import Caller, eventually, seats, send_signal, small_manifest
 from relay import relay_to
 
-# Holds back the page's requests whose address has this text, until window.letGo().
+# Holds back the page's requests whose address or key has this text, until window.letGo().
 HOLD_BACK = """
 const [text, send] = [arguments[0], window.fetch];
 const gate = new Promise((open) => window.letGo = open);
 window.waiting = 0;
 window.fetch = async (url, options) => {
-  if (url.includes(text)) {
+  if (url.includes(text) || options.headers['Idempotency-Key']?.includes(text)) {
     window.waiting++;
     await gate;
   }
   return send(url, options);
+};
+"""
+
+# The claim is the second purchase, by which the page learns whether the order is its own.
+LOSE_THE_CLAIMS_ANSWER = """
+const send = window.fetch;
+window.fetch = async (url, options) => {
+  const answer = await send(url, options);
+  if (options.headers['Idempotency-Key']?.startsWith('page/')) throw new TypeError();
+  return answer;
 };
 """
 
@@ -245,6 +255,37 @@ class Basket(PageTest):
                 told.append(self.find("#message").text.startswith("Bought"))
         self.assertEqual(sorted(told), [False, True])
         self.assertNotIn("payload", self.order().body)
+
+    def sales_of_a_tab_and_its_copy(self, copied_at: str) -> int:
+        self.web_hold(1)
+        self.take_over()
+        self.hold_back(copied_at)
+        self.press("#buy")
+        self.wait_until_held_back()
+        self.browser.execute_script("window.open(location.href); letGo()")
+        eventually(lambda: len(self.browser.window_handles) == 2)
+        sales = 0
+        for tab in self.browser.window_handles:
+            self.browser.switch_to.window(tab)
+            self.see("#message", "ought")
+            sales += self.find("#message").text.startswith("Bought")
+        return sales
+
+    def test_of_a_tab_and_a_copy_made_during_the_purchase_one_has_sold(self) -> None:
+        self.assertEqual(self.sales_of_a_tab_and_its_copy("/purchase"), 1)
+
+    @unittest.expectedFailure
+    def test_of_a_tab_and_a_copy_made_during_the_claim_one_has_sold(self) -> None:
+        self.assertEqual(self.sales_of_a_tab_and_its_copy("page/"), 1)
+
+    def test_a_reload_during_the_claim_keeps_the_sale(self) -> None:
+        self.web_hold(1)
+        self.take_over()
+        self.browser.execute_script(LOSE_THE_CLAIMS_ANSWER)
+        self.press("#buy")
+        self.see("#message", "whether it was sold here")
+        self.browser.refresh()
+        self.see("#message", "Bought: order ord_1")
 
     def test_nothing_of_a_customer_reaches_the_next(self) -> None:
         for ending in ("#release", None):

@@ -197,12 +197,14 @@ export class Sale {
 
   // Every purchase of a hold is answered with its one order, whoever made that.
   async #madeHere(order) {
-    const {suffix, body, key, answer} = this.state.pending;
+    const {suffix, body, answer, claim = randomId() + randomId()} = this.state.pending;
     if (order.purchased_at !== answer.time || order.reference !== (body.reference ?? '')) return false;
     // Two tills' purchases can share a time, as after an outage. So each buys again, which changes
     // nothing, under a key that all tills share. Only the first to use that key can have it.
+    // A copy of this tab has all that was saved until then, so the claim is drawn no sooner than now.
+    this.update({pending: {...this.state.pending, claim}});
     try {
-      await post(`${this.path}/${suffix}`, {...body, payload: key}, `page/${this.state.hold.hold}`);
+      await post(`${this.path}/${suffix}`, {...body, payload: claim}, `page/${this.state.hold.hold}`);
     } catch (error) {
       if (error.body.code === 'id_reused') return false;
       if (error.body.code !== 'order_refunded') throw error;
