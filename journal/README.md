@@ -195,6 +195,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | `vouch` brought back the older of two copies | [core4-4](bugs/core4-4-vouch-brings-back-the-older-of-two-copies.md) |
 | `vouch` as root locked the replica out | [core4-5](bugs/core4-5-vouch-as-root-locks-the-replica-out.md) |
 | A refused `vouch` destroyed the mark in use | [core4-6](bugs/core4-6-refused-vouch-destroys-the-live-mark.md) |
+| A tab and its copy were both told "Bought" (partly open) | [copied-tab-says-bought-too](bugs/copied-tab-says-bought-too.md) |
 | A rolled-back replica forgot its witness | [core-1](bugs/core-1-rolled-back-replica-forgets-its-witness.md) |
 | A witness with slow syncs was taken for hung | [core-2](bugs/core-2-a-witness-with-slow-syncs-is-taken-for-hung.md) |
 | A slow start skipped its listening | [core-3](bugs/core-3-a-slow-start-skips-listening.md) |
@@ -230,6 +231,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | Viewers that had left stopped the gateway from accepting | [hosts4-5](bugs/hosts4-5-viewers-that-left-stop-the-gateway-accepting.md) |
 | Answers left from a replica's former address | [hosts4-6](bugs/hosts4-6-answers-leave-from-the-former-address.md) |
 | A renamed replica did not follow its new name | [hosts4-7](bugs/hosts4-7-renamed-replica-does-not-follow-its-new-name.md) |
+| An export times out where its pieces go in slices (open) | [hosts4-8](bugs/hosts4-8-export-times-out-where-pieces-go-in-slices.md) |
 | A renumbered replica went mute | [hosts-1](bugs/hosts-1-renumbered-replica-goes-mute-and-stays-ready.md) |
 | A stalled reader of standard error stopped the group | [hosts-2](bugs/hosts-2-stalled-standard-error-stops-the-group.md) |
 | A replica did not listen on an address that its name had gained | [hosts-3](bugs/hosts-3-name-with-a-second-address-is-not-listened-on.md) |

@@ -1,4 +1,6 @@
 // Answers that are large, slow or far are waited for, and are not asked for again.
+#include <random>
+
 #include "sim/harness/tally.h"
 #include "sim/scenario.h"
 #include "tessera/base/codec.h"
@@ -55,7 +57,23 @@ class Answers : public Scenario {
     });
   }
 
+  // Over a path that carries 1,472 bytes a datagram and loses one in ten. A larger message goes in
+  // slices, and is lost with any of them.
+  Duration read_over_a_lossy_path(uint32_t max_datagram_bytes) {
+    setup.settings.max_datagram_bytes = max_datagram_bytes;
+    start_a_tally();
+    world->fabric().narrow(Clients::ip(1), 100 * kMegabit);
+    world->fabric().set_filter([this](const Packet& packet, Address to) {
+      if (to.ip != Clients::ip(1)) return false;
+      bool lost = false;
+      for (size_t at = 0; at < packet.message.size(); at += 1472) lost |= losses() % 10 == 0;
+      return lost;
+    });
+    return wait_for(read(1, kLargestBytes));
+  }
+
   size_t bytes_sent = 0;
+  std::mt19937_64 losses{GetParam()};
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Answers, script_seeds(2));
 
@@ -96,6 +114,15 @@ TEST_P(Answers, ThatAreLargeComeThoughPiecesAreLost) {
   start_a_tally();
   world->fabric().weather().loss = 0.05;
   EXPECT_LT(wait_for(read(1, kLargestBytes)), 700ms);
+}
+
+TEST_P(Answers, ThatAreLargeCrossALossyPathInSmallPieces) {
+  EXPECT_LT(read_over_a_lossy_path(1472), 3s);
+}
+
+// A known issue: pieces are sized for the replicas' paths, not for the client's.
+TEST_P(Answers, ThatGoInSlicesAreExpectedToFailToCrossALossyPathSoon) {
+  EXPECT_GT(read_over_a_lossy_path(kMaxDatagramBytes), 3s);
 }
 
 TEST_P(Answers, ThatSeveralReplicasOfferAreFetchedFromOne) {
