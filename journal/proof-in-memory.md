@@ -38,9 +38,8 @@ had it when it answered. C votes only for a log that ends no earlier than all of
 Or else C catches up with a leader of a term from T on, as that leader's log stood after C started. That log has all that C acknowledged to it, and all that can commit from earlier terms. C is then as good as if it had forgotten nothing.
 Nothing that C learns is stored. It has no proof until then, so a restart asks again.
 
-**Members** change one place at a time, and a change commits by a quorum too. So the best log among the witnesses has every committed change, and its members say who is a witness. If every place has answered
-and too few are voters, the others' disks are gone, and C goes on with those that are left. Otherwise a power cut that damages two disks would need the operator.
-But not if a receipt shows that C's own disk is old: the others' files may only be set aside.
+**Members** change one place at a time, and a change commits by a quorum too. So the best log among the witnesses has every committed change, and its members say who is a witness. No fewer will do if the other places
+answer from new disks: [that lost a sale](bugs/history4-2-an-uncommitted-tail-hides-a-rollback-from-a-receipt.md).
 
 | For the late word | Verdict |
 |---|---|
@@ -61,6 +60,7 @@ Receipts still catch these whenever A or B remembers, and the group stops once D
 
 **Left open.** Such a loss is still silent if D and E had recorded none of it as committed. If C's snapshot is from just before, no disk has a trace. If it is older, D's receipt for C may show that C went back,
 though not that anything was lost. Using that would need C to store, for each start, where its log ended and when it first acknowledged again, and D to compare that before it gives up a tail. We designed that, and did not build it.
+`sim.Seeds/Rollbacks.WithNoWitnessStillLoseTheLastAnswerInSilence` asserts the silent loss, so it fails once that is mended.
 
 ## What it costs
 
@@ -74,5 +74,5 @@ though not that anything was lost. Using that would need C to store, for each st
 ## What the simulator found
 
 Random rollbacks used to come with a truce, in which the replica could reach everyone. Now the other faults go on. Our first version then stalled on 9 seeds of 1,500: a witness answered, was wiped, and was still
-awaited for the floor. A place now counts as gone by its last answer. Seed 14723 stalled because a replaced machine that ran on hid its successor from a replica
+awaited for the floor. The replica now names such a place, and waits for `vouch`. Seed 14723 stalled because a replaced machine that ran on hid its successor from a replica
 with old members. That replica now asks such a successor too, and nobody waits for statuses for ever before it leaves the term.

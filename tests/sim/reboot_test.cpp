@@ -105,12 +105,25 @@ TEST_P(Reboots, CostAnElectionIfAPeerThatIsAwayMayBeStanding) {
   EXPECT_GT(report(c).term, term);
 }
 
-// The two places have nothing more to tell.
-TEST_P(Reboots, GoOnWithTwoWipedPeersOnceAllAreHeard) {
+// The three cannot tell this from a rollback of one of them, with a sale that D and E had.
+TEST_P(Reboots, WithTwoWipedPeersWaitForTheOperator) {
   start();
   buy_the_seats();
   reboot(world->all());
   for (const ReplicaId id : {d, e}) node(id).wipe();
+  start_again(world->all());
+  expect_silence();
+  EXPECT_EQ(report(c).awaited, only(d) | only(e));
+  for (const ReplicaId id : {a, b, c}) node(id).vouch();
+  start_again({a, b, c});
+  EXPECT_EQ(status_of(hold_the_seats()), api::Status::kConflict);
+}
+
+TEST_P(Reboots, WithOneWipedPeerNeedNobodysHelp) {
+  start();
+  buy_the_seats();
+  reboot(world->all());
+  node(e).wipe();
   start_again(world->all());
   EXPECT_EQ(status_of(hold_the_seats()), api::Status::kConflict);
 }

@@ -243,6 +243,18 @@ TEST_P(Rollbacks, ThatAreKnownWaitThoughTheOtherHoldersAnswerFromNewDisks) {
   world.reset();
 }
 
+// Nothing tells C that it was rolled back.
+TEST_P(Rollbacks, ThatAreUnknownWaitThoughTheOtherHoldersAnswerFromNewDisks) {
+  start();
+  sell_and_roll_back(e, {d, e});
+  for (const ReplicaId id : {d, e}) node(id).wipe();
+  start_all();
+  expect_no_leader_among(world->all());
+  EXPECT_FALSE(reached("receipt exposes a rollback"));
+  EXPECT_EQ(report(c).awaited, only(d) | only(e));
+  world.reset();
+}
+
 // By C's old members, D's old disk still has the vote.
 TEST_P(Rollbacks, TakeNoReplacedPeerForAWitness) {
   start();
@@ -441,6 +453,28 @@ TEST_P(Rollbacks, AreNotSuspectedOfATailThatNoMajorityHad) {
   await_all_ready();
   EXPECT_TRUE(reached("log truncated"));
   EXPECT_FALSE(reached("receipt exposes a rollback"));
+}
+
+// A known issue, so this asserts the fault. D and E have the hold, but not that it has committed.
+TEST_P(Rollbacks, WithNoWitnessStillLoseTheLastAnswerInSilence) {
+  restore_memory_too();
+  start();
+  steer_to(e);
+  wait(200ms);
+  result_of(send(api::ReadAvailability{}));  // So that the hold's commit gets no sync of its own.
+  const auto roll_back = snapshot_c(3ms);
+  for (const ReplicaId id : {a, b}) node(id).kill();
+  ASSERT_TRUE(seats_are_free());
+  roll_back();
+  world->oracle().expect_divergence();
+  for (const ReplicaId id : {a, b, c}) node(id).start();
+  EXPECT_TRUE(seats_are_free());
+  start_all();
+  await_all_ready();
+  wait(1s);
+  EXPECT_TRUE(reached("log truncated"));
+  EXPECT_FALSE(reached("replica diverged"));
+  world.reset();
 }
 
 TEST_P(Rollbacks, AReplicaWhoseStateDiffersStopsAlone) {

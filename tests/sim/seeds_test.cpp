@@ -110,6 +110,11 @@ TEST(Seeds, OneThatFailedOnSlowDisksPasses) { expect_pass(400683, {.slow_syncs =
 // A replaced machine that ran on hid its successor from a replica that was rolled back.
 TEST(Seeds, OneThatFailedWithRollbacksPasses) { expect_one_pass(14723, {.rollbacks = true}); }
 
+// A witness was wiped once it had been heard, and the replica did not say that it waited.
+TEST(Seeds, ThoseThatWaitedInSilencePass) {
+  for (const uint64_t seed : {1070, 1647, 1977}) expect_one_pass(seed, {.rollbacks = true});
+}
+
 TEST(Seeds, ASeedAlwaysGivesTheSameRun) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     EXPECT_EQ(run_seed(seed).fingerprint, run_seed(seed).fingerprint) << "seed " << seed;

@@ -40,6 +40,7 @@ void Nemesis::rage(Duration duration) {
   }
   raging_.reset();
   vouch_if_need_be();
+  if (rollbacks_) watch_for_too_few_voters();
   world_.fabric().weather() = usual_weather_;
   world_.fabric().weather().loss = std::min(usual_weather_.loss, 0.01);
   // On a quiet link a burst would otherwise be a partition of many seconds.
@@ -57,6 +58,29 @@ void Nemesis::vouch_if_need_be() {
     // A bare majority that has just booted cannot tell which clock is wrong, and asks for this too.
     world_.node(wrong_clock_).set_clock_error({});
   }
+}
+
+// A replica that rejoins is no witness either, and a rolled-back one may yet be told to.
+void Nemesis::watch_for_too_few_voters() {
+  world_.scheduler().after(100ms, [this, alive = std::weak_ptr(alive_)] {
+    if (alive.expired()) return;
+    watch_for_too_few_voters();
+    size_t voters = world_.all().size();
+    bool waits = false;
+    for (const ReplicaId id : world_.all()) {
+      if (!world_.node(id).up()) continue;
+      const replica::Report report = world_.node(id).report();
+      if (report.role == Role::kLearner) --voters;
+      waits = waits || report.awaited != 0;
+    }
+    if (!waits || voters > majority_of(world_.all().size())) return;
+    for (const ReplicaId id : good_disks()) {
+      if (!world_.node(id).up() || world_.node(id).proven()) continue;
+      world_.node(id).vouch();
+      world_.node(wrong_clock_).set_clock_error({});
+      world_.node(id).start();
+    }
+  });
 }
 
 World::Places Nemesis::good_disks() {

@@ -23,6 +23,7 @@ class Nemesis {
   ReplicaId pick_victim();
   World::Places good_disks();
   void vouch_if_need_be();
+  void watch_for_too_few_voters();
   void ambush(ReplicaId id);
   void undo_later(Action undo);
   void restart_later(ReplicaId id);
@@ -67,6 +68,7 @@ class Nemesis {
   std::map<ReplicaId, Node::Image> snapshots_;
   bool rollbacks_;
   ReplicaId rolled_back_ = kNoReplica;  // The last one.
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::shared_ptr<bool> raging_;
 };
 

@@ -164,6 +164,38 @@ def test_a_moved_replica_is_vouched_for_while_three_wait_for_it():
     expect_the_sale_once_d_is_back(cluster)
 
 
+def test_a_restored_machine_waits_though_the_other_holders_have_lost_their_marks():
+    cluster = founded()
+    cluster.stop(A, B, C)
+    image = snapshot(cluster, C)
+    start(cluster, C)
+    sell_without_a_and_b(cluster)
+    restore(cluster, C, image)
+    reboot(C, D, E)
+    for replica in D, E:
+        shutil.rmtree(cluster.marks(*replica))
+    start(cluster, *ALL)
+    expect_c_to_wait(cluster)
+    cluster.stop(D)
+    vouch(cluster, D)
+    expect_the_sale_once_d_is_back(cluster)
+
+
+def test_three_that_reboot_beside_two_empty_disks_go_on_once_vouched_for():
+    cluster = founded()
+    sell_without_a_and_b(cluster)
+    reboot(*ALL)
+    for replica in D, E:
+        shutil.rmtree(cluster.data(*replica))
+    start(cluster, *ALL)
+    expect_c_to_wait(cluster)
+    for replica in A, B, C:
+        cluster.stop(replica)
+        vouch(cluster, replica)
+        start(cluster, replica)
+    promise("conflict" in hold_the_seat(cluster, 300).stdout, "the sale was lost")
+
+
 def test_any_three_go_on_if_unproven_disks_are_trusted():
     cluster = founded(trust_unproven_disks="on")
     cluster.stop()

@@ -44,7 +44,6 @@ bool Probation::on_receipt(const wire::Receipt& receipt) {
       "this machine was rolled back: a peer remembers that it acknowledged more than it holds. It "
       "takes no part until it has heard a majority of the group besides itself");
   if (!witnesses_) witnesses_.emplace(context.id);
-  witnesses_->insist();
   context.observer.proof_changed(Proof::kNone);
   return true;
 }
@@ -140,7 +139,12 @@ ReplicaSet Probation::awaited() const {
   }
   if (waiting()) return context.others() & ~witnesses_->heard();
   const bool held_back = abstains() || (!allows(parts_.log.end()) && best_witness() == kNoReplica);
-  return held_back && !leader_known() ? context.others() & ~parts_.roster.all_alive() : 0;
+  if (!held_back || leader_known()) return 0;
+  ReplicaSet missing = 0;
+  for (ReplicaId id = 0; id < context.size(); ++id) {
+    if (!parts_.roster.alive(id) || !parts_.roster.votes(id)) missing |= only(id);
+  }
+  return context.others() & missing;
 }
 
 }  // namespace tessera::consensus

@@ -12,7 +12,7 @@ template <class T>
 std::optional<T> bound_of(size_t count, std::vector<T> values) {
   if (values.size() < count) return std::nullopt;
   std::ranges::sort(values);
-  return count == 0 ? T{} : values[count - 1];
+  return values[count - 1];
 }
 
 }  // namespace
@@ -22,8 +22,6 @@ void Witnesses::hear(const wire::PeerHeader& from, wire::Testimony testimony, Re
   Witness& witness =
       witnesses_.try_emplace({from.from, from.incarnation}, Witness{from.term, testimony.backed})
           .first->second;
-  last_heard_[from.from] = from.incarnation;
-  witness.name = from.name;
   witness.latest = std::move(testimony);
   if (witness.latest.term_synced) note_settled(witness, from.term);
 
@@ -46,20 +44,6 @@ void Witnesses::note_settled(Witness& witness, Term term) const {
   witness.settled = reach;
 }
 
-ReplicaSet Witnesses::wiped(const Membership& members) const {
-  ReplicaSet places = 0;
-  for (const auto& [who, witness] : witnesses_) {
-    const auto [id, incarnation] = who;
-    if (incarnation != last_heard_[id] || members.votes(id, incarnation)) continue;
-    // A replaced machine that runs on says nothing of its successor.
-    const Member& member = members.members[id];
-    const bool succeeded =
-        member.incarnation != Incarnation::kNone && witness.latest.members.votes(id, incarnation);
-    if (!succeeded && !member.has_left(witness.name)) places |= only(id);
-  }
-  return places;
-}
-
 void Witnesses::judge(const Membership& members) {
   std::map<ReplicaId, const Witness*> voters;
   heard_ = 0;
@@ -68,13 +52,8 @@ void Witnesses::judge(const Membership& members) {
     voters[who.first] = &witness;
     heard_ |= only(who.first);
   }
-  size_t needed = members.size() - members.quorum() + 1;
-  const ReplicaSet gone = insists_ ? 0 : wiped(members);
-  const auto left = static_cast<size_t>(std::popcount<ReplicaSet>(heard_ & ~gone));
-  if (left < needed && (heard_ | gone | only(self_)) == first_replicas(members.size())) {
-    needed = left;
-    std::erase_if(voters, [gone](const auto& voter) { return contains(gone, voter.first); });
-  }
+  // Never fewer, though the rest answer from new disks: those may have been the other holders.
+  const size_t needed = members.size() - members.quorum() + 1;
   std::vector<Term> first_terms;
   first_terms.reserve(voters.size());
   for (const auto& [id, witness] : voters) first_terms.push_back(witness->first_term);

@@ -30,13 +30,7 @@ class Witnesses {
   // The testimony must answer this run. `own` and `members` are those of this replica's log.
   void hear(const wire::PeerHeader& from, wire::Testimony testimony, Reach own,
             const Membership& members);
-  // Its disk is known to be old. What it lost may be in files that peers have set aside, so from
-  // now on only a full majority of the others will do.
-  void insist() {
-    insists_ = true;
-    verdict_.reset();
-  }
-  // Empty until it has heard a majority of the others that vote, or else all who are there.
+  // Empty until it has heard a majority of the others that vote.
   [[nodiscard]] const std::optional<Verdict>& verdict() const { return verdict_; }
   // The places whose voters it has heard.
   [[nodiscard]] ReplicaSet heard() const { return heard_; }
@@ -47,7 +41,6 @@ class Witnesses {
     // Later terms and candidates cannot have had the word of an earlier run.
     Term first_term{};
     ReplicaSet first_backed = 0;
-    NameTag name;
     wire::Testimony latest;
     // A term that it had synced, and where its log then ended.
     Term settled_term{};
@@ -55,15 +48,11 @@ class Witnesses {
   };
 
   void note_settled(Witness& witness, Term term) const;
-  // The places whose last word came from a new disk, which has nothing to tell.
-  [[nodiscard]] ReplicaSet wiped(const Membership& members) const;
   void judge(const Membership& members);
 
   ReplicaId self_;
   std::map<std::pair<ReplicaId, Incarnation>, Witness> witnesses_;
-  std::array<Incarnation, kMaxReplicas> last_heard_{};
   ReplicaSet heard_ = 0;
-  bool insists_ = false;
   std::optional<Verdict> verdict_;
 };
 
