@@ -207,7 +207,7 @@ Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers, S
     }
     options.find_history = {};
     options.may_rejoin = false;  // The mark may be that of the directory in use.
-    const DataDirectory founder(disk, options);
+    DataDirectory(disk, options).set_proof(Proof::kVouched);
     return {};
   }
 
