@@ -311,6 +311,29 @@ TEST(Meaning, AFileHasOneCurrencyWhereverItIsNamed) {
   }
 }
 
+TEST(Meaning, ACurrencyCellIsReadWholeOrRefused) {
+  for (const std::string cell :
+       {"USD cents", "GBp", "ZAc", "¢", "pence", "EUR x100", "EUR thousands", "Jamaican dollar"}) {
+    const std::string text = headed("Price;Currency", ("4950;" + cell).c_str());
+    EXPECT_SAYS(text, "cannot be read whole");
+    EXPECT_NE(problems(text, {.decimals = 2}), "") << cell;
+  }
+}
+
+TEST(Meaning, TheLettersBeforeADollarSignSayWhichDollar) {
+  for (const std::string& text :
+       {headed("Price;Currency", "5;US$\nS;A;2;5;HK$"), headed("Price (USD);Currency", "5;C$"),
+        headed("Price (US$);Currency", "5;CAD"),
+        headed("Price;Currency", "5;US Dollar\nS;A;2;5;Canadian Dollar")}) {
+    EXPECT_SAYS(text, "one currency");
+  }
+  for (const std::string& text :
+       {headed("Price (CAD);Currency", "$5;C$"), headed("Price (R$);Currency", "5;BRL"),
+        headed("Price (US$);Currency", "5;US dollars (USD)"), headed("Price;Currency", "5;Eur")}) {
+    EXPECT_EQ(load(text).tiers.at(0).price, 500U) << text;
+  }
+}
+
 TEST(Meaning, ACellThatItsKindOfLineHasNoUseForIsListed) {
   EXPECT_EQ(import_csv("Section,Row,Seat,Count,Standing,Step,Run\n"
                        "S,A,1,,,banana,\nS,B,1,2,,,left\nFloor,,,,9,banana,")

@@ -29,8 +29,25 @@ std::optional<unsigned> decimals_of_currency(std::string_view word) {
 // kinds, as "¥".
 constexpr std::string_view kUsualSigns =
     "$ € £ ¢ ₹ ₽ ₺ ₪ ₴ ₱ ₦ ฿ ₸ ₼ ₾ ₵ ₡";
-// Before "$", as in "US$".
-constexpr std::string_view kUsualDollars = "us u ca can c au a nz hk s sg r mx nt";
+// What stands before "$", as in "US$", and the code that it means.
+constexpr std::pair<std::string_view, std::string_view> kUsualDollars[] = {
+    {"us u", "usd"},
+    {"ca can c canadian", "cad"},
+    {"au a australian", "aud"},
+    {"nz", "nzd"},
+    {"hk", "hkd"},
+    {"s sg singapore", "sgd"},
+    {"r", "brl"},
+    {"mx", "mxn"},
+    {"nt", "twd"}};
+
+// Empty if the name is none of those.
+std::string code_of_dollar(std::string_view name) {
+  for (const auto& [names, code] : kUsualDollars) {
+    if (among(names, name)) return std::string(code);
+  }
+  return "";
+}
 
 // "US$" as "us" and "$". The sign is empty if the word does not end in one.
 std::pair<std::string, std::string> split_sign(const std::string& word) {
@@ -61,6 +78,45 @@ std::string sign_for(const std::string& word) {
   return sign.empty() ? text : sign;
 }
 
+// Empty for a word that several currencies share. A dollar that is not known stands for itself.
+std::string code_for(const std::string& word) {
+  const auto [name, sign] = split_sign(word);
+  if (decimals_of_currency(name)) return name;
+  if (sign != "$" || name.empty()) return "";
+  const std::string code = code_of_dollar(name);
+  return code.empty() ? word : code;
+}
+
+// With "US dollars" as the one word "usd".
+std::vector<std::string> currency_words_of(std::string_view cell) {
+  std::vector<std::string> words;
+  for (const std::string& word : words_of(cell)) {
+    if (among("$ dollar dollars", word) && !words.empty() &&
+        !code_of_dollar(words.back()).empty()) {
+      words.back() = code_of_dollar(words.back());
+    } else {
+      words.push_back(word);
+    }
+  }
+  return words;
+}
+
+bool is_other_unit(const std::string& word) {
+  return has_digit(word) || word.ends_with("¢") ||
+         among("c ct cts cent cents centimes centavos p penny pence gbx minor", word);
+}
+
+// Exchanges write "GBp" for pence and "ZAc" for cents.
+bool has_minor_code(std::string_view cell) {
+  for (size_t at = 2; at < cell.size(); ++at) {
+    if (absl::ascii_isupper(cell[at - 2]) && absl::ascii_isupper(cell[at - 1]) &&
+        absl::ascii_islower(cell[at])) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 bool is_currency(const std::string& word) {
@@ -77,7 +133,7 @@ std::optional<std::string> doubt_about_currency(const std::string& word) {
     if (its == api::kUsualDecimals) return std::nullopt;
     return fmt::format("that currency has {} decimals; give the decimals with the import", *its);
   }
-  if (sign.empty() || (among(kUsualSigns, sign) && (name.empty() || among(kUsualDollars, name))))
+  if (sign.empty() || (among(kUsualSigns, sign) && (name.empty() || !code_of_dollar(name).empty())))
     return std::nullopt;
   return fmt::format("the currency {} may not have 2 decimals; give the decimals with the import",
                      quoted(word));
@@ -92,15 +148,23 @@ void OneCurrency::agree(Said& said, const std::string& value, const std::string&
 
 void OneCurrency::hear(const std::string& word) {
   if (word.empty() || word == last_word_ || !is_currency(word)) return;
-  if (decimals_of_currency(word)) agree(code_, word, word);
+  agree(code_, code_for(word), word);
   agree(sign_, sign_for(word), word);
   last_word_ = word;
 }
 
 void OneCurrency::hear_cell(std::string_view cell, bool has_decimals) {
   if (cell == last_cell_ || is_nothing(cell)) return;
-  const std::vector<std::string> words = words_of(cell);
-  if (std::ranges::none_of(words, is_currency)) {
+  const std::vector<std::string> words = currency_words_of(cell);
+  const bool known = std::ranges::any_of(words, is_currency);
+  if ((known && !std::ranges::all_of(words, is_currency)) ||
+      std::ranges::any_of(words, is_other_unit) || has_minor_code(cell)) {
+    throw BadLine(fmt::format(
+        "the currency {} cannot be read whole; write only a code such as EUR, and head prices in "
+        "cents \"price minor\"",
+        quoted(cell)));
+  }
+  if (!known) {
     if (!has_decimals) {
       throw BadLine(fmt::format(
           "the currency {} is not a code such as EUR; write that, or give the decimals with the "
