@@ -310,6 +310,8 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | The importer still misread odd files, and refused ordinary ones | [sale4-5](bugs/sale4-5-importer-still-misreads-in-silence.md) |
 | The retry of a refused import in yen created the event | [sale4-6](bugs/sale4-6-refused-yen-import-is-created-by-its-retry.md) |
 | A leader that woke from a pause sold after the close | [sale4-7](bugs/sale4-7-closed-sale-sells-after-a-pause.md) |
+| A written-off group that comes back goes on selling (open), and backups left it out in silence | [late4-3](bugs/late4-3-written-off-group-sells-outside-every-backup.md) |
+| Currency cells were half read | [late4-4](bugs/late4-4-currency-cells-are-half-read.md) |
 | `add-seats` sold a respelt section twice | [sale-1](bugs/sale-1-add-seats-sells-a-respelt-section-twice.md) |
 | An open quotation mark dropped the rest of a venue | [sale-2](bugs/sale-2-unclosed-quote-drops-the-rest-of-a-venue.md) |
 | A total went on sale | [sale-3](bugs/sale-3-a-total-line-goes-on-sale.md) |

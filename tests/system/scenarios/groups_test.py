@@ -6,7 +6,7 @@ from pathlib import Path
 
 import scenario
 from rig import Cluster, addresses, settings, tessera
-from scenario import eventually, promise, within
+from scenario import eventually, known_issue, promise, within
 
 
 def copy_folder(cluster, folder):
@@ -148,6 +148,43 @@ def test_a_group_that_no_file_has_is_written_off_with_its_events_only_if_asked()
     cluster("backup", "saved")
     tessera("verify-backup", "saved")
     promise("Added group 3" in cluster("add-group", addresses(3, 1)).stdout, "the next number")
+
+
+def bring_back_a_written_off_group():
+    """Returns the cluster, a host whose file still lists group 1, and the ID of its event."""
+    cluster = Cluster.init(groups=2, replicas=1)
+    behind = copy_folder(cluster, "behind")
+    deaf = cluster.folder / "deaf.toml"
+    deaf.write_text(cluster.file.read_text().replace(addresses(0, 1), addresses(9, 1)))
+    cluster.start(0, 0)
+    cluster.start(1, 0, file=deaf)
+    cluster.wait_ready()
+    event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", 1)["event"]
+    cluster.stop((1, 0))
+    cluster("group", "retire", 1, "--accept-loss")
+    listed = shutil.copy(behind.file, cluster.folder / "before.toml")
+    cluster.start(1, 0, file=listed)
+    eventually(lambda: re.search(r"^1 +retir", behind("status", check=False).stdout, re.MULTILINE),
+               "group 1 to hear of its write-off")
+    return cluster, behind, event
+
+
+def test_a_backup_fails_until_a_written_off_group_that_came_back_has_retired():
+    cluster, behind, event = bring_back_a_written_off_group()
+    for host in (behind, cluster):
+        done = host("backup", "saved", check=False)
+        promise(done.returncode == 1 and "group 1 was written off" in done.stderr, done)
+    behind("event", "pause", event)
+    behind("event", "archive", event, "--yes")
+    promise(within(30, lambda: cluster("backup", "saved", check=False).returncode == 0),
+            "there is no way on")
+
+
+@known_issue
+def test_a_written_off_group_that_came_back_stops_selling():
+    _, behind, event = bring_back_a_written_off_group()
+    done = behind("hold", event, "--buyer", 1, "--best", 1, check=False)
+    promise(done.returncode != 0, "it holds a seat of an event that was archived")
 
 
 if __name__ == "__main__":

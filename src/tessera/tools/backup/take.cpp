@@ -146,6 +146,18 @@ SavedGroup copy_group(client::Client& client, admin::Client& admin, GroupId grou
   throw std::runtime_error(fmt::format("no replica of group {} could be copied", group));
 }
 
+// A group that is written off is not copied, but one that has started since may be selling. It
+// counts as written off until it has retired.
+void require_none_returned(const api::Roster& roster) {
+  const auto group = std::ranges::find_first_of(roster.written_off, roster.begun);
+  if (group == roster.written_off.end()) return;
+  throw std::runtime_error(fmt::format(
+      "group {} was written off, but has started since and has not retired, so it may have orders "
+      "that a backup would lack. With a cluster file that lists it, pause, export and archive its "
+      "events",
+      *group));
+}
+
 }  // namespace
 
 Contents take(const client::Options& options, const Path& folder,
@@ -158,6 +170,7 @@ Contents take(const client::Options& options, const Path& folder,
   admin::Client admin(options.cluster, options.keys);
   Contents contents{options.cluster.id, std::vector<SavedGroup>(options.cluster.groups.size())};
   const api::Roster roster = client::require_every_group(client, options.cluster);
+  require_none_returned(roster);
   // The catalogue's group goes last. It then knows every event in the others' copies.
   std::vector<GroupId> groups;
   for (size_t group = contents.groups.size(); group-- > 0;) {
