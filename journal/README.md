@@ -118,6 +118,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 |---|---|
 | Where did we start? | [baseline](baseline.md) |
 | What did d131133 measure? | [figures-of-d131133](figures-of-d131133.md) |
+| What did the fixes of 0.2.0 cost? | [cost-of-the-fixes](cost-of-the-fixes.md) |
 | What limits one machine? | [one-machine](one-machine.md) |
 | Where does a replica's processor time go? | [processor-time](processor-time.md) |
 | What makes the slow seconds on separate machines? | [spikes](spikes.md) |
@@ -176,6 +177,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | The gateway's labels took more than 64 bytes a seat | [clients-10](bugs/clients-10-labels-take-more-than-64-bytes-a-seat.md) |
 | `event archive --yes=false` archived | [clients-11](bugs/clients-11-archive-takes-yes-false-for-a-yes.md) |
 | A busy client never got a read that took the disk over 40 ms | [clients-12](bugs/clients-12-busy-client-never-gets-a-slow-read.md) |
+| A tab and its copy were both told "Bought" (partly open) | [copied-tab-says-bought-too](bugs/copied-tab-says-bought-too.md) |
 | One slow clock stopped time in a group of three | [core2-1](bugs/core2-1-one-slow-clock-stops-time-in-a-group-of-three.md) |
 | `vouch` accepted a directory with no log | [core2-2](bugs/core2-2-vouch-accepts-a-directory-with-no-log.md) |
 | A snapshot brought back the operator's word | [core2-3](bugs/core2-3-snapshot-after-vouch-ignores-receipts.md) |
@@ -195,7 +197,6 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | `vouch` brought back the older of two copies | [core4-4](bugs/core4-4-vouch-brings-back-the-older-of-two-copies.md) |
 | `vouch` as root locked the replica out | [core4-5](bugs/core4-5-vouch-as-root-locks-the-replica-out.md) |
 | A refused `vouch` destroyed the mark in use | [core4-6](bugs/core4-6-refused-vouch-destroys-the-live-mark.md) |
-| A tab and its copy were both told "Bought" (partly open) | [copied-tab-says-bought-too](bugs/copied-tab-says-bought-too.md) |
 | A rolled-back replica forgot its witness | [core-1](bugs/core-1-rolled-back-replica-forgets-its-witness.md) |
 | A witness with slow syncs was taken for hung | [core-2](bugs/core-2-a-witness-with-slow-syncs-is-taken-for-hung.md) |
 | A slow start skipped its listening | [core-3](bugs/core-3-a-slow-start-skips-listening.md) |
@@ -215,6 +216,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | The seventh drain in a row failed | [history3-3](bugs/history3-3-seventh-drain-in-a-row-fails.md) |
 | After a boot with clocks in 1970, a moved event was in the year 9999 for good | [history3-4](bugs/history3-4-moved-event-is-stuck-in-year-9999.md) |
 | `vouch` took the older copy if the newer was damaged | [history4-1](bugs/history4-1-vouch-takes-the-older-copy-if-the-newer-is-damaged.md) |
+| A restored replica went on once the other holders had new disks | [history4-2](bugs/history4-2-an-uncommitted-tail-hides-a-rollback-from-a-receipt.md) |
 | A read mixed two revisions | [history-1](bugs/history-1-availability-mixes-two-revisions.md) |
 | On long paths thin clients kept leaving healthy relays | [history-2](bugs/history-2-thin-clients-leave-healthy-relays-and-time-out.md) |
 | A large answer timed out behind a short queue | [history-3](bugs/history-3-large-answer-times-out-on-a-100-mbit-link.md) |
@@ -253,6 +255,10 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | Seeds that had failed were in no test | [known-37](bugs/known-37-failing-seeds-in-no-test.md) |
 | A test of relief may have passed for another reason | [known-40](bugs/known-40-relief-passed-for-another-reason.md) |
 | With syncs of 300 ms, a few of thousands of clients wait over 3 s | [known-b](bugs/known-b-slow-syncs-and-thousands-of-clients.md) |
+| One machine whose clocks both leapt expired every hold | [late4-1](bugs/late4-1-one-clock-ahead-expires-all-holds.md) |
+| After a pause of all, the leader sold past the close | [late4-2](bugs/late4-2-closed-sale-still-sells-after-a-pause.md) |
+| A written-off group that comes back sells outside every backup (half open) | [late4-3](bugs/late4-3-written-off-group-sells-outside-every-backup.md) |
+| Currency cells were half read | [late4-4](bugs/late4-4-currency-cells-are-half-read.md) |
 | Moves were undone for "clocks too far apart" with one clock | [late-step-taken-for-a](bugs/late-step-taken-for-a-wrong-clock.md) |
 | After a retirement a stale frozen copy thawed, and two groups sold one event | [moves-1](bugs/moves-1-retire-thaws-a-stale-copy-seat-sold-twice.md) |
 | A first move to a group that the source's file lacked never ended | [moves-2](bugs/moves-2-first-move-from-one-group-hangs.md) |
@@ -310,8 +316,6 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | The importer still misread odd files, and refused ordinary ones | [sale4-5](bugs/sale4-5-importer-still-misreads-in-silence.md) |
 | The retry of a refused import in yen created the event | [sale4-6](bugs/sale4-6-refused-yen-import-is-created-by-its-retry.md) |
 | A leader that woke from a pause sold after the close | [sale4-7](bugs/sale4-7-closed-sale-sells-after-a-pause.md) |
-| A written-off group that comes back goes on selling (open), and backups left it out in silence | [late4-3](bugs/late4-3-written-off-group-sells-outside-every-backup.md) |
-| Currency cells were half read | [late4-4](bugs/late4-4-currency-cells-are-half-read.md) |
 | `add-seats` sold a respelt section twice | [sale-1](bugs/sale-1-add-seats-sells-a-respelt-section-twice.md) |
 | An open quotation mark dropped the rest of a venue | [sale-2](bugs/sale-2-unclosed-quote-drops-the-rest-of-a-venue.md) |
 | A total went on sale | [sale-3](bugs/sale-3-a-total-line-goes-on-sale.md) |
@@ -325,3 +329,4 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A slow move starved into "interrupted" | [slow-move-starves](bugs/slow-move-starves.md) |
 | A thread that failed, or could not start, gave no useful message | [threads-that-fail](bugs/threads-that-fail.md) |
 | Past capacity the load may not get even (open) | [uneven-load-past-capacity](bugs/uneven-load-past-capacity.md) |
+| A receipt overturned the vouch for an unused founder | [vouch-for-an-unused-founder](bugs/vouch-for-an-unused-founder.md) |

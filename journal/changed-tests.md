@@ -63,3 +63,14 @@ an ordinary expiry, and no correct inventory could keep the hold. It states a li
 | backup2-7 | Still exits with 1 (run), as its own notes foresaw. A backup's key now makes no step, and the new test shows that with a control. The key is still in each backup, so that half is a corrected manual and no fix |
 | core2-13 | Cannot tell, also with C's proof removed (run): C then waits for a third witness, which the script cuts off. The second window is gone, so the fix is sound. The new test is narrower: it makes the foothold's two calls itself, and no test takes a real foothold during a copy |
 | disk-6 | Passes (run) with the volumes counted twice, as its notes allow. That is a weaker rule, and the need for room is unchanged. The script no longer fills the disk, so `no_leftover_keeps_a_disk_full` alone tests the blocked start, with five kinds of leftover |
+
+## Changed after that reading
+
+A third model, which made none of these changes, read them. It found the second as strict. The first is as strict on safety and weaker on progress, as the new rule requires, and could hide another stall
+in those seeds. The third had become weaker, and now counts the lines again once the replica has stopped.
+
+| Change | Its author's reason |
+|---|---|
+| With `--rollbacks`, the nemesis vouches when a replica reports a wait and only a bare majority votes | A replica without proof now never needs fewer witnesses. 8 of 1,000 seeds waited |
+| `Reboots.GoOnWithTwoWipedPeersOnceAllAreHeard` became two tests, one of which waits for the operator | It asserted the rule that lost a sale |
+| `Sale.AnotherWireVersion` waits for its log line | The log is written by another thread now |

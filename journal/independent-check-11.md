@@ -18,4 +18,5 @@ The model of d131133 raised alarms at b521142. The second tester traced each to 
 | A new channel with no place gives `unknown_channel` | It refuses that |
 | 234 writes, none a purchase, were in only two logs | The harness had rolled the third back. It allows for lost disks, except for purchases |
 
-The changed checker still caught all 21 forged records. The fixes after b521142 have not had this check.
+The changed checker still caught all 21 forged records. A third model found two of those changes too lenient: `returned` is taken from the feed with no bound, and the allowance for lost disks
+counts too many, also for writes after the loss. The next check must tighten both. The fixes after b521142 have not had this check.

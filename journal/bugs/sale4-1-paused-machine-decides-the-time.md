@@ -8,6 +8,6 @@
 
 **Cause.** The leader took the clock that was nearest to any reckoning, so the wrong machine vouched for itself.
 
-**Fix.** Only the latest reckoning counts, since suspension only loses time. It stays undecidable if every other running replica has restarted since the suspension: they then have their reckoning from it.
+**Fix.** Reckonings that are over 5 s apart decide nothing, and a bare majority then waits for its clocks or another replica. It can still be misled if every other running replica has restarted since the suspension, and so has its reckoning from that machine.
 
-**Test.** `protocol.Consensus.AMachineThatWasSuspendedDoesNotVouchForItsOwnClock`.
+**Test.** `protocol.Clocks.AMachineThatIsWrongByBothOfItsClocksDoesNotVouchForItself`.

@@ -94,6 +94,23 @@ TEST_P(WrongClocks, AreNotMadeOfStatusesThatWaitedThroughAPause) {
   }
 }
 
+TEST_P(WrongClocks, AreNotMadeOfAMajoritysStatusesThatWaitedEither) {
+  start();
+  for (const Duration pause : {800ms, 3000ms, 7000ms}) {
+    wait(2s);
+    node(leader_among(world->all())).pause();
+    wait(150ms);
+    for (const ReplicaId id : world->all()) node(id).pause();
+    wait(pause);
+    const UnixMs sent = true_time(world->now());
+    const Attempt& read = send(api::ReadAvailability{});
+    wait(100ms);
+    for (const ReplicaId id : world->all()) node(id).resume();
+    result_of(read);
+    EXPECT_GE(read.stamp.time, sent);
+  }
+}
+
 TEST_P(WrongClocks, StopTheSaleIfNobodyCanTellThem) {
   start();
   for (const ReplicaId id : {b, c}) node(id).set_clock_error(1h);

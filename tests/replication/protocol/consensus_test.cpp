@@ -111,12 +111,17 @@ TEST_F(Consensus, ACopyOfAStatusIsNoSignOfLife) {
   EXPECT_FALSE(roster.alive(1));
 }
 
-TEST_F(Consensus, AMachineThatWasSuspendedDoesNotVouchForItsOwnClock) {
-  context.now += 2s;
-  hear(0, {.clock = 100'000, .reckoned = 100'000});
-  hear(1, {.clock = 100'001, .reckoned = 100'001});
-  hear(2, {.clock = 114'000, .reckoned = 114'002});
-  EXPECT_EQ(roster.clocks().after(99'000), 114'000);
+TEST(Clocks, AMachineThatIsWrongByBothOfItsClocksDoesNotVouchForItself) {
+  constexpr UnixMs kRight = 10'000'000;
+  for (const UnixMs wrong : {kRight - 14'000, kRight + 14'000, kRight + 3'600'000}) {
+    for (const UnixMs own : {kRight, wrong}) {
+      peers::Clocks clocks(3, own);
+      for (const UnixMs time : {kRight, kRight, wrong}) clocks.add(time, time);
+      EXPECT_EQ(clocks.after(kRight - 60'000), std::nullopt);
+      clocks.add(kRight, kRight);
+      EXPECT_EQ(clocks.after(kRight - 60'000), kRight);
+    }
+  }
 }
 
 TEST_F(Consensus, OneWrongClockDoesNotMoveLogTime) {

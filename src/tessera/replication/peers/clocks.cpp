@@ -17,7 +17,7 @@ std::optional<UnixMs> median_of(std::span<const UnixMs> ascending, UnixMs most_a
 
 void Clocks::add(UnixMs clock, std::optional<UnixMs> reckoned) {
   clocks_.insert(std::ranges::upper_bound(clocks_, clock), clock);
-  reckoning_ = std::max(reckoning_, reckoned);
+  if (reckoned) reckonings_.insert(std::ranges::upper_bound(reckonings_, *reckoned), *reckoned);
 }
 
 std::span<const UnixMs> Clocks::possible() const {
@@ -28,8 +28,9 @@ std::span<const UnixMs> Clocks::possible() const {
 std::optional<UnixMs> Clocks::agreed() const { return median_of(possible(), kAgreeMs); }
 
 std::optional<UnixMs> Clocks::reckoned() const {
-  if (!reckoning_ || possible().empty()) return agreed();
-  const auto gap = [to = *reckoning_](UnixMs clock) {
+  // A machine that was suspended, or counts badly, is wrong by its clock and its reckoning alike.
+  if (possible().empty() || !median_of(reckonings_, kMostClockGapMs)) return agreed();
+  const auto gap = [to = own_reckoning_.value_or(reckonings_.back())](UnixMs clock) {
     return std::max(clock, to) - std::min(clock, to);
   };
   const UnixMs nearest = std::ranges::min(possible(), {}, gap);

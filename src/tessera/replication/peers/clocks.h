@@ -17,7 +17,8 @@ constexpr UnixMs kMostClockGapMs = 5'000;
 // are the right ones sure to be the most.
 class Clocks {
  public:
-  explicit Clocks(size_t quorum) : quorum_(quorum) {}
+  Clocks(size_t quorum, std::optional<UnixMs> own_reckoning)
+      : quorum_(quorum), own_reckoning_(own_reckoning) {}
 
   // `reckoned` is the time on which that replica last saw a quorum agree, plus the time that has
   // passed since. It has none after a restart.
@@ -25,8 +26,7 @@ class Clocks {
 
   // The time, if a quorum's clocks agree on it.
   [[nodiscard]] std::optional<UnixMs> agreed() const;
-  // The clock that has gone on from such a time, or else that. So a status that comes late, and
-  // makes its clock look slow, decides nothing.
+  // The clock that has gone on from such a time, if the reckonings agree, or else that.
   [[nodiscard]] std::optional<UnixMs> reckoned() const;
   // That, or else the one time which the clocks give that is not before the log's.
   [[nodiscard]] std::optional<UnixMs> after(UnixMs log_time) const;
@@ -39,8 +39,8 @@ class Clocks {
 
   size_t quorum_;
   absl::InlinedVector<UnixMs, kMaxReplicas> clocks_;  // Ascending.
-  // The latest, since a machine that is suspended loses time by all of its clocks.
-  std::optional<UnixMs> reckoning_;
+  std::optional<UnixMs> own_reckoning_;
+  absl::InlinedVector<UnixMs, kMaxReplicas> reckonings_;  // Ascending.
 };
 
 }  // namespace tessera::peers

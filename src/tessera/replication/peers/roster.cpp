@@ -100,6 +100,7 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
   if (header.from != context_.id && (replaced(next) || displaced(next))) return false;
   if (header.from != context_.id) {
     const Duration round_trip(run_clock_us() - std::min(echo, run_clock_us()));
+    next.round_trip = next.answers ? round_trip : 0us;
     paths_.hear(header.from, run != peer.run, status,
                 next.answers ? std::optional(round_trip) : std::nullopt);
     take(status.grant, paths_.queue_from(header.from));
@@ -234,13 +235,19 @@ Address Roster::address(ReplicaId id) const {
 }
 
 Clocks Roster::clocks() const {
-  Clocks clocks(context_.membership.quorum());
+  const std::optional<UnixMs> own = reckoning();
+  Clocks clocks(context_.membership.quorum(), own);
   for (ReplicaId id = 0; id < context_.size(); ++id) {
-    if (!heard_lately(id)) continue;
-    const wire::Status& status = peers_[id].status;
-    const UnixMs since = (context_.now - peers_[id].heard) / 1ms;
-    const auto reckoned = status.reckoned ? std::optional(*status.reckoned + since) : std::nullopt;
-    clocks.add(status.clock + since, id == context_.id ? reckoning() : reckoned);
+    const Peer& peer = peers_[id];
+    // It may have waited, on the way or through a pause here, for all of its round trip.
+    const UnixMs most_late = id == context_.id ? 0 : peer.round_trip / 1ms;
+    if (!heard_lately(id) || most_late > kMostClockGapMs) continue;
+    const UnixMs since = (context_.now - peer.heard) / 1ms;
+    const UnixMs clock = peer.status.clock + since;
+    const auto reckoned =
+        peer.status.reckoned ? std::optional(*peer.status.reckoned + since) : std::nullopt;
+    clocks.add(std::clamp(own.value_or(clock), clock, clock + most_late),
+               id == context_.id ? own : reckoned);
   }
   return clocks;
 }

@@ -15,9 +15,10 @@ struct Peer {
   // The runs before this one, newest first, with the last serial heard from each.
   std::array<std::pair<Run, uint64_t>, 3> earlier_runs;
   wire::PeerHeader header;
-  wire::Status status;   // Without its lists.
-  Address source;        // Where that came from.
-  bool answers = false;  // Its status echoes one of this run's, so it is no older than this run.
+  wire::Status status;    // Without its lists.
+  Address source;         // Where that came from.
+  bool answers = false;   // Its status echoes one of this run's, so it is no older than this run.
+  Duration round_trip{};  // By that echo, or zero without one.
 
   // The last committed entry that it has synced. Unlike an acknowledgement, this outlives a term.
   Index reached{};

@@ -78,8 +78,8 @@ void Sequencer::note_clocks() {
   if (!roster_.clocks().latest() || std::exchange(clocks_noted_, true)) return;
   TESSERA_MARK("clocks cannot be told apart");
   context_.observer.note(
-      "ordering nothing: the clocks of the replicas that are up disagree, and none has run long "
-      "enough to know which is right; set them, or start another replica");
+      "ordering nothing: the clocks of the replicas that are up disagree, and nothing shows "
+      "which is right; set them, or start another replica");
 }
 
 void Sequencer::poll(consensus::Leader& leader, size_t clients, const std::function<bool()>& room) {
