@@ -67,7 +67,7 @@ an ordinary expiry, and no correct inventory could keep the hold. It states a li
 ## Changed after that reading
 
 A third model, which made none of these changes, read them. It found the second as strict. The first is as strict on safety and weaker on progress, as the new rule requires, and could hide another stall
-in those seeds. The third had become weaker, and now counts the lines again once the replica has stopped.
+in those seeds. The third had become weaker, and now counts the lines once the replica has stopped.
 
 | Change | Its author's reason |
 |---|---|

@@ -79,14 +79,12 @@ TEST_F(Sale, AnotherWireVersionIsNamedOnBothSides) {
     send(caller.socket(), cluster_.admin().address_of(target), KeyKind::kSale);
   }
   ASSERT_TRUE(eventually([&] { return status(target).host.datagrams_of_other_versions == 20; }));
-  std::string log;
-  ASSERT_TRUE(eventually([&] {
-    log = config::read_text(cluster_.log_file(target));
-    return mentions(log, mismatch);
-  }));
-  EXPECT_EQ(log.find(mismatch), log.rfind(mismatch));
   caller.receive(1, [](GroupId /*group*/, const Datagram& /*datagram*/) {});
   EXPECT_GT(caller.received().datagrams, 0) << "the caller was not told";
+  cluster_.stop(target);  // So that all its lines are written.
+  const std::string log = config::read_text(cluster_.log_file(target));
+  EXPECT_TRUE(mentions(log, mismatch));
+  EXPECT_EQ(log.find(mismatch), log.rfind(mismatch));
 
   for (const Target replica : all()) cluster_.kill(replica);
   const Address address = cluster_.admin().address_of(target);
