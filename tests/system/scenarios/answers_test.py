@@ -111,7 +111,7 @@ def test_a_retry_on_a_host_with_an_older_file_is_never_not_done():
 def test_a_bad_file_is_not_done_only_if_no_try_can_have_taken_it():
     cluster = with_gala()
     web = cluster.gateway()
-    bad = HEAD + 'S,A,1,5" step,1\n'
+    bad = HEAD + 'S,A,1,"never closed,1\n'
     Path("bad.csv").write_text(bad)
 
     def outcomes(key):

@@ -237,7 +237,8 @@ class Table {
   // Reading a heading is slow, and a file's cells repeat.
   std::optional<Column> named_by(const std::string& cell) {
     constexpr size_t kMaxKept = 4096;
-    if (cell.empty() || has_digit(std::string_view(cell).substr(0, cell.find_first_of("(["))))
+    if (cell.empty() || cell.size() > kMaxWordedBytes ||
+        has_digit(std::string_view(cell).substr(0, cell.find_first_of("(["))))
       return std::nullopt;
     if (named_.size() == kMaxKept) named_.clear();
     const auto [found, added] = named_.try_emplace(cell);

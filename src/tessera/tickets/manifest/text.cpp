@@ -114,7 +114,8 @@ std::string folded(std::string_view word) {
 }
 
 std::vector<std::string> words_of(std::string_view text) {
-  return absl::StrSplit(folded(text), absl::ByAnyChar(" \t\r\n!\"#&'()*+,-./:;<=>?@[\\]^_`{|}~"),
+  return absl::StrSplit(folded(text.substr(0, kMaxWordedBytes)),
+                        absl::ByAnyChar(" \t\r\n!\"#&'()*+,-./:;<=>?@[\\]^_`{|}~"),
                         absl::SkipEmpty());
 }
 

@@ -17,7 +17,9 @@ std::string_view trim(std::string_view cell);
 
 // For looking up our own words in any letter case or width, and with or without a final full stop.
 std::string folded(std::string_view word);
-// Folded, and split at spaces and at ASCII punctuation but for "$" and "%".
+// No heading or label is this long, and reading a cell as words copies it several times.
+constexpr size_t kMaxWordedBytes = 4096;
+// Of that much of it, folded, and split at spaces and at ASCII punctuation but for "$" and "%".
 std::vector<std::string> words_of(std::string_view text);
 // `words` has spaces between them.
 bool among(std::string_view words, std::string_view word);
