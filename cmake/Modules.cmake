@@ -81,17 +81,21 @@ endfunction()
 # Keeps the marks of the tests' replicas out of the machine's state directory.
 set(TESSERA_TEST_ENVIRONMENT XDG_STATE_HOME=${PROJECT_BINARY_DIR}/test-state)
 
-# tessera_test(NAME [USES module...] [LIBS library...] [PROPERTIES key value...])
+# tessera_test(NAME [USES module...] [LIBS library...] [ALONE filter] [PROPERTIES key value...])
 # Builds the current folder as the GoogleTest program NAME_test. Tests that start clusters set
-# PROCESSORS, or CTest would run as many clusters at once as it runs unit tests.
+# PROCESSORS, or CTest would run as many clusters at once as it runs unit tests. Nothing runs beside
+# the tests that match the GoogleTest filter after ALONE.
 function(tessera_test name)
-  cmake_parse_arguments(arg "" "" "USES;LIBS;PROPERTIES" ${ARGN})
+  cmake_parse_arguments(arg "" ALONE "USES;LIBS;PROPERTIES" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   list(TRANSFORM arg_USES PREPEND tessera_)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${arg_USES} ${arg_LIBS} GTest::gtest_main)
-  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
-                       DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600
-                       ENVIRONMENT ${TESSERA_TEST_ENVIRONMENT} ${arg_PROPERTIES})
+  set(discovery TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                PROPERTIES TIMEOUT 600 ENVIRONMENT ${TESSERA_TEST_ENVIRONMENT} ${arg_PROPERTIES})
+  gtest_discover_tests(${name}_test TEST_FILTER "*-${arg_ALONE}" ${discovery})
+  if(arg_ALONE)
+    gtest_discover_tests(${name}_test TEST_FILTER ${arg_ALONE} ${discovery} RUN_SERIAL ON)
+  endif()
 endfunction()

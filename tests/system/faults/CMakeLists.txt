@@ -1,4 +1,6 @@
-# Each test runs at least five replicas and a load, against deadlines.
-tessera_test(faults USES audit bench cluster json server storage PROPERTIES PROCESSORS 8)
+# Each test runs at least five replicas and a load, against deadlines. Under a sanitizer a replica
+# takes most of a core, so a test with more than one group would starve any other.
+tessera_test(faults USES audit bench cluster json server storage
+             ALONE "Operations.AllTwentyFive*:Operations.AnAddedGroup*" PROPERTIES PROCESSORS 8)
 add_dependencies(faults_test tessera)
 target_compile_definitions(faults_test PRIVATE TESSERA_PROGRAM="$<TARGET_FILE:tessera>")
