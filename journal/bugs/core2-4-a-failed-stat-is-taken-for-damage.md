@@ -10,8 +10,7 @@
 
 **Fix:** Corruption that quotes an I/O error, other than a missing file, is an error of the disk, so the replica exits
 with 1. The format's version is now also read before the runs, which in a later format would have looked like damage.
-Left as it is: Debian's RocksDB asserts on an EIO in `access` or `fstatfs`, which ends the process with RocksDB's
-message and changes nothing.
+An EIO that RocksDB asserts against has [its own entry](rocksdb-asserts-on-a-disk-error.md).
 
 **Test:** `Damage.AFileThatCannotBeExaminedIsAnErrorOfTheDisk` and `AnotherVersionOrASecondUserIsNotTakenForDamage` in
 tests/host/rocks/damage_test.cpp.

@@ -11,4 +11,5 @@
 **Fix:** Only a mark that is absent, or that belongs to another user, counts so. Any other error stops the start, as
 does a failed look at `marks-folder`.
 
-**Test:** `a_read_only_marks_folder_costs_no_vote` in tests/system/scenarios/disks_test.py.
+**Test:** `a_read_only_marks_folder_costs_no_vote` and
+`a_record_of_the_marks_folder_that_cannot_be_examined_stops_the_start` in tests/system/scenarios/disks_test.py.

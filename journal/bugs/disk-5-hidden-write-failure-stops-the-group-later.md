@@ -13,4 +13,6 @@ disk in a compaction was reported to nobody.
 **Fix:** All three put it in one place, which the replica's thread looks at four times a second, and the janitor removes
 its draft. Compactions that fall behind also no longer stop writes at 400 tables.
 
-**Test:** `a_failed_erasure_stops_an_idle_replica_at_once` in tests/system/scenarios/disks_test.py.
+**Test:** `a_failed_erasure_stops_an_idle_replica_at_once` in tests/system/scenarios/disks_test.py;
+`Failure.OfACompactionOnAFullDiskIsReported` and `OfCompactionsToKeepUpHoldsUpNoCheckpoint` in
+tests/host/rocks/failure_test.cpp.

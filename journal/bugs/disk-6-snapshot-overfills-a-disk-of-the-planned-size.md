@@ -16,4 +16,5 @@ unchanged, and the manual's rule now counts the volumes twice. Two ways to avoid
 between replicas, so the receiver's own cannot be reused. Deleting the old state first would cost the replica its vote
 and a copy of every sale, for a disk that is merely full; the operator can choose that, with an empty directory.
 
-**Test:** `no_leftover_keeps_a_disk_full` in tests/system/scenarios/disks_test.py.
+**Test:** `no_leftover_keeps_a_disk_full` and `a_snapshot_that_fills_the_disk_is_deleted_and_named` in
+tests/system/scenarios/disks_test.py.

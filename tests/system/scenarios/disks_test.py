@@ -11,7 +11,7 @@ from scenario import PATIENCE_S, eventually, promise, system, within
 MIB = 1 << 20
 
 
-def sell_enough_for_a_volume(cluster, count=100):
+def sell_enough_for_a_volume(cluster, count=100, replicas=None):
     """Returns the gateway and the orders, once every replica has checkpointed them."""
     cluster("event", "create", "gala", "--grid", "1x20x30")
     web = cluster.gateway()
@@ -24,7 +24,7 @@ def sell_enough_for_a_volume(cluster, count=100):
 
     with ThreadPoolExecutor(8) as pool:
         orders = list(pool.map(sell, range(count)))
-    for replica in range(len(cluster.groups()[0])):
+    for replica in replicas or range(len(cluster.groups()[0])):
         eventually(lambda: sum(file.stat().st_size for file in volumes(cluster, replica))
                    > count * 8000, "a checkpoint")
     return web, orders
@@ -78,13 +78,18 @@ def test_a_backup_passes_over_a_damaged_replica_which_votes_while_it_is_needed()
     assert "new incarnation" in cluster.log(0, damaged)
 
 
-def on_a_disk_of_its_own():
-    cluster = Cluster.init(replicas=1, log_bytes=16 * MIB)
-    data = cluster.data(0, 0)
+def give_a_disk_of_its_own(cluster, replica):
+    data = cluster.data(0, replica)
     shutil.move(data, "unused")
     data.mkdir()
     system("mount", "-t", "tmpfs", "-o", "size=200m", "tmpfs", data)
     shutil.copytree("unused", data, dirs_exist_ok=True)
+    return data
+
+
+def on_a_disk_of_its_own():
+    cluster = Cluster.init(replicas=1, log_bytes=16 * MIB)
+    give_a_disk_of_its_own(cluster, 0)
     cluster.start_all()
     return cluster
 
@@ -134,6 +139,42 @@ def test_a_read_only_marks_folder_costs_no_vote():
     system("umount", marks)
     cluster.start_all()
     cluster.sell("gala", 1)
+
+
+def test_a_snapshot_that_fills_the_disk_is_deleted_and_named():
+    cluster = Cluster.init(retained_bytes=MIB, log_bytes=16 * MIB)
+    data = give_a_disk_of_its_own(cluster, 2)
+    cluster.start_all()
+    cluster.stop((0, 2))
+    sell_enough_for_a_volume(cluster, 600, [0, 1])
+    leave_free(data, 2 * MIB)
+    promise(within(PATIENCE_S, cluster.start(0, 2).poll) == 1, "it did not stop")
+    assert "while fetching a snapshot" in cluster.log(0, 2)
+    promise(not (data / "state/staged").exists(), "the snapshot keeps the disk full")
+
+
+def test_a_record_of_the_marks_folder_that_cannot_be_examined_stops_the_start():
+    cluster = Cluster.up(replicas=1)
+    cluster.stop()
+    record = cluster.data(0, 0) / "marks-folder"
+    record.unlink()
+    record.symlink_to(record)
+    start = cluster.spawn("g0-r0", "serve", "--config", cluster.file, "--group", 0, "--replica", 0)
+    promise(within(20, start.poll) == 1, "it chose another folder")
+    assert "cannot examine" in cluster.log(0, 0) and "new incarnation" not in cluster.log(0, 0)
+
+
+def test_set_aside_files_that_cannot_be_read_stay_and_stop_nothing():
+    cluster = Cluster.up()
+    cluster.stop((0, 2))
+    aside = cluster.data(0, 2) / "set-aside/0000000000000001-before-8000000000000002"
+    aside.mkdir(parents=True)
+    (aside / "state").symlink_to("state")
+    process = cluster.start(0, 2)
+    eventually(lambda: "symbolic links" in cluster.log(0, 2), "word of the error")
+    promise(f"keeps {aside}" in cluster.log(0, 2) and process.poll() is None, "it stopped")
+    cluster.wait_ready()
+    assert aside.exists()
 
 
 scenario.main()

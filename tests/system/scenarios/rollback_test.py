@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 from pathlib import Path
 
 import scenario
@@ -117,6 +118,25 @@ def test_a_machine_restored_with_its_memory_loses_no_sale():
     promise(hold_the_seat(cluster, 200).returncode != 0, "the seat was held again")
 
 
+@known_issue
+def test_a_copy_that_a_move_left_behind_loses_no_sale():
+    cluster = founded()
+    cluster.stop()
+    left_behind = {path: path.read_bytes() for path in memory_of(C)}
+    reboot(C)  # The new machine has a memory of its own.
+    new_home = "--data", "moved", "--marks", "moved-marks"
+    shutil.copytree(cluster.data(*C), "moved", ignore=shutil.ignore_patterns("marks-folder"))
+    cluster("vouch", "--group", 0, "--replica", 2, *new_home, "--yes")
+    cluster.processes[C] = cluster.spawn("moved", "serve", "--config", cluster.file, "--group", 0,
+                                         "--replica", 2, *new_home)
+    start(cluster, D, E)
+    sell_without_a_and_b(cluster)
+    for path, content in left_behind.items():
+        path.write_bytes(content)
+    start(cluster, A, B, C)
+    promise(hold_the_seat(cluster, 200, "20s").returncode != 0, "the seat was held again")
+
+
 def roll_back_to_a_vouch(rebooted):
     cluster = founded()
     cluster.stop()
@@ -150,6 +170,15 @@ def test_a_vouch_ends_the_wait():
     vouch(cluster, C)
     start(cluster, C)
     promise(hold_the_seat(cluster, 300).returncode == 0, "the group still waits")
+
+
+def test_a_vouch_just_after_a_start_is_not_refused_for_replicas_that_will_wait():
+    cluster = founded(election_timeout_ms=1000)
+    cluster.stop()
+    reboot(*ALL)
+    start(cluster, A, B, C)
+    eventually(lambda: all(cluster.log(*one).count("serving") == 2 for one in (A, B, C)), "starts")
+    promise(vouch(cluster, D, check=False).returncode == 0, "the three count as voters")
 
 
 def test_a_moved_replica_is_vouched_for_while_three_wait_for_it():
@@ -213,6 +242,22 @@ def test_a_machine_without_shared_memory_says_so_and_serves():
         shutil.rmtree(cluster.marks(*replica))
         promise(vouch(cluster, replica, check=False).returncode == 0, "it cannot be moved")
     cluster.start_all()
+
+
+def test_the_proofs_of_deleted_clusters_do_not_pile_up():
+    cluster = Cluster.up(log_bytes=16 << 20)
+    cluster.stop(C)
+    (idle,) = memory_of(A)
+    for number in range(5000):
+        forgotten = idle.with_name(f"{number}-g9-r0.proof")
+        forgotten.touch()
+        os.utime(forgotten, (2, 2))
+    cluster.processes[A].send_signal(signal.SIGSTOP)
+    os.utime(idle, (1, 1))
+    start(cluster, C)
+    eventually(lambda: cluster.log(*C).count("serving") == 2, "its start")
+    promise(len(list(idle.parent.iterdir())) < 4100, "they all stay")
+    assert all(memory_of(replica) for replica in (A, B, C))
 
 
 scenario.main()

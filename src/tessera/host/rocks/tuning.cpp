@@ -5,7 +5,9 @@
 #include <rocksdb/table.h>
 #include <sys/stat.h>
 
+#include "tessera/base/check.h"
 #include "tessera/base/codec.h"
+#include "tessera/base/last_words.h"
 #include "tessera/host/rocks/checksums.h"
 #include "tessera/host/rocks/files.h"
 #include "tessera/host/rocks/held_writes.h"
@@ -106,11 +108,11 @@ void spare_the_disk(rocksdb::Options& options) {
 
 }  // namespace
 
-Tuning::Tuning(const std::filesystem::path& directory, const RocksOptions& choices)
+Tuning::Tuning(const std::filesystem::path& directory, const RocksOptions& choices,
+               std::shared_ptr<rocksdb::FileSystem> files)
     : choices_(choices) {
   env_ = rocksdb::NewCompositeEnv(std::make_shared<GuardedFiles>(
-      choices.hold_unsynced_writes ? file_system_holding_writes()
-                                   : rocksdb::FileSystem::Default()));
+      choices.hold_unsynced_writes ? file_system_holding_writes() : std::move(files)));
   options_.env = env_.get();
   options_.table_factory.reset(NewBlockBasedTableFactory(table_options(choices.cache_bytes)));
   spare_the_disk(options_);
@@ -143,3 +145,17 @@ Tuning::Tuning(const std::filesystem::path& directory, const RocksOptions& choic
 }
 
 }  // namespace tessera::state
+
+// Debian builds RocksDB with its assertions, and some of them assert that the disk works. This
+// takes the place of the C library's handler, which would abort without naming the error.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" [[noreturn]] void __assert_fail(const char* assertion, const char* file, unsigned line,
+                                           const char* /*function*/) noexcept {
+  const int error = errno;
+  if (error != EIO && error != ESTALE && error != ENOTCONN && error != EUCLEAN) {
+    tessera::check_failed(assertion, file, static_cast<int>(line));
+  }
+  const std::string what = "the disk is failing: " + std::generic_category().message(error) +
+                           ", at " + file + ":" + std::to_string(line);
+  tessera::tell_and_end(what.c_str(), tessera::Exit::kWithOne);
+}

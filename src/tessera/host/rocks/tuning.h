@@ -1,6 +1,7 @@
 #pragma once
 
 #include <rocksdb/env.h>
+#include <rocksdb/file_system.h>
 #include <rocksdb/options.h>
 
 #include "tessera/host/rocks/rocks_backend.h"
@@ -11,7 +12,8 @@ namespace tessera::state {
 class Tuning {
  public:
   // For databases within `directory`, which exists.
-  Tuning(const std::filesystem::path& directory, const RocksOptions& choices);
+  Tuning(const std::filesystem::path& directory, const RocksOptions& choices,
+         std::shared_ptr<rocksdb::FileSystem> files = rocksdb::FileSystem::Default());
   [[nodiscard]] const rocksdb::Options& options() const { return options_; }
   [[nodiscard]] const RocksOptions& choices() const { return choices_; }
 

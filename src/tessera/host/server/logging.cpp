@@ -5,10 +5,13 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <condition_variable>
+#include <csignal>
 #include <deque>
 #include <thread>
 
+#include "tessera/base/last_words.h"
 #include "tessera/host/os/clock.h"
 
 namespace tessera::server {
@@ -16,7 +19,33 @@ namespace {
 
 // A line that has taken this long shows that the reader has stalled.
 constexpr Duration kStalledAfter = 250ms;
-constexpr Duration kLongestLastWait = 1s;
+// Leaves time for the last words, within end_soon's second.
+constexpr Duration kLongestLastWait = 750ms;
+
+// Of all sinks. A signal's handler reads them.
+std::atomic<size_t> waiting_bytes = 0;
+std::atomic<Instant> writing_since = kNever;
+
+void await_last_lines() {
+  const Instant end = os::now() + kLongestLastWait;
+  while (waiting_bytes > 0 && os::now() < end && os::now() - kStalledAfter < writing_since.load()) {
+    poll(nullptr, 0, 1);
+  }
+}
+
+// A sanitizer's own handlers stay.
+void await_last_lines_at_a_crash() {
+  for (const int number : {SIGABRT, SIGSEGV, SIGBUS, SIGFPE, SIGILL}) {
+    struct sigaction action {};
+    if (sigaction(number, nullptr, &action) != 0 || action.sa_handler != SIG_DFL) continue;
+    action.sa_flags = SA_RESETHAND;
+    action.sa_handler = [](int caught) {
+      await_last_lines();
+      std::raise(caught);
+    };
+    sigaction(number, &action, nullptr);
+  }
+}
 
 // Not through stdio, whose lock the process's exit would wait for.
 void write_line(std::string_view line) {
@@ -33,38 +62,27 @@ void write_line(std::string_view line) {
   }
 }
 
-}  // namespace
-
 // spdlog's own asynchronous logger joins its thread at the exit, and so would hang there.
-class Logging::Sink final : public spdlog::sinks::base_sink<std::mutex> {
+class Sink final : public spdlog::sinks::base_sink<std::mutex> {
  public:
   [[noreturn]] void write_for_ever() {
     pthread_setname_np(pthread_self(), "logging");
     for (std::unique_lock lock(mutex_);;) {
       changed_.wait(lock, [this] { return !lines_.empty(); });
       const std::string& line = lines_.front();
-      writing_since_ = os::now();
+      writing_since = os::now();
       lock.unlock();
       write_line(line);
       lock.lock();
-      writing_since_ = kNever;
-      waiting_bytes_ -= line.size();
+      writing_since = kNever;
+      waiting_bytes -= line.size();
       lines_.pop_front();
-      changed_.notify_all();
-    }
-  }
-
-  void await_last_lines() {
-    std::unique_lock lock(mutex_);
-    const Instant end = os::now() + kLongestLastWait;
-    while (!lines_.empty() && os::now() < end && os::now() - kStalledAfter < writing_since_) {
-      changed_.wait_for(lock, kStalledAfter / 10);
     }
   }
 
  private:
   void sink_it_(const spdlog::details::log_msg& message) override {
-    if (waiting_bytes_ >= kMaxWaitingBytes) return void(++dropped_);
+    if (waiting_bytes >= Logging::kMaxWaitingBytes) return void(++dropped_);
     if (dropped_ > 0) {
       const std::string text = fmt::format("dropped {} lines while standard error was not read",
                                            std::exchange(dropped_, 0));
@@ -79,22 +97,25 @@ class Logging::Sink final : public spdlog::sinks::base_sink<std::mutex> {
   void add(const spdlog::details::log_msg& message) {
     spdlog::memory_buf_t line;
     formatter_->format(message, line);
-    waiting_bytes_ += lines_.emplace_back(line.data(), line.size()).size();
+    waiting_bytes += lines_.emplace_back(line.data(), line.size()).size();
   }
 
   std::condition_variable changed_;
   std::deque<std::string> lines_;  // The first stays until it is written.
-  size_t waiting_bytes_ = 0;
   uint64_t dropped_ = 0;
-  Instant writing_since_ = kNever;
 };
 
-Logging::Logging(const std::string& name) : sink_(std::make_shared<Sink>()) {
-  std::thread([sink = sink_] { sink->write_for_ever(); }).detach();
-  spdlog::set_default_logger(std::make_shared<spdlog::logger>(name, sink_));
+}  // namespace
+
+Logging::Logging(const std::string& name) {
+  const auto sink = std::make_shared<Sink>();
+  std::thread([sink] { sink->write_for_ever(); }).detach();
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(name, sink));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
+  before_last_words(await_last_lines);
+  await_last_lines_at_a_crash();
 }
 
-Logging::~Logging() { sink_->await_last_lines(); }
+Logging::~Logging() { await_last_lines(); }
 
 }  // namespace tessera::server

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <memory>
 #include <string>
 
 namespace tessera::server {
@@ -12,12 +11,9 @@ class Logging {
   static constexpr size_t kMaxWaitingBytes = 1 << 20;
 
   explicit Logging(const std::string& name);
-  // Waits for the last lines, but not for a reader that has stalled.
+  Logging(const Logging&) = delete;
+  // Waits for the last lines, but not for a reader that has stalled. So does a crash.
   ~Logging();
-
- private:
-  class Sink;
-  std::shared_ptr<Sink> sink_;
 };
 
 }  // namespace tessera::server

@@ -59,6 +59,27 @@ Ends read_ends(const storage::DataDirectory& directory, const storage::Path& asi
   return ends;
 }
 
+admin::SetAside drop_if_within(storage::DataDirectory& directory, const storage::Path& aside,
+                               const CheckpointMeta& history) {
+  const auto [committed, written] = read_ends(directory, aside);
+  if (committed && !history.includes(committed->index, committed->chain)) {
+    spdlog::error(
+        "keeps {}: it has committed entries, up to index {}, that the group lacks. Settle their "
+        "orders, and then delete it",
+        aside.string(), number(committed->index));
+    return admin::SetAside::kLostEntries;
+  }
+  if (written && !history.includes(written->index, written->chain)) {
+    spdlog::warn(
+        "keeps {}: it has requests, up to index {}, that the group lacks. Unless a majority lost "
+        "its files they were never confirmed, and it can be deleted",
+        aside.string(), number(written->index));
+    return admin::SetAside::kSome;
+  }
+  directory.drop(aside);
+  return admin::SetAside::kNone;
+}
+
 }  // namespace
 
 SetAsideFiles::SetAsideFiles(storage::DataDirectory& directory)
@@ -74,21 +95,13 @@ bool SetAsideFiles::can_be_judged(const replica::Report& report) {
 void SetAsideFiles::drop_those_within(const CheckpointMeta& history) {
   admin::SetAside left = admin::SetAside::kNone;
   for (const storage::Path& aside : directory_.set_aside_folders()) {
-    const auto [committed, written] = read_ends(directory_, aside);
-    if (committed && !history.includes(committed->index, committed->chain)) {
-      left = admin::SetAside::kLostEntries;
-      spdlog::error(
-          "keeps {}: it has committed entries, up to index {}, that the group lacks. Settle their "
-          "orders, and then delete it",
-          aside.string(), number(committed->index));
-    } else if (written && !history.includes(written->index, written->chain)) {
+    try {
+      left = std::max(left, drop_if_within(directory_, aside, history));
+    } catch (const std::runtime_error& error) {  // The replica itself has no need of these files.
       left = std::max(left, admin::SetAside::kSome);
-      spdlog::warn(
-          "keeps {}: it has requests, up to index {}, that the group lacks. Unless a majority lost "
-          "its files they were never confirmed, and it can be deleted",
-          aside.string(), number(written->index));
-    } else {
-      directory_.drop(aside);
+      spdlog::error(
+          "keeps {}, since it cannot be read or deleted. It may hold what the group lacks: {}",
+          aside.string(), error.what());
     }
   }
   status_ = left;

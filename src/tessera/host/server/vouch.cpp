@@ -4,14 +4,20 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "tessera/host/admin/client.h"
 #include "tessera/host/net/socket.h"
+#include "tessera/host/os/clock.h"
 #include "tessera/host/server/marks_folder.h"
 #include "tessera/host/server/recover.h"
 #include "tessera/host/storage/real_disk.h"
 
 namespace tessera::server {
 namespace {
+
+// In election timeouts. By then the others have a leader, or say whom they wait for.
+constexpr int kElectionPatience = 4;
 
 // A refusal by ICMP would prove nothing, since firewalls send those too.
 bool is_free_here(Address address) {
@@ -40,8 +46,10 @@ void check_that_none_has_history(const Options& options, ReplicaId id,
       id));
 }
 
-void check_the_others(const Options& options, ReplicaSet stopped, bool unused) {
-  admin::Client admin(options.cluster, options.keys);
+// Returns the others that can elect a leader, if they are enough. Throws if anything else speaks
+// against vouching.
+std::vector<int> ask_the_others(admin::Client& admin, const Options& options, ReplicaSet stopped,
+                                bool unused) {
   std::vector<admin::Target> others = admin.targets(options.group);
   others.erase(others.begin() + options.replica);
   const auto answers = admin.call_all(others, admin::GetStatus{});
@@ -64,15 +72,27 @@ void check_the_others(const Options& options, ReplicaSet stopped, bool unused) {
     }
   }
   const size_t quorum = majority_of(options.group_size());
-  if (voters.size() >= quorum) {
-    throw std::runtime_error(fmt::format(
-        "replicas {} can elect a leader, so this one needs no vouching", fmt::join(voters, ", ")));
-  }
+  if (voters.size() >= quorum) return voters;
   if (voters.size() + silent.size() >= quorum) {
     throw std::runtime_error(fmt::format(
         "the group may have a leader that cannot be heard from here:{}\nMake those reachable. Or "
         "see on their own hosts that they are not running, and add --stopped {}",
         silences, fmt::join(silent, ",")));
+  }
+  return {};
+}
+
+// One that has just started passes for a voter, until it says that it waits for witnesses.
+void check_the_others(const Options& options, ReplicaSet stopped, bool unused) {
+  admin::Client admin(options.cluster, options.keys);
+  const Instant end = os::now() + kElectionPatience * options.cluster.settings.election_timeout;
+  for (;; std::this_thread::sleep_for(options.cluster.settings.heartbeat)) {
+    const bool last_time = os::now() >= end;
+    const std::vector<int> voters = ask_the_others(admin, options, stopped, unused);
+    if (voters.empty()) return;
+    if (!last_time) continue;
+    throw std::runtime_error(fmt::format(
+        "replicas {} can elect a leader, so this one needs no vouching", fmt::join(voters, ", ")));
   }
 }
 

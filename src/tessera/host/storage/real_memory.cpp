@@ -3,8 +3,11 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/magic.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
+
+#include <algorithm>
 
 #include "tessera/host/os/descriptor.h"
 #include "tessera/host/storage/mark.h"
@@ -14,6 +17,8 @@ namespace {
 
 // More than a record takes.
 constexpr size_t kRoomBytes = 256;
+// Each takes a page of memory, and nothing tells that its cluster has been deleted.
+constexpr size_t kMostFiles = 4096;
 
 class RealMemory final : public Memory {
  public:
@@ -56,6 +61,25 @@ os::Descriptor open_private_folder(const Path& path) {
   return folder;
 }
 
+// Those that have gone unwritten for longest go first, unless a process holds them. The worst that
+// this can do to a replica is what a reboot does.
+void remove_surplus(const Path& folder) {
+  namespace fs = std::filesystem;
+  std::error_code ignored;
+  std::vector<std::pair<fs::file_time_type, Path>> files;
+  for (fs::directory_iterator at(folder, ignored); at != end(at); at.increment(ignored)) {
+    files.emplace_back(at->last_write_time(ignored), at->path());
+  }
+  if (files.size() <= kMostFiles) return;
+  std::ranges::sort(files, std::greater());
+  for (const auto& [written, path] : std::span(files).subspan(kMostFiles)) {
+    const int fd = open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC);
+    if (fd < 0) continue;
+    const os::Descriptor file(fd, "open");
+    if (flock(file.get(), LOCK_EX | LOCK_NB) == 0) fs::remove(path, ignored);
+  }
+}
+
 }  // namespace
 
 Path memory_file(const Owner& owner) {
@@ -69,6 +93,8 @@ std::shared_ptr<Memory> open_memory(const Owner& owner) {
     os::Descriptor file(openat(folder.get(), path.filename().c_str(),
                                O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR),
                         "open");
+    flock(file.get(), LOCK_SH | LOCK_NB);
+    remove_surplus(path.parent_path());
     // So that no write can find the place full. Any other failure leaves that to the first write.
     if (fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, kRoomBytes) != 0 && errno == ENOSPC) {
       throw std::runtime_error("there is no room");

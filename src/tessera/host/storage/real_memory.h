@@ -9,8 +9,8 @@ namespace tessera::storage {
 
 Path memory_file(const Owner& owner);
 
-// Makes the file if need be, and changes nothing in it. Throws Refusal if the machine has no such
-// place for this user.
+// Makes the file if need be, and changes nothing in it. If there are thousands, it removes the
+// oldest that are not in use. Throws Refusal if the machine has no such place for this user.
 std::shared_ptr<Memory> open_memory(const Owner& owner);
 
 }  // namespace tessera::storage

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "tessera/host/config/layout.h"
+#include "tessera/host/storage/real_memory.h"
 #include "tessera/tools/cluster/founding.h"
 #include "tessera/tools/cluster/ports.h"
 #include "tessera/tools/cluster/replicas.h"
@@ -23,7 +24,13 @@ struct LocalCluster::Parts {
     for (const auto& [target, replica] : replicas) replica.process.signal(SIGKILL);
     replicas.clear();
     std::error_code ignored;
-    if (founded && !options.keep_files) fs::remove_all(options.folder, ignored);
+    if (!founded || options.keep_files) return;
+    fs::remove_all(options.folder, ignored);
+    for (GroupId group = 0; group < cluster.groups.size(); ++group) {
+      for (ReplicaId id = 0; id < cluster.groups[group].names.size(); ++id) {
+        fs::remove(storage::memory_file({cluster.id, group, id}), ignored);
+      }
+    }
   }
 
   void set_paused(Target target, bool paused) {
