@@ -26,10 +26,9 @@ struct LocalCluster::Parts {
     std::error_code ignored;
     if (!founded || options.keep_files) return;
     fs::remove_all(options.folder, ignored);
-    for (GroupId group = 0; group < cluster.groups.size(); ++group) {
-      for (ReplicaId id = 0; id < cluster.groups[group].names.size(); ++id) {
-        fs::remove(storage::memory_file({cluster.id, group, id}), ignored);
-      }
+    if (admin == nullptr) return;
+    for (const Target target : admin->all_targets()) {
+      fs::remove(storage::memory_file({cluster.id, target.group, target.replica}), ignored);
     }
   }
 
