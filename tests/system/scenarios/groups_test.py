@@ -6,7 +6,7 @@ from pathlib import Path
 
 import scenario
 from rig import Cluster, addresses, settings, tessera
-from scenario import eventually, known_issue, promise, within
+from scenario import eventually, promise, within
 
 
 def copy_folder(cluster, folder):
@@ -160,6 +160,7 @@ def bring_back_a_written_off_group():
     cluster.start(1, 0, file=deaf)
     cluster.wait_ready()
     event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", 1)["event"]
+    cluster.sell(event, 1)
     cluster.stop((1, 0))
     cluster("group", "retire", 1, "--accept-loss")
     listed = shutil.copy(behind.file, cluster.folder / "before.toml")
@@ -180,11 +181,60 @@ def test_a_backup_fails_until_a_written_off_group_that_came_back_has_retired():
             "there is no way on")
 
 
-@known_issue
 def test_a_written_off_group_that_came_back_stops_selling():
-    _, behind, event = bring_back_a_written_off_group()
-    done = behind("hold", event, "--buyer", 1, "--best", 1, check=False)
-    promise(done.returncode != 0, "it holds a seat of an event that was archived")
+    cluster, behind, event = bring_back_a_written_off_group()
+    for _ in range(2):
+        for words in (("hold", event, "--buyer", 2, "--best", 1), ("event", "resume", event),
+                      ("event", "move", event, "--to", 0)):
+            done = behind(*words, "--json", check=False)
+            promise(done.returncode == 2 and "group_closed" in done.stdout, (words, done))
+        promise(behind("group", "open", 1, check=False).returncode != 0, "it opens again")
+        promise("buyer-1" in behind("event", "export", event).stdout, "its orders are gone")
+        # What it has heard outlasts it, and needs no group 0.
+        cluster.stop((1, 0))
+        cluster.start(1, 0, file=cluster.folder / "deaf.toml")
+
+
+def test_a_written_off_group_sells_only_the_immigrants_that_the_cluster_still_has():
+    cluster = Cluster.init(groups=3, replicas=1, balance="off")
+    behind = copy_folder(cluster, "behind")
+    listed = shutil.copy(cluster.file, cluster.folder / "before.toml")
+    deaf = cluster.folder / "deaf.toml"
+    deaf.write_text(cluster.file.read_text().replace(addresses(0, 1), addresses(9, 1)))
+    cluster.start(0, 0)
+    cluster.start(1, 0, file=listed)
+    cluster.start(2, 0, file=deaf)
+    cluster.wait_ready()
+    early, late = (cluster.json("event", "create", name, "--grid", "1x1x500", "--group", 1)["event"]
+                   for name in ("early", "late"))
+    cluster("event", "move", early, "--to", 2, "--pin")
+    cluster.stop((2, 0))
+    cluster("group", "retire", 2, "--accept-loss")
+    cluster.start(2, 0, file=deaf)
+    behind.wait_ready()
+    behind("event", "move", late, "--to", 2, "--pin")
+    cluster.stop((2, 0))
+    cluster.start(2, 0, file=listed)
+    # Its own account of the event, which the others send no caller to.
+    alone = behind.folder / "alone.toml"
+    alone.write_text(deaf.read_text())
+    promise(within(60, lambda: "group_closed" in behind(
+        "event", "pin", early, "--json", file=alone, check=False).stdout), "it still has it")
+    behind.sell(late, 1)
+    behind("event", "move", late, "--to", 1)
+
+
+def test_a_written_off_group_that_came_back_and_died_is_written_off_again():
+    cluster, _, _ = bring_back_a_written_off_group()
+    cluster.stop((1, 0))
+    promise("--accept-loss" in cluster("backup", "saved", check=False).stderr, "no way on is shown")
+    done = cluster("group", "retire", 1, check=False)
+    promise(done.returncode == 1 and "may have orders" in done.stderr, done)
+    cluster("group", "retire", 1, "--accept-loss")
+    cluster("backup", "saved")
+    cluster.start(1, 0, file=cluster.folder / "before.toml")
+    promise(within(60, lambda: "may have orders" in cluster(
+        "group", "retire", 1, check=False).stderr), "its next return goes unheard")
 
 
 if __name__ == "__main__":

@@ -148,9 +148,8 @@ void write_off(const GroupFlags& flags, GroupSession& session) {
     cluster.groups.at(flags.group) = {.retired = true};
   });
   fmt::print(
-      "Group {} has never been heard from, so it is written off, with {} live events.\n{} says "
-      "that "
-      "it is retired. Give that file to every host.\n",
+      "Group {} is not there, so it is written off, with {} live events.\n"
+      "{} says that it is retired. Give that file to every host.\n",
       flags.group, lost, flags.cluster.file);
 }
 
@@ -163,8 +162,10 @@ void retire(const GroupFlags& flags) {
   const api::Roster roster = client::read_roster(session.client());
   const bool listed = flags.group < before.groups.size();
   const bool marked = listed && before.groups[flags.group].retired;
-  if (!marked || std::ranges::count(roster.closed, flags.group) == 0) {
-    const bool has_run = std::ranges::count(roster.begun, flags.group) > 0;
+  // One that was written off may have come back, taken events in, and gone again.
+  const bool written_off = std::ranges::count(roster.written_off, flags.group) > 0;
+  if (!marked || written_off || std::ranges::count(roster.closed, flags.group) == 0) {
+    const bool has_run = !written_off && std::ranges::count(roster.begun, flags.group) > 0;
     if (flags.group > before.groups.size() || (!listed && has_run)) {
       client::require_every_group(session.client(), before);
       config::name_of(before, flags.group, 0);
@@ -175,6 +176,8 @@ void retire(const GroupFlags& flags) {
       client::require_every_group(session.client(), cluster);
     });
     session.set(GroupState::kRetiring);
+    if (written_off)
+      fmt::print(stderr, "It was written off. Its events stay until you archive them.\n");
     session.await(GroupState::kRetiring);
     config::edit_cluster(flags.cluster.file, [&](config::Cluster& cluster) {
       cluster.groups.at(flags.group) = {.retired = true};

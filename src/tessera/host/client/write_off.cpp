@@ -23,8 +23,8 @@ std::runtime_error has_run(GroupId group) {
 }
 
 // The groups that can say where events are.
-std::vector<GroupId> witnesses(Client& client, const config::Cluster& file, GroupId absent) {
-  const api::Roster roster = read_roster(client);
+std::vector<GroupId> witnesses(Client& client, const config::Cluster& file,
+                               const api::Roster& roster, GroupId absent) {
   const auto is_listed = [&](GroupId group) {
     return group < file.groups.size() && !file.groups[group].retired;
   };
@@ -67,7 +67,15 @@ std::optional<Trace> trace(const api::EventEntry& entry, size_t index,
 }  // namespace
 
 size_t write_off(Client& client, const config::Cluster& file, GroupId absent, bool accept_loss) {
-  const std::vector<GroupId> groups = witnesses(client, file, absent);
+  const api::Roster roster = read_roster(client);
+  const std::vector<GroupId> groups = witnesses(client, file, roster, absent);
+  if (roster.has_returned(absent) && !accept_loss) {
+    throw std::runtime_error(fmt::format(
+        "group {} has run since it was written off, and may have orders that no backup holds. "
+        "With a cluster file that lists it, export and archive its events. If it no longer "
+        "exists, --accept-loss writes it off again",
+        absent));
+  }
   std::vector<api::WriteOffGroup> parts;
   std::vector<std::string> lost;
   for (api::EventId after = 0;;) {

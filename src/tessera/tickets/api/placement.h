@@ -112,8 +112,11 @@ struct NoteGroups {
   bool open = false;  // A read of that group has found that it has not closed.
 };
 
-// To group 0: it is to answer for a group that has never sent NoteGroups, and for any other gives
-// Status::kNameTaken. It may be repeated. Gives Status::kOk.
+// To group 0: it is to answer for a group that has never sent NoteGroups or is written off already,
+// and for any other gives Status::kNameTaken. It may be repeated. Gives Status::kOk.
+//
+// To that group, from its own leader: it retires. The events that never left it, and those of the
+// traces, refuse all writes but Pause, ErasePayload and Archive with Status::kGroupClosed.
 struct WriteOffGroup {
   // Of an event whose trail leads through the group.
   struct Trace {
@@ -190,12 +193,15 @@ struct Roster {
   std::vector<GroupId> closed;        // They get no new events. An earlier release's may yet sell.
   std::optional<GroupNames> claimed;  // The newest, until it has begun.
   std::vector<GroupId> inherited;     // Of the closed: they have handed over all that they knew.
-  std::vector<GroupId> written_off;   // Of the closed: nothing was ever heard from them.
-  std::vector<GroupId> begun;         // Those that have sent NoteGroups.
+  std::vector<GroupId> written_off;   // Of the closed: they were given up, unheard.
+  std::vector<GroupId> begun;         // They have sent NoteGroups, since any write-off.
 
   void include(GroupId group) { count = std::max<GroupId>(count, group + 1); }
   [[nodiscard]] bool is_gone(GroupId group) const {
     return std::ranges::count(inherited, group) + std::ranges::count(written_off, group) > 0;
+  }
+  [[nodiscard]] bool has_returned(GroupId group) const {
+    return std::ranges::count(written_off, group) > 0 && std::ranges::count(begun, group) > 0;
   }
   bool operator==(const Roster&) const = default;
 };

@@ -83,6 +83,7 @@ void Catalogue::close(GroupId group, Closure why) {
   if (why != Closure::kUnproven) {
     std::erase(groups_.written_off, group);
     (why == Closure::kInherited ? groups_.inherited : groups_.written_off).push_back(group);
+    if (why == Closure::kWrittenOff) std::erase(groups_.begun, group);
     groups_.count = std::max<GroupId>(groups_.count, group + 1);
     if (groups_.claimed && groups_.claimed->group == group) groups_.claimed.reset();
   }

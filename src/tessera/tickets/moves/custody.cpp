@@ -48,6 +48,15 @@ api::Elsewhere Custody::whereabouts(api::EventId event) const {
   return {known.peer, known.epoch};
 }
 
+bool Custody::is_forfeit(const Request& request) const {
+  if (!holdings_.residences.has_forfeited(request.scope)) return false;
+  const auto command = decode<api::Command>(request.command);
+  const auto winds_up = []<class T>(const T&) {
+    return api::OneOf<T, api::Pause, api::ErasePayload, api::Archive>;
+  };
+  return command && !std::visit(winds_up, *command);
+}
+
 Status Custody::admit(const std::optional<api::Command>& command, const Request& request) const {
   if (holdings_.inventory.is_archived(request.scope)) return Status::kEventArchived;
   if (!command || request.kind != api::kind_of(*command)) return Status::kInvalid;
@@ -84,7 +93,8 @@ Result Custody::run(const api::SetGroupState& command, Stamp /*stamp*/) {
   const bool retires = command.state == GroupState::kRetiring;
   if (command.state > GroupState::kRetiring || (retires && group_ == api::kHeir))
     return Status::kInvalid;
-  if (holdings_.residences.closed()) return retires ? Status::kOk : Status::kGroupClosed;
+  if (holdings_.residences.closed() || holdings_.residences.own().written_off)
+    return retires ? Status::kOk : Status::kGroupClosed;
   holdings_.residences.change_own([&](Residences::Own& own) {
     own.state = command.state;
     own.problem = api::MoveProblem::kNone;
@@ -125,8 +135,8 @@ Result Custody::run(const api::NoteGroups& command, Stamp /*stamp*/) {
 }
 
 Result Custody::run(const api::WriteOffGroup& command, Stamp stamp) {
-  if (group_ != api::kHeir) return Status::kInvalid;
-  return estate_.write_off(command, stamp);
+  return group_ == api::kHeir ? estate_.write_off(command, stamp)
+                              : estate_.accept_write_off(command);
 }
 
 Result Custody::run(const api::AvoidGroups& command, Stamp stamp) {

@@ -47,6 +47,10 @@ class Custody {
     return true;
   }
   [[nodiscard]] api::Elsewhere whereabouts(api::EventId event) const;
+  // Whether the write is refused because this group has been written off.
+  [[nodiscard]] bool bars(const Request& request) const {
+    return holdings_.residences.own().written_off && is_forfeit(request);
+  }
 
   // Whether it is one of api/placement.h. Those go to write or read, once `serves` has let them in.
   static bool claims(const Request& request) {
@@ -101,6 +105,7 @@ class Custody {
            !holdings_.residences.closed();
   }
   [[nodiscard]] bool serves_stranger(api::EventId scope) const;
+  [[nodiscard]] bool is_forfeit(const Request& request) const;
   // The refusal, if the command may not run as this request.
   [[nodiscard]] api::Status admit(const std::optional<api::Command>& command,
                                   const Request& request) const;

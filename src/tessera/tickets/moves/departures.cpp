@@ -82,6 +82,11 @@ api::StepTaken Departures::take(const Freeze& step, Stamp stamp) {
   std::optional<Residence> residence = leaving(step.attempt);
   if (!residence || !residence->bound_for) return kOvertaken;
   if (residence->stay == Stay::kFrozen) return {};
+  // It would sell again at its target.
+  if (residences_.has_forfeited(step.attempt.event)) {
+    call_off(step.attempt.event);
+    return kOvertaken;
+  }
   holdings_.inventory.put_to_sleep(step.attempt.event);
   residence->stay = Stay::kFrozen;
   residence->peer = *residence->bound_for;

@@ -117,7 +117,9 @@ api::Status Estate::write_off(const api::WriteOffGroup& command, Stamp stamp) {
       command.traces.size() > api::kMaxItemsPerPage) {
     return api::Status::kInvalid;
   }
-  if (holdings_.inventory.catalogue().has_begun(absent)) return api::Status::kNameTaken;
+  const inventory::Catalogue& catalogue = holdings_.inventory.catalogue();
+  if (catalogue.has_begun(absent) && catalogue.closure_of(absent) != Closure::kWrittenOff)
+    return api::Status::kNameTaken;
   for (const auto [event, epoch, group] : command.traces) {
     // What this group knows at first hand stands.
     const Residence known = residences_.get(event);
@@ -126,6 +128,20 @@ api::Status Estate::write_off(const api::WriteOffGroup& command, Stamp stamp) {
             stamp);
   }
   if (command.last) succeed(absent, Closure::kWrittenOff, stamp);
+  return api::Status::kOk;
+}
+
+api::Status Estate::accept_write_off(const api::WriteOffGroup& command) {
+  if (command.group != residences_.group() || command.traces.size() > api::kMaxItemsPerPage)
+    return api::Status::kInvalid;
+  residences_.change_own([&](Residences::Own& own) {
+    own.written_off = true;
+    own.state = std::max(own.state, GroupState::kRetiring);
+    for (const api::WriteOffGroup::Trace& trace : command.traces) {
+      if (holdings_.inventory.is_live(trace.event) && !residences_.has_forfeited(trace.event))
+        own.forfeited.push_back(trace.event);
+    }
+  });
   return api::Status::kOk;
 }
 

@@ -20,6 +20,8 @@ class Estate {
   api::StepTaken take(const Bequest& step, Stamp stamp);
   // In place of the bequest of a group that is not there to make one.
   api::Status write_off(const api::WriteOffGroup& command, Stamp stamp);
+  // In that group, should it turn up.
+  api::Status accept_write_off(const api::WriteOffGroup& command);
 
  private:
   // The event is to be created here.

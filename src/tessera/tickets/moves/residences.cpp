@@ -54,6 +54,13 @@ void Residences::put(api::EventId event, Residence residence) {
 
 void Residences::save_own() { store_.put(Key::global(kOwnTable), encode(own_)); }
 
+bool Residences::has_forfeited(api::EventId event) const {
+  if (!own_.written_off || api::is_group_scope(event)) return false;
+  // Group 0 answers for all that never left, also for those that are yet to be created.
+  return (api::group_of(event) == group_ && get(event).arrival == 0) ||
+         std::ranges::count(own_.forfeited, event) > 0;
+}
+
 bool Residences::keeps_departed(UnixMs now) const {
   return !TESSERA_PLANTED("backup_keeps_nothing") &&
          std::ranges::any_of(own_.leases,

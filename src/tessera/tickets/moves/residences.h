@@ -87,6 +87,8 @@ class Residences {
     uint64_t arrivals = 0;
     std::vector<Lease> leases;
     std::vector<api::GroupNames> groups;  // Each that it has dealt with.
+    bool written_off = false;
+    std::vector<api::EventId> forfeited;  // Of those that moved here: what group 0 has archived.
   };
 
   // Loads what the store holds.
@@ -114,6 +116,9 @@ class Residences {
     save_own();
   }
   [[nodiscard]] bool closed() const { return own_.state >= api::GroupState::kClosed; }
+  // Whether the cluster gave the event up when it wrote this group off. It then neither sells nor
+  // leaves, but is kept for an operator to export.
+  [[nodiscard]] bool has_forfeited(api::EventId event) const;
   // Whether a backup needs the copies of events that have left.
   [[nodiscard]] bool keeps_departed(UnixMs now) const;
   void learn(const api::GroupNames& names);

@@ -116,7 +116,9 @@ void TicketService::write(const Request& request, Stamp stamp, AnswerSink& sink)
 
   bool sold = false;
   parts.results.apply(request, stamp, sink, [&] {
-    if (moves::Custody::claims(request)) [[unlikely]] {
+    if (parts.custody.bars(request)) [[unlikely]] {
+      parts.result = encode(api::Result{api::Status::kGroupClosed});
+    } else if (moves::Custody::claims(request)) [[unlikely]] {
       parts.result = encode(parts.custody.write(request, stamp));
     } else {
       sold = parts.inventory.write(request, stamp, parts.result);
