@@ -238,7 +238,7 @@ TEST_F(Moves, OnlyOperatorsMoveAndOnlyReplicasTakeSteps) {
   EXPECT_EQ(placement(event_), api::Placement{1});
 }
 
-TEST_F(Moves, TheKeyThatABackupHoldsMakesNoStep) {
+TEST_F(Moves, TheKeyThatAnOldBackupHoldsMakesNoStep) {
   const config::Keys keys = config::load_keys(config::default_key_folder(cluster_.config_file()),
                                               config::Holder::kReplica);
   const auto place = [&] {

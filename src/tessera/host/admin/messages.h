@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "tessera/base/checksum.h"
+#include "tessera/base/heritage.h"
 #include "tessera/replication/replica/replica.h"
 #include "tessera/tickets/api/load.h"
 
@@ -141,7 +142,7 @@ struct OpenedBackup {
   using Growable = void;
   uint64_t id = 0;
   uint64_t listing_bytes = 0;
-  std::array<uint8_t, 32> service_key{};  // A restored cluster needs it to honour hold IDs.
+  Heritage heritage;  // A restored cluster needs it to honour hold IDs.
 };
 
 // Freezes the newest durable checkpoint, until CloseBackup or a long silence.

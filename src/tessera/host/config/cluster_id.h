@@ -6,9 +6,9 @@
 
 namespace tessera::config {
 
-Uid new_cluster_id(const Secret& service_key);
+Uid new_cluster_id(const Keys& keys);
 
 // False for an ID from before format 2, which is wholly random and so tells nothing.
-bool is_founded_with_another(Uid cluster, const Secret& service_key);
+bool is_founded_with_another(Uid cluster, const Keys& keys);
 
 }  // namespace tessera::config

@@ -33,15 +33,29 @@ T random_value() {
   return value;
 }
 
-Secret load_secret(const fs::path& file) {
-  std::string text = read_secret_text(file);
+void load_secret(const fs::path& folder, const KeyFile& file, Keys& keys) {
+  const fs::path path = folder / file.name;
+  std::string text = read_secret_text(path);
   absl::StripAsciiWhitespace(&text);
-  Secret secret{};
-  if (!from_hex(text, secret)) throw Error(file.string() + " must hold 64 hexadecimal digits");
-  return secret;
+  Secret& secret = (keys.*file.secret).emplace();
+  if (from_hex(text, secret)) return;
+  Bytes restored = secret_with({}, {});
+  const bool may_inherit = file.secret == &Keys::service;
+  if (!may_inherit || !from_hex(text, restored)) {
+    throw Error(fmt::format(
+        "{} must hold 64 hexadecimal digits{}", path.string(),
+        may_inherit ? fmt::format(", or {} in a restored cluster", 2 * restored.size()) : ""));
+  }
+  std::copy_n(restored.begin(), secret.size(), secret.begin());
+  keys.inherited = heritage_of(restored);
 }
 
 }  // namespace
+
+Bytes Keys::service_secret() const {
+  if (!service) return {};
+  return inherited ? secret_with(*service, *inherited) : copy_of(*service);
+}
 
 Uid random_uid() { return random_value<Uid>(); }
 
@@ -58,9 +72,7 @@ fs::path default_key_folder(const fs::path& cluster_file) {
 Keys load_keys(const fs::path& folder, Holder holder) {
   Keys keys;
   for (const KeyFile& file : kKeyFiles) {
-    if (holder == Holder::kReplica || holder == file.holder) {
-      keys.*file.secret = load_secret(folder / file.name);
-    }
+    if (holder == Holder::kReplica || holder == file.holder) load_secret(folder, file, keys);
   }
   return keys;
 }
@@ -70,7 +82,9 @@ void save_keys(const Keys& keys, const fs::path& folder) {
   fs::permissions(folder, fs::perms::owner_all);
   for (const KeyFile& file : kKeyFiles) {
     const std::optional<Secret>& secret = keys.*file.secret;
-    if (secret) create_text(folder / file.name, to_hex(*secret) + "\n", 0600);
+    if (!secret) continue;
+    const Bytes whole = file.secret == &Keys::service ? keys.service_secret() : copy_of(*secret);
+    create_text(folder / file.name, to_hex(whole) + "\n", 0600);
   }
 }
 

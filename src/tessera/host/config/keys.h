@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <optional>
 
+#include "tessera/base/heritage.h"
 #include "tessera/replication/wire/ids.h"
 
 namespace tessera::config {
@@ -22,6 +23,11 @@ struct Keys {
   std::optional<Secret> operators;
   std::optional<Secret> replica;
   std::optional<Secret> service;  // Makes hold IDs unguessable.
+  // In a restored cluster this does so in its place. It follows that key in the same file.
+  std::optional<Heritage> inherited;
+
+  // For the service: those two. Empty without them.
+  [[nodiscard]] Bytes service_secret() const;
 };
 
 Uid random_uid();

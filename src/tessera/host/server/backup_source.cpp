@@ -13,7 +13,7 @@ void BackupSource::open(Instant now, const Respond<admin::OpenedBackup>& respond
     if (found == backups_.end()) return respond({.error = "freezing the checkpoint took too long"});
     found->second.listing = encode(snapshot);
     found->second.files = std::move(snapshot.files);
-    respond({.value = admin::OpenedBackup{id, found->second.listing.size(), service_key_}});
+    respond({.value = admin::OpenedBackup{id, found->second.listing.size(), heritage_}});
   });
 }
 

@@ -18,8 +18,8 @@ class BackupSource {
   // One that nobody reads for this long is closed: its operator has gone.
   static constexpr Duration kIdleLimit = 30s;
 
-  BackupSource(Snapshots& snapshots, const config::Secret& service_key)
-      : snapshots_(snapshots), service_key_(service_key) {}
+  BackupSource(Snapshots& snapshots, const Heritage& heritage)
+      : snapshots_(snapshots), heritage_(heritage) {}
 
   void open(Instant now, const Respond<admin::OpenedBackup>& respond);
   void read(const admin::ReadBackup& request, Instant now, const Respond<Bytes>& respond);
@@ -34,7 +34,7 @@ class BackupSource {
   };
 
   Snapshots& snapshots_;
-  config::Secret service_key_;
+  Heritage heritage_;
   std::map<uint64_t, Backup> backups_;
 };
 

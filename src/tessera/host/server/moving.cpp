@@ -76,7 +76,7 @@ class HostPorts final : public moves::MoverPorts {
 }  // namespace
 
 Screen forged_steps(const config::Keys& keys) {
-  return [pass = moves::pass_of(keys.service.value_or(config::Secret{})),
+  return [pass = moves::pass_of(keys.service_secret()),
           seal = moves::seal_of(keys.replica.value_or(config::Secret{}))](const Request& request) {
     return moves::is_forged(request, pass, seal);
   };

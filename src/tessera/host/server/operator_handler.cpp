@@ -48,7 +48,7 @@ OperatorHandler::OperatorHandler(const Host& host, Link& link, ThreadedMachine& 
       machine_(machine),
       replica_(replica),
       set_aside_(set_aside),
-      backups_(machine, host.options.keys.service.value_or(config::Secret{})),
+      backups_(machine, heritage_of(host.options.keys.service_secret())),
       responder_(host.options.replica, link.run(), link,
                  std::bind_front(&OperatorHandler::dispatch, this)),
       gauge_(std::make_shared<Gauge>()) {}

@@ -67,15 +67,15 @@ struct Loaded {
 // All that a start checks.
 Loaded load_files(const storage::Path& state, const storage::LogSource& read_log,
                   const Options& options) {
-  const std::optional<config::Secret>& secret = options.keys.service;
-  if (!secret) throw std::invalid_argument("a replica needs the service key");
+  const Bytes secret = options.keys.service_secret();
+  if (secret.empty()) throw std::invalid_argument("a replica needs the service key");
   const Instant began = os::now();
   const auto so_far = [began] { return std::chrono::duration<double>(os::now() - began).count(); };
   // Three things go on at once: verifying the state's files, loading it, and reading the log.
   double loaded_s = 0;
   const auto load = [&](const std::shared_ptr<state::Backend>& opened) {
     auto service =
-        std::make_unique<service::TicketService>(opened, options.group, *secret, side_by_side);
+        std::make_unique<service::TicketService>(opened, options.group, secret, side_by_side);
     loaded_s = so_far();
     return service;
   };

@@ -99,10 +99,8 @@ void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
 void serve(const Options& options) {
   const net::Descriptor stop = catch_stop_signals();
   const Logging logging(config::replica_name(options.group, options.replica));
-  if (const auto& key = options.keys.service;
-      key && config::is_founded_with_another(options.cluster.id, *key)) {
+  if (options.keys.service && config::is_founded_with_another(options.cluster.id, options.keys))
     throw service::WrongKey();
-  }
   StatusBoard board;
   const std::unique_ptr<http::Server> monitor = start_monitor(options, board);
   spdlog::info("starting {}, with data in {}", admin::name_of(options.build),

@@ -1,12 +1,11 @@
 #include "tessera/tickets/inventory/hold_cipher.h"
 
 #include <openssl/evp.h>
-#include <openssl/sha.h>
 
 #include <bit>
 
 #include "tessera/base/check.h"
-#include "tessera/base/codec.h"
+#include "tessera/base/heritage.h"
 
 namespace tessera::inventory {
 namespace {
@@ -17,11 +16,9 @@ constexpr int kHalfBits = 32;
 }  // namespace
 
 HoldCipher::HoldCipher(ByteView secret) : aes_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
-  const Bytes material = encode(std::string_view("tessera hold IDs"), secret);
-  std::array<uint8_t, SHA256_DIGEST_LENGTH> key{};
-  TESSERA_CHECK(SHA256(material.data(), material.size(), key.data()) != nullptr);
-  TESSERA_CHECK(aes_ &&
-                EVP_EncryptInit_ex(aes_.get(), EVP_aes_128_ecb(), nullptr, key.data(), nullptr));
+  const Digest key = heritage_of(secret).holds;
+  TESSERA_CHECK(aes_ && EVP_EncryptInit_ex(aes_.get(), EVP_aes_128_ecb(), nullptr,
+                                           reinterpret_cast<const uint8_t*>(&key), nullptr));
 }
 
 void HoldCipher::mix(uint64_t round, std::span<Word> words) const {

@@ -1,8 +1,8 @@
 // Steps carry state that nothing checks, so even an operator's key must not be enough for one.
 //
 // A step's pass is checked as it is applied, so it comes from the one key that never changes. But
-// a backup holds that key. So a step has a seal too, from a key that only replicas hold. That key
-// may be changed while steps are in the log, so the seal is checked before a step is logged.
+// an earlier release's backups hold that key. So a step has a seal too, from a key that none holds.
+// That one may be changed while steps are in the log, so it is checked before a step is logged.
 #pragma once
 
 #include "tessera/replication/wire/request.h"

@@ -3,11 +3,11 @@
 #include <sodium/crypto_shorthash_siphash24.h>
 
 #include "tessera/base/codec.h"
+#include "tessera/base/heritage.h"
 
 namespace tessera::results {
 
-ContentKey::ContentKey(ByteView secret)
-    : key_(digest_of(encode(std::string_view("contents of requests"), secret))) {
+ContentKey::ContentKey(ByteView secret) : key_(heritage_of(secret).contents) {
   static_assert(sizeof key_ >= crypto_shorthash_siphash24_KEYBYTES);
 }
 

@@ -1,6 +1,7 @@
 #include "tessera/tickets/service/key_check.h"
 
 #include "tessera/base/codec.h"
+#include "tessera/base/heritage.h"
 #include "tessera/tickets/api/result.h"
 #include "tessera/tickets/results/saved.h"
 
@@ -12,9 +13,7 @@ constexpr state::Table kKeyTable = 134;
 
 }  // namespace
 
-Checksum fingerprint_of(ByteView secret) {
-  return {digest_of(encode(std::string_view("fingerprint of the service key"), secret)).words[0]};
-}
+Checksum fingerprint_of(ByteView secret) { return heritage_of(secret).fingerprint; }
 
 void check_key(state::Store& store, const inventory::Inventory& inventory, ByteView secret) {
   const state::Key key = state::Key::global(kKeyTable);

@@ -15,6 +15,25 @@ namespace {
 // Part of the format: each piece's digest seeds the next one's.
 constexpr uint64_t kPieceBytes = kMiB;
 
+// Versions before 3 kept the service key itself.
+struct GroupWithKey {
+  Snapshot snapshot;
+  std::vector<Checksum> digests;
+  config::Secret service_key{};
+};
+
+std::optional<Contents> decode_with_keys(ByteView bytes) {
+  Contents contents;
+  std::vector<GroupWithKey> groups;
+  if (Reader reader(bytes); !reader.get(contents.cluster, groups) || !reader.done())
+    return std::nullopt;
+  for (GroupWithKey& group : groups) {
+    contents.groups.push_back(
+        {std::move(group.snapshot), std::move(group.digests), heritage_of(group.service_key)});
+  }
+  return contents;
+}
+
 bool is_sound(const SavedGroup& group) {
   return group.digests.size() == group.snapshot.files.size();
 }
@@ -29,7 +48,11 @@ Contents read_contents(const Path& folder) {
   }
   const Bytes bytes = state::read_at(file, 0, std::filesystem::file_size(file));
   const auto unwrapped = storage::unwrap(storage::Magic::kBackup, bytes);
-  auto contents = unwrapped ? decode<Contents>(unwrapped->contents) : std::nullopt;
+  std::optional<Contents> contents;
+  if (unwrapped) {
+    contents = unwrapped->version < 3 ? decode_with_keys(unwrapped->contents)
+                                      : decode<Contents>(unwrapped->contents);
+  }
   if (!contents || contents->groups.empty() || contents->groups[0].retired() ||
       !std::ranges::all_of(contents->groups, is_sound)) {
     throw std::runtime_error(file.string() + " is damaged");

@@ -15,7 +15,7 @@ using Path = std::filesystem::path;
 struct SavedGroup {
   Snapshot snapshot;
   std::vector<Checksum> digests;  // One for each of the snapshot's files.
-  config::Secret service_key{};   // Hold IDs depend on it.
+  Heritage heritage;
 
   [[nodiscard]] bool retired() const { return snapshot.meta.empty(); }
 };

@@ -26,7 +26,8 @@ class DamagedState : public std::runtime_error {
 struct Loaded {
   Loaded(const Path& folder, GroupId group, const SavedGroup& saved, const Path& state)
       : backend(state::open_rocks_backend(state)),
-        service(std::make_unique<service::TicketService>(backend, group, saved.service_key)) {
+        service(std::make_unique<service::TicketService>(backend, group,
+                                                         secret_with({}, saved.heritage))) {
     for (size_t i = 0; i < saved.digests.size(); ++i) {
       const SnapshotFile& file = saved.snapshot.files[i];
       const Path path = path_of(folder, group, file);
@@ -172,7 +173,7 @@ Restored restore(const Path& folder, const Contents& contents, const Path& clust
   }
   const Path file = config::cluster_file_in(draft.path());
   config::Keys keys = config::generate_keys();
-  keys.service = contents.groups.front().service_key;
+  keys.inherited = contents.groups.front().heritage;
   config::Cluster cluster =
       cluster::found_cluster(file, std::move(groups), settings, keys, storage::Stage::kRestored);
   const UnixMs now = os::wall_clock();

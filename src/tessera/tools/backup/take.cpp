@@ -42,7 +42,7 @@ class Source {
         opened_(value_of(admin.call(target, admin::OpenBackup{}, kCheckpointTimeout))) {}
   ~Source() { admin_.call(target_, admin::CloseBackup{opened_.id}); }
 
-  [[nodiscard]] const config::Secret& service_key() const { return opened_.service_key; }
+  [[nodiscard]] const Heritage& heritage() const { return opened_.heritage; }
 
   Snapshot listing() {
     Bytes bytes;
@@ -119,7 +119,7 @@ SavedGroup copy_replica(admin::Client& admin, admin::Target target, Index needed
                         const Path& folder) {
   checkpoint_through(admin, target, needed);
   Source source(admin, target);
-  SavedGroup saved{.snapshot = source.listing(), .service_key = source.service_key()};
+  SavedGroup saved{.snapshot = source.listing(), .heritage = source.heritage()};
   if (saved.snapshot.meta.empty() || checkpoint_of(saved.snapshot).index < needed) {
     throw SourceFailed("its checkpoint is too old");
   }

@@ -28,8 +28,7 @@ void found_replicas(const fs::path& cluster_file, const config::Cluster& cluster
 config::Cluster found_cluster(const fs::path& cluster_file, std::vector<config::Group> groups,
                               const Settings& settings, const config::Keys& keys,
                               storage::Stage stage) {
-  config::Cluster cluster{config::new_cluster_id(keys.service.value()), std::move(groups),
-                          settings};
+  config::Cluster cluster{config::new_cluster_id(keys), std::move(groups), settings};
   config::validate(cluster);
   const fs::path key_folder = config::default_key_folder(cluster_file);
   for (const fs::path& path : {cluster_file, key_folder}) {
