@@ -7,6 +7,7 @@
 
 #include "tessera/frontends/cli/commands.h"
 #include "tessera/frontends/cli/sale_session.h"
+#include "tessera/host/admin/client.h"
 #include "tessera/host/client/roster.h"
 #include "tessera/host/client/write_off.h"
 #include "tessera/host/net/poll.h"
@@ -20,6 +21,8 @@ using Kind = SaleSession::Kind;
 constexpr Duration kLookGap = 50ms;
 // Then the work goes on without the command.
 constexpr Duration kStuckAfter = 30s;
+// For followers to apply what their leader has.
+constexpr Duration kDismissalPatience = 3s;
 
 client::Reply ask(SaleSession& session, api::Command command) {
   return session.require_done(session.client().call(
@@ -94,7 +97,10 @@ class GroupSession {
             "group {} still has {} pinned events. Move or unpin them; it stays {} meanwhile",
             group_, info.pinned, name_of(info.state)));
       }
-      if (info.events != last.events || info.state != last.state || info.moving > 0)
+      const bool backup = info.problem == api::MoveProblem::kBackup;
+      if (backup && last.problem != info.problem)
+        fmt::print(stderr, "A backup is under way. Events leave group {} once it ends.\n", group_);
+      if (info.events != last.events || info.state != last.state || info.moving > 0 || backup)
         progressed = net::now();
       if (net::now() > progressed + kStuckAfter) throw std::runtime_error(explain(info));
       last = info;
@@ -114,7 +120,7 @@ class GroupSession {
     const std::string why =
         info.problem != api::MoveProblem::kNone
             ? fmt::format("The last move was undone because {}", meaning_of(info.problem))
-            : "That needs group 0, another open group, and no backup under way";
+            : "That needs group 0, and another open group";
     return fmt::format("group {} is {} and keeps trying, but still has {} events. {}", group_,
                        name_of(info.state), info.events, why);
   }
@@ -153,6 +159,24 @@ void write_off(const GroupFlags& flags, GroupSession& session) {
       flags.group, lost, flags.cluster.file);
 }
 
+// Says which replicas of a group that has retired will not delete their files when they stop.
+void dismiss(const GroupFlags& flags, const config::Cluster& cluster) {
+  admin::Client admin(cluster,
+                      config::load_keys(flags.cluster.key_folder(), config::Holder::kOperator));
+  std::vector<admin::Target> left = admin.targets(flags.group);
+  for (const Instant deadline = net::now() + kDismissalPatience;
+       !left.empty() && net::now() < deadline; std::this_thread::sleep_for(kLookGap)) {
+    const auto answers = admin.call_all(left, admin::Dismiss{});
+    for (size_t i = left.size(); i-- > 0;) {
+      if (answers[i].value) left.erase(left.begin() + i);
+    }
+  }
+  for (const admin::Target target : left) {
+    fmt::print(stderr, "Warning: {} did not confirm. Delete its data directory and its mark.\n",
+               config::name_of(cluster, target.group, target.replica));
+  }
+}
+
 void retire(const GroupFlags& flags) {
   if (flags.group == api::kHeir) {
     throw std::runtime_error("group 0 has the catalogue, so it can be drained but not retired");
@@ -175,18 +199,22 @@ void retire(const GroupFlags& flags) {
     config::edit_cluster(flags.cluster.file, [&](const config::Cluster& cluster) {
       client::require_every_group(session.client(), cluster);
     });
-    session.set(GroupState::kRetiring);
-    if (written_off)
-      fmt::print(stderr, "It was written off. Its events stay until you archive them.\n");
-    session.await(GroupState::kRetiring);
+    // With its whole bequest in group 0, it may have been stopped already.
+    if (std::ranges::count(roster.inherited, flags.group) == 0) {
+      session.set(GroupState::kRetiring);
+      if (written_off)
+        fmt::print(stderr, "It was written off. Its events stay until you archive them.\n");
+      session.await(GroupState::kRetiring);
+    }
+    dismiss(flags, before);
     config::edit_cluster(flags.cluster.file, [&](config::Cluster& cluster) {
       cluster.groups.at(flags.group) = {.retired = true};
     });
   }
   fmt::print(
       "Group {} is retired, and {} says so.\nGive that file to every host, then stop the group's "
-      "replicas\nand delete their data directories. Those still hold buyers' payloads, which no "
-      "erasure will reach.\n",
+      "replicas.\nEach deletes its log and its state as it stops. If one is killed instead, delete "
+      "its\ndata directory: that holds buyers' payloads, which no erasure will reach.\n",
       flags.group, flags.cluster.file);
 }
 

@@ -174,8 +174,15 @@ struct CheckState {
   using Answer = Done;
 };
 
+// Refused unless its group has retired. When it is told to stop, it deletes its log and its state,
+// which hold payloads that no erasure would reach any more.
+struct Dismiss {
+  using Growable = void;
+  using Answer = Done;
+};
+
 // A new request goes on the end, and gets a handler in server/operator_handler.h.
 using Request = std::variant<GetStatus, GetDigest, HandOver, Replace, Checkpoint, Faults,
-                             OpenBackup, ReadBackup, CloseBackup, CheckState>;
+                             OpenBackup, ReadBackup, CloseBackup, CheckState, Dismiss>;
 
 }  // namespace tessera::admin

@@ -16,6 +16,7 @@ struct Host {
   StatusBoard& board;
   int stop_fd = -1;  // Readable once the process has been told to stop.
   uint64_t rejoins = 0;
+  mutable bool dismissed = false;  // By admin::Dismiss.
 };
 
 }  // namespace tessera::server

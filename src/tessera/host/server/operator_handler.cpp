@@ -174,4 +174,12 @@ void OperatorHandler::handle(const admin::CheckState& /*request*/,
   respond({.value = admin::Done{}});
 }
 
+void OperatorHandler::handle(const admin::Dismiss& /*request*/,
+                             const Respond<admin::Dismiss>& respond) const {
+  if (host_.directory.divergence())
+    return respond({.error = "it has diverged, and changes no file"});
+  host_.dismissed |= status().load.state == api::GroupState::kRetired;
+  respond(done_unless(!host_.dismissed, "it has not heard that its group has retired"));
+}
+
 }  // namespace tessera::server

@@ -38,6 +38,7 @@ class OperatorHandler {
   void handle(const admin::ReadBackup& request, const Respond<admin::ReadBackup>& respond);
   void handle(const admin::CloseBackup& request, const Respond<admin::CloseBackup>& respond);
   void handle(const admin::CheckState& request, const Respond<admin::CheckState>& respond);
+  void handle(const admin::Dismiss& request, const Respond<admin::Dismiss>& respond) const;
 
   const Host& host_;
   Link& link_;

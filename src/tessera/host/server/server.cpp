@@ -79,14 +79,18 @@ void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
                    directory.rejoin_reason());
     }
     std::optional<std::string> reason = live_once(host, *link);
-    if (!reason) return;
+    if (!reason) break;
     board.clear();
     directory.rejoin(std::move(*reason));
     pollfd stop{.fd = stop_fd, .events = POLLIN};
     net::wait({&stop, 1}, net::now() + kRejoinPause);
-    if (stop.revents != 0) return;
+    if (stop.revents != 0) break;
     open_link(link, options, whereabouts, stop_fd);  // A new life is a new run.
   }
+  if (!host.dismissed || directory.divergence()) return;
+  directory.rejoin("its group has retired");
+  for (const storage::Path& aside : directory.set_aside_folders()) directory.drop(aside);
+  spdlog::info("deleted its log and its state, since its group has retired");
 }
 
 [[noreturn]] void stop_for_disk(const std::exception& error) {

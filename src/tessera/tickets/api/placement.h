@@ -210,8 +210,9 @@ struct GroupInfo {
   GroupState state = GroupState::kOpen;
   uint64_t events = 0;  // That are not archived, with those on their way in or out.
   uint64_t pinned = 0;
-  uint64_t moving = 0;                       // Those that it is copying to another.
-  MoveProblem problem = MoveProblem::kNone;  // With the last move from here that was given up.
+  uint64_t moving = 0;  // Those that it is copying to another.
+  // With the last move from here that was given up. kBackup means that one is under way.
+  MoveProblem problem = MoveProblem::kNone;
   uint64_t arrivals = 0;
   std::vector<Arrival> page;  // Oldest first.
   Roster roster;              // Only group 0's is whole.

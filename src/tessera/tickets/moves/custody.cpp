@@ -207,6 +207,11 @@ api::GroupInfo Custody::info() const {
   api::GroupInfo info{own.state,   holdings_.inventory.event_count(), 0, 0, own.problem,
                       own.arrivals};
   info.roster = roster();
+  if (holdings_.residences.keeps_departed(holdings_.inventory.time())) {
+    info.problem = api::MoveProblem::kBackup;
+  } else if (own.problem == api::MoveProblem::kBackup) {
+    info.problem = api::MoveProblem::kNone;
+  }
   for (const auto& [event, known] : holdings_.residences.all()) {
     const bool live = holdings_.inventory.is_live(event);
     if (known.stay == Stay::kArriving && !live) ++info.events;
