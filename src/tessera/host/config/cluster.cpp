@@ -217,6 +217,7 @@ Cluster edit_cluster(const std::filesystem::path& file,
       std::filesystem::weakly_canonical(std::filesystem::absolute(file)).parent_path());
   const std::string before = read_text(file);
   Cluster cluster = parse_text(before, file);
+  check_replaceable(file);  // A change may have effects beyond the file.
   change(cluster);
   validate(cluster);
   const std::string after = with_groups(before, cluster.groups);

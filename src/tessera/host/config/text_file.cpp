@@ -1,15 +1,17 @@
 #include "tessera/host/config/text_file.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/limits.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cstdio>
+#include <cstring>
 #include <memory>
 #include <system_error>
 
@@ -48,6 +50,67 @@ void write_whole(const File& handle, const std::filesystem::path& file, std::str
   }
 }
 
+// Who may read a file, beyond its mode, is in its extended attributes.
+void copy_attributes(const std::filesystem::path& from, int to) {
+  // The folder may have given it a list that the old file lacks.
+  fremovexattr(to, "system.posix_acl_access");
+  std::string names(XATTR_LIST_MAX, '\0');
+  const ssize_t listed = listxattr(from.c_str(), names.data(), names.size());
+  if (listed < 0 && errno != ENOTSUP) fail("read the attributes of", from);
+  names.resize(std::max<ssize_t>(listed, 0));
+  std::string value(XATTR_SIZE_MAX, '\0');
+  for (const char* name = names.c_str(); *name != '\0'; name += std::strlen(name) + 1) {
+    const ssize_t size = getxattr(from.c_str(), name, value.data(), value.size());
+    // Only a privileged user can set a security label, and the policy gives a new file its own.
+    if ((size < 0 || fsetxattr(to, name, value.data(), size, 0) != 0) &&
+        !std::string_view(name).starts_with("security.")) {
+      fail("keep the attributes of", from);
+    }
+  }
+}
+
+// Does all that may be refused before it has the new text.
+class Replacement {
+ public:
+  explicit Replacement(const std::filesystem::path& file)
+      : file_(file), target_(std::filesystem::weakly_canonical(file)) {
+    struct statx old {};
+    const bool exists = statx(AT_FDCWD, target_.c_str(), 0, STATX_BASIC_STATS, &old) == 0;
+    if (!exists && errno != ENOENT) fail("replace", file);
+    // A new file would part it from its other names, and cannot take the place of a mount.
+    if (old.stx_nlink > 1 || (old.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) {
+      handle_ = open_to_write(target_, 0, 0);
+      return;
+    }
+    draft_.path = fmt::format("{}.new-{}", target_.string(), gettid());
+    unlink(draft_.path.c_str());
+    handle_ = open_to_write(draft_.path, O_CREAT | O_EXCL, 0644);
+    if (!exists) return;
+    const int fd = fileno(handle_.get());
+    copy_attributes(target_, fd);
+    if (fchown(fd, old.stx_uid, old.stx_gid) != 0 || fchmod(fd, old.stx_mode & ALLPERMS) != 0)
+      fail("keep the owner and mode of", file);
+  }
+
+  void finish(std::string_view text) const {
+    write_whole(handle_, file_, text);
+    if (draft_.path.empty()) return;
+    if (std::rename(draft_.path.c_str(), target_.c_str()) != 0) fail("replace", file_);
+    sync_folder_of(target_);
+  }
+
+ private:
+  struct Draft {
+    ~Draft() { unlink(path.c_str()); }
+    std::filesystem::path path;  // Empty if the file is written in place.
+  };
+
+  std::filesystem::path file_;
+  std::filesystem::path target_;
+  Draft draft_;
+  File handle_{nullptr, std::fclose};
+};
+
 }  // namespace
 
 std::string read_text(const std::filesystem::path& file) {
@@ -78,25 +141,10 @@ void create_text(const std::filesystem::path& file, std::string_view text, mode_
   sync_folder_of(file);
 }
 
-void replace_text(const std::filesystem::path& file, std::string_view text) {
-  const std::filesystem::path target = std::filesystem::weakly_canonical(file);
-  struct stat old {};
-  const bool exists = stat(target.c_str(), &old) == 0;
-  if (!exists && errno != ENOENT) fail("replace", file);
-  // A new file would part it from its other names.
-  if (old.st_nlink > 1) return write_whole(open_to_write(target, 0, 0), file, text);
+void check_replaceable(const std::filesystem::path& file) { const Replacement tried(file); }
 
-  const std::filesystem::path draft = fmt::format("{}.new-{}", target.string(), gettid());
-  unlink(draft.c_str());
-  const File handle = open_to_write(draft, O_CREAT | O_EXCL, 0644);
-  const absl::Cleanup remove_draft = [&] { unlink(draft.c_str()); };
-  if (exists && (fchown(fileno(handle.get()), old.st_uid, old.st_gid) != 0 ||
-                 fchmod(fileno(handle.get()), old.st_mode & ALLPERMS) != 0)) {
-    fail("keep the owner and mode of", file);
-  }
-  write_whole(handle, draft, text);
-  if (std::rename(draft.c_str(), target.c_str()) != 0) fail("replace", file);
-  sync_folder_of(target);
+void replace_text(const std::filesystem::path& file, std::string_view text) {
+  Replacement(file).finish(text);
 }
 
 std::string to_hex(std::span<const uint8_t> bytes) {

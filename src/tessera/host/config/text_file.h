@@ -17,6 +17,8 @@ void create_text(const std::filesystem::path& file, std::string_view text, mode_
 // Keeps the mode, the owner and the links of a file that is there. It is atomic, unless the file
 // has several hard links.
 void replace_text(const std::filesystem::path& file, std::string_view text);
+// Throws if that would be refused, and changes nothing.
+void check_replaceable(const std::filesystem::path& file);
 
 std::string to_hex(std::span<const uint8_t> bytes);
 // False unless `text` is exactly that many bytes in hexadecimal.
