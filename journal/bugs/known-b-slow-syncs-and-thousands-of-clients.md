@@ -7,6 +7,6 @@ About a dozen wait longer, up to 3.5 s.
 
 **Cause.** Not traced. The failover leaves half a second, so one more round of a log's and a mark's sync, which is 0.6 s, is enough to miss.
 
-**Tried.** Only the measurement. The other half of the finding, `group_closed` for a creation in a named group, was not run again.
+**Tried.** Only the measurement. The other half of the finding [is fixed](known-b-slow-group-is-refused-as-closed.md).
 
 **Test.** `sim.KnownIssues.WithSyncsOf300Ms`, which asserts the miss.

@@ -157,7 +157,8 @@ void EmbeddedClient::create_event(NewEvent event, Callback done) {
 }
 
 void EmbeddedClient::create_event(PackedEvent event, Callback done) {
-  parts_->survey.before(parts_->routes.group_count(),
+  const std::optional<GroupId> named = event.reserve.group;
+  parts_->survey.before(parts_->routes.group_count(), named,
                         [this, event = std::move(event), done = std::move(done)]() mutable {
                           event.reserve.group_count = parts_->routes.group_count();
                           steps::create(*this, std::move(event), std::move(done));
