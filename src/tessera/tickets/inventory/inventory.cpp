@@ -82,8 +82,10 @@ class Inventory::Impl {
   void begin_selling(const absl::btree_set<EventId>& in_transit, uint8_t format) {
     own_.spare = false;
     const UnixMs now = own_.time.value_or(0);
+    // The log's time may still be the backup's, which another restore of it has too.
+    const UnixMs own_time = own_.restored_at.value_or(now);
     for (auto& [id, tracked] : events_) {
-      if (format >= 3 && !in_transit.contains(id)) tracked->event.leap_revisions(now);
+      if (format >= 3 && !in_transit.contains(id)) tracked->event.leap_revisions(own_time);
     }
     if (own_.restored_at) return;
     if (now > own_.leapt_at + kLeastLeapGapMs) return leap(now, in_transit);
@@ -418,8 +420,9 @@ class Inventory::Impl {
     event.create();
     // Its ID, or else its name, may have been that of an event that a restore lost.
     const bool leaps = id <= own_.newest_restored || (format >= 3 && api::follows_restore(id));
-    if (leaps) event.leap(now);
-    if (leaps && format >= 3) event.leap_revisions(now);
+    const UnixMs own_time = format >= 3 ? std::max(now, own_.leapt_at) : now;
+    if (leaps) event.leap(own_time);
+    if (leaps && format >= 3) event.leap_revisions(own_time);
     save_presence(id, Presence::kLive);
     return Status::kOk;
   }
