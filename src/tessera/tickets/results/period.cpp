@@ -70,11 +70,20 @@ void Period::settle() {
   unfiled_.clear();
 }
 
-void Period::add_key(const Caller& key, const Outcome& outcome) { keys_[key] = keep(outcome); }
+void Period::add_key(const Caller& key, const Outcome& outcome) {
+  keys_[key] = keep(outcome);
+  keys_added_ = true;
+}
 
 void Period::forget(uint64_t event) {
   forgotten_[event] = series_count_;
-  absl::erase_if(keys_, [&](const auto& key) { return key.first.event == event; });
+  // One bequest forgets a thousand events that were never here.
+  if (!std::exchange(keys_added_, false) && !keyed_events_.contains(event)) return;
+  keyed_events_.clear();
+  absl::erase_if(keys_, [&](const auto& key) {
+    if (key.first.event != event) keyed_events_.insert(key.first.event);
+    return key.first.event == event;
+  });
 }
 
 bool Period::is_void(size_t series) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <deque>
@@ -111,6 +112,9 @@ class Period {
   // Filing a record takes two cache misses. Filing many at once overlaps them.
   std::vector<Unfiled> unfiled_;
   absl::flat_hash_map<Caller, const Record*> keys_;
+  // The events of keys_ as `forget` last saw them, unless a key has been added since.
+  absl::flat_hash_set<uint64_t> keyed_events_;
+  bool keys_added_ = false;
   absl::flat_hash_map<uint64_t, size_t> forgotten_;
 };
 
