@@ -41,6 +41,13 @@ api::StepTaken Arrivals::take(const Cancel& step, Stamp /*stamp*/) {
   return refuse(step.attempt, MoveProblem::kInterrupted);
 }
 
+api::StepTaken Arrivals::take(const CancelIfIdle& step, Stamp stamp) {
+  const Residence known = residences_.get(step.attempt.event);
+  const bool coming = known.stay == Stay::kArriving && known.epoch == step.attempt.epoch &&
+                      stamp.time - known.fed_at < kIdleMs;
+  return coming ? api::StepTaken{} : refuse(step.attempt, MoveProblem::kInterrupted);
+}
+
 api::StepTaken Arrivals::take(const Inquire& step, Stamp /*stamp*/) {
   using Closure = inventory::Catalogue::Closure;
   const std::optional<Closure> closure = holdings_.inventory.catalogue().closure_of(step.target);
@@ -90,6 +97,7 @@ api::StepTaken Arrivals::take(const Piece& step, Stamp stamp) {
     return {};
   }
   residence.bytes += step.bytes.size();
+  if (!residences_.first_rules()) residence.fed_at = stamp.time;
   MoveProblem problem = MoveProblem::kNone;
   if (step.number == residence.next_piece && step.ends_crate) {
     ++residence.next_piece;

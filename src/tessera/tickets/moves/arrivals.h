@@ -14,12 +14,15 @@ class Arrivals {
   static constexpr uint64_t kMaxBehindMs = 1000;
   // This bounds how early holds expire. It includes the time that a step is on its way.
   static constexpr uint64_t kMaxAheadMs = 5000;
+  // A copy that has had no piece for this long is idle.
+  static constexpr uint64_t kIdleMs = 1000;
 
   explicit Arrivals(Holdings& holdings) : holdings_(holdings), residences_(holdings.residences) {}
 
   api::StepTaken take(const Open& step, Stamp stamp);
   api::StepTaken take(const Piece& step, Stamp stamp);
   api::StepTaken take(const Cancel& step, Stamp stamp);
+  api::StepTaken take(const CancelIfIdle& step, Stamp stamp);
   api::StepTaken take(const Inquire& step, Stamp stamp);
 
   void on_checkpoint() {

@@ -154,7 +154,7 @@ Result Custody::run(const api::MoveStep& command, Stamp stamp) {
       [&]<class T>(const T& typed) -> api::StepTaken {
         if constexpr (api::OneOf<T, Claim, Freeze, Undo, Leave>) {
           return departures_.take(typed, stamp);
-        } else if constexpr (api::OneOf<T, Open, Piece, Cancel, Inquire>) {
+        } else if constexpr (api::OneOf<T, Open, Piece, Cancel, CancelIfIdle, Inquire>) {
           return arrivals_.take(typed, stamp);
         } else if constexpr (std::same_as<T, NoteHomes>) {
           for (const auto [event, epoch] : typed.homes) {

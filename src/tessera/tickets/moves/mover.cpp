@@ -205,13 +205,15 @@ void Mover::settle(const std::shared_ptr<Job>& job) {
   const std::vector<GroupId> groups = known_groups();
   const bool asks_all =
       job->questions[target].silences > 0 || std::ranges::count(groups, target) == 0;
+  // The leader's last round may only be slow, until it is too late for the target to take.
+  const bool patient = role_ == Role::kAssists && now_ < job->frozen + Arrivals::kMaxAheadMs * 1ms;
+  const Step cancel = patient ? Step{CancelIfIdle{attempt}} : Cancel{attempt};
   for (const GroupId group : groups) {
     const std::shared_ptr<Errand> question(job, &job->questions[group]);
     if ((group != target && !asks_all) || question->busy || now_ < question->due) continue;
-    run(question, group,
-        group == target ? Step{Cancel{attempt}} : Inquire{attempt, target, is_retired(target)},
-        [this, job, question](api::StepTaken answer) {
-          question->due = now_ + kInquiryGap;
+    run(question, group, group == target ? cancel : Inquire{attempt, target, is_retired(target)},
+        [this, job, question, gap = group == target ? kErrandGap : kInquiryGap](auto answer) {
+          question->due = now_ + gap;
           if (!job->verdict && answer != api::StepTaken{}) job->verdict = answer;
         });
   }

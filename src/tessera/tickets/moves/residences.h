@@ -61,6 +61,7 @@ struct Residence {
   uint64_t bytes = 0;
 
   bool pin_there = false;  // While it leaves: its target is to pin it.
+  UnixMs fed_at = 0;       // While it arrives: when its last piece did.
 
   // Log time that steps far back takes `floor` below zero. Under the first rules that read as the
   // end of time.

@@ -63,6 +63,11 @@ struct Cancel {
   Attempt attempt;
 };
 
+// The same, but the answer says neither while pieces are still coming.
+struct CancelIfIdle {
+  Attempt attempt;
+};
+
 // ---- To a group that retires, in this order, with its bequests between them ----
 
 struct Close {};
@@ -109,6 +114,6 @@ struct Inquire {
 
 // The order is the encoding, so new ones go last.
 using Step = std::variant<Claim, Freeze, Undo, Leave, Open, Piece, Cancel, Close, Retire, Bequest,
-                          NoteHomes, Inquire>;
+                          NoteHomes, Inquire, CancelIfIdle>;
 
 }  // namespace tessera::moves
