@@ -6,6 +6,6 @@ Half of known bug b. An outside tester (a model) found it on real processes.
 
 **Cause.** Before a creation the client gives each group a second to answer, and tells the catalogue to avoid the silent ones. That suits a free choice, but for a named group it is a refusal.
 
-**Fix.** A named group, and group 0 with it, get 5 s. The cost is that the refusal of a group that is down takes that long. Another client's word that the group is slow can still come in between, and a retry then succeeds.
+**Fix.** A named group gets 5 s. The cost is that the refusal of a group that is down takes that long. Another client's word that the group is slow can still come in between, and a retry then succeeds.
 
 **Tests.** `scenarios.moves.a_slow_group_gets_an_event_that_names_it`.

@@ -8,4 +8,4 @@ A reviewer (a model) found it by reading.
 
 **Fix.** For the first 5 s it asks the target to cancel only if no piece has come for a second. Later the target would refuse the event anyway. The cost is that such an event pauses once for up to 5 s.
 
-**Tests.** `MoveScripts.FollowersLeaveASlowLastRoundAlone`.
+**Tests.** `ThinMoveScripts.FollowersLeaveASlowLastRoundAlone`.

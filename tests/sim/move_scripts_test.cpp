@@ -279,6 +279,32 @@ TEST_F(MoveScripts, AWrongClockUndoesAMove) {
   EXPECT_EQ(await_rest().problem, api::MoveProblem::kClocks);
 }
 
+class ThinMoveScripts : public MoveScripts {
+ protected:
+  ThinMoveScripts() : MoveScripts({.piece_bytes = 8}) {}
+};
+
+TEST_F(ThinMoveScripts, FollowersLeaveASlowLastRoundAlone) {
+  create_in(1);
+  Instant frozen = kNever;
+  Instant next_piece{};
+  movers_.hold_back(
+      [&](const moves::Step& step) {
+        if (std::holds_alternative<moves::Freeze>(step)) frozen = std::min(frozen, cluster_.now());
+        if (frozen == kNever || !std::holds_alternative<moves::Piece>(step)) return false;
+        if (cluster_.now() < next_piece) return true;
+        next_piece = cluster_.now() + 700ms;
+        return false;
+      },
+      20ms);
+  ask(event_, api::MoveEvent{2});
+  await_stay(1, Stay::kFrozen);
+  await_sale(5s);
+  EXPECT_GT(cluster_.now(), frozen + 2s);
+  EXPECT_EQ(cluster_.seller_of(event_), 2);
+  movers_.hold_back({});
+}
+
 class SlowMoveScripts : public MoveScripts {
  protected:
   // The least pace that can be set. Pieces and patience are an eighth, so that events can be small.

@@ -41,7 +41,8 @@ class Movers::Host final : private moves::MoverPorts {
             std::function<void(std::optional<api::StepTaken>)> done) override {
     const moves::Step decoded = decode<moves::Step>(step.step).value();
     if (owner_.watcher_) owner_.watcher_(decoded, group_, group);
-    if (owner_.held_back_ && owner_.held_back_(decoded)) return time_out(timeout, done);
+    if (owner_.held_back_ && owner_.held_back_(decoded))
+      return time_out(std::min(timeout, owner_.loss_known_after_), done);
     const Operation operation = operation_on(api::group_scope(group), step);
     Random& random = cluster_.random();
     owner_.sent_.push_back(operation);

@@ -21,8 +21,11 @@ class Movers {
   void set_lateness(double chance) { lateness_ = chance; }
   // A leader that has been deposed keeps its mover for up to this long.
   void set_linger(Duration linger) { linger_ = linger; }
-  // The steps that it picks are lost.
-  void hold_back(std::function<bool(const moves::Step&)> picks) { held_back_ = std::move(picks); }
+  // The steps that it picks are lost. Their senders know at their timeout, or `after` if sooner.
+  void hold_back(std::function<bool(const moves::Step&)> picks, Duration after = Duration::max()) {
+    held_back_ = std::move(picks);
+    loss_known_after_ = after;
+  }
   // The cluster file of that group's later movers has only the first `groups`.
   void shorten_file(GroupId group, GroupId groups) { files_[group] = groups; }
   void watch(Watcher watcher) { watcher_ = std::move(watcher); }
@@ -42,6 +45,7 @@ class Movers {
   Duration linger_{};
   Watcher watcher_;
   std::function<bool(const moves::Step&)> held_back_;
+  Duration loss_known_after_{};
   std::map<GroupId, GroupId> files_;
   std::vector<Operation> sent_;
   std::map<Ip, std::unique_ptr<Host>> hosts_;

@@ -1,16 +1,18 @@
 """Commands that edit the cluster file or share a folder, and processes that follow the file."""
 
+import errno
 import os
 import shutil
 import socket
 import ssl
+import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
 import scenario
-from rig import Cluster, tessera
+from rig import Cluster, addresses, tessera
 from scenario import PATIENCE_S, eventually, promise, system
 
 
@@ -118,6 +120,37 @@ def test_down_stops_all_that_two_ups_started():
         promise(at_once(up, up) == [0, 0], "one failed")
     tessera("cluster", "down", "local")
     promise(not running(), running())
+
+
+def test_an_edit_keeps_the_access_list():
+    cluster = Cluster.up(replicas=1)
+    # The owner, user 0, the group, the mask and the others, as the kernel takes them.
+    entries = ((1, 6, -1), (2, 4, 0), (4, 0, -1), (16, 4, -1), (32, 0, -1))
+    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    name = "system.posix_acl_access"
+    try:
+        os.setxattr(cluster.folder, "system.posix_acl_default", acl)
+    except OSError as error:
+        assert error.errno == errno.ENOTSUP
+        return  # No file here can have one.
+    cluster("add-group", addresses(1, 1))
+    promise(name not in os.listxattr(cluster.file), "it has taken its folder's")
+    os.removexattr(cluster.folder, "system.posix_acl_default")
+    os.setxattr(cluster.file, name, acl)
+    cluster("add-group", addresses(2, 1))
+    promise(name in os.listxattr(cluster.file) and os.getxattr(cluster.file, name) == acl, "lost")
+
+
+def test_a_mounted_file_is_edited_or_refused_at_once():
+    cluster = Cluster.up(replicas=1)
+    outer = Path(shutil.copy(cluster.file, "outer.toml"))
+    system("mount", "--bind", "-o", "ro", outer, cluster.file)
+    done = cluster("add-group", addresses(1, 1), check=False)
+    promise(done.returncode == 1 and not cluster.data(1, 0).exists(), done)
+    system("umount", "--lazy", cluster.file)
+    system("mount", "--bind", outer, cluster.file)
+    promise("Added group 1" in cluster("add-group", addresses(2, 1), check=False).stdout, "refused")
+    promise(addresses(2, 1) in outer.read_text(), outer.read_text())
 
 
 if __name__ == "__main__":

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import signal
 from pathlib import Path
 
 import scenario
@@ -235,6 +236,36 @@ def test_a_written_off_group_that_came_back_and_died_is_written_off_again():
     cluster.start(1, 0, file=cluster.folder / "before.toml")
     promise(within(60, lambda: "may have orders" in cluster(
         "group", "retire", 1, check=False).stderr), "its next return goes unheard")
+
+
+def test_a_retired_group_leaves_no_payload_behind():
+    cluster = Cluster.up(groups=2)
+    cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 1)
+    held = cluster.json("hold", "gala", "--buyer", 1, "--best", 1)
+    order = cluster.json("buy", "gala", held["hold"], "--payload", "Ada Lovelace")["order"]
+
+    def has_it(replica):
+        files = (*cluster.data(1, replica).rglob("*"), *cluster.marks(1, replica).rglob("*"))
+        return any(b"Ada Lovelace" in file.read_bytes() for file in files if file.is_file())
+
+    down = (cluster.leader(1) + 1) % 3
+    others = [replica for replica in range(3) if replica != down]
+    cluster.stop((1, down))
+    promise(any(map(has_it, others)), "the test cannot see payloads")
+    warned = cluster("group", "retire", 1).stderr
+    promise(addresses(1, 3).split(",")[down] in warned, warned)
+    promise(cluster.stop(*((1, one) for one in others), how=signal.SIGTERM) == [0, 0], "no stop")
+    promise(not any(map(has_it, others)), "a payload is left")
+    cluster("order", "gala", order)
+
+
+def test_a_retirement_is_finished_in_another_file_once_the_group_has_stopped():
+    cluster = Cluster.up(groups=2, replicas=1)
+    behind = copy_folder(cluster, "behind")
+    cluster("group", "retire", 1)
+    cluster.stop((1, 0), how=signal.SIGTERM)
+    promise(behind("group", "retire", 1, check=False).returncode == 0, "it needs the group")
+    promise(behind.groups() == cluster.groups(), behind.groups())
 
 
 if __name__ == "__main__":

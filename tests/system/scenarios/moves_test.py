@@ -1,6 +1,8 @@
 """Moves, drains and creations, where the hosts' cluster files or the moment matter."""
 
 import shutil
+import signal
+import threading
 
 import scenario
 from rig import Cluster, addresses
@@ -102,6 +104,30 @@ def test_a_drain_and_a_hand_over_follow_a_machine_that_their_files_lack():
     promise(within(20, lambda: cluster.json("event", "where", "gala")["group"] == 0), "it stays")
     done = cluster("hand-over", "--group", 1, "--to", 0, file=old_file, check=False)
     promise(done.returncode == 0, done.stderr)
+
+
+def test_a_slow_group_gets_an_event_that_names_it():
+    cluster = Cluster.up(2, 1)
+    web = cluster.gateway()
+    assert create(web, "first", group=1)[0] == 201
+    slow = cluster.processes[1, 0]
+    slow.send_signal(signal.SIGSTOP)
+    threading.Timer(1.5, slow.send_signal, [signal.SIGCONT]).start()
+    named = create(web, "second", group=1)
+    promise(named[0] == 201, named)
+
+
+def test_a_creation_that_waits_for_group_0_still_avoids_a_dead_group():
+    cluster = Cluster.up(3, 1)
+    web = cluster.gateway()
+    for group in (0, 1):
+        assert create(web, f"first-{group}", group=group)[0] == 201
+    cluster.stop((2, 0))
+    heir = cluster.processes[0, 0]
+    heir.send_signal(signal.SIGSTOP)
+    threading.Timer(1.5, heir.send_signal, [signal.SIGCONT]).start()
+    placed = create(web, "gala")
+    promise(placed[1].get("group") in (0, 1), placed)
 
 
 scenario.main()

@@ -1,10 +1,11 @@
 """Restored clusters, and spares that idle beside another copy of their backup."""
 
 import shutil
+from pathlib import Path
 
 import scenario
 from rig import Cluster, addresses, settings, tessera
-from scenario import eventually, promise, within
+from scenario import eventually, promise, system, within
 
 
 def restore(folder, groups, site, replicas=1, **changed):
@@ -126,6 +127,42 @@ def test_a_restored_directory_without_its_state_founds_nothing():
     restored.start(0, 0)
     restored.wait_ready()
     restored("order", "gala", order)
+
+
+def test_no_backup_holds_the_service_key():
+    cluster = Cluster.up(replicas=1)
+    cluster("event", "create", "gala", "--grid", "1x1x9", "--hold", "10m")
+    hold = ("hold", "gala", "--buyer", 1, "--best", 1, "--key", "kept")
+    held = cluster.json(*hold)
+    for site in (2, 3):
+        key = (cluster.folder / "keys/service.key").read_text()[:64]
+        shutil.rmtree("saved", ignore_errors=True)
+        cluster("backup", "saved")
+        cluster.stop()
+        cluster = restore(f"restored-{site}", 1, site)
+        for file in (*Path("saved").rglob("*"), *(cluster.folder / "keys").iterdir()):
+            found = file.read_bytes() if file.is_file() else b""
+            promise(key.encode() not in found and bytes.fromhex(key) not in found, file)
+        cluster.start_all()
+        promise(cluster.json(*hold) == held, "a retry has another answer")
+    # A group that no backup had knows the holds too.
+    cluster("add-group", addresses(1, 1, site=3))
+    cluster.start_all()
+    cluster("event", "move", "gala", "--to", 1)
+    cluster("buy", "gala", held["hold"], "--reference", "late")
+
+
+def test_a_backup_after_an_erasure_needs_only_room_for_its_copies():
+    cluster = Cluster.up(replicas=1)
+    cluster("event", "create", "gala", "--grid", "1x1x9")
+    held = cluster.json("hold", "gala", "--buyer", 1, "--best", 1)
+    order = cluster.json("buy", "gala", held["hold"], "--payload", "Ada Lovelace")["order"]
+    Path("small").mkdir()
+    system("mount", "-t", "tmpfs", "-o", "size=200m", "tmpfs", "small")
+    cluster("backup", "small/before")
+    cluster("erase-payload", "gala", order)
+    done = cluster("backup", "small/after", check=False)
+    promise(done.returncode == 0, done.stderr)
 
 
 if __name__ == "__main__":

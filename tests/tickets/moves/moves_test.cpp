@@ -170,7 +170,7 @@ TEST_F(Moves, AGroupRetiresWhileItSells) {
   ASSERT_TRUE(eventually([&] { return orders_ > 10; }));
   const Ran retired = run({"group", "retire", "1"});
   ASSERT_TRUE(says(retired, 0, "Group 1 is retired"));
-  EXPECT_TRUE(says(retired, 0, "delete their data directories"));
+  EXPECT_TRUE(says(retired, 0, "deletes its log and its state"));
   kill_group(1);
   const size_t before = orders_;
   EXPECT_TRUE(eventually([&] { return orders_ > before + 10; }));

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <ctime>
 #include <random>
 #include <thread>
 
@@ -424,6 +425,69 @@ TEST_F(Heir, ItNeverRefusesForAGroupThatWasWrittenOff) {
   EXPECT_EQ(api::status_of(ask(api::ClaimGroup{{2, {"a:1"}}})), Status::kNameTaken);
   EXPECT_EQ(api::status_of(ask(api::NoteGroups{2, 3, true})), Status::kGroupClosed);
   EXPECT_TRUE(roster().is_gone(2));
+}
+
+TEST_F(Heir, AHostWithAnOlderFileDoesNotClearAGroupThatIsDown) {
+  const auto reserve = [&] {
+    return api::status_of(ask(api::ReserveEvent{.name = "gala", .group = 2, .group_count = 3}));
+  };
+  ask(api::AvoidGroups{{2}, 3});
+  ask(api::AvoidGroups{{}, 2});
+  EXPECT_EQ(reserve(), Status::kGroupClosed);
+  ask(api::AvoidGroups{{}, 3});
+  EXPECT_EQ(reserve(), Status::kOk);
+}
+
+TEST_F(Heir, AGroupSaysWhileABackupKeepsItsEvents) {
+  const auto problem = [&] { return std::get<api::GroupInfo>(ask(api::ReadGroup{})).problem; };
+  ask(api::KeepForBackup{1, 1000});
+  EXPECT_EQ(problem(), api::MoveProblem::kBackup);
+  node_.time = 5000;
+  EXPECT_EQ(problem(), api::MoveProblem::kNone);
+}
+
+TEST_F(Heir, ABequestOfArchivesDoesNotGoThroughTheKeysForEach) {
+  for (uint64_t key = 1; key <= 100'000; ++key) node_.send({kEvent, {{key, 7}, 0}, api::Pause{}});
+  uint64_t serial = 1;
+  const auto processor_time_for = [&](size_t events) {
+    moves::Bequest bequest{.from = 2};
+    while (bequest.events.size() < events)
+      bequest.events.push_back({api::event_id(++serial, 2), 1});
+    const std::clock_t began = std::clock();
+    take(bequest);
+    return std::clock() - began;
+  };
+  const std::clock_t one = processor_time_for(1);
+  EXPECT_LT(processor_time_for(1000), 200 * one);
+}
+
+TEST(TicketService, TwoRestoresAtTheBackupsTimeShareNoNumber) {
+  constexpr UnixMs kBackedUpAt = 1'800'000'000'000;
+  constexpr api::EventId kLater = api::event_id(2, 0);
+  const auto numbers_after = [](UnixMs restored_at) {
+    Node node;
+    const auto send = [&](const Call& call) {
+      node.time = kBackedUpAt;
+      return result_of(node.send(call));
+    };
+    const auto revise = [&](api::EventId event) {
+      return std::get<api::Amended>(send({event, {kOperator, 2}, api::Amend{.max_per_buyer = 3}}))
+          .revision;
+    };
+    send(creation(1));
+    node.service->note_restore(restored_at, kLater);
+    const uint64_t revision = revise(kEvent);
+    Call later = creation(1);
+    later.head.scope = kLater;
+    send(later);
+    const auto held = std::get<api::Held>(send({kLater, {kClient, 1}, api::HoldBest{1, 1}}));
+    const auto bought =
+        std::get<api::Purchased>(send({kLater, {kClient, 2}, api::Purchase{held.hold}}));
+    return std::array<uint64_t, 3>{revision, revise(kLater), bought.order};
+  };
+  const auto first = numbers_after(kBackedUpAt + 60'000);
+  const auto second = numbers_after(kBackedUpAt + 120'000);
+  for (size_t i = 0; i < first.size(); ++i) EXPECT_GT(second[i], first[i]) << i;
 }
 
 TEST(TicketService, AFailedInstallKeepsWhatNoCheckpointHas) {

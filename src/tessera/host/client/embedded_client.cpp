@@ -158,11 +158,18 @@ void EmbeddedClient::create_event(NewEvent event, Callback done) {
 
 void EmbeddedClient::create_event(PackedEvent event, Callback done) {
   const std::optional<GroupId> named = event.reserve.group;
-  parts_->survey.before(parts_->routes.group_count(), named,
-                        [this, event = std::move(event), done = std::move(done)]() mutable {
-                          event.reserve.group_count = parts_->routes.group_count();
-                          steps::create(*this, std::move(event), std::move(done));
-                        });
+  const Duration timeout = event.timeout;
+  auto then = [this, event = std::move(event),
+               done = std::move(done)](std::optional<Reply> failure) mutable {
+    if (failure) {
+      failure->id = event.id.value_or(RequestId{});
+      const Operation operation(event.id ? Operation::Tries::kKeyed : Operation::Tries::kFirst);
+      return done(operation.after_look_up(std::move(*failure)));
+    }
+    event.reserve.group_count = parts_->routes.group_count();
+    steps::create(*this, std::move(event), std::move(done));
+  };
+  parts_->survey.before(parts_->routes.group_count(), named, timeout, std::move(then));
 }
 
 void EmbeddedClient::amend_event(Amendment amendment, Callback done) {

@@ -4,60 +4,69 @@
 
 namespace tessera::client {
 
-void Survey::before(GroupId groups, std::optional<GroupId> named, std::function<void()> then) {
-  if (!under_way_ && groups == 1) return then();
+void Survey::before(GroupId groups, std::optional<GroupId> named, Duration timeout, Then then) {
+  if (!under_way_ && groups == 1) return then(std::nullopt);
   groups_ = groups;
-  if (named) next_named_.insert({*named, api::kHeir});
-  next_.push_back(std::move(then));
+  next_.push_back({named, timeout, std::move(then)});
   if (!under_way_) begin();
-}
-
-Duration Survey::patience_for(GroupId group) const {
-  return named_.contains(group) ? kPatienceIfNamed : kPatience;
-}
-
-bool Survey::is_silent(GroupId group) const {
-  const auto until = silent_until_.find({group, patience_for(group)});
-  return until != silent_until_.end() && net::now() < until->second;
 }
 
 void Survey::begin() {
   under_way_ = true;
   waiting_ = std::exchange(next_, {});
-  named_ = std::exchange(next_named_, {});
-  unfit_.clear();
+  report_ = {.surveyed = groups_};
   unanswered_ = 1;
-  for (GroupId group = 0; group < groups_; ++group) {
-    if (is_silent(group)) {
-      unfit_.push_back(group);
-      continue;
-    }
-    ++unanswered_;
-    const Duration patience = patience_for(group);
-    submit_({.event = api::group_scope(group), .command = api::Locate{}, .timeout = patience},
-            [this, group, patience](Reply&& reply) {
-              const auto* located = reply.get<api::Located>();
-              if (located == nullptr) silent_until_[{group, patience}] = net::now() + kSilenceLasts;
-              if (located == nullptr || located->state != api::GroupState::kOpen)
-                unfit_.push_back(group);
-              count_answer();
-            });
-  }
+  for (GroupId group = 0; group < groups_; ++group) ask(group);
   count_answer();
 }
 
-void Survey::count_answer() {
-  if (--unanswered_ == 0) report();
+Duration Survey::patience_for(GroupId group) const {
+  // No event can be created without it.
+  if (group == api::kHeir) return std::ranges::min_element(waiting_, {}, &Waiter::timeout)->timeout;
+  const auto names_it = [&](const Waiter& waiter) { return waiter.named == group; };
+  return std::ranges::any_of(waiting_, names_it) ? kPatienceIfNamed : kPatience;
 }
 
-void Survey::report() {
-  if (is_silent(api::kHeir)) return finish();
-  submit_({.command = api::AvoidGroups{unfit_}, .timeout = patience_for(api::kHeir)},
-          [this](Reply&& /*reply*/) { finish(); });
+void Survey::ask(GroupId group) {
+  const Duration patience = patience_for(group);
+  if (group != api::kHeir && net::now() < silent_until_[{group, patience}])
+    return report_.groups.push_back(group);
+  ++unanswered_;
+  submit_({.event = api::group_scope(group), .command = api::Locate{}, .timeout = patience},
+          [this, group, patience](Reply&& reply) {
+            const auto* located = reply.get<api::Located>();
+            if (located == nullptr || located->state != api::GroupState::kOpen)
+              report_.groups.push_back(group);
+            if (located == nullptr && group != api::kHeir) {
+              silent_until_[{group, patience}] = net::now() + kSilenceLasts;
+            } else if (!reply.result) {
+              failure_ = std::move(reply);
+            }
+            count_answer();
+          });
+}
+
+void Survey::count_answer() {
+  if (--unanswered_ > 0) return;
+  if (failure_) return finish();
+  submit_({.command = report_, .timeout = patience_for(api::kHeir)}, [this](Reply&& reply) {
+    if (!reply.result) failure_ = std::move(reply);
+    finish();
+  });
 }
 
 void Survey::finish() {
-  for (const auto& then : std::exchange(waiting_, {})) then();
+  const Duration waited = patience_for(api::kHeir);
+  const std::optional<Reply> failure = std::exchange(failure_, std::nullopt);
+  ptrdiff_t kept = 0;
+  for (Waiter& waiter : std::exchange(waiting_, {})) {
+    if (failure && failure->cause == Cause::kTimedOut && waiter.timeout > waited) {
+      waiter.timeout -= waited;
+      next_.insert(next_.begin() + kept++, std::move(waiter));
+    } else {
+      waiter.then(failure);
+    }
+  }
   under_way_ = false;
   if (!next_.empty()) begin();
 }

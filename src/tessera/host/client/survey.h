@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "tessera/host/client/request.h"
 
@@ -12,39 +11,45 @@ namespace tessera::client {
 class Survey {
  public:
   using Submit = std::function<void(Request, Callback)>;
+  // Given the reply of group 0 if that could not be told. The event must not be placed then.
+  using Then = std::function<void(std::optional<Reply>)>;
 
   // Longer than a change of leader.
   static constexpr Duration kPatience = 1s;
-  // For a group that was named, since its silence refuses the creation, and for the catalogue that
-  // must hear of it. A group with slow disks and a queue can take seconds.
+  // For a group that was named, since its silence refuses the creation. A group with slow disks and
+  // a queue can take seconds.
   static constexpr Duration kPatienceIfNamed = 5s;
   // A group that was silent is not asked again for this long.
   static constexpr Duration kSilenceLasts = 1s;
 
   explicit Survey(Submit submit) : submit_(std::move(submit)) {}
 
-  // Calls `then` once the catalogue has one that began after this call, or cannot be given it.
-  // Calls keep their order.
-  void before(GroupId groups, std::optional<GroupId> named, std::function<void()> then);
+  // Calls `then` once the catalogue has one that began after this call, or has been silent for
+  // `timeout`. Calls that succeed keep their order.
+  void before(GroupId groups, std::optional<GroupId> named, Duration timeout, Then then);
 
  private:
+  struct Waiter {
+    std::optional<GroupId> named;
+    Duration timeout;
+    Then then;
+  };
+
   void begin();
   [[nodiscard]] Duration patience_for(GroupId group) const;
-  [[nodiscard]] bool is_silent(GroupId group) const;
+  void ask(GroupId group);
   void count_answer();
-  void report();
   void finish();
 
   Submit submit_;
-  std::vector<std::function<void()>> waiting_;
-  std::vector<std::function<void()>> next_;  // They came while one was under way.
-  std::set<GroupId> named_;
-  std::set<GroupId> next_named_;
+  std::vector<Waiter> waiting_;
+  std::vector<Waiter> next_;  // They came while one was under way.
   std::map<std::pair<GroupId, Duration>, Instant> silent_until_;  // By how long it was given.
   GroupId groups_ = 0;
   size_t unanswered_ = 0;
   bool under_way_ = false;
-  std::vector<GroupId> unfit_;
+  api::AvoidGroups report_;
+  std::optional<Reply> failure_;
 };
 
 }  // namespace tessera::client

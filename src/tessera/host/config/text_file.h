@@ -14,8 +14,8 @@ void check_is_private(const std::filesystem::path& file);
 std::string read_secret_text(const std::filesystem::path& file);
 // This and the next are durable on return.
 void create_text(const std::filesystem::path& file, std::string_view text, mode_t mode);
-// Keeps the mode, the owner and the links of a file that is there. It is atomic, unless the file
-// has several hard links.
+// Keeps the mode, the owner, the ACL and the links of a file that is there. It is atomic, unless
+// the file has several hard links or is a mount.
 void replace_text(const std::filesystem::path& file, std::string_view text);
 // Throws if that would be refused, and changes nothing.
 void check_replaceable(const std::filesystem::path& file);

@@ -92,7 +92,7 @@ bool Reclaimer::rewrite_due() const {
   return static_cast<double>(dead_bytes_) >= (tight ? kPatienceWhenTight : patience_) * live;
 }
 
-rocksdb::Status Reclaimer::rewrite(std::unique_lock<std::mutex>& lock) {
+rocksdb::Status Reclaimer::rewrite(std::unique_lock<std::mutex>& lock, uint64_t least_room) {
   const Instant began = os::now();
   const rocksdb::SequenceNumber covered = unpinned();
   dead_bytes_ = 0;
@@ -107,7 +107,7 @@ rocksdb::Status Reclaimer::rewrite(std::unique_lock<std::mutex>& lock) {
   std::future<rocksdb::Status> compaction = std::async(
       std::launch::async, [&] { return db_.CompactRange(everything, nullptr, nullptr); });
   do {
-    if (room_() < kLeastRoomBytes) given_up = true;
+    if (room_() < least_room) given_up = true;
   } while (compaction.wait_for(kRoomCheckPeriod) != std::future_status::ready);
   rocksdb::Status status = compaction.get();
 
@@ -126,7 +126,7 @@ void Reclaimer::run() {
   std::unique_lock lock(mutex_);
   while (!stopped_) {
     if (rewrite_due()) {
-      const rocksdb::Status status = rewrite(lock);
+      const rocksdb::Status status = rewrite(lock, kLeastRoomBytes);
       if (!status.IsManualCompactionPaused()) throw_if_failed(status);
     }
     if (stopped_) return;
@@ -136,7 +136,7 @@ void Reclaimer::run() {
 
 void Reclaimer::rewrite_now() {
   std::unique_lock lock(mutex_);
-  throw_if_failed(rewrite(lock));
+  throw_if_failed(rewrite(lock, 0));  // No replica needs the room.
 }
 
 void Reclaimer::note_shredded() {

@@ -57,7 +57,7 @@ class Reclaimer {
   [[nodiscard]] rocksdb::SequenceNumber unpinned() const;
   [[nodiscard]] bool rewrite_due() const;
   void run();
-  rocksdb::Status rewrite(std::unique_lock<std::mutex>& lock);
+  rocksdb::Status rewrite(std::unique_lock<std::mutex>& lock, uint64_t least_room);
   void steer_blob_collection();
 
   rocksdb::DB& db_;

@@ -131,7 +131,9 @@ struct WriteOffGroup {
 
 // To group 0: for some seconds, place no new event in these. Gives Status::kOk.
 struct AvoidGroups {
+  static constexpr size_t kFirstFields = 1;
   std::vector<GroupId> groups;
+  GroupId surveyed = 0;  // If it is not 0, it says nothing of the groups from this one on.
 };
 
 // A step of a hand-over, which only replicas can make. Its result is not stored, since each may be

@@ -71,8 +71,10 @@ void Catalogue::note_home(api::EventId event, GroupId group, uint64_t epoch) {
   save(*entry);
 }
 
-void Catalogue::avoid(std::vector<GroupId> groups, UnixMs now) {
-  groups_.avoided = std::move(groups);
+void Catalogue::avoid(const api::AvoidGroups& report, UnixMs now) {
+  const bool adds = report.surveyed > 0 && now - groups_.avoided_at < kAvoidMs;
+  std::erase_if(groups_.avoided, [&](GroupId group) { return !adds || group < report.surveyed; });
+  groups_.avoided.insert(groups_.avoided.end(), report.groups.begin(), report.groups.end());
   groups_.avoided_at = now;
   save_groups();
 }

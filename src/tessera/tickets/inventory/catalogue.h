@@ -43,7 +43,7 @@ class Catalogue {
   // Where the event has moved, unless a later epoch is known.
   void note_home(api::EventId event, GroupId group, uint64_t epoch);
   // New events go elsewhere: for some seconds, and for good.
-  void avoid(std::vector<GroupId> groups, UnixMs now);
+  void avoid(const api::AvoidGroups& report, UnixMs now);
   void close(GroupId group, Closure why);
   // Absent if it is open.
   [[nodiscard]] std::optional<Closure> closure_of(GroupId group) const;

@@ -141,7 +141,10 @@ Result Custody::run(const api::WriteOffGroup& command, Stamp stamp) {
 
 Result Custody::run(const api::AvoidGroups& command, Stamp stamp) {
   if (group_ != api::kHeir || command.groups.size() > UINT16_MAX) return Status::kInvalid;
-  holdings_.inventory.catalogue().avoid(command.groups, stamp.time);
+  const auto unsurveyed = [&](GroupId group) { return group >= command.surveyed; };
+  if (command.surveyed > 0 && std::ranges::any_of(command.groups, unsurveyed))
+    return Status::kInvalid;
+  holdings_.inventory.catalogue().avoid(command, stamp.time);
   return Status::kOk;
 }
 

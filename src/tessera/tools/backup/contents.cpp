@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "tessera/base/codec.h"
 #include "tessera/host/rocks/files.h"
@@ -50,8 +51,10 @@ Contents read_contents(const Path& folder) {
   const auto unwrapped = storage::unwrap(storage::Magic::kBackup, bytes);
   std::optional<Contents> contents;
   if (unwrapped) {
-    contents = unwrapped->version < 3 ? decode_with_keys(unwrapped->contents)
-                                      : decode<Contents>(unwrapped->contents);
+    storage::Envelope envelope;
+    std::memcpy(&envelope, bytes.data(), sizeof envelope);
+    contents = envelope.version < 3 ? decode_with_keys(unwrapped->contents)
+                                    : decode<Contents>(unwrapped->contents);
   }
   if (!contents || contents->groups.empty() || contents->groups[0].retired() ||
       !std::ranges::all_of(contents->groups, is_sound)) {

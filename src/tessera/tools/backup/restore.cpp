@@ -142,7 +142,8 @@ void finish(const Path& folder, Contents& contents,
   }
   require_all_groups(census,
                      "It was added meanwhile, or this cluster file lacks it. Take the backup "
-                     "again, with the newest file");
+                     "again, with the newest file. If it never started, write it off with: tessera "
+                     "group retire");
   if (!census.rule(/*accept_loss=*/false) && !put_off) return;
   census.drop_superseded(is_archived);
   for (const GroupId group : groups_in(contents)) {
