@@ -151,6 +151,13 @@ def test_a_group_that_no_file_has_is_written_off_with_its_events_only_if_asked()
     promise("Added group 3" in cluster("add-group", addresses(3, 1)).stdout, "the next number")
 
 
+def write_off_the_last(cluster, group):
+    """With a file that lacks it, the command does not wait for its answer."""
+    text = cluster.file.read_text()
+    cluster.file.write_text(text[:text.rindex("[[group]]")])
+    cluster("group", "retire", group, "--accept-loss")
+
+
 def bring_back_a_written_off_group():
     """Returns the cluster, a host whose file still lists group 1, and the ID of its event."""
     cluster = Cluster.init(groups=2, replicas=1)
@@ -163,7 +170,7 @@ def bring_back_a_written_off_group():
     event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", 1)["event"]
     cluster.sell(event, 1)
     cluster.stop((1, 0))
-    cluster("group", "retire", 1, "--accept-loss")
+    write_off_the_last(cluster, 1)
     listed = shutil.copy(behind.file, cluster.folder / "before.toml")
     cluster.start(1, 0, file=listed)
     eventually(lambda: re.search(r"^1 +retir", behind("status", check=False).stdout, re.MULTILINE),
@@ -176,24 +183,29 @@ def test_a_backup_fails_until_a_written_off_group_that_came_back_has_retired():
     for host in (behind, cluster):
         done = host("backup", "saved", check=False)
         promise(done.returncode == 1 and "group 1 was written off" in done.stderr, done)
-    behind("event", "pause", event)
-    behind("event", "archive", event, "--yes")
-    promise(within(30, lambda: cluster("backup", "saved", check=False).returncode == 0),
-            "there is no way on")
+    cluster("event", "pause", event, file=cluster.folder / "deaf.toml")
+
+    def archive_and_back_up():
+        # A client that finds group 1 slow asks group 0, where the event is archived already.
+        behind("event", "archive", event, "--yes", "--force", check=False)
+        return cluster("backup", "saved", check=False).returncode == 0
+
+    promise(within(30, archive_and_back_up), "there is no way on")
 
 
 def test_a_written_off_group_that_came_back_stops_selling():
-    cluster, behind, event = bring_back_a_written_off_group()
+    cluster, _, event = bring_back_a_written_off_group()
+    deaf = cluster.folder / "deaf.toml"
     for _ in range(2):
         for words in (("hold", event, "--buyer", 2, "--best", 1), ("event", "resume", event),
                       ("event", "move", event, "--to", 0)):
-            done = behind(*words, "--json", check=False)
+            done = cluster(*words, "--json", file=deaf, check=False)
             promise(done.returncode == 2 and "group_closed" in done.stdout, (words, done))
-        promise(behind("group", "open", 1, check=False).returncode != 0, "it opens again")
-        promise("buyer-1" in behind("event", "export", event).stdout, "its orders are gone")
+        promise(cluster("group", "open", 1, file=deaf, check=False).returncode != 0, "it opens")
+        promise("buyer-1" in cluster("event", "export", event, file=deaf).stdout, "no order")
         # What it has heard outlasts it, and needs no group 0.
         cluster.stop((1, 0))
-        cluster.start(1, 0, file=cluster.folder / "deaf.toml")
+        cluster.start(1, 0, file=deaf)
 
 
 def test_a_written_off_group_sells_only_the_immigrants_that_the_cluster_still_has():
@@ -210,17 +222,15 @@ def test_a_written_off_group_sells_only_the_immigrants_that_the_cluster_still_ha
                    for name in ("early", "late"))
     cluster("event", "move", early, "--to", 2, "--pin")
     cluster.stop((2, 0))
-    cluster("group", "retire", 2, "--accept-loss")
+    write_off_the_last(cluster, 2)
     cluster.start(2, 0, file=deaf)
     behind.wait_ready()
     behind("event", "move", late, "--to", 2, "--pin")
     cluster.stop((2, 0))
     cluster.start(2, 0, file=listed)
-    # Its own account of the event, which the others send no caller to.
-    alone = behind.folder / "alone.toml"
-    alone.write_text(deaf.read_text())
-    promise(within(60, lambda: "group_closed" in behind(
-        "event", "pin", early, "--json", file=alone, check=False).stdout), "it still has it")
+    # Group 0 would say that it is archived.
+    promise(within(60, lambda: "group_closed" in cluster(
+        "event", "pin", early, "--json", file=deaf, check=False).stdout), "it still has it")
     behind.sell(late, 1)
     behind("event", "move", late, "--to", 1)
 

@@ -131,7 +131,7 @@ def test_a_restored_directory_without_its_state_founds_nothing():
 
 def test_no_backup_holds_the_service_key():
     cluster = Cluster.up(replicas=1)
-    cluster("event", "create", "gala", "--grid", "1x1x9", "--hold", "10m")
+    cluster("event", "create", "gala", "--grid", "1x1x9")
     hold = ("hold", "gala", "--buyer", 1, "--best", 1, "--key", "kept")
     held = cluster.json(*hold)
     for site in (2, 3):
@@ -160,7 +160,7 @@ def test_a_backup_after_an_erasure_needs_only_room_for_its_copies():
     Path("small").mkdir()
     system("mount", "-t", "tmpfs", "-o", "size=200m", "tmpfs", "small")
     cluster("backup", "small/before")
-    cluster("erase-payload", "gala", order)
+    cluster("event", "erase-payload", "gala", order)
     done = cluster("backup", "small/after", check=False)
     promise(done.returncode == 0, done.stderr)
 

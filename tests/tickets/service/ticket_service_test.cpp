@@ -462,7 +462,7 @@ TEST_F(Heir, ABequestOfArchivesDoesNotGoThroughTheKeysForEach) {
 }
 
 TEST(TicketService, TwoRestoresAtTheBackupsTimeShareNoNumber) {
-  constexpr UnixMs kBackedUpAt = 1'800'000'000'000;
+  static constexpr UnixMs kBackedUpAt = 1'800'000'000'000;
   constexpr api::EventId kLater = api::event_id(2, 0);
   const auto numbers_after = [](UnixMs restored_at) {
     Node node;

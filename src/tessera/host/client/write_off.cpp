@@ -101,6 +101,8 @@ size_t write_off(Client& client, const config::Cluster& file, GroupId absent, bo
         "whose orders are then lost",
         absent, lost.size(), lost.size() > 1 ? "s" : "", lost.front()));
   }
+  // To do it again would forget a return that group 0 has only just heard of.
+  if (std::ranges::count(roster.written_off, absent) > 0 && !accept_loss) return 0;
   for (api::WriteOffGroup& part : parts) {
     const Reply reply = client.call({.command = std::move(part)});
     if (reply.outcome == Outcome::kDone) continue;
