@@ -263,9 +263,9 @@ def test_a_retired_group_leaves_no_payload_behind():
     cluster.stop((1, down))
     promise(any(map(has_it, others)), "the test cannot see payloads")
     warned = cluster("group", "retire", 1).stderr
-    promise(addresses(1, 3).split(",")[down] in warned, warned)
     promise(cluster.stop(*((1, one) for one in others), how=signal.SIGTERM) == [0, 0], "no stop")
     promise(not any(map(has_it, others)), "a payload is left")
+    promise(addresses(1, 3).split(",")[down] in warned, warned)
     cluster("order", "gala", order)
 
 
