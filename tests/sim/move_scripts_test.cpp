@@ -281,7 +281,7 @@ TEST_F(MoveScripts, AWrongClockUndoesAMove) {
 
 class ThinMoveScripts : public MoveScripts {
  protected:
-  ThinMoveScripts() : MoveScripts({.piece_bytes = 8}) {}
+  ThinMoveScripts() : MoveScripts({.piece_bytes = 4}) {}
 };
 
 TEST_F(ThinMoveScripts, FollowersLeaveASlowLastRoundAlone) {
@@ -293,7 +293,7 @@ TEST_F(ThinMoveScripts, FollowersLeaveASlowLastRoundAlone) {
         if (std::holds_alternative<moves::Freeze>(step)) frozen = std::min(frozen, cluster_.now());
         if (frozen == kNever || !std::holds_alternative<moves::Piece>(step)) return false;
         if (cluster_.now() < next_piece) return true;
-        next_piece = cluster_.now() + 700ms;
+        next_piece = cluster_.now() + 600ms;
         return false;
       },
       20ms);
