@@ -27,4 +27,4 @@ era, which is compared before anything is counted. Comparing the leaders that tw
 ## Left open
 
 - A replica whose state is damaged answers until its sample is compared. To close that, every answer would wait for a second replica's apply and status.
-- The accepted loss is still silent if it took only the last requests in flight. A receipt could show that C was rolled back, but not that anything answered was lost, so using it would stop healthy groups.
+- The accepted loss is still silent if it took only the last requests in flight. A receipt could show that C was rolled back, but not that anything answered was lost, so using it would stop healthy groups. [Ballots](bugs/known-2-a-lost-tail-was-silent.md) later narrowed that.

@@ -53,14 +53,17 @@ The old guard for forgotten votes let a candidate skip a term. That broke step 2
 
 - **A machine restored with its memory** is, bit for bit, one that was paused. A paused C must be able to go on with A and B, or two dead replicas would stop every group. So the restored one can too.
 - **Two machines at once.** C, D and E sell, C and D go back, and E is away. A to D are then exactly four replicas that rebooted before any sale. Only waiting for all five would help.
-- **A directory that ran elsewhere meanwhile**, on another machine or as another user, and is then started from the copy that stayed behind, with its old mark and memory. That is the first case again.
+- **A copy that a move left behind.** The group is stopped, C is copied to a new machine and vouched for, and it sells with D and E. Then those three are away, and A, B and the old C start. Neither their disks
+  nor their memories have changed since before the move, when they had to be able to go on. The new machine cannot reach the old one's proof.
 
-Receipts still catch these whenever A or B remembers, and the group stops once D or E shows a committed entry that differs.
-`scenarios.rollback.a_machine_restored_with_its_memory_loses_no_sale` shows the first case, and is expected to fail.
+Receipts still catch these whenever A or B remembers, and the group stops once D or E shows a committed entry that differs, or [disputes the election](bugs/known-2-a-lost-tail-was-silent.md).
+Each has a test that is expected to fail: `scenarios.rollback.a_machine_restored_with_its_memory_loses_no_sale`, `sim.Seeds/Rollbacks.OfTwoMachinesAtOnceStillLoseASale` and
+`scenarios.rollback.a_copy_that_a_move_left_behind_loses_no_sale`.
 
-**Left open.** Such a loss is still silent if D and E had recorded none of it as committed. If C's snapshot is from just before, no disk has a trace. If it is older, D's receipt for C may show that C went back,
-though not that anything was lost. Using that would need C to store, for each start, where its log ended and when it first acknowledged again, and D to compare that before it gives up a tail. We designed that, and did not build it.
-`sim.Seeds/Rollbacks.WithNoWitnessStillLoseTheLastAnswerInSilence` asserts the silent loss, so it fails once that is mended.
+- **A silent loss.** If C's snapshot has all that D and E recorded of it, the five disks are those of a run in which C lost power before the last requests reached it. That group must go on
+  (`sim.Seeds/Rollbacks.AreNotSuspected`), so this one does too (`WithNoWitnessStillLoseTheLastAnswerInSilence`). Only syncing the commit before each answer would tell them apart.
+
+**Left open.** Ballots show only electors' logs. So the loss of the last requests is also silent if C forgot nothing but a vote, and its term has no second leader. The same goes if two machines went back and rebooted, and only one of them was an elector.
 
 ## What it costs
 

@@ -93,6 +93,17 @@ TEST_F(Unproven, VotesByTheLogsOfThreeThatHaveLeftTheOldTerm) {
   EXPECT_TRUE(votes_for(1, 5, 4));
 }
 
+// Its log is longer than the receipt says, but with a tail that a later leader had replaced.
+TEST_F(Unproven, IsExposedByTheTermOfAReceiptLongAfterItsStart) {
+  for (const ReplicaId id : {1, 2, 3}) testify(id, 1, 1);
+  take_an_entry(1);
+  node.on_receipt({context.incarnation, Index{1}, Term{1}});
+  ASSERT_FALSE(node.on_probation());
+  node.on_receipt({context.incarnation, Index{1}, Term{2}});
+  EXPECT_TRUE(node.awaits_witnesses());
+  EXPECT_FALSE(votes_for(1, 3, 9));
+}
+
 // A foothold and an installed snapshot each move the log, and drop the follower's window.
 TEST_F(Unproven, ACopyOfAWitnessesLogGivesWayToAJumpOfTheCommit) {
   for (const uint64_t term : {1, 2}) {

@@ -39,7 +39,7 @@ std::optional<Index> Follower::on_append(wire::Append append) {
   if (parts_.log.contradicts(index, append.previous_term, append.previous_chain)) return index;
   if (!connects(append) || parts_.context.catching_up) return std::nullopt;
   for (wire::Entry& entry : append.entries) {
-    if (parts_.log.contradicts(++index, entry.term, entry.chain)) return index;
+    if (parts_.log.contradicts(++index, entry)) return index;
     if (index <= received()) continue;
     if (window_.empty() && parts_.log.has(index, entry.term, entry.chain)) {
       matched_ = index;

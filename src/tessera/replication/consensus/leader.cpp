@@ -13,7 +13,7 @@ constexpr int kEagerOffers = 3;
 
 }  // namespace
 
-Leader::Leader(Parts& parts, Duration voting_took)
+Leader::Leader(Parts& parts, Duration voting_took, std::vector<Ballot> ballots)
     : parts_(parts),
       streams_(parts),
       era_(parts.context.random() | 1),
@@ -24,7 +24,7 @@ Leader::Leader(Parts& parts, Duration voting_took)
       foothold_due_(parts.context.now + parts.context.settings.election_timeout - voting_took),
       offers_with_entries_(voting_took > parts.context.settings.election_timeout ? kEagerOffers
                                                                                  : 0) {
-  no_op_ = propose({});
+  no_op_ = propose({.ballots = std::move(ballots)});
 }
 
 Index Leader::propose(wire::Entry entry) {

@@ -7,8 +7,8 @@ namespace tessera::consensus {
 // One term of leadership.
 class Leader {
  public:
-  // Appends the term's no-op.
-  Leader(Parts& parts, Duration voting_took);
+  // Appends the term's no-op, which records the ballots.
+  Leader(Parts& parts, Duration voting_took, std::vector<Ballot> ballots);
 
   // False while it is handing over.
   [[nodiscard]] bool takes_entries() const { return heir_ == kNoReplica; }

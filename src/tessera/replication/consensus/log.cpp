@@ -60,6 +60,29 @@ CheckpointMeta RaftLog::point_at(Index index) const {
           later == memberships_.begin() ? *later : *std::prev(later), chain_at(index)};
 }
 
+bool RaftLog::disputes(Term term, const std::vector<Ballot>& ballots) const {
+  if (ballots.empty() || TESSERA_PLANTED("ballots_unchecked")) return false;
+  if (!holding().disputes(term, ballots) && !given_up_.disputes(term, ballots)) return false;
+  TESSERA_MARK("election disputed");
+  return true;
+}
+
+bool RaftLog::contradicts(Index index, const wire::Entry& entry) const {
+  return contradicts(index, entry.term, entry.chain) || disputes(entry.term, entry.ballots);
+}
+
+bool RaftLog::contradicts(const CheckpointMeta& history) const {
+  return history.excludes(context_.commit, chain_at(context_.commit)) ||
+         history.has_rival(term_at(last()), chain_at(last())) ||
+         std::ranges::any_of(history.elections, [this](const Election& election) {
+           return disputes(election.term, election.ballots);
+         });
+}
+
+void RaftLog::note_giving_up() {
+  if (end() > given_up_.end) given_up_ = holding();
+}
+
 EntryPtr RaftLog::hold(wire::Entry entry, Index index, bool live) {
   auto made = std::make_shared<HeldEntry>(HeldEntry{std::move(entry), index, {}, live});
   made->times.named = context_.now;
@@ -87,6 +110,7 @@ void RaftLog::truncate_from(Index index) {
   TESSERA_CHECK(index > context_.commit && index <= last() + 1);
   if (index > last()) return;
   TESSERA_MARK("log truncated");
+  note_giving_up();
   while (last() >= index) {
     memory_bytes_ -= entries_.back()->memory_bytes();
     release(*entries_.back());
@@ -151,6 +175,7 @@ void RaftLog::load_vote(const wire::VoteRecord& record, Index solid) {
 }
 
 WriteId RaftLog::begin_at(const CheckpointMeta& point, ByteView record) {
+  note_giving_up();
   for (const EntryPtr& entry : entries_) {
     // Or they would fill the pool, and be ordered again.
     for (const bodies::BodyPtr& body : entry->held) body->committed = true;

@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "tessera/replication/bodies/pool.h"
+#include "tessera/replication/consensus/holding.h"
 #include "tessera/replication/ports/log.h"
-#include "tessera/replication/wire/entry.h"
 
 namespace tessera::consensus {
 
@@ -72,8 +72,11 @@ class RaftLog {
     if (has_rival(term, chain.era)) return true;
     return index >= base_ && index <= context_.commit && !has(index, term, chain);
   }
-  // How up to date it is, as votes compare logs.
-  [[nodiscard]] std::pair<Term, Index> end() const { return {term_at(last()), last()}; }
+  // The same for a whole entry, which may also record an election that this replica disputes.
+  [[nodiscard]] bool contradicts(Index index, const wire::Entry& entry) const;
+  // The same for the history of a snapshot.
+  [[nodiscard]] bool contradicts(const CheckpointMeta& history) const;
+  [[nodiscard]] Reach end() const { return {term_at(last()), last()}; }
   // Whether the entry itself is here. The one at the base may have been skipped.
   [[nodiscard]] bool holds(Index index, Term term) const {
     return index > base_ && index <= last() && term_at(index) == term;
@@ -132,6 +135,9 @@ class RaftLog {
     Instant since;
   };
 
+  [[nodiscard]] Holding holding() const { return {context_.id, end(), vote_.receipts}; }
+  [[nodiscard]] bool disputes(Term term, const std::vector<Ballot>& ballots) const;
+  void note_giving_up();
   void truncate_from(Index index);
   void push(const EntryPtr& entry);
   WriteId begin_at(const CheckpointMeta& point, ByteView record);
@@ -155,6 +161,8 @@ class RaftLog {
   Index synced_;
   Duration sync_time_{};
   wire::VoteRecord vote_;
+  // The best log that this run has given up. The election that dropped it may only be seen later.
+  Holding given_up_;
   bool new_receipts_ = false;
   Index solid_known_{};
   Index solid_saved_{};

@@ -102,7 +102,10 @@ void Node::on_unheard(const peers::Sender& from) {
 }
 
 void Node::on_receipt(const wire::Receipt& receipt) {
-  if (!probation_ || !probation_->on_receipt(receipt)) return;
+  if (!receipt.exposes(parts_.context.incarnation, parts_.log.end())) return;
+  // A machine that is restored with its memory goes on without a start.
+  if (!probation_) probation_.emplace(parts_, Proof::kNewest);
+  if (!probation_->on_exposed()) return;
   vote_to_send_.reset();
   become<Follower>("its disk is an old one", parts_);
 }
@@ -178,7 +181,10 @@ void Node::on_vote(const wire::PeerHeader& from, const wire::Vote& vote) {
   }
   auto* candidate = std::get_if<Candidate>(&role_);
   if (vote.trial && trial_votes_ != 0) trial_votes_ |= only(from.from);
-  if (!vote.trial && candidate != nullptr) candidate->votes |= only(from.from);
+  if (!vote.trial && candidate != nullptr && !contains(candidate->votes, from.from)) {
+    candidate->votes |= only(from.from);
+    candidate->ballots.push_back(vote.ballot);
+  }
   count_votes();
 }
 
@@ -190,7 +196,9 @@ void Node::count_votes() {
     if (!parts_.log.vote_synced()) return;
     last_leader_ = parts_.context.id;
     const Duration took = parts_.context.now - std::min(candidate->asked, parts_.context.now);
-    become<Leader>("it won the election", parts_, took);
+    std::vector<Ballot> ballots = candidate->ballots;
+    ballots.push_back(ballot());
+    become<Leader>("it won the election", parts_, took, ballots);
   } else if (members.is_quorum(trial_votes_) && may_stand()) {
     stand("no leader was heard");
   }
@@ -207,6 +215,12 @@ bool Node::may_stand() const {
   const peers::Context& context = parts_.context;
   return context.votes() && !context.catching_up && !context.draining &&
          (!probation_ || probation_->allows(parts_.log.end()));
+}
+
+Ballot Node::ballot() const {
+  const auto [last_term, last] = parts_.log.end();
+  return {parts_.context.id, parts_.context.incarnation, last_term, last,
+          probation_ && probation_->unproven()};
 }
 
 void Node::stand(const char* reason) {
@@ -259,7 +273,7 @@ void Node::poll_election() {
   }
   if (vote_to_send_) {
     const auto [candidate, run] = *std::exchange(vote_to_send_, {});
-    parts_.post.to_sender(candidate, wire::Vote{false, context.term, run});
+    parts_.post.to_sender(candidate, wire::Vote{false, context.term, run, ballot()});
   }
   if (context.due(std::max(election_due_, disks_due_))) {
     context.leader = kNoReplica;
@@ -369,7 +383,7 @@ void Node::take_receipts() {
   for (ReplicaId id = 0; id < context.size(); ++id) {
     const Index index = std::min(parts_.roster.matched(id), context.commit);
     if (id != context.id && parts_.roster.votes(id) && parts_.log.holds(index, context.term)) {
-      parts_.log.raise_receipt(id, {parts_.roster[id].header.incarnation, index});
+      parts_.log.raise_receipt(id, {parts_.roster[id].header.incarnation, index, context.term});
     }
   }
 }

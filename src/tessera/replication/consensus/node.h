@@ -11,6 +11,7 @@ namespace tessera::consensus {
 struct Candidate {
   ReplicaSet votes = 0;  // Its own among them.
   Instant asked = kNever;
+  std::vector<Ballot> ballots;  // Of the others.
 };
 
 // Terms, elections and the commit. Every change of role passes through here.
@@ -75,6 +76,7 @@ class Node {
   void copy_from(ReplicaId witness);
   [[nodiscard]] bool copying() const { return parts_.context.witness != kNoReplica; }
   [[nodiscard]] bool may_stand() const;
+  [[nodiscard]] Ballot ballot() const;
 
   Parts parts_;
   std::variant<Candidate, Follower, Leader> role_;

@@ -33,11 +33,8 @@ void Probation::on_testimony(const wire::PeerHeader& from, wire::Testimony testi
   witnesses_->hear(from, std::move(testimony), parts_.log.end(), context.membership);
 }
 
-bool Probation::on_receipt(const wire::Receipt& receipt) {
+bool Probation::on_exposed() {
   const peers::Context& context = parts_.context;
-  if (receipt.incarnation != context.incarnation || receipt.index <= parts_.log.last()) {
-    return false;
-  }
   if (vouched_ || TESSERA_PLANTED("no_probation") || std::exchange(exposed_, true)) return false;
   TESSERA_MARK("receipt exposes a rollback");
   context.observer.note(

@@ -5,7 +5,8 @@
 
 namespace tessera::consensus {
 
-// Lasts from a start until the replica has caught up with a leader.
+// Lasts from a start, or from when a receipt exposes it, until the replica has caught up with a
+// leader.
 //
 // One that cannot prove its disk to be its newest may have forgotten entries, votes and terms that
 // a majority counted on. It asks its peers, and promises nothing that their testimony does not show
@@ -15,10 +16,11 @@ class Probation {
   Probation(Parts& parts, Proof proof);
 
   void on_testimony(const wire::PeerHeader& from, wire::Testimony testimony);
-  // Returns whether it has just learnt that its disk is an old one.
-  [[nodiscard]] bool on_receipt(const wire::Receipt& receipt);
+  // A receipt has shown its disk to be an old one. Returns whether it must now ask for witnesses.
+  [[nodiscard]] bool on_exposed();
   void poll();
 
+  [[nodiscard]] bool unproven() const { return witnesses_.has_value(); }
   // It has yet to hear enough witnesses, and takes no part at all.
   [[nodiscard]] bool waiting() const { return witnesses_ && !witnesses_->verdict(); }
   [[nodiscard]] bool may_acknowledge() const;

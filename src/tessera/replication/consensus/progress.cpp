@@ -14,7 +14,8 @@ constexpr size_t kAppendOverheadBytes = 96;  // Also in a Tail.
 
 size_t wire_bytes(const wire::Entry& entry) {
   return wire::kMaxEntryOverheadBytes + entry.bodies.size() * wire::kMaxBodyRefBytes +
-         (entry.membership ? encode(*entry.membership).size() : 0);
+         (entry.membership ? encode(*entry.membership).size() : 0) +
+         (entry.ballots.empty() ? 0 : encode(entry.ballots).size());
 }
 
 }  // namespace

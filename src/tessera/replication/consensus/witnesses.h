@@ -7,9 +7,6 @@
 
 namespace tessera::consensus {
 
-// Where a log ends, as votes compare logs.
-using Reach = std::pair<Term, Index>;
-
 // Works out from its peers' testimony what a replica may have promised, if its disk is an old one.
 // Every quorum that it was in has a member in any majority of the others.
 class Witnesses {

@@ -54,7 +54,7 @@ void Agreement::compare(Comparison& comparison) {
 
 std::optional<std::string> Agreement::reason_to_stop() const {
   if (context_.split) {
-    return "two different entries were committed, or written in one term, at index " +
+    return "two different entries were committed, or may have been, at index " +
            std::to_string(number(*context_.split)) +
            " or before it, so a machine was rolled back while the others that had its entries "
            "could not be reached";

@@ -119,6 +119,11 @@ void Applier::dispatch() {
         if (eras.size() == CheckpointMeta::kMaxEras) eras.erase(eras.begin());
         eras.push_back({entry->index, entry->chain.era, entry->term});
       }
+      if (!entry->ballots.empty()) {
+        std::vector<Election>& elections = dispatched_.elections;
+        if (elections.size() == CheckpointMeta::kMaxElections) elections.erase(elections.begin());
+        elections.push_back({entry->term, entry->ballots});
+      }
       if (entry->membership) dispatched_.membership = *entry->membership;
       batch->add(entry, duty_.share_of(*entry));
       bytes += entry->memory_bytes();

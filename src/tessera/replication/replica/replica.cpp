@@ -248,7 +248,8 @@ bool Replica::Parts::on_peer_datagram(const Datagram& datagram) {
 // Not only in answer to a status, or the peer could fetch what it has lost before it is told.
 void Replica::Parts::remind(const wire::PeerHeader& peer) {
   const wire::Receipt& receipt = log.receipt(peer.from);
-  if (receipt.incarnation == peer.incarnation && roster[peer.from].status.last < receipt.index) {
+  const wire::Status& status = roster[peer.from].status;
+  if (receipt.exposes(peer.incarnation, {status.last_term, status.last})) {
     post.to_peers(only(peer.from), receipt);
   }
 }

@@ -229,7 +229,7 @@ void CatchUp::take_entries(consensus::Follower& follower, const wire::EntriesChu
       ++context_.counters.malformed;
       break;
     }
-    if (log_.contradicts(chunk.first + count, stored->entry.term, stored->entry.chain)) {
+    if (log_.contradicts(chunk.first + count, stored->entry)) {
       context_.split = chunk.first + count;
       break;
     }
@@ -302,8 +302,7 @@ void CatchUp::begin_snapshot(bool entries_on_offer) {
 void CatchUp::fetch_snapshot(SnapshotFetch& fetch) {
   auto staged = context_.hollow ? fetch.poll(log_.base(), context_.commit) : fetch.poll({}, {});
   if (!staged) return;
-  if (staged->second.excludes(context_.commit, log_.chain_at(context_.commit)) ||
-      staged->second.has_rival(log_.term_at(log_.last()), log_.chain_at(log_.last()))) {
+  if (log_.contradicts(staged->second)) {
     context_.split = log_.last();
     return drop_fetch();
   }

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "tessera/base/bytes.h"
-#include "tessera/replication/wire/membership.h"
+#include "tessera/replication/wire/election.h"
 
 namespace tessera {
 
@@ -28,13 +28,16 @@ struct CheckpointMeta {
   using Growable = void;
   // A replica that has been away for more elections than this cannot be compared.
   static constexpr size_t kMaxEras = 4096;
+  // One that has missed more than this cannot check the election that dropped its last entries.
+  static constexpr size_t kMaxElections = 256;
 
   Index index{};
   Term term{};
   UnixMs time = 0;
   Membership membership;
   Chain chain;
-  std::vector<EraStart> eras;  // Ascending. Only a checkpoint has them.
+  std::vector<EraStart> eras;       // Ascending. Only a checkpoint has them.
+  std::vector<Election> elections;  // The same.
 
   // Whether an entry with this chain certainly is not the one that this history has there.
   [[nodiscard]] bool excludes(Index at, Chain other) const;

@@ -9,7 +9,7 @@ namespace tessera::wire {
 bool Entry::valid(size_t group_size) const {
   return rules >= 2 && rules <= kLogFormat && bodies.size() <= kMaxBodiesPerEntry &&
          (bodies.empty() || replier < group_size) &&
-         (!membership || membership->size() == group_size) &&
+         (!membership || membership->size() == group_size) && ballots.size() <= group_size &&
          std::ranges::all_of(bodies, [](const BodyRef& body) {
            return body.shape.valid() && body.key.digest != Digest{};
          });
@@ -18,6 +18,7 @@ bool Entry::valid(size_t group_size) const {
 uint64_t Entry::hash_after(Chain previous) const {
   Bytes covered = encode(previous, chain.era, term, time, replier, bodies, membership);
   if (rules > 2) covered.push_back(rules);
+  if (!ballots.empty()) Writer(covered).put(ballots);
   return digest_of(covered).words[0];
 }
 

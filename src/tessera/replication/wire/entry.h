@@ -17,6 +17,7 @@ struct Entry {
   Chain chain;
   // The format by whose rules it is applied. Entries of format 2 end before this.
   uint8_t rules = 2;
+  std::vector<Ballot> ballots;  // In a no-op: those that elected its leader.
 
   [[nodiscard]] uint8_t format() const { return chain == Chain{} ? 1 : rules; }
   // What chain.hash must be if it follows `previous`. It covers the bodies by their digests.
@@ -25,8 +26,8 @@ struct Entry {
   // Whether an entry from outside is safe to take into a group of this size.
   [[nodiscard]] bool valid(size_t group_size) const;
 };
-// What an entry takes on the wire, apart from its bodies.
-constexpr size_t kMaxEntryOverheadBytes = 28 + sizeof(Chain);
+// What an entry takes on the wire, apart from its bodies, members and ballots.
+constexpr size_t kMaxEntryOverheadBytes = 29 + sizeof(Chain);
 
 // An entry record, in the log and in catch-up: this byte, the entry, then each body's core. Format
 // 1 began with the term, which is never 0.
@@ -51,12 +52,18 @@ struct StoredVote {
   ReplicaId voted_for = kNoReplica;
 };
 
-// "This incarnation has acknowledged the committed entry at this index." No later run of it may
-// have a shorter log.
+// "This incarnation has acknowledged this committed entry, in the entry's own term." Its log never
+// again ends before that.
 struct Receipt {
   using Growable = void;
   Incarnation incarnation = Incarnation::kNone;
   Index index{};
+  Term term{};  // Zero in format 2.
+
+  // Whether that incarnation has lost the entry, if its log ends there.
+  [[nodiscard]] bool exposes(Incarnation of, Reach end) const {
+    return of == incarnation && (end.first < term || end.second < index);
+  }
 };
 
 struct VoteRecord {

@@ -35,6 +35,7 @@ struct Vote {
   bool trial = false;
   Term asked_in{};
   Run asked_by;  // A power cut can undo a candidate's term, and its next run stand in it again.
+  Ballot ballot;
 };
 
 struct TakeOver {
@@ -79,7 +80,7 @@ struct Tail {
   Append append;
 };
 
-// "Two different entries have been committed at this index, or before it."
+// "Two different entries have been committed at this index or before it, or may have been."
 struct Split {
   using Growable = void;
   Index index{};
