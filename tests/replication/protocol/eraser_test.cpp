@@ -5,9 +5,10 @@
 namespace tessera {
 namespace {
 
-// Its service has always just erased something.
 class ErasingMachine final : public Machine, private Service {
  public:
+  bool erases = true;  // Whether its service has always just erased something, or never does.
+
   void submit(std::unique_ptr<Job> job) override {
     job->run(*this);
     job->finish();
@@ -19,7 +20,7 @@ class ErasingMachine final : public Machine, private Service {
   void write(const Request& /*request*/, Stamp /*stamp*/, AnswerSink& /*sink*/) override {}
   void read(const Request& /*request*/, Stamp /*stamp*/, AnswerSink& /*sink*/) override {}
   Checksum sample_state() override { return {}; }
-  bool take_erasures() override { return true; }
+  bool take_erasures() override { return erases; }
 };
 
 // Its segments still hold a long tail that has been truncated.
@@ -53,6 +54,25 @@ TEST_F(Eraser, DoesNotWaitForASlowSaleToPassATruncatedTail) {
   EXPECT_TRUE(waited);
   EXPECT_FALSE(eraser.awaits_trim());
   EXPECT_LT(disk.highest, log.last());
+}
+
+TEST_F(Eraser, WipesRequestsThatWereTruncatedAndSoNeverApplied) {
+  ErasingMachine machine;
+  machine.erases = false;
+  TruncatedLog disk;
+  replica::Eraser eraser(context, log, disk, machine);
+  const auto replace_the_entry = [&](wire::Entry entry) {
+    log.load(log.hold(std::move(entry), Index{1}, false));
+    for (int turn = 0; turn < 2; ++turn) {
+      context.now += 5s;
+      eraser.poll({});
+    }
+  };
+  replace_the_entry({Term{1}});
+  replace_the_entry({Term{2}, 0, 1, {make_body(1).ref}});
+  EXPECT_FALSE(eraser.awaits_trim());
+  replace_the_entry({Term{3}});
+  EXPECT_TRUE(eraser.awaits_trim());
 }
 
 }  // namespace

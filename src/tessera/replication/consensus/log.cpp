@@ -113,6 +113,7 @@ void RaftLog::truncate_from(Index index) {
   note_giving_up();
   while (last() >= index) {
     memory_bytes_ -= entries_.back()->memory_bytes();
+    bodies_truncated_ += entries_.back()->held.size();
     release(*entries_.back());
     entries_.pop_back();
   }
@@ -177,6 +178,7 @@ void RaftLog::load_vote(const wire::VoteRecord& record, Index solid) {
 WriteId RaftLog::begin_at(const CheckpointMeta& point, ByteView record) {
   note_giving_up();
   for (const EntryPtr& entry : entries_) {
+    if (entry->index > context_.commit) bodies_truncated_ += entry->held.size();
     // Or they would fill the pool, and be ordered again.
     for (const bodies::BodyPtr& body : entry->held) body->committed = true;
     release(*entry);

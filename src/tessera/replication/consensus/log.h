@@ -88,6 +88,8 @@ class RaftLog {
   // What a log needs in order to go on from here. From base() to last().
   [[nodiscard]] CheckpointMeta point_at(Index index) const;
   [[nodiscard]] size_t memory_bytes() const { return memory_bytes_; }
+  // How many bodies this run has logged in entries that it then gave up uncommitted.
+  [[nodiscard]] uint64_t bodies_truncated() const { return bodies_truncated_; }
 
   // Pins an entry's bodies. The result goes to append or to release.
   EntryPtr hold(wire::Entry entry, Index index, bool live);
@@ -156,6 +158,7 @@ class RaftLog {
   std::deque<EntryPtr> entries_;
   std::deque<Membership> memberships_;  // The one in force at the base, and each since.
   size_t memory_bytes_ = 0;
+  uint64_t bodies_truncated_ = 0;
 
   std::deque<Unsynced> unsynced_;
   Index synced_;

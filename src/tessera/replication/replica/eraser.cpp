@@ -58,6 +58,8 @@ void Eraser::poll(Index trimmed_for) {
     next_wipe_ = context_.now + kLeastWipeGap;
     wiped_through_ = disk_.wipe();
   }
+  // The service never sees those, so nothing can say whether their payloads have been erased.
+  wanted_ |= std::exchange(truncated_seen_, log_.bodies_truncated()) != log_.bodies_truncated();
   if (!std::exchange(asking_, true)) machine_.submit(std::make_unique<Question>(*this));
 }
 

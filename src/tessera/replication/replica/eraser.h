@@ -26,6 +26,7 @@ class Eraser {
   Instant next_wipe_{};
   bool asking_ = false;
   bool wanted_ = false;
+  uint64_t truncated_seen_ = 0;
   std::optional<Index> wiped_through_;
 };
 
