@@ -13,7 +13,7 @@ from pathlib import Path
 
 import scenario
 from rig import Cluster, addresses, tessera
-from scenario import PATIENCE_S, eventually, promise, system
+from scenario import PATIENCE_S, eventually, promise, system, within
 
 
 def at_once(*calls):
@@ -120,6 +120,22 @@ def test_down_stops_all_that_two_ups_started():
         promise(at_once(up, up) == [0, 0], "one failed")
     tessera("cluster", "down", "local")
     promise(not running(), running())
+
+
+def test_status_says_why_a_name_that_was_replaced_stays_out():
+    cluster = Cluster.up()
+    before = cluster.file.read_text()
+    place = (cluster.leader() + 1) % 3
+    name = cluster.groups()[0][place]
+    cluster.stop((0, place))
+    cluster("replace", "-g", 0, "-r", place, "127.9.9.1:9000")
+    cluster.file.write_text(before)
+    shutil.rmtree(cluster.data(0, place))
+    cluster.start(0, place)
+    advice = f"tessera replace -g 0 -r {place} {name}"
+    promise(within(20, lambda: advice in cluster("status", check=False).stdout), "no reason")
+    cluster(*advice.split()[1:])
+    cluster.wait_ready()
 
 
 def test_an_edit_keeps_the_access_list():

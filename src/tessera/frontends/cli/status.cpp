@@ -69,6 +69,25 @@ void examine(Row& row, const admin::Status& status, UnixMs from, UnixMs to) {
   }
 }
 
+// The group sends nothing to a name that `replace` has left, whatever a file says.
+void warn_of_left_names(std::vector<Row>& rows) {
+  for (Row& row : rows) {
+    const auto leader = std::ranges::find_if(rows, [&](const Row& other) {
+      return other.target.group == row.target.group && other.ready() &&
+             other.status.value->report.role == Role::kLeader;
+    });
+    if (row.ready() || leader == rows.end() || !leader->status.value) continue;
+    const Membership& membership = leader->status.value->report.membership;
+    if (row.target.replica >= membership.size()) continue;
+    const std::string& name = membership.members[row.target.replica].name_given(row.address);
+    if (name == row.address) continue;
+    row.warnings.push_back(
+        fmt::format("its place has moved to {}. Use the newest cluster file, or move it back: "
+                    "tessera replace -g {} -r {} {}",
+                    name, row.target.group, row.target.replica, row.address));
+  }
+}
+
 std::vector<Row> survey(const ClusterFlags& flags) {
   admin::Client client(config::load_cluster(flags.file),
                        config::load_keys(flags.key_folder(), config::Holder::kOperator));
@@ -89,6 +108,7 @@ std::vector<Row> survey(const ClusterFlags& flags) {
     }
     rows.push_back(std::move(row));
   }
+  warn_of_left_names(rows);
   return rows;
 }
 
@@ -120,6 +140,8 @@ void print_table(const std::vector<Row>& rows) {
   std::string notes;
   for (const Row& row : rows) {
     fmt::print(kName, row.target.group, row.target.replica, row.address);
+    const std::string name = config::replica_name(row.target.group, row.target.replica);
+    for (const std::string& warning : row.warnings) notes += fmt::format("{}: {}\n", name, warning);
     if (!row.status.value) {
       fmt::print("{}\n", row.status.error);
       continue;
@@ -130,12 +152,10 @@ void print_table(const std::vector<Row>& rows) {
                report.counters.requests_applied, report.counters.replies,
                row.status.value->host.peak_memory_bytes / kMiB,
                admin::name_of(row.status.value->build));
-    const std::string name = config::replica_name(row.target.group, row.target.replica);
     if (row.diverged()) {
       notes += fmt::format("{} has diverged, and its log ends at index {}: {}\n", name,
                            number(report.last), report.diverged);
     }
-    for (const std::string& warning : row.warnings) notes += fmt::format("{}: {}\n", name, warning);
   }
   if (std::ranges::none_of(rows, [](const Row& row) { return row.status.value.has_value(); })) {
     notes += fmt::format(
