@@ -20,6 +20,13 @@ TEST(Likeness, SpellingsOfOneLabelAreAlike) {
                                         {"Upper Circle", "\uFEFFUpper\u200B\u3000Circle\u00AD"},
                                         {"Upper Circle", "Upper–Circle."},
                                         {"King's", "King’s"},
+                                        {"King's", "King´s"},
+                                        {"King's", "King′s"},
+                                        {"Là Haut", "LàHaut"},
+                                        {"Là-Haut", "LA HAUT"},
+                                        {"Płyta", "PLYTA"},
+                                        {"NØRRE", "Norre"},
+                                        {"Cœur", "Coeur"},
                                         {"A01", "Ａ１"},
                                         {"Block 01", "Block1"},
                                         {"7-01", "07 - 1"},
@@ -36,6 +43,9 @@ TEST(Likeness, NeighboursInOneVenueAreNot) {
   for (const auto& [one, other] : Pairs{{"N", "Ñ"},
                                         {"Blok C", "Blok Ç"},
                                         {"I", "İ"},
+                                        {"NN", "ÑÑ"},
+                                        {"O", "Ø"},
+                                        {"Række AE", "Række Æ"},
                                         {"A", "AA"},
                                         {"A", "A0"},
                                         {"A", "A-"},
@@ -60,7 +70,7 @@ TEST(Likeness, EveryCharacterFoldsAsItAlwaysHas) {
     for (int i = more - 1; i >= 0; --i) label += static_cast<char>(0x80 | (letter >> 6 * i & 0x3F));
     all += likeness(label) + '\n';
   }
-  EXPECT_EQ(checksum_of(bytes_of(all)).value, 12489415290958821806U);
+  EXPECT_EQ(checksum_of(bytes_of(all)).value, 9680048789462350796U);
 }
 
 }  // namespace

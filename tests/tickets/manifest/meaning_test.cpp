@@ -270,6 +270,19 @@ TEST(Meaning, AnAreaThatOnlyResemblesATotalLoadsOrIsToldHowTo) {
   EXPECT_SAYS("Section,Capacity\nA,500\nB,500\nOval,1000", "move it between those lines");
 }
 
+TEST(Meaning, ATotalIsRefusedWithAPriceOfItsOwn) {
+  const std::string areas = "Section,Capacity,Price\nFloor,1000,30\nLawn,500,45\n";
+  for (const std::string total : {"All areas,1500,35", "All areas,1500,20\nParking,80,5",
+                                  "Whole venue,1500,45", "Alle Bereiche,1500,1", "Together,1500,0",
+                                  "Oval,1500,35", "Oval,1500,37.50", "Oval,1500,52500"}) {
+    EXPECT_SAYS(areas + total, "line 4: this looks like a total");
+  }
+  EXPECT_SAYS("Section,Capacity,Price\nAll areas,1500,20\nFloor,1000,30\nLawn,500,45",
+              "line 2: this looks like a total");
+  for (const std::string area : {"All areas,50,200", "All Access,1500,90", "Terrace,1500,35"})
+    EXPECT_EQ(load(areas + area).pools.size(), 3U) << area;
+}
+
 TEST(Meaning, ANumberThatItsCommaSplitIsRefused) {
   for (const char* text :
        {"Section,Capacity,Price\nFloor,12,000", "Section,Capacity,Notes\nF,1,200",
@@ -356,6 +369,15 @@ TEST(Headings, OrdinaryOnesLoad) {
   }
 }
 
+TEST(Headings, AVagueOneDisplacesNoRun) {
+  for (const char* text :
+       {"No.,Section,Row,Seats\n7,S,A,1-3", "Section,Row,Seat,Seat end\nS,A,1,3",
+        "Section,Row,Seat numbers,Number\nS,A,1-3,3", "Nr,Section,Row,Start,End\n7,S,A,1,3"}) {
+    EXPECT_EQ(runs_of(text), "1 2 3") << text;
+  }
+  EXPECT_SAYS("No.,Section,Row,Number of seats\n7,S,A,3", "the header has no seat column");
+}
+
 TEST(Headings, ARefusalNamesTheColumnOrTheCell) {
   for (const auto& [text, cause] : Cases{
            {"Plan\nWing,Row,Seat\nS,A,1",
@@ -367,6 +389,15 @@ TEST(Headings, ARefusalNamesTheColumnOrTheCell) {
        }) {
     EXPECT_SAYS(text, cause);
   }
+}
+
+TEST(Encodings, Utf8IsNotReadAsAnother) {
+  for (const char* text : {"\uFEFFsection,row,seat\nS,A,1", "section,row,seat\nSüd,A,1"}) {
+    EXPECT_EQ(problems(text, {.default_price = 1, .encoding = "windows-1252"}),
+              "this is UTF-8 text, not WINDOWS-1252; give no encoding\n");
+    EXPECT_EQ(problems(text, {.default_price = 1, .encoding = "UTF8"}), "");
+  }
+  EXPECT_EQ(problems("section,row,seat\nS,A,1", {.default_price = 1, .encoding = "latin1"}), "");
 }
 
 TEST(Encodings, TheNamedOneIsUsed) {

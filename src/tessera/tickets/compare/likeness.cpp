@@ -42,12 +42,32 @@ constexpr auto kInvisible = std::to_array<Span>({{0xAD, 0xAD},
                                                  {0xFEFF, 0xFEFF},
                                                  {0xE0000, 0xE0FFF}});
 constexpr auto kDashes = std::to_array<Span>({{0x2010, 0x2015}, {0x2212, 0x2212}});
-constexpr auto kApostrophes = std::to_array<Span>({{'`', '`'}, {0x2BC, 0x2BC}, {0x2018, 0x2019}});
+constexpr auto kApostrophes = std::to_array<Span>({{'`', '`'},
+                                                   {0x2B9, 0x2B9},
+                                                   {0x2BB, 0x2BD},
+                                                   {0x2C8, 0x2C8},
+                                                   {0x2CA, 0x2CB},
+                                                   {0x2018, 0x201B},
+                                                   {0x2032, 0x2032},
+                                                   {0x2035, 0x2035}});
 constexpr auto kQuotes = std::to_array<Span>({{0xAB, 0xAB}, {0xBB, 0xBB}, {0x201C, 0x201E}});
 // Arabic, Persian, Devanagari, Bengali and Thai. Other forms of digits decompose.
 constexpr auto kZeros = std::to_array<char32_t>({0x660, 0x6F0, 0x966, 0x9E6, 0xE50});
-constexpr char32_t kDotlessI = 0x131;
-constexpr size_t kShortestWord = 3;
+// What an acute accent on its own, a common slip for an apostrophe, decomposes to.
+constexpr std::u32string_view kLoneAcute = U" \u0301";
+// Letters that do not decompose, as a keyboard without them has them typed.
+constexpr auto kTypedAs = std::to_array<std::pair<char32_t, std::u32string_view>>({{U'ı', U"i"},
+                                                                                   {U'ł', U"l"},
+                                                                                   {U'ø', U"o"},
+                                                                                   {U'đ', U"d"},
+                                                                                   {U'ð', U"d"},
+                                                                                   {U'ħ', U"h"},
+                                                                                   {U'ŧ', U"t"},
+                                                                                   {U'æ', U"ae"},
+                                                                                   {U'œ', U"oe"},
+                                                                                   {U'þ', U"th"}});
+// With fewer letters, it may be a row's, where an accent makes another row.
+constexpr ptrdiff_t kShortestName = 3;
 
 bool is_in(const auto& spans, char32_t letter) {
   return std::ranges::any_of(
@@ -115,12 +135,19 @@ char32_t plain_form(char32_t letter) {
 }
 
 Letters without_accents_in_words(const Letters& text) {
+  const auto is_letter = [](char32_t letter) { return is_in_word(letter) && !is_accent(letter); };
+  if (std::ranges::count_if(text, is_letter) < kShortestName) return text;
   Letters out;
   for (auto at = text.begin(); at != text.end();) {
     const auto end = std::max(std::find_if_not(at, text.end(), is_in_word), at + 1);
-    const bool is_word = end - at >= ptrdiff_t{kShortestWord} + std::count_if(at, end, is_accent);
+    const bool is_word = std::count_if(at, end, is_letter) > 1;
     for (; at != end; ++at) {
-      if (!is_word || !is_accent(*at)) out += is_word && *at == kDotlessI ? 'i' : *at;
+      const auto* typed = std::ranges::find(kTypedAs, *at, &decltype(kTypedAs)::value_type::first);
+      if (is_word && typed != kTypedAs.end()) {
+        out += typed->second;
+      } else if (!is_word || !is_accent(*at)) {
+        out += *at;
+      }
     }
   }
   return out;
@@ -151,6 +178,8 @@ bool only_joins(const Letters& text, size_t at) {
 
 std::string likeness(std::string_view label) {
   Letters text = fold(label);
+  for (size_t at = 0; (at = text.find(kLoneAcute, at)) != Letters::npos;)
+    text.erase(at, 1)[at] = '\'';
   std::erase_if(text, [](char32_t letter) { return letter > 0x7F && is_in(kInvisible, letter); });
   std::ranges::transform(text, text.begin(), plain_form);
   text = without_padding(without_accents_in_words(text));

@@ -46,6 +46,9 @@ constexpr auto kNames = std::to_array<Names>({
     {kStanding, "standing capacity", "standingplaces standingcapacity"},
 });
 
+// These loose names need have nothing to do with seats: "No." may count the lines.
+constexpr std::string_view kVagueNames = "number num no nr end";
+
 // What a remark on a price may say. Any other word might be a unit, and so is refused.
 constexpr std::string_view kMinorUnits =
     "minor pence penny pennies ct cts cent cents ¢ centime centimes centavos öre øre rappen "
@@ -62,6 +65,7 @@ struct Heading {
   std::optional<Column> column;
   bool loose = false;
   Words remark;
+  bool vague = false;
 };
 
 // What is not plain letters, such as a currency's sign, is its remark.
@@ -74,7 +78,8 @@ Heading find_name(const Words& words) {
     if (signs.empty()) rest.pop_back();
   }
   for (const auto& [column, plain, loose] : kNames) {
-    if (among(plain, key) || among(loose, key)) return {column, !among(plain, key), rest};
+    if (among(plain, key) || among(loose, key))
+      return {column, !among(plain, key), rest, among(kVagueNames, key)};
   }
   return {};
 }
@@ -131,7 +136,14 @@ void settle_loose_names(std::vector<Heading>& all) {
       return heading.column == column && (or_loosely || !heading.loose);
     });
   };
-  const auto is_needless = [&](Column column) {
+  const bool has_runs = std::ranges::any_of(all, [](const Heading& heading) {
+    return !heading.vague && (heading.column == kSeatRange || heading.column == kFirstSeat ||
+                              heading.column == kLastSeat || heading.column == kCount);
+  });
+  for (Heading& heading : all) {
+    if (heading.column == kSeat && heading.vague && has_runs) heading = {};
+  }
+  const auto is_needless = [&](Column column, bool vague) {
     switch (column) {
       case kSeatRange:
         return has(kSeat, true) || has(kFirstSeat, true) || !has(kRow, true);
@@ -139,7 +151,7 @@ void settle_loose_names(std::vector<Heading>& all) {
       case kFirstSeat:
         return has(kSeat, false) || has(kFirstSeat, false) || !has(kRow, true);
       case kLastSeat:
-        return has(kLastSeat, false) || has(kSeat, true) || has(kCount, false);
+        return has(kLastSeat, false) || (vague && has(kSeat, true)) || has(kCount, false);
       case kPrice:
       case kMinorPrice:
         return has(kPrice, false) || has(kMinorPrice, false);
@@ -148,7 +160,8 @@ void settle_loose_names(std::vector<Heading>& all) {
     }
   };
   for (Heading& heading : all) {
-    if (heading.column && heading.loose && is_needless(*heading.column)) heading = {};
+    if (heading.column && heading.loose && is_needless(*heading.column, heading.vague))
+      heading = {};
   }
 }
 

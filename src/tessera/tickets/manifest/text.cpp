@@ -7,6 +7,7 @@
 #include <unicode/bytestream.h>
 #include <unicode/normalizer2.h>
 #include <unicode/ucnv.h>
+#include <unicode/ustring.h>
 #include <unicode/utf8.h>
 
 #include <algorithm>
@@ -41,6 +42,14 @@ size_t line_of_first_error(std::string_view bytes, UConverter* converter) {
   return line;
 }
 
+// Text in another encoding is hardly ever valid UTF-8 too, unless it is all ASCII.
+bool is_utf8_beyond_ascii(std::string_view bytes) {
+  UErrorCode error = U_ZERO_ERROR;
+  int32_t length = 0;
+  u_strFromUTF8(nullptr, 0, &length, bytes.data(), static_cast<int32_t>(bytes.size()), &error);
+  return error == U_BUFFER_OVERFLOW_ERROR && static_cast<size_t>(length) < bytes.size();
+}
+
 }  // namespace
 
 std::optional<std::string> decode_text(std::string_view bytes, const std::string& encoding,
@@ -51,6 +60,13 @@ std::optional<std::string> decode_text(std::string_view bytes, const std::string
         {0,
          fmt::format("there is no encoding {}; the usual ones are utf-8, windows-1252 and utf-16",
                      quoted(encoding))});
+    return std::nullopt;
+  }
+  // Most bytes mean something in most encodings, so the conversion would not fail.
+  if (ucnv_getType(converter.getAlias()) != UCNV_UTF8 &&
+      (bytes.starts_with(kByteOrderMark) || is_utf8_beyond_ascii(bytes))) {
+    import.problems.push_back({0, fmt::format("this is UTF-8 text, not {}; give no encoding",
+                                              absl::AsciiStrToUpper(encoding))});
     return std::nullopt;
   }
   std::string text;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "tessera/tickets/manifest/text.h"
 
@@ -18,6 +19,13 @@ constexpr std::string_view kTotals =
 constexpr std::string_view kTotalsOrNames = "sum sums somme suma soma summa";
 constexpr std::string_view kAroundTotals =
     "all grand sub overall venue house general geral capacity seats places standing of";
+// A name like "All areas" or "Venue capacity" may be a pass's, unless its number is a sum.
+constexpr std::string_view kWholes =
+    "all whole entire full combined together altogether everything capacity venue house average "
+    "alle alles tous toutes tout ensemble todos todas todo tutti tutte tutto";
+constexpr std::string_view kAroundWholes =
+    "area areas section sections zone zones stands tickets tiers categories the in max maximum "
+    "event site hall arena stadium bereiche plätze les secteurs las los zonas i le settori";
 // A name of these words alone is an area's, whatever its number.
 constexpr std::string_view kAreas =
     "floor lawn pit yard terrace balcony gallery mezzanine field pitch garden bar lounge deck "
@@ -50,12 +58,20 @@ bool names_total(const std::vector<std::string>& words) {
           }));
 }
 
+bool names_whole(const std::vector<std::string>& words) {
+  const auto is_whole = [](const std::string& word) { return among(kWholes, word); };
+  return std::ranges::any_of(words, is_whole) &&
+         std::ranges::all_of(words, [&](const std::string& word) {
+           return is_whole(word) || is_around_total(word) || among(kAroundWholes, word);
+         });
+}
+
 bool hints_at_total(const std::vector<std::string>& words) {
   return std::ranges::any_of(words,
                              [](const std::string& word) {
                                return may_be_total_word(word) || word == "overall";
                              }) ||
-         words == std::vector<std::string>{"all"};
+         names_whole(words);
 }
 
 }  // namespace
@@ -71,6 +87,15 @@ void Totals::Sum::add(size_t count, const Terms& terms) {
   if (channel != terms.channel) channel.clear();
   places += count;
   prices += terms.price.value_or(0);
+  takings += static_cast<double>(terms.price.value_or(0)) * static_cast<double>(count);
+}
+
+bool Totals::Sum::gives_price(api::Money wanted) const {
+  const auto exact = static_cast<double>(wanted);
+  const auto rounds_to_it = [&](double mean) { return std::abs(mean - exact) < 1; };
+  return wanted == prices || exact == takings ||
+         rounds_to_it(static_cast<double>(prices) / static_cast<double>(lines)) ||
+         rounds_to_it(takings / static_cast<double>(places));
 }
 
 void Totals::begin(const Line& line) {
@@ -113,7 +138,10 @@ bool Totals::could_be_total(const Area& area, const Sum& others) const {
   };
   if (others.lines < 2 || is_own(own.tier, others.tier) || is_own(own.channel, others.channel))
     return false;
-  if (own.price && own.price != others.price) return own.price == others.prices && own.prices > 0;
+  if (own.price && own.price != others.price) {
+    if (own.prices == 0 || !others.gives_price(*own.price)) return false;
+    if (own.price == others.prices) return true;
+  }
   // "Floor" could be the sum of "Floor left" and "Floor right".
   return (!own.price && others.prices > 0) ||
          !std::ranges::all_of(area.words, [&](const std::string& word) {

@@ -31,12 +31,15 @@ class Totals {
     size_t lines = 0;
     uint64_t places = 0;
     api::Money prices = 0;
+    double takings = 0;
     // What all of them have, or else nothing.
     std::optional<api::Money> price;
     std::string tier;
     std::string channel;
 
     void add(size_t count, const Terms& terms);
+    // Whether a line of totals might show it: as a sum of prices, as takings, or as an average.
+    [[nodiscard]] bool gives_price(api::Money wanted) const;
   };
   struct Area {
     size_t line = 0;
