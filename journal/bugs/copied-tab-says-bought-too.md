@@ -1,4 +1,4 @@
-# A tab and its copy were both told "Bought" (partly open)
+# A tab and its copy were both told "Bought"
 
 An outside tester (a model) gave the lead, and a browser test reproduced it.
 
@@ -8,13 +8,11 @@ An outside tester (a model) gave the lead, and a browser test reproduced it.
 [buying once more](page-4-two-clerks-are-both-told-bought.md), and used that key as the claim's payload. So both
 claims were one request.
 
-**Fix.** The payload is drawn just before the claim is sent, and is saved for a reload. Of a tab and an earlier
-copy, the first to claim has sold, and the other names the order in red. It costs nothing.
+**Fix.** The payload is the tab's own random name, which is in the storage only during a reload. So a copy has another, and only the first to claim has sold.
+A first fix drew the payload just before the claim and saved it, which left a copy made during the claim.
 
-**Still open.** A copy that is made while the claim itself is unanswered has the payload too, and both say "Bought".
-That is one request's time, unless an outage begins just then. Not saving the payload would close the gap, but then a
-reload would tell the only clerk not to charge. A copy of a finished sale also repeats its message.
+A tab that crashed or was reopened cannot be told from a copy. If it finds an earlier name's claim or sale, it neither says "Bought" nor denies the sale: it names the order in red, and tells
+the clerk to charge only if no other tab has said so.
 
-**Test.** In `tests/frontends/gateway/page_basket_test.py`: `test_of_a_tab_and_a_copy_made_during_the_purchase_one_has_sold`,
-`test_a_reload_during_the_claim_keeps_the_sale`, and, expected to fail,
-`test_of_a_tab_and_a_copy_made_during_the_claim_one_has_sold`.
+**Test.** In `tests/frontends/gateway/page_basket_test.py`: the two `test_of_a_tab_and_a_copy` tests, `test_a_reload_during_the_claim_keeps_the_sale`,
+`test_a_tab_that_was_reopened_during_the_claim_does_not_deny_the_sale` and `test_a_copy_of_a_finished_sale_is_no_second_one`.

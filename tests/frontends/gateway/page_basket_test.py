@@ -32,6 +32,31 @@ window.fetch = async (url, options) => {
 };
 """
 
+# The website buys the hold first, with window.websites, and the two purchases share a log time.
+BUY_JUST_AFTER_THE_WEBSITE = """
+const send = window.fetch;
+window.fetch = async (url, options) => {
+  const key = options.headers['Idempotency-Key'];
+  if (!url.endsWith('/purchase') || key.startsWith('page/')) return send(url, options);
+  const headers = {...options.headers, 'Idempotency-Key': `web/${key}`};
+  const first = await send(url, {...options, headers, body: JSON.stringify(window.websites)});
+  const {time} = await first.json();
+  return Response.json({...await (await send(url, options)).json(), time});
+};
+"""
+
+# The next request whose address has window.stray meets a gateway with an older cluster file.
+STRAY = """
+const send = window.fetch;
+window.fetch = async (url, options) => {
+  if (!window.stray || !url.includes(window.stray)) return send(url, options);
+  window.stray = null;
+  const problem = {status: 404, code: 'unknown_event', outcome: 'not_done', detail: 'no group 1'};
+  const headers = {'Content-Type': 'application/problem+json'};
+  return new Response(JSON.stringify(problem), {status: 404, headers});
+};
+"""
+
 
 class Basket(PageTest):
     def setUp(self) -> None:
@@ -254,7 +279,34 @@ class Basket(PageTest):
                 self.see("#message", "ought")
                 told.append(self.find("#message").text.startswith("Bought"))
         self.assertEqual(sorted(told), [False, True])
+        self.assertRegex(self.order()["payload"], r"^box office \d+$")
+
+    def test_a_purchase_of_the_website_at_the_same_log_time_is_not_the_tills(self) -> None:
+        self.browser.execute_script(BUY_JUST_AFTER_THE_WEBSITE)
+        for seat, body in ((1, {}), (2, {"payload": "Ada"})):
+            self.web_hold(seat)
+            self.find("#order-text").clear()
+            self.take_over()
+            self.browser.execute_script("window.websites = arguments[0]", body)
+            self.press("#buy")
+            self.see_warning(f"already been bought, as order ord_{seat}")
+
+    def test_a_gateway_that_lacks_the_group_ends_no_sale(self) -> None:
+        self.browser.execute_script(STRAY)
+        self.press("#hold-best")
+        self.see("#countdown", "held for")
+        self.browser.execute_script("window.stray = '/holds/hold_'")
+        eventually(lambda: self.browser.execute_script("return !window.stray"))
+        self.browser.execute_script("window.stray = '/orders/ord_'")
+        self.press("#buy")
+        self.see("#message", "Bought: order ord_1")
         self.assertNotIn("payload", self.order().body)
+
+    def open_a_copy(self) -> None:
+        before = set(self.browser.window_handles)
+        self.browser.execute_script("window.open(location.href)")
+        (copy,) = eventually(lambda: set(self.browser.window_handles) - before)
+        self.browser.switch_to.window(copy)
 
     def sales_of_a_tab_and_its_copy(self, copied_at: str) -> int:
         self.web_hold(1)
@@ -274,7 +326,6 @@ class Basket(PageTest):
     def test_of_a_tab_and_a_copy_made_during_the_purchase_one_has_sold(self) -> None:
         self.assertEqual(self.sales_of_a_tab_and_its_copy("/purchase"), 1)
 
-    @unittest.expectedFailure
     def test_of_a_tab_and_a_copy_made_during_the_claim_one_has_sold(self) -> None:
         self.assertEqual(self.sales_of_a_tab_and_its_copy("page/"), 1)
 
@@ -286,6 +337,39 @@ class Basket(PageTest):
         self.see("#message", "whether it was sold here")
         self.browser.refresh()
         self.see("#message", "Bought: order ord_1")
+
+    def test_a_tab_that_was_reopened_during_the_claim_does_not_deny_the_sale(self) -> None:
+        self.web_hold(1)
+        self.take_over()
+        self.browser.execute_script(LOSE_THE_CLAIMS_ANSWER)
+        self.press("#buy")
+        self.see("#message", "whether it was sold here")
+        self.open_a_copy()
+        self.see("#message", "Charge for it only if no other tab")
+
+    def test_a_copy_of_a_finished_sale_is_no_second_one(self) -> None:
+        self.press("#hold-best")
+        self.press("#buy")
+        self.see("#message", "Bought: order ord_1")
+        self.browser.refresh()
+        self.see("#message", "Bought: order ord_1")
+        self.open_a_copy()
+        self.see("#message", "bought before that, as order ord_1")
+        self.browser.refresh()
+        self.see("#message", "bought before that, as order ord_1")
+
+    def test_a_long_reference_is_neither_cut_nor_sent(self) -> None:
+        self.press("#hold-best")
+        eventually(self.find("#reference").is_enabled)
+        for reference, size in (("x" * 129, 129), ("é" * 65, 130)):
+            self.find("#reference").send_keys(reference)
+            self.press("#buy")
+            self.see("#message", f"Shorten the reference: it takes {size} bytes")
+            self.find("#reference").clear()
+        self.find("#reference").send_keys("é" * 64)
+        self.press("#buy")
+        self.see("#message", "Bought")
+        self.assertEqual(self.order()["reference"], "é" * 64)
 
     def test_nothing_of_a_customer_reaches_the_next(self) -> None:
         for ending in ("#release", None):

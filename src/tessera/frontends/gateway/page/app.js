@@ -5,6 +5,7 @@ import {watchCluster} from './cluster.js';
 import {EventMenu} from './event_menu.js';
 import {Orders} from './orders.js';
 import {Sale} from './sale.js';
+import {kTabKey} from './tab.js';
 import {SeatMap} from './seat_map.js';
 import {SeatSearch} from './seat_search.js';
 import {$, count, element, money, seatName} from './view.js';
@@ -236,7 +237,7 @@ function startAfresh(keep, added = {}) {
   // Only as the page goes, since until then a sale may still save itself.
   addEventListener('pagehide', () => {
     for (const [key, text] of Object.entries(sessionStorage)) {
-      if (!keep(key, Sale.stateIn(key, text))) sessionStorage.removeItem(key);
+      if (key !== kTabKey && !keep(key, Sale.stateIn(key, text))) sessionStorage.removeItem(key);
     }
     Object.assign(sessionStorage, added);
   });

@@ -79,7 +79,7 @@ export class Orders {
   #holdLine(sale, hold, time, customer) {
     const open = () => {
       if (sale.busy) return sale.say('Buy or release the held places first.', 'bad');
-      sale.adopt(hold, time, {customer, message: ''});
+      sale.adopt(hold, time, {customer, takenOver: true, message: ''});
       sale.checkHold();
     };
     return element('li', '', element('b', '', `Held · ${money(hold.total, sale.decimals)}`),

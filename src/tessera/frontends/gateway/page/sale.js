@@ -1,17 +1,23 @@
 // One event's sale in this tab: what is picked, held and bought. It is saved at each step, so a
 // reload loses nothing, not even a request whose answer has not come.
 import {buyerOf, get, post, randomId, sleep} from './api.js';
+import {thisTab} from './tab.js';
 import {money, namesOf, seatName, totalOf} from './view.js';
 
 const kRetryMs = 1000;
 // Less than this is the network's doing, and would only make the countdown stutter.
 const kDeadlineSlackMs = 1000;
 const kOrdersKept = 10;
+const kMaxReferenceBytes = 128;
 const kArchived = 'The event has been archived, and the places in the basket are gone.';
 
 const deadlineOf = (hold, time) => Date.now() + Date.parse(hold.expires_at) - Date.parse(time);
-const isGone = ({body}) => [404, 410].includes(body.status);
+// A gateway whose cluster file lacks the event's group says "unknown_event" by itself, with no position.
+const isGone = ({body}) => [404, 410].includes(body.status) && (body.code !== 'unknown_event' || 'position' in body);
 const areSame = (one, other) => namesOf(one) === namesOf(other) && totalOf(one) === totalOf(other);
+// The tab that sold it may be this one's original, or this one before it was closed or crashed.
+const soldEarlier = (receipt) => `This tab was copied or reopened, and the hold was bought before that, as ${receipt}. ` +
+                                 'Charge for it only if no other tab has said "Bought".';
 const notAvailable = (names) => `${names.join('; ')} ${names.length > 1 ? 'are' : 'is'} not available any more.`;
 
 export class Sale {
@@ -30,12 +36,16 @@ export class Sale {
       area: '{}',
       picked: [],
       hold: null,
+      takenOver: false,  // The hold was made elsewhere.
       deadline: 0,    // By this browser's clock, which may differ from the cluster's.
       pending: null,  // The request whose outcome is not known yet.
       orders: [],     // IDs, the newest first.
       message: '',
       tone: '',
+      sold: null,     // The receipt and the tab, while the message tells of a sale.
     };
+    const {sold} = this.state;
+    if (sold && sold.tab !== thisTab) Object.assign(this.state, {message: soldEarlier(sold.receipt), tone: 'bad', sold: null});
   }
 
   // Takes an entry of the tab's storage.
@@ -50,7 +60,7 @@ export class Sale {
   }
 
   update(changes) {
-    Object.assign(this.state, changes);
+    Object.assign(this.state, 'message' in changes && {sold: null}, changes);
     sessionStorage.setItem(this.path, JSON.stringify(this.state));
     this.onChange(this);
   }
@@ -103,7 +113,14 @@ export class Sale {
 
   buy() {
     const reference = this.state.reference.trim();
-    this.#send('purchase', `holds/${this.state.hold.hold}/purchase`, reference ? {reference} : {});
+    const bytes = new TextEncoder().encode(reference).length;
+    if (bytes > kMaxReferenceBytes) {
+      return this.say(`Shorten the reference: it takes ${bytes} bytes, and may take ${kMaxReferenceBytes}. ` +
+                      'A letter outside A to Z takes two or more. Nothing is bought yet.', 'bad');
+    }
+    // Whoever made the hold may be buying it too. The order keeps the payload of the purchase that made it.
+    const proof = this.state.takenOver ? {payload: `box office ${randomId()}`} : {};
+    this.#send('purchase', `holds/${this.state.hold.hold}/purchase`, {...reference && {reference}, ...proof});
   }
 
   release() {
@@ -192,19 +209,21 @@ export class Sale {
     note({answer});
     const order = await get(`${this.path}/orders/${answer.order}`);
     if (await this.#madeHere(order)) this.#bought(order);
+    else if (this.state.pending.inherited) this.#end(soldEarlier(this.#receipt(order)) + this.#refundsOf(order), 'bad');
     else this.#boughtElsewhere(order);
   }
 
   // Every purchase of a hold is answered with its one order, whoever made that.
   async #madeHere(order) {
-    const {suffix, body, answer, claim = randomId() + randomId()} = this.state.pending;
+    const {suffix, body, answer, claimant, inherited} = this.state.pending;
     if (order.purchased_at !== answer.time || order.reference !== (body.reference ?? '')) return false;
-    // Two tills' purchases can share a time, as after an outage. So each buys again, which changes
-    // nothing, under a key that all tills share. Only the first to use that key can have it.
-    // A copy of this tab has all that was saved until then, so the claim is drawn no sooner than now.
-    this.update({pending: {...this.state.pending, claim}});
+    if (!order.erased && (order.payload ?? order.payload_base64) !== body.payload) return false;
+    // A tab's copy sends the same purchase. So each buys again, which changes nothing, under a key
+    // that all tills share. Only the first to use that key can have it.
+    const copied = claimant !== undefined && claimant !== thisTab;
+    this.update({pending: {...this.state.pending, claimant: thisTab, inherited: inherited || copied}});
     try {
-      await post(`${this.path}/${suffix}`, {...body, payload: claim}, `page/${this.state.hold.hold}`);
+      await post(`${this.path}/${suffix}`, {...body, payload: thisTab.padStart(20, '0')}, `page/${this.state.hold.hold}`);
     } catch (error) {
       if (error.body.code === 'id_reused') return false;
       if (error.body.code !== 'order_refunded') throw error;
@@ -222,17 +241,22 @@ export class Sale {
   #bought(order) {
     const shown = this.state.hold;
     const orders = [order.order, ...this.state.orders.filter((other) => other !== order.order)].slice(0, kOrdersKept);
-    const receipt = `order ${order.order}, ${this.#money(order.total)}`;
+    const receipt = this.#receipt(order);
     const refunded = this.#refundsOf(order);
-    if (areSame(shown, order)) return this.#end(`Bought: ${receipt}${refunded && `.${refunded}`}`, refunded ? 'bad' : 'good', {orders});
+    const changes = {orders, sold: {receipt, tab: thisTab}};
+    if (areSame(shown, order)) return this.#end(`Bought: ${receipt}${refunded && `.${refunded}`}`, refunded ? 'bad' : 'good', changes);
     this.#end(`The hold was changed elsewhere just before the purchase, so do not charge ${this.#money(shown.total)}. ` +
-              `Only this was sold, as ${receipt}: ${namesOf(order)}.${refunded}`, 'bad', {orders});
+              `Only this was sold, as ${receipt}: ${namesOf(order)}.${refunded}`, 'bad', changes);
   }
 
   #boughtElsewhere(order) {
     const reference = order.reference ? `the reference ${order.reference}` : 'no reference';
     this.#end(`This hold had already been bought, as order ${order.order} with ${reference}.${this.#refundsOf(order)} ` +
               'Nothing was sold now, so do not charge for it.', 'bad');
+  }
+
+  #receipt({order, total}) {
+    return `order ${order}, ${this.#money(total)}`;
   }
 
   #refundsOf({refunded}) {
@@ -253,7 +277,7 @@ export class Sale {
       return this.checkHold();
     }
     if (body.code === 'event_archived') return this.#end(kArchived, 'bad');
-    if (body.status === 410 || ['unknown_hold', 'unknown_event'].includes(body.code)) return this.#end(message, 'bad');
+    if (body.status === 410 || (isGone({body}) && ['unknown_hold', 'unknown_event'].includes(body.code))) return this.#end(message, 'bad');
     const taken = (body.seats ?? []).map(seatName);
     if (taken.length > 0) message = notAvailable(taken);
     if (body.code === 'over_limit') message = 'That would take this customer over the limit of places for each buyer.';
@@ -262,6 +286,6 @@ export class Sale {
 
   // However a sale ends, nothing of its customer may reach the next one.
   #end(message, tone, changes = {}) {
-    this.say(message, tone, {...changes, hold: null, pending: null, picked: [], customer: '', reference: ''});
+    this.say(message, tone, {...changes, hold: null, takenOver: false, pending: null, picked: [], customer: '', reference: ''});
   }
 }
