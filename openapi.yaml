@@ -1234,7 +1234,7 @@ components:
           description: Ties together the changes of one hold
         returned_ms:
           type: integer
-          description: The clocks went forward again by this much, and every live hold's deadline with them
+          description: The clocks were set forward this far, and every live hold's deadline with them
         rewound_ms:
           type: integer
           description: The clocks were set back this far, and every live hold's deadline with them

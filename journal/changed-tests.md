@@ -52,8 +52,10 @@ The harness draws differently, so a seed that is pinned because it once failed i
 Each asserts something, itself or through a helper that throws. `ByHand.RootDoesNotVouchForAnotherUsersReplica` skips itself unless root runs it, and the scenarios
 do without user namespaces. CI sees both. It does not see the gateway's memory tests skip themselves, which they do only under sanitizers.
 
-The `sim.KnownIssues` scripts assert their misses, so a fix makes them fail. `KnownIssues.ClocksThatStepForwardEndNoHoldEarly` cannot do that: its steps are those of
-an ordinary expiry, and no correct inventory could keep the hold. It states a limit, and would not notice a fix.
+The `sim.KnownIssues` scripts assert their misses, so a fix makes them fail.
+
+`KnownIssues.ClocksThatStepForwardEndNoHoldEarly` took the steps of an ordinary expiry, and could not have noticed a fix. `sim.Seeds/ClockSteps` sets real replicas' clocks instead.
+`Guards.ClocksThatFallBehindAndReturnExpireNoHold` and `AnEventThatMovesWhileTheClocksAreBehindKeepsItsHolds` now give the inventory the step that the leader logs, where they only waited.
 
 ## Four bugs' scripts
 
@@ -74,3 +76,8 @@ in those seeds. The third had become weaker, and now counts the lines once the r
 | With `--rollbacks`, the nemesis vouches when a replica reports a wait and only a bare majority votes | A replica without proof now never needs fewer witnesses. 8 of 1,000 seeds waited |
 | `Reboots.GoOnWithTwoWipedPeersOnceAllAreHeard` became two tests, one of which waits for the operator | It asserted the rule that lost a sale |
 | `Sale.AnotherWireVersion` waits for its log line | The log is written by another thread now |
+
+## The page's payload, and labels that look alike
+
+`test_of_two_tills_that_buy_at_once_one_has_sold` expected an order with no payload. It now expects the till's own, and `test_a_gateway_that_lacks_the_group_ends_no_sale` that a hold made on the page gets none.
+`Likeness.EveryCharacterFoldsAsItAlwaysHas` has a new checksum, since more characters count as apostrophes. No release had the old one.

@@ -36,3 +36,20 @@ nothing can tell which is right, so the leader orders nothing and says why. That
 
 **Two wrong guesses.** The nearest to any reckoning let a suspended machine vouch for itself (sale4-1). The latest reckoning mended that, and let a machine whose clocks both leap do the same (late4-1).
 Two suspended machines and one right one look exactly like two right ones and one that has leapt. So reckonings that are over 5 s apart now decide nothing.
+
+## Clocks that step forward
+
+**Problem.** The log said the same for a step forward as for a pause, so the step ended every live hold.
+
+| Option | Verdict |
+|---|---|
+| Take a long gap after a step back for its return | Tried, and removed. It is a guess, wrong in both directions, and does not move with an event |
+| A second, monotonic time in each entry and status | No. It needs an origin that outlives a restart of all, and a place in every checkpoint |
+| The leader compares log time with its own monotonic clock | No. A machine that was suspended would revive expired holds, and a new leader would miss the step |
+| Every replica compares it with the monotonic clock of each that it hears, and takes the least step | **Chosen.** Statuses carry those clocks already |
+
+A step is two entries, with the times before and after it. The first expires what was due, so an idle log gains nothing by a step either way, and clocks that go to and fro keep no hold alive.
+The log's time shows whether a step is logged, so a new leader logs it once. The exception is a step back that is shorter than the log has been idle, which only a leader that has seen both sides logs.
+If that one dies just then, holds gain the step.
+
+Steps of 5 s or less count as time. A suspension of all machines looks like a step, so holds outlast it.

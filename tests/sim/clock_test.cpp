@@ -27,6 +27,111 @@ TEST_P(Clocks, LogTimeFollowsThemBackOnceTheyAreSetRight) {
   EXPECT_LT(std::chrono::abs(log_time_error()), 100ms);
 }
 
+// Holds last 15 minutes here.
+class ClockSteps : public Scenario {
+ protected:
+  void hold() {
+    start();
+    world->oracle().expect_clocks_off(48h);
+    hold_ = std::get<api::Held>(result_of(hold_the_seats())).hold;
+    ends_ = world->now() + 15min;
+  }
+  void set_clocks(const World::Places& places, Duration error) {
+    for (const ReplicaId id : places) node(id).set_clock_error(error);
+  }
+  void expect_its_true_time_left(Duration error) {
+    const Attempt& read = send(api::ReadHold{hold_});
+    const api::Result result = result_of(read);
+    ASSERT_EQ(api::status_of(result), api::Status::kOk);
+    EXPECT_NEAR(read.stamp.time, true_time(world->now() + error), 500);
+    EXPECT_NEAR(std::get<api::HoldInfo>(result).deadline - read.stamp.time,
+                (ends_ - world->now()) / 1ms, 500);
+  }
+
+  api::HoldId hold_{};
+  Instant ends_;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, ClockSteps, kScriptSeeds);
+
+TEST_P(ClockSteps, LeaveAHoldTheTimeThatItHadLeft) {
+  hold();
+  for (const Duration error : std::initializer_list<Duration>{1h, 1h + 6s, -24h, 0s, -7s, 0s}) {
+    wait(9s);
+    set_clocks(world->all(), error);
+    wait(1s);
+    expect_its_true_time_left(error);
+  }
+}
+
+TEST_P(ClockSteps, ThatNoRequestSeesDoNotProlongAHold) {
+  hold();
+  for (int round = 0; round < 3; ++round) {
+    for (const Duration error : {-8s, 0s}) {
+      wait(10s);
+      set_clocks(world->all(), error);
+    }
+  }
+  wait(1s);
+  expect_its_true_time_left(0s);
+}
+
+TEST_P(ClockSteps, MayComeOneByOneUnderLoad) {
+  hold();
+  load(200);
+  for (const ReplicaId id : {b, a, c, d, e}) {
+    set_clocks({id}, 1h);
+    wait(700ms);
+  }
+  EXPECT_TRUE(reached("log time set forward"));
+  expect_its_true_time_left(1h);
+}
+
+TEST_P(ClockSteps, AreLoggedOnceWhoeverLeads) {
+  hold();
+  Duration error{};
+  for (const Duration step : {1h, -2h}) {
+    for (const Duration lives : {0ms, 20ms, 51ms, 53ms, 200ms}) {
+      const ReplicaId leader = leader_among(world->all());
+      expect_its_true_time_left(error);
+      set_clocks(world->all(), error += step);
+      wait(lives);
+      node(leader).kill();
+      leader_among(world->all_but({leader}));
+      node(leader).start();
+      await_all_ready();
+    }
+  }
+  expect_its_true_time_left(error);
+}
+
+TEST_P(ClockSteps, ThatABareMajorityTakesLateCostAHoldNothing) {
+  setup.replicas = 3;
+  hold();
+  node(c).kill();
+  for (const ReplicaId id : {a, b}) {
+    wait(8s);
+    set_clocks({id}, 1h);
+  }
+  wait(1s);
+  expect_its_true_time_left(1h);
+}
+
+TEST_P(ClockSteps, AreNotMadeOfAPauseOrAnOutage) {
+  hold();
+  for (const World::Places& places : {World::Places{a}, World::Places{b, c, d}, world->all()}) {
+    for (const ReplicaId id : places) node(id).pause();
+    wait(12s);
+    for (const ReplicaId id : places) node(id).resume();
+    await_all_ready();
+    for (const ReplicaId id : places) node(id).kill();
+    wait(12s);
+    for (const ReplicaId id : places) node(id).start();
+    await_all_ready();
+  }
+  EXPECT_FALSE(reached("log time set forward"));
+  expect_its_true_time_left(0s);
+}
+
 class WrongClocks : public Scenario {
  protected:
   void kill(const World::Places& places) {

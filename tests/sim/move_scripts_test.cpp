@@ -279,6 +279,24 @@ TEST_F(MoveScripts, AWrongClockUndoesAMove) {
   EXPECT_EQ(await_rest().problem, api::MoveProblem::kClocks);
 }
 
+TEST_F(MoveScripts, ClocksThatStepForwardWhileAnEventIsFrozenEndNoHold) {
+  create_in(1);
+  const api::HoldId hold = std::get<api::Held>(ask(event_, api::HoldSeats{1, {{0, 1}}})).hold;
+  const auto deadline = [&] {
+    return std::get<api::HoldInfo>(ask(event_, api::ReadHold{hold})).deadline;
+  };
+  const UnixMs before = deadline();
+  freeze(1, 2);
+  for (GroupId group = 0; group < kGroups; ++group) {
+    cluster_.group(group).oracle.expect_clocks_off(2h);
+    for (Node& node : cluster_.group(group).nodes) node.set_clock_error(2h);
+  }
+  cluster_.run_for(1s);
+  movers_.hold_back([](const moves::Step&) { return false; });
+  EXPECT_EQ(await_rest(), api::Placement{2});
+  EXPECT_NEAR(deadline(), before + 2h / 1ms, 100);
+}
+
 class ThinMoveScripts : public MoveScripts {
  protected:
   ThinMoveScripts() : MoveScripts({.piece_bytes = 4}) {}

@@ -61,6 +61,18 @@ TEST_F(Sale, StatusShowsAWrongClockAndALogThatIsAhead) {
   EXPECT_TRUE(eventually([&] { return run({"status"}).code == 0; }));
 }
 
+TEST_F(Sale, ClocksThatAllStepForwardEndNoHold) {
+  constexpr int64_t kDayMs = 86'400'000;
+  const auto held =
+      result_of<api::Held>(web_.call({event_, api::HoldBest{.buyer = 1, .count = 1}}));
+  for (const Target target : all()) inject(target, {.clock_offset_ms = kDayMs});
+  EXPECT_TRUE(eventually([&] {
+    const client::Reply reply = web_.call({event_, api::ReadAvailability{}});
+    return reply.stamp.time > net::wall_clock() + kDayMs / 2;
+  }));
+  EXPECT_EQ(web_.call({event_, api::Purchase{held.hold}}).outcome, client::Outcome::kDone);
+}
+
 // What a later release would send, and how it would answer.
 TEST_F(Sale, AnotherWireVersionIsNamedOnBothSides) {
   const net::Keyring keyring{cluster_.config().id, cluster_.keys()};

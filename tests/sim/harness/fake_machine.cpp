@@ -162,7 +162,7 @@ void FakeMachine::install(Snapshot snapshot, std::function<void(bool)> done) {
   });
 }
 
-void FakeMachine::begin_entry(Index index, UnixMs time) {
+void FakeMachine::begin_entry(Index index, UnixMs time, bool stepped) {
   require(index == applied_ + 1, "agreement: replica {} applies {} after {}", life_.id,
           number(index), number(applied_));
   if (number(applied_) % kStateCheckEvery == 0) {
@@ -170,7 +170,7 @@ void FakeMachine::begin_entry(Index index, UnixMs time) {
   }
   applied_ = index;
   oracle_.applied_entry(life_, index, time);
-  state_->begin_entry(index, time);
+  state_->begin_entry(index, time, stepped);
 }
 
 void FakeMachine::write(const Request& request, Stamp stamp, AnswerSink& sink) {

@@ -19,14 +19,14 @@ constexpr uint32_t kBuyers = 60;
 class TicketMachine final : public StateMachine {
  public:
   TicketMachine(std::shared_ptr<state::Backend> backend, GroupId group,
-                std::map<Index, UnixMs>& entry_times, const Tickets::Watcher& watcher)
+                Tickets::EntryTimes& entry_times, const Tickets::Watcher& watcher)
       : service_(std::move(backend), group, bytes_of(Tickets::kSecret)),
         entry_times_(entry_times),
         watcher_(watcher) {}
 
-  void begin_entry(Index index, UnixMs time) override {
-    entry_times_[index_ = index] = time;
-    service_.begin_entry(index, time);
+  void begin_entry(Index index, UnixMs time, bool stepped) override {
+    entry_times_[index_ = index] = {time, stepped};
+    service_.begin_entry(index, time, stepped);
   }
   void expect(std::span<const Request> requests) override { service_.expect(requests); }
   void write(const Request& request, Stamp stamp, AnswerSink& sink) override {
@@ -46,7 +46,7 @@ class TicketMachine final : public StateMachine {
 
  private:
   service::TicketService service_;
-  std::map<Index, UnixMs>& entry_times_;
+  Tickets::EntryTimes& entry_times_;
   const Tickets::Watcher& watcher_;
   Index index_{};
 };
@@ -130,8 +130,9 @@ void Tickets::learn(const Attempt& answered) {
 void Tickets::verify(const History& history) const {
   std::vector<check::Rewind> rewinds;
   UnixMs before = 0;
-  for (const auto& [index, time] : entry_times_) {
-    if (time < before) rewinds.push_back({0, index, before, time});
+  for (const auto& [index, entry] : entry_times_) {
+    const auto [time, stepped] = entry;
+    if (time < before || stepped) rewinds.push_back({0, index, before, time});
     before = time;
   }
   verify(history, rewinds, {});

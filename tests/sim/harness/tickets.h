@@ -11,6 +11,9 @@ namespace tessera::sim {
 
 class Tickets final : public Workload {
  public:
+  // Each with whether the clocks stepped forward to it.
+  using EntryTimes = std::map<Index, std::pair<UnixMs, bool>>;
+
   static constexpr api::EventId kEvent = api::event_id(1, 0);
   // The first of a row that next() never asks for.
   static constexpr api::SeatNumber kSpareSeat = 144;
@@ -40,7 +43,7 @@ class Tickets final : public Workload {
   Duration hold_time_;
   GroupId group_;
   Watcher watcher_;
-  std::map<Index, UnixMs> entry_times_;  // As any replica applied them.
+  EntryTimes entry_times_;  // As any replica applied them.
   // Only its own, so that it leaves alone what a script buys.
   std::vector<api::HoldId> holds_{{1}};
   std::vector<api::OrderId> orders_{0};

@@ -1,6 +1,5 @@
 // What must not be lost or misread: orders at an archive, holds when the clocks are set right, and
 // identifiers after a restore.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -179,8 +178,9 @@ TEST_F(Guards, ClocksThatFallBehindAndReturnExpireNoHold) {
   wait(100);
   const Held meanwhile = hold(2, {1, 1});
   restart();
-  wait(2 * kHourMs - 20'000);
-  wait(20'200);
+  set_forward(2 * kHourMs - 20'000);
+  wait(200);
+  set_forward(20'000);
   restart();
 
   EXPECT_EQ(get<HoldInfo>(ReadHold{early.hold}).deadline, deadline);
@@ -202,22 +202,18 @@ TEST_F(Guards, ALoggedReturnOfTheClocksStillExpiresItsHolds) {
   EXPECT_EQ(status(ReadHold{held.hold}), Status::kExpired);
 }
 
-// Each of these expects the right answer, and passes for as long as that expectation fails.
-struct KnownIssues : Guards {
-  static constexpr uint64_t kStepMs = 3'600'000;
-};
-
-TEST_F(KnownIssues, ClocksThatStepForwardEndNoHoldEarly) {
-  create(one_row(10));
-  hold(1, {0, 1});
-  ASSERT_EQ(total().held, 1);
-  wait(kStepMs);  // No time has passed, but the log says the same as if it had.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(total().held, 1), "held");
-}
-
-TEST_F(KnownIssues, AnEventThatMovesWhileTheClocksAreBehindKeepsItsHolds) {
+TEST_F(Guards, APauseAfterAStepBackIsTimeThatHasPassed) {
   create(one_row(10));
   const Held held = hold(1, {0, 1});
+  set_back(60'000);
+  wait(60'000);
+  EXPECT_EQ(status(ReadHold{held.hold}), Status::kExpired);
+}
+
+TEST_F(Guards, AnEventThatMovesWhileTheClocksAreBehindKeepsItsHolds) {
+  constexpr uint64_t kStepMs = 3'600'000;
+  create(one_row(10));
+  hold(1, {0, 1});
   set_back(kStepMs);
   // Another group, which has only ever seen the clocks behind.
   Rig target(1);
@@ -229,13 +225,14 @@ TEST_F(KnownIssues, AnEventThatMovesWhileTheClocksAreBehindKeepsItsHolds) {
     return true;
   });
   target.inventory().load_dormant(kEvent);
-  target.inventory().wake(kEvent, now(), target.now());
+  target.inventory().wake(kEvent, now(), 0, target.now());
   ASSERT_EQ(target.total().held, 1);
 
-  wait(kStepMs);
-  ASSERT_EQ(status(ReadHold{held.hold}), Status::kOk);  // Had it stayed.
-  target.wait(kStepMs);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(target.total().held, 1), "held");
+  target.set_forward(kStepMs);
+  target.wait(999);
+  EXPECT_EQ(target.total().held, 1);
+  target.wait(1);
+  EXPECT_EQ(target.total().held, 0);
 }
 
 // The rig's last checkpoint is the backup.

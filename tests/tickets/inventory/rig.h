@@ -49,6 +49,10 @@ class Rig {
   void wait(uint64_t ms) { inventory_->advance(now_ += ms); }
 
   void set_back(uint64_t ms) { inventory_->advance(now_ -= ms); }
+  void set_forward(uint64_t ms) {
+    inventory_->skip_to(now_ + ms);
+    wait(ms);
+  }
   void checkpoint() {
     inventory_->save();
     store_->freeze({1})();

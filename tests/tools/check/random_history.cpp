@@ -24,13 +24,15 @@ class RandomSale : AnswerSink {
       const uint32_t elapsed = below(30);
       history_.time += elapsed;
       clock_ += elapsed * 1ms;
-      if (one_in(60)) {
+      const bool steps = one_in(40);
+      const bool forward = steps && one_in(2);
+      if (steps) {
         const UnixMs from = history_.time - elapsed;
-        history_.time = from - 1 - below(600);
+        history_.time = forward ? from + 1 + below(600) : from - 1 - below(600);
         history_.rewinds.push_back({0, history_.index + 1, from, history_.time});
       }
       if (one_in(40)) restart();
-      service_->begin_entry(++history_.index, history_.time);
+      service_->begin_entry(++history_.index, history_.time, forward);
       const uint16_t requests = below(6);
       for (uint16_t ordinal = 0; ordinal < requests; ++ordinal) submit(draw_call(), ordinal);
     }

@@ -4,10 +4,10 @@
 
 namespace tessera::server {
 
-void DigestingService::begin_entry(Index index, UnixMs time) {
+void DigestingService::begin_entry(Index index, UnixMs time, bool stepped) {
   take_due_digests();
   applied_ = index;
-  service_->begin_entry(index, time);
+  service_->begin_entry(index, time, stepped);
 }
 
 bool DigestingService::install(const Snapshot& snapshot) {

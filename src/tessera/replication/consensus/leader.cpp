@@ -16,6 +16,7 @@ constexpr int kEagerOffers = 3;
 Leader::Leader(Parts& parts, Duration voting_took, std::vector<Ballot> ballots)
     : parts_(parts),
       streams_(parts),
+      ballots_(std::move(ballots)),
       era_(parts.context.random() | 1),
       known_by_(parts.context.now +
                 std::min(voting_took, 4 * parts.context.settings.election_timeout)),
@@ -24,15 +25,43 @@ Leader::Leader(Parts& parts, Duration voting_took, std::vector<Ballot> ballots)
       foothold_due_(parts.context.now + parts.context.settings.election_timeout - voting_took),
       offers_with_entries_(voting_took > parts.context.settings.election_timeout ? kEagerOffers
                                                                                  : 0) {
-  no_op_ = propose({.ballots = std::move(ballots)});
+  no_op_ = propose({});
 }
 
 Index Leader::propose(wire::Entry entry) {
+  follow_clocks();
+  const std::optional<UnixMs> now = time();
+  log_is_on_time_ |= now.has_value();
+  entry.time = std::max(parts_.log.last_time(), now.value_or(0));
+  return append(std::move(entry));
+}
+
+// The time up to a step has passed, however long the log has been idle, so it gets an entry first.
+void Leader::follow_clocks() {
+  std::optional<peers::Step> step = parts_.watch_clocks();
+  if (!takes_entries()) return;
+  const bool forward = step && step->to > step->from;
+  // An earlier leader may have logged this step back.
+  if (step && !forward && !log_is_on_time_ && !corrected_time()) step.reset();
+  if (step && step->from > parts_.log.last_time()) append({.time = step->from});
+  if (step && forward) {
+    TESSERA_MARK("log time set forward");
+    parts_.context.observer.note("setting log time forward, as a majority's clocks have been");
+    append({.time = step->to}, wire::Entry::kStepped);
+  }
+  if (const std::optional<UnixMs> corrected = corrected_time()) {
+    TESSERA_MARK("log time set back");
+    parts_.context.observer.note("setting log time back, as a majority's clocks have been");
+    append({.time = step ? std::min(step->to, *corrected) : *corrected});
+  }
+}
+
+Index Leader::append(wire::Entry entry, uint8_t flags) {
   RaftLog& log = parts_.log;
   entry.term = parts_.context.term;
-  entry.time = corrected_time().value_or(std::max(log.last_time(), time().value_or(0)));
   if (entry.membership) entry.membership->since = log.last() + 1;
-  entry.rules = kLogFormat;
+  entry.rules = kLogFormat | flags;
+  entry.ballots = std::exchange(ballots_, {});
   entry.chain.era = era_;
   entry.chain.hash = entry.hash_after(log.chain_at(log.last()));
   const EntryPtr held = log.hold(std::move(entry), log.last() + 1, true);
@@ -47,8 +76,7 @@ std::optional<UnixMs> Leader::time() const {
 }
 
 std::optional<UnixMs> Leader::corrected_time() const {
-  const std::optional<UnixMs> clock = parts_.roster.clocks().latest();
-  return clock && *clock + peers::kMostClockGapMs < parts_.log.last_time() ? clock : std::nullopt;
+  return parts_.roster.clocks().set_back_from(parts_.log.last_time());
 }
 
 uint64_t Leader::quorum_room() const {
@@ -303,11 +331,7 @@ const char* Leader::reason_to_step_down() {
 const char* Leader::poll() {
   // A hollow replica leads only until a whole one has caught up from it.
   if (parts_.context.draining || parts_.context.hollow) hand_over(kNoReplica);
-  if (takes_entries() && corrected_time()) {
-    TESSERA_MARK("log time set back");
-    parts_.context.observer.note("setting log time back, as a majority's clocks have been");
-    propose({});
-  }
+  follow_clocks();
   admit_learners();
   record_moves_back();
   offer_footholds();

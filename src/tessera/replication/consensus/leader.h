@@ -7,7 +7,7 @@ namespace tessera::consensus {
 // One term of leadership.
 class Leader {
  public:
-  // Appends the term's no-op, which records the ballots.
+  // Appends the term's no-op. Its first entry records the ballots.
   Leader(Parts& parts, Duration voting_took, std::vector<Ballot> ballots);
 
   // False while it is handing over.
@@ -31,6 +31,8 @@ class Leader {
   [[nodiscard]] const char* poll();
 
  private:
+  void follow_clocks();
+  Index append(wire::Entry entry, uint8_t flags = 0);
   [[nodiscard]] bool may_change(ReplicaId id) const;
   void set_member(ReplicaId id, Member member);
   void admit_learners();
@@ -49,10 +51,12 @@ class Leader {
 
   Parts& parts_;
   Streams streams_;
+  std::vector<Ballot> ballots_;  // Until the term's first entry has them.
   uint64_t era_;
   // Its followers may take as long to answer it as they took to vote.
   Instant known_by_;
   Index no_op_{};
+  bool log_is_on_time_ = false;  // It has given an entry the time by the clocks.
 
   ReplicaId heir_ = kNoReplica;
   Instant hand_over_began_;

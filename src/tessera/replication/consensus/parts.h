@@ -15,6 +15,15 @@ struct Parts {
   RaftLog& log;
   // Called for each live entry as soon as it is known, before its bodies need be here.
   std::function<void(const EntryPtr&)> named;
+  peers::Steps steps{};
+
+  // Called in every turn, in any role. Gives the step of the clocks that the log has yet to take.
+  std::optional<peers::Step> watch_clocks() {
+    const peers::Clocks clocks = roster.clocks();
+    std::optional<UnixMs> time = clocks.set_back_from(log.last_time());
+    if (!time) time = clocks.after(log.last_time());
+    return time ? steps.watch(*time, log.last_time(), roster.steady_clocks()) : std::nullopt;
+  }
 };
 
 // The most entries that a leader orders in that time, unless its gap has been shortened.

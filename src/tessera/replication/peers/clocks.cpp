@@ -49,4 +49,9 @@ std::optional<UnixMs> Clocks::latest() const {
   return possible().empty() ? std::nullopt : std::optional(possible().back());
 }
 
+std::optional<UnixMs> Clocks::set_back_from(UnixMs log_time) const {
+  const std::optional<UnixMs> clock = latest();
+  return clock && *clock + kMostClockGapMs < log_time ? clock : std::nullopt;
+}
+
 }  // namespace tessera::peers

@@ -32,6 +32,8 @@ class Clocks {
   [[nodiscard]] std::optional<UnixMs> after(UnixMs log_time) const;
   // The earliest time that a quorum's clocks have not passed.
   [[nodiscard]] std::optional<UnixMs> latest() const;
+  // That, if it is far behind the log's time.
+  [[nodiscard]] std::optional<UnixMs> set_back_from(UnixMs log_time) const;
 
  private:
   // Those that no quorum is wholly before or after. One of them is right.

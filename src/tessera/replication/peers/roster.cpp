@@ -252,6 +252,19 @@ Clocks Roster::clocks() const {
   return clocks;
 }
 
+Steps::Readings Roster::steady_clocks() const {
+  Steps::Readings readings;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    const Peer& peer = peers_[id];
+    if (id == context_.id) {
+      readings[id] = {.ms = run_clock_us() / 1000};
+    } else if (heard_lately(id)) {
+      readings[id] = {peer.run, (peer.status.sent_us + (context_.now - peer.heard).count()) / 1000};
+    }
+  }
+  return readings;
+}
+
 std::optional<UnixMs> Roster::reckoning() const {
   if (!known_time_) return std::nullopt;
   return known_time_->first + (context_.now - known_time_->second) / 1ms;

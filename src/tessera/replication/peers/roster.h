@@ -1,7 +1,7 @@
 #pragma once
 
-#include "tessera/replication/peers/clocks.h"
 #include "tessera/replication/peers/paths.h"
+#include "tessera/replication/peers/steps.h"
 #include "tessera/replication/ports/address_book.h"
 #include "tessera/replication/wire/peer_messages.h"
 
@@ -122,6 +122,7 @@ class Roster {
   [[nodiscard]] ReplicaSet open() const { return open_; }
   // Of those that were heard lately.
   [[nodiscard]] Clocks clocks() const;
+  [[nodiscard]] Steps::Readings steady_clocks() const;
 
  private:
   [[nodiscard]] bool replaced(const Peer& peer) const;

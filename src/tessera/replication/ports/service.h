@@ -31,9 +31,9 @@ class Service {
  public:
   virtual ~Service() = default;
 
-  // Comes before each entry's requests. A time before the last entry's says that the clocks were
-  // ahead and have been set right: no time has passed, and what was timed by them moves back too.
-  virtual void begin_entry(Index index, UnixMs time) = 0;
+  // Comes before each entry's requests. If the clocks have `stepped` forward, or the time is before
+  // the last entry's, none has passed since that one, and what was timed by them moves with them.
+  virtual void begin_entry(Index index, UnixMs time, bool stepped) = 0;
   // A hint that changes nothing: these requests come next, so their cache misses can overlap.
   virtual void expect(std::span<const Request> /*requests*/) {}
   // A repeated ID is answered with its original stamp and result.

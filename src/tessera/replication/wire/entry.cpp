@@ -7,8 +7,9 @@
 namespace tessera::wire {
 
 bool Entry::valid(size_t group_size) const {
-  return rules >= 2 && rules <= kLogFormat && bodies.size() <= kMaxBodiesPerEntry &&
-         (bodies.empty() || replier < group_size) &&
+  const uint8_t number = rules % kStepped;
+  return number >= (stepped() ? 3 : 2) && number <= kLogFormat &&
+         bodies.size() <= kMaxBodiesPerEntry && (bodies.empty() || replier < group_size) &&
          (!membership || membership->size() == group_size) && ballots.size() <= group_size &&
          std::ranges::all_of(bodies, [](const BodyRef& body) {
            return body.shape.valid() && body.key.digest != Digest{};

@@ -6,7 +6,7 @@
 
 namespace tessera::wire {
 
-// With neither bodies nor members, it is a new term's no-op.
+// With neither bodies nor members, it is a new term's no-op, or only tells the time.
 struct Entry {
   using Growable = void;
   Term term{};
@@ -15,11 +15,16 @@ struct Entry {
   std::vector<BodyRef> bodies;
   std::optional<Membership> membership;
   Chain chain;
-  // The format by whose rules it is applied. Entries of format 2 end before this.
+  // The format by whose rules it is applied, and maybe kStepped. Entries of format 2 end before
+  // this.
   uint8_t rules = 2;
-  std::vector<Ballot> ballots;  // In a no-op: those that elected its leader.
+  std::vector<Ballot> ballots;  // In a term's first: those that elected its leader.
 
-  [[nodiscard]] uint8_t format() const { return chain == Chain{} ? 1 : rules; }
+  // The clocks stepped forward to its time: none has passed since the entry before.
+  static constexpr uint8_t kStepped = 0x80;
+
+  [[nodiscard]] uint8_t format() const { return chain == Chain{} ? 1 : rules % kStepped; }
+  [[nodiscard]] bool stepped() const { return rules >= kStepped; }
   // What chain.hash must be if it follows `previous`. It covers the bodies by their digests.
   [[nodiscard]] uint64_t hash_after(Chain previous) const;
 

@@ -169,7 +169,7 @@ enum class ChangeKind : uint8_t {
   kRewound,   // The clocks were set back, and the deadlines of all live holds with them.
   kAmended,   // The manifest has changed. It may have more places, which a map then lacks.
   kErased,    // An order's payload.
-  kReturned,  // The clocks went forward again after kRewound, and those deadlines with them.
+  kReturned,  // The clocks were set forward, and those deadlines with them.
 };
 
 // It names no buyer and no hold ID, so a feed can be shown to anyone. Unused fields are zero.

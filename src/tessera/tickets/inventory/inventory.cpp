@@ -9,7 +9,6 @@
 #include "tessera/tickets/inventory/corrections.h"
 #include "tessera/tickets/inventory/lookahead.h"
 #include "tessera/tickets/inventory/reads.h"
-#include "tessera/tickets/inventory/steps_back.h"
 #include "tessera/tickets/inventory/writes.h"
 
 namespace tessera::inventory {
@@ -70,8 +69,6 @@ class Inventory::Impl {
     own_.newest_restored = newest;
     own_.spare = true;
     own_.index_lead = 0;
-    // The time since the backup has truly passed.
-    if (own_.steps_back) own_.steps_back.emplace();
   }
 
   void follow_clock(Index index) {
@@ -102,18 +99,19 @@ class Inventory::Impl {
     }
   }
 
+  uint64_t skip_to(UnixMs now) {
+    const UnixMs before = own_.time.value_or(now);
+    if (now <= before) return 0;
+    move_holds(record::Returned{now - before}, now);
+    return now - before;
+  }
+
   uint64_t advance(UnixMs now) {
     const UnixMs before = std::exchange(own_.time, now).value_or(now);
     // Two restores of a backup may be made together, but the second sells only after the first. So
     // the log's time sets them further apart, once it is more than a copy of the backup's.
     if (own_.restored_at && now != before) leap(now);
-    if (now < before) {
-      move_holds(record::Rewound{before - now}, now);
-      if (own_.steps_back) own_.steps_back->add(before - now);
-    } else if (own_.steps_back) {
-      if (const uint64_t ms = own_.steps_back->take_return(now - before))
-        move_holds(record::Returned{ms}, now);
-    }
+    if (now < before) move_holds(record::Rewound{before - now}, now);
     // Each round expires one hold in each of several events, so that their cache misses overlap.
     while (gather_due(now)) {
       for (const Tracked* tracked : due_) lookahead_.add_expiry(tracked->event);
@@ -211,8 +209,6 @@ class Inventory::Impl {
     bool spare = false;  // It has had no write since its restore.
     UnixMs leapt_at = 0;
     uint64_t index_lead = 0;
-    // Kept from the first write of format 3, so that older entries keep their effect.
-    std::optional<StepsBack> steps_back;
   };
   struct alignas(kCacheLineBytes) Tracked {
     Tracked(state::Store& store, EventId id, std::shared_ptr<const Layout> layout)
@@ -472,7 +468,6 @@ class Inventory::Impl {
 };
 
 void Inventory::Impl::write(const Request& request, UnixMs now, Bytes& result) {
-  if (request.format >= 3 && !own_.steps_back) own_.steps_back.emplace();
   api::Command command;
   if (!parse(request, command)) return put(unreadable(request), result);
   const auto run = [&]<class T>(T& parsed) -> Result {
@@ -511,6 +506,7 @@ Inventory::Inventory(state::Store& store, GroupId group, ByteView secret, ForEac
     : impl_(std::make_unique<Impl>(store, group, secret, for_each)) {}
 Inventory::~Inventory() = default;
 
+uint64_t Inventory::skip_to(UnixMs time) { return impl_->skip_to(time); }
 uint64_t Inventory::advance(UnixMs time) { return impl_->advance(time); }
 void Inventory::expect(std::span<const Request> requests) { impl_->expect(requests); }
 bool Inventory::write(const Request& request, Stamp stamp, Bytes& result) {
@@ -580,12 +576,14 @@ void Inventory::load_dormant(EventId event) {
   impl_->events_[event] = std::move(*loading.result);
 }
 
-void Inventory::wake(EventId event, UnixMs was, UnixMs now) {
+void Inventory::wake(EventId event, UnixMs was, uint64_t skipped_ms, UnixMs now) {
   impl_->dormant_.erase(event);
   impl_->save_presence(event, Presence::kLive);
   Impl::Tracked& tracked = *impl_->find(event);
-  if (now < was && tracked.event.state().holds().live() > 0) {
-    tracked.event.commit(now, record::Rewound{was - now});
+  if (tracked.event.state().holds().live() > 0) {
+    was += skipped_ms;
+    if (skipped_ms > 0) tracked.event.commit(now, record::Returned{skipped_ms});
+    if (now < was) tracked.event.commit(now, record::Rewound{was - now});
   }
   while (tracked.event.expire_one(now)) {
   }

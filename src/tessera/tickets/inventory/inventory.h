@@ -28,6 +28,9 @@ class Inventory {
   // Expires the holds that are due. Comes before each entry's requests, whose stamps have this
   // time. A time before the last moves the live holds back with it, and it returns by how much.
   uint64_t advance(UnixMs time);
+  // Comes before advance if the clocks have stepped forward to this time. It moves the live holds
+  // with them, and returns by how much.
+  uint64_t skip_to(UnixMs time);
   // The last time, for a state of format 1, which did not keep it. Any other state ignores this.
   void assume_time(UnixMs time);
   // The state is a backup's, and what followed it is lost. So numbers will leap before the next is
@@ -86,8 +89,9 @@ class Inventory {
   [[nodiscard]] std::function<void()> prepare_load(api::EventId event);
   // Makes a dormant event of the copy that has been put in the store. It may wait for the disk.
   void load_dormant(api::EventId event);
-  // Its time steps from `was` to `now`, as in advance.
-  void wake(api::EventId event, UnixMs was, UnixMs now);
+  // Its time steps from `was` to `now`, as in advance. Meanwhile the clocks have stepped forward by
+  // `skipped_ms`.
+  void wake(api::EventId event, UnixMs was, uint64_t skipped_ms, UnixMs now);
   // Calls Store::drop_event. Unless it is `archived`, nothing is left of the event.
   void drop(api::EventId event, bool archived = false);
 

@@ -75,7 +75,7 @@ struct Rewound {
   uint64_t ms = 0;
 };
 
-// It stepped forward again by this much.
+// It stepped forward by this much.
 struct Returned {
   uint64_t ms = 0;
 };

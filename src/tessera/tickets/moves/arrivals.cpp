@@ -184,7 +184,7 @@ MoveProblem Arrivals::start(api::EventId event, Residence& residence, const Comp
   residence.pinned = complete.pinned;
   residences_.admit(event, residence, complete.frozen_at, stamp);
   const UnixMs now = residence.shown(stamp, residences_.first_rules()).time;
-  holdings_.inventory.wake(event, now, now);
+  holdings_.inventory.wake(event, now, 0, now);
   holdings_.meter.start_at(event, complete.rate);
   return MoveProblem::kNone;
 }

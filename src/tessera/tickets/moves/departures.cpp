@@ -89,6 +89,7 @@ api::StepTaken Departures::take(const Freeze& step, Stamp stamp) {
   }
   holdings_.inventory.put_to_sleep(step.attempt.event);
   residence->stay = Stay::kFrozen;
+  residence->skipped_ms = 0;
   residence->peer = *residence->bound_for;
   residence->frozen_at = residence->shown(stamp, residences_.first_rules());
   residences_.put(step.attempt.event, std::move(*residence));
@@ -103,7 +104,7 @@ api::StepTaken Departures::take(const Undo& step, Stamp stamp) {
     if (!step.refused && !TESSERA_PLANTED("thaw_unasked")) return kOvertaken;
     TESSERA_MARK("event thawed");
     residence->stay = Stay::kHere;
-    holdings_.inventory.wake(event, residence->frozen_at.time,
+    holdings_.inventory.wake(event, residence->frozen_at.time, residence->skipped_ms,
                              residence->shown(stamp, residences_.first_rules()).time);
   }
   end_attempt(event, *residence);

@@ -125,6 +125,15 @@ void Residences::rewind(uint64_t ms, UnixMs now) {
   save_own();
 }
 
+void Residences::skip(uint64_t ms) {
+  for (const auto& [event, residence] : all_) {
+    if (residence.stay != Stay::kFrozen) continue;
+    Residence moved = residence;
+    moved.skipped_ms += ms;
+    put(event, std::move(moved));
+  }
+}
+
 Checksum Residences::digest() const {
   uint64_t sum = checksum_of(encode(own_)).value;
   for (const auto& [event, residence] : all_) sum += checksum_of(encode(event, residence)).value;

@@ -62,6 +62,8 @@ struct Residence {
 
   bool pin_there = false;  // While it leaves: its target is to pin it.
   UnixMs fed_at = 0;       // While it arrives: when its last piece did.
+  // While it is frozen, and its holds cannot follow: how far the clocks have stepped forward.
+  uint64_t skipped_ms = 0;
 
   // Log time that steps far back takes `floor` below zero. Under the first rules that read as the
   // end of time.
@@ -140,7 +142,9 @@ class Residences {
   // checkpoints, so it must have the same here.
   [[nodiscard]] bool first_rules() const { return first_rules_; }
 
+  // The clocks have stepped back, or forward.
   void rewind(uint64_t ms, UnixMs now);
+  void skip(uint64_t ms);
   [[nodiscard]] Checksum digest() const;
 
  private:

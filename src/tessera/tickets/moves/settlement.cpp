@@ -120,7 +120,8 @@ void settle(Holdings& holdings, const std::vector<Ruling>& rulings) {
     if (group == residences.group() || inventory.is_archived(event)) {
       if (known.stay == Stay::kFrozen && !archived) {
         TESSERA_MARK("backup thaws an event");
-        inventory.wake(event, known.frozen_at.time, known.shown({0, inventory.time()}).time);
+        inventory.wake(event, known.frozen_at.time, known.skipped_ms,
+                       known.shown({0, inventory.time()}).time);
       }
       residences.put(event, {.lead = known.lead,
                              .floor = known.floor,

@@ -65,9 +65,10 @@ TicketService::TicketService(std::shared_ptr<state::Backend> backend, GroupId gr
 
 TicketService::~TicketService() = default;
 
-void TicketService::begin_entry(Index index, UnixMs time) {
+void TicketService::begin_entry(Index index, UnixMs time, bool stepped) {
   parts_->index = index;
   parts_->written = api::kCatalogue;
+  if (stepped) parts_->custody.on_skipped(parts_->inventory.skip_to(time));
   if (const uint64_t rewound_ms = parts_->inventory.advance(time))
     parts_->custody.on_rewound(rewound_ms, time);
   if (parts_->inventory.is_spare()) [[unlikely]]

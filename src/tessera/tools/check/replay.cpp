@@ -171,7 +171,9 @@ class EventCheck {
       const Position before = i == 0 ? 0 : steps_[i - 1].key;
       const std::vector<Rewind> rewinds = itinerary_.rewinds_between(before, steps_[i].key);
       for (const Rewind& rewind : rewinds) model.rewind(rewind.from, rewind.to);
-      itinerary_.follow(mark_of(*steps_[i].call), !rewinds.empty(), verdict_);
+      const bool rewound = std::ranges::any_of(
+          rewinds, [](const Rewind& rewind) { return rewind.to < rewind.from; });
+      itinerary_.follow(mark_of(*steps_[i].call), rewound, verdict_);
       agrees = agrees && check_answer(model, *steps_[i].call);
     }
     if (const Sale* sale = model.sale()) {

@@ -8,7 +8,7 @@
 
 namespace tessera::check {
 
-// An entry whose time is before that of the one before it, because the clocks were set right.
+// An entry to whose time the clocks stepped, back or forward, from that of the one before it.
 // Answers do not show every entry, so only the log can tell by how much.
 struct Rewind {
   GroupId group = 0;

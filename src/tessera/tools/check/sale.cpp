@@ -70,12 +70,14 @@ void Sale::rewind(UnixMs from, UnixMs to) {
   for (uint32_t number = 1; number <= holds_.size(); ++number) {
     Hold& hold = holds_[number - 1];
     if (hold.status != Status::kOk) continue;
-    hold.created -= from - to;
-    hold.info.deadline -= from - to;
+    hold.created += to - from;
+    hold.info.deadline += to - from;
     deadlines_.emplace(hold.info.deadline, number);
   }
-  if (!deadlines_.empty())
-    note({.kind = ChangeKind::kRewound, .time = to, .rewound_ms = from - to});
+  if (deadlines_.empty()) return;
+  note({.kind = to < from ? ChangeKind::kRewound : ChangeKind::kReturned,
+        .time = to,
+        .rewound_ms = std::max(from, to) - std::min(from, to)});
 }
 
 const Sale::Channel* Sale::channel_named(const std::string& name) const {

@@ -1,0 +1,44 @@
+// Tells a step of the group's clocks from time that has passed. See journal/log-time.md.
+#pragma once
+
+#include <array>
+
+#include "tessera/replication/peers/clocks.h"
+
+namespace tessera::peers {
+
+// The group's time changed from one value to the other, and no time passed.
+struct Step {
+  UnixMs from = 0;
+  UnixMs to = 0;
+};
+
+// Every replica keeps one, since any may lead before a step is in the log.
+class Steps {
+ public:
+  // A replica's monotonic clock. Only readings of one run can be compared.
+  struct Steady {
+    Run run{};
+    uint64_t ms = 0;
+  };
+  // By place, of those that are heard.
+  using Readings = std::array<std::optional<Steady>, kMaxReplicas>;
+
+  // Takes the group's time now, and that of the log's last entry. Gives the step that the log has
+  // yet to take. Of one back to past the log's time, that cannot be known, so it is given only
+  // once.
+  std::optional<Step> watch(UnixMs time, UnixMs log_time, const Readings& readings);
+
+ private:
+  // How far the time has moved against every monotonic clock since it was last watched. So a
+  // machine that was suspended makes no step of the time that it has missed.
+  int64_t measure(UnixMs time, const Readings& readings);
+  void forget_if_logged(UnixMs time, UnixMs log_time);
+
+  // What the group's time was ahead of each by. It may wrap.
+  std::array<std::optional<Steady>, kMaxReplicas> leads_;
+  std::optional<Step> unlogged_;
+  UnixMs log_time_ = 0;
+};
+
+}  // namespace tessera::peers
