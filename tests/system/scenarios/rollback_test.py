@@ -134,7 +134,7 @@ def test_a_copy_that_a_move_left_behind_loses_no_sale():
     for path, content in left_behind.items():
         path.write_bytes(content)
     start(cluster, A, B, C)
-    promise(hold_the_seat(cluster, 200, "20s").returncode != 0, "the seat was held again")
+    promise(hold_the_seat(cluster, 200).returncode != 0, "the seat was held again")
 
 
 def roll_back_to_a_vouch(rebooted):
