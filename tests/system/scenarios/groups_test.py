@@ -208,6 +208,28 @@ def test_a_written_off_group_that_came_back_stops_selling():
         cluster.start(1, 0, file=deaf)
 
 
+def test_a_written_off_group_that_is_given_the_new_file_stops_selling():
+    cluster = Cluster.init(groups=2, replicas=1)
+    listed = shutil.copy(cluster.file, cluster.folder / "listed.toml")
+    deaf = cluster.folder / "deaf.toml"
+    deaf.write_text(cluster.file.read_text().replace(addresses(0, 1), addresses(9, 1)))
+    its_own = shutil.copy(deaf, cluster.folder / "its-own.toml")
+    cluster.start(0, 0)
+    cluster.start(1, 0, file=its_own)
+    cluster.wait_ready()
+    event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", 1)["event"]
+    write_off_the_last(cluster, 1)
+    shutil.copy(cluster.file, its_own)
+    promise(within(30, lambda: "group_closed" in cluster(
+        "event", "pin", event, "--json", file=deaf, check=False).stdout), "it has not heard")
+
+    def archive_and_look():
+        cluster("event", "archive", event, "--yes", "--force", file=listed, check=False)
+        return cluster("backup", "saved", check=False).returncode == 0
+
+    promise(within(30, archive_and_look), "it cannot retire")
+
+
 def test_a_written_off_group_sells_only_the_immigrants_that_the_cluster_still_has():
     cluster = Cluster.init(groups=3, replicas=1, balance="off")
     behind = copy_folder(cluster, "behind")
@@ -273,7 +295,10 @@ def test_a_retirement_is_finished_in_another_file_once_the_group_has_stopped():
     cluster = Cluster.up(groups=2, replicas=1)
     behind = copy_folder(cluster, "behind")
     cluster("group", "retire", 1)
+    kept = cluster.data(1, 0) / "set-aside/before-0123456789abcdef/log"
+    kept.mkdir(parents=True)
     cluster.stop((1, 0), how=signal.SIGTERM)
+    promise(kept.exists(), "it deleted files that it had set aside earlier")
     promise(behind("group", "retire", 1, check=False).returncode == 0, "it needs the group")
     promise(behind.groups() == cluster.groups(), behind.groups())
 

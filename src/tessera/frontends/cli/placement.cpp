@@ -168,11 +168,20 @@ void dismiss(const GroupFlags& flags, const config::Cluster& cluster) {
        !left.empty() && net::now() < deadline; std::this_thread::sleep_for(kLookGap)) {
     const auto answers = admin.call_all(left, admin::Dismiss{});
     for (size_t i = left.size(); i-- > 0;) {
-      if (answers[i].value) left.erase(left.begin() + i);
+      if (!answers[i].value) continue;
+      if (answers[i].value != admin::SetAside::kNone) {
+        fmt::print(stderr,
+                   "Warning: {} keeps its set-aside folder, which may hold orders that the group "
+                   "lacked. Settle those before you delete it.\n",
+                   config::name_of(cluster, flags.group, left[i].replica));
+      }
+      left.erase(left.begin() + i);
     }
   }
   for (const admin::Target target : left) {
-    fmt::print(stderr, "Warning: {} did not confirm. Delete its data directory and its mark.\n",
+    fmt::print(stderr,
+               "Warning: {} did not confirm. Delete its data directory and its mark, unless it has "
+               "diverged or has a set-aside folder.\n",
                config::name_of(cluster, target.group, target.replica));
   }
 }

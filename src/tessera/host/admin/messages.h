@@ -178,7 +178,7 @@ struct CheckState {
 // which hold payloads that no erasure would reach any more.
 struct Dismiss {
   using Growable = void;
-  using Answer = Done;
+  using Answer = SetAside;  // Those files stay.
 };
 
 // A new request goes on the end, and gets a handler in server/operator_handler.h.

@@ -15,6 +15,8 @@ struct Options {
   // The `client` of the IDs that it assigns. Absent: random. Two clients must never share one.
   std::optional<Uid> uid;
   net::Loss loss;  // Injected into all that it sends.
+  // For a replica's own client: this group is still called once the file says that it has retired.
+  std::optional<GroupId> own_group;
 };
 
 // Reads the cluster file and the role's key. `key_folder` defaults to `keys` beside the file.

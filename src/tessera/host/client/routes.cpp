@@ -92,13 +92,13 @@ GroupId Routes::group_count() {
   const size_t count = atlas_.group_count();
   routes_.resize(std::max(routes_.size(), count));
   for (size_t group = 0; group < count; ++group) {
-    if (routes_[group]) routes_[group]->retired = atlas_.group(group).retired;
+    if (routes_[group]) routes_[group]->retired = is_retired(group);
   }
   return count;
 }
 
 bool Routes::is_retired(GroupId group) {
-  return group < atlas_.group_count() && atlas_.group(group).retired;
+  return group != options_.own_group && group < atlas_.group_count() && atlas_.group(group).retired;
 }
 
 std::vector<std::string> Routes::names_of(GroupId group) const {

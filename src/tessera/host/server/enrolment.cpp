@@ -18,7 +18,7 @@ void Enrolment::poll(client::EmbeddedClient& client, Instant now) {
 
 void Enrolment::follow(const client::Reply& reply, Instant asked) {
   const api::EventId own = api::group_scope(note_.from);
-  if (!reply.result) {
+  if (reply.cause != client::Cause::kAnswered) {
     due_ = asked + kRetryGap;
   } else if (const auto* located = reply.get<api::Located>()) {
     note_.open = located->state < api::GroupState::kClosed;

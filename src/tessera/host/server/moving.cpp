@@ -18,7 +18,8 @@ client::Options client_options(const Options& options) {
   return {.cluster = options.cluster,
           .keys = options.keys,
           .role = KeyKind::kOperator,
-          .cluster_file = options.cluster_file};
+          .cluster_file = options.cluster_file,
+          .own_group = options.group};
 }
 
 class HostPorts final : public moves::MoverPorts {

@@ -179,7 +179,8 @@ void OperatorHandler::handle(const admin::Dismiss& /*request*/,
   if (host_.directory.divergence())
     return respond({.error = "it has diverged, and changes no file"});
   host_.dismissed |= status().load.state == api::GroupState::kRetired;
-  respond(done_unless(!host_.dismissed, "it has not heard that its group has retired"));
+  if (!host_.dismissed) return respond({.error = "it has not heard that its group has retired"});
+  respond({.value = set_aside_.status()});
 }
 
 }  // namespace tessera::server

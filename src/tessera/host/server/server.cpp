@@ -88,8 +88,12 @@ void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
     open_link(link, options, whereabouts, stop_fd);  // A new life is a new run.
   }
   if (!host.dismissed || directory.divergence()) return;
+  // Those may be the last copy of a sale.
+  const std::vector<storage::Path> kept = directory.set_aside_folders();
   directory.rejoin("its group has retired");
-  for (const storage::Path& aside : directory.set_aside_folders()) directory.drop(aside);
+  for (const storage::Path& aside : directory.set_aside_folders()) {
+    if (std::ranges::count(kept, aside) == 0) directory.drop(aside);
+  }
   spdlog::info("deleted its log and its state, since its group has retired");
 }
 
