@@ -130,4 +130,19 @@ def test_a_creation_that_waits_for_group_0_still_avoids_a_dead_group():
     promise(placed[1].get("group") in (0, 1), placed)
 
 
+def test_no_event_goes_to_a_group_that_was_added_during_its_creation():
+    cluster = Cluster.up(2, 1)
+    web = cluster.gateway()
+    for group in (0, 1):
+        assert create(web, f"first-{group}", group=group)[0] == 201
+    newer = shutil.copy(cluster.file, cluster.folder / "newer.toml")
+    cluster("add-group", addresses(2, 1), file=newer)
+    heir = cluster.processes[0, 0]
+    heir.send_signal(signal.SIGSTOP)
+    threading.Timer(0.3, newer.rename, [cluster.file]).start()
+    threading.Timer(2, heir.send_signal, [signal.SIGCONT]).start()
+    placed = create(web, "gala")
+    promise(placed[1].get("group") in (0, 1), placed)
+
+
 scenario.main()

@@ -159,14 +159,14 @@ void EmbeddedClient::create_event(NewEvent event, Callback done) {
 void EmbeddedClient::create_event(PackedEvent event, Callback done) {
   const std::optional<GroupId> named = event.reserve.group;
   const Duration timeout = event.timeout;
-  auto then = [this, event = std::move(event),
-               done = std::move(done)](std::optional<Reply> failure) mutable {
+  auto then = [this, event = std::move(event), done = std::move(done)](
+                  GroupId surveyed, std::optional<Reply> failure) mutable {
     if (failure) {
       failure->id = event.id.value_or(RequestId{});
       const Operation operation(event.id ? Operation::Tries::kKeyed : Operation::Tries::kFirst);
       return done(operation.after_look_up(std::move(*failure)));
     }
-    event.reserve.group_count = parts_->routes.group_count();
+    event.reserve.group_count = surveyed;
     steps::create(*this, std::move(event), std::move(done));
   };
   parts_->survey.before(parts_->routes.group_count(), named, timeout, std::move(then));

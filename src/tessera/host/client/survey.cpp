@@ -5,7 +5,7 @@
 namespace tessera::client {
 
 void Survey::before(GroupId groups, std::optional<GroupId> named, Duration timeout, Then then) {
-  if (!under_way_ && groups == 1) return then(std::nullopt);
+  if (!under_way_ && groups == 1) return then(groups, std::nullopt);
   groups_ = groups;
   next_.push_back({named, timeout, std::move(then)});
   if (!under_way_) begin();
@@ -64,7 +64,7 @@ void Survey::finish() {
       waiter.timeout -= waited;
       next_.insert(next_.begin() + kept++, std::move(waiter));
     } else {
-      waiter.then(failure);
+      waiter.then(report_.surveyed, failure);
     }
   }
   under_way_ = false;

@@ -11,8 +11,9 @@ namespace tessera::client {
 class Survey {
  public:
   using Submit = std::function<void(Request, Callback)>;
-  // Given the reply of group 0 if that could not be told. The event must not be placed then.
-  using Then = std::function<void(std::optional<Reply>)>;
+  // Given how many groups were asked, or group 0's reply if that could not be told. The event must
+  // not be placed then.
+  using Then = std::function<void(GroupId surveyed, std::optional<Reply> failure)>;
 
   // Longer than a change of leader.
   static constexpr Duration kPatience = 1s;
