@@ -110,6 +110,11 @@ TEST(Seeds, OneThatFailedOnSlowDisksPasses) { expect_pass(400683, {.slow_syncs =
 // A replaced machine that ran on hid its successor from a replica that was rolled back.
 TEST(Seeds, OneThatFailedWithRollbacksPasses) { expect_one_pass(14723, {.rollbacks = true}); }
 
+// Only a learner that was gone had the entry that emptied its place.
+TEST(Seeds, OneThatWentByAVanishedLearnersMembersPasses) {
+  expect_one_pass(603132, {.rollbacks = true});
+}
+
 // A witness was wiped once it had been heard, and the replica did not say that it waited.
 TEST(Seeds, ThoseThatWaitedInSilencePass) {
   for (const uint64_t seed : {1070, 1647, 1977}) expect_one_pass(seed, {.rollbacks = true});

@@ -93,6 +93,19 @@ TEST_F(Unproven, VotesByTheLogsOfThreeThatHaveLeftTheOldTerm) {
   EXPECT_TRUE(votes_for(1, 5, 4));
 }
 
+// Replica 3 was wiped, had a leader's entry that emptied its place, and got its old disk back.
+TEST_F(Unproven, GoesByNoMembersThatOnlyAVanishedLearnerHad) {
+  peers::Sender learner = header(3, 1);
+  learner.incarnation = Incarnation{77};
+  Membership emptied = context.membership;
+  emptied.members[3].incarnation = Incarnation::kNone;
+  node.on_testimony(learner, {context.run, true, Index{2}, Term{1}, 0, emptied});
+  for (const ReplicaId id : {1, 2}) testify(id, 1, 1);
+  EXPECT_TRUE(node.awaits_witnesses());
+  testify(3, 1, 1);
+  EXPECT_FALSE(node.awaits_witnesses());
+}
+
 // Its log is longer than the receipt says, but with a tail that a later leader had replaced.
 TEST_F(Unproven, IsExposedByTheTermOfAReceiptLongAfterItsStart) {
   for (const ReplicaId id : {1, 2, 3}) testify(id, 1, 1);

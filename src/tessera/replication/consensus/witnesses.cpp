@@ -26,13 +26,20 @@ void Witnesses::hear(const wire::PeerHeader& from, wire::Testimony testimony, Re
   if (witness.latest.term_synced) note_settled(witness, from.term);
 
   // The best of these logs has every change of members that has been committed.
-  const Membership* newest = &members;
-  for (const auto& [who, other] : witnesses_) {
-    if (reach_of(other.latest) <= own) continue;
-    own = reach_of(other.latest);
-    newest = &other.latest.members;
+  const auto best_log = [this] {
+    return std::ranges::max_element(witnesses_, {},
+                                    [](const auto& one) { return reach_of(one.second.latest); });
+  };
+  auto best = best_log();
+  // A learner whose disk is gone may have had the only copy of a change, which would then keep
+  // the disk in its place from counting for good. To forget its word is as safe as to miss it.
+  if (const auto [id, incarnation] = best->first;
+      id == from.from && incarnation != from.incarnation &&
+      !best->second.latest.members.votes(id, incarnation)) {
+    witnesses_.erase(best);
+    best = best_log();
   }
-  judge(*newest);
+  judge(reach_of(best->second.latest) > own ? best->second.latest.members : members);
 }
 
 // Of its logs in later terms the shortest will do, and a longer one may never be seen again.
