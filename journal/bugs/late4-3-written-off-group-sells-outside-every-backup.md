@@ -16,4 +16,4 @@ it off again. One that is alive after all reports every 10 s, so backups fail ag
 **What no fix reaches.** Until it has reached group 0, the group has seen nothing that a group which is merely cut off has not. To stop then, every group would have to stop without group 0.
 `--accept-loss` is the operator's word that the group does not exist.
 
-**Tests.** The scenarios in `groups_test.py` about a written-off group.
+**Tests.** The scenarios in `groups_test.py` about a written-off group. `a_written_off_group_that_cannot_reach_group_0_stops_selling` is expected to fail.

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import scenario
 from rig import Cluster, addresses, settings, tessera
-from scenario import eventually, promise, within
+from scenario import eventually, known_issue, promise, within
 
 
 def copy_folder(cluster, folder):
@@ -228,6 +228,20 @@ def test_a_written_off_group_that_is_given_the_new_file_stops_selling():
         return cluster("backup", "saved", check=False).returncode == 0
 
     promise(within(30, archive_and_look), "it cannot retire")
+
+
+@known_issue
+def test_a_written_off_group_that_cannot_reach_group_0_stops_selling():
+    cluster = Cluster.init(groups=2, replicas=1)
+    deaf = cluster.folder / "deaf.toml"
+    deaf.write_text(cluster.file.read_text().replace(addresses(0, 1), addresses(9, 1)))
+    cluster.start(0, 0)
+    cluster.start(1, 0, file=deaf)
+    cluster.wait_ready()
+    event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", 1)["event"]
+    write_off_the_last(cluster, 1)
+    done = cluster("hold", event, "--buyer", 1, "--best", 1, file=deaf, check=False)
+    promise(done.returncode != 0, "it holds a seat of an event that was archived")
 
 
 def test_a_written_off_group_sells_only_the_immigrants_that_the_cluster_still_has():
