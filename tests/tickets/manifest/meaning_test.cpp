@@ -283,6 +283,18 @@ TEST(Meaning, ATotalIsRefusedWithAPriceOfItsOwn) {
     EXPECT_EQ(load(areas + area).pools.size(), 3U) << area;
 }
 
+TEST(Meaning, ErrorsListsAndDatesOfOtherFormsAreNoLabels) {
+  for (const std::string cell : {"#SPILL!", "#NV", "#¡REF!", "#NOM?", "#Н/Д", "Err:502"})
+    EXPECT_SAYS("section,row,seat\nS," + cell + ",1", "is a spreadsheet's error");
+  for (const std::string cell : {"1〜20", "1～20", "1 bis 20", "1、2"})
+    EXPECT_SAYS("section;row;seat\nS;A;" + cell, "looks like several seats");
+  for (const std::string cell : {"A, B, C", "A/B/C", "A, B and C", "A-C, E"})
+    EXPECT_SAYS("section;row;seat\nS;" + cell + ";1", "looks like several rows");
+  EXPECT_SAYS("section,row,seat\n02-Jan,A,1", "line 2: the section \"02-Jan\" looks like a date");
+  EXPECT_EQ(runs_of("section;row;seat\n1-2;A, far left;#1\nMay Stand;#A;1"), "#1|1");
+  EXPECT_EQ(load("section,capacity\n20 June,500").pools.size(), 1U);
+}
+
 TEST(Meaning, ANumberThatItsCommaSplitIsRefused) {
   for (const char* text :
        {"Section,Capacity,Price\nFloor,12,000", "Section,Capacity,Notes\nF,1,200",

@@ -341,6 +341,13 @@ class Draft {
       throw BadLine("the line has both a seat and a first seat");
     }
     auto& section = sections_.at("section", line[Column::kSection], line.number);
+    // Beside the name that it was, it would put the section's seats on sale twice.
+    if (section.line == line.number && is_date(section.name)) {
+      throw BadLine(fmt::format(
+          "the section {} looks like a date, which a spreadsheet may have made of its name; type "
+          "the name as text, or add a word to it",
+          quoted(section.name)));
+    }
     auto& [row_name, first_line, row] = section.value.at("row", line[Column::kRow], line.number);
     const std::optional<api::Money> price = price_of(line);
     const uint16_t tier = tier_of(line, price);

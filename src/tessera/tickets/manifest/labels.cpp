@@ -16,11 +16,11 @@ namespace {
 constexpr std::string_view kDigits = "0123456789";
 constexpr size_t kNowhere = std::string_view::npos;
 
-constexpr auto kRangeMarks =
-    std::to_array<std::string_view>({"-", "\u2010", "\u2011", "–", "—", "−", "~", "...", "..", "…",
-                                     ":", " to ", " thru ", " through "});
+constexpr auto kRangeMarks = std::to_array<std::string_view>(
+    {"-",  "\u2010", "\u2011", "–", "—", "−",    "~",      "\u2012",    "\u2015", "〜", "～",
+     "－", "...",    "..",     "…", ":", " to ", " thru ", " through ", " bis ",  " à "});
 constexpr auto kListMarks =
-    std::to_array<std::string_view>({",", ";", "/", "&", "+", " and ", " "});
+    std::to_array<std::string_view>({",", "、", "，", ";", "/", "&", "+", " and ", " "});
 constexpr std::string_view kMonths =
     "jan feb mar apr may jun jul aug sep sept oct nov dec january february march april june july "
     "august september october november december";
@@ -55,27 +55,14 @@ bool are_peers(const Range& sides) {
       is_letters(sides.last.substr(sides.last.starts_with(word) ? word.size() : 0))) {
     return true;
   }
+  // A longer list, as "A, B, C".
+  if (const auto rest = split_at(sides.last, kListMarks);
+      rest && is_letters(sides.first) && is_letters(rest->first) && are_peers(*rest)) {
+    return true;
+  }
   const auto number = number_in(sides.first);
   return number && number->suffix.size() <= 1 &&
          (absl::ascii_isdigit(sides.last[0]) || distance(sides.first, sides.last));
-}
-
-// Such as "1-Jul", "01. Okt", "2031-01-10", "1/7/31" or "1月7日".
-bool is_date(std::string_view label) {
-  if (std::ranges::all_of(label, absl::ascii_isalnum) || !has_digit(label)) return false;
-  if (label.find("月") != kNowhere && label.ends_with("日")) return true;
-  const std::vector<std::string> words = words_of(label);
-  const bool has_mark = label.find_first_of("-./") != kNowhere;
-  const auto is_month = [&](const std::string& word) {
-    return among(kMonths, word) || (has_mark && among(kOtherMonths, word));
-  };
-  const size_t numbers = std::ranges::count_if(words, is_number);
-  if (numbers + 1 == words.size() && std::ranges::any_of(words, is_month)) return true;
-  if (words.size() < 3 || !std::all_of(words.begin(), words.begin() + 2, is_number)) return false;
-  if (words[1].size() > 2) return false;
-  return is_year(words[0]) || (words[0].size() <= 2 && is_year(words[2])) ||
-         (std::ranges::count(label, '/') == 2 && words[0].size() <= 2 && words[2].size() == 2) ||
-         (label.size() == 8 && numbers == 3 && label[2] == '.' && label[5] == '.');
 }
 
 // Both are empty for a label without a mark.
@@ -131,10 +118,31 @@ std::optional<int64_t> distance(std::string_view from, std::string_view to) {
   return std::nullopt;
 }
 
+bool is_date(std::string_view label) {
+  if (std::ranges::all_of(label, absl::ascii_isalnum) || !has_digit(label)) return false;
+  if (label.find("月") != kNowhere && label.ends_with("日")) return true;
+  const std::vector<std::string> words = words_of(label);
+  const bool has_mark = label.find_first_of("-./") != kNowhere;
+  const auto is_month = [&](const std::string& word) {
+    return among(kMonths, word) || (has_mark && among(kOtherMonths, word));
+  };
+  const size_t numbers = std::ranges::count_if(words, is_number);
+  if (numbers + 1 == words.size() && std::ranges::any_of(words, is_month)) return true;
+  if (words.size() < 3 || !std::all_of(words.begin(), words.begin() + 2, is_number)) return false;
+  if (words[1].size() > 2) return false;
+  return is_year(words[0]) || (words[0].size() <= 2 && is_year(words[2])) ||
+         (std::ranges::count(label, '/') == 2 && words[0].size() <= 2 && words[2].size() == 2) ||
+         (label.size() == 8 && numbers == 3 && label[2] == '.' && label[5] == '.');
+}
+
 bool is_spoilt(std::string_view label) {
-  constexpr auto kErrors = std::to_array<std::string_view>(
-      {"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!", "NaN", "nan"});
-  return std::ranges::count(kErrors, label) > 0 || label.starts_with("###") ||
+  // In every language the other errors begin with # and end with ! or ?.
+  constexpr std::string_view kErrors =
+      "#N/A #NV #N/D #N/B #N/V #I/T #YOK #HIÁNYZIK #NENÍ_K_DISPOZICI #Н/Д #Δ/Υ #GETTING_DATA NaN "
+      "nan";
+  const bool is_error = label[0] == '#' && (label.ends_with('!') || label.ends_with('?'));
+  return is_error || label.starts_with("###") || label.starts_with("Err:") ||
+         ((label[0] == '#' || label.size() == 3) && among(kErrors, label)) ||
          (absl::ascii_isdigit(label[0]) && label.find("E+") != kNowhere &&
           label.find_first_not_of("0123456789.,E+") == kNowhere);
 }

@@ -33,6 +33,8 @@ std::optional<int64_t> distance(std::string_view from, std::string_view to);
 
 // What a spreadsheet left in place of a label: "#REF!", "NaN" or "1.01E+02". It must not be empty.
 bool is_spoilt(std::string_view label);
+// Such as "1-Jul", "01. Okt", "2031-01-10", "1/7/31" or "1月7日".
+bool is_date(std::string_view label);
 
 struct Range {
   std::string_view first;
