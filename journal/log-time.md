@@ -31,7 +31,7 @@ Clocks alone cannot settle it. With three heard, one right and two an hour ahead
 | Go by the last entry's time and a monotonic clock | No. It stands still in a suspended machine, and a new leader's last entry may be hours old |
 | Each replica reckons on from the last time that a quorum agreed, and the leader takes the clock that is nearest to its own reckoning | **Chosen.** The reckoning only picks a clock, so its drift never enters the log |
 
-A restarted replica takes its reckoning from its peers. If all that are up have restarted together, clocks that are before the log's time are ruled out. If the rest still differ by over 5 s,
+A restarted replica takes its reckoning from its peers. If all that are up have restarted together, clocks that are before the log's time are ruled out. If the rest still differ by over 1 s,
 nothing can tell which is right, so the leader orders nothing and says why. That is the cost.
 
 **Two wrong guesses.** The nearest to any reckoning let a suspended machine vouch for itself (sale4-1). The latest reckoning mended that, and let a machine whose clocks both leap do the same (late4-1).

@@ -111,6 +111,19 @@ TEST_F(Consensus, ACopyOfAStatusIsNoSignOfLife) {
   EXPECT_FALSE(roster.alive(1));
 }
 
+TEST(Clocks, TwoThatAreSecondsOffDecideNothingAfterARestartOfAll) {
+  constexpr UnixMs kRight = 10'000'000;
+  const auto time_with = [](UnixMs wrong) {
+    peers::Clocks clocks(3, std::nullopt);
+    for (const UnixMs time : {kRight, wrong, wrong}) clocks.add(time, std::nullopt);
+    return clocks.after(kRight - 2000);
+  };
+  EXPECT_EQ(time_with(kRight + 4500), std::nullopt);
+  EXPECT_EQ(time_with(kRight - 4500), std::nullopt);
+  EXPECT_EQ(time_with(kRight + 1000), kRight + 1000);
+  EXPECT_EQ(time_with(kRight - 60'000), kRight);
+}
+
 TEST(Clocks, AMachineThatIsWrongByBothOfItsClocksDoesNotVouchForItself) {
   constexpr UnixMs kRight = 10'000'000;
   for (const UnixMs wrong : {kRight - 14'000, kRight + 14'000, kRight + 3'600'000}) {

@@ -42,7 +42,7 @@ std::optional<UnixMs> Clocks::after(UnixMs log_time) const {
   const std::span<const UnixMs> all = possible();
   const auto first = std::ranges::partition_point(
       all, [&](UnixMs clock) { return clock + kMostClockGapMs < log_time; });
-  return median_of({first, all.end()}, kMostClockGapMs);
+  return median_of({first, all.end()}, kAgreeMs);
 }
 
 std::optional<UnixMs> Clocks::latest() const {
