@@ -251,6 +251,15 @@ class Guards(ClusterTest):
                 time.sleep(0.02)
             self.assertIn(b"buyer is required", read_to_end(peer))
 
+    def test_a_tls_viewer_that_says_close_notify_is_let_go(self) -> None:
+        flags, context = self.make_certificate()
+        with self.gateway(*flags) as (caller, _):
+            with context.wrap_socket(connect(caller), server_hostname="127.0.0.1") as peer:
+                peer.sendall(f"GET {self.create()}/changes/stream HTTP/1.1\r\nHost: t\r\n"
+                             f"Authorization: Bearer {self.sale.token}\r\n\r\n".encode())
+                self.assertIn(b"retry:", peer.recv(4096))
+                peer.unwrap()  # It fails if a heartbeat comes in place of the gateway's own.
+
     def test_tls_ends_with_close_notify(self) -> None:
         flags, context = self.make_certificate()
         context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF

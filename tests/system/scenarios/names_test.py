@@ -3,6 +3,8 @@
 import ctypes
 import errno
 import platform
+import shutil
+import signal
 import struct
 import time
 from pathlib import Path
@@ -24,14 +26,23 @@ def publish(**names):
         system("mount", "--bind", "host.conf", "/etc/host.conf")
 
 
-def start(*names):
-    for last in (1, 2, 3):
+def start(*groups, wait=True):
+    """Each group is its replicas' host names, with spaces between."""
+    for last in range(1, 6):
         system("ip", "address", "add", f"10.9.0.{last}/32", "dev", "lo")
-    tessera("init", "cluster", *(word for name in names for word in ("--group", f"{name}:7000")),
-            *settings())
+    lists = (",".join(f"{name}:7000" for name in group.split()) for group in groups)
+    tessera("init", "cluster", *(word for one in lists for word in ("--group", one)), *settings())
     cluster = Cluster()
-    cluster.start_all("--http", "off")
+    cluster.start_all("--http", "off", wait=wait)
     return cluster
+
+
+def rename(cluster, old, new):
+    cluster.file.write_text(cluster.file.read_text().replace(f'"{old}', f'"{new}'))
+
+
+def let_names_be_seen():
+    time.sleep(3)  # A replica looks them up every second.
 
 
 def is_well(cluster):
@@ -42,17 +53,66 @@ def test_a_replica_on_a_shared_port_follows_its_name():
     publish(one="10.9.0.1", two="10.9.0.2")
     cluster = start("one", "two")
     publish(one="10.9.0.1 10.9.0.3", two="10.9.0.2")
-    eventually(lambda: "already in use" in cluster.log(0, 0), "its try for every address")
+    let_names_be_seen()
     publish(one="10.9.0.3", two="10.9.0.2")
     promise(is_well(cluster), "it stays on its old address")
+
+
+def test_renumbering_leaves_a_neighbour_its_port():
+    publish(one="10.9.0.1", two="10.9.0.2")
+    cluster = start("one", "two")
+    publish(one="10.9.0.1 10.9.0.3", two="10.9.0.2")
+    cluster.stop((1, 0), how=signal.SIGTERM)
+    let_names_be_seen()
+    cluster.start(1, 0, "--http", "off")
+    promise(is_well(cluster), "the neighbour cannot start again")
+
+
+def test_a_name_that_never_resolved_can_be_corrected():
+    publish(new="10.9.0.1")
+    cluster = start("typo", wait=False)
+    eventually(lambda: "listening on 0.0.0.0" in cluster.log(0, 0))
+    rename(cluster, "typo", "new")
+    let_names_be_seen()
+    publish(typo="10.9.0.99", new="10.9.0.1")
+    let_names_be_seen()
+    promise(is_well(cluster), "it has gone mute")
+
+
+def test_status_forgets_the_name_from_before_a_rename():
+    publish(old="10.9.0.1", new="10.9.0.1")
+    cluster = start("old")
+    rename(cluster, "old", "new")
+    publish(new="10.9.0.1")
+    let_names_be_seen()
+    promise(is_well(cluster), "it warns of the old name")
+
+
+def test_a_successor_can_take_the_name_that_its_place_has_left():
+    others = {"db0": "10.9.0.1", "db1": "10.9.0.2"}
+    publish(**others, db2="10.9.0.3", spare="10.9.0.4")
+    cluster = start("db0 db1 db2")
+    cluster("replace", "--group", 0, "--replica", 2, "spare:7000")
+    cluster.stop((0, 2))
+    shutil.rmtree(cluster.data(0, 2))
+    shutil.rmtree(cluster.marks(0, 2))
+    cluster.start_all("--http", "off")
+    publish(**others, db2="10.9.0.4", spare="10.9.0.4")
+    rename(cluster, "spare", "db2")
+    let_names_be_seen()
+    publish(**others, db2="10.9.0.4", spare="10.9.0.99")
+    let_names_be_seen()
+    cluster.stop((0, 0))
+    created = cluster("event", "create", "gala", "--grid", "1x1x9", check=False)
+    promise(created.returncode == 0, "its peer still seeks it under the spare name")
 
 
 def test_a_renamed_replica_outlives_its_old_name():
     publish(old="10.9.0.1", new="10.9.0.1")
     cluster = start("old")
-    cluster.file.write_text(cluster.file.read_text().replace("old:", "new:"))
+    rename(cluster, "old", "new")
     publish(old="10.9.0.99", new="10.9.0.1")
-    time.sleep(3)  # It looks its name up every second.
+    let_names_be_seen()
     promise(is_well(cluster), "it has gone mute")
     publish(old="10.9.0.1", new="10.9.0.3")
     promise(is_well(cluster), "it does not follow its new name")

@@ -3,6 +3,7 @@
 import fcntl
 import os
 import re
+import resource
 import signal
 import subprocess
 
@@ -68,6 +69,18 @@ def test_a_start_that_is_refused_a_thread_says_so():
                 threads, process.returncode, said)
         else:
             raise AssertionError("it never started")
+
+
+def test_a_process_that_is_refused_memory_says_so():
+    cluster = Cluster.up(1, 1)
+    replica = cluster.processes[0, 0]
+    resource.prlimit(replica.pid, resource.RLIMIT_AS, (1, 1))
+    for event in range(1000):
+        if replica.poll() is None:
+            cluster("event", "create", f"e{event}", "--grid", "50x50x100", "--timeout", "2s",
+                    check=False)
+    last = cluster.log(0, 0).splitlines()[-1]
+    assert replica.poll() == 1 and last.startswith("tessera: "), (replica.poll(), last)
 
 
 scenario.main()

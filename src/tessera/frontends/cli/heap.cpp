@@ -6,11 +6,13 @@
 #include <sys/mman.h>
 
 #include <array>
+#include <cerrno>
 #include <condition_variable>
 #include <csignal>
 #include <memory>
 
 #include "tessera/base/bytes.h"
+#include "tessera/base/last_words.h"
 #include "tessera/host/os/memory.h"
 
 namespace tessera::cli {
@@ -63,6 +65,13 @@ void stay_ahead(std::span<char> region, const std::stop_token& stop) {
 
 }  // namespace
 
+void report_lack_of_memory() {
+  const auto on_error = [](int error, void* /*argument*/) {
+    if (error == ENOMEM) tell_and_end("out of memory", Exit::kWithOne);
+  };
+  mi_register_error(on_error, nullptr);
+}
+
 std::jthread warm_heap(size_t warm_bytes, Warming warming) {
   if (warm_bytes == 0) return std::jthread([] {});
   size_t room = os::usable_memory_bytes() + kAlignment;
@@ -94,6 +103,8 @@ std::jthread warm_heap(size_t warm_bytes, Warming warming) {
 #else
 
 // Sanitizers bring their own allocator.
+void tessera::cli::report_lack_of_memory() {}
+
 std::jthread tessera::cli::warm_heap(size_t /*warm_bytes*/, Warming /*warming*/) {
   return std::jthread([] {});
 }

@@ -6,6 +6,10 @@
 
 namespace tessera::cli {
 
+// From here on a refusal of memory ends the process with a message. The allocator's `new` would
+// abort in silence.
+void report_lack_of_memory();
+
 enum class Warming : uint8_t {
   kOnce,
   kStayAhead,  // Until it is stopped, the thread also touches what the heap would grow into next.

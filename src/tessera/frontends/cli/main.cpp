@@ -5,12 +5,14 @@
 #include "tessera/frontends/cli/arguments.h"
 #include "tessera/frontends/cli/build_name.h"
 #include "tessera/frontends/cli/commands.h"
+#include "tessera/frontends/cli/heap.h"
 #include "tessera/host/admin/names.h"
 #include "tessera/tools/cluster/process.h"
 
 int main(int argc, char** argv) {
   using namespace tessera::cli;
   tessera::report_uncaught_exceptions();
+  report_lack_of_memory();
   tessera::cluster::die_with_parent();
   std::signal(SIGPIPE, SIG_IGN);
 

@@ -159,13 +159,20 @@ class Connection final : public Watcher,
       case State::kLingering:
         return discard();
       case State::kPaused:
-        if (stream_->hung_up()) close();
-        return;
+        return watch_viewer();
       // The peer may have closed only its own side, and still listen: TCP does not say which.
       case State::kHandling:
       case State::kClosed:
         return;
     }
+  }
+
+  // Only a read shows that a TLS peer has closed its side.
+  void watch_viewer() {
+    const bool more = !receive(kReadBytes).empty();
+    if (stream_->broken()) return close();
+    if (stream_->hung_up() || stream_->ended()) return finish(Linger::kNo);
+    if (more) go_on_soon();
   }
 
   void on_turn() override { shake_hands(); }
@@ -383,6 +390,7 @@ class Connection final : public Watcher,
     } else if (state_ == State::kStreaming) {
       if (draining_ || stream_->hung_up()) return finish(Linger::kNo);
       enter(State::kPaused, std::nullopt);
+      if (stream_->may_have_input()) go_on_soon();
       site_.loop.post([self = shared_from_this()] {
         if (self->is_open()) std::exchange(self->written_, nullptr)();
       });

@@ -38,26 +38,31 @@ void Whereabouts::watch(const std::stop_token& stop) {
   }
 }
 
-// A new name for the address that it has is a rename. One for another address is its successor's,
+// A new name for an address that it has is a rename. One for another address is its successor's,
 // even on this machine.
 void Whereabouts::follow_rename() {
   const std::string listed = atlas_.name_of(options_.group, options_.replica);
-  if (listed == binding_name_ || config::parse_name(listed).port != config::parse_name(name_).port)
-    return;
+  if (listed == name_ || config::parse_name(listed).port != config::parse_name(name_).port) return;
   const std::vector<uint32_t> ips = atlas_.look_up(listed).ips;
-  if (std::ranges::find_first_of(ips, last_ips_) != ips.end()) binding_name_ = listed;
+  const bool has_any = binding_ ? binding_->listen_ip == 0 : last_ips_.empty();
+  if (std::ranges::find_first_of(ips, last_ips_) != ips.end() ||
+      (has_any && std::ranges::any_of(ips, net::is_local))) {
+    const std::lock_guard lock(mutex_);
+    name_ = listed;
+  }
 }
 
 void Whereabouts::update_binding() try {
   follow_rename();
-  const std::vector<uint32_t> ips = atlas_.look_up(binding_name_).ips;
+  const std::vector<uint32_t> ips = atlas_.look_up(name_).ips;
   const std::optional<Binding> found = find_binding(ips);
   if (found && !ips.empty()) last_ips_ = ips;
+  has_been_on_all_ |= found && found->listen_ip == 0;
   if (!found && net::now() >= report_at_) {
     spdlog::warn(
         "{} leads to {}, which is not an address of this machine: waiting for the name to move "
         "here. If that address is forwarded to this machine, start with --listen 0.0.0.0",
-        binding_name_, config::ip_to_string(ips.front()));
+        name_, config::ip_to_string(ips.front()));
     report_at_ = net::now() + kReportPeriod;
   }
   const std::lock_guard lock(mutex_);
@@ -75,7 +80,7 @@ void Whereabouts::update_binding() try {
 // The table in docs/hosts.md, for a name with these addresses.
 std::optional<Binding> Whereabouts::find_binding(const std::vector<uint32_t>& ips) {
   const std::optional<uint32_t> fixed =
-      options_.listen_ip ? options_.listen_ip : config::parse_name(binding_name_).ip;
+      options_.listen_ip ? options_.listen_ip : config::parse_name(name_).ip;
   if (fixed.value_or(0) != 0) return Binding{*fixed};
   std::vector<uint32_t> own;
   std::ranges::copy_if(ips, std::back_inserter(own), net::is_local);
@@ -84,8 +89,30 @@ std::optional<Binding> Whereabouts::find_binding(const std::vector<uint32_t>& ip
   if (fixed || ips.empty()) return everywhere;
   // This may be a machine that has been replaced, or the wrong one, and the two would take turns.
   if (own.empty()) return std::nullopt;
-  if (ips.size() > 1 || (net::is_loopback(own[0]) && hides_behind(own[0]))) return everywhere;
+  if (ips.size() == 1 && net::is_loopback(own[0]) && hides_behind(own[0])) return everywhere;
+  // Every address would include the neighbour's, which is free while that restarts.
+  if ((ips.size() > 1 || has_been_on_all_) && shares_its_port()) {
+    const bool stays = binding_ && std::ranges::count(own, binding_->listen_ip) > 0;
+    return Binding{stays ? binding_->listen_ip : own[0]};
+  }
+  if (ips.size() > 1) return everywhere;
   return Binding{own[0], everywhere.source_ip, /*may_stay_on_all=*/true};
+}
+
+// Whether the cluster file has another replica on this machine and port.
+bool Whereabouts::shares_its_port() {
+  const std::vector<config::Group> all = groups();
+  for (GroupId group = 0; group < all.size(); ++group) {
+    for (size_t id = 0; id < all[group].names.size(); ++id) {
+      const std::string& name = all[group].names[id];
+      if ((group != options_.group || id != options_.replica) &&
+          config::parse_name(name).port == options_.port &&
+          std::ranges::any_of(atlas_.look_up(name).ips, net::is_local)) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 std::optional<Binding> Whereabouts::binding() const {
@@ -94,7 +121,9 @@ std::optional<Binding> Whereabouts::binding() const {
 }
 
 std::string Whereabouts::name_of(ReplicaId id) {
-  return id == options_.replica ? name_ : atlas_.name_of(options_.group, id);
+  if (id != options_.replica) return atlas_.name_of(options_.group, id);
+  const std::lock_guard lock(mutex_);
+  return name_;
 }
 
 std::vector<config::Group> Whereabouts::groups() const { return atlas_.cluster().groups; }

@@ -20,7 +20,7 @@ class Whereabouts final : public Directory {
   // Waits a little for the group's names.
   explicit Whereabouts(const Options& options);
 
-  // Its own stays as at the start: a machine that is replaced must not become its successor.
+  // Its own changes only with a rename: a machine that is replaced must not become its successor.
   std::string name_of(ReplicaId id) override;
   Address resolve(const std::string& name) override { return atlas_.resolve(name); }
   // By replica, as the cluster file has them. Zero if that is not known.
@@ -42,13 +42,14 @@ class Whereabouts final : public Directory {
   void update_binding();
   std::optional<Binding> find_binding(const std::vector<uint32_t>& ips);
   bool hides_behind(uint32_t loopback);
+  bool shares_its_port();
 
   const Options& options_;
-  const std::string name_;
-  std::string binding_name_ = name_;
+  std::string name_;
   std::vector<uint32_t> last_ips_;  // Of that name, when it last led here.
+  bool has_been_on_all_ = false;
   net::Atlas atlas_;
-  mutable std::mutex mutex_;
+  mutable std::mutex mutex_;  // Of `name_` and `binding_`, which only the watcher changes.
   std::optional<Binding> binding_;
   Instant report_at_{};
   std::jthread watcher_;

@@ -16,7 +16,7 @@ namespace tessera::peers {
 struct Context {
   ReplicaId id;
   Incarnation incarnation;
-  NameTag name;
+  NameTag name;  // Written by the roster alone.
   Settings settings;
   Observer& observer;
   std::mt19937_64 random;

@@ -146,6 +146,7 @@ void Roster::stamp(wire::Status& status) {
 
 void Roster::poll() {
   book_.update(context_.membership, context_.now);
+  context_.name = book_[context_.id].listed_name;
   time_paths();
   healthy_ = failing_ = open_ = 0;
   ReplicaSet rested = 0;

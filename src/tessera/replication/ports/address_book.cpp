@@ -10,7 +10,8 @@ void AddressBook::update(const Membership& membership, Instant now) {
   for (size_t id = 0; id < membership.size(); ++id) {
     const std::string listed = directory_.name_of(id);
     const std::string& name = membership.members[id].name_given(listed);
-    places_[id] = {tag_of(name), directory_.resolve(name), directory_.resolve(listed)};
+    places_[id] = {tag_of(name), directory_.resolve(name), tag_of(listed),
+                   directory_.resolve(listed)};
   }
 }
 

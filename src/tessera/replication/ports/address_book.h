@@ -14,7 +14,8 @@ class AddressBook {
   struct Place {
     NameTag name;
     Address address;  // Zero while the name does not resolve.
-    Address listed;   // Where the file's own name leads.
+    NameTag listed_name;
+    Address listed;  // Where the file's own name leads.
   };
 
   explicit AddressBook(Directory& directory) : directory_(directory) {}
