@@ -158,14 +158,13 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A restored reservation was archived when its group retired | [backup4-4](bugs/backup4-4-restored-reservation-is-archived-at-retirement.md) |
 | A retirement failed a backup, which blamed the clocks | [backup4-5](bugs/backup4-5-retirement-fails-a-backup-and-blames-the-clocks.md) |
 | A backup archived an event that was selling | [backup4-6](bugs/backup4-6-backup-archives-an-event-that-sells.md) |
-| Purchases were shed with the read of their labels | [clients3-1](bugs/clients3-1-purchases-are-shed-with-their-label-read.md) |
-| The page needed group 0 to sell | [clients3-2](bugs/clients3-2-page-needs-group-0-to-sell.md) |
-| A reference went on the next customer's order | [clients3-3](bugs/clients3-3-page-gives-a-reference-to-the-next-customer.md) |
-| A name waited for its archived event's group | [clients3-4](bugs/clients3-4-cached-name-waits-for-an-archived-events-group.md) |
-| `--seats` dropped square brackets | [clients3-5](bugs/clients3-5-seats-flag-strips-brackets.md) |
-| `event amend` dropped its payload | [clients3-6](bugs/clients3-6-amend-drops-its-payload.md) |
-| A hold waited behind operators' imports | [clients3-7](bugs/clients3-7-holds-wait-behind-operators-imports.md) |
+| A written-off group that was given the new file kept selling | [backup6-1](bugs/backup6-1-written-off-group-with-the-new-file-keeps-selling.md) |
+| A retirement deleted the last copy of lost sales | [backup6-2](bugs/backup6-2-retirement-deletes-the-last-copy-of-lost-sales.md) |
+| An event went to a group that was added during its creation | [backup6-3](bugs/backup6-3-event-is-placed-in-a-group-added-during-the-survey.md) |
 | An empty argument refunded the whole order | [clients-1](bugs/clients-1-empty-argument-refunds-the-whole-order.md) |
+| The gateway's labels took more than 64 bytes a seat | [clients-10](bugs/clients-10-labels-take-more-than-64-bytes-a-seat.md) |
+| `event archive --yes=false` archived | [clients-11](bugs/clients-11-archive-takes-yes-false-for-a-yes.md) |
+| A busy client never got a read that took the disk over 40 ms | [clients-12](bugs/clients-12-busy-client-never-gets-a-slow-read.md) |
 | An amendment was "not done" and changed the prices | [clients-2](bugs/clients-2-amend-is-not-done-yet-takes-effect.md) |
 | A retried refusal had another body | [clients-3](bugs/clients-3-retried-refusal-has-another-body.md) |
 | A burst of seat maps stopped a relay for 2 s | [clients-4](bugs/clients-4-relay-leaves-reads-unanswered-for-2-s.md) |
@@ -174,11 +173,31 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | The curl example broke on its own retry | [clients-7](bugs/clients-7-curl-example-breaks-on-its-own-retry.md) |
 | Streams without a cursor each read a whole seat map | [clients-8](bugs/clients-8-streams-that-start-now-time-out.md) |
 | A forked child hung on its parent's client | [clients-9](bugs/clients-9-forked-child-hangs-for-good.md) |
-| The gateway's labels took more than 64 bytes a seat | [clients-10](bugs/clients-10-labels-take-more-than-64-bytes-a-seat.md) |
-| `event archive --yes=false` archived | [clients-11](bugs/clients-11-archive-takes-yes-false-for-a-yes.md) |
-| A busy client never got a read that took the disk over 40 ms | [clients-12](bugs/clients-12-busy-client-never-gets-a-slow-read.md) |
-| A tab and its copy were both told "Bought" (partly open) | [copied-tab-says-bought-too](bugs/copied-tab-says-bought-too.md) |
+| Purchases were shed with the read of their labels | [clients3-1](bugs/clients3-1-purchases-are-shed-with-their-label-read.md) |
+| The page needed group 0 to sell | [clients3-2](bugs/clients3-2-page-needs-group-0-to-sell.md) |
+| A reference went on the next customer's order | [clients3-3](bugs/clients3-3-page-gives-a-reference-to-the-next-customer.md) |
+| A name waited for its archived event's group | [clients3-4](bugs/clients3-4-cached-name-waits-for-an-archived-events-group.md) |
+| `--seats` dropped square brackets | [clients3-5](bugs/clients3-5-seats-flag-strips-brackets.md) |
+| `event amend` dropped its payload | [clients3-6](bugs/clients3-6-amend-drops-its-payload.md) |
+| A hold waited behind operators' imports | [clients3-7](bugs/clients3-7-holds-wait-behind-operators-imports.md) |
+| A UTF-8 file that was read as windows-1252 sold a venue twice | [clients5-1](bugs/clients5-1-utf8-file-read-as-1252-sells-seats-twice.md) |
+| Some respellings passed the look-alike rule | [clients5-2](bugs/clients5-2-apostrophe-and-stroke-pass-the-look-alike-rule.md) |
+| A column of line numbers became the seat | [clients5-3](bugs/clients5-3-line-number-column-becomes-the-seat.md) |
+| The page said "Bought" for the website's purchase | [clients5-5](bugs/clients5-5-page-claims-the-websites-purchase.md) |
+| The page gave up at a gateway with an older cluster file | [clients5-6](bugs/clients5-6-page-gives-up-at-a-gateway-with-the-older-file.md) |
+| A tab and its copy were both told "Bought" | [copied-tab-says-bought-too](bugs/copied-tab-says-bought-too.md) |
+| A rolled-back replica forgot its witness | [core-1](bugs/core-1-rolled-back-replica-forgets-its-witness.md) |
+| A witness with slow syncs was taken for hung | [core-2](bugs/core-2-a-witness-with-slow-syncs-is-taken-for-hung.md) |
+| A slow start skipped its listening | [core-3](bugs/core-3-a-slow-start-skips-listening.md) |
+| A hand-over never finished with slow syncs | [core-4](bugs/core-4-hand-over-never-finishes-with-slow-syncs.md) |
+| A loss was silent after a hollow quorum | [core-5](bugs/core-5-loss-is-silent-after-a-hollow-quorum.md) |
+| A snapshot during the copy of a witness's log aborted the replica | [core-6](bugs/core-6-snapshot-during-a-witness-copy-aborts.md) |
+| An old machine with the same name hid its successor | [core-7](bugs/core-7-old-machine-with-the-same-name-hides-its-successor.md) |
 | One slow clock stopped time in a group of three | [core2-1](bugs/core2-1-one-slow-clock-stops-time-in-a-group-of-three.md) |
+| `vouch --yes=false` vouched | [core2-10](bugs/core2-10-vouch-takes-yes-false-for-a-yes.md) |
+| `vouch` promised a vote to a broken state | [core2-11](bugs/core2-11-vouch-promises-a-vote-to-a-broken-state.md) |
+| A slow learner got no vote under load | [core2-12](bugs/core2-12-a-slow-learner-gets-no-vote-under-load.md) |
+| A foothold during the copy of a witness's log aborted the replica | [core2-13](bugs/core2-13-foothold-during-a-witness-copy-aborts.md) |
 | `vouch` accepted a directory with no log | [core2-2](bugs/core2-2-vouch-accepts-a-directory-with-no-log.md) |
 | A snapshot brought back the operator's word | [core2-3](bugs/core2-3-snapshot-after-vouch-ignores-receipts.md) |
 | A failed `stat` was taken for damage | [core2-4](bugs/core2-4-a-failed-stat-is-taken-for-damage.md) |
@@ -187,54 +206,36 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A foothold hid a known rollback | [core2-7](bugs/core2-7-a-foothold-hides-a-known-rollback.md) |
 | A repaired peer stopped a healthy replica | [core2-8](bugs/core2-8-a-repaired-peer-stops-a-healthy-replica.md) |
 | A good disk was told to rejoin | [core2-9](bugs/core2-9-a-good-disk-is-told-to-rejoin.md) |
-| `vouch --yes=false` vouched | [core2-10](bugs/core2-10-vouch-takes-yes-false-for-a-yes.md) |
-| `vouch` promised a vote to a broken state | [core2-11](bugs/core2-11-vouch-promises-a-vote-to-a-broken-state.md) |
-| A slow learner got no vote under load | [core2-12](bugs/core2-12-a-slow-learner-gets-no-vote-under-load.md) |
-| A foothold during the copy of a witness's log aborted the replica | [core2-13](bugs/core2-13-foothold-during-a-witness-copy-aborts.md) |
 | A rolled-back replica went on when the holders rejoined | [core4-1](bugs/core4-1-rolled-back-replica-goes-on-when-the-holders-rejoin.md) |
 | `vouch` counted waiting replicas as voters | [core4-2](bugs/core4-2-vouch-counts-waiting-replicas-as-voters.md) |
 | `vouch` failed without shared memory | [core4-3](bugs/core4-3-vouch-fails-without-shared-memory.md) |
 | `vouch` brought back the older of two copies | [core4-4](bugs/core4-4-vouch-brings-back-the-older-of-two-copies.md) |
 | `vouch` as root locked the replica out | [core4-5](bugs/core4-5-vouch-as-root-locks-the-replica-out.md) |
 | A refused `vouch` destroyed the mark in use | [core4-6](bugs/core4-6-refused-vouch-destroys-the-live-mark.md) |
-| A rolled-back replica forgot its witness | [core-1](bugs/core-1-rolled-back-replica-forgets-its-witness.md) |
-| A witness with slow syncs was taken for hung | [core-2](bugs/core-2-a-witness-with-slow-syncs-is-taken-for-hung.md) |
-| A slow start skipped its listening | [core-3](bugs/core-3-a-slow-start-skips-listening.md) |
-| A hand-over never finished with slow syncs | [core-4](bugs/core-4-hand-over-never-finishes-with-slow-syncs.md) |
-| A loss was silent after a hollow quorum | [core-5](bugs/core-5-loss-is-silent-after-a-hollow-quorum.md) |
-| A snapshot during the copy of a witness's log aborted the replica | [core-6](bugs/core-6-snapshot-during-a-witness-copy-aborts.md) |
-| An old machine with the same name hid its successor | [core-7](bugs/core-7-old-machine-with-the-same-name-hides-its-successor.md) |
 | An erased payload stayed in a snapshot that was given up | [disk-1](bugs/disk-1-erased-payload-stays-in-an-abandoned-snapshot.md) |
 | A damaged follower kept a new replica out | [disk-2](bugs/disk-2-rotten-follower-keeps-a-new-replica-out.md) |
 | A damaged follower failed every backup | [disk-3](bugs/disk-3-rotten-follower-fails-every-backup.md) |
 | A damaged footer aborted every start | [disk-4](bugs/disk-4-damaged-table-footer-aborts-every-start.md) |
 | A failed erasure was hidden, and stopped the group later | [disk-5](bugs/disk-5-hidden-write-failure-stops-the-group-later.md) |
 | A snapshot overfilled the disk, and blocked every start | [disk-6](bugs/disk-6-snapshot-overfills-a-disk-of-the-planned-size.md) |
-| An empty line before a request got 400 | [empty-line-before-a](bugs/empty-line-before-a-request.md) |
+| An empty line before a request got 400 | [empty-line-before-a-request](bugs/empty-line-before-a-request.md) |
+| A read mixed two revisions | [history-1](bugs/history-1-availability-mixes-two-revisions.md) |
+| On long paths thin clients kept leaving healthy relays | [history-2](bugs/history-2-thin-clients-leave-healthy-relays-and-time-out.md) |
+| A large answer timed out behind a short queue | [history-3](bugs/history-3-large-answer-times-out-on-a-100-mbit-link.md) |
+| A rolled-back machine sold a seat twice | [history-known-1](bugs/history-known-1-rolled-back-machine-sells-a-seat-twice.md) |
+| With slow syncs, a failover takes over 3 s | [history-known-12](bugs/history-known-12-slow-syncs-pass-3-s.md) |
+| A rush on slow links lowers the answers (open) | [history-known-24](bugs/history-known-24-a-rush-on-slow-links-halves-the-answers.md) |
+| Two wrong clocks of five expired every live hold | [history-known-5](bugs/history-known-5-two-wrong-clocks-expire-live-holds.md) |
+| A stall of all replicas shed half of the calls that waited (partly open) | [history-known-a](bugs/history-known-a-a-stall-sheds-the-calls-of-thin-clients.md) |
+| A far follower never got ready under load | [history-known-e](bugs/history-known-e-a-far-follower-never-gets-ready.md) |
 | `name_reused` named an archived event | [history3-1](bugs/history3-1-name-reused-gives-an-archived-id.md) |
 | Clocks that were behind for a second expired every hold | [history3-2](bugs/history3-2-clocks-behind-at-boot-expire-all-holds.md) |
 | The seventh drain in a row failed | [history3-3](bugs/history3-3-seventh-drain-in-a-row-fails.md) |
 | After a boot with clocks in 1970, a moved event was in the year 9999 for good | [history3-4](bugs/history3-4-moved-event-is-stuck-in-year-9999.md) |
 | `vouch` took the older copy if the newer was damaged | [history4-1](bugs/history4-1-vouch-takes-the-older-copy-if-the-newer-is-damaged.md) |
 | A restored replica went on once the other holders had new disks | [history4-2](bugs/history4-2-an-uncommitted-tail-hides-a-rollback-from-a-receipt.md) |
-| A read mixed two revisions | [history-1](bugs/history-1-availability-mixes-two-revisions.md) |
-| On long paths thin clients kept leaving healthy relays | [history-2](bugs/history-2-thin-clients-leave-healthy-relays-and-time-out.md) |
-| A large answer timed out behind a short queue | [history-3](bugs/history-3-large-answer-times-out-on-a-100-mbit-link.md) |
-| A rolled-back machine sold a seat twice | [history-known-1](bugs/history-known-1-rolled-back-machine-sells-a-seat-twice.md) |
-| Two wrong clocks of five expired every live hold | [history-known-5](bugs/history-known-5-two-wrong-clocks-expire-live-holds.md) |
-| With slow syncs, a failover takes over 3 s | [history-known-12](bugs/history-known-12-slow-syncs-pass-3-s.md) |
-| A rush on slow links lowers the answers (open) | [history-known-24](bugs/history-known-24-a-rush-on-slow-links-halves-the-answers.md) |
-| A stall of all replicas shed half of the calls that waited (partly open) | [history-known-a](bugs/history-known-a-a-stall-sheds-the-calls-of-thin-clients.md) |
-| A far follower never got ready under load | [history-known-e](bugs/history-known-e-a-far-follower-never-gets-ready.md) |
-| A replica on a shared port never followed its name | [hosts4-1](bugs/hosts4-1-replica-on-a-shared-port-never-follows-its-name.md) |
-| A renamed replica went mute when its old name was reused | [hosts4-2](bugs/hosts4-2-renamed-replica-goes-mute-when-its-old-name-is-reused.md) |
-| `--listen 0.0.0.0` needed netlink | [hosts4-3](bugs/hosts4-3-listen-on-all-needs-netlink.md) |
-| Destroying a client whose callbacks retry corrupted the heap | [hosts4-4](bugs/hosts4-4-closing-client-runs-callbacks-on-freed-memory.md) |
-| Viewers that had left stopped the gateway from accepting | [hosts4-5](bugs/hosts4-5-viewers-that-left-stop-the-gateway-accepting.md) |
-| Answers left from a replica's former address | [hosts4-6](bugs/hosts4-6-answers-leave-from-the-former-address.md) |
-| A renamed replica did not follow its new name | [hosts4-7](bugs/hosts4-7-renamed-replica-does-not-follow-its-new-name.md) |
-| An export times out where its pieces go in slices (open) | [hosts4-8](bugs/hosts4-8-export-times-out-where-pieces-go-in-slices.md) |
 | A renumbered replica went mute | [hosts-1](bugs/hosts-1-renumbered-replica-goes-mute-and-stays-ready.md) |
+| `cluster down` left a replica running | [hosts-10](bugs/hosts-10-cluster-down-leaves-a-replica-running.md) |
 | A stalled reader of standard error stopped the group | [hosts-2](bugs/hosts-2-stalled-standard-error-stops-the-group.md) |
 | A replica did not listen on an address that its name had gained | [hosts-3](bugs/hosts-3-name-with-a-second-address-is-not-listened-on.md) |
 | Viewers that had left kept buyers out | [hosts-4](bugs/hosts-4-closed-viewers-keep-their-places.md) |
@@ -243,23 +244,43 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A forked worker never resolved its names again | [hosts-7](bugs/hosts-7-forked-worker-never-resolves-again.md) |
 | `/v1/cluster` took any cluster file | [hosts-8](bugs/hosts-8-cluster-view-takes-any-cluster-file.md) |
 | A refused cluster file cut TLS connections | [hosts-9](bugs/hosts-9-refused-cluster-file-cuts-tls-connections.md) |
-| `cluster down` left a replica running | [hosts-10](bugs/hosts-10-cluster-down-leaves-a-replica-running.md) |
-| A failover behind slow links can take over 3 s | [known-9](bugs/known-9-failover-behind-slow-links.md) |
+| A replica on a shared port never followed its name | [hosts4-1](bugs/hosts4-1-replica-on-a-shared-port-never-follows-its-name.md) |
+| A renamed replica went mute when its old name was reused | [hosts4-2](bugs/hosts4-2-renamed-replica-goes-mute-when-its-old-name-is-reused.md) |
+| `--listen 0.0.0.0` needed netlink | [hosts4-3](bugs/hosts4-3-listen-on-all-needs-netlink.md) |
+| Destroying a client whose callbacks retry corrupted the heap | [hosts4-4](bugs/hosts4-4-closing-client-runs-callbacks-on-freed-memory.md) |
+| Viewers that had left stopped the gateway from accepting | [hosts4-5](bugs/hosts4-5-viewers-that-left-stop-the-gateway-accepting.md) |
+| Answers left from a replica's former address | [hosts4-6](bugs/hosts4-6-answers-leave-from-the-former-address.md) |
+| A renamed replica did not follow its new name | [hosts4-7](bugs/hosts4-7-renamed-replica-does-not-follow-its-new-name.md) |
+| An export times out where its pieces go in slices (open) | [hosts4-8](bugs/hosts4-8-export-times-out-where-pieces-go-in-slices.md) |
+| A replica that listened on every address took no rename | [hosts5-1](bugs/hosts5-1-rename-not-taken-group-goes-mute.md) |
+| Successors that took the usual names were still sought under their temporary ones | [hosts5-2](bugs/hosts5-2-rename-to-a-name-that-was-left.md) |
+| An old machine that had been renamed shut its successor out | [hosts5-3](bugs/hosts5-3-renamed-old-machine-shuts-out-its-successor.md) |
+| After a rename, `status` warned of the old name | [hosts5-4](bugs/hosts5-4-status-warns-of-a-name-that-no-file-has.md) |
+| A replica that was being renumbered took its neighbour's port | [hosts5-5](bugs/hosts5-5-renumbering-takes-a-neighbours-port.md) |
+| A TLS viewer that sent close_notify kept its place | [hosts5-6](bugs/hosts5-6-tls-viewer-that-closes-keeps-its-place.md) |
+| A process that was refused memory aborted in silence | [hosts5-7](bugs/hosts5-7-out-of-memory-aborts-in-silence.md) |
 | Calls wait over 3 s when the majority is far away | [known-10](bugs/known-10-failover-to-a-far-majority.md) |
 | Behind slow links, calls wait over 3 s after answers have resumed | [known-11](bugs/known-11-calls-wait-behind-slow-links.md) |
 | A leader had no foothold to offer | [known-17](bugs/known-17-a-leader-with-no-foothold.md) |
 | A replica that stays hollow through two outages overfills, and stops the group | [known-18](bugs/known-18-a-hollow-replica-overfills.md) |
 | A call waits over 3 s for a hollow replica's ration, or behind a very slow link | [known-19](bugs/known-19-a-hollow-ration-and-very-slow-links.md) |
+| The loss of the last requests was silent, though a disk held a trace | [known-2](bugs/known-2-a-lost-tail-was-silent.md) |
 | A replica said that it was ready before it had caught up | [known-26](bugs/known-26-ready-before-caught-up.md) |
 | Tests that went with the client's own window | [known-36](bugs/known-36-deleted-tests-of-the-client.md) |
 | Seeds that had failed were in no test | [known-37](bugs/known-37-failing-seeds-in-no-test.md) |
 | A test of relief may have passed for another reason | [known-40](bugs/known-40-relief-passed-for-another-reason.md) |
+| A failover behind slow links can take over 3 s | [known-9](bugs/known-9-failover-behind-slow-links.md) |
+| A slow group was refused new events as closed | [known-b](bugs/known-b-slow-group-is-refused-as-closed.md) |
 | With syncs of 300 ms, a few of thousands of clients wait over 3 s | [known-b](bugs/known-b-slow-syncs-and-thousands-of-clients.md) |
+| The last lines of the log were lost at an abort | [last-lines-lost-at-an-abort](bugs/last-lines-lost-at-an-abort.md) |
+| Moves were undone for "clocks too far apart" with one clock | [late-step-taken-for-a-wrong-clock](bugs/late-step-taken-for-a-wrong-clock.md) |
 | One machine whose clocks both leapt expired every hold | [late4-1](bugs/late4-1-one-clock-ahead-expires-all-holds.md) |
 | After a pause of all, the leader sold past the close | [late4-2](bugs/late4-2-closed-sale-still-sells-after-a-pause.md) |
-| A written-off group that comes back sells outside every backup (half open) | [late4-3](bugs/late4-3-written-off-group-sells-outside-every-backup.md) |
+| A written-off group that comes back sells outside every backup | [late4-3](bugs/late4-3-written-off-group-sells-outside-every-backup.md) |
 | Currency cells were half read | [late4-4](bugs/late4-4-currency-cells-are-half-read.md) |
-| Moves were undone for "clocks too far apart" with one clock | [late-step-taken-for-a](bugs/late-step-taken-for-a-wrong-clock.md) |
+| The page cut a long reference, or refused it vaguely | [long-reference-is-cut-or-vaguely-refused](bugs/long-reference-is-cut-or-vaguely-refused.md) |
+| Rebooted replicas went by members that only a vanished learner had | [members-of-a-vanished-learner](bugs/members-of-a-vanished-learner.md) |
+| More of a spreadsheet's errors, lists and dates loaded as labels | [more-spoilt-labels-load](bugs/more-spoilt-labels-load.md) |
 | After a retirement a stale frozen copy thawed, and two groups sold one event | [moves-1](bugs/moves-1-retire-thaws-a-stale-copy-seat-sold-twice.md) |
 | A first move to a group that the source's file lacked never ended | [moves-2](bugs/moves-2-first-move-from-one-group-hangs.md) |
 | A restored catalogue named the wrong group for good | [moves-3](bugs/moves-3-restored-catalogue-names-wrong-group.md) |
@@ -269,17 +290,9 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A restored event could not be reached, and was then in two groups | [moves-7](bugs/moves-7-restored-event-unreachable-then-in-two-groups.md) |
 | A late piece of a move left payloads in the target's log | [moves-8](bugs/moves-8-late-piece-leaves-erased-payloads-in-a-log.md) |
 | A TLS key that all users could read was accepted | [open-tls-key](bugs/open-tls-key.md) |
-| A kept order number refunded a stranger, in an event that was created again | [operator3-1](bugs/operator3-1-recreated-event-reissues-order-numbers.md) |
-| A restore gave out a revision again | [operator3-2](bugs/operator3-2-restore-reissues-revisions.md) |
-| A restored group without its state began empty | [operator3-3](bugs/operator3-3-restored-group-without-its-state-begins-empty.md) |
-| A retired group kept its buyers' payloads | [operator3-4](bugs/operator3-4-retired-group-keeps-erased-payloads.md) |
-| A move that was undone left its event pinned | [operator3-5](bugs/operator3-5-undone-move-leaves-the-event-pinned.md) |
-| A step of the clocks ended a backup's lease unseen | [operator3-6](bugs/operator3-6-clock-step-ends-a-backups-lease-unseen.md) |
-| The balancer and the operator's commands did not learn of a `replace` | [operator3-7](bugs/operator3-7-drain-does-not-follow-a-replaced-machine.md) |
-| A leader that handed over during a move erased nothing again | [operator3-8](bugs/operator3-8-leader-deposed-during-a-move-never-erases-again.md) |
-| After an erasure, `vouch` called every log damaged | [operator3-9](bugs/operator3-9-vouch-refuses-every-log-after-an-erasure.md) |
-| A group that moved back to replaced addresses never elected | [operator3-10](bugs/operator3-10-group-moved-back-to-replaced-addresses-never-elects.md) |
 | A backup left out a group that was added later | [operator-1](bugs/operator-1-backup-omits-added-group.md) |
+| `cluster down` left a replica running, as a second tester found | [operator-10](bugs/operator-10-cluster-down-leaves-a-replica-running.md) |
+| An event was restored both archived and on sale | [operator-11](bugs/operator-11-restored-event-is-archived-and-sells.md) |
 | A copy from `init` voted in a group that had sold | [operator-2](bugs/operator-2-init-copy-votes-after-a-move.md) |
 | After the upgrade, a repeated creation in yen was refused | [operator-3](bugs/operator-3-upgrade-refuses-a-repeated-yen-import.md) |
 | `vouch` took damage for a torn tail | [operator-4](bugs/operator-4-vouch-accepts-a-damaged-log.md) |
@@ -288,9 +301,21 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A new machine kept to a damaged source | [operator-7](bugs/operator-7-new-machine-keeps-to-a-damaged-source.md) |
 | A spare called a lost cursor invalid | [operator-8](bugs/operator-8-spare-calls-a-lost-cursor-invalid.md) |
 | An interrupted `vouch` parted the state from its log | [operator-9](bugs/operator-9-interrupted-vouch-splits-the-files.md) |
-| `cluster down` left a replica running, as a second tester found | [operator-10](bugs/operator-10-cluster-down-leaves-a-replica-running.md) |
-| An event was restored both archived and on sale | [operator-11](bugs/operator-11-restored-event-is-archived-and-sells.md) |
+| A kept order number refunded a stranger, in an event that was created again | [operator3-1](bugs/operator3-1-recreated-event-reissues-order-numbers.md) |
+| A group that moved back to replaced addresses never elected | [operator3-10](bugs/operator3-10-group-moved-back-to-replaced-addresses-never-elects.md) |
+| A restore gave out a revision again | [operator3-2](bugs/operator3-2-restore-reissues-revisions.md) |
+| A restored group without its state began empty | [operator3-3](bugs/operator3-3-restored-group-without-its-state-begins-empty.md) |
+| A retired group kept its buyers' payloads | [operator3-4](bugs/operator3-4-retired-group-keeps-erased-payloads.md) |
+| A move that was undone left its event pinned | [operator3-5](bugs/operator3-5-undone-move-leaves-the-event-pinned.md) |
+| A step of the clocks ended a backup's lease unseen | [operator3-6](bugs/operator3-6-clock-step-ends-a-backups-lease-unseen.md) |
+| The balancer and the operator's commands did not learn of a `replace` | [operator3-7](bugs/operator3-7-drain-does-not-follow-a-replaced-machine.md) |
+| A leader that handed over during a move erased nothing again | [operator3-8](bugs/operator3-8-leader-deposed-during-a-move-never-erases-again.md) |
+| After an erasure, `vouch` called every log damaged | [operator3-9](bugs/operator3-9-vouch-refuses-every-log-after-an-erasure.md) |
+| After an erasure, a backup needed 256 MiB | [operator5-1](bugs/operator5-1-backup-fails-under-256-mib-free.md) |
+| A new event went to a group that was down | [operator5-2](bugs/operator5-2-new-event-goes-to-a-down-or-dropped-group.md) |
+| An erased payload stayed in the log of a leader that was cut off | [operator5-3](bugs/operator5-3-erased-payload-stays-in-a-cut-off-leaders-log.md) |
 | The basket kept the old price of picked seats | [page-1](bugs/page-1-basket-keeps-old-price-of-picked-seats.md) |
+| "Find a seat" denied seats labelled A7 | [page-10](bugs/page-10-find-a-seat-denies-seats-labelled-a7.md) |
 | A correction reset the chosen area | [page-2](bugs/page-2-correction-resets-area-and-sells-other-places.md) |
 | Buy sold fewer seats than the basket showed | [page-3](bugs/page-3-buy-sells-fewer-seats-than-the-basket-shows.md) |
 | Two clerks were both told "Bought" for one hold | [page-4](bugs/page-4-two-clerks-are-both-told-bought.md) |
@@ -299,8 +324,26 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | An archived event kept a live basket | [page-7](bugs/page-7-archived-event-keeps-a-live-basket.md) |
 | With six tabs open, nothing sold | [page-8](bugs/page-8-six-tabs-blame-the-gateway.md) |
 | Every seat showed as sold until the map arrived | [page-9](bugs/page-9-all-seats-sold-until-the-map-arrives.md) |
-| "Find a seat" denied seats labelled A7 | [page-10](bugs/page-10-find-a-seat-denies-seats-labelled-a7.md) |
 | A client's path is checked later than the first tests asked | [paths-of-clients-are-checked-late](bugs/paths-of-clients-are-checked-late.md) |
+| The proofs of deleted clusters piled up in `/dev/shm` | [proofs-pile-up](bugs/proofs-pile-up.md) |
+| Two clocks that were 4.5 s ahead decided the time after a restart | [record5-1](bugs/record5-1-two-clocks-under-5-s-ahead-decide-after-a-restart.md) |
+| A name that `replace` had left stayed out in silence | [review-a](bugs/review-a-replaced-name-stays-out-in-silence.md) |
+| An edit of the cluster file dropped its ACL, or failed too late | [review-cluster-file-loses-its-acl](bugs/review-cluster-file-loses-its-acl.md) |
+| Followers cancelled a move whose last round was slow | [review-followers-cancel-a-slow-last-round](bugs/review-followers-cancel-a-slow-last-round.md) |
+| Inherited archives stalled group 0 | [review-inherited-archives-stall-group-0](bugs/review-inherited-archives-stall-group-0.md) |
+| `group retire` gave up during a backup | [review-retirement-gives-up-during-a-backup](bugs/review-retirement-gives-up-during-a-backup.md) |
+| Two restores of a backup could give out the same numbers | [review-two-restores-repeat-revisions](bugs/review-two-restores-repeat-revisions.md) |
+| An I/O error within RocksDB aborted the replica | [rocksdb-asserts-on-a-disk-error](bugs/rocksdb-asserts-on-a-disk-error.md) |
+| `add-seats` sold a respelt section twice | [sale-1](bugs/sale-1-add-seats-sells-a-respelt-section-twice.md) |
+| An open quotation mark dropped the rest of a venue | [sale-2](bugs/sale-2-unclosed-quote-drops-the-rest-of-a-venue.md) |
+| A total went on sale | [sale-3](bugs/sale-3-a-total-line-goes-on-sale.md) |
+| A second header was sold as a seat | [sale-4](bugs/sale-4-repeated-header-becomes-a-seat.md) |
+| A set-aside at the manifest's limit aborted every gateway | [sale-5](bugs/sale-5-set-aside-at-the-manifest-limit-aborts-gateways.md) |
+| The feed misstated a channel's standing places | [sale-6](bugs/sale-6-feed-misstates-standing-places-of-a-channel.md) |
+| After an upgrade, an event's own file doubled its seats | [sale-7](bugs/sale-7-after-the-upgrade-the-same-file-doubles-the-seats.md) |
+| Ranges and dates passed when two shared an end | [sale-8](bugs/sale-8-ranges-and-dates-pass-when-two-share-an-end.md) |
+| A price in won was stored a hundred times over | [sale-9](bugs/sale-9-price-in-won-is-stored-a-hundred-times-over.md) |
+| A sale key could take an operator's idempotency key, or read its result | [sale-key-under-an-operators-id](bugs/sale-key-under-an-operators-id.md) |
 | A callback that retried never let its client close | [sale2-1](bugs/sale2-1-retrying-callback-never-lets-the-client-close.md) |
 | A stream went on in another event | [sale2-2](bugs/sale2-2-resumed-stream-follows-another-event.md) |
 | A cell under an empty heading was dropped | [sale2-3](bugs/sale2-3-cell-under-an-empty-heading-sells-for-1.00.md) |
@@ -316,17 +359,10 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | The importer still misread odd files, and refused ordinary ones | [sale4-5](bugs/sale4-5-importer-still-misreads-in-silence.md) |
 | The retry of a refused import in yen created the event | [sale4-6](bugs/sale4-6-refused-yen-import-is-created-by-its-retry.md) |
 | A leader that woke from a pause sold after the close | [sale4-7](bugs/sale4-7-closed-sale-sells-after-a-pause.md) |
-| `add-seats` sold a respelt section twice | [sale-1](bugs/sale-1-add-seats-sells-a-respelt-section-twice.md) |
-| An open quotation mark dropped the rest of a venue | [sale-2](bugs/sale-2-unclosed-quote-drops-the-rest-of-a-venue.md) |
-| A total went on sale | [sale-3](bugs/sale-3-a-total-line-goes-on-sale.md) |
-| A second header was sold as a seat | [sale-4](bugs/sale-4-repeated-header-becomes-a-seat.md) |
-| A set-aside at the manifest's limit aborted every gateway | [sale-5](bugs/sale-5-set-aside-at-the-manifest-limit-aborts-gateways.md) |
-| The feed misstated a channel's standing places | [sale-6](bugs/sale-6-feed-misstates-standing-places-of-a-channel.md) |
-| After an upgrade, an event's own file doubled its seats | [sale-7](bugs/sale-7-after-the-upgrade-the-same-file-doubles-the-seats.md) |
-| Ranges and dates passed when two shared an end | [sale-8](bugs/sale-8-ranges-and-dates-pass-when-two-share-an-end.md) |
-| A price in won was stored a hundred times over | [sale-9](bugs/sale-9-price-in-won-is-stored-a-hundred-times-over.md) |
-| A sale key could take an operator's idempotency key, or read its result | [sale-key-under-an-operators-id](bugs/sale-key-under-an-operators-id.md) |
 | A slow move starved into "interrupted" | [slow-move-starves](bugs/slow-move-starves.md) |
 | A thread that failed, or could not start, gave no useful message | [threads-that-fail](bugs/threads-that-fail.md) |
+| A total with a price of its own went on sale | [total-with-its-own-price-goes-on-sale](bugs/total-with-its-own-price-goes-on-sale.md) |
 | Past capacity the load may not get even (open) | [uneven-load-past-capacity](bugs/uneven-load-past-capacity.md) |
+| Set-aside files that could not be read stopped a healthy replica | [unreadable-set-aside-files](bugs/unreadable-set-aside-files.md) |
 | A receipt overturned the vouch for an unused founder | [vouch-for-an-unused-founder](bugs/vouch-for-an-unused-founder.md) |
+| `vouch` was refused just after the others had started | [vouch-just-after-a-start](bugs/vouch-just-after-a-start.md) |
