@@ -10,4 +10,4 @@
 
 **Fix.** The leader's own reckoning counts, and the clock that is nearest to the latest reckoning decides even when all are close.
 
-**Test.** `sim.Seeds/WrongClocks.AreNotMadeOfStatusesThatWaitedThroughAPause`.
+**Test.** `sim.Seeds/WrongClocks.AreNotMadeOfTheOnlyPeersLastStatus`. The first test, `AreNotMadeOfStatusesThatWaitedThroughAPause`, passes without the fix too, since newer statuses wait there behind the old ones.

@@ -146,6 +146,22 @@ class WrongClocks : public Scenario {
     result_of(read);
     EXPECT_NEAR(read.stamp.time, true_time(world->now()), 1000);
   }
+  // The leader is paused first, so that it finds no newer statuses behind the old ones.
+  void expect_no_old_time_after_pauses_of(const World::Places& places) {
+    for (const Duration pause : {800ms, 3000ms, 7000ms}) {
+      wait(2s);
+      node(leader_among(places)).pause();
+      wait(150ms);
+      for (const ReplicaId id : places) node(id).pause();
+      wait(pause);
+      const UnixMs sent = true_time(world->now());
+      const Attempt& read = send(api::ReadAvailability{});
+      wait(100ms);
+      for (const ReplicaId id : places) node(id).resume();
+      result_of(read);
+      EXPECT_GE(read.stamp.time, sent);
+    }
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, WrongClocks, kScriptSeeds);
 
@@ -201,19 +217,14 @@ TEST_P(WrongClocks, AreNotMadeOfStatusesThatWaitedThroughAPause) {
 
 TEST_P(WrongClocks, AreNotMadeOfAMajoritysStatusesThatWaitedEither) {
   start();
-  for (const Duration pause : {800ms, 3000ms, 7000ms}) {
-    wait(2s);
-    node(leader_among(world->all())).pause();
-    wait(150ms);
-    for (const ReplicaId id : world->all()) node(id).pause();
-    wait(pause);
-    const UnixMs sent = true_time(world->now());
-    const Attempt& read = send(api::ReadAvailability{});
-    wait(100ms);
-    for (const ReplicaId id : world->all()) node(id).resume();
-    result_of(read);
-    EXPECT_GE(read.stamp.time, sent);
-  }
+  expect_no_old_time_after_pauses_of(world->all());
+}
+
+TEST_P(WrongClocks, AreNotMadeOfTheOnlyPeersLastStatus) {
+  setup.replicas = 3;
+  start();
+  kill({b});
+  expect_no_old_time_after_pauses_of({a, c});
 }
 
 TEST_P(WrongClocks, StopTheSaleIfNobodyCanTellThem) {
