@@ -136,6 +136,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | Ninth | [independent-check-9](independent-check-9.md) | In the same file |
 | Tenth | [independent-check-10](independent-check-10.md) | In the same file |
 | Eleventh | [independent-check-11](independent-check-11.md) | |
+| Twelfth | [independent-check-12](independent-check-12.md) | |
 
 ## Bugs
 
