@@ -68,6 +68,15 @@ def test_renumbering_leaves_a_neighbour_its_port():
     promise(is_well(cluster), "the neighbour cannot start again")
 
 
+def test_a_replica_on_a_shared_port_restarts_while_it_is_renumbered():
+    publish(one="10.9.0.1", two="10.9.0.2")
+    cluster = start("one", "two")
+    publish(one="10.9.0.1 10.9.0.3", two="10.9.0.2")
+    cluster.stop((0, 0), how=signal.SIGTERM)
+    cluster.start(0, 0, "--http", "off")
+    promise(is_well(cluster), "it cannot start again")
+
+
 def test_a_name_that_never_resolved_can_be_corrected():
     publish(new="10.9.0.1")
     cluster = start("typo", wait=False)

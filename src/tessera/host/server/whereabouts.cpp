@@ -23,6 +23,8 @@ Whereabouts::Whereabouts(const Options& options)
       name_(config::name_of(options.cluster, options.group, options.replica)),
       atlas_(options.cluster, {.file = options.cluster_file, .max_age = kNameMaxAge}) {
   atlas_.await_names(options.group);
+  // Its binding then depends on who else is on this machine.
+  if (atlas_.look_up(name_).ips.size() > 1) atlas_.await_names();
   update_binding();
   watcher_ = std::jthread(std::bind_front(&Whereabouts::watch, this));
 }
