@@ -6,6 +6,7 @@ An outside tester (a model) gave the leads.
 
 **Cause.** Errors and range marks were short lists, a list had two items, and only rows and seats were checked for dates.
 
-**Fix.** Any label of the form `#...!` or `#...?` is an error. The lists are longer, a list may be, and a section of seats may not be a date. A standing area may, since festivals name theirs by the day.
+**Fix.** Any label of the form `#...!` or `#...?` is an error. There are more range marks, and a list may have more items. `add-seats` refuses a new section or pool that could be a date made of one of the event's.
+A first fix refused every section that looked like a date. Another tester showed that it missed pools, and refused an older event's `OUT-1` with advice that doubled its seats.
 
-**Test.** `Meaning.ErrorsListsAndDatesOfOtherFormsAreNoLabels`.
+**Test.** `Meaning.ErrorsListsAndDatesOfOtherFormsAreNoLabels`, `Meaning.AnAreaOfTheEventDoesNotComeBackAsADate`.

@@ -290,9 +290,18 @@ TEST(Meaning, ErrorsListsAndDatesOfOtherFormsAreNoLabels) {
     EXPECT_SAYS("section;row;seat\nS;A;" + cell, "looks like several seats");
   for (const std::string cell : {"A, B, C", "A/B/C", "A, B and C", "A-C, E"})
     EXPECT_SAYS("section;row;seat\nS;" + cell + ";1", "looks like several rows");
-  EXPECT_SAYS("section,row,seat\n02-Jan,A,1", "line 2: the section \"02-Jan\" looks like a date");
   EXPECT_EQ(runs_of("section;row;seat\n1-2;A, far left;#1\nMay Stand;#A;1"), "#1|1");
   EXPECT_EQ(load("section,capacity\n20 June,500").pools.size(), 1U);
+}
+
+TEST(Meaning, AnAreaOfTheEventDoesNotComeBackAsADate) {
+  const std::string head = "section,row,seat,capacity,price\n";
+  const std::string venue = head + "1-2,A,1,,5\nOUT-1,A,1,,5\n3-4,,,7,5\n20 June,,,90,5\n";
+  const ImportOptions adding = options_for_adding_to(load(venue));
+  EXPECT_EQ(problems(venue + "21 June,,,80,5", adding), "");
+  for (const std::string line : {"02-Jan,A,1,,5", "4-Mar,,,7,5", "3/4/2031,,,7,5", "20-Jun,,,90,5"})
+    EXPECT_NE(problems(head + line, adding).find("could be a date"), std::string::npos) << line;
+  EXPECT_EQ(load("section,capacity,price\nGarden,200,20\nHouse,200,30").pools.size(), 2U);
 }
 
 TEST(Meaning, ANumberThatItsCommaSplitIsRefused) {
@@ -406,10 +415,14 @@ TEST(Headings, ARefusalNamesTheColumnOrTheCell) {
 TEST(Encodings, Utf8IsNotReadAsAnother) {
   for (const char* text : {"\uFEFFsection,row,seat\nS,A,1", "section,row,seat\nSüd,A,1"}) {
     EXPECT_EQ(problems(text, {.default_price = 1, .encoding = "windows-1252"}),
-              "this is UTF-8 text, not WINDOWS-1252; give no encoding\n");
+              "this looks like UTF-8 text, not WINDOWS-1252; save it as \"CSV UTF-8\", and give no "
+              "encoding\n");
     EXPECT_EQ(problems(text, {.default_price = 1, .encoding = "UTF8"}), "");
   }
   EXPECT_EQ(problems("section,row,seat\nS,A,1", {.default_price = 1, .encoding = "latin1"}), "");
+  const api::Manifest both =
+      load("section,row,seat\n\xD2\xBB\xC2\xA5,A,1", {.default_price = 1, .encoding = "gbk"});
+  EXPECT_EQ(both.sections.at(0).name, "一楼");
 }
 
 TEST(Encodings, TheNamedOneIsUsed) {

@@ -191,6 +191,7 @@ class Draft {
 
   void add(const Line& line) {
     totals_.begin(line);
+    if (line[Column::kSection] != area_) check_area(area_ = line[Column::kSection]);
     const bool seated = !line[Column::kSeat].empty() || !line[Column::kFirstSeat].empty() ||
                         !line[Column::kSeatRange].empty();
     const std::string_view standing = line[Column::kStanding];
@@ -334,6 +335,19 @@ class Draft {
     if (channel) channels_.items()[*channel].value[number] = capacity;
   }
 
+  // Beside the name that it was, a date would put the area's places on sale twice.
+  void check_area(const std::string& name) const {
+    const std::vector<std::string>& present = options_.present_areas;
+    if (!is_date(name) || std::ranges::count(present, name) > 0) return;
+    for (const std::string& other : present) {
+      if (!could_become(other, name)) continue;
+      throw BadLine(fmt::format(
+          "{} could be a date that a spreadsheet made of the event's {}; write that name, or if "
+          "this is another area, add a word to it",
+          quoted(name), quoted(other)));
+    }
+  }
+
   void add_seats(const Line& line) {
     if (seats_ > api::kMaxSeats) return;  // Reported once, and the rest would only use memory.
     const bool is_run = !is_one_seat(line);
@@ -341,13 +355,6 @@ class Draft {
       throw BadLine("the line has both a seat and a first seat");
     }
     auto& section = sections_.at("section", line[Column::kSection], line.number);
-    // Beside the name that it was, it would put the section's seats on sale twice.
-    if (section.line == line.number && is_date(section.name)) {
-      throw BadLine(fmt::format(
-          "the section {} looks like a date, which a spreadsheet may have made of its name; type "
-          "the name as text, or add a word to it",
-          quoted(section.name)));
-    }
     auto& [row_name, first_line, row] = section.value.at("row", line[Column::kRow], line.number);
     const std::optional<api::Money> price = price_of(line);
     const uint16_t tier = tier_of(line, price);
@@ -389,14 +396,19 @@ class Draft {
   std::map<std::pair<size_t, std::optional<size_t>>, size_t> pool_lines_;  // By pool and channel.
   size_t seats_ = 0;
   Totals totals_;
+  std::string area_;  // Of the last line.
 };
 
 }  // namespace
 
 ImportOptions options_for_adding_to(const api::Manifest& event) {
+  std::vector<std::string> areas;
+  for (const api::Section& section : event.sections) areas.push_back(section.name);
+  for (const api::Pool& pool : event.pools) areas.push_back(pool.name);
   return {.default_price = api::kPriceAsItIs,
           .decimals = event.decimals,
-          .decimals_assumed = event.decimals_assumed};
+          .decimals_assumed = event.decimals_assumed,
+          .present_areas = std::move(areas)};
 }
 
 api::Money price_in(std::string_view text, const ImportOptions& options) {

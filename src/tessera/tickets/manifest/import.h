@@ -21,8 +21,9 @@ struct ImportOptions {
   // The currency's, at most api::kMaxDecimals. If they are not given, a price column that names a
   // currency with other decimals than the usual ones is refused.
   std::optional<unsigned> decimals;
-  bool decimals_assumed = false;   // As in api::Manifest.
-  std::string encoding = "utf-8";  // Any name that ICU knows.
+  bool decimals_assumed = false;           // As in api::Manifest.
+  std::string encoding = "utf-8";          // Any name that ICU knows.
+  std::vector<std::string> present_areas;  // The sections and pools of the event that it adds to.
 };
 
 inline unsigned decimals_of(const ImportOptions& options) {

@@ -135,6 +135,20 @@ bool is_date(std::string_view label) {
          (label.size() == 8 && numbers == 3 && label[2] == '.' && label[5] == '.');
 }
 
+bool could_become(std::string_view label, std::string_view date) {
+  const std::vector<std::string> words = words_of(label);
+  if (!is_date(label) && (words.size() < 2 || !std::ranges::all_of(words, is_number))) return false;
+  // The day stays, but a year has two digits or four.
+  const auto day_in = [](const std::string& word) {
+    const auto number = word.size() <= 2 ? number_in(word) : std::nullopt;
+    return number ? number->value : -1;
+  };
+  const std::vector<std::string> made = words_of(date);
+  return std::ranges::any_of(words, [&](const std::string& word) {
+    return day_in(word) >= 0 && std::ranges::count(made, day_in(word), day_in) > 0;
+  });
+}
+
 bool is_spoilt(std::string_view label) {
   // In every language the other errors begin with # and end with ! or ?.
   constexpr std::string_view kErrors =

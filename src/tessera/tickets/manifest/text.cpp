@@ -42,7 +42,7 @@ size_t line_of_first_error(std::string_view bytes, UConverter* converter) {
   return line;
 }
 
-// Text in another encoding is hardly ever valid UTF-8 too, unless it is all ASCII.
+// Text of one byte to a letter is hardly ever valid UTF-8 too, unless it is all ASCII.
 bool is_utf8_beyond_ascii(std::string_view bytes) {
   UErrorCode error = U_ZERO_ERROR;
   int32_t length = 0;
@@ -64,9 +64,13 @@ std::optional<std::string> decode_text(std::string_view bytes, const std::string
   }
   // Most bytes mean something in most encodings, so the conversion would not fail.
   if (ucnv_getType(converter.getAlias()) != UCNV_UTF8 &&
-      (bytes.starts_with(kByteOrderMark) || is_utf8_beyond_ascii(bytes))) {
-    import.problems.push_back({0, fmt::format("this is UTF-8 text, not {}; give no encoding",
-                                              absl::AsciiStrToUpper(encoding))});
+      (bytes.starts_with(kByteOrderMark) ||
+       (ucnv_getMaxCharSize(converter.getAlias()) == 1 && is_utf8_beyond_ascii(bytes)))) {
+    import.problems.push_back(
+        {0,
+         fmt::format(
+             "this looks like UTF-8 text, not {}; save it as \"CSV UTF-8\", and give no encoding",
+             absl::AsciiStrToUpper(encoding))});
     return std::nullopt;
   }
   std::string text;

@@ -21,7 +21,7 @@ constexpr std::string_view kAroundTotals =
     "all grand sub overall venue house general geral capacity seats places standing of";
 // A name like "All areas" or "Venue capacity" may be a pass's, unless its number is a sum.
 constexpr std::string_view kWholes =
-    "all whole entire full combined together altogether everything capacity venue house average "
+    "all whole entire full combined together altogether everything capacity average "
     "alle alles tous toutes tout ensemble todos todas todo tutti tutte tutto";
 constexpr std::string_view kAroundWholes =
     "area areas section sections zone zones stands tickets tiers categories the in max maximum "
