@@ -49,7 +49,6 @@ Two suspended machines and one right one look exactly like two right ones and on
 | Every replica compares it with the monotonic clock of each that it hears, and takes the least step | **Chosen.** Statuses carry those clocks already |
 
 A step is two entries, with the times before and after it. The first expires what was due, so an idle log gains nothing by a step either way, and clocks that go to and fro keep no hold alive.
-The log's time shows whether a step is logged, so a new leader logs it once. The exception is a step back that is shorter than the log has been idle, which only a leader that has seen both sides logs.
-If that one dies just then, holds gain the step.
+A replica dates a step to its last look at the clocks, and keeps it until the log's time shows that it is logged. So a new leader logs it once.
 
 Steps of 5 s or less count as time. A suspension of all machines looks like a step, so holds outlast it.

@@ -66,7 +66,7 @@ TEST_P(ClockSteps, LeaveAHoldTheTimeThatItHadLeft) {
 TEST_P(ClockSteps, ThatNoRequestSeesDoNotProlongAHold) {
   hold();
   for (int round = 0; round < 3; ++round) {
-    for (const Duration error : {-8s, 0s}) {
+    for (const Duration error : {-30s, -38s, 0s}) {
       wait(10s);
       set_clocks(world->all(), error);
     }
@@ -114,6 +114,56 @@ TEST_P(ClockSteps, ThatABareMajorityTakesLateCostAHoldNothing) {
   }
   wait(1s);
   expect_its_true_time_left(1h);
+}
+
+TEST_P(ClockSteps, AreNotHiddenByAReplicaThatReturns) {
+  hold();
+  node(e).pause();
+  wait(2s);
+  set_clocks({a, b, c}, -1h);
+  wait(2s);
+  set_clocks({a}, 0h);
+  wait(2s);
+  node(e).resume();
+  wait(2s);
+  expect_its_true_time_left(0h);
+}
+
+TEST_P(ClockSteps, AreNotLoggedAgainByAReplicaThatWasAway) {
+  hold();
+  Duration error{};
+  for (const Duration step : {10s, -10s}) {
+    steer_to(a);
+    node(e).pause();
+    wait(2s);
+    set_clocks(world->all(), error += step);
+    wait(20s);
+    node(e).resume();
+    steer_to(e);
+    expect_its_true_time_left(error);
+  }
+}
+
+TEST_P(ClockSteps, BackCountInTheElectionOfAnIdleGroup) {
+  hold();
+  wait(22s);
+  node(a).kill();
+  set_clocks(world->all(), -15s);
+  leader_among(world->all_but({a}));
+  expect_its_true_time_left(-15s);
+}
+
+// Expected to fail: it asserts the miss. They cannot know of the step without the other two.
+TEST_P(ClockSteps, WhileAMajorityIsStoppedAreTakenForItsOutage) {
+  hold();
+  wait(1s);
+  for (const ReplicaId id : {d, e}) node(id).pause();
+  for (const ReplicaId id : {a, b, c}) node(id).kill();
+  set_clocks(world->all(), 1h);
+  for (const ReplicaId id : {a, b, c}) node(id).start();
+  leader_among({a, b, c});
+  EXPECT_EQ(status_of(send(api::ReadHold{hold_})), api::Status::kExpired);
+  for (const ReplicaId id : {d, e}) node(id).resume();
 }
 
 TEST_P(ClockSteps, AreNotMadeOfAPauseOrAnOutage) {

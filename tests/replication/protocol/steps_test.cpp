@@ -28,7 +28,7 @@ class Stepping : public testing::Test {
 };
 
 TEST_F(Stepping, ForwardIsRememberedUntilTheLogHasPassedIt) {
-  const std::pair step(kStart + 50, kStart + kHourMs + 50);
+  const std::pair step(kStart, kStart + kHourMs);
   EXPECT_EQ(watch(kStart + kHourMs + 50, 50, 50), step);
   log_time = step.first;
   EXPECT_EQ(watch(kStart + kHourMs + 9000, 9000, 9000), step);
@@ -37,11 +37,18 @@ TEST_F(Stepping, ForwardIsRememberedUntilTheLogHasPassedIt) {
 }
 
 TEST_F(Stepping, BackIsForgottenOnceTheLogHasGoneBackAtAll) {
-  const std::pair step(kStart + 50, kStart - 2 * kHourMs + 50);
-  EXPECT_EQ(watch(step.second, 50, 50), step);
-  EXPECT_EQ(watch(step.second + 50, 100, 100), step);
+  const std::pair step(kStart, kStart - 2 * kHourMs);
+  EXPECT_EQ(watch(step.second + 50, 50, 50), step);
+  EXPECT_EQ(watch(step.second + 100, 100, 100), step);
   log_time = kStart - kHourMs;
-  EXPECT_EQ(watch(step.second + 100, 150, 150), kNone);
+  EXPECT_EQ(watch(step.second + 150, 150, 150), kNone);
+}
+
+TEST_F(Stepping, BackIsNotLoggedAgainByOneThatSawItsEntriesFirst) {
+  watch(kStart + 60'000, 60'000, 60'000);
+  log_time = kStart + 50'000;
+  watch(kStart + 60'010, 60'010, 60'010);
+  EXPECT_EQ(watch(kStart + 50'020, 60'020, 60'020), kNone);
 }
 
 TEST_F(Stepping, ThatTheLogHasMissedAddsUp) {

@@ -30,19 +30,15 @@ Leader::Leader(Parts& parts, Duration voting_took, std::vector<Ballot> ballots)
 
 Index Leader::propose(wire::Entry entry) {
   follow_clocks();
-  const std::optional<UnixMs> now = time();
-  log_is_on_time_ |= now.has_value();
-  entry.time = std::max(parts_.log.last_time(), now.value_or(0));
+  entry.time = std::max(parts_.log.last_time(), time().value_or(0));
   return append(std::move(entry));
 }
 
 // The time up to a step has passed, however long the log has been idle, so it gets an entry first.
 void Leader::follow_clocks() {
-  std::optional<peers::Step> step = parts_.watch_clocks();
+  const std::optional<peers::Step> step = parts_.watch_clocks();
   if (!takes_entries()) return;
   const bool forward = step && step->to > step->from;
-  // An earlier leader may have logged this step back.
-  if (step && !forward && !log_is_on_time_ && !corrected_time()) step.reset();
   if (step && step->from > parts_.log.last_time()) append({.time = step->from});
   if (step && forward) {
     TESSERA_MARK("log time set forward");

@@ -56,7 +56,6 @@ class Leader {
   // Its followers may take as long to answer it as they took to vote.
   Instant known_by_;
   Index no_op_{};
-  bool log_is_on_time_ = false;  // It has given an entry the time by the clocks.
 
   ReplicaId heir_ = kNoReplica;
   Instant hand_over_began_;

@@ -18,7 +18,12 @@ int64_t Steps::measure(UnixMs time, const Readings& readings) {
     least = std::min(least, moved);
     most = std::max(most, moved);
   }
-  return least <= most ? std::clamp<int64_t>(0, least, most) : 0;
+  const int64_t moved = least <= most ? std::clamp<int64_t>(0, least, most) : 0;
+  // One that comes back is a witness only of what has happened since.
+  for (size_t id = 0; id < readings.size(); ++id) {
+    if (std::optional<Steady>& lead = leads_[id]; lead && !readings[id]) lead->ms += moved;
+  }
+  return moved;
 }
 
 void Steps::forget_if_logged(UnixMs time, UnixMs log_time) {
@@ -26,25 +31,32 @@ void Steps::forget_if_logged(UnixMs time, UnixMs log_time) {
   const auto [from, to] = *unlogged_;
   // The log may have been a little ahead of the clocks when they stepped forward.
   const bool logged = from < to ? log_time > from + std::min(kMostClockGapMs, (to - from) / 2)
-                                : log_time <= time + kMostClockGapMs || log_time < log_time_;
+                                : log_time < log_time_ ||
+                                      (log_time != log_time_ && log_time <= time + kMostClockGapMs);
   if (logged) unlogged_.reset();
 }
 
 std::optional<Step> Steps::watch(UnixMs time, UnixMs log_time, const Readings& readings) {
   const int64_t moved = measure(time, readings);
   const bool steps = static_cast<UnixMs>(std::abs(moved)) > kMostClockGapMs;
-  forget_if_logged(steps ? time - moved : time, log_time);
-  std::optional<Step> back;
-  if (steps) {
-    Step step = unlogged_.value_or(Step{time - moved, time - moved});
-    step.to += moved;
-    unlogged_.reset();
-    if (step.from + kMostClockGapMs < step.to) unlogged_ = step;
-    if (step.to + kMostClockGapMs < step.from && log_time >= log_time_) unlogged_ = back = step;
-    forget_if_logged(time, log_time);
-  }
-  log_time_ = log_time;
-  return back ? back : unlogged_;
+  const UnixMs unstepped = steps ? time - moved : time;
+  forget_if_logged(unstepped, log_time);
+  if (log_time != log_time_) log_on_time_ = log_time + kMostClockGapMs / 2 >= unstepped;
+  const bool log_went_back = log_time < std::exchange(log_time_, log_time);
+  // It may have come at any time since the last look, and have been logged since.
+  const UnixMs earliest = std::exchange(time_, time);
+  if (!steps) return unlogged_;
+
+  Step step = unlogged_.value_or(Step{earliest, earliest});
+  step.to += moved;
+  unlogged_.reset();
+  const bool log_is_before_it =
+      std::exchange(log_on_time_, false) || (!log_went_back && log_time > time + kMostClockGapMs);
+  if (step.from + kMostClockGapMs < step.to ||
+      (step.to + kMostClockGapMs < step.from && log_is_before_it))
+    unlogged_ = step;
+  forget_if_logged(time, log_time);
+  return unlogged_;
 }
 
 }  // namespace tessera::peers

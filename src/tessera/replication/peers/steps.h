@@ -25,8 +25,7 @@ class Steps {
   using Readings = std::array<std::optional<Steady>, kMaxReplicas>;
 
   // Takes the group's time now, and that of the log's last entry. Gives the step that the log has
-  // yet to take. Of one back to past the log's time, that cannot be known, so it is given only
-  // once.
+  // yet to take.
   std::optional<Step> watch(UnixMs time, UnixMs log_time, const Readings& readings);
 
  private:
@@ -38,7 +37,11 @@ class Steps {
   // What the group's time was ahead of each by. It may wrap.
   std::array<std::optional<Steady>, kMaxReplicas> leads_;
   std::optional<Step> unlogged_;
+  // As last watched.
+  UnixMs time_ = 0;
   UnixMs log_time_ = 0;
+  // The last entry had the group's time when it came, and no step has been seen since.
+  bool log_on_time_ = false;
 };
 
 }  // namespace tessera::peers
