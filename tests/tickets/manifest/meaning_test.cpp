@@ -425,6 +425,16 @@ TEST(Encodings, Utf8IsNotReadAsAnother) {
   EXPECT_EQ(both.sections.at(0).name, "一楼");
 }
 
+TEST(Encodings, AnAreaOfTheEventDoesNotComeBackGarbled) {
+  const std::string venue = "section,capacity\nTribüne,5\nCittà,9\n";
+  const ImportOptions adding = options_for_adding_to(load(venue));
+  EXPECT_EQ(problems(venue, adding), "");
+  for (const std::string name : {"TribÃ¼ne", "CittÃ\u00A0"}) {
+    EXPECT_PRED_FORMAT2(testing::IsSubstring, "opened in the wrong encoding",
+                        problems("section,capacity\n" + name + ",5", adding));
+  }
+}
+
 TEST(Encodings, TheNamedOneIsUsed) {
   const auto section = [](const std::string& bytes, const char* encoding) {
     return load(bytes, {.default_price = 1, .encoding = encoding}).sections.at(0).name;

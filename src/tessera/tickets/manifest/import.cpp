@@ -187,7 +187,13 @@ void review_labels(Named<RowDraft>& rows, Import& import) {
 // Gathers lines into a manifest.
 class Draft {
  public:
-  Draft(const ImportOptions& options, Import& import) : options_(options), import_(import) {}
+  Draft(const ImportOptions& options, Import& import) : options_(options), import_(import) {
+    for (const std::string& name : options.present_areas) {
+      if (const std::string other = garbled(name); other != name)
+        garbled_areas_[std::string(trim(other))] = name;
+    }
+    for (const std::string& name : options.present_areas) garbled_areas_.erase(name);
+  }
 
   void add(const Line& line) {
     totals_.begin(line);
@@ -335,8 +341,13 @@ class Draft {
     if (channel) channels_.items()[*channel].value[number] = capacity;
   }
 
-  // Beside the name that it was, a date would put the area's places on sale twice.
+  // Beside the name that it was, a spoilt one would put the area's places on sale twice.
   void check_area(const std::string& name) const {
+    if (const auto found = garbled_areas_.find(name); found != garbled_areas_.end()) {
+      throw BadLine(
+          fmt::format("{} is the event's {}, opened in the wrong encoding; write that name",
+                      quoted(name), quoted(found->second)));
+    }
     const std::vector<std::string>& present = options_.present_areas;
     if (!is_date(name) || std::ranges::count(present, name) > 0) return;
     for (const std::string& other : present) {
@@ -396,7 +407,8 @@ class Draft {
   std::map<std::pair<size_t, std::optional<size_t>>, size_t> pool_lines_;  // By pool and channel.
   size_t seats_ = 0;
   Totals totals_;
-  std::string area_;  // Of the last line.
+  absl::flat_hash_map<std::string, std::string> garbled_areas_;  // With their true names.
+  std::string area_;                                             // Of the last line.
 };
 
 }  // namespace

@@ -122,6 +122,13 @@ std::string_view trim(std::string_view cell) {
   return cell;
 }
 
+std::string garbled(std::string_view text) {
+  std::string shown;
+  icu::UnicodeString(text.data(), static_cast<int32_t>(text.size()), "windows-1252")
+      .toUTF8String(shown);
+  return shown;
+}
+
 std::string folded(std::string_view word) {
   std::string plain;
   icu::StringByteSink<std::string> sink(&plain);

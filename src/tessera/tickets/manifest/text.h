@@ -33,5 +33,7 @@ std::string appearance(std::string_view label);
 
 // A cell as a message shows it: in quotes, escaped and cut short.
 std::string quoted(std::string_view cell);
+// What a spreadsheet shows if it takes the text for windows-1252: "SÃ¼d" for "Süd".
+std::string garbled(std::string_view text);
 
 }  // namespace tessera::manifest
