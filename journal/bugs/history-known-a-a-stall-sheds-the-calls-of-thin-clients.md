@@ -1,4 +1,4 @@
-# A stall of all replicas shed half of the calls that waited (partly open)
+# A stall of all replicas shed half of the calls that waited
 
 Found by an outside tester (a model), as `history-known-a-a-stall-sheds-the-calls-of-thin-clients`.
 
@@ -8,6 +8,12 @@ Found by an outside tester (a model), as `history-known-a-a-stall-sheds-the-call
 
 **Fix.** `Paths::recent_silence` says for how long no quorum was heard, which a pause of the replica itself shows too. That is an excuse like any other stall, for the same leader or a new one. An overload that follows such a stall is told later, as after a failover.
 
-**Still open.** The simulator now sheds none of 13,000 that it did, but the script still showed the bug in three runs of four, with 8 to 58% shed, at load averages of 39 to 70. In the traced runs a new leader gave the whole excuse, a limit of 5 s. But the one process with all 4,000 clients took 5 s more to work off its backlog, by when the excuse had faded, and a short queue then shed the rest. Why it takes that long was not found. A client that excused its own outage for as long again was tried, shed 25% in one run of two, and was taken out.
+**The rest of it.** That left the script failing in three runs of four, at load averages of 39 to 70. A trace showed why. The one process with all 4,000 clients was short of a processor, and took 4 s to send its backlog. The group had no queue meanwhile, so its excuse faded at full speed. Then one wait of 8 ms called it full, with a limit of 188 ms, and calls that were 6 s old were shed. The simulator showed a plainer case: clients that were cut off for 3.5 s shed 11,000 calls of 21,000 on their return, since the group had seen no stall at all.
 
-**Test.** `channel.KnownIssues.AClientThatComesBackLateFromAStallShedsWhatWaited` asserts what is open. For the fix: `sim.Seeds/WithRoom.AStallOf*`.
+Only the client knows what it has missed. So `Backlog::excuse` keeps the same kind of excuse: a wait of over 0.5 s without a grant allows three times as long, which fades six times more slowly while a backlog is left. A client whose last grant told of an overload gets none. The simulator now sheds nothing.
+
+**What failed.** An excuse that ended after as long again shed 25% in one run of two. One for any wait while the group was not full passed the script, but grew without end where a group was full only on and off: a gateway then shed nothing, and its calls waited ever longer.
+
+**Cost.** A rush that begins in such an outage is refused later by that client.
+
+**Test.** `sim.Seeds/WithRoom.AStallOf*` and `ClientsThatComeBackLate*`, and `channel.BacklogTest.AnOutageExcuses*`.

@@ -1,4 +1,4 @@
-# An export times out where its pieces go in slices (open)
+# An export timed out where its pieces went in slices
 
 An outside tester (a model) found it at b888fd6, as `hosts4-8-export-times-out-where-pieces-go-in-slices`.
 
@@ -9,10 +9,8 @@ An outside tester (a model) found it at b888fd6, as `hosts4-8-export-times-out-w
 **Cause.** `Courier::piece_bytes` follows the replicas' paths, up to 16 KiB. Such a piece reaches the client as
 12 slices, and is lost with any one of them.
 
-**Why it is open.** No fix was tried. Pieces should follow the client's path, but the same size decides which
-answers get a digest and a kept copy, so the change reaches every reply and needs timing. Also open: progress does
-not extend a call's deadline, so a page of 4 MiB times out on any link that is too slow for `--timeout`, and the
-message blames the group.
+**Fix.** The pieces of a parcel that takes several follow the client's path, which the host already knew. The size
+that decides which answers get a digest and a kept copy is unchanged, so no small reply is touched. An answer of up to
+16 KiB still goes in slices.
 
-**Test.** `sim.Seeds/Answers.ThatGoInSlicesAreExpectedToFailToCrossALossyPathSoon`, with
-`ThatAreLargeCrossALossyPathInSmallPieces` as its control. They model the loss. The short queue and the deadline have no test.
+**Test.** `sim.Seeds/Answers.ThatAreLargeFollowTheClientsPath*`. It models the loss, and not the short queue.

@@ -31,13 +31,13 @@ class WithRoom : public Scenario {
     for (const ReplicaId id : world->all()) node(id).resume();
     wait(3s);
   }
-  void lengthen_paths(Duration step) {
+  void lengthen_paths(Duration step, Duration then = 2s) {
     setup.clients = 8;
     start();
     offer(5000, kKiB);
     wait(1s);
     world->fabric().weather().delay += step;
-    wait(2s);
+    wait(then);
   }
   void hand_over_twice() {
     for (const ReplicaId heir : {b, c}) {
@@ -63,10 +63,33 @@ TEST_P(WithRoom, AStallOfThreeFollowersShedsNothing) {
   EXPECT_EQ(shed(), 0);
 }
 
-TEST_P(WithRoom, PathsThatGetMuchLongerShedLittle) {
+// The group has seen no stall, or has forgotten it by now.
+TEST_P(WithRoom, ClientsThatComeBackLateShedNothingOfWhatWaited) {
+  setup.clients = 16;
+  start();
+  for (const ReplicaId id : world->all()) node(id).paces().per_request = 100us;
+  offer(3000, 200);
+  wait(500ms);
+  for (size_t client = 0; client < setup.clients; ++client) confine(client, {});
+  wait(3s);
+  world->fabric().mend_all();
+  wait(2s);
+  EXPECT_TRUE(reached("window cut"));
+  EXPECT_EQ(shed(), 0);
+}
+
+TEST_P(WithRoom, PathsThatGetMuchLongerShedNothing) {
   lengthen_paths(60ms);
   hand_over_twice();
-  EXPECT_LT(shed(), 0.02 * world->clients().history().size());
+  EXPECT_EQ(shed(), 0);
+}
+
+TEST_P(WithRoom, PathsThatGetFarLongerShedNothing) {
+  lengthen_paths(200ms);
+  wait(3s);
+  EXPECT_TRUE(reached("delay is no queue"));
+  world->fabric().weather().delay -= 200ms;
+  EXPECT_EQ(shed(), 0);
 }
 
 TEST_P(WithRoom, PathsThatGetALittleLongerShedNothing) {
@@ -76,40 +99,23 @@ TEST_P(WithRoom, PathsThatGetALittleLongerShedNothing) {
   EXPECT_EQ(shed(), 0);
 }
 
+// As where replicas wait for a processor.
+TEST_P(WithRoom, PathsThatGetALittleLongerAndUnsteadyShedNothing) {
+  lengthen_paths(10ms, 0s);
+  for (int spike = 0; spike < 12; ++spike) {
+    wait(60ms);
+    world->fabric().weather().delay += 5ms;
+    wait(20ms);
+    world->fabric().weather().delay -= 5ms;
+  }
+  EXPECT_TRUE(reached("level delay is no queue"));
+  EXPECT_EQ(shed(), 0);
+}
+
 TEST_P(WithRoom, PathsThatGetLongerByLessThanAFloodShedNothing) {
   lengthen_paths(25ms);
   hand_over_twice();
   EXPECT_EQ(shed(), 0);
-}
-
-// Each of these asserts that a miss is still there.
-class Overload : public WithRoom {};
-INSTANTIATE_TEST_SUITE_P(KnownIssues, Overload, script_seeds(1));
-
-TEST_P(Overload, PathsThatGetFarLongerShedCalls) {
-  lengthen_paths(200ms);
-  wait(2s);
-  world->fabric().weather().delay -= 200ms;
-  EXPECT_GT(shed(), 0);
-}
-
-TEST_P(Overload, ARushOnSlowLinksLowersTheAnswers) {
-  setup.clients = 2000;
-  start();
-  for (const ReplicaId id : world->all()) world->fabric().narrow(node(id).ip(), 2'500'000, 300ms);
-  offer(800, 1000);
-  wait(4s);
-  offer(6000, 1000);
-  std::vector<int64_t> answers;  // In each half second.
-  for (int half = 0; half < 6; ++half) {
-    const Instant began = world->now();
-    wait(500ms);
-    answers.push_back(std::ranges::count_if(world->clients().history(), [&](const Attempt& call) {
-      return call.answered() && call.ended >= began;
-    }));
-  }
-  world->fabric().widen_all();
-  EXPECT_LT(std::ranges::min(answers), 0.9 * (answers[4] + answers[5]) / 2);
 }
 
 }  // namespace

@@ -63,6 +63,7 @@ class Answers : public Scenario {
     setup.settings.max_datagram_bytes = max_datagram_bytes;
     start_a_tally();
     world->fabric().narrow(Clients::ip(1), 100 * kMegabit);
+    world->fabric().set_datagram_bytes(Clients::ip(1), 1472);
     world->fabric().set_filter([this](const Packet& packet, Address to) {
       if (to.ip != Clients::ip(1)) return false;
       bool lost = false;
@@ -120,9 +121,40 @@ TEST_P(Answers, ThatAreLargeCrossALossyPathInSmallPieces) {
   EXPECT_LT(read_over_a_lossy_path(1472), 3s);
 }
 
-// A known issue: pieces are sized for the replicas' paths, not for the client's.
-TEST_P(Answers, ThatGoInSlicesAreExpectedToFailToCrossALossyPathSoon) {
-  EXPECT_GT(read_over_a_lossy_path(kMaxDatagramBytes), 3s);
+TEST_P(Answers, ThatAreLargeFollowTheClientsPathWhereTheReplicasCarryMore) {
+  EXPECT_LT(read_over_a_lossy_path(kMaxDatagramBytes), 3s);
+}
+
+TEST_P(Answers, ThatAreArrivingOutliveTheDeadline) {
+  start_a_tally();
+  world->clients().set_load({.patience = 300ms});
+  world->fabric().narrow(Clients::ip(1), 5 * kMegabit);
+  EXPECT_GT(wait_for(read(1, kLargestBytes)), 1500ms);
+}
+
+TEST_P(Answers, ThatStopArrivingEndTheCallWithinItsTimeout) {
+  start_a_tally();
+  world->clients().set_load({.patience = 300ms});
+  world->fabric().narrow(Clients::ip(1), 5 * kMegabit, 10ms);
+  const Attempt& large = read(1, kLargestBytes);
+  wait(600ms);
+  ASSERT_EQ(large.ended, kNever);
+  confine(1, {});
+  wait(350ms);
+  EXPECT_EQ(large.ending, channel::Ending::kTimedOut);
+}
+
+// Together they are far more than the replicas keep.
+TEST_P(Answers, ThatManyAskForAtOnceDoNotPushEachOtherOut) {
+  setup.settings.max_datagram_bytes = kMaxDatagramBytes;
+  start_a_tally(400);
+  world->clients().set_load({.calls_per_s = 50});
+  for (size_t client = 0; client < 400; ++client) {
+    world->fabric().narrow(Clients::ip(client), 20 * kMegabit, 50ms);
+  }
+  std::vector<const Attempt*> reads;
+  for (size_t client = 0; client < 400; ++client) reads.push_back(&read(client, kLargestBytes));
+  for (const Attempt* large : reads) EXPECT_LT(wait_for(*large), 4s);
 }
 
 TEST_P(Answers, ThatSeveralReplicasOfferAreFetchedFromOne) {

@@ -131,6 +131,7 @@ class Caller:
             connection.request("GET", path, headers=self.headers() | resume)
             with connection.getresponse() as response:
                 assert response.headers["Content-Type"] == "text/event-stream", response.read()
+                assert response.headers["Tessera-Cluster"] and response.headers["Tessera-Group"]
                 contract.succeeded.add(("streamChanges", str(response.status)))
                 yield read_messages(response)
 

@@ -110,6 +110,21 @@ TEST_F(SilentGroup, ACallbackThatAlwaysRetriesDoesNotHoldUpAClose) {
   EXPECT_LT(tries, 1000);
 }
 
+TEST_F(SilentGroup, ACallbackThatSubmitsTwoForEachDoesNotHoldUpAClose) {
+  constexpr size_t kTooMany = 1'000'000;
+  size_t ended = 0;
+  EmbeddedClient client(options_);
+  Callback twice = [&](Reply&& /*reply*/) {
+    if (++ended >= kTooMany) return;
+    client.submit(hold(), std::ref(twice));
+    client.submit(hold(), std::ref(twice));
+  };
+  client.submit(hold(), twice);
+  client.close();
+  EXPECT_GT(ended, 1000);
+  EXPECT_LT(ended, kTooMany);
+}
+
 TEST_F(SilentGroup, NoCallbackRunsOnTheThreadThatDestroysAClient) {
   std::optional<Client> client(options_);
   Client& used = *client;

@@ -48,6 +48,34 @@ TEST_F(BacklogTest, ShedsNothingUnlessTheGroupSaysSo) {
   EXPECT_EQ(backlog.next_shed(std::nullopt, now), kNever);
 }
 
+TEST_F(BacklogTest, AnOutageExcusesWhatWaitedThroughItUntilThatFades) {
+  const Instant heard = now;
+  push(1, false);
+  backlog.excuse(heard, now += 3s);
+  for (int second = 0; second < 4; ++second, now += 1s) {
+    backlog.excuse(kNever, now);
+    backlog.shed(50ms, now);
+  }
+  ASSERT_EQ(backlog.size(), 1);
+  backlog.pop(now);
+
+  push(2, false);
+  now += 1min;
+  push(3, false);
+  backlog.pop(now);
+  backlog.excuse(kNever, now += 50ms);
+  backlog.shed(50ms, now);
+  EXPECT_EQ(ended, (decltype(ended){{3, Ending::kShed}}));
+}
+
+TEST_F(BacklogTest, HearingOfARushLateIsNoExcuse) {
+  const Instant heard = now - 1s;
+  push(1, false);
+  backlog.excuse(heard, now += 200ms);
+  backlog.shed(50ms, now);
+  EXPECT_EQ(ended, (decltype(ended){{1, Ending::kShed}}));
+}
+
 TEST_F(BacklogTest, CountsTheCallsThatItsGroupWillNeverSee) {
   push(1, false);
   push(2, true, now + 1s);

@@ -7,7 +7,6 @@
 
 #include "sim/harness/names.h"
 #include "tessera/base/codec.h"
-#include "tessera/replication/channel/backlog.h"
 #include "tessera/replication/channel/credit.h"
 #include "tessera/replication/wire/client_messages.h"
 
@@ -94,20 +93,6 @@ TEST_F(OneWrite, AsksAllForNewerMembersThoughItDoubtsTheOnesThatItHas) {
   feedback.members_since = Index{2};
   hear(wire::BodiesPending{});
   EXPECT_EQ(most_asked_for_members, 5);
-}
-
-// This asserts that a miss is still there. The group's excuse for a stall may have faded by then.
-TEST(KnownIssues, AClientThatComesBackLateFromAStallShedsWhatWaited) {
-  const Timing timing;
-  Credit credit(timing);
-  Backlog backlog;
-  const Instant now(1h);
-  std::optional<Ending> ending;
-  credit.on_sent(kKiB, now - 7s);
-  backlog.push({{.done = [&](const Completion& end) { ending = end.ending; }}}, now - 7s);
-  credit.hear({.live = true, .grant = {.shed_after_ms = 4000}}, now);
-  backlog.shed(credit.shed_after(false, now), now);
-  EXPECT_EQ(ending, Ending::kShed);
 }
 
 TEST(CreditTest, SpendingTheLastOfAReserveLeavesNoDebt) {

@@ -70,6 +70,8 @@ class Fabric {
   void delay_from(Ip machine, Duration delay) { sending_delays_[machine] = delay; }
   // Every path to or from this machine takes at least this much longer.
   void move_away(Ip machine, Duration delay) { distances_[machine] = delay; }
+  // What senders know of the path to this machine. A filter must model the slices.
+  void set_datagram_bytes(Ip machine, size_t bytes) { datagram_bytes_[machine] = bytes; }
   // A wide link carries what is queued at once.
   void widen_all();
 
@@ -120,6 +122,7 @@ class Fabric {
   std::map<Ip, Duration> delays_;
   std::map<Ip, Duration> sending_delays_;
   std::map<Ip, Duration> distances_;
+  std::map<Ip, size_t> datagram_bytes_;
   Instant period_ends_;
   uint64_t sent_in_period_ = 0;
   uint64_t lost_ = 0;
@@ -133,6 +136,10 @@ class Socket final : public Network {
   ~Socket() override;
 
   void send(std::span<const Address> to, KeyKind key, ByteView head, ByteView tail) override;
+  [[nodiscard]] size_t datagram_bytes_to(Address client) override {
+    const auto known = fabric_.datagram_bytes_.find(client.ip);
+    return known != fabric_.datagram_bytes_.end() ? known->second : kMaxDatagramBytes;
+  }
   // `watcher` sees each datagram as it is sent.
   void watch(std::function<void(const Packet&)> watcher) { watcher_ = std::move(watcher); }
 

@@ -72,6 +72,15 @@ def test_an_amendments_payload_is_part_of_it():
         promise(answer.get("code") == "id_reused", answer)
 
 
+def test_the_command_advises_no_retry_that_cannot_settle_an_amendment():
+    cluster = with_gala()
+    amend = ("event", "amend", "gala", "--price", "standard=20", "--key", "a")
+    cluster(*amend)
+    refused = cluster(*amend, "--expected-demand", 3, check=False)
+    assert refused.returncode == 3 and "id_reused" in refused.stderr, refused
+    promise("repeat the command" not in refused.stderr, refused.stderr)
+
+
 def test_a_logged_refusal_is_repeated_byte_for_byte():
     web = with_gala().gateway()
     for path, body, correction in [

@@ -181,6 +181,7 @@ void SaleSession::fail(bool unknown, std::string_view code, std::string_view tit
     fmt::print(stderr, "{}: {} ({})\n{}", unknown ? "Outcome unknown" : "Not done", title, code,
                to_plain_text(extra));
     const bool for_good = code == api::name_of(api::Status::kEventArchived) ||
+                          code == api::name_of(api::Status::kIdReused) ||
                           code == api::name_of(api::Status::kNameReused);
     if (extra.contains("key") && !for_good)
       fmt::print(stderr, "To learn the outcome, repeat the command with that --key{}.\n",

@@ -174,11 +174,15 @@ void deliver(const SharedCall& call, client::Reply&& reply) {
 
 }  // namespace
 
-void Call::respond(http::Response response) const {
+void Call::add_origin(http::Response& response) const {
   if (event) {
     response.headers.push_back({"Tessera-Group", std::to_string(services.homes.of(event->id))});
   }
   if (!is_write()) response.headers.push_back({"Tessera-Cluster", services.cluster_id});
+}
+
+void Call::respond(http::Response response) const {
+  add_origin(response);
   exchange->respond(std::move(response));
 }
 

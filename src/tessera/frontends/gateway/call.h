@@ -69,7 +69,9 @@ struct Call {
   bool has_newest = false;  // `event` was read after the call came.
 
   [[nodiscard]] bool is_write() const { return route.method != "GET"; }
-  // For what the cluster has said. It adds the hint for load balancers.
+  // Adds the cluster's ID, and the hint for load balancers.
+  void add_origin(http::Response& response) const;
+  // For what the cluster has said. It adds the origin.
   void respond(http::Response response) const;
   [[nodiscard]] json::Fields query_fields() const {
     return json::Fields(query, json::Fields::Source::kQuery);

@@ -73,6 +73,7 @@ void Feeds::open(const SharedCall& call, api::Cursor after) {
                       .headers = {{"Cache-Control", "no-store"},
                                   {"X-Content-Type-Options", "nosniff"},
                                   {"X-Accel-Buffering", "no"}}};
+  call->add_origin(head);
   call->exchange->open_stream(std::move(head), [this, call, after] {
     wait({call->exchange, os::now()}, call->event, after, true);
   });

@@ -16,6 +16,8 @@ namespace {
 constexpr size_t kUsualCommandBytes = 40;
 // A callback that retries on kUnknown would never let a close end.
 constexpr int kClosingRounds = 100;
+// One that submits two for each would fill the memory first.
+constexpr size_t kClosingGrowth = 65'536;
 // Nor would it let the caller's loop sleep, while its request cannot be sent.
 constexpr Duration kRetryPause = 10ms;
 
@@ -105,7 +107,10 @@ EmbeddedClient::~EmbeddedClient() {
 
 void EmbeddedClient::close() {
   if (!std::exchange(parts_->closed, true)) parts_->routes.router().close();
-  for (int round = 0; round < kClosingRounds; ++round) parts_->deliver_refusals();
+  const size_t most = parts_->refused.size() + kClosingGrowth;
+  for (int round = 0; round < kClosingRounds && parts_->refused.size() <= most; ++round) {
+    parts_->deliver_refusals();
+  }
   parts_->endless = !parts_->refused.empty();
 }
 

@@ -46,8 +46,8 @@ class EmbeddedClient {
   Instant poll(bool readable = true);
   [[nodiscard]] int fd() const;
   // Ends every open call, and every later one, with Cause::kClosed. Not from a callback. If
-  // callbacks still submit after 100 rounds, it returns, and leaves their calls to a later poll.
-  // The destructor drops those.
+  // callbacks still submit after 100 rounds, or have multiplied the calls by then, it returns, and
+  // leaves their calls to a later poll. The destructor drops those.
   void close();
 
   // Says where a group is. It counts only while the cluster file lacks that group.

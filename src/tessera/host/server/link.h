@@ -20,6 +20,9 @@ class Link final : public Network {
 
   void send(std::span<const Address> to, KeyKind key, ByteView head, ByteView tail) override;
   [[nodiscard]] size_t datagram_bytes() const override { return datagram_bytes_; }
+  [[nodiscard]] size_t datagram_bytes_to(Address client) override {
+    return data_.datagram_bytes({&client, 1});
+  }
   [[nodiscard]] Address client_address(Run run, bool is_operator, Address reported) const override {
     return clients_.find({run, is_operator}, reported);
   }

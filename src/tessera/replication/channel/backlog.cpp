@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tessera/replication/wire/grant.h"
+
 namespace tessera::channel {
 namespace {
 
@@ -9,6 +11,11 @@ namespace {
 constexpr size_t kMaxBytes = 64 * kMiB;
 // How long a timeout, or a call that was shed, shows that there will be more.
 constexpr Duration kTroubleLasts = 100ms;
+// An overload would have been heard of by then.
+constexpr Duration kOutage = 500ms;
+// More than the group allows, since a busy client's backlog can take longer to drain than it took
+// to build up.
+constexpr int kWaitPerExcuse = 3;
 
 }  // namespace
 
@@ -46,7 +53,16 @@ bool Backlog::shedding(Instant now) const { return last_shed_ > now - 2 * kTroub
 
 // Once some must go, a long queue only makes the rest late.
 Duration Backlog::longest_wait(Duration limit, Instant now) const {
-  return shedding(now) ? limit / 2 : limit;
+  return std::max(shedding(now) ? limit / 2 : limit, kWaitPerExcuse * excuse_);
+}
+
+void Backlog::excuse(Instant outage_began, Instant now) {
+  const Instant oldest = ordinary_.empty() ? now : ordinary_.front().queued;
+  const Instant before = std::exchange(excused_, now);
+  const Duration draining = now - std::max(before, oldest);
+  excuse_ = std::max(excuse_ - (now - before - draining) - draining / wire::kExcuseFadesOver, 0us);
+  const Instant since = std::max(outage_began, oldest);
+  if (since < now - kOutage) excuse_ = std::max(excuse_, now - since);
 }
 
 void Backlog::shed(std::optional<Duration> limit, Instant now) {

@@ -39,6 +39,9 @@ class Backlog {
 
   [[nodiscard]] bool shedding(Instant now) const;
   void on_timeout(Instant now) { timed_out_ = now; }
+  // Call before `shed`. A wait through an outage lengthens the limits that follow, since the group
+  // cannot know what this client has missed.
+  void excuse(Instant outage_began, Instant now);
   // Sheds the calls that have waited longer than `limit`, but no urgent one, and those for which
   // there was no memory.
   void shed(std::optional<Duration> limit, Instant now);
@@ -61,6 +64,8 @@ class Backlog {
   std::vector<OpenCall> shed_;
   size_t bytes_ = 0;
   uint64_t shed_count_ = 0;
+  Duration excuse_{};
+  Instant excused_;
   Instant timed_out_ = Instant::min();
   Instant last_shed_ = Instant::min();
 };

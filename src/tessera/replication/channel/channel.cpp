@@ -189,6 +189,7 @@ Instant Channel::poll(Instant now) {
   if (now >= parts.next_deadline) parts.end_due(now, Ending::kTimedOut);
   parts.flights.chase(now);
   const std::optional<Duration> limit = parts.credit.shed_after(parts.backlog.shedding(now), now);
+  parts.backlog.excuse(parts.credit.outage_began(), now);
   parts.backlog.shed(limit, now);
   Instant next = parts.send_bodies(now);
   next = std::min(next, parts.backlog.next_shed(limit, now));

@@ -48,6 +48,8 @@ class Credit {
   }
   [[nodiscard]] Instant heard() const { return heard_; }
   [[nodiscard]] Instant outage_heard() const { return outage_heard_; }
+  // When the grant lapses or lapsed. Never, if the last one told of an overload.
+  [[nodiscard]] Instant outage_began() const { return grant_.sheds() ? kNever : live_until_; }
   [[nodiscard]] Duration probe_gap() const { return probe_gap_; }
   // How long a call may wait before it is the excess. Empty unless the group is past its capacity.
   // An outage is no overload, unless the client was `shedding` already.

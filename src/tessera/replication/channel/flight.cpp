@@ -5,6 +5,8 @@ namespace {
 
 // A replier and a standby may each send two at once. A further one displaces the newest.
 constexpr size_t kMaxParcels = 4;
+// Past its deadline, a call ends once its answer has not grown for this long, or for its timeout.
+constexpr Duration kLongestLull = 2s;
 
 }  // namespace
 
@@ -32,7 +34,7 @@ void Flight::take(ReplicaId from, const wire::ParcelPiece& parcel, ByteView byte
   auto found = std::ranges::find(parcels, *parcel.digest, &Pull::digest);
   if (found == parcels.end()) {
     if (parcels.size() == kMaxParcels) parcels.pop_back();
-    found = parcels.emplace(parcels.end(), *parcel.digest);
+    found = parcels.emplace(parcels.end(), *parcel.digest, now);
   }
   if (found->add(from, parcel, bytes, now)) {
     if (!found->assembly().complete()) return;
@@ -53,12 +55,22 @@ bool Flight::progresses(Instant now) const {
       parcels, [now](const Pull& parcel) { return now < parcel.heard() + wire::kAnswerLife; });
 }
 
+// Only a parcel that began in time counts, so that fresh starts cannot keep a call open for ever.
+Instant Flight::due(const OpenCall& call) const {
+  Instant due = call.deadline;
+  for (const Pull& parcel : parcels) {
+    if (parcel.began() > call.deadline) continue;
+    due = std::max(due, parcel.grew() + std::min(call.deadline - call.queued, kLongestLull));
+  }
+  return due;
+}
+
 Instant Flight::end_due(Instant now, Ending ending) {
   Instant earliest = kNever;
   for (OpenCall& call : calls) {
     if (!call.open()) continue;
-    if (call.deadline > now) {
-      earliest = std::min(earliest, call.deadline);
+    if (const Instant last = due(call); last > now) {
+      earliest = std::min(earliest, last);
     } else {
       --open_calls;
       call.end(ending);

@@ -36,6 +36,8 @@ struct Flight {
   Instant end_due(Instant now, Ending ending);
 
  private:
+  // Its deadline, or later while a parcel is arriving.
+  [[nodiscard]] Instant due(const OpenCall& call) const;
   void answer(ByteView parcel, Stages stages, Backlog& backlog);
 };
 

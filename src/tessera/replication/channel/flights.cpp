@@ -9,6 +9,10 @@ namespace {
 
 // By then a failover would be over. Few replicas may be able to answer, so all are asked.
 constexpr Duration kLongWait = 400ms;
+// For this long, a relay's word of its usual wait is to be trusted.
+constexpr Duration kFreshWord = 100ms;
+// A copy of a smaller send costs less than a probe and its answer.
+constexpr size_t kCheapBytes = 512;
 
 }  // namespace
 
@@ -118,6 +122,17 @@ void Flights::on_gone(uint64_t sequence, Instant now) {
   retire(found);
 }
 
+// By old word every send is late once a rush begins, and copies of them all would fill the links.
+void Flights::repeat(uint64_t sequence, Flight& flight) {
+  if (flight.body.size() > kCheapBytes && credit_.heard() < flight.sent - kFreshWord) {
+    ++traffic_.probes;
+    traffic_.extra_bytes += route_.send(only(flight.relay), wire::Probe{{sequence}});
+    return;
+  }
+  count_resent(flight);
+  traffic_.extra_bytes += route_.send_encoded(only(flight.relay), flight.body);
+}
+
 // No other replica has a copy of what went to a relay, so only this client can make good its loss.
 // The same goes for an ask.
 void Flights::repeat_late(Instant now) {
@@ -129,8 +144,7 @@ void Flights::repeat_late(Instant now) {
       if (Pull* parcel = flight.pulled()) {
         pull(sequence, flight, *parcel, now);
       } else if (flight.parcels.empty() && credit_.take_repeat(now)) {
-        count_resent(flight);
-        traffic_.extra_bytes += route_.send_encoded(only(flight.relay), flight.body);
+        repeat(sequence, flight);
       }
     }
     repeat_due_ = std::min(repeat_due_, flight.repeat_due);

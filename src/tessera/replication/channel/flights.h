@@ -51,6 +51,7 @@ class Flights {
     return std::max(timing_.first_probe(), credit_.probe_gap() / 3);
   }
   void repeat_at(Flight& flight, Instant due);
+  void repeat(uint64_t sequence, Flight& flight);
   void repeat_late(Instant now);
   [[nodiscard]] Instant relay_due(Instant now) const;
   void ask_relay(Instant now);

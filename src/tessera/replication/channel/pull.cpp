@@ -24,7 +24,10 @@ bool Pull::add(ReplicaId from, const wire::ParcelPiece& piece, ByteView bytes, I
   heard_ = now;
   idle_asks_ = 0;
   if (arrived_ == 0) first_heard_ = now;
-  if (is_new) arrived_ += bytes.size();
+  if (is_new) {
+    arrived_ += bytes.size();
+    grew_ = now;
+  }
   round_is_over_ |= piece.last && (!end_ || *end_ == piece.offset + bytes.size());
   return true;
 }

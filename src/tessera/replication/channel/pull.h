@@ -13,7 +13,7 @@ class Pull {
  public:
   using Ask = absl::FunctionRef<void(const wire::Ranges&)>;
 
-  explicit Pull(const Digest& digest) : digest_(digest) {}
+  Pull(const Digest& digest, Instant now) : digest_(digest), began_(now), grew_(now) {}
 
   // False if the piece does not fit the others.
   [[nodiscard]] bool add(ReplicaId from, const wire::ParcelPiece& piece, ByteView bytes,
@@ -28,6 +28,9 @@ class Pull {
   [[nodiscard]] ReplicaId from() const { return from_; }
   [[nodiscard]] const wire::Assembly& assembly() const { return assembly_; }
   [[nodiscard]] Instant heard() const { return heard_; }
+  [[nodiscard]] Instant began() const { return began_; }
+  // When it last got bytes that it lacked.
+  [[nodiscard]] Instant grew() const { return grew_; }
   // Its sender has not answered several asks, so it may be dead, or have dropped the parcel.
   [[nodiscard]] bool stalled() const { return idle_asks_ > kMaxIdleAsks; }
 
@@ -37,6 +40,8 @@ class Pull {
   void resize();
 
   Digest digest_;
+  Instant began_;
+  Instant grew_;
   ReplicaId from_ = 0;
   wire::Assembly assembly_;
   Instant heard_;

@@ -44,6 +44,11 @@ void Paths::end_period(Duration queue) {
                         context_.now > flood_.fell + kReaction;
   if (outlasts) {
     TESSERA_MARK("delay is no queue");
+    // One that has built up may still be a rush's, which would then be told late.
+    if (flood_.longest < flood_.first + kShortQueue) {
+      const Duration stall = kStallPerStep * std::min(queue, 2 * kLongQueue);
+      silence_forgotten_ = std::max(silence_forgotten_, context_.now + stall);
+    }
     for (Path& path : paths_) path.least_delay = {};
     link_wait_ = {};
     backed_up_ = {};
@@ -71,7 +76,10 @@ void Paths::measure_flood(Duration queue) {
   } else if (flooded() || std::min(before, queue) > kLongQueue ||
              (grows_fast && before > kShortQueue / 2)) {
     TESSERA_MARK("replica is flooded");
-    if (!flooded()) flood_.began = now;
+    if (!flooded()) {
+      flood_.began = now;
+      flood_.first = queue;
+    }
     flood_.until = now + 1s;  // If no status follows.
   }
 }

@@ -19,6 +19,10 @@ class Paths {
   // Clients have stopped by then. A delay that then stays this long without falling is no queue.
   static constexpr Duration kReaction = 150ms;
 
+  // When a path gets longer, a group stalls for about this many times the step: the windows are cut
+  // and grow back, and replicas fetch what clients kept from them meanwhile.
+  static constexpr int kStallPerStep = 12;
+
   explicit Paths(Context& context) : context_(context) {}
 
   // `round_trip` is empty if the status echoes nothing of this run.
@@ -41,7 +45,8 @@ class Paths {
     return link_wait_.last(context_.now) + socket_wait_.last(context_.now);
   }
 
-  // For how long no quorum was last heard, less the time since. A pause of this process counts.
+  // For how long no quorum was last heard, less the time since. A pause of this process counts,
+  // and so does the stall from a flood that proved to be a longer path.
   [[nodiscard]] Duration recent_silence() const;
 
   [[nodiscard]] bool queued_lately() const { return backed_up_ > 0us; }
@@ -92,6 +97,7 @@ class Paths {
   struct Flood {
     Instant until = Instant::min();
     Instant began;
+    Duration first{};
     Duration longest{};
     Duration least{};  // Since the longest.
     Instant fell;

@@ -26,6 +26,13 @@ void Post::send(ReplicaSet to, std::span<const Address> addresses, const wire::P
   network_.send(addresses, KeyKind::kReplica, head_, bytes);
 }
 
+size_t Post::parcel_room(const wire::Origin& origin, Run run) const {
+  const size_t bytes = network_.datagram_bytes_to(
+      network_.client_address(run, origin.from_operator, origin.address));
+  return std::min(parcel_room(),
+                  std::max(bytes, kMinDatagramBytes) - kSealBytes - wire::kMaxParcelHeadBytes);
+}
+
 void Post::to_client(const wire::Origin& origin, Run run, wire::ClientNews news, ByteView bytes) {
   if (!origin.is_client()) return;
   head_.clear();

@@ -31,6 +31,8 @@ class Post {
   [[nodiscard]] size_t parcel_room() const {
     return datagram_bytes() - kSealBytes - wire::kMaxParcelHeadBytes;
   }
+  // The same, if it is to reach that client without slices.
+  [[nodiscard]] size_t parcel_room(const wire::Origin& origin, Run run) const;
 
   [[nodiscard]] wire::PeerHeader header(ReplicaSet to = 0) const {
     return {context_.id, context_.incarnation, context_.name, context_.term, to};

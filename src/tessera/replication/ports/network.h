@@ -27,6 +27,8 @@ class Network {
   // What the paths to all of the group's replicas carry, and at least kMinDatagramBytes. It may
   // change between polls. A larger datagram still arrives, but in slices, so it is lost more often.
   [[nodiscard]] virtual size_t datagram_bytes() const { return kMaxDatagramBytes; }
+  // What the path to that client carries, as far as is known.
+  [[nodiscard]] virtual size_t datagram_bytes_to(Address /*client*/) { return kMaxDatagramBytes; }
   // Where this host last heard that client, or else `reported`. Through NAT, or with several
   // addresses, a client is not where another replica saw it.
   [[nodiscard]] virtual Address client_address(Run /*run*/, bool /*is_operator*/,

@@ -21,7 +21,7 @@ bool ClientPort::on_datagram(const Datagram& datagram) {
     if (probe->sequences.size() > wire::kMaxProbed) return false;
     on_probe(datagram.run, origin, *probe);
   } else if (const auto* ask = std::get_if<wire::ParcelAsk>(&message)) {
-    courier.on_parcel_ask(datagram.run, origin, *ask);
+    courier.on_parcel_ask(datagram.run, origin, *ask, context.now);
   } else {
     post.to_client(origin, datagram.run, applier.membership());
   }

@@ -25,11 +25,14 @@ class Detour {
   struct Trial {
     Instant began = kNever;
     Duration level{};
+    Instant last_level;
+    bool lowered = false;
     double most_bytes_per_s = 0;
   };
 
   Duration harmless_;
   Duration length_;
+  Instant reviewed_;
   Instant clear_ = Instant::min();  // When there last was no new delay to speak of.
   Instant shed_ = Instant::min();
   Trial trial_;

@@ -55,8 +55,8 @@ void Shedding::review(const Load& load, Duration elapsed, wire::Grant& grant) {
     excuse_ = std::max(excuse_, std::min(now - quorum_open_ + load.commit_time, kPatience));
   }
   excuse_ =
-      std::max({excuse_ - elapsed / (drains ? kExcuseFadesOver : 1), load.commit_time - load.queue,
-                standstill(), roster_.paths().recent_silence()});
+      std::max({excuse_ - elapsed / (drains ? wire::kExcuseFadesOver : 1),
+                load.commit_time - load.queue, standstill(), roster_.paths().recent_silence()});
   // A delay that proves to be a queue leaves no excuse behind.
   const Duration excuse = std::max(excuse_, load.on_trial);
   const Duration limit = std::max({load.light || lost_a_peer() ? kPatience : kShedAfter,

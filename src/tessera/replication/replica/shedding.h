@@ -13,8 +13,6 @@ class Shedding {
   static constexpr Duration kShedAfter = 50ms;
   // For a queue that more likely comes from a fault or a busy machine than from a rush.
   static constexpr Duration kPatience = 1s;
-  // A group with a fifth to spare outruns the fading.
-  static constexpr int kExcuseFadesOver = 6;
 
   struct Load {
     Instant queued;  // When the queue was last over its target.
@@ -26,6 +24,7 @@ class Shedding {
 
   Shedding(const peers::Context& context, const peers::Roster& roster);
 
+  void on_stall(Duration length) { excuse_ = std::max(excuse_, length); }
   void review(const Load& load, Duration elapsed, wire::Grant& grant);
 
  private:

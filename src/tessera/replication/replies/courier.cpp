@@ -5,12 +5,10 @@
 namespace tessera::replies {
 namespace {
 
-// The longest unused go first. A client that still wants one sends its requests again.
-constexpr size_t kKeptBytes = 32 * kMiB;
 // Further ones are not started, and the client asks again.
 constexpr size_t kMaxSecondParcels = 4096;
-// A client's path may carry smaller datagrams than the peers' do. A piece then goes in slices, and
-// is lost with any of them, so it must fit a short queue.
+// A client's path may carry smaller datagrams than the peers' do. A parcel of one piece then goes
+// in slices, and is lost with any of them, so it must fit a short queue.
 constexpr size_t kMaxPieceBytes = 16 * kKiB;
 
 }  // namespace
@@ -91,32 +89,29 @@ void Courier::send_to(const wire::BodyId& id, const wire::Origin& origin, ByteVi
                       const Stages& inside) {
   const wire::BodyKey key{id, parcel.size() > piece_bytes() ? digest_of(parcel) : Digest{}};
   send_ranges(key, origin, parcel, wire::clip({wire::kEverything}, parcel.size()), inside);
-  if (parcel.size() <= piece_bytes() || kept_by_key_.contains(key)) return;
-  kept_by_key_.emplace(key, kept_.emplace(kept_.end(), key, copy_of(parcel)));
-  for (kept_bytes_ += parcel.size(); kept_bytes_ > kKeptBytes; kept_.pop_front()) {
-    kept_bytes_ -= kept_.front().second.size();
-    kept_by_key_.erase(kept_.front().first);
-  }
+  if (parcel.size() > piece_bytes()) kept_.add(key, parcel);
 }
 
 void Courier::send_ranges(const wire::BodyKey& key, const wire::Origin& origin, ByteView parcel,
                           const wire::Ranges& ranges, const Stages& inside) {
   const auto total = static_cast<uint32_t>(parcel.size());
   const auto digest = key.digest == Digest{} ? std::nullopt : std::optional(key.digest);
-  wire::for_each_piece(ranges, piece_bytes(), wire::kBurstBytes, [&](wire::Range range, bool last) {
+  const size_t room =
+      digest ? std::min(piece_bytes(), post_.parcel_room(origin, key.id.run)) : piece_bytes();
+  wire::for_each_piece(ranges, room, wire::kBurstBytes, [&](wire::Range range, bool last) {
     post_.to_client(origin, key.id.run,
                     wire::ParcelPiece{key.id.sequence, digest, total, range.begin, last, inside},
                     wire::slice(parcel, range));
   });
 }
 
-void Courier::on_parcel_ask(Run run, const wire::Origin& origin, const wire::ParcelAsk& ask) {
-  const auto found = kept_by_key_.find({{run, ask.sequence}, ask.digest});
-  if (found == kept_by_key_.end()) return;
-  const Kept::iterator parcel = found->second;
-  kept_.splice(kept_.end(), kept_, parcel);
+void Courier::on_parcel_ask(Run run, const wire::Origin& origin, const wire::ParcelAsk& ask,
+                            Instant now) {
+  const wire::BodyKey key{{run, ask.sequence}, ask.digest};
+  const ByteView parcel = kept_.pull(key, ask.ranges.empty() ? 0 : ask.ranges.back().end, now);
+  if (parcel.empty()) return;
   TESSERA_MARK("rest of a parcel sent");
-  send_ranges(parcel->first, origin, parcel->second, wire::clip(ask.ranges, parcel->second.size()));
+  send_ranges(key, origin, parcel, wire::clip(ask.ranges, parcel.size()));
 }
 
 }  // namespace tessera::replies

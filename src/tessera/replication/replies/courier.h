@@ -1,13 +1,11 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
-
-#include <list>
 
 #include "tessera/replication/peers/post.h"
 #include "tessera/replication/ports/machine.h"
 #include "tessera/replication/replies/answers.h"
+#include "tessera/replication/replies/kept_parcels.h"
 #include "tessera/replication/replies/relay.h"
 
 namespace tessera::replies {
@@ -28,7 +26,7 @@ class Courier {
   [[nodiscard]] bool prepares(const wire::BodyKey& key) const { return preparing_.contains(key); }
   // The body will get no answer from here.
   void give_up(const wire::BodyRef& ref);
-  void on_parcel_ask(Run run, const wire::Origin& origin, const wire::ParcelAsk& ask);
+  void on_parcel_ask(Run run, const wire::Origin& origin, const wire::ParcelAsk& ask, Instant now);
 
  private:
   class SecondParcel;
@@ -46,13 +44,7 @@ class Courier {
   Machine& machine_;
   std::function<std::optional<Stamp>()> state_stamp_;
   absl::btree_set<wire::BodyKey> preparing_;
-
-  // Parcels of several datagrams, by body ID and parcel digest, for clients that lost a piece.
-  // The last to have been sent or asked for is at the back.
-  using Kept = std::list<std::pair<wire::BodyKey, Bytes>>;
-  Kept kept_;
-  absl::btree_map<wire::BodyKey, Kept::iterator> kept_by_key_;
-  size_t kept_bytes_ = 0;
+  KeptParcels kept_;
 };
 
 }  // namespace tessera::replies

@@ -7,6 +7,9 @@ namespace {
 
 // Each takes a datagram to answer, and a turn that sends hundreds would hold up the commit.
 constexpr size_t kMostParts = 64;
+// This much may always be under way, and one more pack. From all relays at once, full bodies would
+// be a flood on the slowest link.
+constexpr size_t kLeastBytes = wire::kFullBodyBytes / 4;
 
 }  // namespace
 
@@ -23,7 +26,8 @@ bool Relay::on_submit(Run client, const wire::Origin& origin, const wire::Submit
     post_.to_client(origin, client, wire::BodyGone{submit.sequence});
     return true;
   }
-  if (builder_.size() + packed.requests.size() + extra.size() > wire::kFullBodyBytes ||
+  const size_t full = std::clamp(quota() / 2, kLeastBytes, wire::kFullBodyBytes);
+  if (builder_.size() + packed.requests.size() + extra.size() > full ||
       builder_.packed().count + packed.count > kMaxRequestsPerBody ||
       filling_.parts.size() == kMostParts) {
     close_pack();
@@ -67,7 +71,7 @@ Relay::Pack Relay::take_waiting() {
   return pack;
 }
 
-void Relay::send(Pack pack, size_t clients) {
+void Relay::send(Pack pack) {
   const uint64_t sequence = last_sent_ + 1;
   const wire::BuiltBody built = std::exchange(pack.built, {});
   const wire::Grant& grant = post_.feedback().grant;
@@ -82,7 +86,7 @@ void Relay::send(Pack pack, size_t clients) {
       .core_size = built.core_size,
       .extra_size = static_cast<uint32_t>(built.bytes.size() - built.core_size),
       .keepers = keepers,
-      .demand = {static_cast<uint32_t>((open_bytes_ + pack.charge) / clients + 1),
+      .demand = {static_cast<uint32_t>((open_bytes_ + pack.charge) / clients_ + 1),
                  static_cast<uint16_t>(pack.parts.size()),
                  wire::Demand::ms_until(pack.awaited_until, context_.now), pack.shed}};
   if (context_.now < pack.awaited_until) pack.body = pool_.admit(run_, {}, piece, true);
@@ -98,11 +102,10 @@ void Relay::send(Pack pack, size_t clients) {
   packs_.emplace_hint(packs_.end(), ++last_sent_, std::move(pack));
 }
 
-bool Relay::has_credit(size_t clients) const {
-  const wire::Feedback& feedback = post_.feedback();
-  // One full body always may be under way, or a few small ones.
-  const size_t quota = feedback.live ? feedback.grant.quota_bytes * clients : 0;
-  return open_bytes_ < std::max(quota, wire::kFullBodyBytes / 2);
+size_t Relay::quota() const { return post_.feedback().grant.quota_bytes * clients_; }
+
+bool Relay::has_credit() const {
+  return open_bytes_ < std::max(post_.feedback().live ? quota() : 0, kLeastBytes);
 }
 
 // The oldest body may have left the pool unordered, or this replica may apply nothing.
@@ -123,14 +126,14 @@ void Relay::give_up_stuck() {
 
 void Relay::poll(size_t clients) {
   give_up_stuck();
-  clients = std::max<size_t>(clients, 1);
-  while (has_credit(clients)) {
+  clients_ = std::max<size_t>(clients, 1);
+  while (has_credit()) {
     if (waiting_.empty()) {
       if (filling_.parts.empty() || !context_.due(next_cut_)) return;
       close_pack();
     }
     next_cut_ = context_.now + 2 * context_.settings.entry_gap;
-    send(take_waiting(), clients);
+    send(take_waiting());
   }
 }
 

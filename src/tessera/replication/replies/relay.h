@@ -66,9 +66,10 @@ class Relay {
 
   void close_pack();
   Pack take_waiting();
-  void send(Pack pack, size_t clients);
+  void send(Pack pack);
   void turn_away(const Pack& pack);
-  [[nodiscard]] bool has_credit(size_t clients) const;
+  [[nodiscard]] size_t quota() const;
+  [[nodiscard]] bool has_credit() const;
   void give_up_stuck();
   void forget(Packs::iterator pack);
 
@@ -79,6 +80,7 @@ class Relay {
   Run run_;
 
   wire::BodyBuilder builder_{{}};
+  size_t clients_ = 1;
   Pack filling_;
   Instant next_cut_;
   std::deque<Pack> waiting_;

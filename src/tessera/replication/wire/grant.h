@@ -21,6 +21,10 @@ constexpr size_t kThinBytes = 12 * kKiB;
 using Shares = std::array<uint8_t, kMaxReplicas>;
 constexpr uint8_t kWholeShare = 255;
 
+// A stall excuses a wait as long, and that fades over this many times its length while the backlog
+// drains. A group with a fifth to spare outruns the fading.
+constexpr int kExcuseFadesOver = 6;
+
 struct Grant {
   using Growable = void;
   static constexpr uint16_t kNoShedding = UINT16_MAX;
