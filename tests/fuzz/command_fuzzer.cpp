@@ -28,7 +28,7 @@ class Pair {
     const Stamp stamp{position_of(index_, 0), time_};
     Sink sink;
     for (StateMachine* service : {steady_.get(), restarted_.get()}) {
-      service->begin_entry(index_, time_);
+      service->begin_entry(index_, time_, /*stepped=*/false);
       if (request.kind == RequestKind::kRead) {
         service->read(request, stamp, sink);
       } else {

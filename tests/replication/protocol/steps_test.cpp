@@ -62,6 +62,16 @@ TEST_F(Stepping, IsNotWhatOneSuspendedMachineSees) {
   EXPECT_EQ(watch(kStart + 2 * kHourMs, 50 + kHourMs, kHourMs + 50), kNone);
 }
 
+// Expected to fail: it asserts the miss. The peer that ran throughout is heard too late.
+TEST(SuspendedMajority, IsTakenForAStepThatItsWitnessDoesNotUndo) {
+  Steps steps;
+  const auto at = [](uint64_t ms) { return Steps::Steady{.ms = ms}; };
+  steps.watch(kStart, kStart, {at(0), at(0), at(0)});
+  const UnixMs woken = kStart + 15'000;
+  EXPECT_TRUE(steps.watch(woken, kStart, {at(0), at(0)}));
+  EXPECT_FALSE(steps.watch(woken + 150, woken, {at(150), at(150), at(15'150)}));
+}
+
 TEST_F(Stepping, IsNotALeapOfOneMonotonicClock) {
   EXPECT_EQ(watch(kStart + 50, kHourMs, 50), kNone);
   EXPECT_EQ(watch(kStart + 100, kHourMs + 50, kHourMs), kNone);

@@ -104,7 +104,7 @@ std::optional<Binding> Whereabouts::find_binding(const std::vector<uint32_t>& ip
 // Whether the cluster file has another replica on this machine and port.
 bool Whereabouts::shares_its_port() {
   const std::vector<config::Group> all = groups();
-  for (GroupId group = 0; group < all.size(); ++group) {
+  for (size_t group = 0; group < all.size(); ++group) {
     for (size_t id = 0; id < all[group].names.size(); ++id) {
       const std::string& name = all[group].names[id];
       if ((group != options_.group || id != options_.replica) &&
