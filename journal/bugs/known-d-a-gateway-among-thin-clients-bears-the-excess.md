@@ -6,4 +6,6 @@ Found by an outside tester (a model), as finding 7 of the tenth independent chec
 
 **Cause.** All clients get one window. Among thousands it is little more than one call, which a thin client seldom fills.
 
+**Why it is open.** No fix was built, for lack of time. A window of 200 ms of the client's own answered rate, spent through a relay, is the one to try. It must not move clients that batch from multicast to the relays.
+
 **Test.** `sim.Seeds/Overload.AGatewayAmongThinClients*` asserts that it is still there.

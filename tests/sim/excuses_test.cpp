@@ -78,6 +78,41 @@ TEST_P(WithRoom, ClientsThatComeBackLateShedNothingOfWhatWaited) {
   EXPECT_EQ(shed(), 0);
 }
 
+TEST_P(WithRoom, TwoFollowersThatKeepFallingMuteCostNoCall) {
+  setup.clients = 16;
+  start();
+  for (const ReplicaId id : world->all()) node(id).paces().per_request = 600us;
+  offer(1000, 4 * kKiB);
+  wait(300ms);
+  for (int spell = 0; spell < 8; ++spell, wait(100ms)) {
+    for (const ReplicaId id : {d, e}) {
+      for (const ReplicaId other : world->all())
+        world->fabric().cut(node(id).ip(), node(other).ip());
+    }
+    wait(world->random().between(60ms, 400ms));
+    world->fabric().mend_all();
+  }
+  EXPECT_EQ(shed(), 0);
+  EXPECT_LT(waits_since({}).back(), 500ms);
+}
+
+TEST_P(WithRoom, ARollingRestartShedsNothing) {
+  setup.clients = 8;
+  start();
+  for (const ReplicaId id : world->all()) node(id).paces().per_request = 600us;
+  offer(1000, 4 * kKiB);
+  wait(300ms);
+  for (const ReplicaId id : {a, b, c, d, e}) {
+    if (world->leader() == id) steer_to(id == e ? a : e);
+    node(id).kill();
+    wait(100ms);
+    node(id).start();
+    wait(100ms);
+    await_all_ready();
+  }
+  EXPECT_EQ(shed(), 0);
+}
+
 TEST_P(WithRoom, PathsThatGetMuchLongerShedNothing) {
   lengthen_paths(60ms);
   hand_over_twice();
