@@ -1,4 +1,4 @@
-# A stall of all replicas shed half of the calls that waited
+# A stall of all replicas shed half of the calls that waited (partly open)
 
 Found by an outside tester (a model), as `history-known-a-a-stall-sheds-the-calls-of-thin-clients`.
 
@@ -12,8 +12,10 @@ Found by an outside tester (a model), as `history-known-a-a-stall-sheds-the-call
 
 Only the client knows what it has missed. So `Backlog::excuse` keeps the same kind of excuse: a wait of over 0.5 s without a grant allows three times as long, which fades six times more slowly while a backlog is left. A client whose last grant told of an overload gets none. The simulator now sheds nothing.
 
-**What failed.** An excuse that ended after as long again shed 25% in one run of two. One for any wait while the group was not full passed the script, but grew without end where a group was full only on and off: a gateway then shed nothing, and its calls waited ever longer.
+**What failed.** An excuse that ended after as long again shed 25% in one run of two. One for any wait while the group was not full passed the script three times of three, but grew without end where a group was full only on and off: a gateway then shed nothing, and its calls waited ever longer.
+
+**Still open.** As committed, the script failed three runs of three at a load average of 56, with 21 to 37% shed. Its client process again took 4 s to come back. The calls that were shed were made after the stall's first second. The likely cause, not traced: a thin client's excuse counts only from its first call that had to wait, and there is none if its last grant was a brief queue's. Counting from the lapse of the grant is the next thing to try.
 
 **Cost.** A rush that begins in such an outage is refused later by that client.
 
-**Test.** `sim.Seeds/WithRoom.AStallOf*` and `ClientsThatComeBackLate*`, and `channel.BacklogTest.AnOutageExcuses*`.
+**Test.** `sim.Seeds/WithRoom.AStallOf*` and `ClientsThatComeBackLate*`, and `channel.BacklogTest.AnOutageExcuses*`. `AThinClientThatComesBackLate*` asserts what is open.

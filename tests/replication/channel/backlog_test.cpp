@@ -68,6 +68,17 @@ TEST_F(BacklogTest, AnOutageExcusesWhatWaitedThroughItUntilThatFades) {
   EXPECT_EQ(ended, (decltype(ended){{3, Ending::kShed}}));
 }
 
+// A known issue. Only the call's own part of the outage counts, however late the client comes back.
+TEST_F(BacklogTest, AThinClientThatComesBackLateIsExpectedToFailToKeepItsCall) {
+  const Instant outage = now;
+  now += 2500ms;
+  push(1, false);
+  backlog.excuse(outage, now += 1s);
+  backlog.excuse(kNever, now += 3s);
+  backlog.shed(50ms, now);
+  EXPECT_EQ(ended, (decltype(ended){{1, Ending::kShed}}));
+}
+
 TEST_F(BacklogTest, HearingOfARushLateIsNoExcuse) {
   const Instant heard = now - 1s;
   push(1, false);
