@@ -45,7 +45,7 @@ The harness draws differently, so a seed that is pinned because it once failed i
 | `NarrowPaths.ThatNarrowUnderLoad` | Unchanged, and sound: any leader may send the slices. It still waits for the entries because a replica calls itself ready too soon |
 | Stalled handshakes | As strict: one try of `/healthz`, and a sale. It again needs its process to run within a second |
 | `MovingDemand` at twice the capacity | Nine seeds meet the limits of the other loads. The tenth is expected to fail, and does so for the stated reason: two moves were still behind after 180 s (run). The first strict form was never committed |
-| The paths | The first limits hold between replicas. For clients they are expected to fail, since checks are spread out |
+| The paths | The first limits hold between replicas. For clients they were expected to fail, until [that was mended](bugs/known-35-a-clients-path-is-followed-slowly.md) |
 
 ## New tests
 

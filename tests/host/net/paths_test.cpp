@@ -1,6 +1,5 @@
 #include "tessera/host/net/paths.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -71,38 +70,31 @@ class OnePath : public testing::Test {
 class PromptPath : public OnePath, public testing::WithParamInterface<bool> {
  protected:
   PromptPath() { between_replicas_ = GetParam(); }
-
-  // A known issue: a client's checks are spread out, and so come later.
-  void expect(bool prompt) const {
-    if (between_replicas_) {
-      EXPECT_TRUE(prompt);
-    } else {
-      EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(prompt), "prompt");
-    }
-  }
 };
 
 INSTANTIATE_TEST_SUITE_P(Paths, PromptPath, testing::Bool(), [](const auto& info) {
-  return info.param ? "BetweenReplicas" : "OfAClientIsExpectedToFail";
+  return info.param ? "BetweenReplicas" : "OfAClient";
 });
 
 TEST_P(PromptPath, ANarrowOneIsFoundWithoutWaitingForATimer) {
-  expect(finds_a_narrow_one_at_once());
+  EXPECT_TRUE(finds_a_narrow_one_at_once());
 }
 
 TEST_P(PromptPath, ALargerDatagramThanAnyBeforeIsCheckedAtOnce) {
-  expect(checks_a_larger_datagram_at_once());
+  EXPECT_TRUE(checks_a_larger_datagram_at_once());
 }
 
 TEST_P(PromptPath, ItIsFollowedDownAndUpAgain) {
-  expect(follows_promptly(carries_, {8972, 1472, 548, 4048, 8972}));
+  EXPECT_TRUE(follows_promptly(carries_, {8972, 1472, 548, 4048, 8972}));
 }
 
-TEST_P(PromptPath, TheRouteIsReadAgain) { expect(follows_promptly(route_, {1372, 8972, 1372})); }
+TEST_P(PromptPath, TheRouteIsReadAgain) {
+  EXPECT_TRUE(follows_promptly(route_, {1372, 8972, 1372}));
+}
 
 TEST_F(OnePath, ANarrowOneIsFoundSoon) {
   carries_ = 1450;
-  send_for(kSoon);
+  send_for(kSoon, 1472);
   EXPECT_EQ(limit(), 1422);
 }
 

@@ -15,16 +15,16 @@ constexpr uint32_t kDoubtsToNarrow = 4;
 // this. So a busy path that narrows is soon found, and a quiet one costs few probes.
 constexpr Duration kCheckProduct = 1024s;
 constexpr Duration kLeastCheckGap = 1s;
-// A check that is due waits at random, longer if it is only routine. When
-// a rush begins, or clients have started together, their checks would otherwise come all at once.
-constexpr Duration kLeastSpread = 300ms;
-constexpr Duration kMostSpread = 2s;
+// A check that is due waits at random. When a rush begins, or clients have started together, their
+// checks would otherwise come all at once.
+constexpr Duration kSpread = 300ms;
+// A first datagram of more does not wait: many paths lose it, and thin clients send none.
+constexpr uint32_t kEthernetBytes = 1472;
 // Longer than the gap between two tries of a datagram that does not get through.
 constexpr Duration kLull = 5s;
 // For a round that gets no echo at all, as from a host that is down.
 constexpr Duration kFirstPatience = 200ms;
 constexpr Duration kLongestPatience = 2s;
-constexpr Duration kRouteGap = 60s;
 // Past this many hosts, all are forgotten and found again.
 constexpr size_t kMaxPaths = 65536;
 
@@ -63,11 +63,11 @@ void Paths::on_sent(uint32_t ip, size_t bytes, Instant now, SendProbe send, bool
         since >= kLeastCheckGap && (between_replicas || since >= kCheckProduct / path.sent);
     const bool proven = std::min<size_t>(bytes, path.limit) <= path.proven;
     if (proven && !stale) return;
-    const Duration spread = proven ? kMostSpread : kLeastSpread;
-    if (path.check_at > now + spread || path.check_at < now - kLull) {
-      path.check_at = now + Duration(random_() % spread.count());
+    if (path.check_at == kNever || path.check_at < now - kLull) {
+      path.check_at = now + Duration(random_() % kSpread.count());
     }
-    if (now < path.check_at && !between_replicas) return;
+    const bool at_once = between_replicas || (!proven && bytes > kEthernetBytes);
+    if (now < path.check_at && !at_once) return;
     path.check_at = kNever;
     // With room to spare, so that growing datagrams cause few checks.
     check = {
@@ -75,10 +75,7 @@ void Paths::on_sent(uint32_t ip, size_t bytes, Instant now, SendProbe send, bool
         .wanted = std::clamp<uint32_t>(2 * bytes, std::min(path.proven, path.limit), path.limit),
         .patience = kFirstPatience};
     // Nothing else tells that a route has widened.
-    if (between_replicas || now >= path.route_due) {
-      if (path.route_due != Instant{}) read_route(ip, path);
-      path.route_due = now + kRouteGap;
-    }
+    if (path.probed != Instant{}) read_route(ip, path);
   }
   send_round(ip, path, now, send);
 }

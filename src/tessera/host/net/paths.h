@@ -63,7 +63,6 @@ class Paths {
     uint32_t proven = 0;
     uint32_t sent = 0;  // Large datagrams since the last probe.
     Instant probed;
-    Instant route_due;
     Instant check_at = kNever;  // Once one is due.
     Check check;
   };
