@@ -39,5 +39,5 @@ A state of gigabytes was not run.
 
 ## Left
 
-Entries that a hollow replica fetches are not paced again. If it already holds many from before the solid commit, it can
-reach 4 F, and past 2 F it takes no live entry until its snapshot is in. A hollow replica of an earlier build paces nothing.
+Entries that a hollow replica fetches are not paced again. If it already held many from before the solid commit, it could
+reach 4 F, until [that was mended](bugs/known-18-a-hollow-replica-overfills.md). A hollow replica of an earlier build paces nothing.

@@ -11,8 +11,8 @@ election timeout. Until the quorum has, the last commit's time stands in for tha
 
 **Cost.** Where commits are slow, an heir that hangs stops ordering for up to two commits longer. With quick disks nothing changes.
 
-**Left open.** Under load, `--to` a replica much farther or slower than the quorum still gives up. I tried waiting for that heir's own
-round trip. At 200 ms each way it then stood, but its voters timed out before they heard it lead, and elected another. Each try
-cost two elections, which is worse than giving up.
+**A far heir.** Under load, `--to` a replica much farther than the quorum still gave up. Waiting for that heir's own round trips was not enough:
+it stood, but its voters timed out before they heard it lead, and elected another. So a voter now also waits for its round trip to the candidate, and the
+pause counts as no overload. At 245 ms each way sales pause for 1.5 s. An heir whose syncs are much slower is still given up, since it would pass the lead on at once.
 
-**Test.** `sim.Pace.AHandOverWaitsFor*` failed before. `AnHeirWhoseDiskHangs` guards the cost. `sim.KnownIssues.UnderLoadNoHandOver` shows what is open.
+**Test.** `sim.Pace.AHandOverWaitsFor*` failed before. `AnHeirWhoseDiskHangs` guards the cost. `AHandOverReachesAReplicaMuchFarther` failed before too.

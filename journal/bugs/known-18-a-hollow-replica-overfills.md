@@ -1,14 +1,15 @@
-# A replica that stays hollow through two outages overfills, and stops the group
+# A replica that stayed hollow through two outages overfilled, and stopped the group
 
-Known issue 18, found by reading, and now shown in the simulator. **Open.**
+Known issue 18, found by reading, and then shown in the simulator.
 
-**How it shows.** D is hollow and needed until its memory is paced, which is past 1 GiB by default. A whole replica returns for a moment, and then hollow E takes D's part for as long.
-D returns and fetches those entries, so it holds twice the paced amount. It takes no live entry from then on. While the majority needs it, nothing
-is answered until its snapshot is in or another replica returns. Nothing is lost.
+**How it showed.** D is hollow and needed until its memory is paced, which is past 1 GiB by default. A whole replica returns for a moment, and then hollow E takes D's part for as long.
+D returns and fetches those entries, so it held twice the paced amount, and took no live entry. While the majority needed it, nothing was answered.
 
-**Cause.** [Fetched entries are not paced](../hollow-memory.md), and D cannot drop those before the new solid commit. So the bound is 4 GiB, not 2.
+**Cause.** D kept the first outage's entries, though a majority had them whole by then.
 
-**Considered, not built.** Pacing only what follows the solid commit would end the stall, but leave no bound on a hollow replica that the quorum does not need.
-Moving D's foothold forward would void the snapshot that it has spent minutes on.
+**Fix.** The leader offers a foothold anyway. A hollow replica that is past three quarters of its limit now drops the entries up to there from memory. Those after it have all been [paced](../hollow-memory.md).
+The earlier fear that this voids the snapshot was wrong: a snapshot that falls short of the log gets another round, of the files that changed.
 
-**Test.** `sim.KnownIssues.AReplicaThatIsHollowThroughTwoOutages`, which asserts the stall with a log of 1 MiB.
+**Cost.** That round. The entries stay on the disk, so a restart reads them again, and holds them until the next foothold.
+
+**Test.** `sim.Seeds/Hollow.OneThatStaysSoThroughTwoOutages` failed before. No real process was run with gigabytes.

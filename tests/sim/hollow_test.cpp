@@ -1,4 +1,5 @@
 // A majority that needs replicas whose snapshots take far longer than the 3 s of promise 4.
+#include "sim/harness/records.h"
 #include "sim/harness/violation.h"
 #include "sim/scenario.h"
 #include "tessera/replication/consensus/log.h"
@@ -264,6 +265,66 @@ TEST_P(Hollow, ASnapshotThatNeverEndsFillsNobodysMemory) {
     ASSERT_LT(memory(), 2 * kLogBytes) << second;
   }
   EXPECT_GT(memory(), kLogBytes);
+}
+
+using LongRepairs = Scenario;
+INSTANTIATE_TEST_SUITE_P(Seeds, LongRepairs, script_seeds(1));
+
+// It is the number of requests that may be open which holds its repairs up, and not their bytes.
+TEST_P(LongRepairs, AFollowerThatLacksThousandsOfSmallBodiesTakesAFoothold) {
+  setup.clients = 64;
+  setup.settings.entry_gap = 10ms;
+  start();
+  world->fabric().set_filter([this](const Packet& packet, Address to) {
+    return (to.ip == node(d).ip() || to.ip == node(e).ip()) && carries_body(packet);
+  });
+  world->clients().set_load({.calls_per_s = 1200, .most_payload_bytes = 0});
+  wait(3s);
+  for (const ReplicaId id : {a, b}) node(id).kill();
+  // As on a busy machine, its answers come late.
+  world->fabric().delay_from(node(c).ip(), 30ms);
+  world->fabric().delay_into(node(c).ip(), 30ms);
+  world->fabric().set_filter({});
+  world->clients().set_load({});
+  world->expect_progress();
+  EXPECT_TRUE(reached("foothold taken"));
+}
+
+TEST_P(Hollow, OneThatStaysSoThroughTwoOutagesDropsTheEntriesOfTheFirst) {
+  const LoadShape tiny_calls{.calls_per_s = 100, .most_payload_bytes = 0, .most_open = 20};
+  const auto held_by_d = [this] { return lead(report(d).last, report(d).first); };
+  start_under_load(kMiB, 70s);
+  world->clients().set_load(tiny_calls);
+  strand({d, e});
+  for (const ReplicaId id : {a, e}) node(id).kill();
+  world->fabric().mend_all();
+  wait(25s);
+  ASSERT_TRUE(hollow(d));
+  const uint64_t paced = held_by_d();
+
+  // A returns for a moment, so the solid commit moves on. Then E takes D's part.
+  world->clients().set_load({});
+  node(a).start();
+  wait(5s);
+  for (const ReplicaId id : {a, d}) node(id).kill();
+  node(e).start();
+  world->clients().set_load(tiny_calls);
+  wait(25s);
+  node(e).kill();
+  node(d).start();
+
+  // A start reads the first outage's entries from the disk again.
+  for (int starts = 0; starts < 2; ++starts) {
+    for (int calls = 0; calls < 5; ++calls, wait(1s)) world->expect_progress();
+    ASSERT_TRUE(hollow(d));
+    EXPECT_LT(held_by_d(), paced * 3 / 2);
+    node(d).cut_power();
+    world->revive(d);
+  }
+  EXPECT_TRUE(reached("foothold moved forward"));
+  world->clients().set_load({});
+  for (const ReplicaId id : {a, e}) node(id).start();
+  wait(75s);
 }
 
 // It takes seven: a solid majority, and three behind it in different ways.

@@ -10,12 +10,6 @@ class KnownIssues : public Failover {
  protected:
   static constexpr Duration kLimit = 3s;
 
-  void slow_all_syncs(Duration sync) {
-    for (const ReplicaId id : world->all()) {
-      node(id).paces().least_sync = node(id).paces().most_sync = sync;
-    }
-  }
-
   // The waits of the calls that began within `span` of then and were answered, ascending.
   std::vector<Duration> answered_waits(Instant since, Duration span) {
     std::vector<Duration> waits;
@@ -87,7 +81,8 @@ TEST_P(KnownIssues, ClientsThatHearLateFillASlowLinkAndTheFailoverTakesOver3s) {
   EXPECT_TRUE(reached("replica is flooded"));
 }
 
-TEST_P(KnownIssues, BehindSlowLinksAnswersResumeButCallsWaitOver3s) {
+// The purchases alone are more than the links carry, and they are not shed for their wait.
+TEST_P(KnownIssues, BehindSlowLinksAnswersResumeButPurchasesWaitOver3s) {
   start_at_30_mb_a_second();
   link_bytes_per_s = 2'500'000;
   longest_queue = 3s;
@@ -97,6 +92,14 @@ TEST_P(KnownIssues, BehindSlowLinksAnswersResumeButCallsWaitOver3s) {
   wait(7s);
   EXPECT_LT(longest_silence(killed), kLimit);
   EXPECT_GT(percentile(answered_waits(killed, 2s), 90), kLimit);
+  std::vector<Duration> others;
+  for (const Attempt& attempt : world->clients().history()) {
+    const bool purchase = attempt.operation->kind == RequestKind::kKeptPayload;
+    if (purchase || attempt.started < killed || attempt.started > killed + 2s) continue;
+    others.push_back(attempt.wait());
+  }
+  std::ranges::sort(others);
+  EXPECT_LT(percentile(others, 99), kLimit);
 }
 
 // The election and the first commit leave less than the round trips that a payload's repair takes.
@@ -112,26 +115,13 @@ TEST_P(KnownIssues, WhenTheMajorityIsFarManyCallsOfTheFailoverWaitOver3s) {
   EXPECT_GT(percentile(answered_waits(revived, 1s), 75), kLimit);
 }
 
-TEST_P(KnownIssues, WithSyncsOf300MsSomeOfThousandsOfClientsWaitOver3s) {
-  setup.clients = 4000;
-  setup.settings = {.log_bytes = 256 * kMiB};
-  start();
-  load(4000);
-  slow_all_syncs(300ms);
-  wait(4s);
-  const Instant killed = kill({a});
-  wait(5s);
-  EXPECT_LT(longest_silence(killed), kLimit);
-  const std::vector<Duration> waits = answered_waits(killed, 1s);
-  EXPECT_LT(percentile(waits, 50), kLimit);
-  EXPECT_GT(waits.back(), kLimit);
-}
-
 // The votes, the term's first entry and the call's own are synced one after the other.
 TEST_P(KnownIssues, WithSyncsOf1400MsAFailoverTakesOver3s) {
   constexpr Duration kSync = 1400ms;
   start();
-  slow_all_syncs(kSync);
+  for (const ReplicaId id : world->all()) {
+    node(id).paces().least_sync = node(id).paces().most_sync = kSync;
+  }
   wait(3s);
   const Term term = report(a).term;
   const Instant killed = kill({a});
@@ -173,48 +163,6 @@ TEST_P(KnownIssues, ACallIsShedForOver3sWhileLargeOnesTakeAHollowReplicasRation)
   EXPECT_TRUE(violation.starts_with("progress")) << violation;
   EXPECT_TRUE(report(d).hollow());
   EXPECT_LT(longest_silence(full), 1s);
-}
-
-// Entries that it fetches are not paced, and past twice the paced memory it takes no live one.
-TEST_P(KnownIssues, AReplicaThatIsHollowThroughTwoOutagesOverfillsAndStopsTheGroup) {
-  const LoadShape tiny_calls{.calls_per_s = 100, .most_payload_bytes = 0, .most_open = 20};
-  const auto held_by = [this](ReplicaId id) { return lead(report(id).last, report(id).first); };
-  start_with_d_hollow(kMiB, tiny_calls);
-  wait(23s);
-  const uint64_t paced = held_by(d);
-
-  // A returns for a moment, so the solid commit moves on. Then E takes D's part.
-  world->clients().set_load({});
-  node(a).start();
-  wait(5s);
-  kill({a, d});
-  node(e).start();
-  world->clients().set_load(tiny_calls);
-  wait(25s);
-  kill({e});
-  node(d).start();
-  wait(5s);
-
-  const Instant fetched = world->now();
-  wait(5s);
-  ASSERT_TRUE(report(d).hollow());
-  EXPECT_EQ(report(d).commit, report(b).commit);
-  EXPECT_GT(held_by(d), paced * 19 / 10);
-  EXPECT_EQ(longest_silence(fetched), 5s);
-}
-
-// The leader stops ordering only for about as long as its quorum needs.
-TEST_P(KnownIssues, UnderLoadNoHandOverReachesAReplicaMuchFartherThanTheOthers) {
-  start();
-  load(200);
-  world->fabric().move_away(node(b).ip(), 200ms);
-  wait(3s);
-  const Term term = report(a).term;
-  for (int tries = 0; tries < 50; ++tries, wait(100ms)) {
-    node(a).tell([this](replica::Replica& replica) { EXPECT_TRUE(replica.hand_over(b)); });
-  }
-  EXPECT_EQ(world->leader(), a);
-  EXPECT_EQ(report(a).term, term);
 }
 
 }  // namespace

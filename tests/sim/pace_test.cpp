@@ -48,7 +48,7 @@ class Pace : public Scenario {
     EXPECT_EQ(report(b).applied, report(a).commit);
   }
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, Pace, kScriptSeeds);
+INSTANTIATE_TEST_SUITE_P(Seeds, Pace, script_seeds(3, {12}));
 
 TEST_P(Pace, AHandOverWaitsForSlowSyncs) {
   start();
@@ -66,6 +66,21 @@ TEST_P(Pace, AHandOverWaitsForLongPaths) {
   a = leader_among(world->all());
   expect_one_try_to_do();
   for (const ReplicaId id : world->all()) world->fabric().delay_into(node(id).ip(), {});
+}
+
+TEST_P(Pace, AHandOverReachesAReplicaMuchFartherThanTheOthers) {
+  start();
+  load(200);
+  world->fabric().move_away(node(b).ip(), world->random().between(100ms, 245ms));
+  wait(3s);
+  const Term term = report(a).term;
+  const Instant asked = world->now();
+  ask_for_a_hand_over(b);
+  wait(4s);
+  EXPECT_EQ(world->leader(), b);
+  EXPECT_EQ(report(a).term, next(term));
+  EXPECT_LT(waits_since(asked).back(), 3s);
+  world->fabric().move_away(node(b).ip(), {});
 }
 
 // The last commit took long, but that says nothing once the others have synced the whole log.

@@ -123,5 +123,33 @@ TEST_P(ReplierAfterAStall, ReachesNoClientUnderLoss) {
   EXPECT_LE(longest, 250ms);
 }
 
+using ProbedReplier = Scenario;
+INSTANTIATE_TEST_SUITE_P(Seeds, ProbedReplier, kScriptSeeds);
+
+// Each further debt would be a further copy of the answer, and slow the asking for all extras.
+TEST_P(ProbedReplier, OwesAnAnswerOnceHoweverOftenItIsAsked) {
+  setup.settings.copies = Copies::kMajority;
+  start();
+  buy_the_seats();
+  Clients& clients = world->clients();
+  Operation hold = clients.make(1, RequestKind::kWrite);
+  hold.payload = world->random().bytes(8 * kKiB);
+  hold.payload_digest = digest_of(hold.payload);
+  // Each replica gets the core, and no more than the extra's first piece.
+  std::set<Ip> served;
+  world->fabric().set_filter([&](const Packet& packet, Address to) {
+    if (packet.key != KeyKind::kSale) return false;
+    return !served.insert(to.ip).second && packet.message.size() > 200;
+  });
+  const Attempt& call = clients.call(1, std::move(hold));
+  size_t most = 0;
+  for (const Instant end = world->now() + 450ms; world->now() < end; wait(5ms)) {
+    for (const ReplicaId id : world->all()) most = std::max(most, report(id).replies_owed);
+  }
+  EXPECT_FALSE(call.answered());
+  EXPECT_EQ(most, 1);
+  world->fabric().set_filter({});
+}
+
 }  // namespace
 }  // namespace tessera::sim

@@ -178,6 +178,7 @@ void Repair::ask(Body& body, Load& load, size_t budget) {
     return;
   }
   TESSERA_MARK("repair budget spent");
+  if (blocks_log(body)) starved_until_ = context_.now + kStarvedLasts;
   search.due = context_.now + roster_.round_trip() / 2 + 100us;
 }
 

@@ -31,6 +31,7 @@ class Repair {
   [[nodiscard]] bool awaited() const;
   // Whether more is missing than may be asked for at once.
   [[nodiscard]] bool starved() const { return starved_; }
+  // The same of late, or more bodies than may be, however small.
   [[nodiscard]] bool starved_lately() const { return starved_ || context_.now < starved_until_; }
 
  private:

@@ -10,6 +10,8 @@ constexpr uint64_t kWaitingShare = 256;
 // If voting was slow, entries follow the first footholds at once, which saves a round trip. The
 // very first may find the follower's apply thread busy.
 constexpr int kEagerOffers = 3;
+// In election timeouts. Sales pause for no longer because an heir is farther than the quorum.
+constexpr int kLongestWaitForHeir = 6;
 
 }  // namespace
 
@@ -73,6 +75,19 @@ std::optional<UnixMs> Leader::time() const {
 
 std::optional<UnixMs> Leader::corrected_time() const {
   return parts_.roster.clocks().set_back_from(parts_.log.last_time());
+}
+
+bool Leader::under_way() const {
+  const peers::Context& context = parts_.context;
+  ReplicaSet have_it = 0;
+  for (ReplicaId id = 0; id < context.size(); ++id) {
+    const peers::Peer& peer = parts_.roster[id];
+    if (parts_.roster.votes(id) && peer.header.term == context.term &&
+        peer.status.appended >= no_op_) {
+      have_it |= only(id);
+    }
+  }
+  return context.commit >= no_op_ || context.membership.is_quorum(have_it);
 }
 
 uint64_t Leader::quorum_room() const {
@@ -193,9 +208,14 @@ bool Leader::hand_over(ReplicaId to) {
   return true;
 }
 
-// It may trail the quorum by as long as that took. Then it must be told, and be heard standing.
+// It may trail the quorum by as long as that took. Then it must be told, and be heard standing. A
+// far one takes its own round trips for that, for its report, and for a repair.
 Duration Leader::heirs_time(Duration quorum_took) const {
-  return parts_.context.settings.election_timeout + quorum_took + parts_.roster.distance();
+  const peers::Roster& roster = parts_.roster;
+  const Duration timeout = parts_.context.settings.election_timeout;
+  const Duration own = 3 * roster.paths().round_trip(heir_);
+  return timeout +
+         std::max(quorum_took + roster.distance(), std::min(own, kLongestWaitForHeir * timeout));
 }
 
 void Leader::poll_hand_over() {

@@ -17,7 +17,9 @@ class Leader {
   // How many more bytes of bodies it should order. While the quorum needs a hollow replica, whose
   // log takes them slowly, the rest wait in the pool, where new ones can pass those long given up.
   [[nodiscard]] uint64_t quorum_room() const;
-  [[nodiscard]] bool has_committed() const { return parts_.context.commit >= no_op_; }
+  // Whether its first entry has committed, or waits only for a quorum's syncs. Until then new
+  // bodies could be in its way.
+  [[nodiscard]] bool under_way() const;
   // How long the last commit took, or the next has taken so far if that is longer.
   [[nodiscard]] Duration commit_time() const;
   // Fills in the term and the time.

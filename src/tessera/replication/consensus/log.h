@@ -49,6 +49,10 @@ class RaftLog {
   [[nodiscard]] Index synced() const { return synced_; }
   // How long the entries of the last sync waited for it, at most.
   [[nodiscard]] Duration sync_time() const { return sync_time_; }
+  // How long the oldest entry that is not synced has waited so far.
+  [[nodiscard]] Duration unsynced_for() const {
+    return unsynced_.empty() ? 0us : context_.now - unsynced_.front().since;
+  }
   // From base() to last().
   [[nodiscard]] Term term_at(Index index) const {
     return index == base_ ? base_term_ : at(index)->term;

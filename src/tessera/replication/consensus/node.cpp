@@ -53,6 +53,10 @@ void Node::restart_timer() {
   const size_t turn = (context.id + context.size() - after) % context.size();
   const Duration jitter = context.leader == kNoReplica ? timeout / 2 : timeout / 32;
   election_due_ = context.now + timeout + turn * timeout / 10 + context.random_up_to(jitter);
+  // No word that a candidate has won can come before this replica's vote has got there.
+  if (vote_to_send_) {
+    election_due_ += std::min(parts_.roster.paths().round_trip(voted_for_), 2 * timeout);
+  }
 }
 
 void Node::observe_term(Term term) {
@@ -253,11 +257,13 @@ void Node::on_synced(WriteId write, Duration mark_wait) {
 
 void Node::poll_election() {
   peers::Context& context = parts_.context;
-  // The voters sync while this vote does. A disk that is stuck on earlier writes would only waste
-  // their votes.
-  if (auto* candidate = std::get_if<Candidate>(&role_); candidate != nullptr &&
-                                                        candidate->asked == kNever &&
-                                                        parts_.log.synced() == parts_.log.last()) {
+  // The voters sync while this vote does. A disk that is stuck on earlier writes, or trails the
+  // quorum's, would only waste their votes.
+  const RaftLog& log = parts_.log;
+  const bool keeps_up = log.synced() == log.last() || (log.synced() >= context.commit &&
+                                                       log.unsynced_for() < 2 * log.sync_time());
+  if (auto* candidate = std::get_if<Candidate>(&role_);
+      candidate != nullptr && candidate->asked == kNever && keeps_up) {
     candidate->asked = context.now;
     ask_for_votes(false);
     restart_timer();

@@ -109,7 +109,7 @@ class Roster {
   // The newest grant that anyone has reported, or that this replica has issued.
   [[nodiscard]] const wire::IssuedGrant& grant() const { return grant_; }
   [[nodiscard]] bool grant_is_live() const {
-    return grant_.committed && granted_ >= context_.now - 3 * context_.settings.heartbeat;
+    return grant_.under_way && granted_ >= context_.now - 3 * context_.settings.heartbeat;
   }
   // `age` is how long it has queued on its way here.
   void take(const wire::IssuedGrant& grant, Duration age = {});

@@ -239,6 +239,7 @@ bool Applier::skip_to(const CheckpointMeta& point) {
   }
   log_.skip_to(point);
   notice_hollow();
+  if (hollow_budget_ && !installing_) hollow_budget_->make_room(point.index);
   return true;
 }
 

@@ -1,5 +1,7 @@
 #include "tessera/replication/replica/hollow_budget.h"
 
+#include "tessera/base/hooks.h"
+
 namespace tessera::replica {
 namespace {
 
@@ -14,7 +16,7 @@ constexpr Duration kHalfTime = 60s;
 
 }  // namespace
 
-HollowBudget::HollowBudget(peers::Context& context, const consensus::RaftLog& log,
+HollowBudget::HollowBudget(peers::Context& context, consensus::RaftLog& log,
                            replies::Keeping& keeping, const Log& disk)
     : context_(context),
       log_(log),
@@ -72,6 +74,13 @@ void HollowBudget::poll() {
        commits_.pop_front()) {
     let_go_through(commits_.front().second);
   }
+}
+
+void HollowBudget::make_room(Index foothold) {
+  if (log_.memory_bytes() < unpaced_ + unpaced_ / 2 || log_.base() >= foothold) return;
+  TESSERA_MARK("foothold moved forward");
+  let_go_through(foothold);
+  while (log_.base() < foothold) log_.forget_oldest();
 }
 
 void HollowBudget::let_go_through(Index index) {

@@ -9,13 +9,16 @@ namespace tessera::replica {
 // commit, all of which has passed through a hollow log.
 class HollowBudget {
  public:
-  HollowBudget(peers::Context& context, const consensus::RaftLog& log, replies::Keeping& keeping,
+  HollowBudget(peers::Context& context, consensus::RaftLog& log, replies::Keeping& keeping,
                const Log& disk);
 
   // How many bytes of bodies the log may take now, given what it uses on disk. More comes free all
   // the time, so a long wait for the state slows the group down instead of stopping it.
   [[nodiscard]] uint64_t room(uint64_t used_bytes) const;
   void poll();
+  // The quorum waits for this replica, and is whole up to `foothold`. If memory is short, the
+  // entries up to there leave it, though the snapshot may then need another round.
+  void make_room(Index foothold);
   // Drops the payloads and the counts of their copies, which apply would have dropped.
   void let_go_through(Index index);
 
@@ -24,7 +27,7 @@ class HollowBudget {
   void pace_memory();
 
   peers::Context& context_;
-  const consensus::RaftLog& log_;
+  consensus::RaftLog& log_;
   replies::Keeping& keeping_;
 
   uint64_t allowance_;  // Of the disk. It grows with the snapshot.

@@ -27,15 +27,18 @@ Sequencer::Sequencer(peers::Context& context, peers::Roster& roster, peers::Post
 void Sequencer::issue_grant(const consensus::Leader& leader, size_t clients) {
   sharing_.watch();
   const ReplicaSet open = roster_.open() | only(context_.id);
-  const bool news = open != issued_.grant.open || leader.has_committed() != issued_.committed;
+  const bool news = open != issued_.grant.open || leader.under_way() != issued_.under_way;
   if ((context_.now < next_grant_ && !news) || !roster_.quorum_alive()) return;
   if (context_.now >= next_grant_) {
     next_grant_ = context_.now + Admission::kPeriod;
     const Duration oldest = context_.now - std::min(pool_.oldest_unordered(), context_.now);
-    admission_.review(oldest, leader.commit_time(), clients, issued_.grant);
+    // The pause of a hand-over is no overload.
+    if (leader.takes_entries()) {
+      admission_.review(oldest, leader.commit_time(), clients, issued_.grant);
+    }
   }
   ++issued_.serial;
-  issued_.committed = leader.has_committed();
+  issued_.under_way = leader.under_way();
   issued_.busy = admission_.sends_per_s() > context_.settings.bodies_per_s / 3.0;
   issued_.grant.open = open;
   issued_.grant.failing = roster_.failing();

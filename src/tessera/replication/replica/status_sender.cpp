@@ -120,7 +120,7 @@ void StatusSender::poll() {
       context_.catching_up != sent_.catching_up || context_.leader != sent_.leader ||
       from_.door.open() != sent_.open ||
       (context_.leads() && (roster_.grant().grant.open != sent_.grant.grant.open ||
-                            roster_.grant().committed != sent_.grant.committed))) {
+                            roster_.grant().under_way != sent_.grant.under_way))) {
     due_ = std::min(due_, sent_at_ + least_gap());
   } else if (from_.duty.take_changed()) {
     due_ = std::min(due_, context_.now + std::max(kLazyDelay, least_gap()));

@@ -65,6 +65,7 @@ void Duty::on_applied(AppliedEntry applied) {
 void Duty::owe(const std::shared_ptr<Recent>& recent, uint64_t bodies, Cause cause) {
   if (bodies == 0 || !context_.votes()) return;
   const Duration patience = kKeeperPatience * (full() ? 4 : 1);
+  recent->owed |= bodies;
   debts_.push_back({recent, bodies, cause, context_.now, context_.now + patience});
 }
 
@@ -79,7 +80,8 @@ bool Duty::on_probe(const bodies::Body& body) {
     ++probes_against_[entry.replier];
     changed_ = true;
   }
-  if (debts_.size() < kMaxDebts) owe(*found, bit(held - entry.held.begin()), Cause::kProbe);
+  const uint64_t probed = bit(held - entry.held.begin());
+  if (debts_.size() < kMaxDebts) owe(*found, probed & ~(*found)->owed, Cause::kProbe);
   return true;
 }
 
@@ -118,6 +120,7 @@ bool Duty::pay(Debt& debt) {
   }
   const uint64_t safe = recent.safe & debt.bodies;
   debt.bodies &= ~safe;
+  recent.owed &= ~safe;
   for_each_body(safe, [&](size_t i) {
     const Stages stages = stages_of(*debt.recent, *entry->held[i]);
     for (auto stage = static_cast<size_t>(Stage::kEntry); stage < waits_.size(); ++stage) {
@@ -136,6 +139,7 @@ bool Duty::pay(Debt& debt) {
       ++context_.counters.replies_expired;
       courier_.give_up(entry->bodies[i]);
     });
+    recent.owed &= ~debt.bodies;
     return true;
   }
   if (context_.due(debt.next_want) || (!debt.wanted && (recent.orphans & debt.bodies) != 0)) {

@@ -45,7 +45,8 @@ class Duty {
     Instant applied;
     size_t bytes = 0;
     bool stood_in = false;
-    // Its bodies' copies as of that poll. In a stall, probes make hundreds of debts for one entry.
+    uint64_t owed = 0;  // Bodies with a debt, to which a probe adds nothing.
+    // Its bodies' copies as of that poll. In a stall, probes make a debt for each body.
     uint64_t judged_in = 0;
     uint64_t safe = 0;
     uint64_t orphans = 0;

@@ -77,6 +77,8 @@ bool CatchUp::on_foothold(ReplicaId leader, Term term, const wire::Foothold& foo
   // One that is too few entries behind for a catch-up may still need seconds to repair them.
   if (point && (context_.catching_up || (starved && !log_.reaches(*point)))) {
     take_foothold(leader, *point);
+  } else if (point && context_.hollow && point->index <= context_.commit) {
+    state_.skip_to(*point);
   }
   return true;
 }

@@ -96,7 +96,7 @@ struct EntryBodies {
 struct IssuedGrant {
   Term term{};
   uint64_t serial = 0;     // Counts up within the term, while the leader is in touch with a quorum.
-  bool committed = false;  // Whether the term has committed an entry.
+  bool under_way = false;  // See consensus::Leader::under_way.
   bool busy = false;       // Bodies come so often that a replica need not wake for each.
   Grant grant;
 };
