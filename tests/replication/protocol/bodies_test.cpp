@@ -15,6 +15,20 @@ TEST_F(Pool, KeepsTwoBodiesOfOneIdApart) {
   EXPECT_EQ(pool.next_to_order()->ref.key, one.ref.key);
 }
 
+TEST_F(Repair, BehindAShutDoorAsksAPeerThatSeemsDeafThoughNoLeaderIsKnownYet) {
+  post.feedback().grant.open = only(1);
+  // Each of these is asked for once. By the last, the peer has long answered nothing.
+  for (uint64_t sequence = 1; sequence <= 12; ++sequence, context.now += 10ms) {
+    hear(1);
+    const bodies::BodyPtr body = pool.name(make_body(sequence).ref, Index{sequence});
+    repair.lost(body);
+    repair.poll(false);
+    EXPECT_EQ(take_sent<wire::RepairAsk>().size(), 1) << sequence;
+    pool.fill(body, 0, make_body(sequence).bytes);
+  }
+  EXPECT_EQ(sent_to_clients, 0);
+}
+
 // Cores of unequal length, as the leader holds them, and the entry that names them.
 class Parity : public BenchTop {
  protected:

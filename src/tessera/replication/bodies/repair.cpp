@@ -122,18 +122,21 @@ bool Repair::deaf(ReplicaId peer) const {
 // The peers worth asking now: the best kind that has an untried one left.
 ReplicaSet Repair::sources(const Body& body) const {
   if (context_.settings.spread == Spread::kLeader && body.names == 0) return 0;
+  ReplicaSet able = 0;
   ReplicaSet open = 0;
   for (ReplicaId id = 0; id < context_.size(); ++id) {
-    if (roster_.alive(id) && !roster_[id].status.catching_up && !deaf(id)) open |= only(id);
+    if (!roster_.alive(id) || roster_[id].status.catching_up) continue;
+    able |= only(id);
+    if (!deaf(id)) open |= only(id);
   }
   // One slow peer would hold the whole window.
   open = roster_.paths().prompt_among(open & context_.others() & ~body.search.tried);
 
   // Clients send nothing to a shut door, so a leader that seems deaf is still the best hope.
-  if (blocks_log(body) && !contains(post_.feedback().grant.open, context_.id) &&
-      context_.leader < context_.size() && !context_.leads() &&
-      !contains(body.search.tried, context_.leader) && open == 0) {
-    return only(context_.leader);
+  // Its first entries come before the status that says who it is.
+  if (blocks_log(body) && !contains(post_.feedback().grant.open, context_.id) && open == 0) {
+    const ReplicaSet leader = context_.leader < context_.size() ? only(context_.leader) : able;
+    return context_.leads() ? 0 : leader & context_.others() & ~body.search.tried;
   }
   // Only the leader is sure to have a core. A try in vain would take long on a long path, and in a
   // rush the other relays' copies are as deep in their sockets as this one's.
