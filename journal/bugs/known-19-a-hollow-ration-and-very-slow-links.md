@@ -9,6 +9,8 @@ This is overload, and a larger ration would only fill the disk sooner.
 **Very slow links.** The least window of 128 KiB takes 440 ms to pass 2.4 Mbit/s, which is more than an election timeout. Failovers took 3 s to over 9 s.
 That is an eighth of the slowest link that the limits allow.
 
-**Tried.** Only the measurements.
+**Why no fix was made.** Both are beyond the limits. In the script, a hundred callers retry for four places a second, so serving each in turn takes 25 s. Only shedding, or putting small calls before large ones for good,
+answers sooner, and the second starves the large.
+A link of 1.2 Mbit/s carries a 200th of the load. The 100 ms of it that arrive before clients stop fill its queue of 3 s, whatever the window, and the votes then need that long.
 
 **Test.** `sim.KnownIssues.ACallIsShedForOver3s` and `BehindLinksOf1200Kbit`, which assert the misses.
