@@ -79,6 +79,9 @@ std::optional<UnixMs> Leader::corrected_time() const {
 
 bool Leader::under_way() const {
   const peers::Context& context = parts_.context;
+  if (context.commit >= no_op_) return true;
+  // With quick disks the commit follows at once.
+  if (commit_time() < context.settings.heartbeat) return false;
   ReplicaSet have_it = 0;
   for (ReplicaId id = 0; id < context.size(); ++id) {
     const peers::Peer& peer = parts_.roster[id];
@@ -87,7 +90,7 @@ bool Leader::under_way() const {
       have_it |= only(id);
     }
   }
-  return context.commit >= no_op_ || context.membership.is_quorum(have_it);
+  return context.membership.is_quorum(have_it);
 }
 
 uint64_t Leader::quorum_room() const {
