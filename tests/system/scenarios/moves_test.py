@@ -6,7 +6,7 @@ import threading
 
 import scenario
 from rig import Cluster, addresses
-from scenario import eventually, promise, within
+from scenario import eventually, known_issue, promise, within
 
 MANIFEST = {"tiers": [{"name": "t", "price": 100}],
             "pools": [{"name": "P", "tier": "t", "capacity": 100}]}
@@ -143,6 +143,18 @@ def test_no_event_goes_to_a_group_that_was_added_during_its_creation():
     threading.Timer(2, heir.send_signal, [signal.SIGCONT]).start()
     placed = create(web, "gala")
     promise(placed[1].get("group") in (0, 1), placed)
+
+
+@known_issue
+def test_a_host_finds_an_event_born_in_a_group_which_its_file_lacks():
+    cluster = Cluster.up(1, 1)
+    older = shutil.copy(cluster.file, cluster.folder / "older.toml")
+    cluster("add-group", addresses(1, 1))
+    cluster.start_all()
+    cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 1)
+    order = cluster.sell("gala", 1)["order"]
+    promise(within(2, lambda: cluster("order", "gala", order, file=older,
+                                      check=False).returncode == 0), "it denies the event")
 
 
 scenario.main()
