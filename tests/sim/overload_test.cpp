@@ -49,7 +49,7 @@ class Overload : public Scenario {
     return rates;
   }
 
-  // Other scripts show that the group recovers, which takes long to simulate.
+  // The first script shows that the group recovers, which takes long to simulate.
   void TearDown() override {}
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Overload, script_seeds(1));
@@ -58,6 +58,8 @@ TEST_P(Overload, ARushOnSlowLinksRaisesTheAnswersAndThenFillsTheLinks) {
   const std::vector<double> rates = rush_on_slow_links(10);
   EXPECT_GT(std::ranges::min(rates), 1.4 * kLull);
   EXPECT_GT((rates[7] + rates[8] + rates[9]) / 3, 2400);
+  world->fabric().widen_all();
+  world->settle();
 }
 
 // A known issue. Each client sends one call before it hears of the rush, and those fill the links.

@@ -169,7 +169,7 @@ void FakeMachine::begin_entry(Index index, UnixMs time, bool stepped) {
     oracle_.reached_state(applied_, state_->state_digest());
   }
   applied_ = index;
-  oracle_.applied_entry(life_, index, time);
+  oracle_.applied_entry(life_, index, time, stepped);
   state_->begin_entry(index, time, stepped);
 }
 
