@@ -144,6 +144,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 
 | Bug | In |
 |---|---|
+| A call timed out while its answer arrived | [a-call-timed-out-while-its-answer-arrived](bugs/a-call-timed-out-while-its-answer-arrived.md) |
 | A forced archive took `seen` 0 for none | [archive-with-seen-0](bugs/archive-with-seen-0.md) |
 | A backup saved an outdated copy of a moved event | [backup2-1](bugs/backup2-1-backup-saves-an-outdated-copy-of-a-moved-event.md) |
 | A move to group 0 that was called off let a stale copy thaw | [backup2-2](bugs/backup2-2-called-off-move-lets-two-groups-sell.md) |
@@ -162,6 +163,8 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A written-off group that was given the new file kept selling | [backup6-1](bugs/backup6-1-written-off-group-with-the-new-file-keeps-selling.md) |
 | A retirement deleted the last copy of lost sales | [backup6-2](bugs/backup6-2-retirement-deletes-the-last-copy-of-lost-sales.md) |
 | An event went to a group that was added during its creation | [backup6-3](bugs/backup6-3-event-is-placed-in-a-group-added-during-the-survey.md) |
+| A host with an older file denied an event that exists (open) | [backup6-4](bugs/backup6-4-gateway-with-older-file-denies-an-existing-event.md) |
+| Callbacks that doubled filled a closing client's memory | [callbacks-that-doubled-filled-a-closing-clients-memory](bugs/callbacks-that-doubled-filled-a-closing-clients-memory.md) |
 | An empty argument refunded the whole order | [clients-1](bugs/clients-1-empty-argument-refunds-the-whole-order.md) |
 | The gateway's labels took more than 64 bytes a seat | [clients-10](bugs/clients-10-labels-take-more-than-64-bytes-a-seat.md) |
 | `event archive --yes=false` archived | [clients-11](bugs/clients-11-archive-takes-yes-false-for-a-yes.md) |
@@ -184,6 +187,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A UTF-8 file that was read as windows-1252 sold a venue twice | [clients5-1](bugs/clients5-1-utf8-file-read-as-1252-sells-seats-twice.md) |
 | Some respellings passed the look-alike rule | [clients5-2](bugs/clients5-2-apostrophe-and-stroke-pass-the-look-alike-rule.md) |
 | A column of line numbers became the seat | [clients5-3](bugs/clients5-3-line-number-column-becomes-the-seat.md) |
+| The command advised a retry that settles nothing | [clients5-4](bugs/clients5-4-the-command-advised-a-retry-that-settles-nothing.md) |
 | The page said "Bought" for the website's purchase | [clients5-5](bugs/clients5-5-page-claims-the-websites-purchase.md) |
 | The page gave up at a gateway with an older cluster file | [clients5-6](bugs/clients5-6-page-gives-up-at-a-gateway-with-the-older-file.md) |
 | A tab and its copy were both told "Bought" | [copied-tab-says-bought-too](bugs/copied-tab-says-bought-too.md) |
@@ -213,6 +217,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | `vouch` brought back the older of two copies | [core4-4](bugs/core4-4-vouch-brings-back-the-older-of-two-copies.md) |
 | `vouch` as root locked the replica out | [core4-5](bugs/core4-5-vouch-as-root-locks-the-replica-out.md) |
 | A refused `vouch` destroyed the mark in use | [core4-6](bugs/core4-6-refused-vouch-destroys-the-live-mark.md) |
+| Five ways to miss, repeat or invent a step of the clocks (two open) | [core6-steps-of-the-clocks](bugs/core6-steps-of-the-clocks.md) |
 | An erased payload stayed in a snapshot that was given up | [disk-1](bugs/disk-1-erased-payload-stays-in-an-abandoned-snapshot.md) |
 | A damaged follower kept a new replica out | [disk-2](bugs/disk-2-rotten-follower-keeps-a-new-replica-out.md) |
 | A damaged follower failed every backup | [disk-3](bugs/disk-3-rotten-follower-fails-every-backup.md) |
@@ -220,12 +225,14 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A failed erasure was hidden, and stopped the group later | [disk-5](bugs/disk-5-hidden-write-failure-stops-the-group-later.md) |
 | A snapshot overfilled the disk, and blocked every start | [disk-6](bugs/disk-6-snapshot-overfills-a-disk-of-the-planned-size.md) |
 | An empty line before a request got 400 | [empty-line-before-a-request](bugs/empty-line-before-a-request.md) |
+| A far follower asked the clients in vain, and a failover took 3.6 s | [far-follower-asks-the-clients-in-vain](bugs/far-follower-asks-the-clients-in-vain.md) |
+| Three fault tests failed under ThreadSanitizer | [fault-tests-starved-each-other](bugs/fault-tests-starved-each-other.md) |
 | A read mixed two revisions | [history-1](bugs/history-1-availability-mixes-two-revisions.md) |
 | On long paths thin clients kept leaving healthy relays | [history-2](bugs/history-2-thin-clients-leave-healthy-relays-and-time-out.md) |
 | A large answer timed out behind a short queue | [history-3](bugs/history-3-large-answer-times-out-on-a-100-mbit-link.md) |
 | A rolled-back machine sold a seat twice | [history-known-1](bugs/history-known-1-rolled-back-machine-sells-a-seat-twice.md) |
 | With slow syncs, a failover takes over 3 s | [history-known-12](bugs/history-known-12-slow-syncs-pass-3-s.md) |
-| A rush on slow links lowers the answers (open) | [history-known-24](bugs/history-known-24-a-rush-on-slow-links-halves-the-answers.md) |
+| A rush on slow links lowered the answers (partly open) | [history-known-24](bugs/history-known-24-a-rush-on-slow-links-halves-the-answers.md) |
 | Two wrong clocks of five expired every live hold | [history-known-5](bugs/history-known-5-two-wrong-clocks-expire-live-holds.md) |
 | A stall of all replicas shed half of the calls that waited (partly open) | [history-known-a](bugs/history-known-a-a-stall-sheds-the-calls-of-thin-clients.md) |
 | A far follower never got ready under load | [history-known-e](bugs/history-known-e-a-far-follower-never-gets-ready.md) |
@@ -252,7 +259,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | Viewers that had left stopped the gateway from accepting | [hosts4-5](bugs/hosts4-5-viewers-that-left-stop-the-gateway-accepting.md) |
 | Answers left from a replica's former address | [hosts4-6](bugs/hosts4-6-answers-leave-from-the-former-address.md) |
 | A renamed replica did not follow its new name | [hosts4-7](bugs/hosts4-7-renamed-replica-does-not-follow-its-new-name.md) |
-| An export times out where its pieces go in slices (open) | [hosts4-8](bugs/hosts4-8-export-times-out-where-pieces-go-in-slices.md) |
+| An export timed out where its pieces went in slices | [hosts4-8](bugs/hosts4-8-export-times-out-where-pieces-go-in-slices.md) |
 | A replica that listened on every address took no rename | [hosts5-1](bugs/hosts5-1-rename-not-taken-group-goes-mute.md) |
 | Successors that took the usual names were still sought under their temporary ones | [hosts5-2](bugs/hosts5-2-rename-to-a-name-that-was-left.md) |
 | An old machine that had been renamed shut its successor out | [hosts5-3](bugs/hosts5-3-renamed-old-machine-shuts-out-its-successor.md) |
@@ -261,18 +268,26 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A TLS viewer that sent close_notify kept its place | [hosts5-6](bugs/hosts5-6-tls-viewer-that-closes-keeps-its-place.md) |
 | A process that was refused memory aborted in silence | [hosts5-7](bugs/hosts5-7-out-of-memory-aborts-in-silence.md) |
 | Calls wait over 3 s when the majority is far away | [known-10](bugs/known-10-failover-to-a-far-majority.md) |
-| Behind slow links, calls wait over 3 s after answers have resumed | [known-11](bugs/known-11-calls-wait-behind-slow-links.md) |
+| Behind slow links, purchases wait over 3 s after answers have resumed | [known-11](bugs/known-11-calls-wait-behind-slow-links.md) |
 | A leader had no foothold to offer | [known-17](bugs/known-17-a-leader-with-no-foothold.md) |
-| A replica that stays hollow through two outages overfills, and stops the group | [known-18](bugs/known-18-a-hollow-replica-overfills.md) |
+| A replica that stayed hollow through two outages overfilled, and stopped the group | [known-18](bugs/known-18-a-hollow-replica-overfills.md) |
 | A call waits over 3 s for a hollow replica's ration, or behind a very slow link | [known-19](bugs/known-19-a-hollow-ration-and-very-slow-links.md) |
 | The loss of the last requests was silent, though a disk held a trace | [known-2](bugs/known-2-a-lost-tail-was-silent.md) |
+| Two failovers nearly took 3 s on a busy machine | [known-20](bugs/known-20-two-near-misses-on-a-busy-machine.md) |
+| Calls failed in a rolling restart, and mute followers cut the answers (not reproduced) | [known-23](bugs/known-23-25-restarts-and-mute-followers.md) |
 | A replica said that it was ready before it had caught up | [known-26](bugs/known-26-ready-before-caught-up.md) |
+| A client's path was followed in 4 s, or in a minute | [known-35](bugs/known-35-a-clients-path-is-followed-slowly.md) |
 | Tests that went with the client's own window | [known-36](bugs/known-36-deleted-tests-of-the-client.md) |
 | Seeds that had failed were in no test | [known-37](bugs/known-37-failing-seeds-in-no-test.md) |
+| Two seeds failed once, and were not traced | [known-38](bugs/known-38-two-seeds-that-were-not-traced.md) |
+| A replier test failed once, and two runs shed a little | [known-39](bugs/known-39-a-replier-test-failed-once.md) |
 | A test of relief may have passed for another reason | [known-40](bugs/known-40-relief-passed-for-another-reason.md) |
 | A failover behind slow links can take over 3 s | [known-9](bugs/known-9-failover-behind-slow-links.md) |
 | A slow group was refused new events as closed | [known-b](bugs/known-b-slow-group-is-refused-as-closed.md) |
-| With syncs of 300 ms, a few of thousands of clients wait over 3 s | [known-b](bugs/known-b-slow-syncs-and-thousands-of-clients.md) |
+| With syncs of 300 ms, a few of thousands of clients waited over 3 s | [known-b](bugs/known-b-slow-syncs-and-thousands-of-clients.md) |
+| A gateway among thin clients bears the excess (open) | [known-d](bugs/known-d-a-gateway-among-thin-clients-bears-the-excess.md) |
+| A chaos run answered 37% of its load | [known-h](bugs/known-h-a-chaos-run-answered-a-third.md) |
+| Two runs of seat maps had error answers of unknown status | [known-j](bugs/known-j-errors-beside-seat-maps.md) |
 | The last lines of the log were lost at an abort | [last-lines-lost-at-an-abort](bugs/last-lines-lost-at-an-abort.md) |
 | Moves were undone for "clocks too far apart" with one clock | [late-step-taken-for-a-wrong-clock](bugs/late-step-taken-for-a-wrong-clock.md) |
 | One machine whose clocks both leapt expired every hold | [late4-1](bugs/late4-1-one-clock-ahead-expires-all-holds.md) |
@@ -280,6 +295,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A written-off group that comes back sells outside every backup | [late4-3](bugs/late4-3-written-off-group-sells-outside-every-backup.md) |
 | Currency cells were half read | [late4-4](bugs/late4-4-currency-cells-are-half-read.md) |
 | The page cut a long reference, or refused it vaguely | [long-reference-is-cut-or-vaguely-refused](bugs/long-reference-is-cut-or-vaguely-refused.md) |
+| Many large answers pushed each other out | [many-large-answers-pushed-each-other-out](bugs/many-large-answers-pushed-each-other-out.md) |
 | Rebooted replicas went by members that only a vanished learner had | [members-of-a-vanished-learner](bugs/members-of-a-vanished-learner.md) |
 | More of a spreadsheet's errors, lists and dates loaded as labels | [more-spoilt-labels-load](bugs/more-spoilt-labels-load.md) |
 | After a retirement a stale frozen copy thawed, and two groups sold one event | [moves-1](bugs/moves-1-retire-thaws-a-stale-copy-seat-sold-twice.md) |
@@ -325,6 +341,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | An archived event kept a live basket | [page-7](bugs/page-7-archived-event-keeps-a-live-basket.md) |
 | With six tabs open, nothing sold | [page-8](bugs/page-8-six-tabs-blame-the-gateway.md) |
 | Every seat showed as sold until the map arrived | [page-9](bugs/page-9-all-seats-sold-until-the-map-arrives.md) |
+| A replica on a shared port could not restart while it was renumbered | [page6-4](bugs/page6-4-shared-port-replica-cannot-restart-while-renumbering.md) |
 | A client's path is checked later than the first tests asked | [paths-of-clients-are-checked-late](bugs/paths-of-clients-are-checked-late.md) |
 | The proofs of deleted clusters piled up in `/dev/shm` | [proofs-pile-up](bugs/proofs-pile-up.md) |
 | Two clocks that were 4.5 s ahead decided the time after a restart | [record5-1](bugs/record5-1-two-clocks-under-5-s-ahead-decide-after-a-restart.md) |
@@ -361,6 +378,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | The retry of a refused import in yen created the event | [sale4-6](bugs/sale4-6-refused-yen-import-is-created-by-its-retry.md) |
 | A leader that woke from a pause sold after the close | [sale4-7](bugs/sale4-7-closed-sale-sells-after-a-pause.md) |
 | A slow move starved into "interrupted" | [slow-move-starves](bugs/slow-move-starves.md) |
+| Streams lacked the cluster's headers | [streams-lacked-the-clusters-headers](bugs/streams-lacked-the-clusters-headers.md) |
 | A thread that failed, or could not start, gave no useful message | [threads-that-fail](bugs/threads-that-fail.md) |
 | A total with a price of its own went on sale | [total-with-its-own-price-goes-on-sale](bugs/total-with-its-own-price-goes-on-sale.md) |
 | Past capacity the load may not get even (open) | [uneven-load-past-capacity](bugs/uneven-load-past-capacity.md) |
