@@ -33,7 +33,7 @@ All but the last follow from [the proof in memory](proof-in-memory.md), whose co
 | The largest CSV cell has no quotation marks | A stray one is now refused early, so it measured nothing |
 | Bytes set aside are summed over `segments` and `state` | A copy of the mark lies beside them. The sum is still exact |
 | Three messages, a format's number, a cache's unit, a count of commands, the limit given to `unpack`, `may_resume`, renamed calls | They follow the code |
-| CI fails on a skipped test | Stricter. Only the new scenarios are left out of the sanitizers and mypy |
+| CI fails on a skipped test | Stricter. Only new tests are left out of the sanitizers and mypy |
 
 The harness draws differently, so a seed that is pinned because it once failed is now another run. The planted bugs are what shows that the seeds still find things.
 
@@ -81,3 +81,36 @@ in those seeds. The third had become weaker, and now counts the lines once the r
 
 `test_of_two_tills_that_buy_at_once_one_has_sold` expected an order with no payload. It now expects the till's own, and `test_a_gateway_that_lacks_the_group_ends_no_sale` that a hold made on the page gets none.
 `Likeness.EveryCharacterFoldsAsItAlwaysHas` has a new checksum, since more characters count as apostrophes. No release had the old one.
+
+## The last reading
+
+A fourth model, which made none of the changes, read those from 54cb30c3 to 8a3927aa, the page's and the labels' above, and three earlier ones. It ran nothing.
+
+Two were weaker, and are mended. The simulator's checker took any step forward from the log, so no seed would have noticed an invented one. The oracle now refuses it unless a majority's clocks were set.
+The rush on slow links had lost its check of recovery and of the history, and has it again.
+
+| Still weaker | How |
+|---|---|
+| `SlowDisksAndThinClients` ends 3.5 s after the kill | It judges the calls of the first half second, where the expected failure judged a whole one. It has one seed |
+| The backup with a written-off group archives with `--force` | The group now has an order. No test takes the manual's way out, which is to export first |
+| `a_replica_on_a_shared_port_follows_its_name` sleeps for 3 s | The line that it awaited was the bug. On a slow machine it can now pass without having seen both addresses |
+| TSan does not wait a second at an exit | It may miss a race with a thread that outlives `main`. Restarts take their true time again |
+
+| As strict, or stricter | Why |
+|---|---|
+| `Sale.AnotherWireVersion` | It counts the lines of a whole log, and keeps every assertion |
+| The bad file in `answers_test.py` has an unclosed quotation mark | The old one had become valid. The outcomes are the same |
+| Sanitizers leave out the scenarios, and ASan also `WithRoom`, `KnownIssues`, `Overload`, `LongRepairs` and `SlowDisksAndThinClients` | They are new since d131133, and the plain stage runs all. But code that only they reach meets no sanitizer |
+| Four kinds of fault test run alone | Their limits, loads and faults are the same. They lose only the chance load of other tests |
+| The two `Guards` tests of clocks are given the step | That is the log's new form. `ClockSteps` and `Sale.ClocksThatAllStepForward` show that a leader logs it |
+| `OnePath.ANarrowOneIsFoundSoon` sends 1,472 bytes | It keeps to the case that still waits. `PromptPath` has the old size, with a limit of 1 ms |
+| Longer paths shed nothing, where 2% was allowed | Stricter |
+| Expected failures were turned round: the copied tab, sliced answers, far longer paths, clients' paths, the far heir, two outages, the written-off group that hears of it | Each now asserts the right result under the same kind of fault |
+| The `Rollbacks` fixture and two of its scripts moved | Their text is the same |
+| The till's payload, the checksum of likeness, a message, a test's name, the argument `stepped` | They follow the code |
+
+Every new test asserts something. `an_edit_keeps_the_access_list` returns unseen on a file system without such lists, and `a_process_that_is_refused_memory_says_so` takes any last line of the program's.
+The limit of `ARushOnSlowLinksRaises`, 1.4 times the lull on one seed, guards what was reached and is not the promise. An expected failure has the promise's 90%.
+
+Two expected failures give one class its inputs by hand, and would not notice a fix outside it. `SuspendedMajority` would miss a clock that runs through a suspension.
+`AThinClientThatComesBackLate` would miss a change to `Credit`, and its cause is only the likely one of what real processes showed.
