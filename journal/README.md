@@ -352,6 +352,8 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | `group retire` gave up during a backup | [review-retirement-gives-up-during-a-backup](bugs/review-retirement-gives-up-during-a-backup.md) |
 | Two restores of a backup could give out the same numbers | [review-two-restores-repeat-revisions](bugs/review-two-restores-repeat-revisions.md) |
 | An I/O error within RocksDB aborted the replica | [rocksdb-asserts-on-a-disk-error](bugs/rocksdb-asserts-on-a-disk-error.md) |
+| A gateway goes on fetching answers whose callers have left (open) | [rush6-1](bugs/rush6-1-gateway-pulls-abandoned-exports-for-minutes.md) |
+| A hand-over to a replica that has just got far sheds a few calls (open) | [rush6-2](bugs/rush6-2-hand-over-to-a-newly-far-replica-sheds.md) |
 | `add-seats` sold a respelt section twice | [sale-1](bugs/sale-1-add-seats-sells-a-respelt-section-twice.md) |
 | An open quotation mark dropped the rest of a venue | [sale-2](bugs/sale-2-unclosed-quote-drops-the-rest-of-a-venue.md) |
 | A total went on sale | [sale-3](bugs/sale-3-a-total-line-goes-on-sale.md) |

@@ -16,3 +16,25 @@ d131133 and 9cf1010 ran in turn, three times each, on an otherwise idle machine 
 
 At 100,000 a second the median wait is 0.2 ms longer and the p99 0.6 ms, each outside the old range. At 300,000 the ranges overlap, and so do those of the cores.
 The fixes were timed together, so this does not say which one costs that. The likeliest is the proof's two writes beside each write of the mark. The gateway was not timed.
+
+## At 8a3927aa
+
+The same two commands ran again for d131133 and 8a3927aa, in turn, followed by `scripts/bench-gateway 6 512 1024` and `scripts/bench-restarts 100000 --seconds 18 --runs 1`. Every request was answered, and every check passed.
+In the third run of d131133 the virtual machine waited 33 s in all for its host's processors, and in the others 2 to 6 s.
+
+| Load | Figure | d131133 | 8a3927aa |
+|---|---|---|---|
+| 100,000 | p50 (ms) | 5.29, 5.62, 5.52 | 5.71, 5.55, 5.66 |
+| | p99 (ms) | 9.82, 10.75, 10.69 | 10.97, 11.10, 15.55 |
+| | Replicas' cores | 5.31, 5.18, 5.07 | 5.44, 5.07, 5.17 |
+| 300,000 | p50 (ms) | 9.47, 9.66, 12.19 | 10.21, 9.44, 10.21 |
+| | p99 (ms) | 14.97, 15.36, 24.70 | 16.77, 15.20, 17.21 |
+| | Replicas' cores | 6.11, 6.00, 6.41 | 6.55, 5.93, 6.36 |
+| Gateway, 512 connections | Thousand holds/s | 107, 114, 108 | 111, 108, 112 |
+| | p99 (ms) | 11.7, 11.3, 11.3 | 11.2, 11.1, 11.7 |
+| Gateway, 1,024 | Thousand holds/s | 138, 133, 131 | 132, 138, 130 |
+| | p99 (ms) | 17.6, 17.0, 22.7 | 17.5, 18.9, 19.1 |
+| Rolling restart | Longest pause (ms) | 17, 17, 20 | 20, 15, 35 |
+| | p99 (ms) | 13.6, 14.0, 12.7 | 10.0, 10.1, 12.7 |
+
+At 100,000 a second the median run's p99 is 0.4 ms longer, outside the old range. At 300,000 it is 1.4 ms longer, inside a range that the slow host widened. The gateway's figures overlap.

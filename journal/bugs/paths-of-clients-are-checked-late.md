@@ -6,9 +6,7 @@ from 1.5 s to 65 s.
 **Cause.** That commit spread the checks out at random, since clients that began together checked together, which raised
 their p99 by a third.
 
-**Fix.** Between replicas all the first limits hold again, now that each check reads the route. For clients it stays
-open. A check that never waits contradicts `ManyPaths.ThatBeginTogetherAreNotCheckedTogether`, which allows under 100
-probes at once for 1,000 paths. No other way was tried.
+**Fix.** Between replicas all the first limits hold again, now that each check reads the route. For clients see
+[known 35](known-35-a-clients-path-is-followed-slowly.md).
 
-**Test.** `PromptPath` in tests/host/net/paths_test.cpp has the first limits. Its cases for clients are expected to
-fail.
+**Test.** `PromptPath` in tests/host/net/paths_test.cpp.

@@ -83,6 +83,34 @@ TEST_P(Pace, AHandOverReachesAReplicaMuchFartherThanTheOthers) {
   world->fabric().move_away(node(b).ip(), {});
 }
 
+// A known issue. About one such hand-over in three sheds a few calls.
+TEST_P(Pace, AHandOverToAReplicaThatHasJustGotFarIsExpectedToFailToShedNothing) {
+  setup.clients = 200;
+  start();
+  world->clients().set_load({.calls_per_s = 800,
+                             .least_payload_bytes = kKiB,
+                             .most_payload_bytes = kKiB,
+                             .patience = 10s,
+                             .gives_up = true,
+                             .most_open = 100'000});
+  const auto shed = [&] {
+    return std::ranges::count(world->clients().history(), channel::Ending::kShed, &Attempt::ending);
+  };
+  for (int round = 0; round < 16; ++round) {
+    wait(2s);
+    world->fabric().move_away(node(b).ip(), 250ms);
+    wait(3s);
+    const auto before = shed();
+    ask_for_a_hand_over(b);
+    wait(6s);
+    world->fabric().move_away(node(b).ip(), {});
+    if (shed() > before) return;
+    wait(1s);
+    steer_to(a);
+  }
+  FAIL() << "no hand-over shed a call";
+}
+
 // The last commit took long, but that says nothing once the others have synced the whole log.
 TEST_P(Pace, AnHeirWhoseDiskHangsIsSoonGivenUp) {
   start();

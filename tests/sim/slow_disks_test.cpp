@@ -100,7 +100,7 @@ TEST_P(SlowDisksAndThinClients, NoneOfThousandsWaitsOver3sForAFailover) {
   wait(4s);
   node(a).kill();
   const Instant killed = world->now();
-  wait(3500ms);
+  wait(4100ms);
   EXPECT_LT(waits_since(killed).back(), 3s);
 }
 

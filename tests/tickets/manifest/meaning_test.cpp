@@ -425,6 +425,13 @@ TEST(Encodings, Utf8IsNotReadAsAnother) {
   EXPECT_EQ(both.sections.at(0).name, "一楼");
 }
 
+// A known issue. The same bytes may be true GBK.
+TEST(Encodings, GbkIsExpectedToFailToTellUtf8WithoutAMark) {
+  const api::Manifest garbled =
+      load("section,row,seat\nSüd,A,1", {.default_price = 1, .encoding = "gbk"});
+  EXPECT_EQ(garbled.sections.at(0).name, "S眉d");
+}
+
 TEST(Encodings, AnAreaOfTheEventDoesNotComeBackGarbled) {
   const std::string venue = "section,capacity\nTribüne,5\nCittà,9\n";
   const ImportOptions adding = options_for_adding_to(load(venue));
