@@ -294,6 +294,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | After a pause of all, the leader sold past the close | [late4-2](bugs/late4-2-closed-sale-still-sells-after-a-pause.md) |
 | A written-off group that comes back sells outside every backup | [late4-3](bugs/late4-3-written-off-group-sells-outside-every-backup.md) |
 | Currency cells were half read | [late4-4](bugs/late4-4-currency-cells-are-half-read.md) |
+| A test of narrow paths failed now and then | [leader-had-not-yet-checked-its-paths](bugs/leader-had-not-yet-checked-its-paths.md) |
 | The page cut a long reference, or refused it vaguely | [long-reference-is-cut-or-vaguely-refused](bugs/long-reference-is-cut-or-vaguely-refused.md) |
 | Many large answers pushed each other out | [many-large-answers-pushed-each-other-out](bugs/many-large-answers-pushed-each-other-out.md) |
 | Rebooted replicas went by members that only a vanished learner had | [members-of-a-vanished-learner](bugs/members-of-a-vanished-learner.md) |

@@ -41,6 +41,9 @@ TEST_F(NarrowPaths, IntoTheReplicas) {
   for (const ReplicaId id : all) drop_large_packets_into(machine(id), 1500);
   start();
   expect_large_requests_and_answers();
+  // A path is checked once it carries a large datagram, as the leader's do only for a repair.
+  until(
+      "the leader's check", [&] { return status(a).datagram_bytes != 8972; }, 10s);
   EXPECT_EQ(status(a).datagram_bytes, 1472);
   EXPECT_EQ(run_on(kWeb, {"status"}).code, 0);
   expect_a_flawless_load();
