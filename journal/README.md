@@ -346,6 +346,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A client's path is checked later than the first tests asked | [paths-of-clients-are-checked-late](bugs/paths-of-clients-are-checked-late.md) |
 | The proofs of deleted clusters piled up in `/dev/shm` | [proofs-pile-up](bugs/proofs-pile-up.md) |
 | Two clocks that were 4.5 s ahead decided the time after a restart | [record5-1](bugs/record5-1-two-clocks-under-5-s-ahead-decide-after-a-restart.md) |
+| A test's restored cluster lost a port | [restored-test-cluster-lost-its-port](bugs/restored-test-cluster-lost-its-port.md) |
 | A name that `replace` had left stayed out in silence | [review-a](bugs/review-a-replaced-name-stays-out-in-silence.md) |
 | An edit of the cluster file dropped its ACL, or failed too late | [review-cluster-file-loses-its-acl](bugs/review-cluster-file-loses-its-acl.md) |
 | Followers cancelled a move whose last round was slow | [review-followers-cancel-a-slow-last-round](bugs/review-followers-cancel-a-slow-last-round.md) |
@@ -381,6 +382,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | The retry of a refused import in yen created the event | [sale4-6](bugs/sale4-6-refused-yen-import-is-created-by-its-retry.md) |
 | A leader that woke from a pause sold after the close | [sale4-7](bugs/sale4-7-closed-sale-sells-after-a-pause.md) |
 | A slow move starved into "interrupted" | [slow-move-starves](bugs/slow-move-starves.md) |
+| A leader under ThreadSanitizer handed over in a test that forbids it | [slowed-leader-handed-over](bugs/slowed-leader-handed-over.md) |
 | Streams lacked the cluster's headers | [streams-lacked-the-clusters-headers](bugs/streams-lacked-the-clusters-headers.md) |
 | A thread that failed, or could not start, gave no useful message | [threads-that-fail](bugs/threads-that-fail.md) |
 | A total with a price of its own went on sale | [total-with-its-own-price-goes-on-sale](bugs/total-with-its-own-price-goes-on-sale.md) |

@@ -9,4 +9,6 @@ after the start. Three followers had narrowed by then.
 **Fix.** The test waits up to 10 s for the leader's size to change, and then requires the same size. `PromptPath` bounds the time from a large datagram to its
 check.
 
-**Tests.** The same.
+A second model found that wait less strict than the promise of about 1.2 s. So a new test gives the leader large entries from the start, and does not wait.
+
+**Tests.** The same, and `IntoTheReplicasAreFoundAtOnceByALeaderWithLargeEntries`.

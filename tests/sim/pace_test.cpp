@@ -103,6 +103,7 @@ TEST_P(Pace, AHandOverToAReplicaThatHasJustGotFarIsExpectedToFailToShedNothing) 
     const auto before = shed();
     ask_for_a_hand_over(b);
     wait(6s);
+    ASSERT_EQ(world->leader(), b);
     world->fabric().move_away(node(b).ip(), {});
     if (shed() > before) return;
     wait(1s);

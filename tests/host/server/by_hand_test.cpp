@@ -2,6 +2,7 @@
 #include <csignal>
 #include <map>
 
+#include "host/server/leased_ports.h"
 #include "host/server/rig.h"
 #include "host/server/state_directory.h"
 #include "tessera/host/config/layout.h"
@@ -23,10 +24,8 @@ class ByHand : public testing::Test {
         {"init", scratch_ / "init", "--set", "log_bytes=16777216", "--set", "warm_bytes=0"});
     ASSERT_EQ(init.code, 0) << init.output;
     fs::copy(scratch_ / "init", folder_, fs::copy_options::recursive);
-    // Other tests may take the ports that `init` has let go.
-    config::Cluster config = config::load_cluster(file_);
-    config.groups = ports_.lease_groups(1, all_.size());
-    config::save_cluster(config, file_);
+    move_to_leased_ports(folder_, ports_);
+    const config::Cluster config = config::load_cluster(file_);
     admin_ = std::make_unique<admin::Client>(
         config, config::load_keys(folder_ / "keys", config::Holder::kOperator));
   }

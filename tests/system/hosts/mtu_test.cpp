@@ -49,6 +49,15 @@ TEST_F(NarrowPaths, IntoTheReplicas) {
   expect_a_flawless_load();
 }
 
+TEST_F(NarrowPaths, IntoTheReplicasAreFoundAtOnceByALeaderWithLargeEntries) {
+  traffic.changes.emplace_back("clients=100");
+  setup.settings.entry_gap = 20ms;
+  for (const ReplicaId id : all) drop_large_packets_into(machine(id), 1500);
+  start();
+  expect_large_requests_and_answers();
+  EXPECT_EQ(status(a).datagram_bytes, 1472);
+}
+
 TEST_F(NarrowPaths, OnlyOnTheWayBackAndBelowTheSmallestDatagram) {
   drop_large_packets_into(kWeb, 1000);
   start();

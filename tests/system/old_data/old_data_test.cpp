@@ -1,4 +1,5 @@
 // Today's program on the files that each release wrote: five replicas' folders, and a backup.
+#include "host/server/leased_ports.h"
 #include "system/old_data/sample.h"
 #include "tessera/host/config/layout.h"
 #include "tessera/host/storage/identity.h"
@@ -178,6 +179,7 @@ TEST_P(OldData, ABackupIsRestoredWhole) {
   const Ran ran = run_tessera({"restore", scratch_ / kBackupFolder, folder_, "--set",
                                "log_bytes=16777216", "--set", "warm_bytes=0"});
   ASSERT_EQ(ran.code, 0) << ran.output;
+  move_to_leased_ports(folder_, ports_);
   start();
   expect_the_same_answers();
   expect_to_sell_on();

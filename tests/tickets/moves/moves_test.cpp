@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "host/server/leased_ports.h"
 #include "host/server/rig.h"
 #include "tessera/base/codec.h"
 #include "tessera/host/config/layout.h"
@@ -73,6 +74,7 @@ class Moves : public Sale {
     EXPECT_TRUE(says(run_tessera({"restore", saved_, restored_, "--replicas", "3", "--set",
                                   "log_bytes=16777216"}),
                      0, "Restored"));
+    move_to_leased_ports(restored_, restored_ports_);
     EXPECT_TRUE(says(run_tessera({"cluster", "up", restored_}), 0, "ready"));
     return config::cluster_file_in(restored_);
   }
@@ -80,6 +82,7 @@ class Moves : public Sale {
   client::Client staff_{client::load_options(cluster_.config_file(), KeyKind::kOperator)};
   std::filesystem::path saved_ = scratch_ / "saved";
   std::filesystem::path restored_ = scratch_ / "restored";
+  cluster::PortLeases restored_ports_;
   std::atomic<size_t> orders_ = 0;
 };
 

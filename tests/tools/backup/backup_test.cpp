@@ -2,6 +2,7 @@
 #include <atomic>
 #include <fstream>
 
+#include "host/server/leased_ports.h"
 #include "host/server/rig.h"
 #include "tessera/host/config/layout.h"
 #include "tessera/host/rocks/files.h"
@@ -36,6 +37,7 @@ class Backup : public Sale {
     EXPECT_RAN(run_tessera({"restore", saved_, restored_, "--replicas", "3", "--set",
                             "log_bytes=16777216"}),
                0, "Restored");
+    move_to_leased_ports(restored_, restored_ports_);
     EXPECT_RAN(run_tessera({"cluster", "up", restored_}), 0, "ready");
   }
 
@@ -59,6 +61,7 @@ class Backup : public Sale {
 
   fs::path saved_ = scratch_ / "saved";
   fs::path restored_ = scratch_ / "restored";
+  cluster::PortLeases restored_ports_;
 };
 
 TEST_F(Backup, ARestoredClusterHasEveryOrderResultAndHold) {

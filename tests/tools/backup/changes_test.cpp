@@ -1,4 +1,5 @@
 // Backups during which the cluster changes, against real replicas.
+#include "host/server/leased_ports.h"
 #include "host/server/rig.h"
 #include "tessera/host/config/layout.h"
 #include "tessera/tools/backup/keeping.h"
@@ -62,8 +63,11 @@ class BackupAmidChanges : public testing::Test {
   client::Client& restore(std::vector<std::string> flags = {}) {
     flags.insert(flags.begin(), {"restore", saved_, restored_, "--replicas", "1", "--set",
                                  "log_bytes=16777216", "--set", "warm_bytes=0"});
-    for (const Ran& ran : {run_tessera(flags), run_tessera({"cluster", "up", restored_})})
-      EXPECT_EQ(ran.code, 0) << ran.output;
+    const Ran restored = run_tessera(flags);
+    EXPECT_EQ(restored.code, 0) << restored.output;
+    move_to_leased_ports(restored_, restored_ports_);
+    const Ran started = run_tessera({"cluster", "up", restored_});
+    EXPECT_EQ(started.code, 0) << started.output;
     return successor_.emplace(staff_of(restored_));
   }
 
@@ -71,6 +75,7 @@ class BackupAmidChanges : public testing::Test {
   fs::path folder_ = scratch_ / "cluster";
   fs::path saved_ = scratch_ / "saved";
   fs::path restored_ = scratch_ / "restored";
+  cluster::PortLeases restored_ports_;
   cluster::LocalCluster cluster_{
       {.folder = folder_,
        .program = TESSERA_PROGRAM,
