@@ -242,6 +242,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | After a boot with clocks in 1970, a moved event was in the year 9999 for good | [history3-4](bugs/history3-4-moved-event-is-stuck-in-year-9999.md) |
 | `vouch` took the older copy if the newer was damaged | [history4-1](bugs/history4-1-vouch-takes-the-older-copy-if-the-newer-is-damaged.md) |
 | A restored replica went on once the other holders had new disks | [history4-2](bugs/history4-2-an-uncommitted-tail-hides-a-rollback-from-a-receipt.md) |
+| The page sent an unsettled hold to another cluster | [hold-went-to-another-cluster](bugs/hold-went-to-another-cluster.md) |
 | A renumbered replica went mute | [hosts-1](bugs/hosts-1-renumbered-replica-goes-mute-and-stays-ready.md) |
 | `cluster down` left a replica running | [hosts-10](bugs/hosts-10-cluster-down-leaves-a-replica-running.md) |
 | A stalled reader of standard error stopped the group | [hosts-2](bugs/hosts-2-stalled-standard-error-stops-the-group.md) |

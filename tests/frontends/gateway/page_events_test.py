@@ -1,6 +1,7 @@
 """The page follows its events, and says nothing of one that it does not know."""
 
 import signal
+import time
 import unittest
 
 from browser import PageTest
@@ -130,8 +131,11 @@ class Events(PageTest):
         caller, namesake = found("opera")
         self.assertEqual(namesake, event)
         eventually(self.find("#token").is_displayed)
-        self.relay.lose_request = None
+        # Meanwhile the hold is retried, and only a read that names no cluster is answered.
+        self.relay.lose_request = b"GET /v1/events"
         self.find("#token").send_keys(f"{caller.token}\n")
+        time.sleep(3)
+        self.relay.lose_request = None
         self.see("#message", "another cluster")
         self.assertEqual((self.menu(), self.find("#basket").text), (["opera"], ""))
         self.assertEqual(caller.get(event)["total"]["held"], 0)

@@ -45,7 +45,7 @@ function checkCluster(response, token) {
     throw new Problem({}, kReplaced);
   }
   if (cluster !== null) sessionStorage.setItem('cluster', cluster);
-  if (response.ok) provenToken = token;
+  if (response.ok && cluster !== null) provenToken = token;
 }
 
 // One request, which gives up on a gateway that keeps silent.
