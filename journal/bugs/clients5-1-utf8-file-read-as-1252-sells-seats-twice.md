@@ -6,7 +6,7 @@ An outside tester (a model) found it on real processes.
 
 **Cause.** Nearly any bytes are valid in that encoding, so the conversion did not fail.
 
-**Fix.** A file with a UTF-8 mark is refused under any other encoding, and valid UTF-8 beyond ASCII under any of one byte to a letter. A first fix refused that under all, but another tester showed that true GBK is often valid UTF-8 too. So unmarked UTF-8 can still be misread as GBK or the like.
+**Fix.** A file with a UTF-8 mark is refused under any other encoding, and valid UTF-8 beyond ASCII under any of one byte to a letter. A first fix refused that under all, but another tester showed that true GBK is often valid UTF-8 too. Those encodings have [a rule of their own](page6-2-utf8-and-gbk-are-taken-for-each-other.md).
 A spreadsheet may have garbled the name before it saved the file, so `add-seats` also refuses the garbled name of a section or pool that the event has.
 
-**Test.** `Encodings.Utf8IsNotReadAsAnother`, `Encodings.AnAreaOfTheEventDoesNotComeBackGarbled`. `Encodings.GbkIsExpectedToFailToTellUtf8WithoutAMark` shows what is left.
+**Test.** `Encodings.Utf8IsNotReadAsAnother`, `Encodings.AnAreaOfTheEventDoesNotComeBackGarbled`.

@@ -425,11 +425,59 @@ TEST(Encodings, Utf8IsNotReadAsAnother) {
   EXPECT_EQ(both.sections.at(0).name, "一楼");
 }
 
-// A known issue. The same bytes may be true GBK.
-TEST(Encodings, GbkIsExpectedToFailToTellUtf8WithoutAMark) {
-  const api::Manifest garbled =
-      load("section,row,seat\nSüd,A,1", {.default_price = 1, .encoding = "gbk"});
-  EXPECT_EQ(garbled.sections.at(0).name, "S眉d");
+TEST(Encodings, Utf8WithoutAMarkIsNotReadAsOneOfSeveralBytes) {
+  EXPECT_EQ(
+      problems("section,row,seat\nS,A,1\nSüd,A,1", {.default_price = 1, .encoding = "gbk"}),
+      "line 3: this may be UTF-8 text, and not GBK: it has \"Süd\" in UTF-8, and \"S眉d\" in "
+      "GBK; if the first is right, give no encoding, and if not, first save the file as \"CSV "
+      "UTF-8\"\n");
+  for (const char* encoding : {"gbk", "gb18030", "big5", "shift_jis", "euc-jp", "euc-kr"}) {
+    for (const std::string name :
+         {"Café", "1º", "Партер", "Πλατεία", "Łoża", "Tribună ș", "A·1", "¥380", "VIP¥380", "380¥",
+          "9.5¥", "一楼", "アリーナ", "일층", "1¥席"}) {
+      EXPECT_PRED_FORMAT2(
+          testing::IsSubstring, "line 2: this may be UTF-8 text",
+          problems("row,seat,section\nA,1," + name, {.default_price = 1, .encoding = encoding}));
+    }
+  }
+}
+
+// Most of these are valid UTF-8 too.
+TEST(Encodings, TrueOnesOfSeveralBytesLoad) {
+  for (const auto& [encoding, bytes, name] : std::vector<std::array<std::string, 3>>{
+           {"gbk", "1\xC2\xA5", "1楼"},
+           {"gbk", "\xB6\xFE\xC2\xA5", "二楼"},
+           {"gbk", "380\xD4\xAA", "380元"},
+           {"gbk", "\xD5\xBE\xC6\xB1", "站票"},
+           {"euc-kr", "A\xC8\xA6", "A홀"},
+           {"euc-kr", "1\xC8\xA3", "1호"},
+           {"shift_jis", "S\x90\xC8", "S席"},
+       }) {
+    EXPECT_EQ(
+        load("section,row,seat\n" + bytes + ",A,1", {.default_price = 1, .encoding = encoding})
+            .sections.at(0)
+            .name,
+        name);
+  }
+}
+
+TEST(Encodings, NoLabelOfTheEventComesBackInAnother) {
+  for (const auto& [present, added] : Cases{
+           {"一楼,A,1", "\xD2\xBB\xC2\xA5,A,1"},  // GBK, with no encoding named.
+           {"\xD2\xBB\xC2\xA5,A,1", "一楼,A,1"},
+           {"S眉d,A,1", "Süd,A,1"},
+           {"SÃ¼d,A,1", "Süd,A,1"},
+           {"Süd,A,1", "S眉d,A,1"},
+           {"S,Ä,1", "S,Ã„,1"},
+           {"S,A,1호", "S,A,1\xC8\xA3"},
+       }) {
+    const std::string header = "section,row,seat\n";
+    const ImportOptions adding =
+        options_for_adding_to(load(header + present, {.default_price = 1}));
+    EXPECT_EQ(problems(header + present, adding), "");
+    EXPECT_PRED_FORMAT2(testing::IsSubstring, "opened in the wrong encoding",
+                        problems(header + added, adding));
+  }
 }
 
 TEST(Encodings, AnAreaOfTheEventDoesNotComeBackGarbled) {

@@ -9,6 +9,7 @@
 #include "tessera/tickets/api/addition.h"
 #include "tessera/tickets/compare/likeness.h"
 #include "tessera/tickets/manifest/cells.h"
+#include "tessera/tickets/manifest/encoding.h"
 #include "tessera/tickets/manifest/labels.h"
 #include "tessera/tickets/manifest/text.h"
 #include "tessera/tickets/manifest/totals.h"
@@ -187,13 +188,7 @@ void review_labels(Named<RowDraft>& rows, Import& import) {
 // Gathers lines into a manifest.
 class Draft {
  public:
-  Draft(const ImportOptions& options, Import& import) : options_(options), import_(import) {
-    for (const std::string& name : options.present_areas) {
-      if (const std::string other = garbled(name); other != name)
-        garbled_areas_[std::string(trim(other))] = name;
-    }
-    for (const std::string& name : options.present_areas) garbled_areas_.erase(name);
-  }
+  Draft(const ImportOptions& options, Import& import) : options_(options), import_(import) {}
 
   void add(const Line& line) {
     totals_.begin(line);
@@ -341,13 +336,22 @@ class Draft {
     if (channel) channels_.items()[*channel].value[number] = capacity;
   }
 
-  // Beside the name that it was, a spoilt one would put the area's places on sale twice.
-  void check_area(const std::string& name) const {
-    if (const auto found = garbled_areas_.find(name); found != garbled_areas_.end()) {
-      throw BadLine(
-          fmt::format("{} is the event's {}, opened in the wrong encoding; write that name",
-                      quoted(name), quoted(found->second)));
+  // Beside the name that it was, a spoilt one would put its places on sale twice.
+  void check_not_garbled(const std::string& name) const {
+    const std::set<std::string>& present = options_.present_labels;
+    if (present.empty() || std::ranges::all_of(name, absl::ascii_isascii) || present.contains(name))
+      return;
+    for (const std::string& other : garblings_of(name)) {
+      if (!present.contains(other)) continue;
+      throw BadLine(fmt::format(
+          "{} is the event's {}, opened in the wrong encoding; give the file's true encoding, or "
+          "write that name",
+          quoted(name), quoted(other)));
     }
+  }
+
+  void check_area(const std::string& name) const {
+    check_not_garbled(name);
     const std::vector<std::string>& present = options_.present_areas;
     if (!is_date(name) || std::ranges::count(present, name) > 0) return;
     for (const std::string& other : present) {
@@ -367,6 +371,7 @@ class Draft {
     }
     auto& section = sections_.at("section", line[Column::kSection], line.number);
     auto& [row_name, first_line, row] = section.value.at("row", line[Column::kRow], line.number);
+    if (row.stretches.empty()) check_not_garbled(row_name);
     const std::optional<api::Money> price = price_of(line);
     const uint16_t tier = tier_of(line, price);
     const std::optional<size_t> channel = channel_of(line);
@@ -387,6 +392,7 @@ class Draft {
     }
     row.open_run = is_run ? std::nullopt : std::optional<std::string>(line[Column::kRun]);
     for (std::string& seat : seats) {
+      check_not_garbled(seat);
       const auto [first, added] = row.line_of_seat.try_emplace(seat_key(seat), line.number);
       if (!added) {
         throw BadLine(fmt::format("section {}, row {}, seat {} is already on line {}",
@@ -407,8 +413,7 @@ class Draft {
   std::map<std::pair<size_t, std::optional<size_t>>, size_t> pool_lines_;  // By pool and channel.
   size_t seats_ = 0;
   Totals totals_;
-  absl::flat_hash_map<std::string, std::string> garbled_areas_;  // With their true names.
-  std::string area_;                                             // Of the last line.
+  std::string area_;  // Of the last line.
 };
 
 }  // namespace
@@ -417,10 +422,22 @@ ImportOptions options_for_adding_to(const api::Manifest& event) {
   std::vector<std::string> areas;
   for (const api::Section& section : event.sections) areas.push_back(section.name);
   for (const api::Pool& pool : event.pools) areas.push_back(pool.name);
+  std::set<std::string> labels;
+  const auto keep = [&](const std::string& name) {
+    if (!std::ranges::all_of(name, absl::ascii_isascii)) labels.insert(name);
+  };
+  std::ranges::for_each(areas, keep);
+  for (const api::Section& section : event.sections) {
+    for (const api::Row& row : section.rows) {
+      keep(row.label);
+      std::ranges::for_each(row.seats, keep);
+    }
+  }
   return {.default_price = api::kPriceAsItIs,
           .decimals = event.decimals,
           .decimals_assumed = event.decimals_assumed,
-          .present_areas = std::move(areas)};
+          .present_areas = std::move(areas),
+          .present_labels = std::move(labels)};
 }
 
 api::Money price_in(std::string_view text, const ImportOptions& options) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "tessera/tickets/api/manifest.h"
 
@@ -24,6 +25,7 @@ struct ImportOptions {
   bool decimals_assumed = false;           // As in api::Manifest.
   std::string encoding = "utf-8";          // Any name that ICU knows.
   std::vector<std::string> present_areas;  // The sections and pools of the event that it adds to.
+  std::set<std::string> present_labels;    // Of those, its rows and its seats, all beyond ASCII.
 };
 
 inline unsigned decimals_of(const ImportOptions& options) {

@@ -8,6 +8,7 @@
 
 #include "tessera/tickets/manifest/cells.h"
 #include "tessera/tickets/manifest/currency.h"
+#include "tessera/tickets/manifest/encoding.h"
 #include "tessera/tickets/manifest/records.h"
 #include "tessera/tickets/manifest/splits.h"
 #include "tessera/tickets/manifest/text.h"

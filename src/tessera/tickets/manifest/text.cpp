@@ -6,8 +6,6 @@
 #include <fmt/core.h>
 #include <unicode/bytestream.h>
 #include <unicode/normalizer2.h>
-#include <unicode/ucnv.h>
-#include <unicode/ustring.h>
 #include <unicode/utf8.h>
 
 #include <algorithm>
@@ -19,88 +17,7 @@ namespace {
 
 constexpr std::string_view kNoBreakSpace = "\xC2\xA0";
 
-// Null for an unknown name. ICU itself would look for a file of that name.
-icu::LocalUConverterPointer open_converter(const std::string& encoding) {
-  UErrorCode error = U_ZERO_ERROR;
-  if (ucnv_countAliases(encoding.c_str(), &error) == 0) return icu::LocalUConverterPointer();
-  icu::LocalUConverterPointer converter(ucnv_open(encoding.c_str(), &error));
-  ucnv_setToUCallBack(converter.getAlias(), UCNV_TO_U_CALLBACK_STOP, nullptr, nullptr, nullptr,
-                      &error);
-  return converter;
-}
-
-size_t line_of_first_error(std::string_view bytes, UConverter* converter) {
-  ucnv_reset(converter);
-  UErrorCode error = U_ZERO_ERROR;
-  const char* at = bytes.begin();
-  size_t line = 1;
-  for (UChar32 before = 0; U_SUCCESS(error) != 0;) {
-    const UChar32 letter = ucnv_getNextUChar(converter, &at, bytes.end(), &error);
-    if (letter == '\r' || (letter == '\n' && before != '\r')) ++line;
-    before = letter;
-  }
-  return line;
-}
-
-// Text of one byte to a letter is hardly ever valid UTF-8 too, unless it is all ASCII.
-bool is_utf8_beyond_ascii(std::string_view bytes) {
-  UErrorCode error = U_ZERO_ERROR;
-  int32_t length = 0;
-  u_strFromUTF8(nullptr, 0, &length, bytes.data(), static_cast<int32_t>(bytes.size()), &error);
-  return error == U_BUFFER_OVERFLOW_ERROR && static_cast<size_t>(length) < bytes.size();
-}
-
 }  // namespace
-
-std::optional<std::string> decode_text(std::string_view bytes, const std::string& encoding,
-                                       Import& import) {
-  const icu::LocalUConverterPointer converter = open_converter(encoding);
-  if (converter.isNull()) {
-    import.problems.push_back(
-        {0,
-         fmt::format("there is no encoding {}; the usual ones are utf-8, windows-1252 and utf-16",
-                     quoted(encoding))});
-    return std::nullopt;
-  }
-  // Most bytes mean something in most encodings, so the conversion would not fail.
-  if (ucnv_getType(converter.getAlias()) != UCNV_UTF8 &&
-      (bytes.starts_with(kByteOrderMark) ||
-       (ucnv_getMaxCharSize(converter.getAlias()) == 1 && is_utf8_beyond_ascii(bytes)))) {
-    import.problems.push_back(
-        {0,
-         fmt::format(
-             "this looks like UTF-8 text, not {}; save it as \"CSV UTF-8\", and give no encoding",
-             absl::AsciiStrToUpper(encoding))});
-    return std::nullopt;
-  }
-  std::string text;
-  UErrorCode error = U_ZERO_ERROR;
-  const auto convert = [&](size_t room) {
-    text.resize(room);
-    error = U_ZERO_ERROR;
-    return ucnv_toAlgorithmic(UCNV_UTF8, converter.getAlias(), text.data(),
-                              static_cast<int32_t>(room), bytes.data(),
-                              static_cast<int32_t>(bytes.size()), &error);
-  };
-  size_t size = convert(bytes.size());
-  if (size > text.size() && size <= kMaxCsvBytes) size = convert(size);
-  if (size > kMaxCsvBytes) {
-    import.problems.push_back(
-        {0, fmt::format("as UTF-8 the file is over {} MiB", kMaxCsvBytes / kMiB)});
-    return std::nullopt;
-  }
-  if (U_FAILURE(error) != 0) {
-    import.problems.push_back(
-        {line_of_first_error(bytes, converter.getAlias()),
-         fmt::format("this is not {} text; save the file as \"CSV UTF-8\", or give its encoding, "
-                     "such as windows-1252 or utf-16",
-                     absl::AsciiStrToUpper(encoding))});
-    return std::nullopt;
-  }
-  text.resize(size);
-  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
-  return text;
-}
 
 std::string_view take_line(std::string_view& text) {
   const auto* end = std::ranges::find_if(text, [](char c) { return c == '\n' || c == '\r'; });
@@ -120,13 +37,6 @@ std::string_view trim(std::string_view cell) {
     }
   }
   return cell;
-}
-
-std::string garbled(std::string_view text) {
-  std::string shown;
-  icu::UnicodeString(text.data(), static_cast<int32_t>(text.size()), "windows-1252")
-      .toUTF8String(shown);
-  return shown;
 }
 
 std::string folded(std::string_view word) {

@@ -1,4 +1,4 @@
-// From a file's bytes to text, and from text to what a message shows.
+// Lines, words and labels, and how a message shows them.
 #pragma once
 
 #include "tessera/tickets/manifest/import.h"
@@ -6,10 +6,6 @@
 namespace tessera::manifest {
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-
-// Gives UTF-8 without a byte-order mark, or else notes a problem.
-std::optional<std::string> decode_text(std::string_view bytes, const std::string& encoding,
-                                       Import& import);
 
 // Takes one line off the text, with its ending of LF, CR LF or CR.
 std::string_view take_line(std::string_view& text);
@@ -33,7 +29,5 @@ std::string appearance(std::string_view label);
 
 // A cell as a message shows it: in quotes, escaped and cut short.
 std::string quoted(std::string_view cell);
-// What a spreadsheet shows if it takes the text for windows-1252: "SÃ¼d" for "Süd".
-std::string garbled(std::string_view text);
 
 }  // namespace tessera::manifest
