@@ -3,6 +3,7 @@
 import errno
 import os
 import shutil
+import signal
 import socket
 import ssl
 import struct
@@ -58,6 +59,18 @@ def test_the_gateways_view_keeps_to_a_sound_file():
         promise([one["address"] in ours for one in view["groups"][0]["replicas"]] == [True], view)
     cluster.file.write_text(ours)
     eventually(lambda: "warning" not in web("GET", "/v1/cluster")[1], "the warning to end")
+
+
+def test_a_gateway_logs_a_file_that_it_refuses():
+    cluster = Cluster.init(replicas=1)
+    cluster.gateway("--sale-only")
+    log, ours = cluster.folder / "gateway-8080.out", cluster.file.read_text()
+    Cluster.init(folder="other", site=2).file.replace(cluster.file)
+    promise(within(20, lambda: "is now another cluster's" in log.read_text()), "it says nothing")
+    cluster.file.write_text(ours)
+    eventually(lambda: "sound again" in log.read_text(), "the warning to end")
+    promise(log.read_text().count("another cluster's") == 1, "it says so again and again")
+    assert cluster.stop(how=signal.SIGTERM) == [0]
 
 
 def test_a_refused_file_cuts_no_tls_connection():

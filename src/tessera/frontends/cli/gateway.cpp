@@ -1,13 +1,16 @@
 #include "tessera/frontends/gateway/gateway.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "tessera/frontends/cli/cluster_flags.h"
 #include "tessera/frontends/cli/commands.h"
 #include "tessera/host/config/text_file.h"
 #include "tessera/host/config/tokens.h"
+#include "tessera/host/net/atlas.h"
 #include "tessera/host/os/cores.h"
 #include "tessera/host/os/signals.h"
+#include "tessera/host/server/logging.h"
 
 namespace tessera::cli {
 namespace {
@@ -34,8 +37,25 @@ void add_duration(CLI::App& command, const std::string& name, Duration& value,
       ->default_str(std::to_string(value / 1ms));
 }
 
+// Its clients refuse a file by the same rule, but as part of a library they print nothing.
+void watch_file_until(const sigset_t& stops, const client::Options& options) {
+  constexpr timespec kGap{.tv_sec = 1};
+  net::Atlas atlas(options.cluster, {.file = options.cluster_file});
+  for (std::string told; sigtimedwait(&stops, nullptr, &kGap) < 0;) {
+    atlas.refresh();
+    const std::string problem = atlas.file_problem();
+    if (std::exchange(told, problem) == problem) continue;
+    if (problem.empty()) {
+      spdlog::info("its cluster file is sound again");
+    } else {
+      spdlog::warn("it keeps to its earlier cluster file: {}", problem);
+    }
+  }
+}
+
 void run(GatewayFlags& flags) {
   const sigset_t stops = os::block_stop_signals();
+  const server::Logging logging("gateway");
 
   const std::filesystem::path keys = flags.cluster.key_folder();
   gateway::Options& options = flags.options;
@@ -58,8 +78,7 @@ void run(GatewayFlags& flags) {
   fmt::print("gateway listening on {}\n", server->url());
   std::fflush(stdout);
   if (!flags.url_file.empty()) config::replace_text(flags.url_file, server->url() + "\n");
-  int signal = 0;
-  sigwait(&stops, &signal);
+  watch_file_until(stops, options.client);
 }
 
 }  // namespace
