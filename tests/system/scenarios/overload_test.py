@@ -9,7 +9,7 @@ from pathlib import Path
 
 import scenario
 from rig import Cluster, settings, tessera
-from scenario import eventually, known_issue, promise, system
+from scenario import eventually, promise, system
 
 
 SLOW = "root tbf rate 5mbit burst 64k latency 200ms"
@@ -58,7 +58,12 @@ def bytes_received():
     return int(Path("/proc/net/dev").read_text().split("uplink:")[1].split()[0])
 
 
-@known_issue
+def link_is_idle():
+    before = bytes_received()
+    time.sleep(1)
+    return bytes_received() - before < 10_000
+
+
 def test_an_export_that_its_caller_has_left_is_given_up():
     cluster = start_beyond_a_link()
     web = cluster.gateway()
@@ -68,11 +73,13 @@ def test_an_export_that_its_caller_has_left_is_given_up():
         order = {"payload_base64": base64.b64encode(os.urandom(16_000)).decode()}
         assert web("POST", f"/v1/events/gala/holds/{held['hold']}/purchase", order)[0] == 201
     system(*f"tc -n far qdisc add dev eth0 {SLOW}".replace("5mbit", "1mbit").split())
-    assert web("GET", "/v1/events/gala/orders?limit=256&payloads=true", timeout=1)[0] == 0
-    time.sleep(7)  # The gateway's calls have 5 s.
     before = bytes_received()
-    time.sleep(2)
-    promise(bytes_received() - before < 20_000, "the gateway still pulls it")
+    assert web("GET", "/v1/events/gala/orders?limit=256&payloads=true", timeout=1)[0] == 0
+    eventually(lambda: bytes_received() > before + 100_000, "the answer to begin")
+    eventually(link_is_idle)
+    promise(bytes_received() - before < 2_000_000, "the gateway pulled far past its 5 s")
+    status, _ = web("GET", "/v1/events/gala/orders?limit=48&payloads=true")
+    promise(status == 200, "a caller that waits must get a page that takes over 5 s")
 
 
 if __name__ == "__main__":

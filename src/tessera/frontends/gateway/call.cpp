@@ -25,7 +25,8 @@ std::optional<Problem> problem_in(absl::FunctionRef<void()> work) {
 }
 
 client::Request build_request(const Call& call) {
-  client::Request request{.event = call.event->id, .id = call.key};
+  client::Request request{
+      .event = call.event->id, .id = call.key, .abandoned = caller_has_left(call)};
   json::Fields query = call.query_fields();
   if (call.is_write()) {
     const json::Value parsed = json::parse(call.exchange->request().body);
@@ -184,6 +185,10 @@ void Call::add_origin(http::Response& response) const {
 void Call::respond(http::Response response) const {
   add_origin(response);
   exchange->respond(std::move(response));
+}
+
+std::function<bool()> caller_has_left(const Call& call) {
+  return [exchange = call.exchange.get()] { return exchange->peer_has_closed(); };
 }
 
 http::Response render(const Call& call, const client::Reply& reply) try {

@@ -87,6 +87,9 @@ void with_event(const SharedCall& call, std::function<void()> then);
 // Replaces the call's event with one of at least this revision.
 void with_revision(const SharedCall& call, api::Revision least, std::function<void()> then);
 
+// For client::Request::abandoned. The request's callback must keep the call.
+std::function<bool()> caller_has_left(const Call& call);
+
 // The reply's result, or what went wrong. The call's event must have the result's revision.
 http::Response render(const Call& call, const client::Reply& reply);
 // Answers with that.

@@ -239,8 +239,10 @@ void serve_list(const SharedCall& call) {
     list->after = *after;
     query.finish();
   };
-  attempt(call, false, read,
-          [call, list] { call->services.sale.submit({.command = *list}, answering(call)); });
+  attempt(call, false, read, [call, list] {
+    call->services.sale.submit({.command = *list, .abandoned = caller_has_left(*call)},
+                               answering(call));
+  });
 }
 
 // It needs no labels, which an event that is half archived could no longer give.

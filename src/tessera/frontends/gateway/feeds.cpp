@@ -27,7 +27,9 @@ std::optional<api::Cursor> read_start(const Call& call) {
 
 // One read comes before the stream opens, so that a bad cursor gets an HTTP status.
 void start_after(const SharedCall& call, api::Cursor after) {
-  call->services.sale.submit({call->event->id, api::ReadChanges{after, 1}},
+  call->services.sale.submit({.event = call->event->id,
+                              .command = api::ReadChanges{after, 1},
+                              .abandoned = caller_has_left(*call)},
                              [call, after](client::Reply&& reply) {
                                if (reply.get<api::ChangePage>() != nullptr)
                                  return call->services.feeds.open(call, after);
@@ -37,7 +39,7 @@ void start_after(const SharedCall& call, api::Cursor after) {
 
 // Only a seat map tells the present cursor.
 void start_now(const SharedCall& call) {
-  call->services.seat_maps.read(call->event, [call](const client::Reply& reply) {
+  call->services.seat_maps.read(*call, [call](const client::Reply& reply) {
     if (const auto* map = reply.get<api::SeatMap>()) {
       return call->services.feeds.open(call, map->cursor);
     }
@@ -112,8 +114,13 @@ void Feeds::read_due() {
     const size_t fitting = 1 + wanted / audience->viewers.front().change_bytes;
     audience->changes_asked =
         has_room ? std::min<size_t>(fitting, api::kMaxItemsPerPage) : kSmallPageChanges;
+    const auto all_have_left = [viewers = &audience->viewers] {
+      return std::ranges::all_of(*viewers, &http::Exchange::peer_has_closed, &Viewer::exchange);
+    };
     backend_.submit(
-        {audience->event->id, api::ReadChanges{audience->cursor, audience->changes_asked}},
+        {.event = audience->event->id,
+         .command = api::ReadChanges{audience->cursor, audience->changes_asked},
+         .abandoned = all_have_left},
         [this, audience](client::Reply&& reply) { on_reply(audience, std::move(reply)); });
   }
 }

@@ -40,20 +40,21 @@ void serve_seat_map(const SharedCall& call) {
 SeatMaps::SeatMaps(Station& station, Senders& senders)
     : alarm_(station.loop.make_alarm([this] { read_due(); })), backend_(station, senders) {}
 
-SeatMaps::Waiting& SeatMaps::wait_for(const SharedEvent& event, std::string channel) {
-  const auto [place, is_new] = waiting_.try_emplace({event->id, std::move(channel)});
+SeatMaps::Waiting& SeatMaps::wait_for(const Call& call, std::string channel) {
+  const auto [place, is_new] = waiting_.try_emplace({call.event->id, std::move(channel)});
   if (is_new) turns_.push_back(place->first);
-  place->second.seats = event->index.seat_count();
+  place->second.seats = call.event->index.seat_count();
+  place->second.callers.push_back(call.exchange.get());
   return place->second;
 }
 
 void SeatMaps::serve(const SharedCall& call, std::string channel) {
-  wait_for(call->event, std::move(channel)).calls.push_back(call);
+  wait_for(*call, std::move(channel)).calls.push_back(call);
   read_due();
 }
 
-void SeatMaps::read(const SharedEvent& event, Reader reader) {
-  wait_for(event, {}).readers.push_back(std::move(reader));
+void SeatMaps::read(const Call& call, Reader reader) {
+  wait_for(call, {}).readers.push_back(std::move(reader));
   read_due();
 }
 
@@ -62,7 +63,12 @@ void SeatMaps::read_due() {
   for (; !turns_.empty() && next_read_ <= now; turns_.pop_front()) {
     Waiting waiting = std::move(waiting_.extract(turns_.front()).mapped());
     next_read_ = now + duration_cast<Duration>(kPausePerSeat * waiting.seats);
-    backend_.submit({turns_.front().first, api::ReadSeatMap{turns_.front().second}},
+    auto all_have_left = [callers = std::move(waiting.callers)] {
+      return std::ranges::all_of(callers, &http::Exchange::peer_has_closed);
+    };
+    backend_.submit({.event = turns_.front().first,
+                     .command = api::ReadSeatMap{turns_.front().second},
+                     .abandoned = std::move(all_have_left)},
                     [waiting = std::move(waiting)](client::Reply&& reply) {
                       for (const Reader& reader : waiting.readers) reader(reply);
                       if (!waiting.calls.empty()) answer_all(waiting.calls, reply);

@@ -20,9 +20,9 @@ class SeatMaps {
 
   // The call must have its event.
   void serve(const SharedCall& call, std::string channel);
-  // For a caller that makes its own use of the read.
+  // For a caller that makes its own use of the read. The reader must keep the call.
   using Reader = std::function<void(const client::Reply&)>;
-  void read(const SharedEvent& event, Reader reader);
+  void read(const Call& call, Reader reader);
 
  private:
   using Map = std::pair<api::EventId, std::string>;  // With its channel.
@@ -31,9 +31,10 @@ class SeatMaps {
     size_t seats = 0;
     std::vector<SharedCall> calls;
     std::vector<Reader> readers;
+    std::vector<const http::Exchange*> callers;  // Of both.
   };
 
-  Waiting& wait_for(const SharedEvent& event, std::string channel);
+  Waiting& wait_for(const Call& call, std::string channel);
   void read_due();
 
   std::unique_ptr<http::Alarm> alarm_;

@@ -146,7 +146,8 @@ RequestId EmbeddedClient::submit(Request request, Callback done) {
                      .payload = std::move(request.payload),
                      .urgent = request.urgent || goes_first(request.command, parts.role),
                      .deadline = now + std::clamp(request.timeout, Duration::zero(), kNever - now),
-                     .new_id = fresh};
+                     .new_id = fresh,
+                     .abandoned = std::move(request.abandoned)};
   parts.routes.router().submit(slot, std::move(call), now);
   return id;
 }

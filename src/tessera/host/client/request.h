@@ -19,6 +19,9 @@ struct Request {
   std::optional<RequestId> id;
   Duration timeout = kDefaultTimeout;
   bool urgent = false;  // For a look-up that a purchase waits for: it is shed no sooner than that.
+  // Whether nobody waits for the answer any more. If so the call ends at its timeout, even while a
+  // large answer is arriving. The client's thread asks, and never after the callback.
+  std::function<bool()> abandoned;
 };
 
 // The ID for a free-form idempotency key: the first half of its SHA-256, with counter 0.

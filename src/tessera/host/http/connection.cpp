@@ -1,5 +1,7 @@
 #include "tessera/host/http/connection.h"
 
+#include <atomic>
+
 #include "tessera/host/http/head.h"
 #include "tessera/host/os/clock.h"
 
@@ -44,6 +46,7 @@ class Connection final : public Watcher,
 
   Request& request() override { return request_; }
   [[nodiscard]] bool is_open() const override { return state_ < State::kFinishing; }
+  [[nodiscard]] bool peer_has_closed() const override { return peer_has_closed_; }
 
   void respond(Response response) override {
     if (!is_open()) return;
@@ -92,6 +95,7 @@ class Connection final : public Watcher,
     if (state_ == State::kStarting) site_.handshakes.leave(ticket_);
     enter(State::kClosed, std::nullopt);
     stream_.reset();
+    peer_has_closed_ = true;
     leave();
     // This turn may still have an event for it.
     site_.loop.post([self = shared_from_this()] {});
@@ -138,6 +142,7 @@ class Connection final : public Watcher,
   void on_ready(uint32_t events) override {
     if (state_ == State::kClosed) return;
     stream_->note(events);
+    if (stream_->hung_up()) peer_has_closed_ = true;
     go_on();
   }
 
@@ -431,6 +436,7 @@ class Connection final : public Watcher,
   bool unparsed_ = false;  // The parser has not seen `input_` in its present state.
   bool keep_alive_ = false;
   bool head_only_ = false;
+  std::atomic<bool> peer_has_closed_ = false;
   unsigned version_ = 11;
   size_t operation_ = 0;
   size_t head_bytes_ = 0;

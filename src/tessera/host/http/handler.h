@@ -25,6 +25,8 @@ class Exchange {
   virtual void write_stream(SharedText text, std::function<void()> written) = 0;
   virtual void end_stream() = 0;
   [[nodiscard]] virtual bool is_open() const = 0;
+  // The peer has gone, or has closed only its own side: TCP does not say which. Any thread may ask.
+  [[nodiscard]] virtual bool peer_has_closed() const = 0;
 };
 
 // An alarm on a loop. Destroying it cancels it.

@@ -37,6 +37,8 @@ struct Call {
   Instant deadline = kNever;
   std::function<void(const Completion&)> done;  // Called exactly once. It may submit.
   bool new_id = false;                          // The client made the ID up for this call.
+  // If it says so, the call ends at its deadline though its answer is arriving. May be empty.
+  std::function<bool()> abandoned;
 };
 
 }  // namespace tessera::channel

@@ -58,6 +58,7 @@ bool Flight::progresses(Instant now) const {
 // Only a parcel that began in time counts, so that fresh starts cannot keep a call open for ever.
 Instant Flight::due(const OpenCall& call) const {
   Instant due = call.deadline;
+  if (parcels.empty() || (call.abandoned && call.abandoned())) return due;
   for (const Pull& parcel : parcels) {
     if (parcel.began() > call.deadline) continue;
     due = std::max(due, parcel.grew() + std::min(call.deadline - call.queued, kLongestLull));

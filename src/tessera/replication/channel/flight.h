@@ -36,7 +36,7 @@ struct Flight {
   Instant end_due(Instant now, Ending ending);
 
  private:
-  // Its deadline, or later while a parcel is arriving.
+  // Its deadline, or later while a parcel is arriving for a caller who still waits.
   [[nodiscard]] Instant due(const OpenCall& call) const;
   void answer(ByteView parcel, Stages stages, Backlog& backlog);
 };
