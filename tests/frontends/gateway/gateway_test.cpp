@@ -47,6 +47,18 @@ TEST(EventCache, KeepsTheFirstOfTwoCopies) {
   EXPECT_EQ(cache.insert(event_of(1, 10)), first);
 }
 
+// As a page of changes with very long labels can be.
+TEST(Rooms, AnAnswerLargerThanItsRoomWaitsOnlyForTheRoomToEmpty) {
+  http::Room room(2 * http::kSmallBytes);
+  http::Response huge{.body = std::string(3 * http::kSmallBytes, 'x')};
+  {
+    http::Claim other(&room);
+    ASSERT_TRUE(other.grow_to(1));
+    EXPECT_FALSE(put_in(&room, huge));
+  }
+  EXPECT_TRUE(put_in(&room, huge));
+}
+
 TEST(Target, APathMeansTheSameWithAQueryAsWithout) {
   for (const std::string path : {"/", "/a", "/a/", "//a", "/a//b", "/./a", "/v1/evt_1/seat-map"}) {
     EXPECT_EQ(parse_target(path).segments, parse_target(path + "?x=1").segments) << path;

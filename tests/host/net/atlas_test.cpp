@@ -98,6 +98,22 @@ TEST_F(Atlases, ANameThatHangsHoldsUpNoOtherAndIsReported) {
   EXPECT_TRUE(eventually([&] { return atlas.resolve("a:10").ip == 3; }));
 }
 
+TEST_F(Atlases, ALookUpThatGetsNoThreadSaysSoAndIsTriedAgain) {
+  pthread_attr_t usual;
+  pthread_attr_t impossible;
+  pthread_getattr_default_np(&usual);
+  pthread_attr_init(&impossible);
+  pthread_attr_setstacksize(&impossible, size_t{1} << 60);
+  pthread_setattr_default_np(&impossible);
+  Atlas atlas = atlas_of({"a:10"});
+  const std::string problem = atlas.problem_with("a:10");
+  pthread_setattr_default_np(&usual);
+  pthread_attr_destroy(&usual);
+  pthread_attr_destroy(&impossible);
+  EXPECT_NE(problem.find("cannot start a thread"), std::string::npos) << problem;
+  EXPECT_TRUE(eventually([&] { return atlas.resolve("a:10").ip == 1; }));
+}
+
 TEST_F(Atlases, ManyShareOneLookUp) {
   for (int client = 0; client < 1000; ++client)
     atlas_of({"a:10", "a:20", "b:10"}, 1h).await_names();

@@ -138,8 +138,9 @@ std::string Atlas::problem_with(const std::string& name) {
   const Resolution found = look_up(name);
   const bool late = found.awaited_since < os::now() - kPatienceWithMajority;
   if (found.problem.empty() && !late) return {};
-  std::string text = fmt::format("{} does not resolve ({})", name,
-                                 late ? "the name server has not answered" : found.problem);
+  std::string text =
+      fmt::format("{} does not resolve ({})", name,
+                  found.problem.empty() ? "the name server has not answered" : found.problem);
   if (found.ips.empty()) return text;
   return fmt::format("{}, and was last at {}", text, config::ip_to_string(found.ips.front()));
 }

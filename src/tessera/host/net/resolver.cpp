@@ -16,19 +16,19 @@ namespace {
 
 // The thread takes no signal, since the program may be about to block some and wait for them.
 template <class Work>
-bool start_detached(Work work) {
+std::error_code start_detached(Work work) {
   sigset_t all;
   sigset_t before;
   sigfillset(&all);
   pthread_sigmask(SIG_SETMASK, &all, &before);
-  bool started = true;
+  std::error_code refusal;
   try {
     std::thread(std::move(work)).detach();
-  } catch (const std::system_error&) {
-    started = false;
+  } catch (const std::system_error& error) {
+    refusal = error.code();
   }
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  return started;
+  return refusal;
 }
 
 }  // namespace
@@ -100,9 +100,13 @@ Resolution Resolver::find(const std::string& host, Duration max_age) {
     shared.waiting.push_back(host);
   }
   const bool wants_thread = due || (shared.threads == 0 && !shared.waiting.empty());
-  if (wants_thread && shared.threads < kMaxThreads &&
-      start_detached([held = shared_] { held->work(); })) {
+  if (!wants_thread || shared.threads == kMaxThreads) return known;
+  if (const std::error_code refusal = start_detached([held = shared_] { held->work(); });
+      !refusal) {
     ++shared.threads;
+  } else if (under_way && shared.threads == 0) {
+    return {known.ips, "cannot start a thread to look it up: " + refusal.message(),
+            known.awaited_since};
   }
   return known;
 }
