@@ -281,6 +281,7 @@ TEST_P(WrongClocks, StopTheSaleIfNobodyCanTellThem) {
   start();
   for (const ReplicaId id : {b, c}) node(id).set_clock_error(1h);
   kill(world->all());
+  wait(10ms);  // Or statuses that are still on their way would tell the time.
   revive({a, b, c});
   leader_among({a, b, c});
   const Attempt& read = send(api::ReadAvailability{});
