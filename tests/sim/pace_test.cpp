@@ -83,8 +83,8 @@ TEST_P(Pace, AHandOverReachesAReplicaMuchFartherThanTheOthers) {
   world->fabric().move_away(node(b).ip(), {});
 }
 
-// A known issue. About one such hand-over in three sheds a few calls.
-TEST_P(Pace, AHandOverToAReplicaThatHasJustGotFarIsExpectedToFailToShedNothing) {
+// For some seconds the others take its longer path for a queue. Its grants must count meanwhile.
+TEST_P(Pace, AHandOverToAReplicaThatHasJustGotFarShedsNothing) {
   setup.clients = 200;
   start();
   world->clients().set_load({.calls_per_s = 800,
@@ -93,23 +93,21 @@ TEST_P(Pace, AHandOverToAReplicaThatHasJustGotFarIsExpectedToFailToShedNothing) 
                              .patience = 10s,
                              .gives_up = true,
                              .most_open = 100'000});
-  const auto shed = [&] {
-    return std::ranges::count(world->clients().history(), channel::Ending::kShed, &Attempt::ending);
-  };
-  for (int round = 0; round < 16; ++round) {
+  for (int round = 0; round < 2; ++round) {
     wait(2s);
     world->fabric().move_away(node(b).ip(), 250ms);
     wait(3s);
-    const auto before = shed();
+    const Instant asked = world->now();
     ask_for_a_hand_over(b);
     wait(6s);
     ASSERT_EQ(world->leader(), b);
+    EXPECT_LT(waits_since(asked).back(), 3s);
     world->fabric().move_away(node(b).ip(), {});
-    if (shed() > before) return;
     wait(1s);
     steer_to(a);
   }
-  FAIL() << "no hand-over shed a call";
+  EXPECT_EQ(
+      std::ranges::count(world->clients().history(), channel::Ending::kShed, &Attempt::ending), 0);
 }
 
 // The last commit took long, but that says nothing once the others have synced the whole log.

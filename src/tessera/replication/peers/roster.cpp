@@ -103,7 +103,7 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
     next.round_trip = next.answers ? round_trip : 0us;
     paths_.hear(header.from, run != peer.run, status,
                 next.answers ? std::optional(round_trip) : std::nullopt);
-    take(status.grant, paths_.queue_from(header.from));
+    take(status.grant, paths_.link_queue());
     // A replica that was paused has had no turn in which to miss its leader.
     const bool was_silent = !heard_within(header.from, context_.settings.election_timeout);
     if (was_silent && header.from == context_.leader) commit_on_return_.reset();
