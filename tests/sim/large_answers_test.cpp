@@ -154,7 +154,7 @@ TEST_P(Answers, ThatManyAskForAtOnceDoNotPushEachOtherOut) {
   }
   std::vector<const Attempt*> reads;
   for (size_t client = 0; client < 400; ++client) reads.push_back(&read(client, kLargestBytes));
-  for (const Attempt* large : reads) EXPECT_LT(wait_for(*large), 4s);
+  for (const Attempt* large : reads) EXPECT_LT(wait_for(*large), 2500ms);
 }
 
 TEST_P(Answers, ThatSeveralReplicasOfferAreFetchedFromOne) {

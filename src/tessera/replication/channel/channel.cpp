@@ -178,6 +178,8 @@ void Channel::on_datagram(const Datagram& datagram, Instant now) {
     parts.flights.on_missing(from, *missing, now);
   } else if (const auto* gone = std::get_if<wire::BodyGone>(&message.news)) {
     parts.flights.on_gone(gone->sequence, now);
+  } else if (const auto* dropped = std::get_if<wire::ParcelGone>(&message.news)) {
+    parts.flights.on_parcel_gone(from, *dropped);
   } else if (const auto* membership = std::get_if<Membership>(&message.news)) {
     parts.route.on_members(*membership);
   }

@@ -51,8 +51,9 @@ Pull* Flight::pulled() {
 }
 
 bool Flight::progresses(Instant now) const {
-  return std::ranges::any_of(
-      parcels, [now](const Pull& parcel) { return now < parcel.heard() + wire::kAnswerLife; });
+  return std::ranges::any_of(parcels, [now](const Pull& parcel) {
+    return !parcel.gone() && now < parcel.heard() + wire::kAnswerLife;
+  });
 }
 
 // Only a parcel that began in time counts, so that fresh starts cannot keep a call open for ever.

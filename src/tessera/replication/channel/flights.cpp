@@ -89,6 +89,14 @@ void Flights::on_parcel(ReplicaId from, const wire::ParcelPiece& piece, ByteView
   }
 }
 
+void Flights::on_parcel_gone(ReplicaId from, const wire::ParcelGone& gone) {
+  const auto found = flights_.find(gone.sequence);
+  if (found == flights_.end()) return;
+  for (Pull& parcel : found->second.parcels) {
+    if (parcel.digest() == gone.digest && parcel.from() == from) parcel.on_gone();
+  }
+}
+
 void Flights::pull(uint64_t sequence, Flight& flight, Pull& parcel, Instant now) {
   parcel.ask(now, [&](const wire::Ranges& ranges) {
     traffic_.extra_bytes +=

@@ -28,6 +28,7 @@ class Flights {
   // Comes first for every word from a replica.
   void hear(const wire::Feedback& feedback, Instant now);
   void on_parcel(ReplicaId from, const wire::ParcelPiece& piece, ByteView bytes, Instant now);
+  void on_parcel_gone(ReplicaId from, const wire::ParcelGone& gone);
   void on_missing(ReplicaId from, const wire::BodyMissing& missing, Instant now);
   void on_gone(uint64_t sequence, Instant now);
 

@@ -23,6 +23,7 @@ bool Pull::add(ReplicaId from, const wire::ParcelPiece& piece, ByteView bytes, I
   from_ = from;
   heard_ = now;
   idle_asks_ = 0;
+  gone_ = false;
   if (arrived_ == 0) first_heard_ = now;
   if (is_new) {
     arrived_ += bytes.size();

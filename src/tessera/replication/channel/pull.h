@@ -18,6 +18,9 @@ class Pull {
   // False if the piece does not fit the others.
   [[nodiscard]] bool add(ReplicaId from, const wire::ParcelPiece& piece, ByteView bytes,
                          Instant now);
+  // Its sender has dropped it. What has come is kept, in case the same parcel is offered again.
+  void on_gone() { gone_ = true; }
+  [[nodiscard]] bool gone() const { return gone_; }
   [[nodiscard]] bool round_has_begun() const { return arrived_ > 0; }
   // Whether the last piece that was asked for has come.
   [[nodiscard]] bool round_is_over() const { return round_is_over_; }
@@ -31,8 +34,8 @@ class Pull {
   [[nodiscard]] Instant began() const { return began_; }
   // When it last got bytes that it lacked.
   [[nodiscard]] Instant grew() const { return grew_; }
-  // Its sender has not answered several asks, so it may be dead, or have dropped the parcel.
-  [[nodiscard]] bool stalled() const { return idle_asks_ > kMaxIdleAsks; }
+  // Its sender has dropped it, or has not answered several asks and so may be dead.
+  [[nodiscard]] bool stalled() const { return gone_ || idle_asks_ > kMaxIdleAsks; }
 
  private:
   static constexpr int kMaxIdleAsks = 3;
@@ -46,6 +49,7 @@ class Pull {
   wire::Assembly assembly_;
   Instant heard_;
   int idle_asks_ = 0;
+  bool gone_ = false;
   size_t window_ = wire::kBurstBytes;
   int caution_ = 0;  // The window grows by its 2^caution_th part.
 

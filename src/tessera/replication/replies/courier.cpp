@@ -109,7 +109,8 @@ void Courier::on_parcel_ask(Run run, const wire::Origin& origin, const wire::Par
                             Instant now) {
   const wire::BodyKey key{{run, ask.sequence}, ask.digest};
   const ByteView parcel = kept_.pull(key, ask.ranges.empty() ? 0 : ask.ranges.back().end, now);
-  if (parcel.empty()) return;
+  if (parcel.empty())
+    return post_.to_client(origin, run, wire::ParcelGone{ask.sequence, ask.digest});
   TESSERA_MARK("rest of a parcel sent");
   send_ranges(key, origin, parcel, wire::clip(ask.ranges, parcel.size()));
 }

@@ -132,6 +132,13 @@ struct BodyGone {
   uint64_t sequence = 0;
 };
 
+// "I no longer have the parcel that you asked for."
+struct ParcelGone {
+  using Growable = void;
+  uint64_t sequence = 0;
+  Digest digest;
+};
+
 // "Wait." It also carries a new grant.
 struct BodiesPending {
   using Growable = void;
@@ -155,7 +162,8 @@ struct Feedback {
   uint16_t relay_wait_ms = 0;
 };
 
-using ClientNews = std::variant<ParcelPiece, BodyMissing, BodyGone, BodiesPending, Membership>;
+using ClientNews =
+    std::variant<ParcelPiece, BodyMissing, BodyGone, BodiesPending, Membership, ParcelGone>;
 
 struct ToClient {
   Feedback feedback;
