@@ -59,6 +59,17 @@ class KnownIssues : public Failover {
     ASSERT_TRUE(report(d).hollow());
   }
 
+  // A hollow log takes a 32nd of `log_bytes` a second, which is four such calls.
+  void start_with_the_ration_taken() {
+    setup.clients = 8;
+    start_with_d_hollow(2 * kMiB, {.calls_per_s = 300});
+    world->clients().set_load({.calls_per_s = 800,
+                               .least_payload_bytes = kMaxPayloadBytes,
+                               .most_payload_bytes = kMaxPayloadBytes,
+                               .most_open = 100});
+    wait(4s);
+  }
+
   // Other scripts show that the group recovers, which takes long to simulate.
   void TearDown() override {}
 };
@@ -144,15 +155,8 @@ TEST_P(KnownIssues, BehindLinksOf1200KbitAFailoverTakesOver3s) {
   EXPECT_GT(longest_silence(killed), kLimit);
 }
 
-// A hollow log takes a 32nd of `log_bytes` a second, which is four such calls.
 TEST_P(KnownIssues, ACallIsShedForOver3sWhileLargeOnesTakeAHollowReplicasRation) {
-  setup.clients = 8;
-  start_with_d_hollow(2 * kMiB, {.calls_per_s = 300});
-  world->clients().set_load({.calls_per_s = 800,
-                             .least_payload_bytes = kMaxPayloadBytes,
-                             .most_payload_bytes = kMaxPayloadBytes,
-                             .most_open = 100});
-  wait(4s);
+  start_with_the_ration_taken();
   const Instant full = world->now();
   std::string violation;
   try {
@@ -163,6 +167,23 @@ TEST_P(KnownIssues, ACallIsShedForOver3sWhileLargeOnesTakeAHollowReplicasRation)
   EXPECT_TRUE(violation.starts_with("progress")) << violation;
   EXPECT_TRUE(report(d).hollow());
   EXPECT_LT(longest_silence(full), 1s);
+}
+
+// The calls above are all large. One with no payload has no better claim to its client's window.
+TEST_P(KnownIssues, ACallIsShedForOver3sEvenIfItIsSmall) {
+  start_with_the_ration_taken();
+  std::vector<const Attempt*> reads;
+  for (size_t client = 0; client < setup.clients; ++client) {
+    reads.push_back(&send(api::ReadAvailability{}, client));
+  }
+  for (const Instant end = world->now() + kLimit; world->now() < end; wait(50ms)) {
+    for (size_t client = 0; client < reads.size(); ++client) {
+      const Attempt*& read = reads[client];
+      if (read->ending == channel::Ending::kShed) read = &retry(*read, client);
+    }
+  }
+  EXPECT_FALSE(std::ranges::all_of(reads, &Attempt::answered));
+  EXPECT_TRUE(report(d).hollow());
 }
 
 }  // namespace
