@@ -299,9 +299,12 @@ class Growth(ClusterTest):
         tessera("cluster", "up", self.folder)
         self.assertEqual(self.operator.post("/v1/events", body, "k").text, first.text)
         hold = (f"{self.create(group=1)}/holds", {"buyer": "1", "seats": seats(1)}, "k")
-        self.assertEqual(self.sale.post(*hold).status, 201)
+        held = self.sale.post(*hold)
+        self.assertEqual(held.status, 201)
         with self.gateway(config=old_file) as (behind, _):
-            self.assertEqual(behind.post(*hold).problem, (404, "unknown_event", "unknown"))
+            self.assertEqual(behind.post(*hold).text, held.text)
+            made_up = f"/v1/events/evt_{(1 << 16) + 9}/holds"
+            self.assertEqual(behind.post(made_up, *hold[1:]).problem[:2], (404, "unknown_event"))
         self.assertEqual(len(self.operator.get("/v1/cluster")["groups"]), 2)
 
 

@@ -49,13 +49,20 @@ TEST_F(SilentGroup, BadInputIsRejectedWithoutSendingAnything) {
   const std::vector<Reply> replies{
       client.call(large_payload),
       client.call({.event = kEvent, .command = api::CreateEvent{Bytes(kMaxCommandBytes)}}),
-      client.call(hold(api::event_id(1, 7))), client.create_event({.name = "no seats"})};
+      client.call(hold(api::group_scope(7))), client.create_event({.name = "no seats"})};
   for (const Reply& reply : replies) {
     EXPECT_EQ(reply.outcome, Outcome::kNotDone);
     EXPECT_EQ(reply.cause, Cause::kRejected);
     EXPECT_FALSE(reply.detail.empty());
   }
   replica_.receive(1, [](Address /*from*/, std::span<uint8_t> /*datagram*/) { ADD_FAILURE(); });
+}
+
+TEST_F(SilentGroup, AnEventOfAGroupThatTheFileLacksIsNotDeniedWithoutGroup0) {
+  const Reply reply = Client(options_).call(hold(api::event_id(1, 7)));
+  EXPECT_EQ(reply.outcome, Outcome::kNotDone);
+  EXPECT_EQ(reply.cause, Cause::kTimedOut);
+  EXPECT_TRUE(reply.detail.starts_with("this client's cluster file has no group 7"));
 }
 
 TEST_F(SilentGroup, CountersArePerEventAndOnlySentWritesTakeOne) {
@@ -137,7 +144,7 @@ TEST_F(SilentGroup, NoCallbackRunsOnTheThreadThatDestroysAClient) {
 }
 
 TEST_F(SilentGroup, RetriesOfWhatCannotBeSentLetTheLoopSleep) {
-  Request request = hold(api::event_id(1, 7));
+  Request request = hold(api::group_scope(7));
   request.id = RequestId{{1, 2}, 1};
   int tries = 0;
   EmbeddedClient client(options_);

@@ -6,7 +6,7 @@ import threading
 
 import scenario
 from rig import Cluster, addresses
-from scenario import eventually, known_issue, promise, within
+from scenario import eventually, promise, within
 
 MANIFEST = {"tiers": [{"name": "t", "price": 100}],
             "pools": [{"name": "P", "tier": "t", "capacity": 100}]}
@@ -145,7 +145,6 @@ def test_no_event_goes_to_a_group_that_was_added_during_its_creation():
     promise(placed[1].get("group") in (0, 1), placed)
 
 
-@known_issue
 def test_a_host_finds_an_event_born_in_a_group_which_its_file_lacks():
     cluster = Cluster.up(1, 1)
     older = shutil.copy(cluster.file, cluster.folder / "older.toml")
@@ -153,8 +152,37 @@ def test_a_host_finds_an_event_born_in_a_group_which_its_file_lacks():
     cluster.start_all()
     cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 1)
     order = cluster.sell("gala", 1)["order"]
-    promise(within(2, lambda: cluster("order", "gala", order, file=older,
-                                      check=False).returncode == 0), "it denies the event")
+
+    def ask(event):
+        return cluster("order", event, order, "--json", file=older, check=False)
+
+    promise(ask("gala").returncode == 0, "it denies the event")
+    cluster("event", "move", "gala", "--to", 0)
+    promise(ask("gala").returncode == 0, "it denies the event after a move")
+    for group in (1, 2):
+        done = ask(f"evt_{(9 << 16) + group}")
+        promise("unknown_event" in done.stdout, done)
+
+
+def test_a_host_does_not_deny_an_event_whose_group_has_yet_to_reach_group_0():
+    cluster = Cluster.up(1, 1)
+    older = shutil.copy(cluster.file, cluster.folder / "older.toml")
+    cluster("add-group", addresses(1, 1))
+    own_file = cluster.folder / "own.toml"
+    own_file.write_text(cluster.file.read_text().replace(addresses(0, 1), addresses(0, 1, site=2)))
+    cluster.start(1, 0, file=own_file)
+    cluster.wait_ready()
+    cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 1)
+    order = cluster.sell("gala", 1)["order"]
+
+    def ask():
+        return cluster("order", "gala", order, "--timeout", "1s", file=older, check=False)
+
+    done = ask()
+    said = done.stdout + done.stderr
+    promise(done.returncode != 0 and "has no group 1" in said and "unknown_event" not in said, done)
+    own_file.write_text(cluster.file.read_text())
+    promise(within(30, lambda: ask().returncode == 0), "it never finds the event")
 
 
 scenario.main()

@@ -59,6 +59,11 @@ struct EmbeddedClient::Parts {
     const Open call = std::exchange(open[slot], {});
     free_slots.push_back(slot);
     Reply reply = judge(completion, call.id, call.fresh, call.harmless);
+    if (reply.is(api::Status::kUnknownEvent) && !routes.router().can_reach(call.event)) {
+      const Operation operation(call.fresh ? Operation::Tries::kFirst : Operation::Tries::kKeyed);
+      reply = operation.after_look_up(lack_of(api::group_of(call.event)));
+      reply.id = call.id;
+    }
     if (reply.is(api::Status::kEventArchived)) events[call.event].archived = true;
     reply.group = group;
     if (reply.cause == Cause::kTimedOut) reply.detail = routes.explain_silence(group);
@@ -70,8 +75,12 @@ struct EmbeddedClient::Parts {
     if (auto reply = check_size("payload", request.payload.size(), kMaxPayloadBytes)) return reply;
     if (auto reply = check_size("command", command.size(), kMaxCommandBytes)) return reply;
     if (closed) return judge({.ending = channel::Ending::kClosed}, {}, fresh, false);
-    if (routes.router().can_reach(request.event)) return std::nullopt;
-    const GroupId group = api::group_of(request.event);
+    if (!api::is_group_scope(request.event) || routes.router().can_reach(request.event))
+      return std::nullopt;
+    return lack_of(api::group_of(request.event));
+  }
+
+  Reply lack_of(GroupId group) {
     if (routes.is_retired(group)) {
       return rejection(api::Status::kGroupClosed, fmt::format("group {} has been retired", group));
     }

@@ -1,5 +1,7 @@
 #include "tessera/host/client/routes.h"
 
+#include <fmt/format.h>
+
 #include "tessera/host/config/error.h"
 
 namespace tessera::client {
@@ -134,6 +136,10 @@ size_t Routes::datagram_bytes(GroupId group) {
 
 std::string Routes::explain_silence(GroupId group) {
   if (stranger_heard_ > net::now() - kStrangerRemembered) return net::describe(stranger_);
+  if (names_of(group).empty() && !is_retired(group)) {
+    return fmt::format("this client's cluster file has no group {}, nor has group 0 told of it",
+                       group);
+  }
   std::string problems;
   for (const std::string& name : names_of(group)) {
     const std::string problem = atlas_.problem_with(name);

@@ -197,10 +197,16 @@ Result Custody::locate(const api::Locate& command) const {
   if (command.events.size() > api::kMaxItemsPerPage) return Status::kInvalid;
   api::Located located{holdings_.residences.own().state};
   for (const api::EventId event : command.events) located.places.push_back(whereabouts(event));
+  absl::btree_set<GroupId> others;
+  for (const api::Elsewhere& place : located.places) others.insert(place.group);
   for (const api::GroupNames& names : holdings_.residences.own().groups) {
-    if (std::ranges::count(located.places, names.group, &api::Elsewhere::group) > 0) {
-      located.groups.push_back(names);
-    }
+    if (others.erase(names.group) > 0 && !names.replicas.empty()) located.groups.push_back(names);
+  }
+  others.erase(group_);
+  if (group_ == api::kHeir && !others.empty()) {
+    const auto never_had = others.lower_bound(roster().count);
+    std::for_each(never_had, others.end(),
+                  [&](GroupId group) { located.groups.push_back({group}); });
   }
   return located;
 }

@@ -168,10 +168,10 @@ void Mover::tend_group() {
 
 // A group's replicas change, and others pass on the names that they were last given.
 void Mover::tell_partners() {
-  if (agenda_.groups.empty() || agenda_.state >= api::GroupState::kClosed) return;
+  if (agenda_.state >= api::GroupState::kClosed) return;
   const std::vector<std::string> names = names_of(group_).replicas;
   for (const GroupId group : known_groups()) {
-    // The heir may have inherited them.
+    // The heir passes them to any caller whose file lacks this group.
     const bool has_names = group == api::kHeir ||
                            std::ranges::count(agenda_.groups, group, &api::GroupNames::group) > 0;
     if (group == group_ || !has_names) continue;

@@ -58,7 +58,7 @@ bool Router::can_reach(api::EventId scope) {
 void Router::submit(uint32_t ticket, channel::Call call, Instant now) {
   now_ = now;
   if (ticket >= open_.size()) open_.resize(ticket + 1);
-  open_[ticket] = {call.scope, call.deadline};
+  open_[ticket] = {call.scope, call.deadline, now};
   dispatch(ticket, std::move(call));
 }
 
@@ -135,7 +135,7 @@ void Router::ask(GroupId group, std::vector<api::EventId> events, bool is_search
                      .command = encode(api::Command{api::Locate{events}}),
                      .urgent = true,
                      .deadline = now_ + kAskTimeout};
-  call.done = [this, group, is_search,
+  call.done = [this, group, is_search, asked = now_,
                events = std::move(events)](const channel::Completion& completion) {
     if (closed_) return;
     stirred_ = true;
@@ -144,13 +144,14 @@ void Router::ask(GroupId group, std::vector<api::EventId> events, bool is_search
           now_ + std::min<Duration>((now_ - wait->second.began) / 8, kLongestAskGap);
     }
     const auto located = result_in<api::Located>(completion);
-    if (located && located->places.size() == events.size()) on_located(group, events, *located);
+    if (located && located->places.size() == events.size())
+      on_located(group, events, *located, asked);
   };
   groups_[group].channel->submit(std::move(call), now_);
 }
 
 void Router::on_located(GroupId from, const std::vector<api::EventId>& events,
-                        const api::Located& located) {
+                        const api::Located& located, Instant asked) {
   hear(from);
   for (const api::GroupNames& names : located.groups) channels_.learn(names);
   bool any_news = false;
@@ -161,10 +162,19 @@ void Router::on_located(GroupId from, const std::vector<api::EventId>& events,
     const auto wait = waits_.find(events[at]);
     if (wait == waits_.end()) continue;
     const bool owned_up = place.group == from && place == home_of(events[at]);
-    if (place.underway || !(news || owned_up)) continue;
+    const api::GroupNames no_birthplace{api::group_of(events[at])};
+    const bool denied =
+        std::ranges::count(located.groups, no_birthplace) > 0 && !can_reach(events[at]);
+    if (place.underway || !(news || owned_up || denied)) continue;
     for (auto entry = waits_.extract(wait); auto& [ticket, call] : entry.mapped().calls) {
       parked_bytes_ -= bytes_of(call);
-      dispatch(ticket, std::move(call));
+      // An answer to an earlier question may be from before the event's creation.
+      if (denied && open_[ticket].submitted <= asked) {
+        const Bytes unknown = encode(api::Result{api::Status::kUnknownEvent});
+        end(ticket, {.ending = Ending::kAnswered, .result = unknown});
+      } else {
+        dispatch(ticket, std::move(call));
+      }
     }
   }
   for (size_t id = 0; id < groups_.size() && any_news; ++id) {

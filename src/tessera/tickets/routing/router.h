@@ -43,7 +43,8 @@ class Router {
   Router(Channels& channels, Listener listener)
       : channels_(channels), listener_(std::move(listener)) {}
 
-  // Whether it knows where to begin. If not, nothing may be submitted.
+  // Whether it knows where to begin. If not, it looks for the event, and answers kUnknownEvent
+  // itself once group 0 says that there is no such group. A group's own scope must be in reach.
   bool can_reach(api::EventId scope);
   // `ticket` is a small number that no open call has. The call's `done` is not used.
   void submit(uint32_t ticket, channel::Call call, Instant now);
@@ -57,6 +58,7 @@ class Router {
   struct Open {
     api::EventId scope = 0;
     Instant deadline;
+    Instant submitted;
     GroupId group = 0;
     bool in_channel = false;
     bool sent = false;  // Even a group that sends it on may have run it first.
@@ -92,7 +94,7 @@ class Router {
   bool learn(api::EventId event, api::Elsewhere place);
   void ask(GroupId group, std::vector<api::EventId> events, bool is_search);
   void on_located(GroupId from, const std::vector<api::EventId>& events,
-                  const api::Located& located);
+                  const api::Located& located, Instant asked);
   void search(const std::vector<api::EventId>& events, std::optional<GroupId> but);
   void recall(GroupId group);
   Instant watch_group(GroupId id);
