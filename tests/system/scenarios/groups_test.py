@@ -1,5 +1,6 @@
 """The cluster knows its groups, however old a host's cluster file is."""
 
+import contextlib
 import re
 import shutil
 import signal
@@ -7,7 +8,7 @@ from pathlib import Path
 
 import scenario
 from rig import Cluster, addresses, settings, tessera
-from scenario import eventually, known_issue, promise, within
+from scenario import eventually, known_issue, promise, system, within
 
 
 def copy_folder(cluster, folder):
@@ -193,6 +194,26 @@ def test_a_backup_fails_until_a_written_off_group_that_came_back_has_retired():
     promise(within(30, archive_and_back_up), "there is no way on")
 
 
+def test_the_orders_of_a_written_off_group_are_exported_and_then_archived():
+    """The manual's way out."""
+    cluster, behind, event = bring_back_a_written_off_group()
+
+    def wind_up():
+        # While group 1 is slow, group 0 answers that the event is archived.
+        behind("event", "pause", event, check=False)
+        export = behind("event", "export", event, "--json", check=False)
+        if export.returncode == 0:
+            promise("buyer-1" in export.stdout, export)
+            exported.append(re.search(r"seen: (\d+)", export.stderr)[1])
+        if exported:
+            behind("event", "archive", event, "--yes", "--seen", exported[-1], check=False)
+        return cluster("backup", "saved", check=False).returncode == 0
+
+    exported = []
+    promise(within(60, wind_up) and exported, "there is no way out")
+    behind("group", "retire", 1)
+
+
 def test_a_written_off_group_that_came_back_stops_selling():
     cluster, _, event = bring_back_a_written_off_group()
     deaf = cluster.folder / "deaf.toml"
@@ -284,33 +305,61 @@ def test_a_written_off_group_that_came_back_and_died_is_written_off_again():
         "group", "retire", 1, check=False).stderr), "its next return goes unheard")
 
 
-def test_a_retired_group_leaves_no_payload_behind():
-    cluster = Cluster.up(groups=2)
+def sell_with_a_payload(cluster):
     cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 1)
     held = cluster.json("hold", "gala", "--buyer", 1, "--best", 1)
-    order = cluster.json("buy", "gala", held["hold"], "--payload", "Ada Lovelace")["order"]
+    return cluster.json("buy", "gala", held["hold"], "--payload", "Ada Lovelace")["order"]
 
-    def has_it(replica):
-        files = (*cluster.data(1, replica).rglob("*"), *cluster.marks(1, replica).rglob("*"))
-        return any(b"Ada Lovelace" in file.read_bytes() for file in files if file.is_file())
 
+def has_the_payload(cluster, replica):
+    files = (*cluster.data(1, replica).rglob("*"), *cluster.marks(1, replica).rglob("*"))
+    return any(b"Ada Lovelace" in file.read_bytes() for file in files if file.is_file())
+
+
+def test_a_retired_group_leaves_no_payload_behind():
+    cluster = Cluster.up(groups=2)
+    behind = copy_folder(cluster, "behind")
+    order = sell_with_a_payload(cluster)
     down = (cluster.leader(1) + 1) % 3
-    others = [replica for replica in range(3) if replica != down]
+    stopped, killed = (replica for replica in range(3) if replica != down)
     cluster.stop((1, down))
-    promise(any(map(has_it, others)), "the test cannot see payloads")
+    promise(has_the_payload(cluster, killed) or has_the_payload(cluster, stopped),
+            "the test cannot see payloads")
     warned = cluster("group", "retire", 1).stderr
-    promise(cluster.stop(*((1, one) for one in others), how=signal.SIGTERM) == [0, 0], "no stop")
-    promise(not any(map(has_it, others)), "a payload is left")
+    cluster.stop((1, killed))
+    promise(cluster.stop((1, stopped), how=signal.SIGTERM) == [0], "no stop")
+    promise(not any(has_the_payload(cluster, one) for one in (stopped, killed)), "one is left")
     promise(addresses(1, 3).split(",")[down] in warned, warned)
-    cluster("order", "gala", order)
+    for host in (cluster, behind):
+        host("order", "gala", order)
+
+
+def test_a_retired_replica_whose_disk_is_full_leaves_no_payload_behind():
+    cluster = Cluster.init(groups=2, replicas=1, log_bytes=16 << 20)
+    data = cluster.data(1, 0)
+    shutil.move(data, "unused")
+    data.mkdir()
+    system("mount", "-t", "tmpfs", "-o", "size=200m", "tmpfs", data)
+    shutil.copytree("unused", data, dirs_exist_ok=True)
+    cluster.start_all()
+    sell_with_a_payload(cluster)
+    promise(has_the_payload(cluster, 0), "the test cannot see payloads")
+    cluster("group", "retire", 1)
+    with contextlib.suppress(OSError), open(data / "ballast", "wb", buffering=0) as ballast:
+        while True:
+            ballast.write(bytes(1 << 20))
+    promise(cluster.stop((1, 0), how=signal.SIGTERM) == [0], "no stop")
+    promise(not has_the_payload(cluster, 0), "it is left")
 
 
 def test_a_retirement_is_finished_in_another_file_once_the_group_has_stopped():
     cluster = Cluster.up(groups=2, replicas=1)
     behind = copy_folder(cluster, "behind")
-    cluster("group", "retire", 1)
     kept = cluster.data(1, 0) / "set-aside/before-0123456789abcdef/log"
+    cluster("group", "drain", 1)
+    eventually(lambda: "ready, at" in cluster.log(1, 0), "it to have judged what it had set aside")
     kept.mkdir(parents=True)
+    cluster("group", "retire", 1)
     cluster.stop((1, 0), how=signal.SIGTERM)
     promise(kept.exists(), "it deleted files that it had set aside earlier")
     promise(behind("group", "retire", 1, check=False).returncode == 0, "it needs the group")

@@ -171,7 +171,10 @@ TEST_F(BackupAmidChanges, AGroupThatRetiresMeanwhileIsRestoredOpen) {
     ASSERT_TRUE(eventually([&] {
       return staff_.call({api::group_scope(2), api::Locate{}}).is(Status::kGroupClosed);
     }));
+    EXPECT_TRUE(fs::exists(folder_ / "g2-r0/state"));
   });
+  for (const char* replica : {"g2-r0", "g2-r1", "g2-r2"})
+    EXPECT_TRUE(eventually([&] { return !fs::exists(folder_ / replica / "state"); })) << replica;
   client::Client& staff = restore();
   EXPECT_TRUE(sells(staff, create(staff, "gala", 2)));
 }

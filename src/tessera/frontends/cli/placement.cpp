@@ -23,6 +23,7 @@ constexpr Duration kLookGap = 50ms;
 constexpr Duration kStuckAfter = 30s;
 // For followers to apply what their leader has.
 constexpr Duration kDismissalPatience = 3s;
+constexpr Duration kDeletionPatience = 10s;
 
 client::Reply ask(SaleSession& session, api::Command command) {
   return session.require_done(session.client().call(
@@ -159,30 +160,55 @@ void write_off(const GroupFlags& flags, GroupSession& session) {
       flags.group, lost, flags.cluster.file);
 }
 
-// Says which replicas of a group that has retired will not delete their files when they stop.
-void dismiss(const GroupFlags& flags, const config::Cluster& cluster) {
-  admin::Client admin(cluster,
-                      config::load_keys(flags.cluster.key_folder(), config::Holder::kOperator));
-  std::vector<admin::Target> left = admin.targets(flags.group);
-  for (const Instant deadline = net::now() + kDismissalPatience;
-       !left.empty() && net::now() < deadline; std::this_thread::sleep_for(kLookGap)) {
-    const auto answers = admin.call_all(left, admin::Dismiss{});
+// Asks each replica again until `settles` takes its answer. Returns those for which it never did.
+template <class R>
+std::vector<admin::Target> ask_until(admin::Client& admin, std::vector<admin::Target> left,
+                                     Duration patience, const auto& settles) {
+  for (const Instant deadline = net::now() + patience; !left.empty() && net::now() < deadline;
+       std::this_thread::sleep_for(kLookGap)) {
+    const auto answers = admin.call_all(left, R{});
     for (size_t i = left.size(); i-- > 0;) {
-      if (!answers[i].value) continue;
-      if (answers[i].value != admin::SetAside::kNone) {
-        fmt::print(stderr,
-                   "Warning: {} keeps its set-aside folder, which may hold orders that the group "
-                   "lacked. Settle those before you delete it.\n",
-                   config::name_of(cluster, flags.group, left[i].replica));
-      }
-      left.erase(left.begin() + i);
+      if (answers[i].value && settles(left[i], *answers[i].value)) left.erase(left.begin() + i);
     }
   }
-  for (const admin::Target target : left) {
-    fmt::print(stderr,
-               "Warning: {} did not confirm. Delete its data directory and its mark, unless it has "
-               "diverged or has a set-aside folder.\n",
-               config::name_of(cluster, target.group, target.replica));
+  return left;
+}
+
+// Has the replicas of a group that has retired delete their files, and says which have not.
+void dismiss(const GroupFlags& flags, const config::Cluster& cluster) {
+  using Files = admin::DeleteFiles::Answer;
+  admin::Client admin(cluster,
+                      config::load_keys(flags.cluster.key_folder(), config::Holder::kOperator));
+  const auto warn = [&](admin::Target target, std::string_view what) {
+    fmt::print(stderr, "Warning: {} {}.\n", config::name_of(cluster, target.group, target.replica),
+               what);
+  };
+  std::vector<admin::Target> dismissed;
+  const auto absent = ask_until<admin::Dismiss>(
+      admin, admin.targets(flags.group), kDismissalPatience,
+      [&](admin::Target target, admin::SetAside set_aside) {
+        if (set_aside != admin::SetAside::kNone) {
+          warn(target,
+               "keeps its set-aside folder, which may hold orders that the group lacked. Settle "
+               "those before you delete it");
+        }
+        dismissed.push_back(target);
+        return true;
+      });
+  auto unconfirmed = ask_until<admin::DeleteFiles>(
+      admin, dismissed, kDeletionPatience, [&](admin::Target target, Files files) {
+        if (files == Files::kAfterBackup) {
+          warn(target,
+               "serves a backup, and deletes its files once that has ended. If it is killed first, "
+               "delete its data directory and its mark");
+        }
+        return files != Files::kUnderWay;
+      });
+  unconfirmed.insert(unconfirmed.end(), absent.begin(), absent.end());
+  for (const admin::Target target : unconfirmed) {
+    warn(target,
+         "did not confirm. Delete its data directory and its mark, unless it has diverged or has a "
+         "set-aside folder");
   }
 }
 
@@ -221,9 +247,10 @@ void retire(const GroupFlags& flags) {
     });
   }
   fmt::print(
-      "Group {} is retired, and {} says so.\nGive that file to every host, then stop the group's "
-      "replicas.\nEach deletes its log and its state as it stops. If one is killed instead, delete "
-      "its\ndata directory: that holds buyers' payloads, which no erasure will reach.\n",
+      "Group {} is retired, and {} says so.\nEach replica deletes its log and its state, which "
+      "hold "
+      "payloads that no erasure would reach.\nGive that file to every host, then stop the group's "
+      "replicas.\n",
       flags.group, flags.cluster.file);
 }
 

@@ -174,15 +174,22 @@ struct CheckState {
   using Answer = Done;
 };
 
-// Refused unless its group has retired. When it is told to stop, it deletes its log and its state,
-// which hold payloads that no erasure would reach any more.
+// Refused unless its group has retired. When it stops, it deletes its log and its state, which hold
+// payloads that no erasure would reach any more.
 struct Dismiss {
   using Growable = void;
   using Answer = SetAside;  // Those files stay.
 };
 
+// Refused unless it has been dismissed. It stops serving, and so deletes its files, as soon as no
+// backup needs it. Its peers then hear nothing more from it, so dismiss those first.
+struct DeleteFiles {
+  using Growable = void;
+  enum class Answer : uint8_t { kAfterBackup, kUnderWay, kDone };
+};
+
 // A new request goes on the end, and gets a handler in server/operator_handler.h.
 using Request = std::variant<GetStatus, GetDigest, HandOver, Replace, Checkpoint, Faults,
-                             OpenBackup, ReadBackup, CloseBackup, CheckState, Dismiss>;
+                             OpenBackup, ReadBackup, CloseBackup, CheckState, Dismiss, DeleteFiles>;
 
 }  // namespace tessera::admin

@@ -92,6 +92,7 @@ void Life::run() {
       machine_.report_failure();
       publish_status();
       operator_handler_.tidy(now);
+      if (operator_handler_.is_over(now)) return;
       link_.follow(host_.whereabouts.binding());
       data.fd = link_.socket(Link::Port::kData).fd();
       control.fd = link_.socket(Link::Port::kControl).fd();

@@ -18,7 +18,8 @@ class Life final : private Observer {
   Life(const Host& host, Link& link, Recovered recovered);
   ~Life() override;
 
-  // Returns after a planned stop. Throws MustRejoin, state::Damaged, or a disk's error.
+  // Returns after a planned stop, or once its files are to be deleted. Throws MustRejoin,
+  // state::Damaged, or a disk's error.
   void run();
 
  private:

@@ -12,6 +12,8 @@ namespace tessera::server {
 namespace {
 
 constexpr Duration kHungSync = 24h;
+// For a backup, and the other replicas, to hear that its lease has ended.
+constexpr Duration kBackupLinger = 2s;
 constexpr uint64_t kRusageBlockBytes = 512;
 
 uint64_t microseconds_in(timeval time) { return time.tv_sec * 1'000'000 + time.tv_usec; }
@@ -38,6 +40,7 @@ admin::Answered<admin::Done> done_unless(bool refused, const char* why) {
 struct OperatorHandler::Gauge {
   std::mutex mutex;
   api::GroupLoad load;
+  std::atomic<bool> backup = false;
   std::atomic<bool> asked = false;
 };
 
@@ -55,12 +58,14 @@ OperatorHandler::OperatorHandler(const Host& host, Link& link, ThreadedMachine& 
 
 void OperatorHandler::tidy(Instant now) {
   backups_.close_idle(now);
+  if (gauge_->backup) backup_until_ = now + kBackupLinger;
   if (gauge_->asked.exchange(true)) return;
   machine_.visit(
       [gauge = gauge_, shed = replica_.report().counters.requests_shed](moves::Custody& custody) {
         api::GroupLoad load = custody.load(net::now(), shed);
         const std::lock_guard lock(gauge->mutex);
         gauge->load = std::move(load);
+        gauge->backup = custody.has_backup();
         gauge->asked = false;
       });
 }
@@ -181,6 +186,14 @@ void OperatorHandler::handle(const admin::Dismiss& /*request*/,
   host_.dismissed |= status().load.state == api::GroupState::kRetired;
   if (!host_.dismissed) return respond({.error = "it has not heard that its group has retired"});
   respond({.value = set_aside_.status()});
+}
+
+void OperatorHandler::handle(const admin::DeleteFiles& /*request*/,
+                             const Respond<admin::DeleteFiles>& respond) {
+  using enum admin::DeleteFiles::Answer;
+  if (!host_.dismissed) return respond({.error = "it has not been dismissed"});
+  deleting_ = true;
+  respond({.value = gauge_->backup ? kAfterBackup : kUnderWay});
 }
 
 }  // namespace tessera::server

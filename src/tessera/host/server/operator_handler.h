@@ -20,6 +20,8 @@ class OperatorHandler {
   void tidy(Instant now);
 
   [[nodiscard]] admin::Status status() const;
+  // Whether the life is to end, so that its files can be deleted.
+  [[nodiscard]] bool is_over(Instant now) const { return deleting_ && now >= backup_until_; }
   // With the injected offset.
   [[nodiscard]] UnixMs wall_clock() const { return net::wall_clock() + clock_offset_ms_; }
 
@@ -39,6 +41,7 @@ class OperatorHandler {
   void handle(const admin::CloseBackup& request, const Respond<admin::CloseBackup>& respond);
   void handle(const admin::CheckState& request, const Respond<admin::CheckState>& respond);
   void handle(const admin::Dismiss& request, const Respond<admin::Dismiss>& respond) const;
+  void handle(const admin::DeleteFiles& request, const Respond<admin::DeleteFiles>& respond);
 
   const Host& host_;
   Link& link_;
@@ -48,6 +51,8 @@ class OperatorHandler {
   BackupSource backups_;
   admin::Responder responder_;
   int64_t clock_offset_ms_ = 0;
+  bool deleting_ = false;
+  Instant backup_until_{};
   struct Gauge;
   std::shared_ptr<Gauge> gauge_;
 };

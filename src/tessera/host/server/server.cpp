@@ -11,6 +11,7 @@
 #include "tessera/host/config/layout.h"
 #include "tessera/host/os/signals.h"
 #include "tessera/host/server/founders.h"
+#include "tessera/host/server/leaving.h"
 #include "tessera/host/server/life.h"
 #include "tessera/host/server/logging.h"
 #include "tessera/host/server/marks_folder.h"
@@ -42,7 +43,7 @@ void open_link(std::optional<Link>& link, const Options& options, Whereabouts& w
   spdlog::info("listening on {}", config::to_string({binding.listen_ip, options.port}));
 }
 
-// Returns why the replica must rejoin, or nothing once it has been told to stop.
+// Returns why the replica must rejoin, or nothing once it is to stop serving.
 std::optional<std::string> live_once(const Host& host, Link& link) {
   try {
     Life life(host, link, recover(host.directory, host.options));
@@ -87,14 +88,7 @@ void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
     if (stop.revents != 0) break;
     open_link(link, options, whereabouts, stop_fd);  // A new life is a new run.
   }
-  if (!host.dismissed || directory.divergence()) return;
-  // Those may be the last copy of a sale.
-  const std::vector<storage::Path> kept = directory.set_aside_folders();
-  directory.rejoin("its group has retired");
-  for (const storage::Path& aside : directory.set_aside_folders()) {
-    if (std::ranges::count(kept, aside) == 0) directory.drop(aside);
-  }
-  spdlog::info("deleted its log and its state, since its group has retired");
+  if (host.dismissed && !directory.divergence()) leave(host, *link);
 }
 
 [[noreturn]] void stop_for_disk(const std::exception& error) {

@@ -168,6 +168,14 @@ void DataDirectory::rejoin(std::string reason) {
   begin_life();
 }
 
+void DataDirectory::erase() {
+  // First, so that whatever is left if this is cut short has no vote.
+  disk_.remove(mark_file(options_.marks_folder, identity_.owner));
+  disk_.sync_folder(options_.marks_folder);
+  for (const char* name : {kSegments, kState}) disk_.remove(options_.folder / name);
+  disk_.sync_folder(options_.folder);
+}
+
 std::vector<Path> DataDirectory::set_aside_folders() const {
   return aside_folders(disk_, options_.folder);
 }

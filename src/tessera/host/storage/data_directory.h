@@ -119,6 +119,9 @@ class DataDirectory {
   // Sets the log and the state aside and starts empty, as a new incarnation. Neither may be open.
   // If it is cut short, the next start does it again.
   void rejoin(std::string reason);
+  // Deletes the mark, the log and the state, which takes no free space. None may be open, now or
+  // later. Set-aside folders stay, since they may hold the last copy of a sale.
+  void erase();
 
   // These three may run beside an open log, on any thread. Each folder has the files of one earlier
   // life, with its state in state_folder_of(folder).

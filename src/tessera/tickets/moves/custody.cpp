@@ -216,7 +216,7 @@ api::GroupInfo Custody::info() const {
   api::GroupInfo info{own.state,   holdings_.inventory.event_count(), 0, 0, own.problem,
                       own.arrivals};
   info.roster = roster();
-  if (holdings_.residences.keeps_departed(holdings_.inventory.time())) {
+  if (has_backup()) {
     info.problem = api::MoveProblem::kBackup;
   } else if (own.problem == api::MoveProblem::kBackup) {
     info.problem = api::MoveProblem::kNone;

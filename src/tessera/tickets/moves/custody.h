@@ -74,6 +74,10 @@ class Custody {
   // The state is a backup's. Returns by how many entries any event's positions were ahead of the
   // log's. From now on none are.
   uint64_t note_restore();
+  // Whether a backup that needs this group is under way.
+  [[nodiscard]] bool has_backup() const {
+    return holdings_.residences.keeps_departed(holdings_.inventory.time());
+  }
   // Every group that this one has heard of.
   [[nodiscard]] api::Roster roster() const;
   [[nodiscard]] Holdings& holdings() { return holdings_; }
