@@ -13,7 +13,18 @@ Nothing is deleted, since the group has the only copy of the orders. A write pay
 A backup fails, and says why, if group 0 has heard from a written-off group that has not retired. If that group died again, no backup ever worked. Now `group retire --accept-loss` writes
 it off again. One that is alive after all reports every 10 s, so backups fail again.
 
-**What no fix reaches.** Until it has reached group 0, the group has seen nothing that a group which is merely cut off has not. To stop then, every group would have to stop without group 0.
-`--accept-loss` is the operator's word that the group does not exist.
+**What no fix reaches.** Take two runs. In both, a group has an event, has never reached group 0, and is cut off together with one web host, which asks for a hold.
+In the second run the operator writes the group off meanwhile. No message crosses the cut, so the group and the host see the same in both, and whatever rule they follow gives the same answer.
+The promise that no sale needs group 0 demands the hold in the first run. So it is given in the second. A rule can only forbid one of the two runs:
 
-**Tests.** The scenarios in `groups_test.py` about a written-off group. `a_written_off_group_that_cannot_reach_group_0_stops_selling` is expected to fail.
+| Rule | What it gives up |
+|---|---|
+| A group sells only under a lease from group 0 | The promise, whenever group 0 is away for longer. Safety would also rest on clocks |
+| A group sells only once group 0 has heard from it, which rules out a write-off | The promise, for each group after an upgrade or a restore, until group 0 is up and in its reach |
+| No write-off while the group has a live event | `--accept-loss`. A cluster whose earlier restore left out a group could never take a backup again |
+
+So the write-off is kept narrow. It is refused for a group that group 0 has heard from, as it does from each new leader, and without `--accept-loss` for one with a live event.
+That flag is the operator's word that the group does not exist.
+
+**Tests.** The scenarios in `groups_test.py` about a written-off group. `the_orders_of_a_written_off_group_are_exported_and_then_archived` takes the manual's way out.
+`a_written_off_group_that_cannot_reach_group_0_stops_selling` is expected to fail.

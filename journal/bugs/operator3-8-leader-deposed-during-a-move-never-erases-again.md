@@ -8,4 +8,5 @@
 
 **Fix.** Every replica now runs a mover all the time, as [another fix](moves-5-one-cut-path-leaves-an-event-frozen.md) needed, so that mailbox is always emptied.
 
-**Tests.** It has none of its own, since it is a race with the apply thread that takes half a minute to show. The finder's script passed once after the fix.
+**Tests.** `Moving.AVisitThatOutlastsTheLeadIsNotLeftLying` holds the apply thread while the replica loses the lead, and checks that the mailbox is still emptied. It moves no event, and looks at no file.
+The finder's script passed once after the fix.
