@@ -353,11 +353,12 @@ def test_a_retired_replica_whose_disk_is_full_leaves_no_payload_behind():
 
 
 def test_a_retirement_is_finished_in_another_file_once_the_group_has_stopped():
-    cluster = Cluster.up(groups=2, replicas=1)
+    cluster = Cluster.init(groups=2, replicas=1)
     behind = copy_folder(cluster, "behind")
     kept = cluster.data(1, 0) / "set-aside/before-0123456789abcdef/log"
-    cluster("group", "drain", 1)
-    eventually(lambda: "ready, at" in cluster.log(1, 0), "it to have judged what it had set aside")
+    kept.mkdir(parents=True)
+    cluster.start_all()
+    eventually(lambda: not kept.parents[1].exists(), "its one look at what is set aside")
     kept.mkdir(parents=True)
     cluster("group", "retire", 1)
     cluster.stop((1, 0), how=signal.SIGTERM)
