@@ -11,6 +11,7 @@
 #include "tessera/tickets/inventory/numbering.h"
 #include "tessera/tickets/moves/custody.h"
 #include "tessera/tickets/moves/seal.h"
+#include "tessera/tickets/moves/settlement.h"
 #include "tessera/tickets/moves/steps.h"
 #include "tessera/tickets/service/key_check.h"
 #include "tessera/tickets/state/memory_backend.h"
@@ -255,6 +256,32 @@ TEST(TicketService, ASpareThatIdledGivesOutNothingThatAnotherRestoreDid) {
   const Answer next = sell(spare, 2);
   EXPECT_EQ(next.stamp.position, kept.stamp.position + position_of(Index{2}, 0));
   EXPECT_EQ(order_of(next), order_of(kept) + 1);
+}
+
+TEST(TicketService, ABackupThatThawsAnEventUsesNoCursorThatItsTargetGaveOut) {
+  constexpr UnixMs kFrozenAt = 1'900'000'000'000;
+  // The hold falls due, or the clocks step either way.
+  for (const auto& [copied_at, skipped_ms] : std::vector<std::pair<UnixMs, uint64_t>>{
+           {kFrozenAt + 1000, 0}, {kFrozenAt + 60'000, 60'000}, {kFrozenAt - 60'000, 0}}) {
+    SCOPED_TRACE(copied_at);
+    Node source;
+    source.time = kFrozenAt - 20;
+    source.send(creation(1));
+    const Stamp frozen_at = source.send(hold(1, 0)).stamp;
+    moves::Holdings& holdings = source.service->custody().holdings();
+    holdings.inventory.put_to_sleep(kEvent);
+    holdings.residences.put(
+        kEvent, {.stay = moves::Stay::kFrozen, .frozen_at = frozen_at, .skipped_ms = skipped_ms});
+    source.service->begin_entry(++source.index, copied_at);
+    moves::settle(holdings, {{kEvent, 0, 1}});
+    source.checkpoint();
+
+    source.restart();
+    source.time = kFrozenAt + 100'000;
+    source.service->note_restore(*source.time, kEvent);
+    EXPECT_EQ(status_of(source.send({kEvent, {}, api::ReadChanges{1}})), Status::kOk);
+    EXPECT_EQ(status_of(source.send({kEvent, {}, api::ReadChanges{2}})), Status::kCursorTooOld);
+  }
 }
 
 // Two copies of one backup, which start together.

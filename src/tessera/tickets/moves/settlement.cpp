@@ -5,6 +5,7 @@
 
 #include "tessera/base/hooks.h"
 #include "tessera/tickets/inventory/catalogue.h"
+#include "tessera/tickets/inventory/event.h"
 
 namespace tessera::moves {
 namespace {
@@ -120,6 +121,8 @@ void settle(Holdings& holdings, const std::vector<Ruling>& rulings) {
     if (group == residences.group() || inventory.is_archived(event)) {
       if (known.stay == Stay::kFrozen && !archived) {
         TESSERA_MARK("backup thaws an event");
+        // Waking writes to its feed, whose next cursors the target may have given out.
+        inventory.event(event)->leap(inventory.time());
         inventory.wake(event, known.frozen_at.time, known.skipped_ms,
                        known.shown({0, inventory.time()}).time);
       }
