@@ -38,3 +38,18 @@ In the third run of d131133 the virtual machine waited 33 s in all for its host'
 | | p99 (ms) | 13.6, 14.0, 12.7 | 10.0, 10.1, 12.7 |
 
 At 100,000 a second the median run's p99 is 0.4 ms longer, outside the old range. At 300,000 it is 1.4 ms longer, inside a range that the slow host widened. The gateway's figures overlap.
+
+## Other operations, at bffe8186
+
+`scripts/time_operations.py`, `scripts/bench-gateway 5 512 --maps 0,8,64,512` and `scripts/bench-starts cut orders@200 events@50 --returning 3` ran for both commits in turn, three times each.
+[The timings](../docs/timings.md) have all the new figures. These are the ones that changed, and the starts.
+
+| Figure | d131133 | bffe8186 |
+|---|---|---|
+| Importing 249,600 seats on the command line (ms) | 372, 369, 435 | 544, 558, 562 |
+| Adding seats from such a file (ms) | 422, 417, 472 | 608, 585, 579 |
+| A rename through a gateway (ms) | 1.6, 1.7, 1.5 | 4.3, 5.0, 3.6 |
+| First answer after a power cut, with 1.2 GB of state (s) | 2.01, 2.08, 1.98 | 2.19, 1.90, 2.04 |
+| Calls that failed in those runs | 0; 686,681; 0 | 0 in each |
+
+No run of seat maps had an error answer, on either commit, so the errors of known j did not come back on an idle machine.
