@@ -469,6 +469,13 @@ TEST(Encodings, NoLabelOfTheEventComesBackInAnother) {
            {"SÃ¼d,A,1", "Süd,A,1"},
            {"Süd,A,1", "S眉d,A,1"},
            {"S,Ä,1", "S,Ã„,1"},
+           {"Süd,A,1", "S√ºd,A,1"},
+           {"Süd,A,1", "SĂĽd,A,1"},
+           {"Süd,A,1", "S\uFFFDd,A,1"},
+           {"Płyta,A,1", "P³yta,A,1"},
+           {"Сектор 1,A,1", "?????? 1,A,1"},
+           {"S,Γ,1", "S,?,1"},
+           {"P?yta,A,1", "Płyta,A,1"},
            {"S,A,1호", "S,A,1\xC8\xA3"},
        }) {
     const std::string header = "section,row,seat\n";
@@ -477,6 +484,44 @@ TEST(Encodings, NoLabelOfTheEventComesBackInAnother) {
     EXPECT_EQ(problems(header + present, adding), "");
     EXPECT_PRED_FORMAT2(testing::IsSubstring, "opened in the wrong encoding",
                         problems(header + added, adding));
+  }
+}
+
+TEST(Encodings, NewLabelsBeyondAsciiAreAdded) {
+  for (const std::vector<std::string>& labels : std::vector<std::vector<std::string>>{
+           {"东", "西", "南", "北", "一", "二", "三", "甲", "乙", "一楼", "二楼"},
+           {"А", "Б", "В", "Г", "Д", "Ж", "Ложа 1", "Сектор 1"},
+           {"Ä", "Ö", "Å", "Æ", "Ø", "Ñ", "Süd", "Sud"},
+           {"Č", "Ć", "Đ", "Š", "Ž", "Ę", "Ł"},
+           {"가", "나", "다", "라"},
+       }) {
+    for (const std::string& present : labels) {
+      const ImportOptions adding =
+          options_for_adding_to(load("section,capacity,price\n" + present + ",5,1"));
+      for (const std::string& added : labels) {
+        EXPECT_EQ(problems("section,capacity\n" + added + ",5", adding), "") << present;
+      }
+    }
+  }
+}
+
+TEST(Meaning, AnAreaAndTheDateMadeOfItAreNotBothOnSale) {
+  const auto adding = [](const std::string& present, const std::string& added) {
+    const std::string header = "section,capacity,price\n";
+    return problems(header + added + ",5,1",
+                    options_for_adding_to(load(header + present + ",5,1")));
+  };
+  for (const auto& [label, date] :
+       Cases{{"MAR1", "01-Mar"}, {"2JUN", "2-Jun"}, {"OCT45", "Oct-45"}, {"1-2", "02-Jan"}}) {
+    EXPECT_PRED_FORMAT2(testing::IsSubstring, "a spreadsheet made of", adding(label, date));
+    EXPECT_PRED_FORMAT2(testing::IsSubstring, "a spreadsheet turned into", adding(date, label));
+  }
+  for (const auto& [present, added] : Cases{{"MAR1", "MAR2"},
+                                            {"MAR1", "OCT1"},
+                                            {"A1", "01-Mar"},
+                                            {"01-Mar", "Box 1"},
+                                            {"1-2", "1-3"}}) {
+    EXPECT_EQ(adding(present, added), "");
   }
 }
 

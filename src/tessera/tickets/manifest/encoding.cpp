@@ -15,9 +15,6 @@
 namespace tessera::manifest {
 namespace {
 
-// Those in which spreadsheets save a plain "CSV", in the west, and where letters take two bytes.
-constexpr std::array kUsualEncodings{"windows-1252", "gbk", "big5", "shift_jis", "windows-949"};
-
 // The stretches of Latin, Greek and Cyrillic that hold historic, phonetic and very rare letters.
 constexpr auto kRareLetters = std::to_array<std::pair<char16_t, char16_t>>({{0x01A2, 0x01AE},
                                                                             {0x01B1, 0x01CC},
@@ -85,13 +82,6 @@ std::string read_as(std::string_view bytes, const char* encoding) {
   std::string text;
   return icu::UnicodeString(bytes.data(), static_cast<int32_t>(bytes.size()), encoding)
       .toUTF8String(text);
-}
-
-std::string written_as(std::string_view text, const char* encoding) {
-  std::string bytes(2 * text.size(), '\0');
-  const icu::UnicodeString letters = icu::UnicodeString::fromUTF8(text);
-  bytes.resize(letters.extract(0, letters.length(), bytes.data(), bytes.size(), encoding));
-  return bytes;
 }
 
 // Why the bytes may be UTF-8, though another encoding is named.
@@ -168,19 +158,6 @@ std::optional<std::string> decode_text(std::string_view bytes, const std::string
   text.resize(size);
   if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
   return text;
-}
-
-std::vector<std::string> garblings_of(std::string_view label) {
-  std::vector<std::string> all;
-  for (const char* encoding : kUsualEncodings) {
-    all.emplace_back(trim(read_as(label, encoding)));
-    const std::string bytes = written_as(label, encoding);
-    // The last byte of "à" reads as a no-break space, which a cell loses.
-    for (const std::string& whole : {bytes, bytes + '\xA0'}) {
-      if (is_utf8_beyond_ascii(whole)) all.push_back(whole);
-    }
-  }
-  return all;
 }
 
 }  // namespace tessera::manifest

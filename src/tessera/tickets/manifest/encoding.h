@@ -9,8 +9,4 @@ namespace tessera::manifest {
 std::optional<std::string> decode_text(std::string_view bytes, const std::string& encoding,
                                        Import& import);
 
-// What becomes of it if UTF-8 is taken for another usual encoding, or that for UTF-8: "SÃ¼d" and
-// "S眉d" of "Süd", and the other way round.
-std::vector<std::string> garblings_of(std::string_view label);
-
 }  // namespace tessera::manifest

@@ -9,7 +9,7 @@
 #include "tessera/tickets/api/addition.h"
 #include "tessera/tickets/compare/likeness.h"
 #include "tessera/tickets/manifest/cells.h"
-#include "tessera/tickets/manifest/encoding.h"
+#include "tessera/tickets/manifest/garbling.h"
 #include "tessera/tickets/manifest/labels.h"
 #include "tessera/tickets/manifest/text.h"
 #include "tessera/tickets/manifest/totals.h"
@@ -338,28 +338,28 @@ class Draft {
 
   // Beside the name that it was, a spoilt one would put its places on sale twice.
   void check_not_garbled(const std::string& name) const {
-    const std::set<std::string>& present = options_.present_labels;
-    if (present.empty() || std::ranges::all_of(name, absl::ascii_isascii) || present.contains(name))
-      return;
-    for (const std::string& other : garblings_of(name)) {
-      if (!present.contains(other)) continue;
+    if (const std::string* original = garblings_.original_of(name)) {
       throw BadLine(fmt::format(
-          "{} is the event's {}, opened in the wrong encoding; give the file's true encoding, or "
-          "write that name",
-          quoted(name), quoted(other)));
+          "{} is the event's {}, saved or opened in the wrong encoding; give the file's true "
+          "encoding, or write that name",
+          quoted(name), quoted(*original)));
     }
   }
 
   void check_area(const std::string& name) const {
     check_not_garbled(name);
     const std::vector<std::string>& present = options_.present_areas;
-    if (!is_date(name) || std::ranges::count(present, name) > 0) return;
+    if (!could_be_dated(name) || std::ranges::count(present, name) > 0) return;
+    const bool dated = is_date(name);
     for (const std::string& other : present) {
-      if (!could_become(other, name)) continue;
+      if (dated ? !could_become(other, name) : !is_date(other) || !could_become(name, other))
+        continue;
       throw BadLine(fmt::format(
-          "{} could be a date that a spreadsheet made of the event's {}; write that name, or if "
-          "this is another area, add a word to it",
-          quoted(name), quoted(other)));
+          "{} could be {} the event's {}; write that name, or if this is another area, add a word "
+          "to it",
+          quoted(name),
+          dated ? "a date that a spreadsheet made of" : "what a spreadsheet turned into",
+          quoted(other)));
     }
   }
 
@@ -413,6 +413,7 @@ class Draft {
   std::map<std::pair<size_t, std::optional<size_t>>, size_t> pool_lines_;  // By pool and channel.
   size_t seats_ = 0;
   Totals totals_;
+  Garblings garblings_{options_.present_labels};
   std::string area_;  // Of the last line.
 };
 
@@ -424,7 +425,7 @@ ImportOptions options_for_adding_to(const api::Manifest& event) {
   for (const api::Pool& pool : event.pools) areas.push_back(pool.name);
   std::set<std::string> labels;
   const auto keep = [&](const std::string& name) {
-    if (!std::ranges::all_of(name, absl::ascii_isascii)) labels.insert(name);
+    if (can_be_garbled(name)) labels.insert(name);
   };
   std::ranges::for_each(areas, keep);
   for (const api::Section& section : event.sections) {

@@ -25,7 +25,8 @@ struct ImportOptions {
   bool decimals_assumed = false;           // As in api::Manifest.
   std::string encoding = "utf-8";          // Any name that ICU knows.
   std::vector<std::string> present_areas;  // The sections and pools of the event that it adds to.
-  std::set<std::string> present_labels;    // Of those, its rows and its seats, all beyond ASCII.
+  std::set<std::string>
+      present_labels;  // Of those, its rows and its seats, all that can be garbled.
 };
 
 inline unsigned decimals_of(const ImportOptions& options) {

@@ -85,6 +85,19 @@ bool counts_in_twos(Steps steps, bool row_has_ones) {
   return ones == 1 && std::ranges::min(steps) < 0 && std::ranges::max(steps) > 0;
 }
 
+// "MAR-1" for "MAR1".
+std::string with_parts_apart(std::string_view label) {
+  std::string parted;
+  for (const char letter : label) {
+    if (!parted.empty() && absl::ascii_isalnum(parted.back()) && absl::ascii_isalnum(letter) &&
+        absl::ascii_isdigit(parted.back()) != absl::ascii_isdigit(letter)) {
+      parted += '-';
+    }
+    parted += letter;
+  }
+  return parted;
+}
+
 }  // namespace
 
 std::string Counter::label(int64_t at) const {
@@ -135,9 +148,16 @@ bool is_date(std::string_view label) {
          (label.size() == 8 && numbers == 3 && label[2] == '.' && label[5] == '.');
 }
 
+bool could_be_dated(std::string_view label) {
+  const std::string parted = with_parts_apart(label);
+  const std::vector<std::string> words = words_of(parted);
+  return is_date(label) || is_date(parted) ||
+         (words.size() >= 2 && std::ranges::all_of(words, is_number));
+}
+
 bool could_become(std::string_view label, std::string_view date) {
-  const std::vector<std::string> words = words_of(label);
-  if (!is_date(label) && (words.size() < 2 || !std::ranges::all_of(words, is_number))) return false;
+  if (!could_be_dated(label)) return false;
+  const std::vector<std::string> words = words_of(with_parts_apart(label));
   // The day stays, but a year has two digits or four.
   const auto day_in = [](const std::string& word) {
     const auto number = word.size() <= 2 ? number_in(word) : std::nullopt;

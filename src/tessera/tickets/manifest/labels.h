@@ -35,6 +35,8 @@ std::optional<int64_t> distance(std::string_view from, std::string_view to);
 bool is_spoilt(std::string_view label);
 // Such as "1-Jul", "01. Okt", "2031-01-10", "1/7/31" or "1月7日".
 bool is_date(std::string_view label);
+// It is a date, or a spreadsheet would make one of it, as of "3-4" and "MAR1".
+bool could_be_dated(std::string_view label);
 // Whether a spreadsheet could have made that date of the label, as "4-Mar" of "3-4".
 bool could_become(std::string_view label, std::string_view date);
 

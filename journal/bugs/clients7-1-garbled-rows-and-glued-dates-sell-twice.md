@@ -1,0 +1,14 @@
+# A garbled row, a lost letter and the date made of `MAR1` went on sale twice
+
+Two outside testers (models) found them on real processes.
+
+**How it showed.** `add-seats` took the row `Ã‘` beside `Ñ`, the sections `??????` beside `Сектор` and `S√ºd` beside `Süd`, and `01-Mar` beside `MAR1`. It also took the true name beside a spoilt one.
+
+**Cause.** The guard knew one accident, in one direction, and only for areas.
+
+**Fix.** Two labels are one if they are the same bytes in two encodings, of which one is UTF-8 or windows-1252, or if one has `?` or U+FFFD for the other's letters. A month with a number glued to it counts as something that becomes a date. Both rules work in both directions.
+Treating all letters beyond ASCII as alike would be simpler, but would refuse `二楼` beside `一楼`.
+
+**Not caught.** A letter that is saved as its nearest, as `Plyta` for `Płyta`, since `N` and `Ñ` are two rows. The dry run lists such seats as new.
+
+**Tests.** `Encodings.NoLabelOfTheEventComesBackInAnother`, `Encodings.NewLabelsBeyondAsciiAreAdded`, `Meaning.AnAreaAndTheDateMadeOfItAreNotBothOnSale`.

@@ -1,0 +1,40 @@
+// Finds an event's labels in a file that has been saved or opened in the wrong encoding.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <unicode/ucnv.h>
+
+#include <set>
+#include <string>
+#include <vector>
+
+namespace tessera::manifest {
+
+// Whether it has letters beyond ASCII, or marks that may stand for them.
+bool can_be_garbled(std::string_view label);
+
+// Two labels are one if they are the same bytes in two encodings, as "Süd" and "SÃ¼d" are, or if
+// one has lost the other's letters, as "S?d" has. Either may be the event's.
+class Garblings {
+ public:
+  // Those of the event that can be garbled. They must outlive this.
+  explicit Garblings(const std::set<std::string>& present);
+
+  // Null if it is a label of the event, or a new one.
+  [[nodiscard]] const std::string* original_of(const std::string& label) const;
+
+ private:
+  // Forms match only if one of them is usual. Among all code pages, too much would by chance.
+  struct Form {
+    size_t hash = 0;
+    bool usual = false;
+  };
+  [[nodiscard]] std::vector<Form> forms_of(const std::string& label) const;
+
+  const std::set<std::string>& present_;
+  std::vector<icu::LocalUConverterPointer> converters_;
+  absl::flat_hash_map<size_t, const std::string*> by_any_form_;
+  absl::flat_hash_map<size_t, const std::string*> by_usual_form_;
+};
+
+}  // namespace tessera::manifest
