@@ -376,6 +376,40 @@ TEST(Meaning, ACellThatItsKindOfLineHasNoUseForIsListed) {
                     "Step, on lines of standing places"}));
 }
 
+TEST(Meaning, AMarkIsNotReadInTwoWays) {
+  const auto priced = [](const std::string& one, const std::string& other) {
+    return headed("Price minor", (one + "\nS;A;2;" + other).c_str());
+  };
+  EXPECT_SAYS(priced("950.000", "4950.000"), "the same mark for thousands and for decimals");
+  EXPECT_SAYS(priced("4950,000", "950,000"), "the same mark for thousands and for decimals");
+  for (const auto& [one, other] : Cases{{"950.000", "1.950.000"},
+                                        {"950.00", "4950.000"},
+                                        {"950,000", "950,000.00"},
+                                        {"950.000", "0.000"}}) {
+    EXPECT_EQ(problems(priced(one, other)), "");
+  }
+}
+
+TEST(Meaning, ACodeForAChannelIsNotTakenForNo) {
+  const auto coded = [](const std::string& one, const std::string& other) {
+    return headed("Price;Channel", ("5;" + one + "\nS;A;2;5;" + other).c_str());
+  };
+  for (const auto& [one, other] : Cases{{"M", "N"}, {"N", "M"}, {"SE", "NO"}}) {
+    EXPECT_SAYS(coded(one, other), "could be a channel or the general sale");
+  }
+  for (const auto& [one, other] : Cases{{"Y", "N"}, {"Members", "No"}, {"M", ""}}) {
+    EXPECT_EQ(load(coded(one, other)).channels.size(), 1U);
+  }
+}
+
+TEST(Meaning, AGapIsOneInAnyTier) {
+  const auto runs = [](const std::string& lines) {
+    return load("Section,Row,Seat,Price\n" + lines).sections.at(0).rows.size();
+  };
+  EXPECT_EQ(runs("S,A,1,5\nS,A,2,5\nS,A,4,9\nS,A,6,9"), 3U);
+  EXPECT_EQ(runs("S,A,1,5\nS,A,3,5\nS,A,2,9\nS,A,4,9"), 2U);
+}
+
 TEST(Headings, OrdinaryOnesLoad) {
   for (const char* text : {
            "Block,Row,Seat\nS,A,1\nS,A,2",

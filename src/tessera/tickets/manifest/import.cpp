@@ -11,6 +11,7 @@
 #include "tessera/tickets/manifest/cells.h"
 #include "tessera/tickets/manifest/garbling.h"
 #include "tessera/tickets/manifest/labels.h"
+#include "tessera/tickets/manifest/readings.h"
 #include "tessera/tickets/manifest/text.h"
 #include "tessera/tickets/manifest/totals.h"
 
@@ -131,10 +132,10 @@ struct RowDraft {
   absl::flat_hash_map<std::string, size_t> channel_of_seat;  // Only for those that have one.
 };
 
-void append_runs(Stretch&& stretch, std::vector<api::Row>& runs) {
+void append_runs(Stretch&& stretch, bool row_has_ones, std::vector<api::Row>& runs) {
   auto& [label, tier, seats] = stretch.row;
   std::vector<size_t> ends;
-  if (stretch.one_by_one && !stretch.named) ends = find_gaps(seats);
+  if (stretch.one_by_one && !stretch.named) ends = find_gaps(seats, row_has_ones);
   ends.push_back(seats.size());
   auto start = std::make_move_iterator(seats.begin());
   for (const size_t end : ends) {
@@ -235,6 +236,9 @@ class Draft {
       std::vector<api::Row>& runs = manifest.sections.emplace_back(api::Section{name}).rows;
       review_labels(rows, import_);
       for (auto& row : rows.items()) {
+        const bool has_ones = std::ranges::any_of(row.value.stretches, [](const Stretch& stretch) {
+          return stretch.one_by_one && counts_in_ones(stretch.row.seats);
+        });
         for (Stretch& stretch : row.value.stretches) {
           for (const std::string& seat : stretch.row.seats) {
             const auto channel = row.value.channel_of_seat.find(seat);
@@ -242,7 +246,7 @@ class Draft {
               append_run(manifest.channels[channel->second].seats, {number, 1});
             ++number;
           }
-          append_runs(std::move(stretch), runs);
+          append_runs(std::move(stretch), has_ones, runs);
         }
       }
     }
@@ -259,10 +263,14 @@ class Draft {
 
   std::optional<api::Money> price_of(const Line& line) {
     std::optional<api::Money> price;
-    if (!line[Column::kPrice].empty()) price = price_in(line[Column::kPrice], options_);
+    if (!line[Column::kPrice].empty()) {
+      price = price_in(line[Column::kPrice], options_);
+      if (decimals_of(options_) == 0) marks_.check(line[Column::kPrice], *price, line.number);
+    }
     if (!line[Column::kMinorPrice].empty()) {
       if (price) throw BadLine("the line has a price in both major and minor units");
       price = parse_minor_price(line[Column::kMinorPrice]);
+      marks_.check(line[Column::kMinorPrice], *price, line.number);
     }
     return price;
   }
@@ -290,6 +298,7 @@ class Draft {
 
   std::optional<size_t> channel_of(const Line& line) {
     const std::string_view name = channel_in(line);
+    codes_.check(line[Column::kChannel], name.empty(), line.number);
     if (name.empty()) return std::nullopt;
     const size_t channel = channels_.find_or_add("channel", name, line.number);
     if (channel >= api::kMaxChannels)
@@ -413,6 +422,8 @@ class Draft {
   std::map<std::pair<size_t, std::optional<size_t>>, size_t> pool_lines_;  // By pool and channel.
   size_t seats_ = 0;
   Totals totals_;
+  PriceMarks marks_;
+  ChannelCodes codes_;
   Garblings garblings_{options_.present_labels};
   std::string area_;  // Of the last line.
 };

@@ -74,6 +74,14 @@ Range sides_of(std::string_view label) {
 // Steps of 1 and 2 from each seat to the next, and 0 where the labels don't tell.
 using Steps = std::span<const int64_t>;
 
+std::vector<int64_t> steps_of(std::span<const std::string> labels) {
+  std::vector<int64_t> steps;
+  for (size_t i = 1; i < labels.size(); ++i) {
+    steps.push_back(distance(labels[i - 1], labels[i]).value_or(0));
+  }
+  return steps;
+}
+
 bool has_step(Steps steps, int64_t size) {
   return std::ranges::any_of(steps, [&](int64_t step) { return std::abs(step) == size; });
 }
@@ -216,12 +224,10 @@ std::vector<std::string_view> find_several(std::span<const std::string_view> lab
   return found;
 }
 
-std::vector<size_t> find_gaps(std::span<const std::string> labels) {
-  std::vector<int64_t> steps;
-  for (size_t i = 1; i < labels.size(); ++i) {
-    steps.push_back(distance(labels[i - 1], labels[i]).value_or(0));
-  }
-  const bool row_has_ones = has_step(steps, 1);
+bool counts_in_ones(std::span<const std::string> labels) { return has_step(steps_of(labels), 1); }
+
+std::vector<size_t> find_gaps(std::span<const std::string> labels, bool row_has_ones) {
+  const std::vector<int64_t> steps = steps_of(labels);
   std::vector<size_t> gaps;
   // Each stretch between two jumps has a numbering of its own, as in 1 3 5 101 102 103.
   for (size_t start = 0, end = 0; start < steps.size(); start = end + 1) {

@@ -55,6 +55,8 @@ std::vector<std::string_view> find_several(std::span<const std::string_view> lab
                                            const SeatsOf& seats_of = nullptr);
 
 // The places in a row's labels, in order, at which the numbering shows that seats were left out.
-std::vector<size_t> find_gaps(std::span<const std::string> labels);
+std::vector<size_t> find_gaps(std::span<const std::string> labels, bool row_has_ones);
+// Whether any two in a row are one apart.
+bool counts_in_ones(std::span<const std::string> labels);
 
 }  // namespace tessera::manifest

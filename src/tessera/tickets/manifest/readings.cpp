@@ -1,0 +1,45 @@
+#include "tessera/tickets/manifest/readings.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "tessera/tickets/manifest/cells.h"
+#include "tessera/tickets/manifest/text.h"
+
+namespace tessera::manifest {
+
+void PriceMarks::check(std::string_view cell, api::Money price, size_t line) {
+  const std::string_view amount = cell.substr(0, cell.find_last_of("0123456789"));
+  const size_t mark = amount.find_last_of(".,");
+  if (price == 0 || mark == std::string_view::npos || mark < cell.find_first_of("0123456789"))
+    return;
+  // Zeros that were decimals are not in the price.
+  const std::string_view digits = cell.substr(cell.find_first_of("123456789"));
+  const bool groups =
+      std::ranges::count_if(digits, absl::ascii_isdigit) == std::ssize(std::to_string(price));
+  auto& lines = lines_.at(cell[mark] == '.' ? 0 : 1);
+  if (const size_t other = lines.at(groups ? 0 : 1); other != 0) {
+    throw BadLine(fmt::format(
+        "the price {} and the one on line {} have the same mark for thousands and for decimals; "
+        "write them without it",
+        quoted(cell), other));
+  }
+  lines.at(groups ? 1 : 0) = line;
+}
+
+void ChannelCodes::check(std::string_view cell, bool is_general, size_t line) {
+  if (cell.empty() || cell.size() > 2 || !std::ranges::all_of(cell, absl::ascii_isalpha)) return;
+  if (cell == "Y" || cell == "y") return;
+  auto& lines = lines_.at(cell.size() - 1);
+  if (const size_t other = lines.at(is_general ? 0 : 1); other != 0) {
+    throw BadLine(fmt::format(
+        "beside the code on line {}, {} could be a channel or the general sale; give the channel a "
+        "longer name, or leave the cell empty",
+        is_general ? other : line, cell.size() == 1 ? "\"N\"" : "\"NO\""));
+  }
+  lines.at(is_general ? 1 : 0) = line;
+}
+
+}  // namespace tessera::manifest

@@ -1,0 +1,31 @@
+// Cells whose usual reading another line of the file puts in doubt. Each check throws BadLine.
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "tessera/tickets/api/manifest.h"
+
+namespace tessera::manifest {
+
+// In prices without decimals, "950.000" has thousands, but not beside "4950.000".
+class PriceMarks {
+ public:
+  void check(std::string_view cell, api::Money price, size_t line);
+
+ private:
+  // The last line with each of "." and ",", before decimals and before thousands.
+  std::array<std::array<size_t, 2>, 2> lines_{};
+};
+
+// The channel "N" is none, but not beside the channel "M". Nor is "NO" beside "SE".
+class ChannelCodes {
+ public:
+  void check(std::string_view cell, bool is_general, size_t line);
+
+ private:
+  // By length, the last line with a code, and with a "no".
+  std::array<std::array<size_t, 2>, 2> lines_{};
+};
+
+}  // namespace tessera::manifest
