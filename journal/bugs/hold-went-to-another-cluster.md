@@ -9,3 +9,5 @@ counted too. A first guess blamed the order of the reload, and changed nothing.
 **Fix.** Only an answer that names the cluster counts.
 
 **Tests.** `test_another_cluster_at_the_same_address_gets_no_basket` now holds back the other reads for 3 s.
+
+**With the same token.** Another tester gave both clusters one token, and hid the tab, which then read nothing and went on retrying. So after a write that the gateway did not answer, the page sends no other until a read has named the cluster. The test is `test_a_retry_waits_for_a_read_that_names_the_cluster`.

@@ -140,6 +140,19 @@ class Events(PageTest):
         self.assertEqual((self.menu(), self.find("#basket").text), (["opera"], ""))
         self.assertEqual(caller.get(event)["total"]["held"], 0)
 
+    def test_a_retry_waits_for_a_read_that_names_the_cluster(self) -> None:
+        event = self.create()
+        self.open(self.clerk, event)
+        self.pick("A1")
+        self.relay.lose_request = b" /v1/events"
+        self.press("#hold")
+        self.see("#message", "not known whether the hold went through")
+        self.relay.lose_request = b"GET /v1/events"
+        time.sleep(3)
+        self.assertEqual(self.sale.get(event)["total"]["held"], 0)
+        self.relay.lose_request = None
+        eventually(lambda: self.sale.get(event)["total"]["held"] == 1)
+
     def test_references_of_dots_are_found(self) -> None:
         event = self.create()
         self.open(self.clerk, event)

@@ -37,6 +37,7 @@ export const randomId = () => crypto.getRandomValues(new BigUint64Array(1))[0].t
 // address gives its events the same IDs, and the event "replaced" tells of that.
 export const session = new EventTarget();
 let provenToken = null;  // A read with it was answered by the cluster that this tab knows.
+let inDoubt = false;  // A write has gone unanswered since, so the gateway may be another by now.
 
 function checkCluster(response, token) {
   const cluster = response.headers.get('Tessera-Cluster');
@@ -45,6 +46,7 @@ function checkCluster(response, token) {
     throw new Problem({}, kReplaced);
   }
   if (cluster !== null) sessionStorage.setItem('cluster', cluster);
+  if (cluster !== null) inDoubt = false;
   if (response.ok && cluster !== null) provenToken = token;
 }
 
@@ -99,10 +101,20 @@ export async function get(path, signal) {
 // One try. Unless its problem's outcome is "not_done", only another with the same key tells how it ended.
 export async function post(path, body, key) {
   if (provenToken !== sessionStorage.getItem('token')) throw new Problem({}, 'The page is not signed in yet.');
+  if (inDoubt) {
+    // How this read ends says nothing of the write.
+    const failure = await get(path.split('/', 2).join('/')).then(() => undefined, (problem) => problem.message);
+    if (inDoubt || failure === kReplaced) throw new Problem({}, failure ?? kUnreachable);
+  }
   const request = new Request();
   const headers = {'Content-Type': 'application/json', 'Idempotency-Key': key};
   const options = {method: 'POST', headers, body: JSON.stringify(body)};
-  return request.within(kPatienceMs, (await request.send(path, options)).json());
+  try {
+    return await request.within(kPatienceMs, (await request.send(path, options)).json());
+  } catch (problem) {
+    if (problem.body?.code === undefined) inDoubt = true;
+    throw problem;
+  }
 }
 
 // The number by which the limit per buyer counts a customer: the one given, or one made from a name.
