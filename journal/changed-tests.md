@@ -112,5 +112,5 @@ The rush on slow links had lost its check of recovery and of the history, and ha
 Every new test asserts something. `an_edit_keeps_the_access_list` returns unseen on a file system without such lists, and `a_process_that_is_refused_memory_says_so` takes any last line of the program's.
 The limit of `ARushOnSlowLinksRaises`, 1.4 times the lull on one seed, guards what was reached and is not the promise. An expected failure has the promise's 90%.
 
-Two expected failures give one class its inputs by hand, and would not notice a fix outside it. `SuspendedMajority` would miss a clock that runs through a suspension.
+Two expected failures give one class its inputs by hand, and would not notice a fix outside it. `SuspendedMajority` missed the clock that runs through a suspension, and is now `FrozenMajority`, for machines that have none.
 `AThinClientThatComesBackLate` would miss a change to `Credit`, and its cause is only the likely one of what real processes showed.

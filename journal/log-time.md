@@ -51,4 +51,4 @@ Two suspended machines and one right one look exactly like two right ones and on
 A step is two entries, with the times before and after it. The first expires what was due, so an idle log gains nothing by a step either way, and clocks that go to and fro keep no hold alive.
 A replica dates a step to its last look at the clocks, and keeps it until the log's time shows that it is logged. So a new leader logs it once.
 
-Steps of 5 s or less count as time. A suspension of a majority's machines looks like a step to them unless they hear another first, so holds can outlast it.
+Steps of 5 s or less count as time. Restarts, suspensions and what cannot be told are [in a later note](bugs/core6-steps-of-the-clocks.md).

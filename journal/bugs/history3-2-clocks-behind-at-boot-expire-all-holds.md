@@ -10,7 +10,7 @@ A tester (a model) found it: history3-2-clocks-behind-at-boot-expire-all-holds.
 
 A first fix took the next long gap after a step back for the clocks' return. It missed a step with none before it and an event that had moved, and took a true pause for a step. It is gone.
 
-**Cost.** A flag in the entry, and a new kind of change in the feed. A step while a majority is stopped [can still be taken](core6-steps-of-the-clocks.md) for part of the outage.
+**Cost.** A flag in the entry, and a new kind of change in the feed. A step while all machines reboot [can still be taken](core6-steps-of-the-clocks.md) for part of the outage.
 
 **Tests.** `sim.Seeds/ClockSteps`, `MoveScripts.ClocksThatStepForwardWhileAnEventIsFrozenEndNoHold`, `Sale.ClocksThatAllStepForwardEndNoHold`, `protocol.Stepping` and
 `Guards.AnEventThatMovesWhileTheClocksAreBehindKeepsItsHolds`.

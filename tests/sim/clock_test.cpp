@@ -153,17 +153,67 @@ TEST_P(ClockSteps, BackCountInTheElectionOfAnIdleGroup) {
   expect_its_true_time_left(-15s);
 }
 
-// Expected to fail: it asserts the miss. They cannot know of the step without the other two.
-TEST_P(ClockSteps, WhileAMajorityIsStoppedAreTakenForItsOutage) {
+TEST_P(ClockSteps, WhileAMajorityIsStoppedAreToldByItsMachines) {
   hold();
   wait(1s);
   for (const ReplicaId id : {d, e}) node(id).pause();
-  for (const ReplicaId id : {a, b, c}) node(id).kill();
-  set_clocks(world->all(), 1h);
-  for (const ReplicaId id : {a, b, c}) node(id).start();
-  leader_among({a, b, c});
-  EXPECT_EQ(status_of(send(api::ReadHold{hold_})), api::Status::kExpired);
+  Duration error{};
+  for (const Duration step : std::initializer_list<Duration>{1h, 8s, 0s, 1h}) {
+    wait(9s);
+    for (const ReplicaId id : {a, b, c}) node(id).kill();
+    set_clocks(world->all(), error += step);
+    wait(20s);
+    for (const ReplicaId id : {a, b, c}) node(id).start();
+    leader_among({a, b, c});
+    expect_its_true_time_left(error);
+  }
   for (const ReplicaId id : {d, e}) node(id).resume();
+  steer_to(e);
+  expect_its_true_time_left(error);
+}
+
+TEST_P(ClockSteps, WhileAMajorityRebootsAreToldByTheOthers) {
+  hold();
+  Duration error{};
+  for (const bool others_run : {true, false}) {
+    steer_to(a);
+    // They lag, so neither is elected.
+    for (const ReplicaId id : {d, e}) others_run ? world->isolate(id) : node(id).kill();
+    expect_its_true_time_left(error);
+    for (const ReplicaId id : {a, b, c}) node(id).reboot();
+    set_clocks({a, b, c}, error += 1h);
+    wait(20s);
+    for (const ReplicaId id : {a, b, c}) node(id).start();
+    wait(2s);
+    world->heal();
+    for (const ReplicaId id : {d, e}) node(id).start();
+    await_all_ready();
+    expect_its_true_time_left(error);
+  }
+}
+
+TEST_P(ClockSteps, AreNotLoggedAgainOnTheWordOfOneThatWasStopped) {
+  hold();
+  wait(1s);
+  for (const ReplicaId id : {d, e}) node(id).kill();
+  set_clocks(world->all(), 10s);
+  wait(1s);
+  expect_its_true_time_left(10s);
+  for (const ReplicaId id : {a, b, c}) node(id).reboot();
+  wait(30s);
+  for (const ReplicaId id : world->all()) node(id).start();
+  await_all_ready();
+  expect_its_true_time_left(10s);
+}
+
+// Expected to fail: it asserts the miss. No clock has run through the outage.
+TEST_P(ClockSteps, WhileEveryMachineRebootsAreTakenForTheOutage) {
+  hold();
+  for (const ReplicaId id : world->all()) node(id).reboot();
+  set_clocks(world->all(), 1h);
+  for (const ReplicaId id : world->all()) node(id).start();
+  await_all_ready();
+  EXPECT_EQ(status_of(send(api::ReadHold{hold_})), api::Status::kExpired);
 }
 
 TEST_P(ClockSteps, AreNotMadeOfAPauseOrAnOutage) {

@@ -62,8 +62,9 @@ TEST_F(Stepping, IsNotWhatOneSuspendedMachineSees) {
   EXPECT_EQ(watch(kStart + 2 * kHourMs, 50 + kHourMs, kHourMs + 50), kNone);
 }
 
-// Expected to fail: it asserts the miss. The peer that ran throughout is heard too late.
-TEST(SuspendedMajority, IsTakenForAStepThatItsWitnessDoesNotUndo) {
+// Expected to fail: it asserts the miss. Two virtual machines were frozen with all their clocks,
+// and the peer that ran throughout is heard too late.
+TEST(FrozenMajority, IsTakenForAStepThatItsWitnessDoesNotUndo) {
   Steps steps;
   const auto at = [](uint64_t ms) { return Steps::Steady{.ms = ms}; };
   steps.watch(kStart, kStart, {at(0), at(0), at(0)});

@@ -52,6 +52,7 @@ class Node::Server final : private Observer {
         replica({node.id_, node.incarnation_, run_}, around_.settings,
                 {socket_, file_, log, machine, machine, *this}, std::move(found.recovery),
                 around_.scheduler.now()) {
+    if (node.look_) replica.recall(*node.look_);
     if (!node.diverged_.empty()) replica.stay_stopped(node.diverged_);
     socket_.watch([this](const Packet& packet) {
       around_.oracle.sent(life_, packet);
@@ -75,6 +76,7 @@ class Node::Server final : private Observer {
   Instant end_turn() {
     const Instant next = replica.poll();
     log.flush();
+    node_.look_ = replica.look();
     return bodies_.empty() ? next : around_.scheduler.now();
   }
 
@@ -259,6 +261,7 @@ void Node::reboot() {
   cut_power();
   surroundings_.scheduler.trace(1, "r{} is rebooted", id_);
   memory_->contents.clear();
+  look_.reset();
   proven_ = false;
 }
 

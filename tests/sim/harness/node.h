@@ -114,6 +114,7 @@ class Node {
   std::shared_ptr<state::MemoryBackend> state_ = std::make_shared<state::MemoryBackend>();
   // The life that `state_` belongs to. The state is not on `disk_`, so a rejoin cannot move it.
   Incarnation incarnation_ = Incarnation::kNone;
+  std::optional<Look> look_;  // In the machine's memory.
   Paces paces_;
   Duration clock_error_{};
   std::function<void()> set_clocks_;

@@ -247,7 +247,7 @@ def test_a_machine_without_shared_memory_says_so_and_serves():
 def test_the_proofs_of_deleted_clusters_do_not_pile_up():
     cluster = Cluster.up(log_bytes=16 << 20)
     cluster.stop(C)
-    (idle,) = memory_of(A)
+    (idle,) = [path for path in memory_of(A) if path.suffix == ".proof"]
     for number in range(5000):
         forgotten = idle.with_name(f"{number}-g9-r0.proof")
         forgotten.touch()
@@ -257,7 +257,7 @@ def test_the_proofs_of_deleted_clusters_do_not_pile_up():
     start(cluster, C)
     eventually(lambda: cluster.log(*C).count("serving") == 2, "its start")
     promise(len(list(idle.parent.iterdir())) < 4100, "they all stay")
-    assert all(memory_of(replica) for replica in (A, B, C))
+    assert all(len(memory_of(replica)) == 2 for replica in (A, B, C))
 
 
 scenario.main()

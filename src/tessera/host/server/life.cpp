@@ -30,8 +30,9 @@ Life::Life(const Host& host, Link& link, Recovered recovered)
                host.options.cluster.settings,
                {link_, host.whereabouts, log_, machine_, machine_, *this,
                 forged_steps(host.options.keys)},
-               std::move(recovered.recovery), net::now()),
+               std::move(recovered.recovery), os::since_boot()),
       operator_handler_(host, link_, machine_, replica_, set_aside_) {
+  if (const std::optional<Look> look = last_look_.read()) replica_.recall(*look);
   link_.set_peers(replica_.report().addresses);
   if (const std::optional<std::string>& reason = host.directory.divergence()) {
     replica_.stay_stopped(*reason);
@@ -91,6 +92,7 @@ void Life::run() {
     if (now >= publish_at) {
       machine_.report_failure();
       publish_status();
+      last_look_.write(replica_.look());
       operator_handler_.tidy(now);
       if (operator_handler_.is_over(now)) return;
       link_.follow(host_.whereabouts.binding());
@@ -106,15 +108,21 @@ void Life::run() {
       spdlog::info("told to stop: passing on leadership and reply duty");
       stop.fd = -1;
       stop_by = net::now() + kLongestDrain;
-      replica_.set_time(net::now(), operator_handler_.wall_clock());
+      tell_time();
       replica_.drain();
     }
   }
 }
 
+Instant Life::tell_time() {
+  const Instant now = os::since_boot();
+  replica_.set_time(now, operator_handler_.wall_clock());
+  return now;
+}
+
 Instant Life::turn(bool data_ready, bool control_ready) {
   const Instant now = net::now();
-  replica_.set_time(now, operator_handler_.wall_clock());
+  const Instant replicas_now = tell_time();
   const auto deliver = [this, now](const Datagram& datagram) {
     if (admin::Responder::claims(datagram.message)) {
       operator_handler_.on_datagram(datagram, now);
@@ -127,7 +135,7 @@ Instant Life::turn(bool data_ready, bool control_ready) {
   if (control_ready) {
     // By the turn's clock a status might arrive before it was sent, and all later ones look late.
     link_.receive(Link::Port::kControl, [&](const Datagram& datagram) {
-      replica_.set_time(net::now(), operator_handler_.wall_clock());
+      tell_time();
       deliver(datagram);
     });
   }
@@ -142,7 +150,7 @@ Instant Life::turn(bool data_ready, bool control_ready) {
   // The one time that this thread waits for the disk. Its peers have been warned by now.
   if (divergence_) host_.directory.record_divergence(std::move(*divergence_));
   divergence_.reset();
-  return due;
+  return due == kNever ? kNever : now + (std::max(due, replicas_now) - replicas_now);
 }
 
 void Life::publish_status() {

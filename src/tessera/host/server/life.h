@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tessera/host/server/last_look.h"
 #include "tessera/host/server/moving.h"
 #include "tessera/host/server/operator_handler.h"
 #include "tessera/host/server/pinning.h"
@@ -30,6 +31,8 @@ class Life final : private Observer {
   void diverged(std::string_view reason) override;
 
   storage::ThreadedLog::Callbacks log_callbacks();
+  // The replica has a clock of its own, by which a suspension of the machine is a pause.
+  Instant tell_time();
   // Returns when the next one is due.
   Instant turn(bool data_ready, bool control_ready);
   // For each thread that requests wait for.
@@ -47,6 +50,7 @@ class Life final : private Observer {
   bool was_ready_ = false;
   bool bodies_left_ = false;  // The last turn did not empty the data socket.
   SetAsideFiles set_aside_{host_.directory};
+  LastLook last_look_{host_.options};
   ThreadedMachine machine_;
   storage::ThreadedLog log_;
   replica::Replica replica_;

@@ -82,12 +82,13 @@ void remove_surplus(const Path& folder) {
 
 }  // namespace
 
-Path memory_file(const Owner& owner) {
-  return mark_file(fmt::format("/dev/shm/tessera-{}", geteuid()), owner).replace_extension("proof");
+Path memory_file(const Owner& owner, const char* extension) {
+  return mark_file(fmt::format("/dev/shm/tessera-{}", geteuid()), owner)
+      .replace_extension(extension);
 }
 
-std::shared_ptr<Memory> open_memory(const Owner& owner) {
-  const Path path = memory_file(owner);
+std::shared_ptr<Memory> open_memory(const Owner& owner, const char* extension) {
+  const Path path = memory_file(owner, extension);
   try {
     const os::Descriptor folder = open_private_folder(path.parent_path());
     os::Descriptor file(openat(folder.get(), path.filename().c_str(),

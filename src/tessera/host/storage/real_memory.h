@@ -7,10 +7,14 @@
 
 namespace tessera::storage {
 
-Path memory_file(const Owner& owner);
+// It has a file for each record.
+constexpr const char* kProofExtension = "proof";
+constexpr const char* kLookExtension = "look";
+
+Path memory_file(const Owner& owner, const char* extension = kProofExtension);
 
 // Makes the file if need be, and changes nothing in it. If there are thousands, it removes the
 // oldest that are not in use. Throws Refusal if the machine has no such place for this user.
-std::shared_ptr<Memory> open_memory(const Owner& owner);
+std::shared_ptr<Memory> open_memory(const Owner& owner, const char* extension = kProofExtension);
 
 }  // namespace tessera::storage

@@ -22,7 +22,11 @@ struct Parts {
     const peers::Clocks clocks = roster.clocks();
     std::optional<UnixMs> time = clocks.set_back_from(log.last_time());
     if (!time) time = clocks.after(log.last_time());
-    return time ? steps.watch(*time, log.last_time(), roster.steady_clocks()) : std::nullopt;
+    if (!time) return std::nullopt;
+    std::optional<peers::Step> step = steps.watch(*time, log.last_time(), roster.steady_clocks());
+    if (!steps.knows()) step = steps.ask(roster.looks(), context.now);
+    if (steps.knows()) context.look = steps.look(context.now);
+    return step;
   }
 };
 

@@ -5,6 +5,7 @@
 
 #include "tessera/replication/peers/pull_window.h"
 #include "tessera/replication/ports/counters.h"
+#include "tessera/replication/ports/look.h"
 #include "tessera/replication/ports/observer.h"
 #include "tessera/replication/ports/settings.h"
 #include "tessera/replication/wire/limits.h"
@@ -33,7 +34,8 @@ struct Context {
   Index commit{};
   // The part of the commit that a majority holds whole: in state and log, with no hole between.
   Index solid{};
-  Membership membership;  // The newest in the log, committed or not.
+  Membership membership;     // The newest in the log, committed or not.
+  std::optional<Look> look;  // At first an earlier run's, if the machine remembers it.
 
   Run run;
   // Those that it may have allowed to stand in the next term. An earlier run may have allowed any.

@@ -137,6 +137,9 @@ void Roster::time_paths() {
 void Roster::stamp(wire::Status& status) {
   reckon_time();
   status.reckoned = reckoning();
+  if (const std::optional<Look>& look = context_.look) {
+    status.look = {look->time, static_cast<uint64_t>((context_.now - look->at) / 1ms)};
+  }
   status.sent_us = run_clock_us();
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     if (id == context_.id || !heard_lately(id)) continue;
@@ -264,6 +267,18 @@ Steps::Readings Roster::steady_clocks() const {
     }
   }
   return readings;
+}
+
+Steps::Looks Roster::looks() const {
+  Steps::Looks looks;
+  if (context_.look) looks.push_back(*context_.look);
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    const Peer& peer = peers_[id];
+    if (id == context_.id || !heard_lately(id) || !peer.status.look) continue;
+    const auto [time, age_ms] = *peer.status.look;
+    looks.push_back({time, peer.heard - peer.round_trip - std::chrono::milliseconds(age_ms)});
+  }
+  return looks;
 }
 
 std::optional<UnixMs> Roster::reckoning() const {

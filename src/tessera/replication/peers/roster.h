@@ -123,6 +123,7 @@ class Roster {
   // Of those that were heard lately.
   [[nodiscard]] Clocks clocks() const;
   [[nodiscard]] Steps::Readings steady_clocks() const;
+  [[nodiscard]] Steps::Looks looks() const;
 
  private:
   [[nodiscard]] bool replaced(const Peer& peer) const;

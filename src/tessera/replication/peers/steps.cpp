@@ -42,6 +42,7 @@ std::optional<Step> Steps::watch(UnixMs time, UnixMs log_time, const Readings& r
   const UnixMs unstepped = steps ? time - moved : time;
   forget_if_logged(unstepped, log_time);
   if (log_time != log_time_) log_on_time_ = log_time + kMostClockGapMs / 2 >= unstepped;
+  knows_ = knows_ || log_on_time_;
   const bool log_went_back = log_time < std::exchange(log_time_, log_time);
   // It may have come at any time since the last look, and have been logged since.
   const UnixMs earliest = std::exchange(time_, time);
@@ -57,6 +58,33 @@ std::optional<Step> Steps::watch(UnixMs time, UnixMs log_time, const Readings& r
     unlogged_ = step;
   forget_if_logged(time, log_time);
   return unlogged_;
+}
+
+std::optional<Step> Steps::ask(const Looks& looks, Instant now) {
+  if (looks.empty()) return unlogged_;
+  // The log may have taken entries, and steps, since a look. Still, no more than the look's age has
+  // passed since the later of the two.
+  const auto from = [&](const Look& look) { return std::max(look.time, log_time_); };
+  const auto age = [&](const Look& look) -> UnixMs { return (now - look.at) / 1ms; };
+  const auto is_current = [&](const Look& look) {
+    return look.time + kMostClockGapMs >= log_time_;
+  };
+  // The one that leaves the least for a step, since a monotonic clock may have stood still.
+  const Look best = std::ranges::max(looks, {}, [&](const Look& look) {
+    return std::pair(is_current(look), from(look) + age(look));
+  });
+  if (from(best) + age(best) + kMostClockGapMs < time_) {
+    unlogged_ = Step{from(best), time_ - age(best)};
+  } else if (is_current(best)) {
+    if (unlogged_ && unlogged_->from < unlogged_->to) unlogged_.reset();
+    knows_ = true;
+  }
+  return unlogged_;
+}
+
+Look Steps::look(Instant now) const {
+  if (!unlogged_) return {time_, now};
+  return {unlogged_->from, now - std::chrono::milliseconds(time_ - std::min(time_, unlogged_->to))};
 }
 
 }  // namespace tessera::peers

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "tessera/replication/peers/clocks.h"
+#include "tessera/replication/ports/look.h"
 
 namespace tessera::peers {
 
@@ -23,14 +24,22 @@ class Steps {
   };
   // By place, of those that are heard.
   using Readings = std::array<std::optional<Steady>, kMaxReplicas>;
+  using Looks = absl::InlinedVector<Look, kMaxReplicas>;
 
   // Takes the group's time now, and that of the log's last entry. Gives the step that the log has
   // yet to take.
   std::optional<Step> watch(UnixMs time, UnixMs log_time, const Readings& readings);
 
+  // A new run has seen nothing of a step that came before it, so until this is true it must ask.
+  [[nodiscard]] bool knows() const { return knows_; }
+  // Follows watch(), with the looks of its peers and of its earlier run. Gives the same.
+  std::optional<Step> ask(const Looks& looks, Instant now);
+  // Follows watch(), once it knows.
+  [[nodiscard]] Look look(Instant now) const;
+
  private:
   // How far the time has moved against every monotonic clock since it was last watched. So a
-  // machine that was suspended makes no step of the time that it has missed.
+  // machine that was frozen makes no step of the time that it has missed.
   int64_t measure(UnixMs time, const Readings& readings);
   void forget_if_logged(UnixMs time, UnixMs log_time);
 
@@ -42,6 +51,7 @@ class Steps {
   UnixMs log_time_ = 0;
   // The last entry had the group's time when it came, and no step has been seen since.
   bool log_on_time_ = false;
+  bool knows_ = false;
 };
 
 }  // namespace tessera::peers

@@ -101,6 +101,12 @@ struct IssuedGrant {
   Grant grant;
 };
 
+// What ports/look.h has, for a replica with another monotonic clock.
+struct AgedLook {
+  UnixMs time = 0;
+  uint64_t age_ms = 0;
+};
+
 // Every replica tells all the others, after each sync and at each heartbeat. It serves as the
 // acknowledgement, so a replier sees a commit as soon as the leader does.
 struct Status {
@@ -150,6 +156,7 @@ struct Status {
   std::vector<EntryBodies> wanted;                      // Extras that still lack a majority.
   std::vector<BodyKey> offers;                          // Whole bodies that nobody has ordered.
   uint64_t last_era = 0;
+  std::optional<AgedLook> look;
 
   // Its log starts past its state, so it can acknowledge, keep and lead, but not apply or answer.
   [[nodiscard]] bool hollow() const { return applied < base; }
