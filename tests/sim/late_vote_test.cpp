@@ -114,6 +114,43 @@ TEST_P(LateVotes, AreNotGivenTwiceWhileACandidateIsOutOfReach) {
   deliver_held(a);
 }
 
+// No witness was asked before B stood, and the leader that told it to has forgotten that.
+TEST_P(LateVotes, AreNotGivenTwiceByALeaderThatHandedOver) {
+  start();
+  wait(200ms);
+  old_term = report(a).term;
+  const Node::Image before = node(a).image();
+  link({a, b});
+  world->fabric().set_filter([this](const Packet& packet, Address to) {
+    wire::PeerHeader header;
+    if (packet.key != KeyKind::kReplica || !Reader(packet.message).get(header)) return false;
+    if (header.term <= old_term) return is<wire::VoteAsk>(packet) && header.from != asker;
+    if (&packet == held.get()) return false;
+    if (!held && to.ip == node(c).ip() && is<wire::VoteAsk>(packet)) {
+      held = std::make_shared<Packet>(packet);
+    }
+    return !links.contains({header.from, to.ip});
+  });
+  node(a).tell([heir = b](auto& replica) { replica.hand_over(heir); });
+  until("B standing", [&] { return held != nullptr; });
+  wait(20ms);
+  ASSERT_EQ(report(a).term, report(b).term);
+  ASSERT_EQ(report(c).term, old_term);
+  links.clear();
+  node(a).roll_back(before, Node::Memory::kCleared);
+  wait(10ms);
+  node(a).start();
+  wait(500ms);
+
+  link({a, c});
+  asker = d;
+  link({a, d, e});
+  leader_among({a, d, e});
+  EXPECT_GT(report(d).term, report(b).term);
+  link({b, c});
+  deliver_held(c);
+}
+
 // Beyond any rule: B is restored with its memory, and reaches nobody who knows of C's election.
 TEST_P(LateVotes, ThatDoGiveATermTwoLeadersCommitNothingOnTheOthersWord) {
   start_without_a_leader();

@@ -7,10 +7,12 @@ namespace {
 class Unproven : public BenchTop {
  protected:
   // The witness's log is of term 1.
-  void testify(ReplicaId id, uint64_t term, uint64_t last, ReplicaSet backed = 0) {
+  void testify(ReplicaId id, uint64_t term, uint64_t last, ReplicaSet backed = 0,
+               ReplicaId voted_for = kNoReplica) {
     node.observe_term(Term{term});
-    node.on_testimony(header(id, term),
-                      {context.run, true, Index{last}, Term{1}, backed, context.membership});
+    node.on_testimony(
+        header(id, term),
+        {context.run, true, Index{last}, Term{1}, backed, context.membership, {}, voted_for});
     settle();
   }
   void settle() {
@@ -79,6 +81,34 @@ TEST_F(Unproven, DoesNotVoteInAnUnheardCandidatesTerm) {
   for (const ReplicaId id : {1, 2, 3}) testify(id, 2, 1);
   EXPECT_FALSE(votes_for(1, 2, 1));
   EXPECT_TRUE(votes_for(1, 3, 1));
+}
+
+TEST_F(Unproven, DoesNotVoteInTheTermOfItsOwnUnheardHeir) {
+  for (const ReplicaId id : {1, 2, 3}) testify(id, 1, 1, 0, id == 2 ? context.id : kNoReplica);
+  for (const ReplicaId id : {1, 2, 3}) testify(id, 2, 1);
+  EXPECT_FALSE(votes_for(1, 2, 1));
+  EXPECT_TRUE(votes_for(1, 3, 1));
+}
+
+// Replica 0 has heard these of a group of seven, which all voted for `leader`.
+Term spent_among_seven(ReplicaId leader, ReplicaSet heard) {
+  Membership members;
+  members.members.resize(7, {.incarnation = Incarnation::kFounder});
+  consensus::Witnesses witnesses(0);
+  for (ReplicaId id = 1; id < 7; ++id) {
+    if (!contains(heard, id)) continue;
+    witnesses.hear({.from = id, .incarnation = Incarnation::kFounder, .term = Term{1}},
+                   {.members = members, .voted_for = leader}, {}, members);
+  }
+  return witnesses.verdict().value_or(consensus::Witnesses::Verdict{}).spent;
+}
+
+TEST(Witnesses, DoubtTheNextTermOnlyIfALeaderAndItsHeirCanBothBeUnheard) {
+  const ReplicaSet four = first_replicas(5);
+  EXPECT_EQ(spent_among_seven(6, four), Term{2});
+  EXPECT_EQ(spent_among_seven(4, four), Term{1});
+  EXPECT_EQ(spent_among_seven(6, four | only(5)), Term{1});
+  EXPECT_EQ(spent_among_seven(6, four | only(6)), Term{1});
 }
 
 TEST_F(Unproven, VotesByTheLogsOfThreeThatHaveLeftTheOldTerm) {

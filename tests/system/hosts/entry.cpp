@@ -1,7 +1,9 @@
 // Runs the tests as the root of namespaces of their own, where they can neither see nor change this
 // machine's network and names. That takes no privilege, where the kernel allows it.
+#include <sys/mount.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <cstdlib>
 
 #include "system/hosts/site.h"
@@ -23,6 +25,11 @@ int main(int argc, char** argv) {
       execvp(command[0], const_cast<char**>(command.data()));
       return 1;
     }
+  }
+  // Its replicas run as user 0, whose folder there may belong to the machine's real root.
+  if (tessera::hosts::in_own_namespaces && mount("tmpfs", "/dev/shm", "tmpfs", 0, nullptr) != 0) {
+    std::perror("/dev/shm");
+    return 1;
   }
   testing::InitGoogleTest(&argc, argv);
   return RUN_ALL_TESTS();

@@ -97,7 +97,7 @@ def on_a_disk_of_its_own():
 def leave_free(folder, size):
     disk = os.statvfs(folder)
     used = (disk.f_blocks - disk.f_bfree) * disk.f_frsize
-    system("mount", "-o", f"remount,size={used + size}", folder)
+    system("mount", "--options-mode", "ignore", "-o", f"remount,size={used + size}", folder)
 
 
 def test_a_failed_erasure_stops_an_idle_replica_at_once():

@@ -92,8 +92,9 @@ void Node::on_inquiry(const peers::Sender& from, const wire::Inquiry& inquiry) {
   const peers::Context& context = parts_.context;
   const RaftLog& log = parts_.log;
   parts_.post.to_sender(
-      from, wire::Testimony{inquiry.run, log.vote_synced(), log.last(), log.term_at(log.last()),
-                            context.backed, context.membership, log.receipt(from.from)});
+      from,
+      wire::Testimony{inquiry.run, log.vote_synced(), log.last(), log.term_at(log.last()),
+                      context.backed, context.membership, log.receipt(from.from), voted_for_});
 }
 
 void Node::on_testimony(const wire::PeerHeader& from, wire::Testimony testimony) {

@@ -19,9 +19,8 @@ std::optional<T> bound_of(size_t count, std::vector<T> values) {
 
 void Witnesses::hear(const wire::PeerHeader& from, wire::Testimony testimony, Reach own,
                      const Membership& members) {
-  Witness& witness =
-      witnesses_.try_emplace({from.from, from.incarnation}, Witness{from.term, testimony.backed})
-          .first->second;
+  const Witness first{from.term, testimony.backed, testimony.voted_for};
+  Witness& witness = witnesses_.try_emplace({from.from, from.incarnation}, first).first->second;
   witness.latest = std::move(testimony);
   if (witness.latest.term_synced) note_settled(witness, from.term);
 
@@ -70,16 +69,24 @@ void Witnesses::judge(const Membership& members) {
 
   // Nobody stands without the word of a leader or a quorum in the term before.
   ReplicaSet backed = 0;
-  ReplicaSet not_standing = only(self_);
+  ReplicaSet leaders = 0;
+  ReplicaSet not_ahead = 0;
   std::vector<Reach> logs;
   for (const auto& [id, witness] : voters) {
-    if (witness->first_term == *begun) backed |= witness->first_backed;
-    if (witness->first_term <= *begun) not_standing |= only(id);
+    if (witness->first_term == *begun) {
+      backed |= witness->first_backed;
+      if (witness->first_vote < members.size()) leaders |= only(witness->first_vote);
+    }
+    if (witness->first_term <= *begun) not_ahead |= only(id);
     if (witness->settled_term > *begun || TESSERA_PLANTED("late_word_counts")) {
       logs.push_back(witness->settled);
     }
   }
-  const bool doubtful = (backed & first_replicas(members.size()) & ~not_standing) != 0;
+  // Only a leader knows its heir. So one that is no witness, such as this replica, may have any.
+  for (ReplicaId id = 0; id < members.size(); ++id) {
+    if (contains(leaders & ~not_ahead, id)) backed |= ~only(id);
+  }
+  const bool doubtful = (backed & first_replicas(members.size()) & ~not_ahead & ~only(self_)) != 0;
   if (doubtful) TESSERA_MARK("an unheard peer may be standing");
   verdict_ = {*begun, doubtful ? next(*begun) : *begun, bound_of(needed, std::move(logs))};
 }

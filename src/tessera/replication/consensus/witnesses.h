@@ -38,6 +38,7 @@ class Witnesses {
     // Later terms and candidates cannot have had the word of an earlier run.
     Term first_term{};
     ReplicaSet first_backed = 0;
+    ReplicaId first_vote = kNoReplica;
     wire::Testimony latest;
     // A term that it had synced, and where its log then ended.
     Term settled_term{};

@@ -63,7 +63,8 @@ struct Testimony {
   Term last_term{};
   ReplicaSet backed = 0;  // Those that it may have allowed to stand in the next term.
   Membership members;
-  Receipt receipt;  // For the asker.
+  Receipt receipt;                   // For the asker.
+  ReplicaId voted_for = kNoReplica;  // In this term.
 };
 
 // Asks a replica that does not lead for its entries from `first` on, committed or not.
