@@ -234,7 +234,7 @@ def test_any_three_go_on_if_unproven_disks_are_trusted():
 
 
 def test_a_machine_without_shared_memory_says_so_and_serves():
-    scenario.system("mount", "-o", "remount,ro", "/dev/shm")
+    scenario.system("mount", "--options-mode", "ignore", "-o", "remount,ro", "/dev/shm")
     cluster = founded()
     assert "every start is like one after a reboot" in cluster.log(*C)
     cluster.stop()
