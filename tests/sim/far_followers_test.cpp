@@ -45,6 +45,15 @@ TEST_P(FarFollowers, MakeTheMajorityWhenTwoDie) {
   expect_answers_to_resume();
 }
 
+TEST_P(FarFollowers, MakeTheMajorityUnderTheSameLeaderWhenTheNearOnesDie) {
+  start_with_two_far_away();
+  wait(Random(GetParam()).between(1s, 3s));
+  const uint64_t elections = total(&Counters::elections);
+  for (const ReplicaId id : {b, c}) node(id).kill();
+  expect_answers_to_resume();
+  EXPECT_LE(total(&Counters::elections), elections);
+}
+
 TEST_P(FarFollowers, WhosePathsKeepChangingMakeTheMajorityWhenTwoDie) {
   start_with_two_far_away();
   Random draw(GetParam());

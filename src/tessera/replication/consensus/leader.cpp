@@ -10,6 +10,9 @@ constexpr uint64_t kWaitingShare = 256;
 // If voting was slow, entries follow the first footholds at once, which saves a round trip. The
 // very first may find the follower's apply thread busy.
 constexpr int kEagerOffers = 3;
+// A follower that takes a foothold asks for the entries after it, and then for their bodies. A new
+// leader would need those round trips too, and an election's.
+constexpr int kTripsFromFoothold = 3;
 // In election timeouts. Sales pause for no longer because an heir is farther than the quorum.
 constexpr int kLongestWaitForHeir = 6;
 
@@ -324,8 +327,12 @@ const char* Leader::reason_to_step_down() {
   const peers::Context& context = parts_.context;
   const Duration timeout = context.settings.election_timeout;
   size_t in_touch = 0;
+  Duration laggards_trip{};
   for (ReplicaId id = 0; id < context.size(); ++id) {
-    if (parts_.roster.follows(id, 2 * timeout) || id == context.id) ++in_touch;
+    if (!parts_.roster.follows(id, 2 * timeout) && id != context.id) continue;
+    ++in_touch;
+    if (parts_.roster[id].status.lags())
+      laggards_trip = std::max(laggards_trip, parts_.roster.paths().distance(id));
   }
   if (in_touch < context.membership.quorum() && context.now > known_by_ + 2 * timeout) {
     TESSERA_MARK("leader lost its quorum");
@@ -339,7 +346,8 @@ const char* Leader::reason_to_step_down() {
     commit_seen_ = context.commit;
     last_progress_ = std::max(context.now, known_by_);
   }
-  if (context.now > last_progress_ + 6 * timeout) return "nothing commits";
+  const Duration patience = 6 * timeout + kTripsFromFoothold * laggards_trip;
+  if (context.now > last_progress_ + patience) return "nothing commits";
   if (disk_is_stuck() && takes_entries() && hand_over(kNoReplica)) {
     TESSERA_MARK("leader's disk is stuck");
     context.observer.note("handing over leadership: the disk is stuck");
