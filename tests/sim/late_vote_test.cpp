@@ -120,16 +120,21 @@ TEST_P(LateVotes, AreNotGivenTwiceByALeaderThatHandedOver) {
   wait(200ms);
   old_term = report(a).term;
   const Node::Image before = node(a).image();
+  asker = b;
   link({a, b});
-  world->fabric().set_filter([this](const Packet& packet, Address to) {
+  // B's request for C's vote comes late, and so does D's for A's.
+  PacketPtr for_a;
+  world->fabric().set_filter([&](const Packet& packet, Address to) {
     wire::PeerHeader header;
     if (packet.key != KeyKind::kReplica || !Reader(packet.message).get(header)) return false;
-    if (header.term <= old_term) return is<wire::VoteAsk>(packet) && header.from != asker;
-    if (&packet == held.get()) return false;
-    if (!held && to.ip == node(c).ip() && is<wire::VoteAsk>(packet)) {
-      held = std::make_shared<Packet>(packet);
-    }
-    return !links.contains({header.from, to.ip});
+    if (&packet == held.get() || &packet == for_a.get()) return false;
+    const bool asks = is<wire::VoteAsk>(packet);
+    if (asks && header.from != asker) return true;
+    if (header.term <= old_term) return false;
+    PacketPtr& late = asker == b ? held : for_a;
+    const bool holds = asks && !late && to.ip == node(asker == b ? c : a).ip();
+    if (holds) late = std::make_shared<Packet>(packet);
+    return holds || !links.contains({header.from, to.ip});
   });
   node(a).tell([heir = b](auto& replica) { replica.hand_over(heir); });
   until("B standing", [&] { return held != nullptr; });
@@ -142,11 +147,16 @@ TEST_P(LateVotes, AreNotGivenTwiceByALeaderThatHandedOver) {
   node(a).start();
   wait(500ms);
 
-  link({a, c});
   asker = d;
+  link({a, c});
   link({a, d, e});
-  leader_among({a, d, e});
-  EXPECT_GT(report(d).term, report(b).term);
+  until("D standing", [&] { return for_a != nullptr; });
+  ASSERT_EQ(report(d).term, report(b).term);
+  asker = kNoReplica;
+  wait(100ms);
+  world->fabric().send(for_a, std::array{node(a).address()});
+  wait(20ms);
+  EXPECT_FALSE(world->leader());
   link({b, c});
   deliver_held(c);
 }
