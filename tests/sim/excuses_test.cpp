@@ -39,6 +39,13 @@ class WithRoom : public Scenario {
     world->fabric().weather().delay += step;
     wait(then);
   }
+  void lengthen_paths_to_d_and_e() {
+    setup.clients = 8;
+    start();
+    offer(2000, kKiB);
+    for (const ReplicaId id : {d, e}) world->fabric().move_away(node(id).ip(), 60ms);
+    wait(1s);
+  }
   void hand_over_twice() {
     for (const ReplicaId heir : {b, c}) {
       steer_to(heir);
@@ -131,6 +138,20 @@ TEST_P(WithRoom, PathsThatGetALittleLongerShedNothing) {
   lengthen_paths(10ms);
   EXPECT_TRUE(reached("level delay is no queue"));
   hand_over_twice();
+  EXPECT_EQ(shed(), 0);
+}
+
+TEST_P(WithRoom, PathsThatGotLongerBeforeTheQuorumNeededThemShedNothing) {
+  lengthen_paths_to_d_and_e();
+  for (const ReplicaId id : {b, c}) node(id).kill();
+  wait(3s);
+  EXPECT_EQ(shed(), 0);
+}
+
+TEST_P(WithRoom, PathsThatGotLongerBeforeAFailoverNeededThemShedNothing) {
+  lengthen_paths_to_d_and_e();
+  for (const ReplicaId id : {a, b}) node(id).kill();
+  wait(3s);
   EXPECT_EQ(shed(), 0);
 }
 

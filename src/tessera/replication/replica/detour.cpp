@@ -21,10 +21,13 @@ constexpr Duration kOverloadLasts = 250ms;
 
 }  // namespace
 
-bool Detour::review(Duration delay, double bytes_per_s, Instant now) {
+bool Detour::review(Duration delay, ReplicaSet alive, double bytes_per_s, Instant now) {
   const Duration elapsed = std::min(now - std::exchange(reviewed_, now), kForgottenIn);
   length_ -= std::max(length_ - delay, 0us) * elapsed.count() / kForgottenIn.count();
-  if (delay <= length_ + harmless_ / 2 && shed_ < now - kOverloadLasts) clear_ = now;
+  // Another quorum has other paths, which is a step too.
+  const bool other_paths = std::exchange(alive_, alive) != alive;
+  if ((other_paths || delay <= length_ + harmless_ / 2) && shed_ < now - kOverloadLasts)
+    clear_ = now;
   // A longer one is a flood, which each replica puts to a test of its own.
   if (delay <= length_ + harmless_ || delay > peers::Paths::kLongQueue) {
     trial_ = {};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tessera/base/time.h"
+#include "tessera/replication/wire/ids.h"
 
 namespace tessera::replica {
 
@@ -14,8 +15,8 @@ class Detour {
 
   // Clients have shed calls. No delay is tried that comes in the midst of that.
   void on_shed(Instant now) { shed_ = now; }
-  // Returns whether the delay has just proved to be the path's.
-  [[nodiscard]] bool review(Duration delay, double bytes_per_s, Instant now);
+  // Returns whether the delay has just proved to be the path's. `alive` are those it is taken from.
+  [[nodiscard]] bool review(Duration delay, ReplicaSet alive, double bytes_per_s, Instant now);
   [[nodiscard]] Duration length() const { return length_; }
   // While the cuts have yet to show what a level delay is: for how long they have held calls up,
   // with the way to the clients and back. Otherwise zero.
@@ -33,6 +34,7 @@ class Detour {
   Duration harmless_;
   Duration length_;
   Instant reviewed_;
+  ReplicaSet alive_ = 0;
   Instant clear_ = Instant::min();  // When there last was no new delay to speak of.
   Instant shed_ = Instant::min();
   Trial trial_;
