@@ -1,4 +1,6 @@
 // Backups during which the cluster changes, against real replicas.
+#include <future>
+
 #include "host/server/leased_ports.h"
 #include "host/server/rig.h"
 #include "tessera/host/config/layout.h"
@@ -166,17 +168,34 @@ TEST_F(BackupAmidChanges, AnEventThatIsListedButMissingOutlastsItsGroup) {
 
 TEST_F(BackupAmidChanges, AGroupThatRetiresMeanwhileIsRestoredOpen) {
   back_up([&] {
-    run(folder_, {"group", "retire", "2"});
+    // The command would wait for the backup.
+    const api::EventId group = api::group_scope(2);
+    ASSERT_TRUE(
+        staff_.call({group, api::SetGroupState{api::GroupState::kRetiring}}).is(Status::kOk));
+    ASSERT_TRUE(eventually([&] {
+      return result_of<api::Located>(staff_.call({group, api::Locate{}})).state ==
+             api::GroupState::kRetired;
+    }));
+    config::edit_cluster(config::cluster_file_in(folder_),
+                         [](config::Cluster& file) { file.groups.at(2) = {.retired = true}; });
     // So the backup has had time to see the new cluster file too.
     ASSERT_TRUE(eventually([&] {
       return staff_.call({api::group_scope(2), api::Locate{}}).is(Status::kGroupClosed);
     }));
-    EXPECT_TRUE(fs::exists(folder_ / "g2-r0/state"));
   });
-  for (const char* replica : {"g2-r0", "g2-r1", "g2-r2"})
-    EXPECT_TRUE(eventually([&] { return !fs::exists(folder_ / replica / "state"); })) << replica;
   client::Client& staff = restore();
   EXPECT_TRUE(sells(staff, create(staff, "gala", 2)));
+}
+
+TEST_F(BackupAmidChanges, TheRetirementOfAnEmptyGroupWaitsForIt) {
+  std::future<void> retirement;
+  back_up([&] {
+    retirement = std::async(std::launch::async, [&] { run(folder_, {"group", "retire", "2"}); });
+    EXPECT_EQ(retirement.wait_for(3s), std::future_status::timeout);
+  });
+  retirement.get();
+  for (const char* replica : {"g2-r0", "g2-r1", "g2-r2"})
+    EXPECT_FALSE(fs::exists(folder_ / replica / "state")) << replica;
 }
 
 TEST_F(BackupAmidChanges, ItFailsIfAGroupIsAddedMeanwhile) {

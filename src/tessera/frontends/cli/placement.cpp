@@ -183,7 +183,7 @@ void dismiss(const GroupFlags& flags, const config::Cluster& cluster) {
     fmt::print(stderr, "Warning: {} {}.\n", config::name_of(cluster, target.group, target.replica),
                what);
   };
-  std::vector<admin::Target> dismissed;
+  std::vector<admin::Target> unconfirmed;
   const auto absent = ask_until<admin::Dismiss>(
       admin, admin.targets(flags.group), kDismissalPatience,
       [&](admin::Target target, admin::SetAside set_aside) {
@@ -192,18 +192,20 @@ void dismiss(const GroupFlags& flags, const config::Cluster& cluster) {
                "keeps its set-aside folder, which may hold orders that the group lacked. Settle "
                "those before you delete it");
         }
-        dismissed.push_back(target);
+        unconfirmed.push_back(target);
         return true;
       });
-  auto unconfirmed = ask_until<admin::DeleteFiles>(
-      admin, dismissed, kDeletionPatience, [&](admin::Target target, Files files) {
-        if (files == Files::kAfterBackup) {
-          warn(target,
-               "serves a backup, and deletes its files once that has ended. If it is killed first, "
-               "delete its data directory and its mark");
-        }
-        return files != Files::kUnderWay;
-      });
+  bool told = false;
+  for (bool backup = true; std::exchange(backup, false);) {
+    unconfirmed = ask_until<admin::DeleteFiles>(
+        admin, unconfirmed, kDeletionPatience, [&](admin::Target /*target*/, Files files) {
+          backup |= files == Files::kAfterBackup;
+          if (backup && !std::exchange(told, true))
+            fmt::print(stderr, "A backup is under way, and needs group {} until it ends.\n",
+                       flags.group);
+          return files == Files::kDone;
+        });
+  }
   unconfirmed.insert(unconfirmed.end(), absent.begin(), absent.end());
   for (const admin::Target target : unconfirmed) {
     warn(target,
