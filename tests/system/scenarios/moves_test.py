@@ -130,6 +130,19 @@ def test_a_creation_that_waits_for_group_0_still_avoids_a_dead_group():
     promise(placed[1].get("group") in (0, 1), placed)
 
 
+def test_group_0_gets_an_event_that_no_group_can_take():
+    cluster = Cluster.up(1, 1)
+    cluster("event", "create", "pinned", "--grid", "1x1x5")
+    cluster("event", "pin", "pinned")
+    cluster("add-group", addresses(1, 1))  # It never starts.
+    cluster("group", "drain", 0, "--no-wait")
+    done = cluster("event", "create", "gala", "--grid", "1x1x5", check=False)
+    promise(done.returncode == 0, done)
+    done = cluster("event", "create", "named", "--grid", "1x1x5", "--group", 0, "--json",
+                   check=False)
+    promise("group_closed" in done.stdout, done)
+
+
 def test_no_event_goes_to_a_group_that_was_added_during_its_creation():
     cluster = Cluster.up(2, 1)
     web = cluster.gateway()

@@ -49,6 +49,11 @@ void Survey::ask(GroupId group) {
 void Survey::count_answer() {
   if (--unanswered_ > 0) return;
   if (failure_) return finish();
+  // The catalogue would choose among them all, and only group 0 is known to be there.
+  const bool must_choose =
+      !std::ranges::all_of(waiting_, [](const Waiter& waiter) { return waiter.named.has_value(); });
+  if (must_choose && report_.groups.size() == report_.surveyed)
+    std::erase(report_.groups, api::kHeir);
   submit_({.command = report_, .timeout = patience_for(api::kHeir)}, [this](Reply&& reply) {
     if (!reply.result) failure_ = std::move(reply);
     finish();
