@@ -7,5 +7,6 @@
 **Cause.** Only events that leave a group waited for a backup's lease, and an empty group has none.
 
 **Fix.** A replica says that it has a lease when it is asked to delete its files, and the command waits until it has none. That takes 2 s longer than the backup.
+It reads from the group meanwhile, since log time stands still in an idle one, and a dead backup's lease would never lapse.
 
-**Tests.** `BackupAmidChanges.TheRetirementOfAnEmptyGroupWaitsForIt`. `AGroupThatRetiresMeanwhileIsRestoredOpen` ran the command inside its backup, and now takes the command's steps itself.
+**Tests.** `BackupAmidChanges.TheRetirementOfAnEmptyGroupWaitsForIt` and `ARetirementOutwaitsOneThatHasDied`. `AGroupThatRetiresMeanwhileIsRestoredOpen` ran the command inside its backup, and now takes the command's steps itself.

@@ -198,6 +198,12 @@ TEST_F(BackupAmidChanges, TheRetirementOfAnEmptyGroupWaitsForIt) {
     EXPECT_FALSE(fs::exists(folder_ / replica / "state")) << replica;
 }
 
+TEST_F(BackupAmidChanges, ARetirementOutwaitsOneThatHasDied) {
+  ASSERT_TRUE(staff_.call({api::group_scope(2), api::KeepForBackup{1, 4000}}).is(Status::kOk));
+  run(folder_, {"group", "retire", "2"});
+  EXPECT_FALSE(fs::exists(folder_ / "g2-r0/state"));
+}
+
 TEST_F(BackupAmidChanges, ItFailsIfAGroupIsAddedMeanwhile) {
   try {
     back_up([&] {

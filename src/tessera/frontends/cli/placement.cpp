@@ -24,6 +24,7 @@ constexpr Duration kStuckAfter = 30s;
 // For followers to apply what their leader has.
 constexpr Duration kDismissalPatience = 3s;
 constexpr Duration kDeletionPatience = 10s;
+constexpr Duration kDeletionRound = 1s;
 
 client::Reply ask(SaleSession& session, api::Command command) {
   return session.require_done(session.client().call(
@@ -175,7 +176,7 @@ std::vector<admin::Target> ask_until(admin::Client& admin, std::vector<admin::Ta
 }
 
 // Has the replicas of a group that has retired delete their files, and says which have not.
-void dismiss(const GroupFlags& flags, const config::Cluster& cluster) {
+void dismiss(const GroupFlags& flags, const config::Cluster& cluster, GroupSession& session) {
   using Files = admin::DeleteFiles::Answer;
   admin::Client admin(cluster,
                       config::load_keys(flags.cluster.key_folder(), config::Holder::kOperator));
@@ -196,15 +197,19 @@ void dismiss(const GroupFlags& flags, const config::Cluster& cluster) {
         return true;
       });
   bool told = false;
-  for (bool backup = true; std::exchange(backup, false);) {
-    unconfirmed = ask_until<admin::DeleteFiles>(
-        admin, unconfirmed, kDeletionPatience, [&](admin::Target /*target*/, Files files) {
-          backup |= files == Files::kAfterBackup;
-          if (backup && !std::exchange(told, true))
-            fmt::print(stderr, "A backup is under way, and needs group {} until it ends.\n",
-                       flags.group);
-          return files == Files::kDone;
-        });
+  for (Instant until = net::now() + kDeletionPatience;
+       !unconfirmed.empty() && net::now() < until;) {
+    bool backup = false;
+    unconfirmed = ask_until<admin::DeleteFiles>(admin, unconfirmed, kDeletionRound,
+                                                [&](admin::Target /*target*/, Files files) {
+                                                  backup |= files == Files::kAfterBackup;
+                                                  return files == Files::kDone;
+                                                });
+    if (!backup || unconfirmed.empty()) continue;
+    if (!std::exchange(told, true))
+      fmt::print(stderr, "A backup is under way, and needs group {} until it ends.\n", flags.group);
+    // A dead backup's lease lapses by log time, which stands still in an idle group.
+    if (session.answers()) until = net::now() + kDeletionPatience;
   }
   unconfirmed.insert(unconfirmed.end(), absent.begin(), absent.end());
   for (const admin::Target target : unconfirmed) {
@@ -243,7 +248,7 @@ void retire(const GroupFlags& flags) {
         fmt::print(stderr, "It was written off. Its events stay until you archive them.\n");
       session.await(GroupState::kRetiring);
     }
-    dismiss(flags, before);
+    dismiss(flags, before, session);
     config::edit_cluster(flags.cluster.file, [&](config::Cluster& cluster) {
       cluster.groups.at(flags.group) = {.retired = true};
     });
