@@ -153,6 +153,26 @@ TEST_P(ClockSteps, BackCountInTheElectionOfAnIdleGroup) {
   expect_its_true_time_left(-15s);
 }
 
+TEST_P(ClockSteps, AreLoggedByOneThatHadHeardOnlyItsLeader) {
+  hold();
+  Duration error{};
+  for (const Duration step : std::initializer_list<Duration>{1h, -2h, 8s, -8s}) {
+    steer_to(a);
+    world->partition({b}, {c, d, e});
+    wait(12s);
+    expect_its_true_time_left(error);
+    node(a).kill();
+    for (const ReplicaId id : {c, d, e}) world->partition({id}, world->all_but({id}));
+    set_clocks(world->all(), error += step);
+    wait(1s);
+    world->fabric().mend_all_of(node(b).ip());
+    ASSERT_EQ(leader_among({b, c, d, e}), b);
+    world->heal();
+    await_all_ready();
+    expect_its_true_time_left(error);
+  }
+}
+
 TEST_P(ClockSteps, WhileAMajorityIsStoppedAreToldByItsMachines) {
   hold();
   wait(1s);

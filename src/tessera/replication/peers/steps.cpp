@@ -33,7 +33,13 @@ void Steps::forget_if_logged(UnixMs time, UnixMs log_time) {
   const bool logged = from < to ? log_time > from + std::min(kMostClockGapMs, (to - from) / 2)
                                 : log_time < log_time_ ||
                                       (log_time != log_time_ && log_time <= time + kMostClockGapMs);
-  if (logged) unlogged_.reset();
+  // While this replica heard too few clocks, the log may have passed `from` without the step.
+  if (logged) {
+    unlogged_.reset();
+    if (from < to && log_time + kMostClockGapMs / 2 < time) knows_ = false;
+  } else if (to < from && from < log_time) {
+    unlogged_ = Step{log_time, to + (log_time - from)};
+  }
 }
 
 std::optional<Step> Steps::watch(UnixMs time, UnixMs log_time, const Readings& readings) {
