@@ -354,6 +354,27 @@ TEST(Vouch, RefusesACopyThatLacksAFileOrPartOfOne) {
   EXPECT_THROW(vouch(rig.disk, rig.options(), kReaders, ShortLog::kAccept), Refusal);
 }
 
+TEST(Vouch, CountsTheFilesOfALogWhoseBudgetWasLowered) {
+  for (const bool whole : {true, false}) {
+    Used rig;
+    rig.log_bytes /= 2;
+    rig.start();
+    rig.commit(4, 20);
+    rig.log->trim(Index{19});
+    rig.commit(21, 22);
+    rig.stop();
+    rig.disk.remove("/marks");
+    if (whole) {
+      vouch(rig.disk, rig.options());
+      EXPECT_EQ(rig.start(), "");
+      EXPECT_EQ(rig.recovered.back(), entry(22));
+    } else {
+      rig.disk.remove(Path("/data/segments") / rig.disk.list("/data/segments").back());
+      EXPECT_THROW(vouch(rig.disk, rig.options()), Refusal);
+    }
+  }
+}
+
 TEST(Vouch, TakesABrokenLastWriteOnlyIfTheLossIsAccepted) {
   Moved rig;
   rig.edit("/data/segments/0002.seg", [](Bytes& bytes) { bytes[192 + 100] ^= 1; });

@@ -61,6 +61,10 @@ void SegmentWriter::lay_out() {
       disk_.remove(folder_ / name);
     }
   }
+  make_up_files();
+}
+
+void SegmentWriter::make_up_files() {
   const AlignedBuffer filler =
       make_filler(std::min<size_t>(layout_.frame_bytes, kBulkPieceBytes), layout_.block_bytes);
   while (file_count() < layout_.segments) {
@@ -129,6 +133,8 @@ void SegmentWriter::release_before(SegmentNumber first) {
         stale_[live_.front().name] = {0, layout_.segment_bytes};
     }
   }
+  // Only after the budget was lowered. Without a mark, a missing file may have been the newest.
+  if (file_count() < layout_.segments) make_up_files();
 }
 
 // The last file first, since the log may well overwrite the first ones itself.

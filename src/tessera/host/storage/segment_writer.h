@@ -62,6 +62,7 @@ class SegmentWriter {
   // Fills in the headers. Returns the blocks to write, and how far they take the log.
   std::pair<ByteView, Progress> wrap(QueuedFrame& frame) const;
   void begin_segment(SegmentNumber segment);
+  void make_up_files();
   std::unique_ptr<File> add_spare();
   [[nodiscard]] size_t file_count() const { return live_.size() + spare_.size(); }
 
