@@ -5,6 +5,7 @@ import errno
 import platform
 import shutil
 import signal
+import socket
 import struct
 import time
 from pathlib import Path
@@ -75,6 +76,27 @@ def test_a_replica_on_a_shared_port_restarts_while_it_is_renumbered():
     cluster.stop((0, 0), how=signal.SIGTERM)
     cluster.start(0, 0, "--http", "off")
     promise(is_well(cluster), "it cannot start again")
+
+
+def test_a_neighbours_slow_name_stops_no_restart():
+    publish(one="10.9.0.1", two="10.9.0.2", three="10.9.0.4", four="10.9.0.5")
+    for last in range(1, 6):
+        system("ip", "address", "add", f"10.9.0.{last}/32", "dev", "lo")
+    tessera("init", "cluster", "--group", "one:7000", "--group", "two:7000,three:7100,four:7200",
+            *settings())
+    cluster = Cluster()
+    cluster.start_all("--http", "off")
+    with socket.socket(type=socket.SOCK_DGRAM) as silent_name_server:
+        silent_name_server.bind(("127.0.0.1", 53))
+        Path("resolv.conf").write_text("nameserver 127.0.0.1\noptions timeout:30\n")
+        system("mount", "--bind", "resolv.conf", "/etc/resolv.conf")
+        publish(one="10.9.0.1 10.9.0.3", three="10.9.0.4", four="10.9.0.5")
+        cluster.stop((0, 0), how=signal.SIGTERM)
+        starts = cluster.log(0, 0).count("serving")
+        replica = cluster.start(0, 0, "--http", "off")
+        eventually(lambda: replica.poll() or cluster.log(0, 0).count("serving") > starts,
+                   "its start or its end")
+        promise(replica.poll() is None, "it cannot start again")
 
 
 def test_a_name_that_never_resolved_can_be_corrected():

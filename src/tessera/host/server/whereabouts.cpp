@@ -101,17 +101,18 @@ std::optional<Binding> Whereabouts::find_binding(const std::vector<uint32_t>& ip
   return Binding{own[0], everywhere.source_ip, /*may_stay_on_all=*/true};
 }
 
-// Whether the cluster file has another replica on this machine and port.
+// Whether the cluster file has another replica on this machine and port, or may have, since the
+// first look-up of its name has not ended.
 bool Whereabouts::shares_its_port() {
   const std::vector<config::Group> all = groups();
   for (size_t group = 0; group < all.size(); ++group) {
     for (size_t id = 0; id < all[group].names.size(); ++id) {
       const std::string& name = all[group].names[id];
-      if ((group != options_.group || id != options_.replica) &&
-          config::parse_name(name).port == options_.port &&
-          std::ranges::any_of(atlas_.look_up(name).ips, net::is_local)) {
+      const bool is_self = group == options_.group && id == options_.replica;
+      if (is_self || config::parse_name(name).port != options_.port) continue;
+      const net::Resolution found = atlas_.look_up(name);
+      if (found.awaited_since != kNever || std::ranges::any_of(found.ips, net::is_local))
         return true;
-      }
     }
   }
   return false;
