@@ -15,7 +15,16 @@ balancer counts it as moved meanwhile. No call is lost by that, since every grou
 | A quarter | 2 | 3 | 16 |
 | A sixth | 2 | 9 | 26 |
 
-That was dropped. To give a mover more than a client's share would take it from buyers.
+That was dropped, and so were these, in a count in which 0, 3 and 19 seeds fail as it is now:
+
+| Rule for a target that sheds | At capacity | 1.33 times | Twice |
+|---|---|---|---|
+| A move that has lasted 15 s no longer counts as made | 0 | 6 | 85 |
+| The same after 60 s | 0 | 3 | 22 |
+| It gets no event whose last move failed | 0 | 3 | 19 |
+| It gets no event that serves over a fifth of what it does | 2 | 12 | 21 |
+
+To give a mover more than a client's share would take it from buyers.
 
 **Tests.** `MovingDemand.AtTwiceTheCapacityItIsExpectedToFailToGetEven` is the strict form. Nine seeds must pass, and one is expected to fail.
 
