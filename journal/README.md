@@ -137,6 +137,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | Tenth | [independent-check-10](independent-check-10.md) | In the same file |
 | Eleventh | [independent-check-11](independent-check-11.md) | |
 | Twelfth | [independent-check-12](independent-check-12.md) | |
+| Thirteenth | [independent-check-13](independent-check-13.md) | |
 
 ## Bugs
 
