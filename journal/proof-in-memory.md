@@ -26,7 +26,7 @@ quorum with C has q − 1 others, so it has a witness. Let T be the latest term 
 1. **Acknowledgements.** C acknowledged only to leaders, and a leader's election has a witness in it. So they are all of terms up to T.
 2. **Votes.** Nobody stands in a term without the word of a quorum or a leader in the one before. So C has voted in no term past T + 1, and in T + 1 only for a peer that
    a witness allowed to stand in T, or that T's leader chose as its heir. A witness voted for that leader, and unless the leader is a witness too,
-   [any other peer may be its heir](bugs/record7-1-restored-leader-forgets-its-hand-over.md). If all of those answer from T or earlier, none is standing. Otherwise T + 1 is in doubt. A witness that has restarted in T says that it may have allowed anyone.
+   [any other peer may be its heir](bugs/record7-1-restored-leader-forgets-its-hand-over.md). If all of those answer from T or earlier, none is standing. Otherwise T + 1 is in doubt. A witness that has restarted in T, or got its vote in T, says that it may have allowed anyone.
 3. **Terms.** A vote in T + 1 also promised to acknowledge nothing more in T.
 
 C therefore never votes in T, nor in T + 1 if that is in doubt, and acknowledges only from that term on. It writes a vote for itself there before it gets a proof. What it
@@ -73,7 +73,7 @@ would sync a record before it answers, an idle leader would append an entry for 
 
 - A rebooted replica waits for three others, so three of five no longer suffice after a reboot. `trust_unproven_disks` gives that back, with the loss.
 - With no leader, a start without a proof takes a round trip and a sync more. A start with a proof no longer listens, which saves up to 1.5 election timeouts.
-- One election, if a replica reboots while a second is away and a third has restarted in this term.
+- One election, if a replica reboots while a second is away, and it led this term or a third has restarted in it.
 - Two writes to `tmpfs` for each write of the mark.
 
 `Starting`, the thread that sent it, and its guess at whether a start is stuck are gone, as is the second follower that copied a witness's log.

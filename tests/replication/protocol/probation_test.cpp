@@ -90,6 +90,20 @@ TEST_F(Unproven, DoesNotVoteInTheTermOfItsOwnUnheardHeir) {
   EXPECT_TRUE(votes_for(1, 3, 1));
 }
 
+// Its place's last disk may have voted for the asker, or allowed anyone to stand.
+TEST_F(Unproven, AsAWitnessVouchesForNoTermThatItEnteredWithoutAVote) {
+  const auto backed = [this] {
+    node.on_inquiry(header(1, raw(context.term)), {});
+    return take_sent<wire::Testimony>().at(0).backed;
+  };
+  context.membership.members[context.id].incarnation = Incarnation::kNone;
+  node.observe_term(Term{5});
+  context.membership.members[context.id].incarnation = context.incarnation;
+  EXPECT_EQ(backed(), context.everyone());
+  node.observe_term(Term{6});
+  EXPECT_EQ(backed(), 0);
+}
+
 // Replica 0 has heard these of a group of seven, which all voted for `leader`.
 Term spent_among_seven(ReplicaId leader, ReplicaSet heard) {
   Membership members;

@@ -37,12 +37,17 @@ void Node::announce(const char* reason) {
 }
 
 void Node::set_vote(Term term, ReplicaId voted_for) {
-  if (std::exchange(parts_.context.term, term) != term) parts_.context.backed = 0;
+  peers::Context& context = parts_.context;
+  if (std::exchange(context.term, term) != term) {
+    // Until it has a vote, an earlier disk may have spoken for its place in this term.
+    context.backed =
+        context.membership.votes(context.id, context.incarnation) ? 0 : context.everyone();
+  }
   voted_for_ = voted_for;
   gave_way_ = kNever;
   vote_to_send_.reset();
   parts_.log.save_vote({term, voted_for});
-  vote_written_ = vote_written_.value_or(parts_.context.now);
+  vote_written_ = vote_written_.value_or(context.now);
 }
 
 // Replicas time out in turn, starting after the last leader, so that votes are seldom split.
