@@ -93,8 +93,8 @@ TEST_F(Unproven, DoesNotVoteInTheTermOfItsOwnUnheardHeir) {
 // Its place's last disk may have voted for the asker, or allowed anyone to stand.
 TEST_F(Unproven, AsAWitnessVouchesForNoTermThatItEnteredWithoutAVote) {
   const auto backed = [this] {
-    node.on_inquiry(header(1, raw(context.term)), {});
-    return take_sent<wire::Testimony>().at(0).backed;
+    node.on_inquiry(header(1, static_cast<uint64_t>(context.term)), {});
+    return take_sent<wire::Testimony>().at(0).second.backed;
   };
   context.membership.members[context.id].incarnation = Incarnation::kNone;
   node.observe_term(Term{5});

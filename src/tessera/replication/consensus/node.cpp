@@ -40,8 +40,7 @@ void Node::set_vote(Term term, ReplicaId voted_for) {
   peers::Context& context = parts_.context;
   if (std::exchange(context.term, term) != term) {
     // Until it has a vote, an earlier disk may have spoken for its place in this term.
-    context.backed =
-        context.membership.votes(context.id, context.incarnation) ? 0 : context.everyone();
+    context.backed = context.votes() ? 0 : context.everyone();
   }
   voted_for_ = voted_for;
   gave_way_ = kNever;
