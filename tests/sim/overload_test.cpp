@@ -49,6 +49,32 @@ class Overload : public Scenario {
     return rates;
   }
 
+  // The part of the gateway's calls, and of all others, that a group answers if it has room for
+  // some 5,500 a second. Calls that still wait at the end count as lost.
+  std::pair<double, double> share(double thin_per_s, int gateway_per_s) {
+    start_in_a_lull();
+    for (const ReplicaId id : world->all()) node(id).paces().per_request = 200us;
+    offer(thin_per_s, 200);
+    const Instant began = world->now();
+    std::set<const Attempt*> gateways;
+    for (; world->now() < began + 3s; wait(Duration(1s) / gateway_per_s))
+      gateways.insert(&write(1));
+    const auto part_answered = [&](bool of_the_gateway) {
+      double made = 0;
+      double answered = 0;
+      for (const Attempt& call : world->clients().history()) {
+        if (call.started < began || call.operation->needs_operator ||
+            gateways.contains(&call) != of_the_gateway) {
+          continue;
+        }
+        ++made;
+        answered += call.answered() ? 1 : 0;
+      }
+      return answered / made;
+    };
+    return {part_answered(true), part_answered(false)};
+  }
+
   // The first script shows that the group recovers, which takes long to simulate.
   void TearDown() override {}
 };
@@ -79,29 +105,22 @@ TEST_P(Overload, ARushOnSlowLinksIsExpectedToFailToEndItsSheddingWithinASecond) 
   }));
 }
 
-// A known issue. All clients get one window, so the one that needs most bears the whole excess.
-TEST_P(Overload, AGatewayAmongThinClientsIsExpectedToFailToLoseOnlyItsShare) {
-  start_in_a_lull();
-  for (const ReplicaId id : world->all()) node(id).paces().per_request = 200us;
-  offer(4000, 200);
-  const Instant began = world->now();
-  std::set<const Attempt*> gateways;
-  for (; world->now() < began + 3s; wait(500us)) gateways.insert(&write(1));
-  const auto part_shed = [&](bool of_the_gateway) {
-    double ended = 0;
-    double shed = 0;
-    for (const Attempt& call : world->clients().history()) {
-      if (call.started < began || call.ended == kNever || call.operation->needs_operator ||
-          gateways.contains(&call) != of_the_gateway) {
-        continue;
-      }
-      ++ended;
-      shed += call.answered() ? 0 : 1;
-    }
-    return shed / ended;
-  };
-  EXPECT_GT(part_shed(true), 0.1);
-  EXPECT_LT(part_shed(false), 0.02);
+TEST_P(Overload, AGatewayAmongThinClientsGetsTheRoomThatTheyLeave) {
+  const auto [gateway, thin] = share(1000, 3000);
+  EXPECT_GT(gateway, 0.9);
+  EXPECT_GT(thin, 0.9);
+}
+
+TEST_P(Overload, AGatewayAmongThinClientsLosesOnlyItsShareOfASmallExcess) {
+  const auto [gateway, thin] = share(4000, 2000);
+  EXPECT_GT(gateway, 0.8);
+  EXPECT_GT(thin, 0.8);
+}
+
+// A known issue. Each thin client may always have one call under way.
+TEST_P(Overload, AGatewayAmongThinClientsIsExpectedToFailToLoseOnlyItsShareOfALargeExcess) {
+  const auto [gateway, thin] = share(4000, 10'000);
+  EXPECT_LT(gateway, thin / 2);
 }
 
 }  // namespace

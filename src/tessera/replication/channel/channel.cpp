@@ -6,6 +6,8 @@ namespace tessera::channel {
 namespace {
 
 constexpr Duration kLongestGap = 50ms;
+// For a client that sends beyond its window. The gap that thousands share would shed its calls.
+constexpr Duration kHeavyGap = 10ms;
 constexpr Duration kDeadlineGrain = 5ms;
 
 }  // namespace
@@ -109,7 +111,13 @@ Duration Channel::Parts::batch_gap() const {
 // A lone request leaves at once. Behind others it waits for the gap, so batches grow with the load.
 Instant Channel::Parts::send_bodies(Instant now) {
   while (const OpenCall* next = backlog.next(now)) {
-    const Credit::Room room = credit.room(now);
+    Credit::Room room = credit.room(now);
+    // A relay takes only whole datagrams.
+    const size_t fits = std::min(route.room(), wire::kThinBytes);
+    const size_t more = credit.room_at_relay(backlog.bytes(), now);
+    const bool heavy = more > room.bytes && next->bytes() <= fits &&
+                       route.relay(credit.grant(), now) != kNoReplica;
+    if (heavy) room.bytes = more;
     const size_t bytes =
         std::min(room.bytes - std::min(room.bytes, wire::kBodyCharge), wire::kFullBodyBytes);
     const bool huge = bytes == wire::kFullBodyBytes;  // One call may be larger than any body.
@@ -121,12 +129,11 @@ Instant Channel::Parts::send_bodies(Instant now) {
     size_t batch = std::min(backlog.bytes(), bytes);
     // While the group answers nothing, a stream of small bodies would bury it once it does.
     const Duration unanswered = last_sent - flights.waiting_since() - timing.usual_wait();
-    const Instant gathered =
-        last_sent + std::max(batch_gap(), std::min(unanswered / 2, kLongestGap));
-    if (!flights.empty() && batch < wire::kFullBodyBytes && now < gathered) return gathered;
+    const Instant gathered = last_sent + std::max(heavy ? kHeavyGap : batch_gap(),
+                                                  std::min(unanswered / 2, kLongestGap));
+    const bool full = heavy ? backlog.bytes() > batch : batch >= wire::kFullBodyBytes;
+    if (!flights.empty() && !full && now < gathered) return gathered;
 
-    // A relay takes only whole datagrams.
-    const size_t fits = std::min(route.room(), wire::kThinBytes);
     ReplicaId relay = batch <= wire::kThinBytes ? route.relay(credit.grant(), now) : kNoReplica;
     do {
       if (next->bytes() > fits) relay = kNoReplica;

@@ -4,6 +4,8 @@ namespace tessera::channel {
 namespace {
 
 constexpr Duration kGrantLife = 500ms;
+// Taken off each client's part of the relays' queue, so that equal clients keep to their windows.
+constexpr size_t kWindowsOfAnEqual = 3;
 
 }  // namespace
 
@@ -20,6 +22,8 @@ void Credit::hear(const wire::Feedback& feedback, Instant now) {
   // The others take a moment to hear of that.
   if (now < just_shut_.until) grant_.open &= ~just_shut_.replica;
   if (!feedback.live) outage_heard_ = now;
+  const Duration passed = now - std::max(heard_, now - wire::kRelayQueue);
+  answered_bytes_ -= answered_bytes_ * passed / wire::kRelayQueue;
   heard_ = now;
   const bool was_live = std::exchange(last_word_was_live_, feedback.live) && live(now);
   if (feedback.live) {
@@ -42,6 +46,15 @@ Credit::Room Credit::room(Instant now) const {
     return {std::min(bytes, reserve_bytes_), reserve_bytes_ > 0 && (bytes > 0 || open_bytes_ == 0)};
   }
   return {bytes, open_bytes_ == 0};
+}
+
+size_t Credit::room_at_relay(size_t backlog_bytes, Instant now) const {
+  // With a larger window a heavy client multicasts, and its bodies tell the leader what it needs.
+  if (!live(now) || grant_.window_bytes > wire::kThinBytes) return 0;
+  // Its backlog counts too, or a longer queue than kRelayQueue would shrink its part to nothing.
+  const size_t part = answered_bytes_ + std::min(backlog_bytes, answered_bytes_);
+  const size_t taken = open_bytes_ + kWindowsOfAnEqual * grant_.window_bytes;
+  return std::min(part - std::min(part, taken), wire::kThinBytes);
 }
 
 void Credit::on_sent(size_t charge, Instant now) {
@@ -72,6 +85,7 @@ void Credit::on_ended(size_t charge, bool answered) {
   open_bytes_ -= charge;
   if (!answered) return;
   answered_ = true;
+  answered_bytes_ += charge;
   tenths_of_repeats_ = std::min(tenths_of_repeats_ + 1, 30);
 }
 

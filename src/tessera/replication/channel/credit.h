@@ -27,6 +27,9 @@ class Credit {
     bool alone = false;
   };
   [[nodiscard]] Room room(Instant now) const;
+  // The same for a relay, if it is more. Among many clients the window is an equal part of the
+  // relays' queue, but one that is answered far more than the others gets a part to match.
+  [[nodiscard]] size_t room_at_relay(size_t backlog_bytes, Instant now) const;
   [[nodiscard]] bool may_resend(Instant now) const {
     return (live(now) || reserve_bytes_ > 0) && now >= resends_paid_;
   }
@@ -74,7 +77,8 @@ class Credit {
   size_t reserve_bytes_ = 0;  // What is left of it.
   Duration probe_gap_{};
   size_t open_bytes_ = 0;
-  bool answered_ = true;  // Since the last send.
+  size_t answered_bytes_ = 0;  // Fading, so that it is what was answered in wire::kRelayQueue.
+  bool answered_ = true;       // Since the last send.
   Instant resends_paid_ = Instant::min();
   int tenths_of_repeats_ = 0;
   Instant repeated_ = Instant::min();

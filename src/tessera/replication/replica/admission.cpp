@@ -87,7 +87,7 @@ void Admission::set_window(Duration queue, bool held_back, Duration commit_time,
   grant.quota_bytes =
       std::clamp<double>(std::ceil(quota), std::max<size_t>(kLeastBytes / clients, 16), kMostBytes);
   // Thin clients may put more into the relays' queues, since one datagram is cheaper than two.
-  const double queueable = bytes_per_s_ * (kRelayQueue / 1.0s) / clients + wire::kBodyCharge;
+  const double queueable = bytes_per_s_ * (wire::kRelayQueue / 1.0s) / clients + wire::kBodyCharge;
   grant.window_bytes = std::max<double>(
       grant.quota_bytes, grant.relay ? std::min<double>(queueable, wire::kThinBytes) : 0);
 }

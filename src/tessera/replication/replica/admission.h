@@ -29,8 +29,6 @@ class Admission {
   // Past this a longer wait costs more than thin clients' relays do.
   static constexpr Duration kLongestGap = 10ms;
   static constexpr Duration kMemory = 500ms;
-  // How much work relays may have waiting, beyond one call from each client.
-  static constexpr Duration kRelayQueue = 200ms;
 
   Admission(const peers::Context& context, const peers::Roster& roster);
 

@@ -17,6 +17,9 @@ constexpr size_t kFullBodyBytes = 56 * kKiB;
 // A body of more gains little from a relay, which adds a trip.
 constexpr size_t kThinBytes = 12 * kKiB;
 
+// How much work relays may have waiting, beyond one call from each client.
+constexpr Duration kRelayQueue = 200ms;
+
 // For each replica, the part of all payloads that it should keep, out of kWholeShare.
 using Shares = std::array<uint8_t, kMaxReplicas>;
 constexpr uint8_t kWholeShare = 255;
