@@ -85,6 +85,22 @@ TEST_P(WithRoom, ClientsThatComeBackLateShedNothingOfWhatWaited) {
   EXPECT_EQ(shed(), 0);
 }
 
+TEST_P(WithRoom, AnOutageThatClientsHaveCaughtUpWithExcusesNoRush) {
+  setup.clients = 16;
+  start();
+  for (const ReplicaId id : world->all()) node(id).paces().per_request = 100us;
+  offer(1000, 200);
+  wait(500ms);
+  for (size_t client = 0; client < setup.clients; ++client) confine(client, {});
+  wait(4s);
+  world->fabric().mend_all();
+  wait(1s);
+  ASSERT_EQ(shed(), 0);
+  offer(30'000, 200);
+  wait(400ms);
+  EXPECT_GT(shed(), 0);
+}
+
 TEST_P(WithRoom, TwoFollowersThatKeepFallingMuteCostNoCall) {
   setup.clients = 16;
   start();

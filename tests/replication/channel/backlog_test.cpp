@@ -68,6 +68,16 @@ TEST_F(BacklogTest, AnOutageExcusesWhatWaitedThroughItUntilThatFades) {
   EXPECT_EQ(ended, (decltype(ended){{3, Ending::kShed}}));
 }
 
+TEST_F(BacklogTest, AClientsOwnOutageComesOnTopOfWhatTheGroupAllows) {
+  const Instant outage = now;
+  push(1, false);
+  backlog.excuse(outage, now += 1s);
+  backlog.shed(5s, now += 4500ms);
+  EXPECT_TRUE(ended.empty());
+  backlog.shed(5s, now += 1s);
+  EXPECT_EQ(ended, (decltype(ended){{1, Ending::kShed}}));
+}
+
 // A known issue. Only the call's own part of the outage counts, however late the client comes back.
 TEST_F(BacklogTest, AThinClientThatComesBackLateIsExpectedToFailToKeepItsCall) {
   const Instant outage = now;

@@ -47,6 +47,15 @@ class OneWrite : public testing::Test, Network {
   }
 
   void pass(Duration time) { channel_.poll(now_ += time); }
+  // As a process that gets no processor.
+  void sleep(Duration time) { now_ += time; }
+  void queue_another() {
+    feedback.live = true;
+    feedback.grant.window_bytes = 1;
+    hear(wire::BodiesPending{});
+    channel_.submit({.done = [this](const Completion& end) { ending = end.ending; }}, now_);
+    pass(0us);
+  }
 
   wire::Feedback feedback;
   size_t most_asked_for_members = 0;  // At once.
@@ -80,6 +89,22 @@ TEST_F(OneWrite, IsSentAgainOnlyWithCredit) {
   EXPECT_EQ(miss_for(2s), 0);
   feedback.reserve_bytes = 1;
   EXPECT_GT(miss_for(1ms), 0);
+}
+
+TEST_F(OneWrite, KeepsTheCallBehindItThroughAnOutageInWhichTheClientNeverRan) {
+  queue_another();
+  sleep(3s);
+  feedback.grant.shed_after_ms = 50;
+  hear(wire::BodiesPending{});
+  EXPECT_EQ(ending, std::nullopt);
+}
+
+TEST_F(OneWrite, LosesTheCallBehindItIfTheOverloadCameBeforeThat) {
+  feedback.grant.shed_after_ms = 50;
+  queue_another();
+  sleep(3s);
+  hear(wire::BodiesPending{});
+  EXPECT_EQ(ending, Ending::kShed);
 }
 
 // All word comes just after a probe, and so just after the displaced address has been asked.

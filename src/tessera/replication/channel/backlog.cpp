@@ -53,7 +53,7 @@ bool Backlog::shedding(Instant now) const { return last_shed_ > now - 2 * kTroub
 
 // Once some must go, a long queue only makes the rest late.
 Duration Backlog::longest_wait(Duration limit, Instant now) const {
-  return std::max(shedding(now) ? limit / 2 : limit, kWaitPerExcuse * excuse_);
+  return std::max((shedding(now) ? limit / 2 : limit) + excuse_, kWaitPerExcuse * excuse_);
 }
 
 void Backlog::excuse(Instant outage_began, Instant now) {
@@ -62,7 +62,14 @@ void Backlog::excuse(Instant outage_began, Instant now) {
   const Duration draining = now - std::max(before, oldest);
   excuse_ = std::max(excuse_ - (now - before - draining) - draining / wire::kExcuseFadesOver, 0us);
   const Instant since = std::max(outage_began, oldest);
-  if (since < now - kOutage) excuse_ = std::max(excuse_, now - since);
+  if (since >= now - kOutage) return;
+  excuse_ = std::max(excuse_, now - since);
+  outage_ended_ = now;
+}
+
+// Other clients' backlogs take a moment to show as a queue.
+void Backlog::on_room(Instant heard) {
+  if (ordinary_.empty() && heard > outage_ended_ + kOutage) excuse_ = 0us;
 }
 
 void Backlog::shed(std::optional<Duration> limit, Instant now) {

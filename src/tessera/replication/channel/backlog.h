@@ -42,6 +42,8 @@ class Backlog {
   // Call before `shed`. A wait through an outage lengthens the limits that follow, since the group
   // cannot know what this client has missed.
   void excuse(Instant outage_began, Instant now);
+  // The group had room when it was `heard`. If all have caught up by then, the excuse is over.
+  void on_room(Instant heard);
   // Sheds the calls that have waited longer than `limit`, but no urgent one, and those for which
   // there was no memory.
   void shed(std::optional<Duration> limit, Instant now);
@@ -66,6 +68,7 @@ class Backlog {
   uint64_t shed_count_ = 0;
   Duration excuse_{};
   Instant excused_;
+  Instant outage_ended_;
   Instant timed_out_ = Instant::min();
   Instant last_shed_ = Instant::min();
 };

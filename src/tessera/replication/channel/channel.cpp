@@ -176,6 +176,8 @@ void Channel::on_datagram(const Datagram& datagram, Instant now) {
       !parts.route.hear(message.feedback, now)) {
     return;
   }
+  // This word ends any outage, which may have lasted far beyond the last poll.
+  parts.backlog.excuse(parts.credit.outage_began(), now);
   parts.credit.hear(message.feedback, now);
   parts.flights.hear(message.feedback, now);
   const ReplicaId from = message.feedback.from;
@@ -199,6 +201,7 @@ Instant Channel::poll(Instant now) {
   parts.flights.chase(now);
   const std::optional<Duration> limit = parts.credit.shed_after(parts.backlog.shedding(now), now);
   parts.backlog.excuse(parts.credit.outage_began(), now);
+  if (!parts.credit.grant().sheds()) parts.backlog.on_room(parts.credit.heard());
   parts.backlog.shed(limit, now);
   Instant next = parts.send_bodies(now);
   next = std::min(next, parts.backlog.next_shed(limit, now));
