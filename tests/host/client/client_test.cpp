@@ -46,8 +46,10 @@ TEST_F(SilentGroup, BadInputIsRejectedWithoutSendingAnything) {
   Client client(options_);
   Request large_payload = hold();
   large_payload.payload.resize(kMaxPayloadBytes + 1);
+  Amendment two_things{.event = kEvent, .name = "opera"};
+  two_things.amend.prices.emplace_back();
   const std::vector<Reply> replies{
-      client.call(large_payload),
+      client.call(large_payload), client.amend_event(two_things),
       client.call({.event = kEvent, .command = api::CreateEvent{Bytes(kMaxCommandBytes)}}),
       client.call(hold(api::group_scope(7))), client.create_event({.name = "no seats"})};
   for (const Reply& reply : replies) {

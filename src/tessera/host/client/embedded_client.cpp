@@ -188,6 +188,14 @@ void EmbeddedClient::create_event(PackedEvent event, Callback done) {
 }
 
 void EmbeddedClient::amend_event(Amendment amendment, Callback done) {
+  // Group 0 may refuse the name for good, which would leave the amendment half done.
+  if (amendment.name && encode(amendment.amend) != encode(api::Amend{})) {
+    Reply reply = rejection(api::Status::kInvalid,
+                            "a new name takes a call of its own, without terms or prices");
+    reply.id = amendment.id.value_or(RequestId{});
+    parts_->refused.emplace_back(std::move(done), std::move(reply));
+    return;
+  }
   steps::amend(*this, std::move(amendment), std::move(done));
 }
 

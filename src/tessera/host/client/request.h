@@ -58,7 +58,7 @@ struct Amendment {
   std::optional<uint64_t> expected_demand;
   std::optional<RequestId> id;         // For both steps.
   Duration timeout = kDefaultTimeout;  // For each.
-  std::optional<std::string> name;
+  std::optional<std::string> name;     // Only with an empty `amend`.
   Bytes payload;
 };
 
