@@ -14,8 +14,19 @@ Only the client knows what it has missed. So `Backlog::excuse` keeps the same ki
 
 **What failed.** An excuse that ended after as long again shed 25% in one run of two. One for any wait while the group was not full passed the script three times of three, but grew without end where a group was full only on and off: a gateway then shed nothing, and its calls waited ever longer.
 
-**Still open.** As committed, the script failed three runs of three at a load average of 56, with 21 to 37% shed. Its client process again took 4 s to come back. The calls that were shed were made after the stall's first second. The likely cause, not traced: a thin client's excuse counts only from its first call that had to wait, and there is none if its last grant was a brief queue's. Counting from the lapse of the grant is the next thing to try.
+**A client that does not run.** The script then failed on a crowded machine only: three runs of three at a load average of 56, and later one of five at 50 to 86. Stopping its client process
+for 15 ms in every 35, after the stall, showed the failure at will. The calls that were shed had waited 5 to 7 s, past the group's limit of 5.1 s. Two things were the product's. A client counted its outage only
+up to its last poll, and not up to the word that ended it. And it took the longer of its own excuse and the group's limit, though the two delays add up. Calls shed of 21,000, in four runs each:
 
-**Cost.** A rush that begins in such an outage is refused later by that client.
+| | |
+|---|---|
+| Before | 401, 2,280, 2,678, 4,108 |
+| The whole outage counts | 75, 376, 2,416, 3,549 |
+| And is added to the limit | 0, 45, 86, 1,020 |
 
-**Test.** `sim.Seeds/WithRoom.AStallOf*` and `ClientsThatComeBackLate*`, and `channel.BacklogTest.AnOutageExcuses*`. `AThinClientThatComesBackLate*` asserts what is open.
+**Still open.** That process needs 6 s to send what waited for 3.5 s, so its last answers come after 9 s of their 10. A longer excuse would soon only turn refusals into timeouts.
+
+**Cost.** A rush that begins in such an outage, or before its backlog has drained, is refused later by that client. So was one that began a second after an outage of 4 s: after 6.4 s, in the
+simulator. The excuse now ends when the client has no backlog and hears, half a second after the outage, that the group has room. That rush is refused after 0.1 to 0.2 s.
+
+**Test.** `sim.Seeds/WithRoom.AStallOf*` and `ClientsThatComeBackLate*`, `AnOutageThatClientsHaveCaughtUpWith*`, `channel.OneWrite.KeepsTheCall*`, and `channel.BacklogTest.AnOutageExcuses*` and `AClientsOwnOutage*`. `AThinClientThatComesBackLate*` asserts what is open.
