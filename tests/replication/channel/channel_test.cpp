@@ -120,6 +120,21 @@ TEST_F(OneWrite, AsksAllForNewerMembersThoughItDoubtsTheOnesThatItHas) {
   EXPECT_EQ(most_asked_for_members, 5);
 }
 
+TEST(CreditTest, OldWordOfARushShedsNothingHoweverSeldomClientsMayProbe) {
+  const Timing timing;
+  Credit credit(timing);
+  const Instant now(1h);
+  wire::Feedback rush;
+  rush.live = true;
+  rush.probe_gap_ms = 1000;
+  rush.grant.shed_after_ms = 50;
+  credit.hear(rush, now);
+  credit.on_sent(2 * kKiB, now);
+  EXPECT_EQ(credit.shed_after(false, now + 400ms), 50ms);
+  EXPECT_EQ(credit.shed_after(false, now + 800ms), std::nullopt);
+  EXPECT_EQ(credit.shed_after(true, now + 800ms), 50ms);
+}
+
 TEST(CreditTest, SpendingTheLastOfAReserveLeavesNoDebt) {
   const Timing timing;
   Credit credit(timing);

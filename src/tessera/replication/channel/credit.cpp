@@ -99,7 +99,8 @@ bool Credit::take_repeat(Instant now) {
 }
 
 std::optional<Duration> Credit::shed_after(bool shedding, Instant now) const {
-  const bool current = shedding || (last_word_was_live_ && (recent(now) || idle()));
+  // However seldom it hears the group, older word may be of a rush that is over.
+  const bool current = shedding || (last_word_was_live_ && (heard_ >= now - kGrantLife || idle()));
   if (!current || !grant_.sheds()) return std::nullopt;
   return grant_.shed_after_ms * 1ms;
 }
