@@ -23,6 +23,6 @@ Answers a second in the simulator, on four seeds, after a lull of 800:
 
 The last two were not kept. Nor was an idle quota of 64 KiB, which gained nothing. Probing small sends too lost 5% where datagrams are the limit, since a probe is answered and a repeat is not. On real processes the worst second rose from 231 answers to 1,150, and later ones from 1,891 to 2,040 and 2,390.
 
-**Still open.** The script wants 70% in the worst second, and gets 49 and 56%. The promise of 90% in the first half second cannot be kept: each client sends one call before it hears anything, and the 1,300 that must then wait at the relays take 30% of each link in that time. Clients that have never been answered multicast their first call, which is worse. Calls are also shed for 2 s after the rush, as known issue f reported, since the relays hold a second's work and the limit is 1.5 s by then.
+**Still open.** The script wants 70% in the worst second, and gets 48 to 56% in five runs. The last three had 910 to 987 answers in that second, which is more than the lull's 800. The promise of 90% in the first half second cannot be kept: each client sends one call before it hears anything, and the 1,300 that must then wait at the relays take 30% of each link in that time. Clients that have never been answered multicast their first call, which is worse. Calls are also shed for 2 s after the rush, as known issue f reported, since the relays hold a second's work and the limit is 1.5 s by then.
 
 **Test.** `sim.Seeds/Overload.ARushOnSlowLinksRaises*` for the fix. `ARushOnSlowLinksIsExpectedToFail*` assert what is open.

@@ -24,6 +24,8 @@ up to its last poll, and not up to the word that ended it. And it took the longe
 | The whole outage counts | 75, 376, 2,416, 3,549 |
 | And is added to the limit | 0, 45, 86, 1,020 |
 
+The script itself then passed three runs of three, at load averages of 37 to 44.
+
 **Still open.** That process needs 6 s to send what waited for 3.5 s, so its last answers come after 9 s of their 10. A longer excuse would soon only turn refusals into timeouts.
 
 **Cost.** A rush that begins in such an outage, or before its backlog has drained, is refused later by that client. So was one that began a second after an outage of 4 s: after 6.4 s, in the

@@ -16,6 +16,6 @@ Found by an outside tester (a model), as `sale2-8-a-longer-path-is-taken-for-an-
 
 A first version gave that excuse for every flood that outlasted its test. A rush on slow links does that too, and its refusals came 3.6 s late. So only a flood that came in one step gets it.
 
-The script then passed six runs of six, at load averages of 51 to 58.
+The script then passed six runs of six, at load averages of 51 to 58, and later five of five, at 35 to 77.
 
 **Test.** `sim.Seeds/WithRoom.PathsThatGet*`.
