@@ -8,6 +8,7 @@ import signal
 import socket
 import struct
 import time
+from contextlib import contextmanager
 from pathlib import Path
 
 import scenario
@@ -78,6 +79,26 @@ def test_a_replica_on_a_shared_port_restarts_while_it_is_renumbered():
     promise(is_well(cluster), "it cannot start again")
 
 
+@contextmanager
+def silent_name_server():
+    with socket.socket(type=socket.SOCK_DGRAM) as server:
+        server.bind(("127.0.0.1", 53))
+        Path("resolv.conf").write_text("nameserver 127.0.0.1\noptions timeout:30\n")
+        system("mount", "--bind", "resolv.conf", "/etc/resolv.conf")
+        yield
+
+
+def test_a_new_groups_slow_name_takes_no_address_from_a_running_replica():
+    publish(one="10.9.0.1 10.9.0.3")
+    with silent_name_server():
+        cluster = start("one")
+        with open(cluster.file, "a") as file:
+            file.write('\n[[group]]\nreplicas = ["slow:7000"]\n')
+        let_names_be_seen()
+        promise("0.0.0.0:7000" in system("ss", "-lun", capture_output=True).stdout,
+                "it has left an address")
+
+
 def test_a_neighbours_slow_name_stops_no_restart():
     publish(one="10.9.0.1", two="10.9.0.2", three="10.9.0.4", four="10.9.0.5")
     for last in range(1, 6):
@@ -86,10 +107,7 @@ def test_a_neighbours_slow_name_stops_no_restart():
             *settings())
     cluster = Cluster()
     cluster.start_all("--http", "off")
-    with socket.socket(type=socket.SOCK_DGRAM) as silent_name_server:
-        silent_name_server.bind(("127.0.0.1", 53))
-        Path("resolv.conf").write_text("nameserver 127.0.0.1\noptions timeout:30\n")
-        system("mount", "--bind", "resolv.conf", "/etc/resolv.conf")
+    with silent_name_server():
         publish(one="10.9.0.1 10.9.0.3", three="10.9.0.4", four="10.9.0.5")
         cluster.stop((0, 0), how=signal.SIGTERM)
         starts = cluster.log(0, 0).count("serving")

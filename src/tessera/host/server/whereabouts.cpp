@@ -101,8 +101,8 @@ std::optional<Binding> Whereabouts::find_binding(const std::vector<uint32_t>& ip
   return Binding{own[0], everywhere.source_ip, /*may_stay_on_all=*/true};
 }
 
-// Whether the cluster file has another replica on this machine and port, or may have, since the
-// first look-up of its name has not ended.
+// Whether the cluster file has another replica on this machine and port. A name whose first look-up
+// has not ended may be one, but is no reason to give up addresses that callers already use.
 bool Whereabouts::shares_its_port() {
   const std::vector<config::Group> all = groups();
   for (size_t group = 0; group < all.size(); ++group) {
@@ -111,8 +111,8 @@ bool Whereabouts::shares_its_port() {
       const bool is_self = group == options_.group && id == options_.replica;
       if (is_self || config::parse_name(name).port != options_.port) continue;
       const net::Resolution found = atlas_.look_up(name);
-      if (found.awaited_since != kNever || std::ranges::any_of(found.ips, net::is_local))
-        return true;
+      const bool unsure = found.awaited_since != kNever && !has_been_on_all_;
+      if (unsure || std::ranges::any_of(found.ips, net::is_local)) return true;
     }
   }
   return false;
