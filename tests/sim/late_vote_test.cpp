@@ -50,6 +50,8 @@ class LateVotes : public Scenario {
     leader_among({b, d, e});
   }
 
+  void hand_over_and_forget_it();
+
   void deliver_held(ReplicaId to) {
     world->fabric().send(held, std::array{node(to).address()});
     wait(200ms);
@@ -115,8 +117,7 @@ TEST_P(LateVotes, AreNotGivenTwiceWhileACandidateIsOutOfReach) {
 }
 
 // No witness was asked before B stood, and the leader that told it to has forgotten that.
-TEST_P(LateVotes, AreNotGivenTwiceByALeaderThatHandedOver) {
-  start();
+void LateVotes::hand_over_and_forget_it() {
   wait(200ms);
   old_term = report(a).term;
   const Node::Image before = node(a).image();
@@ -159,6 +160,50 @@ TEST_P(LateVotes, AreNotGivenTwiceByALeaderThatHandedOver) {
   EXPECT_FALSE(world->leader());
   link({b, c});
   deliver_held(c);
+}
+
+TEST_P(LateVotes, AreNotGivenTwiceByALeaderThatHandedOver) {
+  start();
+  hand_over_and_forget_it();
+}
+
+// Its witnesses have voted for nobody.
+TEST_P(LateVotes, AreNotGivenTwiceByALeaderWhoseVotersWereReplaced) {
+  start();
+  const Term elected = report(a).term;
+  for (const ReplicaId id : {c, d, e}) {
+    node(id).wipe();
+    node(id).start();
+    wait(1s);
+    await_all_ready();
+  }
+  ASSERT_EQ(report(a).term, elected);
+  hand_over_and_forget_it();
+}
+
+// Each enters the term in the belief that it votes, and learns only then that it had been replaced.
+TEST_P(LateVotes, AreNotGivenTwiceByALeaderWhoseVotersPredecessorsCameBack) {
+  start();
+  std::map<ReplicaId, Node::Image> first_machines;
+  for (const ReplicaId id : {c, d, e}) {
+    node(id).kill();
+    first_machines.emplace(id, node(id).image());
+    node(id).wipe();
+    node(id).start();
+    wait(1s);
+    await_all_ready();
+  }
+  steer_to(b);
+  steer_to(a);
+  const Term elected = report(a).term;
+  for (const auto& [id, machine] : first_machines) {
+    node(id).roll_back(machine, Node::Memory::kRestored);
+    node(id).start();
+    wait(2s);
+    await_all_ready();
+  }
+  ASSERT_EQ(report(a).term, elected);
+  hand_over_and_forget_it();
 }
 
 // Beyond any rule: B is restored with its memory, and reaches nobody who knows of C's election.

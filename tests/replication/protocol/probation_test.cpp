@@ -98,9 +98,11 @@ TEST_F(Unproven, AsAWitnessVouchesForNoTermThatItEnteredWithoutAVote) {
   };
   context.membership.members[context.id].incarnation = Incarnation::kNone;
   node.observe_term(Term{5});
+  node.poll();
   context.membership.members[context.id].incarnation = context.incarnation;
   EXPECT_EQ(backed(), context.everyone());
   node.observe_term(Term{6});
+  node.poll();
   EXPECT_EQ(backed(), 0);
 }
 

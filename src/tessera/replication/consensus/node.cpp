@@ -38,10 +38,7 @@ void Node::announce(const char* reason) {
 
 void Node::set_vote(Term term, ReplicaId voted_for) {
   peers::Context& context = parts_.context;
-  if (std::exchange(context.term, term) != term) {
-    // Until it has a vote, an earlier disk may have spoken for its place in this term.
-    context.backed = context.votes() ? 0 : context.everyone();
-  }
+  if (std::exchange(context.term, term) != term) context.backed = 0;
   voted_for_ = voted_for;
   gave_way_ = kNever;
   vote_to_send_.reset();
@@ -351,6 +348,8 @@ void Node::poll() {
     }
   }
   if (probation_) poll_probation();
+  // Another disk may have spoken for its place in this term.
+  if (!parts_.context.votes()) parts_.context.backed = parts_.context.everyone();
   if (role() != announced_) announce("the members changed");
 }
 
