@@ -132,6 +132,17 @@ TEST_P(Answers, ThatAreArrivingOutliveTheDeadline) {
   EXPECT_GT(wait_for(read(1, kLargestBytes)), 1500ms);
 }
 
+TEST_P(Answers, ThatAParcelHadNoRoomForKeepTheTimeThatItTook) {
+  start_a_tally();
+  world->clients().set_load({.patience = 500ms});
+  world->fabric().narrow(Clients::ip(1), 10 * kMegabit, 30ms);
+  std::vector<const Attempt*> pages(4);
+  for (const Attempt*& page : pages) page = &read(1, kLargestBytes);
+  until(
+      "their end", [&] { return world->clients().open() == 0; }, 30s);
+  for (const Attempt* page : pages) EXPECT_TRUE(page->answered());
+}
+
 TEST_P(Answers, ThatStopArrivingEndTheCallWithinItsTimeout) {
   start_a_tally();
   world->clients().set_load({.patience = 300ms});

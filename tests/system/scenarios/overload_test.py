@@ -77,7 +77,7 @@ def test_an_export_that_its_caller_has_left_is_given_up():
     assert web("GET", "/v1/events/gala/orders?limit=256&payloads=true", timeout=1)[0] == 0
     eventually(lambda: bytes_received() > before + 100_000, "the answer to begin")
     eventually(link_is_idle)
-    promise(bytes_received() - before < 2_000_000, "the gateway pulled far past its 5 s")
+    promise(bytes_received() - before < 1_000_000, "the gateway pulled far past its 5 s")
     status, _ = web("GET", "/v1/events/gala/orders?limit=48&payloads=true")
     promise(status == 200, "a caller that waits must get a page that takes over 5 s")
 

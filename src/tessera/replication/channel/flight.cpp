@@ -8,9 +8,14 @@ constexpr size_t kMaxParcels = 4;
 // Past its deadline, a call ends once its answer has not grown for this long, or for its timeout.
 constexpr Duration kLongestLull = 2s;
 
+// Only a parcel that began in time counts, so that fresh starts cannot keep a call open for ever.
+bool waits_for_parcel(const OpenCall& call, Instant began) {
+  return began <= call.deadline && !(call.abandoned && call.abandoned());
+}
+
 }  // namespace
 
-void Flight::answer(ByteView parcel, Stages stages, Backlog& backlog) {
+void Flight::answer(ByteView parcel, Stages stages, Backlog& backlog, Instant began, Instant now) {
   Reader reader(parcel);
   for (wire::ParcelAnswer answer; !reader.done() && reader.get(answer);) {
     if (answer.request >= calls.size() || !calls[answer.request].open()) continue;
@@ -18,6 +23,9 @@ void Flight::answer(ByteView parcel, Stages stages, Backlog& backlog) {
     answered_in_part = true;
     OpenCall& call = calls[answer.request];
     if (answer.stamp == wire::ParcelAnswer::kNoRoom) {
+      // It has waited for others' answers, which says nothing of how long its own will take.
+      if (waits_for_parcel(call, began))
+        call.deadline += std::min(now - began, kNever - call.deadline);
       backlog.put_back(std::exchange(call, {}));
       continue;
     }
@@ -29,7 +37,7 @@ void Flight::answer(ByteView parcel, Stages stages, Backlog& backlog) {
 void Flight::take(ReplicaId from, const wire::ParcelPiece& parcel, ByteView bytes,
                   const Stages& stages, Backlog& backlog, Instant now) {
   if (parcel.total > wire::kMaxParcelBytes) return;
-  if (!parcel.digest) return answer(bytes, stages, backlog);
+  if (!parcel.digest) return answer(bytes, stages, backlog, now, now);
   if (std::ranges::count(finished, *parcel.digest) > 0) return;
   auto found = std::ranges::find(parcels, *parcel.digest, &Pull::digest);
   if (found == parcels.end()) {
@@ -40,7 +48,7 @@ void Flight::take(ReplicaId from, const wire::ParcelPiece& parcel, ByteView byte
     if (!found->assembly().complete()) return;
     if (finished.size() == kMaxParcels) finished.erase(finished.begin());
     finished.push_back(*parcel.digest);
-    answer(found->assembly().bytes(), stages, backlog);
+    answer(found->assembly().bytes(), stages, backlog, found->began(), now);
   }
   parcels.erase(found);
 }
@@ -56,12 +64,10 @@ bool Flight::progresses(Instant now) const {
   });
 }
 
-// Only a parcel that began in time counts, so that fresh starts cannot keep a call open for ever.
 Instant Flight::due(const OpenCall& call) const {
   Instant due = call.deadline;
-  if (parcels.empty() || (call.abandoned && call.abandoned())) return due;
   for (const Pull& parcel : parcels) {
-    if (parcel.began() > call.deadline) continue;
+    if (!waits_for_parcel(call, parcel.began())) continue;
     due = std::max(due, parcel.grew() + std::min(call.deadline - call.queued, kLongestLull));
   }
   return due;

@@ -38,7 +38,8 @@ struct Flight {
  private:
   // Its deadline, or later while a parcel is arriving for a caller who still waits.
   [[nodiscard]] Instant due(const OpenCall& call) const;
-  void answer(ByteView parcel, Stages stages, Backlog& backlog);
+  // The parcel has been arriving from `began` until `now`.
+  void answer(ByteView parcel, Stages stages, Backlog& backlog, Instant began, Instant now);
 };
 
 }  // namespace tessera::channel
