@@ -6,8 +6,10 @@ Two outside testers (models) found them on real processes.
 
 **Cause.** The guard knew one accident, in one direction, and only for areas.
 
-**Fix.** Two labels are one if they are the same bytes in two encodings, of which one is UTF-8 or windows-1252, or if one has `?` or U+FFFD for the other's letters. A month with a number glued to it counts as something that becomes a date. Both rules work in both directions.
+**Fix.** Two labels are one if they are the same bytes in two encodings, of which one is UTF-8, windows-1252 or Latin-1, also after several such accidents, or if one has `?` or U+FFFD for the other's letters. A month with a number glued to it counts as something that becomes a date. Both rules work in both directions.
 Treating all letters beyond ASCII as alike would be simpler, but would refuse `二楼` beside `一楼`.
+
+**Cost.** A true `È` beside `Č` is refused, since they are one byte in two code pages.
 
 **Not caught.** A letter that is saved as its nearest, as `Plyta` for `Płyta`, since `N` and `Ñ` are two rows. The dry run lists such seats as new.
 

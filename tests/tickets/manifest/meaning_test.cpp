@@ -508,6 +508,9 @@ TEST(Encodings, NoLabelOfTheEventComesBackInAnother) {
            {"Süd,A,1", "S\uFFFDd,A,1"},
            {"Płyta,A,1", "P³yta,A,1"},
            {"Сектор 1,A,1", "?????? 1,A,1"},
+           {"Płyta,A,1", "PÅ\u0082yta,A,1"},
+           {"Süd,A,1", "Sï¿½d,A,1"},
+           {"Süd,A,1", "SÃƒÂ¼d,A,1"},
            {"S,Γ,1", "S,?,1"},
            {"P?yta,A,1", "Płyta,A,1"},
            {"S,A,1호", "S,A,1\xC8\xA3"},
@@ -525,7 +528,7 @@ TEST(Encodings, NewLabelsBeyondAsciiAreAdded) {
   for (const std::vector<std::string>& labels : std::vector<std::vector<std::string>>{
            {"东", "西", "南", "北", "一", "二", "三", "甲", "乙", "一楼", "二楼"},
            {"А", "Б", "В", "Г", "Д", "Ж", "Ложа 1", "Сектор 1"},
-           {"Ä", "Ö", "Å", "Æ", "Ø", "Ñ", "Süd", "Sud"},
+           {"Ä", "Ö", "Å", "Æ", "Ø", "Ñ", "Í", "Ž", "Süd", "Sud"},
            {"Č", "Ć", "Đ", "Š", "Ž", "Ę", "Ł"},
            {"가", "나", "다", "라"},
        }) {

@@ -47,13 +47,6 @@ size_t line_of_first_error(std::string_view bytes, UConverter* converter) {
   return line;
 }
 
-bool is_utf8_beyond_ascii(std::string_view bytes) {
-  UErrorCode error = U_ZERO_ERROR;
-  int32_t length = 0;
-  u_strFromUTF8(nullptr, 0, &length, bytes.data(), static_cast<int32_t>(bytes.size()), &error);
-  return error == U_BUFFER_OVERFLOW_ERROR && static_cast<size_t>(length) < bytes.size();
-}
-
 // Whether valid UTF-8 is so only by chance, as "1楼" and "380元" in GBK are: they read as "1¥" and
 // "380Ԫ". Common letters of two bytes never make the longer sequences of UTF-8.
 bool is_utf8_by_chance(std::string_view bytes) {
@@ -115,6 +108,13 @@ std::optional<Problem> doubt_about(std::string_view bytes, UConverter* converter
 }
 
 }  // namespace
+
+bool is_utf8_beyond_ascii(std::string_view bytes) {
+  UErrorCode error = U_ZERO_ERROR;
+  int32_t length = 0;
+  u_strFromUTF8(nullptr, 0, &length, bytes.data(), static_cast<int32_t>(bytes.size()), &error);
+  return error == U_BUFFER_OVERFLOW_ERROR && static_cast<size_t>(length) < bytes.size();
+}
 
 std::optional<std::string> decode_text(std::string_view bytes, const std::string& encoding,
                                        Import& import) {

@@ -7,22 +7,25 @@
 #include <array>
 
 #include "tessera/base/check.h"
+#include "tessera/tickets/manifest/encoding.h"
 
 namespace tessera::manifest {
 namespace {
 
 // Those in which spreadsheets save and open a plain "CSV". The usual ones come first.
 constexpr std::array kEncodings{
-    "utf-8",        "windows-1252", "windows-1250", "windows-1251", "windows-1253", "windows-1254",
-    "windows-1255", "windows-1256", "windows-1257", "windows-1258", "windows-874",  "macintosh",
-    "ibm850",       "gbk",          "big5",         "shift_jis",    "windows-949"};
-constexpr size_t kUsualEncodings = 2;
+    "utf-8",        "windows-1252", "iso-8859-1",   "windows-1250", "windows-1251", "windows-1253",
+    "windows-1254", "windows-1255", "windows-1256", "windows-1257", "windows-1258", "windows-874",
+    "macintosh",    "gbk",          "big5",         "shift_jis",    "windows-949"};
+constexpr size_t kUsualEncodings = 3;
 
 bool is_plain(char byte) { return absl::ascii_isascii(byte) && byte != '?'; }
 
 bool has_lost_letters(std::string_view label) {
-  return label.find('?') != std::string_view::npos ||
-         label.find("\uFFFD") != std::string_view::npos;
+  // U+FFFD may itself have been garbled, in windows-1252 or in GBK.
+  constexpr std::array kMarks{"?", "\uFFFD", "ï¿½", "锟斤拷"};
+  return std::ranges::any_of(
+      kMarks, [&](const char* mark) { return label.find(mark) != std::string_view::npos; });
 }
 
 // With a NUL, which no label has, for each run of other letters.
@@ -63,6 +66,7 @@ std::vector<Garblings::Form> Garblings::forms_of(const std::string& label) const
   std::vector<Form> forms{{hash(plain_part(label)), has_lost_letters(label)}};
   const icu::UnicodeString letters = icu::UnicodeString::fromUTF8(label);
   std::string room(2 * label.size(), '\0');
+  std::string mended;
   for (size_t at = 0; at < converters_.size(); ++at) {
     UErrorCode error = U_ZERO_ERROR;
     const int32_t size = letters.extract(room.data(), static_cast<int32_t>(room.size()),
@@ -74,6 +78,11 @@ std::vector<Garblings::Form> Garblings::forms_of(const std::string& label) const
       forms.push_back({hash(bytes.substr(0, bytes.size() - 1)), true});
     }
     forms.push_back({hash(bytes), at < kUsualEncodings});
+    if (at > 0 && at < kUsualEncodings && is_utf8_beyond_ascii(bytes)) mended = bytes;
+  }
+  // It may have been garbled more than once. Each time made it longer.
+  if (!mended.empty()) {
+    for (const Form& form : forms_of(mended)) forms.push_back(form);
   }
   return forms;
 }

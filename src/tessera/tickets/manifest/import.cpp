@@ -347,10 +347,11 @@ class Draft {
 
   // Beside the name that it was, a spoilt one would put its places on sale twice.
   void check_not_garbled(const std::string& name) const {
+    if (name.size() > api::kMaxLabelBytes) return;  // It is refused for that.
     if (const std::string* original = garblings_.original_of(name)) {
       throw BadLine(fmt::format(
           "{} is the event's {}, saved or opened in the wrong encoding; give the file's true "
-          "encoding, or write that name",
+          "encoding, or write that name, or if this is another, add a letter to it",
           quoted(name), quoted(*original)));
     }
   }
