@@ -13,7 +13,7 @@ An outside tester (a model) found them on real processes, in [the fix](../log-ti
 **Looks, not steps.** Passing a step on would be a race: a witness sees one only once it hears a quorum, and by then the new leader may have logged its first entry.
 A look is there before. It also gives a bound that holds whatever the log has taken since: no more than the look's age has passed since the later of the look and the last entry. So an old look can miss part of a step, but cannot log one twice.
 
-**Cost.** About 9 bytes in a status, a second small file in `/dev/shm`, and one more reading of a clock in each turn.
+**Cost.** About 10 bytes in a status, a second small file in `/dev/shm`, and one more reading of a clock in each turn.
 
 **What no rule can tell.** In each pair, every clock and every message that the majority has is the same, and it must sell without the others.
 

@@ -226,6 +226,36 @@ TEST_P(ClockSteps, AreNotLoggedAgainOnTheWordOfOneThatWasStopped) {
   expect_its_true_time_left(10s);
 }
 
+TEST_P(ClockSteps, AreNotJudgedByALookFromBeforeTheLastOne) {
+  hold();
+  Duration error{};
+  for (const Duration second : {1h, 0h, -1h}) {
+    wait(10s);
+    node(e).kill();
+    set_clocks(world->all(), error -= 1h);
+    wait(10s);
+    for (const ReplicaId id : world->all()) node(id).kill();
+    set_clocks(world->all(), error += second);
+    for (const ReplicaId id : world->all()) node(id).start();
+    await_all_ready();
+    expect_its_true_time_left(error);
+  }
+}
+
+TEST_P(ClockSteps, BackWhileAllAreStoppedGiveAHoldNoTime) {
+  hold();
+  Duration error{};
+  for (const Duration idle : {0s, 15s}) {
+    wait(idle);
+    for (const ReplicaId id : world->all()) node(id).kill();
+    set_clocks(world->all(), error -= 1h);
+    wait(20s);
+    for (const ReplicaId id : world->all()) node(id).start();
+    await_all_ready();
+    expect_its_true_time_left(error);
+  }
+}
+
 // Expected to fail: it asserts the miss. No clock has run through the outage.
 TEST_P(ClockSteps, WhileEveryMachineRebootsAreTakenForTheOutage) {
   hold();

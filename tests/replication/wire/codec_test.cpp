@@ -64,7 +64,7 @@ TEST(Codec, TheFullestStatusFitsTheSmallestDatagram) {
   status.sent_us = number(kFar);
   status.echoes_us.fill(number(kFar));
   status.state.emplace();
-  status.look = {number(kFar), number(kFar)};
+  status.look = {number(kFar), number(kFar), number(kFar)};
   status.intake_wait_us = status.work_wait_us = status.relayed_clients = UINT32_MAX;
   status.grant = {kLate, number(kFar), true, true, kLargestGrant};
   EXPECT_LE(encode(status).size() + wire::kMaxPeerHeaderBytes + kSealBytes, kMinDatagramBytes);

@@ -12,6 +12,7 @@ struct Record {
   using RawEncoding = void;
   UnixMs time = 0;
   int64_t at_us = 0;
+  uint64_t idle_ms = 0;
 };
 
 }  // namespace
@@ -29,12 +30,12 @@ LastLook::LastLook(const Options& options) {
 std::optional<Look> LastLook::read() const {
   const auto record = memory_ ? decode<Record>(memory_->read()) : std::nullopt;
   if (!record) return std::nullopt;
-  return Look{record->time, Instant(Duration(record->at_us))};
+  return Look{record->time, Instant(Duration(record->at_us)), record->idle_ms};
 }
 
 void LastLook::write(const std::optional<Look>& look) const {
   if (!memory_ || !look) return;
-  memory_->write(encode(Record{look->time, look->at.time_since_epoch().count()}));
+  memory_->write(encode(Record{look->time, look->at.time_since_epoch().count(), look->idle_ms}));
 }
 
 }  // namespace tessera::server

@@ -138,7 +138,8 @@ void Roster::stamp(wire::Status& status) {
   reckon_time();
   status.reckoned = reckoning();
   if (const std::optional<Look>& look = context_.look) {
-    status.look = {look->time, static_cast<uint64_t>((context_.now - look->at) / 1ms)};
+    status.look = {look->time, static_cast<uint64_t>((context_.now - look->at) / 1ms),
+                   look->idle_ms};
   }
   status.sent_us = run_clock_us();
   for (ReplicaId id = 0; id < context_.size(); ++id) {
@@ -275,8 +276,9 @@ Steps::Looks Roster::looks() const {
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     const Peer& peer = peers_[id];
     if (id == context_.id || !heard_lately(id) || !peer.status.look) continue;
-    const auto [time, age_ms] = *peer.status.look;
-    looks.push_back({time, peer.heard - peer.round_trip - std::chrono::milliseconds(age_ms)});
+    const auto [time, age_ms, idle_ms] = *peer.status.look;
+    looks.push_back(
+        {time, peer.heard - peer.round_trip - std::chrono::milliseconds(age_ms), idle_ms});
   }
   return looks;
 }

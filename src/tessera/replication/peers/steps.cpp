@@ -48,7 +48,7 @@ std::optional<Step> Steps::watch(UnixMs time, UnixMs log_time, const Readings& r
   const UnixMs unstepped = steps ? time - moved : time;
   forget_if_logged(unstepped, log_time);
   if (log_time != log_time_) log_on_time_ = log_time + kMostClockGapMs / 2 >= unstepped;
-  knows_ = knows_ || log_on_time_;
+  knows_ = knows_ || (log_on_time_ && log_time <= unstepped + kMostClockGapMs);
   const bool log_went_back = log_time < std::exchange(log_time_, log_time);
   // It may have come at any time since the last look, and have been logged since.
   const UnixMs earliest = std::exchange(time_, time);
@@ -72,16 +72,22 @@ std::optional<Step> Steps::ask(const Looks& looks, Instant now) {
   // passed since the later of the two.
   const auto from = [&](const Look& look) { return std::max(look.time, log_time_); };
   const auto age = [&](const Look& look) -> UnixMs { return (now - look.at) / 1ms; };
+  const auto reckoned = [&](const Look& look) { return from(look) + age(look); };
+  // The log ends as it did then, or at about that time, so it has taken no step since.
   const auto is_current = [&](const Look& look) {
-    return look.time + kMostClockGapMs >= log_time_;
+    return look.time - look.idle_ms == log_time_ ||
+           from(look) - std::min(look.time, log_time_) <= kMostClockGapMs;
   };
-  // The one that leaves the least for a step, since a monotonic clock may have stood still.
-  const Look best = std::ranges::max(looks, {}, [&](const Look& look) {
-    return std::pair(is_current(look), from(look) + age(look));
-  });
-  if (from(best) + age(best) + kMostClockGapMs < time_) {
-    unlogged_ = Step{from(best), time_ - age(best)};
-  } else if (is_current(best)) {
+  // Each way, the one that leaves the least for a step, since a monotonic clock may be wrong.
+  const Look latest = std::ranges::max(
+      looks, {}, [&](const Look& look) { return std::pair(is_current(look), reckoned(look)); });
+  const Look earliest = std::ranges::min(
+      looks, {}, [&](const Look& look) { return std::pair(!is_current(look), reckoned(look)); });
+  if (reckoned(latest) + kMostClockGapMs < time_) {
+    unlogged_ = Step{from(latest), time_ - age(latest)};
+  } else if (is_current(earliest) && time_ + kMostClockGapMs < reckoned(earliest)) {
+    unlogged_ = Step{from(earliest), time_ - std::min(time_, age(earliest))};
+  } else if (is_current(latest)) {
     if (unlogged_ && unlogged_->from < unlogged_->to) unlogged_.reset();
     knows_ = true;
   }
@@ -89,8 +95,9 @@ std::optional<Step> Steps::ask(const Looks& looks, Instant now) {
 }
 
 Look Steps::look(Instant now) const {
-  if (!unlogged_) return {time_, now};
-  return {unlogged_->from, now - std::chrono::milliseconds(time_ - std::min(time_, unlogged_->to))};
+  const auto [from, to] = unlogged_.value_or(Step{time_, time_});
+  return {from, now - std::chrono::milliseconds(time_ - std::min(time_, to)),
+          from - std::min(from, log_time_)};
 }
 
 }  // namespace tessera::peers

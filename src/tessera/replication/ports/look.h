@@ -9,6 +9,7 @@ namespace tessera {
 struct Look {
   UnixMs time = 0;
   Instant at;
+  uint64_t idle_ms = 0;  // How far its log's last entry was before that time.
 };
 
 }  // namespace tessera

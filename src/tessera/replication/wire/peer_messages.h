@@ -106,6 +106,7 @@ struct IssuedGrant {
 struct AgedLook {
   UnixMs time = 0;
   uint64_t age_ms = 0;
+  uint64_t idle_ms = 0;
 };
 
 // Every replica tells all the others, after each sync and at each heartbeat. It serves as the
