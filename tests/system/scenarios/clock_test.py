@@ -5,6 +5,7 @@ has been set forward.
 """
 
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -17,9 +18,6 @@ GAP_S = 7
 
 def deadline_moves_if_these_miss_an_outage(*clocks):
     prefix = ["unshare", "--time", "--fork", *(f"--{clock}=-{GAP_S}" for clock in clocks)]
-    if subprocess.call([*prefix, "true"]) != 0:
-        print("This machine has no time namespaces.")
-        return None
     cluster = Cluster.up(log_bytes=16 << 20)
     cluster("event", "create", "gala", "--grid", "1x2x2", "--hold-time", "600s")
     hold = cluster.json("hold", "gala", "--buyer", 1, "--best", 1)["hold"]
@@ -36,11 +34,14 @@ def deadline_moves_if_these_miss_an_outage(*clocks):
 
 def test_clocks_that_are_set_while_all_are_stopped_cost_a_hold_nothing():
     moved = deadline_moves_if_these_miss_an_outage("monotonic", "boottime")
-    promise(moved is not False, "the step counts as time")
+    promise(moved, "the step counts as time")
 
 
 def test_a_suspension_is_no_step():
     promise(not deadline_moves_if_these_miss_an_outage("monotonic"), "the hold lives too long")
 
 
+if subprocess.call([*scenario.UNSHARE, "--time", "true"]) != 0:
+    print("This machine allows no time namespaces.")
+    sys.exit(scenario.SKIPPED)
 scenario.main()

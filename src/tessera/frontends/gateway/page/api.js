@@ -37,16 +37,18 @@ export const randomId = () => crypto.getRandomValues(new BigUint64Array(1))[0].t
 // address gives its events the same IDs, and the event "replaced" tells of that.
 export const session = new EventTarget();
 let provenToken = null;  // A read with it was answered by the cluster that this tab knows.
-let inDoubt = false;  // A write has gone unanswered since, so the gateway may be another by now.
+// After a write that goes unanswered the gateway may be another, until a read that was sent later says not.
+let unanswered = 0;
+let inDoubt = false;
 
-function checkCluster(response, token) {
+function checkCluster(response, token, unansweredBefore) {
   const cluster = response.headers.get('Tessera-Cluster');
   if (cluster !== null && cluster !== (sessionStorage.getItem('cluster') ?? cluster)) {
     session.dispatchEvent(new Event('replaced'));
     throw new Problem({}, kReplaced);
   }
   if (cluster !== null) sessionStorage.setItem('cluster', cluster);
-  if (cluster !== null) inDoubt = false;
+  if (cluster !== null && unansweredBefore === unanswered) inDoubt = false;
   if (response.ok && cluster !== null) provenToken = token;
 }
 
@@ -77,11 +79,12 @@ class Request {
   async send(path, {headers = {}, ...options} = {}) {
     const token = sessionStorage.getItem('token');
     if (token === null) throw new Problem({}, 'Sign in again.');
+    const unansweredBefore = unanswered;
     const response = await this.within(kPatienceMs, fetch(`v1/${path}`, {
       ...options, cache: 'no-store', signal: this.#stop.signal,
       headers: {...headers, Authorization: `Bearer ${token.replace(/[^ -~]/g, '?')}`},
     }));
-    checkCluster(response, token);
+    checkCluster(response, token, unansweredBefore);
     if (response.ok) return response;
     // A proxy in front has error pages of its own.
     if (response.headers.get('Content-Type') !== 'application/problem+json') throw new Problem({}, kUnreachable);
@@ -112,7 +115,10 @@ export async function post(path, body, key) {
   try {
     return await request.within(kPatienceMs, (await request.send(path, options)).json());
   } catch (problem) {
-    if (problem.body?.code === undefined) inDoubt = true;
+    if (problem.body?.code === undefined) {
+      unanswered += 1;
+      inDoubt = true;
+    }
     throw problem;
   }
 }
