@@ -64,6 +64,8 @@ TEST(Codec, TheFullestStatusFitsTheSmallestDatagram) {
   status.sent_us = number(kFar);
   status.echoes_us.fill(number(kFar));
   status.state.emplace();
+  status.reckoned = number(kFar);
+  status.strain_us = UINT32_MAX;
   status.look = {number(kFar), number(kFar), number(kFar)};
   status.intake_wait_us = status.work_wait_us = status.relayed_clients = UINT32_MAX;
   status.grant = {kLate, number(kFar), true, true, kLargestGrant};

@@ -114,7 +114,7 @@ struct AgedLook {
 struct Status {
   using Growable = void;
   static constexpr size_t kMaxLogged = 10;
-  static constexpr size_t kMaxWanted = 8;
+  static constexpr size_t kMaxWanted = 7;
   static constexpr size_t kMaxOffers = 8;
 
   uint64_t serial = 0;  // Counts up within a run.
