@@ -156,6 +156,28 @@ TEST(TicketService, APayloadThatComesAgainAfterItsErasureAsksForAnotherWipe) {
   EXPECT_FALSE(wipes_after(purchase(7, second))) << "a new order keeps its payload";
 }
 
+TEST(TicketService, TheCatalogueWipesARenamesPayloadOnceAnEventIsArchived) {
+  Node node;
+  uint64_t counter = 0;
+  const auto send = [&](const api::Command& command, ByteView payload = {}) {
+    return result_of(node.send({api::kCatalogue, {kOperator, ++counter}, command, payload}));
+  };
+  const auto wipes_after_archiving = [&](const std::string& name, ByteView payload) {
+    const api::ReserveEvent elsewhere{.name = name, .group = 1, .group_count = 2};
+    const api::EventId event = std::get<api::EventEntry>(send(elsewhere)).event;
+    send(api::AmendEntry{event, name + " 2"}, payload);
+    EXPECT_FALSE(node.service->take_erasures());
+    send(api::RetireEvent{event});
+    return node.service->take_erasures();
+  };
+  EXPECT_TRUE(wipes_after_archiving("first", {})) << "the log may have one from before the start";
+  EXPECT_FALSE(wipes_after_archiving("second", {}));
+  EXPECT_TRUE(wipes_after_archiving("third", bytes_of("Ada Lovelace")));
+  node.checkpoint();
+  node.restart();
+  EXPECT_TRUE(node.service->take_erasures()) << "that wipe may have been cut short";
+}
+
 TEST(TicketService, APieceOfAMoveThatIsLoggedToNoEffectAsksForAWipe) {
   Node node;
   const moves::Attempt attempt{api::event_id(1, 1), 2, 1};

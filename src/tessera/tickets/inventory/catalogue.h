@@ -54,6 +54,7 @@ class Catalogue {
     const auto entry = std::ranges::lower_bound(entries_, event, {}, &Entry::event);
     return entry != entries_.end() && entry->event == event && entry->moved_to == group;
   }
+  [[nodiscard]] bool has_retired() const { return std::ranges::any_of(entries_, &Entry::retired); }
   // Those that are not retired, and whose IDs name the group.
   [[nodiscard]] std::vector<api::EventId> created_in(GroupId group) const;
 

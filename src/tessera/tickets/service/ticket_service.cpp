@@ -2,6 +2,7 @@
 
 #include "tessera/base/codec.h"
 #include "tessera/tickets/api/result.h"
+#include "tessera/tickets/inventory/catalogue.h"
 #include "tessera/tickets/inventory/inventory.h"
 #include "tessera/tickets/moves/custody.h"
 #include "tessera/tickets/results/results.h"
@@ -20,6 +21,11 @@ bool puts_spare_to_use(const Request& request) {
   if (const auto* set = std::get_if<api::SetGroupState>(&*command))
     return set->state != api::GroupState::kOpen;
   return std::visit([]<class T>(const T&) { return !api::PlacementCommand<T>; }, *command);
+}
+
+bool retires_an_event(const Request& request) {
+  const auto command = decode<api::Command>(request.command);
+  return command && std::holds_alternative<api::RetireEvent>(*command);
 }
 
 }  // namespace
@@ -48,7 +54,9 @@ struct TicketService::Parts {
   moves::Custody custody;
   Checksum key;
   // A restart or an install may have cut the wiping of the log short, or have come before it.
-  bool erased = inventory.has_erased() || !custody.holdings().residences.all().empty();
+  bool erased = inventory.has_erased() || !custody.holdings().residences.all().empty() ||
+                inventory.catalogue().has_retired();
+  bool catalogue_has_payloads = true;  // In the log. A rename leaves one there.
   uint64_t shreddings = 0;
   Bytes result;  // Kept for its memory.
   Index index{};
@@ -129,6 +137,11 @@ void TicketService::write(const Request& request, Stamp stamp, AnswerSink& sink)
   // A purchase that made no order, under whatever ID, may have logged an erased payload again.
   if (!request.payload.empty() && !sold) {
     parts.erased |= parts.inventory.has_erased(request.scope);
+  }
+  if (request.from_operator && request.scope == api::kCatalogue) [[unlikely]] {
+    parts.catalogue_has_payloads |= request.payload_size > 0;
+    if (retires_an_event(request))
+      parts.erased |= std::exchange(parts.catalogue_has_payloads, false);
   }
   // Only an operator can have archived it, which spares all other requests this look-up.
   if (request.from_operator && parts.inventory.is_archived(request.scope)) {
