@@ -177,6 +177,19 @@ def test_a_host_finds_an_event_born_in_a_group_which_its_file_lacks():
         promise("unknown_event" in done.stdout, done)
 
 
+def test_a_host_finds_an_event_in_a_group_which_its_file_lacks_while_its_birthplace_is_down():
+    cluster = Cluster.up(2, 1)
+    older = shutil.copy(cluster.file, cluster.folder / "older.toml")
+    cluster("add-group", addresses(2, 1))
+    cluster.start_all()
+    cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 1)
+    order = cluster.sell("gala", 1)["order"]
+    cluster("event", "move", "gala", "--to", 2)
+    cluster.stop((1, 0))
+    promise(within(20, lambda: cluster("order", "gala", order, file=older,
+                                       check=False).returncode == 0), "it is out of reach")
+
+
 def test_a_host_does_not_deny_an_event_whose_group_has_yet_to_reach_group_0():
     cluster = Cluster.up(1, 1)
     older = shutil.copy(cluster.file, cluster.folder / "older.toml")

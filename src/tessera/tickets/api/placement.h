@@ -161,7 +161,8 @@ struct Elsewhere {
 struct Located {
   GroupState state = GroupState::kOpen;
   std::vector<Elsewhere> places;  // One for each event. A group names itself for its own.
-  // Of the others among them. Group 0 gives one that the cluster has never had with no replicas.
+  // Of the others among them. Group 0 adds those that its catalogue names, and gives one that the
+  // cluster has never had with no replicas.
   std::vector<GroupNames> groups;
   bool operator==(const Located&) const = default;
 };

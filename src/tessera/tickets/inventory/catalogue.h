@@ -50,9 +50,12 @@ class Catalogue {
   [[nodiscard]] bool is_closed(GroupId group) const {
     return std::ranges::count(groups_.closed, group) > 0;
   }
-  [[nodiscard]] bool has_moved_to(api::EventId event, GroupId group) const {
+  [[nodiscard]] std::optional<GroupId> moved_to(api::EventId event) const {
     const auto entry = std::ranges::lower_bound(entries_, event, {}, &Entry::event);
-    return entry != entries_.end() && entry->event == event && entry->moved_to == group;
+    return entry != entries_.end() && entry->event == event ? entry->moved_to : std::nullopt;
+  }
+  [[nodiscard]] bool has_moved_to(api::EventId event, GroupId group) const {
+    return moved_to(event) == group;
   }
   [[nodiscard]] bool has_retired() const { return std::ranges::any_of(entries_, &Entry::retired); }
   // Those that are not retired, and whose IDs name the group.

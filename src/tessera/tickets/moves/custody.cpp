@@ -199,6 +199,10 @@ Result Custody::locate(const api::Locate& command) const {
   for (const api::EventId event : command.events) located.places.push_back(whereabouts(event));
   absl::btree_set<GroupId> others;
   for (const api::Elsewhere& place : located.places) others.insert(place.group);
+  // The trail may lead through a group that is down.
+  for (const api::EventId event : command.events) {
+    if (const auto home = holdings_.inventory.catalogue().moved_to(event)) others.insert(*home);
+  }
   for (const api::GroupNames& names : holdings_.residences.own().groups) {
     if (others.erase(names.group) > 0 && !names.replicas.empty()) located.groups.push_back(names);
   }
