@@ -304,7 +304,8 @@ class Growth(ClusterTest):
         with self.gateway(config=old_file) as (behind, _):
             self.assertEqual(behind.post(*hold).text, held.text)
             made_up = f"/v1/events/evt_{(1 << 16) + 9}/holds"
-            self.assertEqual(behind.post(made_up, *hold[1:]).problem[:2], (404, "unknown_event"))
+            self.assertEqual(behind.post(made_up, *hold[1:]).problem,
+                             (404, "unknown_event", "unknown"))
         self.assertEqual(len(self.operator.get("/v1/cluster")["groups"]), 2)
 
 
