@@ -10,7 +10,7 @@ It is what the fix of [operator3-4](operator3-4-retired-group-keeps-erased-paylo
 which takes no space. The process stays until it is stopped. A replica whose group has a backup's lease serves until 2 s after that has ended, and the command waits for that.
 
 **Cost.** To a host with the older cluster file the group is down from the command's end, where it was only once the operator had stopped it. Its first call for an event that it
-last knew there takes 200 ms more, and a creation a second more. A backup that begins in the instant of the retirement may fail, and say that the group does not answer.
+last knew there takes 200 ms more, and a creation a second more. A backup whose lease reaches the group in its last quarter second fails, and says that it could not be copied.
 
 A replica that is down meanwhile keeps its files, and the command names it. The cluster file is no reason to delete them, since it says the same of a group that was written off.
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import scenario
 from rig import Cluster, addresses, settings, tessera
-from scenario import eventually, known_issue, promise, system, within
+from scenario import PATIENCE_S, eventually, known_issue, promise, system, within
 
 
 def copy_folder(cluster, folder):
@@ -90,6 +90,19 @@ def test_a_backup_passes_over_a_group_that_has_retired_since_its_file():
     restored = Cluster("restored")
     restored.start_all()
     restored("order", "gala", order)
+
+
+def test_a_backup_passes_over_a_group_that_retires_before_its_lease():
+    cluster = Cluster.up(groups=3, replicas=1)
+    slow = cluster.processes[2, 0]
+    slow.send_signal(signal.SIGSTOP)
+    backup = cluster.spawn("backup", "backup", "saved", "--config", cluster.file)
+    eventually(lambda: list(Path().glob("saved*")) or backup.poll(), "the backup to begin")
+    cluster("group", "retire", 1)
+    slow.send_signal(signal.SIGCONT)
+    # On a slow machine it may have given up on group 2.
+    said = (cluster.folder / "backup.out").read_text() if backup.wait(PATIENCE_S) else None
+    promise(said is None or "group 2 does not answer" in said, said)
 
 
 def test_a_group_that_never_started_is_written_off():
@@ -261,6 +274,27 @@ def test_a_written_off_group_that_cannot_reach_group_0_stops_selling():
     cluster.wait_ready()
     event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", 1)["event"]
     write_off_the_last(cluster, 1)
+    done = cluster("hold", event, "--buyer", 1, "--best", 1, file=deaf, check=False)
+    promise(done.returncode != 0, "it holds a seat of an event that was archived")
+
+
+@known_issue
+def test_an_event_that_left_a_written_off_group_stops_selling():
+    cluster = Cluster.init(groups=3, replicas=1)
+    listed = shutil.copy(cluster.file, cluster.folder / "listed.toml")
+    deaf = cluster.folder / "deaf.toml"
+    deaf.write_text(cluster.file.read_text().replace(addresses(0, 1), addresses(9, 1)))
+    its_own = shutil.copy(deaf, cluster.folder / "its-own.toml")
+    cluster.start(0, 0)
+    cluster.start(1, 0, file=listed)
+    cluster.start(2, 0, file=its_own)
+    cluster.wait_ready()
+    event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", 2)["event"]
+    write_off_the_last(cluster, 2)
+    cluster("event", "move", event, "--to", 1, file=deaf)
+    shutil.copy(listed, its_own)
+    eventually(lambda: re.search(r"^2 +retired", cluster(
+        "status", file=listed, check=False).stdout, re.MULTILINE), "group 2 to retire")
     done = cluster("hold", event, "--buyer", 1, "--best", 1, file=deaf, check=False)
     promise(done.returncode != 0, "it holds a seat of an event that was archived")
 

@@ -178,11 +178,23 @@ Contents take(const client::Options& options, const Path& folder,
     if (!options.cluster.groups[group].retired && !roster.is_gone(group)) groups.push_back(group);
   }
   {
-    Keeping keeping(client, contents.groups.size() > 1 ? groups : std::vector<GroupId>());
+    std::optional<Keeping> keeping;
+    while (!keeping) {
+      try {
+        keeping.emplace(client, contents.groups.size() > 1 ? groups : std::vector<GroupId>());
+      } catch (const std::runtime_error&) {
+        // A retirement waits only for a backup whose lease its group has.
+        const api::Roster later = client::read_roster(client);
+        const auto retired = [&](GroupId group) {
+          return std::ranges::count(later.inherited, group) > 0;
+        };
+        if (std::erase_if(groups, retired) == 0) throw;
+      }
+    }
     for (const GroupId group : groups) {
       contents.groups[group] = copy_group(client, admin, group, draft.path(), warn);
     }
-    keeping.end();
+    keeping->end();
   }
   finish(draft.path(), contents, [&](api::EventId event) { return is_archived(client, event); });
   write_contents(draft.path(), contents);
