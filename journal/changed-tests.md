@@ -117,15 +117,15 @@ Two expected failures give one class its inputs by hand, and would not notice a 
 
 ## The reading after that
 
-A fifth model read the changes from 197c7040 to e828c7ba. It made one of them, the two polls in `AsAWitnessVouchesForNoTerm`, whose assertions stand. It ran only what is said to have been run.
+A fifth model read the changes from 197c7040 to 2808b394. It made one of them, the two polls in `AsAWitnessVouchesForNoTerm`, whose assertions stand. It ran only what is said to have been run.
 
 Two of the weaker ones above are mended. `SlowDisksAndThinClients` judges a whole second's calls again, and a new scenario exports a written-off group's orders before it archives them.
 
-| Weaker | How |
+Two were weaker, and are mended. `Growth` in `api_test.py` had dropped the outcome of a refusal, and `an_export_that_its_caller_has_left` allowed 16 s of the link where its expected failure allowed 8 s.
+
+| Still weaker | How |
 |---|---|
 | TSan leaves out `DeadMachines.TwoOfFive` | The test is the same, and runs plain and under ASan. But the cause of its one failure was not measured, and only `CostALiveOneNoDatagram`, on one thread, now takes the second socket under TSan |
-| `Growth` in `api_test.py` expects the first answer from a gateway whose file lacks the group | That part is stricter. But of the refusal of a made-up ID it no longer checks the outcome |
-| `an_export_that_its_caller_has_left` was turned round | It allows 16 s of the link, where the expected failure allowed 8 s. It now also shows that the answer had begun, and that a caller who waits gets one |
 
 | As strict, or stricter | Why |
 |---|---|
@@ -137,10 +137,13 @@ Two of the weaker ones above are mended. `SlowDisksAndThinClients` judges a whol
 | `AGroupThatRetiresMeanwhile` retires it through the library | The command now waits for the backup, which a new test shows. The restore is judged as before |
 | `a_retired_group_leaves_no_payload_behind` kills one replica, and reads through an older file too | Stricter |
 | `a_retirement_is_finished_in_another_file` sets its folder aside before the retirement, once the replica has looked | The files now go at the retirement. It asserts the same |
-| The proofs' test wants two files for each replica, and a large answer has 2.5 s where it had 4 s | Stricter |
+| The proofs' test wants two files for each replica, the fullest status has more fields, and a large answer has 2.5 s where it had 4 s | Stricter |
 | The hand-over to a newly far replica was turned round, with 2 rounds where it had up to 16 | It also limits each wait. Without the fix it fails on all four seeds (run) |
 | Expected failures were turned round: the stopped majority, the event of a group that a file lacks, UTF-8 under GBK, a gateway among thin clients | Each asserts the right result under the same fault. The gateway must get 80% of its calls, and so must the thin clients, which lost under 2% before. The larger rush is a new expected failure |
+| `Growth` expects the first answer from a gateway whose file lacks the group | The refusal was the bug. A made-up ID now gets it |
 | `FrozenMajority`, the options of `mount`, a `/dev/shm` of their own for the hosts' tests, a status's look, moved helpers | They follow the code or the machine |
 
-Every new test asserts something, but the two in `clock_test.py` pass unseen on a machine without time namespaces.
-`a_retry_waits_for_a_read_that_names_the_cluster` can fail if a read that was sent before the hold is answered after the hold has failed.
+Every new test asserts something. `a_backup_passes_over_a_group_that_retires_before_its_lease` also passes if the backup gives up on the paused group, and then shows nothing.
+
+Two faults of new tests are mended. `clock_test.py` passed unseen without time namespaces, and now skips itself, which CI sees. `a_retry_waits_for_a_read_that_names_the_cluster` could fail
+by a race in the page: a read that was sent before a lost write ended the doubt about it.
