@@ -146,6 +146,8 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | Bug | In |
 |---|---|
 | A call timed out while its answer arrived | [a-call-timed-out-while-its-answer-arrived](bugs/a-call-timed-out-while-its-answer-arrived.md) |
+| A look-up that got no thread blamed the name server | [a-look-up-without-a-thread-blamed-the-name-server](bugs/a-look-up-without-a-thread-blamed-the-name-server.md) |
+| A rename's payload outlived its event | [a-renames-payload-outlives-its-event](bugs/a-renames-payload-outlives-its-event.md) |
 | A forced archive took `seen` 0 for none | [archive-with-seen-0](bugs/archive-with-seen-0.md) |
 | A backup saved an outdated copy of a moved event | [backup2-1](bugs/backup2-1-backup-saves-an-outdated-copy-of-a-moved-event.md) |
 | A move to group 0 that was called off let a stale copy thaw | [backup2-2](bugs/backup2-2-called-off-move-lets-two-groups-sell.md) |
@@ -164,7 +166,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A written-off group that was given the new file kept selling | [backup6-1](bugs/backup6-1-written-off-group-with-the-new-file-keeps-selling.md) |
 | A retirement deleted the last copy of lost sales | [backup6-2](bugs/backup6-2-retirement-deletes-the-last-copy-of-lost-sales.md) |
 | An event went to a group that was added during its creation | [backup6-3](bugs/backup6-3-event-is-placed-in-a-group-added-during-the-survey.md) |
-| A host with an older file denied an event that exists (open) | [backup6-4](bugs/backup6-4-gateway-with-older-file-denies-an-existing-event.md) |
+| A host with an older file denied an event that exists | [backup6-4](bugs/backup6-4-gateway-with-older-file-denies-an-existing-event.md) |
 | Callbacks that doubled filled a closing client's memory | [callbacks-that-doubled-filled-a-closing-clients-memory](bugs/callbacks-that-doubled-filled-a-closing-clients-memory.md) |
 | An empty argument refunded the whole order | [clients-1](bugs/clients-1-empty-argument-refunds-the-whole-order.md) |
 | The gateway's labels took more than 64 bytes a seat | [clients-10](bugs/clients-10-labels-take-more-than-64-bytes-a-seat.md) |
@@ -191,6 +193,9 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | The command advised a retry that settles nothing | [clients5-4](bugs/clients5-4-the-command-advised-a-retry-that-settles-nothing.md) |
 | The page said "Bought" for the website's purchase | [clients5-5](bugs/clients5-5-page-claims-the-websites-purchase.md) |
 | The page gave up at a gateway with an older cluster file | [clients5-6](bugs/clients5-6-page-gives-up-at-a-gateway-with-the-older-file.md) |
+| A garbled row, a lost letter and the date made of `MAR1` went on sale twice | [clients7-1](bugs/clients7-1-garbled-rows-and-glued-dates-sell-twice.md) |
+| An amendment with a price and a taken name was half done | [clients7-2](bugs/clients7-2-amend-with-a-taken-name-is-unknown-for-good.md) |
+| Three cells were read without regard to the rest of the file | [clients7-3](bugs/clients7-3-cells-that-another-line-puts-in-doubt.md) |
 | A tab and its copy were both told "Bought" | [copied-tab-says-bought-too](bugs/copied-tab-says-bought-too.md) |
 | A rolled-back replica forgot its witness | [core-1](bugs/core-1-rolled-back-replica-forgets-its-witness.md) |
 | A witness with slow syncs was taken for hung | [core-2](bugs/core-2-a-witness-with-slow-syncs-is-taken-for-hung.md) |
@@ -218,7 +223,9 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | `vouch` brought back the older of two copies | [core4-4](bugs/core4-4-vouch-brings-back-the-older-of-two-copies.md) |
 | `vouch` as root locked the replica out | [core4-5](bugs/core4-5-vouch-as-root-locks-the-replica-out.md) |
 | A refused `vouch` destroyed the mark in use | [core4-6](bugs/core4-6-refused-vouch-destroys-the-live-mark.md) |
-| Five ways to miss, repeat or invent a step of the clocks (two open) | [core6-steps-of-the-clocks](bugs/core6-steps-of-the-clocks.md) |
+| Five ways to miss, repeat or invent a step of the clocks | [core6-steps-of-the-clocks](bugs/core6-steps-of-the-clocks.md) |
+| A new disk forgot whom its place had elected | [core8-4](bugs/core8-4-new-disk-forgets-who-leads-so-two-leaders.md) |
+| An old look hid a step forward, and a step back during an outage revived a hold | [core8-old-looks-and-steps-back](bugs/core8-old-looks-and-steps-back.md) |
 | An erased payload stayed in a snapshot that was given up | [disk-1](bugs/disk-1-erased-payload-stays-in-an-abandoned-snapshot.md) |
 | A damaged follower kept a new replica out | [disk-2](bugs/disk-2-rotten-follower-keeps-a-new-replica-out.md) |
 | A damaged follower failed every backup | [disk-3](bugs/disk-3-rotten-follower-fails-every-backup.md) |
@@ -227,7 +234,13 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A snapshot overfilled the disk, and blocked every start | [disk-6](bugs/disk-6-snapshot-overfills-a-disk-of-the-planned-size.md) |
 | An empty line before a request got 400 | [empty-line-before-a-request](bugs/empty-line-before-a-request.md) |
 | A far follower asked the clients in vain, and a failover took 3.6 s | [far-follower-asks-the-clients-in-vain](bugs/far-follower-asks-the-clients-in-vain.md) |
+| A new group's names took addresses from running replicas | [far8-1](bugs/far8-1-new-groups-names-stop-the-running-groups.md) |
 | Three fault tests failed under ThreadSanitizer | [fault-tests-starved-each-other](bugs/fault-tests-starved-each-other.md) |
+| A gateway refused a cluster file in silence | [gateway-refuses-a-file-in-silence](bugs/gateway-refuses-a-file-in-silence.md) |
+| A host with an older file lost a moved event while its birthplace was down | [groups8-1](bugs/groups8-1-older-file-loses-a-moved-event-when-its-birthplace-is-down.md) |
+| Large reads that shared a body waited for each other, and then timed out | [groups8-2](bugs/groups8-2-callers-who-share-a-body-wait-and-get-504.md) |
+| A retirement overtook a backup that had begun | [groups8-3](bugs/groups8-3-retirement-overtakes-a-backup-that-has-begun.md) |
+| An event left a written-off group, and sold on outside every backup (open) | [groups8-4](bugs/groups8-4-written-off-event-moves-out-sells-on-and-backups-drop-it.md) |
 | A read mixed two revisions | [history-1](bugs/history-1-availability-mixes-two-revisions.md) |
 | On long paths thin clients kept leaving healthy relays | [history-2](bugs/history-2-thin-clients-leave-healthy-relays-and-time-out.md) |
 | A large answer timed out behind a short queue | [history-3](bugs/history-3-large-answer-times-out-on-a-100-mbit-link.md) |
@@ -287,7 +300,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A failover behind slow links can take over 3 s | [known-9](bugs/known-9-failover-behind-slow-links.md) |
 | A slow group was refused new events as closed | [known-b](bugs/known-b-slow-group-is-refused-as-closed.md) |
 | With syncs of 300 ms, a few of thousands of clients waited over 3 s | [known-b](bugs/known-b-slow-syncs-and-thousands-of-clients.md) |
-| A gateway among thin clients bears the excess (open) | [known-d](bugs/known-d-a-gateway-among-thin-clients-bears-the-excess.md) |
+| A gateway among thin clients bore the excess (partly open) | [known-d](bugs/known-d-a-gateway-among-thin-clients-bears-the-excess.md) |
 | A chaos run answered 37% of its load | [known-h](bugs/known-h-a-chaos-run-answered-a-third.md) |
 | Two runs of seat maps had error answers of unknown status | [known-j](bugs/known-j-errors-beside-seat-maps.md) |
 | The last lines of the log were lost at an abort | [last-lines-lost-at-an-abort](bugs/last-lines-lost-at-an-abort.md) |
@@ -297,7 +310,9 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A written-off group that comes back sells outside every backup | [late4-3](bugs/late4-3-written-off-group-sells-outside-every-backup.md) |
 | Currency cells were half read | [late4-4](bugs/late4-4-currency-cells-are-half-read.md) |
 | A test of narrow paths failed now and then | [leader-had-not-yet-checked-its-paths](bugs/leader-had-not-yet-checked-its-paths.md) |
+| A leader stepped down just before its far followers caught up | [leader-steps-down-before-a-far-foothold](bugs/leader-steps-down-before-a-far-foothold.md) |
 | The page cut a long reference, or refused it vaguely | [long-reference-is-cut-or-vaguely-refused](bugs/long-reference-is-cut-or-vaguely-refused.md) |
+| Paths that had got longer shed most calls once the quorum needed them | [longer-paths-that-the-quorum-needed-later-shed-calls](bugs/longer-paths-that-the-quorum-needed-later-shed-calls.md) |
 | Many large answers pushed each other out | [many-large-answers-pushed-each-other-out](bugs/many-large-answers-pushed-each-other-out.md) |
 | Rebooted replicas went by members that only a vanished learner had | [members-of-a-vanished-learner](bugs/members-of-a-vanished-learner.md) |
 | More of a spreadsheet's errors, lists and dates loaded as labels | [more-spoilt-labels-load](bugs/more-spoilt-labels-load.md) |
@@ -309,6 +324,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A refused move hid an event from clients with an older file | [moves-6](bugs/moves-6-refused-move-hides-event-from-older-files.md) |
 | A restored event could not be reached, and was then in two groups | [moves-7](bugs/moves-7-restored-event-unreachable-then-in-two-groups.md) |
 | A late piece of a move left payloads in the target's log | [moves-8](bugs/moves-8-late-piece-leaves-erased-payloads-in-a-log.md) |
+| Old word of a rush shed calls after it had ended | [old-word-of-a-rush-shed-calls-after-it](bugs/old-word-of-a-rush-shed-calls-after-it.md) |
 | A TLS key that all users could read was accepted | [open-tls-key](bugs/open-tls-key.md) |
 | A backup left out a group that was added later | [operator-1](bugs/operator-1-backup-omits-added-group.md) |
 | `cluster down` left a replica running, as a second tester found | [operator-10](bugs/operator-10-cluster-down-leaves-a-replica-running.md) |
@@ -334,6 +350,10 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | After an erasure, a backup needed 256 MiB | [operator5-1](bugs/operator5-1-backup-fails-under-256-mib-free.md) |
 | A new event went to a group that was down | [operator5-2](bugs/operator5-2-new-event-goes-to-a-down-or-dropped-group.md) |
 | An erased payload stayed in the log of a leader that was cut off | [operator5-3](bugs/operator5-3-erased-payload-stays-in-a-cut-off-leaders-log.md) |
+| A backup that thawed an event gave out cursors again | [operator7-2](bugs/operator7-2-backup-that-thaws-an-event-reissues-cursors.md) |
+| An empty group retired under a backup | [operator7-3](bugs/operator7-3-empty-group-retires-under-a-backup.md) |
+| A new event went to a group that had been dropped | [operator7-4](bugs/operator7-4-event-is-placed-in-a-group-dropped-in-the-file.md) |
+| A neighbour's slow name stopped a restart on a shared port | [operator7-5](bugs/operator7-5-slow-neighbour-name-stops-a-restart.md) |
 | The basket kept the old price of picked seats | [page-1](bugs/page-1-basket-keeps-old-price-of-picked-seats.md) |
 | "Find a seat" denied seats labelled A7 | [page-10](bugs/page-10-find-a-seat-denies-seats-labelled-a7.md) |
 | A correction reset the chosen area | [page-2](bugs/page-2-correction-resets-area-and-sells-other-places.md) |
@@ -344,11 +364,16 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | An archived event kept a live basket | [page-7](bugs/page-7-archived-event-keeps-a-live-basket.md) |
 | With six tabs open, nothing sold | [page-8](bugs/page-8-six-tabs-blame-the-gateway.md) |
 | Every seat showed as sold until the map arrived | [page-9](bugs/page-9-all-seats-sold-until-the-map-arrives.md) |
+| UTF-8 and GBK were taken for each other, and seats went on sale twice | [page6-2](bugs/page6-2-utf8-and-gbk-are-taken-for-each-other.md) |
 | A replica on a shared port could not restart while it was renumbered | [page6-4](bugs/page6-4-shared-port-replica-cannot-restart-while-renumbering.md) |
 | A client's path is checked later than the first tests asked | [paths-of-clients-are-checked-late](bugs/paths-of-clients-are-checked-late.md) |
 | The proofs of deleted clusters piled up in `/dev/shm` | [proofs-pile-up](bugs/proofs-pile-up.md) |
 | Two clocks that were 4.5 s ahead decided the time after a restart | [record5-1](bugs/record5-1-two-clocks-under-5-s-ahead-decide-after-a-restart.md) |
+| A restored leader forgot its hand-over, and voted twice | [record7-1](bugs/record7-1-restored-leader-forgets-its-hand-over.md) |
+| A new leader that had heard only the old one dropped a step of the clocks | [record7-2](bugs/record7-2-new-leader-that-heard-few-clocks-drops-a-step.md) |
+| `vouch` refused intact logs after `log_bytes` was lowered | [record7-3](bugs/record7-3-vouch-refuses-intact-logs-after-log-bytes-was-lowered.md) |
 | A test's restored cluster lost a port | [restored-test-cluster-lost-its-port](bugs/restored-test-cluster-lost-its-port.md) |
+| A retired replica that was killed, or whose disk was full, kept its payloads | [retired-replica-keeps-its-files](bugs/retired-replica-keeps-its-files.md) |
 | A name that `replace` had left stayed out in silence | [review-a](bugs/review-a-replaced-name-stays-out-in-silence.md) |
 | An edit of the cluster file dropped its ACL, or failed too late | [review-cluster-file-loses-its-acl](bugs/review-cluster-file-loses-its-acl.md) |
 | Followers cancelled a move whose last round was slow | [review-followers-cancel-a-slow-last-round](bugs/review-followers-cancel-a-slow-last-round.md) |
@@ -356,8 +381,8 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | `group retire` gave up during a backup | [review-retirement-gives-up-during-a-backup](bugs/review-retirement-gives-up-during-a-backup.md) |
 | Two restores of a backup could give out the same numbers | [review-two-restores-repeat-revisions](bugs/review-two-restores-repeat-revisions.md) |
 | An I/O error within RocksDB aborted the replica | [rocksdb-asserts-on-a-disk-error](bugs/rocksdb-asserts-on-a-disk-error.md) |
-| A gateway goes on fetching answers whose callers have left (open) | [rush6-1](bugs/rush6-1-gateway-pulls-abandoned-exports-for-minutes.md) |
-| A hand-over to a replica that has just got far sheds a few calls (open) | [rush6-2](bugs/rush6-2-hand-over-to-a-newly-far-replica-sheds.md) |
+| A gateway went on fetching answers whose callers had left | [rush6-1](bugs/rush6-1-gateway-pulls-abandoned-exports-for-minutes.md) |
+| A hand-over to a replica that had just got far shed a few calls | [rush6-2](bugs/rush6-2-hand-over-to-a-newly-far-replica-sheds.md) |
 | `add-seats` sold a respelt section twice | [sale-1](bugs/sale-1-add-seats-sells-a-respelt-section-twice.md) |
 | An open quotation mark dropped the rest of a venue | [sale-2](bugs/sale-2-unclosed-quote-drops-the-rest-of-a-venue.md) |
 | A total went on sale | [sale-3](bugs/sale-3-a-total-line-goes-on-sale.md) |
@@ -388,7 +413,9 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | Streams lacked the cluster's headers | [streams-lacked-the-clusters-headers](bugs/streams-lacked-the-clusters-headers.md) |
 | A thread that failed, or could not start, gave no useful message | [threads-that-fail](bugs/threads-that-fail.md) |
 | A total with a price of its own went on sale | [total-with-its-own-price-goes-on-sale](bugs/total-with-its-own-price-goes-on-sale.md) |
+| Two leads about 429, which needed no change | [two-leads-about-429](bugs/two-leads-about-429.md) |
 | Past capacity the load may not get even (open) | [uneven-load-past-capacity](bugs/uneven-load-past-capacity.md) |
 | Set-aside files that could not be read stopped a healthy replica | [unreadable-set-aside-files](bugs/unreadable-set-aside-files.md) |
 | A receipt overturned the vouch for an unused founder | [vouch-for-an-unused-founder](bugs/vouch-for-an-unused-founder.md) |
 | `vouch` was refused just after the others had started | [vouch-just-after-a-start](bugs/vouch-just-after-a-start.md) |
+| A script of wrong clocks failed on a quarter of its seeds | [wrong-clocks-script-heard-the-dead](bugs/wrong-clocks-script-heard-the-dead.md) |

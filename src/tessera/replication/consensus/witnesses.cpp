@@ -83,7 +83,7 @@ void Witnesses::judge(const Membership& members) {
     }
   }
   // Only a leader knows its heir. So one that is no witness, such as this replica, may have any.
-  for (ReplicaId id = 0; id < members.size(); ++id) {
+  for (ReplicaId id = 0; id < kMaxReplicas; ++id) {
     if (contains(leaders & ~not_ahead, id)) backed |= ~only(id);
   }
   const bool doubtful = (backed & first_replicas(members.size()) & ~not_ahead & ~only(self_)) != 0;
