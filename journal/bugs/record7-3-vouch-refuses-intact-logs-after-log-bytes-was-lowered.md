@@ -8,7 +8,6 @@
 newest.
 
 **Fix.** The trim replaces each such file at once. That holds up the log's writes for as long as it takes to write them, once. Laying out the new files at the
-start, beside the old ones, would cost no wait, but the surplus would then hide a missing file from `vouch`. A file that is still growing, in a log that is over
-its budget or whose budget was just raised, looks like one that was cut short, and `vouch` still refuses to guess.
+start, beside the old ones, would cost no wait, but the surplus would then hide a missing file from `vouch`.
 
 **Tests.** `storage.Vouch.CountsTheFilesOfALogWhoseBudgetWasLowered`.

@@ -375,6 +375,22 @@ TEST(Vouch, CountsTheFilesOfALogWhoseBudgetWasLowered) {
   }
 }
 
+// A raised budget lets the old files grow, and a late checkpoint adds new ones.
+TEST(Vouch, TellsAGrowingFileFromOneThatWasCutShort) {
+  for (const uint64_t factor : {1, 4}) {
+    for (uint64_t last = 4; last < 120; ++last) {
+      Used rig;
+      rig.log_bytes *= factor;
+      rig.start();
+      std::ranges::copy(rig.commit(4, last), std::back_inserter(rig.records));
+      rig.stop();
+      rig.disk.remove("/marks");
+      ASSERT_NO_THROW(vouch(rig.disk, rig.options())) << factor << ", " << last;
+      rig.expect_whole();
+    }
+  }
+}
+
 TEST(Vouch, TakesABrokenLastWriteOnlyIfTheLossIsAccepted) {
   Moved rig;
   rig.edit("/data/segments/0002.seg", [](Bytes& bytes) { bytes[192 + 100] ^= 1; });

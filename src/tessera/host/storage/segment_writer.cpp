@@ -36,6 +36,7 @@ SegmentWriter::SegmentWriter(Disk& disk, Path folder, const Layout& layout, cons
   file_ = disk_.open(folder_ / live_.back().name);
   file_->sync();
   offset_ = found.segments.back().used_bytes;
+  file_bytes_ = file_->size();
 }
 
 void SegmentWriter::erase(const FramePlace& torn) {
@@ -108,6 +109,10 @@ void SegmentWriter::write(QueuedFrame& frame) {
   const auto [blocks, progress] = wrap(frame);
   file_->write(offset_, blocks);
   offset_ += blocks.size();
+  // A growing file that ended with its last frame could not be told from one that was cut short.
+  if (offset_ >= file_bytes_ && offset_ < layout_.segment_bytes) {
+    file_->write(offset_, make_filler(1, layout_.block_bytes).span());
+  }
   if (const auto stale = stale_.find(live_.back().name); stale != stale_.end()) {
     stale->second.from = offset_;
   }
@@ -168,6 +173,7 @@ void SegmentWriter::begin_segment(SegmentNumber segment) {
   spare_.erase(spare_.begin());
   file_ = disk_.open(folder_ / live_.back().name);
   offset_ = 0;
+  file_bytes_ = file_->size();
 }
 
 std::unique_ptr<File> SegmentWriter::add_spare() {

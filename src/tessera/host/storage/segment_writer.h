@@ -77,6 +77,7 @@ class SegmentWriter {
   std::map<std::string, Stale> stale_;
   SegmentNumber wipe_before_ = 0;
   uint64_t offset_ = 0;
+  uint64_t file_bytes_ = 0;  // When it was opened.
   bool unsynced_ = false;
   Progress written_;
 };

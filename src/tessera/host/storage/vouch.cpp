@@ -108,7 +108,10 @@ std::string find_lack_of_files(Disk& disk, const Life& life, const Layout& layou
     }
   }
   if (files >= expected) return {};
-  return fmt::format("{} has only {} of its {} files", folder.string(), files, expected);
+  return fmt::format(
+      "{} has only {} of its {} files (if log_bytes was raised since it last ran, vouch with the "
+      "earlier value)",
+      folder.string(), files, expected);
 }
 
 // The furthest that is left of that life.
