@@ -8,6 +8,6 @@ slow name server, and had an election with a quick one.
 
 **Cause.** A name that was still being looked up counted as a neighbour's, also for a replica that already had every address.
 
-**Fix.** It counts so only until the replica has been on every address.
+**Fix.** That rule is gone. The kernel says at the start whether the port is taken.
 
 **Tests.** `scenarios.names.a_new_groups_slow_name_takes_no_address`.

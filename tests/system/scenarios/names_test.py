@@ -8,7 +8,7 @@ import signal
 import socket
 import struct
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 import scenario
@@ -99,7 +99,7 @@ def test_a_new_groups_slow_name_takes_no_address_from_a_running_replica():
                 "it has left an address")
 
 
-def test_a_neighbours_slow_name_stops_no_restart():
+def restart_without_the_neighbours_name(name_server):
     publish(one="10.9.0.1", two="10.9.0.2", three="10.9.0.4", four="10.9.0.5")
     for last in range(1, 6):
         system("ip", "address", "add", f"10.9.0.{last}/32", "dev", "lo")
@@ -107,7 +107,7 @@ def test_a_neighbours_slow_name_stops_no_restart():
             *settings())
     cluster = Cluster()
     cluster.start_all("--http", "off")
-    with silent_name_server():
+    with name_server:
         publish(one="10.9.0.1 10.9.0.3", three="10.9.0.4", four="10.9.0.5")
         cluster.stop((0, 0), how=signal.SIGTERM)
         starts = cluster.log(0, 0).count("serving")
@@ -115,6 +115,14 @@ def test_a_neighbours_slow_name_stops_no_restart():
         eventually(lambda: replica.poll() or cluster.log(0, 0).count("serving") > starts,
                    "its start or its end")
         promise(replica.poll() is None, "it cannot start again")
+
+
+def test_a_neighbours_slow_name_stops_no_restart():
+    restart_without_the_neighbours_name(silent_name_server())
+
+
+def test_a_neighbours_unknown_name_stops_no_restart():
+    restart_without_the_neighbours_name(nullcontext())
 
 
 def test_a_name_that_never_resolved_can_be_corrected():

@@ -16,6 +16,13 @@ constexpr Duration kReportPeriod = 10s;
 // Debian's /etc/hosts gives a machine this address under its own name.
 constexpr uint32_t kDebianOwnIp = 0x7f000101;
 
+bool is_taken_on_any_address(uint16_t port) try {
+  const net::Socket trial({0, port}, 0);
+  return false;
+} catch (const std::system_error& error) {
+  return error.code() == std::errc::address_in_use;
+}
+
 }  // namespace
 
 Whereabouts::Whereabouts(const Options& options)
@@ -24,7 +31,10 @@ Whereabouts::Whereabouts(const Options& options)
       atlas_(options.cluster, {.file = options.cluster_file, .max_age = kNameMaxAge}) {
   atlas_.await_names(options.group);
   // Its binding then depends on who else is on this machine.
-  if (atlas_.look_up(name_).ips.size() > 1) atlas_.await_names();
+  if (atlas_.look_up(name_).ips.size() > 1) {
+    atlas_.await_names();
+    port_was_taken_ = is_taken_on_any_address(options.port);
+  }
   update_binding();
   watcher_ = std::jthread(std::bind_front(&Whereabouts::watch, this));
 }
@@ -101,18 +111,18 @@ std::optional<Binding> Whereabouts::find_binding(const std::vector<uint32_t>& ip
   return Binding{own[0], everywhere.source_ip, /*may_stay_on_all=*/true};
 }
 
-// Whether the cluster file has another replica on this machine and port. A name whose first look-up
-// has not ended may be one, but is no reason to give up addresses that callers already use.
+// Whether another replica is on this machine and port.
 bool Whereabouts::shares_its_port() {
+  if (port_was_taken_) return true;
   const std::vector<config::Group> all = groups();
   for (size_t group = 0; group < all.size(); ++group) {
     for (size_t id = 0; id < all[group].names.size(); ++id) {
       const std::string& name = all[group].names[id];
-      const bool is_self = group == options_.group && id == options_.replica;
-      if (is_self || config::parse_name(name).port != options_.port) continue;
-      const net::Resolution found = atlas_.look_up(name);
-      const bool unsure = found.awaited_since != kNever && !has_been_on_all_;
-      if (unsure || std::ranges::any_of(found.ips, net::is_local)) return true;
+      if ((group != options_.group || id != options_.replica) &&
+          config::parse_name(name).port == options_.port &&
+          std::ranges::any_of(atlas_.look_up(name).ips, net::is_local)) {
+        return true;
+      }
     }
   }
   return false;

@@ -48,6 +48,7 @@ class Whereabouts final : public Directory {
   std::string name_;
   std::vector<uint32_t> last_ips_;  // Of that name, when it last led here.
   bool has_been_on_all_ = false;
+  bool port_was_taken_ = false;  // At its start, by a neighbour whose name may not resolve.
   net::Atlas atlas_;
   mutable std::mutex mutex_;  // Of `name_` and `binding_`, which only the watcher changes.
   std::optional<Binding> binding_;
