@@ -12,6 +12,6 @@ The election that followed cost more round trips, and their snapshots began mean
 
 **Tried, and dropped.** Taking the foothold sooner on a long path gave 1.5 s, but still over 3 s where the path had got long only a second before. A longer timeout for receive slots changed nothing.
 
-**Cost.** A leader that cannot commit for another reason keeps its role that much longer while a far follower lags, at most 1.5 s within the stated limits.
+**Cost.** A leader that cannot commit for another reason keeps its role that much longer while [every quorum needs a follower that lags](far8-4-leader-waits-over-3-s-for-a-far-laggard.md), at most 1.5 s within the stated limits.
 
 **Test.** `sim.Seeds/FarFollowers.MakeTheMajorityUnderTheSameLeaderWhenTheNearOnesDie`, whose three seeds failed before.

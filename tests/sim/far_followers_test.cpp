@@ -54,6 +54,23 @@ TEST_P(FarFollowers, MakeTheMajorityUnderTheSameLeaderWhenTheNearOnesDie) {
   EXPECT_LE(total(&Counters::elections), elections);
 }
 
+TEST_P(FarFollowers, AreNotWaitedForByALeaderThatANearMajorityCanReplace) {
+  start_under_load({.calls_per_s = 8000, .least_payload_bytes = 1000, .most_payload_bytes = 1000});
+  world->fabric().move_away(node(e).ip(), 250ms);
+  node(e).kill();
+  wait(4s);
+  node(e).start();
+  wait(2s);
+  for (const ReplicaId id : {b, c}) {
+    world->fabric().cut(node(a).ip(), node(id).ip());
+    if (GetParam() % 2 == 0) world->fabric().cut(node(id).ip(), node(a).ip());
+  }
+  const Term term = report(a).term;
+  wait(2200ms);
+  EXPECT_GT(report(d).term, term);
+  EXPECT_NE(world->leader().value_or(a), a);
+}
+
 TEST_P(FarFollowers, WhosePathsKeepChangingMakeTheMajorityWhenTwoDie) {
   start_with_two_far_away();
   Random draw(GetParam());

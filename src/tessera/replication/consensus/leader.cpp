@@ -242,20 +242,44 @@ void Leader::poll_hand_over() {
   }
 }
 
+// Those that are silent here may serve another leader, unless they are silent everywhere.
+ReplicaSet Leader::maybe_running() const {
+  const peers::Context& context = parts_.context;
+  const ReplicaSet alive = parts_.roster.all_alive();
+  for (ReplicaId id = 0; id < context.size(); ++id) {
+    if (contains(alive & context.others(), id) &&
+        (parts_.roster[id].status.hears & context.everyone() & ~alive) != 0) {
+      return context.everyone();
+    }
+  }
+  return alive;
+}
+
+// The round trip to the farthest follower that lags, if any leader would need such a follower.
+Duration Leader::laggards_trip() const {
+  const peers::Context& context = parts_.context;
+  const peers::Roster& roster = parts_.roster;
+  ReplicaSet whole = maybe_running();
+  Duration trip{};
+  for (ReplicaId id = 0; id < context.size(); ++id) {
+    if (!roster.follows(id, 2 * context.settings.election_timeout) || !roster[id].status.lags())
+      continue;
+    whole &= ~only(id);
+    trip = std::max(trip, roster.paths().distance(id));
+  }
+  return context.membership.is_quorum(whole) ? Duration{} : trip;
+}
+
 // Whether any quorum needs a voter whose disk keeps it from getting past `reached`. Then another
 // leader would do no better, and an election would need those disks.
 bool Leader::waits_for_disks(Index reached) const {
   const peers::Context& context = parts_.context;
   const peers::Roster& roster = parts_.roster;
   const ReplicaSet alive = roster.all_alive();
-  ReplicaSet unhindered = 0;
+  ReplicaSet unhindered = maybe_running() & ~alive;
   for (ReplicaId id = 0; id < context.size(); ++id) {
     if (!contains(alive, id)) continue;
     const peers::Peer& peer = roster[id];
-    // Those that are silent here may serve another leader, unless they are silent everywhere.
-    if (id != context.id && (peer.status.hears & context.everyone() & ~alive) != 0) {
-      unhindered |= context.everyone() & ~alive;
-    }
     const bool waits = peer.header.term == context.term && peer.status.matched <= reached &&
                        (peer.status.appended > reached || peer.status.log_full);
     if (!waits) unhindered |= only(id);
@@ -327,12 +351,8 @@ const char* Leader::reason_to_step_down() {
   const peers::Context& context = parts_.context;
   const Duration timeout = context.settings.election_timeout;
   size_t in_touch = 0;
-  Duration laggards_trip{};
   for (ReplicaId id = 0; id < context.size(); ++id) {
-    if (!parts_.roster.follows(id, 2 * timeout) && id != context.id) continue;
-    ++in_touch;
-    if (parts_.roster[id].status.lags())
-      laggards_trip = std::max(laggards_trip, parts_.roster.paths().distance(id));
+    if (parts_.roster.follows(id, 2 * timeout) || id == context.id) ++in_touch;
   }
   if (in_touch < context.membership.quorum() && context.now > known_by_ + 2 * timeout) {
     TESSERA_MARK("leader lost its quorum");
@@ -346,8 +366,8 @@ const char* Leader::reason_to_step_down() {
     commit_seen_ = context.commit;
     last_progress_ = std::max(context.now, known_by_);
   }
-  const Duration patience = 6 * timeout + kTripsFromFoothold * laggards_trip;
-  if (context.now > last_progress_ + patience) return "nothing commits";
+  const Duration overdue = context.now - last_progress_ - 6 * timeout;
+  if (overdue > 0us && overdue > kTripsFromFoothold * laggards_trip()) return "nothing commits";
   if (disk_is_stuck() && takes_entries() && hand_over(kNoReplica)) {
     TESSERA_MARK("leader's disk is stuck");
     context.observer.note("handing over leadership: the disk is stuck");

@@ -42,6 +42,8 @@ class Leader {
   [[nodiscard]] ReplicaId best_heir() const;
   [[nodiscard]] Duration heirs_time(Duration quorum_took) const;
   void poll_hand_over();
+  [[nodiscard]] ReplicaSet maybe_running() const;
+  [[nodiscard]] Duration laggards_trip() const;
   [[nodiscard]] bool waits_for_disks(Index reached) const;
   [[nodiscard]] bool disk_is_stuck() const;
   // The time by a quorum's clocks, if they have been set back far behind the log.

@@ -5,6 +5,7 @@
 namespace tessera::transfers {
 namespace {
 
+// Beyond the round trip.
 constexpr Duration kNoProgressLimit = 400ms;
 constexpr Duration kAskAgainAfter = 30ms;
 
@@ -103,6 +104,10 @@ void Slots::on_refusal(ReplicaId from, const wire::ChunkRefusal& refusal) {
   if (Slot* slot = find(from, refusal.transfer)) slot->refused = true;
 }
 
+bool Slots::timed_out(const Slot& slot) const {
+  return slot.stalled >= kNoProgressLimit + roster_.paths().distance(slot.source);
+}
+
 bool Slots::failed(const Slot& slot) {
   if (TESSERA_PLANTED("no_transfer_fencing") &&
       (slot.term != context_.term || slot.source_run != roster_[slot.source].run ||
@@ -114,7 +119,7 @@ bool Slots::failed(const Slot& slot) {
     if (slot.term != context_.term) TESSERA_MARK("slot fenced by a new term");
     if (slot.term == context_.term) TESSERA_MARK("slot fenced by a restarted sender");
     counters.slots_fenced += slots_.size();
-  } else if (slot.stalled >= kNoProgressLimit) {
+  } else if (timed_out(slot)) {
     TESSERA_MARK("slot timed out");
     counters.slots_timed_out += slots_.size();
   } else {
@@ -138,7 +143,7 @@ std::optional<Slots::Failure> Slots::poll() {
   for (Slot& slot : slots_) {
     if (!slot.assembly.complete()) slot.stalled += elapsed;
     if (failed(slot)) {
-      const Failure failure{slot.source, slot.refused, slot.stalled >= kNoProgressLimit};
+      const Failure failure{slot.source, slot.refused, timed_out(slot)};
       clear();
       return failure;
     }

@@ -72,6 +72,7 @@ class Slots {
   [[nodiscard]] size_t room() const;
   void excuse_since(Instant asked);
   void time_stall(Duration elapsed);
+  [[nodiscard]] bool timed_out(const Slot& slot) const;
   [[nodiscard]] bool failed(const Slot& slot);
 
   peers::Context& context_;
