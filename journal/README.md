@@ -235,6 +235,9 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | An empty line before a request got 400 | [empty-line-before-a-request](bugs/empty-line-before-a-request.md) |
 | A far follower asked the clients in vain, and a failover took 3.6 s | [far-follower-asks-the-clients-in-vain](bugs/far-follower-asks-the-clients-in-vain.md) |
 | A new group's names took addresses from running replicas | [far8-1](bugs/far8-1-new-groups-names-stop-the-running-groups.md) |
+| `vouch` refused intact logs after `log_bytes` was raised | [far8-2](bugs/far8-2-vouch-refuses-intact-logs-after-log-bytes-was-raised.md) |
+| A leader waited for a far laggard that no other leader would need | [far8-4](bugs/far8-4-leader-waits-over-3-s-for-a-far-laggard.md) |
+| Calls are shed when the quorum comes to need newly far followers | [far8-5](bugs/far8-5-newly-far-quorum-still-sheds.md) |
 | Three fault tests failed under ThreadSanitizer | [fault-tests-starved-each-other](bugs/fault-tests-starved-each-other.md) |
 | A gateway refused a cluster file in silence | [gateway-refuses-a-file-in-silence](bugs/gateway-refuses-a-file-in-silence.md) |
 | A host with an older file lost a moved event while its birthplace was down | [groups8-1](bugs/groups8-1-older-file-loses-a-moved-event-when-its-birthplace-is-down.md) |
@@ -353,7 +356,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A backup that thawed an event gave out cursors again | [operator7-2](bugs/operator7-2-backup-that-thaws-an-event-reissues-cursors.md) |
 | An empty group retired under a backup | [operator7-3](bugs/operator7-3-empty-group-retires-under-a-backup.md) |
 | A new event went to a group that had been dropped | [operator7-4](bugs/operator7-4-event-is-placed-in-a-group-dropped-in-the-file.md) |
-| A neighbour's slow name stopped a restart on a shared port | [operator7-5](bugs/operator7-5-slow-neighbour-name-stops-a-restart.md) |
+| A neighbour's slow or unknown name stopped a restart on a shared port | [operator7-5](bugs/operator7-5-slow-neighbour-name-stops-a-restart.md) |
 | The basket kept the old price of picked seats | [page-1](bugs/page-1-basket-keeps-old-price-of-picked-seats.md) |
 | "Find a seat" denied seats labelled A7 | [page-10](bugs/page-10-find-a-seat-denies-seats-labelled-a7.md) |
 | A correction reset the chosen area | [page-2](bugs/page-2-correction-resets-area-and-sells-other-places.md) |
@@ -408,6 +411,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | The importer still misread odd files, and refused ordinary ones | [sale4-5](bugs/sale4-5-importer-still-misreads-in-silence.md) |
 | The retry of a refused import in yen created the event | [sale4-6](bugs/sale4-6-refused-yen-import-is-created-by-its-retry.md) |
 | A leader that woke from a pause sold after the close | [sale4-7](bugs/sale4-7-closed-sale-sells-after-a-pause.md) |
+| A far replica's transfer timed out before any answer could come | [slot-times-out-within-a-round-trip](bugs/slot-times-out-within-a-round-trip.md) |
 | A slow move starved into "interrupted" | [slow-move-starves](bugs/slow-move-starves.md) |
 | A leader under ThreadSanitizer handed over in a test that forbids it | [slowed-leader-handed-over](bugs/slowed-leader-handed-over.md) |
 | Streams lacked the cluster's headers | [streams-lacked-the-clusters-headers](bugs/streams-lacked-the-clusters-headers.md) |

@@ -39,11 +39,11 @@ class WithRoom : public Scenario {
     world->fabric().weather().delay += step;
     wait(then);
   }
-  void lengthen_paths_to_d_and_e(Duration delay = 60ms) {
+  void lengthen_paths_to_d_and_e() {
     setup.clients = 8;
     start();
     offer(2000, kKiB);
-    for (const ReplicaId id : {d, e}) world->fabric().move_away(node(id).ip(), delay);
+    for (const ReplicaId id : {d, e}) world->fabric().move_away(node(id).ip(), 60ms);
     wait(1s);
   }
   void hand_over_twice() {
@@ -162,14 +162,6 @@ TEST_P(WithRoom, PathsThatGotLongerBeforeTheQuorumNeededThemShedNothing) {
   for (const ReplicaId id : {b, c}) node(id).kill();
   wait(3s);
   EXPECT_EQ(shed(), 0);
-}
-
-TEST_P(WithRoom, PathsThatGotFarLongerBeforeTheQuorumNeededThemAreExpectedToShed) {
-  lengthen_paths_to_d_and_e(190ms);
-  wait(2s);
-  for (const ReplicaId id : {b, c}) node(id).kill();
-  wait(3s);
-  EXPECT_GT(shed(), 0);
 }
 
 TEST_P(WithRoom, PathsThatGotLongerBeforeAFailoverNeededThemShedNothing) {
