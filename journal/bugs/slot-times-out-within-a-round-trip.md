@@ -7,6 +7,6 @@
 **Cause.** A slot timed out after 400 ms, which is less than that round trip. Late pieces excused the slots that followed, so transfers went on by chance. A
 late refusal excused nothing, so the replica never learnt that its source's lease had ended.
 
-**Fix.** The 400 ms now count from the end of the round trip to the source.
+**Fix.** A slot has two round trips to its source, if they take longer than that.
 
 **Tests.** `sim.Seeds/FarFollowers.AreNotWaitedForByALeaderThatANearMajorityCanReplace`, whose first seed never healed without it.

@@ -5,7 +5,7 @@
 namespace tessera::transfers {
 namespace {
 
-// Beyond the round trip.
+// Or two round trips, if they take longer.
 constexpr Duration kNoProgressLimit = 400ms;
 constexpr Duration kAskAgainAfter = 30ms;
 
@@ -105,7 +105,7 @@ void Slots::on_refusal(ReplicaId from, const wire::ChunkRefusal& refusal) {
 }
 
 bool Slots::timed_out(const Slot& slot) const {
-  return slot.stalled >= kNoProgressLimit + roster_.paths().distance(slot.source);
+  return slot.stalled >= std::max(kNoProgressLimit, 2 * roster_.paths().distance(slot.source));
 }
 
 bool Slots::failed(const Slot& slot) {
