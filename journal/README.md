@@ -285,6 +285,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A replica that was being renumbered took its neighbour's port | [hosts5-5](bugs/hosts5-5-renumbering-takes-a-neighbours-port.md) |
 | A TLS viewer that sent close_notify kept its place | [hosts5-6](bugs/hosts5-6-tls-viewer-that-closes-keeps-its-place.md) |
 | A process that was refused memory aborted in silence | [hosts5-7](bugs/hosts5-7-out-of-memory-aborts-in-silence.md) |
+| A huge section name was copied before it was refused | [huge-section-name-is-copied](bugs/huge-section-name-is-copied.md) |
 | Calls wait over 3 s when the majority is far away | [known-10](bugs/known-10-failover-to-a-far-majority.md) |
 | Behind slow links, purchases wait over 3 s after answers have resumed | [known-11](bugs/known-11-calls-wait-behind-slow-links.md) |
 | A leader had no foothold to offer | [known-17](bugs/known-17-a-leader-with-no-foothold.md) |

@@ -53,3 +53,18 @@ At 100,000 a second the median run's p99 is 0.4 ms longer, outside the old range
 | Calls that failed in those runs | 0; 686,681; 0 | 0 in each |
 
 No run of seat maps had an error answer, on either commit, so the errors of known j did not come back on an idle machine.
+
+## At 44459711
+
+The on-sale ran again for both commits in turn. Every check passed. The virtual machine waited 1, 1 and 9 s for its host's processors in the runs of d131133, and 67, 48 and 2 s in the others.
+
+| Rate | Figure | d131133 | 44459711 |
+|---|---|---|---|
+| 100,000 | p50 (ms) | 4.74, 5.25, 5.36 | 5.20, 6.14, 4.58 |
+| | p99 (ms) | 8.70, 10.27, 13.05 | 9.86, 25.98, 9.70 |
+| | Replicas' cores | 5.11, 5.01, 4.96 | 5.29, 4.98, 4.99 |
+| 300,000 | p50 (ms) | 9.12, 9.09, 10.02 | 14.53, 12.38, 9.57 |
+| | p99 (ms) | 14.62, 14.85, 19.20 | 6% shed; 22.72; 15.71 |
+| | Replicas' cores | 5.92, 5.93, 6.15 | 6.04, 6.38, 5.86 |
+
+The new commit's first two runs are clearly worse, and are the two in which the host was slow. Its third lies inside the old ranges, or below them. One quiet run does not rule out a cost.

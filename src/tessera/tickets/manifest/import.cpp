@@ -193,7 +193,9 @@ class Draft {
 
   void add(const Line& line) {
     totals_.begin(line);
-    if (line[Column::kSection] != area_) check_area(area_ = line[Column::kSection]);
+    // A longer name is refused for that, and may be too large to copy.
+    const std::string_view area = line[Column::kSection];
+    if (area != area_ && area.size() <= api::kMaxLabelBytes) check_area(area_ = area);
     const bool seated = !line[Column::kSeat].empty() || !line[Column::kFirstSeat].empty() ||
                         !line[Column::kSeatRange].empty();
     const std::string_view standing = line[Column::kStanding];
