@@ -62,7 +62,7 @@ The `sim.KnownIssues` scripts assert their misses, so a fix makes them fail.
 | Script | Verdict |
 |---|---|
 | moves-6 | Made wrong by a sound fix: `add-group` must ask group 0. With group 0 started first it shows the bug at d131133 and passes now (run). Its simulated test takes the same steps |
-| backup2-7 | Still exits with 1 (run), as its own notes foresaw. A backup's key now makes no step, and the new test shows that with a control. The key is still in each backup, so that half is a corrected manual and no fix |
+| backup2-7 | Still exits with 1 (run), as its own notes foresaw. A backup's key now makes no step, and the new test shows that with a control. The key is still in each backup, so that half was a corrected manual and no fix. It has since been [fixed](bugs/backup2-7-operator-key-obtains-the-service-key.md), and the script passes at 0af3c20f (run) |
 | core2-13 | Cannot tell, also with C's proof removed (run): C then waits for a third witness, which the script cuts off. The second window is gone, so the fix is sound. The new test is narrower: it makes the foothold's two calls itself, and no test takes a real foothold during a copy |
 | disk-6 | Passes (run) with the volumes counted twice, as its notes allow. That is a weaker rule, and the need for room is unchanged. The script no longer fills the disk, so `no_leftover_keeps_a_disk_full` alone tests the blocked start, with five kinds of leftover |
 
@@ -147,3 +147,11 @@ Every new test asserts something. `a_backup_passes_over_a_group_that_retires_bef
 
 Two faults of new tests are mended. `clock_test.py` passed unseen without time namespaces, and now skips itself, which CI sees. `a_retry_waits_for_a_read_that_names_the_cluster` could fail
 by a race in the page: a read that was sent before a lost write ended the doubt about it.
+
+## The final reading
+
+A sixth model, which made none of the changes, read those from 2808b394 to 0af3c20f. It ran no test.
+
+| As strict, or stricter | Why |
+|---|---|
+| `a_neighbours_slow_name_stops_no_restart` calls a helper | The steps and assertions are the same, and a second test takes them with a name that is unknown |

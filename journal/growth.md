@@ -3,7 +3,7 @@
 ## The problem
 
 Twenty groups should answer 3.6 times what five do. Groups share nothing but the clients and the network, so those
-are the two suspects. [The figures](../docs/performance.md#growth) are 1.8 times at a p99 of 50 ms and 2.4 times at
+are the two suspects. The figures are 1.8 times at a p99 of 50 ms and 2.4 times at
 the most, and no rate met 20 ms. All of them are of commit 35537f1, within 35 minutes.
 
 There was an earlier attempt, and **its figures were lost** in a shutdown before they were written down. What survives is
