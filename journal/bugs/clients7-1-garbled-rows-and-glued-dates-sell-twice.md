@@ -11,6 +11,6 @@ Treating all letters beyond ASCII as alike would be simpler, but would refuse `�
 
 **Cost.** A true `È` beside `Č` is refused, since they are one byte in two code pages.
 
-**Not caught.** A letter that is saved as its nearest, as `Plyta` for `Płyta`, since `N` and `Ñ` are two rows. The dry run lists such seats as new.
+[Other code pages](clients9-2-dos-and-two-byte-garblings-sell-twice.md) and [a letter that is saved as its nearest](lone-letter-without-its-accent-sells-twice.md) were fixed later.
 
 **Tests.** `Encodings.NoLabelOfTheEventComesBackInAnother`, `Encodings.NewLabelsBeyondAsciiAreAdded`, `Meaning.AnAreaAndTheDateMadeOfItAreNotBothOnSale`.

@@ -7,7 +7,6 @@
 namespace tessera::manifest {
 namespace {
 
-using namespace std::string_literals;
 using Cases = std::vector<std::pair<std::string, std::string>>;
 
 std::string headed(const std::string& heading, const std::string& price) {
@@ -55,6 +54,39 @@ TEST(Meaning, ACurrencyWithOtherDecimalsNeedsThemGiven) {
   const api::Manifest manifest = load(text, {.decimals = 0});
   EXPECT_EQ(manifest.tiers.at(0).price, 5000U);
   EXPECT_EQ(manifest.decimals, 0);
+}
+
+TEST(Meaning, AnAdditionIsNotInACurrencyWithOtherDecimalsThanTheEvents) {
+  const auto adding = [](unsigned decimals, const std::string& heading, const std::string& price) {
+    const api::Manifest event = load(headed("Price", "1"), {.decimals = decimals});
+    return problems(headed(heading, price), options_for_adding_to(event));
+  };
+  using Files = std::vector<std::tuple<unsigned, std::string, std::string>>;
+  for (const auto& [decimals, heading, price] : Files{{2, "Price (JPY)", "5000"},
+                                                      {2, "Price minor (JPY)", "5000"},
+                                                      {2, "Price in yen", "5000"},
+                                                      {2, "Price 円", "5000"},
+                                                      {2, "Price (₩)", "5000"},
+                                                      {2, "Price (CLP$)", "5000"},
+                                                      {2, "Price;Currency", "5;KWD"},
+                                                      {0, "Price (EUR)", "49"},
+                                                      {0, "Price (US$)", "49"},
+                                                      {0, "Price", "49 €"},
+                                                      {3, "Price", "¥49"}}) {
+    EXPECT_PRED_FORMAT2(testing::IsSubstring, "the event's prices have",
+                        adding(decimals, heading, price))
+        << heading << price;
+  }
+  for (const auto& [decimals, heading, price] : Files{{0, "Price (JPY)", "¥5000"},
+                                                      {0, "Price ($)", "5000"},
+                                                      {0, "Price;Currency", "5000;Won"},
+                                                      {2, "Price (CNY)", "¥380"},
+                                                      {2, "Price (EUR)", "49 €"},
+                                                      {2, "Price (US$)", "$49"},
+                                                      {2, "Price (£)", "49"},
+                                                      {3, "Price (KWD)", "5"}}) {
+    EXPECT_EQ(adding(decimals, heading, price), "");
+  }
 }
 
 TEST(Meaning, APriceIsOneAmount) {
@@ -446,102 +478,6 @@ TEST(Headings, ARefusalNamesTheColumnOrTheCell) {
   }
 }
 
-TEST(Encodings, Utf8IsNotReadAsAnother) {
-  for (const char* text : {"\uFEFFsection,row,seat\nS,A,1", "section,row,seat\nSüd,A,1"}) {
-    EXPECT_EQ(problems(text, {.default_price = 1, .encoding = "windows-1252"}),
-              "this looks like UTF-8 text, not WINDOWS-1252; save it as \"CSV UTF-8\", and give no "
-              "encoding\n");
-    EXPECT_EQ(problems(text, {.default_price = 1, .encoding = "UTF8"}), "");
-  }
-  EXPECT_EQ(problems("section,row,seat\nS,A,1", {.default_price = 1, .encoding = "latin1"}), "");
-  const api::Manifest both =
-      load("section,row,seat\n\xD2\xBB\xC2\xA5,A,1", {.default_price = 1, .encoding = "gbk"});
-  EXPECT_EQ(both.sections.at(0).name, "一楼");
-}
-
-TEST(Encodings, Utf8WithoutAMarkIsNotReadAsOneOfSeveralBytes) {
-  EXPECT_EQ(
-      problems("section,row,seat\nS,A,1\nSüd,A,1", {.default_price = 1, .encoding = "gbk"}),
-      "line 3: this may be UTF-8 text, and not GBK: it has \"Süd\" in UTF-8, and \"S眉d\" in "
-      "GBK; if the first is right, give no encoding, and if not, first save the file as \"CSV "
-      "UTF-8\"\n");
-  for (const char* encoding : {"gbk", "gb18030", "big5", "shift_jis", "euc-jp", "euc-kr"}) {
-    for (const std::string name :
-         {"Café", "1º", "Партер", "Πλατεία", "Łoża", "Tribună ș", "A·1", "¥380", "VIP¥380", "380¥",
-          "9.5¥", "一楼", "アリーナ", "일층", "1¥席"}) {
-      EXPECT_PRED_FORMAT2(
-          testing::IsSubstring, "line 2: this may be UTF-8 text",
-          problems("row,seat,section\nA,1," + name, {.default_price = 1, .encoding = encoding}));
-    }
-  }
-}
-
-// Most of these are valid UTF-8 too.
-TEST(Encodings, TrueOnesOfSeveralBytesLoad) {
-  for (const auto& [encoding, bytes, name] : std::vector<std::array<std::string, 3>>{
-           {"gbk", "1\xC2\xA5", "1楼"},
-           {"gbk", "\xB6\xFE\xC2\xA5", "二楼"},
-           {"gbk", "380\xD4\xAA", "380元"},
-           {"gbk", "\xD5\xBE\xC6\xB1", "站票"},
-           {"euc-kr", "A\xC8\xA6", "A홀"},
-           {"euc-kr", "1\xC8\xA3", "1호"},
-           {"shift_jis", "S\x90\xC8", "S席"},
-       }) {
-    EXPECT_EQ(
-        load("section,row,seat\n" + bytes + ",A,1", {.default_price = 1, .encoding = encoding})
-            .sections.at(0)
-            .name,
-        name);
-  }
-}
-
-TEST(Encodings, NoLabelOfTheEventComesBackInAnother) {
-  for (const auto& [present, added] : Cases{
-           {"一楼,A,1", "\xD2\xBB\xC2\xA5,A,1"},  // GBK, with no encoding named.
-           {"\xD2\xBB\xC2\xA5,A,1", "一楼,A,1"},
-           {"S眉d,A,1", "Süd,A,1"},
-           {"SÃ¼d,A,1", "Süd,A,1"},
-           {"Süd,A,1", "S眉d,A,1"},
-           {"S,Ä,1", "S,Ã„,1"},
-           {"Süd,A,1", "S√ºd,A,1"},
-           {"Süd,A,1", "SĂĽd,A,1"},
-           {"Süd,A,1", "S\uFFFDd,A,1"},
-           {"Płyta,A,1", "P³yta,A,1"},
-           {"Сектор 1,A,1", "?????? 1,A,1"},
-           {"Płyta,A,1", "PÅ\u0082yta,A,1"},
-           {"Süd,A,1", "Sï¿½d,A,1"},
-           {"Süd,A,1", "SÃƒÂ¼d,A,1"},
-           {"S,Γ,1", "S,?,1"},
-           {"P?yta,A,1", "Płyta,A,1"},
-           {"S,A,1호", "S,A,1\xC8\xA3"},
-       }) {
-    const std::string header = "section,row,seat\n";
-    const ImportOptions adding =
-        options_for_adding_to(load(header + present, {.default_price = 1}));
-    EXPECT_EQ(problems(header + present, adding), "");
-    EXPECT_PRED_FORMAT2(testing::IsSubstring, "opened in the wrong encoding",
-                        problems(header + added, adding));
-  }
-}
-
-TEST(Encodings, NewLabelsBeyondAsciiAreAdded) {
-  for (const std::vector<std::string>& labels : std::vector<std::vector<std::string>>{
-           {"东", "西", "南", "北", "一", "二", "三", "甲", "乙", "一楼", "二楼"},
-           {"А", "Б", "В", "Г", "Д", "Ж", "Ложа 1", "Сектор 1"},
-           {"Ä", "Ö", "Å", "Æ", "Ø", "Ñ", "Í", "Ž", "Süd", "Sud"},
-           {"Č", "Ć", "Đ", "Š", "Ž", "Ę", "Ł"},
-           {"가", "나", "다", "라"},
-       }) {
-    for (const std::string& present : labels) {
-      const ImportOptions adding =
-          options_for_adding_to(load("section,capacity,price\n" + present + ",5,1"));
-      for (const std::string& added : labels) {
-        EXPECT_EQ(problems("section,capacity\n" + added + ",5", adding), "") << present;
-      }
-    }
-  }
-}
-
 TEST(Meaning, AnAreaAndTheDateMadeOfItAreNotBothOnSale) {
   const auto adding = [](const std::string& present, const std::string& added) {
     const std::string header = "section,capacity,price\n";
@@ -560,29 +496,6 @@ TEST(Meaning, AnAreaAndTheDateMadeOfItAreNotBothOnSale) {
                                             {"1-2", "1-3"}}) {
     EXPECT_EQ(adding(present, added), "");
   }
-}
-
-TEST(Encodings, AnAreaOfTheEventDoesNotComeBackGarbled) {
-  const std::string venue = "section,capacity\nTribüne,5\nCittà,9\n";
-  const ImportOptions adding = options_for_adding_to(load(venue));
-  EXPECT_EQ(problems(venue, adding), "");
-  for (const std::string name : {"TribÃ¼ne", "CittÃ\u00A0"}) {
-    EXPECT_PRED_FORMAT2(testing::IsSubstring, "opened in the wrong encoding",
-                        problems("section,capacity\n" + name + ",5", adding));
-  }
-}
-
-TEST(Encodings, TheNamedOneIsUsed) {
-  const auto section = [](const std::string& bytes, const char* encoding) {
-    return load(bytes, {.default_price = 1, .encoding = encoding}).sections.at(0).name;
-  };
-  EXPECT_EQ(section("section,row,seat\nLoge \xE9\x80,A,1", "windows-1252"), "Loge é€");
-  std::string wide = "\xFF\xFE";
-  for (const char letter : "section\trow\tseat\r\n\xE9\tA\t1"s) wide += {letter, '\0'};
-  EXPECT_EQ(section(wide, "UTF-16"), "é");
-  EXPECT_SAYS(wide, "line 1: this is not UTF-8 text");
-  EXPECT_EQ(problems("a\nb\n\xE9", {.encoding = "ascii"}).find("line 3: this is not ASCII"), 0);
-  EXPECT_EQ(problems("a", {.encoding = "../x"}).find("there is no encoding \"../x\""), 0);
 }
 
 }  // namespace

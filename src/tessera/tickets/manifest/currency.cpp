@@ -8,6 +8,8 @@
 #include <unicode/utf8.h>
 
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "tessera/tickets/manifest/table.h"
 #include "tessera/tickets/manifest/text.h"
@@ -87,6 +89,24 @@ std::string code_for(const std::string& word) {
   return code.empty() ? word : code;
 }
 
+// Whether the word may stand for a currency with those decimals. "¥" does for 0 and for 2.
+bool may_have(const std::string& word, unsigned decimals) {
+  static const auto kBySign = [] {
+    std::map<std::string, std::set<unsigned>> by_sign;
+    UErrorCode error = U_ZERO_ERROR;
+    const icu::LocalUEnumerationPointer codes(
+        ucurr_openISOCurrencies(UCURR_COMMON | UCURR_NON_DEPRECATED, &error));
+    while (const char* code = uenum_next(codes.getAlias(), nullptr, &error)) {
+      if (const auto its = decimals_of_currency(code)) by_sign[sign_for(code)].insert(*its);
+    }
+    return by_sign;
+  }();
+  if (const auto its = decimals_of_currency(among("yen 円", word) ? "jpy" : code_for(word)))
+    return its == decimals;
+  const auto found = kBySign.find(sign_for(word));
+  return found == kBySign.end() || found->second.contains(decimals);
+}
+
 // With "US dollars" as the one word "usd".
 std::vector<std::string> currency_words_of(std::string_view cell) {
   std::vector<std::string> words;
@@ -148,6 +168,12 @@ void OneCurrency::agree(Said& said, const std::string& value, const std::string&
 
 void OneCurrency::hear(const std::string& word) {
   if (word.empty() || word == last_word_ || !is_currency(word)) return;
+  if (decimals_of_event_ && !may_have(word, *decimals_of_event_)) {
+    throw BadLine(
+        fmt::format("the event's prices have {} decimals, and the currency {} does not; if these "
+                    "prices are in the event's currency, leave out its name and its sign",
+                    *decimals_of_event_, absl::AsciiStrToUpper(word)));
+  }
   agree(code_, code_for(word), word);
   agree(sign_, sign_for(word), word);
   last_word_ = word;

@@ -16,7 +16,11 @@ std::optional<std::string> doubt_about_currency(const std::string& word);
 // Hears all that a file says about its currency: in headings, in prices and in a column of its own.
 class OneCurrency {
  public:
-  // Both throw BadLine if an earlier word named another. This one passes over other words.
+  // For an addition, the decimals that its event is known to have.
+  explicit OneCurrency(std::optional<unsigned> of_event) : decimals_of_event_(of_event) {}
+
+  // Both throw BadLine if an earlier word named another, or if it has other decimals than the
+  // event. This one passes over other words.
   void hear(const std::string& word);
   // For a cell that can only be a currency. Unless the decimals are given, it must have the usual.
   void hear_cell(std::string_view cell, bool has_decimals);
@@ -28,6 +32,7 @@ class OneCurrency {
   };
   static void agree(Said& said, const std::string& value, const std::string& word);
 
+  std::optional<unsigned> decimals_of_event_;
   Said code_;
   Said sign_;
   std::string last_word_;

@@ -2,27 +2,16 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
-#include <unicode/uchar.h>
 #include <unicode/ucnv.h>
 #include <unicode/unistr.h>
 #include <unicode/ustring.h>
 
 #include <algorithm>
-#include <array>
 
 #include "tessera/tickets/manifest/text.h"
 
 namespace tessera::manifest {
 namespace {
-
-// The stretches of Latin, Greek and Cyrillic that hold historic, phonetic and very rare letters.
-constexpr auto kRareLetters = std::to_array<std::pair<char16_t, char16_t>>({{0x01A2, 0x01AE},
-                                                                            {0x01B1, 0x01CC},
-                                                                            {0x01DD, 0x0217},
-                                                                            {0x021C, 0x024F},
-                                                                            {0x03CF, 0x03FF},
-                                                                            {0x0460, 0x048F},
-                                                                            {0x0500, 0x052F}});
 
 // Null for an unknown name. ICU itself would look for a file of that name.
 icu::LocalUConverterPointer open_converter(const std::string& encoding) {
@@ -47,30 +36,6 @@ size_t line_of_first_error(std::string_view bytes, UConverter* converter) {
   return line;
 }
 
-// Whether valid UTF-8 is so only by chance, as "1楼" and "380元" in GBK are: they read as "1¥" and
-// "380Ԫ". Common letters of two bytes never make the longer sequences of UTF-8.
-bool is_utf8_by_chance(std::string_view bytes) {
-  if (bytes.find('\0') != std::string_view::npos) return true;
-  if (std::ranges::any_of(bytes, [](uint8_t byte) { return byte >= 0xE0; })) return false;
-  const icu::UnicodeString text = icu::UnicodeString::fromUTF8(bytes);
-  const auto in_number = [&](int32_t at) {
-    return u_isdigit(text[at]) != 0 || (text[at] == '.' && u_isdigit(text[at - 1]) != 0);
-  };
-  for (int32_t at = 0; at < text.length(); ++at) {
-    const char16_t letter = text[at];
-    const auto has_it = [&](const auto& rare) {
-      return rare.first <= letter && letter <= rare.second;
-    };
-    if (std::ranges::any_of(kRareLetters, has_it)) return true;
-    // It is no part of a price.
-    if (letter == u'¥' && !in_number(at + 1) && !in_number(at - 2) &&
-        (u_isdigit(text[at - 1]) != 0 || (text[at - 1] > 0x7F && u_isalpha(text[at - 1]) != 0))) {
-      return true;
-    }
-  }
-  return false;
-}
-
 std::string read_as(std::string_view bytes, const char* encoding) {
   std::string text;
   return icu::UnicodeString(bytes.data(), static_cast<int32_t>(bytes.size()), encoding)
@@ -91,7 +56,6 @@ std::optional<Problem> doubt_about(std::string_view bytes, UConverter* converter
                "this looks like UTF-8 text, not {}; save it as \"CSV UTF-8\", and give no encoding",
                name)};
   }
-  if (is_utf8_by_chance(bytes)) return std::nullopt;
   size_t number = 1;
   std::string_view line = take_line(bytes);
   for (; std::ranges::all_of(line, absl::ascii_isascii); ++number) line = take_line(bytes);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bitset>
 
 #include "tessera/base/check.h"
 #include "tessera/tickets/manifest/encoding.h"
@@ -12,20 +13,57 @@
 namespace tessera::manifest {
 namespace {
 
-// Those in which spreadsheets save and open a plain "CSV". The usual ones come first.
-constexpr std::array kEncodings{
-    "utf-8",        "windows-1252", "iso-8859-1",   "windows-1250", "windows-1251", "windows-1253",
-    "windows-1254", "windows-1255", "windows-1256", "windows-1257", "windows-1258", "windows-874",
-    "macintosh",    "gbk",          "big5",         "shift_jis",    "windows-949"};
-constexpr size_t kUsualEncodings = 3;
+constexpr std::array kUsualEncodings{"utf-8", "windows-1252", "iso-8859-1"};
+
+// It would take the row Ü for the row İ, and Turkish venues have both.
+constexpr std::string_view kMacTurkish = "windows-10081";
+
+// The usual ones, and then every code page that Windows has a name for.
+std::vector<icu::LocalUConverterPointer> open_converters() {
+  std::vector<icu::LocalUConverterPointer> converters;
+  converters.reserve(ucnv_countAvailable());
+  UErrorCode error = U_ZERO_ERROR;
+  for (const char* name : kUsualEncodings) converters.emplace_back(ucnv_open(name, &error));
+  for (int32_t at = 0; at < ucnv_countAvailable(); ++at) {
+    const char* name = ucnv_getAvailableName(at);
+    const char* known_as = ucnv_getStandardName(name, "WINDOWS", &error);
+    if (known_as == nullptr || known_as == kMacTurkish) continue;
+    const UConverterType type =
+        ucnv_getType(converters.emplace_back(ucnv_open(name, &error)).getAlias());
+    if (type != UCNV_SBCS && type != UCNV_MBCS) converters.pop_back();
+  }
+  for (const icu::LocalUConverterPointer& converter : converters) {
+    ucnv_setFromUCallBack(converter.getAlias(), UCNV_FROM_U_CALLBACK_STOP, nullptr, nullptr,
+                          nullptr, &error);
+  }
+  TESSERA_CHECK(U_SUCCESS(error) != 0);
+  return converters;
+}
+
+// Whether a word with bytes beyond ASCII is too long to be another word by chance. A lone letter is
+// some other letter in most code pages. Where letters take two bytes, ASCII adds nothing to that.
+bool has_telling_word(std::string_view bytes, bool one_byte_a_letter) {
+  constexpr size_t kTellingBytes = 3;
+  std::bitset<256> seen;
+  bool beyond_ascii = false;
+  for (const uint8_t byte : bytes) {
+    if (!absl::ascii_isascii(byte)) {
+      beyond_ascii = seen[byte] = true;
+    } else if (!absl::ascii_isalpha(byte)) {
+      beyond_ascii = false;
+      seen.reset();
+    } else if (one_byte_a_letter) {
+      seen[byte] = true;
+    }
+    if (beyond_ascii && seen.count() >= kTellingBytes) return true;
+  }
+  return false;
+}
 
 bool is_plain(char byte) { return absl::ascii_isascii(byte) && byte != '?'; }
 
 bool has_lost_letters(std::string_view label) {
-  // U+FFFD may itself have been garbled, in windows-1252 or in GBK.
-  constexpr std::array kMarks{"?", "\uFFFD", "ï¿½", "锟斤拷"};
-  return std::ranges::any_of(
-      kMarks, [&](const char* mark) { return label.find(mark) != std::string_view::npos; });
+  return label.find('?') != std::string_view::npos || has_replacement_mark(label);
 }
 
 // With a NUL, which no label has, for each run of other letters.
@@ -43,28 +81,32 @@ std::string plain_part(std::string_view label) {
 
 }  // namespace
 
+bool has_replacement_mark(std::string_view label) {
+  // It may itself have been garbled, in windows-1252 or in GBK.
+  constexpr std::array kMarks{"\uFFFD", "ï¿½", "锟斤拷"};
+  return std::ranges::any_of(
+      kMarks, [&](const char* mark) { return label.find(mark) != std::string_view::npos; });
+}
+
 bool can_be_garbled(std::string_view label) { return !std::ranges::all_of(label, is_plain); }
 
 Garblings::Garblings(const std::set<std::string>& present) : present_(present) {
   if (present.empty()) return;
-  for (const char* encoding : kEncodings) {
-    UErrorCode error = U_ZERO_ERROR;
-    UConverter* converter = converters_.emplace_back(ucnv_open(encoding, &error)).getAlias();
-    ucnv_setFromUCallBack(converter, UCNV_FROM_U_CALLBACK_STOP, nullptr, nullptr, nullptr, &error);
-    TESSERA_CHECK(U_SUCCESS(error) != 0);
-  }
+  converters_ = open_converters();
   for (const std::string& label : present) {
     for (const Form& form : forms_of(label)) {
       by_any_form_.emplace(form.hash, &label);
-      if (form.usual) by_usual_form_.emplace(form.hash, &label);
+      if (form.telling) by_telling_form_.emplace(form.hash, &label);
     }
   }
 }
 
 std::vector<Garblings::Form> Garblings::forms_of(const std::string& label) const {
   const std::hash<std::string_view> hash;
-  std::vector<Form> forms{{hash(plain_part(label)), has_lost_letters(label)}};
-  const icu::UnicodeString letters = icu::UnicodeString::fromUTF8(label);
+  const bool lost = has_lost_letters(label);
+  std::vector<Form> forms{{hash(plain_part(label)), lost}};
+  const icu::UnicodeString letters =
+      icu::UnicodeString::fromUTF8(label).findAndReplace(u'\uFFFD', u'?');
   std::string room(2 * label.size(), '\0');
   std::string mended;
   for (size_t at = 0; at < converters_.size(); ++at) {
@@ -77,8 +119,16 @@ std::vector<Garblings::Form> Garblings::forms_of(const std::string& label) const
     if (at == 0 && bytes.ends_with('\xA0')) {
       forms.push_back({hash(bytes.substr(0, bytes.size() - 1)), true});
     }
-    forms.push_back({hash(bytes), at < kUsualEncodings});
-    if (at > 0 && at < kUsualEncodings && is_utf8_beyond_ascii(bytes)) mended = bytes;
+    const bool usual = at < kUsualEncodings.size();
+    const bool one_byte_a_letter = ucnv_getMaxCharSize(converters_[at].getAlias()) == 1;
+    forms.push_back({hash(bytes), usual || has_telling_word(bytes, one_byte_a_letter)});
+    // A letter's second byte may be ASCII, and then outlasts the first.
+    if (at > 0 && !one_byte_a_letter) forms.push_back({hash(plain_part(bytes)), lost});
+    if (at == 0 || !usual) continue;
+    const bool trimmed = bytes.ends_with('\xC2');  // That space, garbled once more.
+    if (is_utf8_beyond_ascii(bytes.substr(0, bytes.size() - (trimmed ? 1 : 0)))) {
+      mended = std::string(bytes) + (trimmed ? "\xA0" : "");
+    }
   }
   // It may have been garbled more than once. Each time made it longer.
   if (!mended.empty()) {
@@ -87,12 +137,15 @@ std::vector<Garblings::Form> Garblings::forms_of(const std::string& label) const
   return forms;
 }
 
-const std::string* Garblings::original_of(const std::string& label) const {
-  if (present_.empty() || !can_be_garbled(label) || present_.contains(label)) return nullptr;
+const std::string* Garblings::original_of(const std::string& label) {
+  if (present_.empty() || !can_be_garbled(label) || present_.contains(label) ||
+      new_.contains(label))
+    return nullptr;
   for (const Form& form : forms_of(label)) {
-    const auto& others = form.usual ? by_any_form_ : by_usual_form_;
+    const auto& others = form.telling ? by_any_form_ : by_telling_form_;
     if (const auto found = others.find(form.hash); found != others.end()) return found->second;
   }
+  new_.insert(label);
   return nullptr;
 }
 

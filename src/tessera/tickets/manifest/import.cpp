@@ -8,6 +8,7 @@
 
 #include "tessera/tickets/api/addition.h"
 #include "tessera/tickets/compare/likeness.h"
+#include "tessera/tickets/manifest/accents.h"
 #include "tessera/tickets/manifest/cells.h"
 #include "tessera/tickets/manifest/garbling.h"
 #include "tessera/tickets/manifest/labels.h"
@@ -195,7 +196,7 @@ class Draft {
     totals_.begin(line);
     // A longer name is refused for that, and may be too large to copy.
     const std::string_view area = line[Column::kSection];
-    if (area != area_ && area.size() <= api::kMaxLabelBytes) check_area(area_ = area);
+    if (area != area_ && area.size() <= api::kMaxLabelBytes) check_area(area_ = area, line.number);
     const bool seated = !line[Column::kSeat].empty() || !line[Column::kFirstSeat].empty() ||
                         !line[Column::kSeatRange].empty();
     const std::string_view standing = line[Column::kStanding];
@@ -211,6 +212,7 @@ class Draft {
 
   void finish() {
     totals_.finish(import_);
+    accents_.finish(import_);
     api::Manifest& manifest = import_.manifest;
     manifest.terms = options_.terms;
     manifest.decimals = decimals_of(options_);
@@ -348,18 +350,27 @@ class Draft {
   }
 
   // Beside the name that it was, a spoilt one would put its places on sale twice.
-  void check_not_garbled(const std::string& name) const {
-    if (name.size() > api::kMaxLabelBytes) return;  // It is refused for that.
+  void check_not_garbled(LostAccents::Path path, size_t line) {
+    if (std::rbegin(path)->size() > api::kMaxLabelBytes) return;  // It is refused for that.
+    accents_.hear(path, line);
+    const std::string name(*std::rbegin(path));
     if (const std::string* original = garblings_.original_of(name)) {
       throw BadLine(fmt::format(
           "{} is the event's {}, saved or opened in the wrong encoding; give the file's true "
           "encoding, or write that name, or if this is another, add a letter to it",
           quoted(name), quoted(*original)));
     }
+    const std::set<std::string>& present = options_.present_labels;
+    if (!present.empty() && has_replacement_mark(name) && !present.contains(name)) {
+      throw BadLine(
+          fmt::format("{} lost letters when the file was opened in the wrong encoding, and may be "
+                      "one of the event's; start again from the original file",
+                      quoted(name)));
+    }
   }
 
-  void check_area(const std::string& name) const {
-    check_not_garbled(name);
+  void check_area(const std::string& name, size_t line) {
+    check_not_garbled({name}, line);
     const std::vector<std::string>& present = options_.present_areas;
     if (!could_be_dated(name) || std::ranges::count(present, name) > 0) return;
     const bool dated = is_date(name);
@@ -383,7 +394,7 @@ class Draft {
     }
     auto& section = sections_.at("section", line[Column::kSection], line.number);
     auto& [row_name, first_line, row] = section.value.at("row", line[Column::kRow], line.number);
-    if (row.stretches.empty()) check_not_garbled(row_name);
+    if (row.stretches.empty()) check_not_garbled({section.name, row_name}, line.number);
     const std::optional<api::Money> price = price_of(line);
     const uint16_t tier = tier_of(line, price);
     const std::optional<size_t> channel = channel_of(line);
@@ -404,7 +415,7 @@ class Draft {
     }
     row.open_run = is_run ? std::nullopt : std::optional<std::string>(line[Column::kRun]);
     for (std::string& seat : seats) {
-      check_not_garbled(seat);
+      check_not_garbled({section.name, row_name, seat}, line.number);
       const auto [first, added] = row.line_of_seat.try_emplace(seat_key(seat), line.number);
       if (!added) {
         throw BadLine(fmt::format("section {}, row {}, seat {} is already on line {}",
@@ -428,6 +439,7 @@ class Draft {
   PriceMarks marks_;
   ChannelCodes codes_;
   Garblings garblings_{options_.present_labels};
+  LostAccents accents_{options_};
   std::string area_;  // Of the last line.
 };
 
@@ -452,7 +464,8 @@ ImportOptions options_for_adding_to(const api::Manifest& event) {
           .decimals = event.decimals,
           .decimals_assumed = event.decimals_assumed,
           .present_areas = std::move(areas),
-          .present_labels = std::move(labels)};
+          .present_labels = std::move(labels),
+          .accented_labels = accented_labels_of(event)};
 }
 
 api::Money price_in(std::string_view text, const ImportOptions& options) {

@@ -27,6 +27,8 @@ struct ImportOptions {
   std::vector<std::string> present_areas;  // The sections and pools of the event that it adds to.
   std::set<std::string>
       present_labels;  // Of those, its rows and its seats, all that can be garbled.
+  // Its labels that would be new ones without their accents. See accents.h.
+  std::map<std::string, std::string> accented_labels;
 };
 
 inline unsigned decimals_of(const ImportOptions& options) {
