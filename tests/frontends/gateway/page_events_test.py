@@ -67,6 +67,25 @@ class Events(PageTest):
         self.relay.lose_answer = None
         self.see("#message", "archived. It is not known whether the purchase went through")
 
+    def test_a_purchase_in_another_event_goes_on_after_a_reload(self) -> None:
+        event, other = self.create(), self.create()
+        self.hold_two(event)
+        self.relay.lose_request = b"/purchase"
+        self.press("#buy")
+        self.see("#message", "not known whether the purchase went through")
+        self.choose(other)
+        self.browser.refresh()
+        self.see("#elsewhere", "waiting for the answer")
+        self.relay.lose_request = None
+        self.see("#elsewhere", "see how it ended")
+        self.assertEqual(self.sale.get(event)["total"]["sold"], 2)
+        self.browser.refresh()
+        self.see("#elsewhere", "see how it ended")
+        self.press("#elsewhere button")
+        self.see("#message", "Bought: order ord_1, 100.00")
+        self.choose(other)
+        self.assertEqual(self.find("#elsewhere").text, "")
+
     def test_many_windows_sell(self) -> None:
         event = self.create()
         self.hold_two(event)

@@ -8,7 +8,7 @@ import {Sale} from './sale.js';
 import {kTabKey} from './tab.js';
 import {SeatMap} from './seat_map.js';
 import {SeatSearch} from './seat_search.js';
-import {$, count, element, money, seatName} from './view.js';
+import {$, button, count, element, money, seatName} from './view.js';
 
 const kFeedLines = 14;
 const kTotalsPollMs = 500;
@@ -136,6 +136,7 @@ function showEvent(sale, manifest, states = '') {
   $('seat-text').disabled = manifest.sections.length === 0;
   basket.open(sale, manifest);
   orders.show(sale);
+  showUnfinished();
   showTip(null);
 }
 
@@ -154,16 +155,35 @@ function showArchived() {
   showNoEvent(sale, 'archived', 'This event has been archived.');
 }
 
+// Points to each other event whose request is under way, or has ended out of the clerk's sight.
+function showUnfinished() {
+  const shown = basket.sale;
+  if (shown?.state.unseen && !shown.state.pending) shown.update({unseen: false});
+  const notes = Sale.unfinished().filter((event) => event !== menu.chosen && sales.has(event)).map((event) => {
+    const news = sales.get(event).state.pending ? 'waiting for the answer' : 'see how it ended';
+    return button(() => watchEvent(event), `${menu.nameOf(event)}: ${news}`);
+  });
+  // One of them may be under the pointer, or have the keyboard.
+  if (notes.map(({textContent}) => textContent).join('') !== $('elsewhere').textContent) $('elsewhere').replaceChildren(...notes);
+}
+
+function addSale(event, decimals) {
+  const sale = new Sale(event, decimals, (changed) => {
+    if (changed === basket.sale) {
+      basket.show();
+      orders.show(changed);
+    }
+    showUnfinished();
+  });
+  sales.set(event, sale);
+  return sale;
+}
+
 function saleOf(event, manifest) {
   // A guess could show a price at a hundredth of its worth. An amendment may have stated them since.
   const decimals = manifest.decimals_assumed ? null : manifest.decimals;
   if (sales.has(event)) return Object.assign(sales.get(event), {decimals});
-  const sale = new Sale(event, decimals, (changed) => {
-    if (changed !== basket.sale) return;
-    basket.show();
-    orders.show(changed);
-  });
-  sales.set(event, sale);
+  const sale = addSale(event, decimals);
   if (sessionStorage.getItem('replaced')) sale.say(kReplaced, 'bad');
   sessionStorage.removeItem('replaced');
   sale.resume();
@@ -176,6 +196,9 @@ function watchEvent(event) {
   watching = new AbortController();
   const signal = watching.signal;
   menu.choose(event);
+  for (const other of Sale.unfinished()) {
+    if (other !== event && !sales.has(other)) addSale(other).resume();
+  }
   showNoEvent(null, 'loading', 'Loading…');
   const known = {};
   repeat((working) => followMap(event, known, signal, working), kChangesPollMs, signal);
@@ -201,6 +224,7 @@ async function listEvents(signal) {
     return;
   }
   $('events-note').hidden = true;
+  showUnfinished();
   if (watching) return;
   if (menu.first) watchEvent(menu.first);
   else showNote('No events yet. Import a venue, and it will appear here.');
@@ -211,7 +235,7 @@ function showSignIn(complaint) {
   watching?.abort();
   watching = null;
   sessionStorage.removeItem('token');
-  $('main').hidden = $('sign-out').hidden = $('events').hidden = $('events-note').hidden = $('live').hidden = true;
+  $('main').hidden = $('sign-out').hidden = $('elsewhere').hidden = $('events').hidden = $('events-note').hidden = $('live').hidden = true;
   $('sign-in').hidden = false;
   $('sign-in-error').textContent = complaint;
   $('token').focus();
@@ -222,7 +246,7 @@ function signIn() {
   signedIn = new AbortController();
   const signal = signedIn.signal;
   $('sign-in').hidden = true;
-  $('main').hidden = $('sign-out').hidden = false;
+  $('main').hidden = $('sign-out').hidden = $('elsewhere').hidden = false;
   showEvent(null, kNoEvent);
   showNote('Loading…');
   watchCluster($('groups'), $('cluster-note'), (id) => menu.nameOf(id), signal);
@@ -252,10 +276,10 @@ $('events').onchange = () => watchEvent($('events').value);
 $('zoom-in').onclick = () => map.zoom(1.6);
 $('zoom-out').onclick = () => map.zoom(1 / 1.6);
 $('zoom-fit').onclick = () => map.fit();
-// A hold, or a purchase whose answer has not come, must not be forgotten with the rest.
+// A hold, or a purchase whose answer has not been seen, must not be forgotten with the rest.
 $('sign-out').onclick = () => {
   sessionStorage.removeItem('token');
-  startAfresh((key, {hold, pending}) => key === 'cluster' || hold || pending);
+  startAfresh((key, {hold, pending, unseen}) => key === 'cluster' || hold || pending || unseen);
 };
 // A cluster that was restored from a backup may have the hold. No other knows its ID.
 session.addEventListener('replaced', () => {

@@ -25,10 +25,9 @@ export class Sale {
 
   #checking = false;
 
-  // `event` is its ID. `onChange` hears of every change.
+  // `event` is its ID. Without `decimals` it takes those that it had. `onChange` hears of every change.
   constructor(event, decimals, onChange) {
     this.path = `events/${event}`;
-    this.decimals = decimals;
     this.onChange = onChange;
     this.state = JSON.parse(sessionStorage.getItem(this.path)) ?? {
       customer: '',
@@ -39,11 +38,13 @@ export class Sale {
       takenOver: false,  // The hold was made elsewhere.
       deadline: 0,    // By this browser's clock, which may differ from the cluster's.
       pending: null,  // The request whose outcome is not known yet.
+      unseen: false,  // The basket has not shown the last request's outcome yet.
       orders: [],     // IDs, the newest first.
       message: '',
       tone: '',
       sold: null,     // The receipt and the tab, while the message tells of a sale.
     };
+    this.decimals = decimals === undefined ? this.state.decimals ?? null : decimals;
     const {sold} = this.state;
     if (sold && sold.tab !== thisTab) Object.assign(this.state, {message: soldEarlier(sold.receipt), tone: 'bad', sold: null});
   }
@@ -53,6 +54,13 @@ export class Sale {
     return key.startsWith('events/') ? JSON.parse(text) : {};
   }
 
+  // The events whose stored sale the clerk has yet to hear the end of.
+  static unfinished() {
+    const isUnfinished = ({pending, unseen}) => pending || unseen;
+    return Object.entries(sessionStorage).filter(([key, text]) => isUnfinished(Sale.stateIn(key, text)))
+        .map(([key]) => key.split('/')[1]).sort();
+  }
+
   // Finds out what became of the request or the hold that a reload left behind.
   resume() {
     if (this.state.pending) this.#settlePending();
@@ -60,7 +68,7 @@ export class Sale {
   }
 
   update(changes) {
-    Object.assign(this.state, 'message' in changes && {sold: null}, changes);
+    Object.assign(this.state, 'message' in changes && {sold: null}, changes, {decimals: this.decimals});
     sessionStorage.setItem(this.path, JSON.stringify(this.state));
     this.onChange(this);
   }
@@ -173,7 +181,7 @@ export class Sale {
 
   #send(action, suffix, body) {
     if (this.state.pending) return;
-    this.say('', '', {pending: {action, suffix, body, key: randomId() + randomId(), unsent: action === 'purchase'}});
+    this.say('', '', {unseen: true, pending: {action, suffix, body, key: randomId() + randomId(), unsent: action === 'purchase'}});
     this.#settlePending();
   }
 
