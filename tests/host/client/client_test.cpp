@@ -49,9 +49,13 @@ TEST_F(SilentGroup, BadInputIsRejectedWithoutSendingAnything) {
   Amendment two_things{.event = kEvent, .name = "opera"};
   two_things.amend.prices.emplace_back();
   const std::vector<Reply> replies{
-      client.call(large_payload), client.amend_event(two_things),
+      client.call(large_payload),
+      client.amend_event(two_things),
+      client.call({.command = api::ReserveEvent{"evt_65536"}}),
+      client.call({.command = api::AmendEntry{kEvent, "evt_65536"}}),
       client.call({.event = kEvent, .command = api::CreateEvent{Bytes(kMaxCommandBytes)}}),
-      client.call(hold(api::group_scope(7))), client.create_event({.name = "no seats"})};
+      client.call(hold(api::group_scope(7))),
+      client.create_event({.name = "no seats"})};
   for (const Reply& reply : replies) {
     EXPECT_EQ(reply.outcome, Outcome::kNotDone);
     EXPECT_EQ(reply.cause, Cause::kRejected);

@@ -23,7 +23,9 @@ class Caller final : private routing::Channels {
 
   // Until then it has not heard that a group is retired.
   void reread_file();
-  void learn(const api::GroupNames& names) override { known_.insert(names.group); }
+  void learn(const api::GroupNames& names, bool /*current*/) override {
+    known_.insert(names.group);
+  }
   bool can_reach(api::EventId scope) { return router_.can_reach(scope); }
   Process& process() { return process_; }
 

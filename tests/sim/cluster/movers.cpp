@@ -77,7 +77,7 @@ class Movers::Host final : private moves::MoverPorts {
     return names;
   }
 
-  void learn(const api::GroupNames& names) override { caller_.learn(names); }
+  void learn(const api::GroupNames& names) override { caller_.learn(names, true); }
   void warn(const std::string& sentence) override { cluster_.scheduler().trace(1, "{}", sentence); }
 
   Movers& owner_;

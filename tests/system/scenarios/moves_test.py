@@ -190,6 +190,21 @@ def test_a_host_finds_an_event_in_a_group_which_its_file_lacks_while_its_birthpl
                                        check=False).returncode == 0), "it is out of reach")
 
 
+def test_a_gateway_follows_a_group_which_its_file_lacks_to_new_addresses():
+    cluster = Cluster.up(1, 1)
+    web = cluster.gateway(file=shutil.copy(cluster.file, cluster.folder / "older.toml"))
+    cluster("add-group", addresses(1, 1))
+    cluster.start_all()
+    event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", 1)["event"]
+    order = f"/v1/events/{event}/orders/{cluster.sell(event, 1)['order']}"
+    eventually(lambda: web("GET", order)[0] == 200, "the gateway to learn of group 1")
+    cluster.stop((1, 0))
+    cluster.file.write_text(
+        cluster.file.read_text().replace(addresses(1, 1), addresses(1, 1, site=2)))
+    cluster.start_all()
+    promise(within(20, lambda: web("GET", order)[0] == 200), "it keeps to the old addresses")
+
+
 def test_a_host_does_not_deny_an_event_whose_group_has_yet_to_reach_group_0():
     cluster = Cluster.up(1, 1)
     older = shutil.copy(cluster.file, cluster.folder / "older.toml")

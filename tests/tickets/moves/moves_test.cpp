@@ -105,6 +105,14 @@ TEST_F(Moves, AnEventTakesItsOrdersHoldsAnswersAndFeedAlong) {
   }));
 }
 
+TEST_F(Moves, NoEventIsNamedLikeAnothersId) {
+  const api::EventId other = create("ball", 2);
+  const client::Reply reply =
+      staff_.amend_event({.event = other, .timeout = 30s, .name = fmt::format("evt_{}", event_)});
+  EXPECT_TRUE(reply.is(api::Status::kInvalid));
+  EXPECT_EQ(reply.outcome, client::Outcome::kNotDone);
+}
+
 TEST_F(Moves, ANewCallerFindsItWithoutItsBirthplaceOrTheCatalogue) {
   buy(5);
   move(2);

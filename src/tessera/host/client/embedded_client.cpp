@@ -8,6 +8,7 @@
 #include "tessera/host/client/steps.h"
 #include "tessera/host/client/survey.h"
 #include "tessera/host/client/urgency.h"
+#include "tessera/tickets/api/event_text.h"
 
 namespace tessera::client {
 namespace {
@@ -25,6 +26,16 @@ std::optional<Reply> check_size(std::string_view what, size_t size, size_t limit
   if (size <= limit) return std::nullopt;
   return rejection(api::Status::kInvalid,
                    fmt::format("the {} has {} bytes; the limit is {}", what, size, limit));
+}
+
+// The command line and the gateway would take such a name for another event's ID.
+std::optional<Reply> check_name(const api::Command& command) {
+  std::string_view name;
+  if (const auto* reserve = std::get_if<api::ReserveEvent>(&command)) name = reserve->name;
+  if (const auto* amend = std::get_if<api::AmendEntry>(&command); amend != nullptr && amend->name)
+    name = *amend->name;
+  if (!api::parse_event(name)) return std::nullopt;
+  return rejection(api::Status::kInvalid, "the name must not look like an event's ID");
 }
 
 }  // namespace
@@ -74,6 +85,7 @@ struct EmbeddedClient::Parts {
   std::optional<Reply> refuse(const Request& request, const Bytes& command, bool fresh) {
     if (auto reply = check_size("payload", request.payload.size(), kMaxPayloadBytes)) return reply;
     if (auto reply = check_size("command", command.size(), kMaxCommandBytes)) return reply;
+    if (auto reply = check_name(request.command)) return reply;
     if (closed) return judge({.ending = channel::Ending::kClosed}, {}, fresh, false);
     if (!api::is_group_scope(request.event) || routes.router().can_reach(request.event))
       return std::nullopt;
@@ -217,7 +229,9 @@ Instant EmbeddedClient::poll(bool readable) {
 
 int EmbeddedClient::fd() const { return parts_->routes.fd(); }
 
-void EmbeddedClient::learn(const api::GroupNames& names) { parts_->routes.learn(names); }
+void EmbeddedClient::learn(const api::GroupNames& names) {
+  parts_->routes.learn(names, /*current=*/true);
+}
 
 Uid EmbeddedClient::uid() const { return parts_->routes.uid(); }
 

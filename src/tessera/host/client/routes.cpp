@@ -110,9 +110,9 @@ std::vector<std::string> Routes::names_of(GroupId group) const {
   return names.empty() && learnt != learnt_.end() ? learnt->second : names;
 }
 
-void Routes::learn(const api::GroupNames& names) {
+void Routes::learn(const api::GroupNames& names, bool current) {
   if (names.replicas.empty() || names.replicas.size() > kMaxReplicas) return;
-  learnt_.try_emplace(names.group, names.replicas);
+  if (current || !learnt_.contains(names.group)) learnt_[names.group] = names.replicas;
   routes_.resize(std::max<size_t>(routes_.size(), names.group + 1));
 }
 

@@ -20,7 +20,7 @@ class Routes final : private routing::Channels {
   // Takes a fresh look at the cluster file.
   GroupId group_count();
   bool is_retired(GroupId group) override;
-  void learn(const api::GroupNames& names) override;
+  void learn(const api::GroupNames& names, bool current) override;
 
   // As EmbeddedClient::poll.
   Instant poll(bool readable);

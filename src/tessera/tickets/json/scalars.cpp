@@ -7,6 +7,8 @@
 #include <boost/locale/encoding_utf.hpp>
 #include <charconv>
 
+#include "tessera/tickets/api/event_text.h"
+
 namespace tessera::json {
 namespace {
 
@@ -48,9 +50,7 @@ std::string time_text(UnixMs time) {
   return text;
 }
 
-std::optional<api::EventId> parse_event(std::string_view text) {
-  return parse_number<api::EventId>(text, "evt_");
-}
+std::optional<api::EventId> parse_event(std::string_view text) { return api::parse_event(text); }
 
 api::HoldId parse_hold(std::string_view text) {
   if (const auto value = parse_number<uint64_t>(text, "hold_", 16)) return {*value};

@@ -153,7 +153,8 @@ void Router::ask(GroupId group, std::vector<api::EventId> events, bool is_search
 void Router::on_located(GroupId from, const std::vector<api::EventId>& events,
                         const api::Located& located, Instant asked) {
   hear(from);
-  for (const api::GroupNames& names : located.groups) channels_.learn(names);
+  // Every group tells group 0 when its names change. Another's may be of any age.
+  for (const api::GroupNames& names : located.groups) channels_.learn(names, from == api::kHeir);
   bool any_news = false;
   for (size_t at = 0; at < events.size(); ++at) {
     const api::Elsewhere place = located.places[at];

@@ -23,8 +23,8 @@ class Channels {
   // No group that it knows has this number or a higher one.
   virtual size_t bound() = 0;
   virtual bool is_retired(GroupId group) = 0;
-  // For a group that the cluster file lacks.
-  virtual void learn(const api::GroupNames& names) = 0;
+  // For a group that the cluster file lacks. Unless they are `current`, earlier ones stand.
+  virtual void learn(const api::GroupNames& names, bool current) = 0;
 };
 
 // One thread drives it, and it drives the channels. Each turn: any submits and datagrams, then
