@@ -4,10 +4,11 @@ import contextlib
 import re
 import shutil
 import signal
+import socket
 from pathlib import Path
 
 import scenario
-from rig import Cluster, addresses, settings, tessera
+from rig import Cluster, addresses, ip_of, port_of, settings, tessera
 from scenario import PATIENCE_S, eventually, known_issue, promise, system, within
 
 
@@ -93,16 +94,26 @@ def test_a_backup_passes_over_a_group_that_has_retired_since_its_file():
 
 
 def test_a_backup_passes_over_a_group_that_retires_before_its_lease():
-    cluster = Cluster.up(groups=3, replicas=1)
-    slow = cluster.processes[2, 0]
-    slow.send_signal(signal.SIGSTOP)
-    backup = cluster.spawn("backup", "backup", "saved", "--config", cluster.file)
-    eventually(lambda: list(Path().glob("saved*")) or backup.poll(), "the backup to begin")
+    cluster = Cluster.init(groups=3, replicas=1)
+    # So only the backup calls group 2, whose lease it takes first.
+    deaf = cluster.folder / "deaf.toml"
+    deaf.write_text(cluster.file.read_text().replace(addresses(2, 1), addresses(9, 1)))
+    for group in (0, 1):
+        cluster.start(group, 0, file=deaf)
+    eventually(lambda: cluster("event", "list", file=deaf, check=False).returncode == 0, "group 0")
+    with socket.socket(type=socket.SOCK_DGRAM) as stand_in:
+        stand_in.bind((ip_of(2, 0), port_of(2, 0)))
+        stand_in.settimeout(PATIENCE_S)
+        backup = cluster.spawn("backup", "backup", "saved", "--config", cluster.file)
+        stand_in.recv(1)  # It has read which groups there are, and has no lease.
+        backup.send_signal(signal.SIGSTOP)
+    cluster.start_all()
     cluster("group", "retire", 1)
-    slow.send_signal(signal.SIGCONT)
-    # On a slow machine it may have given up on group 2.
-    said = (cluster.folder / "backup.out").read_text() if backup.wait(PATIENCE_S) else None
-    promise(said is None or "group 2 does not answer" in said, said)
+    cluster.stop((1, 0))
+    assert backup.poll() is None
+    backup.send_signal(signal.SIGCONT)
+    promise(backup.wait(PATIENCE_S) == 0, (cluster.folder / "backup.out").read_text())
+    tessera("verify-backup", "saved")
 
 
 def test_a_group_that_never_started_is_written_off():
@@ -278,24 +289,69 @@ def test_a_written_off_group_that_cannot_reach_group_0_stops_selling():
     promise(done.returncode != 0, "it holds a seat of an event that was archived")
 
 
-@known_issue
-def test_an_event_that_left_a_written_off_group_stops_selling():
-    cluster = Cluster.init(groups=3, replicas=1)
+def write_off_a_group_that_runs_on():
+    """Group 2 reaches every group but 0. Returns the cluster, its own file, and its event's ID."""
+    cluster = Cluster.init(groups=3, replicas=1, balance="off")
     listed = shutil.copy(cluster.file, cluster.folder / "listed.toml")
     deaf = cluster.folder / "deaf.toml"
     deaf.write_text(cluster.file.read_text().replace(addresses(0, 1), addresses(9, 1)))
-    its_own = shutil.copy(deaf, cluster.folder / "its-own.toml")
     cluster.start(0, 0)
     cluster.start(1, 0, file=listed)
-    cluster.start(2, 0, file=its_own)
+    cluster.start(2, 0, file=deaf)
     cluster.wait_ready()
     event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", 2)["event"]
+    cluster.sell(event, 1)
     write_off_the_last(cluster, 2)
-    cluster("event", "move", event, "--to", 1, file=deaf)
-    shutil.copy(listed, its_own)
-    eventually(lambda: re.search(r"^2 +retired", cluster(
-        "status", file=listed, check=False).stdout, re.MULTILINE), "group 2 to retire")
-    done = cluster("hold", event, "--buyer", 1, "--best", 1, file=deaf, check=False)
+    return cluster, deaf, event
+
+
+def test_no_event_leaves_a_group_with_which_it_was_written_off():
+    cluster, deaf, event = write_off_a_group_that_runs_on()
+    cluster.stop((1, 0))
+    cluster.start(1, 0, file=cluster.folder / "listed.toml")
+    eventually(lambda: cluster("status", check=False).returncode == 0, "group 1")
+    done = cluster("event", "move", event, "--to", 1, file=deaf, check=False)
+    promise(done.returncode == 2 and "written off" in done.stdout + done.stderr, done)
+    promise(cluster.json("event", "where", event, file=deaf)["group"] == 2, "it has left")
+    promise("buyer-1" in cluster("event", "export", event, file=deaf).stdout, "no order")
+
+
+def move_a_written_off_event_to_a_later_group():
+    cluster, deaf, event = write_off_a_group_that_runs_on()
+    cluster("add-group", addresses(3, 1))
+    cluster.start_all()
+    text = cluster.file.read_text()
+    deaf.write_text(deaf.read_text() + text[text.rindex("[[group]]"):])
+
+    def move():
+        return cluster("event", "move", event, "--to", 3, file=deaf, check=False).returncode == 0
+
+    eventually(move, "group 2 to read its file")
+    return cluster, deaf, event
+
+
+def test_a_backup_fails_while_a_written_off_event_lives_in_a_later_group():
+    cluster, deaf, event = move_a_written_off_event_to_a_later_group()
+    done = cluster("backup", "saved", check=False)
+    promise(done.returncode == 1 and f"{event} was written off" in done.stderr, done)
+    cluster("event", "pause", event, file=deaf)
+    promise("buyer-1" in cluster("event", "export", event, file=deaf).stdout, "no order")
+
+    def archive():
+        # With this file its second step, in group 0, times out.
+        cluster("event", "archive", event, "--yes", "--force", "--timeout", "1s", file=deaf,
+                check=False)
+        return "event_archived" in cluster("event", "where", event, "--json", file=deaf,
+                                           check=False).stdout
+
+    eventually(archive, "the archiving")
+    cluster("backup", "saved")
+
+
+@known_issue
+def test_a_written_off_event_does_not_sell_in_a_later_group():
+    cluster, deaf, event = move_a_written_off_event_to_a_later_group()
+    done = cluster("hold", event, "--buyer", 2, "--best", 1, file=deaf, check=False)
     promise(done.returncode != 0, "it holds a seat of an event that was archived")
 
 

@@ -34,5 +34,17 @@ TEST(Settlement, ANameHasOneLiveEvent) {
   EXPECT_EQ(survivors({{{"gala"}}, {{"gala"}, true, Stake::kArchived}}), (Live{true, false}));
 }
 
+TEST(Settlement, AWholeCopyYieldsOnlyToALaterArchiving) {
+  const api::EventId event = api::event_id(1, 1);
+  const auto ruling = [&](uint64_t epoch, bool accept_loss) {
+    return rule({{event, 0, Stake::kArchived, 3, true}, {event, 2, Stake::kWhole, epoch, true}},
+                {0, 2}, accept_loss)
+        .at(0);
+  };
+  EXPECT_TRUE(ruling(2, false).archived);
+  EXPECT_THROW(ruling(3, false), std::runtime_error);
+  EXPECT_TRUE(ruling(3, true).archived);
+}
+
 }  // namespace
 }  // namespace tessera::moves

@@ -103,14 +103,22 @@ size_t write_off(Client& client, const config::Cluster& file, GroupId absent, bo
   }
   // To do it again would forget a return that group 0 has only just heard of.
   if (std::ranges::count(roster.written_off, absent) > 0 && !accept_loss) return 0;
-  for (api::WriteOffGroup& part : parts) {
-    const Reply reply = client.call({.command = std::move(part)});
-    if (reply.outcome == Outcome::kDone) continue;
+  const auto tell = [&](GroupId group, const api::WriteOffGroup& part) {
+    const Reply reply = client.call({api::group_scope(group), part});
+    if (reply.outcome == Outcome::kDone) return;
     throw std::runtime_error(
         reply.is(api::Status::kNameTaken)
             ? fmt::format("group {} has just begun. Repeat the command", absent)
-            : "group 0 does not answer. Repeat the command");
+            : fmt::format("group {} does not answer. Repeat the command", group));
+  };
+  // Nothing is archived until no other group would let it in.
+  for (const api::WriteOffGroup& part : parts) {
+    if (std::ranges::count(part.traces, absent, &Trace::group) == 0) continue;
+    for (const GroupId group : groups) {
+      if (group != api::kHeir) tell(group, part);
+    }
   }
+  for (const api::WriteOffGroup& part : parts) tell(api::kHeir, part);
   return lost.size();
 }
 

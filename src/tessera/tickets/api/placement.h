@@ -114,7 +114,7 @@ struct NoteGroups {
 
 // To group 0: it is to answer for a group that has never sent NoteGroups or is written off already,
 // and for any other gives Status::kNameTaken. It may be repeated. Gives Status::kOk.
-//
+// To the others, first: they refuse its archived events, or give kNameTaken if one has moved since.
 // To that group, from its own leader: it retires. The events that never left it, and those of the
 // traces, refuse all writes but Pause, ErasePayload and Archive with Status::kGroupClosed.
 struct WriteOffGroup {

@@ -171,6 +171,9 @@ MoveProblem Arrivals::unpack(api::EventId event, Residence& residence, ByteView 
 
 MoveProblem Arrivals::start(api::EventId event, Residence& residence, const Complete& complete,
                             Stamp stamp) {
+  const std::vector<Residences::Ban>& bans = residences_.own().bans;
+  if (std::binary_search(bans.begin(), bans.end(), Residences::Ban{residence.peer, event}))
+    return MoveProblem::kNotOpen;
   const inventory::Event* copy = holdings_.inventory.event(event);
   if (copy == nullptr || inventory::likeness_of(*copy) != complete.likeness) {
     TESSERA_MARK("copy differs");

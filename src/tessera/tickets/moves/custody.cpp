@@ -135,8 +135,9 @@ Result Custody::run(const api::NoteGroups& command, Stamp /*stamp*/) {
 }
 
 Result Custody::run(const api::WriteOffGroup& command, Stamp stamp) {
-  return group_ == api::kHeir ? estate_.write_off(command, stamp)
-                              : estate_.accept_write_off(command);
+  if (group_ == api::kHeir) return estate_.write_off(command, stamp);
+  return group_ == command.group ? estate_.accept_write_off(command)
+                                 : estate_.witness_write_off(command);
 }
 
 Result Custody::run(const api::AvoidGroups& command, Stamp stamp) {

@@ -132,8 +132,7 @@ api::Status Estate::write_off(const api::WriteOffGroup& command, Stamp stamp) {
 }
 
 api::Status Estate::accept_write_off(const api::WriteOffGroup& command) {
-  if (command.group != residences_.group() || command.traces.size() > api::kMaxItemsPerPage)
-    return api::Status::kInvalid;
+  if (command.traces.size() > api::kMaxItemsPerPage) return api::Status::kInvalid;
   residences_.change_own([&](Residences::Own& own) {
     own.written_off = true;
     own.state = std::max(own.state, GroupState::kRetiring);
@@ -142,6 +141,22 @@ api::Status Estate::accept_write_off(const api::WriteOffGroup& command) {
         own.forfeited.push_back(trace.event);
     }
   });
+  return api::Status::kOk;
+}
+
+api::Status Estate::witness_write_off(const api::WriteOffGroup& command) {
+  if (command.group == api::kHeir || command.traces.size() > api::kMaxItemsPerPage)
+    return api::Status::kInvalid;
+  std::vector<Residences::Ban> bans = residences_.own().bans;
+  for (const auto [event, epoch, group] : command.traces) {
+    if (group != command.group) continue;
+    // It may have left since the trace was made.
+    if (residences_.get(event).epoch > epoch) return api::Status::kNameTaken;
+    bans.push_back({group, event});
+  }
+  std::sort(bans.begin(), bans.end());
+  bans.erase(std::unique(bans.begin(), bans.end()), bans.end());
+  residences_.change_own([&](Residences::Own& own) { own.bans = std::move(bans); });
   return api::Status::kOk;
 }
 

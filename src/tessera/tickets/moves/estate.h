@@ -22,6 +22,8 @@ class Estate {
   api::Status write_off(const api::WriteOffGroup& command, Stamp stamp);
   // In that group, should it turn up.
   api::Status accept_write_off(const api::WriteOffGroup& command);
+  // In each of the others, before group 0 archives the events: none of them can come here.
+  api::Status witness_write_off(const api::WriteOffGroup& command);
 
  private:
   // The event is to be created here.

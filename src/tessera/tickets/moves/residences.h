@@ -82,6 +82,11 @@ class Residences {
     UnixMs from = 0;
     uint32_t for_ms = 0;
   };
+  struct Ban {
+    GroupId source = 0;
+    api::EventId event = 0;
+    auto operator<=>(const Ban&) const = default;
+  };
   struct Own {
     using Growable = void;
     api::GroupState state = api::GroupState::kOpen;
@@ -92,6 +97,7 @@ class Residences {
     std::vector<api::GroupNames> groups;  // Each that it has dealt with.
     bool written_off = false;
     std::vector<api::EventId> forfeited;  // Of those that moved here: what group 0 has archived.
+    std::vector<Ban> bans;  // Ascending. These were written off with their source, and stay there.
   };
 
   // Loads what the store holds.

@@ -33,7 +33,8 @@ struct Ruling {
 
 std::vector<Stake> stakes_of(const Holdings& holdings);
 // `groups` are those of the backup, and `stakes` all of theirs. Throws std::runtime_error if an
-// event is in none, unless the loss is accepted. It then counts as archived.
+// event is in none, or lives on in one after it was written off, unless the loss is accepted. It
+// then counts as archived.
 std::vector<Ruling> rule(std::vector<Stake> stakes, const std::vector<GroupId>& groups,
                          bool accept_loss = false);
 // Afterwards each event is at rest in its one group, and the others and the catalogue know where.
