@@ -155,6 +155,18 @@ TEST_F(LogTest, FollowsAChangedBudget) {
   }
 }
 
+TEST_F(LogTest, ABudgetThatDoesNotFitLeavesNoFillerBehind) {
+  const Records records = commit(1, 7);
+  const uint64_t before = disk_bytes();
+  disk.set_capacity("/data", disk.bytes_under("/data") + 20 * kKiB);
+  const uint64_t fitting = std::exchange(log_bytes, 64 * kKiB);
+  EXPECT_THROW(start(), DiskError);
+  EXPECT_LE(disk_bytes(), before);
+  log_bytes = fitting;
+  ASSERT_EQ(start(), "");
+  EXPECT_EQ(recovered, records);
+}
+
 TEST_F(LogTest, MakesWhatItFoundDurableAndMarksIt) {
   const FakeDisk::Image before = disk.copy("/data");
   append(*log, entry(1));

@@ -55,7 +55,7 @@ class FakeDisk::FakeFile final : public File {
   void write(uint64_t offset, ByteView bytes) override {
     check_aligned(offset, bytes);
     disk_.count_operation();
-    if (disk_.full_) throw DiskError("the fake disk is full");
+    if (disk_.is_full()) throw DiskError("the fake disk is full");
     overwrite(contents_->visible, offset, bytes);
     contents_->unsynced.push_back({offset, copy_of(bytes)});
   }
@@ -123,6 +123,11 @@ void FakeDisk::cut_writes(Contents& contents) {
 void FakeDisk::repair() {
   operations_left_.reset();
   full_ = false;
+  capacity_.reset();
+}
+
+bool FakeDisk::is_full() const {
+  return full_ || (capacity_ && bytes_under(capacity_->first) > capacity_->second);
 }
 
 void FakeDisk::flip_bit(const Path& file, uint64_t bit) {

@@ -25,6 +25,8 @@ class FakeDisk final : public Disk {
   void fail_after(uint64_t operations) { operations_left_ = operations; }
   // While it is full, every write throws DiskError.
   void set_full(bool full) { full_ = full; }
+  // It is also full while the files under the folder have more bytes than this.
+  void set_capacity(const Path& folder, uint64_t bytes) { capacity_.emplace(folder, bytes); }
   // Ends a failure, and makes room.
   void repair();
 
@@ -68,6 +70,7 @@ class FakeDisk final : public Disk {
   static void apply(const Change& change, Names& names);
   Birth next_birth() { return {last_inode_ == 0 ? 0 : ++last_inode_}; }
   void count_operation();
+  [[nodiscard]] bool is_full() const;
   void change_names(Change change);
   void settle_changes(size_t count);
   void cut_writes(Contents& contents);
@@ -77,6 +80,7 @@ class FakeDisk final : public Disk {
   std::mt19937_64 random_;
   std::optional<uint64_t> operations_left_;
   bool full_ = false;
+  std::optional<std::pair<Path, uint64_t>> capacity_;
   uint64_t last_inode_ = 0;
   Names names_;
   Names durable_names_;

@@ -68,12 +68,21 @@ void SegmentWriter::lay_out() {
 void SegmentWriter::make_up_files() {
   const AlignedBuffer filler =
       make_filler(std::min<size_t>(layout_.frame_bytes, kBulkPieceBytes), layout_.block_bytes);
-  while (file_count() < layout_.segments) {
-    const auto file = add_spare();
-    for (uint64_t at = 0; at < layout_.segment_bytes; at += filler.size()) {
-      file->write(at, filler.span().first(std::min(filler.size(), layout_.segment_bytes - at)));
+  const std::set<std::string> earlier = spare_;
+  try {
+    while (file_count() < layout_.segments) {
+      const auto file = add_spare();
+      for (uint64_t at = 0; at < layout_.segment_bytes; at += filler.size()) {
+        file->write(at, filler.span().first(std::min(filler.size(), layout_.segment_bytes - at)));
+      }
+      file->sync();
     }
-    file->sync();
+  } catch (const DiskError&) {
+    // A disk that they have filled would fail the next start, whatever its budget.
+    for (const std::string& name : std::exchange(spare_, earlier)) {
+      if (!earlier.contains(name)) disk_.remove(folder_ / name);
+    }
+    throw;
   }
   disk_.sync_folder(folder_);
 }
