@@ -256,6 +256,56 @@ TEST_P(ClockSteps, BackWhileAllAreStoppedGiveAHoldNoTime) {
   }
 }
 
+TEST_P(ClockSteps, BackThatAnOutageOutlastsGiveAHoldNoTime) {
+  hold();
+  Duration error{};
+  for (const Duration step : {8s, 27s, 33s}) {
+    wait(step / 4);
+    for (const ReplicaId id : world->all()) node(id).kill();
+    set_clocks(world->all(), error -= step);
+    wait(30s);
+    for (const ReplicaId id : world->all()) node(id).start();
+    await_all_ready();
+    expect_its_true_time_left(error);
+    // No later leader logs it again.
+    for (const ReplicaId id : world->all()) node(id).kill();
+    for (const ReplicaId id : world->all()) node(id).start();
+    await_all_ready();
+    expect_its_true_time_left(error);
+  }
+}
+
+// Expected to fail: it asserts the miss. Two monotonic clocks that have leapt would look the same.
+TEST_P(ClockSteps, BackThatOnlyAMinorityCanTellLengthenAHold) {
+  hold();
+  wait(1s);
+  for (const ReplicaId id : {a, b}) node(id).kill();
+  for (const ReplicaId id : {c, d, e}) node(id).reboot();
+  set_clocks(world->all(), -10s);
+  wait(30s);
+  for (const ReplicaId id : world->all()) node(id).start();
+  await_all_ready();
+  ends_ += 10s;
+  expect_its_true_time_left(-10s);
+}
+
+// Expected to fail: it asserts the miss. Its look does not tell how much of its absence the log
+// saw.
+TEST_P(ClockSteps, ThatOnlyALongAbsentOneCanTellCostAHoldItsAbsence) {
+  hold();
+  wait(1s);
+  node(e).kill();
+  wait(20s);
+  expect_its_true_time_left(0s);
+  for (const ReplicaId id : {a, b, c, d}) node(id).reboot();
+  set_clocks(world->all(), 1h);
+  node(e).start();
+  for (const ReplicaId id : {a, b, c, d}) node(id).start();
+  await_all_ready();
+  ends_ -= 20s;
+  expect_its_true_time_left(1h);
+}
+
 // Expected to fail: it asserts the miss. No clock has run through the outage.
 TEST_P(ClockSteps, WhileEveryMachineRebootsAreTakenForTheOutage) {
   hold();

@@ -50,7 +50,10 @@ void Leader::follow_clocks() {
     parts_.context.observer.note("setting log time forward, as a majority's clocks have been");
     append({.time = step->to}, wire::Entry::kStepped);
   }
-  if (const std::optional<UnixMs> corrected = corrected_time()) {
+  std::optional<UnixMs> corrected = corrected_time();
+  // After an outage the clocks may have passed the log's time again.
+  if (!corrected && step && step->proven && !forward) corrected = step->to;
+  if (corrected) {
     TESSERA_MARK("log time set back");
     parts_.context.observer.note("setting log time back, as a majority's clocks have been");
     append({.time = step ? std::min(step->to, *corrected) : *corrected});

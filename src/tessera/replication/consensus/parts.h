@@ -24,7 +24,7 @@ struct Parts {
     if (!time) time = clocks.after(log.last_time());
     if (!time) return std::nullopt;
     std::optional<peers::Step> step = steps.watch(*time, log.last_time(), roster.steady_clocks());
-    if (!steps.knows()) step = steps.ask(roster.looks(), context.now);
+    if (!steps.knows()) step = steps.ask(roster.looks(), context.membership.quorum(), context.now);
     if (steps.knows()) context.look = steps.look(context.now);
     return step;
   }

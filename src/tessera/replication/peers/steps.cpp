@@ -28,7 +28,7 @@ int64_t Steps::measure(UnixMs time, const Readings& readings) {
 
 void Steps::forget_if_logged(UnixMs time, UnixMs log_time) {
   if (!unlogged_) return;
-  const auto [from, to] = *unlogged_;
+  const auto [from, to, proven] = *unlogged_;
   // The log may have been a little ahead of the clocks when they stepped forward.
   const bool logged = from < to ? log_time > from + std::min(kMostClockGapMs, (to - from) / 2)
                                 : log_time < log_time_ ||
@@ -38,7 +38,7 @@ void Steps::forget_if_logged(UnixMs time, UnixMs log_time) {
     unlogged_.reset();
     if (from < to && log_time + kMostClockGapMs / 2 < time) knows_ = false;
   } else if (to < from && from < log_time) {
-    unlogged_ = Step{log_time, to + (log_time - from)};
+    unlogged_ = Step{log_time, to + (log_time - from), proven};
   }
 }
 
@@ -66,7 +66,7 @@ std::optional<Step> Steps::watch(UnixMs time, UnixMs log_time, const Readings& r
   return unlogged_;
 }
 
-std::optional<Step> Steps::ask(const Looks& looks, Instant now) {
+std::optional<Step> Steps::ask(const Looks& looks, size_t quorum, Instant now) {
   if (looks.empty()) return unlogged_;
   // The log may have taken entries, and steps, since a look. Still, no more than the look's age has
   // passed since the later of the two.
@@ -86,7 +86,8 @@ std::optional<Step> Steps::ask(const Looks& looks, Instant now) {
   if (reckoned(latest) + kMostClockGapMs < time_) {
     unlogged_ = Step{from(latest), time_ - age(latest)};
   } else if (is_current(earliest) && time_ + kMostClockGapMs < reckoned(earliest)) {
-    unlogged_ = Step{from(earliest), time_ - std::min(time_, age(earliest))};
+    const auto witnesses = static_cast<size_t>(std::ranges::count_if(looks, is_current));
+    unlogged_ = Step{from(earliest), time_ - std::min(time_, age(earliest)), witnesses >= quorum};
   } else if (is_current(latest)) {
     if (unlogged_ && unlogged_->from < unlogged_->to) unlogged_.reset();
     knows_ = true;
@@ -95,9 +96,9 @@ std::optional<Step> Steps::ask(const Looks& looks, Instant now) {
 }
 
 Look Steps::look(Instant now) const {
-  const auto [from, to] = unlogged_.value_or(Step{time_, time_});
-  return {from, now - std::chrono::milliseconds(time_ - std::min(time_, to)),
-          from - std::min(from, log_time_)};
+  const Step step = unlogged_.value_or(Step{time_, time_});
+  return {step.from, now - std::chrono::milliseconds(time_ - std::min(time_, step.to)),
+          step.from - std::min(step.from, log_time_)};
 }
 
 }  // namespace tessera::peers

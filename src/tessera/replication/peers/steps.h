@@ -12,6 +12,8 @@ namespace tessera::peers {
 struct Step {
   UnixMs from = 0;
   UnixMs to = 0;
+  // A quorum's looks show this step back, so it is no leap of a minority's monotonic clocks.
+  bool proven = false;
 };
 
 // Every replica keeps one, since any may lead before a step is in the log.
@@ -34,7 +36,7 @@ class Steps {
   // So must one that has seen a step, but cannot tell whether the log has taken it.
   [[nodiscard]] bool knows() const { return knows_; }
   // Follows watch(), with the looks of its peers and of its earlier run. Gives the same.
-  std::optional<Step> ask(const Looks& looks, Instant now);
+  std::optional<Step> ask(const Looks& looks, size_t quorum, Instant now);
   // Follows watch(), once it knows.
   [[nodiscard]] Look look(Instant now) const;
 
