@@ -7,7 +7,8 @@ An outside tester (a model) found the kind, and [its first fix](clients7-1-garbl
 **Cause.** That rule lets a lone letter keep its accent, since `N` and `Ñ` are two rows.
 
 **Fix.** The importer refuses a new label that is one of the event's, in the same section or row, without its accent. A file that lists both has lost nothing, and loads.
+The event may be the one that lost the accent, so the reverse is refused too if the file repeats any of the event's places.
 
-**Not caught.** A new `Ł` beside the event's `L` is added: that is how a venue gets its row `Ñ`, and nothing tells it from an event that was created from the spoilt file.
+**Limit.** A file with nothing but new labels adds `Ł` beside `L`. That is how a venue gets its row `Ñ`: the request is the same, byte for byte.
 
 **Test.** `Encodings.ALoneLetterDoesNotComeBackWithoutItsAccent`.

@@ -142,12 +142,18 @@ TEST(Encodings, ALoneLetterDoesNotComeBackWithoutItsAccent) {
                                             {"S,ÑÑ,1", "S,nn,1"},
                                             {"S,A,1Č", "S,A,1C"}}) {
     EXPECT_PRED_FORMAT2(testing::IsSubstring, "without its accent", adding(present, added));
-    EXPECT_TRUE(adding(present, added).starts_with("line 2: ")) << added;
-    // A file that has both has lost nothing, and saving never adds an accent.
+    // The event was made from the spoilt file, and this is the whole venue.
+    for (const std::string rest : {"\nU,A,1", "\nLawn,,,9"}) {
+      EXPECT_PRED_FORMAT2(testing::IsSubstring, "without its accent",
+                          adding(added + rest, present + rest));
+    }
+    // A file that has both has lost nothing, and one of new places alone may bring an accent.
     EXPECT_EQ(adding(present, std::string(added).append("\n").append(present)), "");
     EXPECT_EQ(adding(added, present), "");
   }
   EXPECT_EQ(adding("S,N,1\nS,Ñ,1", "S,N,2"), "");
+  EXPECT_EQ(adding("S,M,1\nS,N,1", "S,M,1\nS,N,1\nS,Ñ,1"), "");
+  EXPECT_EQ(adding("S,M,1\nS,N,1\nS,Ñ,1", "S,M,1\nS,Ñ,1\nS,Ñ,2"), "");
   EXPECT_EQ(adding("S,Ñ,1", "T,N,1"), "");
   EXPECT_EQ(adding("S,Ś,1", "S,Š,1"), "");
   EXPECT_NE(adding("S,Ś,1", "S,S,1\nS,Š,1"), "");

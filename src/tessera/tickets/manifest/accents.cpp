@@ -1,7 +1,10 @@
 #include "tessera/tickets/manifest/accents.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <array>
 #include <functional>
 #include <span>
 
@@ -12,7 +15,8 @@
 namespace tessera::manifest {
 namespace {
 
-using Path = LostAccents::Path;
+// An area, a section and its row, or those and a seat.
+using Path = std::initializer_list<std::string_view>;
 
 std::string_view label_of(Path path) { return *std::rbegin(path); }
 
@@ -28,9 +32,9 @@ bool has_lone_accent(std::string_view label) {
          compare::likeness(label) != compare::likeness_without_accents(label);
 }
 
-void for_each_label(const api::Manifest& event, const std::function<void(Path)>& visit) {
-  for (const api::Pool& pool : event.pools) visit({pool.name});
-  for (const api::Section& section : event.sections) {
+void for_each_label(const api::Manifest& plan, const std::function<void(Path)>& visit) {
+  for (const api::Pool& pool : plan.pools) visit({pool.name});
+  for (const api::Section& section : plan.sections) {
     visit({section.name});
     for (const api::Row& row : section.rows) {
       visit({section.name, row.label});
@@ -39,41 +43,71 @@ void for_each_label(const api::Manifest& event, const std::function<void(Path)>&
   }
 }
 
+struct Loss {
+  std::string_view accented;
+  std::string_view bare;
+  std::string_view section;  // Empty for an area.
+};
+
+// The labels that `whole` has only with an accent, and `spoilt` only without.
+std::map<std::string, Loss> losses(const api::Manifest& whole, const api::Manifest& spoilt) {
+  std::map<std::string, Loss> found;
+  for_each_label(whole, [&](Path path) {
+    if (!has_lone_accent(label_of(path))) return;
+    found.try_emplace(key_of(path), Loss{label_of(path), {}, path.size() > 1 ? *path.begin() : ""});
+  });
+  for_each_label(whole, [&](Path path) {
+    if (!found.empty() && !has_lone_accent(label_of(path))) found.erase(key_of(path));
+  });
+  for_each_label(spoilt, [&](Path path) {
+    const auto loss = found.empty() ? found.end() : found.find(key_of(path));
+    if (loss == found.end()) return;
+    if (label_of(path) == loss->second.accented) {
+      found.erase(loss);
+    } else if (!has_lone_accent(label_of(path))) {
+      loss->second.bare = label_of(path);
+    }
+  });
+  std::erase_if(found, [](const auto& loss) { return loss.second.bare.empty(); });
+  return found;
+}
+
+bool share_a_place(const api::Manifest& one, const api::Manifest& other) {
+  using Seat = std::array<std::string_view, 3>;
+  const auto seat_at = [](Path path) {
+    return Seat{path.begin()[0], path.begin()[1], path.begin()[2]};
+  };
+  absl::flat_hash_set<Seat> seats;
+  for_each_label(one, [&](Path path) {
+    if (path.size() == 3) seats.insert(seat_at(path));
+  });
+  bool shared = std::ranges::any_of(one.pools, [&](const api::Pool& pool) {
+    return std::ranges::count(other.pools, pool.name, &api::Pool::name) > 0;
+  });
+  for_each_label(other,
+                 [&](Path path) { shared |= path.size() == 3 && seats.contains(seat_at(path)); });
+  return shared;
+}
+
 }  // namespace
 
-std::map<std::string, std::string> accented_labels_of(const api::Manifest& event) {
-  std::map<std::string, std::string> accented;
-  for_each_label(event, [&](Path path) {
-    if (has_lone_accent(label_of(path))) accented.try_emplace(key_of(path), label_of(path));
-  });
-  if (accented.empty()) return accented;
-  for_each_label(event, [&](Path path) {
-    if (!has_lone_accent(label_of(path))) accented.erase(key_of(path));
-  });
-  return accented;
-}
-
-void LostAccents::hear(Path path, size_t line) {
-  if (accented_.empty()) return;
-  const auto found = accented_.find(key_of(path));
-  if (found == accented_.end()) return;
-  if (label_of(path) == found->second) {
-    intact_.insert(found->first);
-  } else if (!has_lone_accent(label_of(path))) {
-    bare_.try_emplace(found->first, line, label_of(path));
-  }
-}
-
-void LostAccents::finish(Import& import) const {
-  for (const auto& [key, bare] : bare_) {
-    if (intact_.contains(key) || import.problems.size() >= kMaxProblems) continue;
+void review_accents(const api::Manifest& event, Import& import) {
+  const auto note = [&](std::string_view section, std::string_view added,
+                        std::string_view present) {
+    if (import.problems.size() >= kMaxProblems) return;
     import.problems.push_back(
-        {bare.first,
-         fmt::format(
-             "{0} could be the event's {1}, saved without its accent; write that name and save the "
-             "file as \"CSV UTF-8\", or if this is another, list {1} in the file too",
-             quoted(bare.second), quoted(accented_.at(std::string(key))))});
-  }
+        {0, fmt::format("{0}{1} could be the event's {2}, if one was saved without its accent; "
+                        "write that name, or if this is another, list {2} in the file too",
+                        section.empty() ? "" : fmt::format("in section {}, ", quoted(section)),
+                        quoted(added), quoted(present))});
+  };
+  for (const auto& [key, loss] : losses(event, import.manifest))
+    note(loss.section, loss.bare, loss.accented);
+  // The event may be the one that lost it. A file of new places alone has no reason to list row N
+  // beside its row Ñ, but one of the whole venue has.
+  const std::map<std::string, Loss> of_event = losses(import.manifest, event);
+  if (of_event.empty() || !share_a_place(event, import.manifest)) return;
+  for (const auto& [key, loss] : of_event) note(loss.section, loss.accented, loss.bare);
 }
 
 }  // namespace tessera::manifest

@@ -196,7 +196,7 @@ class Draft {
     totals_.begin(line);
     // A longer name is refused for that, and may be too large to copy.
     const std::string_view area = line[Column::kSection];
-    if (area != area_ && area.size() <= api::kMaxLabelBytes) check_area(area_ = area, line.number);
+    if (area != area_ && area.size() <= api::kMaxLabelBytes) check_area(area_ = area);
     const bool seated = !line[Column::kSeat].empty() || !line[Column::kFirstSeat].empty() ||
                         !line[Column::kSeatRange].empty();
     const std::string_view standing = line[Column::kStanding];
@@ -212,7 +212,6 @@ class Draft {
 
   void finish() {
     totals_.finish(import_);
-    accents_.finish(import_);
     api::Manifest& manifest = import_.manifest;
     manifest.terms = options_.terms;
     manifest.decimals = decimals_of(options_);
@@ -350,10 +349,8 @@ class Draft {
   }
 
   // Beside the name that it was, a spoilt one would put its places on sale twice.
-  void check_not_garbled(LostAccents::Path path, size_t line) {
-    if (std::rbegin(path)->size() > api::kMaxLabelBytes) return;  // It is refused for that.
-    accents_.hear(path, line);
-    const std::string name(*std::rbegin(path));
+  void check_not_garbled(const std::string& name) {
+    if (name.size() > api::kMaxLabelBytes) return;  // It is refused for that.
     if (const std::string* original = garblings_.original_of(name)) {
       throw BadLine(fmt::format(
           "{} is the event's {}, saved or opened in the wrong encoding; give the file's true "
@@ -369,8 +366,8 @@ class Draft {
     }
   }
 
-  void check_area(const std::string& name, size_t line) {
-    check_not_garbled({name}, line);
+  void check_area(const std::string& name) {
+    check_not_garbled(name);
     const std::vector<std::string>& present = options_.present_areas;
     if (!could_be_dated(name) || std::ranges::count(present, name) > 0) return;
     const bool dated = is_date(name);
@@ -394,7 +391,7 @@ class Draft {
     }
     auto& section = sections_.at("section", line[Column::kSection], line.number);
     auto& [row_name, first_line, row] = section.value.at("row", line[Column::kRow], line.number);
-    if (row.stretches.empty()) check_not_garbled({section.name, row_name}, line.number);
+    if (row.stretches.empty()) check_not_garbled(row_name);
     const std::optional<api::Money> price = price_of(line);
     const uint16_t tier = tier_of(line, price);
     const std::optional<size_t> channel = channel_of(line);
@@ -415,7 +412,7 @@ class Draft {
     }
     row.open_run = is_run ? std::nullopt : std::optional<std::string>(line[Column::kRun]);
     for (std::string& seat : seats) {
-      check_not_garbled({section.name, row_name, seat}, line.number);
+      check_not_garbled(seat);
       const auto [first, added] = row.line_of_seat.try_emplace(seat_key(seat), line.number);
       if (!added) {
         throw BadLine(fmt::format("section {}, row {}, seat {} is already on line {}",
@@ -439,7 +436,6 @@ class Draft {
   PriceMarks marks_;
   ChannelCodes codes_;
   Garblings garblings_{options_.present_labels};
-  LostAccents accents_{options_};
   std::string area_;  // Of the last line.
 };
 
@@ -465,7 +461,7 @@ ImportOptions options_for_adding_to(const api::Manifest& event) {
           .decimals_assumed = event.decimals_assumed,
           .present_areas = std::move(areas),
           .present_labels = std::move(labels),
-          .accented_labels = accented_labels_of(event)};
+          .event = std::make_shared<const api::Manifest>(event)};
 }
 
 api::Money price_in(std::string_view text, const ImportOptions& options) {
@@ -505,6 +501,7 @@ Import import_csv(std::string_view text, const ImportOptions& options) {
       import.problems.push_back({0, std::move(message)});
     }
   }
+  if (import.problems.empty() && options.event) review_accents(*options.event, import);
   std::ranges::stable_sort(import.problems, {}, &Problem::line);
   return import;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
 
 #include "tessera/tickets/api/manifest.h"
@@ -27,8 +28,7 @@ struct ImportOptions {
   std::vector<std::string> present_areas;  // The sections and pools of the event that it adds to.
   std::set<std::string>
       present_labels;  // Of those, its rows and its seats, all that can be garbled.
-  // Its labels that would be new ones without their accents. See accents.h.
-  std::map<std::string, std::string> accented_labels;
+  std::shared_ptr<const api::Manifest> event;  // The one that it adds to, if any.
 };
 
 inline unsigned decimals_of(const ImportOptions& options) {
