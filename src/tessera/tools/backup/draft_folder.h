@@ -15,7 +15,7 @@ class DraftFolder {
   DraftFolder& operator=(const DraftFolder&) = delete;
 
   [[nodiscard]] const std::filesystem::path& path() const { return draft_; }
-  // What is in it must be synced.
+  // What is in it must be synced. Throws if it cannot remove what an inner draft has left.
   void publish();
 
  private:
