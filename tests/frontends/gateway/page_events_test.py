@@ -8,6 +8,16 @@ from browser import PageTest
 from harness import Caller, eventually, small_manifest, tessera
 from relay import relay_to
 
+TIME_OUT_ONE_WRITE = """
+const real = fetch;
+window.fetch = async (url, options) => {
+  if (options.method !== 'POST') return real(url, options);
+  window.fetch = real;
+  return new Response('{"status": 504, "code": "timed_out", "outcome": "unknown"}',
+                      {status: 504, headers: {'Content-Type': 'application/problem+json'}});
+};
+"""
+
 
 class Events(PageTest):
     shape = ["--groups", "2", "--replicas", "3"]
@@ -171,6 +181,19 @@ class Events(PageTest):
         self.assertEqual(self.sale.get(event)["total"]["held"], 0)
         self.relay.lose_request = None
         eventually(lambda: self.sale.get(event)["total"]["held"] == 1)
+
+    def test_a_retry_waits_for_that_read_after_a_504_too(self) -> None:
+        event = self.create()
+        self.open(self.clerk, event)
+        self.pick("A1")
+        self.browser.execute_script(TIME_OUT_ONE_WRITE)
+        self.relay.lose_request = b"GET /v1/events"
+        self.press("#hold")
+        self.see("#message", "not known whether the hold went through")
+        self.let_timers_run()
+        self.assertEqual(self.sale.get(event)["total"]["held"], 0)
+        self.relay.lose_request = None
+        self.see("#countdown", "held for")
 
     def test_references_of_dots_are_found(self) -> None:
         event = self.create()

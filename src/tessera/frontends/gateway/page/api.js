@@ -37,18 +37,18 @@ export const randomId = () => crypto.getRandomValues(new BigUint64Array(1))[0].t
 // address gives its events the same IDs, and the event "replaced" tells of that.
 export const session = new EventTarget();
 let provenToken = null;  // A read with it was answered by the cluster that this tab knows.
-// After a write that goes unanswered the gateway may be another, until a read that was sent later says not.
-let unanswered = 0;
+// After a write that fails the gateway may be another, until a read that was sent later says not.
+let failures = 0;
 let inDoubt = false;
 
-function checkCluster(response, token, unansweredBefore) {
+function checkCluster(response, token, failuresBefore) {
   const cluster = response.headers.get('Tessera-Cluster');
   if (cluster !== null && cluster !== (sessionStorage.getItem('cluster') ?? cluster)) {
     session.dispatchEvent(new Event('replaced'));
     throw new Problem({}, kReplaced);
   }
   if (cluster !== null) sessionStorage.setItem('cluster', cluster);
-  if (cluster !== null && unansweredBefore === unanswered) inDoubt = false;
+  if (cluster !== null && failuresBefore === failures) inDoubt = false;
   if (response.ok && cluster !== null) provenToken = token;
 }
 
@@ -79,12 +79,12 @@ class Request {
   async send(path, {headers = {}, ...options} = {}) {
     const token = sessionStorage.getItem('token');
     if (token === null) throw new Problem({}, 'Sign in again.');
-    const unansweredBefore = unanswered;
+    const failuresBefore = failures;
     const response = await this.within(kPatienceMs, fetch(`v1/${path}`, {
       ...options, cache: 'no-store', signal: this.#stop.signal,
       headers: {...headers, Authorization: `Bearer ${token.replace(/[^ -~]/g, '?')}`},
     }));
-    checkCluster(response, token, unansweredBefore);
+    checkCluster(response, token, failuresBefore);
     if (response.ok) return response;
     // A proxy in front has error pages of its own.
     if (response.headers.get('Content-Type') !== 'application/problem+json') throw new Problem({}, kUnreachable);
@@ -115,10 +115,8 @@ export async function post(path, body, key) {
   try {
     return await request.within(kPatienceMs, (await request.send(path, options)).json());
   } catch (problem) {
-    if (problem.body?.code === undefined) {
-      unanswered += 1;
-      inDoubt = true;
-    }
+    failures += 1;
+    inDoubt = true;
     throw problem;
   }
 }
