@@ -31,8 +31,8 @@ class OneWrite : public testing::Test, Network {
     channel_.on_datagram({.key = KeyKind::kSaleReply, .message = message}, now_);
     channel_.poll(now_);
   }
-  void answer(uint64_t sequence) {
-    const Bytes parcel = encode(wire::ParcelAnswer{});
+  void submit(Call call) { channel_.submit(std::move(call), now_); }
+  void answer(uint64_t sequence, const Bytes& parcel = encode(wire::ParcelAnswer{})) {
     hear(wire::ParcelPiece{.sequence = sequence, .total = static_cast<uint32_t>(parcel.size())},
          parcel);
   }
@@ -79,6 +79,30 @@ TEST_F(OneWrite, IsAnsweredThroughTheBodyThatItWasPackedIntoAgain) {
   hear(wire::BodyGone{1});
   answer(2);
   EXPECT_EQ(ending, Ending::kAnswered);
+}
+
+// Each parcel has room for one answer, and each reader asks for another from its callback.
+TEST_F(OneWrite, IsFollowedByLargeReadsThatEachGetTheirTurn) {
+  constexpr uint16_t kReaders = 5;
+  feedback.live = true;
+  answer(1);
+  std::vector<int> turns;
+  std::function<void(int)> read = [&](int reader) {
+    submit({.done = [&, reader](const Completion& end) {
+      if (end.ending != Ending::kAnswered) return;
+      turns.push_back(reader);
+      read(reader);
+    }});
+  };
+  for (int reader = 0; reader < kReaders; ++reader) read(reader);
+  for (uint64_t sequence = 2; sequence < 9; ++sequence) {
+    pass(1ms);
+    Bytes parcel = encode(wire::ParcelAnswer{});
+    for (uint16_t other = 1; other < kReaders; ++other)
+      append(parcel, encode(wire::ParcelAnswer{other, wire::ParcelAnswer::kNoRoom}));
+    answer(sequence, parcel);
+  }
+  EXPECT_EQ(turns, (std::vector{0, 1, 2, 3, 4, 0, 1}));
 }
 
 TEST_F(OneWrite, IsSentAgainOnlyWithCredit) {

@@ -28,11 +28,11 @@ void Backlog::push(OpenCall call, Instant now) {
 
 void Backlog::put_back(OpenCall call) {
   bytes_ += call.bytes();
-  urgent_.push_front(std::move(call));
+  returned_.push_back(std::move(call));
 }
 
 const OpenCall* Backlog::next(Instant now) const {
-  const auto& queue = urgent_.empty() ? ordinary_ : urgent_;
+  const auto& queue = first_queue(*this);
   if (queue.empty()) return nullptr;
   const OpenCall& oldest = queue.front();
   const bool doomed =
@@ -41,7 +41,7 @@ const OpenCall* Backlog::next(Instant now) const {
 }
 
 OpenCall Backlog::pop(Instant now) {
-  auto& queue = urgent_.empty() ? ordinary_ : urgent_;
+  auto& queue = first_queue(*this);
   const bool oldest = next(now) == &queue.front();
   OpenCall call = std::move(oldest ? queue.front() : queue.back());
   oldest ? queue.pop_front() : queue.pop_back();
@@ -94,7 +94,7 @@ Instant Backlog::end_due(Instant now, Ending ending) {
   for (OpenCall& call : std::exchange(shed_, {})) call.end(Ending::kShed);
   std::vector<OpenCall> due;
   Instant earliest = kNever;
-  for (auto* queue : {&urgent_, &ordinary_}) {
+  for (auto* queue : {&returned_, &urgent_, &ordinary_}) {
     std::erase_if(*queue, [&](OpenCall& call) {
       if (call.deadline > now) {
         earliest = std::min(earliest, call.deadline);

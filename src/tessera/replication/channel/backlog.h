@@ -26,7 +26,8 @@ struct OpenCall : Call {
 class Backlog {
  public:
   void push(OpenCall call, Instant now);
-  // For a call whose body will get no answer. It goes first.
+  // For a call whose body will get no answer. It goes before all that have not been sent, and
+  // after those that were put back earlier.
   void put_back(OpenCall call);
 
   // The call to send next, or null. While calls time out, it is the newest if the oldest has used
@@ -35,7 +36,7 @@ class Backlog {
   [[nodiscard]] const OpenCall* next(Instant now) const;
   OpenCall pop(Instant now);
   [[nodiscard]] size_t bytes() const { return bytes_; }
-  [[nodiscard]] size_t size() const { return urgent_.size() + ordinary_.size(); }
+  [[nodiscard]] size_t size() const { return returned_.size() + urgent_.size() + ordinary_.size(); }
 
   [[nodiscard]] bool shedding(Instant now) const;
   void on_timeout(Instant now) { timed_out_ = now; }
@@ -52,6 +53,7 @@ class Backlog {
   [[nodiscard]] Instant next_shed(std::optional<Duration> limit, Instant now) const;
   template <class Visit>
   void for_each(Visit visit) {
+    for (OpenCall& call : returned_) visit(call);
     for (OpenCall& call : urgent_) visit(call);
     for (OpenCall& call : ordinary_) visit(call);
   }
@@ -59,8 +61,14 @@ class Backlog {
   Instant end_due(Instant now, Ending ending);
 
  private:
+  static auto& first_queue(auto& self) {
+    return !self.returned_.empty() ? self.returned_
+           : !self.urgent_.empty() ? self.urgent_
+                                   : self.ordinary_;
+  }
   [[nodiscard]] Duration longest_wait(Duration limit, Instant now) const;
 
+  std::deque<OpenCall> returned_;
   std::deque<OpenCall> urgent_;
   std::deque<OpenCall> ordinary_;
   std::vector<OpenCall> shed_;
