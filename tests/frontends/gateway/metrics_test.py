@@ -52,6 +52,17 @@ class Metrics(ClusterTest):
         for _ in range(4):
             self.assertEqual(self.sale.get(event).headers["Tessera-Group"], "0")
 
+    def test_so_do_those_about_a_new_or_archived_event(self) -> None:
+        created = self.operator.post("/v1/imports?name=brief&group=0",
+                                     "section,row,seat,tier,price\nS,A,1,t,1\n")
+        self.assertEqual((created.status, created.headers["Tessera-Group"]), (201, "0"))
+        tessera("event", "move", "brief", "--to", 1, "-c", self.folder / "cluster.toml")
+        event = "/v1/events/" + created.body["event"]
+        for status, answer in ((409, self.operator.post(f"{event}/archive", {})),
+                               (200, self.operator.post(f"{event}/archive", {"force": True})),
+                               (410, self.sale.get(event))):
+            self.assertEqual((answer.status, answer.headers["Tessera-Group"]), (status, "1"))
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -95,6 +95,7 @@ void with_named(const SharedCall& call, Named named, std::function<void()> then)
   if (named.reused && needs_id(*call)) return refuse_name(call, named.event);
   call->services.events.find(
       named.event, 0, [call, then = std::move(then)](SharedEvent event, const client::Reply& why) {
+        if (why.is(api::Status::kEventArchived)) call->group = why.group;
         if (!event) return answer_look_up(call, why);
         call->event = std::move(event);
         then();
@@ -176,9 +177,8 @@ void deliver(const SharedCall& call, client::Reply&& reply) {
 }  // namespace
 
 void Call::add_origin(http::Response& response) const {
-  if (event) {
-    response.headers.push_back({"Tessera-Group", std::to_string(services.homes.of(event->id))});
-  }
+  if (const std::optional<GroupId> home = event ? services.homes.of(event->id) : group)
+    response.headers.push_back({"Tessera-Group", std::to_string(*home)});
   if (!is_write()) response.headers.push_back({"Tessera-Cluster", services.cluster_id});
 }
 

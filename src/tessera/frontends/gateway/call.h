@@ -67,6 +67,8 @@ struct Call {
   // The event that its name had when it was last looked up, if it has not been for this call.
   std::optional<api::EventId> recalled;
   bool has_newest = false;  // `event` was read after the call came.
+  // The event's, for an answer that comes without `event`: it is new, or archived.
+  std::optional<GroupId> group;
 
   [[nodiscard]] bool is_write() const { return route.method != "GET"; }
   // Adds the cluster's ID, and the hint for load balancers.

@@ -128,7 +128,11 @@ void serve_draft(const SharedCall& call, Draft (*read)(const Call&)) {
       call, true, [call, prepared, read] { *prepared = prepare(*call, read(*call)); },
       [call, prepared] {
         if (auto* event = std::get_if<client::PackedEvent>(prepared.get())) {
-          return call->services.operators->create_event(std::move(*event), answering(call));
+          return call->services.operators->create_event(
+              std::move(*event), [call](client::Reply&& reply) {
+                if (const auto* entry = reply.get<api::EventEntry>()) call->group = entry->group();
+                answer(call, std::move(reply));
+              });
         }
         const auto* bad = std::get_if<Draft>(prepared.get());
         if (bad == nullptr)
@@ -262,7 +266,12 @@ void serve_archive(const SharedCall& call) {
           if (!named) return answer_look_up(call, why);
           // It is repeated without a key, so any call may be a retry.
           if (named->reused) return refuse_name(call, named->event);
-          call->services.operators->archive_event(named->event, *archive, answering(call));
+          call->services.operators->archive_event(named->event, *archive,
+                                                  [call](client::Reply&& reply) {
+                                                    if (reply.cause == client::Cause::kAnswered)
+                                                      call->group = reply.group;
+                                                    answer(call, std::move(reply));
+                                                  });
         });
   });
 }

@@ -118,7 +118,9 @@ void archive(EmbeddedClient& client, api::EventId event, api::Archive archive, D
                   archived = operation.after_write(std::move(archived));
                   if (archived.outcome != Outcome::kDone) return done(std::move(archived));
                   client.submit({.command = api::RetireEvent{event}, .timeout = timeout},
-                                [operation, done = std::move(done)](Reply&& retired) mutable {
+                                [operation, group = archived.group,
+                                 done = std::move(done)](Reply&& retired) mutable {
+                                  retired.group = group;
                                   done(operation.after_write(std::move(retired)));
                                 });
                 });
