@@ -16,6 +16,6 @@ The checker's rule for steps forward was out of date, and its tester relaxed it 
 Leads that did not repeat, or were not tried:
 
 - Once, holds lived 2.3 s too long after four steps of the clocks with two replicas paused. Ten replays did not show it.
-- Once, under a reused name, an unkeyed hold's `sold_out` said `unknown`.
 - After a reload, the page resumes only the chosen event's pending purchase (by reading). It was [fixed later](bugs/page-forgets-a-purchase-in-another-event.md).
+- Once, under a reused name, an unkeyed hold's `sold_out` said `unknown`. [That is right](bugs/sold-out-is-unknown-under-a-reused-name.md).
 - A rename's payload may stay in group 0's log after the event is archived.
