@@ -171,6 +171,20 @@ TEST_P(WithRoom, PathsThatGotLongerBeforeAFailoverNeededThemShedNothing) {
   EXPECT_EQ(shed(), 0);
 }
 
+// Until then the leader sees only the delay that all its paths share, which is none.
+TEST_P(WithRoom, PathsThatGotFarLongerBeforeTheQuorumNeededThemShedNothing) {
+  setup.clients = 20;
+  start();
+  wait(2s);
+  for (const ReplicaId id : {d, e}) world->fabric().move_away(node(id).ip(), 200ms);
+  wait(5s);
+  offer(8000, kKiB);
+  wait(1s);
+  for (const ReplicaId id : {b, c}) node(id).kill();
+  wait(2s);
+  EXPECT_EQ(shed(), 0);
+}
+
 // As where replicas wait for a processor.
 TEST_P(WithRoom, PathsThatGetALittleLongerAndUnsteadyShedNothing) {
   lengthen_paths(10ms, 0s);

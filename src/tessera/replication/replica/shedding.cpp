@@ -37,8 +37,7 @@ Duration Shedding::standstill() {
 
 bool Shedding::lost_a_peer() const {
   for (ReplicaId id = 0; id < context_.size(); ++id) {
-    const bool silent = !roster_.heard_within(id, 2 * context_.settings.heartbeat);
-    if (silent && roster_.heard_within(id, 2 * kPatience) && roster_[id].heard <= calm_)
+    if (id != context_.id && roster_.heard_within(id, 2 * kPatience) && roster_[id].heard <= calm_)
       return true;
   }
   return false;
@@ -59,8 +58,12 @@ void Shedding::review(const Load& load, Duration elapsed, wire::Grant& grant) {
                 load.commit_time - load.queue, standstill(), roster_.paths().recent_silence()});
   // A delay that proves to be a queue leaves no excuse behind.
   const Duration excuse = std::max(excuse_, load.on_trial);
-  const Duration limit = std::max({load.light || lost_a_peer() ? kPatience : kShedAfter,
-                                   kShedAfter + excuse / 2, excuse * 3 / 2});
+  // Those that are left may be far. It takes a round trip to find that their delay is no queue, and
+  // another until clients hear of it through them.
+  const Duration patience = lost_a_peer() ? kPatience + 2 * roster_.distance()
+                            : load.light  ? kPatience
+                                          : kShedAfter;
+  const Duration limit = std::max({patience, kShedAfter + excuse / 2, excuse * 3 / 2});
   grant.shed_after_ms = full ? std::min<int64_t>(limit / 1ms, 60'000) : wire::Grant::kNoShedding;
 }
 

@@ -30,7 +30,7 @@ class Shedding {
  private:
   // How long a quorum has had entries to apply, and has applied none.
   [[nodiscard]] Duration standstill();
-  // Whether a peer has lately fallen silent, and the group had room until then.
+  // Whether a peer has been silent since the group last had room, and not for long.
   [[nodiscard]] bool lost_a_peer() const;
 
   const peers::Context& context_;
