@@ -18,7 +18,7 @@ A bug's name stands for its file in [bugs/](bugs). A lead that only points to an
 |---|---|---|
 | The list | Replies expire with a bare majority 240 ms away | Sim: up to 450 while the majority changes, and none afterwards. The same runs showed [a silence of up to 9 s](bugs/leader-steps-down-before-a-far-foothold.md), and [needless shedding](bugs/longer-paths-that-the-quorum-needed-later-shed-calls.md). Both are fixed |
 | hosts-8 | A gateway never says that it has refused a cluster file | [Fixed](bugs/gateway-refuses-a-file-in-silence.md). The library still says nothing |
-| The list | A retried refusal's `title` differs across an upgrade | It does for `sold_out` and `name_taken` from 14945a9, and a `mismatch` from d131133 loses its `detail`. The other logged answers that were tried were the same. No sentence is stored, so the manual now excepts the wording |
+| The list | A retried refusal's `title` differs across an upgrade | It does for `sold_out` and `name_taken` from 14945a9, and a `mismatch` from d131133 loses its `detail`. The other logged answers that were tried were the same. [Partly mended](bugs/retried-refusal-across-an-upgrade.md) |
 | sale2-5 | `add-seats` fills up a share that was lowered | Only if the pool grows by at least that much. The event then has exactly the file's numbers, so this stays |
 | hosts-4 | A caller that has gone keeps its place until its call ends | So it does, within the call's timeout, and the manual says so |
 | backup2-7 | A backup holds the key behind hold IDs | A restore needs it, and the manual says so |

@@ -13,7 +13,7 @@ A model, which wrote none of the code, compared each promise of d131133's manual
 | A group stops only if a committed entry differs (C25) | It also stops for a lost entry that may never have been answered | [Fewer silent losses](bugs/known-2-a-lost-tail-was-silent.md) |
 | Set-aside files go once the replica is ready (C18, O20) | They stay, with their payloads, if they hold what the group lacks | operator-2: they were a sale's last copies |
 | `vouch` brings back a majority's files, and a new group begins once all are started (O2, O9) | It refuses damage, two copies, and a log that may be short unless `--accept-loss`. Its word ends at a reboot. Founders wait while a peer is rejoining | operator-2, operator-4, core2-2, core2-3, core2-11 |
-| The excess of a rush is told within 100 ms (C26, L5) | Later, also after a client's own outage or a step in the paths' length. Thin clients wait longer beside a gateway | history-known-a, sale2-8, known d |
+| The excess of a rush is told within 100 ms (C26, L5) | Later, also after a client's own outage, a step in the paths' length, or the loss of a near replica. Thin clients wait longer beside a gateway | history-known-a, sale2-8, known d |
 | Every callback runs exactly once (L7) | At a close, calls that callbacks add over 100 deep, or past 65,536, are dropped | sale2-1: the close never ended |
 | A call ends at its timeout (L4, L12, G15) | An answer that is arriving is waited for | history-3, clients-12 |
 | A call for an unknown group is rejected at once (L3) | That takes group 0's word, and times out without it | clients-5, backup6-4 |
@@ -45,10 +45,8 @@ In each the manual was changed to say what d131133 did already.
 | Promise | Now | Could the program keep it? |
 |---|---|---|
 | Plan for the volumes once (S13) | Twice | Only by deleting the old state before a snapshot, which costs the vote (disk-6) |
-| Every answer about an event has `Tessera-Group` (G8) | Not those to creating or archiving it | Yes |
 | Any write may carry a payload (G9) | Not creating, adding seats or archiving | Yes, though nothing would read it |
 | The gateway offers every operation (G1) | Not moving, pinning or draining | With new routes |
-| A retry gets the same bytes (G2) | Another release may word `title` and `detail` otherwise | Only by never changing a sentence |
 | A frozen event's holds do not expire (M2) | Their deadlines run on, and take effect at the thaw | Yes, but holds would outlive the deadline that their buyers were told |
 | No sale needs group 0 (M10) | Finding an event that was born in a retired group, or in one that the file lacks, may | Only if every group kept the catalogue |
 | A killed `group retire` goes on (M6) | It must be repeated, to mark the file | No: the file is the operator's |

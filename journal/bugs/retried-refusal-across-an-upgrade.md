@@ -1,0 +1,24 @@
+# A retried refusal has other words after an upgrade
+
+Found by a developer (a model) who followed a lead. It is partly open.
+
+**How it showed.** A gateway of d131133 answered 52 keyed writes, and today's retried them on its backup. Six differed, all in `detail` alone: five `invalid` amendments of several terms, and a `mismatch`.
+From 14945a9, `sold_out` and `name_taken` also have another `title`.
+
+**Cause.** A stored refusal is a status, with no sentence and no revision. d131133 worked the `detail` out from the event as it was at each try, which was
+[a bug of its own](clients-3-retried-refusal-has-another-body.md). Today's comes from the request alone, and named every cause that the request's fields could have.
+
+**Fix.** It leaves out the causes that the request itself rules out. That mends four of the six.
+
+**What is left.** A `mismatch`, and an amendment that could be wrong in two ways. Their first answers came from the event as it was then.
+
+| Way | Why not |
+|---|---|
+| Go back to d131133's `detail` | Every such retry after a correction differs again, with no upgrade |
+| Work it out from the revision that the refusal met | The refusal does not say which that was, and a revision has no position |
+| Use d131133's only for what it logged | A stored result does not say which release logged it. A second write before each correction could mark today's, but keys that the library used first would pass for old ones, and their retries could then differ |
+| Go back to 14945a9's titles | It stored the same bytes as d131133, whose retries would then differ |
+
+These were judged by reading, and not built.
+
+**Tests.** `scenarios.upgrade.a_retry_gets_the_bytes_that_d131133_gave` pins the words. `scenarios.upgrade.so_does_one_whose_detail_came_from_the_event` is expected to fail.
