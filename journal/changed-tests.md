@@ -150,8 +150,17 @@ by a race in the page: a read that was sent before a lost write ended the doubt 
 
 ## The final reading
 
-A sixth model, which made none of the changes, read those from 2808b394 to 0af3c20f. It ran no test.
+A sixth model, which made none of the changes, read those from 2808b394 to f3d5a60a. It ran no test.
+
+| Weaker, because the importer now refuses more | How |
+|---|---|
+| `Encodings.TrueOnesOfSeveralBytesLoad` and `Utf8IsNotReadAsAnother` | `1楼`, `380元` and `1호` alone must now be refused, with both readings. `一楼`, `站票` and `A홀` alone in their own encodings are in no test of loading. The guess that loaded them misread UTF-8 |
+| `Encodings.NewLabelsBeyondAsciiAreAdded` drops `Í` and `Ž` from the list with `Ö` and `Ä` | Code page 850 makes the one of the other, so those pairs are refused. It gains four other lists |
 
 | As strict, or stricter | Why |
 |---|---|
 | `a_neighbours_slow_name_stops_no_restart` calls a helper | The steps and assertions are the same, and a second test takes them with a name that is unknown |
+| The other `Encodings` tests moved to a file of their own | They keep every case, and gain some |
+| `a_backup_passes_over_a_group_that_retires_before_its_lease` stops the backup itself | Stricter: the backup must succeed and verify, where it could give up |
+| `an_event_that_left_a_written_off_group_stops_selling` became three tests | The move must now be refused. The expected failure keeps its assertion for a group that is added later, and a backup must then fail |
+| `SilentGroup.BadInputIsRejected` has two more inputs; `learn` has another argument; `OneWrite::answer` takes a parcel | Stricter, or they follow the code |

@@ -25,16 +25,17 @@ A model, which wrote none of the code, compared each promise of d131133's manual
 | `force` with a `seen` of 0 skips the export's checks (I17) | Only with no `seen` | [archive-with-seen-0](bugs/archive-with-seen-0.md) |
 | The feed has only the listed changes (I20) | It has `returned`, and an `unblocked` before a channel's standing hold | sale-6; steps of the clocks |
 | Orders are numbered from 1 (I12, O17) | Not for an event that is created in a restored cluster. Revisions leap too | operator3-1, operator3-2 |
-| Labels are opaque, and the listed files load (F3, F9, I27) | Look-alike labels and files with two readings are refused, and so are some sound files that look the same | sale-1 to sale-9, sale2-3 to sale2-5, and their neighbours |
+| Labels are opaque, and the listed files load (F3, F9, I27) | Look-alike labels and files with two readings are refused, and so are some sound files that look the same: GBK with only `1楼`, or a new row `Ž` beside `Ä` | sale-1 to sale-9, sale2-3 to sale2-5, and their neighbours |
 | A down group adds a second to a creation (M9) | 5 s, if the creation names it | [Known b](bugs/known-b-slow-group-is-refused-as-closed.md) |
 | A retired group answers until it is stopped (M8) | It is down from the command's end, to hosts with the older file | [Its payloads are deleted](bugs/retired-replica-keeps-its-files.md) |
 | The balancer evens out any busy cluster (M11) | Not a restored group before its first write | backup2-3, backup2-8 |
 | `add-group`, `replace`, `group retire` and `backup` go by the host's file (O7, O8, O13) | They refuse one that lacks a group, and all but `replace` need group 0. A backup fails if its lease lapses. `restore` refuses one that lacks a group, unless `--accept-loss` | operator-1, operator-5, backup2-1, backup2-5 |
 | A backup has all that was confirmed (O13) | Not the sales of a group that was written off with `--accept-loss` and runs after all | Writing off, without which such a group blocks every backup |
+| An event can move to any open group (M1) | Not directly from a group whose write-off was cut short | groups8-4 |
 | Each change of role is logged (O5) | Lines are dropped once 1 MiB waits for the reader | hosts-2 |
 | A gateway keeps the labels of 32 million seats (S10) | Fewer in short runs, and it reads the others again | clients-10 |
 | A replica's memory (S11) | Up to 32 MiB more | Large answers |
-| Programs keep working (P9) | Empty arguments, a TLS key that is open to all, and a viewer's half-closed connection are refused. `api::difference` is gone, and `api::Revision` is wider | clients-1, open-tls-key, hosts-4, sale-1, operator3-2 |
+| Programs keep working (P9) | Empty arguments, an event's name that looks like an ID, a TLS key that is open to all, and a viewer's half-closed connection are refused. `api::difference` is gone, and `api::Revision` is wider | clients-1, open-tls-key, hosts-4, sale-1, operator3-2 |
 | The upgrade (P2, P6) | Again it is not rolling and has no way back, and it needs four of five | Version 3 of the formats |
 | Speed | [About 0.6 ms more at the p99](cost-of-the-fixes.md) | All of them |
 
