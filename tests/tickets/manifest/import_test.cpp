@@ -2,6 +2,7 @@
 
 #include "loading.h"
 #include "tessera/tickets/manifest/csv_line.h"
+#include "tessera/tickets/manifest/text.h"
 
 namespace tessera::manifest {
 namespace {
@@ -153,6 +154,15 @@ TEST(Import, TakesTheLargestVenueAndNoMore) {
   }
   EXPECT_EQ(load(text).sections.size(), 250U);
   EXPECT_EQ(problems(text + "x,x,x\ny,y,y\n"), "line 250002: an event has at most 250000 seats\n");
+}
+
+// Folding makes this letter 11 times as long, and takes quadratic time over a run of accents.
+TEST(Import, OnlyTheStartOfALongCellIsFolded) {
+  std::string cell;
+  while (cell.size() < 100 * kMaxWordedBytes) cell += "\uFDFA";
+  EXPECT_LE(folded(cell).size(), 11 * kMaxWordedBytes);
+  EXPECT_SAYS("section,row,seat,channel\nS,A,1," + cell, "is longer than");
+  EXPECT_SAYS("section,row,seat,accessible\nS,A,1," + cell, "is neither yes nor no");
 }
 
 TEST(Import, DamagedFilesGiveProblemsOrAValidManifest) {

@@ -45,14 +45,13 @@ std::string folded(std::string_view word) {
   UErrorCode error = U_ZERO_ERROR;
   const icu::Normalizer2* normalizer = icu::Normalizer2::getNFKCCasefoldInstance(error);
   TESSERA_CHECK(normalizer != nullptr);
-  normalizer->normalizeUTF8(0, word, sink, nullptr, error);
+  normalizer->normalizeUTF8(0, word.substr(0, kMaxWordedBytes), sink, nullptr, error);
   if (plain.ends_with('.')) plain.pop_back();
   return plain;
 }
 
 std::vector<std::string> words_of(std::string_view text) {
-  return absl::StrSplit(folded(text.substr(0, kMaxWordedBytes)),
-                        absl::ByAnyChar(" \t\r\n!\"#&'()*+,-./:;<=>?@[\\]^_`{|}~"),
+  return absl::StrSplit(folded(text), absl::ByAnyChar(" \t\r\n!\"#&'()*+,-./:;<=>?@[\\]^_`{|}~"),
                         absl::SkipEmpty());
 }
 

@@ -11,11 +11,12 @@ constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 std::string_view take_line(std::string_view& text);
 std::string_view trim(std::string_view cell);
 
-// For looking up our own words in any letter case or width, and with or without a final full stop.
-std::string folded(std::string_view word);
-// No heading or label is this long, and reading a cell as words copies it several times.
+// No heading or label is this long, and folding a cell can take many times its size.
 constexpr size_t kMaxWordedBytes = 4096;
-// Of that much of it, folded, and split at spaces and at ASCII punctuation but for "$" and "%".
+// Of that much of it. For looking up our own words in any letter case or width, and with or without
+// a final full stop.
+std::string folded(std::string_view word);
+// Folded, and split at spaces and at ASCII punctuation but for "$" and "%".
 std::vector<std::string> words_of(std::string_view text);
 // `words` has spaces between them.
 bool among(std::string_view words, std::string_view word);
