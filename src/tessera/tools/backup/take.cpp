@@ -12,12 +12,14 @@
 #include "tessera/tools/backup/draft_folder.h"
 #include "tessera/tools/backup/keeping.h"
 #include "tessera/tools/backup/restore.h"
+#include "tessera/tools/backup/sources.h"
 
 namespace tessera::backup {
 namespace {
 
 constexpr Duration kCheckpointTimeout = 30s;
 constexpr Duration kReadTimeout = 5s;
+constexpr Duration kElectionPatience = 5s;
 // A replica seals answers on the thread that also replicates, so bursts must stay short.
 constexpr size_t kMaxReadsInFlight = 8;
 
@@ -132,7 +134,9 @@ SavedGroup copy_replica(admin::Client& admin, admin::Target target, Index needed
 SavedGroup copy_group(client::Client& client, admin::Client& admin, GroupId group,
                       const Path& folder, const std::function<void(const std::string&)>& warn) {
   const Index needed = confirmed_index(client, group);
-  for (const admin::Target target : ready_replicas(admin, group)) {
+  Sources sources(admin.targets(group).size(), [&] { return ready_replicas(admin, group); });
+  while (const std::optional<admin::Target> source = sources.next(kElectionPatience)) {
+    const admin::Target target = *source;
     try {
       SavedGroup saved = copy_replica(admin, target, needed, folder);
       if (is_intact(folder, group, saved)) return saved;
