@@ -150,7 +150,7 @@ by a race in the page: a read that was sent before a lost write ended the doubt 
 
 ## The final reading
 
-A sixth model, which made none of the changes, read those from 2808b394 to f3d5a60a. It ran no test.
+A sixth model, which made none of the changes, read those from 2808b394 to 84f166d8. It ran no test.
 
 | Weaker, because the importer now refuses more | How |
 |---|---|
