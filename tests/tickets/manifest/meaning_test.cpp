@@ -205,7 +205,8 @@ TEST(Meaning, RangesAndDatesAreRefusedBesideTheirLikeToo) {
                                         {"2031-01-10", "2031-01-20"},
                                         {"7/1/2031", "7/2/2031"},
                                         {"07.01.31", "07.02.31"},
-                                        {"7月1日", "7月2日"}}) {
+                                        {"7月1日", "7月2日"},
+                                        {"07월 01일", "07월 02일"}}) {
     const std::string text = "section,row,seat\nS,A," + one + "\nS,A,";
     EXPECT_SAYS(text + other, "line 2: the seat \"" + one + "\" looks like");
   }
@@ -478,14 +479,47 @@ TEST(Headings, ARefusalNamesTheColumnOrTheCell) {
   }
 }
 
+TEST(Meaning, ARowOrASeatAndItsDateInAnyLanguageAreNotBothOnSale) {
+  const auto adding = [](const std::string& present, const std::string& added) {
+    const std::string header = "section,row,seat\n";
+    return problems(header + added, options_for_adding_to(load(header + present)));
+  };
+  for (const auto& [typed, made] : Cases{{"S,A,3-4\nS,A,3-6", "S,A,03.Nis\nS,A,03.Haz"},
+                                         {"S,3-4,1\nS,3-6,1", "S,3-Απρ,1\nS,3-Ιουν,1"}}) {
+    EXPECT_PRED_FORMAT2(testing::IsSubstring, "made a date of", adding(typed, made));
+    EXPECT_PRED_FORMAT2(testing::IsSubstring, "made a date of", adding(made, typed));
+    EXPECT_EQ(adding(typed, typed), "");
+    EXPECT_EQ(adding(made, made), "");
+  }
+  const std::string rows = "S,3-4,1\nS,3-6,1";
+  for (const std::string& added :
+       {std::string("T,3-Left,1"), {"S,7-Left,1"}, rows + "\nS,3-Left,1"}) {
+    EXPECT_EQ(adding(rows, added), "");
+  }
+}
+
 TEST(Meaning, AnAreaAndTheDateMadeOfItAreNotBothOnSale) {
   const auto adding = [](const std::string& present, const std::string& added) {
     const std::string header = "section,capacity,price\n";
     return problems(header + added + ",5,1",
                     options_for_adding_to(load(header + present + ",5,1")));
   };
-  for (const auto& [label, date] :
-       Cases{{"MAR1", "01-Mar"}, {"2JUN", "2-Jun"}, {"OCT45", "Oct-45"}, {"1-2", "02-Jan"}}) {
+  for (const auto& [label, date] : Cases{{"MAR1", "01-Mar"},
+                                         {"2JUN", "2-Jun"},
+                                         {"OCT45", "Oct-45"},
+                                         {"1-2", "02-Jan"},
+                                         {"3-4", "3月4日"},
+                                         {"3/4", "2031年3月4日"},
+                                         {"3-4", "03월 04일"},
+                                         {"3-4", "03.Nis"},
+                                         {"3-4", "3-Απρ"},
+                                         {"3-4", "03.huhti"},
+                                         {"1-2020", "Jan-20"},
+                                         {"10-40", "Okt 40"},
+                                         {"10-40", "Eki.40"},
+                                         {"3-4", "03-04-31"},
+                                         {"1:10", "01:10:00"},
+                                         {"1 A", "1:00 AM"}}) {
     EXPECT_PRED_FORMAT2(testing::IsSubstring, "a spreadsheet made of", adding(label, date));
     EXPECT_PRED_FORMAT2(testing::IsSubstring, "a spreadsheet turned into", adding(date, label));
   }
@@ -493,7 +527,18 @@ TEST(Meaning, AnAreaAndTheDateMadeOfItAreNotBothOnSale) {
                                             {"MAR1", "OCT1"},
                                             {"A1", "01-Mar"},
                                             {"01-Mar", "Box 1"},
-                                            {"1-2", "1-3"}}) {
+                                            {"1-2", "1-3"},
+                                            {"3月4日", "3月5日"},
+                                            {"3-4", "3月5日"},
+                                            {"3-4", "Box 3"},
+                                            {"3-4", "Box-3"},
+                                            {"3-4", "3-B"},
+                                            {"3-4", "5-Left"},
+                                            {"3-4", "3-4-1"},
+                                            {"10:00", "10:30"},
+                                            {"10:00 AM", "11:00 AM"},
+                                            {"1 A", "1 B"},
+                                            {"10", "10:00"}}) {
     EXPECT_EQ(adding(present, added), "");
   }
 }

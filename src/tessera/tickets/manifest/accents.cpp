@@ -5,42 +5,23 @@
 
 #include <algorithm>
 #include <array>
-#include <functional>
-#include <span>
 
 #include "tessera/tickets/compare/likeness.h"
 #include "tessera/tickets/manifest/garbling.h"
+#include "tessera/tickets/manifest/paths.h"
 #include "tessera/tickets/manifest/text.h"
 
 namespace tessera::manifest {
 namespace {
 
-// An area, a section and its row, or those and a seat.
-using Path = std::initializer_list<std::string_view>;
-
-std::string_view label_of(Path path) { return *std::rbegin(path); }
-
 // Equal for labels in one section or row that are alike but for their accents.
 std::string key_of(Path path) {
-  std::string key;
-  for (const std::string_view name : std::span(path).first(path.size() - 1)) (key += name) += '\n';
-  return key + compare::likeness_without_accents(label_of(path));
+  return scope_of(path) + compare::likeness_without_accents(label_of(path));
 }
 
 bool has_lone_accent(std::string_view label) {
   return can_be_garbled(label) &&
          compare::likeness(label) != compare::likeness_without_accents(label);
-}
-
-void for_each_label(const api::Manifest& plan, const std::function<void(Path)>& visit) {
-  for (const api::Pool& pool : plan.pools) visit({pool.name});
-  for (const api::Section& section : plan.sections) {
-    visit({section.name});
-    for (const api::Row& row : section.rows) {
-      visit({section.name, row.label});
-      for (const std::string& seat : row.seats) visit({section.name, row.label, seat});
-    }
-  }
 }
 
 struct Loss {

@@ -10,6 +10,7 @@
 #include "tessera/tickets/compare/likeness.h"
 #include "tessera/tickets/manifest/accents.h"
 #include "tessera/tickets/manifest/cells.h"
+#include "tessera/tickets/manifest/dated_rows.h"
 #include "tessera/tickets/manifest/garbling.h"
 #include "tessera/tickets/manifest/labels.h"
 #include "tessera/tickets/manifest/readings.h"
@@ -190,7 +191,10 @@ void review_labels(Named<RowDraft>& rows, Import& import) {
 // Gathers lines into a manifest.
 class Draft {
  public:
-  Draft(const ImportOptions& options, Import& import) : options_(options), import_(import) {}
+  Draft(const ImportOptions& options, Import& import) : options_(options), import_(import) {
+    std::ranges::copy_if(options.present_areas, std::back_inserter(numbered_areas_),
+                         is_two_numbers);
+  }
 
   void add(const Line& line) {
     totals_.begin(line);
@@ -369,16 +373,23 @@ class Draft {
   void check_area(const std::string& name) {
     check_not_garbled(name);
     const std::vector<std::string>& present = options_.present_areas;
-    if (!could_be_dated(name) || std::ranges::count(present, name) > 0) return;
+    const bool datable = could_be_dated(name);
+    const std::vector<std::string>& others =
+        datable || is_two_numbers(name) ? present : numbered_areas_;
+    if (others.empty() || std::ranges::count(present, name) > 0) return;
     const bool dated = is_date(name);
-    for (const std::string& other : present) {
-      if (dated ? !could_become(other, name) : !is_date(other) || !could_become(name, other))
+    for (const std::string& other : others) {
+      const bool made =
+          (dated && could_become(other, name)) || two_numbers_could_become(other, name);
+      if (!made && !two_numbers_could_become(name, other) &&
+          (dated || !datable || !is_date(other) || !could_become(name, other))) {
         continue;
+      }
       throw BadLine(fmt::format(
           "{} could be {} the event's {}; write that name, or if this is another area, add a word "
           "to it",
           quoted(name),
-          dated ? "a date that a spreadsheet made of" : "what a spreadsheet turned into",
+          made ? "a date that a spreadsheet made of" : "what a spreadsheet turned into",
           quoted(other)));
     }
   }
@@ -436,7 +447,8 @@ class Draft {
   PriceMarks marks_;
   ChannelCodes codes_;
   Garblings garblings_{options_.present_labels};
-  std::string area_;  // Of the last line.
+  std::vector<std::string> numbered_areas_;  // Those of the event that are two numbers.
+  std::string area_;                         // Of the last line.
 };
 
 }  // namespace
@@ -501,7 +513,10 @@ Import import_csv(std::string_view text, const ImportOptions& options) {
       import.problems.push_back({0, std::move(message)});
     }
   }
-  if (import.problems.empty() && options.event) review_accents(*options.event, import);
+  if (import.problems.empty() && options.event) {
+    review_accents(*options.event, import);
+    review_dated_rows(*options.event, import);
+  }
   std::ranges::stable_sort(import.problems, {}, &Problem::line);
   return import;
 }

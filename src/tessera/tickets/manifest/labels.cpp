@@ -142,6 +142,7 @@ std::optional<int64_t> distance(std::string_view from, std::string_view to) {
 bool is_date(std::string_view label) {
   if (std::ranges::all_of(label, absl::ascii_isalnum) || !has_digit(label)) return false;
   if (label.find("月") != kNowhere && label.ends_with("日")) return true;
+  if (label.find("월") != kNowhere && label.ends_with("일")) return true;
   const std::vector<std::string> words = words_of(label);
   const bool has_mark = label.find_first_of("-./") != kNowhere;
   const auto is_month = [&](const std::string& word) {
@@ -175,6 +176,53 @@ bool could_become(std::string_view label, std::string_view date) {
   return std::ranges::any_of(words, [&](const std::string& word) {
     return day_in(word) >= 0 && std::ranges::count(made, day_in(word), day_in) > 0;
   });
+}
+
+std::vector<std::string_view> numbers_in(std::string_view label) {
+  std::vector<std::string_view> numbers;
+  for (size_t at = 0; (at = label.find_first_of(kDigits, at)) != kNowhere;) {
+    std::string_view digits = label.substr(at, label.find_first_not_of(kDigits, at) - at);
+    at += digits.size();
+    if (is_year(digits)) digits.remove_prefix(2);
+    numbers.push_back(digits.substr(std::min(digits.find_first_not_of('0'), digits.size())));
+  }
+  return numbers;
+}
+
+bool may_name_a_month(std::string_view label) {
+  if (!has_digit(label) || is_number(label)) return false;
+  const std::vector<std::string> words = words_of(label);
+  if (words.size() != 2) return false;
+  const bool day_first = is_number(words[0]);
+  const std::string& month = words[day_first ? 1 : 0];
+  const std::string& number = words[day_first ? 0 : 1];
+  return is_number(number) && (number.size() == 2 || (day_first && number.size() == 1)) &&
+         !has_digit(month) && month.size() >= 3 &&
+         (label.find_first_of("-./") != kNowhere || among(kOtherMonths, month));
+}
+
+bool is_two_numbers(std::string_view label) {
+  const size_t mark = label.find_first_not_of(kDigits);
+  if (mark == 0 || mark == kNowhere) return false;
+  const std::string_view rest = label.substr(mark + 1);
+  if (label[mark] == ' ') return among("A P a p", rest);
+  return among("- . / :", label.substr(mark, 1)) && is_number(rest);
+}
+
+bool two_numbers_could_become(std::string_view label, std::string_view date) {
+  if (!is_two_numbers(label) || is_two_numbers(date)) return false;
+  std::vector<std::string_view> typed = numbers_in(label);
+  const std::vector<std::string_view> made = numbers_in(date);
+  if (label.find_first_of(": ") != kNowhere) {
+    if (date.find(':') == kNowhere || made.size() <= typed.size()) return false;
+    typed.resize(made.size());  // With zeros for the minutes or the seconds.
+    return typed == made;
+  }
+  const auto stays = [&](std::string_view number) { return std::ranges::count(made, number) > 0; };
+  if (may_name_a_month(date)) return std::ranges::any_of(typed, stays);
+  const bool all_padded =
+      date.size() == 8 && made.size() == 3 && date[2] == date[5] && date[2] == '-';
+  return (all_padded || is_date(date)) && std::ranges::all_of(typed, stays);
 }
 
 bool is_spoilt(std::string_view label) {

@@ -39,6 +39,15 @@ bool is_date(std::string_view label);
 bool could_be_dated(std::string_view label);
 // Whether a spreadsheet could have made that date of the label, as "4-Mar" of "3-4".
 bool could_become(std::string_view label, std::string_view date);
+// Its runs of digits, without their leading zeros, and a year as its last two.
+std::vector<std::string_view> numbers_in(std::string_view label);
+// As "3.Nis" or "Nis.03". Any word may be a month in some language.
+bool may_name_a_month(std::string_view label);
+// Such as "3-4" and "1:10", or "1 A", which is an hour too.
+bool is_two_numbers(std::string_view label);
+// Beside such a label, the other need not be a date by itself. It may be in any language, or a
+// time.
+bool two_numbers_could_become(std::string_view label, std::string_view date);
 
 struct Range {
   std::string_view first;
