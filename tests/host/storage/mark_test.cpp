@@ -391,6 +391,33 @@ TEST(Vouch, TellsAGrowingFileFromOneThatWasCutShort) {
   }
 }
 
+TEST(Vouch, TakesAGrowingFileThatTheMarkHasMadeWhole) {
+  size_t made_whole = 0;
+  for (uint64_t last = 1; last < 40; ++last) {
+    Rig rig(last, 512);
+    rig.log_bytes = 32 * kKiB;
+    rig.start();
+    rig.log_bytes *= 64;
+    rig.start();
+    Records records = rig.commit(1, last);
+    const FakeDisk::Image before = rig.disk.copy("/data");
+    append(*rig.log, records.emplace_back(entry(last + 1)));
+    rig.log->write();
+    rig.log->mark();
+    rig.stop();
+    rig.disk.restore("/data", before);
+    Records seen;
+    if (!inspect_log(rig.disk, "/data", "/marks", collect_into(seen)).lacking) continue;
+    ++made_whole;
+    ASSERT_EQ(rig.start(), "");
+    ASSERT_EQ(rig.recovered, records);
+    rig.stop();
+    rig.disk.remove("/marks");
+    EXPECT_NO_THROW(vouch(rig.disk, rig.options())) << last;
+  }
+  EXPECT_GT(made_whole, 10);
+}
+
 TEST(Vouch, TakesABrokenLastWriteOnlyIfTheLossIsAccepted) {
   Moved rig;
   rig.edit("/data/segments/0002.seg", [](Bytes& bytes) { bytes[192 + 100] ^= 1; });

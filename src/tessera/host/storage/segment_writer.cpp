@@ -49,8 +49,18 @@ void SegmentWriter::restore(const FramePlace& place, ByteView frame) {
   const AlignedBuffer blocks(frame.size(), layout_.block_bytes);
   std::fill(std::ranges::copy(frame, blocks.span().begin()).out, blocks.span().end(), 0);
   const auto file = disk_.open(folder_ / place.file);
-  file->write(place.offset, blocks.span());
+  write_frame(*file, file->size(), place.offset, blocks.span());
   file->sync();
+}
+
+// A growing file that ended with its last frame could not be told from one that was cut short.
+void SegmentWriter::write_frame(File& file, uint64_t file_bytes, uint64_t offset,
+                                ByteView blocks) const {
+  const uint64_t end = offset + blocks.size();
+  if (end < file_bytes || end >= layout_.segment_bytes) return file.write(offset, blocks);
+  const AlignedBuffer with_filler = make_filler(blocks.size() + 1, layout_.block_bytes);
+  std::ranges::copy(blocks, with_filler.span().begin());
+  file.write(offset, with_filler.span());
 }
 
 void SegmentWriter::lay_out() {
@@ -116,12 +126,8 @@ void SegmentWriter::write(QueuedFrame& frame) {
   }
   if (live_.empty() || live_.back().segment != frame.segment) begin_segment(frame.segment);
   const auto [blocks, progress] = wrap(frame);
-  file_->write(offset_, blocks);
+  write_frame(*file_, file_bytes_, offset_, blocks);
   offset_ += blocks.size();
-  // A growing file that ended with its last frame could not be told from one that was cut short.
-  if (offset_ >= file_bytes_ && offset_ < layout_.segment_bytes) {
-    file_->write(offset_, make_filler(1, layout_.block_bytes).span());
-  }
   if (const auto stale = stale_.find(live_.back().name); stale != stale_.end()) {
     stale->second.from = offset_;
   }

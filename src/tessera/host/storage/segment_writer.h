@@ -61,6 +61,7 @@ class SegmentWriter {
 
   // Fills in the headers. Returns the blocks to write, and how far they take the log.
   std::pair<ByteView, Progress> wrap(QueuedFrame& frame) const;
+  void write_frame(File& file, uint64_t file_bytes, uint64_t offset, ByteView blocks) const;
   void begin_segment(SegmentNumber segment);
   void make_up_files();
   std::unique_ptr<File> add_spare();
