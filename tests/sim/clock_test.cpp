@@ -332,6 +332,23 @@ TEST_P(ClockSteps, AreNotMadeOfAPauseOrAnOutage) {
   expect_its_true_time_left(0s);
 }
 
+TEST_P(ClockSteps, AreNotMadeOfStatusesThatHadStoppedEchoingAPausedReplica) {
+  hold();
+  for (const ReplicaId sleeper : {b, c, e}) {
+    steer_to(a);
+    node(sleeper).pause();
+    wait(1500ms);
+    for (const ReplicaId id : world->all_but({sleeper})) node(id).kill();
+    wait(12s);
+    node(sleeper).resume();
+    wait(100ms);
+    for (const ReplicaId id : world->all_but({sleeper})) node(id).start();
+    await_all_ready();
+    expect_its_true_time_left(0s);
+  }
+  EXPECT_FALSE(reached("log time set forward"));
+}
+
 class WrongClocks : public Scenario {
  protected:
   void kill(const World::Places& places) {

@@ -85,5 +85,58 @@ TEST_P(FarFollowers, WhosePathsKeepChangingMakeTheMajorityWhenTwoDie) {
   expect_answers_to_resume();
 }
 
+class FarSite : public Failover {
+ protected:
+  void restart_both(Duration distance) {
+    start();
+    for (const ReplicaId id : {d, e}) {
+      world->fabric().move_away(node(id).ip(), distance);
+      world->fabric().add_to_site(node(id).ip());
+    }
+    load(2500);
+    wait(2s);
+    for (const ReplicaId id : {d, e}) node(id).kill();
+    wait(4s);
+    for (const ReplicaId id : {d, e}) node(id).start();
+  }
+
+  // Of the paths between the leader and its near followers, while the far ones lag.
+  Duration silence_after_a_cut(bool to_leader, bool from_leader) {
+    restart_both(240ms);
+    wait(1500ms);
+    const Instant cut = world->now();
+    for (const ReplicaId id : {b, c}) {
+      if (to_leader) world->fabric().cut(node(id).ip(), node(a).ip());
+      if (from_leader) world->fabric().cut(node(a).ip(), node(id).ip());
+    }
+    wait(7s);
+    return longest_silence(cut);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, FarSite, kScriptSeeds);
+
+TEST_P(FarSite, CatchesUpUnderLoad) {
+  restart_both(Random(GetParam()).one_of<Duration>({75ms, 150ms, 240ms}));
+  wait(2s);
+  until(
+      "catching up", [&] { return report(d).ready && report(e).ready; }, 8s);
+  for (int look = 0; look < 50; ++look) {
+    wait(100ms);
+    ASSERT_FALSE(report(d).catching_up || report(e).catching_up);
+  }
+}
+
+TEST_P(FarSite, IsWaitedForByALeaderThatIsCutOffFromTheNearOnes) {
+  EXPECT_LT(silence_after_a_cut(true, GetParam() % 2 == 0), 3s);
+}
+
+using FarSiteMisses = FarSite;
+INSTANTIATE_TEST_SUITE_P(Seeds, FarSiteMisses, testing::Values(3));
+
+// Expected to fail: it asserts the miss. Both fetch a snapshot, commits stall, and votes split.
+TEST_P(FarSiteMisses, WhenTheNearOnesCannotHearTheLeader) {
+  EXPECT_GT(silence_after_a_cut(false, true), 3s);
+}
+
 }  // namespace
 }  // namespace tessera::sim

@@ -63,7 +63,7 @@ void Fabric::carry(const PacketPtr& packet, Address to) {
   link.last_arrival = std::max(
       link.last_arrival, scheduler_.now() + weather_.delay + random.between(0us, weather_.jitter));
   Instant arrival = link.last_arrival + delays_[to.ip] + sending_delays_[packet->from.ip] +
-                    std::max(distances_[to.ip], distances_[packet->from.ip]);
+                    distance_between(to.ip, packet->from.ip);
   if (const auto outlet = outlets_.find(packet->from.ip); outlet != outlets_.end()) {
     arrival += outlet->second.pass(*packet, scheduler_.now()) - scheduler_.now();
   }
@@ -93,6 +93,11 @@ void Fabric::deliver_at(Instant when, const PacketPtr& packet, Ip to) {
 
 void Fabric::deliver(const PacketPtr& packet, Ip to) {
   if (const auto found = receivers_.find(to); found != receivers_.end()) found->second(packet);
+}
+
+Duration Fabric::distance_between(Ip one, Ip other) {
+  if (site_.contains(one) && site_.contains(other)) return {};
+  return std::max(distances_[one], distances_[other]);
 }
 
 void Fabric::widen_all() {

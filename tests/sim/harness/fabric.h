@@ -70,6 +70,8 @@ class Fabric {
   void delay_from(Ip machine, Duration delay) { sending_delays_[machine] = delay; }
   // Every path to or from this machine takes at least this much longer.
   void move_away(Ip machine, Duration delay) { distances_[machine] = delay; }
+  // Machines in the site are near each other, however far they have moved from the rest.
+  void add_to_site(Ip machine) { site_.insert(machine); }
   // What senders know of the path to this machine. A filter must model the slices.
   void set_datagram_bytes(Ip machine, size_t bytes) { datagram_bytes_[machine] = bytes; }
   // A wide link carries what is queued at once.
@@ -83,6 +85,8 @@ class Fabric {
 
  private:
   friend class Socket;
+
+  Duration distance_between(Ip one, Ip other);
 
   struct Link {
     Instant last_arrival;
@@ -122,6 +126,7 @@ class Fabric {
   std::map<Ip, Duration> delays_;
   std::map<Ip, Duration> sending_delays_;
   std::map<Ip, Duration> distances_;
+  std::set<Ip> site_;
   std::map<Ip, size_t> datagram_bytes_;
   Instant period_ends_;
   uint64_t sent_in_period_ = 0;

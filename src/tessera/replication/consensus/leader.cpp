@@ -270,6 +270,13 @@ Duration Leader::laggards_trip() const {
     whole &= ~only(id);
     trip = std::max(trip, roster.paths().distance(id));
   }
+  // This one is of use to another leader only if the two hear each other.
+  bool linked = false;
+  for (ReplicaId id = 0; id < context.size(); ++id) {
+    linked |= contains(whole & context.others(), id) && roster.alive(id) &&
+              contains(roster[id].status.hears, context.id);
+  }
+  if (!linked) whole &= context.others();
   return context.membership.is_quorum(whole) ? Duration{} : trip;
 }
 

@@ -123,7 +123,13 @@ void Roster::take(const wire::IssuedGrant& grant, Duration age) {
 }
 
 void Roster::time_paths() {
-  const ReplicaSet near = paths_.prompt_among(all_alive() & context_.others());
+  // A neighbour that lags has nothing to give, so what is asked for comes from farther away.
+  const ReplicaSet alive = all_alive() & context_.others();
+  ReplicaSet current = alive;
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (peers_[id].status.lags()) current &= ~only(id);
+  }
+  const ReplicaSet near = paths_.prompt_among(current != 0 ? current : alive);
   round_trip_ = distance_ = {};
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     if (!contains(near, id)) continue;
@@ -239,14 +245,22 @@ Address Roster::address(ReplicaId id) const {
   return moved ? peer.source : book_[id].address;
 }
 
+// A status may have waited, on the way or through a pause here, for all of its round trip. One
+// without an echo may be of any age.
+bool Roster::is_timely(ReplicaId id) const {
+  const Peer& peer = peers_[id];
+  return heard_lately(id) &&
+         (id == context_.id ||
+          (peer.answers && static_cast<UnixMs>(peer.round_trip / 1ms) <= kMostClockGapMs));
+}
+
 Clocks Roster::clocks() const {
   const std::optional<UnixMs> own = reckoning();
   Clocks clocks(context_.membership.quorum(), own);
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     const Peer& peer = peers_[id];
-    // It may have waited, on the way or through a pause here, for all of its round trip.
+    if (!is_timely(id)) continue;
     const UnixMs most_late = id == context_.id ? 0 : peer.round_trip / 1ms;
-    if (!heard_lately(id) || most_late > kMostClockGapMs) continue;
     const UnixMs since = (context_.now - peer.heard) / 1ms;
     const UnixMs clock = peer.status.clock + since;
     const auto reckoned =
@@ -263,7 +277,7 @@ Steps::Readings Roster::steady_clocks() const {
     const Peer& peer = peers_[id];
     if (id == context_.id) {
       readings[id] = {.ms = run_clock_us() / 1000};
-    } else if (heard_lately(id)) {
+    } else if (is_timely(id)) {
       readings[id] = {peer.run, (peer.status.sent_us + (context_.now - peer.heard).count()) / 1000};
     }
   }
@@ -275,7 +289,7 @@ Steps::Looks Roster::looks() const {
   if (context_.look) looks.push_back(*context_.look);
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     const Peer& peer = peers_[id];
-    if (id == context_.id || !heard_lately(id) || !peer.status.look) continue;
+    if (id == context_.id || !is_timely(id) || !peer.status.look) continue;
     const auto [time, age_ms, idle_ms] = *peer.status.look;
     looks.push_back(
         {time, peer.heard - peer.round_trip - std::chrono::milliseconds(age_ms), idle_ms});

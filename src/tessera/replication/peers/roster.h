@@ -120,12 +120,13 @@ class Roster {
   // Those that take bodies. One that has missed a heartbeat may not be running, and then cannot say
   // that its queue is filling.
   [[nodiscard]] ReplicaSet open() const { return open_; }
-  // Of those that were heard lately.
+  // Of those whose statuses are timely.
   [[nodiscard]] Clocks clocks() const;
   [[nodiscard]] Steps::Readings steady_clocks() const;
   [[nodiscard]] Steps::Looks looks() const;
 
  private:
+  [[nodiscard]] bool is_timely(ReplicaId id) const;
   [[nodiscard]] bool replaced(const Peer& peer) const;
   // Whether it comes from a machine that has lost the place's name to the one last heard.
   [[nodiscard]] bool displaced(const Peer& peer) const;
