@@ -397,9 +397,10 @@ TEST(Vouch, TakesAGrowingFileThatTheMarkHasMadeWhole) {
     Rig rig(last, 512);
     rig.log_bytes = 32 * kKiB;
     rig.start();
+    Records records = rig.commit(1, 1);
     rig.log_bytes *= 64;
     rig.start();
-    Records records = rig.commit(1, last);
+    std::ranges::copy(rig.commit(2, last), std::back_inserter(records));
     const FakeDisk::Image before = rig.disk.copy("/data");
     append(*rig.log, records.emplace_back(entry(last + 1)));
     rig.log->write();
