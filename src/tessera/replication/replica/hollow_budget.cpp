@@ -42,8 +42,9 @@ uint64_t HollowBudget::room(uint64_t used_bytes) const {
 void HollowBudget::pace_memory() {
   const uint64_t memory = log_.memory_bytes();
   const uint64_t before = std::max(std::exchange(memory_seen_, memory), unpaced_);
-  // Entries that it fetches have been paced by the replica that let them commit.
-  if (memory > before && memory < 2 * unpaced_ && !context_.catching_up) {
+  // Committed entries, fetched or sent, have been paced by the replica that let them commit.
+  const bool committed = context_.catching_up || context_.commit >= log_.last();
+  if (memory > before && memory < 2 * unpaced_ && !committed) {
     const auto time_to_reach = [this](uint64_t bytes) {
       return kHalfTime * (static_cast<double>(unpaced_) / (2 * unpaced_ - bytes));
     };
