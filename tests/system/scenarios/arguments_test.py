@@ -1,7 +1,7 @@
 """A slip in a script's arguments is refused, and never read as something else."""
 
 import scenario
-from rig import Cluster
+from rig import Cluster, tessera
 from scenario import promise
 
 
@@ -28,6 +28,23 @@ def test_empty_words_are_refused():
     refused(cluster, "event", "create", "other", "--grid", "1x1x1", "--group", "")
     after = cluster.json("availability", "gala")
     promise(all(before[key] == after[key] for key in before.keys() - {"position", "time"}), after)
+
+
+def test_a_label_that_is_the_parsers_own_mark_is_refused():
+    cluster = Cluster.up(replicas=1)
+    marks = ("--", "++", "%%")
+    rows = "".join(f"S,{row},1,5\n" for row in ("A", "-", "show", *marks))
+    cluster("event", "create", "gala", "--csv", "/dev/stdin",
+            input="section,row,seat,price\n" + rows)
+    block = ("event", "block", "gala", "--reason", "wet")
+    for mark in marks:
+        for seats in (("--seats", "S"), ("--seats=S",), ("--seats", "S", "A")):
+            done = tessera(*block, "--config", cluster.file, *seats, mark, check=False)
+            promise(done.returncode >= 100, (seats, mark, done.stdout, done.stderr))
+    for row in ("-", "show"):
+        cluster(*block, "--seats", "S", row)
+    total = cluster.json("availability", "gala")["total"]
+    promise(total["blocked"] == 2, total)
 
 
 def test_numbers_are_decimal():

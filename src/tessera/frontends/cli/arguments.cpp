@@ -42,10 +42,25 @@ void refuse_empty(std::span<const char* const> words) {
   }
 }
 
+// The parser ends a list at these. Without its row, "--seats Stalls --" is the whole section.
+void refuse_marks_among_labels(std::span<const char* const> words) {
+  bool among_labels = false;
+  for (const std::string_view word : words) {
+    if (among_labels && (word == "--" || word == "++" || word == "%%")) {
+      throw CLI::ValidationError(
+          fmt::format("'{}' after --seats could be a label, or the end of the list; leave it out, "
+                      "or name such a place through the gateway",
+                      word));
+    }
+    if (word.starts_with("--")) among_labels = word == "--seats" || word.starts_with("--seats=");
+  }
+}
+
 }  // namespace
 
 void parse_strictly(CLI::App& app, int argc, const char* const* argv) {
   refuse_empty({argv, static_cast<size_t>(argc)});
+  refuse_marks_among_labels({argv, static_cast<size_t>(argc)});
   make_numbers_decimal(app);
   app.parse(argc, argv);
 }
