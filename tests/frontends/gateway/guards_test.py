@@ -111,6 +111,19 @@ class Guards(ClusterTest):
                 time.sleep(0.2)
             self.assertEqual(refusal(read_to_end(peer))[0], 431)
 
+    def test_a_body_without_a_length_is_not_taken_for_none(self) -> None:
+        event = self.create()
+        hold = self.sale.post(f"{event}/holds", {"buyer": "1", "seats": seats(1, 2)})["hold"]
+        order = self.sale.post(f"{event}/holds/{hold}/purchase", {})["order"]
+        head = (f"POST {event}/orders/{order}/refund HTTP/1.1\r\nHost: t\r\nConnection: close\r\n"
+                f"Authorization: Bearer {self.sale.token}\r\n"
+                "Content-Type: application/json\r\n\r\n").encode()
+        for gap in (b"", b"\r\n "):
+            answer = self.send(head + gap + json.dumps({"seats": seats(1)}).encode())
+            self.assertIn(b"malformed_http", answer)
+        # This is what `curl -X POST` sends, and both seats are still there to refund.
+        self.assertEqual(json.loads(self.send(head).split(b"\r\n\r\n")[1])["places"], 2)
+
     def test_malformed_requests(self) -> None:
         for request in [
             b"\x16\x03\x01 not HTTP\r\n\r\n",

@@ -280,7 +280,7 @@ class Connection final : public Watcher,
       } else if (error) {
         return false;
       } else if (!had_head && parser_->is_header_done()) {
-        refusal = accept_head();
+        refusal = accept_head(input);
       }
       if (refusal) return input = {}, refuse(std::move(*refusal)), false;
       if (!had_head && !parser_->is_done() && parser_->is_header_done() &&
@@ -332,11 +332,14 @@ class Connection final : public Watcher,
   }
 
   // Returns the refusal, if there is one.
-  std::optional<Response> accept_head() {
+  std::optional<Response> accept_head(std::string_view rest) {
     version_ = parser_->version();
     keep_alive_ = parser_->keep_alive();
     head_only_ = parser_->wants_head_only();
-    if (!parser_->finish_head()) return site_.handler->describe(Fault::kMalformed);
+    // No request begins so. It is a body that lacks its length, and none would mean something else.
+    const size_t next = rest.find_first_not_of(" \t\r\n");
+    const bool stray_body = parser_->is_done() && next < rest.size() && rest[next] == '{';
+    if (!parser_->finish_head() || stray_body) return site_.handler->describe(Fault::kMalformed);
     auto verdict = site_.handler->admit(request_);
     if (auto* refusal = std::get_if<Response>(&verdict)) return std::move(*refusal);
     const auto fault =
