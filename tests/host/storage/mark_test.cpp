@@ -375,6 +375,18 @@ TEST(Vouch, CountsTheFilesOfALogWhoseBudgetWasLowered) {
   }
 }
 
+TEST(Vouch, RefusesAFileThatWasCutBetweenFramesThoughTheBudgetWasLowered) {
+  for (const uint64_t frames : {3, 4}) {
+    Used rig;
+    rig.start();
+    rig.commit(4, 5);
+    rig.log_bytes /= 2;
+    rig.edit("/data/segments/0000.seg", [&](Bytes& bytes) { bytes.resize(192 * frames); });
+    rig.disk.remove("/marks");
+    EXPECT_THROW(vouch(rig.disk, rig.options()), Refusal) << frames;
+  }
+}
+
 // A raised budget lets the old files grow, and a late checkpoint adds new ones.
 TEST(Vouch, TellsAGrowingFileFromOneThatWasCutShort) {
   for (const uint64_t factor : {1, 4}) {

@@ -98,14 +98,17 @@ std::string find_lack_of_files(Disk& disk, const Life& life, const Layout& layou
   const FoundSegment& last = life.found.segments.back();
   uint64_t files = 0;
   uint64_t expected = std::min(layout.segments, Layout::kLeastSegments);  // With any log_bytes.
+  uint64_t largest = layout.segment_bytes;  // The files may be from a larger log_bytes.
   for (const std::string& name : disk.list(folder)) {
     const uint64_t size = disk.open(folder / name)->size();
     if (size == layout.segment_bytes) expected = layout.segments;
     if (size > 0) ++files;
-    if (name == last.file && size < layout.segment_bytes &&
-        size < last.used_bytes + layout.block_bytes) {
-      return fmt::format("{} is cut short", (folder / name).string());
-    }
+    largest = std::max(largest, size);
+  }
+  const uint64_t size = disk.open(folder / last.file)->size();
+  const bool full = size == layout.segment_bytes || size == largest;
+  if (!full && size < last.used_bytes + layout.block_bytes) {
+    return fmt::format("{} is cut short", (folder / last.file).string());
   }
   if (files >= expected) return {};
   return fmt::format(
