@@ -110,6 +110,11 @@ TEST(Seeds, OneThatFailedOnSlowDisksPasses) { expect_pass(400683, {.slow_syncs =
 // A replaced machine that ran on hid its successor from a replica that was rolled back.
 TEST(Seeds, OneThatFailedWithRollbacksPasses) { expect_one_pass(14723, {.rollbacks = true}); }
 
+// So did one that knew later members, from a learner that had rebooted.
+TEST(Seeds, OneWhoseLearnerAskedTheOldMachinePasses) {
+  expect_one_pass(4100266, {.rollbacks = true});
+}
+
 // Only a learner that was gone had the entry that emptied its place.
 TEST(Seeds, OneThatWentByAVanishedLearnersMembersPasses) {
   expect_one_pass(603132, {.rollbacks = true});

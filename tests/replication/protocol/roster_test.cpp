@@ -18,6 +18,19 @@ TEST_F(RosterTest, AReplacedMachineThatRunsOnDoesNotHideItsLeadingSuccessor) {
   EXPECT_EQ(roster[1].header.name, successor.name);
 }
 
+TEST_F(RosterTest, AReplacedMachineThatKnowsLaterMembersGivesWayToItsSuccessor) {
+  const Index later{9};
+  const wire::PeerHeader old_machine = header(1, 0);
+  wire::PeerHeader successor = old_machine;
+  successor.name = tag_of("successor");
+  context.membership.members[1].left = {old_machine.name};
+  successor.incarnation = Incarnation{77};
+  EXPECT_TRUE(roster.hear(old_machine, {1, 1}, {.serial = 1, .members_since = later}));
+  EXPECT_TRUE(roster.hear(successor, {2, 2}, {.serial = 1, .members_since = later}));
+  EXPECT_FALSE(roster.hear(old_machine, {1, 1}, {.serial = 2, .members_since = later}));
+  EXPECT_EQ(roster[1].header.name, successor.name);
+}
+
 TEST_F(RosterTest, AnOldMachineOfTheSameNameDoesNotTakeTurnsWithItsSuccessor) {
   for (const bool successor_votes : {false, true}) {
     wire::PeerHeader old_machine = header(1, 0);

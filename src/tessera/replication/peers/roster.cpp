@@ -42,8 +42,11 @@ bool Roster::outdated(const wire::PeerHeader& header, Run run, const wire::Statu
   // A replaced machine that runs on must not take turns with its successor. Nor may it shut out a
   // successor that leads, which alone can tell this replica of the change.
   if (status.leader == header.from && header.term == context_.term) return false;
+  // Of two that know the same members, the one whose name has been left gives way.
+  const Member& place = context_.membership.members[header.from];
   return alive(header.from) && header.name != peer.header.name &&
-         status.members_since <= peer.status.members_since;
+         std::pair(status.members_since, !place.has_left(header.name)) <=
+             std::pair(peer.status.members_since, !place.has_left(peer.header.name));
 }
 
 ReplicaSet Roster::all_alive() const {
