@@ -190,6 +190,21 @@ def test_a_host_finds_an_event_in_a_group_which_its_file_lacks_while_its_birthpl
                                        check=False).returncode == 0), "it is out of reach")
 
 
+def test_a_host_finds_an_event_that_went_back_to_a_birthplace_which_its_file_lacks():
+    cluster = Cluster.up(1, 1, balance="off")
+    older = shutil.copy(cluster.file, cluster.folder / "older.toml")
+    for group in (1, 2):
+        cluster("add-group", addresses(group, 1))
+        cluster.start_all()
+    cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 1)
+    order = cluster.sell("gala", 1)["order"]
+    for group in (0, 2, 1):
+        cluster("event", "move", "gala", "--to", group)
+    cluster.stop((2, 0))
+    promise(within(20, lambda: cluster("order", "gala", order, file=older,
+                                       check=False).returncode == 0), "it is out of reach")
+
+
 def test_a_gateway_follows_a_group_which_its_file_lacks_to_new_addresses():
     cluster = Cluster.up(1, 1)
     web = cluster.gateway(file=shutil.copy(cluster.file, cluster.folder / "older.toml"))

@@ -50,12 +50,14 @@ class Catalogue {
   [[nodiscard]] bool is_closed(GroupId group) const {
     return std::ranges::count(groups_.closed, group) > 0;
   }
+  // Where its last move ended, which may be its birthplace.
   [[nodiscard]] std::optional<GroupId> moved_to(api::EventId event) const {
     const auto entry = std::ranges::lower_bound(entries_, event, {}, &Entry::event);
-    return entry != entries_.end() && entry->event == event ? entry->moved_to : std::nullopt;
+    if (entry == entries_.end() || entry->event != event || entry->epoch == 0) return std::nullopt;
+    return entry->group();
   }
   [[nodiscard]] bool has_moved_to(api::EventId event, GroupId group) const {
-    return moved_to(event) == group;
+    return moved_to(event) == group && group != api::group_of(event);
   }
   [[nodiscard]] bool has_retired() const { return std::ranges::any_of(entries_, &Entry::retired); }
   // Those that are not retired, and whose IDs name the group.
