@@ -9,6 +9,6 @@ Outside testers (models) found it on real processes.
 **Fix.** It asks ICU for every code page that Windows has a name for, and any two of them count for a word that is too long to match by chance. What is left after a loss is compared in the encodings of two bytes too.
 A new label with U+FFFD is refused even if it matches nothing. Setting aside everything beyond ASCII would need no code pages, but would refuse `二楼` beside `一楼`, and `Балкон` beside `Партер`.
 
-**Cost.** A true lone `Ž` beside `Ä`, or `Í` beside `Ö`, is refused: code page 850 makes the one of the other.
+**Cost.** A true lone `Ž` beside `Ä`, or `Í` beside `Ö`, is refused unless the file lists both: code page 850 makes the one of the other.
 
 **Tests.** `Encodings.NoLabelOfTheEventComesBackInAnother`, `Encodings.NewLabelsBeyondAsciiAreAdded`.

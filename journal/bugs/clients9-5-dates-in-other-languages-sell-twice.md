@@ -8,6 +8,6 @@ An outside tester (a model) found it on real processes, with dates that it typed
 
 **Fix.** Beside an area that is two numbers, any word with one of those numbers counts as a month. Numbers are compared as runs of digits, and times count too. Such a word counts for rows and seats as well, within their section or row.
 
-**Cost.** A true `3-Left` or `Box-12` is refused beside `3-12`, until it gets a further word. For a row or a seat, it is enough that the file lists both.
+**Cost.** A true `3-Left` or `Box-12` is refused beside `3-12`, unless the file lists both.
 
 **Tests.** `Meaning.ARowOrASeatAndItsDateInAnyLanguageAreNotBothOnSale`, `Meaning.AnAreaAndTheDateMadeOfItAreNotBothOnSale`.

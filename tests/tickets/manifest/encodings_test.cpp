@@ -130,6 +130,31 @@ TEST(Encodings, NewLabelsBeyondAsciiAreAdded) {
   }
 }
 
+std::string adding_areas(const std::string& present, const std::string& added) {
+  const std::string header = "section,capacity\n";
+  return problems(header + added, options_for_adding_to(load(header + present)));
+}
+
+TEST(Encodings, AFileThatListsBothShowsThatAMatchIsChance) {
+  for (const auto& [present, added] : Cases{{"Ă,5\n", "Ơ,5"},
+                                            {"Ň,5\n", "Š,5"},
+                                            {"Í,5\n", "Ö,5"},
+                                            {"1. Rang,5\n", "1.3,5"},
+                                            {"1-2,5\n", "1-东,5"}}) {
+    EXPECT_NE(adding_areas(present, added), "") << added;
+    EXPECT_EQ(adding_areas(present, present + added), "");
+  }
+  EXPECT_NE(adding_areas("Süd,5", "Süd,5\nS³d,5"), "");
+}
+
+// Each should be refused. This passes while they are not.
+TEST(Encodings, ExpectedToFailOnRarerSpoilings) {
+  for (const auto& [present, added] :
+       Cases{{"3-4,5", "03.IV,5"}, {"3-4,5", "03-Thg4,5"}, {"1 P,5", "13:00,5"}}) {
+    EXPECT_EQ(adding_areas(present, added), "");
+  }
+}
+
 TEST(Encodings, ALoneLetterDoesNotComeBackWithoutItsAccent) {
   const auto adding = [](const std::string& present, const std::string& added) {
     const std::string header = "section,row,seat,capacity\n";

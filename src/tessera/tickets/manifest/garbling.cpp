@@ -1,6 +1,7 @@
 #include "tessera/tickets/manifest/garbling.h"
 
 #include <absl/strings/ascii.h>
+#include <unicode/uchar.h>
 #include <unicode/unistr.h>
 
 #include <algorithm>
@@ -86,6 +87,19 @@ bool has_replacement_mark(std::string_view label) {
   constexpr std::array kMarks{"\uFFFD", "ï¿½", "锟斤拷"};
   return std::ranges::any_of(
       kMarks, [&](const char* mark) { return label.find(mark) != std::string_view::npos; });
+}
+
+bool differ_in_one_capital(std::string_view one, std::string_view other) {
+  const auto left = icu::UnicodeString::fromUTF8(one);
+  const auto right = icu::UnicodeString::fromUTF8(other);
+  if (left.length() != right.length()) return false;
+  int differing = 0;
+  for (int32_t at = 0; at < left.length(); ++at) {
+    if (left[at] == right[at]) continue;
+    if (u_isupper(left[at]) == 0 || u_isupper(right[at]) == 0) return false;
+    ++differing;
+  }
+  return differing == 1;
 }
 
 bool can_be_garbled(std::string_view label) { return !std::ranges::all_of(label, is_plain); }

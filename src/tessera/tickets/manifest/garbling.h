@@ -17,6 +17,9 @@ bool can_be_garbled(std::string_view label);
 // Whether it has U+FFFD, which a program puts for bytes that it cannot read.
 bool has_replacement_mark(std::string_view label);
 
+// As two true rows of one alphabet may.
+bool differ_in_one_capital(std::string_view one, std::string_view other);
+
 // Two labels are one if they are the same bytes in two encodings, as "Süd" and "SÃ¼d" are, or if
 // one has lost the other's letters, as "S?d" has. Either may be the event's.
 class Garblings {

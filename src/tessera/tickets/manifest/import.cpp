@@ -13,6 +13,7 @@
 #include "tessera/tickets/manifest/dated_rows.h"
 #include "tessera/tickets/manifest/garbling.h"
 #include "tessera/tickets/manifest/labels.h"
+#include "tessera/tickets/manifest/paths.h"
 #include "tessera/tickets/manifest/readings.h"
 #include "tessera/tickets/manifest/text.h"
 #include "tessera/tickets/manifest/totals.h"
@@ -198,6 +199,7 @@ class Draft {
 
   void add(const Line& line) {
     totals_.begin(line);
+    line_ = line.number;
     // A longer name is refused for that, and may be too large to copy.
     const std::string_view area = line[Column::kSection];
     if (area != area_ && area.size() <= api::kMaxLabelBytes) check_area(area_ = area);
@@ -258,6 +260,7 @@ class Draft {
       }
     }
     for (auto& item : pools_.items()) manifest.pools.push_back(std::move(item.value));
+    review_suspects();
   }
 
  private:
@@ -356,6 +359,10 @@ class Draft {
   void check_not_garbled(const std::string& name) {
     if (name.size() > api::kMaxLabelBytes) return;  // It is refused for that.
     if (const std::string* original = garblings_.original_of(name)) {
+      if (differ_in_one_capital(name, *original)) {
+        suspect(name, *original, false);
+        return;
+      }
       throw BadLine(fmt::format(
           "{} is the event's {}, saved or opened in the wrong encoding; give the file's true "
           "encoding, or write that name, or if this is another, add a letter to it",
@@ -370,6 +377,30 @@ class Draft {
     }
   }
 
+  // For a match that may be chance. A file that also has the event's label shows that it is.
+  void suspect(const std::string& name, const std::string& present, bool is_date) {
+    suspects_.try_emplace({present, is_date}, line_, name);
+  }
+
+  void review_suspects() {
+    if (suspects_.empty()) return;
+    for_each_label(import_.manifest, [&](Path path) {
+      suspects_.erase({label_of(path), false});
+      if (path.size() == 1) suspects_.erase({label_of(path), true});
+    });
+    for (const auto& [present, added] : suspects_) {
+      if (import_.problems.size() >= kMaxProblems) return;
+      import_.problems.push_back(
+          {added.first,
+           fmt::format("{0} could be the event's {1}, if one is {2}; write that name, or if this "
+                       "is another, list {1} in the file too",
+                       quoted(added.second), quoted(present.first),
+                       present.second ? "a date that a spreadsheet made of the other, or what a "
+                                        "spreadsheet turned into one"
+                                      : "the other, saved or opened in the wrong encoding")});
+    }
+  }
+
   void check_area(const std::string& name) {
     check_not_garbled(name);
     const std::vector<std::string>& present = options_.present_areas;
@@ -379,10 +410,10 @@ class Draft {
     if (others.empty() || std::ranges::count(present, name) > 0) return;
     const bool dated = is_date(name);
     for (const std::string& other : others) {
-      const bool made =
-          (dated && could_become(other, name)) || two_numbers_could_become(other, name);
-      if (!made && !two_numbers_could_become(name, other) &&
-          (dated || !datable || !is_date(other) || !could_become(name, other))) {
+      const bool made = dated && could_become(other, name);
+      if (!made && (dated || !datable || !is_date(other) || !could_become(name, other))) {
+        if (two_numbers_could_become(other, name) || two_numbers_could_become(name, other))
+          suspect(name, other, true);
         continue;
       }
       throw BadLine(fmt::format(
@@ -448,7 +479,10 @@ class Draft {
   ChannelCodes codes_;
   Garblings garblings_{options_.present_labels};
   std::vector<std::string> numbered_areas_;  // Those of the event that are two numbers.
-  std::string area_;                         // Of the last line.
+  // By the event's label and whether it is about a date: the line and the file's label.
+  std::map<std::pair<std::string_view, bool>, std::pair<size_t, std::string>> suspects_;
+  size_t line_ = 0;
+  std::string area_;  // Of the last line.
 };
 
 }  // namespace
