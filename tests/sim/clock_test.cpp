@@ -275,6 +275,36 @@ TEST_P(ClockSteps, BackThatAnOutageOutlastsGiveAHoldNoTime) {
   }
 }
 
+TEST_P(ClockSteps, BackCountWhateverKindOfOutageOutlastsThem) {
+  hold();
+  Duration error{};
+  const auto outage = [&](Duration step, const std::function<void()>& begin) {
+    steer_to(a);
+    expect_its_true_time_left(error);
+    begin();
+    wait(1s);
+    set_clocks(world->all(), error -= step);
+    wait(13s);
+    world->heal();
+    await_all_ready();
+    expect_its_true_time_left(error);
+  };
+  for (const Duration step : {8s, 13s, 17s}) {
+    outage(step, [&] {
+      for (const ReplicaId id : {c, d, e}) node(id).kill();
+    });
+    outage(step, [&] {
+      for (const ReplicaId id : world->all()) node(id).kill();
+    });
+    outage(step, [&] {
+      for (const ReplicaId id : world->all()) node(id).pause();
+    });
+    outage(step, [&] {
+      for (const ReplicaId id : world->all()) world->isolate(id);
+    });
+  }
+}
+
 // Expected to fail: it asserts the miss. Two monotonic clocks that have leapt would look the same.
 TEST_P(ClockSteps, BackThatOnlyAMinorityCanTellLengthenAHold) {
   hold();

@@ -47,8 +47,11 @@ std::optional<Step> Steps::watch(UnixMs time, UnixMs log_time, const Readings& r
   const bool steps = static_cast<UnixMs>(std::abs(moved)) > kMostClockGapMs;
   const UnixMs unstepped = steps ? time - moved : time;
   forget_if_logged(unstepped, log_time);
-  if (log_time != log_time_) log_on_time_ = log_time + kMostClockGapMs / 2 >= unstepped;
-  knows_ = knows_ || (log_on_time_ && log_time <= unstepped + kMostClockGapMs);
+  if (log_time != log_time_) {
+    log_on_time_ = log_time + kMostClockGapMs / 2 >= unstepped;
+    // The log that a run starts with may only seem on time, after an outage as long as a step back.
+    knows_ = knows_ || (time_ != 0 && log_on_time_ && log_time <= unstepped + kMostClockGapMs);
+  }
   const bool log_went_back = log_time < std::exchange(log_time_, log_time);
   // It may have come at any time since the last look, and have been logged since.
   const UnixMs earliest = std::exchange(time_, time);
@@ -63,6 +66,8 @@ std::optional<Step> Steps::watch(UnixMs time, UnixMs log_time, const Readings& r
       (step.to + kMostClockGapMs < step.from && log_is_before_it))
     unlogged_ = step;
   forget_if_logged(time, log_time);
+  // The clocks are no longer far behind it, so only a quorum's looks can prove it.
+  if (unlogged_ && step.to < step.from && step.from <= time + kMostClockGapMs) knows_ = false;
   return unlogged_;
 }
 

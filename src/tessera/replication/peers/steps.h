@@ -33,7 +33,7 @@ class Steps {
   std::optional<Step> watch(UnixMs time, UnixMs log_time, const Readings& readings);
 
   // A new run has seen nothing of a step that came before it, so until this is true it must ask.
-  // So must one that has seen a step, but cannot tell whether the log has taken it.
+  // So must one that has seen a step, but cannot prove it, or tell whether the log has taken it.
   [[nodiscard]] bool knows() const { return knows_; }
   // Follows watch(), with the looks of its peers and of its earlier run. Gives the same.
   std::optional<Step> ask(const Looks& looks, size_t quorum, Instant now);
