@@ -69,6 +69,9 @@ std::optional<Trace> trace(const api::EventEntry& entry, size_t index,
 size_t write_off(Client& client, const config::Cluster& file, GroupId absent, bool accept_loss) {
   const api::Roster roster = read_roster(client);
   const std::vector<GroupId> groups = witnesses(client, file, roster, absent);
+  // Group 0 would refuse, but only after the others had shut its events out.
+  if (std::ranges::count(roster.begun, absent) > 0 && !roster.has_returned(absent))
+    throw std::runtime_error(fmt::format("group {} has just begun. Repeat the command", absent));
   if (roster.has_returned(absent) && !accept_loss) {
     throw std::runtime_error(fmt::format(
         "group {} has run since it was written off, and may have orders that no backup holds. "

@@ -72,7 +72,11 @@ api::StepTaken Departures::take(const Claim& step, Stamp /*stamp*/) {
     give_up(*residence, MoveProblem::kInterrupted);
   } else {
     residence->mover = step.mover;
-    residences_.learn(step.target);
+    // Every group tells the heir its own names, and this host's cluster file may be older.
+    const auto& known = residences_.own().groups;
+    const bool told = residences_.group() == api::kHeir && !residences_.first_rules() &&
+                      std::ranges::count(known, step.target.group, &api::GroupNames::group) > 0;
+    if (!told) residences_.learn(step.target);
   }
   residences_.put(step.attempt.event, std::move(*residence));
   return {};
