@@ -212,6 +212,20 @@ TEST_P(ClockSteps, WhileAMajorityRebootsAreToldByTheOthers) {
   }
 }
 
+TEST_P(ClockSteps, AreToldByASurvivorThatIsHeardButDeaf) {
+  hold();
+  wait(1s);
+  for (const ReplicaId id : {a, b, c, d}) {
+    node(id).reboot();
+    world->fabric().cut(node(id).ip(), node(e).ip());
+  }
+  set_clocks(world->all(), 1h);
+  wait(3s);
+  for (const ReplicaId id : {a, b, c, d}) node(id).start();
+  leader_among({a, b, c, d});
+  expect_its_true_time_left(1h);
+}
+
 TEST_P(ClockSteps, AreNotLoggedAgainOnTheWordOfOneThatWasStopped) {
   hold();
   wait(1s);

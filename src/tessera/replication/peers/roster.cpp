@@ -15,6 +15,7 @@ Roster::Roster(Context& context, Directory& directory)
       paths_(context),
       book_(directory),
       began_(context.now),
+      last_turn_(context.now),
       first_us_(1 + (context.random() >> 23)) {}
 
 bool Roster::replaced(const Peer& peer) const {
@@ -83,8 +84,22 @@ bool Roster::may_lead(ReplicaId id) const {
          (peer.status.leader == id && heard_within(id, context_.settings.election_timeout));
 }
 
+void Roster::note_turn() {
+  const Duration timeout = context_.settings.election_timeout;
+  const Instant last = std::exchange(last_turn_, context_.now);
+  if (context_.now < last + timeout) return;
+  if (last >= pause_.drained) pause_.began = last;
+  pause_.drained = context_.now + 4 * timeout;
+}
+
+// Peers soon stop echoing a replica that is paused, so their statuses cannot show that they waited.
+Duration Roster::longest_wait_in_socket() const {
+  return context_.now < pause_.drained ? context_.now - pause_.began : 0us;
+}
+
 bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& status,
                   Address source) {
+  note_turn();
   Peer& peer = peers_[header.from];
   if (header.from != context_.id && outdated(header, run, status)) return false;
   Peer next = peer;
@@ -103,7 +118,7 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
   if (header.from != context_.id && (replaced(next) || displaced(next))) return false;
   if (header.from != context_.id) {
     const Duration round_trip(run_clock_us() - std::min(echo, run_clock_us()));
-    next.round_trip = next.answers ? round_trip : 0us;
+    next.round_trip = next.answers ? round_trip : longest_wait_in_socket();
     paths_.hear(header.from, run != peer.run, status,
                 next.answers ? std::optional(round_trip) : std::nullopt);
     take(status.grant, paths_.link_queue());
@@ -158,6 +173,7 @@ void Roster::stamp(wire::Status& status) {
 }
 
 void Roster::poll() {
+  note_turn();
   book_.update(context_.membership, context_.now);
   context_.name = book_[context_.id].listed_name;
   time_paths();
@@ -248,13 +264,9 @@ Address Roster::address(ReplicaId id) const {
   return moved ? peer.source : book_[id].address;
 }
 
-// A status may have waited, on the way or through a pause here, for all of its round trip. One
-// without an echo may be of any age.
+// A status may have waited, on the way or through a pause here, for all of its round trip.
 bool Roster::is_timely(ReplicaId id) const {
-  const Peer& peer = peers_[id];
-  return heard_lately(id) &&
-         (id == context_.id ||
-          (peer.answers && static_cast<UnixMs>(peer.round_trip / 1ms) <= kMostClockGapMs));
+  return heard_lately(id) && static_cast<UnixMs>(peers_[id].round_trip / 1ms) <= kMostClockGapMs;
 }
 
 Clocks Roster::clocks() const {
