@@ -8,4 +8,4 @@
 
 **Fix.** It stops at that read. A group that begins between the read and the last step is still treated as after a command that was cut short.
 
-**Tests.** Only the finder's script showed it. The suite has no test of it.
+**Tests.** `scenarios.groups.a_write_off_that_comes_too_late_shuts_no_event_out`.

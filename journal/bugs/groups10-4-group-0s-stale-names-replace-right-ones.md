@@ -8,4 +8,4 @@
 
 **Fix.** In group 0 it stores them only if there are none.
 
-**Tests.** Only the finder's script showed it. The suite has no test of it.
+**Tests.** `scenarios.moves.group_0_keeps_the_addresses_that_a_group_told_it_over_those_of_its_file`.

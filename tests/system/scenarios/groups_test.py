@@ -316,6 +316,32 @@ def test_no_event_leaves_a_group_with_which_it_was_written_off():
     promise("buyer-1" in cluster("event", "export", event, file=deaf).stdout, "no order")
 
 
+def test_a_write_off_that_comes_too_late_shuts_no_event_out():
+    cluster = Cluster.init(groups=3, replicas=1, balance="off")
+    deaf, blind = cluster.folder / "deaf.toml", cluster.folder / "blind.toml"
+    deaf.write_text(cluster.file.read_text().replace(addresses(0, 1), addresses(9, 1)))
+    blind.write_text(cluster.file.read_text().replace(addresses(2, 1), addresses(8, 1)))
+    cluster.start(2, 0, file=deaf)
+    cluster.start_all()
+    cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 2)
+    with socket.socket(type=socket.SOCK_DGRAM) as stand_in:
+        stand_in.bind((ip_of(8, 0), port_of(8, 0)))
+        stand_in.settimeout(PATIENCE_S)
+        command = cluster.spawn("retire", "group", "retire", 2, "--accept-loss", "--config", blind)
+        stand_in.recv(1)  # It has read that group 2 never began, and waits for its answer.
+        command.send_signal(signal.SIGSTOP)
+    shutil.copy(cluster.file, deaf)
+    short = copy_folder(cluster, "short")
+    text = short.file.read_text()
+    short.file.write_text(text[:text.rindex("[[group]]")])
+    eventually(lambda: "write it off" not in refused(short, "backup", "saved"), "group 2's note")
+    command.send_signal(signal.SIGCONT)
+    assert command.wait(PATIENCE_S) == 1
+    assert "has just begun" in (cluster.folder / "retire.out").read_text()
+    done = cluster("event", "move", "gala", "--to", 1, check=False)
+    promise(done.returncode == 0, done)
+
+
 def move_a_written_off_event_to_a_later_group():
     cluster, deaf, event = write_off_a_group_that_runs_on()
     cluster("add-group", addresses(3, 1))

@@ -205,6 +205,31 @@ def test_a_host_finds_an_event_that_went_back_to_a_birthplace_which_its_file_lac
                                        check=False).returncode == 0), "it is out of reach")
 
 
+def test_group_0_keeps_the_addresses_that_a_group_told_it_over_those_of_its_file():
+    cluster = Cluster.init(1, 1, balance="off")
+    older = shutil.copy(cluster.file, cluster.folder / "older.toml")
+    stale = cluster.folder / "stale.toml"
+    shutil.copy(cluster.file, stale)
+    cluster.start(0, 0, file=stale)
+    cluster.wait_ready()
+    cluster("event", "create", "other", "--grid", "1x1x5")
+    cluster("add-group", addresses(1, 1))
+    stale.write_text(cluster.file.read_text().replace(addresses(1, 1), addresses(1, 1, site=2)))
+    cluster.stop((0, 0))
+    cluster.start(0, 0, file=stale)
+    cluster.start_all()
+    cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 1)
+    order = cluster.sell("gala", 1)["order"]
+
+    def is_found():
+        return cluster("order", "gala", order, file=older, check=False).returncode == 0
+
+    eventually(is_found, "group 1 to tell its addresses")
+    done = cluster("event", "move", "other", "--to", 1, check=False)
+    assert "did not answer" in done.stdout + done.stderr, done
+    promise(within(20, is_found), "group 0 gives the addresses of its file")
+
+
 def test_a_gateway_follows_a_group_which_its_file_lacks_to_new_addresses():
     cluster = Cluster.up(1, 1)
     web = cluster.gateway(file=shutil.copy(cluster.file, cluster.folder / "older.toml"))
