@@ -149,12 +149,10 @@ TEST(Encodings, AFileThatListsBothShowsThatAMatchIsChance) {
 
 // Each should be refused. This passes while they are not.
 TEST(Encodings, ExpectedToFailOnRarerSpoilings) {
-  for (const auto& [present, added] : Cases{{"3-4,5", "03.IV,5"},
-                                            {"3-4,5", "03-Thg4,5"},
-                                            {"1 P,5", "13:00,5"},
-                                            {"Stalls,5", "StallsÂ,5"}}) {
-    EXPECT_EQ(adding_areas(present, added), "");
-  }
+  EXPECT_EQ(adding_areas("Stalls,5", "StallsÂ,5"), "");
+  EXPECT_EQ(adding_areas("Süd,5", "SĂŒd,5"), "");
+  EXPECT_EQ(adding_areas("3-4,5", "46115,5"), "");
+  EXPECT_EQ(adding_areas("1.10,5", "1.1,5"), "");
 }
 
 TEST(Encodings, ALoneLetterDoesNotComeBackWithoutItsAccent) {

@@ -504,22 +504,13 @@ TEST(Meaning, AnAreaAndTheDateMadeOfItAreNotBothOnSale) {
     return problems(header + added + ",5,1",
                     options_for_adding_to(load(header + present + ",5,1")));
   };
-  for (const auto& [label, date] : Cases{{"MAR1", "01-Mar"},
-                                         {"2JUN", "2-Jun"},
-                                         {"OCT45", "Oct-45"},
-                                         {"1-2", "02-Jan"},
-                                         {"3-4", "3月4日"},
-                                         {"3/4", "2031年3月4日"},
-                                         {"3-4", "03월 04일"},
-                                         {"3-4", "03.Nis"},
-                                         {"3-4", "3-Απρ"},
-                                         {"3-4", "03.huhti"},
-                                         {"1-2020", "Jan-20"},
-                                         {"10-40", "Okt 40"},
-                                         {"10-40", "Eki.40"},
-                                         {"3-4", "03-04-31"},
-                                         {"1:10", "01:10:00"},
-                                         {"1 A", "1:00 AM"}}) {
+  for (const auto& [label, date] : Cases{
+           {"MAR1", "01-Mar"},   {"2JUN", "2-Jun"},       {"OCT45", "Oct-45"},  {"1-2", "02-Jan"},
+           {"3-4", "3月4日"},    {"3/4", "2031年3月4日"}, {"3-4", "03월 04일"}, {"3-4", "03.Nis"},
+           {"3-4", "3-Απρ"},     {"3-4", "03.huhti"},     {"1-2020", "Jan-20"}, {"10-40", "Okt 40"},
+           {"10-40", "Eki.40"},  {"3-4", "03-04-31"},     {"1:10", "01:10:00"}, {"3-4", "03.IV"},
+           {"12-3", "12.III"},   {"3-4", "03-Thg4"},      {"3-4", "03-เม.ย."},  {"1 P", "13:00"},
+           {"12 A", "00:00:00"}, {"1 A", "1:00 AM"}}) {
     EXPECT_PRED_FORMAT2(testing::IsSubstring, "a spreadsheet made of", adding(label, date));
     EXPECT_PRED_FORMAT2(testing::IsSubstring, "a spreadsheet turned into", adding(date, label));
   }

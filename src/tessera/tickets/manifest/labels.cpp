@@ -106,6 +106,16 @@ std::string with_parts_apart(std::string_view label) {
   return parted;
 }
 
+// As "13:00" is of "1 P".
+bool is_hour_of(std::string_view label, std::string_view time) {
+  unsigned typed = 0;
+  unsigned made = 0;
+  const char* after = std::from_chars(time.begin(), time.end(), made).ptr;
+  std::from_chars(label.begin(), label.end(), typed);
+  return label.find(' ') != kNowhere && after != time.begin() &&
+         std::string_view(after, time.end()).starts_with(":00") && typed % 12 == made % 12;
+}
+
 }  // namespace
 
 std::string Counter::label(int64_t at) const {
@@ -191,6 +201,12 @@ std::vector<std::string_view> numbers_in(std::string_view label) {
 
 bool may_name_a_month(std::string_view label) {
   if (!has_digit(label) || is_number(label)) return false;
+  // After a day of two digits, a month may be in Roman numerals, or have dots or its number in it.
+  if (label.size() > 3 && is_number(label.substr(0, 2)) && among("- . /", label.substr(2, 1))) {
+    const std::string_view month = label.substr(3);
+    if (among("I II IV V VI IX X XI", month)) return true;
+    if (month.size() >= 3 && !has_digit(month.substr(0, 3))) return true;
+  }
   const std::vector<std::string> words = words_of(label);
   if (words.size() != 2) return false;
   const bool day_first = is_number(words[0]);
@@ -210,7 +226,9 @@ bool is_two_numbers(std::string_view label) {
 }
 
 bool two_numbers_could_become(std::string_view label, std::string_view date) {
-  if (!is_two_numbers(label) || is_two_numbers(date)) return false;
+  if (!is_two_numbers(label)) return false;
+  if (is_hour_of(label, date)) return true;
+  if (is_two_numbers(date)) return false;
   std::vector<std::string_view> typed = numbers_in(label);
   const std::vector<std::string_view> made = numbers_in(date);
   if (label.find_first_of(": ") != kNowhere) {
