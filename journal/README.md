@@ -138,16 +138,19 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | Eleventh | [independent-check-11](independent-check-11.md) | |
 | Twelfth | [independent-check-12](independent-check-12.md) | |
 | Thirteenth | [independent-check-13](independent-check-13.md) | |
+| Fourteenth | [independent-check-14](independent-check-14.md) | |
 
 ## Bugs
 
 Each file says who found it, how it showed, its cause, the fix or what was tried, and its test.
+Other pages have [what became of the leads](leads.md), and [the promises that are weaker](weaker-promises.md) than d131133's.
 
 | Bug | In |
 |---|---|
 | A call timed out while its answer arrived | [a-call-timed-out-while-its-answer-arrived](bugs/a-call-timed-out-while-its-answer-arrived.md) |
 | A look-up that got no thread blamed the name server | [a-look-up-without-a-thread-blamed-the-name-server](bugs/a-look-up-without-a-thread-blamed-the-name-server.md) |
 | A rename's payload outlived its event | [a-renames-payload-outlives-its-event](bugs/a-renames-payload-outlives-its-event.md) |
+| An addition in yen was priced as if it had cents | [addition-in-a-currency-with-other-decimals](bugs/addition-in-a-currency-with-other-decimals.md) |
 | A forced archive took `seen` 0 for none | [archive-with-seen-0](bugs/archive-with-seen-0.md) |
 | A backup saved an outdated copy of a moved event | [backup2-1](bugs/backup2-1-backup-saves-an-outdated-copy-of-a-moved-event.md) |
 | A move to group 0 that was called off let a stale copy thaw | [backup2-2](bugs/backup2-2-called-off-move-lets-two-groups-sell.md) |
@@ -167,6 +170,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A retirement deleted the last copy of lost sales | [backup6-2](bugs/backup6-2-retirement-deletes-the-last-copy-of-lost-sales.md) |
 | An event went to a group that was added during its creation | [backup6-3](bugs/backup6-3-event-is-placed-in-a-group-added-during-the-survey.md) |
 | A host with an older file denied an event that exists | [backup6-4](bugs/backup6-4-gateway-with-older-file-denies-an-existing-event.md) |
+| A partial refund without a length refunded the whole order | [body-without-a-length-refunds-all](bugs/body-without-a-length-refunds-all.md) |
 | Callbacks that doubled filled a closing client's memory | [callbacks-that-doubled-filled-a-closing-clients-memory](bugs/callbacks-that-doubled-filled-a-closing-clients-memory.md) |
 | An empty argument refunded the whole order | [clients-1](bugs/clients-1-empty-argument-refunds-the-whole-order.md) |
 | The gateway's labels took more than 64 bytes a seat | [clients-10](bugs/clients-10-labels-take-more-than-64-bytes-a-seat.md) |
@@ -196,6 +200,12 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A garbled row, a lost letter and the date made of `MAR1` went on sale twice | [clients7-1](bugs/clients7-1-garbled-rows-and-glued-dates-sell-twice.md) |
 | An amendment with a price and a taken name was half done | [clients7-2](bugs/clients7-2-amend-with-a-taken-name-is-unknown-for-good.md) |
 | Three cells were read without regard to the rest of the file | [clients7-3](bugs/clients7-3-cells-that-another-line-puts-in-doubt.md) |
+| Large reads that shared a client starved | [clients9-1](bugs/clients9-1-large-reads-starve.md) |
+| Labels that DOS, Shift_JIS or Big5 had garbled went on sale twice | [clients9-2](bugs/clients9-2-dos-and-two-byte-garblings-sell-twice.md) |
+| After a 504 the page retried a hold in another cluster | [clients9-3](bugs/clients9-3-page-writes-to-another-cluster-after-a-504.md) |
+| A very long cell swelled the gateway, or stalled the importer | [clients9-4](bugs/clients9-4-long-cells-stall-the-importer.md) |
+| A section that had become a date in another language went on sale twice | [clients9-5](bugs/clients9-5-dates-in-other-languages-sell-twice.md) |
+| A host with an older file lost an event that had moved back to its birthplace | [clients9-6](bugs/clients9-6-older-file-loses-an-event-that-moved-back-home.md) |
 | A tab and its copy were both told "Bought" | [copied-tab-says-bought-too](bugs/copied-tab-says-bought-too.md) |
 | A rolled-back replica forgot its witness | [core-1](bugs/core-1-rolled-back-replica-forgets-its-witness.md) |
 | A witness with slow syncs was taken for hung | [core-2](bugs/core-2-a-witness-with-slow-syncs-is-taken-for-hung.md) |
@@ -204,6 +214,8 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A loss was silent after a hollow quorum | [core-5](bugs/core-5-loss-is-silent-after-a-hollow-quorum.md) |
 | A snapshot during the copy of a witness's log aborted the replica | [core-6](bugs/core-6-snapshot-during-a-witness-copy-aborts.md) |
 | An old machine with the same name hid its successor | [core-7](bugs/core-7-old-machine-with-the-same-name-hides-its-successor.md) |
+| A step back counted in only one kind of outage | [core10-1](bugs/core10-1-step-back-in-an-outage-still-unlogged.md) |
+| A peer that was heard but deaf no longer helped to tell the time | [core10-2](bugs/core10-2-one-way-cut-hides-clocks-and-looks.md) |
 | One slow clock stopped time in a group of three | [core2-1](bugs/core2-1-one-slow-clock-stops-time-in-a-group-of-three.md) |
 | `vouch --yes=false` vouched | [core2-10](bugs/core2-10-vouch-takes-yes-false-for-a-yes.md) |
 | `vouch` promised a vote to a broken state | [core2-11](bugs/core2-11-vouch-promises-a-vote-to-a-broken-state.md) |
@@ -226,6 +238,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | Five ways to miss, repeat or invent a step of the clocks | [core6-steps-of-the-clocks](bugs/core6-steps-of-the-clocks.md) |
 | A new disk forgot whom its place had elected | [core8-4](bugs/core8-4-new-disk-forgets-who-leads-so-two-leaders.md) |
 | An old look hid a step forward, and a step back during an outage revived a hold | [core8-old-looks-and-steps-back](bugs/core8-old-looks-and-steps-back.md) |
+| Answers about a new or archived event lacked `Tessera-Group` | [created-event-lacks-its-group-header](bugs/created-event-lacks-its-group-header.md) |
 | An erased payload stayed in a snapshot that was given up | [disk-1](bugs/disk-1-erased-payload-stays-in-an-abandoned-snapshot.md) |
 | A damaged follower kept a new replica out | [disk-2](bugs/disk-2-rotten-follower-keeps-a-new-replica-out.md) |
 | A damaged follower failed every backup | [disk-3](bugs/disk-3-rotten-follower-fails-every-backup.md) |
@@ -237,13 +250,17 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A new group's names took addresses from running replicas | [far8-1](bugs/far8-1-new-groups-names-stop-the-running-groups.md) |
 | `vouch` refused intact logs after `log_bytes` was raised | [far8-2](bugs/far8-2-vouch-refuses-intact-logs-after-log-bytes-was-raised.md) |
 | A leader waited for a far laggard that no other leader would need | [far8-4](bugs/far8-4-leader-waits-over-3-s-for-a-far-laggard.md) |
-| Calls are shed when the quorum comes to need newly far followers | [far8-5](bugs/far8-5-newly-far-quorum-still-sheds.md) |
+| Calls were shed when the majority came to need followers that had got far | [far8-5](bugs/far8-5-newly-far-quorum-still-sheds.md) |
 | Three fault tests failed under ThreadSanitizer | [fault-tests-starved-each-other](bugs/fault-tests-starved-each-other.md) |
 | A gateway refused a cluster file in silence | [gateway-refuses-a-file-in-silence](bugs/gateway-refuses-a-file-in-silence.md) |
+| A write-off that group 0 refused still shut the group's events out | [groups10-1](bugs/groups10-1-refused-write-off-strands-live-events.md) |
+| Rarer dates and code pages still go on sale twice | [groups10-2](bugs/groups10-2-rarer-spoilings-sell-twice.md) |
+| `add-seats` refused true venues as spoilt | [groups10-3](bugs/groups10-3-true-venues-are-refused-as-spoilt.md) |
+| Group 0 replaced a group's addresses with those of its own older file | [groups10-4](bugs/groups10-4-group-0s-stale-names-replace-right-ones.md) |
 | A host with an older file lost a moved event while its birthplace was down | [groups8-1](bugs/groups8-1-older-file-loses-a-moved-event-when-its-birthplace-is-down.md) |
 | Large reads that shared a body waited for each other, and then timed out | [groups8-2](bugs/groups8-2-callers-who-share-a-body-wait-and-get-504.md) |
 | A retirement overtook a backup that had begun | [groups8-3](bugs/groups8-3-retirement-overtakes-a-backup-that-has-begun.md) |
-| An event left a written-off group, and sold on outside every backup (open) | [groups8-4](bugs/groups8-4-written-off-event-moves-out-sells-on-and-backups-drop-it.md) |
+| An event left a written-off group, and sold on outside every backup | [groups8-4](bugs/groups8-4-written-off-event-moves-out-sells-on-and-backups-drop-it.md) |
 | A read mixed two revisions | [history-1](bugs/history-1-availability-mixes-two-revisions.md) |
 | On long paths thin clients kept leaving healthy relays | [history-2](bugs/history-2-thin-clients-leave-healthy-relays-and-time-out.md) |
 | A large answer timed out behind a short queue | [history-3](bugs/history-3-large-answer-times-out-on-a-100-mbit-link.md) |
@@ -260,6 +277,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | `vouch` took the older copy if the newer was damaged | [history4-1](bugs/history4-1-vouch-takes-the-older-copy-if-the-newer-is-damaged.md) |
 | A restored replica went on once the other holders had new disks | [history4-2](bugs/history4-2-an-uncommitted-tail-hides-a-rollback-from-a-receipt.md) |
 | The page sent an unsettled hold to another cluster | [hold-went-to-another-cluster](bugs/hold-went-to-another-cluster.md) |
+| A hollow replica that the group needed paused for entries that were committed already | [hollow-replica-paces-committed-entries](bugs/hollow-replica-paces-committed-entries.md) |
 | A renumbered replica went mute | [hosts-1](bugs/hosts-1-renumbered-replica-goes-mute-and-stays-ready.md) |
 | `cluster down` left a replica running | [hosts-10](bugs/hosts-10-cluster-down-leaves-a-replica-running.md) |
 | A stalled reader of standard error stopped the group | [hosts-2](bugs/hosts-2-stalled-standard-error-stops-the-group.md) |
@@ -315,6 +333,9 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | Currency cells were half read | [late4-4](bugs/late4-4-currency-cells-are-half-read.md) |
 | A test of narrow paths failed now and then | [leader-had-not-yet-checked-its-paths](bugs/leader-had-not-yet-checked-its-paths.md) |
 | A leader stepped down just before its far followers caught up | [leader-steps-down-before-a-far-foothold](bugs/leader-steps-down-before-a-far-foothold.md) |
+| A gateway kept to the first addresses that it had learnt | [learnt-addresses-are-never-replaced](bugs/learnt-addresses-are-never-replaced.md) |
+| The library could name an event like another's ID | [library-names-an-event-like-an-id](bugs/library-names-an-event-like-an-id.md) |
+| A lone letter that had lost its accent went on sale twice | [lone-letter-without-its-accent-sells-twice](bugs/lone-letter-without-its-accent-sells-twice.md) |
 | The page cut a long reference, or refused it vaguely | [long-reference-is-cut-or-vaguely-refused](bugs/long-reference-is-cut-or-vaguely-refused.md) |
 | Paths that had got longer shed most calls once the quorum needed them | [longer-paths-that-the-quorum-needed-later-shed-calls](bugs/longer-paths-that-the-quorum-needed-later-shed-calls.md) |
 | Many large answers pushed each other out | [many-large-answers-pushed-each-other-out](bugs/many-large-answers-pushed-each-other-out.md) |
@@ -358,6 +379,9 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | An empty group retired under a backup | [operator7-3](bugs/operator7-3-empty-group-retires-under-a-backup.md) |
 | A new event went to a group that had been dropped | [operator7-4](bugs/operator7-4-event-is-placed-in-a-group-dropped-in-the-file.md) |
 | A neighbour's slow or unknown name stopped a restart on a shared port | [operator7-5](bugs/operator7-5-slow-neighbour-name-stops-a-restart.md) |
+| A `log_bytes` that did not fit left the disk full | [operator9-1](bugs/operator9-1-raised-log-bytes-fills-the-disk-for-good.md) |
+| A failed deletion left an erased payload in a backup | [operator9-2](bugs/operator9-2-backup-keeps-an-unpurged-scratch-copy.md) |
+| A change of leader failed a backup at once | [operator9-4](bugs/operator9-4-hand-over-fails-a-backup-at-once.md) |
 | The basket kept the old price of picked seats | [page-1](bugs/page-1-basket-keeps-old-price-of-picked-seats.md) |
 | "Find a seat" denied seats labelled A7 | [page-10](bugs/page-10-find-a-seat-denies-seats-labelled-a7.md) |
 | A correction reset the chosen area | [page-2](bugs/page-2-correction-resets-area-and-sells-other-places.md) |
@@ -368,6 +392,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | An archived event kept a live basket | [page-7](bugs/page-7-archived-event-keeps-a-live-basket.md) |
 | With six tabs open, nothing sold | [page-8](bugs/page-8-six-tabs-blame-the-gateway.md) |
 | Every seat showed as sold until the map arrived | [page-9](bugs/page-9-all-seats-sold-until-the-map-arrives.md) |
+| The page lost sight of a purchase in another event | [page-forgets-a-purchase-in-another-event](bugs/page-forgets-a-purchase-in-another-event.md) |
 | UTF-8 and GBK were taken for each other, and seats went on sale twice | [page6-2](bugs/page6-2-utf8-and-gbk-are-taken-for-each-other.md) |
 | A replica on a shared port could not restart while it was renumbered | [page6-4](bugs/page6-4-shared-port-replica-cannot-restart-while-renumbering.md) |
 | A client's path is checked later than the first tests asked | [paths-of-clients-are-checked-late](bugs/paths-of-clients-are-checked-late.md) |
@@ -376,8 +401,14 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A restored leader forgot its hand-over, and voted twice | [record7-1](bugs/record7-1-restored-leader-forgets-its-hand-over.md) |
 | A new leader that had heard only the old one dropped a step of the clocks | [record7-2](bugs/record7-2-new-leader-that-heard-few-clocks-drops-a-step.md) |
 | `vouch` refused intact logs after `log_bytes` was lowered | [record7-3](bugs/record7-3-vouch-refuses-intact-logs-after-log-bytes-was-lowered.md) |
+| Two followers in a far site never caught up under load | [record9-1](bugs/record9-1-two-far-followers-in-one-site-never-get-ready.md) |
+| A partial partition beside two far laggards took up to 6 s | [record9-2](bugs/record9-2-far-laggards-in-a-partial-partition-take-up-to-6-s.md) |
+| `vouch` called a whole copy of a growing segment cut short | [record9-3](bugs/record9-3-vouch-overwrites-the-filler-and-calls-the-log-cut-short.md) |
+| Statuses that waited through a pause made a false step of the clocks | [record9-4](bugs/record9-4-statuses-that-waited-in-a-pause-make-a-false-step.md) |
+| A replaced machine that ran on kept a rebooted learner waiting for good | [replaced-machine-keeps-a-rebooted-learner-waiting](bugs/replaced-machine-keeps-a-rebooted-learner-waiting.md) |
 | A test's restored cluster lost a port | [restored-test-cluster-lost-its-port](bugs/restored-test-cluster-lost-its-port.md) |
 | A retired replica that was killed, or whose disk was full, kept its payloads | [retired-replica-keeps-its-files](bugs/retired-replica-keeps-its-files.md) |
+| A retried refusal has other words after an upgrade | [retried-refusal-across-an-upgrade](bugs/retried-refusal-across-an-upgrade.md) |
 | A name that `replace` had left stayed out in silence | [review-a](bugs/review-a-replaced-name-stays-out-in-silence.md) |
 | An edit of the cluster file dropped its ACL, or failed too late | [review-cluster-file-loses-its-acl](bugs/review-cluster-file-loses-its-acl.md) |
 | Followers cancelled a move whose last round was slow | [review-followers-cancel-a-slow-last-round](bugs/review-followers-cancel-a-slow-last-round.md) |
@@ -385,6 +416,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | `group retire` gave up during a backup | [review-retirement-gives-up-during-a-backup](bugs/review-retirement-gives-up-during-a-backup.md) |
 | Two restores of a backup could give out the same numbers | [review-two-restores-repeat-revisions](bugs/review-two-restores-repeat-revisions.md) |
 | An I/O error within RocksDB aborted the replica | [rocksdb-asserts-on-a-disk-error](bugs/rocksdb-asserts-on-a-disk-error.md) |
+| Blocking the row `--` blocked its whole section | [row-named-with-two-dashes-blocks-its-section](bugs/row-named-with-two-dashes-blocks-its-section.md) |
 | A gateway went on fetching answers whose callers had left | [rush6-1](bugs/rush6-1-gateway-pulls-abandoned-exports-for-minutes.md) |
 | A hand-over to a replica that had just got far shed a few calls | [rush6-2](bugs/rush6-2-hand-over-to-a-newly-far-replica-sheds.md) |
 | `add-seats` sold a respelt section twice | [sale-1](bugs/sale-1-add-seats-sells-a-respelt-section-twice.md) |
@@ -415,6 +447,7 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | A far replica's transfer timed out before any answer could come | [slot-times-out-within-a-round-trip](bugs/slot-times-out-within-a-round-trip.md) |
 | A slow move starved into "interrupted" | [slow-move-starves](bugs/slow-move-starves.md) |
 | A leader under ThreadSanitizer handed over in a test that forbids it | [slowed-leader-handed-over](bugs/slowed-leader-handed-over.md) |
+| An unkeyed hold's `sold_out` said `unknown` | [sold-out-is-unknown-under-a-reused-name](bugs/sold-out-is-unknown-under-a-reused-name.md) |
 | Streams lacked the cluster's headers | [streams-lacked-the-clusters-headers](bugs/streams-lacked-the-clusters-headers.md) |
 | A thread that failed, or could not start, gave no useful message | [threads-that-fail](bugs/threads-that-fail.md) |
 | A total with a price of its own went on sale | [total-with-its-own-price-goes-on-sale](bugs/total-with-its-own-price-goes-on-sale.md) |
@@ -423,4 +456,6 @@ Each file says who found it, how it showed, its cause, the fix or what was tried
 | Set-aside files that could not be read stopped a healthy replica | [unreadable-set-aside-files](bugs/unreadable-set-aside-files.md) |
 | A receipt overturned the vouch for an unused founder | [vouch-for-an-unused-founder](bugs/vouch-for-an-unused-founder.md) |
 | `vouch` was refused just after the others had started | [vouch-just-after-a-start](bugs/vouch-just-after-a-start.md) |
+| `vouch` took a file that was cut short, once `log_bytes` was lowered | [vouch-takes-a-cut-file-after-log-bytes-was-lowered](bugs/vouch-takes-a-cut-file-after-log-bytes-was-lowered.md) |
+| A written-off event sells in a group that was added later (open) | [written-off-event-sells-in-a-later-group](bugs/written-off-event-sells-in-a-later-group.md) |
 | A script of wrong clocks failed on a quarter of its seeds | [wrong-clocks-script-heard-the-dead](bugs/wrong-clocks-script-heard-the-dead.md) |

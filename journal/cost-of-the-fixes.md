@@ -68,3 +68,29 @@ The on-sale ran again for both commits in turn. Every check passed. The virtual 
 | | Replicas' cores | 5.92, 5.93, 6.15 | 6.04, 6.38, 5.86 |
 
 The new commit's first two runs are clearly worse, and are the two in which the host was slow. Its third lies inside the old ranges, or below them. One quiet run does not rule out a cost.
+
+## At 0af3c20f
+
+The on-sale ran again at 300,000 a second. Every check passed. The virtual machine waited 90, 79 and 68 s for its host in the runs of d131133, and 132, 66 and 8 s in the others.
+The first run of each was void, since the generator fell behind: d131133 shed 25% and 0af3c20f 16%. The p99 of the others was 52 and 28 ms, against 31 and 14 ms. So a slow host does that to either commit.
+
+## At 2149a80e
+
+The same again, and then `scripts/bench-gateway 6 512 1024`, on a quiet host: no run waited for it for as much as 1 s. Every request of the on-sale was answered, and every check passed.
+
+| Load | Figure | d131133 | 2149a80e |
+|---|---|---|---|
+| 100,000 | p50 (ms) | 4.86, 4.69, 4.43 | 4.83, 4.93, 5.05 |
+| | p99 (ms) | 8.80, 9.25, 8.45 | 8.89, 9.41, 9.73 |
+| | p99.9 (ms) | 20.0, 19.1, 14.8 | 18.6, 16.1, 24.5 |
+| | Replicas' cores | 5.14, 5.21, 4.85 | 5.24, 5.12, 5.11 |
+| 300,000 | p50 (ms) | 8.67, 9.12, 8.86 | 8.96, 9.25, 9.57 |
+| | p99 (ms) | 13.95, 14.37, 14.11 | 14.30, 14.56, 14.88 |
+| | p99.9 (ms) | 16.5, 16.5, 15.5 | 16.6, 16.3, 17.5 |
+| | Replicas' cores | 5.59, 5.80, 5.50 | 5.76, 5.76, 5.94 |
+| Gateway, 512 connections | Thousand holds/s | 117, 120, 124 | 120, 116, 118 |
+| | p99 (ms) | 10.1, 10.4, 11.7 | 10.4, 10.9, 10.8 |
+| Gateway, 1,024 | Thousand holds/s | 152, 148, 153 | 156, 144, 150 |
+| | p99 (ms) | 15.7, 14.9, 15.0 | 15.5, 16.3, 15.6 |
+
+Between the median runs, the p50 is 0.2 ms longer at 100,000 and 0.4 ms at 300,000, and the p99 0.6 and 0.5 ms. Every pair of ranges overlaps.
