@@ -9,6 +9,7 @@ An outside tester (a model) found it on real processes. It is partly open.
 **Fix.** After a day of two digits, a month may be a Roman numeral, or any text that begins with three bytes that are no digits. An hour with `A` or `P` is compared with a time by the 24-hour clock.
 
 **Left.** Wider guards for garblings [refused true venues](groups10-3-true-venues-are-refused-as-spoilt.md), and ICU has no ISO 8859-16. `StallsÂ` would need every label of the event in the comparison, which was not built.
+A later tester found that `3.IV` and `3-Thg4` with a day of one digit, `X.40` and `13.00` pass too, and that a true `10-Upper Left` beside `10-11` is now refused unless the file lists both.
 `46115` for `3-4` and `1.1` for `1.10` are sound labels too, and a venue with a section 1.10 usually has a 1.1.
 
 **Tests.** `Meaning.AnAreaAndTheDateMadeOfItAreNotBothOnSale` has the dates and the hours. `Encodings.ExpectedToFailOnRarerSpoilings` has the rest.

@@ -8,7 +8,7 @@ hold that had expired was bought. No clock was wrong. The same cause hid a true 
 **Cause.** A status that has waited is known by the round trip of its echo. Peers stop echoing a replica that is silent, and a status with no echo passed for a
 new one. So their last statuses gave a time that was 12 s old.
 
-**Fix.** For a second after a pause, a status with no echo counts as being as old as the pause. One rule leaves old statuses out of the clocks, the monotonic clocks and the looks.
+**Fix.** For a second after a pause, a status with no echo counts as old. One rule leaves old statuses out of the clocks, the monotonic clocks and the looks.
 The first try [left out every status with no echo](core10-2-one-way-cut-hides-clocks-and-looks.md).
 
 **Tests.** `sim.Seeds/ClockSteps.AreNotMadeOfStatusesThatHadStoppedEchoingAPausedReplica`.

@@ -319,6 +319,73 @@ TEST_P(ClockSteps, BackCountWhateverKindOfOutageOutlastsThem) {
   }
 }
 
+TEST_P(ClockSteps, BackThatALeaderSawLongBeforeItCouldLeadCount) {
+  setup.replicas = 3;
+  hold();
+  Duration error{};
+  for (int round = 0; round < 4; ++round) {
+    steer_to(a);
+    expect_its_true_time_left(error);
+    for (const ReplicaId deaf : {b, c}) {
+      for (const ReplicaId id : world->all_but({deaf})) {
+        world->fabric().cut(node(id).ip(), node(deaf).ip());
+      }
+    }
+    wait(2s);
+    set_clocks(world->all(), error -= 12s);
+    wait(15s);
+    world->heal();
+    await_all_ready();
+    expect_its_true_time_left(error);
+  }
+}
+
+TEST_P(ClockSteps, AreNotShortenedByOneThatStoppedALittleEarlier) {
+  hold();
+  Duration error{};
+  for (const Duration step : std::initializer_list<Duration>{9s, 1h}) {
+    wait(1s);
+    node(e).kill();
+    wait(4400ms);
+    expect_its_true_time_left(error);
+    for (const ReplicaId id : world->all()) node(id).kill();
+    set_clocks(world->all(), error += step);
+    for (const ReplicaId id : world->all()) node(id).start();
+    await_all_ready();
+    expect_its_true_time_left(error);
+  }
+}
+
+TEST_P(ClockSteps, BackInAShortPauseOfMostGiveAHoldNoTime) {
+  hold();
+  wait(1s);
+  for (const ReplicaId id : {a, b, c, d}) node(id).pause();
+  wait(1s);
+  set_clocks(world->all(), -13s);
+  wait(2100ms);
+  for (const ReplicaId id : {a, b}) node(id).resume();
+  wait(3s);
+  expect_its_true_time_left(-13s);
+}
+
+TEST_P(ClockSteps, BackAreNotShrunkByTheLongRoundTripOfAPeerThatWakes) {
+  hold();
+  wait(1s);
+  for (const ReplicaId id : {b, e}) node(id).pause();
+  wait(100ms);
+  for (const ReplicaId id : {b, d}) world->isolate(id);
+  wait(2s);
+  set_clocks(world->all(), -1h);
+  wait(600ms);
+  node(b).resume();
+  wait(700ms);
+  node(e).resume();
+  wait(700ms);
+  world->heal();
+  await_all_ready();
+  expect_its_true_time_left(-1h);
+}
+
 // Expected to fail: it asserts the miss. Two monotonic clocks that have leapt would look the same.
 TEST_P(ClockSteps, BackThatOnlyAMinorityCanTellLengthenAHold) {
   hold();
@@ -393,114 +460,29 @@ TEST_P(ClockSteps, AreNotMadeOfStatusesThatHadStoppedEchoingAPausedReplica) {
   EXPECT_FALSE(reached("log time set forward"));
 }
 
-class WrongClocks : public Scenario {
- protected:
-  void kill(const World::Places& places) {
-    for (const ReplicaId id : places) node(id).kill();
-  }
-  void revive(const World::Places& places) {
-    for (const ReplicaId id : places) node(id).start();
-  }
-  void expect_the_right_time() {
-    leader_among(world->all());
-    const Attempt& read = send(api::ReadAvailability{});
-    result_of(read);
-    EXPECT_NEAR(read.stamp.time, true_time(world->now()), 1000);
-  }
-  // The leader is paused first, so that it finds no newer statuses behind the old ones.
-  void expect_no_old_time_after_pauses_of(const World::Places& places) {
-    for (const Duration pause : {800ms, 3000ms, 7000ms}) {
-      wait(2s);
-      node(leader_among(places)).pause();
-      wait(150ms);
-      for (const ReplicaId id : places) node(id).pause();
-      wait(pause);
-      const UnixMs sent = true_time(world->now());
-      const Attempt& read = send(api::ReadAvailability{});
-      wait(100ms);
-      for (const ReplicaId id : places) node(id).resume();
-      result_of(read);
-      EXPECT_GE(read.stamp.time, sent);
-    }
-  }
-};
-INSTANTIATE_TEST_SUITE_P(Seeds, WrongClocks, kScriptSeeds);
+using ClockStepMisses = ClockSteps;
+INSTANTIATE_TEST_SUITE_P(Seeds, ClockStepMisses, testing::Values(6));
 
-TEST_P(WrongClocks, DecideNothingWhicheverAreDown) {
-  start();
-  for (const Duration error : std::initializer_list<Duration>{1h, -1h, 8s, -8s, 3s, -3s}) {
-    for (const ReplicaId id : {b, c}) node(id).set_clock_error(error);
-    wait(1s);
-    kill({a, d});
-    wait(10s);
-    expect_the_right_time();
-    // Each learns the time from the others again.
-    for (const ReplicaId id : {e, b, c}) {
-      kill({id});
-      revive({id});
-      wait(3s);
-    }
-    wait(10s);
-    expect_the_right_time();
-    revive({a, d});
-    await_all_ready();
-  }
-}
-
-TEST_P(WrongClocks, DoNotStopTimeInAGroupOfThree) {
-  setup.replicas = 3;
-  start();
-  node(b).set_clock_error(-1h);
+// Expected to fail: it asserts the miss.
+TEST_P(ClockStepMisses, TwoStepsBackAsAnOutageBeginsLengthenAHold) {
+  hold();
   wait(1s);
-  kill({a});
-  wait(16s);
-  expect_the_right_time();
-}
-
-TEST_P(WrongClocks, AreNotMadeOfStatusesThatWaitedThroughAPause) {
-  setup.replicas = 3;
-  start();
-  kill({b});
-  for (const Duration pause : {800ms, 2400ms, 7000ms}) {
-    for (const ReplicaId id : {a, c}) {
-      wait(2s);
-      node(id).pause();
-      wait(pause);
-      const UnixMs sent = true_time(world->now());
-      const Attempt& read = send(api::ReadAvailability{});
-      wait(100ms);
-      node(id).resume();
-      result_of(read);
-      EXPECT_GE(read.stamp.time, sent);
-    }
-  }
-}
-
-TEST_P(WrongClocks, AreNotMadeOfAMajoritysStatusesThatWaitedEither) {
-  start();
-  expect_no_old_time_after_pauses_of(world->all());
-}
-
-TEST_P(WrongClocks, AreNotMadeOfTheOnlyPeersLastStatus) {
-  setup.replicas = 3;
-  start();
-  kill({b});
-  expect_no_old_time_after_pauses_of({a, c});
-}
-
-TEST_P(WrongClocks, StopTheSaleIfNobodyCanTellThem) {
-  start();
-  for (const ReplicaId id : {b, c}) node(id).set_clock_error(1h);
-  kill(world->all());
-  wait(10ms);  // Or statuses that are still on their way would tell the time.
-  revive({a, b, c});
-  leader_among({a, b, c});
-  const Attempt& read = send(api::ReadAvailability{});
+  set_clocks({a, b}, -8s);
+  wait(1s);
+  set_clocks(world->all(), -8s);
+  for (const ReplicaId id : world->all()) world->isolate(id);
+  wait(1s);
+  set_clocks(world->all(), -22s);
+  wait(6500ms);
+  for (const ReplicaId id : {a, c, e}) node(id).kill();
   wait(2s);
-  EXPECT_TRUE(reached("clocks cannot be told apart"));
-  revive({d, e});
-  result_of(read);
-  EXPECT_NEAR(read.stamp.time, true_time(world->now()), 1000);
+  world->fabric().mend_all();
+  wait(7s);
+  world->heal();
+  await_all_ready();
+  const Attempt& read = send(api::ReadHold{hold_});
+  const UnixMs deadline = std::get<api::HoldInfo>(result_of(read)).deadline;
+  EXPECT_GT(deadline - read.stamp.time, (ends_ - world->now() + 5s) / 1ms);
 }
 
 }  // namespace

@@ -151,6 +151,7 @@ TEST(Encodings, AFileThatListsBothShowsThatAMatchIsChance) {
 TEST(Encodings, ExpectedToFailOnRarerSpoilings) {
   EXPECT_EQ(adding_areas("Stalls,5", "StallsÂ,5"), "");
   EXPECT_EQ(adding_areas("Süd,5", "SĂŒd,5"), "");
+  EXPECT_EQ(adding_areas("3-4,5", "3.IV,5"), "");
   EXPECT_EQ(adding_areas("3-4,5", "46115,5"), "");
   EXPECT_EQ(adding_areas("1.10,5", "1.1,5"), "");
 }

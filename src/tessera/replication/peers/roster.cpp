@@ -87,14 +87,7 @@ bool Roster::may_lead(ReplicaId id) const {
 void Roster::note_turn() {
   const Duration timeout = context_.settings.election_timeout;
   const Instant last = std::exchange(last_turn_, context_.now);
-  if (context_.now < last + timeout) return;
-  if (last >= pause_.drained) pause_.began = last;
-  pause_.drained = context_.now + 4 * timeout;
-}
-
-// Peers soon stop echoing a replica that is paused, so their statuses cannot show that they waited.
-Duration Roster::longest_wait_in_socket() const {
-  return context_.now < pause_.drained ? context_.now - pause_.began : 0us;
+  if (context_.now >= last + timeout) backlog_read_ = context_.now + 4 * timeout;
 }
 
 bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& status,
@@ -118,7 +111,10 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
   if (header.from != context_.id && (replaced(next) || displaced(next))) return false;
   if (header.from != context_.id) {
     const Duration round_trip(run_clock_us() - std::min(echo, run_clock_us()));
-    next.round_trip = next.answers ? round_trip : longest_wait_in_socket();
+    next.round_trip = next.answers ? round_trip : 0us;
+    // Peers soon stop echoing a replica that is paused, so a status may have waited unseen.
+    const Duration prompt = paths_.distance(header.from) + context_.settings.election_timeout;
+    next.from_a_pause = context_.now < backlog_read_ && (!next.answers || round_trip > prompt);
     paths_.hear(header.from, run != peer.run, status,
                 next.answers ? std::optional(round_trip) : std::nullopt);
     take(status.grant, paths_.link_queue());
@@ -266,10 +262,13 @@ Address Roster::address(ReplicaId id) const {
 
 // A status may have waited, on the way or through a pause here, for all of its round trip.
 bool Roster::is_timely(ReplicaId id) const {
-  return heard_lately(id) && static_cast<UnixMs>(peers_[id].round_trip / 1ms) <= kMostClockGapMs;
+  const Peer& peer = peers_[id];
+  return heard_lately(id) && !peer.from_a_pause &&
+         static_cast<UnixMs>(peer.round_trip / 1ms) <= kMostClockGapMs;
 }
 
 Clocks Roster::clocks() const {
+  constexpr UnixMs kLateSlackMs = 1'000;
   const std::optional<UnixMs> own = reckoning();
   Clocks clocks(context_.membership.quorum(), own);
   for (ReplicaId id = 0; id < context_.size(); ++id) {
@@ -280,7 +279,12 @@ Clocks Roster::clocks() const {
     const UnixMs clock = peer.status.clock + since;
     const auto reckoned =
         peer.status.reckoned ? std::optional(*peer.status.reckoned + since) : std::nullopt;
-    clocks.add(std::clamp(own.value_or(clock), clock, clock + most_late),
+    // A clock that no lateness explains has stepped, or is wrong. A long round trip may be due to
+    // its own pause, and must not hide part of that step.
+    const bool explained = own.value_or(clock) <= clock + most_late + kLateSlackMs;
+    const UnixMs queued = (paths_.queue_from(id) + paths_.distance(id)) / 1ms;
+    const UnixMs late = explained ? most_late : std::min(most_late, queued);
+    clocks.add(std::clamp(own.value_or(clock), clock, clock + late),
                id == context_.id ? own : reckoned);
   }
   return clocks;

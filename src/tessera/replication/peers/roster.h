@@ -18,7 +18,8 @@ struct Peer {
   wire::Status status;    // Without its lists.
   Address source;         // Where that came from.
   bool answers = false;   // Its status echoes one of this run's, so it is no older than this run.
-  Duration round_trip{};  // By that echo. Without one, the longest that it may have waited here.
+  Duration round_trip{};  // By that echo, or zero without one.
+  bool from_a_pause = false;  // Its status may have waited here through one.
 
   // The last committed entry that it has synced. Unlike an acknowledgement, this outlives a term.
   Index reached{};
@@ -137,7 +138,6 @@ class Roster {
   void note_return();
   void time_paths();
   void note_turn();
-  [[nodiscard]] Duration longest_wait_in_socket() const;
   [[nodiscard]] uint64_t run_clock_us() const {
     return first_us_ + (context_.now - began_).count();
   }
@@ -153,11 +153,7 @@ class Roster {
   AddressBook book_;
   Instant began_;
   Instant last_turn_;
-  // The last gap between turns, and when all that came in it will have been read.
-  struct {
-    Instant began;
-    Instant drained = Instant::min();
-  } pause_;
+  Instant backlog_read_ = Instant::min();  // What came in the last long gap between turns.
   uint64_t first_us_;  // Random, so that an echo of an earlier run's clock is out of range.
   std::array<Peer, kMaxReplicas> peers_;
   // The group's time, and when it was that.

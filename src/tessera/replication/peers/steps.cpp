@@ -55,19 +55,20 @@ std::optional<Step> Steps::watch(UnixMs time, UnixMs log_time, const Readings& r
   const bool log_went_back = log_time < std::exchange(log_time_, log_time);
   // It may have come at any time since the last look, and have been logged since.
   const UnixMs earliest = std::exchange(time_, time);
-  if (!steps) return unlogged_;
-
-  Step step = unlogged_.value_or(Step{earliest, earliest});
-  step.to += moved;
-  unlogged_.reset();
-  const bool log_is_before_it =
-      std::exchange(log_on_time_, false) || (!log_went_back && log_time > time + kMostClockGapMs);
-  if (step.from + kMostClockGapMs < step.to ||
-      (step.to + kMostClockGapMs < step.from && log_is_before_it))
-    unlogged_ = step;
-  forget_if_logged(time, log_time);
-  // The clocks are no longer far behind it, so only a quorum's looks can prove it.
-  if (unlogged_ && step.to < step.from && step.from <= time + kMostClockGapMs) knows_ = false;
+  if (steps) {
+    Step step = unlogged_.value_or(Step{earliest, earliest});
+    step.to += moved;
+    unlogged_.reset();
+    const bool log_is_before_it =
+        std::exchange(log_on_time_, false) || (!log_went_back && log_time > time + kMostClockGapMs);
+    if (step.from + kMostClockGapMs < step.to ||
+        (step.to + kMostClockGapMs < step.from && log_is_before_it))
+      unlogged_ = step;
+    forget_if_logged(time, log_time);
+  }
+  // Once the clocks are no longer far behind a step back, only a quorum's looks can prove it.
+  if (unlogged_ && unlogged_->to < unlogged_->from && unlogged_->from <= time + kMostClockGapMs)
+    knows_ = false;
   return unlogged_;
 }
 
@@ -76,13 +77,17 @@ std::optional<Step> Steps::ask(const Looks& looks, size_t quorum, Instant now) {
   // The log may have taken entries, and steps, since a look. Still, no more than the look's age has
   // passed since the later of the two.
   const auto from = [&](const Look& look) { return std::max(look.time, log_time_); };
-  const auto age = [&](const Look& look) -> UnixMs { return (now - look.at) / 1ms; };
-  const auto reckoned = [&](const Look& look) { return from(look) + age(look); };
   // The log ends as it did then, or at about that time, so it has taken no step since.
   const auto is_current = [&](const Look& look) {
     return look.time - look.idle_ms == log_time_ ||
            from(look) - std::min(look.time, log_time_) <= kMostClockGapMs;
   };
+  // In that case, what the log has gained since is part of the age.
+  const auto age = [&](const Look& look) {
+    const UnixMs whole = (now - look.at) / 1ms;
+    return is_current(look) ? whole - std::min(whole, from(look) - look.time) : whole;
+  };
+  const auto reckoned = [&](const Look& look) { return from(look) + age(look); };
   // Each way, the one that leaves the least for a step, since a monotonic clock may be wrong.
   const Look latest = std::ranges::max(
       looks, {}, [&](const Look& look) { return std::pair(is_current(look), reckoned(look)); });
