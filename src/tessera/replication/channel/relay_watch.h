@@ -29,8 +29,10 @@ class RelayWatch {
   }
   // A new body, or a silence that is news, is asked about after `quick`. Otherwise after `slow`.
   [[nodiscard]] Instant due(Instant sent, Duration quick, Duration slow) const {
-    // A relay that holds it for a live group will not forget it.
-    if (unanswered_ == 0 && asked_ > sent) slow = std::max(slow, (asked_ - sent) / 2);
+    // A relay that holds it for a live group will not forget it. But its word that it lacks one
+    // body of several may have been lost.
+    if (unanswered_ == 0 && asked_ > sent)
+      slow = std::max(slow, std::min((asked_ - sent) / 2, kLongestBackoff));
     if (unanswered_ == 1) quick = std::min(quick, Timing::kFirstProbe);
     return asked_ + (asked_ <= sent || (unanswered_ > 0 && unanswered_ < 2 * kAsks) ? quick : slow);
   }
@@ -46,6 +48,7 @@ class RelayWatch {
 
  private:
   static constexpr int kAsks = 2;
+  static constexpr Duration kLongestBackoff = 400ms;
 
   ReplicaId relay_ = kNoReplica;
   int unanswered_ = 0;
