@@ -326,6 +326,9 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 | A chaos run answered 37% of its load | [known-h](bugs/known-h-a-chaos-run-answered-a-third.md) |
 | Two runs of seat maps had error answers of unknown status | [known-j](bugs/known-j-errors-beside-seat-maps.md) |
 | The last lines of the log were lost at an abort | [last-lines-lost-at-an-abort](bugs/last-lines-lost-at-an-abort.md) |
+| A look that was a few seconds older than the log shortened a step forward | [last11-1](bugs/last11-1-older-look-shortens-a-step-forward.md) |
+| A pause of under 5 s shrank a step back | [last11-2](bugs/last11-2-short-pause-shrinks-a-step-back.md) |
+| A replica that saw a step back long before it could lead never logged it | [last11-3](bugs/last11-3-step-back-seen-live-in-an-outage-is-unlogged.md) |
 | Moves were undone for "clocks too far apart" with one clock | [late-step-taken-for-a-wrong-clock](bugs/late-step-taken-for-a-wrong-clock.md) |
 | One machine whose clocks both leapt expired every hold | [late4-1](bugs/late4-1-one-clock-ahead-expires-all-holds.md) |
 | After a pause of all, the leader sold past the close | [late4-2](bugs/late4-2-closed-sale-still-sells-after-a-pause.md) |
@@ -397,6 +400,7 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 | A replica on a shared port could not restart while it was renumbered | [page6-4](bugs/page6-4-shared-port-replica-cannot-restart-while-renumbering.md) |
 | A client's path is checked later than the first tests asked | [paths-of-clients-are-checked-late](bugs/paths-of-clients-are-checked-late.md) |
 | The proofs of deleted clusters piled up in `/dev/shm` | [proofs-pile-up](bugs/proofs-pile-up.md) |
+| A thin client's calls waited for seconds after an outage | [record11-1](bugs/record11-1-calls-stay-stuck-after-an-outage-with-relays.md) |
 | Two clocks that were 4.5 s ahead decided the time after a restart | [record5-1](bugs/record5-1-two-clocks-under-5-s-ahead-decide-after-a-restart.md) |
 | A restored leader forgot its hand-over, and voted twice | [record7-1](bugs/record7-1-restored-leader-forgets-its-hand-over.md) |
 | A new leader that had heard only the old one dropped a step of the clocks | [record7-2](bugs/record7-2-new-leader-that-heard-few-clocks-drops-a-step.md) |
@@ -452,6 +456,7 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 | A thread that failed, or could not start, gave no useful message | [threads-that-fail](bugs/threads-that-fail.md) |
 | A total with a price of its own went on sale | [total-with-its-own-price-goes-on-sale](bugs/total-with-its-own-price-goes-on-sale.md) |
 | Two leads about 429, which needed no change | [two-leads-about-429](bugs/two-leads-about-429.md) |
+| Two steps back at the start of an outage lengthen holds | [two-steps-back-as-an-outage-begins](bugs/two-steps-back-as-an-outage-begins.md) |
 | Past capacity the load may not get even (open) | [uneven-load-past-capacity](bugs/uneven-load-past-capacity.md) |
 | Set-aside files that could not be read stopped a healthy replica | [unreadable-set-aside-files](bugs/unreadable-set-aside-files.md) |
 | A receipt overturned the vouch for an unused founder | [vouch-for-an-unused-founder](bugs/vouch-for-an-unused-founder.md) |

@@ -94,3 +94,16 @@ The same again, and then `scripts/bench-gateway 6 512 1024`, on a quiet host: no
 | | p99 (ms) | 15.7, 14.9, 15.0 | 15.5, 16.3, 15.6 |
 
 Between the median runs, the p50 is 0.2 ms longer at 100,000 and 0.4 ms at 300,000, and the p99 0.6 and 0.5 ms. Every pair of ranges overlaps.
+
+## At 2e51f677
+
+The on-sale once more, on the last change of the program. Every request was answered, and every check passed. The waits for the host were 23, 4 and 2 s in the runs of d131133, and 19, 0 and 0 s in the others.
+
+| Rate | Figure | d131133 | 2e51f677 |
+|---|---|---|---|
+| 100,000 | p50 (ms) | 6.67, 5.98, 4.78 | 4.96, 5.20, 5.42 |
+| | p99 (ms) | 26.56, 12.70, 9.02 | 9.86, 9.54, 9.89 |
+| 300,000 | p50 (ms) | 9.70, 9.38, 9.47 | 9.95, 9.12, 9.09 |
+| | p99 (ms) | 15.55, 15.20, 14.97 | 35.33, 14.46, 14.34 |
+
+The host's noise is larger than any difference here, so the figures at 2149a80e stand for the cost.
