@@ -329,6 +329,7 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 | A look that was a few seconds older than the log shortened a step forward | [last11-1](bugs/last11-1-older-look-shortens-a-step-forward.md) |
 | A pause of under 5 s shrank a step back | [last11-2](bugs/last11-2-short-pause-shrinks-a-step-back.md) |
 | A replica that saw a step back long before it could lead never logged it | [last11-3](bugs/last11-3-step-back-seen-live-in-an-outage-is-unlogged.md) |
+| A late step of a retired group left an arrival open in group 0 for good | [late-step-of-a-retired-group-begins-an-arrival](bugs/late-step-of-a-retired-group-begins-an-arrival.md) |
 | Moves were undone for "clocks too far apart" with one clock | [late-step-taken-for-a-wrong-clock](bugs/late-step-taken-for-a-wrong-clock.md) |
 | One machine whose clocks both leapt expired every hold | [late4-1](bugs/late4-1-one-clock-ahead-expires-all-holds.md) |
 | After a pause of all, the leader sold past the close | [late4-2](bugs/late4-2-closed-sale-still-sells-after-a-pause.md) |

@@ -24,6 +24,11 @@ TEST(MoveSeeds, ToursAmidBackupsAndRetirementsPass) {
     EXPECT_EQ(run_move_seed(seed, 0, Plot::kTour).violation, std::nullopt) << seed;
 }
 
+TEST(MoveSeeds, ALateStepOfARetiredGroupBeginsNoArrival) {
+  for (const uint64_t seed : {4312147, 4313522, 4317123, 4319104})
+    EXPECT_EQ(run_move_seed(seed, 0, Plot::kTour).violation, std::nullopt) << seed;
+}
+
 TEST(MoveSeeds, ATargetRefusesACopyThatLacksChanges) {
   reached_marks().clear();
   const PlantedBug bug("late_changes_left");

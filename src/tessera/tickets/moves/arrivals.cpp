@@ -70,6 +70,11 @@ api::StepTaken Arrivals::take(const Open& step, Stamp stamp) {
     return refuse(attempt, MoveProblem::kNotOpen);
   if (outdated && residences_.keeps_departed(stamp.time))
     return refuse(attempt, MoveProblem::kBackup);
+  // It was under way when its source retired, and nobody would follow it up.
+  if (!residences_.first_rules() && holdings_.inventory.catalogue().closure_of(attempt.source) ==
+                                        inventory::Catalogue::Closure::kInherited) {
+    return {.problem = MoveProblem::kInterrupted};
+  }
   if (!clocks_agree(step.time, stamp.time)) return refuse(attempt, MoveProblem::kClocks);
   if (known.stay != Stay::kAway) holdings_.drop(attempt.event);
   residences_.learn(step.source);
