@@ -402,6 +402,7 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 | A client's path is checked later than the first tests asked | [paths-of-clients-are-checked-late](bugs/paths-of-clients-are-checked-late.md) |
 | The proofs of deleted clusters piled up in `/dev/shm` | [proofs-pile-up](bugs/proofs-pile-up.md) |
 | A thin client's calls waited for seconds after an outage | [record11-1](bugs/record11-1-calls-stay-stuck-after-an-outage-with-relays.md) |
+| A crash just after a step back hides a later step forward | [record12-1](bugs/record12-1-crash-just-after-a-step-back-hides-a-step-forward.md) |
 | Two clocks that were 4.5 s ahead decided the time after a restart | [record5-1](bugs/record5-1-two-clocks-under-5-s-ahead-decide-after-a-restart.md) |
 | A restored leader forgot its hand-over, and voted twice | [record7-1](bugs/record7-1-restored-leader-forgets-its-hand-over.md) |
 | A new leader that had heard only the old one dropped a step of the clocks | [record7-2](bugs/record7-2-new-leader-that-heard-few-clocks-drops-a-step.md) |

@@ -73,6 +73,19 @@ TEST(FrozenMajority, IsTakenForAStepThatItsWitnessDoesNotUndo) {
   EXPECT_FALSE(steps.watch(woken + 150, woken, {at(150), at(150), at(15'150)}));
 }
 
+// Expected to fail: it asserts the miss. The log has taken a step back that no saved look shows.
+TEST(LooksThatLagTheLog, HideAStepForward) {
+  const Instant restart = Instant{} + 2s;
+  const UnixMs log_time = kStart - kHourMs;
+  const auto step_by_looks_at = [&](UnixMs time) {
+    Steps steps;
+    steps.watch(log_time + 62'000, log_time, {});
+    return steps.ask(Steps::Looks(3, Look{time, Instant{}}), 2, restart);
+  };
+  ASSERT_TRUE(step_by_looks_at(log_time));
+  EXPECT_FALSE(step_by_looks_at(kStart));
+}
+
 TEST_F(Stepping, IsNotALeapOfOneMonotonicClock) {
   EXPECT_EQ(watch(kStart + 50, kHourMs, 50), kNone);
   EXPECT_EQ(watch(kStart + 100, kHourMs + 50, kHourMs), kNone);
