@@ -35,9 +35,11 @@ function(tessera_modules_beneath name out)
 endfunction()
 
 # Builds the current folder as the library PREFIXNAME, on other modules with the same prefix.
+# What the module keeps only for older releases lies in src/tessera/compat/NAME, and is built with it.
 function(tessera_library prefix name)
   cmake_parse_arguments(arg "" "" "USES;LIBS;PRIVATE_LIBS" ${ARGN})
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
+  set(compat ${PROJECT_SOURCE_DIR}/src/tessera/compat/${name})
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h ${compat}/*.cpp ${compat}/*.h)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   list(TRANSFORM arg_USES PREPEND ${prefix})
   set(target ${prefix}${name})

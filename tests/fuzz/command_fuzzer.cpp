@@ -28,7 +28,7 @@ class Pair {
     const Stamp stamp{position_of(index_, 0), time_};
     Sink sink;
     for (StateMachine* service : {steady_.get(), restarted_.get()}) {
-      service->begin_entry(index_, time_, /*stepped=*/false);
+      service->begin_entry({index_, time_});
       if (request.kind == RequestKind::kRead) {
         service->read(request, stamp, sink);
       } else {

@@ -16,7 +16,7 @@ class ErasingMachine final : public Machine, private Service {
   void checkpoint(Bytes /*meta*/, std::function<void()> /*durable*/) override {}
 
  private:
-  void begin_entry(Index /*index*/, UnixMs /*time*/, bool /*stepped*/) override {}
+  void begin_entry(const EntryStart& /*entry*/) override {}
   void write(const Request& /*request*/, Stamp /*stamp*/, AnswerSink& /*sink*/) override {}
   void read(const Request& /*request*/, Stamp /*stamp*/, AnswerSink& /*sink*/) override {}
   Checksum sample_state() override { return {}; }

@@ -162,7 +162,8 @@ void FakeMachine::install(Snapshot snapshot, std::function<void(bool)> done) {
   });
 }
 
-void FakeMachine::begin_entry(Index index, UnixMs time, bool stepped) {
+void FakeMachine::begin_entry(const EntryStart& entry) {
+  const auto [index, time, stepped, format] = entry;
   require(index == applied_ + 1, "agreement: replica {} applies {} after {}", life_.id,
           number(index), number(applied_));
   if (number(applied_) % kStateCheckEvery == 0) {
@@ -170,7 +171,7 @@ void FakeMachine::begin_entry(Index index, UnixMs time, bool stepped) {
   }
   applied_ = index;
   oracle_.applied_entry(life_, index, time, stepped);
-  state_->begin_entry(index, time, stepped);
+  state_->begin_entry(entry);
 }
 
 void FakeMachine::write(const Request& request, Stamp stamp, AnswerSink& sink) {

@@ -54,7 +54,7 @@ class FakeMachine final : public Machine, public Snapshots, private Service {
   [[nodiscard]] bool checkpointing() const { return checkpointing_; }
 
  private:
-  void begin_entry(Index index, UnixMs time, bool stepped) override;
+  void begin_entry(const EntryStart& entry) override;
   void expect(std::span<const Request> requests) override { state_->expect(requests); }
   void write(const Request& request, Stamp stamp, AnswerSink& sink) override;
   void read(const Request& request, Stamp stamp, AnswerSink& sink) override;

@@ -50,7 +50,7 @@ class TallyService final : public StateMachine {
   explicit TallyService(std::shared_ptr<state::Backend> backend)
       : backend_(std::move(backend)), store_(std::make_unique<state::Store>(backend_)) {}
 
-  void begin_entry(Index /*index*/, UnixMs /*time*/, bool /*stepped*/) override {}
+  void begin_entry(const EntryStart& /*entry*/) override {}
 
   void write(const Request& request, Stamp stamp, AnswerSink& sink) override {
     const bool whole = request.kind == RequestKind::kKeptPayload && request.payload_size > 0;

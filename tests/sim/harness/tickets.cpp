@@ -24,9 +24,9 @@ class TicketMachine final : public StateMachine {
         entry_times_(entry_times),
         watcher_(watcher) {}
 
-  void begin_entry(Index index, UnixMs time, bool stepped) override {
-    entry_times_[index_ = index] = {time, stepped};
-    service_.begin_entry(index, time, stepped);
+  void begin_entry(const EntryStart& entry) override {
+    entry_times_[index_ = entry.index] = {entry.time, entry.stepped};
+    service_.begin_entry(entry);
   }
   void expect(std::span<const Request> requests) override { service_.expect(requests); }
   void write(const Request& request, Stamp stamp, AnswerSink& sink) override {

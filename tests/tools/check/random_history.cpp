@@ -32,7 +32,7 @@ class RandomSale : AnswerSink {
         history_.rewinds.push_back({0, history_.index + 1, from, history_.time});
       }
       if (one_in(40)) restart();
-      service_->begin_entry(++history_.index, history_.time, forward);
+      service_->begin_entry({++history_.index, history_.time, forward});
       const uint16_t requests = below(6);
       for (uint16_t ordinal = 0; ordinal < requests; ++ordinal) submit(draw_call(), ordinal);
     }

@@ -4,10 +4,10 @@
 
 namespace tessera::server {
 
-void DigestingService::begin_entry(Index index, UnixMs time, bool stepped) {
+void DigestingService::begin_entry(const EntryStart& entry) {
   take_due_digests();
-  applied_ = index;
-  service_->begin_entry(index, time, stepped);
+  applied_ = entry.index;
+  service_->begin_entry(entry);
 }
 
 bool DigestingService::install(const Snapshot& snapshot) {

@@ -19,7 +19,7 @@ class DigestingService final : public Service {
   DigestingService(std::unique_ptr<service::TicketService> service, Index applied)
       : service_(std::move(service)), applied_(applied) {}
 
-  void begin_entry(Index index, UnixMs time, bool stepped) override;
+  void begin_entry(const EntryStart& entry) override;
   void expect(std::span<const Request> requests) override { service_->expect(requests); }
   void write(const Request& request, Stamp stamp, AnswerSink& sink) override {
     service_->write(request, stamp, sink);

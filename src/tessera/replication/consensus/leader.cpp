@@ -64,7 +64,7 @@ Index Leader::append(wire::Entry entry, uint8_t flags) {
   RaftLog& log = parts_.log;
   entry.term = parts_.context.term;
   if (entry.membership) entry.membership->since = log.last() + 1;
-  entry.rules = kLogFormat | flags;
+  entry.rules = parts_.context.format | flags;
   entry.ballots = std::exchange(ballots_, {});
   entry.chain.era = era_;
   entry.chain.hash = entry.hash_after(log.chain_at(log.last()));

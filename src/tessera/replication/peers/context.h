@@ -10,6 +10,7 @@
 #include "tessera/replication/ports/settings.h"
 #include "tessera/replication/wire/limits.h"
 #include "tessera/replication/wire/membership.h"
+#include "tessera/replication/wire/request.h"
 
 namespace tessera::peers {
 
@@ -34,8 +35,9 @@ struct Context {
   Index commit{};
   // The part of the commit that a majority holds whole: in state and log, with no hole between.
   Index solid{};
-  Membership membership;     // The newest in the log, committed or not.
-  std::optional<Look> look;  // At first an earlier run's, if the machine remembers it.
+  Membership membership;        // The newest in the log, committed or not.
+  uint8_t format = kLogFormat;  // The rules in force: those of the newest entry in the log.
+  std::optional<Look> look;     // At first an earlier run's, if the machine remembers it.
 
   Run run;
   // Those that it may have allowed to stand in the next term. An earlier run may have allowed any.

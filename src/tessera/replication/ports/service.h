@@ -25,6 +25,13 @@ class AnswerSink {
   virtual void defer(LateAnswer late) = 0;
 };
 
+struct EntryStart {
+  Index index{};
+  UnixMs time = 0;
+  bool stepped = false;
+  uint8_t format = kLogFormat;  // By whose rules it is applied. It never falls along a log.
+};
+
 // Deterministic: equal calls give equal answers and state, on every replica and across restarts.
 // One thread calls it. A request's bytes are untrusted.
 class Service {
@@ -33,7 +40,7 @@ class Service {
 
   // Comes before each entry's requests. If the clocks have `stepped` forward, or the time is before
   // the last entry's, none has passed since that one, and what was timed by them moves with them.
-  virtual void begin_entry(Index index, UnixMs time, bool stepped) = 0;
+  virtual void begin_entry(const EntryStart& entry) = 0;
   // A hint that changes nothing: these requests come next, so their cache misses can overlap.
   virtual void expect(std::span<const Request> /*requests*/) {}
   // A repeated ID is answered with its original stamp and result.

@@ -1,6 +1,6 @@
 #include "tessera/replication/wire/checkpoint_meta.h"
 
-#include "tessera/replication/wire/format_1.h"
+#include "tessera/compat/wire/format_1.h"
 
 namespace tessera {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "tessera/replication/wire/format_1.h"
+#include "tessera/compat/wire/format_1.h"
 
 namespace tessera::wire {
 

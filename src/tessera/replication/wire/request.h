@@ -15,7 +15,10 @@ struct RequestId {
   auto operator<=>(const RequestId&) const = default;
 };
 
-constexpr uint8_t kLogFormat = 3;
+// The newest rules that this release can run. A group that is being upgraded runs the previous
+// release's until its log switches.
+constexpr uint8_t kLogFormat = 4;
+constexpr uint8_t kPreviousFormat = 3;
 
 enum class RequestKind : uint8_t {
   kRead,         // Has no ID, and runs on one replica.

@@ -73,7 +73,8 @@ TicketService::TicketService(std::shared_ptr<state::Backend> backend, GroupId gr
 
 TicketService::~TicketService() = default;
 
-void TicketService::begin_entry(Index index, UnixMs time, bool stepped) {
+void TicketService::begin_entry(const EntryStart& entry) {
+  const auto [index, time, stepped, format] = entry;
   parts_->index = index;
   parts_->written = api::kCatalogue;
   if (stepped) parts_->custody.on_skipped(parts_->inventory.skip_to(time));

@@ -33,8 +33,8 @@ class TicketService final : public Service {
                 ForEach for_each = in_turn);
   ~TicketService() override;
 
-  void begin_entry(Index index, UnixMs time, bool stepped) override;
-  void begin_entry(Index index, UnixMs time) { begin_entry(index, time, false); }
+  void begin_entry(const EntryStart& entry) override;
+  void begin_entry(Index index, UnixMs time) { begin_entry({index, time}); }
   void expect(std::span<const Request> requests) override;
   void write(const Request& request, Stamp stamp, AnswerSink& sink) override;
   void read(const Request& request, Stamp stamp, AnswerSink& sink) override;

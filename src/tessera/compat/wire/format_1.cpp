@@ -1,4 +1,4 @@
-#include "tessera/replication/wire/format_1.h"
+#include "tessera/compat/wire/format_1.h"
 
 namespace tessera::wire::format_1 {
 namespace {
