@@ -9,6 +9,15 @@ if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
 endif()
 set(CMAKE_CXX_FLAGS_RELWITHDEBINFO "-O2 -g1 -DNDEBUG")
 
+# A folder's files are compiled as one unit, so the headers that they share are read once. Names in
+# anonymous namespaces must therefore differ within a folder. The lint reads each file alone.
+if(NOT DEFINED CMAKE_UNITY_BUILD)
+  set(CMAKE_UNITY_BUILD ON)
+endif()
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
+# GCC takes a unit's files for headers, in which a field of a private type would be a mistake.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
+
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 # GCC sees uninitialised bytes in every copy of an absl::InlinedVector.
 add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)

@@ -11,3 +11,5 @@ target_link_libraries(tessera-sim PRIVATE tessera_sim CLI11::CLI11)
 
 tessera_test(sim USES sim)
 target_compile_definitions(sim_test PRIVATE TESSERA_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+# As one unit each, they would be the last of the build to finish.
+set_target_properties(tessera_sim sim_test PROPERTIES UNITY_BUILD_BATCH_SIZE 12)

@@ -10,9 +10,9 @@ namespace tessera::sim {
 namespace {
 
 // No promise bounds how long an interrupted move takes, but it must end.
-constexpr Duration kSettleLimit = 40s;
+constexpr Duration kMovesSettleLimit = 40s;
 
-Settings draw_settings(Random& random) {
+Settings draw_move_settings(Random& random) {
   Settings settings;
   settings.max_datagram_bytes = random.one_of<size_t>({1472, 8972, 65507});
   settings.retained_bytes = random.one_of({16 * kKiB, 256 * kMiB});
@@ -21,7 +21,7 @@ Settings draw_settings(Random& random) {
   return settings;
 }
 
-Weather draw_weather(Random& random) {
+Weather draw_move_weather(Random& random) {
   Weather weather;
   weather.delay = random.one_of<Duration>({30us, 500us, 1500us});
   weather.jitter = random.skewed(0us, weather.delay);
@@ -50,7 +50,7 @@ class Story {
  public:
   // Braces, so that the draws have an order.
   Story(Random& random, int verbosity, Plot plot)
-      : cluster_{random.next(), verbosity, draw_settings(random), draw_groups(random, plot),
+      : cluster_{random.next(), verbosity, draw_move_settings(random), draw_groups(random, plot),
                  random.one_of<size_t>({3, 3, 3, 3, 5})},
         random_(cluster_.random()),
         chief_(cluster_, Cluster::kFirstClientIp, KeyKind::kOperator, cluster_.size()),
@@ -80,7 +80,7 @@ class Story {
 
  private:
   void open() {
-    cluster_.fabric().weather() = draw_weather(random_);
+    cluster_.fabric().weather() = draw_move_weather(random_);
     for (const GroupId id : cluster_.running()) {
       const Duration error = random_.between(0ms, 600ms) - 300ms;
       const auto checkpoint_time = random_.one_of<Duration>({5ms, 5ms, 200ms});
@@ -98,7 +98,7 @@ class Story {
       chief_.insist(id, decode<api::Command>(Tickets::creation(1s).command).value(),
                     [this, id](const std::optional<api::Result>&, Stamp) { doomed_ = id; });
     });
-    cluster_.run_until("the events' creation", kSettleLimit,
+    cluster_.run_until("the events' creation", kMovesSettleLimit,
                        [&] { return audience_.events().size() == events && doomed_ != 0; });
     audience_.set_buying(true);
     cluster_.run_for(random_.between(0ms, 400ms));
@@ -273,21 +273,21 @@ class Story {
     audience_.set_buying(false);
     faults_.heal();
     movers_.set_lateness(0);
-    cluster_.run_until("the end of all calls", kSettleLimit, [this] {
+    cluster_.run_until("the end of all calls", kMovesSettleLimit, [this] {
       return audience_.open() == 0 && orders_open_ == 0 && !backups_.under_way();
     });
     for (const api::EventId event : audience_.events()) order(event, api::PinEvent{false});
     order(doomed_, api::PinEvent{false});
-    cluster_.run_until("the end of all moves", kSettleLimit,
+    cluster_.run_until("the end of all moves", kMovesSettleLimit,
                        [this] { return !retiring_ && orders_open_ == 0 && is_at_rest(); });
     audience_.restart_one();
     audience_.audit();
     if (random_.chance(0.2)) backups_.start();
-    cluster_.run_until("the audit", kSettleLimit,
+    cluster_.run_until("the audit", kMovesSettleLimit,
                        [this] { return audience_.open() == 0 && !backups_.under_way(); });
-    cluster_.run_until("the catalogue's news", kSettleLimit,
+    cluster_.run_until("the catalogue's news", kMovesSettleLimit,
                        [this] { return catalogue_is_right(); });
-    cluster_.run_until("the replicas' agreement", kSettleLimit, [this] { return agree(); });
+    cluster_.run_until("the replicas' agreement", kMovesSettleLimit, [this] { return agree(); });
     Tickets::verify(audience_.history(), {}, cluster_.arrivals());
   }
 

@@ -27,7 +27,7 @@ TEST_F(Sale, PayingAfterExpiryDoesNotTakeTheSeatFromItsNewOwner) {
   wait(1000);
   const Purchased second = buy(hold(2, {0, 1}));
   EXPECT_EQ(status(Purchase{first.hold}), Status::kExpired);
-  EXPECT_EQ(get<Order>(ReadOrder{second.order}).buyer, 2);
+  EXPECT_EQ(get<api::Order>(ReadOrder{second.order}).buyer, 2);
   EXPECT_EQ(total(), (Counts{.sold = 1}));
 }
 
@@ -47,7 +47,7 @@ TEST_F(Sale, TwoPurchasesOfOneHoldLearnOneOrder) {
   wait(5000);
   restart();
   EXPECT_EQ(buy(held, "callback", "second payload"), first);
-  EXPECT_EQ(text_of(get<Order>(FindOrder{"browser"}).payload), "first payload");
+  EXPECT_EQ(text_of(get<api::Order>(FindOrder{"browser"}).payload), "first payload");
   EXPECT_EQ(status(FindOrder{"callback"}), Status::kUnknownOrder);
   EXPECT_EQ(total(), (Counts{.free = 2, .sold = 2}));
 }
@@ -100,7 +100,7 @@ TEST_F(Sale, TheHeldPairIsSoldThoughBetterSeatsCameFree) {
   const Held better = hold(1, {0, 2});
   const Held held = get<Held>(HoldBest{2, 2});
   EXPECT_EQ(status(Release{better.hold}), Status::kOk);
-  EXPECT_EQ(get<Order>(ReadOrder{buy(held).order}).places.seats, (SeatRuns{{2, 2}}));
+  EXPECT_EQ(get<api::Order>(ReadOrder{buy(held).order}).places.seats, (SeatRuns{{2, 2}}));
 }
 
 TEST_F(Sale, AdjacencyIsPositionAndNotLabel) {

@@ -18,6 +18,8 @@ tessera_module(cli
     absl::time
     CLI11::CLI11
     fmt::fmt)
+# As one unit, it would be the last of the build to finish.
+set_target_properties(tessera_cli PROPERTIES UNITY_BUILD_BATCH_SIZE 12)
 
 if(NOT TESSERA_SANITIZE)
   find_package(mimalloc REQUIRED)
@@ -33,5 +35,6 @@ add_custom_target(name_the_build
   COMMENT "Naming the build")
 
 add_executable(tessera main.cpp ${build_name})
+set_target_properties(tessera PROPERTIES UNITY_BUILD OFF) # A commit recompiles only its name.
 add_dependencies(tessera name_the_build)
 target_link_libraries(tessera PRIVATE tessera_cli)

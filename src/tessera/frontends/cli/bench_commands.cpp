@@ -27,7 +27,7 @@ constexpr uint64_t kDemoDiskBytes = 1024 * kMiB;
 constexpr uint64_t kDemoMemoryBytes = 2048 * kMiB;
 constexpr double kDemoRatePerCore = 400;
 
-struct Flags {
+struct BenchFlags {
   std::string file;
   std::vector<std::string> overrides;
   double rate = 0;
@@ -62,7 +62,7 @@ CLI::Validator between(double least, double most) {
           ""};
 }
 
-void add_common_flags(CLI::App& command, Flags& flags) {
+void add_common_flags(CLI::App& command, BenchFlags& flags) {
   command.add_option("--rate", flags.rate, "Requests a second, over all clients")
       ->check(between(0.001, 1e9))
       ->capture_default_str();
@@ -87,7 +87,7 @@ void add_common_flags(CLI::App& command, Flags& flags) {
   flags.gateways.add_to(command);
 }
 
-bench::Plan plan_of(const Flags& flags, workload::Workload workload) {
+bench::Plan plan_of(const BenchFlags& flags, workload::Workload workload) {
   flags.gateways.validate();
   bench::Plan plan{.workload = std::move(workload), .rate_per_s = flags.rate};
   plan.share = flags.exchange;
@@ -103,13 +103,14 @@ bench::Plan plan_of(const Flags& flags, workload::Workload workload) {
   return plan;
 }
 
-void apply_settings(const Flags& flags, const workload::Workload& workload, Settings& settings) {
+void apply_settings(const BenchFlags& flags, const workload::Workload& workload,
+                    Settings& settings) {
   for (const std::string& assignment : flags.settings) config::assign(settings, assignment);
   settings.max_datagram_bytes = std::min<size_t>(
       settings.max_datagram_bytes, workload.network.max_datagram_bytes.value_or(UINT32_MAX));
 }
 
-cluster::LocalOptions local_options(const Flags& flags, const bench::Plan& plan) {
+cluster::LocalOptions local_options(const BenchFlags& flags, const bench::Plan& plan) {
   const workload::Workload& workload = plan.workload;
   cluster::LocalOptions options{.groups = flags.groups, .replicas = kReplicasPerGroup};
   options.folder = std::filesystem::path(flags.dir) /
@@ -126,7 +127,7 @@ cluster::LocalOptions local_options(const Flags& flags, const bench::Plan& plan)
   return options;
 }
 
-bench::Results run_on_fresh_cluster(const Flags& flags, bench::Plan& plan) {
+bench::Results run_on_fresh_cluster(const BenchFlags& flags, bench::Plan& plan) {
   bench::validate(plan, flags.groups);
   const cluster::LocalOptions options = local_options(flags, plan);
   fmt::print(stderr, "Starting {} replicas in {}\n", flags.groups * kReplicasPerGroup,
@@ -141,7 +142,7 @@ bench::Results run_on_fresh_cluster(const Flags& flags, bench::Plan& plan) {
                             {config, config::default_key_folder(config), options.folder});
 }
 
-bench::Results run_on_running_cluster(const Flags& flags, bench::Plan& plan) {
+bench::Results run_on_running_cluster(const BenchFlags& flags, bench::Plan& plan) {
   const client::Options options =
       client::load_options(flags.config, KeyKind::kOperator, flags.keys);
   plan.cluster = options.cluster;
@@ -177,7 +178,7 @@ void write_report(const std::string& file, std::string_view text, std::ios::open
 }
 
 // What this share's queues and record will take, roughly.
-size_t generator_bytes(const Flags& flags, const bench::Plan& plan) {
+size_t generator_bytes(const BenchFlags& flags, const bench::Plan& plan) {
   constexpr double kBytesPerRequest = 100;
   constexpr double kQueueSeconds = 30;
   const double seconds = workload::seconds_of(plan.workload.duration);
@@ -189,7 +190,7 @@ size_t generator_bytes(const Flags& flags, const bench::Plan& plan) {
   return static_cast<size_t>(rate * (seconds + kQueueSeconds) * kBytesPerRequest + in_flight);
 }
 
-void run_and_report(const Flags& flags, bench::Plan plan, bool show_reply_shares = false) {
+void run_and_report(const BenchFlags& flags, bench::Plan plan, bool show_reply_shares = false) {
   const bool first = plan.share.rank == 0;
   if (first) write_report(flags.report, "", std::ios::app);  // Fail before the run, not after.
   warm_heap(generator_bytes(flags, plan)).join();
@@ -211,7 +212,7 @@ void run_and_report(const Flags& flags, bench::Plan plan, bool show_reply_shares
 
 void add_bench(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("bench", "Run a workload file, and check every answer");
-  const auto flags = std::make_shared<Flags>();
+  const auto flags = std::make_shared<BenchFlags>();
   command.add_option("file", flags->file, "The workload")->required();
   add_common_flags(command, *flags);
   command.get_option("--rate")->required()->default_str("");
@@ -256,7 +257,7 @@ void add_bench(CLI::App& app) {
 void add_demo(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("demo", "Run a flash sale on 25 local replicas, and kill a leader");
-  const auto flags = std::make_shared<Flags>(Flags{.progress = true, .groups = 5});
+  const auto flags = std::make_shared<BenchFlags>(BenchFlags{.progress = true, .groups = 5});
   flags->rate = kDemoRatePerCore * std::min(os::usable_cores(), 20U);
   flags->disk_bytes = kDemoDiskBytes;
   flags->memory_bytes = std::min(flags->memory_bytes, kDemoMemoryBytes);
@@ -269,7 +270,8 @@ void add_demo(CLI::App& app) {
 void add_chaos(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "chaos", "Throw a seeded random mix of faults at a loaded local cluster, and check it");
-  const auto flags = std::make_shared<Flags>(Flags{.rate = 10'000, .progress = true, .groups = 2});
+  const auto flags =
+      std::make_shared<BenchFlags>(BenchFlags{.rate = 10'000, .progress = true, .groups = 2});
   const auto seed = std::make_shared<uint64_t>(config::random_uid().low >> 32);
   command.add_option("file", flags->file, "A workload to use in place of the built-in one");
   command.add_option("--seed", *seed, "Decides the faults and the load (default: random)");

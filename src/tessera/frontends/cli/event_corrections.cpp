@@ -10,7 +10,7 @@ namespace tessera::cli {
 namespace {
 
 // Most flags go straight into the body that the gateway would get, so that one code reads both.
-struct Flags {
+struct CorrectionFlags {
   json::Object body;
   std::string subject;  // A channel or an order.
   PlaceFlags places;
@@ -38,7 +38,7 @@ struct Flags {
 class Subcommand {
  public:
   Subcommand(CLI::App& event, const char* name, const char* help,
-             void (*action)(SaleSession&, const Flags&))
+             void (*action)(SaleSession&, const CorrectionFlags&))
       : app(SaleSession::add(
             event, name, help, SaleSession::Kind::kKeyed, KeyKind::kOperator,
             [flags = flags, action](SaleSession& session) { action(session, *flags); })) {}
@@ -60,11 +60,11 @@ class Subcommand {
     field("--closes-at", "closes_at", "In the same form");
   }
 
-  std::shared_ptr<Flags> flags = std::make_shared<Flags>();
+  std::shared_ptr<CorrectionFlags> flags = std::make_shared<CorrectionFlags>();
   CLI::App& app;
 };
 
-json::Array prices_of(const Flags& flags, const api::Manifest& event) {
+json::Array prices_of(const CorrectionFlags& flags, const api::Manifest& event) {
   const manifest::ImportOptions units = flags.decimals
                                             ? manifest::ImportOptions{.decimals = flags.decimals}
                                             : manifest::options_for_adding_to(event);
@@ -82,7 +82,7 @@ json::Array prices_of(const Flags& flags, const api::Manifest& event) {
   return prices;
 }
 
-void amend(SaleSession& session, const Flags& flags) {
+void amend(SaleSession& session, const CorrectionFlags& flags) {
   const api::SeatIndex& index = session.index();
   json::Object body = flags.body;
   if (flags.hold_time > 0us) body["hold_ms"] = to_ms(flags.hold_time);
@@ -99,14 +99,14 @@ void amend(SaleSession& session, const Flags& flags) {
   session.print(session.require_done(reply));
 }
 
-void rename(SaleSession& session, const Flags& flags) {
+void rename(SaleSession& session, const CorrectionFlags& flags) {
   const json::Value value = flags.body;
   json::Fields fields(value);
   session.print(session.require_done(session.try_amend({.name = json::read_event_name(fields)})));
 }
 
 template <auto kRead>
-void change_places(SaleSession& session, const Flags& flags) {
+void change_places(SaleSession& session, const CorrectionFlags& flags) {
   const json::Value value = flags.with_places();
   json::Fields fields(value);
   if constexpr (std::invocable<decltype(kRead), json::Fields&, const api::SeatIndex&>) {
@@ -116,7 +116,7 @@ void change_places(SaleSession& session, const Flags& flags) {
   }
 }
 
-void erase_payload(SaleSession& session, const Flags& flags) {
+void erase_payload(SaleSession& session, const CorrectionFlags& flags) {
   session.event(/*needs_id=*/true);
   session.run(api::ErasePayload{json::parse_order(flags.subject)});
 }

@@ -14,7 +14,7 @@
 namespace tessera::cli {
 namespace {
 
-struct Flags {
+struct CreateFlags {
   std::string name;
   std::string csv;
   std::string grid;
@@ -33,14 +33,14 @@ struct Flags {
   bool list_seats = false;
 };
 
-manifest::ImportOptions options_for_creation(const Flags& flags) {
+manifest::ImportOptions options_for_creation(const CreateFlags& flags) {
   return {.terms = {flags.max_per_buyer, to_ms(flags.hold_time), to_ms(flags.max_hold_time),
                     flags.opens_at ? json::parse_time(*flags.opens_at, "--opens-at") : 0,
                     flags.closes_at ? json::parse_time(*flags.closes_at, "--closes-at") : 0},
           .decimals = flags.decimals};
 }
 
-void read_prices(const Flags& flags, manifest::ImportOptions& options) {
+void read_prices(const CreateFlags& flags, manifest::ImportOptions& options) {
   for (const std::string& text : flags.prices) {
     const size_t equals = text.rfind('=');
     const api::Money price = manifest::price_in(text.substr(equals + 1), options);
@@ -52,7 +52,7 @@ void read_prices(const Flags& flags, manifest::ImportOptions& options) {
   }
 }
 
-manifest::Import grid_of(const Flags& flags, const manifest::ImportOptions& options) {
+manifest::Import grid_of(const CreateFlags& flags, const manifest::ImportOptions& options) {
   const std::vector<std::string> parts = absl::StrSplit(flags.grid, 'x');
   if (parts.size() != 3) throw json::Error("--grid takes SECTIONSxROWSxSEATS, such as 4x20x25");
   if (!options.prices.empty()) throw json::Error("a grid has one price: give it without a tier");
@@ -71,7 +71,7 @@ manifest::Import grid_of(const Flags& flags, const manifest::ImportOptions& opti
   return import;
 }
 
-manifest::Import import_of(const Flags& flags, manifest::ImportOptions options) {
+manifest::Import import_of(const CreateFlags& flags, manifest::ImportOptions options) {
   try {
     options.encoding = flags.encoding;
     read_prices(flags, options);
@@ -102,7 +102,7 @@ void put_ignored(json::Object& out, const manifest::Import& import) {
       json::Array(import.ignored_columns.begin(), import.ignored_columns.end());
 }
 
-void add_seats(SaleSession& session, const Flags& flags) {
+void add_seats(SaleSession& session, const CreateFlags& flags) {
   const api::SeatIndex& event = session.index();
   const manifest::Import import =
       import_of(flags, manifest::options_for_adding_to(event.manifest()));
@@ -131,7 +131,7 @@ void add_seats(SaleSession& session, const Flags& flags) {
   session.print(out);
 }
 
-void create(SaleSession& session, const Flags& flags) {
+void create(SaleSession& session, const CreateFlags& flags) {
   const json::Value named = json::Object{{"name", flags.name}};
   json::Fields fields(named);
   json::read_event_name(fields);
@@ -150,7 +150,7 @@ void create(SaleSession& session, const Flags& flags) {
 }
 
 // Returns --csv.
-CLI::Option* add_sheet_flags(CLI::App& command, Flags& flags) {
+CLI::Option* add_sheet_flags(CLI::App& command, CreateFlags& flags) {
   auto* csv =
       command.add_option("--csv", flags.csv, "A venue's spreadsheet, or - for standard input");
   command.add_option("--price", flags.prices, "TIER=49.50, or 49.50 for places that have no price")
@@ -164,7 +164,7 @@ CLI::Option* add_sheet_flags(CLI::App& command, Flags& flags) {
 }  // namespace
 
 void add_event_create(CLI::App& event) {
-  const auto flags = std::make_shared<Flags>();
+  const auto flags = std::make_shared<CreateFlags>();
   CLI::App& command = SaleSession::add(event, "create", "Create an event; safe to repeat",
                                        SaleSession::Kind::kCatalogue, KeyKind::kOperator,
                                        [flags](SaleSession& session) { create(session, *flags); });

@@ -28,8 +28,8 @@ struct GatewayFlags {
   std::vector<double> loss;
 };
 
-void add_duration(CLI::App& command, const std::string& name, Duration& value,
-                  const std::string& help) {
+void add_milliseconds(CLI::App& command, const std::string& name, Duration& value,
+                      const std::string& help) {
   command
       .add_option_function<uint32_t>(
           name, [&value](uint32_t given_ms) { value = 1ms * given_ms; }, help)
@@ -109,11 +109,11 @@ void add_gateway_command(CLI::App& app) {
                   "With a token; past this, 429")
       ->check(CLI::Range(1, 1'000'000))
       ->capture_default_str();
-  add_duration(command, "--request-timeout-ms", server.limits.request_timeout,
-               "For a request to arrive whole");
-  add_duration(command, "--idle-timeout-ms", server.limits.idle_timeout, "Between requests");
-  add_duration(command, "--call-timeout-ms", flags->options.call_timeout,
-               "For the cluster to answer");
+  add_milliseconds(command, "--request-timeout-ms", server.limits.request_timeout,
+                   "For a request to arrive whole");
+  add_milliseconds(command, "--idle-timeout-ms", server.limits.idle_timeout, "Between requests");
+  add_milliseconds(command, "--call-timeout-ms", flags->options.call_timeout,
+                   "For the cluster to answer");
   command
       .add_option("--inject-loss", flags->loss, "For benchmarks: as a workload's `network` keys")
       ->type_name("LOSS[,BURST,SHARED,DUPLICATE]")

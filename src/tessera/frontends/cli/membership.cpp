@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kPatience = 10s;
 
-struct Flags {
+struct MemberFlags {
   ClusterFlags cluster;
   GroupId group = 0;
   std::optional<size_t> replica;
@@ -26,14 +26,14 @@ struct Flags {
   }
 };
 
-void hand_over(const Flags& flags) {
+void hand_over(const MemberFlags& flags) {
   admin::Client client = flags.connect();
   const admin::Target leader =
       admin::hand_over(client, flags.group, flags.replica.value_or(kNoReplica), kPatience);
   fmt::print("Replica {} leads group {}.\n", leader.replica, leader.group);
 }
 
-void replace(const Flags& flags) {
+void replace(const MemberFlags& flags) {
   admin::Client client = flags.connect();
   const admin::Target place{flags.group, static_cast<ReplicaId>(flags.replica.value_or(0))};
   const auto rename = [&](config::Cluster& cluster) {
@@ -61,7 +61,7 @@ void replace(const Flags& flags) {
 }  // namespace
 
 void add_membership_commands(CLI::App& app) {
-  const auto flags = std::make_shared<Flags>();
+  const auto flags = std::make_shared<MemberFlags>();
 
   CLI::App& pass = *app.add_subcommand("hand-over", "Move a group's leadership");
   flags->cluster.add_to(pass);

@@ -14,7 +14,7 @@ namespace {
 
 using Kind = SaleSession::Kind;
 
-struct Flags {
+struct SaleFlags {
   std::string subject;  // A hold, an order or a buyer.
   PlaceFlags places;
   std::optional<uint16_t> best;
@@ -29,14 +29,14 @@ struct Flags {
   bool follow = false;
 };
 
-CLI::App& add(CLI::App& app, const std::shared_ptr<Flags>& flags, const char* name,
-              const char* help, Kind kind, void (*action)(SaleSession&, const Flags&)) {
+CLI::App& add(CLI::App& app, const std::shared_ptr<SaleFlags>& flags, const char* name,
+              const char* help, Kind kind, void (*action)(SaleSession&, const SaleFlags&)) {
   return *SaleSession::add(app, name, help, kind, KeyKind::kSale,
                            [flags, action](SaleSession& session) { action(session, *flags); })
               .group("Selling");
 }
 
-void hold(SaleSession& session, const Flags& flags) {
+void hold(SaleSession& session, const SaleFlags& flags) {
   json::Object request = flags.places.to_json();
   request["buyer"] = flags.subject;
   if (flags.channel) request["channel"] = *flags.channel;
@@ -51,36 +51,36 @@ void hold(SaleSession& session, const Flags& flags) {
   session.run(json::read_hold(fields, session.index()));
 }
 
-std::optional<api::Places> part_of(SaleSession& session, const Flags& flags) {
+std::optional<api::Places> part_of(SaleSession& session, const SaleFlags& flags) {
   const json::Value value = flags.places.to_json();
   if (value.as_object().empty()) return std::nullopt;
   json::Fields fields(value);
   return json::read_part(fields, session.index());
 }
 
-void extend(SaleSession& session, const Flags& flags) {
+void extend(SaleSession& session, const SaleFlags& flags) {
   session.run(api::Extend{json::parse_hold(flags.subject), to_ms(flags.extension)});
 }
 
-void release(SaleSession& session, const Flags& flags) {
+void release(SaleSession& session, const SaleFlags& flags) {
   session.run(api::Release{json::parse_hold(flags.subject), part_of(session, flags)});
 }
 
-void buy(SaleSession& session, const Flags& flags) {
+void buy(SaleSession& session, const SaleFlags& flags) {
   session.run(api::Purchase{json::parse_hold(flags.subject), flags.reference});
 }
 
-void refund(SaleSession& session, const Flags& flags) {
+void refund(SaleSession& session, const SaleFlags& flags) {
   const api::Refund command{json::parse_order(flags.subject), part_of(session, flags)};
   session.event(/*needs_id=*/true);
   session.run(command);
 }
 
-void show_hold(SaleSession& session, const Flags& flags) {
+void show_hold(SaleSession& session, const SaleFlags& flags) {
   session.run(api::ReadHold{json::parse_hold(flags.subject)});
 }
 
-void show_order(SaleSession& session, const Flags& flags) {
+void show_order(SaleSession& session, const SaleFlags& flags) {
   if (flags.subject.empty() && flags.reference.empty())
     throw json::Error("give an order or --reference");
   const client::Reply reply = flags.subject.empty()
@@ -95,11 +95,11 @@ void show_order(SaleSession& session, const Flags& flags) {
   session.print(reply);
 }
 
-void show_buyer(SaleSession& session, const Flags& flags) {
+void show_buyer(SaleSession& session, const SaleFlags& flags) {
   session.run(api::ReadBuyer{json::parse_decimal(flags.subject, "the buyer")});
 }
 
-void show_availability(SaleSession& session, const Flags& /*flags*/) {
+void show_availability(SaleSession& session, const SaleFlags& /*flags*/) {
   // Its terms are known for the newest revision only.
   for (;;) {
     const client::Reply reply = session.call(api::ReadAvailability{});
@@ -108,7 +108,7 @@ void show_availability(SaleSession& session, const Flags& /*flags*/) {
   }
 }
 
-void show_map(SaleSession& session, const Flags& flags) {
+void show_map(SaleSession& session, const SaleFlags& flags) {
   const client::Reply reply = session.call(api::ReadSeatMap{flags.channel.value_or("")});
   json::Object map = session.to_json(reply);
   if (!session.wants_json())
@@ -116,7 +116,7 @@ void show_map(SaleSession& session, const Flags& flags) {
   session.print(map);
 }
 
-void show_changes(SaleSession& session, const Flags& flags) {
+void show_changes(SaleSession& session, const SaleFlags& flags) {
   constexpr Duration kPollGap = 200ms;
   session.event(/*needs_id=*/flags.cursor.has_value());
   for (api::Cursor cursor = json::parse_decimal(flags.cursor.value_or("0"), "the cursor");;) {
@@ -135,7 +135,7 @@ void show_changes(SaleSession& session, const Flags& flags) {
   }
 }
 
-void add_writes(CLI::App& app, const std::shared_ptr<Flags>& flags) {
+void add_writes(CLI::App& app, const std::shared_ptr<SaleFlags>& flags) {
   CLI::App* command = &add(app, flags, "hold", "Hold seats or standing places", Kind::kKeyed, hold);
   command->add_option("--buyer", flags->subject, "The buyer's number")->required();
   flags->places.add_seats_to(*command, "Exactly these seats; repeat it for more rows");
@@ -166,7 +166,7 @@ void add_writes(CLI::App& app, const std::shared_ptr<Flags>& flags) {
   flags->places.add_standing_to(*command, "Standing places, counting those refunded before");
 }
 
-void add_reads(CLI::App& app, const std::shared_ptr<Flags>& flags) {
+void add_reads(CLI::App& app, const std::shared_ptr<SaleFlags>& flags) {
   CLI::App* command = &add(app, flags, "order", "Show an order", Kind::kPlain, show_order);
   auto* order = command->add_option("order", flags->subject, "The order's ID");
   command->add_option("--reference", flags->reference, "Find it by reference")->excludes(order);
@@ -192,7 +192,7 @@ void add_reads(CLI::App& app, const std::shared_ptr<Flags>& flags) {
 }  // namespace
 
 void add_sale_commands(CLI::App& app) {
-  const auto flags = std::make_shared<Flags>();
+  const auto flags = std::make_shared<SaleFlags>();
   add_writes(app, flags);
   add_reads(app, flags);
 }

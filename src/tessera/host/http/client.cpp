@@ -17,7 +17,7 @@ namespace {
 
 using End = Answer::End;
 
-constexpr size_t kReadBytes = 16 * kKiB;
+constexpr size_t kAnswerReadBytes = 16 * kKiB;
 constexpr Duration kSweepInterval = 20ms;
 constexpr Duration kConnectTimeout = 5s;
 constexpr Duration kDownTime = 1s;
@@ -227,7 +227,7 @@ class Pool {
   }
 
   void read(Line& line) {
-    thread_local std::array<char, kReadBytes> scratch;
+    thread_local std::array<char, kAnswerReadBytes> scratch;
     while (const size_t got = line.stream ? line.stream->read(scratch) : 0) {
       if (!line.call.done) return fail(line, "an answer to nothing");
       if (!line.parser) line.parser.emplace(line.body, options_.kept_headers, line.headers);

@@ -25,9 +25,9 @@ class Watch final : public Watcher {
 };
 
 // Its end waits for its work. Asio's own pool hangs if one of its threads cannot be started.
-class Pool {
+class ThreadPool {
  public:
-  explicit Pool(size_t count) {
+  explicit ThreadPool(size_t count) {
     while (threads_.size() < count) {
       threads_.emplace_back([this] {
         pthread_setname_np(pthread_self(), "http-work");
@@ -49,7 +49,8 @@ class Pool {
 }  // namespace
 
 struct Background::Threads {
-  std::array<Pool, 3> by_lane{Pool(kUrgentThreads), Pool(kWideThreads), Pool(1)};
+  std::array<ThreadPool, 3> by_lane{ThreadPool(kUrgentThreads), ThreadPool(kWideThreads),
+                                    ThreadPool(1)};
 };
 
 Background::Background() : threads_(std::make_unique<Threads>()) {}

@@ -12,7 +12,7 @@ namespace {
 // Replicas are few, and a peer that has moved is missed.
 constexpr Duration kNameMaxAge = 1s;
 constexpr Duration kWatchPeriod = 500ms;
-constexpr Duration kReportPeriod = 10s;
+constexpr Duration kWhereaboutsReportPeriod = 10s;
 // Debian's /etc/hosts gives a machine this address under its own name.
 constexpr uint32_t kDebianOwnIp = 0x7f000101;
 
@@ -75,7 +75,7 @@ void Whereabouts::update_binding() try {
         "{} leads to {}, which is not an address of this machine: waiting for the name to move "
         "here. If that address is forwarded to this machine, start with --listen 0.0.0.0",
         name_, config::ip_to_string(ips.front()));
-    report_at_ = net::now() + kReportPeriod;
+    report_at_ = net::now() + kWhereaboutsReportPeriod;
   }
   const std::lock_guard lock(mutex_);
   binding_ = found;
@@ -85,7 +85,7 @@ void Whereabouts::update_binding() try {
     binding_ = binding_.value_or(Binding{*options_.listen_ip});
   }
   if (net::now() < report_at_) return;
-  report_at_ = net::now() + kReportPeriod;
+  report_at_ = net::now() + kWhereaboutsReportPeriod;
   spdlog::warn("{}", error.what());
 }
 

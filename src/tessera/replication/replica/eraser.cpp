@@ -5,7 +5,7 @@ namespace {
 
 // One step a turn. By the next, any payload that was still being fetched is in the log, and the
 // mark has moved for the last step, so that two steps overwrite both the frames that it carries.
-constexpr Duration kTurn = 5s;
+constexpr Duration kEraserTurn = 5s;
 // Bounds what a stream of erasures costs the disk.
 constexpr Duration kLeastWipeGap = 60s;
 
@@ -36,11 +36,11 @@ Eraser::Eraser(peers::Context& context, const consensus::RaftLog& log, Log& disk
       log_(log),
       disk_(disk),
       machine_(machine),
-      next_turn_(context.now + kTurn) {}
+      next_turn_(context.now + kEraserTurn) {}
 
 void Eraser::poll(Index trimmed_for) {
   if (context_.now < next_turn_) return;
-  next_turn_ = context_.now + kTurn;
+  next_turn_ = context_.now + kEraserTurn;
 
   if (wiped_through_ > log_.last()) {  // A slow sale could take days to get that far again.
     wiped_through_ = log_.last();

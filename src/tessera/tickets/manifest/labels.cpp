@@ -14,7 +14,7 @@ namespace tessera::manifest {
 namespace {
 
 constexpr std::string_view kDigits = "0123456789";
-constexpr size_t kNowhere = std::string_view::npos;
+constexpr size_t kNotFound = std::string_view::npos;
 
 constexpr auto kRangeMarks = std::to_array<std::string_view>(
     {"-",  "\u2010", "\u2011", "–", "—", "−",    "~",      "\u2012",    "\u2015", "〜", "～",
@@ -36,7 +36,7 @@ std::optional<Range> split_at(std::string_view cell, std::span<const std::string
   const std::string lower = absl::AsciiStrToLower({cell.data(), cell.size()});
   for (const std::string_view mark : marks) {
     const size_t at = lower.find(mark);
-    if (at == kNowhere) continue;
+    if (at == kNotFound) continue;
     const Range sides{trim(cell.substr(0, at)), trim(cell.substr(at + mark.size()))};
     if (!sides.first.empty() && !sides.last.empty()) return sides;
   }
@@ -112,7 +112,7 @@ bool is_hour_of(std::string_view label, std::string_view time) {
   unsigned made = 0;
   const char* after = std::from_chars(time.begin(), time.end(), made).ptr;
   std::from_chars(label.begin(), label.end(), typed);
-  return label.find(' ') != kNowhere && after != time.begin() &&
+  return label.find(' ') != kNotFound && after != time.begin() &&
          std::string_view(after, time.end()).starts_with(":00") && typed % 12 == made % 12;
 }
 
@@ -125,7 +125,7 @@ std::string Counter::label(int64_t at) const {
 
 std::optional<Counter> number_in(std::string_view label) {
   const size_t last = label.find_last_of(kDigits);
-  if (last == kNowhere) return std::nullopt;
+  if (last == kNotFound) return std::nullopt;
   const size_t first = label.find_last_not_of(kDigits, last) + 1;
   const std::string_view digits = label.substr(first, last + 1 - first);
   uint32_t value = 0;
@@ -151,10 +151,10 @@ std::optional<int64_t> distance(std::string_view from, std::string_view to) {
 
 bool is_date(std::string_view label) {
   if (std::ranges::all_of(label, absl::ascii_isalnum) || !has_digit(label)) return false;
-  if (label.find("月") != kNowhere && label.ends_with("日")) return true;
-  if (label.find("월") != kNowhere && label.ends_with("일")) return true;
+  if (label.find("月") != kNotFound && label.ends_with("日")) return true;
+  if (label.find("월") != kNotFound && label.ends_with("일")) return true;
   const std::vector<std::string> words = words_of(label);
-  const bool has_mark = label.find_first_of("-./") != kNowhere;
+  const bool has_mark = label.find_first_of("-./") != kNotFound;
   const auto is_month = [&](const std::string& word) {
     return among(kMonths, word) || (has_mark && among(kOtherMonths, word));
   };
@@ -190,7 +190,7 @@ bool could_become(std::string_view label, std::string_view date) {
 
 std::vector<std::string_view> numbers_in(std::string_view label) {
   std::vector<std::string_view> numbers;
-  for (size_t at = 0; (at = label.find_first_of(kDigits, at)) != kNowhere;) {
+  for (size_t at = 0; (at = label.find_first_of(kDigits, at)) != kNotFound;) {
     std::string_view digits = label.substr(at, label.find_first_not_of(kDigits, at) - at);
     at += digits.size();
     if (is_year(digits)) digits.remove_prefix(2);
@@ -214,12 +214,12 @@ bool may_name_a_month(std::string_view label) {
   const std::string& number = words[day_first ? 0 : 1];
   return is_number(number) && (number.size() == 2 || (day_first && number.size() == 1)) &&
          !has_digit(month) && month.size() >= 3 &&
-         (label.find_first_of("-./") != kNowhere || among(kOtherMonths, month));
+         (label.find_first_of("-./") != kNotFound || among(kOtherMonths, month));
 }
 
 bool is_two_numbers(std::string_view label) {
   const size_t mark = label.find_first_not_of(kDigits);
-  if (mark == 0 || mark == kNowhere) return false;
+  if (mark == 0 || mark == kNotFound) return false;
   const std::string_view rest = label.substr(mark + 1);
   if (label[mark] == ' ') return among("A P a p", rest);
   return among("- . / :", label.substr(mark, 1)) && is_number(rest);
@@ -231,8 +231,8 @@ bool two_numbers_could_become(std::string_view label, std::string_view date) {
   if (is_two_numbers(date)) return false;
   std::vector<std::string_view> typed = numbers_in(label);
   const std::vector<std::string_view> made = numbers_in(date);
-  if (label.find_first_of(": ") != kNowhere) {
-    if (date.find(':') == kNowhere || made.size() <= typed.size()) return false;
+  if (label.find_first_of(": ") != kNotFound) {
+    if (date.find(':') == kNotFound || made.size() <= typed.size()) return false;
     typed.resize(made.size());  // With zeros for the minutes or the seconds.
     return typed == made;
   }
@@ -251,8 +251,8 @@ bool is_spoilt(std::string_view label) {
   const bool is_error = label[0] == '#' && (label.ends_with('!') || label.ends_with('?'));
   return is_error || label.starts_with("###") || label.starts_with("Err:") ||
          ((label[0] == '#' || label.size() == 3) && among(kErrors, label)) ||
-         (absl::ascii_isdigit(label[0]) && label.find("E+") != kNowhere &&
-          label.find_first_not_of("0123456789.,E+") == kNowhere);
+         (absl::ascii_isdigit(label[0]) && label.find("E+") != kNotFound &&
+          label.find_first_not_of("0123456789.,E+") == kNotFound);
 }
 
 std::optional<Range> range_in(std::string_view cell) { return split_at(cell, kRangeMarks); }

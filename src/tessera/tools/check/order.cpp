@@ -13,7 +13,7 @@ constexpr int kOrdinalBits = 16;
 // About half a second of a busy log.
 constexpr int kBlockEntryBits = 11;
 constexpr int kGroupShift = 48;
-constexpr size_t kMaxBufferedBytes = 8 * kMiB;
+constexpr size_t kMaxBufferedOrderBytes = 8 * kMiB;
 
 uint64_t entry_of(const Mark& mark) { return mark.stamp.position >> kOrdinalBits; }
 uint64_t group_of_block(uint64_t block) { return block >> kGroupShift; }
@@ -93,7 +93,7 @@ void MarkWriter::add(GroupId group, const Mark& mark) {
                          mark.sent_us - last.sent_us, mark.ended_us - mark.sent_us});
   last = mark;
   buffered_bytes_ += bytes.size() - size_before;
-  if (buffered_bytes_ > kMaxBufferedBytes) flush();
+  if (buffered_bytes_ > kMaxBufferedOrderBytes) flush();
 }
 
 void MarkWriter::flush() {
