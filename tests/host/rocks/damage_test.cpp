@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 #include <rocksdb/db.h>
 
+#include <thread>
+
 #include "host/config/scratch.h"
 #include "host/rocks/rounds.h"
 #include "tessera/host/rocks/files.h"
@@ -177,8 +179,73 @@ TEST_F(Damage, DamageThatComesLaterIsReportedWhenRead) {
   auto blobs = files([](auto name) { return name.ends_with(".blob"); });
   std::sort(blobs.begin(), blobs.end());
   flip(blobs.back(), 0.5);
-  const auto backend = open_rocks_backend(temp_ / "copy", {.verify_at_open = false});
+  const auto backend = open_rocks_backend(temp_ / "copy", {.verified_first_bytes = 0});
   EXPECT_THROW(is_whole(*backend), Damaged);
+}
+
+// With these options the state counts as large: an open reads none of its files.
+constexpr RocksOptions kLarge{.verified_first_bytes = 0};
+
+TEST_F(Damage, ALargeStateOpensUnreadAndTheBackgroundFindsTheDamage) {
+  for (const auto& file :
+       files([](auto name) { return is_data_file(name) && !name.ends_with(".sst"); })) {
+    flip(file, 0.5);
+    const auto backend =
+        open_rocks_backend(temp_ / "copy", {.verified_first_bytes = 0, .scrub_after = 0s});
+    for (int tries = 0; tries < 3000 && !backend->found_damage(); ++tries) {
+      std::this_thread::sleep_for(10ms);
+    }
+    EXPECT_TRUE(backend->found_damage()) << file;
+    EXPECT_THROW(backend->verify(), Damaged) << file;
+    EXPECT_NO_THROW(backend->report_failure());
+  }
+}
+
+TEST_F(Damage, ALargeStateDoesNotOpenWithAFileMissingOrShort) {
+  for (const auto& file : files(is_data_file)) {
+    copy_afresh();
+    fs::resize_file(file, fs::file_size(file) - 1);
+    EXPECT_THROW(open_rocks_backend(temp_ / "copy", kLarge), Damaged) << file;
+    copy_afresh();
+    fs::remove(file);
+    EXPECT_THROW(open_rocks_backend(temp_ / "copy", kLarge), Damaged) << file;
+  }
+}
+
+TEST_F(Damage, NoExportGivesTheEndOfADamagedFile) {
+  for (const auto& file : files(is_data_file)) {
+    for (int tenth = 0; tenth <= 10; ++tenth) {
+      copy_afresh();
+      const auto backend = open_rocks_backend(temp_ / "copy");
+      const std::string name = "1-" + file.filename().string();
+      const uint64_t size = size_of(file);
+      // In pieces that cut through values, from the start or as a transfer that resumes.
+      const auto read_on = [&] {
+        const auto frozen = backend->export_newest();
+        for (uint64_t at = tenth % 2 == 0 ? 0 : size - 1; at < size; at += 777) {
+          std::ignore = frozen->read(name, at, std::min<uint64_t>(777, size - at));
+        }
+      };
+      read_on();
+      EXPECT_FALSE(backend->found_damage());
+      const uint64_t offset = (size - 1) * tenth / 10;
+      write_at(file, offset, Bytes(1, read_at(file, offset, 1)[0] ^ 1));
+      EXPECT_THROW(read_on(), Damaged) << file << tenth;
+      EXPECT_TRUE(backend->found_damage());
+    }
+  }
+}
+
+TEST_F(Damage, AnInstallReadsAllOfALargeStateUnlessItsSourceHas) {
+  const auto source = open_rocks_backend(temp_ / "good");
+  const auto target = open_rocks_backend(temp_ / "target", kLarge);
+  for (const bool trusted : {false, true, false}) {
+    const Snapshot snapshot = stage_copy(*source, *target);
+    target->stage(snapshot.files.front().name, 100, bytes_of("damage"));
+    if (trusted) target->trust_staged();
+    EXPECT_EQ(target->install(snapshot), trusted);
+  }
+  EXPECT_THROW(target->verify(), Damaged);
 }
 
 // Cuts the state into a row of small tables, as a large state is. Returns the second.
@@ -204,7 +271,7 @@ TEST_F(Damage, AScanDoesNotSkipATableWhoseFirstBlockIsDamaged) {
     store.freeze({})();
   }
   write_at(split_into_tables(temp_ / "large/1"), 50, bytes_of("damage"));
-  const auto backend = open_rocks_backend(temp_ / "large", {.verify_at_open = false});
+  const auto backend = open_rocks_backend(temp_ / "large", {.verified_first_bytes = 0});
   EXPECT_THROW(contents_of(*backend->view(), prefix), Damaged);
 }
 

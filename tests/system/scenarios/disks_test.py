@@ -55,7 +55,8 @@ def test_a_new_replica_passes_over_a_damaged_source_which_then_rejoins():
     drop(f"ip saddr {ip_of(0, leader)} ip daddr {ip_of(0, new)}")  # So it tries the follower first.
     seen = len(cluster.log(0, new))
     cluster.start(0, new)
-    eventually(lambda: "discarded a damaged snapshot" in cluster.log(0, new), "a refusal")
+    eventually(lambda: "It will rejoin" in cluster.log(0, damaged), "a refusal")
+    promise("installed a snapshot" not in cluster.log(0, new)[seen:], "it took the damaged copy")
     drop()
     promise(within(30, lambda: "ready, at" in cluster.log(0, new)[seen:]), "it never got in")
     promise(within(30, lambda: "new incarnation" in cluster.log(0, damaged)), "it kept its damage")

@@ -39,16 +39,16 @@ std::shared_ptr<rocksdb::FileChecksumGenFactory> xxh3_file_checksums() {
   return std::make_shared<Factory>();
 }
 
-std::string xxh3_of_file(const std::filesystem::path& file, DirectReader* direct) {
-  const uint64_t size = size_of(file);
-  Bytes buffer(direct != nullptr ? 0 : std::min(size, kReadPieceBytes));
-  Generator sum;
-  for (uint64_t at = 0; at < size; at += kReadPieceBytes) {
-    const size_t bytes = std::min(size - at, kReadPieceBytes);
-    if (direct == nullptr) read_into(file, at, {buffer.data(), bytes});
-    sum.Update(text_of(direct != nullptr ? direct->read(file, at, bytes) : buffer).data(), bytes);
-  }
-  return sum.GetChecksum();
+FileCheck check_by_xxh3(const std::filesystem::path& file, uint64_t size,
+                        const std::string& checksum) {
+  return
+      [file, checksum, left = size, sum = std::make_shared<Generator>()](ByteView piece) mutable {
+        sum->Update(text_of(piece).data(), piece.size());
+        left -= piece.size();
+        if (left == 0 && sum->GetChecksum() != checksum) {
+          throw Damaged("the checkpoint is damaged: " + file.string() + " has the wrong checksum");
+        }
+      };
 }
 
 }  // namespace tessera::state

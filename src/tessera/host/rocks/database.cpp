@@ -9,7 +9,6 @@
 #include "tessera/base/prefetch.h"
 #include "tessera/host/rocks/files.h"
 #include "tessera/host/rocks/status.h"
-#include "tessera/host/rocks/verification.h"
 #include "tessera/host/rocks/view.h"
 
 namespace tessera::state {
@@ -178,50 +177,6 @@ void add(const Writes& writes, rocksdb::WriteBatch& batch) {
   }
 }
 
-class RocksExport final : public Export {
- public:
-  RocksExport(std::shared_ptr<rocksdb::DB> db, const Volumes& volumes, std::string name_prefix)
-      : db_(std::move(db)), volumes_(volumes.pin()), name_prefix_(std::move(name_prefix)) {
-    for (const auto& [number, volume] : volumes.list()) {
-      snapshot_.files.push_back(
-          {name_prefix_ + volume_path({}, number).string(), volume.size, true});
-    }
-  }
-
-  void list(Bytes meta) {
-    snapshot_.meta = std::move(meta);
-    std::vector<std::string> paths;
-    uint64_t manifest_size = 0;
-    throw_if_failed(db_->GetLiveFiles(paths, &manifest_size, /*flush_memtable=*/false));
-    for (const std::filesystem::path path : paths) {
-      const std::string name = path.filename();
-      if (!is_data_file(name) && !is_manifest(name)) continue;
-      const uint64_t size = is_data_file(name) ? size_of(path_of(name)) : manifest_size;
-      snapshot_.files.push_back({name_prefix_ + name, size, is_data_file(name)});
-    }
-  }
-
-  [[nodiscard]] const Snapshot& snapshot() const override { return snapshot_; }
-
-  [[nodiscard]] Bytes read(const std::string& file, uint64_t offset, uint32_t size) const override {
-    const std::lock_guard lock(mutex_);
-    return copy_of(reader_.read(path_of(file.substr(name_prefix_.size())), offset, size));
-  }
-
- private:
-  [[nodiscard]] std::string path_of(const std::string& name) const {
-    return db_->GetName() + "/" + name;
-  }
-
-  std::shared_ptr<rocksdb::DB> db_;
-  KeptFiles kept_{*db_};
-  Janitor::Pin volumes_;
-  std::string name_prefix_;
-  Snapshot snapshot_;
-  mutable std::mutex mutex_;
-  mutable DirectReader reader_{kReadPieceBytes};
-};
-
 }  // namespace
 
 Database::Database(std::filesystem::path directory, std::shared_ptr<const Tuning> tuning)
@@ -254,13 +209,6 @@ void Database::create(const std::filesystem::path& directory, const Tuning& tuni
   write_durably(*open(directory, options, failure), writes, {.holds_shredded = false});
 }
 
-std::function<Janitor::Chores()> Database::verifier() {
-  return std::bind_front(
-      &Verification::run,
-      std::make_shared<Verification>(std::shared_ptr<rocksdb::DB>(shared_from_this(), db_.get()),
-                                     *volumes_));
-}
-
 void Database::commit(std::span<const Batch* const> batches, ByteView meta) {
   failure_->rethrow();
   count_nothing();
@@ -284,18 +232,16 @@ void Database::commit(std::span<const Batch* const> batches, ByteView meta) {
   volumes_->after_commit();
 }
 
-void Database::resume(const Janitor::Chores& unwiped) {
+void Database::resume() {
   if (read_header(*db_).holds_shredded) reclaimer_->note_shredded();
-  came_unwiped_ = !unwiped.wipes.empty();
   volumes_->remove_leftovers();
-  volumes_->resume(unwiped);
+  volumes_->resume();
 }
 
 bool Database::purge() {
-  volumes_->finish_chores();
+  const bool wiped = volumes_->finish_chores();
   Header header = read_header(*db_);
-  if (!std::exchange(header.holds_shredded, false)) return std::exchange(came_unwiped_, false);
-  came_unwiped_ = false;
+  if (!std::exchange(header.holds_shredded, false)) return wiped;
   reclaimer_->rewrite_now();
   writes_.Clear();
   write_durably(*db_, writes_, header);
@@ -308,11 +254,9 @@ std::shared_ptr<const View> Database::view() {
   return view_of({shared_from_this(), db_.get()}, volumes_->pin());
 }
 
-std::shared_ptr<const Export> Database::export_files(const std::string& name_prefix) {
-  auto frozen = std::make_shared<RocksExport>(
-      std::shared_ptr<rocksdb::DB>(shared_from_this(), db_.get()), *volumes_, name_prefix);
-  frozen->list(meta().value_or(Bytes()));
-  return frozen;
+std::unique_ptr<const FrozenFiles> Database::freeze() {
+  return std::make_unique<FrozenFiles>(std::shared_ptr<rocksdb::DB>(shared_from_this(), db_.get()),
+                                       *volumes_);
 }
 
 }  // namespace tessera::state

@@ -83,17 +83,13 @@ ByteView DirectReader::read(const std::filesystem::path& file, uint64_t offset, 
 
 uint64_t size_of(const std::filesystem::path& file) { return OpenFile(file, O_RDONLY).size(); }
 
-void read_into(const std::filesystem::path& file, uint64_t offset, std::span<uint8_t> into) {
+Bytes read_at(const std::filesystem::path& file, uint64_t offset, uint32_t size) {
   const OpenFile in(file, O_RDONLY);
   // Only hints. The kernel's own read-ahead can be many MiB, and the log's syncs wait behind it.
   ::posix_fadvise(in.descriptor(), 0, 0, POSIX_FADV_RANDOM);
-  ::posix_fadvise(in.descriptor(), offset, 2 * into.size(), POSIX_FADV_WILLNEED);
-  in.read(offset, into, into.size());
-}
-
-Bytes read_at(const std::filesystem::path& file, uint64_t offset, uint32_t size) {
+  ::posix_fadvise(in.descriptor(), offset, 2 * off_t{size}, POSIX_FADV_WILLNEED);
   Bytes bytes(size);
-  read_into(file, offset, bytes);
+  in.read(offset, bytes, size);
   return bytes;
 }
 

@@ -1,6 +1,7 @@
 // Plain file work around RocksDB's directories. Failures throw Error.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <optional>
 
@@ -72,9 +73,10 @@ auto reporting_disk_errors(Work work) {
   }
 }
 
+inline bool all_zero(ByteView bytes) { return std::ranges::count(bytes, 0) == std::ssize(bytes); }
+
 uint64_t size_of(const std::filesystem::path& file);
-// These two go through the page cache, and start to fetch as many bytes again, for the next call.
-void read_into(const std::filesystem::path& file, uint64_t offset, std::span<uint8_t> into);
+// Goes through the page cache, and starts to fetch as many bytes again, for the next call.
 Bytes read_at(const std::filesystem::path& file, uint64_t offset, uint32_t size);
 // Creates the file if need be, and starts writing the bytes to the disk without waiting.
 void write_at(const std::filesystem::path& file, uint64_t offset, ByteView bytes);

@@ -21,6 +21,11 @@ class FirstFailure {
     }
   }
 
+  [[nodiscard]] bool happened() const {
+    const std::lock_guard lock(mutex_);
+    return failure_ != nullptr;
+  }
+
   void rethrow() const {
     const std::lock_guard lock(mutex_);
     if (failure_) std::rethrow_exception(failure_);

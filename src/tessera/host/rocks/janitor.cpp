@@ -55,7 +55,7 @@ void Janitor::add_due(const Chores& chores) {
   changed_.notify_all();
 }
 
-void Janitor::finish() {
+bool Janitor::finish() {
   std::unique_lock lock(mutex_);
   hurried_ = true;
   changed_.notify_all();
@@ -63,6 +63,15 @@ void Janitor::finish() {
       lock, [&] { return failed_ || (!busy_ && due_.deletions.empty() && due_.wipes.empty()); });
   hurried_ = false;
   failure_.rethrow();
+  return has_wiped_.exchange(false);
+}
+
+bool Janitor::is_wiped(uint64_t volume, const std::vector<Place>& places) const {
+  const std::filesystem::path path = volume_path(directory_, volume);
+  DirectReader reader;
+  return std::ranges::all_of(places, [&](const Place& place) {
+    return all_zero(reader.read(path, place.offset, place.size));
+  });
 }
 
 // In a copy, so that no write touches a block that holds other values.
@@ -117,7 +126,9 @@ void Janitor::run() {
       if (!dirty) continue;
       // The rest is short enough for every volume to get its turn within the longest wait.
       unlocked([&] {
+        if (is_wiped(dirty.key(), dirty.mapped())) return;
         wipe(dirty.key(), dirty.mapped());
+        has_wiped_ = true;
         const auto files = std::distance(std::filesystem::directory_iterator(directory_), {});
         const uint64_t bytes = size_of(volume_path(directory_, dirty.key()));
         next_wipe = os::now() + std::min<Duration>(bytes * Duration(1s) / kShreddingBytesPerS,

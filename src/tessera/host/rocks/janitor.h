@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <filesystem>
@@ -38,18 +39,21 @@ class Janitor {
   void add(Chores chores);
   // For chores that no view can notice.
   void add_due(const Chores& chores);
-  // Waits for the chores that no pin holds back, and has them done without rests.
-  void finish();
+  // Waits for the chores that no pin holds back, and has them done without rests. Returns whether
+  // any place has been zeroed since the last call.
+  bool finish();
 
  private:
   struct Era;
 
   void run();
+  [[nodiscard]] bool is_wiped(uint64_t volume, const std::vector<Place>& places) const;
   void wipe(uint64_t volume, const std::vector<Place>& places) const;
 
   std::filesystem::path directory_;
   FirstFailure& failure_;
   std::shared_ptr<Era> era_;
+  std::atomic<bool> has_wiped_ = false;
 
   std::mutex mutex_;  // For the rest.
   std::condition_variable changed_;

@@ -9,6 +9,7 @@
 
 #include "tessera/host/rocks/database.h"
 #include "tessera/host/rocks/files.h"
+#include "tessera/host/rocks/scrubber.h"
 
 namespace tessera::state {
 namespace {
@@ -61,16 +62,20 @@ class RocksBackend final : public Backend {
     publish();
   }
 
-  Janitor::Chores verify_files() {
-    std::unique_lock lock(database_mutex_);
-    const auto verifier = database_->verifier();
-    lock.unlock();
-    return verifier();
+  // Returns whether it has read all the files.
+  bool verify_first() { return freeze()->verify_up_to(tuning_->choices().verified_first_bytes); }
+
+  void resume(bool all_verified) {
+    database_->resume();
+    if (!all_verified) scrubber_.begin_after(tuning_->choices().scrub_after);
   }
 
-  void resume(const Janitor::Chores& unwiped) { database_->resume(unwiped); }
+  void verify() override {
+    damage_->rethrow();
+    std::ignore = freeze()->verify_up_to(UINT64_MAX);
+  }
 
-  void verify() override { verify_files(); }
+  [[nodiscard]] bool found_damage() const override { return damage_->happened(); }
 
   void report_failure() const override {
     const std::lock_guard lock(published_mutex_);
@@ -95,7 +100,8 @@ class RocksBackend final : public Backend {
 
   [[nodiscard]] std::shared_ptr<const Export> export_newest() override {
     const std::lock_guard lock(database_mutex_);
-    return database_->export_files(std::to_string(generation_) + "-");
+    return export_of(database_->freeze(), database_->meta().value_or(Bytes()),
+                     std::to_string(generation_) + "-", damage_);
   }
 
   bool purge() override {
@@ -106,6 +112,11 @@ class RocksBackend final : public Backend {
   void discard_staged() override {
     const std::lock_guard lock(staged_mutex_);
     reporting_disk_errors([&] { fs::remove_all(staged()); });
+  }
+
+  void trust_staged() override {
+    const std::lock_guard lock(staged_mutex_);
+    staged_is_trusted_ = true;
   }
 
   void stage(const std::string& file, uint64_t offset, ByteView bytes) override {
@@ -125,19 +136,24 @@ class RocksBackend final : public Backend {
   [[nodiscard]] bool install(const Snapshot& snapshot) override {
     const std::scoped_lock lock(staged_mutex_, database_mutex_);
     return reporting_disk_errors([&] {
-      auto unwiped = arrange_staged(snapshot) ? verify_staged(snapshot) : std::nullopt;
-      if (!unwiped) {
+      const bool trusted = std::exchange(staged_is_trusted_, false);
+      if (!arrange_staged(snapshot) || !verify_staged(snapshot, trusted)) {
         fs::remove_all(staged());
         return false;
       }
       promote_staged();
-      database_->resume(*unwiped);
+      resume(/*all_verified=*/!trusted);
       publish();
       return true;
     });
   }
 
  private:
+  std::unique_ptr<const FrozenFiles> freeze() {
+    const std::lock_guard lock(database_mutex_);
+    return database_->freeze();
+  }
+
   [[nodiscard]] fs::path staged() const { return directory_ / "staged"; }
   [[nodiscard]] fs::path path_of(uint64_t generation) const {
     return directory_ / std::to_string(generation);
@@ -166,16 +182,16 @@ class RocksBackend final : public Backend {
     return true;
   }
 
-  // Empty if they are damaged.
-  std::optional<Janitor::Chores> verify_staged(const Snapshot& snapshot) {
+  // False if they are damaged.
+  bool verify_staged(const Snapshot& snapshot, bool trusted) {
     try {
       const auto candidate = std::make_shared<Database>(staged(), tuning_);
-      Janitor::Chores unwiped = candidate->verifier()();
+      std::ignore = candidate->freeze()->verify_up_to(
+          trusted ? tuning_->choices().verified_first_bytes : UINT64_MAX);
       // RocksDB takes a damaged end of the manifest for a torn write, and opens an older state.
-      if (candidate->meta().value_or(Bytes()) != snapshot.meta) return std::nullopt;
-      return unwiped;
+      return candidate->meta().value_or(Bytes()) == snapshot.meta;
     } catch (const Damaged&) {
-      return std::nullopt;
+      return false;
     }
   }
 
@@ -201,6 +217,7 @@ class RocksBackend final : public Backend {
   std::shared_ptr<const Tuning> tuning_;
 
   std::mutex staged_mutex_;
+  bool staged_is_trusted_ = false;
 
   std::mutex database_mutex_;  // Held for a whole commit, export or install.
   uint64_t generation_ = 0;
@@ -210,6 +227,10 @@ class RocksBackend final : public Backend {
   std::optional<Bytes> meta_;
   std::shared_ptr<const View> view_;
   std::shared_ptr<const FirstFailure> failure_;
+
+  // What exports and the scrubber have found. Unlike a failure, it stops no commit.
+  std::shared_ptr<FirstFailure> damage_ = std::make_shared<FirstFailure>();
+  Scrubber scrubber_{[this] { return freeze(); }, *damage_};
 };
 
 }  // namespace
@@ -218,9 +239,8 @@ std::shared_ptr<Backend> open_rocks_backend(const fs::path& directory, const Roc
                                             const BackendReader& meanwhile) {
   const auto backend =
       reporting_disk_errors([&] { return std::make_shared<RocksBackend>(directory, options); });
-  std::future<Janitor::Chores> verified = std::async(std::launch::async, [&] {
-    return options.verify_at_open ? backend->verify_files() : Janitor::Chores();
-  });
+  std::future<bool> verified =
+      std::async(std::launch::async, [&] { return backend->verify_first(); });
   if (meanwhile) meanwhile(backend);
   reporting_disk_errors([&] { backend->resume(verified.get()); });
   return backend;

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "tessera/base/time.h"
 #include "tessera/tickets/state/backend.h"
 
 namespace tessera::state {
@@ -9,8 +10,11 @@ namespace tessera::state {
 struct RocksOptions {
   // Filled as it is used, so an idle replica pays nothing for it.
   size_t cache_bytes = 64 * kMiB;
-  // Reads every file and checks its checksum at open. Otherwise damage shows when it is read.
-  bool verify_at_open = true;
+  // How much of the files an open verifies, and an install of trusted ones. Damage to the rest
+  // shows when it is read or exported, or to the pass that then begins in the background.
+  uint64_t verified_first_bytes = 64 * kMiB;
+  // That pass leaves the disk to a replica that is catching up.
+  Duration scrub_after = 30s;
   // Keeps flushes and compactions out of the page cache, where the file system allows. It spares
   // the first touch of that memory, but an old result's first read then waits for the disk.
   bool direct_writes = true;

@@ -25,11 +25,63 @@ uint64_t number_of(const Batch::Write* write) {
   return number_in(bytes_of(write->key()), Key::kEventBytes + 1);
 }
 
-bool all_zero(ByteView bytes) { return std::ranges::count(bytes, 0) == std::ssize(bytes); }
-
 void save(uint64_t event, const Run& run, rocksdb::WriteBatch& batch) {
   throw_if_failed(batch.Put(key_of_run(event, run.last()), slice_of(encode(run))));
 }
+
+// A FileCheck for a volume, which is a row of values, struck places and padding.
+class VolumeCheck {
+ public:
+  VolumeCheck(std::filesystem::path path, uint64_t event) : path_(std::move(path)), event_(event) {}
+
+  // These two describe the volume, from its start to its end.
+  void expect_padding(uint64_t end) {
+    if (end > described_) stretches_.push_back({Kind::kPadding, end - described_});
+    described_ = end;
+  }
+  void expect(const Run& run) {
+    expect_padding(run.offset);
+    for (uint64_t number = run.first; const Run::Value value : run.values) {
+      stretches_.push_back(
+          {value.struck() ? Kind::kStruck : Kind::kValue, value.stored_bytes(), number++});
+      described_ += value.stored_bytes();
+    }
+  }
+
+  void operator()(ByteView piece) {
+    for (; !piece.empty(); ++next_) {
+      const Stretch& stretch = stretches_.at(next_);
+      const size_t lacking = stretch.size - begun_.size();
+      if (piece.size() < lacking) return tessera::append(begun_, piece);
+      if (!begun_.empty()) tessera::append(begun_, piece.first(lacking));
+      check(stretch, begun_.empty() ? piece.first(lacking) : begun_);
+      begun_.clear();
+      piece = piece.subspan(lacking);
+    }
+  }
+
+ private:
+  enum class Kind { kPadding, kValue, kStruck };
+  struct Stretch {
+    Kind kind;
+    uint64_t size = 0;
+    uint64_t number = 0;
+  };
+
+  void check(const Stretch& stretch, ByteView bytes) const {
+    if (stretch.kind == Kind::kValue) checked_value(event_, stretch.number, bytes);
+    if (stretch.kind == Kind::kPadding && !all_zero(bytes)) {
+      throw Damaged("the checkpoint is damaged: " + path_.string() + " has stray bytes");
+    }
+  }
+
+  std::filesystem::path path_;
+  uint64_t event_;
+  std::vector<Stretch> stretches_;
+  uint64_t described_ = 0;
+  size_t next_ = 0;
+  Bytes begun_;  // What earlier pieces held of the next stretch.
+};
 
 }  // namespace
 
@@ -45,39 +97,23 @@ Volumes::Volumes(rocksdb::DB& db, FirstFailure& failure, bool hold_unsynced_writ
     if (is_new) owned.volumes.push_back(run.volume);
     volume->second.size = round_up(run.offset_of(run.last() + 1), OpenFile::kBlockBytes);
     newest_ = std::max(newest_, run.volume);
+    for (uint64_t at = run.offset; const Run::Value value : run.values) {
+      if (value.struck()) chores_.wipes[run.volume].push_back({at, value.stored_bytes()});
+      at += value.stored_bytes();
+    }
     return true;
   });
 }
 
-std::vector<Janitor::Place> verify_volume(rocksdb::DB& db, const rocksdb::Snapshot* snapshot,
-                                          uint64_t serial, const Volumes::Volume& volume,
-                                          DirectReader& reader) {
-  const std::filesystem::path path = volume_path(db.GetName(), serial);
-  std::vector<Janitor::Place> unwiped;
-  uint64_t at = 0;
-  const auto pass_padding = [&](uint64_t end) {
-    if (end > at && !all_zero(reader.read(path, at, end - at))) {
-      throw Damaged("the checkpoint is damaged: " + path.string() + " has stray bytes");
-    }
-    at = end;
-  };
-  const auto check = [&](uint64_t event, const Run& run) {
-    if (run.volume != serial) return false;
-    pass_padding(run.offset);
-    ByteView rest = reader.read(path, at, run.offset_of(run.last() + 1) - at);
-    for (uint64_t number = run.first; const Run::Value value : run.values) {
-      const ByteView stored = rest.first(value.stored_bytes());
-      if (!value.struck()) checked_value(event, number, stored);
-      if (value.struck() && !all_zero(stored)) unwiped.push_back({at, stored.size()});
-      rest = rest.subspan(stored.size());
-      at += stored.size();
-      ++number;
-    }
-    return true;
-  };
-  scan_runs(db, snapshot, volume.event, volume.first, check);
-  pass_padding(volume.size);
-  return unwiped;
+FileCheck check_of_volume(rocksdb::DB& db, const rocksdb::Snapshot* snapshot, uint64_t serial,
+                          const Volumes::Volume& volume) {
+  VolumeCheck check(volume_path(db.GetName(), serial), volume.event);
+  scan_runs(db, snapshot, volume.event, volume.first, [&](uint64_t /*event*/, const Run& run) {
+    if (run.volume == serial) check.expect(run);
+    return run.volume == serial;
+  });
+  check.expect_padding(volume.size);
+  return check;
 }
 
 void Volumes::remove_leftovers() {

@@ -2,6 +2,7 @@
 // compaction moves it, and dropping the event deletes the files.
 #pragma once
 
+#include "tessera/host/rocks/file_check.h"
 #include "tessera/host/rocks/janitor.h"
 #include "tessera/host/rocks/run.h"
 #include "tessera/host/rocks/volume_writer.h"
@@ -31,8 +32,9 @@ class Volumes {
 
   // Removes what a commit or the janitor left half done.
   void remove_leftovers();
-  void resume(const Janitor::Chores& unwiped) { janitor_.add_due(unwiped); }
-  void finish_chores() { janitor_.finish(); }
+  // Has the struck places zeroed that an earlier run, or the source of a snapshot, did not get to.
+  void resume() { janitor_.add_due(std::exchange(chores_, {})); }
+  bool finish_chores() { return janitor_.finish(); }
 
   // A commit first drops, then writes, then makes `batch` durable, and then says so.
   void drop(uint64_t event, rocksdb::WriteBatch& batch);
@@ -65,14 +67,12 @@ class Volumes {
   std::map<uint64_t, Owned> events_;
   uint64_t newest_ = 0;
   VolumeWriter writer_;
-  Janitor::Chores chores_;  // Of the commit under way.
+  Janitor::Chores chores_;  // Of the commit under way. Until resume(), all struck places.
   Janitor janitor_;
 };
 
-// Throws Damaged unless the volume is as it was written. Returns the struck places that have not
-// been zeroed. Any thread may call it, with a pin and a description from the time of the snapshot.
-std::vector<Janitor::Place> verify_volume(rocksdb::DB& db, const rocksdb::Snapshot* snapshot,
-                                          uint64_t serial, const Volumes::Volume& volume,
-                                          DirectReader& reader);
+// Any thread may call it, with a pin and a description from the time of the snapshot.
+FileCheck check_of_volume(rocksdb::DB& db, const rocksdb::Snapshot* snapshot, uint64_t serial,
+                          const Volumes::Volume& volume);
 
 }  // namespace tessera::state

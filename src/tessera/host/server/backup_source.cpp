@@ -35,7 +35,10 @@ void BackupSource::read(const admin::ReadBackup& request, Instant now,
         {.value = copy_of(ByteView(backup.listing).subspan(request.offset, request.size))});
   }
   snapshots_.read(request.id, backup.files[*request.file].name, request.offset, request.size,
-                  [respond](Bytes bytes) { respond({.value = std::move(bytes)}); });
+                  [respond, size = request.size](Bytes bytes) {
+                    if (bytes.size() != size) return respond({.error = "its state is damaged"});
+                    respond({.value = std::move(bytes)});
+                  });
 }
 
 void BackupSource::close(uint64_t id) {

@@ -91,6 +91,7 @@ void Life::run() {
     if (now >= stop_by || (stop_by != kNever && replica_.drained())) return;
     if (now >= publish_at) {
       machine_.report_failure();
+      if (machine_.found_damage()) replica_.check_state();
       publish_status();
       last_look_.write(replica_.look());
       operator_handler_.tidy(now);

@@ -21,7 +21,7 @@ CheckpointMeta meta_or_rejoin(ByteView meta) {
 std::optional<CheckpointMeta> checkpoint_in(const storage::Path& state) {
   if (!std::filesystem::exists(state)) return std::nullopt;
   const std::optional<Bytes> meta =
-      state::open_rocks_backend(state, {.verify_at_open = false})->meta();
+      state::open_rocks_backend(state, {.verified_first_bytes = 0})->meta();
   return meta ? std::optional(meta_or_rejoin(*meta)) : std::nullopt;
 }
 
@@ -66,7 +66,7 @@ struct Loaded {
 
 // All that a start checks.
 Loaded load_files(const storage::Path& state, const storage::LogSource& read_log,
-                  const Options& options) {
+                  const Options& options, const state::RocksOptions& rocks) {
   const Bytes secret = options.keys.service_secret();
   if (secret.empty()) throw std::invalid_argument("a replica needs the service key");
   const Instant began = os::now();
@@ -92,25 +92,25 @@ Loaded load_files(const storage::Path& state, const storage::LogSource& read_log
     log_problem = read_log(std::bind_front(&replica::Recovery::add, &*recovery));
     log_read_s = so_far();
   };
-  auto backend = state::open_rocks_backend(
-      state, {.hold_unsynced_writes = options.hold_unsynced_writes}, load_and_read_log);
+  auto backend = state::open_rocks_backend(state, rocks, load_and_read_log);
   const double verified_s = so_far();
   // First, since a state of another version must stop the replica, and not be set aside.
   auto service = loading.get();
   if (!log_problem.empty()) throw MustRejoin(log_problem);
   if (!recovery->finish())
     throw MustRejoin("entries are missing between the checkpoint and the log");
-  return {
-      std::move(backend), std::move(service), std::move(*recovery),
-      fmt::format("log read after {:.2f} s, all files verified after {:.2f} s, state loaded after "
-                  "{:.2f} s",
-                  log_read_s, verified_s, loaded_s)};
+  return {std::move(backend), std::move(service), std::move(*recovery),
+          fmt::format("log read after {:.2f} s, files checked after {:.2f} s, state loaded after "
+                      "{:.2f} s",
+                      log_read_s, verified_s, loaded_s)};
 }
 
 std::string try_start(const Options& options, const storage::Path& state,
                       const storage::LogSource& read_log) {
   const bool had_state = std::filesystem::exists(state);
-  std::string problem = damage_met_by([&] { load_files(state, read_log, options); });
+  // It may be the only copy that is left, so all of it is read.
+  std::string problem = damage_met_by(
+      [&] { load_files(state, read_log, options, {.verified_first_bytes = UINT64_MAX}); });
   if (!had_state) std::filesystem::remove_all(state);  // It would be in the way of a new copy.
   return problem;
 }
@@ -154,7 +154,8 @@ Recovered recover(storage::DataDirectory& directory, const Options& options) {
     log = directory.open_log(visit);
     return log.problem;
   };
-  Loaded loaded = load_files(directory.state_folder(), open_log, options);
+  Loaded loaded = load_files(directory.state_folder(), open_log, options,
+                             {.hold_unsynced_writes = options.hold_unsynced_writes});
   loaded.recovery.set_proof(log.proof);
   if (log.torn_tail) spdlog::info("dropped a write that was cut short and never acknowledged");
   const Index checkpoint = loaded.recovery.checkpoint().index;

@@ -91,7 +91,11 @@ void ThreadedMachine::open(uint64_t id, std::function<void(Snapshot)> opened) {
 void ThreadedMachine::read(uint64_t id, std::string file, uint64_t offset, uint32_t size,
                            std::function<void(Bytes)> done) {
   files_.post([this, id, file = std::move(file), offset, size, done = std::move(done)]() mutable {
-    Bytes bytes = exports_.at(id)->read(file, offset, size);
+    Bytes bytes;
+    try {
+      bytes = exports_.at(id)->read(file, offset, size);
+    } catch (const state::Damaged&) {  // found_damage() tells of it.
+    }
     home_.post(
         [done = std::move(done), bytes = std::move(bytes)]() mutable { done(std::move(bytes)); });
   });
@@ -124,6 +128,10 @@ void ThreadedMachine::stage(std::string file, uint64_t offset, Bytes bytes,
     backend_->stage(file, offset, bytes);
     home_.post(std::move(done));
   });
+}
+
+void ThreadedMachine::trust_staged() {
+  files_.post([this] { backend_->trust_staged(); });
 }
 
 // An install has a place in two orders: among the jobs, and among the staging calls. So the files

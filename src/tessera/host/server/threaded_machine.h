@@ -26,6 +26,7 @@ class ThreadedMachine final : public Machine, public Snapshots {
   void verify(std::function<void(std::string)> done) override;
   void discard_staged() override;
   void stage(std::string file, uint64_t offset, Bytes bytes, std::function<void()> done) override;
+  void trust_staged() override;
   void install(Snapshot snapshot, std::function<void(bool)> done) override;
 
   void digest_at(Index index, DigestingService::DigestTaken taken);
@@ -38,6 +39,7 @@ class ThreadedMachine final : public Machine, public Snapshots {
   void in_background(Worker::Task task) { files_.post(std::move(task)); }
   // Throws if the state has failed in work that nobody waits for. Call a few times a second.
   void report_failure() const { backend_->report_failure(); }
+  [[nodiscard]] bool found_damage() const { return backend_->found_damage(); }
 
   // Ends the threads, and destroys all jobs and all that is in `home`. Later calls do nothing.
   void stop();

@@ -45,17 +45,19 @@ class Snapshots {
   // Freezes the newest durable checkpoint under `id`, until close.
   virtual void open(uint64_t id, std::function<void(Snapshot)> opened) = 0;
   // The range lies within a file of an open snapshot. A read that was asked for before a close
-  // still completes.
+  // still completes. It gives no bytes if the state proves to be damaged.
   virtual void read(uint64_t id, std::string file, uint64_t offset, uint32_t size,
                     std::function<void(Bytes)> done) = 0;
   virtual void close(uint64_t id) = 0;
   // Reads all of the newest durable checkpoint. Reports what is damaged, or nothing.
   virtual void verify(std::function<void(std::string)> done) = 0;
 
-  // These three take effect in the order of the calls. A restart discards what was staged.
+  // These four take effect in the order of the calls. A restart discards what was staged.
   virtual void discard_staged() = 0;
   virtual void stage(std::string file, uint64_t offset, Bytes bytes,
                      std::function<void()> done) = 0;
+  // Their source has checked the staged bytes, so the next install need not read them all again.
+  virtual void trust_staged() {}
   // Cuts the staged files to their listed sizes, ignores unlisted ones, and replaces the service's
   // state with them, atomically and durably. Reports false, with the old state intact, if they are
   // damaged. Either way nothing stays staged.

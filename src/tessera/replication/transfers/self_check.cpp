@@ -4,7 +4,7 @@ namespace tessera::transfers {
 
 void SelfCheck::begin() {
   if (!damage_.empty() || std::exchange(checking_, true)) return;
-  context_.observer.note("a copy of its state was refused as damaged, so it reads all its files");
+  context_.observer.note("its state may be damaged, so it checks its files");
   snapshots_.verify([this](std::string damage) {
     checking_ = false;
     needed_ = context_.now;

@@ -5,9 +5,9 @@
 
 namespace tessera::transfers {
 
-// Nothing reads a state's older files until they are copied, so it is a receiver that comes upon
-// damage there. This checks its word. A replica that proves to be damaged keeps its vote until the
-// group can do without it, since the receiver may be the very one that it must help to admit.
+// Follows up on damage that no request has met: what a copy or the host's background pass has come
+// upon. A replica that proves to be damaged keeps its vote until the group can do without it, since
+// the receiver of that copy may be the very one that it must help to admit.
 class SelfCheck {
  public:
   SelfCheck(peers::Context& context, const peers::Roster& roster, Snapshots& snapshots)

@@ -81,9 +81,9 @@ void Source::serve(ReplicaId to, const wire::ChunkAsk& ask, const wire::FileChun
   if (reads_ >= kMaxReads) return;
   ++reads_;
   snapshots_.read(lease->id, file.name, chunk.offset, chunk.size,
-                  [this, to, ask](const Bytes& bytes) {
+                  [this, to, ask, size = chunk.size](const Bytes& bytes) {
                     --reads_;
-                    send(to, ask, bytes);
+                    bytes.size() == size ? send(to, ask, bytes) : refuse(to, ask);
                   });
 }
 

@@ -12,7 +12,8 @@ class Export {
   virtual ~Export() = default;
 
   [[nodiscard]] virtual const Snapshot& snapshot() const = 0;
-  // The range lies within one of the snapshot's files.
+  // The range lies within one of the snapshot's files. Of a damaged file some read throws Damaged,
+  // at the latest that of its last byte.
   [[nodiscard]] virtual Bytes read(const std::string& file, uint64_t offset,
                                    uint32_t size) const = 0;
 };
@@ -32,9 +33,13 @@ class Backend {
   // As in ports/machine.h. A name that no export could have is ignored, and so fails the install.
   virtual void discard_staged() = 0;
   virtual void stage(const std::string& file, uint64_t offset, ByteView bytes) = 0;
+  virtual void trust_staged() {}
 
   // Reads all of the newest durable checkpoint, and throws Damaged unless it is as it was written.
   virtual void verify() = 0;
+  // Whether an export or the background has come upon something that verify() will throw at once.
+  // It never waits.
+  [[nodiscard]] virtual bool found_damage() const { return false; }
   // Throws what has stopped the work in the background, if anything has. It never waits.
   virtual void report_failure() const = 0;
 
