@@ -56,3 +56,6 @@ std::string_view name_of(const Command& command) {
 }
 
 }  // namespace tessera::api
+
+template tessera::Bytes tessera::encode(const tessera::api::Command&);
+template std::optional<tessera::api::Command> tessera::decode(tessera::ByteView);

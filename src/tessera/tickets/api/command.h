@@ -322,3 +322,7 @@ inline bool is_for_catalogue(const Command& command) {
 std::string_view name_of(const Command& command);
 
 }  // namespace tessera::api
+
+// These are large, so only command.cpp compiles them.
+extern template tessera::Bytes tessera::encode(const tessera::api::Command&);
+extern template std::optional<tessera::api::Command> tessera::decode(tessera::ByteView);

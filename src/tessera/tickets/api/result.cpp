@@ -30,3 +30,6 @@ Revision revision_of(const Result& result) {
 }
 
 }  // namespace tessera::api
+
+template tessera::Bytes tessera::encode(const tessera::api::Result&);
+template std::optional<tessera::api::Result> tessera::decode(tessera::ByteView);

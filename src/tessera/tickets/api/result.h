@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "tessera/base/checksum.h"
+#include "tessera/base/codec.h"
 #include "tessera/tickets/api/past_prices.h"
 #include "tessera/tickets/api/placement.h"
 #include "tessera/tickets/api/status.h"
@@ -266,3 +267,7 @@ inline Status status_of(const Result& result) {
 }
 
 }  // namespace tessera::api
+
+// These are large, so only result.cpp compiles them.
+extern template tessera::Bytes tessera::encode(const tessera::api::Result&);
+extern template std::optional<tessera::api::Result> tessera::decode(tessera::ByteView);
