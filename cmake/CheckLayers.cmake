@@ -1,5 +1,6 @@
 # cmake -DRULES=FILE -DSOURCES=FOLDER -P CheckLayers.cmake
-# The rules set `parts` in order, `modules` as folders, and `beneath_FOLDER` for each module.
+# The rules set `parts` in order, `modules` as folders, `beneath_FOLDER` for each module, and the
+# names of the `unhooked` ones.
 cmake_minimum_required(VERSION 3.25)
 include(${RULES})
 
@@ -10,6 +11,7 @@ function(rank_of module out)
 endfunction()
 
 foreach(module IN LISTS modules)
+  cmake_path(GET module FILENAME name)
   rank_of(${module} own_rank)
   if(own_rank LESS 0)
     message(SEND_ERROR "${module} is in no part")
@@ -18,6 +20,10 @@ foreach(module IN LISTS modules)
     rank_of(${used} rank)
     if(rank GREATER own_rank)
       message(SEND_ERROR "${module} uses ${used}, of a later part")
+    endif()
+    cmake_path(GET used FILENAME used_name)
+    if(name IN_LIST unhooked AND NOT used_name IN_LIST unhooked)
+      message(SEND_ERROR "${module} uses ${used}, so take it out of TESSERA_UNHOOKED")
     endif()
   endforeach()
   if(module IN_LIST beneath_${module})
@@ -35,6 +41,9 @@ foreach(module IN LISTS modules)
       string(REGEX REPLACE "^[^/]*/([^\">]*)/.*" "\\1" used "${line}")
       if(NOT used IN_LIST allowed)
         message(SEND_ERROR "${file} includes ${used}, which is not in its USES")
+      endif()
+      if(name IN_LIST unhooked AND line MATCHES "/base/hooks\\.h")
+        message(SEND_ERROR "${file} has hooks, so take ${name} out of TESSERA_UNHOOKED")
       endif()
     endforeach()
   endforeach()

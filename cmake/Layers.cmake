@@ -3,6 +3,7 @@
 # the simulator runs, can reach the host.
 block()
   set(rules "set(parts base replication tickets host tools frontends)\n")
+  string(APPEND rules "set(unhooked ${TESSERA_UNHOOKED})\n")
   get_property(modules GLOBAL PROPERTY TESSERA_MODULES)
   foreach(module IN LISTS modules)
     tessera_folder_of(${module} folder_of_${module})

@@ -50,6 +50,9 @@ function(tessera_library prefix name)
   target_link_libraries(${target} PUBLIC ${arg_USES} ${arg_LIBS} PRIVATE ${arg_PRIVATE_LIBS})
 endfunction()
 
+# Neither these modules nor any beneath them have test hooks, so each is its own twin.
+set(TESSERA_UNHOOKED api balance base check compare os ports state storage wire)
+
 # tessera_module(NAME [USES module...] [LIBS library...] [PRIVATE_LIBS library...])
 # Builds the current folder as the library tessera_NAME. Its twin tessera_hooked_NAME has the test
 # hooks of base/hooks.h, and is built only if a test links it.
@@ -58,7 +61,9 @@ function(tessera_module name)
   cmake_parse_arguments(arg "" "" "USES;LIBS;PRIVATE_LIBS" ${ARGN})
   set_target_properties(tessera_${name} PROPERTIES TESSERA_USES "${arg_USES}" EXPORT_NAME ${name})
   set_property(GLOBAL APPEND PROPERTY TESSERA_MODULES ${name})
-  if(TESSERA_BUILD_TESTS)
+  if(name IN_LIST TESSERA_UNHOOKED)
+    add_library(tessera_hooked_${name} ALIAS tessera_${name})
+  elseif(TESSERA_BUILD_TESTS)
     tessera_library(tessera_hooked_ ${name} ${ARGN})
     target_compile_definitions(tessera_hooked_${name} PUBLIC TESSERA_TEST_HOOKS)
     set_target_properties(tessera_hooked_${name} PROPERTIES EXCLUDE_FROM_ALL ON
