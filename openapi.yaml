@@ -824,7 +824,7 @@ paths:
                         leader: {type: [integer, "null"]}
                         state:
                           type: string
-                          enum: [open, draining, retiring, closed, retired]
+                          enum: [waiting, open, draining, retiring, closed, retired]
                           description: This and the load come from the leader. A retired group has only this
                         events: {type: integer}
                         leaving: {type: integer, description: Events that are moving to other groups}

@@ -9,7 +9,6 @@
 #include "tessera/frontends/cli/sale_session.h"
 #include "tessera/host/admin/client.h"
 #include "tessera/host/client/roster.h"
-#include "tessera/host/client/write_off.h"
 #include "tessera/host/net/poll.h"
 
 namespace tessera::cli {
@@ -78,8 +77,11 @@ class GroupSession {
                                      flags.cluster.key_folder())) {}
 
   client::Client& client() { return client_; }
-  bool answers() {
-    return client_.call({api::group_scope(group_), api::Locate{}}).result.has_value();
+  // Whether it answers, and does not wait for group 0.
+  bool runs() {
+    const client::Reply reply = client_.call({api::group_scope(group_), api::Locate{}});
+    const auto* located = reply.get<api::Located>();
+    return located != nullptr && located->state != GroupState::kWaiting;
   }
   void set(GroupState state) { call(api::SetGroupState{state}); }
 
@@ -156,7 +158,7 @@ void write_off(const GroupFlags& flags, GroupSession& session) {
     cluster.groups.at(flags.group) = {.retired = true};
   });
   fmt::print(
-      "Group {} is not there, so it is written off, with {} live events.\n"
+      "Group 0 has never heard from group {}, so it is written off, with {} live events.\n"
       "{} says that it is retired. Give that file to every host.\n",
       flags.group, lost, flags.cluster.file);
 }
@@ -209,7 +211,7 @@ void dismiss(const GroupFlags& flags, const config::Cluster& cluster, GroupSessi
     if (!std::exchange(told, true))
       fmt::print(stderr, "A backup is under way, and needs group {} until it ends.\n", flags.group);
     // A dead backup's lease lapses by log time, which stands still in an idle group.
-    if (session.answers()) until = net::now() + kDeletionPatience;
+    if (session.runs()) until = net::now() + kDeletionPatience;
   }
   unconfirmed.insert(unconfirmed.end(), absent.begin(), absent.end());
   for (const admin::Target target : unconfirmed) {
@@ -236,7 +238,7 @@ void retire(const GroupFlags& flags) {
       client::require_every_group(session.client(), before);
       config::name_of(before, flags.group, 0);
     }
-    if (!listed || marked || (!has_run && !session.answers())) return write_off(flags, session);
+    if (!listed || marked || (!has_run && !session.runs())) return write_off(flags, session);
     // The file is to be given to every host. Its lock waits out an add-group.
     config::edit_cluster(flags.cluster.file, [&](const config::Cluster& cluster) {
       client::require_every_group(session.client(), cluster);
@@ -297,8 +299,9 @@ void add_group_commands(CLI::App& app) {
     fmt::print("Group {} takes events.\n", given.group);
   });
   add("retire", "Drain it, and take it out of the cluster for good", retire)
-      ->add_flag("--accept-loss", flags->accept_loss,
-                 "If the group does not exist, archive the events that were in it");
+      ->add_flag(
+          "--accept-loss", flags->accept_loss,
+          "If a group from before 0.3.0 no longer exists, archive the events that were in it");
 }
 
 }  // namespace tessera::cli

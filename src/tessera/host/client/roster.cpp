@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "tessera/compat/client/older_groups.h"
+
 namespace tessera::client {
 namespace {
 
@@ -58,6 +60,32 @@ void claim_last_group(Client& client, const config::Cluster& grown) {
   if (reply.outcome == Outcome::kDone) return;
   throw std::runtime_error(reply.result ? describe_lack(read_roster(client), group)
                                         : silence_of(reply));
+}
+
+bool send_write_off(Client& client, GroupId to, const api::WriteOffGroup& command) {
+  const Reply reply = client.call({api::group_scope(to), command});
+  if (reply.outcome == Outcome::kDone) return true;
+  if (reply.is(api::Status::kInvalid)) return false;
+  throw std::runtime_error(
+      reply.is(api::Status::kNameTaken)
+          ? fmt::format("group {} has just begun. Repeat the command", command.group)
+          : fmt::format("group {} does not answer. Repeat the command", to));
+}
+
+size_t write_off(Client& client, const config::Cluster& file, GroupId absent, bool accept_loss) {
+  const api::Roster roster = read_roster(client);
+  for (const GroupId group : roster.begun) {
+    if ((group < file.groups.size() && !file.groups[group].retired) || roster.is_gone(group))
+      continue;
+    throw std::runtime_error(fmt::format(
+        "group {} has run, but this cluster file lacks its addresses. Use the newest file", group));
+  }
+  if (const auto lost = write_off_older(client, file, roster, absent, accept_loss)) return *lost;
+  if (absent >= std::max<size_t>(roster.count, file.groups.size()) ||
+      !send_write_off(client, api::kHeir, {absent})) {
+    throw std::runtime_error(fmt::format("the cluster has no group {}", absent));
+  }
+  return 0;
 }
 
 }  // namespace tessera::client

@@ -17,4 +17,10 @@ void require_every_group_heard_of(Client& client, const config::Cluster& file);
 // Takes the number of the last group of `grown`. Throws too if the cluster has given that out.
 void claim_last_group(Client& client, const config::Cluster& grown);
 
+// Has group 0 answer from now on for a group that it has not accepted. Throws if it has.
+// `accept_loss` and the count of lost events are for compat/client/older_groups.h.
+size_t write_off(Client& client, const config::Cluster& file, GroupId absent, bool accept_loss);
+// Returns false if that group finds it invalid.
+bool send_write_off(Client& client, GroupId to, const api::WriteOffGroup& command);
+
 }  // namespace tessera::client

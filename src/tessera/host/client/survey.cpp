@@ -32,9 +32,17 @@ void Survey::ask(GroupId group) {
   if (group != api::kHeir && net::now() < silent_until_[{group, patience}])
     return report_.groups.push_back(group);
   ++unanswered_;
+  ask_until(group, patience, net::now() + patience);
+}
+
+void Survey::ask_until(GroupId group, Duration patience, Instant deadline) {
   submit_({.event = api::group_scope(group), .command = api::Locate{}, .timeout = patience},
-          [this, group, patience](Reply&& reply) {
+          [this, group, patience, deadline](Reply&& reply) {
             const auto* located = reply.get<api::Located>();
+            // A new group is accepted within moments, unless it cannot reach group 0.
+            if (located != nullptr && located->state == api::GroupState::kWaiting &&
+                net::now() < deadline)
+              return ask_until(group, patience, deadline);
             if (located == nullptr || located->state != api::GroupState::kOpen)
               report_.groups.push_back(group);
             if (located == nullptr && group != api::kHeir) {

@@ -6,7 +6,7 @@
 
 namespace tessera::client {
 
-// Before an event is placed, finds the groups that are down or are being emptied, and tells the
+// Before an event is placed, finds the groups that are down or are not open, and tells the
 // catalogue. It cannot see that by itself.
 class Survey {
  public:
@@ -39,6 +39,7 @@ class Survey {
   void begin();
   [[nodiscard]] Duration patience_for(GroupId group) const;
   void ask(GroupId group);
+  void ask_until(GroupId group, Duration patience, Instant deadline);
   void count_answer();
   void finish();
 

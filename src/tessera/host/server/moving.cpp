@@ -3,8 +3,8 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
+#include "tessera/compat/server/group_notes.h"
 #include "tessera/host/client/embedded_client.h"
-#include "tessera/host/server/enrolment.h"
 #include "tessera/host/server/load_watch.h"
 #include "tessera/tickets/moves/mover.h"
 #include "tessera/tickets/moves/seal.h"
@@ -114,8 +114,7 @@ std::jthread Moving::start(const char* name, void (Moving::*run)(const std::stop
 
 void Moving::run_mover(const std::stop_token& stop) {
   net::sharpen_timers();
-  Enrolment enrolment(
-      {host_.options.group, static_cast<GroupId>(host_.whereabouts.groups().size())});
+  GroupNotes notes({host_.options.group, static_cast<GroupId>(host_.whereabouts.groups().size())});
   HostPorts ports(host_, machine_, mailbox_);
   const bool leads = leading_;
   moves::Mover mover(host_.options.group, config::random_uid().low | 1,
@@ -125,7 +124,7 @@ void Moving::run_mover(const std::stop_token& stop) {
   for (;;) {
     mailbox_.run_tasks();
     if (leading_ != leads || stop.stop_requested()) return;
-    if (leads) enrolment.poll(ports.client(), net::now());
+    if (leads) notes.poll(ports.client(), net::now());
     const Instant due = mover.poll(net::now());
     const Instant next = std::min(due, ports.poll(inputs[0].revents != 0));
     inputs[0].fd = ports.fd();

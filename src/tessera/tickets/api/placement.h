@@ -17,13 +17,14 @@ constexpr bool is_group_scope(EventId scope) { return serial_of(scope) == 0; }
 // It answers for what a retired group has left behind.
 constexpr GroupId kHeir = 0;
 
-// It goes from each to the next by itself, from kRetiring on.
+// It goes from kRetiring to kRetired by itself.
 enum class GroupState : uint8_t {
   kOpen,
   kDraining,  // It takes no events, and gives up those that are not pinned.
   kRetiring,  // The same, and it closes once it has none.
   kClosed,    // For good. It is telling its heir where its events went.
   kRetired,   // Its machines are no longer needed.
+  kWaiting,   // For group 0 to accept it. It is never stored: Located and GroupLoad show it.
 };
 std::string_view name_of(GroupState state);
 
@@ -103,20 +104,18 @@ struct ClaimGroup {
   GroupNames names;
 };
 
-// To group 0, from each new leader: its group has begun, and its cluster file lists so many. That
-// is how group 0 hears of those that were founded without a claim. Gives Status::kOk, or
-// Status::kGroupClosed if the group has been written off.
+// To group 0, for a group that began before format 4, and so never enlisted: it has begun, and its
+// cluster file lists so many. Gives Status::kOk, or Status::kGroupClosed if it has been written
+// off.
 struct NoteGroups {
   GroupId from = 0;
   GroupId count = 0;
   bool open = false;  // A read of that group has found that it has not closed.
 };
 
-// To group 0: it is to answer for a group that has never sent NoteGroups or is written off already,
-// and for any other gives Status::kNameTaken. It may be repeated. Gives Status::kOk.
-// To the others, first: they refuse its archived events, or give kNameTaken if one has moved since.
-// To that group, from its own leader: it retires. The events that never left it, and those of the
-// traces, refuse all writes but Pause, ErasePayload and Archive with Status::kGroupClosed.
+// To group 0: it is to answer for a group that has not begun, and for any other gives
+// Status::kNameTaken. It may be repeated. Gives Status::kOk. The fields after `group` are for
+// groups from before format 4: see compat/moves/write_offs.h.
 struct WriteOffGroup {
   // Of an event whose trail leads through the group.
   struct Trace {
@@ -198,14 +197,11 @@ struct Roster {
   std::optional<GroupNames> claimed;  // The newest, until it has begun.
   std::vector<GroupId> inherited;     // Of the closed: they have handed over all that they knew.
   std::vector<GroupId> written_off;   // Of the closed: they were given up, unheard.
-  std::vector<GroupId> begun;         // They have sent NoteGroups, since any write-off.
+  std::vector<GroupId> begun;         // Group 0 has accepted them, or has had their NoteGroups.
 
   void include(GroupId group) { count = std::max<GroupId>(count, group + 1); }
   [[nodiscard]] bool is_gone(GroupId group) const {
     return std::ranges::count(inherited, group) + std::ranges::count(written_off, group) > 0;
-  }
-  [[nodiscard]] bool has_returned(GroupId group) const {
-    return std::ranges::count(written_off, group) > 0 && std::ranges::count(begun, group) > 0;
   }
   bool operator==(const Roster&) const = default;
 };

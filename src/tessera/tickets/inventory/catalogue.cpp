@@ -125,15 +125,15 @@ Status Catalogue::claim(const api::GroupNames& names, GroupId known) {
   return Status::kOk;
 }
 
-Status Catalogue::run(const api::NoteGroups& command) {
-  if (command.from >= command.count) return Status::kInvalid;
-  const std::optional<Closure> closure = closure_of(command.from);
-  // Had it closed since that read, its bequest would have proved the closure.
-  if (command.open && closure == Closure::kUnproven) reopen(command.from);
-  if (groups_.claimed && groups_.claimed->group == command.from) groups_.claimed.reset();
-  if (!has_begun(command.from)) groups_.begun.push_back(command.from);
-  note_count(command.count);
-  return closure == Closure::kWrittenOff ? Status::kGroupClosed : Status::kOk;
+bool Catalogue::accept(GroupId group) {
+  if (!is_closed(group)) note_begun(group);
+  return !is_closed(group);
+}
+
+void Catalogue::note_begun(GroupId group) {
+  if (groups_.claimed && groups_.claimed->group == group) groups_.claimed.reset();
+  if (!has_begun(group)) groups_.begun.push_back(group);
+  note_count(group + 1);
 }
 
 void Catalogue::note_count(GroupId count) {

@@ -69,6 +69,9 @@ class Catalogue {
   [[nodiscard]] GroupId noted_groups() const { return groups_.count; }
   // `known` is how many numbers have been given out.
   api::Status claim(const api::GroupNames& names, GroupId known);
+  // Returns false if the group has closed. Otherwise it has begun, and cannot be written off.
+  bool accept(GroupId group);
+  // In compat/inventory/group_notes.cpp.
   api::Status run(const api::NoteGroups& command);
   void note_count(GroupId count);
   [[nodiscard]] bool has_begun(GroupId group) const {
@@ -125,6 +128,7 @@ class Catalogue {
   [[nodiscard]] GroupId place(const api::ReserveEvent& command, UnixMs now) const;
   // Adds the entry to its group's load, or for -1 takes it off.
   void count(const Entry& entry, int times);
+  void note_begun(GroupId group);
   void save_groups();
   // The event that is not retired, or else the newest. Null if none has had the name.
   [[nodiscard]] const Entry* bearer_of(const std::string& name) const;

@@ -66,7 +66,7 @@ api::StepTaken Arrivals::take(const Open& step, Stamp stamp) {
       (known.stay == Stay::kFrozen && !outdated)) {
     return refuse(attempt, MoveProblem::kInterrupted);
   }
-  if (residences_.own().state != api::GroupState::kOpen)
+  if (residences_.own().state != api::GroupState::kOpen || residences_.waits())
     return refuse(attempt, MoveProblem::kNotOpen);
   if (outdated && residences_.keeps_departed(stamp.time))
     return refuse(attempt, MoveProblem::kBackup);
@@ -176,9 +176,7 @@ MoveProblem Arrivals::unpack(api::EventId event, Residence& residence, ByteView 
 
 MoveProblem Arrivals::start(api::EventId event, Residence& residence, const Complete& complete,
                             Stamp stamp) {
-  const std::vector<Residences::Ban>& bans = residences_.own().bans;
-  if (std::binary_search(bans.begin(), bans.end(), Residences::Ban{residence.peer, event}))
-    return MoveProblem::kNotOpen;
+  if (format_3::is_banned(residences_, residence.peer, event)) return MoveProblem::kNotOpen;
   const inventory::Event* copy = holdings_.inventory.event(event);
   if (copy == nullptr || inventory::likeness_of(*copy) != complete.likeness) {
     TESSERA_MARK("copy differs");

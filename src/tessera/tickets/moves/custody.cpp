@@ -41,20 +41,12 @@ api::Elsewhere Custody::whereabouts(api::EventId event) const {
   const Residence known = holdings_.residences.get(event);
   if (known.stay == Stay::kFrozen) return {known.peer, known.epoch + 1, true};
   if (known.stay == Stay::kHere) {
+    // Callers wait with the group. A refusal could prove false, if the heir gets the event.
     return holdings_.residences.closed() ? api::Elsewhere{api::kHeir, known.epoch + 1}
-                                         : api::Elsewhere{group_, known.epoch};
+                                         : api::Elsewhere{group_, known.epoch, waits()};
   }
   if (holdings_.residences.find(event) == nullptr && serves_stranger(event)) return {group_, 1};
   return {known.peer, known.epoch};
-}
-
-bool Custody::is_forfeit(const Request& request) const {
-  if (!holdings_.residences.has_forfeited(request.scope)) return false;
-  const auto command = decode<api::Command>(request.command);
-  const auto winds_up = []<class T>(const T&) {
-    return api::OneOf<T, api::Pause, api::ErasePayload, api::Archive>;
-  };
-  return command && !std::visit(winds_up, *command);
 }
 
 Status Custody::admit(const std::optional<api::Command>& command, const Request& request) const {
@@ -68,8 +60,7 @@ Status Custody::admit(const std::optional<api::Command>& command, const Request&
 }
 
 Result Custody::write(const Request& request, Stamp stamp) {
-  const auto rules =
-      holdings_.residences.apply_as(TESSERA_PLANTED("record_runs_backwards") ? 2 : request.format);
+  const auto rules = holdings_.residences.apply_as(request.format);
   const auto command = decode<api::Command>(request.command);
   if (const Status status = admit(command, request); status != Status::kOk || !command)
     return status;
@@ -93,7 +84,7 @@ Result Custody::run(const api::SetGroupState& command, Stamp /*stamp*/) {
   const bool retires = command.state == GroupState::kRetiring;
   if (command.state > GroupState::kRetiring || (retires && group_ == api::kHeir))
     return Status::kInvalid;
-  if (holdings_.residences.closed() || holdings_.residences.own().written_off)
+  if (holdings_.residences.closed() || holdings_.residences.own().write_offs.own)
     return retires ? Status::kOk : Status::kGroupClosed;
   holdings_.residences.change_own([&](Residences::Own& own) {
     own.state = command.state;
@@ -135,9 +126,8 @@ Result Custody::run(const api::NoteGroups& command, Stamp /*stamp*/) {
 }
 
 Result Custody::run(const api::WriteOffGroup& command, Stamp stamp) {
-  if (group_ == api::kHeir) return estate_.write_off(command, stamp);
-  return group_ == command.group ? estate_.accept_write_off(command)
-                                 : estate_.witness_write_off(command);
+  return group_ == api::kHeir ? estate_.write_off(command, stamp)
+                              : format_3::hear_of(holdings_, command);
 }
 
 Result Custody::run(const api::AvoidGroups& command, Stamp stamp) {
@@ -152,7 +142,9 @@ Result Custody::run(const api::AvoidGroups& command, Stamp stamp) {
 Result Custody::run(const api::MoveStep& command, Stamp stamp) {
   if (command.pass != pass_) return Status::kForbidden;
   const std::optional<Step> step = decode<Step>(command.step);
-  if (!step) return Status::kInvalid;
+  constexpr size_t kStepsOfFormat3 = boost::mp11::mp_find<Step, Enlist>::value;
+  if (!step || (holdings_.residences.format() < 4 && step->index() >= kStepsOfFormat3))
+    return Status::kInvalid;
   for (const api::GroupNames& names : command.groups) holdings_.residences.learn(names);
   return std::visit(
       [&]<class T>(const T& typed) -> api::StepTaken {
@@ -196,7 +188,7 @@ api::Placement Custody::placement(api::EventId event) const {
 
 Result Custody::locate(const api::Locate& command) const {
   if (command.events.size() > api::kMaxItemsPerPage) return Status::kInvalid;
-  api::Located located{holdings_.residences.own().state};
+  api::Located located{shown_state()};
   for (const api::EventId event : command.events) located.places.push_back(whereabouts(event));
   absl::btree_set<GroupId> others;
   for (const api::Elsewhere& place : located.places) others.insert(place.group);
@@ -247,6 +239,7 @@ api::Roster Custody::roster() const {
 uint64_t Custody::note_restore() {
   Residences& residences = holdings_.residences;
   residences.change_own([](Residences::Own& own) { own.leases.clear(); });
+  residences.set_waiting(false);
   Position most = 0;
   for (const auto& [event, known] : residences.all()) {
     Residence level = known;
@@ -261,6 +254,7 @@ Agenda Custody::agenda() const {
   Agenda agenda{.pass = pass_,
                 .time = holdings_.inventory.time(),
                 .state = residences.own().state,
+                .waits = waits(),
                 .may_close = estate_.may_close(),
                 .arrivals = residences.own().arrivals,
                 .groups = residences.own().groups};
@@ -301,13 +295,15 @@ api::GroupLoad Custody::load(Instant now, uint64_t shed) {
   std::vector<Meter::Reading> readings = holdings_.meter.read(now, shed);
   std::erase_if(readings,
                 [&](const Meter::Reading& reading) { return !sells_here(reading.event); });
-  api::GroupLoad load{.state = residences.own().state,
+  api::GroupLoad load{.state = shown_state(),
                       .events = inventory.event_count(),
                       .arrivals = residences.own().arrivals,
                       .shed_per_s = holdings_.meter.shed_per_s(),
                       .spare = inventory.is_spare(),
                       .groups = inventory.catalogue().noted_groups(),
                       .stalls = stalls_};
+  if (waits())
+    load.stalls.emplace_back("its group is new, and sells nothing until group 0 has accepted it");
   for (const Meter::Reading& reading : readings) {
     load.rate.requests_per_s += reading.rate.requests_per_s;
     load.rate.bytes_per_s += reading.rate.bytes_per_s;

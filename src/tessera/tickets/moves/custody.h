@@ -22,6 +22,7 @@ struct Agenda {
   UnixMs time = 0;
   std::vector<Transit> transits;
   api::GroupState state = api::GroupState::kOpen;
+  bool waits = false;  // For the heir's acceptance.
   bool may_close = false;
   uint64_t arrivals = 0;
   std::vector<api::GroupNames> groups;  // Each that it has dealt with.
@@ -39,7 +40,7 @@ class Custody {
   [[nodiscard]] bool serves(api::EventId scope, Stamp& stamp, uint8_t format = 3) const {
     const Residence* known = holdings_.residences.find(scope);
     if (known == nullptr) {
-      return (api::group_of(scope) == group_ && !holdings_.residences.closed()) ||
+      return (api::group_of(scope) == group_ && !holdings_.residences.closed() && !waits()) ||
              serves_stranger(scope);
     }
     if (!sells(*known)) return false;
@@ -47,9 +48,10 @@ class Custody {
     return true;
   }
   [[nodiscard]] api::Elsewhere whereabouts(api::EventId event) const;
-  // Whether the write is refused because this group has been written off.
+  // Whether the write is refused because this group was written off before format 4.
   [[nodiscard]] bool bars(const Request& request) const {
-    return holdings_.residences.own().written_off && is_forfeit(request);
+    return holdings_.residences.own().write_offs.own &&
+           format_3::is_forfeit(holdings_.residences, request);
   }
 
   // Whether it is one of api/placement.h. Those go to write or read, once `serves` has let them in.
@@ -67,6 +69,11 @@ class Custody {
   api::Result write(const Request& request, Stamp stamp);
   void read(const Request& request, Stamp stamp, AnswerSink& sink);
 
+  // At the first entry of the group's log. A restored group has none.
+  void on_founded(uint8_t format) {
+    holdings_.residences.set_waiting(group_ != api::kHeir && format >= 4 &&
+                                     !TESSERA_PLANTED("group_sells_unaccepted"));
+  }
   void on_checkpoint() { arrivals_.on_checkpoint(); }
   void on_archived(api::EventId event) { departures_.call_off(event); }
   void on_rewound(uint64_t ms, UnixMs now) { holdings_.residences.rewind(ms, now); }
@@ -110,7 +117,12 @@ class Custody {
            !holdings_.residences.closed();
   }
   [[nodiscard]] bool serves_stranger(api::EventId scope) const;
-  [[nodiscard]] bool is_forfeit(const Request& request) const;
+  [[nodiscard]] bool waits() const {
+    return holdings_.residences.waits() && !holdings_.residences.closed();
+  }
+  [[nodiscard]] api::GroupState shown_state() const {
+    return waits() ? api::GroupState::kWaiting : holdings_.residences.own().state;
+  }
   // The refusal, if the command may not run as this request.
   [[nodiscard]] api::Status admit(const std::optional<api::Command>& command,
                                   const Request& request) const;

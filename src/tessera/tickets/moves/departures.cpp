@@ -87,7 +87,7 @@ api::StepTaken Departures::take(const Freeze& step, Stamp stamp) {
   if (!residence || !residence->bound_for) return kOvertaken;
   if (residence->stay == Stay::kFrozen) return {};
   // It would sell again at its target.
-  if (residences_.has_forfeited(step.attempt.event)) {
+  if (format_3::has_forfeited(residences_, step.attempt.event)) {
     call_off(step.attempt.event);
     return kOvertaken;
   }

@@ -13,6 +13,21 @@ constexpr size_t kLegaciesPerBequest = 1024;
 
 }  // namespace
 
+api::StepTaken Estate::take(const Enlist& step, Stamp /*stamp*/) {
+  if (holdings_.inventory.catalogue().accept(step.group)) return {};
+  TESSERA_MARK("group turned away");
+  return {.problem = api::MoveProblem::kNotOpen};
+}
+
+api::StepTaken Estate::take(const Enrol& step, Stamp /*stamp*/) {
+  if (step.accepted || TESSERA_PLANTED("refused_group_enrols")) {
+    residences_.set_waiting(false);
+  } else if (!residences_.closed()) {
+    residences_.change_own([](Residences::Own& own) { own.state = GroupState::kRetiring; });
+  }
+  return {};
+}
+
 bool Estate::may_close() const {
   return residences_.own().state == GroupState::kRetiring &&
          holdings_.inventory.event_count() == 0 && residences_.in_transit().empty();
@@ -118,45 +133,15 @@ api::Status Estate::write_off(const api::WriteOffGroup& command, Stamp stamp) {
     return api::Status::kInvalid;
   }
   const inventory::Catalogue& catalogue = holdings_.inventory.catalogue();
-  if (catalogue.has_begun(absent) && catalogue.closure_of(absent) != Closure::kWrittenOff)
+  if (residences_.format() < 4 || catalogue.closure_of(absent) == Closure::kWrittenOff)
+    return write_off_older(command, stamp);
+  // It takes one entry, so that no acceptance can come in the middle.
+  if (!command.last || !command.traces.empty()) return api::Status::kInvalid;
+  if (catalogue.has_begun(absent) && !TESSERA_PLANTED("accepted_group_written_off")) {
+    TESSERA_MARK("write-off comes too late");
     return api::Status::kNameTaken;
-  for (const auto [event, epoch, group] : command.traces) {
-    // What this group knows at first hand stands.
-    const Residence known = residences_.get(event);
-    if (api::is_group_scope(event) || known.stay != Stay::kAway || known.epoch > epoch) continue;
-    inherit(absent, group == absent ? Legacy{event, epoch + 1} : Legacy{event, epoch, 0, group},
-            stamp);
   }
-  if (command.last) succeed(absent, Closure::kWrittenOff, stamp);
-  return api::Status::kOk;
-}
-
-api::Status Estate::accept_write_off(const api::WriteOffGroup& command) {
-  if (command.traces.size() > api::kMaxItemsPerPage) return api::Status::kInvalid;
-  residences_.change_own([&](Residences::Own& own) {
-    own.written_off = true;
-    own.state = std::max(own.state, GroupState::kRetiring);
-    for (const api::WriteOffGroup::Trace& trace : command.traces) {
-      if (holdings_.inventory.is_live(trace.event) && !residences_.has_forfeited(trace.event))
-        own.forfeited.push_back(trace.event);
-    }
-  });
-  return api::Status::kOk;
-}
-
-api::Status Estate::witness_write_off(const api::WriteOffGroup& command) {
-  if (command.group == api::kHeir || command.traces.size() > api::kMaxItemsPerPage)
-    return api::Status::kInvalid;
-  std::vector<Residences::Ban> bans = residences_.own().bans;
-  for (const auto [event, epoch, group] : command.traces) {
-    if (group != command.group) continue;
-    // It may have left since the trace was made.
-    if (residences_.get(event).epoch > epoch) return api::Status::kNameTaken;
-    bans.push_back({group, event});
-  }
-  std::sort(bans.begin(), bans.end());
-  bans.erase(std::unique(bans.begin(), bans.end()), bans.end());
-  residences_.change_own([&](Residences::Own& own) { own.bans = std::move(bans); });
+  succeed(absent, Closure::kWrittenOff, stamp);
   return api::Status::kOk;
 }
 

@@ -1,4 +1,5 @@
-// Retiring a group. It leaves group 0 what it knew, so that no trail ends with it.
+// How a group begins and ends. It begins once group 0 has accepted it. When it retires it leaves
+// group 0 what it knew, so that no trail ends with it.
 #pragma once
 
 #include "tessera/tickets/inventory/catalogue.h"
@@ -15,15 +16,13 @@ class Estate {
   // The next part of a closed group's bequest.
   [[nodiscard]] Bequest bequest(api::EventId after) const;
 
+  api::StepTaken take(const Enlist& step, Stamp stamp);
+  api::StepTaken take(const Enrol& step, Stamp stamp);
   api::StepTaken take(const Close& step, Stamp stamp);
   api::StepTaken take(const Retire& step, Stamp stamp);
   api::StepTaken take(const Bequest& step, Stamp stamp);
   // In place of the bequest of a group that is not there to make one.
   api::Status write_off(const api::WriteOffGroup& command, Stamp stamp);
-  // In that group, should it turn up.
-  api::Status accept_write_off(const api::WriteOffGroup& command);
-  // In each of the others, before group 0 archives the events: none of them can come here.
-  api::Status witness_write_off(const api::WriteOffGroup& command);
 
  private:
   // The event is to be created here.
@@ -31,6 +30,8 @@ class Estate {
   // From now on this group answers for that one.
   void succeed(GroupId group, inventory::Catalogue::Closure why, Stamp stamp);
   void inherit(GroupId from, const Legacy& legacy, Stamp stamp);
+  // In compat/moves/write_offs.cpp.
+  api::Status write_off_older(const api::WriteOffGroup& command, Stamp stamp);
 
   Holdings& holdings_;
   Residences& residences_;

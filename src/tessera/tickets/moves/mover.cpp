@@ -95,7 +95,7 @@ void Mover::visit() {
     }
   }
   const bool leads = role_ == Role::kLeads;
-  if (!errand_->busy && errand_->due <= now_ && (leads || closed_ <= now_ - kAssistAfter)) {
+  if (!errand_->busy && errand_->due <= now_ && (leads || needs_heir_ <= now_ - kAssistAfter)) {
     visit->noted_arrivals = noted_arrivals_;
     visit->bequeathed = bequeathed_;
   }
@@ -135,7 +135,8 @@ void Mover::follow(Visit& visit) {
   }
   for (const auto& [event, job] : before) end_job(*job);
   agenda_ = std::move(visit.agenda);
-  closed_ = agenda_.state == api::GroupState::kClosed ? std::min(closed_, now_) : kNever;
+  const bool needs_heir = agenda_.waits || agenda_.state == api::GroupState::kClosed;
+  needs_heir_ = needs_heir ? std::min(needs_heir_, now_) : kNever;
   if (role_ == Role::kLeads) tell_partners();
 
   if (visit.bequest) {
@@ -162,7 +163,14 @@ void Mover::end_job(const Job& job) {
 }
 
 void Mover::tend_group() {
-  if (agenda_.may_close) run(errand_, group_, Close{});
+  if (agenda_.may_close) return run(errand_, group_, Close{});
+  if (agenda_.waits && enrolment_) return run(errand_, group_, *enrolment_);
+  if (agenda_.waits) {
+    return run(errand_, api::kHeir, Enlist{group_}, [this](api::StepTaken answer) {
+      enrolment_ = {.accepted = answer.problem == MoveProblem::kNone};
+      eager_until_ = now_ + kEagerFor;
+    });
+  }
   if (agenda_.state == api::GroupState::kClosed && !bequeathed_) run(errand_, group_, Retire{});
 }
 
@@ -193,7 +201,7 @@ std::vector<std::string> Mover::stalls() const {
         std::to_string(target) + ", and may sell nowhere until " +
         (is_retired(target) ? "group 0 answers for that retired group" : "that group answers"));
   }
-  if (bequeathed_ && closed_ <= now_ - kStalledAfter && errand_->silences > 0)
+  if (!agenda_.waits && bequeathed_ && needs_heir_ <= now_ - kStalledAfter && errand_->silences > 0)
     sentences.emplace_back("its group cannot finish retiring until group 0 answers");
   return sentences;
 }

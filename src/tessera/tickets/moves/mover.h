@@ -11,7 +11,7 @@ class Mover {
  public:
   enum class Role : uint8_t {
     kLeads,
-    // It only settles a frozen event, or sends a bequest, that the leader's is slow with. That one
+    // It only settles a frozen event, enlists or sends a bequest, if the leader's is slow. That one
     // may lack a path, or have an old cluster file.
     kAssists,
   };
@@ -87,7 +87,8 @@ class Mover {
   std::shared_ptr<Errand> errand_ = std::make_shared<Errand>();  // For the group as a whole.
   uint64_t noted_arrivals_ = 0;
   std::optional<api::EventId> bequeathed_ = 0;  // Absent once all is.
-  Instant closed_ = kNever;                     // When this mover first saw the group so.
+  Instant needs_heir_ = kNever;     // When this mover first saw the group waiting, or closed.
+  std::optional<Enrol> enrolment_;  // The heir's answer.
   std::map<GroupId, std::shared_ptr<Partner>> partners_;
   std::vector<std::string> stalls_;
 };

@@ -22,6 +22,7 @@ T decode_stored(ByteView bytes) {
 Residences::Residences(state::Store& store, GroupId group) : store_(store), group_(group) {
   const std::shared_ptr<const state::View> view = store.view();
   if (const auto saved = view->get(Key::global(kOwnTable))) own_ = decode_stored<Own>(*saved);
+  waits_ = view->get(Key::global(kWaitingTable)).has_value();
   view->scan(Key::global(kResidencesTable), {}, [&](ByteView id, ByteView value) {
     const api::EventId event = state::number_in(id);
     index(event, all_[event] = decode_stored<Residence>(value));
@@ -44,7 +45,7 @@ void Residences::index(api::EventId event, const Residence& residence) {
 }
 
 void Residences::put(api::EventId event, Residence residence) {
-  if (const Residence* before = find(event); before != nullptr && !first_rules_) {
+  if (const Residence* before = find(event); before != nullptr && !first_rules()) {
     TESSERA_CHECK(residence.epoch >= before->epoch);
     residence.entered = std::max(residence.entered, before->entered);
   }
@@ -54,11 +55,9 @@ void Residences::put(api::EventId event, Residence residence) {
 
 void Residences::save_own() { store_.put(Key::global(kOwnTable), encode(own_)); }
 
-bool Residences::has_forfeited(api::EventId event) const {
-  if (!own_.written_off || api::is_group_scope(event)) return false;
-  // Group 0 answers for all that never left, also for those that are yet to be created.
-  return (api::group_of(event) == group_ && get(event).arrival == 0) ||
-         std::ranges::count(own_.forfeited, event) > 0;
+void Residences::set_waiting(bool waits) {
+  if (std::exchange(waits_, waits) == waits) return;
+  waits ? store_.put(Key::global(kWaitingTable), {}) : store_.erase(Key::global(kWaitingTable));
 }
 
 bool Residences::keeps_departed(UnixMs now) const {
@@ -135,7 +134,7 @@ void Residences::skip(uint64_t ms) {
 }
 
 Checksum Residences::digest() const {
-  uint64_t sum = checksum_of(encode(own_)).value;
+  uint64_t sum = checksum_of(encode(own_)).value + (waits_ ? 1 : 0);
   for (const auto& [event, residence] : all_) sum += checksum_of(encode(event, residence)).value;
   return {sum};
 }

@@ -6,6 +6,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "tessera/base/checksum.h"
+#include "tessera/base/hooks.h"
+#include "tessera/compat/moves/write_offs.h"
 #include "tessera/tickets/api/placement.h"
 #include "tessera/tickets/state/store.h"
 
@@ -16,6 +18,7 @@ enum Tables : state::Table {
   kResidencesTable = 160,  // event ID -> its Residence
   kOwnTable = 161,         // -> Residences::Own
   kArrivalsTable = 162,    // its number -> an api::Arrival
+  kWaitingTable = 164,     // -> nothing. It is there while the group waits.
   // Under an event that is arriving.
   kStashTable = 163,  // its number -> the bytes of a piece that came before its turn
 };
@@ -82,11 +85,6 @@ class Residences {
     UnixMs from = 0;
     uint32_t for_ms = 0;
   };
-  struct Ban {
-    GroupId source = 0;
-    api::EventId event = 0;
-    auto operator<=>(const Ban&) const = default;
-  };
   struct Own {
     using Growable = void;
     api::GroupState state = api::GroupState::kOpen;
@@ -95,9 +93,7 @@ class Residences {
     uint64_t arrivals = 0;
     std::vector<Lease> leases;
     std::vector<api::GroupNames> groups;  // Each that it has dealt with.
-    bool written_off = false;
-    std::vector<api::EventId> forfeited;  // Of those that moved here: what group 0 has archived.
-    std::vector<Ban> bans;  // Ascending. These were written off with their source, and stay there.
+    format_3::WriteOffs write_offs;
   };
 
   // Loads what the store holds.
@@ -125,9 +121,9 @@ class Residences {
     save_own();
   }
   [[nodiscard]] bool closed() const { return own_.state >= api::GroupState::kClosed; }
-  // Whether the cluster gave the event up when it wrote this group off. It then neither sells nor
-  // leaves, but is kept for an operator to export.
-  [[nodiscard]] bool has_forfeited(api::EventId event) const;
+  // Whether the group lacks the heir's acceptance.
+  [[nodiscard]] bool waits() const { return waits_; }
+  void set_waiting(bool waits);
   // Whether a backup needs the copies of events that have left.
   [[nodiscard]] bool keeps_departed(UnixMs now) const;
   void learn(const api::GroupNames& names);
@@ -141,12 +137,15 @@ class Residences {
 
   // While it lasts, the rules are those of a request of that format.
   [[nodiscard]] auto apply_as(uint8_t format) {
-    first_rules_ = format < 3;
-    return absl::Cleanup([this] { first_rules_ = false; });
+    format_ = format;
+    return absl::Cleanup([this] { format_ = kLogFormat; });
   }
+  [[nodiscard]] uint8_t format() const { return format_; }
   // Whether the request is of a format before 3. Other replicas have its effects in their
   // checkpoints, so it must have the same here.
-  [[nodiscard]] bool first_rules() const { return first_rules_; }
+  [[nodiscard]] bool first_rules() const {
+    return format_ < 3 || TESSERA_PLANTED("record_runs_backwards");
+  }
 
   // The clocks have stepped back, or forward.
   void rewind(uint64_t ms, UnixMs now);
@@ -162,7 +161,8 @@ class Residences {
   absl::flat_hash_map<api::EventId, Residence> all_;
   absl::btree_set<api::EventId> in_transit_;
   Own own_;
-  bool first_rules_ = false;
+  bool waits_ = false;
+  uint8_t format_ = kLogFormat;
 };
 
 }  // namespace tessera::moves

@@ -1,7 +1,5 @@
 #include "tessera/tickets/moves/settlement.h"
 
-#include <fmt/format.h>
-
 #include <set>
 #include <stdexcept>
 
@@ -34,17 +32,7 @@ Ruling rule_on(std::span<const Stake> stakes, const std::vector<GroupId>& groups
                bool accept_loss) {
   const Stake& best = best_of(stakes);
   const uint64_t epoch = std::ranges::max(stakes, {}, &Stake::epoch).epoch + 1;
-  for (const Stake& stake : stakes) {
-    // Any copy that the archived event came from has a lower epoch.
-    if (best.kind == Stake::kArchived && stake.kind == Stake::kWhole && stake.epoch >= best.epoch &&
-        !accept_loss) {
-      throw std::runtime_error(fmt::format(
-          "evt_{} was written off, but has since moved to group {}, so it may have orders that a "
-          "backup would lack. With a cluster file from before the write-off, pause, export and "
-          "archive it by that ID",
-          stake.event, stake.group));
-    }
-  }
+  if (!accept_loss) format_3::require_no_escape(stakes, best);
   if (best.kind == Stake::kArchived) return {best.event, best.group, epoch, true};
   if (best.kind == Stake::kWhole) return {best.event, best.group, epoch};
   if (best.kind == Stake::kAwaited) return {best.event, best.group, epoch, is_retired(stakes)};
@@ -153,6 +141,13 @@ void settle(Holdings& holdings, const std::vector<Ruling>& rulings) {
     if (is_asked || residences.find(event) != nullptr) {
       residences.put(event, {.stay = Stay::kAway, .epoch = epoch, .peer = group, .entered = epoch});
     }
+  }
+}
+
+void enrol(Holdings& heir, const std::vector<GroupId>& open) {
+  for (const GroupId group : open) {
+    heir.inventory.catalogue().reopen(group);
+    heir.inventory.catalogue().accept(group);
   }
 }
 

@@ -39,5 +39,7 @@ std::vector<Ruling> rule(std::vector<Stake> stakes, const std::vector<GroupId>& 
                          bool accept_loss = false);
 // Afterwards each event is at rest in its one group, and the others and the catalogue know where.
 void settle(Holdings& holdings, const std::vector<Ruling>& rulings);
+// Has the heir's copy accept the groups whose own copies are open, even if they have closed since.
+void enrol(Holdings& heir, const std::vector<GroupId>& open);
 
 }  // namespace tessera::moves

@@ -112,8 +112,20 @@ struct Inquire {
   bool retired = false;  // By the asker's cluster file. That proves an earlier release's closure.
 };
 
+// ---- Once in a new group's life. Until then it sells nothing, and takes no event. ----
+
+// To the heir, whose log orders it against a write-off. Either answer stands for good.
+struct Enlist {
+  GroupId group = 0;
+};
+
+// To the group itself: the heir's answer. If that is no, the group retires.
+struct Enrol {
+  bool accepted = false;
+};
+
 // The order is the encoding, so new ones go last.
 using Step = std::variant<Claim, Freeze, Undo, Leave, Open, Piece, Cancel, Close, Retire, Bequest,
-                          NoteHomes, Inquire, CancelIfIdle>;
+                          NoteHomes, Inquire, CancelIfIdle, Enlist, Enrol>;
 
 }  // namespace tessera::moves

@@ -77,6 +77,8 @@ void TicketService::begin_entry(const EntryStart& entry) {
   const auto [index, time, stepped, format] = entry;
   parts_->index = index;
   parts_->written = api::kCatalogue;
+  if (index == Index{1}) [[unlikely]]
+    parts_->custody.on_founded(format);
   if (stepped) parts_->custody.on_skipped(parts_->inventory.skip_to(time));
   if (const uint64_t rewound_ms = parts_->inventory.advance(time))
     parts_->custody.on_rewound(rewound_ms, time);

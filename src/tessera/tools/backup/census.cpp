@@ -56,7 +56,7 @@ void Census::settle(moves::Custody& copy) const {
   if (copy.holdings().residences.group() != api::kHeir) return;
   inventory::Catalogue& catalogue = copy.holdings().inventory.catalogue();
   catalogue.note_count(count_);
-  for (const GroupId group : open_) catalogue.reopen(group);
+  moves::enrol(copy.holdings(), open_);
   for (const GroupId group : missing())
     catalogue.close(group, inventory::Catalogue::Closure::kInherited);
 }

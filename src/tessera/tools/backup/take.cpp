@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "tessera/compat/client/older_groups.h"
 #include "tessera/host/admin/client.h"
 #include "tessera/host/client/client.h"
 #include "tessera/host/client/roster.h"
@@ -148,19 +149,6 @@ SavedGroup copy_group(client::Client& client, admin::Client& admin, GroupId grou
     }
   }
   throw std::runtime_error(fmt::format("no replica of group {} could be copied", group));
-}
-
-// A group that is written off is not copied, but one that has started since may have sold. It
-// counts as written off until it has retired.
-void require_none_returned(const api::Roster& roster) {
-  for (const GroupId group : roster.written_off) {
-    if (!roster.has_returned(group)) continue;
-    throw std::runtime_error(fmt::format(
-        "group {0} was written off, but has started since and has not retired, so it may have "
-        "orders that a backup would lack. With a cluster file that lists it, pause, export and "
-        "archive its events. If it is gone again: tessera group retire {0} --accept-loss",
-        group));
-  }
 }
 
 }  // namespace

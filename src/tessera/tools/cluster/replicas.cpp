@@ -54,7 +54,8 @@ void wait_until_ready(admin::Client& admin, const fs::path& folder,
     bool all_ready = true;
     for (size_t i = 0; i < targets.size(); ++i) {
       const std::optional<admin::Status>& status = statuses[i].value;
-      if (status && status->report.ready) continue;
+      if (status && status->report.ready && status->load.state != api::GroupState::kWaiting)
+        continue;
       all_ready = false;
       if (status && !status->report.diverged.empty()) {
         throw std::runtime_error(fmt::format(

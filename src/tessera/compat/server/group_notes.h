@@ -4,12 +4,14 @@
 
 namespace tessera::server {
 
-// Tells group 0 that a group has begun, whether it is open, and how many its cluster file lists,
-// until that has heard. A group that learns that it has been written off stops selling what group 0
-// has archived. It goes on reporting until it has closed, since it may be written off again.
-class Enrolment {
+// A group that began before format 4 never waited for group 0, so each of its leaders runs this.
+// It tells group 0 that the group has begun, whether it is open, and how many its cluster file
+// lists, until that has heard. A group that learns that it has been written off stops selling what
+// group 0 has archived. It goes on reporting until it has closed, since it may be written off
+// again.
+class GroupNotes {
  public:
-  explicit Enrolment(api::NoteGroups note) : note_(note) {}
+  explicit GroupNotes(api::NoteGroups note) : note_(note) {}
 
   // Call it now and then. `client` must be closed before this is destroyed.
   void poll(client::EmbeddedClient& client, Instant now);

@@ -1,4 +1,4 @@
-#include "tessera/host/server/enrolment.h"
+#include "tessera/compat/server/group_notes.h"
 
 #include <spdlog/spdlog.h>
 
@@ -10,20 +10,20 @@ constexpr Duration kWrittenOffGap = 10s;
 
 }  // namespace
 
-void Enrolment::poll(client::EmbeddedClient& client, Instant now) {
+void GroupNotes::poll(client::EmbeddedClient& client, Instant now) {
   if (now < due_) return;
   due_ = kNever;
   client.submit(next_, [this, now](client::Reply&& reply) { follow(reply, now); });
 }
 
-void Enrolment::follow(const client::Reply& reply, Instant asked) {
+void GroupNotes::follow(const client::Reply& reply, Instant asked) {
   const api::EventId own = api::group_scope(note_.from);
   if (reply.cause != client::Cause::kAnswered) {
     due_ = asked + kRetryGap;
   } else if (const auto* located = reply.get<api::Located>()) {
     note_.open = located->state < api::GroupState::kClosed;
-    go_on({.command = note_});
-  } else if (reply.is(api::Status::kGroupClosed) && note_.open) {
+    if (note_.open) go_on({.command = note_});
+  } else if (reply.is(api::Status::kGroupClosed)) {
     spdlog::warn("this group was written off. Export and archive its events, and it retires");
     listed_ = 0;
     go_on({own, api::WriteOffGroup{note_.from}});
@@ -40,7 +40,7 @@ void Enrolment::follow(const client::Reply& reply, Instant asked) {
   }
 }
 
-void Enrolment::go_on(client::Request request, Instant when) {
+void GroupNotes::go_on(client::Request request, Instant when) {
   next_ = std::move(request);
   due_ = when;
 }

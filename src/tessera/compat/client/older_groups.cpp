@@ -1,4 +1,4 @@
-#include "tessera/host/client/write_off.h"
+#include "tessera/compat/client/older_groups.h"
 
 #include <fmt/format.h>
 
@@ -17,24 +17,18 @@ T ask(Client& client, GroupId group, api::Command command) {
       "group {} does not answer, and every other group must, before one is written off", group));
 }
 
-std::runtime_error has_run(GroupId group) {
-  return std::runtime_error(fmt::format(
-      "group {} has run, but this cluster file lacks its addresses. Use the newest file", group));
+bool has_returned(const api::Roster& roster, GroupId group) {
+  return std::ranges::count(roster.written_off, group) > 0 &&
+         std::ranges::count(roster.begun, group) > 0;
 }
 
 // The groups that can say where events are.
 std::vector<GroupId> witnesses(Client& client, const config::Cluster& file,
                                const api::Roster& roster, GroupId absent) {
-  const auto is_listed = [&](GroupId group) {
-    return group < file.groups.size() && !file.groups[group].retired;
-  };
-  for (const GroupId group : roster.begun) {
-    if (!is_listed(group) && !roster.is_gone(group)) throw has_run(group);
-  }
   std::vector<GroupId> groups;
   size_t known = file.groups.size();
   for (size_t group = 0; group < file.groups.size(); ++group) {
-    if (group == absent || !is_listed(group) || roster.is_gone(group)) continue;
+    if (group == absent || file.groups[group].retired || roster.is_gone(group)) continue;
     groups.push_back(group);
     known =
         std::max<size_t>(known, ask<api::GroupInfo>(client, group, api::ReadGroup{}).roster.count);
@@ -66,13 +60,56 @@ std::optional<Trace> trace(const api::EventEntry& entry, size_t index,
 
 }  // namespace
 
-size_t write_off(Client& client, const config::Cluster& file, GroupId absent, bool accept_loss) {
-  const api::Roster roster = read_roster(client);
+std::vector<GroupId> enrol_older_groups(Client& client, const config::Cluster& file) {
+  const api::Roster roster = require_every_group(client, file);
+  const auto listed = static_cast<GroupId>(file.groups.size());
+  const auto unaccounted = [](GroupId group) {
+    return std::runtime_error(fmt::format(
+        "this cluster file lacks group {0}, which has not retired. Use the newest file. If no file "
+        "has that group, write it off: tessera group retire {0}",
+        group));
+  };
+  std::vector<GroupId> live;
+  for (GroupId group = 0; group < listed; ++group) {
+    if (file.groups[group].retired && std::ranges::count(roster.closed, group) == 0)
+      throw unaccounted(group);
+    if (file.groups[group].retired || roster.is_gone(group)) continue;
+    const Reply reply = client.call({api::group_scope(group), api::ReadGroup{}});
+    const auto* info = reply.get<api::GroupInfo>();
+    if (info == nullptr) {
+      throw std::runtime_error(fmt::format(
+          "group {0} does not answer. Start it, or if it is not there, write it off: tessera group "
+          "retire {0}",
+          group));
+    }
+    if (info->roster.count > listed) throw unaccounted(listed);
+    const api::NoteGroups note{group, listed, info->state < api::GroupState::kClosed};
+    if (!client.call({.command = note}).result)
+      throw std::runtime_error("group 0 does not answer. Repeat the command");
+    live.push_back(group);
+  }
+  // If one was written off meanwhile, its note has counted as its return.
+  require_none_returned(require_every_group(client, file));
+  return live;
+}
+
+void require_none_returned(const api::Roster& roster) {
+  for (const GroupId group : roster.written_off) {
+    if (!has_returned(roster, group)) continue;
+    throw std::runtime_error(fmt::format(
+        "group {0} was written off, but has started since and has not retired, so it may have "
+        "orders that a backup would lack. With a cluster file that lists it, pause, export and "
+        "archive its events. If it is gone again: tessera group retire {0} --accept-loss",
+        group));
+  }
+}
+
+std::optional<size_t> write_off_older(Client& client, const config::Cluster& file,
+                                      const api::Roster& roster, GroupId absent, bool accept_loss) {
+  // An empty part changes nothing. It fails if the group has begun, before any ban is stored.
+  if (!send_write_off(client, api::kHeir, {.group = absent, .last = false})) return std::nullopt;
   const std::vector<GroupId> groups = witnesses(client, file, roster, absent);
-  // Group 0 would refuse, but only after the others had shut its events out.
-  if (std::ranges::count(roster.begun, absent) > 0 && !roster.has_returned(absent))
-    throw std::runtime_error(fmt::format("group {} has just begun. Repeat the command", absent));
-  if (roster.has_returned(absent) && !accept_loss) {
+  if (has_returned(roster, absent) && !accept_loss) {
     throw std::runtime_error(fmt::format(
         "group {} has run since it was written off, and may have orders that no backup holds. "
         "With a cluster file that lists it, export and archive its events. If it no longer "
@@ -106,22 +143,14 @@ size_t write_off(Client& client, const config::Cluster& file, GroupId absent, bo
   }
   // To do it again would forget a return that group 0 has only just heard of.
   if (std::ranges::count(roster.written_off, absent) > 0 && !accept_loss) return 0;
-  const auto tell = [&](GroupId group, const api::WriteOffGroup& part) {
-    const Reply reply = client.call({api::group_scope(group), part});
-    if (reply.outcome == Outcome::kDone) return;
-    throw std::runtime_error(
-        reply.is(api::Status::kNameTaken)
-            ? fmt::format("group {} has just begun. Repeat the command", absent)
-            : fmt::format("group {} does not answer. Repeat the command", group));
-  };
   // Nothing is archived until no other group would let it in.
   for (const api::WriteOffGroup& part : parts) {
     if (std::ranges::count(part.traces, absent, &Trace::group) == 0) continue;
     for (const GroupId group : groups) {
-      if (group != api::kHeir) tell(group, part);
+      if (group != api::kHeir) send_write_off(client, group, part);
     }
   }
-  for (const api::WriteOffGroup& part : parts) tell(api::kHeir, part);
+  for (const api::WriteOffGroup& part : parts) send_write_off(client, api::kHeir, part);
   return lost.size();
 }
 
