@@ -162,6 +162,14 @@ TEST_F(MoveScripts, FollowersSendTheBequestOfALeaderThatCannotReachTheHeir) {
   retire(1);
 }
 
+TEST_F(MoveScripts, FollowersEnlistAGroupWhoseLeaderCannotReachTheHeir) {
+  cluster_.run_until("a leader", kLimit, [&] { return cluster_.group(1).leader() != nullptr; });
+  cut_leader(1, 0);
+  cluster_.run_for(1s);
+  ASSERT_FALSE(cluster_.group(1).enrolled);
+  create_in(1);
+}
+
 TEST_F(MoveScripts, AGroupWhoseFileLacksTheTargetSettlesAFrozenEvent) {
   create_in(1);
   freeze(1, 2);

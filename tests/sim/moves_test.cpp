@@ -24,6 +24,14 @@ TEST(MoveSeeds, ToursAmidBackupsAndRetirementsPass) {
     EXPECT_EQ(run_move_seed(seed, 0, Plot::kTour).violation, std::nullopt) << seed;
 }
 
+TEST(MoveSeeds, EnrolmentWinsAndLosesAgainstWriteOffs) {
+  reached_marks().clear();
+  for (uint64_t seed = 1; seed <= 40; ++seed)
+    EXPECT_EQ(run_move_seed(seed, 0, Plot::kNewcomers).violation, std::nullopt) << seed;
+  EXPECT_TRUE(reached("group turned away"));
+  EXPECT_TRUE(reached("write-off comes too late"));
+}
+
 TEST(MoveSeeds, ALateStepOfARetiredGroupBeginsNoArrival) {
   for (const uint64_t seed : {4312147, 4313522, 4317123, 4319104})
     EXPECT_EQ(run_move_seed(seed, 0, Plot::kTour).violation, std::nullopt) << seed;
@@ -71,6 +79,9 @@ constexpr auto kBugs = std::to_array<Bug>({
     {"backup_keeps_nothing", "backup"},
     {"backup_keeps_both", "backup"},
     {"record_runs_backwards", "one seller", Plot::kTour},
+    {"group_sells_unaccepted", "enrolment", Plot::kNewcomers},
+    {"refused_group_enrols", "enrolment", Plot::kNewcomers},
+    {"accepted_group_written_off", "enrolment", Plot::kNewcomers},
 });
 
 INSTANTIATE_TEST_SUITE_P(HandOver, PlantedMoveBug, testing::ValuesIn(kBugs));

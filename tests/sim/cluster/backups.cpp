@@ -1,6 +1,7 @@
 #include "sim/cluster/backups.h"
 
 #include "sim/harness/violation.h"
+#include "tessera/tickets/inventory/catalogue.h"
 #include "tessera/tickets/moves/settlement.h"
 #include "tessera/tickets/service/ticket_service.h"
 
@@ -21,13 +22,17 @@ Services open_all(const Copies& copies) {
 void settle_all(const Copies& copies, const std::vector<GroupId>& groups) {
   Services services = open_all(copies);
   std::vector<moves::Stake> stakes;
+  std::vector<GroupId> open;
   for (auto& [group, service] : services) {
+    if (!service.custody().holdings().residences.closed()) open.push_back(group);
     std::ranges::copy(moves::stakes_of(service.custody().holdings()), std::back_inserter(stakes));
   }
   try {
     const std::vector<moves::Ruling> rulings = moves::rule(std::move(stakes), groups);
     for (auto& [group, service] : services) {
       moves::settle(service.custody().holdings(), rulings);
+      if (group == api::kHeir) moves::enrol(service.custody().holdings(), open);
+      service.custody().note_restore();
       service.freeze(copies.at(group)->meta().value_or(Bytes()))();
     }
   } catch (const std::runtime_error& error) {
@@ -83,6 +88,7 @@ void Backups::start() {
   ++under_way_;
   const auto backup = std::make_shared<Backup>(
       Backup{cluster_.random().next(), cluster_.now(), audience_.events(), cluster_.running()});
+  std::erase_if(backup->groups, [this](GroupId id) { return cluster_.group(id).written_off; });
   tell_all(backup, 60s, [this, backup] { copy_next(backup); });
 }
 
@@ -130,10 +136,15 @@ void Backups::copy(const Ptr& backup, GroupId group, Index confirmed) {
 void Backups::restore(const Backup& backup) const {
   settle_all(backup.copies, backup.groups);
   Services services = open_all(backup.copies);
+  const inventory::Catalogue& catalogue =
+      services.at(api::kHeir).custody().holdings().inventory.catalogue();
   std::map<api::EventId, GroupId> homes;
   for (auto& [group, service] : services) {
     const moves::Holdings& holdings = service.custody().holdings();
     require(holdings.residences.in_transit().empty(), "backup: group {} is in mid-move", group);
+    const bool enrolled =
+        !holdings.residences.waits() && catalogue.has_begun(group) && !catalogue.is_closed(group);
+    require(enrolled || holdings.residences.closed(), "backup: group {} is not enrolled", group);
     for (const api::EventId event : holdings.inventory.events()) {
       require(homes.emplace(event, group).second, "backup: event {} is there twice", event);
       require(follow_trail(services, event) == group, "backup: no trail leads to event {}", event);

@@ -1,6 +1,7 @@
 #include "sim/cluster/cluster.h"
 
 #include "sim/harness/violation.h"
+#include "tessera/tickets/inventory/catalogue.h"
 
 namespace tessera::sim {
 
@@ -64,12 +65,29 @@ void Cluster::watch(GroupId id, Index index, moves::Custody& custody) {
 
   moves::Holdings& holdings = custody.holdings();
   group.state = holdings.residences.own().state;
+  watch_enrolment(id, holdings);
   if (group.arrivals == holdings.residences.own().arrivals) return;
   for (const api::Arrival& arrival :
        moves::Residences::read_arrivals(*holdings.store.view(), group.arrivals)) {
     scheduler_.trace(1, "event {} arrives in group {} from {}", arrival.event, id, arrival.from);
     arrivals_.push_back(arrival);
     group.arrivals = arrival.number;
+  }
+}
+
+void Cluster::watch_enrolment(GroupId id, const moves::Holdings& holdings) {
+  const bool waits = holdings.residences.waits();
+  require(!waits || !groups_[id].enrolled, "enrolment: group {} waits again", id);
+  require(
+      !waits || (holdings.inventory.event_count() == 0 && holdings.residences.in_transit().empty()),
+      "enrolment: group {} has an event while it waits", id);
+  groups_[id].enrolled = !waits;
+  for (GroupId other = 0; other < size(); ++other) {
+    Group& group = groups_[other];
+    group.written_off |= holdings.inventory.catalogue().closure_of(other) ==
+                         inventory::Catalogue::Closure::kWrittenOff;
+    require(!group.written_off || !group.enrolled, "enrolment: group {} is also written off",
+            other);
   }
 }
 

@@ -26,6 +26,8 @@ class Cluster {
     // As of the last entry that any replica has applied.
     Index applied{};
     api::GroupState state = api::GroupState::kOpen;
+    bool enrolled = false;
+    bool written_off = false;  // By group 0's log.
     std::set<api::EventId> selling;
     uint64_t arrivals = 0;
   };
@@ -63,6 +65,7 @@ class Cluster {
 
  private:
   void watch(GroupId id, Index index, moves::Custody& custody);
+  void watch_enrolment(GroupId id, const moves::Holdings& holdings);
   std::string summary();
 
   Settings settings_;

@@ -42,6 +42,7 @@ moves::MoveLimits draw_limits(Random& random) {
 }
 
 size_t draw_groups(Random& random, Plot plot) {
+  if (plot == Plot::kNewcomers) return random.one_of<size_t>({3, 4});
   return plot == Plot::kTour ? random.one_of<size_t>({4, 4, 5})
                              : random.one_of<size_t>({2, 3, 3, 3, 4});
 }
@@ -55,7 +56,8 @@ class Story {
         random_(cluster_.random()),
         chief_(cluster_, Cluster::kFirstClientIp, KeyKind::kOperator, cluster_.size()),
         // Sometimes the last group has just joined.
-        old_groups_(cluster_.size() - (random_.chance(0.3) ? 1 : 0)),
+        old_groups_(cluster_.size() - (plot != Plot::kNewcomers && random_.chance(0.3) ? 1 : 0)),
+        founders_(old_groups_ - (plot == Plot::kNewcomers ? random_.between(1, 2) : 0)),
         audience_(cluster_, {.callers = random_.between(2, 4),
                              .calls_per_s = random_.one_of({50.0, 150.0, 400.0}),
                              .most_payload_bytes = random_.one_of({size_t{64}, kKiB}),
@@ -71,8 +73,10 @@ class Story {
         plot_(plot) {}
 
   Outcome play() {
+    if (plot_ == Plot::kNewcomers) keep_newcomers_away();
     open();
     stir();
+    for (const GroupId id : away_) bring_in(id);
     plot_ == Plot::kTour ? tour() : rage();
     settle();
     return {std::nullopt, audience_.history().size(), cluster_.fabric().fingerprint()};
@@ -91,10 +95,10 @@ class Story {
     }
     const size_t events = random_.between(1, 4);
     for (size_t event = 0; event < events; ++event) {
-      reserve(event, [this](api::EventId id) { audience_.create(id); });
+      reserve(event, random_.below(founders_), [this](api::EventId id) { audience_.create(id); });
     }
     // This one is never sold, so that it can be archived at any moment.
-    reserve(events, [this](api::EventId id) {
+    reserve(events, random_.below(founders_), [this](api::EventId id) {
       chief_.insist(id, decode<api::Command>(Tickets::creation(1s).command).value(),
                     [this, id](const std::optional<api::Result>&, Stamp) { doomed_ = id; });
     });
@@ -104,12 +108,15 @@ class Story {
     cluster_.run_for(random_.between(0ms, 400ms));
   }
 
-  void reserve(size_t number, const std::function<void(api::EventId)>& then) {
+  void reserve(size_t number, GroupId group, const std::function<void(api::EventId)>& then) {
+    ++orders_open_;
     chief_.insist(api::kCatalogue,
-                  api::ReserveEvent{.name = std::to_string(number),
-                                    .group = random_.below(old_groups_),
-                                    .group_count = old_groups_},
-                  [then](const std::optional<api::Result>& result, Stamp) {
+                  api::ReserveEvent{
+                      .name = std::to_string(number), .group = group, .group_count = old_groups_},
+                  [this, then, group](const std::optional<api::Result>& result, Stamp) {
+                    --orders_open_;
+                    if (group >= founders_ && result == api::Result{api::Status::kGroupClosed})
+                      return;
                     then(std::get<api::EventEntry>(result.value()).event);
                   });
   }
@@ -123,6 +130,53 @@ class Story {
       cluster_.scheduler().trace(2, "step {} from group {} to {}", step.index(), from, to);
       faults_.aim_at(step, from, to, chance);
     });
+  }
+
+  // Each runs, and cannot enlist, or has not been started.
+  void keep_newcomers_away() {
+    for (GroupId id = founders_; id < cluster_.size(); ++id) {
+      away_.insert(id);
+      if (random_.chance(0.3)) faults_.black_out(id);
+    }
+    movers_.hold_back(
+        [this](const moves::Step& step) {
+          const auto* enlist = std::get_if<moves::Enlist>(&step);
+          return enlist != nullptr && away_.contains(enlist->group);
+        },
+        10ms);
+  }
+
+  void bring_in(GroupId id) {
+    const auto sometime = [this](double chance, const Action& action) {
+      if (!random_.chance(chance)) return;
+      ++orders_open_;
+      cluster_.scheduler().after(random_.between(0ms, 1500ms),
+                                 [this, action] { action(), --orders_open_; });
+    };
+    cluster_.scheduler().after(random_.between(0ms, 900ms), [this, id] {
+      away_.erase(id);
+      if (cluster_.group(id).retired) return;
+      for (Node& node : cluster_.group(id).nodes) node.start();
+    });
+    sometime(0.8, [this, id] { write_off(id); });
+    sometime(0.2, [this, id] { retire(id); });
+    sometime(0.5, [this] { backups_.start(); });
+    sometime(0.7, [this, id] {
+      reserve(100 + id, id, [this](api::EventId event) { audience_.create(event); });
+    });
+  }
+
+  void write_off(GroupId id) {
+    cluster_.scheduler().trace(1, "group {} is to be written off", id);
+    ++orders_open_;
+    chief_.insist(
+        api::kCatalogue, api::WriteOffGroup{id},
+        [this, id](const std::optional<api::Result>& result, Stamp) {
+          --orders_open_;
+          // If its machines stay on, it must retire by itself.
+          if (result == api::Result{api::Status::kOk})
+            switch_off(id, random_.one_of({api::GroupState::kOpen, api::GroupState::kRetired}));
+        });
   }
 
   void rage() {
@@ -192,7 +246,7 @@ class Story {
       turns.emplace_back([&] {
         keep_copies(retiree, 0s);
         retire(retiree);
-        run_at_most(3s, [this] { return !retiring_; });
+        run_at_most(3s, [this] { return retiring_ == 0; });
       });
     }
     shuffle(turns);
@@ -239,14 +293,18 @@ class Story {
 
   void retire(GroupId id) {
     cluster_.scheduler().trace(1, "group {} is to retire", id);
-    retiring_ = true;
     chief_.insist(api::group_scope(id), api::SetGroupState{api::GroupState::kRetiring});
-    cluster_.repeat(50ms, [this, id] {
-      if (cluster_.group(id).state != api::GroupState::kRetired || backups_.under_way())
-        return true;
+    switch_off(id, api::GroupState::kRetired);
+  }
+
+  void switch_off(GroupId id, api::GroupState once) {
+    ++retiring_;
+    cluster_.repeat(50ms, [this, id, once] {
+      const Cluster::Group& group = cluster_.group(id);
+      if (!group.retired && (group.state < once || backups_.under_way())) return true;
       cluster_.switch_off(id);
       chief_.reread_file();
-      retiring_ = false;
+      --retiring_;
       return false;
     });
   }
@@ -269,7 +327,7 @@ class Story {
 
   void settle() {
     // A retirement mostly ends after the moves, and its last steps need their faults too.
-    for (int more = 0; more < 20 && retiring_; ++more) cluster_.run_for(100ms);
+    for (int more = 0; more < 20 && retiring_ > 0; ++more) cluster_.run_for(100ms);
     audience_.set_buying(false);
     faults_.heal();
     movers_.set_lateness(0);
@@ -279,7 +337,7 @@ class Story {
     for (const api::EventId event : audience_.events()) order(event, api::PinEvent{false});
     order(doomed_, api::PinEvent{false});
     cluster_.run_until("the end of all moves", kMovesSettleLimit,
-                       [this] { return !retiring_ && orders_open_ == 0 && is_at_rest(); });
+                       [this] { return retiring_ == 0 && orders_open_ == 0 && is_at_rest(); });
     audience_.restart_one();
     audience_.audit();
     if (random_.chance(0.2)) backups_.start();
@@ -306,6 +364,7 @@ class Story {
   Random& random_;
   Caller chief_;  // The operator.
   GroupId old_groups_;
+  GroupId founders_;  // The first events are created in these.
   Audience audience_;
   Movers movers_;
   Backups backups_;
@@ -313,7 +372,8 @@ class Story {
   Plot plot_;
   api::EventId doomed_ = 0;
   size_t orders_open_ = 0;
-  bool retiring_ = false;
+  size_t retiring_ = 0;
+  std::set<GroupId> away_;  // Newcomers that cannot enlist yet.
 };
 
 }  // namespace

@@ -9,6 +9,9 @@ enum class Plot : uint8_t {
   // A backup has groups keep the copies that an event leaves on a tour. Then one of those groups is
   // down for long, another retires, the backup's leases end one by one, and moves are called off.
   kTour,
+  // As kBustle, but one or two groups start or reach group 0 late. Events are placed in them, and
+  // at about that time they are written off, retired and backed up.
+  kNewcomers,
 };
 
 // Draws a cluster, a sale, moves, backups and faults from the seed, and checks all that happens.

@@ -26,7 +26,7 @@ struct Options {
   bool relays = false;
   bool rollbacks = false;
   bool moves = false;
-  bool tours = false;
+  Plot plot = Plot::kBustle;
   bool marks = false;
   std::string bug;
 };
@@ -57,10 +57,8 @@ void work(const Options& options, Totals& totals) {
     const uint64_t seed = options.first + offset;
     last_words = fmt::format("seed {}: crashed\n", seed);
     reached_marks().clear();
-    const Outcome outcome =
-        options.moves
-            ? run_move_seed(seed, options.verbosity, options.tours ? Plot::kTour : Plot::kBustle)
-            : run_seed(seed, options.verbosity, hardship);
+    const Outcome outcome = options.moves ? run_move_seed(seed, options.verbosity, options.plot)
+                                          : run_seed(seed, options.verbosity, hardship);
 
     const std::lock_guard lock(totals.mutex);
     ++totals.seeds;
@@ -107,8 +105,14 @@ int main(int argc, char** argv) {
   app.add_flag("--relays", options.relays, "Even a few clients send through relays");
   app.add_flag("--rollbacks", options.rollbacks, "Machines are rebooted, and rolled back");
   app.add_flag("--moves", options.moves, "Several groups, with events moving between them");
-  app.add_flag("--tours", options.tours, "Backups, retirements and called-off moves together")
-      ->needs("--moves");
+  using tessera::sim::Plot;
+  const auto add_plot = [&](const char* flag, Plot plot, const char* help) {
+    app.add_flag_callback(
+           flag, [&options, plot] { options.plot = plot; }, help)
+        ->needs("--moves");
+  };
+  add_plot("--tours", Plot::kTour, "Backups, retirements and called-off moves together");
+  add_plot("--newcomers", Plot::kNewcomers, "New groups enlist while they are written off");
   app.add_flag("--marks", options.marks, "Print how many seeds reached each mark");
   app.add_option("--plant", options.bug, "Plant this bug");
   CLI11_PARSE(app, argc, argv);

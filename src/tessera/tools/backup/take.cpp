@@ -163,7 +163,7 @@ Contents take(const client::Options& options, const Path& folder,
   admin::Client admin(options.cluster, options.keys);
   Contents contents{options.cluster.id, std::vector<SavedGroup>(options.cluster.groups.size())};
   const api::Roster roster = client::require_every_group(client, options.cluster);
-  require_none_returned(roster);
+  client::require_none_returned(roster);
   // The catalogue's group goes last. It then knows every event in the others' copies.
   std::vector<GroupId> groups;
   for (size_t group = contents.groups.size(); group-- > 0;) {

@@ -1,0 +1,125 @@
+#include <gtest/gtest.h>
+
+#include "tessera/tickets/moves/custody.h"
+#include "tessera/tickets/moves/seal.h"
+#include "tessera/tickets/service/ticket_service.h"
+#include "tessera/tickets/state/memory_backend.h"
+#include "tickets/service/requests.h"
+#include "tickets/state/helpers.h"
+
+namespace tessera::service {
+namespace {
+
+// One group's log, with an entry for each call.
+struct GroupLog {
+  explicit GroupLog(GroupId id, uint8_t first_format = 4) : group(id), format(first_format) {
+    service = std::make_unique<TicketService>(backend, group, bytes_of("secret"));
+  }
+
+  void restart() {
+    service->freeze(encode(index))();
+    service = std::make_unique<TicketService>(backend, group, bytes_of("secret"));
+  }
+  api::Result send(Call call) {
+    call.head.format = format;
+    const Stamp stamp{position_of(++index, 0), 1000};
+    service->begin_entry({.index = index, .time = stamp.time, .format = format});
+    state::LastAnswer sink;
+    call.head.kind == RequestKind::kRead ? service->read(call.request(), stamp, sink)
+                                         : service->write(call.request(), stamp, sink);
+    return decode<api::Result>(sink.get().result).value_or(api::Result{});
+  }
+  api::Result ask(const api::Command& command) {
+    return send({api::group_scope(group), {{1, 1}, number(index) + 1}, command});
+  }
+  api::Result take(const moves::Step& step) {
+    return ask(api::MoveStep{moves::pass_of(bytes_of("secret")), encode(step)});
+  }
+  // Always under the same ID.
+  api::Result create() {
+    return send({api::event_id(1, group),
+                 {{2, 2}, 1},
+                 api::CreateEvent{api::pack(api::grid_manifest(1, 1, 5))}});
+  }
+  api::GroupState state() { return std::get<api::Located>(ask(api::Locate{})).state; }
+
+  GroupId group;
+  uint8_t format;
+  Index index{};
+  std::shared_ptr<state::Backend> backend = std::make_shared<state::MemoryBackend>();
+  std::unique_ptr<TicketService> service;
+};
+
+class Enrolment : public testing::Test {
+ protected:
+  const api::Result ok_ = api::Status::kOk;
+  const api::Result invalid_ = api::Status::kInvalid;
+  const api::Result taken_ = api::StepTaken{};
+  const api::Result refused_ = api::StepTaken{.problem = api::MoveProblem::kNotOpen};
+};
+
+TEST_F(Enrolment, ACallToAWaitingGroupLeavesNoResult) {
+  GroupLog log(1);
+  const api::Result wait = api::Elsewhere{.group = 1, .underway = true};
+  EXPECT_EQ(log.create(), wait);
+  EXPECT_EQ(log.take(moves::Open{{api::event_id(2, 0), 2, 0}, {}, 1000}), refused_);
+  log.restart();
+  EXPECT_EQ(log.create(), wait);
+  ASSERT_EQ(log.take(moves::Enrol{true}), taken_);
+  log.restart();
+  EXPECT_EQ(log.create(), ok_);
+}
+
+TEST_F(Enrolment, ARefusedGroupSellsNothingEvenIfItIsOpenedAgain) {
+  GroupLog log(1);
+  log.take(moves::Enrol{false});
+  log.ask(api::SetGroupState{api::GroupState::kOpen});
+  EXPECT_EQ(log.state(), api::GroupState::kWaiting);
+  log.take(moves::Enrol{false});
+  ASSERT_EQ(log.take(moves::Close{}), taken_);
+  EXPECT_EQ(log.create(), (api::Result{api::Elsewhere{api::kHeir, 1}}));
+}
+
+TEST_F(Enrolment, WhicheverGroup0LogsFirstStands) {
+  GroupLog heir(0);
+  ASSERT_EQ(heir.take(moves::Enlist{1}), taken_);
+  ASSERT_EQ(heir.ask(api::WriteOffGroup{2}), ok_);
+  heir.restart();
+  EXPECT_EQ(heir.ask(api::WriteOffGroup{1}), api::Result{api::Status::kNameTaken});
+  EXPECT_EQ(heir.take(moves::Enlist{2}), refused_);
+  EXPECT_EQ(heir.take(moves::Enlist{1}), taken_);
+}
+
+TEST_F(Enrolment, NoPartOfAWriteOffArchivesTheEventOfAGroupThatMayYetBeAccepted) {
+  GroupLog heir(0);
+  const api::EventId event = api::event_id(1, 1);
+  EXPECT_EQ(heir.ask(api::WriteOffGroup{1, {{event, 0, 1}}, false}), invalid_);
+  EXPECT_FALSE(heir.service->custody().holdings().inventory.is_archived(event));
+}
+
+TEST_F(Enrolment, AGroupOfFormat3KnowsNothingOfItAndNeverWaits) {
+  GroupLog log(1, 3);
+  EXPECT_EQ(log.take(moves::Enrol{false}), invalid_);
+  EXPECT_EQ(GroupLog(0, 3).take(moves::Enlist{1}), invalid_);
+  log.format = 4;
+  EXPECT_EQ(log.create(), ok_);
+}
+
+TEST_F(Enrolment, WhatFormat3StoredStaysInForceAndNoMoreIsAdded) {
+  const api::EventId event = api::event_id(1, 2);
+  GroupLog witness(1, 3);
+  GroupLog absent(2, 3);
+  for (GroupLog* log : {&witness, &absent}) {
+    ASSERT_EQ(log->ask(api::WriteOffGroup{2, {{event, 0, 2}}}), ok_);
+    log->format = 4;
+    EXPECT_EQ(log->ask(api::WriteOffGroup{3, {{event, 0, 3}}}), invalid_);
+    log->restart();
+  }
+  const moves::Residences& known = witness.service->custody().holdings().residences;
+  EXPECT_TRUE(moves::format_3::is_banned(known, 2, event));
+  EXPECT_FALSE(moves::format_3::is_banned(known, 3, event));
+  EXPECT_EQ(absent.create(), api::Result{api::Status::kGroupClosed});
+}
+
+}  // namespace
+}  // namespace tessera::service
