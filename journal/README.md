@@ -58,6 +58,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | How archiving knows what the operator has seen | [archive-guard](archive-guard.md) |
 | What to do with events that were stored without decimals | [assumed-decimals](assumed-decimals.md) |
 | How the cluster knows its groups | [roster-of-groups](roster-of-groups.md) |
+| How to keep a written-off group from selling | [enrolment](enrolment.md) |
 | How a backup knows that it is complete | [backup-transport](backup-transport.md) |
 | What identifiers mean after a restore | [restored-identifiers](restored-identifiers.md) |
 
@@ -464,5 +465,5 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 | A receipt overturned the vouch for an unused founder | [vouch-for-an-unused-founder](bugs/vouch-for-an-unused-founder.md) |
 | `vouch` was refused just after the others had started | [vouch-just-after-a-start](bugs/vouch-just-after-a-start.md) |
 | `vouch` took a file that was cut short, once `log_bytes` was lowered | [vouch-takes-a-cut-file-after-log-bytes-was-lowered](bugs/vouch-takes-a-cut-file-after-log-bytes-was-lowered.md) |
-| A written-off event sells in a group that was added later (open) | [written-off-event-sells-in-a-later-group](bugs/written-off-event-sells-in-a-later-group.md) |
+| A written-off event sells in a group that was added later | [written-off-event-sells-in-a-later-group](bugs/written-off-event-sells-in-a-later-group.md) |
 | A script of wrong clocks failed on a quarter of its seeds | [wrong-clocks-script-heard-the-dead](bugs/wrong-clocks-script-heard-the-dead.md) |

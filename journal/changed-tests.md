@@ -164,3 +164,12 @@ A sixth model, which made none of the changes, read those from 2808b394 to 84f16
 | `a_backup_passes_over_a_group_that_retires_before_its_lease` stops the backup itself | Stricter: the backup must succeed and verify, where it could give up |
 | `an_event_that_left_a_written_off_group_stops_selling` became three tests | The move must now be refused. The expected failure keeps its assertion for a group that is added later, and a backup must then fail |
 | `SilentGroup.BadInputIsRejected` has two more inputs; `learn` has another argument; `OneWrite::answer` takes a parcel | Stricter, or they follow the code |
+
+## Enrolment
+
+| Change | Why it is as strict |
+|---|---|
+| The two scenarios about written-off groups that were expected to fail now pass. The first is now `a_written_off_group_that_cannot_reach_group_0_sells_nothing` | Their first step, creating an event in a group that group 0 has not heard from, is now refused. So they try to move an event there, write the group off, sell with that group's file, and demand that the cluster has the order and can be backed up. Both fail on 620845a |
+| The ten other scenarios in which a written-off group has events moved to `older_groups_test.py` | Only a group of format 3 can get there, so their clusters are founded at that format. The steps and assertions are the same |
+| Every seed with `--moves` begins with enrolment, so its timing has changed. The five seeds that are pinned in `moves_test.cpp` no longer replay the runs that once failed | The draws and checks are the same, and each seed has the checks on enrolment too |
+| The simulator's restore reopens and accepts groups | It now does what `restore` does |

@@ -27,4 +27,5 @@ So the write-off is kept narrow. It is refused for a group that group 0 has hear
 That flag is the operator's word that the group does not exist.
 
 **Tests.** The scenarios in `groups_test.py` about a written-off group. `the_orders_of_a_written_off_group_are_exported_and_then_archived` takes the manual's way out.
-`a_written_off_group_that_cannot_reach_group_0_stops_selling` is expected to fail.
+
+**Later.** Format 4 took the second rule, [without its price](../enrolment.md). Those scenarios are now in `older_groups_test.py`.

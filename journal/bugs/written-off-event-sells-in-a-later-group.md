@@ -1,4 +1,4 @@
-# A written-off event sells in a group that was added later (open)
+# A written-off event sells in a group that was added later
 
 `written-off-event-sells-in-a-later-group`. A developer (a model) found it while fixing [groups8-4](groups8-4-written-off-event-moves-out-sells-on-and-backups-drop-it.md), and showed it on real processes.
 
@@ -9,4 +9,6 @@ event there. The event sells on, to hosts whose file lists the written-off group
 
 **What was tried.** The fix of groups8-4 closes it for all other groups, and for backups. The rest would need a new group to take no event until group 0 has told it of every write-off, which was not built.
 
-**Tests.** `scenarios.groups.a_written_off_event_does_not_sell_in_a_later_group`, which is expected to fail.
+**Fix.** From format 4, a group that can be written off [has no events](../enrolment.md).
+
+**Tests.** `scenarios.groups.a_written_off_event_does_not_sell_in_a_later_group`.

@@ -1,0 +1,31 @@
+# A group sells only once group 0 has accepted it
+
+**Problem.** Group 0 lets an operator write off a group that it has never heard from. But a group sold before it was heard, so it could be
+written off while it ran. Five fixes had added *bans* (the other groups refuse its events), *forfeits* (it stops once it hears) and *returns*
+(backups fail once it has been heard). Two scenarios still lost sales, and [late4-3](bugs/late4-3-written-off-group-sells-outside-every-backup.md) shows that no such patch can reach a group that is cut off.
+
+| Option | Why not |
+|---|---|
+| A lease from group 0 | Sales would need group 0, and safety would rest on clocks |
+| Tell each new group of every ban | It mends one of the two scenarios |
+| No write-offs | A group that never started would block every backup |
+| A new group waits until its own log holds group 0's acceptance | **Chosen.** It costs a first start without group 0, when no event could be created anyway |
+
+The last had been rejected, because every group would wait after an upgrade or a restore. That assumed a stored mark for "accepted". The mark is for "waiting"
+instead, and only a log's first entry sets it, from format 4 on. So the switch changes nothing in a running group, and its stored bytes stay those of 620845a.
+`restore` clears the mark. Both have group 0 record every live group, and `upgrade finish` does so before it switches any. It passes over a written-off group, which
+stays at format 3, and so can move no event to the others.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Who asks group 0 | The leader's existing note. It ran in the server, out of the simulator's sight, and an operator's key could forge the answer | Two steps of the mover, `Enlist` and `Enrol`. They are sealed, followers send them too, and the simulator already repeats, delays and strikes steps |
+| What a caller hears meanwhile | `group_closed`. That is a final "not done", yet after a write-off the same creation succeeds in group 0 | "On its way here", which is never stored. Clients of 620845a already wait on that |
+| How a client sees the wait | A new field in `Located`, which clients of 620845a could not decode | A state that is shown and never stored. They take it for "not open", as the balancer does |
+| A creation that races the enrolment | Refusing it, which would fail scripts at random | The client asks again, for as long as it waits for a silent group |
+
+**A wrong guess.** At first the write-off was to keep its parts, each archiving some events, with the last closing the group. But group 0 could accept the group
+between two parts, and an event that it had archived could then be created there and sell. So from format 4 a write-off is one entry, and archives nothing. An event that was reserved in the group is created in group 0.
+
+**Write-offs before the switch** still work as they did. Making them wait would deadlock a cluster with a group that never started, since the switch needs every group.
+
+**What is left.** A group that was written off under the old rules cannot learn of the new one while it is cut off. Bans, forfeits and returns stay in `compat` for such groups.
