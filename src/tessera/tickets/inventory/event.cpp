@@ -149,15 +149,17 @@ bool Event::expire_one(UnixMs now) {
   const Slot slot = state_.holds().next_due();
   if (slot == kNoSlot) return false;
   const Hold& hold = state_.holds()[slot];
-  if (hold.deadline > now) return false;
-  commit_freeing(hold.deadline, record::Expired{hold.number, hold.places}, hold.number);
+  const UnixMs deadline = state_.holds().deadline(hold);
+  if (deadline > now) return false;
+  commit_freeing(deadline, record::Expired{hold.number, hold.places}, hold.number);
   return true;
 }
 
 std::optional<UnixMs> Event::next_expiry(UnixMs now) const {
-  const Slot slot = state_.holds().next_due();
+  const Holds& holds = state_.holds();
+  const Slot slot = holds.next_due();
   if (slot == kNoSlot) return std::nullopt;
-  return std::min(state_.holds()[slot].deadline, now + state_.newest().terms.hold_ms);
+  return std::min(holds.deadline(holds[slot]), now + state_.newest().terms.hold_ms);
 }
 
 void Event::consider_image() {

@@ -215,7 +215,8 @@ void EventState::write_image(Writer& image) const {
   image.put(paused_, holds_.issued(), holds_.fates(), holds_.live());
   holds_.for_each([&](const Hold& hold) {
     const UnixMs first = holds_.first_deadline(hold);
-    image.put(SavedHold{hold.number, hold.buyer, hold.places, first, hold.deadline - first});
+    image.put(
+        SavedHold{hold.number, hold.buyer, hold.places, first, holds_.deadline(hold) - first});
   });
   image.put(orders_.count());
   for (OrderNumber id = 1; id <= orders_.count(); ++id) image.put(orders_[id]);

@@ -110,11 +110,25 @@ void Events::expire_holds(UnixMs now, Lookahead& lookahead) {
   }
 }
 
-void Events::move_holds(UnixMs from, UnixMs to) {
-  alarms_ = {};
-  for (auto& [id, tracked] : events_) {
-    if (!dormant_.contains(id)) step(tracked->event, from, to, to);
+Tracked* Events::next_to_ring() {
+  for (; !alarms_.empty(); alarms_.pop()) {
+    const auto [time, id] = alarms_.top();
+    Tracked* tracked = find(id);
+    if (tracked == nullptr || tracked->alarm != time) continue;
+    if (tracked->event.state().holds().live() > 0 && !dormant_.contains(id)) return tracked;
     tracked->alarm.reset();
+  }
+  return nullptr;
+}
+
+void Events::move_holds(UnixMs from, UnixMs to) {
+  std::vector<Tracked*> holding;
+  while (Tracked* tracked = next_to_ring()) {
+    tracked->alarm.reset();
+    holding.push_back(tracked);
+  }
+  for (Tracked* tracked : holding) {
+    step(tracked->event, from, to, to);
     tend(*tracked, to);
   }
 }
@@ -162,12 +176,12 @@ void Events::finish_load(EventId id) {
   events_[id] = std::move(*loading.result);
 }
 
-void Events::wake(EventId id, UnixMs was, uint64_t skipped_ms, UnixMs now) {
+void Events::wake(EventId id, UnixMs was, UnixMs ages_from, UnixMs now) {
   dormant_.erase(id);
   save_presence(id, Presence::kLive);
   Tracked& tracked = *find(id);
-  step(tracked.event, was, was + skipped_ms, now);
-  if (now < was + skipped_ms) step(tracked.event, was + skipped_ms, now, now);
+  step(tracked.event, was, ages_from, now);
+  if (now < ages_from) step(tracked.event, ages_from, now, now);
   while (tracked.event.expire_one(now)) {
   }
   tracked.alarm.reset();

@@ -50,7 +50,9 @@ class Events {
     if (!std::exchange(tracked.unsaved, true)) unsaved_.push_back(tracked.event.id());
   }
   void expire_holds(UnixMs now, Lookahead& lookahead);
-  // The clocks have stepped, and the live holds go with them.
+  // In any event that is not dormant.
+  [[nodiscard]] bool has_live_holds() { return next_to_ring() != nullptr; }
+  // The live holds keep the time that they had left.
   void move_holds(UnixMs from, UnixMs to);
   void save();
 
@@ -58,7 +60,7 @@ class Events {
   void put_to_sleep(api::EventId id);
   [[nodiscard]] std::function<void()> prepare_load(api::EventId id);
   void finish_load(api::EventId id);
-  void wake(api::EventId id, UnixMs was, uint64_t skipped_ms, UnixMs now);
+  void wake(api::EventId id, UnixMs was, UnixMs ages_from, UnixMs now);
 
  private:
   using Alarm = std::pair<UnixMs, api::EventId>;
@@ -69,6 +71,8 @@ class Events {
   };
 
   Loading begin_load(api::EventId id);
+  // The event of the first alarm, or null. Alarms with nothing to expire are dropped on the way.
+  Tracked* next_to_ring();
   // Tops up due_ with events whose alarms have rung. False if it stays empty.
   bool gather_due(UnixMs now);
   void set_alarm(Tracked& tracked, UnixMs time);

@@ -14,35 +14,36 @@ Fate Holds::fate_of(HoldNumber number) const {
 }
 
 UnixMs Holds::first_deadline(const Hold& hold) const {
-  if (extended_.empty()) return hold.deadline;
+  if (extended_.empty()) return deadline(hold);
   const auto found = extended_.find(hold.number);
-  return found == extended_.end() ? hold.deadline : found->second.first_deadline;
+  return found == extended_.end() ? deadline(hold) : found->second.first_due + shifted_ms_;
 }
 
 Slot Holds::next_due() const {
   const Slot queued = queue_.empty() ? kNoSlot : queue_.front();
   if (extended_due_.empty()) return queued;
-  const std::pair<UnixMs, HoldNumber> extended = *extended_due_.begin();
+  const std::pair<Due, HoldNumber> extended = *extended_due_.begin();
   const bool queued_first =
-      queued != kNoSlot && std::pair((*this)[queued].deadline, queue_start_) < extended;
+      queued != kNoSlot && std::pair((*this)[queued].due, queue_start_) < extended;
   return queued_first ? queued : find(extended.second);
 }
 
 Slot Holds::add(HoldNumber number, UnixMs deadline) {
-  if (deadline < std::exchange(last_deadline_, deadline)) {
+  const Due due = due_at(deadline);
+  if (due < std::exchange(last_due_, due)) {
     // The queue's deadlines ascend, so those that are overtaken are at its end.
     for (size_t at = queue_.size(); at-- > 0 && !queue_.empty();) {
       const Slot queued = queue_[at];
       if (queued == kNoSlot) continue;
-      if (slots_[queued].deadline <= deadline) break;
-      extend(queued, slots_[queued].deadline);
+      if (slots_[queued].due <= due) break;
+      extend(queued, this->deadline(slots_[queued]));
     }
   }
   const Slot slot = first_free_ == kNoSlot ? slots_.size() : first_free_;
   Hold& hold = first_free_ == kNoSlot ? slots_.push_back({}) : slots_[slot];
   first_free_ = hold.older;
   hold.number = number;
-  hold.deadline = deadline;
+  hold.due = due;
   ++live_;
 
   if (queue_.empty()) queue_start_ = number;
@@ -77,31 +78,19 @@ bool Holds::leave_queue(HoldNumber number) {
 void Holds::extend(Slot slot, UnixMs deadline) {
   Hold& hold = (*this)[slot];
   if (leave_queue(hold.number)) {
-    extended_[hold.number] = {slot, hold.deadline};
+    extended_[hold.number] = {slot, hold.due};
   } else {
-    extended_due_.erase({hold.deadline, hold.number});
+    extended_due_.erase({hold.due, hold.number});
   }
-  hold.deadline = deadline;
-  extended_due_.emplace(deadline, hold.number);
-}
-
-void Holds::shift(int64_t ms) {
-  for (const Slot slot : queue_) {
-    if (slot != kNoSlot) slots_[slot].deadline += ms;
-  }
-  last_deadline_ = std::max<int64_t>(0, static_cast<int64_t>(last_deadline_) + ms);
-  extended_due_.clear();
-  for (auto& [number, extension] : extended_) {
-    extension.first_deadline += ms;
-    extended_due_.emplace(slots_[extension.slot].deadline += ms, number);
-  }
+  hold.due = due_at(deadline);
+  extended_due_.emplace(hold.due, hold.number);
 }
 
 void Holds::end(Slot slot, Fate fate) {
   Hold& hold = (*this)[slot];
   if (!leave_queue(hold.number)) {
     extended_.erase(hold.number);
-    extended_due_.erase({hold.deadline, hold.number});
+    extended_due_.erase({hold.due, hold.number});
   }
   fates_[hold.number / 4] |= static_cast<unsigned>(fate) << (hold.number % 4 * 2);
   hold.older = std::exchange(first_free_, slot);

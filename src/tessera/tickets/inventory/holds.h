@@ -20,10 +20,13 @@ using OrderNumber = uint32_t;
 using Slot = uint32_t;
 constexpr Slot kNoSlot = UINT32_MAX;
 
+// A deadline, less all the shifts that its event's holds have had. So a shift touches no hold.
+using Due = int64_t;
+
 struct alignas(kCacheLineBytes) Hold {
   HoldNumber number = 0;
   api::BuyerId buyer = 0;
-  UnixMs deadline = 0;
+  Due due = 0;
   api::Places places;
   // The buyer's other holds. In a free slot, `older` is the next free one.
   Slot older = kNoSlot;
@@ -54,6 +57,7 @@ class Holds {
   [[nodiscard]] Slot find(HoldNumber number) const;
   // The number must have been issued.
   [[nodiscard]] Fate fate_of(HoldNumber number) const;
+  [[nodiscard]] UnixMs deadline(const Hold& hold) const { return hold.due + shifted_ms_; }
   // A live hold's deadline before any extension.
   [[nodiscard]] UnixMs first_deadline(const Hold& hold) const;
   // The live hold with the earliest deadline, the oldest among equals, or kNoSlot.
@@ -64,7 +68,7 @@ class Holds {
   void extend(Slot slot, UnixMs deadline);
   void end(Slot slot, Fate fate);
   // Moves every live hold's times.
-  void shift(int64_t ms);
+  void shift(int64_t ms) { shifted_ms_ += ms; }
 
   // For Lookahead.
   [[nodiscard]] HoldNumber oldest_queued() const { return queue_start_; }
@@ -92,9 +96,12 @@ class Holds {
  private:
   struct Extension {
     Slot slot;
-    UnixMs first_deadline;
+    Due first_due;
   };
 
+  [[nodiscard]] Due due_at(UnixMs deadline) const {
+    return static_cast<Due>(deadline - shifted_ms_);
+  }
   // False if the hold has been extended, and so is not there.
   bool leave_queue(HoldNumber number);
 
@@ -105,10 +112,11 @@ class Holds {
   // By number, from queue_start_. kNoSlot marks a gap, and is never at the front.
   boost::circular_buffer<Slot> queue_;
   HoldNumber queue_start_ = 0;
-  UnixMs last_deadline_ = 0;  // None in the queue is later.
+  Due last_due_ = 0;         // None in the queue is later.
+  uint64_t shifted_ms_ = 0;  // Since the load, so it differs between replicas. It may wrap.
   Bytes fates_;
   absl::flat_hash_map<HoldNumber, Extension> extended_;
-  absl::btree_set<std::pair<UnixMs, HoldNumber>> extended_due_;
+  absl::btree_set<std::pair<Due, HoldNumber>> extended_due_;
 };
 
 }  // namespace tessera::inventory

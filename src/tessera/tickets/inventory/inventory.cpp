@@ -32,9 +32,11 @@ class Inventory::Impl {
     }
   }
 
-  uint64_t skip_to(UnixMs now) {
+  uint64_t skip_to(UnixMs now, uint8_t format) {
     const UnixMs before = own_.time.value_or(now);
     if (now <= before) return 0;
+    // Moving the holds writes to their feeds, whose next cursors a restore may have lost.
+    if (own_.restored_at && format >= 4) own_.leap(events_, newest_event(), now);
     events_.move_holds(before, now);
     return now - before;
   }
@@ -278,7 +280,8 @@ Inventory::Inventory(state::Store& store, GroupId group, ByteView secret, ForEac
     : impl_(std::make_unique<Impl>(store, group, secret, for_each)) {}
 Inventory::~Inventory() = default;
 
-uint64_t Inventory::skip_to(UnixMs time) { return impl_->skip_to(time); }
+uint64_t Inventory::skip_to(UnixMs time, uint8_t format) { return impl_->skip_to(time, format); }
+bool Inventory::has_live_holds() { return impl_->events_.has_live_holds(); }
 uint64_t Inventory::advance(UnixMs time) { return impl_->advance(time); }
 void Inventory::expect(std::span<const Request> requests) { impl_->expect(requests); }
 bool Inventory::write(const Request& request, Stamp stamp, Bytes& result) {
@@ -345,7 +348,7 @@ void Inventory::load_dormant(EventId event) {
 }
 
 void Inventory::wake(EventId event, UnixMs was, uint64_t skipped_ms, UnixMs now) {
-  impl_->events_.wake(event, was, skipped_ms, now);
+  impl_->events_.wake(event, was, was + skipped_ms, now);
 }
 
 }  // namespace tessera::inventory

@@ -28,9 +28,11 @@ class Inventory {
   // Expires the holds that are due. Comes before each entry's requests, whose stamps have this
   // time. A time before the last moves the live holds back with it, and it returns by how much.
   uint64_t advance(UnixMs time);
-  // Comes before advance if the clocks have stepped forward to this time. It moves the live holds
-  // with them, and returns by how much.
-  uint64_t skip_to(UnixMs time);
+  // Comes before advance if the time since the last entry is to age no hold. It moves the live
+  // holds forward, and returns by how much.
+  uint64_t skip_to(UnixMs time, uint8_t format = kLogFormat);
+  // In any event that is not dormant.
+  [[nodiscard]] bool has_live_holds();
   // The last time, for a state of format 1, which did not keep it. Any other state ignores this.
   void assume_time(UnixMs time);
   // The state is a backup's, and what followed it is lost. So numbers will leap before the next is

@@ -151,7 +151,7 @@ api::HoldInfo Read::describe_hold(Slot slot) const {
           hold.buyer,
           hold.places,
           state_.price_of(hold.places, hold.number),
-          hold.deadline,
+          state_.holds().deadline(hold),
           event_.shown_revision(state_.revision_of(hold.number))};
 }
 

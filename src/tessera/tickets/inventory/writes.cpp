@@ -131,8 +131,8 @@ Result Write::run(api::Extend& command) {
   const Hold& hold = holds[slot];
   const UnixMs cap = holds.first_deadline(hold) - granted.terms.hold_ms + granted.max_hold_ms();
   const UnixMs deadline = now_ + std::min(command.for_ms, cap - now_);
-  if (deadline > hold.deadline) event_.commit(now_, record::Extended{number, deadline});
-  return api::Extended{hold.deadline - now_};
+  if (deadline > holds.deadline(hold)) event_.commit(now_, record::Extended{number, deadline});
+  return api::Extended{holds.deadline(hold) - now_};
 }
 
 Result Write::run(api::Release& command) {
