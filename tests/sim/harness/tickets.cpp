@@ -127,18 +127,21 @@ void Tickets::learn(const Attempt& answered) {
   }
 }
 
-void Tickets::verify(const History& history) const {
-  std::vector<check::Rewind> rewinds;
-  UnixMs before = 0;
+std::vector<api::Standstill> Tickets::standstills() const {
+  std::vector<api::Standstill> found;
+  Stamp before;
   for (const auto& [index, entry] : entry_times_) {
     const auto [time, stepped] = entry;
-    if (time < before || stepped) rewinds.push_back({0, index, before, time});
-    before = time;
+    const Stamp now{position_of(index, 0), time};
+    if (time < before.time || stepped) found.push_back({api::group_scope(group_), before, now});
+    before = now;
   }
-  verify(history, rewinds, {});
+  return found;
 }
 
-void Tickets::verify(const History& history, check::Rewinds rewinds,
+void Tickets::verify(const History& history) const { verify(history, standstills(), {}); }
+
+void Tickets::verify(const History& history, std::vector<api::Standstill> standstills,
                      std::vector<api::Arrival> arrivals) {
   check::Spool spool;
   check::Recorder recorder(spool);
@@ -151,7 +154,8 @@ void Tickets::verify(const History& history, check::Rewinds rewinds,
                      attempt.stamp, attempt.result});
   }
   recorder.flush();
-  const check::Verdict verdict = check::check(spool, 1, rewinds, std::move(arrivals));
+  const check::Verdict verdict =
+      check::check(spool, 1, {std::move(standstills), std::move(arrivals)});
   require(verdict.ok(), "model: {}", fmt::join(verdict.examples, "\n  "));
 }
 

@@ -5,7 +5,7 @@
 
 #include "sim/harness/workload.h"
 #include "tessera/tickets/api/command.h"
-#include "tessera/tools/check/rewind.h"
+#include "tessera/tools/check/checker.h"
 
 namespace tessera::sim {
 
@@ -36,8 +36,10 @@ class Tickets final : public Workload {
   void verify(const History& history) const override;
   api::Command next_command(Random& random);
   // The same as verify, for several groups.
-  static void verify(const History& history, check::Rewinds rewinds,
+  static void verify(const History& history, std::vector<api::Standstill> standstills,
                      std::vector<api::Arrival> arrivals);
+  // The gaps and the steps back in this group's log.
+  [[nodiscard]] std::vector<api::Standstill> standstills() const;
 
  private:
   Duration hold_time_;

@@ -51,7 +51,7 @@ Verdict check_in_shares(const History& history) {
       record(recorder, call);
     }
     recorder.flush();
-    verdicts.at(exchange.rank()) = check(spool, exchange, 2, history.rewinds);
+    verdicts.at(exchange.rank()) = check(spool, exchange, 2, history.background);
   });
   for (const Verdict& verdict : verdicts) EXPECT_EQ(encode(verdict), encode(verdicts[0]));
   return verdicts[0];

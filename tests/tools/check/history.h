@@ -39,7 +39,7 @@ inline void record(Recorder& recorder, const Try& call) {
 // Calls follow each other, an entry each, 10 ms apart.
 struct History {
   std::deque<Try> calls;
-  std::vector<Rewind> rewinds;
+  Background background;
   Index index{};
   UnixMs time = 1'000'000;
 
@@ -53,6 +53,12 @@ struct History {
                                   .ended = sent + 1ms,
                                   .stamp = {position_of(++index, 0), time},
                                   .result = std::move(result)});
+  }
+
+  // The next entry ages no hold.
+  void stand_still(UnixMs from, UnixMs to) {
+    background.standstills.push_back(
+        {api::group_scope(0), {0, from}, {position_of(index + 1, 0), to}});
   }
 
   // A later try of the same ID, with the same answer.
@@ -69,7 +75,7 @@ struct History {
     Recorder recorder(spool);
     for (const Try& call : calls) record(recorder, call);
     recorder.flush();
-    return check::check(spool, 2, rewinds);
+    return check::check(spool, 2, background);
   }
 };
 

@@ -29,7 +29,7 @@ class RandomSale : AnswerSink {
       if (steps) {
         const UnixMs from = history_.time - elapsed;
         history_.time = forward ? from + 1 + below(600) : from - 1 - below(600);
-        history_.rewinds.push_back({0, history_.index + 1, from, history_.time});
+        history_.stand_still(from, history_.time);
       }
       if (one_in(40)) restart();
       service_->begin_entry({++history_.index, history_.time, forward});

@@ -131,14 +131,32 @@ TEST_F(WrongHistory, ReadShowsOldStateUnderItsOldStamp) {
 
 TEST_F(WrongHistory, TimeThatStepsBackOtherwiseThanTheLogSays) {
   const UnixMs deadline = time + kHoldMs;
-  rewinds.push_back({0, index + 1, time + 300, time - 200});
+  stand_still(time + 300, time - 200);
   time -= 200;
   Try& read =
       add(api::ReadHold{kFirst}, api::HoldInfo{kFirst, 1, seats(0, 2), 200, deadline - 500});
   read.sent = read.ended = calls[2].ended + 1ms;
   expect_wrong(read, api::HoldInfo{kFirst, 1, seats(0, 2), 200, deadline});
   std::get<api::HoldInfo>(read.result).deadline = deadline - 500;
-  expect_caught(Flaw::kLogTime, [&] { rewinds.clear(); });
+  expect_caught(Flaw::kLogTime, [&] { background = {}; });
+}
+
+TEST_F(WrongHistory, AHoldThatEndsInAGapWhetherTheGroupAdmitsTheGapOrNot) {
+  const UnixMs gap = kHoldMs + 5'001;
+  stand_still(time, time + gap);
+  time += gap;
+  Try& release = add(api::Release{kFirst}, Status::kOk);
+  expect_wrong(release, Status::kExpired);
+  background = {};
+  EXPECT_EQ(check().count(Flaw::kLogTime), 1U);
+}
+
+TEST_F(WrongHistory, AHoldThatEndsWhileItsEventIsFrozen) {
+  const Stamp frozen{position_of(++index, 0), time};
+  index = index + kHoldMs / 900;
+  time += kHoldMs;
+  background.standstills.push_back({kShow, frozen, {position_of(index, 0), time}});
+  expect_wrong(add(api::Release{kFirst}, Status::kOk), Status::kExpired);
 }
 
 TEST_F(WrongHistory, AnswerAfterArchive) {

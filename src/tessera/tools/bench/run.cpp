@@ -221,7 +221,7 @@ class Share {
       return compare_replicas(plan_, testbed_ != nullptr);
     });
     const check::Verdict& verdict = results_.verdict =
-        check::check(spool_, exchange_, 0, {}, results_.moves);
+        check::check(spool_, exchange_, 0, {.arrivals = results_.moves});
     std::vector<std::string>& problems = results_.problems;
     problems.insert(problems.end(), verdict.examples.begin(), verdict.examples.end());
     if (!verdict.ok() && verdict.examples.empty()) problems.emplace_back("the record has flaws");

@@ -46,8 +46,10 @@ Findings merged(const std::vector<Findings>& parts) {
 
 }  // namespace
 
-Verdict check(Spool& spool, Exchange& exchange, unsigned threads, Rewinds rewinds,
-              std::vector<api::Arrival> arrivals) {
+Verdict check(Spool& spool, Exchange& exchange, unsigned threads, Background background) {
+  std::vector<api::Standstill>& standstills = background.standstills;
+  std::vector<api::Arrival>& arrivals = background.arrivals;
+  std::ranges::sort(standstills, {}, key_of);
   std::ranges::sort(arrivals, {}, [](const api::Arrival& arrival) {
     return std::pair(arrival.event, arrival.first);
   });
@@ -61,7 +63,7 @@ Verdict check(Spool& spool, Exchange& exchange, unsigned threads, Rewinds rewind
     MarkWriter writer(marks);
     Verdict verdict;  // Local, so that threads don't count in one cache line.
     while (const auto event = events.next()) {
-      check_event(*event, spool.take(*event), exchange, rewinds, arrivals, writer, verdict);
+      check_event(*event, spool.take(*event), exchange, standstills, arrivals, writer, verdict);
     }
     writer.flush();
     findings[thread].verdict = verdict;
@@ -72,7 +74,7 @@ Verdict check(Spool& spool, Exchange& exchange, unsigned threads, Rewinds rewind
   in_parallel(findings.size(), [&](size_t thread) {
     Findings& found = findings[thread];
     while (const auto block = blocks.next()) {
-      found.blocks.push_back(check_block(*block, marks.take(*block), rewinds, found.verdict));
+      found.blocks.push_back(check_block(*block, marks.take(*block), standstills, found.verdict));
     }
   });
 
@@ -81,7 +83,7 @@ Verdict check(Spool& spool, Exchange& exchange, unsigned threads, Rewinds rewind
     by_rank.push_back(understand<Findings>(blob));
   }
   Findings all = merged(by_rank);
-  check_between_blocks(std::move(all.blocks), rewinds, all.verdict);
+  check_between_blocks(std::move(all.blocks), standstills, all.verdict);
   for (const ClockOffset& clock : exchange.clocks()) {
     all.verdict.clock_error_us =
         std::max<uint64_t>(all.verdict.clock_error_us, clock.error().count());
@@ -89,9 +91,9 @@ Verdict check(Spool& spool, Exchange& exchange, unsigned threads, Rewinds rewind
   return understand<Verdict>(exchange.broadcast(encode(all.verdict)));
 }
 
-Verdict check(Spool& spool, unsigned threads, Rewinds rewinds, std::vector<api::Arrival> arrivals) {
+Verdict check(Spool& spool, unsigned threads, Background background) {
   Exchange alone;
-  return check(spool, alone, threads, rewinds, std::move(arrivals));
+  return check(spool, alone, threads, std::move(background));
 }
 
 }  // namespace tessera::check

@@ -9,19 +9,21 @@
 #include "tessera/tickets/api/placement.h"
 #include "tessera/tools/check/exchange.h"
 #include "tessera/tools/check/record.h"
-#include "tessera/tools/check/rewind.h"
+#include "tessera/tools/check/standstills.h"
 #include "tessera/tools/check/verdict.h"
 
 namespace tessera::check {
 
+// What has happened to a record's events, beside their answers. Each list may be in any order.
+struct Background {
+  std::vector<api::Standstill> standstills;  // Holds age at all other times.
+  std::vector<api::Arrival> arrivals;
+};
+
 // Checks the records of all the exchange's processes, and empties the spool. Every process calls
-// it and gets the same verdict. With 0 `threads` it uses one for each core. Log time may
-// step back at the `rewinds`, and nowhere else. `arrivals` has the moves of the record's events, in
-// any order.
-Verdict check(Spool& spool, Exchange& exchange, unsigned threads = 0, Rewinds rewinds = {},
-              std::vector<api::Arrival> arrivals = {});
+// it and gets the same verdict. With 0 `threads` it uses one for each core.
+Verdict check(Spool& spool, Exchange& exchange, unsigned threads = 0, Background background = {});
 // The same, for a process that made all the calls itself.
-Verdict check(Spool& spool, unsigned threads = 0, Rewinds rewinds = {},
-              std::vector<api::Arrival> arrivals = {});
+Verdict check(Spool& spool, unsigned threads = 0, Background background = {});
 
 }  // namespace tessera::check

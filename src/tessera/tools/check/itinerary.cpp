@@ -4,11 +4,11 @@
 
 namespace tessera::check {
 
-Itinerary::Itinerary(api::EventId event, Arrivals all, Rewinds rewinds)
+Itinerary::Itinerary(api::EventId event, Arrivals all, Standstills standstills)
     : event_(event),
       arrivals_(std::ranges::lower_bound(all, event, {}, &api::Arrival::event),
                 std::ranges::upper_bound(all, event, {}, &api::Arrival::event)),
-      rewinds_(rewinds) {
+      standstills_(standstills) {
   GroupId group = api::group_of(event);
   for (const api::Arrival& arrival : arrivals_)
     whole_ &= arrival.from == std::exchange(group, arrival.to);
@@ -22,28 +22,44 @@ api::Arrival Itinerary::stay_at(Position position) const {
 void Itinerary::add(const Mark& mark, MarkWriter& marks, Verdict& verdict) const {
   if (arrivals_.empty()) return marks.add(api::group_of(event_), mark);
   const api::Arrival stay = stay_at(mark.stamp.position);
-  if (mark.stamp.time < stay.floor && rewinds_.empty()) {
+  UnixMs floor = stay.floor;
+  for (const auto& [scope, from, to] :
+       between(standstills_, api::group_scope(stay.to), stay.first - stay.lead,
+               mark.stamp.position - stay.lead)) {
+    if (to.time < std::min(from.time, floor)) floor -= std::min(floor, from.time - to.time);
+  }
+  if (mark.stamp.time < floor) {
     verdict.report(
         Flaw::kLogTime,
         fmt::format("event {} has time {} at {}, though it came to group {} at {}", event_,
                     mark.stamp.time, describe(mark.stamp.position), stay.to, stay.floor));
   }
   // At the floor, the log's own time does not show.
-  if (!whole_ || mark.stamp.time == stay.floor) return;
+  if (!whole_ || mark.stamp.time == floor) return;
   marks.add(stay.to,
             {{mark.stamp.position - stay.lead, mark.stamp.time}, mark.sent_us, mark.ended_us});
 }
 
-std::vector<Rewind> Itinerary::rewinds_between(Position after, Position through) const {
-  std::vector<Rewind> found;
-  while (!rewinds_.empty() && after < through) {
+std::vector<api::Standstill> Itinerary::standstills_between(Position after,
+                                                            Position through) const {
+  if (standstills_.empty()) return {};
+  const Standstills freezes = between(standstills_, event_, after, through);
+  std::vector found(freezes.begin(), freezes.end());
+  while (after < through) {
     const api::Arrival stay = stay_at(after);
     const auto next = std::ranges::upper_bound(arrivals_, after, {}, &api::Arrival::first);
     const Position end = next == arrivals_.end() ? through : std::min(through, next->first);
-    std::ranges::copy(between(rewinds_, stay.to, after - stay.lead, end - stay.lead),
-                      std::back_inserter(found));
+    for (api::Standstill gap :
+         between(standstills_, api::group_scope(stay.to), after - stay.lead, end - stay.lead)) {
+      const Position at = gap.to.position += stay.lead;
+      const auto covers_it = [at](const api::Standstill& freeze) {
+        return freeze.from.position < at && at <= freeze.to.position;
+      };
+      if (std::ranges::none_of(freezes, covers_it)) found.push_back(gap);
+    }
     after = end;
   }
+  std::ranges::sort(found, {}, [](const api::Standstill& one) { return one.to.position; });
   return found;
 }
 

@@ -12,12 +12,14 @@ using Arrivals = std::span<const api::Arrival>;
 
 class Itinerary {
  public:
-  Itinerary(api::EventId event, Arrivals all, Rewinds rewinds);
+  Itinerary(api::EventId event, Arrivals all, Standstills standstills);
 
   // Adds the mark to its group's log, as far as that is known.
   void add(const Mark& mark, MarkWriter& marks, Verdict& verdict) const;
-  // Those of its groups that fall after one position of the event's, up to another.
-  [[nodiscard]] std::vector<Rewind> rewinds_between(Position after, Position through) const;
+  // Its own, and its groups' while it sold there, that end after one of its positions, up to
+  // another. They are in order.
+  [[nodiscard]] std::vector<api::Standstill> standstills_between(Position after,
+                                                                 Position through) const;
   // Takes each of the event's requests, in order, and checks that against real time and log time.
   void follow(const Mark& mark, bool rewound, Verdict& verdict);
 
@@ -26,7 +28,7 @@ class Itinerary {
 
   api::EventId event_;
   Arrivals arrivals_;
-  Rewinds rewinds_;
+  Standstills standstills_;
   bool whole_ = true;  // Not if a group that it went through has been retired.
   std::optional<Mark> last_;
   std::optional<Mark> sent_last_;

@@ -14,10 +14,11 @@ class Model {
   // The result that the call should have had. Calls come in log order, and each ID only once. Of
   // the call's own result it uses only what it cannot know: a new hold's ID, a catalogue entry.
   api::Result apply(const Recorded& call);
-  // Log time steps back.
-  void rewind(UnixMs from, UnixMs to) {
-    if (sale_) sale_->rewind(from, to);
+  // As in Sale.
+  void move_holds(UnixMs from, UnixMs to) {
+    if (sale_) sale_->move_holds(from, to);
   }
+  bool has_holds_at(UnixMs time) { return sale_ && !archived_ && sale_->has_holds_at(time); }
   // For an Archive that took effect without an answer.
   void archive() { archived_ = true; }
 

@@ -44,25 +44,26 @@ std::vector<Mark> unpack(const std::vector<Chunk>& chunks) {
 }
 
 // Whether time gets from one stamp to one in a later entry by running forwards, but for the
-// rewinds.
-bool time_follows(const Stamp& before, const Stamp& after, Rewinds rewinds) {
+// standstills.
+bool time_follows(const Stamp& before, const Stamp& after, Standstills standstills) {
   UnixMs time = before.time;
-  for (const Rewind& rewind : rewinds) {
-    if (std::exchange(time, rewind.to) > rewind.from) return false;
+  for (const auto& [scope, from, to] : standstills) {
+    if (std::exchange(time, to.time) > from.time) return false;
   }
   return time <= after.time;
 }
 
-void check_neighbours(uint64_t block, const Mark& before, const Mark& after, Rewinds rewinds,
-                      Verdict& verdict) {
+void check_neighbours(uint64_t block, const Mark& before, const Mark& after,
+                      Standstills standstills, Verdict& verdict) {
   const Stamp& a = before.stamp;
   const Stamp& b = after.stamp;
   if (a.position == b.position && static_cast<uint16_t>(a.position) != kAfterEntry) {
     verdict.report(Flaw::kSharedPosition, fmt::format("group {} has two requests at {}",
                                                       group_of_block(block), describe(a.position)));
   }
-  rewinds = between(rewinds, group_of_block(block), a.position, b.position);
-  if (entry_of(before) == entry_of(after) ? a.time != b.time : !time_follows(a, b, rewinds)) {
+  standstills =
+      between(standstills, api::group_scope(group_of_block(block)), a.position, b.position);
+  if (entry_of(before) == entry_of(after) ? a.time != b.time : !time_follows(a, b, standstills)) {
     verdict.report(Flaw::kLogTime,
                    fmt::format("group {} has time {} at {}, then {} at {}", group_of_block(block),
                                a.time, describe(a.position), b.time, describe(b.position)));
@@ -102,7 +103,7 @@ void MarkWriter::flush() {
   buffered_bytes_ = 0;
 }
 
-BlockEdges check_block(uint64_t block, const std::vector<Chunk>& chunks, Rewinds rewinds,
+BlockEdges check_block(uint64_t block, const std::vector<Chunk>& chunks, Standstills standstills,
                        Verdict& verdict) {
   std::vector<Mark> marks = unpack(chunks);
   std::ranges::sort(marks, {}, [](const Mark& mark) { return mark.stamp.position; });
@@ -114,18 +115,19 @@ BlockEdges check_block(uint64_t block, const std::vector<Chunk>& chunks, Rewinds
     }
     if (marks[i].ended_us < edges.ended_first.ended_us) edges.ended_first = marks[i];
     check_real_time(block, edges.sent_last, marks[i], verdict);
-    if (i > 0) check_neighbours(block, marks[i - 1], marks[i], rewinds, verdict);
+    if (i > 0) check_neighbours(block, marks[i - 1], marks[i], standstills, verdict);
   }
   return edges;
 }
 
-void check_between_blocks(std::vector<BlockEdges> blocks, Rewinds rewinds, Verdict& verdict) {
+void check_between_blocks(std::vector<BlockEdges> blocks, Standstills standstills,
+                          Verdict& verdict) {
   std::ranges::sort(blocks, {}, &BlockEdges::block);
   for (size_t i = 1; i < blocks.size(); ++i) {
     const BlockEdges& before = blocks[i - 1];
     BlockEdges& edges = blocks[i];
     if (group_of_block(before.block) != group_of_block(edges.block)) continue;
-    check_neighbours(edges.block, before.last, edges.first, rewinds, verdict);
+    check_neighbours(edges.block, before.last, edges.first, standstills, verdict);
     check_real_time(edges.block, before.sent_last, edges.ended_first, verdict);
     if (before.sent_last.sent_us > edges.sent_last.sent_us) edges.sent_last = before.sent_last;
   }

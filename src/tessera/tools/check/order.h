@@ -7,8 +7,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "tessera/replication/wire/ids.h"
-#include "tessera/tools/check/rewind.h"
 #include "tessera/tools/check/spool.h"
+#include "tessera/tools/check/standstills.h"
 #include "tessera/tools/check/verdict.h"
 
 namespace tessera::check {
@@ -48,9 +48,10 @@ struct BlockEdges {
   Mark ended_first;
 };
 
-BlockEdges check_block(uint64_t block, const std::vector<Chunk>& chunks, Rewinds rewinds,
+BlockEdges check_block(uint64_t block, const std::vector<Chunk>& chunks, Standstills standstills,
                        Verdict& verdict);
-void check_between_blocks(std::vector<BlockEdges> blocks, Rewinds rewinds, Verdict& verdict);
+void check_between_blocks(std::vector<BlockEdges> blocks, Standstills standstills,
+                          Verdict& verdict);
 
 // As "entry.ordinal".
 std::string describe(Position position);

@@ -36,9 +36,9 @@ bool same_content(const Recorded& a, const Recorded& b) {
 
 class EventCheck {
  public:
-  EventCheck(uint64_t event, Rewinds rewinds, Arrivals arrivals, MarkWriter& marks,
+  EventCheck(uint64_t event, Standstills standstills, Arrivals arrivals, MarkWriter& marks,
              Verdict& verdict)
-      : event_(event), itinerary_(event, arrivals, rewinds), marks_(marks), verdict_(verdict) {}
+      : event_(event), itinerary_(event, arrivals, standstills), marks_(marks), verdict_(verdict) {}
 
   void run(const std::vector<Chunk>& chunks, const Exchange& exchange) {
     unpack(chunks, exchange);
@@ -168,11 +168,8 @@ class EventCheck {
         __builtin_prefetch(steps_[i + kLookAhead / 2].call->command.data());
       }
       add_mark(*steps_[i].call);
-      const Position before = i == 0 ? 0 : steps_[i - 1].key;
-      const std::vector<Rewind> rewinds = itinerary_.rewinds_between(before, steps_[i].key);
-      for (const Rewind& rewind : rewinds) model.rewind(rewind.from, rewind.to);
-      const bool rewound = std::ranges::any_of(
-          rewinds, [](const Rewind& rewind) { return rewind.to < rewind.from; });
+      const bool rewound =
+          i > 0 && pass_time(agrees ? &model : nullptr, steps_[i - 1].call->stamp, *steps_[i].call);
       itinerary_.follow(mark_of(*steps_[i].call), rewound, verdict_);
       agrees = agrees && check_answer(model, *steps_[i].call);
     }
@@ -182,6 +179,27 @@ class EventCheck {
       verdict_.orders += sale->orders();
       verdict_.orders_read_back += sale->orders_read_back();
     }
+  }
+
+  // Takes the model, if any, up to the call. Returns whether log time has stepped back on the way.
+  bool pass_time(Model* model, Stamp last, const Recorded& call) {
+    // As docs/inventory.md has it, no entry ages a hold by more.
+    constexpr UnixMs kLongestGapMs = 5'000;
+    const uint64_t entries =
+        ((call.stamp.position | kAfterEntry) - last.position) / position_of(Index{1}, 0);
+    UnixMs latest = last.time + entries * kLongestGapMs;
+    bool rewound = false;
+    for (const auto& [scope, from, to] :
+         itinerary_.standstills_between(last.position, call.stamp.position)) {
+      if (model != nullptr) model->move_holds(from.time, to.time);
+      latest += to.time - from.time;
+      rewound |= to.time < from.time;
+    }
+    // A group lists a gap only if holds were live at the entry before it.
+    if (call.stamp.time > latest && model != nullptr && !got(call, Status::kEventArchived) &&
+        model->has_holds_at(latest - kLongestGapMs))
+      report(Flaw::kLogTime, call, "follows a gap in log time, and the holds did not stand still");
+    return rewound;
   }
 
   bool check_answer(Model& model, const Recorded& call) {
@@ -217,8 +235,8 @@ class EventCheck {
 }  // namespace
 
 void check_event(uint64_t event, const std::vector<Chunk>& chunks, const Exchange& exchange,
-                 Rewinds rewinds, Arrivals arrivals, MarkWriter& marks, Verdict& verdict) {
-  EventCheck(event, rewinds, arrivals, marks, verdict).run(chunks, exchange);
+                 Standstills standstills, Arrivals arrivals, MarkWriter& marks, Verdict& verdict) {
+  EventCheck(event, standstills, arrivals, marks, verdict).run(chunks, exchange);
 }
 
 }  // namespace tessera::check

@@ -9,6 +9,6 @@ namespace tessera::check {
 // The exchange tells the clocks of the chunks' origins. Each request's place in the log goes to
 // `marks`.
 void check_event(uint64_t event, const std::vector<Chunk>& chunks, const Exchange& exchange,
-                 Rewinds rewinds, Arrivals arrivals, MarkWriter& marks, Verdict& verdict);
+                 Standstills standstills, Arrivals arrivals, MarkWriter& marks, Verdict& verdict);
 
 }  // namespace tessera::check

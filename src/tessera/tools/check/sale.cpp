@@ -52,10 +52,11 @@ Result Sale::apply(const api::Command& command, const Circumstances& circumstanc
 }
 
 void Sale::expire_holds() {
-  for (; !deadlines_.empty() && deadlines_.top().first <= at_.now; deadlines_.pop()) {
+  for (; !deadlines_.empty(); deadlines_.pop()) {
     const auto [deadline, number] = deadlines_.top();
     Hold& hold = holds_[number - 1];
     if (hold.status != Status::kOk || hold.info.deadline != deadline) continue;
+    if (deadline > at_.now) return;
     hold.status = Status::kExpired;
     give_back(
         hold.info.buyer, hold.channel, SeatState::kHeld,
@@ -63,18 +64,22 @@ void Sale::expire_holds() {
   }
 }
 
-void Sale::rewind(UnixMs from, UnixMs to) {
-  at_.now = from;
+bool Sale::has_holds_at(UnixMs time) {
+  at_.now = time;
   expire_holds();
-  deadlines_ = {};
-  for (uint32_t number = 1; number <= holds_.size(); ++number) {
+  return !deadlines_.empty();
+}
+
+void Sale::move_holds(UnixMs from, UnixMs to) {
+  if (!has_holds_at(from) || from == to) return;
+  for (auto old = std::exchange(deadlines_, {}); !old.empty(); old.pop()) {
+    const auto [deadline, number] = old.top();
     Hold& hold = holds_[number - 1];
-    if (hold.status != Status::kOk) continue;
+    if (hold.status != Status::kOk || hold.info.deadline != deadline) continue;
     hold.created += to - from;
     hold.info.deadline += to - from;
     deadlines_.emplace(hold.info.deadline, number);
   }
-  if (deadlines_.empty()) return;
   note({.kind = to < from ? ChangeKind::kRewound : ChangeKind::kReturned,
         .time = to,
         .rewound_ms = std::max(from, to) - std::min(from, to)});

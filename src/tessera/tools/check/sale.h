@@ -29,8 +29,10 @@ class Sale {
 
   // Takes any command but CreateEvent and the catalogue's. Of Archive it gives only the answer.
   api::Result apply(const api::Command& command, const Circumstances& circumstances);
-  // Log time steps back.
-  void rewind(UnixMs from, UnixMs to);
+  // Log time goes from the one to the other, and no hold ages.
+  void move_holds(UnixMs from, UnixMs to);
+  // Lets time pass until then, and says whether any is still live.
+  bool has_holds_at(UnixMs time);
 
   [[nodiscard]] bool has_issued(api::HoldId hold) const {
     return hold_numbers_.contains(hold.value);
