@@ -354,6 +354,25 @@ TEST(Vouch, RefusesACopyThatLacksAFileOrPartOfOne) {
   EXPECT_THROW(vouch(rig.disk, rig.options(), kReaders, ShortLog::kAccept), Refusal);
 }
 
+TEST(Vouch, MissesNoFileOfALogThatHasOutgrownItsBudget) {
+  for (const bool whole : {true, false}) {
+    Used rig;
+    rig.start();
+    uint64_t last = 3;
+    for (; rig.disk.list("/data/segments").size() < 18; ++last) rig.commit(last + 1, last + 1);
+    rig.stop();
+    rig.disk.remove("/marks");
+    if (whole) {
+      vouch(rig.disk, rig.options());
+      EXPECT_EQ(rig.start(), "");
+      EXPECT_EQ(rig.recovered.back(), entry(last));
+    } else {
+      rig.disk.remove("/data/segments/0017.seg");
+      EXPECT_THROW(vouch(rig.disk, rig.options()), Refusal);
+    }
+  }
+}
+
 TEST(Vouch, CountsTheFilesOfALogWhoseBudgetWasLowered) {
   for (const bool whole : {true, false}) {
     Used rig;

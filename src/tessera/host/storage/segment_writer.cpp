@@ -126,13 +126,17 @@ void SegmentWriter::write(QueuedFrame& frame) {
   }
   if (live_.empty() || live_.back().segment != frame.segment) begin_segment(frame.segment);
   const auto [blocks, progress] = wrap(frame);
+  append_blocks(blocks);
+  written_ = progress;
+}
+
+void SegmentWriter::append_blocks(ByteView blocks) {
   write_frame(*file_, file_bytes_, offset_, blocks);
   offset_ += blocks.size();
   if (const auto stale = stale_.find(live_.back().name); stale != stale_.end()) {
     stale->second.from = offset_;
   }
   unsynced_ = true;
-  written_ = progress;
 }
 
 Progress SegmentWriter::sync() {
@@ -177,7 +181,18 @@ void SegmentWriter::wipe_piece() {
   if (from >= to) stale_.erase(last);
 }
 
+// An empty frame of the next segment. A reader stops before it, but find_sign_of_more sees it.
+void SegmentWriter::point_to(SegmentNumber next) {
+  QueuedFrame pointer;
+  pointer.buffer = AlignedBuffer(kFrameOverheadBytes, layout_.block_bytes);
+  pointer.size = kFrameOverheadBytes;
+  pointer.segment = next;
+  append_blocks(wrap(pointer).first);
+}
+
 void SegmentWriter::begin_segment(SegmentNumber segment) {
+  // Within the budget, the count of files shows that a copy lacks the newest. Past it, this does.
+  if (spare_.empty() && file_) point_to(segment);
   sync();
   if (spare_.empty()) {
     // Waiting for a trim could deadlock, since a checkpoint may need this very write.

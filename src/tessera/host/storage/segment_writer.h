@@ -62,7 +62,9 @@ class SegmentWriter {
   // Fills in the headers. Returns the blocks to write, and how far they take the log.
   std::pair<ByteView, Progress> wrap(QueuedFrame& frame) const;
   void write_frame(File& file, uint64_t file_bytes, uint64_t offset, ByteView blocks) const;
+  void append_blocks(ByteView blocks);
   void begin_segment(SegmentNumber segment);
+  void point_to(SegmentNumber next);
   void make_up_files();
   std::unique_ptr<File> add_spare();
   [[nodiscard]] size_t file_count() const { return live_.size() + spare_.size(); }
