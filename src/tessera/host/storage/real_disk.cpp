@@ -10,6 +10,7 @@
 
 #include "tessera/base/aligned_buffer.h"
 #include "tessera/host/os/descriptor.h"
+#include "tessera/host/storage/file_watch.h"
 
 namespace tessera::storage {
 namespace {
@@ -85,6 +86,7 @@ class RealDisk::RealFile final : public File {
     }
     held_count_ = 0;
     checked("sync", path_, [&] { return ::fdatasync(fd_.get()); });
+    watch_.check();
   }
 
   uint64_t size() override {
@@ -126,6 +128,7 @@ class RealDisk::RealFile final : public File {
   RealDisk& disk_;
   Path path_;
   os::Descriptor fd_;
+  PathWatch watch_{path_};
   std::vector<Held> held_;  // Those past held_count_ only keep their buffers for reuse.
   size_t held_count_ = 0;
 };

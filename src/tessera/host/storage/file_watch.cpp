@@ -1,0 +1,50 @@
+#include "tessera/host/storage/file_watch.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include "tessera/host/storage/data_directory.h"
+
+namespace tessera::storage {
+namespace {
+
+[[noreturn]] void fail_as_gone(const Path& path) {
+  throw DiskError(fmt::format("{} was deleted or replaced while in use", path.string()));
+}
+
+}  // namespace
+
+// It asks for no times: Linux would then stamp the next write exactly, at a cost to its sync.
+std::optional<PathWatch::Inode> PathWatch::look_up() const {
+  struct statx status {};
+  if (::statx(AT_FDCWD, path_.c_str(), 0, STATX_INO, &status) == 0) {
+    return Inode{status.stx_dev_major, status.stx_dev_minor, status.stx_ino};
+  }
+  if (errno == ENOENT) return std::nullopt;
+  throw DiskError(
+      fmt::format("cannot examine {}: {}", path_.string(), std::generic_category().message(errno)));
+}
+
+void PathWatch::check() const {
+  if (!first_ || look_up() != first_) fail_as_gone(path_);
+}
+
+DirectoryWatch::DirectoryWatch(Disk& disk, const Path& folder)
+    : identity_path_(identity_file(folder)),
+      state_path_(state_folder_of(folder)),
+      identity_file_(disk.open(identity_path_)) {
+  // A copy over the directory keeps every inode, but frees this space.
+  identity_file_->reserve();
+  reserved_ = identity_file_->birth().has_reserve;
+}
+
+void DirectoryWatch::check() {
+  identity_.check();
+  if (reserved_ && !identity_file_->birth().has_reserve) fail_as_gone(identity_path_);
+  state_.check();
+  std::error_code ignored;  // Running out of descriptors is no reason to stop.
+  if (std::filesystem::is_empty(state_path_, ignored)) fail_as_gone(state_path_);
+}
+
+}  // namespace tessera::storage
