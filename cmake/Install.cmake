@@ -21,6 +21,7 @@ install(DIRECTORY examples workloads DESTINATION ${CMAKE_INSTALL_DATADIR}/tesser
         USE_SOURCE_PERMISSIONS COMPONENT program)
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system COMPONENT program)
 install(FILES packaging/60-tessera.conf DESTINATION lib/sysctl.d COMPONENT program)
+install(FILES packaging/60-tessera.rules DESTINATION lib/udev/rules.d COMPONENT program)
 
 foreach(module client ${client_modules})
   install(TARGETS tessera_${module} EXPORT tessera COMPONENT library

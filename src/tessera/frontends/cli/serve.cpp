@@ -1,4 +1,4 @@
-// tessera serve, tessera vouch
+// tessera serve, tessera vouch, tessera vacate
 #include <fmt/format.h>
 
 #include "tessera/base/last_words.h"
@@ -80,7 +80,8 @@ void vouch(const ServeFlags& flags) {
   if (!flags.yes) {
     throw std::runtime_error(
         "if these files are not the replica's newest, confirmed purchases can be lost and their "
-        "seats sold again; add --yes if you are sure");
+        "seats sold again. If they come from another machine that is still there, run `tessera "
+        "vacate` on that one first; add --yes if you are sure");
   }
   ReplicaSet stopped = 0;
   for (const size_t id : flags.stopped) {
@@ -109,6 +110,11 @@ void add_vouch(CLI::App& app) {
   command.add_flag("--accept-loss", flags->accept_loss,
                    "Also take a log that may lack its last writes, and give up their sales");
   command.callback([flags] { vouch(*flags); });
+
+  CLI::App& first_step = *app.add_subcommand(
+      "vacate", "Declare that a stopped replica leaves this machine, before vouch on another");
+  flags->add_replica_to(first_step);
+  first_step.callback([flags] { fmt::print("{}\n", server::vacate(options_from(*flags))); });
 }
 
 void add_serve(CLI::App& app, const admin::Build& build) {

@@ -9,6 +9,7 @@
 #include "tessera/host/config/address.h"
 #include "tessera/host/config/cluster_id.h"
 #include "tessera/host/config/layout.h"
+#include "tessera/host/os/generation.h"
 #include "tessera/host/os/signals.h"
 #include "tessera/host/server/founders.h"
 #include "tessera/host/server/leaving.h"
@@ -59,6 +60,7 @@ std::optional<std::string> live_once(const Host& host, Link& link) {
 
 void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
   using Writes = storage::RealDisk::Writes;
+  const uint64_t generation = os::machine_generation();
   Whereabouts whereabouts(options);
   std::optional<Link> link;
   open_link(link, options, whereabouts, stop_fd);  // Before the disk is touched.
@@ -72,7 +74,7 @@ void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
   storage::DataDirectory directory(disk, wanted);
   record_marks_folder(options.data_folder, wanted.marks_folder);
   spdlog::info("its mark is in {}", wanted.marks_folder.string());
-  Host host{options, whereabouts, disk, directory, board, stop_fd};
+  Host host{options, whereabouts, disk, directory, board, stop_fd, generation};
   for (;;) {
     if (!directory.rejoin_reason().empty()) {
       ++host.rejoins;
@@ -91,9 +93,20 @@ void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
   if (host.dismissed && !directory.divergence()) leave(host, *link);
 }
 
+void serve_through_restores(const Options& options, int stop_fd, StatusBoard& board) {
+  for (;;) {
+    try {
+      return serve_from_disk(options, stop_fd, board);
+    } catch (const MachineRestored&) {
+      spdlog::warn("this machine was restored from a snapshot: starting again, as after a reboot");
+      board.clear();
+    }
+  }
+}
+
 [[noreturn]] void stop_for_disk(const std::exception& error) {
-  throw std::runtime_error(
-      fmt::format("stopped, because the disk is full or failing: {}", error.what()));
+  throw std::runtime_error(fmt::format(
+      "stopped, because its files are gone, or the disk is full or failing: {}", error.what()));
 }
 
 }  // namespace
@@ -108,7 +121,7 @@ void serve(const Options& options) {
   spdlog::info("starting {}, with data in {}", admin::name_of(options.build),
                options.data_folder.string());
   try {
-    serve_from_disk(options, stop.get(), board);
+    serve_through_restores(options, stop.get(), board);
   } catch (const StoppedWaiting&) {
     spdlog::info("told to stop while waiting to start");
   } catch (const storage::DiskError& error) {

@@ -12,6 +12,7 @@
 #include "tessera/host/server/marks_folder.h"
 #include "tessera/host/server/recover.h"
 #include "tessera/host/storage/real_disk.h"
+#include "tessera/host/storage/real_memory.h"
 
 namespace tessera::server {
 namespace {
@@ -97,19 +98,19 @@ void check_the_others(const Options& options, ReplicaSet stopped, bool unused) {
 }
 
 // Its user could open neither the new mark nor the proof.
-void refuse_root_for_another_user(const std::filesystem::path& data) {
+void refuse_root_for_another_user(const std::filesystem::path& data, const char* command) {
   struct stat status {};
   if (geteuid() != 0 || stat(storage::identity_file(data).c_str(), &status) != 0) return;
   if (status.st_uid == 0) return;
-  throw std::runtime_error(fmt::format(
-      "{} belongs to user {}, and vouch must run as the replica's user: use sudo -u '#{}'",
-      data.string(), status.st_uid, status.st_uid));
+  throw std::runtime_error(
+      fmt::format("{} belongs to user {}, and {} must run as the replica's user: use sudo -u '#{}'",
+                  data.string(), status.st_uid, command, status.st_uid));
 }
 
 }  // namespace
 
 Index vouch(const Options& options, ReplicaSet stopped, storage::ShortLog short_log) {
-  refuse_root_for_another_user(options.data_folder);
+  refuse_root_for_another_user(options.data_folder, "vouch");
   storage::RealDisk disk;
   const auto identity = storage::read_identity(disk, options.data_folder);
   require_restored_state(options);
@@ -120,6 +121,16 @@ Index vouch(const Options& options, ReplicaSet stopped, storage::ShortLog short_
   const Index highest = storage::vouch(disk, wanted, voter_readers(options), short_log);
   record_marks_folder(options.data_folder, wanted.marks_folder);
   return highest;
+}
+
+std::string vacate(const Options& options) {
+  refuse_root_for_another_user(options.data_folder, "vacate");
+  const storage::Owner owner{options.cluster.id, options.group, options.replica};
+  const std::string file = storage::memory_file(owner);
+  if (storage::erase_memory(owner)) return fmt::format("Deleted its proof, {}.", file);
+  return fmt::format(
+      "It has no proof at {}. If it ran as another user or in a container, run this there too.",
+      file);
 }
 
 }  // namespace tessera::server

@@ -10,4 +10,8 @@ namespace tessera::server {
 // a voter, unless it is among `stopped`, or its port is on this machine and free.
 Index vouch(const Options& options, ReplicaSet stopped, storage::ShortLog short_log);
 
+// Deletes the proof that a stopped replica has on this machine, so that the copy of its files that
+// stays here never votes unwitnessed. Returns what it found, for the operator.
+std::string vacate(const Options& options);
+
 }  // namespace tessera::server

@@ -10,6 +10,7 @@
 #include <algorithm>
 
 #include "tessera/host/os/descriptor.h"
+#include "tessera/host/os/generation.h"
 #include "tessera/host/storage/mark.h"
 
 namespace tessera::storage {
@@ -83,8 +84,9 @@ void remove_surplus(const Path& folder) {
 }  // namespace
 
 Path memory_file(const Owner& owner, const char* extension) {
+  const uint64_t generation = os::machine_generation();
   return mark_file(fmt::format("/dev/shm/tessera-{}", geteuid()), owner)
-      .replace_extension(extension);
+      .replace_extension(generation == 0 ? extension : fmt::format("{}.{}", generation, extension));
 }
 
 std::shared_ptr<Memory> open_memory(const Owner& owner, const char* extension) {
@@ -104,6 +106,15 @@ std::shared_ptr<Memory> open_memory(const Owner& owner, const char* extension) {
   } catch (const std::runtime_error& error) {
     throw Refusal(fmt::format("cannot keep {}: {}", path.string(), error.what()));
   }
+}
+
+bool erase_memory(const Owner& owner) {
+  const Path path = memory_file(owner);
+  const int fd = open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC);
+  if (fd < 0 && errno == ENOENT) return false;
+  const os::Descriptor file(fd, path.c_str());
+  if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) throw Refusal("it is running: stop it first");
+  return std::filesystem::remove(path);
 }
 
 }  // namespace tessera::storage

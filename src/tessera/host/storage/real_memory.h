@@ -1,6 +1,6 @@
 // A replica's share of the machine's memory, as a file in /dev/shm. Every user and the packaged
-// service can write there, and its place depends on no setting: a run that kept its record
-// elsewhere would leave this one behind, to prove an old disk.
+// service can write there. The file's name has the machine's generation, so that a machine that
+// knows of its restore does not find the record that came back with it.
 #pragma once
 
 #include "tessera/host/storage/proof.h"
@@ -16,5 +16,8 @@ Path memory_file(const Owner& owner, const char* extension = kProofExtension);
 // Makes the file if need be, and changes nothing in it. If there are thousands, it removes the
 // oldest that are not in use. Throws Refusal if the machine has no such place for this user.
 std::shared_ptr<Memory> open_memory(const Owner& owner, const char* extension = kProofExtension);
+
+// Deletes the proof, and returns whether there was one. Throws Refusal if the replica is running.
+bool erase_memory(const Owner& owner);
 
 }  // namespace tessera::storage
