@@ -41,10 +41,14 @@ class ResultsTest : public testing::Test {
 
   Answer send(uint64_t event, uint64_t client, uint64_t counter, std::string_view command = "c",
               uint64_t payload = 0) {
+    return send(event, {{7, client}, counter}, command, payload);
+  }
+  Answer send(uint64_t event, const RequestId& id, std::string_view command = "c",
+              uint64_t payload = 0) {
     stamp_ = {stamp_.position + 1, stamp_.time + 1};
     results_->begin_entry(stamp_.time);
     const Request request{.scope = event,
-                          .id = {{7, client}, counter},
+                          .id = id,
                           .command = bytes_of(command),
                           .payload_size = payload == 0 ? 0U : 1U,
                           .payload_digest = {{payload}},
@@ -96,6 +100,46 @@ TEST_F(ResultsTest, MatchesAPlainMapThroughCheckpointsEvictionsAndRestarts) {
     }
   }
   EXPECT_EQ(runs_, firsts.size());
+}
+
+// Three copies of a client count along one strand, and make the very same calls.
+TEST_F(ResultsTest, EachDrawAtAPlaceOnAStrandRunsOnce) {
+  limits_ = {.idle_s = 1, .max_resident = 2, .shelf_bytes = 16 * kKiB};
+  restart();
+  std::mt19937_64 random(1);
+  std::map<RequestId, Answer> firsts;
+  for (uint32_t step = 0; step < 30'000; ++step) {
+    const uint64_t choice = random() % 1000;
+    if (choice < 3) start_checkpoint();
+    if (choice == 3) start_checkpoint(), finish_checkpoint(), restart();
+    const uint32_t counter = 1 + (choice < 300 ? random() % (1 + step / 20) : step / 20);
+    const RequestId id = wire::id_on_strand(choice % 3, counter / 10 * 3 + random() % 3, counter);
+    const auto first = firsts.find(id);
+    if (first == firsts.end()) {
+      const Answer& answer = firsts[id] = send(1, id);
+      ASSERT_TRUE(same(answer, {stamp_, encode(firsts.size())})) << step;
+    } else if (choice % 5 == 0) {
+      ASSERT_EQ(send(1, id, "other").result, kReused) << step;
+    } else {
+      ASSERT_TRUE(same(send(1, id), first->second)) << step;
+    }
+  }
+  EXPECT_EQ(runs_, firsts.size());
+}
+
+TEST_F(ResultsTest, DrawsThatShareAHalfGetNoAnswerOfEachOther) {
+  send(1, wire::id_on_strand(1, 5, 1));
+  EXPECT_EQ(send(1, wire::id_on_strand(1, 5 + (uint64_t{1} << 40), 1)).result, kReused);
+}
+
+TEST_F(ResultsTest, ThePreviousFormatKnowsNoStrands) {
+  for (uint32_t counter = 1; counter <= 9; ++counter)
+    send(1, wire::id_on_strand(1, counter, counter));
+  EXPECT_EQ(results_->resident_clients(), 1);
+  format_ = wire::kStrandFormat - 1;
+  for (uint32_t counter = 1; counter <= 9; ++counter)
+    send(2, wire::id_on_strand(1, counter, counter));
+  EXPECT_EQ(results_->resident_clients(), 1 + 9);
 }
 
 TEST_F(ResultsTest, AnOldResultIsFetchedLateAndOutlivesItsEventAndTheService) {

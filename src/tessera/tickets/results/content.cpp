@@ -12,6 +12,12 @@ ContentKey::ContentKey(ByteView secret) : key_(heritage_of(secret).contents) {
 }
 
 Checksum ContentKey::content_of(const Request& request) {
+  const Checksum content = hash(request);
+  if (!wire::is_on_strand(request)) return content;
+  return {content.value << 32 ^ wire::draw_of(request.id)};
+}
+
+Checksum ContentKey::hash(const Request& request) {
   // A body of format 1 that was not committed before the upgrade may be in a later entry.
   if (request.format == 1 || (request.payload_size > 0 && request.payload_digest == Digest{})) {
     return unkeyed_content_of(request);

@@ -1,12 +1,13 @@
 // Tells whether a repeated ID comes with the same command and payload.
 #pragma once
 
-#include "tessera/replication/wire/request.h"
+#include "tessera/replication/wire/strand.h"
 
 namespace tessera::results {
 
 // What is stored with an outcome is 64 bits, under a key that no caller has. So a caller can only
-// guess at a collision, one request at a time.
+// guess at a collision, one request at a time. On a strand, half of the bits stand for the draw
+// alone, and the others for the draw and the content.
 class ContentKey {
  public:
   explicit ContentKey(ByteView secret);
@@ -15,9 +16,14 @@ class ContentKey {
   [[nodiscard]] Checksum content_of(const Request& request);
 
  private:
+  Checksum hash(const Request& request);
+
   Digest key_;
   Bytes input_;  // Kept for its memory.
 };
+
+// For two contents on a strand.
+inline bool have_one_draw(Checksum a, Checksum b) { return (a.value ^ b.value) << 32 == 0; }
 
 // The same as format 1 stored it, with no key.
 inline Checksum unkeyed_content_of(const Request& request) {

@@ -29,6 +29,11 @@ constexpr size_t kClientsInCache = 8192;
 // Some 300 MB, and ten seconds of a whole group. A move that is further behind cannot catch up.
 constexpr size_t kMaxTrail = 4'000'000;
 
+Caller caller_of(const Request& request) {
+  return {request.scope,
+          wire::is_on_strand(request) ? wire::strand_of(request.id) : request.id.client};
+}
+
 bool send(const Outcome& outcome, AnswerSink& sink) {
   sink.answer(outcome.stamp, outcome.result);
   return true;
@@ -59,7 +64,7 @@ void Results::begin_entry(UnixMs time) {
 void Results::expect(std::span<const Request> requests) {
   for (const Request& request : requests) clients_.prefetch_event(request.scope);
   for (const Request& request : requests) {
-    const Caller caller{request.scope, request.id.client};
+    const Caller caller = caller_of(request);
     if (request.id.counter != 0) {
       clients_.prefetch(caller);
     } else if (request.kind != RequestKind::kRead) {
@@ -70,22 +75,34 @@ void Results::expect(std::span<const Request> requests) {
   if (clients_.size() < kClientsInCache) return;
   for (const Request& request : requests) {
     if (request.id.counter == 0) continue;
-    if (const Client* client = clients_.find({request.scope, request.id.client})) {
+    const Caller caller = caller_of(request);
+    if (const Client* client = clients_.find(caller)) {
       prefetch(&client->seen);
       prefetch(&client->last_used_s);
     } else {
-      caller_filter_.prefetch(request.scope,
-                              fingerprint_of(request.id.client, /*free_form=*/false));
+      caller_filter_.prefetch(request.scope, fingerprint_of(caller.client, /*free_form=*/false));
     }
   }
 }
 
 void Results::apply(const Request& request, Stamp stamp, AnswerSink& sink,
                     absl::FunctionRef<ByteView()> execute) {
-  const Caller caller{request.scope, request.id.client};
-  const uint64_t counter = request.id.counter;
+  Caller caller = caller_of(request);
+  uint64_t counter = request.id.counter;
   const Repeat repeat{stamp, content_key_.content_of(request), request, id_reused_};
-  Client* const client = counter != 0 ? &client_of(caller) : nullptr;
+  Client* client = counter != 0 ? &client_of(caller) : nullptr;
+  if (client != nullptr && client->seen.check(counter) != Seen::Verdict::kNew &&
+      wire::is_on_strand(request)) {
+    // Unlike other repeats, it cannot be left to another thread: it may turn out to be new.
+    if (const auto first = find(caller, *client, counter)) {
+      if (have_one_draw(first->content, repeat.content)) {
+        return void(send(repeat.outcome_after(*first), sink));
+      }
+      caller.client = wire::key_off_strand(request.id);
+      client = nullptr;
+      counter = 0;
+    }
+  }
   if (!TESSERA_PLANTED("no_duplicate_check") &&
       (client != nullptr ? answer_counter(caller, *client, counter, repeat, sink)
                          : answer_key(caller, repeat, sink))) {
@@ -183,6 +200,22 @@ Client& Results::client_of(const Caller& caller) {
   return *client;
 }
 
+std::optional<SavedOutcome> Results::find(const Caller& caller, const Client& client,
+                                          uint64_t counter) {
+  if (const auto kept = find_in_memory(caller, client, counter)) {
+    return SavedOutcome{{kept->stamp, copy_of(kept->result)}, kept->content};
+  }
+  return load_outcome(*saved_view(caller.event), caller, counter);
+}
+
+std::optional<Outcome> Results::find_in_memory(const Caller& caller, const Client& client,
+                                               uint64_t counter) {
+  for (size_t i = 0; i < periods_.size(); ++i) {
+    if (const auto* record = periods_[i]->find(client.hints[i], counter)) return record->outcome();
+  }
+  return shelves_.find(caller, counter);
+}
+
 bool Results::answer_key(const Caller& key, const Repeat& repeat, AnswerSink& sink) {
   if (!may_be_known(key, /*free_form=*/true)) return false;
   for (const auto& period : periods_) {
@@ -199,13 +232,8 @@ bool Results::answer_counter(const Caller& caller, const Client& client, uint64_
                              const Repeat& repeat, AnswerSink& sink) {
   const Seen::Verdict verdict = client.seen.check(counter);
   if (verdict == Seen::Verdict::kNew) return false;
-  for (size_t i = 0; i < periods_.size(); ++i) {
-    if (const auto* record = periods_[i]->find(client.hints[i], counter)) {
-      return send(repeat.outcome_after(record->outcome()), sink);
-    }
-  }
-  if (const auto shelved = shelves_.find(caller, counter)) {
-    return send(repeat.outcome_after(*shelved), sink);
+  if (const auto kept = find_in_memory(caller, client, counter)) {
+    return send(repeat.outcome_after(*kept), sink);
   }
   if (verdict == Seen::Verdict::kUnsure) {
     const auto saved = load_outcome(*saved_view(caller.event), caller, counter);

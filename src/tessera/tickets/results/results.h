@@ -62,6 +62,10 @@ class Results {
   [[gnu::always_inline]] inline Client& client_of(const Caller& caller);
   // Enters the caller in the caller filter. False means that it is certainly new.
   bool may_be_known(const Caller& caller, bool free_form);
+  // The outcome that has this counter, if any. It may read the store.
+  std::optional<SavedOutcome> find(const Caller& caller, const Client& client, uint64_t counter);
+  std::optional<Outcome> find_in_memory(const Caller& caller, const Client& client,
+                                        uint64_t counter);
   // Each returns false if the ID is new, and otherwise answers.
   bool answer_key(const Caller& key, const Repeat& repeat, AnswerSink& sink);
   bool answer_counter(const Caller& caller, const Client& client, uint64_t counter,

@@ -13,6 +13,7 @@
 
 #include "host/config/scratch.h"
 #include "tessera/host/rocks/rocks_backend.h"
+#include "tessera/replication/wire/strand.h"
 #include "tessera/tickets/service/ticket_service.h"
 #include "tickets/service/requests.h"
 #include "tickets/state/helpers.h"
@@ -100,7 +101,9 @@ class Traffic {
 
   RequestId id_in(api::EventId event) {
     if (clients_ == 0) return {{random_(), random_()}, 0};
-    return {{1, client_}, ++counters_[((event >> 16) - 1) * clients_ + client_]};
+    const uint64_t count = counters_[((event >> 16) - 1) * clients_ + client_]++;
+    return wire::id_on_strand(count / wire::kStrandLength * clients_ + client_, made_,
+                              count % wire::kStrandLength + 1);
   }
 
   Call fresh(UnixMs now) {
