@@ -94,6 +94,29 @@ TEST_F(Endpoints, OneOnEveryAddressAnswersFromTheOneThatWasAsked) {
   EXPECT_EQ(answered, asked);
 }
 
+TEST_F(Endpoints, ACallerSaltsOnceItsGroupHasSwitched) {
+  Endpoint replica = make();
+  Endpoint caller(keyring_, {.local = {config::kLoopback, 0}, .accepts = {KeyKind::kSaleReply}});
+  // Returns what the seal took.
+  const auto pass = [](Endpoint& from, Endpoint& to, KeyKind key, GroupId group = 0) {
+    const Received before = to.received();
+    const Address address = to.socket().address();
+    from.send(group, {&address, 1}, key, {}, {});
+    from.flush();
+    EXPECT_EQ(take(to, before.datagrams + 1).size(), 1);
+    return to.received().bytes - before.bytes;
+  };
+  EXPECT_EQ(pass(caller, replica, KeyKind::kSale), 44);
+  EXPECT_EQ(pass(replica, caller, KeyKind::kSaleReply), 44);
+  EXPECT_EQ(pass(caller, replica, KeyKind::kSale), 44);
+  replica.start_salting(0);
+  EXPECT_EQ(pass(replica, caller, KeyKind::kSaleReply), 52);
+  EXPECT_EQ(pass(caller, replica, KeyKind::kSale), 52);
+  EXPECT_EQ(pass(caller, replica, KeyKind::kSale, 1), 44);
+  Endpoint unheard(keyring_, {.local = {config::kLoopback, 0}, .accepts = {KeyKind::kSaleReply}});
+  EXPECT_EQ(pass(replica, unheard, KeyKind::kSaleReply), 44);
+}
+
 TEST_F(Endpoints, CountsAndDropsWhatIsNotAuthentic) {
   Endpoint receiver = make();
   const Socket stranger({config::kLoopback, 0}, kMiB);

@@ -173,21 +173,22 @@ TEST_F(OnePath, AnEchoOfAnotherCheckProvesNothing) {
 TEST(Slices, JoinInAnyOrderButNeverAcrossKeysOrRuns) {
   SliceJoiner joiner;
   const tessera::Run run{1, 1};
-  EXPECT_FALSE(joiner.add(run, KeyKind::kReplica, {5, 4, 2}, bytes_of("cd")));
-  EXPECT_FALSE(joiner.add(run, KeyKind::kSale, {5, 4, 0}, bytes_of("xx")));
-  EXPECT_FALSE(joiner.add({2, 2}, KeyKind::kReplica, {5, 4, 0}, bytes_of("yy")));
-  EXPECT_FALSE(joiner.add(run, KeyKind::kReplica, {5, 4, 0}, bytes_of("too long")));
-  EXPECT_EQ(joiner.add(run, KeyKind::kReplica, {5, 4, 0}, bytes_of("ab")),
+  EXPECT_FALSE(joiner.add(run, KeyKind::kReplica, 0, {5, 4, 2}, bytes_of("cd")));
+  EXPECT_FALSE(joiner.add(run, KeyKind::kSale, 0, {5, 4, 0}, bytes_of("xx")));
+  EXPECT_FALSE(joiner.add(run, KeyKind::kReplica, /*salt=*/1, {5, 4, 0}, bytes_of("zz")));
+  EXPECT_FALSE(joiner.add({2, 2}, KeyKind::kReplica, 0, {5, 4, 0}, bytes_of("yy")));
+  EXPECT_FALSE(joiner.add(run, KeyKind::kReplica, 0, {5, 4, 0}, bytes_of("too long")));
+  EXPECT_EQ(joiner.add(run, KeyKind::kReplica, 0, {5, 4, 0}, bytes_of("ab")),
             copy_of(bytes_of("abcd")));
 }
 
 TEST(Slices, UnfinishedMessagesAreBounded) {
   SliceJoiner joiner;
   for (uint32_t message = 0; message <= SliceJoiner::kMaxPartial; ++message) {
-    EXPECT_FALSE(joiner.add({}, KeyKind::kSale, {message, 2, 0}, bytes_of("a")));
+    EXPECT_FALSE(joiner.add({}, KeyKind::kSale, 0, {message, 2, 0}, bytes_of("a")));
   }
-  EXPECT_TRUE(joiner.add({}, KeyKind::kSale, {1, 2, 1}, bytes_of("b")));
-  EXPECT_FALSE(joiner.add({}, KeyKind::kSale, {0, 2, 1}, bytes_of("b")));
+  EXPECT_TRUE(joiner.add({}, KeyKind::kSale, 0, {1, 2, 1}, bytes_of("b")));
+  EXPECT_FALSE(joiner.add({}, KeyKind::kSale, 0, {0, 2, 1}, bytes_of("b")));
 }
 
 }  // namespace

@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "host/net/in_a_copy.h"
+#include "host/net/sealed.h"
 #include "tessera/replication/wire/limits.h"
 
 namespace tessera::net {
@@ -14,9 +16,7 @@ constexpr GroupId kGroup = 3;
 class Sealing : public testing::Test {
  protected:
   static Bytes seal(Sealer& sealer, KeyKind kind = KeyKind::kSale, GroupId group = kGroup) {
-    Bytes sealed(kSealBytes + 12);
-    sealer.seal(group, kind, bytes_of("seat "), bytes_of("14 of B"), sealed);
-    return sealed;
+    return sealed_by(sealer, {group, kind}, bytes_of("seat "), bytes_of("14 of B"));
   }
 
   bool opens(Bytes sealed) { return opener_.open({}, sealed).has_value(); }
@@ -48,10 +48,16 @@ TEST_F(Sealing, NeverEncryptsTheSameWayTwice) {
   EXPECT_EQ(all.size(), 5);
 }
 
-// A death test runs in the child of a fork.
-TEST_F(Sealing, RefusesToGoOnInTheChildOfAFork) {
-  EXPECT_DEATH(seal(sealer_), "client_was_made_in_this_process");
-  EXPECT_TRUE(opens(seal(sealer_)));
+TEST_F(Sealing, CopiesOfAProcessShareNoKeystream) {
+  for (const bool salted : {true, false}) {
+    const auto keystream = [&] {
+      Bytes sealed = sealed_by(sealer_, {kGroup, KeyKind::kSale, salted}, Bytes(16));
+      EXPECT_TRUE(opens(sealed));
+      return copy_of(ByteView(sealed).subspan(28, 16));
+    };
+    const std::set<Bytes> all{keystream(), in_a_copy(keystream), in_a_copy(keystream), keystream()};
+    EXPECT_EQ(all.size(), 4) << salted;
+  }
 }
 
 TEST_F(Sealing, RejectsEveryTruncationAndEveryFlippedBit) {

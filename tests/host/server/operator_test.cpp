@@ -1,6 +1,7 @@
 // The operator's commands, as a user types them.
 #include <boost/json.hpp>
 
+#include "host/net/sealed.h"
 #include "host/server/http_get.h"
 #include "host/server/rig.h"
 #include "tessera/host/net/endpoint.h"
@@ -78,8 +79,7 @@ TEST_F(Sale, AnotherWireVersionIsNamedOnBothSides) {
   const net::Keyring keyring{cluster_.config().id, cluster_.keys()};
   net::Sealer later(keyring, 0, kWireVersion + 1);
   const auto send = [&](const net::Socket& from, Address to, KeyKind key) {
-    Bytes sealed(kSealBytes + 1);
-    later.seal(0, key, Bytes{255}, {}, sealed);
+    const Bytes sealed = net::sealed_by(later, {.kind = key}, Bytes{255});
     const sockaddr_in name = net::to_sockaddr(to);
     sendto(from.fd(), sealed.data(), sealed.size(), 0, reinterpret_cast<const sockaddr*>(&name),
            sizeof name);

@@ -89,7 +89,7 @@ TEST(Codec, TheLargestChangeOfMembersFitsTheSmallestDatagram) {
                       std::vector<NameTag>(Member::kMaxLeft)};
   const wire::Entry entry{.membership = Membership{Index{UINT32_MAX}, {kMaxReplicas, member}}};
   const wire::PeerMessage tail = wire::Tail{.append = {.entries = {entry}}};
-  EXPECT_LE(encode(tail).size() + wire::kMaxPeerHeaderBytes + kSealBytes, kMinDatagramBytes - 40);
+  EXPECT_LE(encode(tail).size() + wire::kMaxPeerHeaderBytes + kSealBytes, kMinDatagramBytes - 32);
 }
 
 TEST(Codec, ALongValueComesBackWhereverItsPartsFall) {

@@ -10,6 +10,7 @@
 #include "tessera/host/config/error.h"
 #include "tessera/host/net/atlas.h"
 #include "tessera/host/net/endpoint.h"
+#include "tessera/host/os/random.h"
 
 namespace tessera::admin {
 namespace {
@@ -73,7 +74,8 @@ struct Client::Parts {
 
   // Runs until all have answered, the answers are enough, or it is too late.
   std::vector<Exchange> run(const std::vector<Call>& wanted, Instant deadline, Enough enough) {
-    const uint64_t first = std::exchange(next_call, next_call + wanted.size());
+    // Not counted, or a copy of this process would get the answers to this one's calls.
+    const uint64_t first = os::draw();
     std::vector<Exchange> calls;
     calls.reserve(wanted.size());
     for (const auto& [target, request] : wanted) {
@@ -118,7 +120,6 @@ struct Client::Parts {
   net::Atlas atlas;
   std::map<Address, uint8_t> strangers;  // The wire versions met in the last run.
   net::Endpoint endpoint;
-  uint64_t next_call = 0;
 };
 
 Client::Client(config::Cluster cluster, const config::Keys& keys) {

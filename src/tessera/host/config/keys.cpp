@@ -2,11 +2,10 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
-#include <openssl/rand.h>
 
-#include "tessera/base/check.h"
 #include "tessera/host/config/error.h"
 #include "tessera/host/config/text_file.h"
+#include "tessera/host/os/random.h"
 
 namespace tessera::config {
 namespace {
@@ -25,13 +24,6 @@ constexpr std::array<KeyFile, 4> kKeyFiles{{
     {"replica.key", &Keys::replica, Holder::kReplica},
     {"service.key", &Keys::service, Holder::kReplica},
 }};
-
-template <class T>
-T random_value() {
-  T value{};
-  TESSERA_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(&value), sizeof value) == 1);
-  return value;
-}
 
 void load_secret(const fs::path& folder, const KeyFile& file, Keys& keys) {
   const fs::path path = folder / file.name;
@@ -57,11 +49,11 @@ Bytes Keys::service_secret() const {
   return inherited ? secret_with(*service, *inherited) : copy_of(*service);
 }
 
-Uid random_uid() { return random_value<Uid>(); }
+Uid random_uid() { return {os::draw(), os::draw()}; }
 
 Keys generate_keys() {
   Keys keys;
-  for (const KeyFile& file : kKeyFiles) keys.*file.secret = random_value<Secret>();
+  for (const KeyFile& file : kKeyFiles) keys.*file.secret = os::random<Secret>();
   return keys;
 }
 

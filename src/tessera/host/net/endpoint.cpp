@@ -25,8 +25,6 @@ KeyKind opposite_of(KeyKind key) {
   return kOpposites[static_cast<size_t>(key)];
 }
 
-bool is_callers(KeyKind key) { return key == KeyKind::kSale || key == KeyKind::kOperator; }
-
 }  // namespace
 
 std::string describe(const Stranger& stranger) {
@@ -45,8 +43,19 @@ Endpoint::Endpoint(const Keyring& keyring, const EndpointOptions& options)
              sealer_.run().low),
       on_stranger_(options.on_stranger) {}
 
-void Endpoint::seal(GroupId group, KeyKind key, ByteView head, ByteView tail) {
-  sealer_.seal(group, key, head, tail, outbox_.compose(head.size() + tail.size() + kSealBytes));
+Draft Endpoint::prepare(GroupId group, KeyKind key, Address to, size_t message_bytes) {
+  if (!outbox_.has_room(message_bytes + kSealBytes)) flush();
+  return {group, key, salting_.applies(group, key, to), static_cast<uint32_t>(message_bytes)};
+}
+
+void Endpoint::compose(const Draft& draft, ByteView head, ByteView tail) {
+  drafts_.push_back(draft);
+  Draft::write(head, tail, outbox_.compose(draft.size()));
+}
+
+void Endpoint::answer(GroupId group, const Datagram& datagram, ByteView message) {
+  compose(prepare(group, opposite_of(datagram.key), datagram.from, message.size()), message, {});
+  outbox_.address_to(datagram.from);
 }
 
 void Endpoint::address_to(Address to) {
@@ -56,19 +65,20 @@ void Endpoint::address_to(Address to) {
 void Endpoint::send(GroupId group, std::span<const Address> to, KeyKind key, ByteView head,
                     ByteView tail) {
   if (to.empty() || loss_.lost_for_all()) return;
-  const size_t bytes = head.size() + tail.size() + kSealBytes;
+  const Draft draft = prepare(group, key, to.front(), head.size() + tail.size());
+  const size_t bytes = draft.message_bytes + kSealBytes;
   const bool large = bytes > Paths::kFloorBytes;
   absl::InlinedVector<Address, kMaxReplicas> narrow;
-  bool sealed = false;
+  bool composed = false;
   for (const Address receiver : to) {
     if (large && bytes > paths_.limit(receiver.ip)) {
       narrow.push_back(receiver);
       continue;
     }
-    if (!std::exchange(sealed, true)) seal(group, key, head, tail);
+    if (!std::exchange(composed, true)) compose(draft, head, tail);
     address_to(receiver);
   }
-  if (!narrow.empty()) send_slices(group, narrow, key, head, tail);
+  if (!narrow.empty()) send_slices(draft, narrow, head, tail);
   if (!large) return;
   Instant time{};
   for (const Address receiver : to) {
@@ -81,13 +91,19 @@ void Endpoint::send(GroupId group, std::span<const Address> to, KeyKind key, Byt
   }
 }
 
+void Endpoint::start_new_run() {
+  flush();
+  sealer_.start_new_run();
+}
+
 void Endpoint::flush() {
+  sealer_.seal(drafts_, outbox_.composed());
+  drafts_.clear();
   outbox_.flush();
   for (const uint32_t ip : outbox_.take_narrow_routes()) paths_.on_refused(ip);
 }
 
-void Endpoint::send_slices(GroupId group, std::span<const Address> to, KeyKind key, ByteView head,
-                           ByteView tail) {
+void Endpoint::send_slices(Draft draft, std::span<const Address> to, ByteView head, ByteView tail) {
   Bytes whole = copy_of(head);
   append(whole, tail);
   Slice slice{static_cast<uint32_t>(++messages_sliced_), static_cast<uint16_t>(whole.size())};
@@ -95,7 +111,8 @@ void Endpoint::send_slices(GroupId group, std::span<const Address> to, KeyKind k
   wire::for_each_piece({{0, slice.total}}, room, slice.total,
                        [&](wire::Range range, bool /*last*/) {
                          slice.offset = range.begin;
-                         seal(group, key, encode(kSliceTag, slice), wire::slice(whole, range));
+                         draft.message_bytes = sizeof kSliceTag + sizeof slice + range.size();
+                         compose(draft, encode(kSliceTag, slice), wire::slice(whole, range));
                          for (const Address receiver : to) address_to(receiver);
                        });
 }
@@ -103,7 +120,10 @@ void Endpoint::send_slices(GroupId group, std::span<const Address> to, KeyKind k
 void Endpoint::send_probe(GroupId group, Address to, KeyKind key, const PathProbe& probe) {
   static const Bytes padding(kMaxDatagramBytes);
   const Bytes head = encode(kProbeTag, probe);
-  seal(group, key, head, ByteView(padding).first(probe.bytes - kSealBytes - head.size()));
+  Draft draft = prepare(group, key, to, head.size());
+  const ByteView tail = ByteView(padding).first(probe.bytes - draft.size());
+  draft.message_bytes += tail.size();
+  compose(draft, head, tail);
   // Virtual links pass a segmented send whatever their MTU.
   outbox_.address_alone_to(to);
 }
@@ -126,31 +146,34 @@ bool Endpoint::receive(size_t max_reads, Handler handle) {
       return;
     }
     if (is_callers(opened->datagram.key)) sources_.note(from);
+    salting_.hear(*opened);
     opened->datagram.waited = from.waited;
     const ByteView message = opened->datagram.message;
     if (opened->version != kWireVersion) {
       on_stranger(*opened);
     } else if (!message.empty() && message[0] >= kSliceTag) {
-      on_own_message(opened->group, opened->datagram, handle);
+      on_own_message(*opened, handle);
     } else {
       handle(opened->group, opened->datagram);
     }
   });
 }
 
-void Endpoint::on_own_message(GroupId group, const Datagram& datagram, Handler handle) {
+void Endpoint::on_own_message(const Opened& opened, Handler handle) {
+  const GroupId group = opened.group;
+  const Datagram& datagram = opened.datagram;
   const uint8_t tag = datagram.message[0];
   const KeyKind back = opposite_of(datagram.key);
   Reader reader(datagram.message.subspan(1));
   Slice slice;
   PathProbe probe;
   if (tag == kSliceTag && reader.get(slice)) {
-    if (const auto whole = joiner_.add(datagram.run, datagram.key, slice, reader.rest())) {
+    if (const auto whole = joiner_.add(datagram.run, datagram.key, opened.salt.value_or(0), slice,
+                                       reader.rest())) {
       handle(group, {datagram.from, datagram.key, datagram.run, *whole, datagram.waited});
     }
   } else if (tag == kProbeTag && reader.get(probe)) {
-    seal(group, back, encode(kEchoTag, probe), {});
-    outbox_.address_to(datagram.from);
+    answer(group, datagram, encode(kEchoTag, probe));
   } else if (tag == kEchoTag && reader.get(probe)) {
     paths_.on_echo(probe, now(),
                    [&](const PathProbe& next) { send_probe(group, datagram.from, back, next); });
@@ -166,8 +189,7 @@ void Endpoint::on_stranger(const Opened& opened) {
   if (on_stranger_) on_stranger_({datagram.from, opened.version});
   if (!is_callers(datagram.key) || now() < notice_due_) return;
   notice_due_ = now() + kNoticeGap;
-  seal(opened.group, opposite_of(datagram.key), encode(kNoticeTag), {});
-  outbox_.address_to(datagram.from);
+  answer(opened.group, datagram, encode(kNoticeTag));
 }
 
 }  // namespace tessera::net

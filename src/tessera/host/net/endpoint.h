@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tessera/compat/net/salting.h"
 #include "tessera/host/net/loss.h"
 #include "tessera/host/net/outbox.h"
 #include "tessera/host/net/paths.h"
@@ -45,6 +46,10 @@ class Endpoint {
   // As Network::send.
   void send(GroupId group, std::span<const Address> to, KeyKind key, ByteView head, ByteView tail);
   void flush();
+  // For a replica, once its group has switched to a format whose releases all open salted seals.
+  void start_salting(GroupId group) { salting_.start(group); }
+  // Sends what is queued, and goes on as a new sender.
+  void start_new_run();
   // As Socket::receive, for authentic messages only. It may queue answers, so flush afterwards.
   bool receive(size_t max_reads, Handler handle);
 
@@ -62,19 +67,23 @@ class Endpoint {
   [[nodiscard]] const Received& received() const { return received_; }
 
  private:
-  void seal(GroupId group, KeyKind key, ByteView head, ByteView tail);
+  // Flushes if the outbox is full.
+  Draft prepare(GroupId group, KeyKind key, Address to, size_t message_bytes);
+  void compose(const Draft& draft, ByteView head, ByteView tail);
+  void answer(GroupId group, const Datagram& datagram, ByteView message);
   void address_to(Address to);
-  void send_slices(GroupId group, std::span<const Address> to, KeyKind key, ByteView head,
-                   ByteView tail);
+  void send_slices(Draft draft, std::span<const Address> to, ByteView head, ByteView tail);
   void send_probe(GroupId group, Address to, KeyKind key, const PathProbe& probe);
-  void on_own_message(GroupId group, const Datagram& datagram, Handler handle);
+  void on_own_message(const Opened& opened, Handler handle);
   void on_stranger(const Opened& opened);
 
   Socket socket_;
   Sealer sealer_;
   Opener opener_;
   Sources sources_;
+  Salting salting_;
   Outbox outbox_;
+  std::vector<Draft> drafts_;  // Of what the outbox has.
   LossModel loss_;
   Paths paths_;
   SliceJoiner joiner_;

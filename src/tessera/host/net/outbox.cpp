@@ -35,8 +35,11 @@ bool Outbox::Train::takes(uint32_t size) const {
          bytes + size <= kMaxDatagramBytes;
 }
 
+bool Outbox::has_room(size_t size) const {
+  return used_ + size <= kMaxQueuedBytes && copies_.size() < kMaxQueuedCopies;
+}
+
 std::span<uint8_t> Outbox::compose(size_t size) {
-  if (used_ + size > kMaxQueuedBytes || copies_.size() >= kMaxQueuedCopies) flush();
   newest_ = used_;
   used_ += size;
   if (arena_.size() < used_) arena_.resize(used_);

@@ -27,9 +27,12 @@ class Outbox {
  public:
   Outbox(const Socket& socket, Sources& sources) : socket_(socket), sources_(sources) {}
 
-  // Room for the next datagram, to be filled before the next compose or flush. A full outbox
-  // flushes first.
+  // If not, it should be flushed before it takes that much more.
+  [[nodiscard]] bool has_room(size_t size) const;
+  // Room for the next datagram, which lasts until the next compose or flush.
   std::span<uint8_t> compose(size_t size);
+  // All that have been composed since the last flush, end to end.
+  std::span<uint8_t> composed() { return {arena_.data(), used_}; }
   // Queues that datagram for one more receiver.
   void address_to(Address to);
   // The same, as a packet of its own.

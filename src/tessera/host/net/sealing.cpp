@@ -8,13 +8,16 @@
 #include <cstring>
 
 #include "tessera/base/check.h"
+#include "tessera/compat/net/unsalted.h"
+#include "tessera/host/os/random.h"
 
 namespace tessera::net {
 namespace {
 
 struct [[gnu::packed]] Header {
   uint8_t version;
-  KeyKind kind;
+  KeyKind kind : 7;
+  bool salted : 1;
   GroupId group;
   uint64_t run_high;
   uint64_t run_low;
@@ -22,7 +25,7 @@ struct [[gnu::packed]] Header {
 };
 
 constexpr size_t kTagBytes = 16;
-static_assert(sizeof(Header) + kTagBytes == kSealBytes);
+static_assert(sizeof(Header) + sizeof(uint64_t) + kTagBytes == kSealBytes);
 
 enum Direction { kDecrypt = 0, kEncrypt = 1 };
 
@@ -66,24 +69,36 @@ void update(EVP_CIPHER_CTX* cipher, ByteView in, uint8_t* out) {
   TESSERA_CHECK(EVP_CipherUpdate(cipher, out, &size, in.data(), static_cast<int>(in.size())) == 1);
 }
 
-// The nonce is the header's last 12 bytes, which end with the counter.
-void begin(EVP_CIPHER_CTX* cipher, ByteView datagram) {
+// It lies between the message and the tag.
+std::span<uint8_t> salt_in(std::span<uint8_t> sealed, const Header& header) {
+  return sealed.first(sealed.size() - kTagBytes).last(header.salted ? sizeof(uint64_t) : 0);
+}
+
+std::span<uint8_t> message_in(std::span<uint8_t> sealed, const Header& header) {
+  return {sealed.data() + sizeof header, salt_in(sealed, header).data()};
+}
+
+// Encrypts or decrypts the message in place. The nonce is the salt and the counter's lower half, or
+// with no salt the header's last 12 bytes.
+void transform(EVP_CIPHER_CTX* cipher, std::span<uint8_t> sealed, const Header& header) {
   constexpr int kSameDirection = -1;
-  const ByteView header = datagram.first(sizeof(Header));
-  const uint8_t* nonce = header.last(12).data();
-  TESSERA_CHECK(EVP_CipherInit_ex2(cipher, nullptr, nullptr, nonce, kSameDirection, nullptr) == 1);
-  update(cipher, header, nullptr);
+  std::array<uint8_t, 12> nonce{};
+  std::ranges::copy(sealed.first(sizeof header).last(nonce.size()), nonce.begin());
+  if (header.salted) {
+    std::ranges::copy(sealed.subspan(offsetof(Header, counter), 4),
+                      std::ranges::copy(salt_in(sealed, header), nonce.begin()).out);
+  }
+  TESSERA_CHECK(
+      EVP_CipherInit_ex2(cipher, nullptr, nullptr, nonce.data(), kSameDirection, nullptr) == 1);
+  update(cipher, sealed.first(sizeof header), nullptr);
+  const std::span message = message_in(sealed, header);
+  update(cipher, message, message.data());
 }
 
-std::span<uint8_t> message_in(std::span<uint8_t> sealed) {
-  return sealed.subspan(sizeof(Header), sealed.size() - kSealBytes);
-}
-
-bool decrypt(EVP_CIPHER_CTX* cipher, std::span<uint8_t> sealed) {
+bool decrypt(EVP_CIPHER_CTX* cipher, std::span<uint8_t> sealed, const Header& header) {
   uint8_t* tag = sealed.last(kTagBytes).data();
   int size = 0;
-  begin(cipher, sealed);
-  update(cipher, message_in(sealed), message_in(sealed).data());
+  transform(cipher, sealed, header);
   return EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_AEAD_SET_TAG, kTagBytes, tag) == 1 &&
          EVP_CipherFinal_ex(cipher, tag, &size) == 1;
 }
@@ -98,24 +113,44 @@ Sealer::Sealer(const Keyring& keyring, uint64_t first_counter, uint8_t version)
       first_counter_(first_counter),
       version_(version) {}
 
-void Sealer::seal(GroupId group, KeyKind kind, ByteView head, ByteView tail,
-                  std::span<uint8_t> out) {
-  TESSERA_CHECK(out.size() == head.size() + tail.size() + kSealBytes);
-  const bool client_was_made_in_this_process = birthplace_.is_this_process();
-  TESSERA_CHECK(client_was_made_in_this_process);
-  Stream& stream = streams_[{group, kind}];
-  const Header header{version_,  kind,     group,
-                      run_.high, run_.low, first_counter_ + stream.counter++};
-  if (!stream.cipher || header.counter % (uint64_t{1} << kEpochBits) == 0) {
+void Draft::write(ByteView head, ByteView tail, std::span<uint8_t> datagram) {
+  std::copy_n(tail.data(), tail.size(),
+              std::copy_n(head.data(), head.size(), datagram.data() + sizeof(Header)));
+}
+
+void Sealer::start_new_run() {
+  run_ = config::random_uid();
+  streams_.clear();
+}
+
+void Sealer::seal(std::span<const Draft> drafts, std::span<uint8_t> datagrams) {
+  if (drafts.empty()) return;
+  const uint64_t draw = os::draw();
+  for (const Draft& draft : drafts) {
+    seal_one(draft, draw, datagrams.first(draft.size()));
+    datagrams = datagrams.subspan(draft.size());
+  }
+}
+
+void Sealer::seal_one(const Draft& draft, uint64_t draw, std::span<uint8_t> datagram) {
+  const bool leaps = !draft.salted && is_callers(draft.kind);
+  Stream& stream = streams_[{draft.group, draft.kind, draft.salted}];
+  if (!stream.cipher) stream.counter = leaps ? unsalted::kCallersFirstCounter : first_counter_;
+  if (leaps && std::exchange(stream.leapt_by, draw) != draw) [[unlikely]] {
+    stream.counter = unsalted::leap(stream.counter, draw);
+  }
+  const Header header{version_,  draft.kind, draft.salted,    draft.group,
+                      run_.high, run_.low,   stream.counter++};
+  const uint64_t epoch = header.counter >> kEpochBits;
+  if (std::exchange(stream.epoch, epoch) != epoch || !stream.cipher) {
     stream.cipher = derive_cipher(keyring_, header, kEncrypt);
   }
   EVP_CIPHER_CTX* cipher = stream.cipher.get();
-  uint8_t* tag = out.last(kTagBytes).data();
+  uint8_t* tag = datagram.last(kTagBytes).data();
   int size = 0;
-  std::memcpy(out.data(), &header, sizeof header);
-  begin(cipher, out);
-  update(cipher, head, message_in(out).data());
-  update(cipher, tail, message_in(out).data() + head.size());
+  std::memcpy(datagram.data(), &header, sizeof header);
+  if (draft.salted) std::memcpy(salt_in(datagram, header).data(), &draw, sizeof draw);
+  transform(cipher, datagram, header);
   TESSERA_CHECK(EVP_CipherFinal_ex(cipher, tag, &size) == 1);
   TESSERA_CHECK(EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag) == 1);
 }
@@ -124,9 +159,10 @@ Opener::Opener(const Keyring& keyring, std::vector<KeyKind> kinds, std::optional
     : keyring_(keyring), kinds_(std::move(kinds)), group_(group) {}
 
 std::optional<Opened> Opener::open(Address from, std::span<uint8_t> sealed) {
-  if (sealed.size() < kSealBytes) return std::nullopt;
   Header header{};
+  if (sealed.size() < sizeof header) return std::nullopt;
   std::memcpy(&header, sealed.data(), sizeof header);
+  if (sealed.size() < Draft{.salted = header.salted}.size()) return std::nullopt;
   const GroupId group = header.group;
   const KeyKind kind = header.kind;
   if (std::ranges::find(kinds_, kind) == kinds_.end() || group_.value_or(group) != group) {
@@ -134,19 +170,23 @@ std::optional<Opened> Opener::open(Address from, std::span<uint8_t> sealed) {
   }
 
   const Run run{header.run_high, header.run_low};
-  const KeyName name{
-      run.high, run.low, header.counter >> kEpochBits,
-      uint64_t{header.version} << 24 | uint64_t{group} << 8 | static_cast<uint8_t>(kind)};
+  const KeyName name{run.high, run.low, header.counter >> kEpochBits,
+                     uint64_t{header.salted} << 32 | uint64_t{header.version} << 24 |
+                         uint64_t{group} << 8 | static_cast<uint8_t>(kind)};
   if (const auto known = recent_.find(name); known != recent_.end()) {
-    if (!decrypt(known->second.get(), sealed)) return std::nullopt;
+    if (!decrypt(known->second.get(), sealed, header)) return std::nullopt;
   } else {
     auto older = older_.extract(name);
     Cipher cipher = older ? std::move(older.mapped()) : derive_cipher(keyring_, header, kDecrypt);
-    if (!decrypt(cipher.get(), sealed)) return std::nullopt;
+    if (!decrypt(cipher.get(), sealed, header)) return std::nullopt;
     if (recent_.size() >= kCachedKeys) older_ = std::exchange(recent_, {});
     recent_.emplace(name, std::move(cipher));
   }
-  return Opened{group, {from, kind, run, message_in(sealed)}, header.version};
+  Opened opened{group, {from, kind, run, message_in(sealed, header)}, header.version};
+  if (header.salted)
+    std::memcpy(&opened.salt.emplace(), salt_in(sealed, header).data(), sizeof(uint64_t));
+  opened.sender_opens_salted = header.salted || header.counter >= unsalted::kCallersFirstCounter;
+  return opened;
 }
 
 }  // namespace tessera::net

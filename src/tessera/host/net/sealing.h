@@ -7,7 +7,6 @@
 #include <optional>
 
 #include "tessera/host/config/keys.h"
-#include "tessera/host/os/forks.h"
 #include "tessera/replication/ports/network.h"
 #include "tessera/replication/wire/limits.h"
 
@@ -30,37 +29,61 @@ struct FreeCipher {
 };
 using Cipher = std::unique_ptr<evp_cipher_ctx_st, FreeCipher>;
 
-// Draws a run of its own, so that no two sealers can ever share a key and a nonce.
+constexpr bool is_callers(KeyKind key) {
+  return key == KeyKind::kSale || key == KeyKind::kOperator;
+}
+
+// A datagram that has its message, and is still to be sealed.
+struct Draft {
+  GroupId group = 0;
+  KeyKind kind = KeyKind::kSale;
+  bool salted = true;
+  uint32_t message_bytes = 0;
+
+  [[nodiscard]] size_t size() const {
+    return message_bytes + kSealBytes - (salted ? 0 : sizeof(uint64_t));
+  }
+  // Puts the message's two parts in their place in the datagram.
+  static void write(ByteView head, ByteView tail, std::span<uint8_t> datagram);
+};
+
+// Has a run of its own, and so its own keys. Only a copy of its process shares them.
 class Sealer {
  public:
   // Tests raise `first_counter` to reach the end of an epoch, and play other versions.
   explicit Sealer(const Keyring& keyring, uint64_t first_counter = 0,
                   uint8_t version = kWireVersion);
 
-  // `out` is kSealBytes longer than the two parts. The keyring must hold the kind's secret. In the
-  // child of a fork, an inherited sealer ends the process, since it would repeat nonces.
-  void seal(GroupId group, KeyKind kind, ByteView head, ByteView tail, std::span<uint8_t> out);
+  // Seals them in place. They lie end to end in `datagrams`, and the keyring must hold their
+  // secrets. The salt is drawn only now, so copies that share it also share these messages.
+  void seal(std::span<const Draft> drafts, std::span<uint8_t> datagrams);
+  void start_new_run();
 
   [[nodiscard]] Run run() const { return run_; }
 
  private:
   struct Stream {
     uint64_t counter = 0;
+    uint64_t leapt_by = 0;  // The draw of its last leap.
+    uint64_t epoch = 0;     // Of the cipher.
     Cipher cipher;
   };
 
+  void seal_one(const Draft& draft, uint64_t draw, std::span<uint8_t> datagram);
+
   Keyring keyring_;
   Run run_;
-  os::Birthplace birthplace_;
   uint64_t first_counter_;
   uint8_t version_;
-  absl::flat_hash_map<std::pair<GroupId, KeyKind>, Stream> streams_;
+  absl::flat_hash_map<std::tuple<GroupId, KeyKind, bool>, Stream> streams_;
 };
 
 struct Opened {
   GroupId group = 0;
   Datagram datagram;
   uint8_t version = 0;  // The seal is the same in all, so that a mismatch can be named.
+  std::optional<uint64_t> salt;
+  bool sender_opens_salted = false;
 };
 
 class Opener {

@@ -23,13 +23,15 @@ class SliceJoiner {
   // A further one displaces the oldest, which is then as good as lost.
   static constexpr size_t kMaxPartial = 64;
 
-  // Returns the message that this slice completes, if any.
-  std::optional<Bytes> add(Run run, KeyKind key, const Slice& slice, ByteView bytes);
+  // Returns the message that this slice completes, if any. A message's slices are sealed together,
+  // so their salt keeps them apart from those of a copy of their sender.
+  std::optional<Bytes> add(Run run, KeyKind key, uint64_t salt, const Slice& slice, ByteView bytes);
 
  private:
   struct Partial {
     Run run;
     KeyKind key;  // Or the holder of one key could add to a message under another.
+    uint64_t salt;
     uint32_t message;
     wire::Assembly assembly;
   };

@@ -10,8 +10,8 @@ constexpr uint8_t kWireVersion = 3;
 // A set of replicas is one byte, and five is what the product is measured with.
 constexpr size_t kMaxReplicas = 7;
 
-// What sealing adds to a message: version, key kind, group, run, counter and tag.
-constexpr size_t kSealBytes = 1 + 1 + 2 + 16 + 8 + 16;
+// What sealing adds to a message at most: version, key kind, group, run, counter, salt and tag.
+constexpr size_t kSealBytes = 1 + 1 + 2 + 16 + 8 + 8 + 16;
 // A membership entry and a status report must each fit one datagram.
 constexpr size_t kMinDatagramBytes = 1200;
 constexpr size_t kMaxDatagramBytes = 65507;
