@@ -19,7 +19,8 @@ class LoneReplica : public testing::Test, Network, Directory, Log, Machine, Snap
   }
 
   void receive(ReplicaId from, ReplicaSet to, uint64_t term, const wire::PeerMessage& message) {
-    const wire::PeerHeader header{from, Incarnation::kFounder, {}, Term{term}, to};
+    const wire::PeerHeader header{from,      Incarnation::kFounder, {}, Term{term}, to, kLogFormat,
+                                  kLogFormat};
     replica.on_datagram({.key = KeyKind::kReplica, .message = encode(header, message)});
     replica.poll();
     replica.on_synced(writes);

@@ -13,7 +13,7 @@ std::set<api::EventId> events_on_sale(moves::Custody& custody) {
   return events;
 }
 
-Cluster::Group::Group(Cluster& cluster, GroupId id, size_t replicas)
+Cluster::Group::Group(Cluster& cluster, GroupId id, size_t replicas, uint8_t format)
     : oracle(cluster.scheduler_, replicas),
       service(0us, id, std::bind_front(&Cluster::watch, &cluster, id)) {
   for (Ip place = 0; place < replicas; ++place) addresses.push_back({id * kBlock + place, 7000});
@@ -21,7 +21,7 @@ Cluster::Group::Group(Cluster& cluster, GroupId id, size_t replicas)
       cluster.scheduler_, cluster.fabric_, oracle, service, cluster.settings_, 0us};
   for (size_t place = 0; place < replicas; ++place) {
     Node& node = nodes.emplace_back(around, place, addresses);
-    node.found();
+    node.found(format);
     node.start();
   }
 }
@@ -43,11 +43,19 @@ moves::Custody* Cluster::Group::newest_state() {
 }
 
 Cluster::Cluster(uint64_t seed, int verbosity, const Settings& settings, size_t groups,
-                 size_t replicas)
+                 size_t replicas, uint8_t format)
     : settings_(settings),
       scheduler_(seed, verbosity),
       fabric_(scheduler_, settings.max_datagram_bytes) {
-  while (groups_.size() < groups) groups_.emplace_back(*this, size(), replicas);
+  while (groups_.size() < groups) groups_.emplace_back(*this, size(), replicas, format);
+}
+
+void Cluster::switch_format(GroupId id) {
+  for (Node& node : group(id).nodes) node.tell(&replica::Replica::pledge);
+  run_until("the switch", 10s, [&] {
+    const Node* leader = group(id).leader();
+    return leader != nullptr && leader->report().format == kLogFormat;
+  });
 }
 
 void Cluster::watch(GroupId id, Index index, moves::Custody& custody) {

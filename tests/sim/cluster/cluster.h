@@ -10,7 +10,7 @@ namespace tessera::sim {
 class Cluster {
  public:
   struct Group {
-    Group(Cluster& cluster, GroupId id, size_t replicas);
+    Group(Cluster& cluster, GroupId id, size_t replicas, uint8_t format);
 
     // The running leader with the highest term, or null.
     Node* leader();
@@ -33,7 +33,8 @@ class Cluster {
   };
 
   // Founds the groups and starts them.
-  Cluster(uint64_t seed, int verbosity, const Settings& settings, size_t groups, size_t replicas);
+  Cluster(uint64_t seed, int verbosity, const Settings& settings, size_t groups, size_t replicas,
+          uint8_t format = kLogFormat);
 
   // Each replica has a second IP for its mover, and all of a group's are in one block.
   static constexpr Ip kBlock = 10;
@@ -47,6 +48,8 @@ class Cluster {
   // Runs `action` now, and again after each `gap` until it returns false.
   void repeat(Duration gap, std::function<bool()> action);
 
+  // What `tessera upgrade finish` does for one group. Returns once it has committed the switch.
+  void switch_format(GroupId id);
   // Marks it retired in the newest cluster file, and stops its machines for good.
   void switch_off(GroupId id);
 

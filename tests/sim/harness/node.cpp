@@ -49,7 +49,7 @@ class Node::Server final : private Observer {
              [this](std::string_view error) { exit(error, false); }}),
         machine(around_.scheduler, process, node.paces_, around_.oracle, life_, node.state_,
                 std::move(found.state), around_.snapshot_time),
-        replica({node.id_, node.incarnation_, run_}, around_.settings,
+        replica({node.id_, node.incarnation_, run_, directory_->pledged()}, around_.settings,
                 {socket_, file_, log, machine, machine, *this}, std::move(found.recovery),
                 around_.scheduler.now()) {
     if (node.look_) replica.recall(*node.look_);
@@ -131,6 +131,17 @@ class Node::Server final : private Observer {
     node_.proven_ = proof != Proof::kNone;
   }
 
+  void pledge_wanted() override {
+    process.after(1ms + 2 * node_.paces_.most_sync, [this] {
+      try {
+        directory_->pledge();
+        process.post([this] { replica.on_pledged(); });
+      } catch (const storage::DiskError& error) {
+        exit(error.what(), false);
+      }
+    });
+  }
+
   void must_rejoin(std::string_view reason) override {
     require(node_.lost_, "rejoin: replica {} has a good disk, but is told: {}", life_.id, reason);
     exit(reason, true);
@@ -171,8 +182,8 @@ Node::Node(Surroundings surroundings, ReplicaId id, std::vector<Address> address
 
 Node::~Node() = default;
 
-void Node::found() {
-  storage::found(disk_, kDataFolder, owner_of(id_));
+void Node::found(uint8_t format) {
+  storage::found(disk_, kDataFolder, owner_of(id_), storage::Stage::kFounded, format);
   lost_ = false;
 }
 

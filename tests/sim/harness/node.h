@@ -44,7 +44,7 @@ class Node {
   ~Node();
 
   // Makes it a founder, as `tessera init` does.
-  void found();
+  void found(uint8_t format = kLogFormat);
   // Each does nothing if the node is not in a state for it. A failing disk makes a start fail.
   void start();
   void kill();

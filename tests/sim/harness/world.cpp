@@ -35,7 +35,7 @@ World::World(const Setup& setup, std::unique_ptr<Workload> workload)
       clients_(surroundings(), setup.clients, addresses_) {
   for (const ReplicaId id : all()) {
     nodes_.push_back(std::make_unique<Node>(surroundings(), id, addresses_));
-    node(id).found();
+    node(id).found(setup.format);
     node(id).start();
   }
   patrol();
@@ -131,6 +131,15 @@ void World::push_replacement() {
   if (!leading) return;
   node(*leading).tell([id, name = name_at(addresses_[id])](replica::Replica& replica) {
     if (replica.report().membership.members[id].moved_to != name) replica.replace(id, name);
+  });
+}
+
+void World::switch_format() {
+  scheduler_.trace(1, "the upgrade is to be finished");
+  for (const ReplicaId id : all()) node(id).tell(&replica::Replica::pledge);
+  run_until("the switch", kSettleLimit, [this] {
+    const std::optional<ReplicaId> leading = leader();
+    return leading && node(*leading).report().format == kLogFormat;
   });
 }
 

@@ -11,7 +11,8 @@ struct Setup {
   size_t clients = 3;
   Settings settings;
   int verbosity = 0;
-  Duration snapshot_time{};  // The least that one takes to fetch, as if the state were large.
+  Duration snapshot_time{};     // The least that one takes to fetch, as if the state were large.
+  uint8_t format = kLogFormat;  // In which the group is founded.
 };
 
 class World {
@@ -34,6 +35,8 @@ class World {
   // Starts a new, empty machine in a place, and keeps asking the leader to move the place there.
   // The old machine is left as it is.
   void replace(ReplicaId id);
+  // What `tessera upgrade finish` does. Returns once a leader has committed the switch.
+  void switch_format();
 
   // Gives a node back its disk, its speed and its process.
   void revive(ReplicaId id);

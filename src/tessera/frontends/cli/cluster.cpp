@@ -33,7 +33,7 @@ void up(const UpFlags& flags, bool describes_cluster) {
   cluster::PortLeases ports;
   if (!fs::exists(file)) {
     cluster::found_cluster(file, ports.lease_groups(flags.founding.groups, flags.founding.replicas),
-                           flags.founding.applied_to(kLocalSettings));
+                           flags.founding.applied_to(kLocalSettings), flags.founding.format);
   } else if (describes_cluster) {
     throw std::runtime_error(fmt::format(
         "{} exists; --groups, --replicas and --set are for a new cluster only", file.string()));

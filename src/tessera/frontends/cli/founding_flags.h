@@ -4,6 +4,7 @@
 
 #include "tessera/host/config/cluster.h"
 #include "tessera/host/config/settings.h"
+#include "tessera/replication/wire/request.h"
 
 namespace tessera::cli {
 
@@ -12,6 +13,7 @@ struct FoundingFlags {
   size_t groups = 1;
   size_t replicas = 5;
   std::vector<std::string> assignments;
+  unsigned format = kLogFormat;
 
   void add_to(CLI::App& command) {
     command.add_option("--groups", groups, "Groups on this machine's loopback")
@@ -21,6 +23,11 @@ struct FoundingFlags {
         ->check(CLI::IsMember({1, 3, 5, 7}))
         ->capture_default_str();
     command.add_option("--set", assignments, "A setting, as KEY=VALUE")->allow_extra_args(false);
+    command
+        .add_option("--log-format", format,
+                    "Start in the previous release's format, to rehearse an upgrade")
+        ->check(CLI::Range(unsigned{kPreviousFormat}, unsigned{kLogFormat}))
+        ->capture_default_str();
   }
 
   [[nodiscard]] Settings applied_to(Settings settings) const {

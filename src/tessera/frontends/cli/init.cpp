@@ -7,6 +7,7 @@
 
 #include "tessera/frontends/cli/cluster_flags.h"
 #include "tessera/frontends/cli/commands.h"
+#include "tessera/host/admin/procedures.h"
 #include "tessera/host/client/roster.h"
 #include "tessera/host/config/layout.h"
 #include "tessera/host/net/atlas.h"
@@ -26,8 +27,8 @@ config::Group parse_group(const std::string& list) {
 void init(const InitFlags& flags) {
   cluster::PortLeases ports;
   const std::filesystem::path file = config::cluster_file_in(flags.folder);
-  const config::Cluster founded =
-      cluster::found_cluster(file, flags.groups(ports), flags.founding.applied_to({}));
+  const config::Cluster founded = cluster::found_cluster(
+      file, flags.groups(ports), flags.founding.applied_to({}), flags.founding.format);
   fmt::print("Founded {}, with keys in {}.\n", file.string(),
              config::default_key_folder(file).string());
   print_founders(file, founded, 0);
@@ -48,7 +49,12 @@ void add_group(const AddGroupFlags& flags) {
       file,
       flags.group_list.empty() ? ports.lease_group(options.cluster.groups[0].names.size())
                                : parse_group(flags.group_list),
-      [&](const config::Cluster& wanted) { client::claim_last_group(client, wanted); });
+      [&](const config::Cluster& wanted) {
+        client::claim_last_group(client, wanted);
+        // Before an upgrade is finished, the new group too must be able to go back.
+        admin::Client asker(options.cluster, options.keys);
+        return admin::format_of(asker, 0, 10s);
+      });
   fmt::print("Added group {} to {}.\n", grown.groups.size() - 1, file);
   print_founders(file, grown, grown.groups.size() - 1);
   fmt::print("Once the group is ready, give the new cluster file to every client.\n");

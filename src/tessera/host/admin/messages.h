@@ -188,8 +188,15 @@ struct DeleteFiles {
   enum class Answer : uint8_t { kAfterBackup, kUnderWay, kDone };
 };
 
+// See Replica::pledge. Done means that it has begun.
+struct Pledge {
+  using Growable = void;
+  using Answer = Done;
+};
+
 // A new request goes on the end, and gets a handler in server/operator_handler.h.
-using Request = std::variant<GetStatus, GetDigest, HandOver, Replace, Checkpoint, Faults,
-                             OpenBackup, ReadBackup, CloseBackup, CheckState, Dismiss, DeleteFiles>;
+using Request =
+    std::variant<GetStatus, GetDigest, HandOver, Replace, Checkpoint, Faults, OpenBackup,
+                 ReadBackup, CloseBackup, CheckState, Dismiss, DeleteFiles, Pledge>;
 
 }  // namespace tessera::admin

@@ -1,9 +1,11 @@
 #include "tessera/host/admin/procedures.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <thread>
 
+#include "tessera/host/admin/names.h"
 #include "tessera/host/net/poll.h"
 
 namespace tessera::admin {
@@ -63,6 +65,48 @@ void replace(Client& client, Target place, const std::string& name, Duration tim
     }
     obstacle = leader == place ? ask(client, leader, HandOver{})
                                : ask(client, leader, Replace{place.replica, name});
+    return false;
+  });
+}
+
+uint8_t format_of(Client& client, GroupId group, Duration timeout) {
+  uint8_t format = 0;
+  with_leader(client, group, timeout, [&](Target leader, std::string& /*obstacle*/) {
+    const std::optional<Status> status = client.call(leader, GetStatus{}).value;
+    if (status && status->report.ready) format = status->report.format;
+    return format != 0;
+  });
+  return format;
+}
+
+std::vector<std::string> obstacles_to_switch(GroupId group,
+                                             std::span<const Answered<Status>> statuses) {
+  Membership newest = founding_membership(statuses.size());
+  for (const auto& status : statuses) {
+    if (status.value && status.value->report.membership.since > newest.since) {
+      newest = status.value->report.membership;
+    }
+  }
+  std::vector<std::string> obstacles;
+  for (size_t id = 0; id < statuses.size(); ++id) {
+    const std::optional<Status>& status = statuses[id].value;
+    if (status && status->report.newest_format < kLogFormat) {
+      obstacles.push_back(
+          fmt::format("replica {} of group {} still runs {}", id, group, name_of(status->build)));
+    } else if (!status && newest.members.at(id).incarnation != Incarnation::kNone) {
+      obstacles.push_back(fmt::format("replica {} of group {} does not answer", id, group));
+    }
+  }
+  return obstacles;
+}
+
+void switch_format(Client& client, GroupId group, Duration timeout) {
+  with_leader(client, group, timeout, [&](Target leader, std::string& obstacle) {
+    const auto statuses = client.call_all(client.targets(group), GetStatus{});
+    const std::optional<Status>& leading = statuses[leader.replica].value;
+    if (leading && leading->report.format == kLogFormat) return true;
+    obstacle = fmt::to_string(fmt::join(obstacles_to_switch(group, statuses), "; "));
+    if (obstacle.empty()) obstacle = ask(client, leader, Pledge{});
     return false;
   });
 }

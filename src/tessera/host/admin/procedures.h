@@ -12,4 +12,16 @@ Target hand_over(Client& client, GroupId group, ReplicaId to, Duration timeout);
 // Returns once the group has committed that `place` is now at `name`.
 void replace(Client& client, Target place, const std::string& name, Duration timeout);
 
+// The format that the group's leader has committed.
+uint8_t format_of(Client& client, GroupId group, Duration timeout);
+
+// A sentence for each replica that keeps the group from switching: it runs an earlier release, or
+// has a vote and is silent. `statuses` are the group's, by place.
+std::vector<std::string> obstacles_to_switch(GroupId group,
+                                             std::span<const Answered<Status>> statuses);
+
+// Returns once the group has committed the switch to this release's format. It begins only while
+// there is no obstacle.
+void switch_format(Client& client, GroupId group, Duration timeout);
+
 }  // namespace tessera::admin

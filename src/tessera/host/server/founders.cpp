@@ -111,7 +111,8 @@ class RollCall {
     }
     const replica::Report report{.term = founding_term_,
                                  .membership = founding_membership(options_.group_size()),
-                                 .clock = net::wall_clock()};
+                                 .clock = net::wall_clock(),
+                                 .newest_format = kLogFormat};
     respond(
         {.value = encode(admin::Status{.run = link_.run(),
                                        .incarnation = Incarnation::kFounder,

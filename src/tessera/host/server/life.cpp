@@ -26,7 +26,8 @@ Life::Life(const Host& host, Link& link, Recovered recovered)
       machine_(std::move(recovered.backend), {std::move(recovered.service), recovered.checkpoint},
                mailbox_),
       log_(std::move(recovered.log), log_callbacks()),
-      replica_({host.options.replica, host.directory.incarnation(), link_.run()},
+      replica_({host.options.replica, host.directory.incarnation(), link_.run(),
+                host.directory.pledged()},
                host.options.cluster.settings,
                {link_, host.whereabouts, log_, machine_, machine_, *this,
                 forged_steps(host.options.keys)},
@@ -191,6 +192,14 @@ void Life::role_changed(Role role, Term term, std::string_view reason) {
 void Life::note(std::string_view event) { spdlog::info("{}", event); }
 
 void Life::proof_changed(Proof proof) { host_.directory.set_proof(proof); }
+
+void Life::pledge_wanted() {
+  machine_.in_background([this] {
+    host_.directory.pledge();
+    spdlog::info("its files are now in format {}, which no earlier release opens", kLogFormat);
+    mailbox_.post([this] { replica_.on_pledged(); });
+  });
+}
 
 void Life::diverged(std::string_view reason) {
   log_divergence(reason);

@@ -196,4 +196,12 @@ void OperatorHandler::handle(const admin::DeleteFiles& /*request*/,
   respond({.value = gauge_->backup ? kAfterBackup : kUnderWay});
 }
 
+void OperatorHandler::handle(const admin::Pledge& /*request*/,
+                             const Respond<admin::Pledge>& respond) {
+  if (host_.directory.divergence())
+    return respond({.error = "it has diverged, and changes no file"});
+  replica_.pledge();
+  respond({.value = admin::Done{}});
+}
+
 }  // namespace tessera::server

@@ -21,13 +21,13 @@ std::optional<std::string> read_divergence(Disk& disk, const Path& folder) {
 
 }  // namespace
 
-void found(Disk& disk, const Path& folder, const Owner& owner, Stage stage) {
+void found(Disk& disk, const Path& folder, const Owner& owner, Stage stage, uint8_t format) {
   const Path path = os::plain(folder);
   if (disk.exists(identity_file(path)) || disk.exists(path / kSegments)) {
     throw Refusal(fmt::format("{} already belongs to a replica", path.string()));
   }
   make_folders(disk, path);
-  write_identity(disk, path, {owner, Incarnation::kFounder, stage});
+  write_identity(disk, path, {owner, Incarnation::kFounder, stage, format});
 }
 
 Path state_folder_of(const Path& folder) { return folder / kState; }
@@ -146,6 +146,11 @@ OpenedLog DataDirectory::open_log(const RecordVisitor& visit) {
               LogParts{{layout, found}, std::move(writer), std::move(*mark), start, start}),
           .torn_tail = !found.torn.empty(),
           .proof = proof};
+}
+
+void DataDirectory::pledge() {
+  identity_.pledged = kLogFormat;
+  write_identity(disk_, options_.folder, identity_);
 }
 
 void DataDirectory::record_divergence(std::string reason) {

@@ -51,7 +51,8 @@ struct DirectoryOptions {
 
 // Makes the directory of a founding replica: one small file. Only a new cluster may do this.
 // Throws Refusal if the folder already belongs to a replica.
-void found(Disk& disk, const Path& folder, const Owner& owner, Stage stage = Stage::kFounded);
+void found(Disk& disk, const Path& folder, const Owner& owner, Stage stage = Stage::kFounded,
+           uint8_t format = kLogFormat);
 
 // Where a directory keeps the service's files. The service creates that folder.
 Path state_folder_of(const Path& folder);
@@ -99,6 +100,10 @@ class DataDirectory {
   DataDirectory(Disk& disk, DirectoryOptions options);
 
   [[nodiscard]] Incarnation incarnation() const { return identity_.incarnation; }
+  [[nodiscard]] uint8_t pledged() const { return identity_.pledged; }
+  // From now on only this release or a later one opens the directory. It may run beside an open
+  // log.
+  void pledge();
   [[nodiscard]] Path state_folder() const { return state_folder_of(options_.folder); }
   // Why this object last rejoined, or empty if it has not.
   [[nodiscard]] const std::string& rejoin_reason() const { return rejoin_reason_; }

@@ -79,7 +79,7 @@ Identity set_aside(Disk& disk, const DirectoryOptions& options, const Identity& 
       mark->write_anew(disk, aside / kKeptMark);
     }
   }
-  const Identity clearing{options.owner, successor, Stage::kClearing};
+  const Identity clearing{options.owner, successor, Stage::kClearing, identity.pledged};
   write_identity(disk, options.folder, clearing);
   finish_clearing(disk, options.folder, successor);
   return clearing;

@@ -22,8 +22,9 @@ Checksum checksum_after_itself(ByteView bytes, size_t size) {
 
 }  // namespace
 
-Wrapped wrap_in_place(Magic magic, std::span<uint8_t> buffer, size_t size, size_t block_bytes) {
-  const Envelope envelope{{}, magic, kFormatVersion, size};
+Wrapped wrap_in_place(Magic magic, std::span<uint8_t> buffer, size_t size, size_t block_bytes,
+                      uint8_t version) {
+  const Envelope envelope{{}, magic, version, size};
   std::memcpy(buffer.data(), &envelope, sizeof envelope);
   const Checksum checksum = checksum_after_itself(buffer, size);
   std::memcpy(buffer.data(), &checksum, sizeof checksum);
@@ -42,18 +43,20 @@ std::optional<Unwrapped> unwrap(Magic magic, ByteView bytes) {
         envelope->version, kFormatVersion));
   }
   return Unwrapped{envelope->checksum, envelope->size,
-                   bytes.first(envelope->size).subspan(sizeof(Envelope))};
+                   bytes.first(envelope->size).subspan(sizeof(Envelope)),
+                   static_cast<uint8_t>(envelope->version)};
 }
 
-void write_wrapped(File& file, uint64_t offset, Magic magic, ByteView contents,
-                   size_t block_bytes) {
+void write_wrapped(File& file, uint64_t offset, Magic magic, ByteView contents, size_t block_bytes,
+                   uint8_t version) {
   const size_t size = sizeof(Envelope) + contents.size();
   const AlignedBuffer buffer(size, block_bytes);
   std::copy(contents.begin(), contents.end(), buffer.span().begin() + sizeof(Envelope));
-  file.write(offset, wrap_in_place(magic, buffer.span(), size, block_bytes).blocks);
+  file.write(offset, wrap_in_place(magic, buffer.span(), size, block_bytes, version).blocks);
 }
 
-std::optional<Bytes> read_wrapped(File& file, uint64_t offset, Magic magic, size_t block_bytes) {
+std::optional<Bytes> read_wrapped(File& file, uint64_t offset, Magic magic, size_t block_bytes,
+                                  uint8_t* version) {
   const auto read = [&](const AlignedBuffer& buffer) {
     return buffer.span().first(file.read(offset, buffer.span()));
   };
@@ -63,6 +66,7 @@ std::optional<Bytes> read_wrapped(File& file, uint64_t offset, Magic magic, size
   const AlignedBuffer whole(envelope->size, block_bytes);
   const auto unwrapped = unwrap(magic, read(whole));
   if (!unwrapped) return std::nullopt;
+  if (version != nullptr) *version = unwrapped->version;
   return copy_of(unwrapped->contents);
 }
 

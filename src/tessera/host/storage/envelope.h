@@ -7,10 +7,14 @@
 #include "tessera/base/aligned_buffer.h"
 #include "tessera/base/checksum.h"
 #include "tessera/host/storage/disk.h"
+#include "tessera/replication/wire/request.h"
 
 namespace tessera::storage {
 
-constexpr uint32_t kFormatVersion = 3;
+// An identity and a backup carry the newest log format that their files may hold, so that an
+// earlier release refuses them. All else carries the version in which its layout last changed.
+constexpr uint8_t kFormatVersion = kLogFormat;
+constexpr uint8_t kLayoutVersion = 3;
 
 // In a file they read TIDN, TMRK, TFRM, TBAK and TDIV.
 enum class Magic : uint32_t {
@@ -38,15 +42,19 @@ struct Unwrapped {
   Checksum checksum;
   uint64_t size = 0;
   ByteView contents;
+  uint8_t version = 0;
 };
 
 // Fills in the header at the start of the buffer's first `size` bytes, and pads them with zeros.
-Wrapped wrap_in_place(Magic magic, std::span<uint8_t> buffer, size_t size, size_t block_bytes);
+Wrapped wrap_in_place(Magic magic, std::span<uint8_t> buffer, size_t size, size_t block_bytes,
+                      uint8_t version = kLayoutVersion);
 // Empty unless `bytes` start with an intact envelope. Throws Refusal for a newer format.
 std::optional<Unwrapped> unwrap(Magic magic, ByteView bytes);
 
-void write_wrapped(File& file, uint64_t offset, Magic magic, ByteView contents, size_t block_bytes);
+void write_wrapped(File& file, uint64_t offset, Magic magic, ByteView contents, size_t block_bytes,
+                   uint8_t version = kLayoutVersion);
 // The contents of the envelope at `offset`, if it is intact.
-std::optional<Bytes> read_wrapped(File& file, uint64_t offset, Magic magic, size_t block_bytes);
+std::optional<Bytes> read_wrapped(File& file, uint64_t offset, Magic magic, size_t block_bytes,
+                                  uint8_t* version = nullptr);
 
 }  // namespace tessera::storage

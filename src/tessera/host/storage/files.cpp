@@ -23,9 +23,10 @@ void replace_file(Disk& disk, const Path& file, const std::function<void(File&)>
   disk.sync_folder(file.parent_path());
 }
 
-void replace_file(Disk& disk, const Path& file, Magic magic, ByteView contents) {
-  replace_file(disk, file,
-               [&](File& out) { write_wrapped(out, 0, magic, contents, disk.block_bytes()); });
+void replace_file(Disk& disk, const Path& file, Magic magic, ByteView contents, uint8_t version) {
+  replace_file(disk, file, [&](File& out) {
+    write_wrapped(out, 0, magic, contents, disk.block_bytes(), version);
+  });
 }
 
 }  // namespace tessera::storage

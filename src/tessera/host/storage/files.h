@@ -12,6 +12,7 @@ void make_folders(Disk& disk, const Path& folder);
 // Atomically replaces the file with a new one, which `fill` writes.
 void replace_file(Disk& disk, const Path& file, const std::function<void(File&)>& fill);
 // Atomically replaces the file with one envelope.
-void replace_file(Disk& disk, const Path& file, Magic magic, ByteView contents);
+void replace_file(Disk& disk, const Path& file, Magic magic, ByteView contents,
+                  uint8_t version = kLayoutVersion);
 
 }  // namespace tessera::storage

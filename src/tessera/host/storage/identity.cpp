@@ -20,13 +20,18 @@ Path identity_file(const Path& folder) { return folder / "identity"; }
 
 std::optional<Identity> read_identity(Disk& disk, const Path& folder) {
   if (!disk.exists(identity_file(folder))) return std::nullopt;
-  const auto contents =
-      read_wrapped(*disk.open(identity_file(folder)), 0, Magic::kIdentity, disk.block_bytes());
-  return contents ? decode<Identity>(*contents) : std::nullopt;
+  Identity identity;
+  const auto contents = read_wrapped(*disk.open(identity_file(folder)), 0, Magic::kIdentity,
+                                     disk.block_bytes(), &identity.pledged);
+  if (!contents || !Reader(*contents).get(identity.owner, identity.incarnation, identity.stage)) {
+    return std::nullopt;
+  }
+  return identity;
 }
 
 void write_identity(Disk& disk, const Path& folder, const Identity& identity) {
-  replace_file(disk, identity_file(folder), Magic::kIdentity, encode(identity));
+  replace_file(disk, identity_file(folder), Magic::kIdentity,
+               encode(identity.owner, identity.incarnation, identity.stage), identity.pledged);
 }
 
 }  // namespace tessera::storage

@@ -5,7 +5,7 @@
 
 #include "tessera/base/checksum.h"
 #include "tessera/host/storage/disk.h"
-#include "tessera/replication/wire/ids.h"
+#include "tessera/replication/wire/request.h"
 
 namespace tessera::storage {
 
@@ -27,6 +27,8 @@ struct Identity {
   Owner owner;
   Incarnation incarnation = Incarnation::kNone;
   Stage stage = Stage::kClearing;
+  // The newest log format that the directory may hold. It is stored as the file's version.
+  uint8_t pledged = kPreviousFormat;
 
   [[nodiscard]] bool unused() const {
     return stage == Stage::kFounded || stage == Stage::kRestored;

@@ -60,7 +60,7 @@ Life voting_life(Disk& disk, const Path& folder, const Identity& identity,
   std::vector<std::pair<Path, Identity>> places{{folder, identity}};
   for (const Path& aside : aside_folders(disk, folder)) {
     if (const auto owner = owner_of_aside(aside)) {
-      places.emplace_back(aside, Identity{identity.owner, *owner, Stage::kLive});
+      places.emplace_back(aside, Identity{identity.owner, *owner, Stage::kLive, identity.pledged});
     }
   }
   std::vector<Life> lives;
@@ -187,7 +187,8 @@ void bring_back(Disk& disk, const DirectoryOptions& options, const Identity& pre
   const Path& folder = options.folder;
   if (present.stage == Stage::kLive) set_aside(disk, options, present);
   write_identity(disk, folder,
-                 {options.owner, successor_of_aside(aside).value_or(Incarnation::kNone)});
+                 {options.owner, successor_of_aside(aside).value_or(Incarnation::kNone),
+                  Stage::kClearing, present.pledged});
   for (const char* name : {kState, kSegments}) {
     disk.remove(folder / name);  // A rejoin that was cut short may have left an empty folder.
     if (disk.exists(aside / name)) disk.rename(aside / name, folder / name);

@@ -64,7 +64,7 @@ Index Leader::append(wire::Entry entry, uint8_t flags) {
   RaftLog& log = parts_.log;
   entry.term = parts_.context.term;
   if (entry.membership) entry.membership->since = log.last() + 1;
-  entry.rules = parts_.context.format | flags;
+  entry.rules = std::max(entry.rules, parts_.context.format) | flags;
   entry.ballots = std::exchange(ballots_, {});
   entry.chain.era = era_;
   entry.chain.hash = entry.hash_after(log.chain_at(log.last()));
@@ -184,6 +184,19 @@ void Leader::record_moves_back() {
     member.incarnation = roster[id].header.incarnation;
     set_member(id, std::move(member));
   }
+}
+
+// A replica that has pledged cannot go back to an earlier release, so its word never goes stale.
+void Leader::switch_format() {
+  const peers::Context& context = parts_.context;
+  for (ReplicaId id = 0; id < context.size(); ++id) {
+    const bool vacant = context.membership.members[id].incarnation == Incarnation::kNone &&
+                        !parts_.roster.heard_lately(id);
+    if (!vacant && parts_.roster[id].header.pledged < context.pledged) return;
+  }
+  TESSERA_MARK("format switched");
+  context.observer.note("switching the group to format " + std::to_string(context.pledged));
+  propose({.rules = context.pledged});
 }
 
 // One that cannot take over would be chosen again and again, each time at the cost of an election.
@@ -391,6 +404,7 @@ const char* Leader::poll() {
   follow_clocks();
   admit_learners();
   record_moves_back();
+  if (parts_.context.format < parts_.context.pledged && takes_entries()) switch_format();
   offer_footholds();
   streams_.poll();
   poll_hand_over();

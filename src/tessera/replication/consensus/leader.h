@@ -39,6 +39,7 @@ class Leader {
   void set_member(ReplicaId id, Member member);
   void admit_learners();
   void record_moves_back();
+  void switch_format();
   [[nodiscard]] ReplicaId best_heir() const;
   [[nodiscard]] Duration heirs_time(Duration quorum_took) const;
   void poll_hand_over();

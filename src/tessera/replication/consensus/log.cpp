@@ -47,17 +47,24 @@ RaftLog::RaftLog(peers::Context& context, bodies::Pool& pool, Log& disk,
       base_term_(checkpoint.term),
       base_time_(checkpoint.time),
       base_chain_(checkpoint.chain),
+      base_format_(checkpoint.format),
       memberships_{checkpoint.membership},
       synced_(checkpoint.index) {
   context_.commit = checkpoint.index;
   vote_.receipts.resize(checkpoint.membership.size());
-  publish_membership();
+  publish();
 }
 
 CheckpointMeta RaftLog::point_at(Index index) const {
   const auto later = std::ranges::upper_bound(memberships_, index, {}, &Membership::since);
-  return {index, term_at(index), time_at(index),
-          later == memberships_.begin() ? *later : *std::prev(later), chain_at(index)};
+  return {index,
+          term_at(index),
+          time_at(index),
+          later == memberships_.begin() ? *later : *std::prev(later),
+          chain_at(index),
+          {},
+          {},
+          format_at(index)};
 }
 
 bool RaftLog::disputes(Term term, const std::vector<Ballot>& ballots) const {
@@ -124,7 +131,7 @@ void RaftLog::truncate_from(Index index) {
   }
   synced_ = std::min(synced_, last());
   while (memberships_.size() > 1 && memberships_.back().since >= index) memberships_.pop_back();
-  publish_membership();
+  publish();
 }
 
 void RaftLog::push(const EntryPtr& entry) {
@@ -133,9 +140,10 @@ void RaftLog::push(const EntryPtr& entry) {
   TESSERA_CHECK(entry->format() == 1 || entry->chain.hash == entry->hash_after(chain_at(last())));
   entries_.push_back(entry);
   memory_bytes_ += entry->memory_bytes();
+  context_.format = format_at(last());
   if (entry->membership) {
     memberships_.push_back(*entry->membership);
-    publish_membership();
+    publish();
   }
 }
 
@@ -190,8 +198,9 @@ WriteId RaftLog::begin_at(const CheckpointMeta& point, ByteView record) {
   base_term_ = point.term;
   base_time_ = point.time;
   base_chain_ = point.chain;
+  base_format_ = point.format;
   memberships_ = {point.membership};
-  publish_membership();
+  publish();
   return disk_.append(RecordKind::kRestart, point.index, {&record, 1});
 }
 
@@ -222,13 +231,17 @@ void RaftLog::forget_oldest() {
   base_term_ = entry->term;
   base_time_ = entry->time;
   base_chain_ = entry->chain;
+  base_format_ = entry->format();
   memory_bytes_ -= entry->memory_bytes();
   for (const bodies::BodyPtr& body : entry->held) body->committed = true;
   release(*entry);
   while (memberships_.size() > 1 && memberships_[1].since <= base_) memberships_.pop_front();
 }
 
-void RaftLog::publish_membership() { context_.membership = memberships_.back(); }
+void RaftLog::publish() {
+  context_.membership = memberships_.back();
+  context_.format = format_at(last());
+}
 
 void RaftLog::raise_solid(Index index) {
   solid_known_ = std::max(solid_known_, index);

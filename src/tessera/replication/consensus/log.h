@@ -89,6 +89,10 @@ class RaftLog {
     return index == base_ ? base_time_ : at(index)->time;
   }
   [[nodiscard]] UnixMs last_time() const { return time_at(last()); }
+  // No group goes on in an older format than the previous release's.
+  [[nodiscard]] uint8_t format_at(Index index) const {
+    return std::max(kPreviousFormat, index == base_ ? base_format_ : at(index)->format());
+  }
   // What a log needs in order to go on from here. From base() to last().
   [[nodiscard]] CheckpointMeta point_at(Index index) const;
   [[nodiscard]] size_t memory_bytes() const { return memory_bytes_; }
@@ -149,7 +153,7 @@ class RaftLog {
   WriteId begin_at(const CheckpointMeta& point, ByteView record);
   [[nodiscard]] bool has_news() const { return context_.solid > solid_saved_ || new_receipts_; }
   WriteId write_vote();
-  void publish_membership();
+  void publish();
 
   peers::Context& context_;
   bodies::Pool& pool_;
@@ -159,6 +163,7 @@ class RaftLog {
   Term base_term_;
   UnixMs base_time_;
   Chain base_chain_;
+  uint8_t base_format_;
   std::deque<EntryPtr> entries_;
   std::deque<Membership> memberships_;  // The one in force at the base, and each since.
   size_t memory_bytes_ = 0;

@@ -35,11 +35,15 @@ struct Context {
   Index commit{};
   // The part of the commit that a majority holds whole: in state and log, with no hole between.
   Index solid{};
-  Membership membership;        // The newest in the log, committed or not.
-  uint8_t format = kLogFormat;  // The rules in force: those of the newest entry in the log.
-  std::optional<Look> look;     // At first an earlier run's, if the machine remembers it.
+  Membership membership;  // The newest in the log, committed or not.
+  // The rules in force: those of the newest entry in the log. It falls again only if a switch that
+  // was never committed is truncated.
+  uint8_t format = kLogFormat;
+  std::optional<Look> look;  // At first an earlier run's, if the machine remembers it.
 
   Run run;
+  // The newest format that its files may hold. No release that lacks it will open them.
+  uint8_t pledged = kLogFormat;
   // Those that it may have allowed to stand in the next term. An earlier run may have allowed any.
   ReplicaSet backed = first_replicas(kMaxReplicas);
   ReplicaId witness = kNoReplica;  // Whose log it is copying, for want of a leader.

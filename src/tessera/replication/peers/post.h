@@ -35,7 +35,8 @@ class Post {
   [[nodiscard]] size_t parcel_room(const wire::Origin& origin, Run run) const;
 
   [[nodiscard]] wire::PeerHeader header(ReplicaSet to = 0) const {
-    return {context_.id, context_.incarnation, context_.name, context_.term, to};
+    return {context_.id, context_.incarnation, context_.name,   context_.term,
+            to,          context_.format,      context_.pledged};
   }
 
   // What clients are told along with everything else.

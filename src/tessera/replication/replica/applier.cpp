@@ -114,6 +114,7 @@ void Applier::dispatch() {
       const consensus::EntryPtr& entry = log_.at(++dispatched_.index);
       dispatched_.term = entry->term;
       dispatched_.time = entry->time;
+      dispatched_.format = log_.format_at(entry->index);
       if (std::exchange(dispatched_.chain, entry->chain).era != entry->chain.era) {
         std::vector<EraStart>& eras = dispatched_.eras;
         if (eras.size() == CheckpointMeta::kMaxEras) eras.erase(eras.begin());

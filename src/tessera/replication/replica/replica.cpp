@@ -22,6 +22,15 @@ consensus::EntryPtr hold_record(consensus::RaftLog& log, ByteView record, Index 
   return log.hold(std::move(*stored), index);
 }
 
+// A new group begins in its founders' format.
+CheckpointMeta start_of(const Recovery& recovery, const Identity& identity) {
+  CheckpointMeta start = recovery.start();
+  if (start.index == Index{} && identity.incarnation == Incarnation::kFounder) {
+    start.format = identity.pledged;
+  }
+  return start;
+}
+
 // Returns the recovered vote.
 wire::StoredVote load(consensus::RaftLog& log, Recovery& recovery) {
   if (!recovery.log_follows_checkpoint()) log.restart(recovery.start(), true);
@@ -57,7 +66,7 @@ struct Replica::Parts {
         repair(context, roster, post, pool),
         intake(context, pool, repair),
         parities(pool),
-        log(context, pool, ports.log, recovery.start()),
+        log(context, pool, ports.log, start_of(recovery, identity)),
         keeping(context, roster, repair, log, ports.log),
         spare(context, roster, log, keeping),
         node({context, roster, post, log, [this](const auto& entry) { on_named(entry); }},
@@ -79,6 +88,7 @@ struct Replica::Parts {
             context, roster, post, identity.run,
             {log, node, pool, intake, repair, door, keeping, duty, applier, agreement, catch_up}) {
     context.run = identity.run;
+    context.pledged = identity.pledged;
     roster.poll();
   }
 
@@ -104,6 +114,10 @@ struct Replica::Parts {
     return std::ranges::all_of(append.entries, [&](const wire::Entry& entry) {
       return entry.valid(context.size()) && entry.term <= term;
     });
+  }
+  void pledge() {
+    if (context.pledged < kLogFormat && !std::exchange(pledging, true))
+      context.observer.pledge_wanted();
   }
   void remind(const wire::PeerHeader& peer);
   void order();
@@ -135,6 +149,7 @@ struct Replica::Parts {
   StatusSender status_sender;
 
   bool silenced = false;
+  bool pledging = false;
   std::string diverged;
   Instant warning_due;
   Instant drain_ends = kNever;
@@ -238,6 +253,9 @@ bool Replica::Parts::on_peer_datagram(const Datagram& datagram) {
   Reader reader(datagram.message);
   if (!reader.get(header, message) || !contains(context.others(), header.from)) return false;
   if (!contains(header.to, context.id)) return false;
+  if (header.pledged > context.pledged) pledge();
+  // To a replica that holds a format, one that may not hold it is down, and the other way round.
+  if (header.format > context.pledged || context.format > header.pledged) return true;
   node.observe_term(header.term);
   const From from{{header, datagram.from}, datagram.run, reader.rest()};
   const bool understood = std::visit([&](auto& held) { return handle(from, held); }, message);
@@ -323,6 +341,8 @@ Instant Replica::poll() {
     }
     return parts.warning_due;
   }
+  // A copy of a running replica's files may have a log that is ahead of its pledge.
+  if (parts.context.format > parts.context.pledged) parts.pledge();
   parts.status_sender.tell_self();
   parts.roster.poll();
   parts.parities.poll();
@@ -353,6 +373,10 @@ bool Replica::hand_over(ReplicaId to) { return leads() && parts_->node.leader()-
 bool Replica::replace(ReplicaId id, std::string name) {
   return leads() && parts_->node.leader()->replace(id, std::move(name));
 }
+
+void Replica::pledge() { parts_->pledge(); }
+
+void Replica::on_pledged() { parts_->context.pledged = kLogFormat; }
 
 void Replica::stay_stopped(std::string reason) {
   parts_->silenced = true;
@@ -424,7 +448,10 @@ Report Replica::report() const {
           .waits = parts.duty.waits(),
           .grant = parts.roster.grant().grant,
           .clients = parts.door.clients(),
-          .awaited = parts.silenced ? ReplicaSet{} : parts.node.awaited()};
+          .awaited = parts.silenced ? ReplicaSet{} : parts.node.awaited(),
+          .format = parts.log.format_at(context.commit),
+          .pledged = context.pledged,
+          .newest_format = kLogFormat};
 }
 
 }  // namespace tessera::replica

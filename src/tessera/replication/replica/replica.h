@@ -19,7 +19,8 @@ namespace tessera::replica {
 struct Identity {
   ReplicaId id = 0;
   Incarnation incarnation = Incarnation::kNone;
-  Run run;  // Also seeds the replica's randomness.
+  Run run;                       // Also seeds the replica's randomness.
+  uint8_t pledged = kLogFormat;  // As in peers::Context.
 };
 
 struct Ports {
@@ -59,6 +60,10 @@ struct Report {
   uint64_t clients = 0;  // How many the group has lately had.
   // It cannot prove its disk to be its newest, and takes no part until it hears more of these.
   ReplicaSet awaited = 0;
+  // The previous release reports none of these three.
+  uint8_t format = kPreviousFormat;  // Its group's, as of its commit.
+  uint8_t pledged = kPreviousFormat;
+  uint8_t newest_format = kPreviousFormat;  // That its program can run.
 
   // Its log starts past its state.
   [[nodiscard]] bool hollow() const { return first > applied + 1; }
@@ -88,6 +93,11 @@ class Replica {
   // Moves a place to a new machine, which then joins by itself. False unless it leads, no other
   // change is under way, and `id` is another replica.
   bool replace(ReplicaId id, std::string name);
+  // Gives up the way back to the previous release. Every peer that hears of it does the same, and
+  // once all have, the leader logs the switch to this release's format.
+  void pledge();
+  // Answers Observer::pledge_wanted.
+  void on_pledged();
   // Makes it take no part, as an earlier run found that it had diverged.
   void stay_stopped(std::string reason);
   // Starts to give up leadership and reply duty, before a planned stop.

@@ -263,8 +263,12 @@ struct PeerHeader {
   // The seal does not name its receivers. Without this, a vote that reached the wrong replica
   // would count there.
   ReplicaSet to = 0;
+  // As in peers::Context. The previous release sends neither.
+  uint8_t format = kPreviousFormat;
+  uint8_t pledged = kPreviousFormat;
 };
-constexpr size_t kMaxPeerHeaderBytes = 1 + 1 + 10 + 4 + 10 + 1 + 1 + 3;
+// With a term below 2^56.
+constexpr size_t kMaxPeerHeaderBytes = 1 + 1 + 10 + 4 + 8 + 1 + 2 + 1 + 3;
 
 using PeerMessage =
     std::variant<Append, VoteAsk, Vote, TakeOver, Status, RepairAsk, RepairPiece, RepairLack,

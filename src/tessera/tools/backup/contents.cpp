@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cstring>
 
 #include "tessera/base/codec.h"
 #include "tessera/host/rocks/files.h"
@@ -51,10 +50,8 @@ Contents read_contents(const Path& folder) {
   const auto unwrapped = storage::unwrap(storage::Magic::kBackup, bytes);
   std::optional<Contents> contents;
   if (unwrapped) {
-    storage::Envelope envelope;
-    std::memcpy(&envelope, bytes.data(), sizeof envelope);
-    contents = envelope.version < 3 ? decode_with_keys(unwrapped->contents)
-                                    : decode<Contents>(unwrapped->contents);
+    contents = unwrapped->version < 3 ? decode_with_keys(unwrapped->contents)
+                                      : decode<Contents>(unwrapped->contents);
   }
   if (!contents || contents->groups.empty() || contents->groups[0].retired() ||
       !std::ranges::all_of(contents->groups, is_sound)) {
@@ -64,8 +61,13 @@ Contents read_contents(const Path& folder) {
 }
 
 void write_contents(const Path& folder, const Contents& contents) {
+  uint8_t format = kPreviousFormat;
+  for (const SavedGroup& group : contents.groups) {
+    if (!group.retired()) format = std::max(format, checkpoint_of(group.snapshot).format);
+  }
   storage::RealDisk disk;
-  storage::replace_file(disk, folder / "contents", storage::Magic::kBackup, encode(contents));
+  storage::replace_file(disk, folder / "contents", storage::Magic::kBackup, encode(contents),
+                        format);
 }
 
 Path group_folder(const Path& folder, GroupId group) { return folder / fmt::format("g{}", group); }

@@ -8,6 +8,7 @@
 #include "tessera/host/os/clock.h"
 #include "tessera/host/rocks/rocks_backend.h"
 #include "tessera/host/storage/data_directory.h"
+#include "tessera/host/storage/real_disk.h"
 #include "tessera/tickets/inventory/numbering.h"
 #include "tessera/tickets/service/ticket_service.h"
 #include "tessera/tools/backup/census.h"
@@ -110,6 +111,15 @@ void rewrite(const Path& folder, GroupId group, SavedGroup& saved,
   const Loaded verified(folder, group, saved, copy.path());
 }
 
+// Each group goes on in its own format, since a backup may be from the middle of a switch.
+void pledge(const Path& data_folder, uint8_t format) {
+  storage::RealDisk disk;
+  std::optional<storage::Identity> identity = storage::read_identity(disk, data_folder);
+  if (!identity) throw std::runtime_error(data_folder.string() + " has lost its identity");
+  identity->pledged = format;
+  storage::write_identity(disk, data_folder, *identity);
+}
+
 }  // namespace
 
 bool is_intact(const Path& folder, GroupId group, const SavedGroup& saved) {
@@ -175,8 +185,8 @@ Restored restore(const Path& folder, const Contents& contents, const Path& clust
   const Path file = config::cluster_file_in(draft.path());
   config::Keys keys = config::generate_keys();
   keys.inherited = contents.groups.front().heritage;
-  config::Cluster cluster =
-      cluster::found_cluster(file, std::move(groups), settings, keys, storage::Stage::kRestored);
+  config::Cluster cluster = cluster::found_cluster(
+      file, std::move(groups), settings, kPreviousFormat, keys, storage::Stage::kRestored);
   const UnixMs now = os::wall_clock();
   uint64_t newest_event = 0;
   for (const GroupId group : live) {
@@ -186,8 +196,9 @@ Restored restore(const Path& folder, const Contents& contents, const Path& clust
     const uint64_t last = number(meta.index);
     meta.membership = founding_membership(replicas);
     for (size_t id = 0; id < replicas; ++id) {
-      const Path state = storage::state_folder_of(config::default_data_folder(file, group, id));
-      const Loaded loaded(folder, group, saved, state);
+      const Path data = config::default_data_folder(file, group, id);
+      pledge(data, meta.format);
+      const Loaded loaded(folder, group, saved, storage::state_folder_of(data));
       census.settle(loaded.service->custody());
       if (group == 0) newest_event = loaded.service->newest_event();
       const uint64_t lead = loaded.service->note_restore(now, newest_event);

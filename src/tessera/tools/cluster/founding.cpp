@@ -14,19 +14,19 @@ namespace {
 namespace fs = std::filesystem;
 
 void found_replicas(const fs::path& cluster_file, const config::Cluster& cluster, GroupId group,
-                    storage::Stage stage) {
+                    storage::Stage stage, uint8_t format) {
   storage::RealDisk disk;
   for (size_t id = 0; id < cluster.groups[group].names.size(); ++id) {
     const auto replica = static_cast<ReplicaId>(id);
     storage::found(disk, config::default_data_folder(fs::absolute(cluster_file), group, replica),
-                   {cluster.id, group, replica}, stage);
+                   {cluster.id, group, replica}, stage, format);
   }
 }
 
 }  // namespace
 
 config::Cluster found_cluster(const fs::path& cluster_file, std::vector<config::Group> groups,
-                              const Settings& settings, const config::Keys& keys,
+                              const Settings& settings, uint8_t format, const config::Keys& keys,
                               storage::Stage stage) {
   config::Cluster cluster{config::new_cluster_id(keys), std::move(groups), settings};
   config::validate(cluster);
@@ -37,19 +37,20 @@ config::Cluster found_cluster(const fs::path& cluster_file, std::vector<config::
   config::save_keys(keys, key_folder);
   config::create_tokens(key_folder);
   for (size_t group = 0; group < cluster.groups.size(); ++group) {
-    found_replicas(cluster_file, cluster, group, stage);
+    found_replicas(cluster_file, cluster, group, stage, format);
   }
   config::save_cluster(cluster, cluster_file);
   return cluster;
 }
 
 config::Cluster found_group(const fs::path& cluster_file, config::Group group,
-                            const std::function<void(const config::Cluster&)>& claim) {
+                            const std::function<uint8_t(const config::Cluster&)>& claim) {
   return config::edit_cluster(cluster_file, [&](config::Cluster& cluster) {
     cluster.groups.push_back(std::move(group));
     config::validate(cluster);
-    if (claim) claim(cluster);
-    found_replicas(cluster_file, cluster, cluster.groups.size() - 1, storage::Stage::kFounded);
+    const uint8_t format = claim(cluster);
+    found_replicas(cluster_file, cluster, cluster.groups.size() - 1, storage::Stage::kFounded,
+                   format);
   });
 }
 

@@ -13,12 +13,13 @@ namespace tessera::cluster {
 // config::Error if the file or the keys are already there.
 config::Cluster found_cluster(const std::filesystem::path& cluster_file,
                               std::vector<config::Group> groups, const Settings& settings,
+                              uint8_t format = kLogFormat,
                               const config::Keys& keys = config::generate_keys(),
                               storage::Stage stage = storage::Stage::kFounded);
 
 // Makes one more group's data directories beside the file, and adds the group to the file. First
-// `claim` sees what the file would be, and may throw. It is needless only if the file has no copy.
+// `claim` sees what the file would be, and may throw. It returns the format to begin in.
 config::Cluster found_group(const std::filesystem::path& cluster_file, config::Group group,
-                            const std::function<void(const config::Cluster&)>& claim = {});
+                            const std::function<uint8_t(const config::Cluster&)>& claim);
 
 }  // namespace tessera::cluster

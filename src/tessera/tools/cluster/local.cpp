@@ -63,7 +63,7 @@ LocalCluster::LocalCluster(LocalOptions options) : parts_(std::make_unique<Parts
                                 chosen.named_groups.empty()
                                     ? parts.ports.lease_groups(chosen.groups, chosen.replicas)
                                     : chosen.named_groups,
-                                chosen.settings);
+                                chosen.settings, chosen.format);
   parts.founded = true;
   parts.keys =
       config::load_keys(config::default_key_folder(config_file()), config::Holder::kReplica);
@@ -134,7 +134,9 @@ bool LocalCluster::running(Target target) {
 GroupId LocalCluster::add_group() {
   Parts& parts = *parts_;
   const GroupId group = parts.cluster.groups.size();
-  parts.cluster = found_group(config_file(), parts.ports.lease_group(parts.options.replicas));
+  parts.cluster =
+      found_group(config_file(), parts.ports.lease_group(parts.options.replicas),
+                  [&](const config::Cluster& /*grown*/) { return parts.options.format; });
   parts.admin = std::make_unique<admin::Client>(parts.cluster, parts.keys);
   for (const Target target : admin().targets(group)) start(target);
   return group;

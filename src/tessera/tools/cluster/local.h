@@ -18,6 +18,8 @@ struct LocalOptions {
   size_t groups = 1;
   size_t replicas = 5;
   Settings settings{.warm_bytes = 0, .priority = 0};
+  // With kPreviousFormat the groups are as if just upgraded. admin::switch_format switches one.
+  uint8_t format = kLogFormat;
   bool allow_faults = true;
   // Replicas keep unsynced writes in their own memory, so every kill is a power cut. It costs a
   // copy.
