@@ -13,6 +13,8 @@ info:
     of the event's group. A load balancer may route by it.
 
     Money is in minor units. IDs are strings. Unknown fields and nulls in requests are errors.
+    So is a JSON number of 2^53 or more, which may have been rounded. Every POST needs
+    `Content-Length`, even if that is 0, or a chunked body.
 servers:
   - url: http://127.0.0.1:8080
 security:
@@ -519,9 +521,14 @@ paths:
       security: [operator: []]
       summary: Add the seats and standing places that a manifest has and the event lacks
       description: >
-        The manifest may be the whole venue or only what is new, and a pool's capacity is its
-        new total. Nothing is removed or changed, and its terms are ignored.
-      parameters: [$ref: "#/components/parameters/Key", $ref: "#/components/parameters/DryRun"]
+        The manifest is the whole venue: if it lacks a seat or a pool of the event, the answer is
+        `mismatch`, and names them. For new places alone, use `only_new` and `confirm`. A pool's
+        capacity is its new total. Nothing is removed or changed, and its terms are ignored.
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/DryRun"
+        - $ref: "#/components/parameters/OnlyNew"
+        - $ref: "#/components/parameters/Confirm"
       requestBody:
         required: true
         content:
@@ -549,6 +556,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Key"
         - $ref: "#/components/parameters/DryRun"
+        - $ref: "#/components/parameters/OnlyNew"
+        - $ref: "#/components/parameters/Confirm"
         - {name: default_price, in: query, schema: {$ref: "#/components/schemas/Money"}}
         - {name: encoding, in: query, schema: {type: string, default: utf-8}}
       requestBody:
@@ -901,6 +910,18 @@ components:
       in: query
       description: Check the manifest and change nothing
       schema: {type: boolean, default: false}
+    OnlyNew:
+      name: only_new
+      in: query
+      description: The manifest has none of the event's seats. It needs `dry_run`, or `confirm`.
+      schema: {type: boolean, default: false}
+    Confirm:
+      name: confirm
+      in: query
+      description: >
+        The `confirmation` of a dry run with `only_new`, which it implies. It holds for that
+        manifest, until the event gains places.
+      schema: {$ref: "#/components/schemas/Decimal"}
 
   requestBodies:
     Part:
@@ -953,7 +974,9 @@ components:
                   of_which_listed_otherwise:
                     type: integer
                     description: With another tier, price or channel. They stay as they are.
-                  seats_not_listed: {type: integer, description: They stay too}
+                  confirmation:
+                    $ref: "#/components/schemas/Decimal"
+                    description: With `only_new`. Give it as `confirm`, once you have read the rows.
                   rows:
                     type: array
                     description: The first 1,000 runs of new seats
@@ -1064,7 +1087,7 @@ components:
                  unknown_channel, mismatch, too_many, name_reused, group_closed, payloads_unseen,
                  invalid_manifest, unauthorized, no_such_path, wrong_method, malformed_http,
                  head_too_large, body_too_large, too_slow, too_many_connections, overloaded,
-                 timed_out, internal_error]
+                 length_required, timed_out, internal_error]
         outcome:
           type: string
           enum: [not_done, unknown]
@@ -1077,6 +1100,22 @@ components:
           type: array
           description: For `conflict`, every named seat that was not available
           items: {$ref: "#/components/schemas/Seat"}
+        seats_not_listed:
+          type: integer
+          description: For `mismatch`, how many of the event's seats a whole venue lacks
+        rows_not_listed:
+          type: array
+          description: The first 1,000 runs of those seats
+          items:
+            type: object
+            required: [section, row, first, last, count]
+            properties:
+              section: {type: string}
+              row: {type: string}
+              first: {type: string}
+              last: {type: string}
+              count: {type: integer}
+        pools_not_listed: {type: array, items: {type: string}}
         errors:
           type: array
           description: For `invalid_manifest`

@@ -118,11 +118,25 @@ class Guards(ClusterTest):
         head = (f"POST {event}/orders/{order}/refund HTTP/1.1\r\nHost: t\r\nConnection: close\r\n"
                 f"Authorization: Bearer {self.sale.token}\r\n"
                 "Content-Type: application/json\r\n\r\n").encode()
-        for gap in (b"", b"\r\n "):
-            answer = self.send(head + gap + json.dumps({"seats": seats(1)}).encode())
-            self.assertIn(b"malformed_http", answer)
-        # This is what `curl -X POST` sends, and both seats are still there to refund.
-        self.assertEqual(json.loads(self.send(head).split(b"\r\n\r\n")[1])["places"], 2)
+        part = json.dumps({"seats": seats(1)}).encode()
+        # The last is a body that has yet to follow its head.
+        for body in (part, b"\r\n " + part, b"\xef\xbb\xbf" + part, b""):
+            self.assertEqual(refusal(self.send(head + body)), (411, "length_required"))
+        # Both seats are still there to refund.
+        whole = self.send(head[:-2] + b"Content-Length: 0\r\n\r\n")
+        self.assertEqual(json.loads(whole.split(b"\r\n\r\n")[1])["places"], 2)
+
+    def test_a_number_that_may_have_been_rounded_is_refused(self) -> None:
+        event = self.create()
+
+        def hold(buyer: object) -> int:
+            body = json.dumps({"buyer": buyer, "best": {"count": 1}})
+            return self.sale.post(f"{event}/holds", body).status
+
+        self.assertEqual([hold(buyer) for buyer in (2**53, 2**64 - 1, 7.2e17)], [400] * 3)
+        self.assertEqual([hold(buyer) for buyer in (2**53 - 1, str(2**64 - 1))], [201] * 2)
+        refused = self.operator.post(f"{event}/amend", {"expected_demand": 2**53})
+        self.assertEqual(refused.problem, (400, "invalid", "not_done"))
 
     def test_malformed_requests(self) -> None:
         for request in [

@@ -280,7 +280,7 @@ class Connection final : public Watcher,
       } else if (error) {
         return false;
       } else if (!had_head && parser_->is_header_done()) {
-        refusal = accept_head(input);
+        refusal = accept_head();
       }
       if (refusal) return input = {}, refuse(std::move(*refusal)), false;
       if (!had_head && !parser_->is_done() && parser_->is_header_done() &&
@@ -298,7 +298,8 @@ class Connection final : public Watcher,
     if (error == ParseError::header_limit) return Fault::kHeadTooLarge;
     if (error == ParseError::body_limit) return Fault::kBodyTooLarge;
     if (error != ParseError::need_more) return Fault::kMalformed;
-    if (unused_bytes > kMaxHeadBytes) return Fault::kHeadTooLarge;
+    if (unused_bytes + (parser_->is_header_done() ? 0 : head_bytes_) > kMaxHeadBytes)
+      return Fault::kHeadTooLarge;
     // A body of unknown length grows by doubling.
     if (parser_->chunked() && !make_room(2 * request_.body.size())) return Fault::kNoRoom;
     return std::nullopt;
@@ -315,8 +316,12 @@ class Connection final : public Watcher,
     body_claim_.set(0);
   }
 
-  std::optional<Fault> take_terms(const Admission& terms, uint64_t declared) {
+  std::optional<Fault> take_terms(const Admission& terms) {
     operation_ = terms.operation;
+    // HTTP gives such a request no body. If its sender meant one, it would mean something else.
+    if (request_.method == "POST" && !parser_->content_length() && !parser_->chunked())
+      return Fault::kLengthRequired;
+    const uint64_t declared = parser_->content_length().value_or(0);
     if (declared > terms.max_body_bytes) return Fault::kBodyTooLarge;
     if (terms.known && !known_) {
       known_ = site_.places.make_known(ticket_);
@@ -332,18 +337,14 @@ class Connection final : public Watcher,
   }
 
   // Returns the refusal, if there is one.
-  std::optional<Response> accept_head(std::string_view rest) {
+  std::optional<Response> accept_head() {
     version_ = parser_->version();
     keep_alive_ = parser_->keep_alive();
     head_only_ = parser_->wants_head_only();
-    // No request begins so. It is a body that lacks its length, and none would mean something else.
-    const size_t next = rest.find_first_not_of(" \t\r\n");
-    const bool stray_body = parser_->is_done() && next < rest.size() && rest[next] == '{';
-    if (!parser_->finish_head() || stray_body) return site_.handler->describe(Fault::kMalformed);
+    if (!parser_->finish_head()) return site_.handler->describe(Fault::kMalformed);
     auto verdict = site_.handler->admit(request_);
     if (auto* refusal = std::get_if<Response>(&verdict)) return std::move(*refusal);
-    const auto fault =
-        take_terms(std::get<Admission>(verdict), parser_->content_length().value_or(0));
+    const auto fault = take_terms(std::get<Admission>(verdict));
     return fault ? std::optional(site_.handler->describe(*fault)) : std::nullopt;
   }
 

@@ -58,6 +58,7 @@ constexpr size_t kSmallBytes = 4 * kKiB;
 // Why the server turned a request away. Only kNoRoom can come after a handler has seen it whole.
 enum class Fault {
   kMalformed,
+  kLengthRequired,
   kHeadTooLarge,
   kBodyTooLarge,
   kTooSlow,

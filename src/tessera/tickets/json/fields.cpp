@@ -7,6 +7,9 @@
 namespace tessera::json {
 namespace {
 
+// JavaScript, and many JSON libraries, round larger numbers, so two of them can arrive as one.
+constexpr uint64_t kMaxExactNumber = (uint64_t{1} << 53) - 1;
+
 const Object& object_at(const Value& value, std::string_view path) {
   if (value.is_object()) return value.get_object();
   throw Error(fmt::format("{} must be a JSON object", path.empty() ? "the body" : path));
@@ -56,12 +59,18 @@ uint64_t Fields::number_up_to(std::string_view name, uint64_t most) {
   if (value.is_uint64()) number = value.get_uint64();
   if (value.is_int64() && value.get_int64() >= 0) number = value.get_int64();
   if (source_ == Source::kQuery) number = parse_decimal(text(name), name);
+  if (source_ == Source::kJson) most = std::min(most, kMaxExactNumber);
   if (!number || *number > most) fail(name, fmt::format("must be a whole number up to {}", most));
   return *number;
 }
 
 uint64_t Fields::id(std::string_view name) {
-  return take(name).is_string() ? parse_decimal(text(name), path_of(name)) : number<uint64_t>(name);
+  const Value& value = take(name);
+  if (value.is_string()) return parse_decimal(text(name), path_of(name));
+  if (value.is_number() && value.to_number<double>() > static_cast<double>(kMaxExactNumber))
+    fail(name,
+         "is a JSON number of 2^53 or more, which may have been rounded; send it as a string");
+  return number<uint64_t>(name);
 }
 
 UnixMs Fields::time(std::string_view name) {
