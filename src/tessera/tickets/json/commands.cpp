@@ -187,14 +187,9 @@ std::string explain_invalid(const api::Amend& amend) {
                           [](api::TierPrice given) { return given.price > api::kMaxPrice; }))
     return fmt::format("a price is at most {}", api::kMaxPrice);
   std::vector<std::string> causes;
-  // The event's own terms count only where one of a pair is left out, and the other is not 0.
-  const auto is_alone = [](auto one, auto other) {
-    return one.has_value() != other.has_value() && one.value_or(other.value_or(0)) != 0;
-  };
-  if (is_alone(amend.hold_ms, amend.max_hold_ms))
+  if (amend.hold_ms || amend.max_hold_ms)
     causes.emplace_back("the longest hold time is shorter than the hold time");
-  if (is_alone(amend.opens_at, amend.closes_at))
-    causes.emplace_back("the sale must close after it opens");
+  if (amend.opens_at || amend.closes_at) causes.emplace_back("the sale must close after it opens");
   if (amend.decimals) {
     causes.push_back(fmt::format(
         "decimals are at most {}, and those that an event was created with never change",
