@@ -119,9 +119,10 @@ class Operations(ClusterTest):
         self.assertEqual(operator.post(f"{event}/rename", {"name": "other"})["name"], "other")
         more = small_manifest()
         more["sections"][0]["name"] = "Circle"
-        self.assertEqual(operator.post(f"{event}/seats", {"manifest": more})["added_seats"], 20)
+        del more["pools"]
+        self.assertEqual(self.add_new(f"{event}/seats", {"manifest": more})["added_seats"], 20)
         sheet = "section,row,seat,tier\nCircle,Z,1,full\n"
-        self.assertEqual(operator.post(f"{event}/imports", sheet)["added_seats"], 1)
+        self.assertEqual(self.add_new(f"{event}/imports", sheet)["added_seats"], 1)
 
         aside = {"areas": [{"section": "Circle"}], "standing": [{"pool": "Floor", "count": 9}]}
         self.assertEqual(operator.post(f"{event}/channels/fans", aside)["places"], 30)

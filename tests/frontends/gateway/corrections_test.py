@@ -3,6 +3,7 @@
 import unittest
 import uuid
 from itertools import islice
+from typing import Any
 
 from harness import ClusterTest, seats, small_manifest
 
@@ -33,12 +34,13 @@ class Corrections(ClusterTest):
 
     def test_added_seats_are_known_to_every_gateway_and_stream(self) -> None:
         event = self.create()
-        sheet = "section,row,first,last,standing,tier\nStalls,B,1,12,,full\nFloor,,,,1200,cheap\n"
+        sheet = ("section,row,first,last,standing,tier\nStalls,A,1,10,,full\nStalls,B,1,12,,full\n"
+                 "Floor,,,,1200,cheap\n")
         with self.gateway() as (other, _), other.stream(f"{event}/changes/stream") as messages:
             dry = self.operator.post(f"{event}/imports?dry_run=true", sheet)
             self.assertEqual([dry[name] for name in ("added_seats", "added_standing",
-                                                     "seats_already_there", "seats_not_listed")],
-                             [2, 200, 10, 10])
+                                                     "seats_already_there")],
+                             [2, 200, 20])
             self.assertEqual(other.get(event)["revision"], 0)
             with self.gateway() as (stale, _):
                 stale.get(event)
@@ -55,6 +57,58 @@ class Corrections(ClusterTest):
         fewer = self.operator.post(f"{event}/imports", sheet.replace("1200", "5"))
         self.assertEqual(fewer.problem, (409, "mismatch", "not_done"))
         self.assertIn("none can be removed", fewer["detail"])
+
+    def import_event(self, sheet: str) -> str:
+        created = self.operator.post(f"/v1/imports?name={uuid.uuid4()}&default_price=1", sheet)
+        return f"/v1/events/{created['event']}"
+
+    def test_a_file_that_lacks_places_is_refused_with_their_names(self) -> None:
+        head = "section,row,first,last,standing\n"
+        event = self.import_event(head + "1.10,A,1,3,\nStalls,A,1,2,\n3-4,,,,9\n")
+        spoilt = head + "1.1,A,1,3,\nStalls,A,1,4,\n46115,,,,9\n"
+        for query, key in (("?dry_run=true", None), ("", None), ("", "key")):
+            refused = self.operator.post(f"{event}/imports{query}", spoilt, key)
+            self.assertEqual(refused.problem, (409, "mismatch", "not_done"))
+            self.assertEqual((refused["rows_not_listed"], refused["pools_not_listed"]), (
+                [{"section": "1.10", "row": "A", "first": "1", "last": "3", "count": 3}], ["3-4"]))
+        mended = spoilt.replace("1.1", "1.10").replace("46115", "3-4") + "Box,A,1,1,\n"
+        self.assertEqual(self.operator.post(f"{event}/imports", mended)["added_seats"], 3)
+        self.assertEqual(self.operator.post(f"{event}/imports", spoilt, "key").text, refused.text)
+
+    def test_a_file_of_new_places_needs_the_confirmation_of_its_own_dry_run(self) -> None:
+        event = self.import_event("section,row,seat\nS,A,1\n")
+
+        def add(rows: str, query: str, key: str | None = None) -> Any:
+            sheet = "section,row,seat\n" + "".join(f"S,{row},1\n" for row in rows)
+            return self.operator.post(f"{event}/imports?{query}", sheet, key)
+
+        dry = "only_new=true&dry_run=true"
+        for_b, for_c = (f"confirm={add(row, dry)['confirmation']}" for row in "BC")
+        self.assertEqual(add("B", "only_new=true").problem, (400, "invalid", "not_done"))
+        self.assertIn("lists 1 of the event's seats", add("AB", dry)["detail"])
+        self.assertIn("for another file", add("B", for_c)["detail"])
+        added = add("B", for_b, "key")
+        self.assertEqual((added["added_seats"], add("B", for_b, "key").text), (1, added.text))
+        self.assertEqual(add("C", for_c).problem, (409, "mismatch", "not_done"))
+        self.assertEqual(self.sale.get(event)["total"]["free"], 2)
+
+    def test_a_file_still_matches_the_event_that_joined_its_sides(self) -> None:
+        def joined(rows: str) -> dict[str, Any]:
+            return {"tiers": [{"name": "t", "price": 100}], "sections": [{"name": "S", "rows": [
+                {"label": row, "tier": "t", "seats": list("1324")} for row in rows]}]}
+
+        def sheet(rows: str) -> str:
+            return "section,row,seat,tier,price\n" + "".join(
+                f"S,{row},{seat},t,1\n" for row in rows for seat in "1324")
+
+        post = self.operator.post
+        first = post("/v1/events", {"name": "opera", "manifest": joined("A")}, "opera")
+        self.assertEqual(post("/v1/imports?name=opera", sheet("A"), "opera").text, first.text)
+        self.assertEqual(post("/v1/imports?name=opera", sheet("A"))["event"], first["event"])
+        self.assertEqual(post("/v1/imports?name=opera", sheet("B"))["code"], "name_taken")
+        added = post("/v1/events/opera/seats", {"manifest": joined("AB")}, "more")
+        self.assertEqual(post("/v1/events/opera/imports", sheet("AB"), "more").text, added.text)
+        self.assertEqual(post("/v1/events/opera/imports", sheet("ABC"))["added_seats"], 4)
 
     def test_a_spreadsheet_keeps_wheelchair_places_from_the_best_two(self) -> None:
         sheet = ("Section,Row,Seat,Price,Accessible,Channel\nS,A,1,5,yes,\nS,A,2,5,yes,\n"

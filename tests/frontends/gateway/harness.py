@@ -178,6 +178,10 @@ class ClusterTest(unittest.TestCase):
         body = {"name": str(uuid.uuid4()), "manifest": manifest or small_manifest(), **more}
         return f"/v1/events/{self.operator.post('/v1/events', body)['event']}"
 
+    def add_new(self, path: str, places: Any) -> Answer:
+        dry = self.operator.post(f"{path}?only_new=true&dry_run=true", places)
+        return self.operator.post(f"{path}?only_new=true&confirm={dry['confirmation']}", places)
+
     def gateway_command(self, *flags: Any, config: Any = None, threads: int = 2) -> list[Any]:
         config = config or self.folder / "cluster.toml"
         return ["gateway", "-c", config, "--threads", threads, *flags]

@@ -61,7 +61,7 @@ class Page(PageTest):
         self.operator.post(f"{event}/block", {"areas": [{"section": "Stalls"}]})
         eventually(lambda: self.spot("blocked"))
         self.operator.post(f"{event}/amend", {"prices": [{"tier": "full", "price": 7000}]})
-        self.operator.post(f"{event}/imports", "section,row,seat,tier\nStalls,C,1,full\n")
+        self.add_new(f"{event}/imports", "section,row,seat,tier\nStalls,C,1,full\n")
         self.click_seat("free")
         self.see("#basket", "Stalls, row C, seat 1")
         self.see("#total", "70.00")

@@ -234,9 +234,15 @@ TEST_F(OnSale, AnEventIsCorrectedWhileItSells) {
   ask("event erase-payload gala ord_1");
   EXPECT_EQ(ask("order gala ord_1").at("erased"), true);
 
-  write("more.csv", "section,row,first,last,tier\nStalls,A,1,14,Premium\n");
-  EXPECT_HAS(run("event add-seats gala --csv more.csv --dry-run").out, "Stalls   A    13     14");
-  EXPECT_EQ(ask("event add-seats gala --csv more.csv").at("added_seats"), 2);
+  write("more.csv", "section,row,first,last,tier\nStalls,A,13,14,Premium\n");
+  const std::string add = "event add-seats gala --csv more.csv";
+  for (const char* flags : {"", " --dry-run", " --key k"})
+    EXPECT_HAS(run(add + flags + " --json").out, R"("pools_not_listed":["Floor"])");
+  EXPECT_HAS(run(add + " --only-new --json").out, "needs a dry run");
+  EXPECT_HAS(run(add + " --confirm 1 --json").out, "for another file");
+  EXPECT_HAS(run(add + " --only-new --dry-run").out, "Stalls   A    13     14");
+  const std::string confirmation = field("confirmation", add + " --only-new --dry-run");
+  EXPECT_EQ(ask(add + " --only-new --confirm " + confirmation).at("added_seats"), 2);
   EXPECT_EQ(
       ask("event set-aside gala house --seats Stalls A 13 14 --standing Floor 5").at("places"), 7);
   EXPECT_EQ(ask("hold gala --buyer 2 --best 2 --channel house").at("total"), 19800);

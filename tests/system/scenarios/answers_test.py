@@ -130,7 +130,9 @@ def test_a_bad_file_is_not_done_only_if_no_try_can_have_taken_it():
         )] + [cluster.json(*add, check=False)["outcome"]]
 
     promise(outcomes("k") == ["not_done", "unknown", "not_done", "not_done"], outcomes("k"))
-    web("POST", GALA + "/imports", HEAD + "S,B,1,t,1\n")
+    more = HEAD + "S,B,1,t,1\n"
+    dry = web("POST", GALA + "/imports?only_new=true&dry_run=true", more)[1]
+    web("POST", f"{GALA}/imports?confirm={dry['confirmation']}", more)
     promise(outcomes("k") == ["not_done", "unknown", "unknown", "unknown"], outcomes("k"))
     promise(outcomes(None) == ["not_done"] * 4, outcomes(None))
 

@@ -16,6 +16,9 @@ struct Corrections : testing::Test, Rig {
   Manifest manifest() {
     return unpack(get<PackedManifest>(ReadManifest{}).bytes).value_or(Manifest{});
   }
+  AddSeats confirmed(const Manifest& places) {
+    return {pack(places), Listing::kOnlyNew, confirmation_of(manifest(), places)};
+  }
   SeatRuns best(uint16_t count, std::string channel = {}, std::optional<uint16_t> section = {}) {
     return get<Held>(HoldBest{.count = count, .section = section, .channel = std::move(channel)})
         .places.seats;
@@ -46,10 +49,10 @@ TEST_F(Corrections, AddedSeatsJoinTheirSectionAndMoveNoOthers) {
   create(first);
   const OrderId order = buy(hold(1, {0, 3})).order;
   Manifest wanted = grid_manifest(2, 2, 2, 8, kPriceAsItIs);
-  wanted.sections.pop_back();
+  wanted.sections.back().rows.pop_back();
   const Difference found = compare::difference(SeatIndex(first), wanted);
-  EXPECT_EQ(std::tuple(found.seats_present, found.seats_absent, found.seats_differing),
-            std::tuple(2, 2, 0));
+  EXPECT_EQ(std::tuple(found.seats_present, found.unlisted.seats, found.seats_differing),
+            std::tuple(4, 0, 0));
   EXPECT_EQ(get<Amended>(AddSeats{pack(wanted)}), (Amended{1, 2, 3}));
   EXPECT_EQ(get<Amended>(AddSeats{pack(wanted)}), (Amended{1, 0, 0}));
   restart();
@@ -58,14 +61,15 @@ TEST_F(Corrections, AddedSeatsJoinTheirSectionAndMoveNoOthers) {
   EXPECT_EQ(get<api::Order>(ReadOrder{order}).places.seats, (SeatRuns{{0, 3}}));
   EXPECT_EQ(total(), (Counts{9, 2, 3, 0}));
 
-  EXPECT_EQ(status(AddSeats{pack(grid_manifest(1, 1000, 250, 0, 100))}), Status::kMismatch);
-  Manifest misspelt = grid_manifest(1, 1, 1, 0, 100);
-  misspelt.sections[0].name = "s1";
-  EXPECT_EQ(status(AddSeats{pack(misspelt)}), Status::kMismatch);
-  misspelt.sections[0] = {"S1", {{"1", 0, {"01"}}}};
-  EXPECT_EQ(status(AddSeats{pack(misspelt)}), Status::kMismatch);
-  EXPECT_EQ(status(AddSeats{pack(grid_manifest(1, 1, 1, 7, 100))}), Status::kMismatch);
-  EXPECT_EQ(status(AddSeats{pack(grid_manifest(3, 1, 1, 0, 99))}), Status::kMismatch);
+  Manifest more = grid_manifest(1, 1000, 250, 0, 100);
+  more.sections[0].name = "S3";
+  EXPECT_EQ(status(confirmed(more)), Status::kMismatch);
+  more.sections[0] = {"s1", {{"1", 0, {"1"}}}};
+  EXPECT_EQ(status(confirmed(more)), Status::kMismatch);
+  more.sections[0] = {"S1", {{"1", 0, {"01"}}}};
+  EXPECT_EQ(status(confirmed(more)), Status::kMismatch);
+  EXPECT_EQ(call(AddSeats{pack(grid_manifest(2, 2, 2, 7, 100))}), Result(Status::kMismatch));
+  EXPECT_EQ(call(AddSeats{pack(grid_manifest(3, 2, 2, 8, 99))}), Result(Status::kMismatch));
 }
 
 Manifest one_seat(std::string section, std::string row, std::string seat) {
@@ -74,27 +78,60 @@ Manifest one_seat(std::string section, std::string row, std::string seat) {
 
 TEST_F(Corrections, ASeatThatIsSpeltAnotherWayIsNotAddedAgain) {
   create(one_seat("Parterre Süd", "Ñ", "A01"));
-  ASSERT_EQ(get<Amended>(AddSeats{pack(one_seat("101.0", "1.0", "1.0"))}).seats, 1);
+  ASSERT_EQ(get<Amended>(confirmed(one_seat("101.0", "1.0", "1.0"))).seats, 1);
   for (const Manifest& respelt :
        {one_seat("PARTERRE SÜD", "Ñ", "A01"), one_seat("Parterre\u00A0Su\u0308d", "Ñ", "A01"),
         one_seat("Parterre Süd", "ñ", "A02"), one_seat("Parterre Süd", "Ñ", "A1"),
         one_seat("101", "1", "1"), one_seat("101.0", "1", "2"), one_seat("101.0", "1.0", "1")}) {
-    EXPECT_EQ(status(AddSeats{pack(respelt)}), Status::kMismatch) << respelt.sections[0].name;
+    EXPECT_EQ(status(confirmed(respelt)), Status::kMismatch) << respelt.sections[0].name;
   }
-  EXPECT_EQ(get<Amended>(AddSeats{pack(one_seat("Parterre Süd", "N", "A01"))}).seats, 1);
+  EXPECT_EQ(get<Amended>(confirmed(one_seat("Parterre Süd", "N", "A01"))).seats, 1);
   EXPECT_EQ(total().free, 3);
+}
+
+TEST_F(Corrections, ASpoiltLabelIsMissingFromTheWholeVenue) {
+  Manifest venue{{{"standard", 100}}};
+  for (const char* name : {"Stalls", "Süd", "3-4", "1.10", "Ł"})
+    venue.sections.push_back({name, {{"A", 0, {"1", "2"}}}});
+  venue.pools.push_back({"5-6", 0, 9});
+  create(venue);
+  SeatNumber first = 0;
+  for (const char* name : {"StallsÂ", "SĂŒd", "3.IV", "1.1", "L"}) {
+    Manifest spoilt = venue;
+    spoilt.sections[first / 2].name = name;
+    EXPECT_EQ(call(AddSeats{pack(spoilt)}), Result(Unlisted{2, {{first, 2}}})) << name;
+    EXPECT_EQ(call(AddSeats{pack(spoilt), Listing::kUnstated}), Result(Status::kMismatch));
+    first += 2;
+  }
+  venue.pools[0].name = "46178";
+  EXPECT_EQ(call(AddSeats{pack(venue)}), Result(Unlisted{.pools = {0}}));
+  EXPECT_EQ(total().free, 19);
+}
+
+TEST_F(Corrections, AConfirmationIsForOneLayoutAndOneFile) {
+  create(one_seat("S", "A", "1"));
+  const AddSeats second = confirmed(one_seat("S", "B", "1"));
+  const AddSeats third = confirmed(one_seat("S", "C", "1"));
+  EXPECT_EQ(status(AddSeats{second.packed_manifest, Listing::kOnlyNew}), Status::kMismatch);
+  EXPECT_EQ(status(AddSeats{second.packed_manifest, Listing::kOnlyNew, third.confirmation}),
+            Status::kMismatch);
+  EXPECT_EQ(status(confirmed(one_seat("S", "A", "1"))), Status::kMismatch);
+  get<Amended>(Amend{.max_per_buyer = 3});
+  EXPECT_EQ(get<Amended>(second).seats, 1);
+  EXPECT_EQ(status(third), Status::kMismatch);
 }
 
 TEST_F(Corrections, ALoggedAdditionKeepsItsEffect) {
   create(one_seat("Süd", "A", "1"));
   format = 2;
-  EXPECT_EQ(get<Amended>(AddSeats{pack(one_seat("SÜD", "A", "1"))}).seats, 1);
-  EXPECT_EQ(get<Amended>(AddSeats{pack(one_seat("Süd", "a", "2"))}).seats, 1);
-  EXPECT_EQ(status(AddSeats{pack(one_seat("Süd", "a", "01"))}), Status::kMismatch);
+  EXPECT_EQ(get<Amended>(AddSeats{pack(one_seat("SÜD", "A", "1")), Listing::kUnstated}).seats, 1);
+  EXPECT_EQ(get<Amended>(AddSeats{pack(one_seat("Süd", "a", "2")), Listing::kUnstated}).seats, 1);
+  EXPECT_EQ(status(AddSeats{pack(one_seat("Süd", "a", "01")), Listing::kUnstated}),
+            Status::kMismatch);
   format = 3;
   // Both spellings are the event's own by now.
-  EXPECT_EQ(get<Amended>(AddSeats{pack(one_seat("SÜD", "A", "2"))}).seats, 1);
-  EXPECT_EQ(get<Amended>(AddSeats{pack(one_seat("Süd", "a", "3"))}).seats, 1);
+  EXPECT_EQ(get<Amended>(AddSeats{pack(one_seat("SÜD", "A", "2")), Listing::kUnstated}).seats, 1);
+  EXPECT_EQ(get<Amended>(AddSeats{pack(one_seat("Süd", "a", "3")), Listing::kUnstated}).seats, 1);
 }
 
 TEST_F(Corrections, AnOldFileGivesNoPlacesToAChannelThatHasChanged) {
@@ -115,7 +152,7 @@ TEST_F(Corrections, AnOldFileGivesNoPlacesToAChannelThatHasChanged) {
   }
   EXPECT_EQ(total(), (Counts{1061, 0, 0, 0}));
   format = 2;
-  EXPECT_EQ(get<Amended>(AddSeats{pack(floor(900, 210))}).standing, 50);
+  EXPECT_EQ(get<Amended>(AddSeats{pack(floor(900, 210)), Listing::kUnstated}).standing, 50);
   EXPECT_EQ(total(), (Counts{1061, 0, 0, 50}));
 }
 

@@ -127,13 +127,36 @@ TEST(Meaning, ARowWithACapacityIsNotStandingRoom) {
 TEST(Meaning, SeatsThatAreLeftOutBreakARow) {
   for (const std::string runs :
        {"1|7 8", "1 2|4 5", "1 2|4", "1|3 4", "9 8|5 4", "1 3 5", "1 3", "1 3|9 11", "1 2 3|7|9",
-        "5 3 1 2 4 6", "1 3 5 6 4 2", "5 3 1|101 102|2 4 6", "A1 A2|A9", "A B|F", "11 12 12A 13",
-        "1|10 11|2 3"}) {
+        "5 3 1 2 4 6", "5 3 1|101 102|2 4 6", "A1 A2|A9", "A B|F", "11 12 12A 13", "1|10 11|2 3"}) {
     std::string seats = runs;
     std::ranges::replace(seats, '|', ' ');
     EXPECT_EQ(runs_of(row_of(seats)), runs);
   }
   EXPECT_EQ(runs_of("section,row,seat,run\nS,A,12,left\nS,A,14,left\nS,A,15,left"), "12 14 15");
+}
+
+TEST(Meaning, OddAndEvenSidesMeetOnlyWhereTheNumbersStart) {
+  for (const std::string runs : {"1 3|2 4",         "2 4|1 3",
+                                 "4 2|3 1",         "3 1|4 2",
+                                 "1 3|2",           "2 4 6|7 9",
+                                 "9 7|6 4 2",       "2 4 6|7 9 11",
+                                 "2 4|5 7",         "2 4 6|7",
+                                 "1|2 4 6",         "1 3 5|6 4 2",
+                                 "1 3 5|4 2",       "9 7 5|6 8",
+                                 "5 3|2 4",         "1 3 5|6 8 10|11 13",
+                                 "A1 A3|A2 A4",     "01 03|02 04",
+                                 "1L 3L|2R 4R",     "A C|B D",
+                                 "2 4|10 12|13 15", "5 3 1 2 4",
+                                 "4 2 1 3 5",       "3 1 2",
+                                 "2 1 3",           "105 103 101 102 104",
+                                 "3L 1L 2R 4R",     "3 1 2 4 6|7 9",
+                                 "1 2|4|6 7",       "1 2|4 5|7 8"}) {
+    std::string seats = runs;
+    std::ranges::replace(seats, '|', ' ');
+    EXPECT_EQ(runs_of(row_of(seats)), runs);
+  }
+  EXPECT_EQ(runs_of("section,row,seat,run\nS,A,1,a\nS,A,3,a\nS,A,4,a\nS,A,2,a"), "1 3 4 2");
+  EXPECT_EQ(runs_of("section,row,seat,tier\nS,A,1,x\nS,A,3,y\nS,A,2,y\nS,A,4,x"), "1|3|2|4");
 }
 
 TEST(Meaning, WhatASpreadsheetDidToALabelIsUndoneOrRefused) {
@@ -327,13 +350,7 @@ TEST(Meaning, ErrorsListsAndDatesOfOtherFormsAreNoLabels) {
   EXPECT_EQ(load("section,capacity\n20 June,500").pools.size(), 1U);
 }
 
-TEST(Meaning, AnAreaOfTheEventDoesNotComeBackAsADate) {
-  const std::string head = "section,row,seat,capacity,price\n";
-  const std::string venue = head + "1-2,A,1,,5\nOUT-1,A,1,,5\n3-4,,,7,5\n20 June,,,90,5\n";
-  const ImportOptions adding = options_for_adding_to(load(venue));
-  EXPECT_EQ(problems(venue + "21 June,,,80,5", adding), "");
-  for (const std::string line : {"02-Jan,A,1,,5", "4-Mar,,,7,5", "3/4/2031,,,7,5", "20-Jun,,,90,5"})
-    EXPECT_NE(problems(head + line, adding).find("could be a date"), std::string::npos) << line;
+TEST(Meaning, AreasOfOneSizeAreNoTotal) {
   EXPECT_EQ(load("section,capacity,price\nGarden,200,20\nHouse,200,30").pools.size(), 2U);
 }
 
@@ -476,61 +493,6 @@ TEST(Headings, ARefusalNamesTheColumnOrTheCell) {
            {"Section,Capacity\nFloor,0", "line 2: the number of standing places \"0\""},
        }) {
     EXPECT_SAYS(text, cause);
-  }
-}
-
-TEST(Meaning, ARowOrASeatAndItsDateInAnyLanguageAreNotBothOnSale) {
-  const auto adding = [](const std::string& present, const std::string& added) {
-    const std::string header = "section,row,seat\n";
-    return problems(header + added, options_for_adding_to(load(header + present)));
-  };
-  for (const auto& [typed, made] : Cases{{"S,A,3-4\nS,A,3-6", "S,A,03.Nis\nS,A,03.Haz"},
-                                         {"S,3-4,1\nS,3-6,1", "S,3-Απρ,1\nS,3-Ιουν,1"}}) {
-    EXPECT_PRED_FORMAT2(testing::IsSubstring, "made a date of", adding(typed, made));
-    EXPECT_PRED_FORMAT2(testing::IsSubstring, "made a date of", adding(made, typed));
-    EXPECT_EQ(adding(typed, typed), "");
-    EXPECT_EQ(adding(made, made), "");
-  }
-  const std::string rows = "S,3-4,1\nS,3-6,1";
-  for (const std::string& added :
-       {std::string("T,3-Left,1"), {"S,7-Left,1"}, rows + "\nS,3-Left,1"}) {
-    EXPECT_EQ(adding(rows, added), "");
-  }
-}
-
-TEST(Meaning, AnAreaAndTheDateMadeOfItAreNotBothOnSale) {
-  const auto adding = [](const std::string& present, const std::string& added) {
-    const std::string header = "section,capacity,price\n";
-    return problems(header + added + ",5,1",
-                    options_for_adding_to(load(header + present + ",5,1")));
-  };
-  for (const auto& [label, date] : Cases{
-           {"MAR1", "01-Mar"},   {"2JUN", "2-Jun"},       {"OCT45", "Oct-45"},  {"1-2", "02-Jan"},
-           {"3-4", "3月4日"},    {"3/4", "2031年3月4日"}, {"3-4", "03월 04일"}, {"3-4", "03.Nis"},
-           {"3-4", "3-Απρ"},     {"3-4", "03.huhti"},     {"1-2020", "Jan-20"}, {"10-40", "Okt 40"},
-           {"10-40", "Eki.40"},  {"3-4", "03-04-31"},     {"1:10", "01:10:00"}, {"3-4", "03.IV"},
-           {"12-3", "12.III"},   {"3-4", "03-Thg4"},      {"3-4", "03-เม.ย."},  {"1 P", "13:00"},
-           {"12 A", "00:00:00"}, {"1 A", "1:00 AM"}}) {
-    EXPECT_PRED_FORMAT2(testing::IsSubstring, "a spreadsheet made of", adding(label, date));
-    EXPECT_PRED_FORMAT2(testing::IsSubstring, "a spreadsheet turned into", adding(date, label));
-  }
-  for (const auto& [present, added] : Cases{{"MAR1", "MAR2"},
-                                            {"MAR1", "OCT1"},
-                                            {"A1", "01-Mar"},
-                                            {"01-Mar", "Box 1"},
-                                            {"1-2", "1-3"},
-                                            {"3月4日", "3月5日"},
-                                            {"3-4", "3月5日"},
-                                            {"3-4", "Box 3"},
-                                            {"3-4", "Box-3"},
-                                            {"3-4", "3-B"},
-                                            {"3-4", "5-Left"},
-                                            {"3-4", "3-4-1"},
-                                            {"10:00", "10:30"},
-                                            {"10:00 AM", "11:00 AM"},
-                                            {"1 A", "1 B"},
-                                            {"10", "10:00"}}) {
-    EXPECT_EQ(adding(present, added), "");
   }
 }
 

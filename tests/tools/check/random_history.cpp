@@ -102,6 +102,31 @@ class RandomSale : AnswerSink {
     return manifest;
   }
 
+  api::AddSeats draw_add_seats(api::EventId event) {
+    const Bytes read = encode(api::Command{api::ReadManifest{}});
+    service_->read({.scope = event, .command = read}, {}, *this);
+    const api::Result result = decode<api::Result>(answer_.result).value();
+    const auto* packed = std::get_if<api::PackedManifest>(&result);
+    api::Manifest places = draw_addition();
+    if (packed == nullptr || one_in(5))
+      return {one_in(4) ? Bytes{1} : pack(places), static_cast<api::Listing>(below(4))};
+
+    const api::SeatIndex index = index_of(*packed);
+    api::Section& section = places.sections[0];
+    for (api::Row& row : section.rows) {
+      std::erase_if(row.seats, [&](const std::string& seat) {
+        return index.find({section.name, row.label, seat}).has_value();
+      });
+      if (row.seats.empty()) row.seats.push_back(std::to_string(counter_));
+    }
+    if (one_in(2))
+      return {pack(places), api::Listing::kOnlyNew, confirmation_of(index.manifest(), places)};
+    api::Manifest whole = index.manifest();
+    whole.sections.push_back(section);
+    whole.pools[0].capacity += below(3);
+    return {pack(whole)};
+  }
+
   std::string draw_channel() {
     return one_in(30) ? "" : std::string(1, static_cast<char>('a' + below(3)));
   }
@@ -122,13 +147,13 @@ class RandomSale : AnswerSink {
     return pools;
   }
 
-  api::Command draw_correction(api::OrderId order) {
+  api::Command draw_correction(api::EventId event, api::OrderId order) {
     const api::SeatRuns seats = one_in(2) ? draw_seats() : api::SeatRuns{};
     const uint32_t kind = below(100);
     if (kind < 12) return api::Block{seats, "off", draw_areas(), draw_pools(), one_in(2)};
     if (kind < 35)
       return api::Unblock{one_in(4) ? seats : api::SeatRuns{}, draw_areas(), draw_pools()};
-    if (kind < 45) return api::AddSeats{one_in(20) ? Bytes{1} : pack(draw_addition())};
+    if (kind < 45) return draw_add_seats(event);
     if (kind < 55) return api::ErasePayload{order};
     if (kind < 65)
       return api::OpenChannel{draw_channel(), one_in(2) ? seats : api::SeatRuns{}, draw_areas()};
@@ -179,7 +204,7 @@ class RandomSale : AnswerSink {
     const api::Held held = draw_from(holds_[event]);
     const api::Order order = draw_from(orders_[event]);
     const api::BuyerId buyer = below(20);
-    if (corrects_ && one_in(8)) return draw_correction(order.id);
+    if (corrects_ && one_in(8)) return draw_correction(event, order.id);
     const std::string channel = corrects_ && one_in(3) ? draw_channel() : "";
     const uint32_t kind = below(100);
     if (kind < 25) {

@@ -9,6 +9,7 @@
 #include "tessera/tickets/compare/difference.h"
 #include "tessera/tickets/json/commands.h"
 #include "tessera/tickets/json/manifest.h"
+#include "tessera/tickets/json/proposal.h"
 #include "tessera/tickets/manifest/cells.h"
 
 namespace tessera::cli {
@@ -30,6 +31,8 @@ struct CreateFlags {
   uint64_t expected_demand = 0;
   std::optional<GroupId> group;
   bool dry_run = false;
+  bool only_new = false;
+  std::optional<std::string> confirm;
   bool list_seats = false;
 };
 
@@ -102,31 +105,44 @@ void put_ignored(json::Object& out, const manifest::Import& import) {
       json::Array(import.ignored_columns.begin(), import.ignored_columns.end());
 }
 
+json::Proposal proposal_of(const CreateFlags& flags) {
+  json::Value given = json::Object{{"dry_run", flags.dry_run}, {"only_new", flags.only_new}};
+  if (flags.confirm) given.get_object()["confirm"] = *flags.confirm;
+  json::Fields fields(given);
+  return json::read_proposal(fields);
+}
+
 void add_seats(SaleSession& session, const CreateFlags& flags) {
+  const json::Proposal proposal = proposal_of(flags);
   const api::SeatIndex& event = session.index();
   const manifest::Import import =
       import_of(flags, manifest::options_for_adding_to(event.manifest()));
   refuse_if_any(session, import.problems, !flags.dry_run && event.revision() > 0);
-  json::Object out{{"dry_run", true}};
+  json::Object out;
   if (!flags.dry_run) {
     // It is sent even if it seems to have problems, since it may be the retry of one that had none.
     // The errors below are the event's as it is now, and a repeat must give the first answer.
     const bool may_be_repeat = session.has_key();
-    const client::Reply reply = session.try_call(api::AddSeats{api::pack(import.manifest)});
-    if (!reply.is(api::Status::kMismatch) || may_be_repeat) {
+    client::Reply reply = session.try_call(proposal.command_for(import.manifest));
+    if (reply.is(api::Status::kIdReused) && import.older_reading)
+      reply = session.try_call(proposal.command_for(*import.older_reading));
+    if (reply.result != api::Result{api::Status::kMismatch} || may_be_repeat) {
       out = session.to_json(session.require_done(reply));
       put_ignored(out, import);
       return session.print(out);
     }
   }
-  const api::Difference difference = compare::difference(event, import.manifest);
-  if (!flags.dry_run || !difference.problems.empty()) {
-    json::Array errors;
+  api::Difference difference = compare::difference(event, import.manifest, proposal.listing);
+  proposal.check_confirmation(event.manifest(), import.manifest, difference.problems);
+  if (!flags.dry_run || !difference.problems.empty() || difference.unlisted.any()) {
+    json::Array& errors = out["errors"].emplace_array();
     for (const std::string& problem : difference.problems)
       errors.push_back(json::Object{{"message", json::utf8_only(problem)}});
-    session.refuse(api::Status::kMismatch, "the file does not fit the event", {{"errors", errors}});
+    out["detail"] = "the file does not fit the event";
+    if (difference.unlisted.any()) json::write_unlisted(out, difference.unlisted, event);
+    session.report(client::rejection(api::Status::kMismatch), out);
   }
-  json::write_difference(out, difference, event.manifest());
+  proposal.write_dry_run(out, difference, event.manifest(), import.manifest);
   put_ignored(out, import);
   session.print(out);
 }
@@ -140,8 +156,14 @@ void create(SaleSession& session, const CreateFlags& flags) {
 
   json::Object out;
   if (!flags.dry_run) {
-    out = session.to_json(session.require_done(session.client().create_event(
-        {flags.name, import.manifest, flags.expected_demand, flags.group, session.timeout()})));
+    out = session.to_json(
+        session.require_done(session.client().create_event({flags.name,
+                                                            import.manifest,
+                                                            flags.expected_demand,
+                                                            flags.group,
+                                                            session.timeout(),
+                                                            {},
+                                                            import.older_reading})));
   }
   json::write_summary(out, import.manifest);
   put_ignored(out, import);
@@ -188,12 +210,16 @@ void add_event_create(CLI::App& event) {
   command.add_flag("--dry-run", flags->dry_run, "Only check the venue; needs no cluster");
   command.add_flag("--list-seats", flags->list_seats, "Also print every row's seats");
 
-  CLI::App& adding = SaleSession::add(
-      event, "add-seats", "Add the places that a spreadsheet has and the event lacks",
-      SaleSession::Kind::kKeyed, KeyKind::kOperator,
-      [flags](SaleSession& session) { add_seats(session, *flags); });
+  CLI::App& adding =
+      SaleSession::add(event, "add-seats", "Add the new places in a spreadsheet of the whole venue",
+                       SaleSession::Kind::kKeyed, KeyKind::kOperator,
+                       [flags](SaleSession& session) { add_seats(session, *flags); });
   add_sheet_flags(adding, *flags)->required();
   adding.add_flag("--dry-run", flags->dry_run, "Only show the difference");
+  adding.add_flag("--only-new", flags->only_new,
+                  "The file has only new places; needs --dry-run, and then --confirm");
+  adding.add_option("--confirm", flags->confirm,
+                    "The confirmation that the dry run of --only-new printed");
 }
 
 }  // namespace tessera::cli

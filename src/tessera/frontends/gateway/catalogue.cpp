@@ -7,6 +7,7 @@
 #include "tessera/tickets/json/build.h"
 #include "tessera/tickets/json/commands.h"
 #include "tessera/tickets/json/manifest.h"
+#include "tessera/tickets/json/proposal.h"
 #include "tessera/tickets/manifest/import.h"
 
 namespace tessera::gateway {
@@ -16,7 +17,7 @@ constexpr std::string_view kPricePrefix = "price.";
 
 struct Draft {
   client::NewEvent event;
-  bool dry_run = false;
+  json::Proposal proposal;  // For a new event, only whether it is a dry run.
   bool is_spreadsheet = false;
   std::vector<manifest::Problem> problems;
   std::vector<std::string> ignored_columns;
@@ -33,10 +34,14 @@ void read_placement(json::Fields& fields, client::NewEvent& event) {
   if (fields.has("group")) event.group = fields.number<GroupId>("group");
 }
 
+json::Proposal proposal_of(const Call& call, json::Fields& query) {
+  return call.event ? json::read_proposal(query) : json::Proposal{query.flag("dry_run")};
+}
+
 Draft read_json(const Call& call) {
   Draft draft;
   json::Fields query = call.query_fields();
-  draft.dry_run = query.flag("dry_run");
+  draft.proposal = proposal_of(call, query);
   query.finish();
 
   const json::Value parsed = json::parse(call.exchange->request().body);
@@ -55,7 +60,7 @@ Draft read_json(const Call& call) {
 Draft read_csv(const Call& call) {
   Draft draft{.is_spreadsheet = true};
   json::Fields query = call.query_fields();
-  draft.dry_run = query.flag("dry_run");
+  draft.proposal = proposal_of(call, query);
   manifest::ImportOptions options;
   if (call.event) {
     options = manifest::options_for_adding_to(call.event->index.manifest());
@@ -75,6 +80,7 @@ Draft read_csv(const Call& call) {
 
   manifest::Import import = manifest::import_csv(call.exchange->request().body, options);
   draft.event.manifest = std::move(import.manifest);
+  draft.event.older_reading = std::move(import.older_reading);
   draft.problems = std::move(import.problems);
   draft.ignored_columns = std::move(import.ignored_columns);
   draft.ignored_lines = std::move(import.ignored_lines);
@@ -104,7 +110,7 @@ http::Response dry_run_response(const Draft& draft, json::Object body) {
 }
 
 bool may_be_imported(const Call& call, const Draft& draft) {
-  return call.key && draft.is_spreadsheet && !draft.dry_run;
+  return call.key && draft.is_spreadsheet && !draft.proposal.dry_run;
 }
 
 // An event to create, the final answer, or a bad file that an earlier try may have imported.
@@ -113,7 +119,7 @@ using Prepared = std::variant<client::PackedEvent, http::Response, Draft>;
 Prepared prepare(const Call& call, Draft draft) {
   if (!draft.problems.empty())
     return may_be_imported(call, draft) ? Prepared(std::move(draft)) : refuse(call, draft, false);
-  if (draft.dry_run) {
+  if (draft.proposal.dry_run) {
     json::Object body{{"name", draft.event.name}};
     json::write_summary(body, draft.event.manifest);
     return dry_run_response(draft, std::move(body));
@@ -148,21 +154,47 @@ void serve_draft(const SharedCall& call, Draft (*read)(const Call&)) {
 struct Addition {
   api::AddSeats command;
   std::string problems;
+  std::optional<api::AddSeats> older_reading;
 };
 
 std::variant<Addition, http::Response> prepare_addition(const Call& call, Draft draft) {
   const Event& event = *call.event;
   if (!draft.problems.empty())
     return refuse(call, draft, may_be_imported(call, draft) && event.index.revision() > 0);
-  const api::Difference difference = compare::difference(event.index, draft.event.manifest);
-  if (!draft.dry_run) {
-    return Addition{{api::pack(draft.event.manifest)}, absl::StrJoin(difference.problems, "; ")};
+  const json::Proposal& proposal = draft.proposal;
+  const api::Manifest& wanted = draft.event.manifest;
+  api::Difference difference = compare::difference(event.index, wanted, proposal.listing);
+  proposal.check_confirmation(event.index.manifest(), wanted, difference.problems);
+  if (!proposal.dry_run) {
+    Addition addition{proposal.command_for(wanted), absl::StrJoin(difference.problems, "; ")};
+    if (draft.event.older_reading)
+      addition.older_reading = proposal.command_for(*draft.event.older_reading);
+    return addition;
+  }
+  json::Object body{{"event", json::event_text(event.id)}};
+  if (difference.unlisted.any()) {
+    json::write_unlisted(body, difference.unlisted, event.index);
+    return to_response(problem_of(api::Status::kMismatch), body);
   }
   for (const std::string& problem : difference.problems) draft.problems.push_back({0, problem});
   if (!draft.problems.empty()) return refuse(call, draft, false);
-  json::Object body{{"event", json::event_text(event.id)}, {"dry_run", true}};
-  json::write_difference(body, difference, event.index.manifest());
+  proposal.write_dry_run(body, difference, event.index.manifest(), wanted);
   return dry_run_response(draft, std::move(body));
+}
+
+void send_addition(const SharedCall& call, Addition addition) {
+  client::Request request{
+      .event = call->event->id, .command = std::exchange(addition.command, {}), .id = call->key};
+  call->services.operators->submit(std::move(request),
+                                   [call, addition = std::move(addition)](client::Reply&& reply) {
+                                     if (reply.is(api::Status::kIdReused) && addition.older_reading)
+                                       return send_addition(call, {*addition.older_reading});
+                                     // They are the event's as it is now, and a retry must get the
+                                     // first answer's bytes.
+                                     if (reply.is(api::Status::kMismatch) && !call->key)
+                                       reply.detail = addition.problems;
+                                     answer(call, std::move(reply));
+                                   });
 }
 
 void serve_addition(const SharedCall& call, Draft (*read)(const Call&)) {
@@ -171,13 +203,7 @@ void serve_addition(const SharedCall& call, Draft (*read)(const Call&)) {
     auto* addition = std::get_if<Addition>(prepared.get());
     if (addition == nullptr)
       return call->exchange->respond(std::get<http::Response>(std::move(*prepared)));
-    call->services.operators->submit(
-        {.event = call->event->id, .command = std::move(addition->command), .id = call->key},
-        [call, problems = std::move(addition->problems)](client::Reply&& reply) {
-          // They are the event's as it is now, and a retry must get the first answer's bytes.
-          if (reply.is(api::Status::kMismatch) && !call->key) reply.detail = problems;
-          answer(call, std::move(reply));
-        });
+    send_addition(call, std::move(*addition));
   };
   with_event(call, [=] {
     with_revision(call, EventFinder::kNewest, [=] {

@@ -46,12 +46,24 @@ class Creation : public std::enable_shared_from_this<Creation> {
   void on_guess(Reply&& reply) {
     if (!reply.is(api::Status::kIdReused)) return on_reserved(std::move(reply));
     if (--event_.reserve.group_count == 0) {
-      // Format 1 sent no digest.
-      if (std::exchange(event_.reserve.digest, {}) == Digest{}) return finish(std::move(reply));
-      drop_decimals();
+      if (!take_older_reading()) {
+        // Format 1 sent no digest.
+        if (std::exchange(event_.reserve.digest, {}) == Digest{}) return finish(std::move(reply));
+        drop_decimals();
+      }
       event_.reserve.group_count = most_groups_;
     }
     reserve(id_, &Creation::on_guess);
+  }
+
+  bool take_older_reading() {
+    const auto older = std::exchange(event_.older_reading, nullptr);
+    if (!older) return false;
+    event_.reserve.manifest = older->reserve.manifest;
+    event_.reserve.digest = older->reserve.digest;
+    event_.create = older->create;
+    event_.without_decimals = older->without_decimals;
+    return true;
   }
 
   void drop_decimals() {
@@ -64,19 +76,21 @@ class Creation : public std::enable_shared_from_this<Creation> {
   void on_bearer(Reply&& reply) {
     if (!reply.result) return finish(operation_.after_look_up(std::move(reply)));
     const auto* entry = reply.get<api::EventEntry>();
-    drop_decimals();
+    take_older_reading();
+    if (entry != nullptr && entry->manifest != event_.reserve.manifest) drop_decimals();
+    event_.without_decimals.reset();
     if (entry == nullptr || entry->retired || entry->manifest != event_.reserve.manifest)
       return finish(std::move(name_taken_));
     reserve(id_in_catalogue(api::kCatalogue, id_), &Creation::on_second_answer);
   }
 
-  // An entry that has a digest has refused again. So only one of format 1 can match.
+  // If that is refused too, the first refusal is the answer.
   void on_second_answer(Reply&& reply) {
     on_reserved(std::move(reply.is(api::Status::kNameTaken) ? name_taken_ : reply));
   }
 
   void on_reserved(Reply&& reply) {
-    if (reply.is(api::Status::kNameTaken) && event_.without_decimals) {
+    if (reply.is(api::Status::kNameTaken) && (event_.without_decimals || event_.older_reading)) {
       name_taken_ = std::move(reply);
       return submit({.command = api::FindEvent{event_.reserve.name}}, &Creation::on_bearer);
     }

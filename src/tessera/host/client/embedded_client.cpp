@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "tessera/base/codec.h"
+#include "tessera/compat/client/additions.h"
 #include "tessera/host/client/outcome.h"
 #include "tessera/host/client/routes.h"
 #include "tessera/host/client/steps.h"
@@ -151,6 +152,8 @@ RequestId EmbeddedClient::submit(Request request, Callback done) {
     parts.refused.emplace_back(std::move(done), operation.after_look_up(std::move(*reply)));
     return id;
   }
+  if (!fresh && std::holds_alternative<api::AddSeats>(request.command)) [[unlikely]]
+    done = with_older_addition(*this, request, std::move(done));
   bool harmless = fresh;
   if (fresh && kind != RequestKind::kRead) {
     Parts::Event& event = parts.events[request.event];

@@ -25,6 +25,10 @@ PackedEvent pack_event(NewEvent event) {
                      .create = {api::pack(event.manifest)},
                      .timeout = event.timeout,
                      .id = event.id};
+  if (event.older_reading) {
+    packed.older_reading =
+        std::make_shared<PackedEvent>(pack_event({.manifest = std::move(*event.older_reading)}));
+  }
   if (api::Manifest& manifest = event.manifest;
       manifest.decimals != api::kUsualDecimals && manifest.channels.empty()) {
     manifest.decimals = api::kUsualDecimals;

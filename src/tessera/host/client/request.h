@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 
 #include "tessera/replication/wire/stages.h"
 #include "tessera/tickets/api/command.h"
@@ -37,6 +38,8 @@ struct NewEvent {
   Duration timeout = kDefaultTimeout;  // For each of the two steps.
   // For the first step, whose ID and stamp the reply has.
   std::optional<RequestId> id;
+  // What 0.2.0 made of the same spreadsheet, if that differs. A repeat matches such an event too.
+  std::optional<api::Manifest> older_reading;
 };
 
 // Packing a large manifest takes tens of milliseconds, which a busy loop can spend elsewhere.
@@ -47,6 +50,7 @@ struct PackedEvent {
   std::optional<RequestId> id;
   // As format 1 knew the manifest, if that differs. A repeat must match an event of that time too.
   std::optional<std::pair<Checksum, api::CreateEvent>> without_decimals;
+  std::shared_ptr<const PackedEvent> older_reading;
 };
 // The manifest must have passed api::validate.
 PackedEvent pack_event(NewEvent event);

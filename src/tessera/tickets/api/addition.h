@@ -23,11 +23,16 @@ struct Difference {
   uint32_t seats = 0;             // Added.
   uint32_t standing = 0;
   uint32_t seats_present = 0;         // In both. They stay as they are.
-  uint32_t seats_absent = 0;          // Only in the event. They stay too.
   uint32_t seats_differing = 0;       // Of those in both: with another tier, price or channel.
-  std::vector<std::string> problems;  // Why it cannot be added, one sentence each.
+  Unlisted unlisted;                  // A whole venue that lacks any cannot be added.
+  std::vector<std::string> problems;  // Why else it cannot be added, one sentence each.
 };
 
 void extend(Manifest& manifest, const Addition& addition);
+
+// For AddSeats with Listing::kOnlyNew. Take it only once a person has seen that none of the new
+// places is one of the event's under another label. It holds for exactly these places, and until
+// the event gains any.
+uint64_t confirmation_of(const Manifest& event, const Manifest& new_places);
 
 }  // namespace tessera::api

@@ -185,9 +185,20 @@ inline Terms amended(const Terms& old, const Amend& amend) {
           amend.closes_at.value_or(old.closes_at)};
 }
 
+// What the manifest of an addition lists. Nothing can tell a new label from one that a spreadsheet
+// has spoilt, and which would sell its seat twice. But a spoilt label is missing from the venue.
+enum class Listing : uint8_t {
+  kUnstated,    // From a program of 0.2.0 or before. It counts as the whole venue.
+  kWholeVenue,  // Every seat and pool that the event has, and the new ones.
+  kOnlyNew,     // None of the event's seats. A person must have read it, and confirms that.
+};
+
 // Adds the places that the event lacks; see docs/inventory.md. Gives Amended.
 struct AddSeats {
+  static constexpr size_t kFirstFields = 1;
   Bytes packed_manifest;
+  Listing listing = Listing::kWholeVenue;
+  uint64_t confirmation = 0;  // For kOnlyNew: from a dry run, or from confirmation_of().
 };
 
 // Puts places in a channel, and makes it if it is new. Those that are held or sold come back to it.

@@ -223,6 +223,17 @@ struct Amended {
   bool operator==(const Amended&) const = default;
 };
 
+// A refusal, with Status::kMismatch: what the event has, and a manifest of the whole venue lacks.
+struct Unlisted {
+  static constexpr size_t kMaxRuns = 1000;
+  uint32_t seats = 0;
+  SeatRuns first_runs;  // Of those seats. Each lies in one row.
+  std::vector<uint16_t> pools;
+  Revision revision = 0;
+  [[nodiscard]] bool any() const { return seats > 0 || !pools.empty(); }
+  bool operator==(const Unlisted&) const = default;
+};
+
 // How many places a command named, and how many of those stay with their buyers for now.
 struct Covered {
   uint32_t places = 0;
@@ -255,7 +266,7 @@ struct EventPage {
 using Result = std::variant<Status, Conflict, Held, Extended, Purchased, Refunded, Availability,
                             SeatMap, PackedManifest, HoldInfo, Order, BuyerInfo, OrderPage,
                             ChangePage, BlockPage, EventEntry, EventPage, OrderRefunded, Amended,
-                            Covered, Elsewhere, Located, Placement, GroupInfo, StepTaken>;
+                            Covered, Elsewhere, Located, Placement, GroupInfo, StepTaken, Unlisted>;
 
 // The oldest revision whose manifest has all the labels and prices for it.
 Revision revision_of(const Result& result);
@@ -263,6 +274,7 @@ Revision revision_of(const Result& result);
 inline Status status_of(const Result& result) {
   if (const auto* status = std::get_if<Status>(&result)) return *status;
   if (std::holds_alternative<OrderRefunded>(result)) return Status::kOrderRefunded;
+  if (std::holds_alternative<Unlisted>(result)) return Status::kMismatch;
   return std::holds_alternative<Conflict>(result) ? Status::kConflict : Status::kOk;
 }
 

@@ -42,13 +42,13 @@ class Comparison {
   Comparison(const SeatIndex& event, const Manifest& wanted, Rules rules)
       : event_(event), wanted_(wanted), rules_(rules), tiers_(wanted.tiers.size()) {}
 
-  Difference run() && {
+  Difference run(Listing listing) && {
     if (wanted_.decimals != event_.manifest().decimals) {
       report("the event's currency has {} decimals", event_.manifest().decimals);
     }
     for (const Section& section : wanted_.sections) compare(section);
     for (size_t pool = 0; pool < wanted_.pools.size(); ++pool) compare_pool(pool);
-    found_.seats_absent = event_.seat_count() - found_.seats_present;
+    listing == Listing::kOnlyNew ? check_all_are_new() : find_unlisted();
     check_names("section", found_.addition.sections, event_.manifest().sections);
     check_names("pool", found_.addition.pools, event_.manifest().pools);
     check_names("tier", found_.addition.tiers, event_.manifest().tiers);
@@ -118,6 +118,7 @@ class Comparison {
         const std::optional<SeatNumber> seat = find({section.name, row.label, label});
         if (seat) {
           ++found_.seats_present;
+          listed_[*seat] = true;
           found_.seats_differing +=
               !agrees(wanted_.tiers[row.tier], event_.tier_of(*seat)) ||
               name_at(wanted_channels_, own) != name_at(event_channels_, *seat);
@@ -157,6 +158,45 @@ class Comparison {
     share_out(number, present.size() + found_.addition.pools.size(), pool.capacity);
     found_.addition.pools.push_back({pool.name, tier_for(pool.tier), pool.capacity});
     found_.standing += pool.capacity;
+  }
+
+  void find_unlisted() {
+    Unlisted& unlisted = found_.unlisted;
+    unlisted.seats = event_.seat_count() - found_.seats_present;
+    SeatNumber seat = 0;
+    for (const Section& section : event_.manifest().sections) {
+      for (const Row& row : section.rows) {
+        SeatRuns runs;
+        for (const SeatNumber end = seat + row.seats.size(); seat < end; ++seat) {
+          if (!listed_[seat]) append_run(runs, {seat, 1});
+        }
+        runs.resize(std::min(runs.size(), Unlisted::kMaxRuns - unlisted.first_runs.size()));
+        unlisted.first_runs.insert(unlisted.first_runs.end(), runs.begin(), runs.end());
+      }
+    }
+    const std::vector<Pool>& pools = event_.manifest().pools;
+    for (size_t pool = 0; pool < pools.size(); ++pool) {
+      if (std::ranges::count(wanted_.pools, pools[pool].name, &Pool::name) == 0)
+        unlisted.pools.push_back(pool);
+    }
+  }
+
+  // Otherwise a spoilt file of the whole venue could be passed off as one of new places.
+  void check_all_are_new() {
+    if (found_.seats_present > 0) {
+      const SeatLabel first =
+          event_.label_of(std::find(listed_.begin(), listed_.end(), true) - listed_.begin());
+      report(
+          "a file of only new places lists {} of the event's seats, such as section '{}', row "
+          "'{}', seat '{}'; leave them out, or give the whole venue",
+          found_.seats_present, first.section, first.row, first.seat);
+    }
+    for (const Pool& pool : wanted_.pools) {
+      const std::optional<uint16_t> found = event_.find_pool(pool.name);
+      if (!found || event_.manifest().pools[*found].capacity != pool.capacity) continue;
+      report("pool '{}' has {} places already; give its new total, or leave it out", pool.name,
+             pool.capacity);
+    }
   }
 
   // A file that is older than a change of the channels does not say whom the added places are for.
@@ -284,6 +324,7 @@ class Comparison {
   const std::vector<const Channel*> event_channels_ = channels_by_seat(event_.manifest());
   const std::vector<const Channel*> wanted_channels_ = channels_by_seat(wanted_);
   std::vector<std::optional<uint16_t>> tiers_;
+  std::vector<bool> listed_ = std::vector<bool>(event_.seat_count());
   SeatNumber next_wanted_ = 0;
   SeatNumber expected_ = 0;
   Difference found_;
@@ -291,8 +332,9 @@ class Comparison {
 
 }  // namespace
 
-api::Difference difference(const api::SeatIndex& event, const api::Manifest& wanted, Rules rules) {
-  return Comparison(event, wanted, rules).run();
+api::Difference difference(const api::SeatIndex& event, const api::Manifest& wanted,
+                           api::Listing listing, Rules rules) {
+  return Comparison(event, wanted, rules).run(listing);
 }
 
 }  // namespace tessera::compare

@@ -134,16 +134,13 @@ char32_t plain_form(char32_t letter) {
   return letter;
 }
 
-enum class Accents : uint8_t { kInWords, kAll };
-
-Letters without(Accents which, const Letters& text) {
-  const bool all = which == Accents::kAll;
+Letters without_accents(const Letters& text) {
   const auto is_letter = [](char32_t letter) { return is_in_word(letter) && !is_accent(letter); };
-  if (!all && std::ranges::count_if(text, is_letter) < kShortestName) return text;
+  if (std::ranges::count_if(text, is_letter) < kShortestName) return text;
   Letters out;
   for (auto at = text.begin(); at != text.end();) {
     const auto end = std::max(std::find_if_not(at, text.end(), is_in_word), at + 1);
-    const bool is_word = all || std::count_if(at, end, is_letter) > 1;
+    const bool is_word = std::count_if(at, end, is_letter) > 1;
     for (; at != end; ++at) {
       const auto* typed = std::ranges::find(kTypedAs, *at, &decltype(kTypedAs)::value_type::first);
       if (is_word && typed != kTypedAs.end()) {
@@ -177,13 +174,15 @@ bool only_joins(const Letters& text, size_t at) {
          at + 1 < text.size() && !(is_digit(text[at - 1]) && is_digit(text[at + 1]));
 }
 
-std::string likeness_without(Accents which, std::string_view label) {
+}  // namespace
+
+std::string likeness(std::string_view label) {
   Letters text = fold(label);
   for (size_t at = 0; (at = text.find(kLoneAcute, at)) != Letters::npos;)
     text.erase(at, 1)[at] = '\'';
   std::erase_if(text, [](char32_t letter) { return letter > 0x7F && is_in(kInvisible, letter); });
   std::ranges::transform(text, text.begin(), plain_form);
-  text = without_padding(without(which, text));
+  text = without_padding(without_accents(text));
 
   std::string like;
   for (size_t at = 0; at < text.size(); ++at) {
@@ -194,14 +193,6 @@ std::string likeness_without(Accents which, std::string_view label) {
     like += static_cast<char>(rest);
   }
   return like;
-}
-
-}  // namespace
-
-std::string likeness(std::string_view label) { return likeness_without(Accents::kInWords, label); }
-
-std::string likeness_without_accents(std::string_view label) {
-  return likeness_without(Accents::kAll, label);
 }
 
 }  // namespace tessera::compare

@@ -14,7 +14,5 @@ namespace tessera::compare {
 // - the leading zeros of a number, or a final ".0".
 // It takes any bytes. Replicas decide by it, so a change needs a new format of requests.
 std::string likeness(std::string_view label);
-// What that would be if the label lost all its accents and strokes, also those of a lone letter.
-std::string likeness_without_accents(std::string_view label);
 
 }  // namespace tessera::compare

@@ -206,11 +206,21 @@ Result Correction::run(api::Amend& command) {
 Result Correction::run(api::AddSeats& command) {
   const std::optional<api::Manifest> wanted =
       api::unpack(command.packed_manifest, api::kMaxManifestBytes);
-  if (!wanted || !validate_content(*wanted).empty()) return Status::kInvalid;
+  if (!wanted || !validate_content(*wanted).empty() || command.listing > api::Listing::kOnlyNew)
+    return Status::kInvalid;
   const api::SeatIndex present(event_.manifest()());
-  api::Difference added = compare::difference(
-      present, *wanted, format_ >= 3 ? compare::Rules::kCurrent : compare::Rules::kOfFormat2);
-  if (!added.problems.empty()) return Status::kMismatch;
+  api::Difference added =
+      compare::difference(present, *wanted, command.listing,
+                          format_ >= 3 ? compare::Rules::kCurrent : compare::Rules::kOfFormat2);
+  if (added.unlisted.any() && format_ >= 4) {
+    // A program that states no listing cannot read the longer answer.
+    if (command.listing == api::Listing::kUnstated) return Status::kMismatch;
+    added.unlisted.revision = event_.shown_revision();
+    return added.unlisted;
+  }
+  const bool unconfirmed = command.listing == api::Listing::kOnlyNew &&
+                           command.confirmation != confirmation_of(present.manifest(), *wanted);
+  if (unconfirmed || !added.problems.empty()) return Status::kMismatch;
   if (added.seats + added.standing == 0) return api::Amended{event_.shown_revision()};
 
   api::Manifest grown = present.manifest();

@@ -166,7 +166,6 @@ void write_difference(Object& out, const api::Difference& difference, const api:
   out["added_standing"] = difference.standing;
   out["seats_already_there"] = difference.seats_present;
   out["of_which_listed_otherwise"] = difference.seats_differing;
-  out["seats_not_listed"] = difference.seats_absent;
   Array& rows = out["rows"].emplace_array();
   for (const api::Section& section : addition.sections) {
     for (const api::Row& row : section.rows) {
@@ -192,6 +191,25 @@ void write_difference(Object& out, const api::Difference& difference, const api:
                            {"price", grown.tiers[tier].price}});
   }
   write_channels(out, difference.channels, grown.pools, false);
+}
+
+void write_unlisted(Object& out, const api::Unlisted& unlisted, const api::SeatIndex& event) {
+  out["detail"] =
+      "the file must list the whole venue, and lacks these places of the event; if a spreadsheet "
+      "has changed their labels, write them as the event does; a file of only new places needs "
+      "only_new (--only-new) and a dry run";
+  out["seats_not_listed"] = unlisted.seats;
+  put_objects(out, "rows_not_listed", unlisted.first_runs, [&](Object& item, api::SeatRun run) {
+    const api::SeatLabel first = event.label_of(run.first);
+    item["section"] = utf8_only(first.section);
+    item["row"] = utf8_only(first.row);
+    item["first"] = utf8_only(first.seat);
+    item["last"] = utf8_only(event.label_of(run.first + run.count - 1).seat);
+    item["count"] = run.count;
+  });
+  Array& pools = out["pools_not_listed"].emplace_array();
+  for (const uint16_t pool : unlisted.pools)
+    pools.emplace_back(utf8_only(event.manifest().pools.at(pool).name));
 }
 
 }  // namespace tessera::json

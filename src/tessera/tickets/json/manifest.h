@@ -17,5 +17,7 @@ void write_terms(Object& out, const api::Terms& terms);
 void write_summary(Object& out, const api::Manifest& manifest);
 // What adding to the event would do, but for the problems.
 void write_difference(Object& out, const api::Difference& difference, const api::Manifest& event);
+// The fields of that refusal, with its `detail`.
+void write_unlisted(Object& out, const api::Unlisted& unlisted, const api::SeatIndex& event);
 
 }  // namespace tessera::json

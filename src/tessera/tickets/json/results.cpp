@@ -120,6 +120,10 @@ class ResultWriter {
     put_seats(out, conflict.seats, {index(), conflict.revision});
   }
 
+  void operator()(Object& out, const api::Unlisted& unlisted) const {
+    write_unlisted(out, unlisted, index());
+  }
+
   void operator()(Object& out, const api::Held& held) const {
     out["hold"] = hold_text(held.hold);
     put_places(out, held.places, {index(), held.revision});

@@ -42,6 +42,13 @@ std::string read_as(std::string_view bytes, const char* encoding) {
       .toUTF8String(text);
 }
 
+bool is_utf8_beyond_ascii(std::string_view bytes) {
+  UErrorCode error = U_ZERO_ERROR;
+  int32_t length = 0;
+  u_strFromUTF8(nullptr, 0, &length, bytes.data(), static_cast<int32_t>(bytes.size()), &error);
+  return error == U_BUFFER_OVERFLOW_ERROR && static_cast<size_t>(length) < bytes.size();
+}
+
 // Why the bytes may be UTF-8, though another encoding is named.
 std::optional<Problem> doubt_about(std::string_view bytes, UConverter* converter,
                                    const std::string& encoding) {
@@ -72,13 +79,6 @@ std::optional<Problem> doubt_about(std::string_view bytes, UConverter* converter
 }
 
 }  // namespace
-
-bool is_utf8_beyond_ascii(std::string_view bytes) {
-  UErrorCode error = U_ZERO_ERROR;
-  int32_t length = 0;
-  u_strFromUTF8(nullptr, 0, &length, bytes.data(), static_cast<int32_t>(bytes.size()), &error);
-  return error == U_BUFFER_OVERFLOW_ERROR && static_cast<size_t>(length) < bytes.size();
-}
 
 std::optional<std::string> decode_text(std::string_view bytes, const std::string& encoding,
                                        Import& import) {

@@ -5,8 +5,6 @@
 
 namespace tessera::manifest {
 
-bool is_utf8_beyond_ascii(std::string_view bytes);
-
 // Gives UTF-8 without a byte-order mark, or else notes a problem.
 std::optional<std::string> decode_text(std::string_view bytes, const std::string& encoding,
                                        Import& import);

@@ -8,12 +8,9 @@
 
 #include "tessera/tickets/api/addition.h"
 #include "tessera/tickets/compare/likeness.h"
-#include "tessera/tickets/manifest/accents.h"
+#include "tessera/tickets/manifest/adjacency.h"
 #include "tessera/tickets/manifest/cells.h"
-#include "tessera/tickets/manifest/dated_rows.h"
-#include "tessera/tickets/manifest/garbling.h"
 #include "tessera/tickets/manifest/labels.h"
-#include "tessera/tickets/manifest/paths.h"
 #include "tessera/tickets/manifest/readings.h"
 #include "tessera/tickets/manifest/text.h"
 #include "tessera/tickets/manifest/totals.h"
@@ -125,7 +122,8 @@ std::string seat_key(std::string_view seat) {
 struct Stretch {
   api::Row row;
   bool one_by_one = false;
-  bool named = false;  // A `run` cell says that they adjoin, whatever their labels.
+  bool named = false;    // A `run` cell says that they adjoin, whatever their labels.
+  bool is_side = false;  // It was cut from a longer one, at a change of side.
 };
 
 struct RowDraft {
@@ -135,15 +133,47 @@ struct RowDraft {
   absl::flat_hash_map<std::string, size_t> channel_of_seat;  // Only for those that have one.
 };
 
-void append_runs(Stretch&& stretch, bool row_has_ones, std::vector<api::Row>& runs) {
-  auto& [label, tier, seats] = stretch.row;
-  std::vector<size_t> ends;
-  if (stretch.one_by_one && !stretch.named) ends = find_gaps(seats, row_has_ones);
-  ends.push_back(seats.size());
-  auto start = std::make_move_iterator(seats.begin());
+// The parts of a row between these places in it.
+std::vector<api::Row> cut(const api::Row& row, std::vector<size_t> ends) {
+  ends.push_back(row.seats.size());
+  std::vector<api::Row> parts;
+  auto start = row.seats.begin();
   for (const size_t end : ends) {
-    const auto stop = std::make_move_iterator(seats.begin() + static_cast<ptrdiff_t>(end));
-    runs.push_back({label, tier, {std::exchange(start, stop), stop}});
+    const auto stop = row.seats.begin() + static_cast<ptrdiff_t>(end);
+    parts.push_back({row.label, row.tier, {std::exchange(start, stop), stop}});
+  }
+  return parts;
+}
+
+// The whole row shows its sides, since a tier may have as little of it as the 6 7 of 2 4 6 7 9.
+std::vector<Stretch> with_sides_apart(const std::vector<Stretch>& stretches) {
+  std::vector<std::string> seats;
+  for (const Stretch& stretch : stretches)
+    seats.insert(seats.end(), stretch.row.seats.begin(), stretch.row.seats.end());
+  const std::vector<size_t> changes = find_changes_of_side(seats);
+  auto change = changes.begin();
+  std::vector<Stretch> sides;
+  size_t first = 0;
+  for (const auto& [row, one_by_one, named, is_side] : stretches) {
+    std::vector<size_t> ends;
+    for (; change != changes.end() && *change < first + row.seats.size(); ++change) {
+      if (*change > first && one_by_one && !named) ends.push_back(*change - first);
+    }
+    for (api::Row& side : cut(row, ends))
+      sides.push_back({std::move(side), one_by_one, named, !ends.empty()});
+    first += row.seats.size();
+  }
+  return sides;
+}
+
+void append_runs(const std::vector<Stretch>& stretches, std::vector<api::Row>& runs) {
+  const bool has_ones = std::ranges::any_of(stretches, [](const Stretch& stretch) {
+    return stretch.one_by_one && counts_in_ones(stretch.row.seats, stretch.is_side);
+  });
+  for (const auto& [row, one_by_one, named, is_side] : stretches) {
+    std::vector<size_t> gaps;
+    if (one_by_one && !named) gaps = find_gaps(row.seats, has_ones);
+    for (api::Row& run : cut(row, gaps)) runs.push_back(std::move(run));
   }
 }
 
@@ -192,17 +222,10 @@ void review_labels(Named<RowDraft>& rows, Import& import) {
 // Gathers lines into a manifest.
 class Draft {
  public:
-  Draft(const ImportOptions& options, Import& import) : options_(options), import_(import) {
-    std::ranges::copy_if(options.present_areas, std::back_inserter(numbered_areas_),
-                         is_two_numbers);
-  }
+  Draft(const ImportOptions& options, Import& import) : options_(options), import_(import) {}
 
   void add(const Line& line) {
     totals_.begin(line);
-    line_ = line.number;
-    // A longer name is refused for that, and may be too large to copy.
-    const std::string_view area = line[Column::kSection];
-    if (area != area_ && area.size() <= api::kMaxLabelBytes) check_area(area_ = area);
     const bool seated = !line[Column::kSeat].empty() || !line[Column::kFirstSeat].empty() ||
                         !line[Column::kSeatRange].empty();
     const std::string_view standing = line[Column::kStanding];
@@ -240,30 +263,41 @@ class Draft {
       api::Channel& channel = manifest.channels.emplace_back(api::Channel{name});
       for (const auto& [pool, count] : shares) channel.standing.push_back({pool, count});
     }
+    for (auto& item : pools_.items()) manifest.pools.push_back(std::move(item.value));
+    finish_sections();
+  }
+
+ private:
+  void finish_sections() {
+    api::Manifest& manifest = import_.manifest;
     api::SeatNumber number = 0;
+    bool has_sides = false;
     for (auto& [name, line, rows] : sections_.items()) {
       std::vector<api::Row>& runs = manifest.sections.emplace_back(api::Section{name}).rows;
       review_labels(rows, import_);
-      for (auto& row : rows.items()) {
-        const bool has_ones = std::ranges::any_of(row.value.stretches, [](const Stretch& stretch) {
-          return stretch.one_by_one && counts_in_ones(stretch.row.seats);
-        });
-        for (Stretch& stretch : row.value.stretches) {
+      for (const auto& row : rows.items()) {
+        const std::vector<Stretch> sides = with_sides_apart(row.value.stretches);
+        has_sides |= sides.size() > row.value.stretches.size();
+        append_runs(sides, runs);
+        for (const Stretch& stretch : sides) {
           for (const std::string& seat : stretch.row.seats) {
             const auto channel = row.value.channel_of_seat.find(seat);
             if (channel != row.value.channel_of_seat.end())
               append_run(manifest.channels[channel->second].seats, {number, 1});
             ++number;
           }
-          append_runs(std::move(stretch), has_ones, runs);
         }
       }
     }
-    for (auto& item : pools_.items()) manifest.pools.push_back(std::move(item.value));
-    review_suspects();
+    if (!has_sides) return;
+    auto section = import_.older_reading.emplace(manifest).sections.begin();
+    for (auto& item : sections_.items()) {
+      std::vector<api::Row>& runs = section++->rows;
+      runs.clear();
+      for (const auto& row : item.value.items()) append_runs(row.value.stretches, runs);
+    }
   }
 
- private:
   // For a cell that means nothing on this kind of line.
   void pass_over(const Line& line, Column column, std::string_view kind) {
     if (line[column].empty()) return;
@@ -355,76 +389,6 @@ class Draft {
     if (channel) channels_.items()[*channel].value[number] = capacity;
   }
 
-  // Beside the name that it was, a spoilt one would put its places on sale twice.
-  void check_not_garbled(const std::string& name) {
-    if (name.size() > api::kMaxLabelBytes) return;  // It is refused for that.
-    if (const std::string* original = garblings_.original_of(name)) {
-      if (differ_in_one_capital(name, *original)) {
-        suspect(name, *original, false);
-        return;
-      }
-      throw BadLine(fmt::format(
-          "{} is the event's {}, saved or opened in the wrong encoding; give the file's true "
-          "encoding, or write that name, or if this is another, add a letter to it",
-          quoted(name), quoted(*original)));
-    }
-    const std::set<std::string>& present = options_.present_labels;
-    if (!present.empty() && has_replacement_mark(name) && !present.contains(name)) {
-      throw BadLine(
-          fmt::format("{} lost letters when the file was opened in the wrong encoding, and may be "
-                      "one of the event's; start again from the original file",
-                      quoted(name)));
-    }
-  }
-
-  // For a match that may be chance. A file that also has the event's label shows that it is.
-  void suspect(const std::string& name, const std::string& present, bool is_date) {
-    suspects_.try_emplace({present, is_date}, line_, name);
-  }
-
-  void review_suspects() {
-    if (suspects_.empty()) return;
-    for_each_label(import_.manifest, [&](Path path) {
-      suspects_.erase({label_of(path), false});
-      if (path.size() == 1) suspects_.erase({label_of(path), true});
-    });
-    for (const auto& [present, added] : suspects_) {
-      if (import_.problems.size() >= kMaxProblems) return;
-      import_.problems.push_back(
-          {added.first,
-           fmt::format("{0} could be the event's {1}, if one is {2}; write that name, or if this "
-                       "is another, list {1} in the file too",
-                       quoted(added.second), quoted(present.first),
-                       present.second ? "a date that a spreadsheet made of the other, or what a "
-                                        "spreadsheet turned into one"
-                                      : "the other, saved or opened in the wrong encoding")});
-    }
-  }
-
-  void check_area(const std::string& name) {
-    check_not_garbled(name);
-    const std::vector<std::string>& present = options_.present_areas;
-    const bool datable = could_be_dated(name);
-    const std::vector<std::string>& others =
-        datable || is_two_numbers(name) ? present : numbered_areas_;
-    if (others.empty() || std::ranges::count(present, name) > 0) return;
-    const bool dated = is_date(name);
-    for (const std::string& other : others) {
-      const bool made = dated && could_become(other, name);
-      if (!made && (dated || !datable || !is_date(other) || !could_become(name, other))) {
-        if (two_numbers_could_become(other, name) || two_numbers_could_become(name, other))
-          suspect(name, other, true);
-        continue;
-      }
-      throw BadLine(fmt::format(
-          "{} could be {} the event's {}; write that name, or if this is another area, add a word "
-          "to it",
-          quoted(name),
-          made ? "a date that a spreadsheet made of" : "what a spreadsheet turned into",
-          quoted(other)));
-    }
-  }
-
   void add_seats(const Line& line) {
     if (seats_ > api::kMaxSeats) return;  // Reported once, and the rest would only use memory.
     const bool is_run = !is_one_seat(line);
@@ -433,7 +397,6 @@ class Draft {
     }
     auto& section = sections_.at("section", line[Column::kSection], line.number);
     auto& [row_name, first_line, row] = section.value.at("row", line[Column::kRow], line.number);
-    if (row.stretches.empty()) check_not_garbled(row_name);
     const std::optional<api::Money> price = price_of(line);
     const uint16_t tier = tier_of(line, price);
     const std::optional<size_t> channel = channel_of(line);
@@ -454,7 +417,6 @@ class Draft {
     }
     row.open_run = is_run ? std::nullopt : std::optional<std::string>(line[Column::kRun]);
     for (std::string& seat : seats) {
-      check_not_garbled(seat);
       const auto [first, added] = row.line_of_seat.try_emplace(seat_key(seat), line.number);
       if (!added) {
         throw BadLine(fmt::format("section {}, row {}, seat {} is already on line {}",
@@ -477,37 +439,15 @@ class Draft {
   Totals totals_;
   PriceMarks marks_;
   ChannelCodes codes_;
-  Garblings garblings_{options_.present_labels};
-  std::vector<std::string> numbered_areas_;  // Those of the event that are two numbers.
-  // By the event's label and whether it is about a date: the line and the file's label.
-  std::map<std::pair<std::string_view, bool>, std::pair<size_t, std::string>> suspects_;
-  size_t line_ = 0;
-  std::string area_;  // Of the last line.
 };
 
 }  // namespace
 
 ImportOptions options_for_adding_to(const api::Manifest& event) {
-  std::vector<std::string> areas;
-  for (const api::Section& section : event.sections) areas.push_back(section.name);
-  for (const api::Pool& pool : event.pools) areas.push_back(pool.name);
-  std::set<std::string> labels;
-  const auto keep = [&](const std::string& name) {
-    if (can_be_garbled(name)) labels.insert(name);
-  };
-  std::ranges::for_each(areas, keep);
-  for (const api::Section& section : event.sections) {
-    for (const api::Row& row : section.rows) {
-      keep(row.label);
-      std::ranges::for_each(row.seats, keep);
-    }
-  }
   return {.default_price = api::kPriceAsItIs,
           .decimals = event.decimals,
           .decimals_assumed = event.decimals_assumed,
-          .present_areas = std::move(areas),
-          .present_labels = std::move(labels),
-          .event = std::make_shared<const api::Manifest>(event)};
+          .adding = true};
 }
 
 api::Money price_in(std::string_view text, const ImportOptions& options) {
@@ -546,10 +486,6 @@ Import import_csv(std::string_view text, const ImportOptions& options) {
     for (std::string& message : api::validate(import.manifest)) {
       import.problems.push_back({0, std::move(message)});
     }
-  }
-  if (import.problems.empty() && options.event) {
-    review_accents(*options.event, import);
-    review_dated_rows(*options.event, import);
   }
   std::ranges::stable_sort(import.problems, {}, &Problem::line);
   return import;

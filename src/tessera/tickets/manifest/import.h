@@ -2,8 +2,6 @@
 #pragma once
 
 #include <map>
-#include <memory>
-#include <set>
 
 #include "tessera/tickets/api/manifest.h"
 
@@ -23,12 +21,9 @@ struct ImportOptions {
   // The currency's, at most api::kMaxDecimals. If they are not given, a price column that names a
   // currency with other decimals than the usual ones is refused.
   std::optional<unsigned> decimals;
-  bool decimals_assumed = false;           // As in api::Manifest.
-  std::string encoding = "utf-8";          // Any name that ICU knows.
-  std::vector<std::string> present_areas;  // The sections and pools of the event that it adds to.
-  std::set<std::string>
-      present_labels;  // Of those, its rows and its seats, all that can be garbled.
-  std::shared_ptr<const api::Manifest> event;  // The one that it adds to, if any.
+  bool decimals_assumed = false;   // As in api::Manifest.
+  std::string encoding = "utf-8";  // Any name that ICU knows.
+  bool adding = false;             // To an event, whose decimals these are.
 };
 
 inline unsigned decimals_of(const ImportOptions& options) {
@@ -53,6 +48,9 @@ struct Import {
   std::vector<Problem> problems;
   std::vector<std::string> ignored_columns;
   std::vector<size_t> ignored_lines;  // Those above the header that are not empty.
+  // With its odd and even sides joined, as 0.2.0 read the file, if that differs. A retry needs it
+  // to be recognised.
+  std::optional<api::Manifest> older_reading;
 };
 
 // Takes any bytes. It changes nothing anywhere, so a dry run is this call alone.

@@ -33,21 +33,6 @@ std::optional<int64_t> distance(std::string_view from, std::string_view to);
 
 // What a spreadsheet left in place of a label: "#REF!", "NaN" or "1.01E+02". It must not be empty.
 bool is_spoilt(std::string_view label);
-// Such as "1-Jul", "01. Okt", "2031-01-10", "1/7/31" or "1月7日".
-bool is_date(std::string_view label);
-// It is a date, or a spreadsheet would make one of it, as of "3-4" and "MAR1".
-bool could_be_dated(std::string_view label);
-// Whether a spreadsheet could have made that date of the label, as "4-Mar" of "3-4".
-bool could_become(std::string_view label, std::string_view date);
-// Its runs of digits, without their leading zeros, and a year as its last two.
-std::vector<std::string_view> numbers_in(std::string_view label);
-// As "3.Nis" or "Nis.03". Any word may be a month in some language.
-bool may_name_a_month(std::string_view label);
-// Such as "3-4" and "1:10", or "1 A", which is an hour too.
-bool is_two_numbers(std::string_view label);
-// Beside such a label, the other need not be a date by itself. It may be in any language, or a
-// time.
-bool two_numbers_could_become(std::string_view label, std::string_view date);
 
 struct Range {
   std::string_view first;
@@ -62,10 +47,5 @@ std::optional<Range> range_in(std::string_view cell);
 using SeatsOf = std::function<std::vector<std::string_view>(size_t)>;
 std::vector<std::string_view> find_several(std::span<const std::string_view> labels,
                                            const SeatsOf& seats_of = nullptr);
-
-// The places in a row's labels, in order, at which the numbering shows that seats were left out.
-std::vector<size_t> find_gaps(std::span<const std::string> labels, bool row_has_ones);
-// Whether any two in a row are one apart.
-bool counts_in_ones(std::span<const std::string> labels);
 
 }  // namespace tessera::manifest

@@ -287,8 +287,8 @@ class Table {
   Import& import_;
   Header header_;
   Splits splits_;
-  OneCurrency currency_{!options_.event || options_.decimals_assumed ? std::nullopt
-                                                                     : options_.decimals};
+  OneCurrency currency_{!options_.adding || options_.decimals_assumed ? std::nullopt
+                                                                      : options_.decimals};
   absl::flat_hash_map<std::string, std::optional<Column>> named_;
 };
 

@@ -123,6 +123,8 @@ void put(Object& out, const api::Amend& command) {
 }
 
 void put(Object& out, const api::AddSeats& command) {
+  if (command.listing == api::Listing::kOnlyNew)
+    out["confirmation"] = std::to_string(command.confirmation);
   out["manifest_bytes"] = command.packed_manifest.size();
 }
 

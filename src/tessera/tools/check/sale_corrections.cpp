@@ -233,7 +233,15 @@ Result Sale::run(const api::AddSeats& command) {
   const std::optional<api::Manifest> wanted =
       api::unpack(command.packed_manifest, api::kMaxManifestBytes);
   if (!wanted || !api::validate_content(*wanted).empty()) return Status::kInvalid;
-  const api::Difference added = compare::difference(api::SeatIndex(manifest()), *wanted);
+  if (command.listing > api::Listing::kOnlyNew) return Status::kInvalid;
+  api::Difference added = compare::difference(api::SeatIndex(manifest()), *wanted, command.listing);
+  added.unlisted.revision = revision();
+  if (added.unlisted.any())
+    return command.listing == api::Listing::kUnstated ? Result(Status::kMismatch) : added.unlisted;
+  if (command.listing == api::Listing::kOnlyNew &&
+      command.confirmation != api::confirmation_of(manifest(), *wanted)) {
+    return Status::kMismatch;
+  }
   if (!added.problems.empty()) return Status::kMismatch;
   if (added.seats == 0 && added.standing == 0) return api::Amended{revision()};
 

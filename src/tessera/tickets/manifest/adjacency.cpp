@@ -1,0 +1,116 @@
+#include "tessera/tickets/manifest/adjacency.h"
+
+#include <algorithm>
+
+#include "tessera/tickets/manifest/labels.h"
+
+namespace tessera::manifest {
+namespace {
+
+// Steps of 1 and 2 from each seat to the next, and 0 where the labels don't tell.
+using Steps = std::span<const int64_t>;
+
+std::vector<int64_t> steps_of(std::span<const std::string> labels) {
+  std::vector<int64_t> steps;
+  for (size_t i = 1; i < labels.size(); ++i) {
+    steps.push_back(distance(labels[i - 1], labels[i]).value_or(0));
+  }
+  return steps;
+}
+
+// An odd or an even side, or both where they meet, as in 5 3 1 2 4. In 1 2 4, seat 3 is missing.
+bool counts_in_twos(Steps steps, bool row_has_ones) {
+  const auto ones = std::ranges::count(steps, 1) + std::ranges::count(steps, -1);
+  if (ones == 0) return steps.size() > 1 || !row_has_ones;
+  return ones == 1 && std::ranges::min(steps) < 0 && std::ranges::max(steps) > 0;
+}
+
+// Each stretch between two jumps has a numbering of its own, as in 1 3 5 101 102 103.
+size_t next_jump(Steps steps, size_t start) {
+  while (start < steps.size() && std::abs(steps[start]) <= 2) ++start;
+  return start;
+}
+
+// A step of 1 that is not among three numbers running, as those of 1 3 5 6 7 are.
+bool is_lone_one(Steps steps, size_t at) {
+  return std::abs(steps[at]) == 1 && (at == 0 || steps[at - 1] != steps[at]) &&
+         (at + 1 == steps.size() || steps[at + 1] != steps[at]);
+}
+
+// Whether a stretch is odd and even sides, rather than a count with seats left out, as 1 2 4 5 is.
+bool is_sides(Steps steps) {
+  size_t twos = 0;
+  size_t ones = 0;
+  size_t lone_ones = 0;
+  bool twos_running = false;
+  for (size_t at = 0; at < steps.size(); ++at) {
+    twos += std::abs(steps[at]) == 2 ? 1 : 0;
+    ones += std::abs(steps[at]) == 1 ? 1 : 0;
+    lone_ones += is_lone_one(steps, at) ? 1 : 0;
+    twos_running |= at > 0 && std::abs(steps[at]) == 2 && steps[at] == steps[at - 1];
+  }
+  if (twos == 0) return false;
+  const bool turns = std::ranges::min(steps) < 0 && std::ranges::max(steps) > 0;
+  return turns || (twos > lone_ones && (twos_running || ones <= 1));
+}
+
+// Whether the numbers fall to 1, or 101, at this seat or the next, and then rise again.
+bool is_centre(std::span<const std::string> labels, size_t at) {
+  const auto number = [&](size_t place) {
+    return place < labels.size() ? number_in(labels[place]).value_or(Counter{.value = -1}).value
+                                 : -1;
+  };
+  const size_t lowest = number(at) < number(at + 1) ? at : at + 1;
+  const size_t other = lowest == at ? at + 1 : at;
+  const size_t beyond = 2 * other - lowest;
+  return (number(lowest) == 0 || number(lowest) % 100 == 1) &&
+         number(other) == number(lowest) + 1 && number(2 * lowest - other) > number(lowest) &&
+         (number(beyond) < 0 || number(beyond) > number(other));
+}
+
+}  // namespace
+
+std::vector<size_t> find_changes_of_side(std::span<const std::string> labels) {
+  const std::vector<int64_t> steps = steps_of(labels);
+  const auto changes_after = [&](size_t at) {
+    if (steps[at] == 0) {  // The sides may have their own letters, as in 1L 3L 2R 4R.
+      const auto one = number_in(labels[at]);
+      const auto next = number_in(labels[at + 1]);
+      return one && next && (one->value + next->value) % 2 == 1;
+    }
+    return is_lone_one(steps, at);
+  };
+  std::vector<size_t> changes;
+  for (size_t start = 0, end = 0; start < steps.size(); start = end + 1) {
+    end = next_jump(steps, start);
+    if (!is_sides(Steps(steps).subspan(start, end - start))) continue;
+    for (size_t at = start; at < end; ++at) {
+      if (changes_after(at) && !is_centre(labels, at)) changes.push_back(at + 1);
+    }
+  }
+  return changes;
+}
+
+bool counts_in_ones(std::span<const std::string> labels, bool is_side) {
+  const std::vector<int64_t> steps = steps_of(labels);
+  for (size_t at = 0; at < steps.size(); ++at) {
+    if (std::abs(steps[at]) == 1 && !(is_side && is_centre(labels, at))) return true;
+  }
+  return false;
+}
+
+std::vector<size_t> find_gaps(std::span<const std::string> labels, bool row_has_ones) {
+  const std::vector<int64_t> steps = steps_of(labels);
+  std::vector<size_t> gaps;
+  for (size_t start = 0, end = 0; start < steps.size(); start = end + 1) {
+    end = next_jump(steps, start);
+    const bool in_twos = counts_in_twos(Steps(steps).subspan(start, end - start), row_has_ones);
+    for (size_t i = start; i < end && !in_twos; ++i) {
+      if (std::abs(steps[i]) == 2) gaps.push_back(i + 1);
+    }
+    if (end < steps.size()) gaps.push_back(end + 1);
+  }
+  return gaps;
+}
+
+}  // namespace tessera::manifest
