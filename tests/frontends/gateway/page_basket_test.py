@@ -187,7 +187,7 @@ class Basket(PageTest):
         self.press("#zoom-in")
         before = self.spot("mine")
         added = "section,row,from,to,tier\nCircle,A,1,60,full\n"
-        self.operator.post(f"{self.event}/imports", added)
+        self.add_new(f"{self.event}/imports", added)
         self.set_price(7000)
         self.wait_for_price("70.00")
         self.assertEqual(self.spot("mine"), before)
@@ -345,7 +345,7 @@ class Basket(PageTest):
         self.press("#buy")
         self.see("#message", "whether it was sold here")
         self.open_a_copy()
-        self.see("#message", "Charge for it only if no other tab")
+        self.see("#message", "may have paid already")
 
     def test_a_copy_of_a_finished_sale_is_no_second_one(self) -> None:
         self.press("#hold-best")
@@ -357,6 +357,41 @@ class Basket(PageTest):
         self.see("#message", "bought before that, as order ord_1")
         self.browser.refresh()
         self.see("#message", "bought before that, as order ord_1")
+
+    def test_a_receipt_outlasts_leaving_the_page(self) -> None:
+        self.press("#hold-best")
+        self.press("#buy")
+        self.see("#message", "Bought: order ord_1")
+        page = self.browser.current_url
+        for come_back in (self.browser.back, lambda: self.browser.get(page)):
+            self.browser.get(f"{page}icon.svg")
+            come_back()
+            self.see("#live", "on sale")
+            self.see("#message", "Bought: order ord_1")
+
+    def test_of_a_tab_and_a_copy_made_while_it_was_away_one_has_sold(self) -> None:
+        self.press("#hold-best")
+        self.press("#buy")
+        self.see("#message", "Bought: order ord_1")
+        page, original = self.browser.current_url, self.browser.current_window_handle
+        self.browser.get(f"{page}icon.svg")
+        self.open_a_copy()
+        self.browser.get(page)
+        self.see("#message", "Bought: order ord_1")
+        self.browser.switch_to.window(original)
+        self.browser.back()
+        self.see("#message", "do not charge twice")
+
+    def test_a_found_hold_that_is_sold_here_is_never_disowned(self) -> None:
+        self.web_hold(1)
+        self.take_over()
+        self.browser.execute_script("window.stale = document.querySelector('#found button')")
+        self.press("#buy")
+        self.see("#message", "Bought: order ord_1")
+        self.see("#found", "ord_1")
+        self.assertNotIn("Held", self.find("#found").text)
+        self.browser.execute_script("stale.click()")
+        self.see("#message", "sold at this till, as order ord_1, 50.00")
 
     def test_a_long_reference_is_neither_cut_nor_sent(self) -> None:
         self.press("#hold-best")

@@ -81,6 +81,25 @@ class PageFaults(PageTest):
         self.relay.lose_answer = None
         self.see("#message", "Bought: order ord_1, 100.00")
 
+    def test_an_open_purchase_is_shown_after_a_reload_in_an_outage(self) -> None:
+        event = self.create()
+        self.hold_two(event)
+        self.relay.lose_answer = b"/purchase"
+        self.press("#buy")
+        eventually(lambda: self.sale.get(event)["total"]["sold"] == 2)
+        try:
+            for replica in (0, 1):
+                self.signal_replica(0, replica, signal.SIGSTOP)
+            self.browser.refresh()
+            self.see("#message", "not known whether the purchase went through")
+            self.see("#total", "100.00")
+            self.assertFalse(self.find("#hold-best").is_enabled())
+        finally:
+            for replica in (0, 1):
+                self.signal_replica(0, replica, signal.SIGCONT)
+        self.relay.lose_answer = None
+        self.see("#message", "Bought: order ord_1, 100.00")
+
     def test_a_lost_purchase_is_called_expired_only_by_its_own_answer(self) -> None:
         def is_sent(_: str) -> bool:
             return "not known" in eventually(lambda: self.find("#message").text)

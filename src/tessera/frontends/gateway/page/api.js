@@ -103,7 +103,7 @@ export async function get(path, signal) {
 
 // One try. Unless its problem's outcome is "not_done", only another with the same key tells how it ended.
 export async function post(path, body, key) {
-  if (provenToken !== sessionStorage.getItem('token')) throw new Problem({}, 'The page is not signed in yet.');
+  if (provenToken !== sessionStorage.getItem('token')) throw new Problem({}, 'The ticket servers have not answered this page yet.');
   if (inDoubt) {
     // How this read ends says nothing of the write.
     const failure = await get(path.split('/', 2).join('/')).then(() => undefined, (problem) => problem.message);

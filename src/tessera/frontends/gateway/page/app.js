@@ -126,7 +126,8 @@ async function repeat(step, pauseMs, signal) {
 
 // A correction must not disturb the clerk's work, so only another event starts afresh.
 function showEvent(sale, manifest, states = '') {
-  if (sale && sale === basket.sale && !sale.archived) {
+  const loaded = manifest !== kNoEvent;
+  if (loaded && basket.loaded && sale === basket.sale) {
     map.amend(manifest);
   } else {
     map.show(manifest);
@@ -134,7 +135,7 @@ function showEvent(sale, manifest, states = '') {
   }
   map.states = [...states];
   $('seat-text').disabled = manifest.sections.length === 0;
-  basket.open(sale, manifest);
+  basket.open(sale, manifest, loaded);
   orders.show(sale);
   showUnfinished();
   showTip(null);
@@ -183,6 +184,10 @@ function saleOf(event, manifest) {
   // A guess could show a price at a hundredth of its worth. An amendment may have stated them since.
   const decimals = manifest.decimals_assumed ? null : manifest.decimals;
   if (sales.has(event)) return Object.assign(sales.get(event), {decimals});
+  return openSale(event, decimals);
+}
+
+function openSale(event, decimals) {
   const sale = addSale(event, decimals);
   if (sessionStorage.getItem('replaced')) sale.say(kReplaced, 'bad');
   sessionStorage.removeItem('replaced');
@@ -199,13 +204,14 @@ function watchEvent(event) {
   for (const other of Sale.unfinished()) {
     if (other !== event && !sales.has(other)) addSale(other).resume();
   }
-  showNoEvent(null, 'loading', 'Loading…');
+  // In an outage the event does not load, and its sale may have a purchase whose outcome is unknown.
+  showNoEvent(sales.get(event) ?? (Sale.isStored(event) ? openSale(event) : null), 'loading', 'Loading…');
   const known = {};
   repeat((working) => followMap(event, known, signal, working), kChangesPollMs, signal);
   repeat(async () => {
     try {
       const totals = await get(`events/${event}`, signal);
-      if (basket.sale) showTotals(totals);
+      if (basket.loaded) showTotals(totals);
     } catch (error) {
       if (!signal.aborted) showLink('offline', false);
       throw error;

@@ -4,7 +4,8 @@ import {$, element, money, placesOf, setOptions, totalOf} from './view.js';
 const kTickMs = 500;
 
 export class Basket {
-  sale = null;  // None while the chosen event has not loaded, so nothing can be sold then.
+  sale = null;
+  loaded = false;  // Until its event has loaded, a sale is only shown.
 
   #stepTaken = false;
 
@@ -25,8 +26,9 @@ export class Basket {
     this.show();
   }
 
-  open(sale, manifest) {
+  open(sale, manifest, loaded) {
     this.sale = sale;
+    this.loaded = loaded;
     const area = (text, value) => new Option(text, JSON.stringify(value));
     const sections = new Set(manifest.sections.map(({name}) => name));
     const areas = [area('Any section', {}), ...[...sections].map((name) => area(name, {section: name})),
@@ -38,7 +40,7 @@ export class Basket {
 
   // Picked seats are nobody's yet, so they go by what the map says now.
   followMap() {
-    this.sale?.repick((seat) => this.map.isFree(seat) ? this.map.priced(seat) : null);
+    if (this.loaded) this.sale.repick((seat) => this.map.isFree(seat) ? this.map.priced(seat) : null);
   }
 
   toggle(seat) {
@@ -58,9 +60,9 @@ export class Basket {
     for (const [id, value] of Object.entries({customer, reference, area})) {
       if ($(id).value !== value) $(id).value = value;
     }
-    for (const id of ['customer', 'party', 'area', 'hold-best']) $(id).disabled = !sale || sale.archived || sale.busy;
-    for (const id of ['reference', 'buy', 'release']) $(id).disabled = !hold || pending !== null;
-    $('hold').disabled = picked.length === 0 || sale.busy;
+    for (const id of ['customer', 'party', 'area', 'hold-best']) $(id).disabled = !this.loaded || sale.archived || sale.busy;
+    for (const id of ['reference', 'buy', 'release']) $(id).disabled = !this.loaded || !hold || pending !== null;
+    $('hold').disabled = !this.loaded || picked.length === 0 || sale.busy;
     // A disabled button drops the keyboard. It goes to a field, where a key held down does no harm.
     if (this.#stepTaken && !pending && document.activeElement.matches('body, :disabled')) {
       $(hold ? 'reference' : 'customer').focus({preventScroll: true});

@@ -28,6 +28,8 @@ export class Orders {
   #sale = null;
   #recent = '';
   #searches = 0;
+  #text = null;  // Of the search that is shown.
+  #waiting = false;
 
   constructor() {
     $('order-search').onsubmit = (event) => {
@@ -39,9 +41,14 @@ export class Orders {
   show(sale) {
     if (sale !== this.#sale) {
       this.#searches++;
+      this.#text = null;
       $('found').replaceChildren();
     }
     this.#sale = sale;
+    // The till's own request may have changed what was found.
+    const waiting = Boolean(sale?.state.pending);
+    if (this.#waiting && !waiting && this.#text !== null) this.#find(this.#text);
+    this.#waiting = waiting;
     $('order-text').disabled = $('order-find').disabled = !sale;
     const recent = sale?.state.orders ?? [];
     if (recent.join() === this.#recent) return;
@@ -51,6 +58,7 @@ export class Orders {
 
   async #find(text) {
     const sale = this.#sale;
+    this.#text = text;
     const turn = ++this.#searches;
     const note = (words, tone = '') => element('li', tone, words);
     $('found').replaceChildren(note('Looking…'));

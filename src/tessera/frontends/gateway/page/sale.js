@@ -15,9 +15,9 @@ const deadlineOf = (hold, time) => Date.now() + Date.parse(hold.expires_at) - Da
 // A gateway whose cluster file lacks the event's group says "unknown_event" by itself, with no position.
 const isGone = ({body}) => [404, 410].includes(body.status) && (body.code !== 'unknown_event' || 'position' in body);
 const areSame = (one, other) => namesOf(one) === namesOf(other) && totalOf(one) === totalOf(other);
-// The tab that sold it may be this one's original, or this one before it was closed or crashed.
+// The tab that sold it may be this one's original, or this one before it crashed.
 const soldEarlier = (receipt) => `This tab was copied or reopened, and the hold was bought before that, as ${receipt}. ` +
-                                 'Charge for it only if no other tab has said "Bought".';
+                                 'The customer may have paid already: check that, and do not charge twice.';
 const notAvailable = (names) => `${names.join('; ')} ${names.length > 1 ? 'are' : 'is'} not available any more.`;
 
 export class Sale {
@@ -52,6 +52,10 @@ export class Sale {
   // Takes an entry of the tab's storage.
   static stateIn(key, text) {
     return key.startsWith('events/') ? JSON.parse(text) : {};
+  }
+
+  static isStored(event) {
+    return sessionStorage.getItem(`events/${event}`) !== null;
   }
 
   // The events whose stored sale the clerk has yet to hear the end of.
@@ -166,7 +170,7 @@ export class Sale {
   #follow(answer) {
     const {hold, deadline} = this.state;
     if (answer.order) {
-      this.#boughtElsewhere(answer);
+      this.#boughtBefore(answer);
       return false;
     }
     if (!areSame(hold, answer)) {
@@ -218,7 +222,7 @@ export class Sale {
     const order = await get(`${this.path}/orders/${answer.order}`);
     if (await this.#madeHere(order)) this.#bought(order);
     else if (this.state.pending.inherited) this.#end(soldEarlier(this.#receipt(order)) + this.#refundsOf(order), 'bad');
-    else this.#boughtElsewhere(order);
+    else this.#boughtBefore(order);
   }
 
   // Every purchase of a hold is answered with its one order, whoever made that.
@@ -257,7 +261,11 @@ export class Sale {
               `Only this was sold, as ${receipt}: ${namesOf(order)}.${refunded}`, 'bad', changes);
   }
 
-  #boughtElsewhere(order) {
+  #boughtBefore(order) {
+    if (this.state.orders.includes(order.order)) {
+      return this.#end(`This hold was sold at this till, as ${this.#receipt(order)}.${this.#refundsOf(order)} ` +
+                       'That sale stands: do not charge twice.', 'bad');
+    }
     const reference = order.reference ? `the reference ${order.reference}` : 'no reference';
     this.#end(`This hold had already been bought, as order ${order.order} with ${reference}.${this.#refundsOf(order)} ` +
               'Nothing was sold now, so do not charge for it.', 'bad');
