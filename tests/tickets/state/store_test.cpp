@@ -9,6 +9,7 @@
 #include "tessera/host/rocks/rocks_backend.h"
 #include "tessera/tickets/state/batch.h"
 #include "tessera/tickets/state/memory_backend.h"
+#include "tessera/tickets/state/recent_bulk.h"
 #include "tickets/state/helpers.h"
 
 namespace tessera::state {
@@ -206,6 +207,58 @@ TEST_P(StoreTest, ADamagedSnapshotIsRefusedAndChangesNothing) {
 
 INSTANTIATE_TEST_SUITE_P(Backends, StoreTest, testing::Values("memory", "rocks", "held"),
                          [](const auto& info) { return info.param; });
+
+TEST(RecentBulk, NeverDiffersFromTheStore) {
+  Store store(std::make_shared<MemoryBackend>());
+  std::mt19937_64 random(1);
+  std::array<uint64_t, 3> newest{};
+  size_t hits = 0;
+  for (uint64_t step = 0; step < 20'000; ++step) {
+    const uint64_t event = random() % newest.size();
+    const auto key = [&](uint64_t number) { return Key::of_event(event, kBulkTable).add(number); };
+    const auto earlier = [&] { return newest[event] - std::min(newest[event], random() % 20); };
+    switch (random() % 100) {
+      case 0:
+        store.drop_event(event);
+        break;
+      case 1:
+        store.shred(key(earlier()));
+        break;
+      case 2:
+        store.erase(key(earlier()));
+        break;
+      case 3:
+        store.put(key(earlier()), encode(step));
+        break;
+      case 4:
+        store.freeze({})();
+        break;
+      default:
+        store.put(key(newest[event] += 1 + random() % 2), encode(step));
+    }
+    const uint64_t number = earlier();
+    if (const auto recent = store.recent_bulk(event, number)) {
+      ++hits;
+      ASSERT_EQ(copy_of(*recent), store.view()->get(key(number))) << step;
+    }
+  }
+  EXPECT_GT(hits, 10'000);
+}
+
+TEST(RecentBulk, LetsTheOldestBatchesGoPastItsBudget) {
+  RecentBulk recent(4 * ChunkPool::kChunkBytes);
+  const Bytes value(100, 7);
+  std::vector<std::weak_ptr<Arena>> batches;
+  for (uint64_t number = 0; number < 10; ++number) {
+    const auto memory = std::make_shared<Arena>(std::make_shared<ChunkPool>());
+    batches.push_back(memory);
+    recent.put(number % 2, number, value, memory);
+  }
+  for (uint64_t number = 0; number < 10; ++number) {
+    EXPECT_EQ(recent.get(number % 2, number).has_value(), number >= 7) << number;
+    EXPECT_EQ(batches[number].expired(), number < 7) << number;
+  }
+}
 
 }  // namespace
 }  // namespace tessera::state

@@ -181,6 +181,11 @@ api::Order Read::describe_order(OrderNumber id) const {
 void Read::read_order(OrderNumber id) const {
   if (id == 0) return reply_.now(Status::kUnknownOrder);
   if (state_.orders()[id].payload_size == 0) return reply_.now(describe_order(id));
+  if (const auto payload = event_.store().recent_bulk(event_.id(), id)) {
+    api::Order order = describe_order(id);
+    order.payload = copy_of(*payload);
+    return reply_.now(order);
+  }
   reply_.later([bare = describe_order(id), id, event = event_.id(), view = event_.store().view()] {
     api::Order order = bare;
     order.payload = fetch_payload(*view, event, id);

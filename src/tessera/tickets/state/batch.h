@@ -28,7 +28,7 @@ class Batch {
   };
 
   explicit Batch(std::shared_ptr<ChunkPool> pool = std::make_shared<ChunkPool>())
-      : arena_(std::move(pool)) {}
+      : arena_(pool), bulk_(std::make_shared<Arena>(std::move(pool))) {}
 
   void put(const Key& key, ByteView value) { append(Action::kPut, key, value); }
   void erase(const Key& key) { append(Action::kErase, key, {}); }
@@ -47,6 +47,9 @@ class Batch {
   // Of the writes, with their keys and values.
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
   [[nodiscard]] const Write* first() const { return first_; }
+  [[nodiscard]] const Write* last() const { return last_; }
+  // Where the writes to kBulkTable lie. It may outlive the batch.
+  [[nodiscard]] const std::shared_ptr<Arena>& bulk() const { return bulk_; }
   [[nodiscard]] bool shreds() const { return shreds_; }
 
   // These two are thread-safe, and consider only the first `count` writes.
@@ -64,6 +67,7 @@ class Batch {
   void index_up_to(uint64_t count) const;
 
   Arena arena_;
+  std::shared_ptr<Arena> bulk_;
   const Write* first_ = nullptr;
   Write* last_ = nullptr;
   uint64_t size_ = 0;

@@ -5,6 +5,7 @@
 #include "tessera/base/check.h"
 #include "tessera/tickets/state/backend.h"
 #include "tessera/tickets/state/overlay.h"
+#include "tessera/tickets/state/recent_bulk.h"
 
 namespace tessera::state {
 
@@ -19,6 +20,7 @@ struct Store::Parts {
   // Null unless a job is pending. The job sets it.
   std::shared_ptr<std::atomic<bool>> committed;
 
+  RecentBulk recent{RecentBulk::kBytes};
   uint64_t shreddings = 0;
 
   // Lets go of the frozen batch once the backend has it.
@@ -34,29 +36,51 @@ struct Store::Parts {
     latest = nullptr;
     return *open;
   }
+
+  // Keeps `recent` in step with the put or the erasure that was just made.
+  void follow_last_write() {
+    const Batch::Write& write = *open->last();
+    if (!is_bulk(write.key())) return;
+    const uint64_t event = number_in(bytes_of(write.key()), 1);
+    const uint64_t number = number_in(bytes_of(write.key()), Key::kEventBytes + 1);
+    if (write.action != Batch::Action::kPut) return recent.erase(event, number);
+    recent.put(event, number, bytes_of(write.value()), open->bulk());
+  }
 };
 
 Store::Store(std::shared_ptr<Backend> backend) : parts_(new Parts{std::move(backend)}) {}
 
 Store::~Store() = default;
 
-void Store::put(const Key& key, ByteView value) { parts_->writable().put(key, value); }
+void Store::put(const Key& key, ByteView value) {
+  parts_->writable().put(key, value);
+  parts_->follow_last_write();
+}
 
-void Store::erase(const Key& key) { parts_->writable().erase(key); }
+void Store::erase(const Key& key) {
+  parts_->writable().erase(key);
+  parts_->follow_last_write();
+}
 
 void Store::shred(const Key& key) {
   parts_->writable().shred(key);
+  parts_->follow_last_write();
   ++parts_->shreddings;
 }
 
 void Store::drop_event(uint64_t event) {
   parts_->writable().drop_event(event);
+  parts_->recent.drop_event(event);
   ++parts_->shreddings;
 }
 
 uint64_t Store::shreddings() const { return parts_->shreddings; }
 
 void Store::tidy() { parts_->notice_commit(); }
+
+std::optional<ByteView> Store::recent_bulk(uint64_t event, uint64_t number) {
+  return parts_->recent.get(event, number);
+}
 
 std::shared_ptr<const View> Store::view() {
   parts_->notice_commit();

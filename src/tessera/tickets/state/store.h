@@ -68,6 +68,9 @@ class Store {
   // call does so, but an idle store gets no others.
   void tidy();
 
+  // A value of kBulkTable, if it was put so lately that it is still in memory. It lasts until the
+  // next put. Replicas differ in what they have, so this may only spare a read of view().
+  [[nodiscard]] std::optional<ByteView> recent_bulk(uint64_t event, uint64_t number);
   // Everything written so far. Costs one allocation, or none if nothing changed since the last.
   [[nodiscard]] std::shared_ptr<const View> view();
   // What the checkpoints whose jobs have returned hold. It is faster to read than view().
