@@ -49,6 +49,27 @@ class Answers : public Scenario {
       write(1 + client++ % (clients - 1));
     }
   }
+  // The clients in turn read from the disk, each time with a write beside it.
+  void read_disks_in_turn(int per_s, Duration length) {
+    const size_t clients = world->clients().size() - 1;
+    for (size_t turn = 0; turn < size_t(per_s * (length / 1.0s));
+         ++turn, wait(1'000'000us / per_s)) {
+      read(1 + turn % clients, 0, true);
+      write(1 + turn % clients);
+    }
+  }
+  // Of the calls that were made in that time and have ended so.
+  std::vector<Duration> waits_of(RequestKind kind, channel::Ending ending, Instant from,
+                                 Instant to) {
+    std::vector<Duration> waits;
+    for (const Attempt& call : world->clients().history()) {
+      if (call.operation->kind == kind && call.ending == ending && call.started >= from &&
+          call.started < to)
+        waits.push_back(call.wait());
+    }
+    std::ranges::sort(waits);
+    return waits;
+  }
   // From now on. The bytes are counted before any is lost.
   void count_bytes_to(size_t client) {
     world->fabric().set_filter([this, client](const Packet& packet, Address to) {
@@ -208,6 +229,64 @@ TEST_P(Answers, FromASlowDiskReachABusyClient) {
   }
   EXPECT_FALSE(reached("requests packed again"));
   set_disk_reads(1ms);
+}
+
+// Five replicas with two threads each read 1,000 bodies' answers a second.
+TEST_P(Answers, ThatOverloadTheDisksCostOnlyTheExcess) {
+  using enum channel::Ending;
+  start_a_tally(17);
+  set_disk_reads(10ms);
+  read_disks_in_turn(3000, 1s);
+  const Instant full = world->now();
+  read_disks_in_turn(3000, 1s);
+  const Instant over = world->now();
+  read_disks_in_turn(500, 500ms);
+  const Instant calm = world->now();
+  read_disks_in_turn(500, 1s);
+  wait(500ms);
+  EXPECT_GT(waits_of(RequestKind::kRead, kAnswered, full, over).size(), 900);
+  EXPECT_LT(percentile(waits_of(RequestKind::kRead, kShed, full, over), 99), 150ms);
+  const auto writes = waits_of(RequestKind::kWrite, kAnswered, full, over);
+  EXPECT_EQ(writes.size(), 3000);
+  EXPECT_LT(percentile(writes, 99), 30ms);
+  const auto later = waits_of(RequestKind::kRead, kAnswered, calm, kNever);
+  EXPECT_EQ(later.size(), 500);
+  EXPECT_LT(percentile(later, 99), 150ms);
+  set_disk_reads(1ms);
+}
+
+TEST_P(Answers, ThatWaitOutAShortStallOfTheDisksAreNotShed) {
+  start_a_tally(17);
+  for (const ReplicaId id : world->all()) node(id).paces().state.hung = true;
+  read_disks_in_turn(1000, 300ms);
+  set_disk_reads(1ms);
+  read_disks_in_turn(1000, 700ms);
+  wait(100ms);
+  EXPECT_EQ(waits_of(RequestKind::kRead, channel::Ending::kAnswered, {}, kNever).size(), 1000);
+}
+
+TEST_P(Answers, ThatOneDiskCannotReadComeFromTheOthers) {
+  start_a_tally(17);
+  set_disk_reads(1ms);
+  node(1).paces().state.hung = true;
+  read_disks_in_turn(1000, 2s);
+  wait(200ms);
+  const auto waits = waits_of(RequestKind::kRead, channel::Ending::kAnswered, {}, kNever);
+  EXPECT_EQ(waits.size(), 2000);
+  EXPECT_LT(waits.back(), 250ms);
+  set_disk_reads(1ms);
+}
+
+TEST_P(Answers, ThatAreLostAreNotReadAgainForEachProbe) {
+  start_a_tally();
+  world->fabric().set_filter(
+      [](const Packet& /*packet*/, Address to) { return to.ip == Clients::ip(1); });
+  const Attempt& lost = read(1, 100, true);
+  wait(800ms);
+  world->fabric().set_filter({});
+  wait_for(lost);
+  EXPECT_GT(total(&Counters::probe_replies), 10);
+  EXPECT_LE(total(&Counters::answers_fetched), 5);
 }
 
 TEST_P(Answers, ThatOverfillAParcelAreAskedForAgainAtOnce) {

@@ -10,7 +10,8 @@ namespace tessera::channel {
 
 struct OpenCall : Call {
   Instant queued;
-  uint8_t tries = 0;  // How many bodies it has been packed in.
+  uint8_t tries = 0;     // How many bodies it has been packed in.
+  uint8_t refusals = 0;  // How often a replica had no time to read its answer from the disk.
 
   [[nodiscard]] bool open() const { return static_cast<bool>(done); }
   [[nodiscard]] size_t bytes() const { return command.size() + payload.size() + kOverheadBytes; }

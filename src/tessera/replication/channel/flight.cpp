@@ -7,6 +7,9 @@ namespace {
 constexpr size_t kMaxParcels = 4;
 // Past its deadline, a call ends once its answer has not grown for this long, or for its timeout.
 constexpr Duration kLongestLull = 2s;
+// Each try may go to another replier, so one slow disk sheds next to nothing. A repeated write is
+// tried until its deadline, since only its answer tells whether it was done.
+constexpr uint8_t kMaxRefusals = 3;
 
 // Only a parcel that began in time counts, so that fresh starts cannot keep a call open for ever.
 bool waits_for_parcel(const OpenCall& call, Instant began) {
@@ -23,6 +26,11 @@ void Flight::answer(ByteView parcel, Stages stages, Backlog& backlog, Instant be
     answered_in_part = true;
     OpenCall& call = calls[answer.request];
     if (answer.stamp == wire::ParcelAnswer::kNoRoom) {
+      if (!answer.result.empty() && call.kind == RequestKind::kRead &&
+          ++call.refusals == kMaxRefusals) {
+        call.end(Ending::kShed);
+        continue;
+      }
       // It has waited for others' answers, which says nothing of how long its own will take.
       if (waits_for_parcel(call, began))
         call.deadline += std::min(now - began, kNever - call.deadline);

@@ -32,7 +32,9 @@
   X(slots_timed_out, "Receive slots freed for lack of progress")                               \
   X(snapshots_installed, "Snapshots received and installed")                                   \
   X(longest_transfer_stall_us, "The longest that the receive slots got nothing of use")        \
-  X(requests_shed, "About how many requests clients have shed unsent, by their word")
+  X(requests_shed, "About how many requests clients have shed unsent, by their word")          \
+  X(answers_fetched, "Answers made on the threads that read the disk")                         \
+  X(fetches_refused, "Answers not made, because the queue for those threads was too long")
 
 namespace tessera {
 

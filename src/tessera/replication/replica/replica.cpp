@@ -72,7 +72,7 @@ struct Replica::Parts {
         node({context, roster, post, log, [this](const auto& entry) { on_named(entry); }},
              load(log, recovery), recovery.proof()),
         relay(context, roster, post, pool, identity.run),
-        courier(post, relay, ports.machine, [this] { return applier.state_stamp(); }),
+        courier(context, post, relay, ports.machine, [this] { return applier.state_stamp(); }),
         duty(context, roster, keeping, relay, courier),
         agreement(context, roster, log),
         applier(context, roster, post, log, keeping, duty, agreement, ports.log, ports.machine,

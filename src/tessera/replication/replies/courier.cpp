@@ -5,67 +5,130 @@
 namespace tessera::replies {
 namespace {
 
-// Further ones are not started, and the client asks again.
-constexpr size_t kMaxSecondParcels = 4096;
 // A client's path may carry smaller datagrams than the peers' do. A parcel of one piece then goes
 // in slices, and is lost with any of them, so it must fit a short queue.
 constexpr size_t kMaxPieceBytes = 16 * kKiB;
 
 }  // namespace
 
-class Courier::SecondParcel final : public Job {
+class Courier::Rereading final : public Job {
  public:
-  SecondParcel(Courier& courier, const wire::BodyRef& ref, bodies::BodyPtr body,
-               std::optional<Stamp> read_at, Answers answers)
-      : courier_(courier),
-        ref_(ref),
-        body_(std::move(body)),
-        read_at_(read_at),
-        answers_(std::move(answers)) {}
+  Rereading(Courier& courier, Errand errand, Stamp stamp)
+      : courier_(courier), errand_(std::move(errand)), stamp_(stamp) {}
 
-  [[nodiscard]] bool needs_service() const override { return read_at_.has_value(); }
   bool run(Service& service) override {
-    if (read_at_) {
-      run_reads(service, body_->content.core(), ref_.origin.from_operator, *read_at_, answers_);
-    }
-    return !answers_.late.empty();
+    run_reads(service, errand_.body->content.core(), errand_.ref.origin.from_operator, stamp_,
+              errand_.answers);
+    return false;
   }
-  void fetch() override { answers_.fetch(); }
+  void fetch() override {}
   void finish() override {
-    courier_.preparing_.erase(ref_.key);
-    courier_.send(ref_, *body_, answers_.parcel, {});
+    courier_.send(errand_.ref, *errand_.body, errand_.answers.parcel, {});
+    courier_.go_on(std::move(errand_));
+    courier_.rereads_.on_finished();
   }
 
  private:
   Courier& courier_;
-  wire::BodyRef ref_;
-  bodies::BodyPtr body_;
-  std::optional<Stamp> read_at_;
-  Answers answers_;
+  Errand errand_;
+  Stamp stamp_;
 };
 
+class Courier::Fetching final : public Job {
+ public:
+  Fetching(Courier& courier, Errand errand)
+      : courier_(courier), errand_(std::move(errand)), sent_(errand_.answers.parcel.size()) {}
+
+  [[nodiscard]] bool needs_service() const override { return false; }
+  bool run(Service& /*service*/) override { return true; }
+  void fetch() override { errand_.answers.fetch(); }
+  void finish() override {
+    courier_.send(errand_.ref, *errand_.body, ByteView(errand_.answers.parcel).subspan(sent_), {});
+    courier_.go_on(std::move(errand_));
+    courier_.fetches_.on_finished();
+  }
+
+ private:
+  Courier& courier_;
+  Errand errand_;
+  size_t sent_;
+};
+
+Courier::Courier(peers::Context& context, peers::Post& post, Relay& relay, Machine& machine,
+                 std::function<std::optional<Stamp>()> state_stamp)
+    : context_(context),
+      post_(post),
+      relay_(relay),
+      machine_(machine),
+      state_stamp_(std::move(state_stamp)),
+      rereads_(context, std::bind_front(&Courier::reread, this),
+               std::bind_front(&Courier::refuse, this)),
+      fetches_(context, std::bind_front(&Courier::fetch, this),
+               std::bind_front(&Courier::refuse, this)) {}
+
 void Courier::deliver(const wire::BodyRef& ref, const bodies::BodyPtr& body, BodyAnswers& answers,
-                      const Stages& inside) {
-  Answers later{.late = answers.writes.late};
+                      bool owed, const Stages& inside) {
   const bool reads_left = answers.has_reads && !answers.reads;
-  const std::optional<Stamp> read_at = reads_left ? state_stamp_() : std::nullopt;
+  Answers rest;
   if (answers.has_reads && answers.reads) {
-    append(answers.reads->parcel, answers.writes.parcel);
-    send(ref, *body, answers.reads->parcel, inside);
-    std::ranges::move(answers.reads->late, std::back_inserter(later.late));
-    answers.reads.reset();
+    rest = *std::exchange(answers.reads, {});
+    const size_t of_reads = rest.parcel.size();
+    append(rest.parcel, answers.writes.parcel);
+    send(ref, *body, rest.parcel, inside);
+    rest.parcel.resize(of_reads);
   } else {
     send(ref, *body, answers.writes.parcel, inside);
   }
-  if ((later.late.empty() && !reads_left) || prepares(ref.key)) return;
-  if ((reads_left && !read_at) || preparing_.size() >= kMaxSecondParcels) {
-    // Other clients probe other replicas, but a relay's have only their relay to ask.
-    if (relay_.packed_here(ref)) give_up(ref);
+  if ((rest.late.empty() && answers.writes.late.empty() && !reads_left) || prepares(ref.key))
     return;
+  if (const ByteView made = made_.pull(ref.key, SIZE_MAX, context_.now); !made.empty() && !owed) {
+    TESSERA_MARK("late answers sent again");
+    return send(ref, *body, made, {});
   }
-  if (read_at) TESSERA_MARK("read run afresh");
+  std::ranges::copy(answers.writes.late, std::inserter(rest.late, rest.late.begin()));
   preparing_.insert(ref.key);
-  machine_.submit(std::make_unique<SecondParcel>(*this, ref, body, read_at, std::move(later)));
+  Errand errand{ref, body, std::move(rest), owed};
+  reads_left ? rereads_.add(std::move(errand)) : go_on(std::move(errand));
+}
+
+bool Courier::reread(Errand& errand) {
+  const std::optional<Stamp> stamp = state_stamp_();
+  if (!stamp) return false;
+  TESSERA_MARK("read run afresh");
+  machine_.submit(std::make_unique<Rereading>(*this, std::move(errand), *stamp));
+  return true;
+}
+
+bool Courier::fetch(Errand& errand) {
+  context_.counters.answers_fetched += errand.answers.late.size();
+  machine_.submit(std::make_unique<Fetching>(*this, std::move(errand)));
+  return true;
+}
+
+void Courier::go_on(Errand errand) {
+  if (!errand.answers.late.empty()) {
+    return errand.owed ? fetches_.add(std::move(errand)) : fetches_.add_spare(std::move(errand));
+  }
+  preparing_.erase(errand.ref.key);
+  made_.add(errand.ref.key, errand.answers.parcel);
+}
+
+// A stand-in says nothing, since the replier may yet answer.
+void Courier::refuse(const Errand& errand) {
+  preparing_.erase(errand.ref.key);
+  if (!errand.owed) return;
+  TESSERA_MARK("late answers refused");
+  context_.counters.fetches_refused += errand.answers.late.size();
+  Bytes parcel;
+  for (const auto& [request, unused] : errand.answers.late) {
+    Writer(parcel).put(wire::ParcelAnswer::no_time_for(request));
+  }
+  send(errand.ref, *errand.body, parcel, {});
+}
+
+void Courier::poll() {
+  rereads_.poll();
+  fetches_.poll();
 }
 
 void Courier::give_up(const wire::BodyRef& ref) {

@@ -4,7 +4,7 @@
 
 #include "tessera/replication/peers/post.h"
 #include "tessera/replication/ports/machine.h"
-#include "tessera/replication/replies/answers.h"
+#include "tessera/replication/replies/errands.h"
 #include "tessera/replication/replies/kept_parcels.h"
 #include "tessera/replication/replies/relay.h"
 
@@ -14,23 +14,30 @@ namespace tessera::replies {
 class Courier {
  public:
   // `state_stamp` says where a job submitted now will find the service, if it may run at all.
-  Courier(peers::Post& post, Relay& relay, Machine& machine,
-          std::function<std::optional<Stamp>()> state_stamp)
-      : post_(post), relay_(relay), machine_(machine), state_stamp_(std::move(state_stamp)) {}
+  Courier(peers::Context& context, peers::Post& post, Relay& relay, Machine& machine,
+          std::function<std::optional<Stamp>()> state_stamp);
 
   // Sends what is ready at once. Reads that didn't run here, and answers that need the disk,
-  // follow in a second parcel.
+  // follow in further parcels. Those are kept, so a later call repeats none of that work. Unless
+  // the answers are `owed` by this replica, it reads the disk for them only with idle threads.
   void deliver(const wire::BodyRef& ref, const bodies::BodyPtr& body, BodyAnswers& answers,
-               const Stages& inside = {});
-  // Whether a second parcel for that body is being made, and will be sent however long that takes.
+               bool owed = false, const Stages& inside = {});
+  void poll();
+  // Whether a further parcel for that body is being made, or waits for its turn.
   [[nodiscard]] bool prepares(const wire::BodyKey& key) const { return preparing_.contains(key); }
   // The body will get no answer from here.
   void give_up(const wire::BodyRef& ref);
   void on_parcel_ask(Run run, const wire::Origin& origin, const wire::ParcelAsk& ask, Instant now);
 
  private:
-  class SecondParcel;
+  class Rereading;
+  class Fetching;
 
+  bool reread(Errand& errand);
+  bool fetch(Errand& errand);
+  // Queues what is left of it for the disk, or ends it.
+  void go_on(Errand errand);
+  void refuse(const Errand& errand);
   void send(const wire::BodyRef& ref, const bodies::Body& body, ByteView parcel,
             const Stages& inside);
   [[nodiscard]] size_t piece_bytes() const;
@@ -39,11 +46,15 @@ class Courier {
   void send_ranges(const wire::BodyKey& key, const wire::Origin& origin, ByteView parcel,
                    const wire::Ranges& ranges, const Stages& inside = {});
 
+  peers::Context& context_;
   peers::Post& post_;
   Relay& relay_;
   Machine& machine_;
   std::function<std::optional<Stamp>()> state_stamp_;
   absl::btree_set<wire::BodyKey> preparing_;
+  Errands rereads_;
+  Errands fetches_;
+  KeptParcels made_;  // What the errands have made, by their bodies' keys.
   KeptParcels kept_;
 };
 

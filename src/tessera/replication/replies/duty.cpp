@@ -126,7 +126,8 @@ bool Duty::pay(Debt& debt) {
     for (auto stage = static_cast<size_t>(Stage::kEntry); stage < waits_.size(); ++stage) {
       waits_[stage].add(stages.us[stage]);
     }
-    courier_.deliver(entry->bodies[i], entry->held[i], debt.recent->bodies[i], stages);
+    courier_.deliver(entry->bodies[i], entry->held[i], debt.recent->bodies[i],
+                     debt.cause == Cause::kAssigned, stages);
     count_reply(debt.cause);
   });
   if (debt.bodies == 0) return true;
@@ -221,6 +222,7 @@ void Duty::poll() {
     changed_ |= settled;
     return settled;
   });
+  courier_.poll();
   drop_extras();
   forget_old();
 }

@@ -106,6 +106,9 @@ struct ParcelAnswer {
   uint16_t request = 0;  // Its number in the body.
   Stamp stamp;
   ByteView result;
+
+  // Such an answer with a result says that the queue for the disk was too long.
+  static ParcelAnswer no_time_for(uint16_t request) { return {request, kNoRoom, bytes_of("!")}; }
 };
 constexpr size_t kMaxParcelBytes = 2 * kMaxResultBytes + 4 * kMiB;
 
