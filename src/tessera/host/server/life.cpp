@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "tessera/host/admin/names.h"
+#include "tessera/host/os/generation.h"
 #include "tessera/host/os/priority.h"
+#include "tessera/host/storage/file_watch.h"
 
 namespace tessera::server {
 namespace {
@@ -16,6 +18,10 @@ constexpr Duration kLongestBodyWait = 1ms;
 
 void log_divergence(std::string_view reason) {
   spdlog::error("stopped answering, and keeps its files until an operator has decided: {}", reason);
+}
+
+void check_generation(const Host& host) {
+  if (os::machine_generation() != host.generation) throw MachineRestored();
 }
 
 }  // namespace
@@ -49,8 +55,11 @@ Life::~Life() {
 }
 
 storage::ThreadedLog::Callbacks Life::log_callbacks() {
+  const auto files =
+      std::make_shared<storage::DirectoryWatch>(host_.disk, host_.options.data_folder);
   return {.synced =
-              [this](WriteId write, Duration mark_wait) {
+              [this, files](WriteId write, Duration mark_wait) {
+                files->check();
                 mailbox_.post([this, write, mark_wait] { replica_.on_synced(write, mark_wait); });
               },
           .failed =
@@ -126,6 +135,7 @@ Instant Life::turn(bool data_ready, bool control_ready) {
   const Instant now = net::now();
   const Instant replicas_now = tell_time();
   const auto deliver = [this, now](const Datagram& datagram) {
+    check_generation(host_);
     if (admin::Responder::claims(datagram.message)) {
       operator_handler_.on_datagram(datagram, now);
     } else {
@@ -146,6 +156,7 @@ Instant Life::turn(bool data_ready, bool control_ready) {
   // Before it applies a successor's claim, or its mover would claim the move back.
   if (!replica_.leads()) moving_.set_leading(false);
   const Instant due = replica_.poll();
+  check_generation(host_);
   if (rejoin_reason_) throw MustRejoin(*rejoin_reason_);
   link_.flush(replica_.leads());  // First, since the followers' disks start later than this one.
   log_.flush();

@@ -43,8 +43,13 @@ void DirectoryWatch::check() {
   identity_.check();
   if (reserved_ && !identity_file_->birth().has_reserve) fail_as_gone(identity_path_);
   state_.check();
-  std::error_code ignored;  // Running out of descriptors is no reason to stop.
-  if (std::filesystem::is_empty(state_path_, ignored)) fail_as_gone(state_path_);
+  // A listing takes longer than all the rest.
+  std::error_code error;
+  if (std::filesystem::exists(in_state_, error)) return;
+  const std::filesystem::directory_iterator first(state_path_, error);
+  if (error) return;  // Running out of descriptors is no reason to stop.
+  if (first == end(first)) fail_as_gone(state_path_);
+  in_state_ = first->path();
 }
 
 }  // namespace tessera::storage

@@ -35,6 +35,7 @@ class DirectoryWatch {
  private:
   Path identity_path_;
   Path state_path_;
+  Path in_state_;  // Whatever was last seen there.
   std::unique_ptr<File> identity_file_;
   PathWatch identity_{identity_path_};
   PathWatch state_{state_path_};
