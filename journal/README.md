@@ -54,6 +54,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | How to move an event that sells, and which | [moves](moves.md) |
 | What log time does when clocks that were ahead are set right | [log-time](log-time.md) |
 | What the CSV import refuses | [manifest-import](manifest-import.md) |
+| How an addition avoids selling a seat twice | [whole-venue](whole-venue.md) |
 | How to get payloads off the disk | [erasure](erasure.md) |
 | How archiving knows what the operator has seen | [archive-guard](archive-guard.md) |
 | What to do with events that were stored without decimals | [assumed-decimals](assumed-decimals.md) |
@@ -148,6 +149,10 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 
 | Bug | In |
 |---|---|
+| Seats on opposite sides were sold as a pair | [opposite-sides-are-sold-as-a-pair](bugs/opposite-sides-are-sold-as-a-pair.md) |
+| A rounded number merged two buyers | [rounded-buyer-number-is-accepted](bugs/rounded-buyer-number-is-accepted.md) |
+| A body without a length made a refund whole | [late-body-makes-a-refund-whole](bugs/late-body-makes-a-refund-whole.md) |
+| The page hid, disowned and doubted its own sales | [page-misreports-its-own-sale](bugs/page-misreports-its-own-sale.md) |
 | A call timed out while its answer arrived | [a-call-timed-out-while-its-answer-arrived](bugs/a-call-timed-out-while-its-answer-arrived.md) |
 | A look-up that got no thread blamed the name server | [a-look-up-without-a-thread-blamed-the-name-server](bugs/a-look-up-without-a-thread-blamed-the-name-server.md) |
 | A rename's payload outlived its event | [a-renames-payload-outlives-its-event](bugs/a-renames-payload-outlives-its-event.md) |

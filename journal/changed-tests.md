@@ -165,6 +165,17 @@ A sixth model, which made none of the changes, read those from 2808b394 to 84f16
 | `an_event_that_left_a_written_off_group_stops_selling` became three tests | The move must now be refused. The expected failure keeps its assertion for a group that is added later, and a backup must then fail |
 | `SilentGroup.BadInputIsRejected` has two more inputs; `learn` has another argument; `OneWrite::answer` takes a parcel | Stricter, or they follow the code |
 
+## Whole venues, sides and wording
+
+| Changed | Why |
+|---|---|
+| The two `scenarios.upgrade` tests of d131133's answers became one | Weaker, as the promise is: it ignores `title` and `detail`. It compares every other field of all the calls, with those of the expected failure |
+| `a_bad_file_is_not_done_only_if_no_try_can_have_taken_it`, and the gateway's, page's and command line's tests that add seats | They confirm their addition, or list the whole venue. They assert the same |
+| Nine tests of guesses at dates, accents and code pages are gone | So are the guesses. `ASpoiltLabelIsMissingFromTheWholeVenue` tests the rule that replaces them |
+| The checker's random histories draw each addition against the event's manifest | Otherwise all would be refused. They cover both listings |
+| `test_a_body_without_a_length_is_not_taken_for_none` | Stricter: a late body and a byte-order mark too |
+| `SeatsThatAreLeftOutBreakARow` no longer joins 1 3 5 6 4 2 | The rule changed, and another test has it as two runs |
+
 ## Enrolment
 
 | Change | Why it is as strict |

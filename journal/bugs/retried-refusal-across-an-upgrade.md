@@ -1,6 +1,6 @@
 # A retried refusal has other words after an upgrade
 
-Found by a developer (a model) who followed a lead. It is partly open.
+Found by a developer (a model) who followed a lead.
 
 **How it showed.** A gateway of d131133 answered 52 keyed writes, and today's retried them on its backup. Six differed, all in `detail` alone: five `invalid` amendments of several terms, and a `mismatch`.
 From 14945a9, `sold_out` and `name_taken` also have another `title`.
@@ -21,4 +21,6 @@ From 14945a9, `sold_out` and `name_taken` also have another `title`.
 
 These were judged by reading, and not built.
 
-**Tests.** `scenarios.upgrade.a_retry_gets_the_bytes_that_d131133_gave` pins the words. `scenarios.upgrade.so_does_one_whose_detail_came_from_the_event` is expected to fail.
+**In 0.3.0** the promise covers every field but `title` and `detail`, and the fix above is deleted.
+
+**Test.** `scenarios.upgrade.a_retry_gets_what_d131133_gave_but_for_its_wording`.
