@@ -1,6 +1,7 @@
 // Today's program on the files that each release wrote: five replicas' folders, and a backup.
 #include "host/server/leased_ports.h"
 #include "system/old_data/sample.h"
+#include "tessera/host/admin/procedures.h"
 #include "tessera/host/config/layout.h"
 #include "tessera/host/storage/identity.h"
 #include "tessera/host/storage/mark.h"
@@ -87,6 +88,23 @@ class OldData : public testing::TestWithParam<const char*> {
     });
   }
 
+  void restore() {
+    folder_ = scratch_ / "restored";
+    const Ran ran = run_tessera({"restore", scratch_ / kBackupFolder, folder_, "--set",
+                                 "log_bytes=16777216", "--set", "warm_bytes=0"});
+    ASSERT_EQ(ran.code, 0) << ran.output;
+    move_to_leased_ports(folder_, ports_);
+    start();
+  }
+
+  void finish_the_upgrade() {
+    EXPECT_EQ(admin::format_of(*admin_, 0, 60s), kPreviousFormat);
+    const Ran ran =
+        run_tessera({"upgrade", "finish", "--config", config::cluster_file_in(folder_)});
+    EXPECT_EQ(ran.code, 0) << ran.output;
+    EXPECT_EQ(admin::format_of(*admin_, 0, 60s), kLogFormat);
+  }
+
   void expect_equal_states() {
     EXPECT_TRUE(eventually([&] {
       const auto states = admin_->call_all(admin_->targets(0), admin::GetDigest{});
@@ -164,7 +182,8 @@ TEST_P(OldData, ReplicasOpenWholeAndAgree) {
 TEST_P(OldData, ItsEventsMoveToANewGroupWhole) {
   move_in();
   const fs::path file = config::cluster_file_in(folder_);
-  cluster::found_group(file, ports_.lease_group(3));
+  cluster::found_group(file, ports_.lease_group(3),
+                       [](const config::Cluster& /*grown*/) { return kPreviousFormat; });
   start();
   const Ran ran = run_tessera({"group", "drain", "0", "--config", file});
   ASSERT_EQ(ran.code, 0) << ran.output;
@@ -175,12 +194,25 @@ TEST_P(OldData, ItsEventsMoveToANewGroupWhole) {
 }
 
 TEST_P(OldData, ABackupIsRestoredWhole) {
-  folder_ = scratch_ / "restored";
-  const Ran ran = run_tessera({"restore", scratch_ / kBackupFolder, folder_, "--set",
-                               "log_bytes=16777216", "--set", "warm_bytes=0"});
-  ASSERT_EQ(ran.code, 0) << ran.output;
-  move_to_leased_ports(folder_, ports_);
+  ASSERT_NO_FATAL_FAILURE(restore());
+  expect_the_same_answers();
+  expect_to_sell_on();
+}
+
+TEST_P(OldData, ReplicasSwitchAndStayWhole) {
+  move_in();
   start();
+  finish_the_upgrade();
+  expect_the_same_answers();
+  value_of(admin_->call({0, 1}, admin::Checkpoint{}, 30s).value);
+  start();
+  expect_the_same_answers();
+  expect_to_sell_on();
+}
+
+TEST_P(OldData, ARestoredBackupSwitchesAndStaysWhole) {
+  ASSERT_NO_FATAL_FAILURE(restore());
+  finish_the_upgrade();
   expect_the_same_answers();
   expect_to_sell_on();
 }
@@ -268,7 +300,8 @@ TEST_P(OldData, AnotherServiceKeyIsRefusedAndChangesNothing) {
   EXPECT_EQ(value_of(admin_->call({0, 3}, admin::GetStatus{}, 30s).value).host.rejoins, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Releases, OldData, testing::Values("14945a9", "07bf891", "d131133"));
+INSTANTIATE_TEST_SUITE_P(Releases, OldData,
+                         testing::Values("14945a9", "07bf891", "d131133", "620845a"));
 INSTANTIATE_TEST_SUITE_P(Releases, WithoutDigests, testing::Values("14945a9"));
 INSTANTIATE_TEST_SUITE_P(Releases, WithoutDecimals, testing::Values("14945a9", "07bf891"));
 

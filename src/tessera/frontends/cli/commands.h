@@ -17,6 +17,7 @@ void add_vouch(CLI::App& app);
 void add_status(CLI::App& app);
 void add_bench_commands(CLI::App& app);
 void add_membership_commands(CLI::App& app);
+void add_upgrade_commands(CLI::App& app);
 void add_group_commands(CLI::App& app);
 void add_gateway_command(CLI::App& app);
 void add_event_commands(CLI::App& app);

@@ -28,6 +28,7 @@ int main(int argc, char** argv) {
   add_bench_commands(app);
   add_membership_commands(app);
   add_group_commands(app);
+  add_upgrade_commands(app);
   add_backup_commands(app);
   add_event_commands(app);
   add_sale_commands(app);

@@ -1,6 +1,7 @@
 // tessera status
 #include <absl/time/time.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <boost/json.hpp>
 
@@ -9,6 +10,7 @@
 #include "tessera/frontends/cli/status_load.h"
 #include "tessera/host/admin/client.h"
 #include "tessera/host/admin/names.h"
+#include "tessera/host/admin/procedures.h"
 #include "tessera/host/config/address.h"
 #include "tessera/host/os/clock.h"
 
@@ -88,6 +90,45 @@ void warn_of_left_names(std::vector<Row>& rows) {
   }
 }
 
+// The newest that any replica of each group has committed. One that has just begun cannot tell.
+std::map<GroupId, uint8_t> formats_in(const std::vector<Row>& rows) {
+  std::map<GroupId, uint8_t> formats;
+  for (const Row& row : rows) {
+    if (!row.status.value || row.status.value->report.commit == Index{}) continue;
+    uint8_t& format = formats[row.target.group];
+    format = std::max(format, row.status.value->report.format);
+  }
+  return formats;
+}
+
+void warn_of_old_releases(std::vector<Row>& rows) {
+  std::map<GroupId, uint8_t> formats = formats_in(rows);
+  for (Row& row : rows) {
+    const uint8_t format = formats[row.target.group];
+    if (!row.status.value || row.status.value->report.newest_format >= format) continue;
+    row.warnings.push_back(fmt::format(
+        "its group has switched to format {}, so it takes no part until it runs this release",
+        format));
+  }
+}
+
+// What is left to do, as sentences. Empty unless an upgrade is under way.
+std::vector<std::string> rest_of_upgrade(const std::vector<Row>& rows) {
+  std::vector<std::string> rest;
+  bool unfinished = false;
+  for (const auto& [group, format] : formats_in(rows)) {
+    if (format >= kLogFormat) continue;
+    unfinished = true;
+    std::vector<admin::Answered<admin::Status>> statuses;
+    for (const Row& row : rows) {
+      if (row.target.group == group) statuses.push_back(row.status);
+    }
+    std::ranges::move(admin::obstacles_to_switch(group, statuses), std::back_inserter(rest));
+  }
+  if (unfinished) rest.emplace_back("the last step is: tessera upgrade finish");
+  return rest;
+}
+
 std::vector<Row> survey(const ClusterFlags& flags) {
   admin::Client client(config::load_cluster(flags.file),
                        config::load_keys(flags.key_folder(), config::Holder::kOperator));
@@ -109,6 +150,7 @@ std::vector<Row> survey(const ClusterFlags& flags) {
     rows.push_back(std::move(row));
   }
   warn_of_left_names(rows);
+  warn_of_old_releases(rows);
   return rows;
 }
 
@@ -163,6 +205,10 @@ void print_table(const std::vector<Row>& rows) {
         "or if they speak a wire version before {}.\n",
         kWireVersion);
   }
+  if (const std::vector<std::string> rest = rest_of_upgrade(rows); !rest.empty()) {
+    notes += fmt::format("The upgrade to format {} is not finished:\n  {}\n", kLogFormat,
+                         fmt::join(rest, "\n  "));
+  }
   if (!notes.empty()) fmt::print("\n{}", notes);
 }
 
@@ -194,8 +240,8 @@ boost::json::object to_json(const Row& row) {
 }
 
 // As each group's newest leader has it.
-std::map<GroupId, api::GroupLoad> loads_in(const std::vector<Row>& rows) {
-  std::map<GroupId, api::GroupLoad> loads;
+std::map<GroupId, GroupStatus> loads_in(const std::vector<Row>& rows) {
+  std::map<GroupId, GroupStatus> loads;
   std::map<GroupId, Term> terms;
   for (const Row& row : rows) {
     const std::optional<admin::Status>& status = row.status.value;
@@ -203,7 +249,7 @@ std::map<GroupId, api::GroupLoad> loads_in(const std::vector<Row>& rows) {
         status->report.term < terms[row.target.group])
       continue;
     terms[row.target.group] = status->report.term;
-    loads[row.target.group] = status->load;
+    loads[row.target.group] = {status->load, status->report.format};
   }
   return loads;
 }
@@ -211,8 +257,10 @@ std::map<GroupId, api::GroupLoad> loads_in(const std::vector<Row>& rows) {
 void print_json(const std::vector<Row>& rows, const json::Array& groups) {
   boost::json::array replicas;
   for (const Row& row : rows) replicas.push_back(to_json(row));
-  const boost::json::object json{
-      {"available", is_available(rows)}, {"replicas", std::move(replicas)}, {"groups", groups}};
+  const boost::json::object json{{"available", is_available(rows)},
+                                 {"replicas", std::move(replicas)},
+                                 {"groups", groups},
+                                 {"upgrade", boost::json::value_from(rest_of_upgrade(rows))}};
   fmt::print("{}\n", boost::json::serialize(json));
 }
 

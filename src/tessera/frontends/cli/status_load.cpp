@@ -42,12 +42,11 @@ uint64_t number(const json::Value& item, std::string_view key) {
 
 }  // namespace
 
-json::Array describe_loads(const std::map<GroupId, api::GroupLoad>& loads,
-                           const ClusterFlags& flags) {
+json::Array describe_loads(const std::map<GroupId, GroupStatus>& loads, const ClusterFlags& flags) {
   json::Array groups;
-  for (const auto& [group, load] : loads) {
-    json::Object described{{"group", group}};
-    json::write_load(described, load);
+  for (const auto& [group, status] : loads) {
+    json::Object described{{"group", group}, {"format", status.format}};
+    json::write_load(described, status.load);
     groups.push_back(std::move(described));
   }
   if (loads.contains(0)) add_names(groups, flags);
@@ -56,14 +55,15 @@ json::Array describe_loads(const std::map<GroupId, api::GroupLoad>& loads,
 
 void print_loads(const json::Array& groups) {
   if (groups.empty()) return;
-  constexpr std::string_view kGroup = "{:<5} {:<9} {:>7} {:>7} {:>10} {:>8}\n";
+  constexpr std::string_view kGroup = "{:<5} {:<9} {:>7} {:>7} {:>10} {:>8} {:>7}\n";
   fmt::print("\n");
-  fmt::print(kGroup, "GROUP", "STATE", "EVENTS", "LEAVING", "REQUESTS/S", "MB/S");
+  fmt::print(kGroup, "GROUP", "STATE", "EVENTS", "LEAVING", "REQUESTS/S", "MB/S", "FORMAT");
   std::multimap<uint64_t, std::pair<uint64_t, const json::Object*>, std::greater<>> hottest;
   for (const json::Value& group : groups) {
     fmt::print(kGroup, number(group, "group"), group.at("state").as_string().c_str(),
                number(group, "events"), number(group, "leaving"), number(group, "requests_per_s"),
-               fmt::format("{:.1f}", static_cast<double>(number(group, "bytes_per_s")) / 1e6));
+               fmt::format("{:.1f}", static_cast<double>(number(group, "bytes_per_s")) / 1e6),
+               number(group, "format"));
     for (const json::Value& event : group.at("hottest").as_array()) {
       hottest.insert(
           {number(event, "requests_per_s"), {number(group, "group"), &event.as_object()}});

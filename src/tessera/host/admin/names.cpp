@@ -47,6 +47,8 @@ std::vector<Figure> figures_of(const Status& status) {
   std::vector<Figure> figures{
       {"term", "The current term", static_cast<uint64_t>(report.term)},
       {"voters", "Places in the group that have a voter", voters},
+      {"log_format", "The format that its group has committed", report.format},
+      {"newest_log_format", "The newest format that its release can run", report.newest_format},
       {"last_index", "The last entry in the log", number(report.last)},
       {"synced_index", "The last entry on disk", number(report.synced)},
       {"commit_index", "The last entry known to be committed", number(report.commit)},
