@@ -287,22 +287,50 @@ TEST_F(MoveScripts, AWrongClockUndoesAMove) {
   EXPECT_EQ(await_rest().problem, api::MoveProblem::kClocks);
 }
 
-TEST_F(MoveScripts, ClocksThatStepForwardWhileAnEventIsFrozenEndNoHold) {
-  create_in(1);
-  const api::HoldId hold = std::get<api::Held>(ask(event_, api::HoldSeats{1, {{0, 1}}})).hold;
-  const auto deadline = [&] {
-    return std::get<api::HoldInfo>(ask(event_, api::ReadHold{hold})).deadline;
-  };
-  const UnixMs before = deadline();
-  freeze(1, 2);
+class FrozenHolds : public MoveScripts {
+ protected:
+  FrozenHolds() {
+    create_in(1);
+    hold_ = std::get<api::Held>(ask(event_, api::HoldSeats{1, {{0, 1}}})).hold;
+    first_deadline_ = deadline();
+    freeze(1, 2);
+    frozen_ = cluster_.now();
+  }
+  UnixMs deadline() { return std::get<api::HoldInfo>(ask(event_, api::ReadHold{hold_})).deadline; }
+  // Lets the move go on. The hold must gain the time in which no group sold it, and `step`.
+  void expect_it_to_gain_the_freeze(Duration step = {}) {
+    movers_.hold_back([](const moves::Step&) { return false; });
+    await_sale(kLimit);
+    const Duration frozen_for = cluster_.now() - frozen_;
+    EXPECT_EQ(await_rest(), api::Placement{2});
+    EXPECT_NEAR(deadline(), first_deadline_ + (frozen_for + step) / 1ms, 100);
+  }
+
+ private:
+  api::HoldId hold_{};
+  UnixMs first_deadline_ = 0;
+  Instant frozen_;
+};
+
+TEST_F(FrozenHolds, DoNotAgeOnTheirWay) {
+  cluster_.run_for(500ms);
+  expect_it_to_gain_the_freeze();
+}
+
+TEST_F(FrozenHolds, DoNotAgeWhileTheTargetIsDown) {
+  faults_.black_out(2);
+  cluster_.run_for(20s);
+  restart(2);
+  expect_it_to_gain_the_freeze();
+}
+
+TEST_F(FrozenHolds, OutliveAStepOfTheClocks) {
   for (GroupId group = 0; group < kGroups; ++group) {
     cluster_.group(group).oracle.expect_clocks_off(2h);
     for (Node& node : cluster_.group(group).nodes) node.set_clock_error(2h);
   }
   cluster_.run_for(1s);
-  movers_.hold_back([](const moves::Step&) { return false; });
-  EXPECT_EQ(await_rest(), api::Placement{2});
-  EXPECT_NEAR(deadline(), before + 2h / 1ms, 100);
+  expect_it_to_gain_the_freeze(2h);
 }
 
 class ThinMoveScripts : public MoveScripts {

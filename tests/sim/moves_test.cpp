@@ -73,6 +73,7 @@ constexpr auto kBugs = std::to_array<Bug>({
     {"elsewhere_stored", "backup"},
     {"no_position_lead", "model"},
     {"no_time_floor", "model"},
+    {"freeze_ages_holds", "model"},
     {"last_results_left", "model"},
     {"frozen_results_left", "model"},
     {"late_payloads_left", "the inventory cannot read a lost payload"},

@@ -62,8 +62,9 @@ void Cluster::watch(GroupId id, Index index, moves::Custody& custody) {
   Group& group = groups_[id];
   if (index <= group.applied) return;
   group.applied = index;
-  group.selling.clear();
   const std::set<api::EventId> selling = events_on_sale(custody);
+  watch_freezes(group, selling, custody.holdings());
+  group.selling.clear();
   for (const api::EventId event : selling) {
     const std::optional<GroupId> other = seller_of(event);
     require(!other, "one seller: groups {} and {} both sell event {}", id, other.value_or(0),
@@ -97,6 +98,32 @@ void Cluster::watch_enrolment(GroupId id, const moves::Holdings& holdings) {
     require(!group.written_off || !group.enrolled, "enrolment: group {} is also written off",
             other);
   }
+}
+
+void Cluster::watch_freezes(Group& group, const std::set<api::EventId>& selling,
+                            moves::Holdings& holdings) {
+  const auto stamp_of = [&](api::EventId event) {
+    return holdings.residences.get(event).shown(
+        {position_of(group.applied, 0), holdings.inventory.time()});
+  };
+  for (const api::EventId event : group.selling) {
+    if (!selling.contains(event)) stopped_[event] = {&group, stamp_of(event)};
+  }
+  for (const api::EventId event : selling) {
+    const auto stopped = stopped_.extract(event);
+    if (!stopped) continue;
+    const auto [source, from] = stopped.mapped();
+    Stamp to = stamp_of(event);
+    if (source != &group) to.time = std::max(to.time, from.time);
+    freezes_.push_back({event, from, to});
+  }
+}
+
+std::vector<api::Standstill> Cluster::standstills() const {
+  std::vector<api::Standstill> all = freezes_;
+  for (const Group& group : groups_)
+    std::ranges::copy(group.service.standstills(), std::back_inserter(all));
+  return all;
 }
 
 void Cluster::run_for(Duration duration) {

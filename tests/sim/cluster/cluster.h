@@ -59,6 +59,8 @@ class Cluster {
   [[nodiscard]] std::vector<GroupId> running() const;
   [[nodiscard]] std::optional<GroupId> seller_of(api::EventId event) const;
   [[nodiscard]] const std::vector<api::Arrival>& arrivals() const { return arrivals_; }
+  // As seen from outside, and not as the groups list them.
+  [[nodiscard]] std::vector<api::Standstill> standstills() const;
 
   Scheduler& scheduler() { return scheduler_; }
   Fabric& fabric() { return fabric_; }
@@ -69,6 +71,8 @@ class Cluster {
  private:
   void watch(GroupId id, Index index, moves::Custody& custody);
   void watch_enrolment(GroupId id, const moves::Holdings& holdings);
+  void watch_freezes(Group& group, const std::set<api::EventId>& selling,
+                     moves::Holdings& holdings);
   std::string summary();
 
   Settings settings_;
@@ -76,6 +80,9 @@ class Cluster {
   Fabric fabric_;
   std::deque<Group> groups_;
   std::vector<api::Arrival> arrivals_;
+  std::map<api::EventId, std::pair<const Group*, Stamp>>
+      stopped_;  // Where and when each last sold.
+  std::vector<api::Standstill> freezes_;
 };
 
 // Those that a state would sell if it were asked.

@@ -346,7 +346,7 @@ class Story {
     cluster_.run_until("the catalogue's news", kMovesSettleLimit,
                        [this] { return catalogue_is_right(); });
     cluster_.run_until("the replicas' agreement", kMovesSettleLimit, [this] { return agree(); });
-    Tickets::verify(audience_.history(), {}, cluster_.arrivals());
+    Tickets::verify(audience_.history(), cluster_.standstills(), cluster_.arrivals());
   }
 
   bool agree() {

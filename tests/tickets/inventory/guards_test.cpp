@@ -225,7 +225,7 @@ TEST_F(Guards, AnEventThatMovesWhileTheClocksAreBehindKeepsItsHolds) {
     return true;
   });
   target.inventory().load_dormant(kEvent);
-  target.inventory().wake(kEvent, now(), 0, target.now());
+  target.inventory().wake(kEvent, now(), target.now());
   ASSERT_EQ(target.total().held, 1);
 
   target.set_forward(kStepMs);
@@ -280,6 +280,20 @@ TEST_F(Restores, TheTimeSinceTheBackupIsNotTakenForAReturnOfTheClocks) {
   restore();
   wait(kDayMs);
   EXPECT_EQ(status(ReadHold{held.hold}), Status::kExpired);
+}
+
+TEST_F(Restores, AHoldKeepsItsTimeAndTheFeedSaysSoUnderANewCursor) {
+  create(one_row(10));
+  const Held held = hold(1, {0, 1});
+  wait(400);
+  checkpoint();
+  hold(2, {1, 1});
+  const Cursor lost = get<SeatMap>(ReadSeatMap{}).cursor;
+  crash();
+  inventory().note_restore(now() + kDayMs, inventory().newest_event());
+  set_forward(kDayMs);
+  EXPECT_EQ(get<HoldInfo>(ReadHold{held.hold}).deadline, now() + 600);
+  EXPECT_EQ(status(ReadChanges{lost}), Status::kCursorTooOld);
 }
 
 TEST_F(Restores, NoIdentifierComesToMeanSomethingElse) {

@@ -93,7 +93,13 @@ TEST_F(Moves, AnEventTakesItsOrdersHoldsAnswersAndFeedAlong) {
   for (const GroupId to : {2, 0, 1, 2}) {
     move(to);
     expect_nothing_lost();
-    EXPECT_EQ(result_of<api::ChangePage>(web_.call({event_, api::ReadChanges{50}})), feed);
+    auto grown = result_of<api::ChangePage>(web_.call({event_, api::ReadChanges{50}})).changes;
+    UnixMs deadline = feed.changes.back().deadline;
+    for (; grown.back().kind == api::ChangeKind::kReturned; grown.pop_back())
+      deadline += grown.back().rewound_ms;
+    EXPECT_EQ(grown, feed.changes);
+    const client::Reply read = web_.call({event_, api::ReadHold{result_of<api::Held>(held).hold}});
+    EXPECT_EQ(result_of<api::HoldInfo>(read).deadline, deadline);
   }
   const client::Reply sold = web_.call({event_, api::Purchase{result_of<api::Held>(held).hold}});
   EXPECT_EQ(result_of<api::Purchased>(sold).order, 101);

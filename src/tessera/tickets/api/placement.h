@@ -7,7 +7,7 @@
 #include <string>
 
 #include "tessera/base/bytes.h"
-#include "tessera/tickets/api/types.h"
+#include "tessera/tickets/api/standstill.h"
 
 namespace tessera::api {
 
@@ -77,7 +77,9 @@ struct Locate {
 
 // Gives GroupInfo.
 struct ReadGroup {
-  std::optional<uint64_t> arrivals_after;  // Absent: list none.
+  static constexpr size_t kFirstFields = 1;
+  std::optional<uint64_t> arrivals_after;     // Absent: list nothing.
+  std::optional<uint64_t> standstills_after;  // Absent: list none. They are kept from format 4 on.
 };
 
 // Takes kOpen, kDraining or kRetiring. Gives Status::kOk.
@@ -207,6 +209,7 @@ struct Roster {
 };
 
 struct GroupInfo {
+  static constexpr size_t kFirstFields = 8;
   GroupState state = GroupState::kOpen;
   uint64_t events = 0;  // That are not archived, with those on their way in or out.
   uint64_t pinned = 0;
@@ -214,8 +217,9 @@ struct GroupInfo {
   // With the last move from here that was given up. kBackup means that one is under way.
   MoveProblem problem = MoveProblem::kNone;
   uint64_t arrivals = 0;
-  std::vector<Arrival> page;  // Oldest first.
-  Roster roster;              // Only group 0's is whole.
+  std::vector<Arrival> page;            // Oldest first.
+  Roster roster;                        // Only group 0's is whole.
+  std::vector<Standstill> standstills;  // Oldest first.
   bool operator==(const GroupInfo&) const = default;
 };
 

@@ -11,6 +11,7 @@ struct Standstill {
   EventId scope = 0;
   Stamp from;
   Stamp to;
+  uint64_t number = 0;  // Counts those that ended in its group, from 1.
   bool operator==(const Standstill&) const = default;
 };
 

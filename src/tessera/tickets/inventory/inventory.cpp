@@ -347,8 +347,8 @@ void Inventory::load_dormant(EventId event) {
   impl_->events_.finish_load(event);
 }
 
-void Inventory::wake(EventId event, UnixMs was, uint64_t skipped_ms, UnixMs now) {
-  impl_->events_.wake(event, was, was + skipped_ms, now);
+void Inventory::wake(EventId event, UnixMs was, UnixMs now, std::optional<UnixMs> ages_from) {
+  impl_->events_.wake(event, was, ages_from.value_or(now), now);
 }
 
 }  // namespace tessera::inventory

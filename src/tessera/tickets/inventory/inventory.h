@@ -91,9 +91,8 @@ class Inventory {
   [[nodiscard]] std::function<void()> prepare_load(api::EventId event);
   // Makes a dormant event of the copy that has been put in the store. It may wait for the disk.
   void load_dormant(api::EventId event);
-  // Its time steps from `was` to `now`, as in advance. Meanwhile the clocks have stepped forward by
-  // `skipped_ms`.
-  void wake(api::EventId event, UnixMs was, uint64_t skipped_ms, UnixMs now);
+  // Its time goes from `was` to `now`. Its holds age only from `ages_from` on, if at all.
+  void wake(api::EventId event, UnixMs was, UnixMs now, std::optional<UnixMs> ages_from = {});
   // Calls Store::drop_event. Unless it is `archived`, nothing is left of the event.
   void drop(api::EventId event, bool archived = false);
 

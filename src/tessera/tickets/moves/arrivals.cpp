@@ -189,8 +189,7 @@ MoveProblem Arrivals::start(api::EventId event, Residence& residence, const Comp
   ++residence.epoch;
   residence.pinned = complete.pinned;
   residences_.admit(event, residence, complete.frozen_at, stamp);
-  const UnixMs now = residence.shown(stamp, residences_.first_rules()).time;
-  holdings_.inventory.wake(event, now, 0, now);
+  holdings_.wake(event, complete.frozen_at, residence.shown(stamp, residences_.first_rules()));
   holdings_.meter.start_at(event, complete.rate);
   return MoveProblem::kNone;
 }

@@ -32,6 +32,23 @@ Custody::Custody(state::Store& store, inventory::Inventory& inventory, results::
                  GroupId group, ByteView secret)
     : group_(group), pass_(pass_of(secret)), holdings_{store, inventory, results, {store, group}} {}
 
+void Custody::pass_time(const EntryStart& entry) {
+  inventory::Inventory& inventory = holdings_.inventory;
+  const UnixMs before = inventory.time();
+  const bool stands_still = entry.time < before || (entry.stepped && inventory.has_live_holds());
+  if (entry.stepped) {
+    const uint64_t skipped_ms = inventory.skip_to(entry.time, entry.format);
+    if (entry.format < 4) holdings_.residences.skip(skipped_ms);
+  }
+  if (const uint64_t rewound_ms = inventory.advance(entry.time))
+    holdings_.residences.rewind(rewound_ms, entry.time);
+  if (inventory.is_spare()) [[unlikely]]
+    inventory.follow_clock(entry.index);
+  if (!stands_still || entry.format < 4) return;
+  const Position at = position_of(entry.index, 0) + inventory.position_lead();
+  holdings_.standstills.add({api::group_scope(group_), {at - 1, before}, {at, entry.time}});
+}
+
 bool Custody::serves_stranger(api::EventId scope) const {
   return api::is_group_scope(scope) ||
          holdings_.inventory.catalogue().is_closed(api::group_of(scope));
@@ -174,9 +191,11 @@ void Custody::read(const Request& request, Stamp stamp, AnswerSink& sink) {
   const auto* group = std::get_if<api::ReadGroup>(&*command);
   if (group == nullptr) return answer(placement(request.scope));
   if (!group->arrivals_after) return answer(info());
-  sink.defer([stamp, bare = info(), after = *group->arrivals_after, view = holdings_.store.view()] {
+  sink.defer([stamp, bare = info(), after = *group->arrivals_after, also = group->standstills_after,
+              view = holdings_.store.view()] {
     api::GroupInfo whole = bare;
     whole.page = Residences::read_arrivals(*view, after);
+    if (also) whole.standstills = Standstills::read(*view, *also);
     return Answer{stamp, encode(Result{std::move(whole)})};
   });
 }

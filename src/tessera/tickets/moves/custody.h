@@ -76,8 +76,8 @@ class Custody {
   }
   void on_checkpoint() { arrivals_.on_checkpoint(); }
   void on_archived(api::EventId event) { departures_.call_off(event); }
-  void on_rewound(uint64_t ms, UnixMs now) { holdings_.residences.rewind(ms, now); }
-  void on_skipped(uint64_t ms) { holdings_.residences.skip(ms); }
+  // Comes first in each entry, and takes the inventory to its time.
+  void pass_time(const EntryStart& entry);
   // The state is a backup's. Returns by how many entries any event's positions were ahead of the
   // log's. From now on none are.
   uint64_t note_restore();

@@ -108,8 +108,8 @@ api::StepTaken Departures::take(const Undo& step, Stamp stamp) {
     if (!step.refused && !TESSERA_PLANTED("thaw_unasked")) return kOvertaken;
     TESSERA_MARK("event thawed");
     residence->stay = Stay::kHere;
-    holdings_.inventory.wake(event, residence->frozen_at.time, residence->skipped_ms,
-                             residence->shown(stamp, residences_.first_rules()).time);
+    holdings_.wake(event, residence->frozen_at, residence->shown(stamp, residences_.first_rules()),
+                   residence->skipped_ms);
   }
   end_attempt(event, *residence);
   const bool passes = step.problem == MoveProblem::kInterrupted ||

@@ -3,19 +3,12 @@
 #include "tessera/base/check.h"
 #include "tessera/base/codec.h"
 #include "tessera/base/hooks.h"
-#include "tessera/tickets/api/limits.h"
+#include "tessera/tickets/moves/stored.h"
 
 namespace tessera::moves {
 namespace {
 
 using state::Key;
-
-template <class T>
-T decode_stored(ByteView bytes) {
-  std::optional<T> value = decode<T>(bytes);
-  if (!value) throw state::Damaged("a record about moves is malformed");
-  return std::move(*value);
-}
 
 }  // namespace
 
@@ -93,23 +86,12 @@ void Residences::admit(api::EventId event, Residence& residence, Stamp last, Sta
                              .began = std::exchange(residence.since, now.time),
                              .ended = now.time,
                              .bytes = residence.bytes};
-  store_.put(Key::global(kArrivalsTable).add(arrival.number), encode(arrival));
-  if (arrival.number > kArrivalsKept) {
-    store_.erase(Key::global(kArrivalsTable).add(arrival.number - kArrivalsKept));
-  }
+  put_numbered(store_, kArrivalsTable, arrival, kArrivalsKept);
   save_own();
 }
 
 std::vector<api::Arrival> Residences::read_arrivals(const state::View& view, uint64_t after) {
-  std::vector<api::Arrival> page;
-  const Key from = Key::global(kArrivalsTable).add(after);
-  view.scan(Key::global(kArrivalsTable), from.bytes().last(sizeof after),
-            [&](ByteView number, ByteView value) {
-              if (state::number_in(number) > after)
-                page.push_back(decode_stored<api::Arrival>(value));
-              return page.size() < api::kMaxItemsPerPage;
-            });
-  return page;
+  return read_numbered<api::Arrival>(view, kArrivalsTable, after);
 }
 
 void Residences::rewind(uint64_t ms, UnixMs now) {

@@ -15,10 +15,12 @@ namespace tessera::moves {
 
 enum Tables : state::Table {
   // Global.
-  kResidencesTable = 160,  // event ID -> its Residence
-  kOwnTable = 161,         // -> Residences::Own
-  kArrivalsTable = 162,    // its number -> an api::Arrival
-  kWaitingTable = 164,     // -> nothing. It is there while the group waits.
+  kResidencesTable = 160,       // event ID -> its Residence
+  kOwnTable = 161,              // -> Residences::Own
+  kArrivalsTable = 162,         // its number -> an api::Arrival
+  kWaitingTable = 164,          // -> nothing. It is there while the group waits.
+  kStandstillsTable = 168,      // its number -> an api::Standstill
+  kStandstillCountTable = 169,  // -> the newest one's number
   // Under an event that is arriving.
   kStashTable = 163,  // its number -> the bytes of a piece that came before its turn
 };
@@ -65,7 +67,7 @@ struct Residence {
 
   bool pin_there = false;  // While it leaves: its target is to pin it.
   UnixMs fed_at = 0;       // While it arrives: when its last piece did.
-  // While it is frozen, and its holds cannot follow: how far the clocks have stepped forward.
+  // Before format 4, while it is frozen: the gaps in the log since, which alone age no hold.
   uint64_t skipped_ms = 0;
 
   // Log time that steps far back takes `floor` below zero. Under the first rules that read as the
@@ -147,7 +149,7 @@ class Residences {
     return format_ < 3 || TESSERA_PLANTED("record_runs_backwards");
   }
 
-  // The clocks have stepped back, or forward.
+  // Log time has stepped back, or over a gap.
   void rewind(uint64_t ms, UnixMs now);
   void skip(uint64_t ms);
   [[nodiscard]] Checksum digest() const;

@@ -124,8 +124,7 @@ void settle(Holdings& holdings, const std::vector<Ruling>& rulings) {
         TESSERA_MARK("backup thaws an event");
         // Waking writes to its feed, whose next cursors the target may have given out.
         inventory.event(event)->leap(inventory.time());
-        inventory.wake(event, known.frozen_at.time, known.skipped_ms,
-                       known.shown({0, inventory.time()}).time);
+        inventory.wake(event, known.frozen_at.time, known.shown({0, inventory.time()}).time);
       }
       residences.put(event, {.lead = known.lead,
                              .floor = known.floor,

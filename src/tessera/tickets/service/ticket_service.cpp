@@ -79,11 +79,7 @@ void TicketService::begin_entry(const EntryStart& entry) {
   parts_->written = api::kCatalogue;
   if (index == Index{1}) [[unlikely]]
     parts_->custody.on_founded(format);
-  if (stepped) parts_->custody.on_skipped(parts_->inventory.skip_to(time));
-  if (const uint64_t rewound_ms = parts_->inventory.advance(time))
-    parts_->custody.on_rewound(rewound_ms, time);
-  if (parts_->inventory.is_spare()) [[unlikely]]
-    parts_->inventory.follow_clock(index);
+  parts_->custody.pass_time(entry);
   parts_->results.begin_entry(time);
 }
 

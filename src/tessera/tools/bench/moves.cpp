@@ -71,32 +71,6 @@ void stir_events(const Plan& plan, Instant start, const std::function<Lineup()>&
   }
 }
 
-std::vector<api::Arrival> read_arrivals(const Plan& plan, api::EventId first) {
-  client::Options options = plan.client_options(KeyKind::kOperator);
-  // Groups may have come and gone since the run began.
-  if (!plan.cluster_file.empty()) options.cluster = config::load_cluster(plan.cluster_file);
-  const std::vector<config::Group> groups = options.cluster.groups;
-  std::vector<api::Arrival> arrivals;
-  if (groups.size() == 1) return arrivals;
-  client::Client client(std::move(options));
-  for (size_t group = 0; group < groups.size(); ++group) {
-    for (uint64_t after = 0; !groups[group].retired;) {
-      const client::Reply reply = client.call({.event = api::group_scope(group),
-                                               .command = api::ReadGroup{after},
-                                               .timeout = plan.patience});
-      const auto* info = reply.get<api::GroupInfo>();
-      if (info == nullptr)
-        throw std::runtime_error(fmt::format("group {} did not list its moves", group));
-      if (info->page.empty()) break;
-      after = info->page.back().number;
-      std::ranges::copy_if(info->page, std::back_inserter(arrivals),
-                           [&](const api::Arrival& arrival) { return arrival.event >= first; });
-    }
-  }
-  std::ranges::stable_sort(arrivals, {}, &api::Arrival::ended);
-  return arrivals;
-}
-
 void add_moves(json::object& report, const Plan& plan, const Results& results) {
   const auto since = [](UnixMs time, UnixMs start) { return static_cast<int64_t>(time - start); };
   json::array& moves = report["moves"].emplace_array();

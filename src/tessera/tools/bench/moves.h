@@ -1,4 +1,4 @@
-// A run's moves: making some at random, and finding out all that happened.
+// A run's moves: making some at random, and reporting all that happened.
 #pragma once
 
 #include <boost/json.hpp>
@@ -10,10 +10,6 @@ namespace tessera::bench {
 // Asks for the workload's moves until the load ends. `lineup` gives the events on sale.
 void stir_events(const Plan& plan, Instant start, const std::function<Lineup()>& lineup,
                  const std::stop_token& stop);
-
-// Those of the events from `first` on, oldest first. Throws std::runtime_error if a group does not
-// answer within the plan's patience.
-std::vector<api::Arrival> read_arrivals(const Plan& plan, api::EventId first);
 
 // Adds "moves" and "balance" to a report.
 void add_moves(boost::json::object& report, const Plan& plan, const Results& results);

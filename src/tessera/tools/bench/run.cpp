@@ -6,6 +6,7 @@
 #include "tessera/host/net/poll.h"
 #include "tessera/host/os/cores.h"
 #include "tessera/host/os/descriptor.h"
+#include "tessera/tools/bench/chronicle.h"
 #include "tessera/tools/bench/driver.h"
 #include "tessera/tools/bench/gateways.h"
 #include "tessera/tools/bench/moves.h"
@@ -50,6 +51,10 @@ class Task {
     thread_ = std::jthread(std::move(task));
   }
   T get() { return result_.get(); }
+  T stop() {
+    thread_.request_stop();
+    return get();
+  }
 
  private:
   std::future<T> result_;
@@ -72,8 +77,13 @@ class Share {
   Results run() {
     prepare();
     agree_on_start();
+    Task<void> watch([this](const std::stop_token& stop) {
+      // Nobody retires a group of the benchmark's own cluster.
+      if (first() && testbed_ == nullptr) chronicle_->watch(stop);
+    });
     conduct_load();
     read_back();
+    note_failure([&] { watch.stop(); });
     judge();
     return std::move(results_);
   }
@@ -89,7 +99,7 @@ class Share {
       drivers_.emplace_back(plan_, popularity_, std::move(part), spool_);
     }
     follow(broadcast(exchange_, programme_ ? programme_->open() : Bulletin{}));
-    first_event_ = std::ranges::min(lineup_);
+    chronicle_ = std::make_unique<Chronicle>(plan_, std::ranges::min(lineup_));
     for (Driver& driver : drivers_) driver.wait_prepared();
     if (!plan_.gateways.urls.empty()) warm_gateways(plan_, events_to_warm());
     results_.datagram_bytes = steward_.datagram_bytes();
@@ -210,8 +220,10 @@ class Share {
   }
 
   void judge() {
-    if (first()) note_failure([&] { results_.moves = read_arrivals(plan_, first_event_); });
-    results_.moves = broadcast(exchange_, results_.moves);
+    check::Background background;
+    if (first()) note_failure([&] { background = chronicle_->finish(); });
+    background = broadcast(exchange_, background);
+    results_.moves = background.arrivals;
     Task<Comparison> comparison([this](const std::stop_token&) {
       if (!first()) return Comparison{};
       // This fails at once, and with its log, if a replica has died by itself.
@@ -221,7 +233,7 @@ class Share {
       return compare_replicas(plan_, testbed_ != nullptr);
     });
     const check::Verdict& verdict = results_.verdict =
-        check::check(spool_, exchange_, 0, {.arrivals = results_.moves});
+        check::check(spool_, exchange_, 0, std::move(background));
     std::vector<std::string>& problems = results_.problems;
     problems.insert(problems.end(), verdict.examples.begin(), verdict.examples.end());
     if (!verdict.ok() && verdict.examples.empty()) problems.emplace_back("the record has flaws");
@@ -261,7 +273,7 @@ class Share {
   UsageBook book_;
   std::mutex lineup_mutex_;  // The injector's thread reads the lineup.
   Lineup lineup_;
-  api::EventId first_event_ = 0;
+  std::unique_ptr<Chronicle> chronicle_;  // Only the first share uses it.
   uint64_t lineup_version_ = 0;
   Instant start_;
   Pulse shown_;

@@ -23,7 +23,7 @@ void Itinerary::add(const Mark& mark, MarkWriter& marks, Verdict& verdict) const
   if (arrivals_.empty()) return marks.add(api::group_of(event_), mark);
   const api::Arrival stay = stay_at(mark.stamp.position);
   UnixMs floor = stay.floor;
-  for (const auto& [scope, from, to] :
+  for (const auto& [scope, from, to, number] :
        between(standstills_, api::group_scope(stay.to), stay.first - stay.lead,
                mark.stamp.position - stay.lead)) {
     if (to.time < std::min(from.time, floor)) floor -= std::min(floor, from.time - to.time);

@@ -47,7 +47,7 @@ std::vector<Mark> unpack(const std::vector<Chunk>& chunks) {
 // standstills.
 bool time_follows(const Stamp& before, const Stamp& after, Standstills standstills) {
   UnixMs time = before.time;
-  for (const auto& [scope, from, to] : standstills) {
+  for (const auto& [scope, from, to, number] : standstills) {
     if (std::exchange(time, to.time) > from.time) return false;
   }
   return time <= after.time;
