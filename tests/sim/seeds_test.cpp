@@ -146,6 +146,9 @@ TEST(PlantedBugs, AckWithoutBody) { expect_caught("ack_without_body", "durabilit
 TEST(PlantedBugs, NoDuplicateCheck) { expect_caught("no_duplicate_check", "model"); }
 TEST(PlantedBugs, LocalRead) { expect_caught("local_read", "linearizable"); }
 TEST(PlantedBugs, NoProbation) { expect_caught("no_probation", "agreement", {.rollbacks = true}); }
+TEST(PlantedBugs, StaleProofCounts) {
+  expect_caught("stale_proof_counts", "agreement", {.rollbacks = true});
+}
 TEST(PlantedBugs, WipedReplicaVotes) { expect_caught("wiped_replica_votes", "learner"); }
 
 }  // namespace

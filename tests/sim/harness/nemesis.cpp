@@ -25,6 +25,7 @@ Nemesis::Nemesis(World& world, bool rollbacks)
   if (!rollbacks) return;
   faults_.insert(faults_.end(), random_.one_of({0, 2, 6}), &Nemesis::reboot);
   faults_.insert(faults_.end(), random_.one_of({0, 1}), &Nemesis::reboot_many);
+  faults_.insert(faults_.end(), random_.one_of({0, 2}), &Nemesis::change_host);
 }
 
 void Nemesis::rage(Duration duration) {
@@ -318,7 +319,25 @@ bool Nemesis::may_roll_back(ReplicaId id) {
   return !another && may_lose(id);
 }
 
+void Nemesis::change_host(ReplicaId id) {
+  world_.scheduler().trace(1, "r{} goes to another host", id);
+  world_.node(id).kill();
+  left_hosts_[id] = world_.node(id).image();
+  reboot(id);
+}
+
+void Nemesis::return_to_host(ReplicaId id) {
+  if (!left_hosts_.contains(id) || !may_roll_back(id)) return reboot(id);
+  rolled_back_ = id;
+  world_.scheduler().trace(1, "r{} returns to the host that it left", id);
+  Node& node = world_.node(id);
+  node.kill();
+  node.roll_back(std::exchange(left_hosts_[id], node.image()), Node::Memory::kRestored);
+  restart_later(id);
+}
+
 void Nemesis::roll_back_at_once(ReplicaId id) {
+  if (left_hosts_.contains(id) && random_.chance(0.3)) return return_to_host(id);
   if (!may_roll_back(id)) return reboot(id);
   rolled_back_ = id;
   world_.node(id).roll_back(snapshots_[id],
@@ -333,11 +352,17 @@ void Nemesis::roll_back(ReplicaId id) {
   random_.shuffle(others);
   const std::span away(others.data(), others.size() / 2);
   const std::span holders(others.begin() + std::ssize(away), others.end());
+  const bool on_a_second_host = random_.chance(0.3);
+  if (on_a_second_host) {
+    change_host(id);
+    world_.node(id).start();
+    world_.run_for(random_.between(20ms, 100ms));  // Often too short to leave receipts.
+  }
   for (const ReplicaId other : away) {
     (this->*random_.one_of({&Nemesis::crash, &Nemesis::pause, &Nemesis::split}))(other);
   }
   world_.run_for(random_.between(0ms, 600ms));
-  roll_back_at_once(id);
+  on_a_second_host ? return_to_host(id) : roll_back_at_once(id);
   for (const ReplicaId other : holders) {
     if (random_.chance(0.2)) continue;
     (this->*random_.one_of(
@@ -355,6 +380,7 @@ void Nemesis::replace(ReplicaId id) {
   if (random_.chance(0.6)) world_.node(id).kill();
   backups_.erase(id);
   snapshots_.erase(id);
+  left_hosts_.erase(id);
   world_.replace(id);
   // A client finds new machines through old ones, so its list must reach into every majority.
   if (++replacements_ % (world_.all().size() / 2 + 1) != 0) return;

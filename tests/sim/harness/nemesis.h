@@ -48,6 +48,10 @@ class Nemesis {
   void lose_disk(ReplicaId id);
   void roll_back(ReplicaId id);
   void roll_back_at_once(ReplicaId id);
+  // Snapshots its volume and attaches it to a new host. The old host keeps its memory.
+  void change_host(ReplicaId id);
+  // Takes it back to the host that it last left, and its volume back to what that host last saw.
+  void return_to_host(ReplicaId id);
   void replace(ReplicaId id);
   void hand_over(ReplicaId id);
   void drain(ReplicaId id);
@@ -66,6 +70,7 @@ class Nemesis {
   size_t replacements_ = 0;
   std::map<ReplicaId, Node::Backup> backups_;
   std::map<ReplicaId, Node::Image> snapshots_;
+  std::map<ReplicaId, Node::Image> left_hosts_;
   bool rollbacks_;
   ReplicaId rolled_back_ = kNoReplica;  // The last one.
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();

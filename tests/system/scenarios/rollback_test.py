@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import struct
 from pathlib import Path
 
 import scenario
@@ -59,8 +60,8 @@ def vouch(cluster, replica, **options):
                    "--marks", cluster.marks(*replica), "--yes", **options)
 
 
-def hold_the_seat(cluster, buyer, timeout="60s"):
-    return cluster("hold", "gala", "--buyer", buyer, "--seats", "S1", 1, 3, "--json",
+def hold_the_seat(cluster, buyer, timeout="60s", seat=3):
+    return cluster("hold", "gala", "--buyer", buyer, "--seats", "S1", 1, seat, "--json",
                    "--timeout", timeout, check=False)
 
 
@@ -118,10 +119,71 @@ def test_a_machine_restored_with_its_memory_loses_no_sale():
     promise(hold_the_seat(cluster, 200).returncode != 0, "the seat was held again")
 
 
-@known_issue
+def test_a_volume_that_returns_to_its_first_host_waits_for_a_witness():
+    cluster = founded()
+    cluster.stop(C)
+    cluster.sell("gala", 99, "--seats", "S1", 1, 4, "--timeout", "60s")  # So another leads.
+    cluster.start_all()
+    cluster.stop(C)
+    first_host = snapshot(cluster, C) | {path: path.read_bytes() for path in memory_of(C)}
+    reboot(C)  # The second host has a memory of its own.
+    # Nothing commits until A and B are down, so they get no receipt that would expose it.
+    cluster.start_all()
+    cluster.stop(A, B)
+    sell_without_a_and_b(cluster)
+    restore(cluster, C, first_host)
+    start(cluster, A, B, C)
+    expect_c_to_wait(cluster)
+    assert "its proof is stale" in cluster.log(*C)
+    expect_the_sale_once_d_is_back(cluster)
+
+
+def start_in_a_virtual_machine(cluster, replica):
+    """Gives it a /dev of its own, in which the file `vmclock` plays the hypervisor's page."""
+    script = ("mkdir -p dev/shm && touch dev/vmclock0 && mount --bind vmclock dev/vmclock0 && "
+              'mount --bind /dev/shm dev/shm && mount --rbind dev /dev && exec "$@"')
+    cluster.start(*replica, prefix=("unshare", "--mount", "sh", "-c", script, "sh"))
+
+
+def set_generation(number):
+    with open(os.open("vmclock", os.O_WRONLY | os.O_CREAT), "wb") as page:
+        page.write(struct.pack("<4s20xQ72xQ", b"VCLK", 1 << 8, number))
+
+
+def test_a_machine_that_is_told_of_its_restore_waits_for_a_witness():
+    cluster = founded()
+    cluster.stop(A, B, C)
+    image = snapshot(cluster, C) | {path: path.read_bytes() for path in memory_of(C)}
+    start(cluster, C)
+    sell_without_a_and_b(cluster)
+    restore(cluster, C, image)
+    set_generation(1)
+    start(cluster, A, B)
+    start_in_a_virtual_machine(cluster, C)
+    expect_c_to_wait(cluster)
+    expect_the_sale_once_d_is_back(cluster)
+
+
+def test_a_running_replica_that_is_told_of_a_restore_gives_up_its_proof():
+    cluster = founded()
+    cluster.stop(C, D, E)
+    set_generation(0)
+    start_in_a_virtual_machine(cluster, C)
+    cluster.sell("gala", 100, "--seats", "S1", 1, 4, "--timeout", "60s")
+    set_generation(1)
+    expect_c_to_wait(cluster)
+    assert "restored from a snapshot" in cluster.log(*C)
+    start(cluster, D)
+    promise(hold_the_seat(cluster, 300, seat=5).returncode == 0, "the group still waits")
+
+
 def test_a_copy_that_a_move_left_behind_loses_no_sale():
     cluster = founded()
+    vacate = "vacate", "--group", 0, "--replica", 2
+    assert "stop it first" in cluster(*vacate, check=False).stderr
     cluster.stop()
+    assert "Deleted its proof" in cluster(*vacate).stdout
+    assert "no proof" in cluster(*vacate).stdout
     left_behind = {path: path.read_bytes() for path in memory_of(C)}
     reboot(C)  # The new machine has a memory of its own.
     new_home = "--data", "moved", "--marks", "moved-marks"

@@ -270,7 +270,7 @@ WriteId RaftLog::write_vote() {
   solid_saved_ = context_.solid;
   new_receipts_ = false;
   solid_due_ = context_.now + kSolidPeriod;
-  const Bytes record = encode(vote_);
+  const Bytes record = wire::encode_vote(vote_);
   const ByteView part = record;
   return disk_.append(RecordKind::kVote, solid_saved_, {&part, 1});
 }
@@ -281,9 +281,15 @@ void RaftLog::save_vote(const wire::StoredVote& vote) {
   vote_write_ = write_vote();
 }
 
+void RaftLog::save_stays(std::vector<wire::Stay> stays) {
+  std::swap(vote_.stays, stays);
+  replaced_stays_.emplace_back(write_vote(), std::move(stays));
+}
+
 void RaftLog::on_synced(WriteId write, Duration mark_wait) {
   TESSERA_CHECK(write >= synced_write_);
   synced_write_ = write;
+  std::erase_if(replaced_stays_, [write](const auto& stays) { return stays.first <= write; });
   if (unsynced_.empty() || unsynced_.front().write > write) return;
   sync_time_ = context_.now - unsynced_.front().since;
   for (; !unsynced_.empty() && unsynced_.front().write <= write; unsynced_.pop_front()) {

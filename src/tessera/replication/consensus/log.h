@@ -135,6 +135,12 @@ class RaftLog {
   void poll();
   void save_vote(const wire::StoredVote& vote);
   [[nodiscard]] bool vote_synced() const { return vote_write_ <= synced_write_; }
+  // The latest stay that is known of each incarnation, and the same as the disk has them.
+  [[nodiscard]] const std::vector<wire::Stay>& stays() const { return vote_.stays; }
+  [[nodiscard]] const std::vector<wire::Stay>& synced_stays() const {
+    return replaced_stays_.empty() ? stays() : replaced_stays_.front().second;
+  }
+  void save_stays(std::vector<wire::Stay> stays);
   // The last `mark_wait` of the time that it took was the mark's.
   void on_synced(WriteId write, Duration mark_wait = {});
 
@@ -173,6 +179,7 @@ class RaftLog {
   Index synced_;
   Duration sync_time_{};
   wire::VoteRecord vote_;
+  std::deque<std::pair<WriteId, std::vector<wire::Stay>>> replaced_stays_;  // By unsynced writes.
   // The best log that this run has given up. The election that dropped it may only be seen later.
   Holding given_up_;
   bool new_receipts_ = false;

@@ -6,12 +6,12 @@
 namespace tessera::consensus {
 
 Node::Node(Parts parts, wire::StoredVote vote, Proof proof)
-    : parts_(std::move(parts)), voted_for_(vote.voted_for) {
+    : parts_(std::move(parts)), voted_for_(vote.voted_for), stays_(parts_, proof) {
   // A restored checkpoint brings a term with it, but no vote record.
   const Term log_term = parts_.log.term_at(parts_.log.last());
   parts_.context.term = vote.term;
   if (log_term > vote.term) set_vote(log_term, kNoReplica);
-  probation_.emplace(parts_, proof);
+  probation_.emplace(parts_, stays_, proof);
   become<Follower>("started", parts_);
   restart_timer();
 }
@@ -105,15 +105,39 @@ void Node::on_testimony(const wire::PeerHeader& from, wire::Testimony testimony)
 
 void Node::on_unheard(const peers::Sender& from) {
   if (abstains()) parts_.post.to_sender(from, wire::Inquiry{parts_.context.run});
+  stays_.ask(from);
 }
 
 void Node::on_receipt(const wire::Receipt& receipt) {
   if (!receipt.exposes(parts_.context.incarnation, parts_.log.end())) return;
+  if (!lose_proof("this machine was rolled back: a peer remembers that it acknowledged more than "
+                  "it holds")) {
+    return;
+  }
+  TESSERA_MARK("receipt exposes a rollback");
+  stays_.on_exposed();
+}
+
+void Node::on_stay_ask(const peers::Sender& from, wire::StayAsk ask) {
+  if (stays_.on_ask(from, std::move(ask))) on_later_stay();
+}
+
+void Node::on_stay_answer(ReplicaId from, wire::StayAnswer answer) {
+  if (stays_.on_answer(from, std::move(answer))) on_later_stay();
+}
+
+void Node::on_later_stay() {
+  TESSERA_MARK("a later stay overturns a proof");
+  lose_proof("its proof is stale: a peer remembers that another copy of its files has run since");
+}
+
+bool Node::lose_proof(std::string_view why) {
   // A machine that is restored with its memory goes on without a start.
-  if (!probation_) probation_.emplace(parts_, Proof::kNewest);
-  if (!probation_->on_exposed()) return;
+  if (!probation_) probation_.emplace(parts_, stays_, Proof::kNewest);
+  if (!probation_->on_exposed(why)) return false;
   vote_to_send_.reset();
   become<Follower>("its disk is an old one", parts_);
+  return true;
 }
 
 void Node::on_tail_ask(ReplicaId from, const wire::TailAsk& ask) {
@@ -327,6 +351,7 @@ void Node::poll_probation() {
   }
   if (probation_->over(acknowledged())) {
     probation_.reset();
+    stays_.on_caught_up();
     return context.observer.proof_changed(Proof::kNewest);
   }
   copy_from(probation_->witness_to_copy());
@@ -337,6 +362,7 @@ void Node::poll_probation() {
 
 void Node::poll() {
   parts_.log.poll();
+  stays_.poll();
   if (leader() == nullptr) {
     parts_.watch_clocks();
     poll_election();

@@ -28,6 +28,8 @@ class Node {
   // The roster has passed over its status. By newer members than these it may yet be a witness.
   void on_unheard(const peers::Sender& from);
   void on_receipt(const wire::Receipt& receipt);
+  void on_stay_ask(const peers::Sender& from, wire::StayAsk ask);
+  void on_stay_answer(ReplicaId from, wire::StayAnswer answer);
   void on_tail_ask(ReplicaId from, const wire::TailAsk& ask);
   void on_tail(ReplicaId from, wire::Tail tail);
   void on_vote_ask(const peers::Sender& from, const wire::VoteAsk& ask);
@@ -69,6 +71,9 @@ class Node {
   void stand(const char* reason);
   void count_votes();
   void take_receipts();
+  void on_later_stay();
+  // Returns whether that is news, and is not overruled by a vouch.
+  bool lose_proof(std::string_view why);
   void poll_election();
   void poll_probation();
   // Has the follower take a witness's log, or else the leader's again. A copy is as safe as late
@@ -82,6 +87,7 @@ class Node {
   std::variant<Candidate, Follower, Leader> role_;
   Role announced_ = Role::kCandidate;
   ReplicaId voted_for_;
+  Stays stays_;
   std::optional<Probation> probation_;
   Chain copied_end_;  // Of the witness's log, when it last answered.
   Instant tail_due_;

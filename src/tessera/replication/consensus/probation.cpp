@@ -15,8 +15,8 @@ constexpr int kQuietWait = 2;
 
 }  // namespace
 
-Probation::Probation(Parts& parts, Proof proof)
-    : parts_(parts), vouched_(proof == Proof::kVouched), began_(parts.context.now) {
+Probation::Probation(Parts& parts, const Stays& stays, Proof proof)
+    : parts_(parts), stays_(stays), vouched_(proof == Proof::kVouched), began_(parts.context.now) {
   const peers::Context& context = parts.context;
   if (proof == Proof::kNone && context.size() > 1 && !context.settings.trust_unproven_disks &&
       !TESSERA_PLANTED("no_probation")) {
@@ -33,13 +33,12 @@ void Probation::on_testimony(const wire::PeerHeader& from, wire::Testimony testi
   witnesses_->hear(from, std::move(testimony), parts_.log.end(), context.membership);
 }
 
-bool Probation::on_exposed() {
+bool Probation::on_exposed(std::string_view why) {
   const peers::Context& context = parts_.context;
   if (vouched_ || TESSERA_PLANTED("no_probation") || std::exchange(exposed_, true)) return false;
-  TESSERA_MARK("receipt exposes a rollback");
   context.observer.note(
-      "this machine was rolled back: a peer remembers that it acknowledged more than it holds. It "
-      "takes no part until it has heard a majority of the group besides itself");
+      std::string(why) +
+      ". It takes no part until it has heard a majority of the group besides itself");
   if (!witnesses_) witnesses_.emplace(context.id);
   context.observer.proof_changed(Proof::kNone);
   return true;
@@ -55,6 +54,7 @@ void Probation::poll() {
 
 // A vote was also a promise to the candidate to acknowledge nothing more in earlier terms.
 bool Probation::may_acknowledge() const {
+  if (!stays_.confirmed()) return false;
   return !witnesses_ || (verdict() != nullptr && parts_.context.term >= verdict()->spent);
 }
 
@@ -98,7 +98,7 @@ ReplicaId Probation::best_witness() const {
     const Reach end(peer.status.last_term, peer.status.last);
     const bool reachable =
         peer.answers && parts_.roster.heard_within(id, 2 * context.settings.election_timeout);
-    if (id != context.id && reachable && allows(end) && end > furthest) {
+    if (id != context.id && reachable && reaches_floor(end) && end > furthest) {
       best = id;
       furthest = end;
     }
@@ -109,7 +109,7 @@ ReplicaId Probation::best_witness() const {
 ReplicaId Probation::witness_to_copy() {
   const peers::Context& context = parts_.context;
   if (context.leader != kNoReplica) led_ = context.now;
-  if (abstains() || allows(parts_.log.end()) ||
+  if (abstains() || reaches_floor(parts_.log.end()) ||
       context.now < led_ + kCopyPatience * context.settings.election_timeout) {
     return kNoReplica;
   }
@@ -120,6 +120,7 @@ ReplicaId Probation::witness_to_copy() {
 
 bool Probation::over(Index acknowledged) {
   const peers::Context& context = parts_.context;
+  if (!stays_.settled()) return false;
   if (context.leader == kNoReplica || context.leads()) return context.leads();
   const peers::Peer& leader = parts_.roster[context.leader];
   if (goal_.first != context.term && leader.answers && leader.status.leader == context.leader &&
@@ -135,7 +136,9 @@ ReplicaSet Probation::awaited() const {
     return 0;
   }
   if (waiting()) return context.others() & ~witnesses_->heard();
-  const bool held_back = abstains() || (!allows(parts_.log.end()) && best_witness() == kNoReplica);
+  if (!stays_.confirmed()) return context.others() & ~stays_.heard();
+  const bool held_back =
+      abstains() || (!reaches_floor(parts_.log.end()) && best_witness() == kNoReplica);
   if (!held_back || leader_known()) return 0;
   ReplicaSet missing = 0;
   for (ReplicaId id = 0; id < context.size(); ++id) {

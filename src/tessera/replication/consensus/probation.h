@@ -1,23 +1,24 @@
 #pragma once
 
-#include "tessera/replication/consensus/parts.h"
+#include "tessera/replication/consensus/stays.h"
 #include "tessera/replication/consensus/witnesses.h"
 
 namespace tessera::consensus {
 
-// Lasts from a start, or from when a receipt exposes it, until the replica has caught up with a
+// Lasts from a start, or from when a peer exposes it, until the replica has caught up with a
 // leader.
 //
 // One that cannot prove its disk to be its newest may have forgotten entries, votes and terms that
 // a majority counted on. It asks its peers, and promises nothing that their testimony does not show
-// to be safe. Timers only choose among safe steps: none ends a wait.
+// to be safe. Timers only choose among safe steps: none ends a wait. With or without a proof, it
+// promises nothing until its stay is confirmed.
 class Probation {
  public:
-  Probation(Parts& parts, Proof proof);
+  Probation(Parts& parts, const Stays& stays, Proof proof);
 
   void on_testimony(const wire::PeerHeader& from, wire::Testimony testimony);
-  // A receipt has shown its disk to be an old one. Returns whether it must now ask for witnesses.
-  [[nodiscard]] bool on_exposed();
+  // A peer has shown its disk to be an old one. Returns whether it must now ask for witnesses.
+  [[nodiscard]] bool on_exposed(std::string_view why);
   void poll();
 
   [[nodiscard]] bool unproven() const { return witnesses_.has_value(); }
@@ -27,7 +28,7 @@ class Probation {
   // It neither votes nor stands.
   [[nodiscard]] bool abstains() const { return witnesses_ && !floor(); }
   // Whether it may help to elect a log that ends there.
-  [[nodiscard]] bool allows(Reach end) const { return !witnesses_ || (floor() && end >= *floor()); }
+  [[nodiscard]] bool allows(Reach end) const { return stays_.confirmed() && reaches_floor(end); }
   // Whether it may have voted in this term already.
   [[nodiscard]] bool term_spent() const;
   // Whether it must begin a new term to take part, so that its earlier word can count no more.
@@ -46,12 +47,16 @@ class Probation {
   [[nodiscard]] const Reach* floor() const {
     return verdict() != nullptr && verdict()->floor ? &*verdict()->floor : nullptr;
   }
+  [[nodiscard]] bool reaches_floor(Reach end) const {
+    return !witnesses_ || (floor() && end >= *floor());
+  }
   // The best log that it may help to elect, of the peers that it can reach.
   [[nodiscard]] ReplicaId best_witness() const;
   // Whether this replica or a live peer hears a leader.
   [[nodiscard]] bool leader_known() const;
 
   Parts& parts_;
+  const Stays& stays_;
   bool vouched_;
   bool exposed_ = false;
   std::optional<Witnesses> witnesses_;  // Empty while its disk is proven.

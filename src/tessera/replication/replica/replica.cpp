@@ -220,6 +220,10 @@ bool Replica::Parts::handle(const From& from, Message& message) {
   } else if constexpr (std::same_as<Message, wire::Testimony>) {
     if (message.members.size() != context.size()) return false;
     node.on_testimony(from, std::move(message));
+  } else if constexpr (std::same_as<Message, wire::StayAsk>) {
+    node.on_stay_ask(from, std::move(message));
+  } else if constexpr (std::same_as<Message, wire::StayAnswer>) {
+    node.on_stay_answer(from.from, std::move(message));
   } else if constexpr (std::same_as<Message, wire::Receipt>) {
     node.on_receipt(message);
   } else if constexpr (std::same_as<Message, wire::TailAsk>) {

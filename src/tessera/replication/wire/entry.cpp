@@ -45,9 +45,16 @@ std::optional<StoredEntry> take_stored_entry(ByteView& bytes) {
   return stored;
 }
 
+Bytes encode_vote(const VoteRecord& record) {
+  return record.stays.empty() ? encode(record.vote, record.receipts) : encode(record);
+}
+
 std::optional<VoteRecord> decode_vote(ByteView record) {
-  if (const auto alone = decode<StoredVote>(record)) return VoteRecord{*alone, {}};
-  return decode<VoteRecord>(record);
+  VoteRecord found;
+  Reader reader(record);
+  const bool sound = reader.get(found.vote) && (reader.done() || reader.get(found.receipts)) &&
+                     (reader.done() || reader.get(found.stays)) && reader.done();
+  return sound ? std::optional(found) : std::nullopt;
 }
 
 }  // namespace tessera::wire

@@ -3,6 +3,7 @@
 
 #include "tessera/replication/wire/body.h"
 #include "tessera/replication/wire/checkpoint_meta.h"
+#include "tessera/replication/wire/stay.h"
 
 namespace tessera::wire {
 
@@ -75,7 +76,9 @@ struct VoteRecord {
   StoredVote vote;
   // By place. The replica's own is its commit. Format 1 ends before them.
   std::vector<Receipt> receipts;
+  std::vector<Stay> stays;  // If there are none, as before format 4, it ends before them.
 };
+Bytes encode_vote(const VoteRecord& record);
 std::optional<VoteRecord> decode_vote(ByteView record);
 
 }  // namespace tessera::wire

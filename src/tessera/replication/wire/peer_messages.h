@@ -273,6 +273,6 @@ constexpr size_t kMaxPeerHeaderBytes = 1 + 1 + 10 + 4 + 8 + 1 + 2 + 1 + 3;
 using PeerMessage =
     std::variant<Append, VoteAsk, Vote, TakeOver, Status, RepairAsk, RepairPiece, RepairLack,
                  ChunkAsk, ChunkPiece, ChunkRefusal, Copied, Foothold, Inquiry, TailAsk, Tail,
-                 Split, Receipt, BodyPiece, SnapshotRefused, Testimony>;
+                 Split, Receipt, BodyPiece, SnapshotRefused, Testimony, StayAsk, StayAnswer>;
 
 }  // namespace tessera::wire

@@ -1,0 +1,173 @@
+#include "tessera/replication/consensus/stays.h"
+
+#include "tessera/base/hooks.h"
+
+namespace tessera::consensus {
+namespace {
+
+auto find_stay(auto& stays, ReplicaId id, Incarnation incarnation) {
+  return std::ranges::find_if(stays, [=](const wire::Stay& stay) {
+    return stay.id == id && stay.incarnation == incarnation;
+  });
+}
+
+wire::Stay latest_stay(const std::vector<wire::Stay>& stays, ReplicaId id,
+                       Incarnation incarnation) {
+  const auto found = find_stay(stays, id, incarnation);
+  return found == stays.end() ? wire::Stay{id, incarnation} : *found;
+}
+
+std::vector<Incarnation> voters_of(const Membership& membership) {
+  std::vector<Incarnation> voters(membership.size());
+  std::ranges::transform(membership.members, voters.begin(), &Member::incarnation);
+  return voters;
+}
+
+}  // namespace
+
+Stays::Stays(Parts& parts, Proof proof)
+    : parts_(parts),
+      trusted_(proof == Proof::kVouched || parts.context.settings.trust_unproven_disks ||
+               TESSERA_PLANTED("no_probation") || TESSERA_PLANTED("stale_proof_counts")),
+      must_begin_(proof != Proof::kNewest) {}
+
+wire::Stay Stays::own() const {
+  return latest_stay(parts_.log.stays(), parts_.context.id, parts_.context.incarnation);
+}
+
+bool Stays::settled() const {
+  const wire::Stay stay = own();
+  return confirmed() && stay == latest_stay(parts_.log.synced_stays(), stay.id, stay.incarnation);
+}
+
+wire::StayAsk Stays::question(ReplicaSet pass_to) const {
+  const peers::Context& context = parts_.context;
+  return {context.id, context.incarnation, context.run, parts_.log.stays(), pass_to};
+}
+
+void Stays::record(const std::vector<wire::Stay>& stays) {
+  const peers::Context& context = parts_.context;
+  const auto is_own = [&](const wire::Stay& stay) {
+    return stay.id == context.id && stay.incarnation == context.incarnation;
+  };
+  std::vector<wire::Stay> known = parts_.log.stays();
+  for (const wire::Stay& stay : stays) {
+    if (const auto found = find_stay(known, stay.id, stay.incarnation); found != known.end()) {
+      *found = std::max(*found, stay);
+    } else if (stay.number != 0 || is_own(stay)) {
+      known.push_back(stay);
+    }
+  }
+  // The first to go are the oldest of incarnations that have no vote.
+  std::ranges::sort(known, std::greater(), [&](const wire::Stay& stay) {
+    return std::tuple(is_own(stay) || context.membership.votes(stay.id, stay.incarnation),
+                      stay.number, stay);
+  });
+  known.resize(std::min(known.size(), wire::Stay::kMaxKept));
+  if (known == parts_.log.stays()) return;
+  parts_.log.save_stays(std::move(known));
+  if (confirmed_) ask_anew();  // So the news also reaches those that its source cannot.
+}
+
+void Stays::ask_anew() {
+  answers_.clear();
+  heard_ = 0;
+  asked_.reset();
+}
+
+void Stays::begin() {
+  const peers::Context& context = parts_.context;
+  record({{context.id, context.incarnation,
+           std::max<uint64_t>(own().number + 1, context.wall_clock), context.run.low}});
+  must_begin_ = confirmed_ = false;
+  began_ = true;
+  ask_anew();
+}
+
+bool Stays::learn(const std::vector<wire::Stay>& stays) {
+  const wire::Stay before = own();
+  record(stays);
+  if (own() == before) return false;
+  const bool relied_on_it = !trusted_ && (confirmed_ || !(began_ || must_begin_));
+  begin();
+  return relied_on_it;
+}
+
+bool Stays::on_ask(const peers::Sender& from, wire::StayAsk ask) {
+  const peers::Context& context = parts_.context;
+  const RaftLog& log = parts_.log;
+  const bool overturned = learn(ask.stays);
+  parts_.post.to_sender(
+      from, wire::StayAnswer{ask.asker, ask.run, context.id, context.incarnation, log.stays(),
+                             latest_stay(log.synced_stays(), ask.asker, ask.incarnation),
+                             log.end().first, log.last(), voters_of(context.membership)});
+  const ReplicaSet others = std::exchange(ask.pass_to, 0) & context.others();
+  parts_.post.to_peers(others, std::move(ask));
+  return overturned;
+}
+
+bool Stays::on_answer(ReplicaId from, wire::StayAnswer answer) {
+  const peers::Context& context = parts_.context;
+  if (const ReplicaId asker = answer.asker; asker != context.id) {
+    if (answer.id == from) parts_.post.to_peers(only(asker), std::move(answer));
+    return false;
+  }
+  const bool overturned = learn(answer.stays);
+  if (answer.asked_by == context.run && answer.voters.size() == context.size() &&
+      contains(context.others(), answer.id) && !must_begin_ &&
+      (!began_ || answer.synced == own())) {
+    const std::pair who(answer.id, answer.incarnation);
+    answers_[who] = std::move(answer);
+    judge();
+  }
+  return overturned;
+}
+
+// The best log among those that are counted says who votes. Any may be taken for the best, since to
+// leave out an answer is as safe as to miss it.
+void Stays::judge() {
+  const peers::Context& context = parts_.context;
+  const RaftLog& log = parts_.log;
+  // A new incarnation must learn every stay that the disk before it had recorded.
+  const bool newcomer = !context.votes() && find_stay(log.stays(), context.id,
+                                                      context.incarnation) == log.stays().end();
+  const size_t quorum = context.membership.quorum();
+  const size_t needed = began_ || newcomer ? context.size() - quorum + 1 : quorum - 1;
+  Reach best;
+  const auto count_up_to = [&](Reach end, const std::vector<Incarnation>& voters) {
+    ReplicaSet counted = 0;
+    for (const auto& [who, answer] : answers_) {
+      if (answer.end() <= end && voters[answer.id] == answer.incarnation)
+        counted |= only(answer.id);
+    }
+    confirmed_ |= std::cmp_greater_equal(std::popcount(counted), needed);
+    if (end >= best) std::tie(best, heard_) = std::pair(end, counted);
+  };
+  count_up_to(log.end(), voters_of(context.membership));
+  for (const auto& [who, answer] : answers_) {
+    if (answer.end() > log.end()) count_up_to(answer.end(), answer.voters);
+  }
+  if (confirmed_ && newcomer) record({own()});
+}
+
+void Stays::ask(const peers::Sender& peer) {
+  if (!confirmed() && !must_begin_) parts_.post.to_sender(peer, question(0));
+}
+
+void Stays::poll() {
+  peers::Context& context = parts_.context;
+  if (!in_force()) return;
+  if (must_begin_) begin();
+  const ReplicaSet unheard = context.others() & ~heard_;
+  if (confirmed() && unheard == 0) return;
+  if (asked_ && !context.due(*asked_ + context.settings.heartbeat)) return;
+  const bool again = std::exchange(asked_, context.now).has_value();
+  context.wake_at(context.now + context.settings.heartbeat);
+  if (confirmed()) {  // The rest are told as they appear.
+    parts_.post.to_peers(unheard & parts_.roster.all_alive(), question(0));
+  } else {  // A quorum may be connected only through its leader.
+    parts_.post.to_peers(context.others(), question(again ? unheard : 0));
+  }
+}
+
+}  // namespace tessera::consensus

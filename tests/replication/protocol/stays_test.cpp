@@ -1,0 +1,95 @@
+// Whose answers let a replica take part after a start.
+#include "replication/protocol/bench_top.h"
+
+namespace tessera {
+namespace {
+
+class Stays : public BenchTop {
+ protected:
+  Stays() { context.format = kLogFormat; }
+
+  wire::StayAnswer answer_of(ReplicaId id, wire::Stay synced = {}) {
+    return {0,
+            context.run,
+            id,
+            Incarnation::kFounder,
+            log.stays(),
+            synced,
+            {},
+            {},
+            std::vector(5, Incarnation::kFounder)};
+  }
+
+  consensus::Parts parts{context, roster, post, log};
+};
+
+TEST_F(Stays, AProofCountsOnceTwoVotersHaveAnsweredThisRun) {
+  consensus::Stays stays(parts, Proof::kNewest);
+  wire::StayAnswer late = answer_of(2);
+  late.asked_by = {7, 7};
+  wire::StayAnswer wiped = answer_of(3);
+  wiped.incarnation = Incarnation{9};
+  wire::StayAnswer knows_of_a_change = answer_of(1);
+  knows_of_a_change.last = Index{5};
+  knows_of_a_change.voters[4] = Incarnation::kNone;
+  for (const auto& answer : {late, wiped, knows_of_a_change, answer_of(4)}) {
+    EXPECT_FALSE(stays.on_answer(answer.id, answer));
+    EXPECT_FALSE(stays.confirmed());
+  }
+  EXPECT_FALSE(stays.on_answer(2, answer_of(2)));
+  EXPECT_TRUE(stays.settled());
+  EXPECT_EQ(writes, 0);
+}
+
+TEST_F(Stays, ALaterOneOverturnsAProofUntilThreeHaveSyncedItsSuccessor) {
+  consensus::Stays stays(parts, Proof::kNewest);
+  wire::StayAnswer witness = answer_of(1);
+  witness.stays = {{0, Incarnation::kFounder, 40, 1}};
+  EXPECT_TRUE(stays.on_answer(1, witness));
+  const wire::Stay next = log.stays().at(0);
+  EXPECT_GT(next.number, 40);
+  for (const ReplicaId id : {1, 2}) EXPECT_FALSE(stays.on_answer(id, answer_of(id, next)));
+  EXPECT_FALSE(stays.on_answer(3, answer_of(3, witness.stays[0])));
+  EXPECT_FALSE(stays.confirmed());
+  EXPECT_FALSE(stays.on_answer(3, answer_of(3, next)));
+  EXPECT_TRUE(stays.confirmed());
+  EXPECT_FALSE(stays.settled());
+  log.on_synced(writes);
+  EXPECT_TRUE(stays.settled());
+}
+
+TEST_F(Stays, ANewIncarnationHearsThree) {
+  context.incarnation = Incarnation{9};
+  consensus::Stays stays(parts, Proof::kNewest);
+  for (const ReplicaId id : {1, 2, 3}) {
+    EXPECT_FALSE(stays.confirmed());
+    EXPECT_FALSE(stays.on_answer(id, answer_of(id)));
+  }
+  EXPECT_TRUE(stays.confirmed());
+}
+
+TEST_F(Stays, ChangeNeitherWireNorLogBeforeTheSwitch) {
+  context.format = kPreviousFormat;
+  consensus::Stays stays(parts, Proof::kNone);
+  stays.poll();
+  EXPECT_TRUE(stays.settled());
+  EXPECT_EQ(writes, 0);
+  EXPECT_TRUE(take_sent<wire::StayAsk>().empty());
+  EXPECT_EQ(wire::encode_vote({{Term{3}, 1}}), (Bytes{3, 1, 0}));
+}
+
+TEST_F(Stays, OfVotersOutlastAnyNumberOfOthersAndFitTheSmallestDatagram) {
+  consensus::Stays stays(parts, Proof::kNewest);
+  const wire::Stay voters{2, Incarnation::kFounder, 1, 1};
+  wire::StayAsk ask{.asker = 1, .stays = {voters}};
+  for (uint64_t n = 1; n < 100; ++n) ask.stays.push_back({1, Incarnation{~n}, ~n, ~n});
+  EXPECT_FALSE(stays.on_ask(header(1, 0), ask));
+  const wire::StayAnswer answer = take_sent<wire::StayAnswer>().at(0).second;
+  EXPECT_EQ(std::ranges::count(answer.stays, voters), 1);
+  constexpr size_t kOtherFieldsBytes = 150;  // At their longest.
+  EXPECT_LT(encode(answer).size() + kOtherFieldsBytes,
+            kMinDatagramBytes - kSealBytes - wire::kMaxPeerHeaderBytes);
+}
+
+}  // namespace
+}  // namespace tessera
