@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "tessera/base/codec.h"
+#include "tessera/compat/api/previous_commands.h"
 #include "tessera/compat/client/additions.h"
 #include "tessera/host/client/outcome.h"
 #include "tessera/host/client/routes.h"
@@ -48,6 +49,7 @@ struct EmbeddedClient::Parts {
     api::EventId event = 0;
     bool fresh = false;
     bool harmless = false;
+    bool needs_switch = false;
   };
 
   Parts(Options options, EmbeddedClient& owner)
@@ -79,6 +81,8 @@ struct EmbeddedClient::Parts {
     if (reply.is(api::Status::kEventArchived)) events[call.event].archived = true;
     reply.group = group;
     if (reply.cause == Cause::kTimedOut) reply.detail = routes.explain_silence(group);
+    if (call.needs_switch && reply.is(api::Status::kInvalid))
+      reply.detail = api::previous::kNeedsSwitch;
     call.done(std::move(reply));
   }
 
@@ -161,7 +165,8 @@ RequestId EmbeddedClient::submit(Request request, Callback done) {
     harmless = event.archived;
   }
 
-  const uint32_t slot = parts.remember({std::move(done), id, request.event, fresh, harmless});
+  const uint32_t slot = parts.remember(
+      {std::move(done), id, request.event, fresh, harmless, api::previous::lacks(command)});
   const Instant now = net::now();
   channel::Call call{.kind = kind,
                      .scope = request.event,

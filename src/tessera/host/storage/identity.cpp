@@ -26,6 +26,8 @@ std::optional<Identity> read_identity(Disk& disk, const Path& folder) {
   if (!contents || !Reader(*contents).get(identity.owner, identity.incarnation, identity.stage)) {
     return std::nullopt;
   }
+  // No release rewrote the file before it had a pledge to record.
+  identity.pledged = std::max(identity.pledged, kPreviousFormat);
   return identity;
 }
 
