@@ -18,6 +18,17 @@ class LoneReplica : public testing::Test, Network, Directory, Log, Machine, Snap
     return recovery;
   }
 
+  // Two peers know of no later stay, so its proof counts.
+  LoneReplica() {
+    for (const ReplicaId id : {1, 2}) {
+      receive(id, only(0), 0,
+              wire::StayAnswer{.asker = 0,
+                               .id = id,
+                               .incarnation = Incarnation::kFounder,
+                               .voters = std::vector(5, Incarnation::kFounder)});
+    }
+  }
+
   void receive(ReplicaId from, ReplicaSet to, uint64_t term, const wire::PeerMessage& message) {
     const wire::PeerHeader header{from,      Incarnation::kFounder, {}, Term{term}, to, kLogFormat,
                                   kLogFormat};
