@@ -178,10 +178,11 @@ def start_with_a_deaf_group(groups):
 
 def test_a_new_group_takes_no_event_until_group_0_has_accepted_it():
     cluster, deaf = start_with_a_deaf_group(2)
-    done = cluster("status", check=False)
-    promise(done.returncode == 2 and "until group 0 has accepted it" in done.stdout, done)
-    done = cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 1, "--json", check=False)
-    promise(done.returncode == 2 and "group_closed" in done.stdout, done)
+    done = cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 1, check=False)
+    promise(done.returncode == 2 and "group_closed" in done.stderr, done)
+    reason = "until group 0 has accepted it"
+    promise(within(20, lambda: reason in cluster("status", check=False).stdout), "not in status")
+    promise(cluster("status", check=False).returncode == 2, "status is content")
     for name in ("gala", "play"):
         promise(cluster.json("event", "create", name, "--grid", "1x1x5")["group"] == 0, name)
     done = cluster("event", "move", "gala", "--to", 1, check=False)
@@ -194,13 +195,18 @@ def test_a_new_group_takes_no_event_until_group_0_has_accepted_it():
 
 def test_a_group_that_was_just_added_sells_at_once_and_then_needs_no_group_0():
     cluster = Cluster.up(replicas=1)
-    cluster("add-group", addresses(1, 1))
-    cluster.start_all(wait=False)
-    eventually(lambda: cluster.status()[1]["ready"], "group 1")
-    event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", 1)["event"]
+
+    def add(group):
+        cluster("add-group", addresses(group, 1))
+        cluster.start_all()
+        return group
+
+    event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", add(1))["event"]
+    cluster("event", "move", event, "--to", add(2))
+    promise("written off" not in cluster("group", "retire", add(3)).stdout, "it was given up")
     cluster.stop()
-    cluster.start(1, 0)
-    eventually(lambda: cluster.status()[1]["ready"], "group 1")
+    cluster.start(2, 0)
+    eventually(lambda: states(cluster) == ["open"], "group 2")
     cluster.sell(event, 1)
 
 

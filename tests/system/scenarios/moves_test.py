@@ -63,7 +63,12 @@ def test_a_move_that_is_undone_pins_nothing():
 
 
 def test_a_retirement_that_cannot_end_shows_in_status_and_the_log():
-    cluster = Cluster.init(2, 1)
+    cluster = Cluster.up(2, 1)
+    # Only a group that group 0 has accepted takes an event.
+    cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 1)
+    cluster("event", "move", "gala", "--to", 0)
+    cluster("group", "drain", 1)
+    cluster.stop((1, 0))
     text = cluster.file.read_text()
     own_file = cluster.folder / "own.toml"
     own_file.write_text(text.replace(addresses(0, 1), addresses(0, 1, site=2)))
@@ -246,7 +251,7 @@ def test_a_gateway_follows_a_group_which_its_file_lacks_to_new_addresses():
 
 
 def test_a_host_does_not_deny_an_event_whose_group_has_yet_to_reach_group_0():
-    cluster = Cluster.up(1, 1)
+    cluster = Cluster.up(1, 1, flags=("--log-format", 3))
     older = shutil.copy(cluster.file, cluster.folder / "older.toml")
     cluster("add-group", addresses(1, 1))
     own_file = cluster.folder / "own.toml"

@@ -55,10 +55,10 @@ class Cluster:
         self.processes = {}
 
     @classmethod
-    def init(cls, groups=1, replicas=3, folder="cluster", site=1, **changed):
+    def init(cls, groups=1, replicas=3, folder="cluster", site=1, flags=(), **changed):
         lists = [word for group in range(groups)
                  for word in ("--group", addresses(group, replicas, site))]
-        tessera("init", folder, *lists, *settings(**changed))
+        tessera("init", folder, *lists, *flags, *settings(**changed))
         return cls(folder)
 
     @classmethod

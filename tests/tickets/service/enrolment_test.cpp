@@ -62,7 +62,9 @@ TEST_F(Enrolment, ACallToAWaitingGroupLeavesNoResult) {
   GroupLog log(1);
   const api::Result wait = api::Elsewhere{.group = 1, .underway = true};
   EXPECT_EQ(log.create(), wait);
-  EXPECT_EQ(log.take(moves::Open{{api::event_id(2, 0), 2, 0}, {}, 1000}), refused_);
+  EXPECT_EQ(log.take(moves::Open{{api::event_id(2, 0), 2, 0}, {}, 1000}),
+            api::Result{api::Status::kGroupClosed})
+      << "its source is to ask again";
   log.restart();
   EXPECT_EQ(log.create(), wait);
   ASSERT_EQ(log.take(moves::Enrol{true}), taken_);

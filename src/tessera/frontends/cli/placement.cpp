@@ -20,6 +20,7 @@ using Kind = SaleSession::Kind;
 constexpr Duration kLookGap = 50ms;
 // Then the work goes on without the command.
 constexpr Duration kStuckAfter = 30s;
+constexpr Duration kAcceptancePatience = 5s;
 // For followers to apply what their leader has.
 constexpr Duration kDismissalPatience = 3s;
 constexpr Duration kDeletionPatience = 10s;
@@ -77,11 +78,15 @@ class GroupSession {
                                      flags.cluster.key_folder())) {}
 
   client::Client& client() { return client_; }
-  // Whether it answers, and does not wait for group 0.
+  // Whether it answers, and group 0 has accepted it or does so in a moment.
   bool runs() {
-    const client::Reply reply = client_.call({api::group_scope(group_), api::Locate{}});
-    const auto* located = reply.get<api::Located>();
-    return located != nullptr && located->state != GroupState::kWaiting;
+    for (const Instant end = net::now() + kAcceptancePatience; net::now() < end;
+         std::this_thread::sleep_for(kLookGap)) {
+      const client::Reply reply = client_.call({api::group_scope(group_), api::Locate{}});
+      const auto* located = reply.get<api::Located>();
+      if (located == nullptr || located->state != GroupState::kWaiting) return located != nullptr;
+    }
+    return false;
   }
   void set(GroupState state) { call(api::SetGroupState{state}); }
 

@@ -20,9 +20,8 @@ std::string_view meaning_of(MoveProblem problem) {
   return pick(
       std::array{
           "nothing went wrong", "the source's cluster file lacks the target, or has it as retired",
-          "the target did not answer",
-          "the target is being drained or retired or waits for group 0, or the event was written "
-          "off",
+          "the target did not answer, or still waits for group 0",
+          "the target is being drained or retired, or the event was written off",
           "a backup under way needs the target's earlier copy of the event",
           "the two groups' clocks are too far apart",
           "the event changes faster than it can be copied",

@@ -66,7 +66,7 @@ api::StepTaken Arrivals::take(const Open& step, Stamp stamp) {
       (known.stay == Stay::kFrozen && !outdated)) {
     return refuse(attempt, MoveProblem::kInterrupted);
   }
-  if (residences_.own().state != api::GroupState::kOpen || residences_.waits())
+  if (residences_.own().state != api::GroupState::kOpen)
     return refuse(attempt, MoveProblem::kNotOpen);
   if (outdated && residences_.keeps_departed(stamp.time))
     return refuse(attempt, MoveProblem::kBackup);

@@ -163,6 +163,8 @@ Result Custody::run(const api::MoveStep& command, Stamp stamp) {
   if (!step || (holdings_.residences.format() < 4 && step->index() >= kStepsOfFormat3))
     return Status::kInvalid;
   for (const api::GroupNames& names : command.groups) holdings_.residences.learn(names);
+  // That is no verdict, so the source asks again.
+  if (waits() && std::holds_alternative<Open>(*step)) return Status::kGroupClosed;
   return std::visit(
       [&]<class T>(const T& typed) -> api::StepTaken {
         if constexpr (api::OneOf<T, Claim, Freeze, Undo, Leave>) {
@@ -321,8 +323,8 @@ api::GroupLoad Custody::load(Instant now, uint64_t shed) {
                       .spare = inventory.is_spare(),
                       .groups = inventory.catalogue().noted_groups(),
                       .stalls = stalls_};
-  if (waits())
-    load.stalls.emplace_back("its group is new, and sells nothing until group 0 has accepted it");
+  // Until its first entry, it does not know yet that it is new.
+  if (inventory.time() == 0 && group_ != api::kHeir) load.state = GroupState::kWaiting;
   for (const Meter::Reading& reading : readings) {
     load.rate.requests_per_s += reading.rate.requests_per_s;
     load.rate.bytes_per_s += reading.rate.bytes_per_s;

@@ -201,8 +201,12 @@ std::vector<std::string> Mover::stalls() const {
         std::to_string(target) + ", and may sell nowhere until " +
         (is_retired(target) ? "group 0 answers for that retired group" : "that group answers"));
   }
-  if (!agenda_.waits && bequeathed_ && needs_heir_ <= now_ - kStalledAfter && errand_->silences > 0)
+  if (needs_heir_ > now_ - kStalledAfter) return sentences;
+  if (agenda_.waits) {
+    sentences.emplace_back("its group is new, and sells nothing until group 0 has accepted it");
+  } else if (bequeathed_ && errand_->silences > 0) {
     sentences.emplace_back("its group cannot finish retiring until group 0 answers");
+  }
   return sentences;
 }
 
