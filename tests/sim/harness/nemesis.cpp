@@ -1,5 +1,7 @@
 #include "sim/harness/nemesis.h"
 
+#include "sim/harness/records.h"
+
 namespace tessera::sim {
 
 Nemesis::Nemesis(World& world, bool rollbacks)
@@ -326,6 +328,19 @@ void Nemesis::change_host(ReplicaId id) {
   reboot(id);
 }
 
+void Nemesis::run_on_a_second_host(ReplicaId id, std::span<const ReplicaId> unaware) {
+  std::vector<Ip> deaf;
+  for (const ReplicaId other : unaware) deaf.push_back(world_.node(other).ip());
+  world_.fabric().set_filter(
+      [deaf, moved = world_.node(id).ip()](const Packet& packet, Address to) {
+        return packet.from.ip == moved && std::ranges::count(deaf, to.ip) > 0 &&
+               is<wire::Status>(packet);
+      });
+  change_host(id);
+  for (const ReplicaId any : world_.all()) world_.revive(any);
+  world_.run_for(random_.between(20ms, 500ms));
+}
+
 void Nemesis::return_to_host(ReplicaId id) {
   if (!left_hosts_.contains(id) || !may_roll_back(id)) return reboot(id);
   rolled_back_ = id;
@@ -353,15 +368,12 @@ void Nemesis::roll_back(ReplicaId id) {
   const std::span away(others.data(), others.size() / 2);
   const std::span holders(others.begin() + std::ssize(away), others.end());
   const bool on_a_second_host = random_.chance(0.3);
-  if (on_a_second_host) {
-    change_host(id);
-    world_.node(id).start();
-    world_.run_for(random_.between(20ms, 100ms));  // Often too short to leave receipts.
-  }
+  if (on_a_second_host) run_on_a_second_host(id, away);
   for (const ReplicaId other : away) {
     (this->*random_.one_of({&Nemesis::crash, &Nemesis::pause, &Nemesis::split}))(other);
   }
   world_.run_for(random_.between(0ms, 600ms));
+  world_.fabric().set_filter({});
   on_a_second_host ? return_to_host(id) : roll_back_at_once(id);
   for (const ReplicaId other : holders) {
     if (random_.chance(0.2)) continue;

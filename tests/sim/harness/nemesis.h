@@ -50,6 +50,8 @@ class Nemesis {
   void roll_back_at_once(ReplicaId id);
   // Snapshots its volume and attaches it to a new host. The old host keeps its memory.
   void change_host(ReplicaId id);
+  // Those in `unaware` can be its witnesses there, but get no receipts that would expose it later.
+  void run_on_a_second_host(ReplicaId id, std::span<const ReplicaId> unaware);
   // Takes it back to the host that it last left, and its volume back to what that host last saw.
   void return_to_host(ReplicaId id);
   void replace(ReplicaId id);
