@@ -72,6 +72,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | How to tell an old disk from a good one, and what that costs | [rollback-defences](rollback-defences.md), [mark-cost](mark-cost.md) |
 | What a replica does in case its whole machine was rolled back | [probation](probation.md) |
 | How a replica proves that its disk is its newest | [proof-in-memory](proof-in-memory.md) |
+| Why a proof that stayed behind on a machine does not count | [stale-proofs](stale-proofs.md) |
 | When set-aside files may go | [set-aside-files](set-aside-files.md) |
 | How a forgotten vote is kept from counting twice | [late-votes](late-votes.md) |
 | Why random seeds missed their time limits | [slow-seeds](slow-seeds.md) |
@@ -407,6 +408,8 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 | A replica on a shared port could not restart while it was renumbered | [page6-4](bugs/page6-4-shared-port-replica-cannot-restart-while-renumbering.md) |
 | A client's path is checked later than the first tests asked | [paths-of-clients-are-checked-late](bugs/paths-of-clients-are-checked-late.md) |
 | The proofs of deleted clusters piled up in `/dev/shm` | [proofs-pile-up](bugs/proofs-pile-up.md) |
+| A replica confirmed a sale into deleted files | [emptied-directory](bugs/emptied-directory-still-votes.md) |
+| `vouch` took a grown log that lacked its newest file | [vouch-misses-a-segment](bugs/vouch-misses-a-segment.md) |
 | A thin client's calls waited for seconds after an outage | [record11-1](bugs/record11-1-calls-stay-stuck-after-an-outage-with-relays.md) |
 | A crash just after a step back hides a later step forward | [record12-1](bugs/record12-1-crash-just-after-a-step-back-hides-a-step-forward.md) |
 | Two clocks that were 4.5 s ahead decided the time after a restart | [record5-1](bugs/record5-1-two-clocks-under-5-s-ahead-decide-after-a-restart.md) |

@@ -184,3 +184,12 @@ A sixth model, which made none of the changes, read those from 2808b394 to 84f16
 | The ten other scenarios in which a written-off group has events moved to `older_groups_test.py` | Only a group of format 3 can get there, so their clusters are founded at that format. The steps and assertions are the same |
 | Every seed with `--moves` begins with enrolment, so its timing has changed. The five seeds that are pinned in `moves_test.cpp` no longer replay the runs that once failed | The draws and checks are the same, and each seed has the checks on enrolment too |
 | The simulator's restore reopens and accepts groups | It now does what `restore` does |
+
+## Stays
+
+| Change | Why it is as strict |
+|---|---|
+| `a_copy_that_a_move_left_behind_loses_no_sale` runs `vacate` on the old machine, and is no longer expected to fail | That step is now part of a move by `vouch`. The rest is the same. Without the step the sale is still lost, which the manual says |
+| With `--rollbacks`, volumes also change hosts and return. That takes the place of up to half of the plain rollbacks, and the run on the second host first revives all | A return is a rollback too, and every check is the same. The seeds that are pinned with rollbacks no longer replay the runs that once failed |
+| Every start asks its peers about stays, which shifts the timing of all seeds | The draws and checks are the same |
+| Two peers confirm the stay of `LoneReplica` before each of its tests | It could not stand otherwise. The assertions are the same |

@@ -67,7 +67,7 @@ Each has a test that is expected to fail: `scenarios.rollback.a_machine_restored
 **Left open.** Ballots show only electors' logs. So the loss of the last requests is also silent if C forgot nothing but a vote, and its term has no second leader. The same goes if two machines went back and rebooted, and only one of them was an elector.
 
 A copy that runs elsewhere without a `vouch`, as a cloned disk does, has heard A or B. That peer's receipts expose the old copy from the next commit on, but not if it goes away before one. To close that, each witness
-would sync a record before it answers, an idle leader would append an entry for each reboot, and every count would check the record. We did not build it: it adds a sync to every reboot, and leaves the vouched move as it is.
+would sync a record before it answers, an idle leader would append an entry for each reboot, and every count would check the record. We did not build it: it adds a sync to every reboot, and leaves the vouched move as it is. [Stays](stale-proofs.md) later closed both, without a check in any count.
 
 ## What it costs
 
