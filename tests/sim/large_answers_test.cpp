@@ -244,6 +244,7 @@ TEST_P(Answers, ThatOverloadTheDisksCostOnlyTheExcess) {
   const Instant calm = world->now();
   read_disks_in_turn(500, 1s);
   wait(500ms);
+  EXPECT_TRUE(reached("late answers refused"));
   EXPECT_GT(waits_of(RequestKind::kRead, kAnswered, full, over).size(), 900);
   EXPECT_LT(percentile(waits_of(RequestKind::kRead, kShed, full, over), 99), 150ms);
   const auto writes = waits_of(RequestKind::kWrite, kAnswered, full, over);
