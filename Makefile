@@ -32,7 +32,6 @@ demo: build
 
 lint:
 	@scripts/install-packages packages/build.txt packages/test.txt packages/lint.txt
-	$(call configure,-DTESSERA_BUILD_TESTS=ON)
 	scripts/lint $(BUILD) $(JOBS)
 
 format:
