@@ -1,8 +1,8 @@
 # The front door. Each target installs the Debian packages that it lacks. See docs/building.md.
 BUILD ?= build
 JOBS ?= $(shell scripts/job-count)
-# Tests start clusters of their own, so fewer of them run at once.
-TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
+# The cores that CTest hands out. A small machine keeps half in reserve for the tests' clusters.
+TEST_JOBS ?= $(shell echo $$(( $(JOBS) >= 16 ? $(JOBS) : ($(JOBS) + 1) / 2 )))
 CMAKE_FLAGS ?=
 CTEST_FLAGS ?=
 PREFIX ?= /usr/local

@@ -88,12 +88,20 @@ endfunction()
 # Keeps the marks of the tests' replicas out of the machine's state directory.
 set(TESSERA_TEST_ENVIRONMENT XDG_STATE_HOME=${PROJECT_BINARY_DIR}/test-state)
 
-# tessera_test(NAME [USES module...] [LIBS library...] [ALONE filter] [PROPERTIES key value...])
+# Properties of tests whose replicas each warm 1.8 GB of heap, as they do by default except under a
+# sanitizer. Such tests take turns, so they start early.
+if(NOT TESSERA_SANITIZE)
+  set(TESSERA_WARM_REPLICAS RESOURCE_LOCK memory COST 60)
+endif()
+
+# tessera_test(NAME [USES module...] [LIBS library...] [ALONE filter] [LONG filter]
+#              [PROPERTIES key value...])
 # Builds the current folder as the GoogleTest program NAME_test. Tests that start clusters set
 # PROCESSORS, or CTest would run as many clusters at once as it runs unit tests. Nothing runs beside
-# the tests that match the GoogleTest filter after ALONE.
+# the tests that match the GoogleTest filter after ALONE. CTest starts with the highest COST, which
+# those that match LONG get.
 function(tessera_test name)
-  cmake_parse_arguments(arg "" ALONE "USES;LIBS;PROPERTIES" ${ARGN})
+  cmake_parse_arguments(arg "" "ALONE;LONG" "USES;LIBS;PROPERTIES" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   list(TRANSFORM arg_USES PREPEND tessera_)
   add_executable(${name}_test ${sources})
@@ -101,8 +109,12 @@ function(tessera_test name)
   target_link_libraries(${name}_test PRIVATE ${arg_USES} ${arg_LIBS} GTest::gtest_main)
   set(discovery TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                 PROPERTIES TIMEOUT 600 ENVIRONMENT ${TESSERA_TEST_ENVIRONMENT} ${arg_PROPERTIES})
-  gtest_discover_tests(${name}_test TEST_FILTER "*-${arg_ALONE}" ${discovery})
+  gtest_discover_tests(${name}_test TEST_FILTER "*-${arg_ALONE}:${arg_LONG}" ${discovery})
+  if(arg_LONG)
+    gtest_discover_tests(${name}_test TEST_FILTER ${arg_LONG} ${discovery} COST 100)
+  endif()
   if(arg_ALONE)
-    gtest_discover_tests(${name}_test TEST_FILTER ${arg_ALONE} ${discovery} RUN_SERIAL ON)
+    gtest_discover_tests(${name}_test TEST_FILTER ${arg_ALONE} ${discovery} RUN_SERIAL ON
+                         LABELS alone)
   endif()
 endfunction()

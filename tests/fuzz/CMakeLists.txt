@@ -1,4 +1,5 @@
 # Needs clang, and fuzzer-no-link among the sanitizers. tests/fuzz/run sets that up.
+set(CMAKE_UNITY_BUILD OFF) # Each fuzzer defines fuzz().
 if(NOT TESSERA_SANITIZE MATCHES "fuzzer-no-link")
   # Never built. It gives clang-tidy these files' flags.
   add_library(fuzzer_sources OBJECT EXCLUDE_FROM_ALL

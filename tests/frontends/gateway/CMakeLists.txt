@@ -11,5 +11,9 @@ foreach(script IN LISTS scripts)
   add_test(NAME gateway.${name} COMMAND ${TESSERA_PYTHON} -B ${script} -v)
   set_tests_properties(gateway.${name} PROPERTIES
     ENVIRONMENT "TESSERA_BIN=${CMAKE_RUNTIME_OUTPUT_DIRECTORY};${TESSERA_TEST_ENVIRONMENT}"
-    PROCESSORS 2 TIMEOUT 600)
+    PROCESSORS 2 TIMEOUT 600 COST 20)
+  # CTest starts with the highest COST, and the browser's tests are the longest.
+  if(name MATCHES "^page")
+    set_tests_properties(gateway.${name} PROPERTIES COST 100)
+  endif()
 endforeach()
