@@ -257,5 +257,29 @@ def test_a_written_off_group_that_came_back_and_died_is_written_off_again():
         "group", "retire", 1, check=False).stderr), "its next return goes unheard")
 
 
+def test_the_switch_enrols_a_group_that_has_never_reached_group_0():
+    cluster = init_older(groups=2)
+    cluster.start(1, 0, file=deaf_file(cluster))
+    cluster.start_all()
+    cluster("event", "create", "gala", "--grid", "1x1x5", "--group", 1)
+    cluster("upgrade", "finish")
+    cluster.sell("gala", 1)
+    cluster.stop((1, 0))
+    done = write_off_the_last(cluster, 1, check=False)
+    promise(done.returncode == 1 and "newest file" in done.stderr, done)
+
+
+def test_the_switch_leaves_out_a_written_off_group_whose_events_stay_there():
+    cluster, deaf, event = write_off_a_group_that_runs_on()
+    said = cluster("upgrade", "finish", file=cluster.folder / "listed.toml").stdout
+    promise("Group 1 has switched" in said and "Group 2" not in said, said)
+    done = cluster("event", "move", event, "--to", 1, file=deaf, check=False)
+    promise(done.returncode == 2, done)
+    cluster("backup", "saved")
+    shutil.copy(cluster.folder / "listed.toml", deaf)
+    promise(within(30, lambda: "group 2 was written off" in cluster(
+        "upgrade", "finish", check=False).stderr), "its return goes unheard")
+
+
 if __name__ == "__main__":
     scenario.main()

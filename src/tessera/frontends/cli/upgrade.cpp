@@ -39,6 +39,8 @@ void finish_upgrade(const ClusterFlags& flags) {
     fmt::print("Group {} has switched to format {}.\n", group, kLogFormat);
     std::fflush(stdout);
   }
+  // One that was added just before has the old format, and makes this fail.
+  client::enrol_older_groups(staff, options.cluster);
   fmt::print("The upgrade is finished: every group runs format {}.\n", kLogFormat);
 }
 
