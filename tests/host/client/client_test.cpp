@@ -4,12 +4,15 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include "host/net/in_a_copy.h"
 #include "tessera/base/codec.h"
 #include "tessera/host/client/embedded_client.h"
+#include "tessera/host/client/ids.h"
 #include "tessera/host/client/outcome.h"
 #include "tessera/host/config/address.h"
 #include "tessera/host/config/error.h"
 #include "tessera/host/net/socket.h"
+#include "tessera/replication/wire/strand.h"
 
 namespace tessera::client {
 namespace {
@@ -74,6 +77,7 @@ TEST_F(SilentGroup, AnEventOfAGroupThatTheFileLacksIsNotDeniedWithoutGroup0) {
 TEST_F(SilentGroup, CountersArePerEventAndOnlySentWritesTakeOne) {
   int ended = 0;
   const auto count = [&](Reply&& /*reply*/) { ++ended; };
+  options_.uid = Uid{1, 2};
   EmbeddedClient client(options_);
   Request too_large = hold();
   too_large.payload.resize(kMaxPayloadBytes + 1);
@@ -81,7 +85,7 @@ TEST_F(SilentGroup, CountersArePerEventAndOnlySentWritesTakeOne) {
   client.submit(too_large, count);
   client.submit({.event = kEvent, .command = api::ReadAvailability{}}, count);
   EXPECT_EQ(client.submit(hold(api::event_id(2, 0)), count).counter, 1);
-  EXPECT_EQ(client.submit(hold(), count), (RequestId{client.uid(), 2}));
+  EXPECT_EQ(client.submit(hold(), count), (RequestId{{1, 2}, 2}));
   EXPECT_EQ(ended, 0) << "no callback runs within submit";
   EXPECT_EQ(client.open_calls(), 5);
   client.close();
@@ -169,6 +173,47 @@ TEST_F(SilentGroup, AChildMayDestroyAnInheritedClientButNotUseIt) {
   EXPECT_DEATH((alarm(30), client->call(hold())), "made_in_this_process");
   EXPECT_DEATH(client->submit(hold(), [](Reply&& /*reply*/) {}), "made_in_this_process");
   EXPECT_EXIT((alarm(30), client.reset(), _exit(0)), testing::ExitedWithCode(0), "");
+}
+
+TEST_F(SilentGroup, CopiesOfAnEmbeddedClientSendUnderIdsOfTheirOwn) {
+  EmbeddedClient client(options_);
+  const auto send = [&] {
+    const RequestId id = client.submit(hold(), [](Reply&& /*reply*/) {});
+    client.poll();
+    return encode(id);
+  };
+  EXPECT_EQ((std::set{send(), net::in_a_copy(send), net::in_a_copy(send), send()}.size()), 4);
+}
+
+TEST(MadeUpIds, AreKeysUntilTheEventHasAnsweredInAFormatWithStrands) {
+  Ids ids(std::nullopt);
+  ids.on_answer(kEvent, wire::kStrandFormat - 1);
+  ids.on_answer(kEvent + 1, wire::kStrandFormat);
+  const RequestId key = ids.next(kEvent, {});
+  EXPECT_EQ(key.counter, 0);
+  EXPECT_NE(ids.next(kEvent, {}), key);
+  ids.on_answer(kEvent, wire::kStrandFormat);
+  EXPECT_EQ(ids.next(kEvent, {}).counter, 1);
+}
+
+TEST(MadeUpIds, OfCopiesDifferInTheirDrawsAndSoonInTheirStrands) {
+  Ids ids(std::nullopt);
+  ids.on_answer(kEvent, wire::kStrandFormat);
+  const Uid strand = wire::strand_of(ids.next(kEvent, {}));
+  ids.end_burst();
+  Ids copy = ids;
+  for (uint32_t counter = 2; counter <= wire::kStrandLength; ++counter) {
+    const RequestId id = ids.next(kEvent, {});
+    ASSERT_EQ(std::pair(wire::strand_of(id), id.counter), std::pair(strand, uint64_t{counter}));
+    ASSERT_NE(copy.next(kEvent, {}), id);
+  }
+  EXPECT_NE(wire::strand_of(copy.next(kEvent, {})), wire::strand_of(ids.next(kEvent, {})));
+}
+
+TEST(MadeUpIds, ThatCollideAfterAllEndAsUnknown) {
+  const Bytes reused = encode(api::Result{api::Status::kIdReused});
+  EXPECT_EQ(judge({.result = reused}, {}, /*fresh=*/true, false).outcome, Outcome::kUnknown);
+  EXPECT_EQ(judge({.result = reused}, {}, /*fresh=*/false, false).outcome, Outcome::kNotDone);
 }
 
 TEST_F(SilentGroup, AMissingKeyIsAnError) {

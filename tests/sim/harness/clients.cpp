@@ -10,15 +10,16 @@ constexpr size_t kUniqueBytes = 8;
 
 class Clients::Client final : private Network {
  public:
-  Client(Clients& owner, size_t number)
+  Client(Clients& owner, size_t number, std::optional<Run> copied = {})
       : owner_(owner),
         scheduler_(owner.around_.scheduler),
         number_(number),
         // Client 0 is the operator's.
-        identity_{scheduler_.random().uid(), scheduler_.random().uid(),
+        identity_{copied.value_or(scheduler_.random().uid()), scheduler_.random().uid(),
                   number == 0 ? KeyKind::kOperator : KeyKind::kSale},
+        is_copy_(copied.has_value()),
         process_(
-            scheduler_, [] {}, [this] { return channel_.poll(scheduler_.now()); }),
+            scheduler_, [] {}, [this] { return poll(); }),
         socket_(owner.around_.fabric, {ip(number), 9000}, identity_.run,
                 [this](const PacketPtr& packet) { receive(packet); }),
         file_(owner.replicas_),
@@ -39,16 +40,29 @@ class Clients::Client final : private Network {
                        operation.kind == RequestKind::kKeptPayload,
                        scheduler_.now() + owner_.shape_.patience,
                        [this, number](const auto& completion) { complete(number, completion); }};
+    // These draws make no sequence number leap, so that the copy's numbers do collide.
+    if (is_copy_) call.draw = scheduler_.random().uid().low << 32;
     process_.post([this, call = std::move(call)]() mutable {
       channel_.submit(std::move(call), scheduler_.now());
     });
   }
 
+  [[nodiscard]] Run run() const { return identity_.run; }
   void set_doomed(bool doomed) { doomed_ = doomed; }
   [[nodiscard]] const std::map<size_t, Attempt*>& open() const { return open_; }
   [[nodiscard]] const channel::Traffic& traffic() const { return channel_.traffic(); }
 
  private:
+  Instant poll() {
+    if (channel_.needs_new_run()) {
+      require(owner_.has_copies_, "port: a client that has no copy gave up its run");
+      identity_.run = scheduler_.random().uid();
+      socket_.set_run(identity_.run);
+      channel_.start_new_run(identity_.run);
+    }
+    return channel_.poll(scheduler_.now());
+  }
+
   void send(std::span<const Address> to, KeyKind key, ByteView head, ByteView tail) override {
     if (dead_) return;
     if (doomed_ && !to.empty()) {
@@ -87,6 +101,7 @@ class Clients::Client final : private Network {
   Scheduler& scheduler_;
   size_t number_;
   channel::Identity identity_;
+  bool is_copy_;
   std::map<uint64_t, uint64_t> counters_;
   std::map<size_t, Attempt*> open_;
   Instant newest_reply_;
@@ -205,12 +220,14 @@ void Clients::settle_given_up() {
   if (!given_up_.empty()) around_.scheduler.after(1ms, [this] { settle_given_up(); });
 }
 
-void Clients::restart(size_t client) {
+void Clients::restart(size_t client, std::optional<size_t> copy_of) {
+  const auto copied = copy_of ? std::optional(clients_[*copy_of]->run()) : std::nullopt;
+  has_copies_ |= copied.has_value();
   around_.scheduler.trace(1, "c{} dies with {} calls open", client,
                           clients_[client]->open().size());
   for (const auto& [number, attempt] : clients_[client]->open()) ended(*attempt);
   clients_[client].reset();
-  clients_[client] = std::make_unique<Client>(*this, client);
+  clients_[client] = std::make_unique<Client>(*this, client, copied);
 }
 
 void Clients::restart_mid_send(size_t client) { clients_[client]->set_doomed(true); }

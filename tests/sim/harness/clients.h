@@ -37,7 +37,8 @@ class Clients {
   const Attempt& call(size_t client, Operation operation);
 
   // Kills a client, and starts another in its place. Others retry its open writes.
-  void restart(size_t client);
+  // With `copy_of`, the new one is what a snapshot from the start of that client's run would be.
+  void restart(size_t client, std::optional<size_t> copy_of = {});
   // The same, right after the client next sends a datagram.
   void restart_mid_send(size_t client);
   // Calls off any such restart that has not happened yet.
@@ -69,6 +70,7 @@ class Clients {
   uint64_t generation_ = 0;
   History history_;
   size_t open_ = 0;
+  bool has_copies_ = false;
   std::deque<std::shared_ptr<const Operation>> given_up_;
   std::vector<std::unique_ptr<Client>> clients_;
 };

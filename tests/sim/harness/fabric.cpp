@@ -109,7 +109,16 @@ void Fabric::widen_all() {
 
 Socket::Socket(Fabric& fabric, Address address, Run run, Fabric::Receiver receiver)
     : fabric_(fabric), address_(address), run_(run) {
-  fabric_.receivers_[address_.ip] = std::move(receiver);
+  fabric_.receivers_[address_.ip] = [this,
+                                     receiver = std::move(receiver)](const PacketPtr& packet) {
+    if (packet->key == KeyKind::kSale) web_hosts_[packet->run] = packet->from;
+    receiver(packet);
+  };
+}
+
+Address Socket::client_address(Run run, bool is_operator, Address reported) const {
+  const auto heard = web_hosts_.find(run);
+  return is_operator || heard == web_hosts_.end() ? reported : heard->second;
 }
 
 Socket::~Socket() { fabric_.receivers_.erase(address_.ip); }

@@ -145,6 +145,8 @@ class Socket final : public Network {
     const auto known = fabric_.datagram_bytes_.find(client.ip);
     return known != fabric_.datagram_bytes_.end() ? known->second : kMaxDatagramBytes;
   }
+  [[nodiscard]] Address client_address(Run run, bool is_operator, Address reported) const override;
+  void set_run(Run run) { run_ = run; }
   // `watcher` sees each datagram as it is sent.
   void watch(std::function<void(const Packet&)> watcher) { watcher_ = std::move(watcher); }
 
@@ -152,6 +154,7 @@ class Socket final : public Network {
   Fabric& fabric_;
   Address address_;
   Run run_;
+  std::map<Run, Address> web_hosts_;  // Where each was last heard.
   std::function<void(const Packet&)> watcher_;
 };
 

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <random>
-
 #include "tessera/frontends/cli/sale_input.h"
 #include "tessera/frontends/cli/sale_output.h"
 #include "tessera/tickets/json/results.h"
@@ -12,8 +10,8 @@ namespace tessera::cli {
 namespace {
 
 std::string random_key() {
-  std::random_device random;
-  return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
+  const Uid key = config::random_uid();
+  return fmt::format("{:016x}{:016x}", key.high, key.low);
 }
 
 }  // namespace

@@ -29,7 +29,7 @@ class Creation : public std::enable_shared_from_this<Creation> {
 
   void on_first_answer(Reply&& reply) {
     id_ = reply.id;
-    if (!reply.is(api::Status::kIdReused)) return on_reserved(std::move(reply));
+    if (!reply.is(api::Status::kIdReused) || !event_.id) return on_reserved(std::move(reply));
     submit({.command = api::ReadGroup{}}, &Creation::on_roster);
   }
 

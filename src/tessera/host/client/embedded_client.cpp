@@ -1,10 +1,12 @@
 #include "tessera/host/client/embedded_client.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include "tessera/base/codec.h"
 #include "tessera/compat/api/previous_commands.h"
 #include "tessera/compat/client/additions.h"
+#include "tessera/host/client/ids.h"
 #include "tessera/host/client/outcome.h"
 #include "tessera/host/client/routes.h"
 #include "tessera/host/client/steps.h"
@@ -54,6 +56,7 @@ struct EmbeddedClient::Parts {
 
   Parts(Options options, EmbeddedClient& owner)
       : role(options.role),
+        ids(options.uid),
         routes(std::move(options), std::bind_front(&Parts::complete, this)),
         survey(std::bind_front(&EmbeddedClient::submit, &owner)) {}
 
@@ -78,7 +81,8 @@ struct EmbeddedClient::Parts {
       reply = operation.after_look_up(lack_of(api::group_of(call.event)));
       reply.id = call.id;
     }
-    if (reply.is(api::Status::kEventArchived)) events[call.event].archived = true;
+    if (reply.is(api::Status::kEventArchived)) archived.insert(call.event);
+    if (!reply.is(api::Status::kUnknownEvent)) ids.on_answer(call.event, completion.format);
     reply.group = group;
     if (reply.cause == Cause::kTimedOut) reply.detail = routes.explain_silence(group);
     if (call.needs_switch && reply.is(api::Status::kInvalid))
@@ -110,13 +114,10 @@ struct EmbeddedClient::Parts {
   }
 
   KeyKind role;
+  Ids ids;
   Routes routes;
   Survey survey;
-  struct Event {
-    uint64_t counter = 0;
-    bool archived = false;  // An answer has said so.
-  };
-  absl::flat_hash_map<api::EventId, Event> events;
+  absl::flat_hash_set<api::EventId> archived;  // As answers have said.
   std::vector<Open> open;
   std::vector<uint32_t> free_slots;
   std::vector<std::pair<Callback, Reply>> refused;  // Until the next poll.
@@ -158,16 +159,15 @@ RequestId EmbeddedClient::submit(Request request, Callback done) {
   }
   if (!fresh && std::holds_alternative<api::AddSeats>(request.command)) [[unlikely]]
     done = with_older_addition(*this, request, std::move(done));
+  const Instant now = net::now();
   bool harmless = fresh;
   if (fresh && kind != RequestKind::kRead) {
-    Parts::Event& event = parts.events[request.event];
-    id = {uid(), ++event.counter};
-    harmless = event.archived;
+    id = parts.ids.next(request.event, now);
+    harmless = parts.archived.contains(request.event);
   }
 
   const uint32_t slot = parts.remember(
       {std::move(done), id, request.event, fresh, harmless, api::previous::lacks(command)});
-  const Instant now = net::now();
   channel::Call call{.kind = kind,
                      .scope = request.event,
                      .id = id,
@@ -176,7 +176,8 @@ RequestId EmbeddedClient::submit(Request request, Callback done) {
                      .urgent = request.urgent || goes_first(request.command, parts.role),
                      .deadline = now + std::clamp(request.timeout, Duration::zero(), kNever - now),
                      .new_id = fresh,
-                     .abandoned = std::move(request.abandoned)};
+                     .abandoned = std::move(request.abandoned),
+                     .draw = parts.ids.draw(now)};
   parts.routes.router().submit(slot, std::move(call), now);
   return id;
 }
@@ -228,6 +229,7 @@ Instant EmbeddedClient::poll(bool readable) {
   parts_->deliver_refusals();
   const bool retried = !parts_->refused.empty();
   const Instant next = parts_->routes.poll(readable);
+  parts_->ids.end_burst();
   if (parts_->refused.empty()) return next;
   const bool in_vain = retried && std::ranges::all_of(parts_->refused, [](const auto& refusal) {
                          return refusal.second.outcome == Outcome::kUnknown;
@@ -240,8 +242,6 @@ int EmbeddedClient::fd() const { return parts_->routes.fd(); }
 void EmbeddedClient::learn(const api::GroupNames& names) {
   parts_->routes.learn(names, /*current=*/true);
 }
-
-Uid EmbeddedClient::uid() const { return parts_->routes.uid(); }
 
 size_t EmbeddedClient::open_calls() const {
   return parts_->open.size() - parts_->free_slots.size() + parts_->refused.size();

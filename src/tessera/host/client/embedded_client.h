@@ -53,7 +53,6 @@ class EmbeddedClient {
   // Says where a group is. It counts only while the cluster file lacks that group.
   void learn(const api::GroupNames& names);
 
-  [[nodiscard]] Uid uid() const;
   [[nodiscard]] size_t open_calls() const;
   // Over all groups.
   [[nodiscard]] channel::Traffic traffic() const;

@@ -12,7 +12,8 @@ struct Options {
   KeyKind role = KeyKind::kSale;  // Or kOperator. `keys` needs only that secret.
   // If set, it is read again when it changes, for new names and groups.
   std::filesystem::path cluster_file;
-  // The `client` of the IDs that it assigns. Absent: random. Two clients must never share one.
+  // If set, it assigns IDs with this `client` and a plain count, in place of random ones. Two
+  // clients must never share one, so such a client must not be restored or cloned.
   std::optional<Uid> uid;
   net::Loss loss;  // Injected into all that it sends.
   // For a replica's own client: this group is still called once the file says that it has retired.

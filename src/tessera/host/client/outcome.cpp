@@ -49,6 +49,8 @@ Reply judge(const channel::Completion& completion, RequestId id, bool fresh, boo
     reply.result = decode<api::Result>(completion.result);
     if (reply.is(api::Status::kOk)) {
       reply.outcome = Outcome::kDone;
+    } else if (fresh && reply.is(api::Status::kIdReused)) {
+      reply.detail = "a copy of this process has made up the same request ID";
     } else if (is_proof(reply) || (reply.result && harmless)) {
       reply.outcome = Outcome::kNotDone;
     }

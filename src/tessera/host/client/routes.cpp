@@ -39,8 +39,9 @@ class Routes::Route final : public Network, private Directory {
       : routes_(routes),
         group_(group),
         datagram_bytes_(routes.datagram_bytes(group)),
-        channel_({routes.endpoint_.run(), routes.uid_, routes.options_.role},
-                 routes.options_.cluster.settings, replicas, *this, *this) {}
+        channel_(
+            {routes.endpoint_.run(), routes.options_.uid.value_or(Uid{}), routes.options_.role},
+            routes.options_.cluster.settings, replicas, *this, *this) {}
 
   void send(std::span<const Address> to, KeyKind key, ByteView head, ByteView tail) override {
     routes_.endpoint_.send(group_, to, key, head, tail);
@@ -68,7 +69,6 @@ class Routes::Route final : public Network, private Directory {
 
 Routes::Routes(Options options, routing::Router::Listener listener)
     : options_(std::move(options)),
-      uid_(options_.uid.value_or(config::random_uid())),
       atlas_(options_.cluster, {.file = options_.cluster_file}),
       endpoint_(open_endpoint()),
       routes_(atlas_.group_count()),
@@ -77,6 +77,13 @@ Routes::Routes(Options options, routing::Router::Listener listener)
 }
 
 Routes::~Routes() = default;
+
+void Routes::start_new_run() {
+  endpoint_.start_new_run();
+  for (const auto& route : routes_) {
+    if (route) route->channel().start_new_run(endpoint_.run());
+  }
+}
 
 void Routes::follow_changes(Instant now) {
   if (now >= refresh_due_) {
@@ -159,6 +166,10 @@ Instant Routes::poll(bool readable) {
     if (more) next = now;
   }
   if (now >= refresh_due_ || path_changes_ != endpoint_.path_changes()) follow_changes(now);
+  if (std::ranges::any_of(
+          routes_, [](const auto& route) { return route && route->channel().needs_new_run(); })) {
+    start_new_run();
+  }
   next = std::min(next, router_.poll(now));
   endpoint_.flush();
   return next;

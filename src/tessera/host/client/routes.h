@@ -26,7 +26,6 @@ class Routes final : private routing::Channels {
   Instant poll(bool readable);
 
   [[nodiscard]] int fd() const { return endpoint_.socket().fd(); }
-  [[nodiscard]] Uid uid() const { return uid_; }
   [[nodiscard]] channel::Traffic traffic() const;
   size_t datagram_bytes(GroupId group);
   // What is known to keep the group from answering, or nothing.
@@ -39,12 +38,12 @@ class Routes final : private routing::Channels {
   size_t bound() override { return routes_.size(); }
 
   net::Endpoint open_endpoint();
+  void start_new_run();
   void follow_changes(Instant now);
   // From the cluster file, or else as another group gave them.
   [[nodiscard]] std::vector<std::string> names_of(GroupId group) const;
 
   Options options_;
-  Uid uid_;
   net::Atlas atlas_;
   net::Endpoint endpoint_;
   std::vector<std::unique_ptr<Route>> routes_;  // By group. Null until it is used.

@@ -52,7 +52,8 @@ class Amending : public std::enable_shared_from_this<Amending> {
 
   void on_first_answer(Reply&& reply) {
     const bool is_bare = !has_second_step() && amendment_.payload.empty();
-    if (!reply.is(api::Status::kIdReused) || is_bare || amendment_.name)
+    if (!reply.is(api::Status::kIdReused) || is_bare || amendment_.name ||
+        reply.outcome == Outcome::kUnknown)
       return on_amended(std::move(reply));
     // Format 2 logged neither the second step here nor a payload. The ID is used, so this is no
     // write.

@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <openssl/err.h>
+#include <openssl/rand.h>
 #include <openssl/ssl.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
@@ -128,6 +129,8 @@ Stream::Stream(os::Descriptor socket, const Tls* tls, const std::string& server_
 Stream::~Stream() { SSL_free(ssl_); }
 
 void Stream::begin_tls() {
+  // Or copies of this process would draw the same secrets from OpenSSL's generator.
+  TESSERA_CHECK(RAND_poll() == 1);
   ssl_ = SSL_new(tls_->context_.get());
   TESSERA_CHECK(ssl_ != nullptr);
   BIO* bio = Bio::make(*this);

@@ -26,6 +26,11 @@ class Intake {
 
   void on_probe(Run run, const wire::Origin& origin) { hear(run, origin); }
 
+  // The highest sequence number that has come from this run, or 0.
+  [[nodiscard]] uint64_t highest_of(Run run) const {
+    const auto known = senders_.find(run);
+    return known == senders_.end() ? 0 : known->second.highest;
+  }
   // How many clients have lately sent bodies here, and how many have sent requests to pack.
   [[nodiscard]] size_t direct_clients() const { return std::max(now_.direct, before_.direct); }
   [[nodiscard]] size_t relayed_clients() const { return std::max(now_.relayed, before_.relayed); }

@@ -15,8 +15,9 @@ struct OpenCall : Call {
 
   [[nodiscard]] bool open() const { return static_cast<bool>(done); }
   [[nodiscard]] size_t bytes() const { return command.size() + payload.size() + kOverheadBytes; }
-  void end(Ending ending, Stamp stamp = {}, ByteView result = {}, const Stages& stages = {}) {
-    std::exchange(done, nullptr)({ending, tries > 0, stamp, result, stages, this});
+  void end(Ending ending, Stamp stamp = {}, ByteView result = {}, const Stages& stages = {},
+           uint8_t format = 0) {
+    std::exchange(done, nullptr)({ending, tries > 0, stamp, result, stages, this, format});
   }
 
   // The most that a request takes in a core, beside its command and its payload.

@@ -24,6 +24,7 @@ struct Completion {
   ByteView result;  // Lasts for the callback.
   Stages stages;
   Call* call = nullptr;  // The callback may take it, to send it elsewhere.
+  uint8_t format = 0;    // Of the entry that answered it, or 0 if that is not known.
 };
 
 // Within kMaxCommandBytes and kMaxPayloadBytes.
@@ -39,6 +40,9 @@ struct Call {
   bool new_id = false;                          // The client made the ID up for this call.
   // If it says so, the call ends at its deadline though its answer is arriving. May be empty.
   std::function<bool()> abandoned;
+  // A random number, drawn after the call arrived. It goes into the digest of the call's body, so
+  // the same call from a copy of this process has another digest.
+  uint64_t draw = 0;
 };
 
 }  // namespace tessera::channel

@@ -10,13 +10,21 @@ constexpr Duration kLongestGap = 50ms;
 constexpr Duration kHeavyGap = 10ms;
 constexpr Duration kDeadlineGrain = 5ms;
 
+uint64_t draws_of(const Flight& flight) {
+  uint64_t all = 0;
+  uint64_t last = 0;
+  for (const OpenCall& call : flight.calls) {
+    if (std::exchange(last, call.draw) != call.draw) all += call.draw;
+  }
+  return all;
+}
+
 }  // namespace
 
 struct Channel::Parts {
   Parts(const Identity& identity, const Settings& given, size_t replicas, Directory& directory,
         Network& network)
-      : run(identity.run),
-        settings(given),
+      : settings(given),
         builder(identity.client),
         route(identity, settings, replicas, directory, network, traffic) {}
 
@@ -29,7 +37,6 @@ struct Channel::Parts {
   Instant send_bodies(Instant now);
   void end_due(Instant now, Ending ending);
 
-  Run run;
   Settings settings;
   Traffic traffic;
   Timing timing;
@@ -44,7 +51,8 @@ struct Channel::Parts {
 };
 
 void Channel::Parts::multicast(Flight& flight, uint64_t sequence, wire::Demand demand) {
-  wire::BuiltBody built = builder.finish();
+  wire::BuiltBody built = builder.finish(draws_of(flight));
+  flight.name = wire::name_of(built.digest);
   flight.body = std::move(built.bytes);
   const auto extra_size = static_cast<uint32_t>(flight.body.size() - built.core_size);
   const auto any = [&](auto test) { return std::ranges::any_of(flight.calls, test); };
@@ -53,7 +61,7 @@ void Channel::Parts::multicast(Flight& flight, uint64_t sequence, wire::Demand d
                       any([](const OpenCall& call) { return call.tries > 1; });
   const ReplicaSet keepers =
       to_all ? route.everyone()
-             : wire::draw_keepers({run, sequence}, credit.grant().shares, route.size());
+             : wire::draw_keepers({route.run(), sequence}, credit.grant().shares, route.size());
   flight.piece = {.sequence = sequence,
                   .digest = built.digest,
                   .core_size = built.core_size,
@@ -67,9 +75,11 @@ void Channel::Parts::multicast(Flight& flight, uint64_t sequence, wire::Demand d
 
 void Channel::Parts::submit_to_relay(Flight& flight, uint64_t sequence, wire::Demand demand) {
   const wire::Packed packed = relay_builder.packed();
+  flight.name = checksum_of(packed.requests, draws_of(flight));
   flight.body.reserve(wire::Submit::kMaxHeadBytes + relay_builder.size());
   Writer(flight.body)
-      .put(wire::ToReplica(wire::Submit{sequence, demand, packed.count, packed.requests}));
+      .put(wire::ToReplica(
+          wire::Submit{sequence, demand, packed.count, packed.requests, flight.name}));
   append(flight.body, packed.extra);
   relay_builder.clear();
   route.send_encoded(only(flight.relay), flight.body);
@@ -92,7 +102,7 @@ void Channel::Parts::send_body(size_t most_bytes, ReplicaId relay, Instant now) 
   }
   flight.charge += wire::kBodyCharge;
   credit.on_sent(flight.charge, now);
-  const uint64_t sequence = flights.next_sequence(relay != kNoReplica);
+  const uint64_t sequence = flights.next_sequence(relay != kNoReplica, draws_of(flight));
   const wire::Demand demand{.used_bytes = credit.used_bytes(),
                             .awaited_ms = wire::Demand::ms_until(flight.awaited_until, now),
                             .shed = backlog.take_shed_count()};
@@ -172,7 +182,7 @@ void Channel::on_datagram(const Datagram& datagram, Instant now) {
   wire::ToClient message;
   Reader reader(datagram.message);
   const bool reply = datagram.key == KeyKind::kSaleReply || datagram.key == KeyKind::kOperatorReply;
-  if (!reply || !reader.get(message) || message.run != parts.run ||
+  if (!reply || !reader.get(message) || message.run != parts.route.run() ||
       !parts.route.hear(message.feedback, now)) {
     return;
   }
@@ -218,6 +228,13 @@ void Channel::expire(const std::function<bool(uint64_t scope)>& chosen) {
 }
 
 void Channel::close() { parts_->end_due(kNever, Ending::kClosed); }
+
+bool Channel::needs_new_run() const { return parts_->flights.needs_new_run(); }
+
+void Channel::start_new_run(Run run) {
+  parts_->route.set_run(run);
+  parts_->flights.start_again();
+}
 
 const Traffic& Channel::traffic() const { return parts_->traffic; }
 

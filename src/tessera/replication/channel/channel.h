@@ -32,6 +32,11 @@ class Channel {
   void expire(const std::function<bool(uint64_t scope)>& chosen);
   // Ends every open call with kClosed.
   void close();
+  // Whether a copy of this process has used its run, or the run has no numbers left. Answers stay
+  // right if it goes on, but may come late or never.
+  [[nodiscard]] bool needs_new_run() const;
+  // Its open calls go again in new bodies, under the IDs that they have.
+  void start_new_run(Run run);
 
   [[nodiscard]] const Traffic& traffic() const;
 

@@ -18,7 +18,8 @@ bool waits_for_parcel(const OpenCall& call, Instant began) {
 
 }  // namespace
 
-void Flight::answer(ByteView parcel, Stages stages, Backlog& backlog, Instant began, Instant now) {
+void Flight::answer(ByteView parcel, uint8_t format, Stages stages, Backlog& backlog, Instant began,
+                    Instant now) {
   Reader reader(parcel);
   for (wire::ParcelAnswer answer; !reader.done() && reader.get(answer);) {
     if (answer.request >= calls.size() || !calls[answer.request].open()) continue;
@@ -38,14 +39,14 @@ void Flight::answer(ByteView parcel, Stages stages, Backlog& backlog, Instant be
       continue;
     }
     stages[Stage::kBody] = (sent - call.queued).count();
-    call.end(Ending::kAnswered, answer.stamp, answer.result, stages);
+    call.end(Ending::kAnswered, answer.stamp, answer.result, stages, format);
   }
 }
 
 void Flight::take(ReplicaId from, const wire::ParcelPiece& parcel, ByteView bytes,
                   const Stages& stages, Backlog& backlog, Instant now) {
   if (parcel.total > wire::kMaxParcelBytes) return;
-  if (!parcel.digest) return answer(bytes, stages, backlog, now, now);
+  if (!parcel.digest) return answer(bytes, parcel.format, stages, backlog, now, now);
   if (std::ranges::count(finished, *parcel.digest) > 0) return;
   auto found = std::ranges::find(parcels, *parcel.digest, &Pull::digest);
   if (found == parcels.end()) {
@@ -56,7 +57,7 @@ void Flight::take(ReplicaId from, const wire::ParcelPiece& parcel, ByteView byte
     if (!found->assembly().complete()) return;
     if (finished.size() == kMaxParcels) finished.erase(finished.begin());
     finished.push_back(*parcel.digest);
-    answer(found->assembly().bytes(), stages, backlog, found->began(), now);
+    answer(found->assembly().bytes(), parcel.format, stages, backlog, found->began(), now);
   }
   parcels.erase(found);
 }

@@ -9,6 +9,7 @@ namespace tessera::channel {
 struct Flight {
   wire::BodyPiece piece;
   Bytes body;
+  wire::BodyName name;
   std::vector<OpenCall> calls;
   size_t open_calls = 0;
   size_t charge = 0;
@@ -39,7 +40,8 @@ struct Flight {
   // Its deadline, or later while a parcel is arriving for a caller who still waits.
   [[nodiscard]] Instant due(const OpenCall& call) const;
   // The parcel has been arriving from `began` until `now`.
-  void answer(ByteView parcel, Stages stages, Backlog& backlog, Instant began, Instant now);
+  void answer(ByteView parcel, uint8_t format, Stages stages, Backlog& backlog, Instant began,
+              Instant now);
 };
 
 }  // namespace tessera::channel

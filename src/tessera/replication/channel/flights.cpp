@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "tessera/base/hooks.h"
+#include "tessera/compat/channel/leap.h"
 
 namespace tessera::channel {
 namespace {
@@ -15,6 +16,22 @@ constexpr Duration kFreshWord = 100ms;
 constexpr size_t kCheapBytes = 512;
 
 }  // namespace
+
+uint64_t Flights::next_sequence(bool relayed, uint64_t draw) {
+  uint64_t& last = relayed ? last_relayed_ : last_;
+  if (format_ < kLogFormat) [[unlikely]] {
+    last += sequence_leap(draw);
+    needs_new_run_ |= last % wire::kFirstRelayed > wire::kFirstRelayed / 2;
+  }
+  return ++last;
+}
+
+void Flights::start_again() {
+  while (!flights_.empty()) retire(flights_.begin());
+  last_ = probe_after_ = 0;
+  last_relayed_ = wire::kFirstRelayed;
+  needs_new_run_ = false;
+}
 
 void Flights::add(uint64_t sequence, Flight flight, Instant now) {
   if (std::exchange(idle_, false)) waiting_since_ = now;
@@ -57,8 +74,14 @@ Flights::Map::iterator Flights::retire(Map::iterator found) {
 void Flights::on_parcel(ReplicaId from, const wire::ParcelPiece& piece, ByteView bytes,
                         Instant now) {
   const auto found = flights_.find(piece.sequence);
+  needs_new_run_ |= piece.sequence > (piece.sequence > wire::kFirstRelayed ? last_relayed_ : last_);
   if (found == flights_.end()) return;
   Flight& flight = found->second;
+  if (piece.body != flight.name && piece.body != wire::BodyName{}) {
+    needs_new_run_ = true;
+    return;
+  }
+  format_ = std::max(format_, piece.format);
   const Duration wait = now - flight.sent;
   const Duration inside(
       std::accumulate(piece.inside.us.begin(), piece.inside.us.end(), int64_t{0}));
@@ -99,13 +122,14 @@ void Flights::on_parcel_gone(ReplicaId from, const wire::ParcelGone& gone) {
 
 void Flights::pull(uint64_t sequence, Flight& flight, Pull& parcel, Instant now) {
   parcel.ask(now, [&](const wire::Ranges& ranges) {
-    traffic_.extra_bytes +=
-        route_.send(only(parcel.from()), wire::ParcelAsk{sequence, parcel.digest(), ranges});
+    traffic_.extra_bytes += route_.send(
+        only(parcel.from()), wire::ParcelAsk{sequence, parcel.digest(), ranges, flight.name});
   });
   repeat_at(flight, now + std::max(timing_.first_probe(), timing_.probe_gap(now - parcel.heard())));
 }
 
 void Flights::on_missing(ReplicaId from, const wire::BodyMissing& missing, Instant now) {
+  needs_new_run_ |= missing.highest > last_;
   const auto found = flights_.find(missing.sequence);
   if (found == flights_.end()) return;
   Flight& flight = found->second;

@@ -15,7 +15,7 @@ class Flights {
   Flights(Route& route, Credit& credit, Timing& timing, Backlog& backlog, Traffic& traffic)
       : route_(route), credit_(credit), timing_(timing), backlog_(backlog), traffic_(traffic) {}
 
-  [[nodiscard]] uint64_t next_sequence(bool relayed) { return ++(relayed ? last_relayed_ : last_); }
+  [[nodiscard]] uint64_t next_sequence(bool relayed, uint64_t draw);
   void add(uint64_t sequence, Flight flight, Instant now);
   // The last answer, or the send that ended an idle time.
   [[nodiscard]] Instant waiting_since() const { return waiting_since_; }
@@ -24,6 +24,11 @@ class Flights {
   void for_each(Visit visit) {
     for (auto& [sequence, flight] : flights_) std::ranges::for_each(flight.calls, visit);
   }
+
+  // As in Channel.
+  [[nodiscard]] bool needs_new_run() const { return needs_new_run_; }
+  // Puts every open call back in the backlog, and numbers its bodies from the start.
+  void start_again();
 
   // Comes first for every word from a replica.
   void hear(const wire::Feedback& feedback, Instant now);
@@ -70,6 +75,8 @@ class Flights {
   Map flights_;
   uint64_t last_ = 0;
   uint64_t last_relayed_ = wire::kFirstRelayed;
+  bool needs_new_run_ = false;
+  uint8_t format_ = 0;  // The newest that an answer has had.
   Instant waiting_since_;
   bool idle_ = true;
   Instant repeat_due_ = kNever;  // The earliest of any flight, or before that.

@@ -21,6 +21,9 @@ class Route {
   // addresses that they displaced.
   void doubt_members(Instant now);
 
+  [[nodiscard]] Run run() const { return identity_.run; }
+  void set_run(Run run) { identity_.run = run; }
+
   [[nodiscard]] size_t size() const { return members_.size(); }
   [[nodiscard]] ReplicaSet everyone() const { return first_replicas(size()); }
   // The last that any replica named.

@@ -95,7 +95,7 @@ bool ClientPort::answer_probe(const wire::BodyId& id, const wire::Origin& origin
   if ((body && body->queued) || !takes_bodies || !has_room) return true;
   TESSERA_MARK("probe finds a body missing");
   pool.expect(id, origin);  // Or its pieces would be taken for late copies.
-  wire::BodyMissing missing{id.sequence, {wire::kEverything}};
+  wire::BodyMissing missing{id.sequence, {wire::kEverything}, intake.highest_of(id.run)};
   if (body && body->known()) {
     missing.ranges = body->content.coverage().missing({0, body->ref.shape.size()});
   }

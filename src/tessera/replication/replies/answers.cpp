@@ -99,6 +99,7 @@ AppliedEntry apply_entry(Service& service, consensus::EntryPtr entry, uint64_t a
     BodyAnswers& answers = applied.bodies[i];
     wire::CoreReader reader(entry->held[i]->content.core(), entry->bodies[i].origin.from_operator,
                             entry->format());
+    answers.writes.format = entry->format();
     answers.writes.parcel.reserve(reader.header().requests * kUsualAnswerBytes);
     if ((answered_here >> i & 1) != 0) answers.reads.emplace();
     batcher.add_body(reader, answers);

@@ -10,6 +10,7 @@ namespace tessera::replies {
 struct Answers {
   Bytes parcel;  // Encoded wire::ParcelAnswers.
   std::vector<std::pair<uint16_t, LateAnswer>> late;
+  uint8_t format = 0;  // Of the body's entry.
 
   // Moves the late answers into the parcel.
   void fetch();

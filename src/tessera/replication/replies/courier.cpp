@@ -23,7 +23,7 @@ class Courier::Rereading final : public Job {
   }
   void fetch() override {}
   void finish() override {
-    courier_.send(errand_.ref, *errand_.body, errand_.answers.parcel, {});
+    courier_.send(errand_.ref, *errand_.body, errand_.answers.format, errand_.answers.parcel, {});
     courier_.go_on(std::move(errand_));
     courier_.rereads_.on_finished();
   }
@@ -43,7 +43,8 @@ class Courier::Fetching final : public Job {
   bool run(Service& /*service*/) override { return true; }
   void fetch() override { errand_.answers.fetch(); }
   void finish() override {
-    courier_.send(errand_.ref, *errand_.body, ByteView(errand_.answers.parcel).subspan(sent_), {});
+    courier_.send(errand_.ref, *errand_.body, errand_.answers.format,
+                  ByteView(errand_.answers.parcel).subspan(sent_), {});
     courier_.go_on(std::move(errand_));
     courier_.fetches_.on_finished();
   }
@@ -69,23 +70,25 @@ Courier::Courier(peers::Context& context, peers::Post& post, Relay& relay, Machi
 void Courier::deliver(const wire::BodyRef& ref, const bodies::BodyPtr& body, BodyAnswers& answers,
                       bool owed, const Stages& inside) {
   const bool reads_left = answers.has_reads && !answers.reads;
+  const uint8_t format = answers.writes.format;
   Answers rest;
   if (answers.has_reads && answers.reads) {
     rest = *std::exchange(answers.reads, {});
     const size_t of_reads = rest.parcel.size();
     append(rest.parcel, answers.writes.parcel);
-    send(ref, *body, rest.parcel, inside);
+    send(ref, *body, format, rest.parcel, inside);
     rest.parcel.resize(of_reads);
   } else {
-    send(ref, *body, answers.writes.parcel, inside);
+    send(ref, *body, format, answers.writes.parcel, inside);
   }
   if ((rest.late.empty() && answers.writes.late.empty() && !reads_left) || prepares(ref.key))
     return;
   if (const ByteView made = made_.pull(ref.key, SIZE_MAX, context_.now); !made.empty() && !owed) {
     TESSERA_MARK("late answers sent again");
-    return send(ref, *body, made, {});
+    return send(ref, *body, format, made, {});
   }
   std::ranges::copy(answers.writes.late, std::inserter(rest.late, rest.late.begin()));
+  rest.format = format;
   preparing_.insert(ref.key);
   Errand errand{ref, body, std::move(rest), owed};
   reads_left ? rereads_.add(std::move(errand)) : go_on(std::move(errand));
@@ -123,7 +126,7 @@ void Courier::refuse(const Errand& errand) {
   for (const auto& [request, unused] : errand.answers.late) {
     Writer(parcel).put(wire::ParcelAnswer::no_time_for(request));
   }
-  send(errand.ref, *errand.body, parcel, {});
+  send(errand.ref, *errand.body, errand.answers.format, parcel, {});
 }
 
 void Courier::poll() {
@@ -136,35 +139,40 @@ void Courier::give_up(const wire::BodyRef& ref) {
   post_.to_client(ref.origin, ref.key.id.run, wire::BodyGone{ref.key.id.sequence});
 }
 
-void Courier::send(const wire::BodyRef& ref, const bodies::Body& body, ByteView parcel,
-                   const Stages& inside) {
-  if (!relay_.packed_here(ref)) return send_to(ref.key.id, ref.origin, parcel, inside);
+void Courier::send(const wire::BodyRef& ref, const bodies::Body& body, uint8_t format,
+                   ByteView parcel, const Stages& inside) {
+  wire::ParcelPiece head{.sequence = ref.key.id.sequence,
+                         .inside = inside,
+                         .body = wire::name_of(ref.key.digest),
+                         .format = format};
+  if (!relay_.packed_here(ref)) return send_to(ref.key.id.run, ref.origin, head, parcel);
   relay_.split(ref.key.id.sequence, parcel, [&](const Relay::Part& part, ByteView its_own) {
-    Stages from_arrival = inside;
-    from_arrival[Stage::kEntry] += std::max(body.first_seen - part.arrived, 0us).count();
-    send_to(part.id, part.origin, its_own, from_arrival);
+    head.sequence = part.id.sequence;
+    head.body = part.name;
+    head.inside[Stage::kEntry] =
+        inside[Stage::kEntry] + std::max(body.first_seen - part.arrived, 0us).count();
+    send_to(part.id.run, part.origin, head, its_own);
   });
 }
 
 size_t Courier::piece_bytes() const { return std::min(post_.parcel_room(), kMaxPieceBytes); }
 
-void Courier::send_to(const wire::BodyId& id, const wire::Origin& origin, ByteView parcel,
-                      const Stages& inside) {
-  const wire::BodyKey key{id, parcel.size() > piece_bytes() ? digest_of(parcel) : Digest{}};
-  send_ranges(key, origin, parcel, wire::clip({wire::kEverything}, parcel.size()), inside);
-  if (parcel.size() > piece_bytes()) kept_.add(key, parcel);
+void Courier::send_to(Run run, const wire::Origin& origin, wire::ParcelPiece head,
+                      ByteView parcel) {
+  if (parcel.size() > piece_bytes()) head.digest = digest_of(parcel);
+  send_ranges(run, origin, head, parcel, wire::clip({wire::kEverything}, parcel.size()));
+  if (head.digest) kept_.add({{run, head.sequence}, *head.digest}, parcel);
 }
 
-void Courier::send_ranges(const wire::BodyKey& key, const wire::Origin& origin, ByteView parcel,
-                          const wire::Ranges& ranges, const Stages& inside) {
-  const auto total = static_cast<uint32_t>(parcel.size());
-  const auto digest = key.digest == Digest{} ? std::nullopt : std::optional(key.digest);
+void Courier::send_ranges(Run run, const wire::Origin& origin, wire::ParcelPiece head,
+                          ByteView parcel, const wire::Ranges& ranges) {
+  head.total = static_cast<uint32_t>(parcel.size());
   const size_t room =
-      digest ? std::min(piece_bytes(), post_.parcel_room(origin, key.id.run)) : piece_bytes();
+      head.digest ? std::min(piece_bytes(), post_.parcel_room(origin, run)) : piece_bytes();
   wire::for_each_piece(ranges, room, wire::kBurstBytes, [&](wire::Range range, bool last) {
-    post_.to_client(origin, key.id.run,
-                    wire::ParcelPiece{key.id.sequence, digest, total, range.begin, last, inside},
-                    wire::slice(parcel, range));
+    head.offset = range.begin;
+    head.last = last;
+    post_.to_client(origin, run, head, wire::slice(parcel, range));
   });
 }
 
@@ -175,7 +183,8 @@ void Courier::on_parcel_ask(Run run, const wire::Origin& origin, const wire::Par
   if (parcel.empty())
     return post_.to_client(origin, run, wire::ParcelGone{ask.sequence, ask.digest});
   TESSERA_MARK("rest of a parcel sent");
-  send_ranges(key, origin, parcel, wire::clip(ask.ranges, parcel.size()));
+  send_ranges(run, origin, {.sequence = ask.sequence, .digest = ask.digest, .body = ask.body},
+              parcel, wire::clip(ask.ranges, parcel.size()));
 }
 
 }  // namespace tessera::replies

@@ -38,13 +38,13 @@ class Courier {
   // Queues what is left of it for the disk, or ends it.
   void go_on(Errand errand);
   void refuse(const Errand& errand);
-  void send(const wire::BodyRef& ref, const bodies::Body& body, ByteView parcel,
+  void send(const wire::BodyRef& ref, const bodies::Body& body, uint8_t format, ByteView parcel,
             const Stages& inside);
   [[nodiscard]] size_t piece_bytes() const;
-  void send_to(const wire::BodyId& id, const wire::Origin& origin, ByteView parcel,
-               const Stages& inside);
-  void send_ranges(const wire::BodyKey& key, const wire::Origin& origin, ByteView parcel,
-                   const wire::Ranges& ranges, const Stages& inside = {});
+  // `head` has what all of the parcel's pieces say.
+  void send_to(Run run, const wire::Origin& origin, wire::ParcelPiece head, ByteView parcel);
+  void send_ranges(Run run, const wire::Origin& origin, wire::ParcelPiece head, ByteView parcel,
+                   const wire::Ranges& ranges);
 
   peers::Context& context_;
   peers::Post& post_;

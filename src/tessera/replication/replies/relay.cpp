@@ -36,6 +36,7 @@ bool Relay::on_submit(Run client, const wire::Origin& origin, const wire::Submit
   context_.counters.requests_relayed += packed.count;
   pending_.emplace(client, submit.sequence);
   filling_.parts.push_back({{client, submit.sequence},
+                            submit.name,
                             origin,
                             context_.now,
                             builder_.packed().count,

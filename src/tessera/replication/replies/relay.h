@@ -21,6 +21,7 @@ class Relay {
   // One client's send.
   struct Part {
     wire::BodyId id;
+    wire::BodyName name;
     wire::Origin origin;
     Instant arrived;
     uint16_t first = 0;  // Its first request's number in the body.

@@ -95,15 +95,16 @@ void BodyBuilder::clear() {
   extra_.clear();
 }
 
-BuiltBody BodyBuilder::finish() {
+BuiltBody BodyBuilder::finish(uint64_t draw) {
   const ByteView shrunk = compressor_->shrink(extra_);
   const ByteView extra = shrunk.empty() ? ByteView(extra_) : shrunk;
   BuiltBody body;
-  body.bytes.reserve(sizeof(CoreHeader) + requests_.size() + extra.size());
+  body.bytes.reserve(sizeof(CoreHeader) + requests_.size() + sizeof draw + extra.size());
   Writer(body.bytes)
       .put(CoreHeader{client_, static_cast<uint32_t>(extra.size()), checksum_of(extra),
                       !shrunk.empty(), count_});
   append(body.bytes, requests_);
+  if (draw != 0) Writer(body.bytes).put(Checksum{draw});
   body.core_size = static_cast<uint32_t>(body.bytes.size());
   body.digest = digest_of(body.bytes);
   append(body.bytes, extra);

@@ -95,7 +95,8 @@ class BodyBuilder {
   // What has been added. It lasts until the next call.
   [[nodiscard]] Packed packed() const { return {count_, requests_, extra_}; }
   void clear();
-  BuiltBody finish();
+  // A `draw` other than 0 follows the requests, where it changes nothing but the digest.
+  BuiltBody finish(uint64_t draw = 0);
 
  private:
   class Compressor;

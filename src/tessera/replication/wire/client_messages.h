@@ -63,14 +63,20 @@ void for_each_piece_of(BodyPiece piece, ByteView body, ReplicaSet to, size_t roo
 // Replicas see loss in gaps, so what goes to a relay has numbers of its own, above this.
 constexpr uint64_t kFirstRelayed = uint64_t{1} << 48;
 
+// How an answer names the send that it answers, since copies of a client share a run and its
+// sequence numbers. It is the start of a body's digest, or what a Submit says.
+using BodyName = Checksum;
+constexpr BodyName name_of(const Digest& body) { return {body.words[0]}; }
+
 // Requests for one replica to pack with other clients', and to answer. The extra follows.
 struct Submit {
   using Growable = void;
-  static constexpr size_t kMaxHeadBytes = 40;
+  static constexpr size_t kMaxHeadBytes = 48;
   uint64_t sequence = 0;
   Demand demand;
   uint16_t count = 0;
   ByteView requests;
+  BodyName name;
 };
 
 // "What became of these bodies?" With none, it asks only for a grant.
@@ -90,6 +96,7 @@ struct ParcelAsk {
   uint64_t sequence = 0;
   Digest digest;
   Ranges ranges;
+  BodyName body;
 };
 
 struct MembersAsk {
@@ -120,13 +127,17 @@ struct ParcelPiece {
   uint32_t offset = 0;
   bool last = false;
   Stages inside;  // From kEntry on.
+  // Release 0.2.0 sends neither.
+  BodyName body;
+  uint8_t format = 0;  // Of the body's entry. Pieces that were asked for lack it.
 };
 
 // "Send me this body again."
 struct BodyMissing {
   using Growable = void;
   uint64_t sequence = 0;
-  Ranges ranges;  // kEverything stands for what this replica was first sent.
+  Ranges ranges;         // kEverything stands for what this replica was first sent.
+  uint64_t highest = 0;  // Of the run's bodies here, if it answers a probe.
 };
 
 // "This body will get no answer from me. Put its requests in a new one."
@@ -173,6 +184,6 @@ struct ToClient {
   Run run;  // The client's, so that a reply to an earlier process on its port is ignored.
   ClientNews news;
 };
-constexpr size_t kMaxParcelHeadBytes = 160;
+constexpr size_t kMaxParcelHeadBytes = 168;
 
 }  // namespace tessera::wire

@@ -25,7 +25,7 @@ struct Request {
   api::EventId event = 0;
   uint64_t subject = 0;  // A buyer, a hold or an order, as `op` needs.
   uint64_t payload_seed = 0;
-  RequestId id;  // Its counter is 0 until a client has assigned one.
+  RequestId id;  // Zero until a client has assigned one.
   uint32_t slot = 0;
   api::SeatNumber first_seat = 0;
   uint16_t payload_bytes = 0;
@@ -35,7 +35,7 @@ struct Request {
   bool repeat = false;  // It borrows the ID of an earlier request.
 
   [[nodiscard]] bool writes() const { return op != Op::kReadAvailability && op != Op::kReadOrder; }
-  [[nodiscard]] bool has_id() const { return id.counter != 0; }
+  [[nodiscard]] bool has_id() const { return id != RequestId{}; }
   [[nodiscard]] api::Command command() const;
 };
 

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+
+#include "tessera/replication/wire/request.h"
+
+namespace tessera::client {
+
+// Makes request IDs that no copy of this process makes. See replication/wire/strand.h.
+class Ids {
+ public:
+  // As Options::uid.
+  explicit Ids(std::optional<Uid> given) : given_(given) {}
+
+  // A number from the kernel for a call that has just arrived. The calls of a burst share one.
+  uint64_t draw(Instant now);
+  // Later calls may have arrived in a copy, so they need a new draw.
+  void end_burst() { drawn_ = Instant::min(); }
+
+  RequestId next(uint64_t event, Instant now);
+  // An entry of this format has answered a call to the event.
+  void on_answer(uint64_t event, uint8_t format);
+
+ private:
+  struct Event {
+    uint64_t strand = 0;
+    uint64_t count = 0;
+    bool knows_strands = false;
+  };
+
+  std::optional<Uid> given_;
+  absl::flat_hash_map<uint64_t, Event> events_;
+  uint64_t draw_ = 0;
+  Instant drawn_ = Instant::min();
+};
+
+}  // namespace tessera::client
