@@ -1,6 +1,7 @@
 """One group of replicas on this machine, which a script starts and stops one by one."""
 
 import os
+import re
 import subprocess
 import sys
 import time
@@ -12,6 +13,7 @@ ROOT = Path(__file__).resolve().parent.parent
 TESSERA = Path(os.environ.get("TESSERA", ROOT / "build/bin/tessera"))
 ONE_GROUP = ["inventory.events=80", "users=8000000", "clients=16"]
 REPLICAS = 5
+CORES_EACH = 4
 LONGEST_START_S = 120
 
 
@@ -62,3 +64,44 @@ class Group:
             except OSError:
                 time.sleep(0.02)
         sys.exit(f"Replica {replica} did not become ready")
+
+
+def cores_of(replica: int) -> str | None:
+    """The load generator counts as the replica after the last, and gets all that are left."""
+    cores = sorted(os.sched_getaffinity(0))
+    if len(cores) < (REPLICAS + 1) * CORES_EACH:
+        return None
+    own = cores[replica * CORES_EACH:]
+    return ",".join(map(str, own[:CORES_EACH] if replica < REPLICAS else own))
+
+
+def drop_from_cache(folder: Path) -> int:
+    """Returns the bytes of the state's files."""
+    files = [path for path in (folder / "state").rglob("*") if path.is_file()]
+    for path in files:
+        with open(path, "rb") as file:
+            os.fsync(file.fileno())
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    return sum(path.stat().st_size for path in files)
+
+
+def a_follower(group: Group) -> int:
+    roles = [re.findall(r"(\w+) in term", group.log_of(at).read_text()) for at in range(REPLICAS)]
+    return next(at for at in range(REPLICAS) if roles[at][-1:] != ["leader"])
+
+
+def start_bench(group: Group, workload: str, thousands: int, keys: list[str],
+                report: Path) -> subprocess.Popen[str]:
+    cores = cores_of(REPLICAS)
+    command = ["taskset", "-c", cores] if cores else []
+    command += [str(TESSERA), "bench", f"{ROOT}/workloads/{workload}", f"--config={group.config}"]
+    command += [f"--set={key}" for key in keys]
+    command += [f"--rate={thousands}000", f"--report={report}", "--progress", "--timeout=15"]
+    return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+
+
+def await_second(bench: subprocess.Popen[str], wanted: float) -> None:
+    assert bench.stdout
+    for line in bench.stdout:
+        if (second := re.match(r"\s*([\d.]+) s", line)) and float(second[1]) >= wanted:
+            break
