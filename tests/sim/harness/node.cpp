@@ -49,9 +49,10 @@ class Node::Server final : private Observer {
              [this](std::string_view error) { exit(error, false); }}),
         machine(around_.scheduler, process, node.paces_, around_.oracle, life_, node.state_,
                 std::move(found.state), around_.snapshot_time),
+        spill(around_.scheduler, process, node.paces_.state, node.spill_room_),
         replica({node.id_, node.incarnation_, run_, directory_->pledged()}, around_.settings,
-                {socket_, file_, log, machine, machine, *this}, std::move(found.recovery),
-                around_.scheduler.now()) {
+                {socket_, file_, log, machine, machine, *this, {}, &spill},
+                std::move(found.recovery), around_.scheduler.now()) {
     if (node.look_) replica.recall(*node.look_);
     if (!node.diverged_.empty()) replica.stay_stopped(node.diverged_);
     socket_.watch([this](const Packet& packet) {
@@ -171,6 +172,7 @@ class Node::Server final : private Observer {
  public:
   WatchedLog log;
   FakeMachine machine;
+  FakeSpillFile spill;
   replica::Replica replica;
 };
 

@@ -3,6 +3,7 @@
 
 #include "sim/harness/fabric.h"
 #include "sim/harness/fake_machine.h"
+#include "sim/harness/fake_spill_file.h"
 #include "sim/harness/names.h"
 #include "tessera/host/storage/fake_disk.h"
 #include "tessera/host/storage/fake_memory.h"
@@ -71,6 +72,7 @@ class Node {
   [[nodiscard]] Image image() const;
   storage::FakeDisk& disk() { return disk_; }
   Paces& paces() { return paces_; }
+  SpillRoom& spill_room() { return spill_room_; }
   // Each start takes this long from now on.
   void set_start_time(Duration time) { start_time_ = time; }
   void set_clock_error(Duration error) { clock_error_ = error; }
@@ -116,6 +118,7 @@ class Node {
   Incarnation incarnation_ = Incarnation::kNone;
   std::optional<Look> look_;  // In the machine's memory.
   Paces paces_;
+  SpillRoom spill_room_;
   Duration clock_error_{};
   std::function<void()> set_clocks_;
   Duration start_time_{};

@@ -86,6 +86,15 @@ void narrow_some_links(World& world, uint64_t seed) {
   }
 }
 
+// Likewise. Half of the seeds give none, and so need more snapshots.
+void give_room_to_spill(World& world, uint64_t seed) {
+  Random random(~seed - 1);
+  if (random.chance(0.5)) return;
+  for (const ReplicaId id : world.all()) {
+    world.node(id).spill_room() = {random.one_of({32 * kKiB, 64 * kMiB}), random.chance(0.1)};
+  }
+}
+
 // One or two replicas at a time are cut off, while the others forget the entries that they miss.
 void strand_replicas(World& world, Random& random) {
   for (size_t round = random.between(1, 5); round > 0; --round) {
@@ -144,6 +153,7 @@ Outcome run_seed(uint64_t seed, int verbosity, const Hardship& hardship) {
   try {
     World world(setup, draw_workload(random));
     for (const ReplicaId id : world.all()) world.node(id).paces().most_sync = hardship.slow_syncs;
+    give_room_to_spill(world, seed);
     if (hardship.narrow_links) narrow_some_links(world, seed);
     play(world, random, hardship.slow_snapshots > 0us, hardship.rollbacks);
     return {std::nullopt, world.clients().history().size(), world.fabric().fingerprint()};

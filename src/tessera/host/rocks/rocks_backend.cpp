@@ -111,6 +111,7 @@ class RocksBackend final : public Backend {
 
   void discard_staged() override {
     const std::lock_guard lock(staged_mutex_);
+    staged_is_trusted_ = false;
     reporting_disk_errors([&] { fs::remove_all(staged()); });
   }
 

@@ -36,7 +36,7 @@ Life::Life(const Host& host, Link& link, Recovered recovered)
                 host.directory.pledged()},
                host.options.cluster.settings,
                {link_, host.whereabouts, log_, machine_, machine_, *this,
-                forged_steps(host.options.keys)},
+                forged_steps(host.options.keys), &spill_},
                std::move(recovered.recovery), os::since_boot()),
       operator_handler_(host, link_, machine_, replica_, set_aside_) {
   if (const std::optional<Look> look = last_look_.read()) replica_.recall(*look);
@@ -175,6 +175,7 @@ void Life::publish_status() {
     machine_.in_background(
         [this, history = replica_.history()] { set_aside_.drop_those_within(history); });
   }
+  spill_.survey(status.report.checkpoint);
   link_.set_peers(status.report.addresses);
   moving_.set_leading(replica_.leads() && status.report.ready);
   if (!status.report.diverged.empty()) moving_.stop();

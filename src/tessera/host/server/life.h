@@ -6,6 +6,7 @@
 #include "tessera/host/server/pinning.h"
 #include "tessera/host/server/recover.h"
 #include "tessera/host/server/set_aside.h"
+#include "tessera/host/server/spill_folder.h"
 #include "tessera/host/storage/threaded_log.h"
 
 namespace tessera::server {
@@ -52,6 +53,7 @@ class Life final : private Observer {
   bool bodies_left_ = false;  // The last turn did not empty the data socket.
   SetAsideFiles set_aside_{host_.directory};
   LastLook last_look_{host_.options};
+  SpillFolder spill_{host_.directory.state_folder(), mailbox_};
   ThreadedMachine machine_;
   storage::ThreadedLog log_;
   replica::Replica replica_;

@@ -57,7 +57,7 @@ class Applier::Batch final : public Job {
 Applier::Applier(peers::Context& context, const peers::Roster& roster, peers::Post& post,
                  consensus::RaftLog& log, replies::Keeping& keeping, replies::Duty& duty,
                  Agreement& agreement, Log& disk, Machine& machine, Snapshots& snapshots,
-                 const CheckpointMeta& checkpoint)
+                 transfers::Spill& spill, const CheckpointMeta& checkpoint)
     : context_(context),
       roster_(roster),
       post_(post),
@@ -68,6 +68,7 @@ Applier::Applier(peers::Context& context, const peers::Roster& roster, peers::Po
       disk_(disk),
       machine_(machine),
       snapshots_(snapshots),
+      spill_(spill),
       dispatched_(checkpoint),
       applied_(checkpoint.index),
       checkpointed_(checkpoint.index),
@@ -249,23 +250,26 @@ bool Applier::skip_to(const CheckpointMeta& point) {
 void Applier::forget_entries() {
   const size_t budget = context_.settings.retained_bytes;
   Index asked = checkpointed_;
-  bool awaited = false;
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     const wire::Status& peer = roster_[id].status;
     if (id == context_.id || !roster_.heard_lately(id)) continue;
     // A catch-up ends short of the commit, and leaves the rest to the leader's stream. A peer that
     // has just missed this log would go on missing it if the log's start kept moving.
     const Index needs = peer.catching_up ? peer.keep_after : peer.commit;
-    const bool in_reach = lead(log_.base(), needs) <= context_.settings.catch_up_entries;
+    const bool in_reach = lead(spill_.base(), needs) <= context_.settings.catch_up_entries;
     if (!peer.catching_up && (needs >= checkpointed_ || !in_reach)) continue;
-    awaited = true;
+    last_lag_ = context_.now;
     if (in_reach || needs == Index{}) asked = std::min(asked, needs);
   }
-  if (!awaited) nobody_lagged_ = context_.now;
+  // A peer that has only just caught up may be behind again at the next checkpoint.
+  if (context_.now > last_lag_ + roster_.word_lasts()) nobody_lagged_ = context_.now;
   const size_t most =
       std::max(3 * budget, context_.now > nobody_lagged_ + kLongLag ? kKeptForALongLag : 0);
   while (log_.base() < std::min({checkpointed_, applied_, context_.solid}) &&
-         log_.memory_bytes() > (log_.base() < asked ? budget : most)) {
+         log_.memory_bytes() > budget) {
+    const bool spills = spill_.wants_oldest();
+    if ((spills ? spill_.busy() : log_.base() >= asked) && log_.memory_bytes() <= most) break;
+    if (spills) spill_.take_oldest();
     log_.forget_oldest();
   }
 }
@@ -275,6 +279,7 @@ void Applier::poll() {
   dispatch();
   trim_log();
   if (!installing_ && !hollow_budget_) eraser_.poll(trimmed_for_);
+  if (eraser_.awaits_trim()) spill_.on_erasure();
   if (checkpoint_due()) {
     checkpointing_ = true;
     log_.save_solid();

@@ -4,6 +4,7 @@
 #include "tessera/replication/replica/eraser.h"
 #include "tessera/replication/replica/hollow_budget.h"
 #include "tessera/replication/replies/duty.h"
+#include "tessera/replication/transfers/spill.h"
 
 namespace tessera::replica {
 
@@ -13,7 +14,7 @@ class Applier {
   Applier(peers::Context& context, const peers::Roster& roster, peers::Post& post,
           consensus::RaftLog& log, replies::Keeping& keeping, replies::Duty& duty,
           Agreement& agreement, Log& disk, Machine& machine, Snapshots& snapshots,
-          const CheckpointMeta& checkpoint);
+          transfers::Spill& spill, const CheckpointMeta& checkpoint);
 
   void poll();
   // For these two, see transfers::CatchUp::State.
@@ -23,6 +24,7 @@ class Applier {
 
   [[nodiscard]] Index applied() const { return applied_; }
   [[nodiscard]] Index checkpointed() const { return checkpointed_; }
+  [[nodiscard]] uint64_t spilled() const { return lead(log_.base(), spill_.base()); }
   [[nodiscard]] const Membership& membership() const { return dispatched_.membership; }
   [[nodiscard]] const CheckpointMeta& history() const { return dispatched_; }
   // How long the last entry waited from its commit until it was applied, while more are waiting.
@@ -59,6 +61,7 @@ class Applier {
   Log& disk_;
   Machine& machine_;
   Snapshots& snapshots_;
+  transfers::Spill& spill_;
 
   CheckpointMeta dispatched_;  // The state once every submitted batch has run.
   Index applied_;
@@ -67,6 +70,7 @@ class Applier {
   size_t batches_ = 0;
   Instant paused_until_;
   Instant nobody_lagged_ = context_.now;  // The last time that no peer was catching up.
+  Instant last_lag_ = Instant::min();
   Index checkpointed_;
   Index trimmed_for_;  // The checkpoint behind which the log was last trimmed.
   Instant checkpoint_began_;

@@ -75,10 +75,11 @@ struct Replica::Parts {
         courier(context, post, relay, ports.machine, [this] { return applier.state_stamp(); }),
         duty(context, roster, keeping, relay, courier),
         agreement(context, roster, log),
+        spill(context, roster, log, ports.spill),
         applier(context, roster, post, log, keeping, duty, agreement, ports.log, ports.machine,
-                ports.snapshots, recovery.checkpoint()),
+                ports.snapshots, spill, recovery.checkpoint()),
         self_check(context, roster, ports.snapshots),
-        source(context, post, log, ports.snapshots, self_check),
+        source(context, post, log, ports.snapshots, self_check, spill),
         catch_up(context, roster, post, node, log, ports.snapshots,
                  {std::bind_front(&Applier::install, &applier),
                   std::bind_front(&Applier::skip_to, &applier)}),
@@ -140,6 +141,7 @@ struct Replica::Parts {
   replies::Courier courier;
   replies::Duty duty;
   Agreement agreement;
+  transfers::Spill spill;
   Applier applier;
   transfers::SelfCheck self_check;
   transfers::Source source;
@@ -455,7 +457,9 @@ Report Replica::report() const {
           .awaited = parts.silenced ? ReplicaSet{} : parts.node.awaited(),
           .format = parts.log.format_at(context.commit),
           .pledged = context.pledged,
-          .newest_format = kLogFormat};
+          .newest_format = kLogFormat,
+          .headway = parts.catch_up.headway(),
+          .spilled_bytes = parts.spill.bytes()};
 }
 
 }  // namespace tessera::replica

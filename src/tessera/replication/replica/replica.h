@@ -5,12 +5,14 @@
 
 #include "tessera/replication/ports/counters.h"
 #include "tessera/replication/ports/directory.h"
+#include "tessera/replication/ports/headway.h"
 #include "tessera/replication/ports/log.h"
 #include "tessera/replication/ports/look.h"
 #include "tessera/replication/ports/machine.h"
 #include "tessera/replication/ports/network.h"
 #include "tessera/replication/ports/observer.h"
 #include "tessera/replication/ports/settings.h"
+#include "tessera/replication/ports/spill_file.h"
 #include "tessera/replication/replica/recovery.h"
 #include "tessera/replication/wire/grant.h"
 
@@ -31,6 +33,7 @@ struct Ports {
   Snapshots& snapshots;
   Observer& observer;
   Screen refuses = {};  // Only an operator's requests pass it.
+  SpillFile* spill = nullptr;
 };
 
 struct Report {
@@ -64,6 +67,8 @@ struct Report {
   uint8_t format = kPreviousFormat;  // Its group's, as of its commit.
   uint8_t pledged = kPreviousFormat;
   uint8_t newest_format = kPreviousFormat;  // That its program can run.
+  Headway headway;
+  uint64_t spilled_bytes = 0;
 
   // Its log starts past its state.
   [[nodiscard]] bool hollow() const { return first > applied + 1; }

@@ -95,6 +95,7 @@ void StatusSender::send() {
   next.commit_chain = from_.log.chain_at(context_.commit);
   next.last_era = from_.log.chain_at(next.last).era;
   next.solid = context_.solid;
+  next.spilled = from_.applier.spilled();
   next.state = from_.agreement.state_at(next.applied);
   roster_.stamp(next);
   sent_ = next;

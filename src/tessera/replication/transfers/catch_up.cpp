@@ -244,7 +244,18 @@ void CatchUp::take_entries(consensus::Follower& follower, const wire::EntriesChu
 }
 
 bool CatchUp::offers_entries(const wire::Status& peer) const {
-  return peer.base < next_ && peer.commit >= next_;
+  return peer.gives_after() < next_ && peer.commit >= next_;
+}
+
+// Only one peer has spilled the entries, and a hiccup there must not cost a whole snapshot.
+bool CatchUp::awaits_spill() const {
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    const wire::Status& peer = roster_[id].status;
+    if (roster_.heard_lately(id) && offers_entries(peer) && peer.base >= next_) {
+      return context_.now < wanting_since_ + kShunTime;
+    }
+  }
+  return false;
 }
 
 // Not from a peer that had just failed when the snapshot began, or a long one would never end.
@@ -260,7 +271,8 @@ bool CatchUp::entries_turned_up(const SnapshotFetch& fetch) const {
 
 ReplicaId CatchUp::snapshot_source() {
   return pick_source([&](const wire::Status& peer) {
-    return !peer.lags() && (context_.hollow ? peer.applied >= log_.base() : peer.base >= next_);
+    return !peer.lags() &&
+           (context_.hollow ? peer.applied >= log_.base() : peer.gives_after() >= next_);
   });
 }
 
@@ -268,6 +280,7 @@ void CatchUp::fetch_entries(consensus::Follower& follower, bool room) {
   while (room) {
     const auto fetched = slots_.take();
     if (!fetched) break;
+    wanting_since_ = context_.now;
     take_entries(follower, std::get<wire::EntriesChunk>(fetched->chunk), fetched->bytes);
   }
   const auto comes_before = [&](ReplicaId id, ReplicaId failed) {
@@ -280,7 +293,9 @@ void CatchUp::fetch_entries(consensus::Follower& follower, bool room) {
     entries_on_offer = source != kNoReplica;
     // The peers that still hold the entries may be heard and yet be out of reach. So they take
     // turns with those that have a snapshot, even if those have failed too.
-    if (!entries_on_offer || (!trusted(source) && comes_before(snapshot_source(), source))) break;
+    if (!entries_on_offer ||
+        (!trusted(source) && !awaits_spill() && comes_before(snapshot_source(), source)))
+      break;
     const uint64_t fit =
         std::clamp<uint64_t>(slots_.chunk_bytes() / entry_bytes_, 1, most_entries_);
     const auto count = static_cast<uint32_t>(
@@ -288,7 +303,7 @@ void CatchUp::fetch_entries(consensus::Follower& follower, bool room) {
     slots_.fetch(source, wire::EntriesChunk{next_, count, slots_.enough_bytes()});
     next_ = next_ + count;
   }
-  if (slots_.used() == 0 && slots_.has_free() && phase() == Phase::kEntries) {
+  if (slots_.used() == 0 && slots_.has_free() && phase() == Phase::kEntries && !awaits_spill()) {
     begin_snapshot(entries_on_offer);
   }
 }
@@ -311,6 +326,7 @@ void CatchUp::fetch_snapshot(SnapshotFetch& fetch) {
   const Index index = staged->second.index;
   const auto installed = std::bind_front(&CatchUp::on_installed, this, fetch.source());
   if (context_.hollow || index > context_.commit) {
+    if (fetch.checked()) snapshots_.trust_staged();
     if (!log_.vote_synced() ||
         !state_.install(std::move(staged->first), std::move(staged->second), installed)) {
       return;
@@ -365,11 +381,24 @@ void CatchUp::review_snapshot(const SnapshotFetch& fetch) {
   restart_at(next_);
 }
 
+void CatchUp::note_headway() {
+  using enum Headway::Stage;
+  Headway headway{.stage = context_.hollow ? kSnapshot : kEntries, .entries_behind = behind_};
+  if (const SnapshotFetch* fetching = fetch()) {
+    headway = {kSnapshot, fetching->bytes(), fetching->bytes_left(), behind_};
+  } else if (std::holds_alternative<Installing>(snapshot_)) {
+    headway.stage = kInstall;
+  }
+  forecast_.note(context_.now, context_.lags() ? headway : Headway{});
+}
+
 void CatchUp::poll(bool room) {
   consensus::Follower* follower = node_.follower();
   const bool installing = std::holds_alternative<Installing>(snapshot_);
   if (follower != nullptr && (!installing || context_.hollow)) decide(*follower);
   share_slots(follower);
+  note_headway();
+  if (!context_.catching_up || phase() != Phase::kEntries || !room) wanting_since_ = context_.now;
   context_.pulls.set_transferring(slots_.used() > 0);
   // Only a follower catches up, but a hollow replica may also stand and lead.
   if (phase() == Phase::kInstalling || !context_.lags()) return;

@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "tessera/replication/consensus/node.h"
+#include "tessera/replication/transfers/forecast.h"
 #include "tessera/replication/transfers/snapshot_fetch.h"
 
 namespace tessera::transfers {
@@ -38,6 +39,7 @@ class CatchUp {
 
   Slots& slots() { return slots_; }
   [[nodiscard]] const Slots& slots() const { return slots_; }
+  [[nodiscard]] const Headway& headway() const { return forecast_.headway(); }
   // Peers should keep the entries after this one.
   [[nodiscard]] Index keep_after() const;
   // Whether live bodies would be stale before their entries got here.
@@ -118,6 +120,7 @@ class CatchUp {
   [[nodiscard]] ReplicaId pick_source(Able able);
   void fetch_entries(consensus::Follower& follower, bool room);
   [[nodiscard]] bool offers_entries(const wire::Status& peer) const;
+  [[nodiscard]] bool awaits_spill() const;
   [[nodiscard]] bool entries_turned_up(const SnapshotFetch& fetch) const;
   [[nodiscard]] ReplicaId snapshot_source();
   [[nodiscard]] bool trusted(ReplicaId id) const { return shunned_until_[id] <= context_.now; }
@@ -126,6 +129,7 @@ class CatchUp {
   void fetch_snapshot(SnapshotFetch& fetch);
   void on_installed(ReplicaId source, bool whole);
   void share_slots(const consensus::Follower* follower);
+  void note_headway();
 
   peers::Context& context_;
   const peers::Roster& roster_;
@@ -148,6 +152,8 @@ class CatchUp {
   Round round_;
   Lap lap_;
   Flow flow_;
+  Forecast forecast_;
+  Instant wanting_since_;  // It has been after entries since then, and has got none.
   // A catch-up has ended, and the leader's own entries may not have arrived yet.
   Instant settling_until_ = Instant::min();
   // After a foothold the link is left to the entries until one commits, but no longer than this.

@@ -5,11 +5,12 @@
 namespace tessera::transfers {
 namespace {
 
-// Leaves the source's link and disk mostly to live traffic, and outruns the growth of the state.
-constexpr uint64_t kBytesPerMicrosecond = 200;
 // A source that hears a hollow replica makes a checkpoint for it, which takes a moment.
 constexpr Duration kCheckpointWait = 100ms;
 constexpr int kMaxFailures = 4;
+// Another source has other files, so all would be fetched again. One that stalls or restarts is
+// therefore given this share of the time that the snapshot has taken.
+constexpr int kPatienceShare = 2;
 
 bool plain_name(const SnapshotFile& file) {
   return !file.name.empty() && file.name[0] != '.' &&
@@ -26,6 +27,8 @@ SnapshotFetch::SnapshotFetch(peers::Context& context, const peers::Roster& roste
       snapshots_(snapshots),
       source_(source),
       source_run_(roster[source].run),
+      source_life_(roster[source].header.incarnation),
+      checked_(roster[source].status.checks_snapshots()),
       began_(context.now),
       round_(context.random()),
       on_trial_(!last_resort) {
@@ -33,8 +36,15 @@ SnapshotFetch::SnapshotFetch(peers::Context& context, const peers::Roster& roste
 }
 
 bool SnapshotFetch::viable() const {
-  return roster_[source_].run == source_run_ && roster_.heard_lately(source_) &&
-         !roster_[source_].status.lags() && failures_ < (on_trial_ ? 1 : kMaxFailures);
+  if (!stalled()) return true;
+  // Neither a quorum nor a new term's work waits for a source.
+  return roster_[source_].header.incarnation == source_life_ && context_.now < patience_ends_ &&
+         !context_.hollow && (context_.term == term_ || roster_.alive(source_));
+}
+
+bool SnapshotFetch::stalled() const {
+  return roster_[source_].run != source_run_ || !roster_.heard_lately(source_) ||
+         roster_[source_].status.lags() || failures_ >= (on_trial_ ? 1 : kMaxFailures);
 }
 
 std::optional<Index> SnapshotFetch::index() const {
@@ -51,6 +61,7 @@ void SnapshotFetch::resume(bool new_round) {
   rewind();
   if (!new_round) return TESSERA_MARK("snapshot resumed");
   TESSERA_MARK("snapshot round repeated");
+  if (stalled()) next_listing_ = context_.now + kCheckpointWait;
   ++round_;
   snapshot_.reset();
 }
@@ -63,10 +74,16 @@ void SnapshotFetch::take_listing(ByteView bytes) {
     ++context_.counters.malformed;
     return resume(true);
   }
+  bytes_ = bytes_left_ = 0;
   for (const SnapshotFile& file : snapshot->files) {
     if (!file.immutable) staged_.erase(file.name);
     if (file.size == 0) snapshots_.stage(file.name, 0, {}, [] {});
+    bytes_ += file.size;
+    bytes_left_ += file.size - std::min(file.size, staged_[file.name]);
   }
+  // Another run may have given an old name to other bytes, which only the install can tell.
+  checked_ &= std::exchange(source_run_, roster_[source_].run) == roster_[source_].run;
+  rounds_shrink_ = bytes_left_ < std::exchange(round_bytes_, bytes_left_) / 2;
   on_trial_ = false;
   snapshot_ = std::move(snapshot);
   meta_ = std::move(*meta);
@@ -79,6 +96,9 @@ void SnapshotFetch::take_file_chunk(const wire::FileChunk& chunk, Bytes bytes) {
   }
   const std::string& name = snapshot_->files[chunk.file].name;
   staged_[name] = chunk.offset + chunk.size;
+  bytes_left_ -= chunk.size;
+  patience_ends_ = context_.now + (context_.now - began_) / kPatienceShare;
+  term_ = context_.term;
   failures_ = 0;
   ++*staging_;
   snapshots_.stage(name, chunk.offset, std::move(bytes), [staging = staging_] { --*staging; });
@@ -93,15 +113,13 @@ bool SnapshotFetch::ask_for_files(const Snapshot& snapshot) {
       next_offset_ = 0;
       continue;
     }
-    if (slots_.used() + *staging_ >= context_.settings.receive_slots || !slots_.has_free() ||
-        !context_.due(next_ask_)) {
+    if (slots_.used() + *staging_ >= context_.settings.receive_slots || !slots_.has_free()) {
       return false;
     }
     const auto size =
         static_cast<uint32_t>(std::min<uint64_t>(slots_.chunk_bytes(), file.size - next_offset_));
     slots_.fetch(source_, wire::FileChunk{round_, next_file_, next_offset_, size});
     next_offset_ += size;
-    next_ask_ = std::max(next_ask_, context_.now - 2ms) + Duration(size / kBytesPerMicrosecond);
   }
   return true;
 }
@@ -115,12 +133,15 @@ std::optional<std::pair<Snapshot, CheckpointMeta>> SnapshotFetch::poll(Index log
       take_listing(fetched->bytes);
     }
   }
+  if (!roster_.heard_lately(source_)) return std::nullopt;
   if (snapshot_) {
     if (!ask_for_files(*snapshot_) || slots_.used() + *staging_ > 0) return std::nullopt;
+    const wire::Status& source = roster_[source_].status;
     if (meta_.index < log_from) {
       next_listing_ = context_.now + kCheckpointWait;
-      if (roster_[source_].status.applied < log_from) failures_ = kMaxFailures;
-    } else if (roster_[source_].status.base <= std::max(meta_.index, log_to)) {
+      if (source.applied < log_from) failures_ = kMaxFailures;
+    } else if ((rounds_shrink_ ? source.base : source.gives_after()) <=
+               std::max(meta_.index, log_to)) {
       return std::pair(*snapshot_, meta_);
     } else {
       slots_.widen();

@@ -7,8 +7,9 @@
 
 namespace tessera::transfers {
 
-// Stages one source's snapshot. If the source's log moves past it meanwhile, a new round fetches
-// only the files that changed. Rounds get shorter, so the transfer ends even under load.
+// Stages one source's snapshot. If the source's log in memory moves past it meanwhile, a new round
+// fetches only what has changed, which is quicker than applying the entries. Once the rounds stop
+// shrinking, the entries that the source has spilled make up the rest.
 class SnapshotFetch {
  public:
   SnapshotFetch(peers::Context& context, const peers::Roster& roster, Slots& slots,
@@ -16,10 +17,14 @@ class SnapshotFetch {
 
   [[nodiscard]] ReplicaId source() const { return source_; }
   [[nodiscard]] Instant began() const { return began_; }
-  // False once the source has restarted, or has given nothing for long.
+  // False once the source has given nothing for long.
   [[nodiscard]] bool viable() const;
+  // Whether the source has checked all the staged bytes.
+  [[nodiscard]] bool checked() const { return checked_; }
   // The index of the snapshot under way, once known.
   [[nodiscard]] std::optional<Index> index() const;
+  [[nodiscard]] uint64_t bytes() const { return bytes_; }
+  [[nodiscard]] uint64_t bytes_left() const { return bytes_left_; }
 
   // The slots were cleared. Goes on from what is staged.
   void rewind();
@@ -30,6 +35,7 @@ class SnapshotFetch {
   std::optional<std::pair<Snapshot, CheckpointMeta>> poll(Index log_from, Index log_to);
 
  private:
+  [[nodiscard]] bool stalled() const;
   void take_listing(ByteView bytes);
   void take_file_chunk(const wire::FileChunk& chunk, Bytes bytes);
   // Returns whether everything has been asked for.
@@ -41,7 +47,11 @@ class SnapshotFetch {
   Snapshots& snapshots_;
   ReplicaId source_;
   Run source_run_;
+  Incarnation source_life_;
+  bool checked_;
   Instant began_;
+  Instant patience_ends_ = Instant::min();
+  Term term_{};  // When the last chunk came.
 
   uint64_t round_;
   std::optional<Snapshot> snapshot_;
@@ -49,7 +59,10 @@ class SnapshotFetch {
   std::map<std::string, uint64_t> staged_;  // Bytes, from the start of each file.
   uint32_t next_file_ = 0;
   uint64_t next_offset_ = 0;
-  Instant next_ask_;
+  uint64_t bytes_ = 0;
+  uint64_t bytes_left_ = 0;
+  uint64_t round_bytes_ = UINT64_MAX;
+  bool rounds_shrink_ = true;
   Instant next_listing_;
   // Until its first listing, a source that may be out of reach gets one try, if others are left.
   bool on_trial_;

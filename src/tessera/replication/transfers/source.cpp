@@ -6,7 +6,7 @@ namespace tessera::transfers {
 namespace {
 
 constexpr Duration kLeaseLife = 3s;
-// Further requests for file chunks are dropped, and their receivers ask again.
+// Further requests that need the disk are dropped, and their receivers ask again.
 constexpr size_t kMaxReads = 32;
 
 }  // namespace
@@ -31,21 +31,42 @@ void Source::refuse(ReplicaId to, const wire::ChunkAsk& ask) {
   post_.to_peers(only(to), wire::ChunkRefusal{ask.transfer});
 }
 
+// A receiver asks again while a slow disk is reading, and must not get the bytes twice.
+bool Source::begin_read(ReplicaId to, const wire::ChunkAsk& ask) {
+  return reads_.size() < kMaxReads && reads_.emplace(to, ask.transfer).second;
+}
+
 // The same request always gives the same bytes, so that lost pieces can be asked for again.
 void Source::serve(ReplicaId to, const wire::ChunkAsk& ask, const wire::EntriesChunk& chunk) {
-  if (chunk.first <= log_.base() || chunk.count == 0 ||
+  if (chunk.first <= spill_.base() || chunk.count == 0 ||
       lead(context_.commit + 1, chunk.first) < chunk.count) {
     return refuse(to, ask);
   }
   const size_t enough = std::min<size_t>(chunk.enough_bytes, wire::kMaxAskedBytes);
   scratch_.clear();
-  Writer(scratch_).put(log_.term_at(chunk.first - 1), log_.chain_at(chunk.first - 1));
-  Bytes head;
-  for (uint32_t i = 0; i < chunk.count && scratch_.size() < enough; ++i) {
-    for_each_record_part(*log_.at(chunk.first + i), head,
-                         [&](ByteView part) { append(scratch_, part); });
+  append(scratch_, spill_.link_before(chunk.first));
+  const size_t link_bytes = scratch_.size();
+  size_t spilled_bytes = 0;
+  Index next = chunk.first;
+  for (Bytes head; next < chunk.first + chunk.count && scratch_.size() + spilled_bytes < enough;
+       ++next) {
+    if (next <= log_.base()) {
+      spilled_bytes += spill_.size_of(next);
+    } else {
+      for_each_record_part(*log_.at(next), head, [&](ByteView part) { append(scratch_, part); });
+    }
   }
-  send(to, ask, scratch_);
+  if (spilled_bytes == 0) return send(to, ask, scratch_);
+  if (!begin_read(to, ask)) return;
+  spill_.read(chunk.first, std::min(next, log_.base() + 1),
+              [this, to, ask, link_bytes, bytes = scratch_](ByteView spilled) mutable {
+                reads_.erase({to, ask.transfer});
+                if (spilled.empty()) return refuse(to, ask);
+                TESSERA_MARK("spilled entries served");
+                bytes.insert(bytes.begin() + static_cast<ptrdiff_t>(link_bytes), spilled.begin(),
+                             spilled.end());
+                send(to, ask, bytes);
+              });
 }
 
 void Source::serve(ReplicaId to, const wire::ChunkAsk& ask, const wire::ListingChunk& chunk) {
@@ -78,11 +99,10 @@ void Source::serve(ReplicaId to, const wire::ChunkAsk& ask, const wire::FileChun
     return refuse(to, ask);
   }
   lease->used = context_.now;
-  if (reads_ >= kMaxReads) return;
-  ++reads_;
+  if (!begin_read(to, ask)) return;
   snapshots_.read(lease->id, file.name, chunk.offset, chunk.size,
                   [this, to, ask, size = chunk.size](const Bytes& bytes) {
-                    --reads_;
+                    reads_.erase({to, ask.transfer});
                     bytes.size() == size ? send(to, ask, bytes) : refuse(to, ask);
                   });
 }
@@ -93,9 +113,12 @@ void Source::end_lease(ReplicaId peer) {
 }
 
 void Source::poll() {
+  ReplicaSet copying = 0;
   for (ReplicaId peer = 0; peer < context_.size(); ++peer) {
     if (leases_[peer] && context_.now > leases_[peer]->used + kLeaseLife) end_lease(peer);
+    if (leases_[peer]) copying |= only(peer);
   }
+  spill_.poll(copying);
 }
 
 }  // namespace tessera::transfers

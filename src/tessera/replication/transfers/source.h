@@ -1,8 +1,11 @@
 #pragma once
 
+#include <set>
+
 #include "tessera/replication/consensus/log.h"
 #include "tessera/replication/peers/post.h"
 #include "tessera/replication/transfers/self_check.h"
+#include "tessera/replication/transfers/spill.h"
 
 namespace tessera::transfers {
 
@@ -11,8 +14,13 @@ namespace tessera::transfers {
 class Source {
  public:
   Source(peers::Context& context, peers::Post& post, const consensus::RaftLog& log,
-         Snapshots& snapshots, const SelfCheck& self_check)
-      : context_(context), post_(post), log_(log), snapshots_(snapshots), self_check_(self_check) {}
+         Snapshots& snapshots, const SelfCheck& self_check, Spill& spill)
+      : context_(context),
+        post_(post),
+        log_(log),
+        snapshots_(snapshots),
+        self_check_(self_check),
+        spill_(spill) {}
 
   void on_ask(ReplicaId from, const wire::ChunkAsk& ask);
   void poll();
@@ -31,6 +39,8 @@ class Source {
   void serve(ReplicaId to, const wire::ChunkAsk& ask, const wire::FileChunk& chunk);
   void send(ReplicaId to, const wire::ChunkAsk& ask, ByteView bytes);
   void refuse(ReplicaId to, const wire::ChunkAsk& ask);
+  // False if the request is to be dropped.
+  bool begin_read(ReplicaId to, const wire::ChunkAsk& ask);
   void end_lease(ReplicaId peer);
 
   peers::Context& context_;
@@ -38,9 +48,10 @@ class Source {
   const consensus::RaftLog& log_;
   Snapshots& snapshots_;
   const SelfCheck& self_check_;
+  Spill& spill_;
   std::array<std::optional<Lease>, kMaxReplicas> leases_;
   uint64_t last_snapshot_id_ = 0;
-  size_t reads_ = 0;
+  std::set<std::pair<ReplicaId, uint64_t>> reads_;  // The transfers that wait for the disk.
   Bytes scratch_;
 };
 

@@ -114,7 +114,7 @@ struct AgedLook {
 struct Status {
   using Growable = void;
   static constexpr size_t kMaxLogged = 10;
-  static constexpr size_t kMaxWanted = 7;
+  static constexpr size_t kMaxWanted = 6;
   static constexpr size_t kMaxOffers = 8;
 
   uint64_t serial = 0;  // Counts up within a run.
@@ -159,7 +159,14 @@ struct Status {
   std::vector<BodyKey> offers;                          // Whole bodies that nobody has ordered.
   uint64_t last_era = 0;
   std::optional<AgedLook> look;
+  std::optional<uint32_t> spilled;  // How many entries up to `base` it has on disk for its peers.
 
+  // It can give the entries after this one to a peer that is catching up.
+  [[nodiscard]] Index gives_after() const {
+    return base - std::min<uint64_t>(spilled.value_or(0), number(base));
+  }
+  // Release 0.2.0 neither spills, nor checks the files that it gives.
+  [[nodiscard]] bool checks_snapshots() const { return spilled.has_value(); }
   // Its log starts past its state, so it can acknowledge, keep and lead, but not apply or answer.
   [[nodiscard]] bool hollow() const { return applied < base; }
   [[nodiscard]] bool lags() const { return catching_up || hollow(); }
