@@ -4,7 +4,7 @@ import shutil
 import signal
 
 import scenario
-from rig import Cluster
+from rig import Cluster, addresses, settings, tessera
 from scenario import PATIENCE_S, promise, system
 
 VICTIM = 0, 1
@@ -14,9 +14,9 @@ def empty(folder):
     system("find", folder, "-mindepth", 1, "-delete")
 
 
-def expect_a_stop(harm):
+def expect_a_stop(harm, cluster=None):
     """`harm` gets the data directory and the marks of a replica that the majority needs."""
-    cluster = Cluster.up(log_bytes=16 << 20)
+    cluster = cluster or Cluster.up(log_bytes=16 << 20)
     cluster("event", "create", "gala", "--grid", "1x1x20")
     process = cluster.processes[VICTIM]
     process.send_signal(signal.SIGSTOP)
@@ -40,6 +40,15 @@ def test_a_replaced_directory_stops_its_replica():
 
 def test_a_copy_over_the_directory_stops_its_replica():
     expect_a_stop(lambda data, marks: system("cp", "-aT", "copy", data))
+
+
+def test_a_replica_goes_on_watching_the_identity_that_an_upgrade_gave_it():
+    tessera("init", "cluster", "--group", addresses(0, 3), "--log-format", 3, *settings())
+    cluster = Cluster()
+    cluster.start_all()
+    cluster("upgrade", "finish")
+    expect_a_stop(lambda data, marks: (data / "identity").unlink(), cluster)
+    assert "deleted or replaced" not in cluster.log(0, 0)
 
 
 def test_a_deleted_log_stops_its_replica():

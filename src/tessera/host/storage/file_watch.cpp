@@ -27,20 +27,31 @@ std::optional<PathWatch::Inode> PathWatch::look_up() const {
 }
 
 void PathWatch::check() const {
-  if (!first_ || look_up() != first_) fail_as_gone(path_);
+  if (!holds()) fail_as_gone(path_);
 }
 
 DirectoryWatch::DirectoryWatch(Disk& disk, const Path& folder)
-    : identity_path_(identity_file(folder)),
-      state_path_(state_folder_of(folder)),
-      identity_file_(disk.open(identity_path_)) {
+    : disk_(disk),
+      folder_(folder),
+      identity_path_(identity_file(folder)),
+      state_path_(state_folder_of(folder)) {
+  watch_identity();
+}
+
+// A running replica replaces its identity only to raise its pledge.
+void DirectoryWatch::watch_identity() {
+  const std::optional<Identity> found = read_identity(disk_, folder_);
+  if (!found || found->pledged <= pledged_) fail_as_gone(identity_path_);
+  pledged_ = found->pledged;
+  identity_file_ = disk_.open(identity_path_);
+  identity_ = PathWatch(identity_path_);
   // A copy over the directory keeps every inode, but frees this space.
   identity_file_->reserve();
   reserved_ = identity_file_->birth().has_reserve;
 }
 
 void DirectoryWatch::check() {
-  identity_.check();
+  if (!identity_.holds()) watch_identity();
   if (reserved_ && !identity_file_->birth().has_reserve) fail_as_gone(identity_path_);
   state_.check();
   // A listing takes longer than all the rest.

@@ -5,7 +5,7 @@
 #include <array>
 #include <optional>
 
-#include "tessera/host/storage/disk.h"
+#include "tessera/host/storage/identity.h"
 
 namespace tessera::storage {
 
@@ -13,7 +13,9 @@ namespace tessera::storage {
 class PathWatch {
  public:
   explicit PathWatch(Path path) : path_(std::move(path)), first_(look_up()) {}
-  // Throws DiskError unless it still leads there. It takes one system call.
+  // Whether it still leads there. It takes one system call.
+  [[nodiscard]] bool holds() const { return first_ && look_up() == first_; }
+  // Throws DiskError if not.
   void check() const;
 
  private:
@@ -33,13 +35,18 @@ class DirectoryWatch {
   void check();
 
  private:
+  void watch_identity();
+
+  Disk& disk_;
+  Path folder_;
   Path identity_path_;
   Path state_path_;
   Path in_state_;  // Whatever was last seen there.
   std::unique_ptr<File> identity_file_;
   PathWatch identity_{identity_path_};
   PathWatch state_{state_path_};
-  bool reserved_;
+  bool reserved_ = false;
+  uint8_t pledged_ = 0;
 };
 
 }  // namespace tessera::storage
