@@ -183,6 +183,8 @@ A sixth model, which made none of the changes, read those from 2808b394 to 84f16
 | The two scenarios about written-off groups that were expected to fail now pass. The first is now `a_written_off_group_that_cannot_reach_group_0_sells_nothing` | Their first step, creating an event in a group that group 0 has not heard from, is now refused. So they try to move an event there, write the group off, sell with that group's file, and demand that the cluster has the order and can be backed up. Both fail on 620845a |
 | The ten other scenarios in which a written-off group has events moved to `older_groups_test.py` | Only a group of format 3 can get there, so their clusters are founded at that format. The steps and assertions are the same |
 | Every seed with `--moves` begins with enrolment, so its timing has changed. The five seeds that are pinned in `moves_test.cpp` no longer replay the runs that once failed | The draws and checks are the same, and each seed has the checks on enrolment too |
+| `a_host_does_not_deny_an_event_whose_group_has_yet_to_reach_group_0` founds its cluster at format 3 | Only then can such a group have an event. The steps and assertions are the same |
+| `a_retirement_that_cannot_end_shows_in_status_and_the_log` cuts its group off after its acceptance | A group that still waits is written off instead. The assertions are the same |
 | The simulator's restore reopens and accepts groups | It now does what `restore` does |
 
 ## Stays

@@ -21,10 +21,13 @@ stays at format 3, and so can move no event to the others.
 | Who asks group 0 | The leader's existing note. It ran in the server, out of the simulator's sight, and an operator's key could forge the answer | Two steps of the mover, `Enlist` and `Enrol`. They are sealed, followers send them too, and the simulator already repeats, delays and strikes steps |
 | What a caller hears meanwhile | `group_closed`. That is a final "not done", yet after a write-off the same creation succeeds in group 0 | "On its way here", which is never stored. Clients of 620845a already wait on that |
 | How a client sees the wait | A new field in `Located`, which clients of 620845a could not decode | A state that is shown and never stored. They take it for "not open", as the balancer does |
-| A creation that races the enrolment | Refusing it, which would fail scripts at random | The client asks again, for as long as it waits for a silent group |
+| A creation, a move or a retirement that races the enrolment | Deciding at once. Moves and retirements did at first, and two older tests failed: a move was undone, and a healthy group was written off | The caller asks again for some seconds |
 
 **A wrong guess.** At first the write-off was to keep its parts, each archiving some events, with the last closing the group. But group 0 could accept the group
 between two parts, and an event that it had archived could then be created there and sell. So from format 4 a write-off is one entry, and archives nothing. An event that was reserved in the group is created in group 0.
+
+**Another.** Scripts that wait for `status` were thought safe from that race. But a replica samples its group's state four times a second, so it could be ready and still show `open` from before
+its first entry. A group that has applied nothing now shows `waiting`.
 
 **Write-offs before the switch** still work as they did. Making them wait would deadlock a cluster with a group that never started, since the switch needs every group.
 
