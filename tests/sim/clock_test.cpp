@@ -27,31 +27,59 @@ TEST_P(Clocks, LogTimeFollowsThemBackOnceTheyAreSetRight) {
   EXPECT_LT(std::chrono::abs(log_time_error()), 100ms);
 }
 
-// Holds last 15 minutes here.
+// Holds last 15 minutes here. Each fault moves the bounds of the true time at which one must end.
 class ClockSteps : public Scenario {
  protected:
   void hold() {
     start();
     world->oracle().expect_clocks_off(48h);
     hold_ = std::get<api::Held>(result_of(hold_the_seats())).hold;
-    ends_ = world->now() + 15min;
+    earliest_ = latest_ = world->now() + 15min;
   }
+  // The time since the last entry is lost with the step.
   void set_clocks(const World::Places& places, Duration error) {
     for (const ReplicaId id : places) node(id).set_clock_error(error);
+    latest_ += 1s;
   }
-  void expect_its_true_time_left(Duration error) {
+  // The group cannot serve for so long, and then needs an election. A step back can hide the gap.
+  void stay_out(Duration time) {
+    wait(time);
+    earliest_ += std::max<Duration>(time - 5s, 0s);
+    latest_ += time + 2s;
+    was_out_ = true;
+  }
+  void expect_its_time_left(Duration error) {
     const Attempt& read = send(api::ReadHold{hold_});
     const api::Result result = result_of(read);
     ASSERT_EQ(api::status_of(result), api::Status::kOk);
-    EXPECT_NEAR(read.stamp.time, true_time(world->now() + error), 500);
-    EXPECT_NEAR(std::get<api::HoldInfo>(result).deadline - read.stamp.time,
-                (ends_ - world->now()) / 1ms, 500);
+    const Duration ahead =
+        static_cast<int64_t>(read.stamp.time - true_time(world->now() + error)) * 1ms;
+    EXPECT_GT(ahead, -500ms);
+    // Log time waits for clocks that an outage has brought back to within 5 s of it.
+    EXPECT_LT(ahead, (was_out_ && error < error_ ? 5s : ahead_) + 500ms);
+    const Instant ends =
+        world->now() +
+        static_cast<int64_t>(std::get<api::HoldInfo>(result).deadline - read.stamp.time) * 1ms;
+    EXPECT_GT((ends - earliest_) / 1ms, -500);
+    EXPECT_LT((ends - latest_) / 1ms, 500);
+    ahead_ = std::max(ahead, Duration{});
+    earliest_ = std::max(earliest_, ends);
+    latest_ = ends + ahead_;
+    error_ = error;
+    was_out_ = false;
   }
 
   api::HoldId hold_{};
-  Instant ends_;
+  Instant earliest_;
+  Instant latest_;
+
+ private:
+  // At the last check, and since.
+  Duration error_{};
+  Duration ahead_{};
+  bool was_out_ = false;
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, ClockSteps, kScriptSeeds);
+INSTANTIATE_TEST_SUITE_P(Seeds, ClockSteps, script_seeds(3, {6}));
 
 TEST_P(ClockSteps, LeaveAHoldTheTimeThatItHadLeft) {
   hold();
@@ -59,11 +87,11 @@ TEST_P(ClockSteps, LeaveAHoldTheTimeThatItHadLeft) {
     wait(9s);
     set_clocks(world->all(), error);
     wait(1s);
-    expect_its_true_time_left(error);
+    expect_its_time_left(error);
   }
 }
 
-TEST_P(ClockSteps, ThatNoRequestSeesDoNotProlongAHold) {
+TEST_P(ClockSteps, ThatNoRequestSeesProlongAHoldByUnderASecondEach) {
   hold();
   for (int round = 0; round < 3; ++round) {
     for (const Duration error : {-30s, -38s, 0s}) {
@@ -72,7 +100,7 @@ TEST_P(ClockSteps, ThatNoRequestSeesDoNotProlongAHold) {
     }
   }
   wait(1s);
-  expect_its_true_time_left(0s);
+  expect_its_time_left(0s);
 }
 
 TEST_P(ClockSteps, MayComeOneByOneUnderLoad) {
@@ -82,26 +110,26 @@ TEST_P(ClockSteps, MayComeOneByOneUnderLoad) {
     set_clocks({id}, 1h);
     wait(700ms);
   }
-  EXPECT_TRUE(reached("log time set forward"));
-  expect_its_true_time_left(1h);
+  expect_its_time_left(1h);
 }
 
-TEST_P(ClockSteps, AreLoggedOnceWhoeverLeads) {
+TEST_P(ClockSteps, CountOnceWhoeverLeads) {
   hold();
   Duration error{};
   for (const Duration step : {1h, -2h}) {
     for (const Duration lives : {0ms, 20ms, 51ms, 53ms, 200ms}) {
       const ReplicaId leader = leader_among(world->all());
-      expect_its_true_time_left(error);
+      expect_its_time_left(error);
       set_clocks(world->all(), error += step);
       wait(lives);
       node(leader).kill();
+      stay_out(0s);
       leader_among(world->all_but({leader}));
       node(leader).start();
       await_all_ready();
     }
   }
-  expect_its_true_time_left(error);
+  expect_its_time_left(error);
 }
 
 TEST_P(ClockSteps, ThatABareMajorityTakesLateCostAHoldNothing) {
@@ -113,7 +141,7 @@ TEST_P(ClockSteps, ThatABareMajorityTakesLateCostAHoldNothing) {
     set_clocks({id}, 1h);
   }
   wait(1s);
-  expect_its_true_time_left(1h);
+  expect_its_time_left(1h);
 }
 
 TEST_P(ClockSteps, AreNotHiddenByAReplicaThatReturns) {
@@ -126,10 +154,10 @@ TEST_P(ClockSteps, AreNotHiddenByAReplicaThatReturns) {
   wait(2s);
   node(e).resume();
   wait(2s);
-  expect_its_true_time_left(0h);
+  expect_its_time_left(0h);
 }
 
-TEST_P(ClockSteps, AreNotLoggedAgainByAReplicaThatWasAway) {
+TEST_P(ClockSteps, AreNotCountedAgainByAReplicaThatWasAway) {
   hold();
   Duration error{};
   for (const Duration step : {10s, -10s}) {
@@ -140,7 +168,7 @@ TEST_P(ClockSteps, AreNotLoggedAgainByAReplicaThatWasAway) {
     wait(20s);
     node(e).resume();
     steer_to(e);
-    expect_its_true_time_left(error);
+    expect_its_time_left(error);
   }
 }
 
@@ -149,31 +177,32 @@ TEST_P(ClockSteps, BackCountInTheElectionOfAnIdleGroup) {
   wait(22s);
   node(a).kill();
   set_clocks(world->all(), -15s);
+  stay_out(0s);
   leader_among(world->all_but({a}));
-  expect_its_true_time_left(-15s);
+  expect_its_time_left(-15s);
 }
 
-TEST_P(ClockSteps, AreLoggedByOneThatHadHeardOnlyItsLeader) {
+TEST_P(ClockSteps, CountUnderOneThatHadHeardOnlyItsLeader) {
   hold();
   Duration error{};
   for (const Duration step : std::initializer_list<Duration>{1h, -2h, 8s, -8s}) {
     steer_to(a);
     world->partition({b}, {c, d, e});
     wait(12s);
-    expect_its_true_time_left(error);
+    expect_its_time_left(error);
     node(a).kill();
     for (const ReplicaId id : {c, d, e}) world->partition({id}, world->all_but({id}));
     set_clocks(world->all(), error += step);
-    wait(1s);
+    stay_out(1s);
     world->fabric().mend_all_of(node(b).ip());
     ASSERT_EQ(leader_among({b, c, d, e}), b);
     world->heal();
     await_all_ready();
-    expect_its_true_time_left(error);
+    expect_its_time_left(error);
   }
 }
 
-TEST_P(ClockSteps, WhileAMajorityIsStoppedAreToldByItsMachines) {
+TEST_P(ClockSteps, WhileAMajorityIsStoppedEndNoHold) {
   hold();
   wait(1s);
   for (const ReplicaId id : {d, e}) node(id).pause();
@@ -182,37 +211,37 @@ TEST_P(ClockSteps, WhileAMajorityIsStoppedAreToldByItsMachines) {
     wait(9s);
     for (const ReplicaId id : {a, b, c}) node(id).kill();
     set_clocks(world->all(), error += step);
-    wait(20s);
+    stay_out(20s);
     for (const ReplicaId id : {a, b, c}) node(id).start();
     leader_among({a, b, c});
-    expect_its_true_time_left(error);
+    expect_its_time_left(error);
   }
   for (const ReplicaId id : {d, e}) node(id).resume();
   steer_to(e);
-  expect_its_true_time_left(error);
+  expect_its_time_left(error);
 }
 
-TEST_P(ClockSteps, WhileAMajorityRebootsAreToldByTheOthers) {
+TEST_P(ClockSteps, WhileAMajorityRebootsEndNoHold) {
   hold();
   Duration error{};
   for (const bool others_run : {true, false}) {
     steer_to(a);
     // They lag, so neither is elected.
     for (const ReplicaId id : {d, e}) others_run ? world->isolate(id) : node(id).kill();
-    expect_its_true_time_left(error);
+    expect_its_time_left(error);
     for (const ReplicaId id : {a, b, c}) node(id).reboot();
     set_clocks({a, b, c}, error += 1h);
-    wait(20s);
+    stay_out(20s);
     for (const ReplicaId id : {a, b, c}) node(id).start();
-    wait(2s);
+    stay_out(2s);
     world->heal();
     for (const ReplicaId id : {d, e}) node(id).start();
     await_all_ready();
-    expect_its_true_time_left(error);
+    expect_its_time_left(error);
   }
 }
 
-TEST_P(ClockSteps, AreToldByASurvivorThatIsHeardButDeaf) {
+TEST_P(ClockSteps, WhoseOnlySurvivorIsDeafEndNoHold) {
   hold();
   wait(1s);
   for (const ReplicaId id : {a, b, c, d}) {
@@ -220,27 +249,27 @@ TEST_P(ClockSteps, AreToldByASurvivorThatIsHeardButDeaf) {
     world->fabric().cut(node(id).ip(), node(e).ip());
   }
   set_clocks(world->all(), 1h);
-  wait(3s);
+  stay_out(3s);
   for (const ReplicaId id : {a, b, c, d}) node(id).start();
   leader_among({a, b, c, d});
-  expect_its_true_time_left(1h);
+  expect_its_time_left(1h);
 }
 
-TEST_P(ClockSteps, AreNotLoggedAgainOnTheWordOfOneThatWasStopped) {
+TEST_P(ClockSteps, AreNotCountedAgainOnTheReturnOfOneThatWasStopped) {
   hold();
   wait(1s);
   for (const ReplicaId id : {d, e}) node(id).kill();
   set_clocks(world->all(), 10s);
   wait(1s);
-  expect_its_true_time_left(10s);
+  expect_its_time_left(10s);
   for (const ReplicaId id : {a, b, c}) node(id).reboot();
-  wait(30s);
+  stay_out(30s);
   for (const ReplicaId id : world->all()) node(id).start();
   await_all_ready();
-  expect_its_true_time_left(10s);
+  expect_its_time_left(10s);
 }
 
-TEST_P(ClockSteps, AreNotJudgedByALookFromBeforeTheLastOne) {
+TEST_P(ClockSteps, ThatOneHasMissedDoNotSpoilTheNext) {
   hold();
   Duration error{};
   for (const Duration second : {1h, 0h, -1h}) {
@@ -250,58 +279,60 @@ TEST_P(ClockSteps, AreNotJudgedByALookFromBeforeTheLastOne) {
     wait(10s);
     for (const ReplicaId id : world->all()) node(id).kill();
     set_clocks(world->all(), error += second);
+    stay_out(0s);
     for (const ReplicaId id : world->all()) node(id).start();
     await_all_ready();
-    expect_its_true_time_left(error);
+    expect_its_time_left(error);
   }
 }
 
-TEST_P(ClockSteps, BackWhileAllAreStoppedGiveAHoldNoTime) {
+TEST_P(ClockSteps, BackWhileAllAreStoppedGiveAHoldOnlyTheOutage) {
   hold();
   Duration error{};
   for (const Duration idle : {0s, 15s}) {
     wait(idle);
     for (const ReplicaId id : world->all()) node(id).kill();
     set_clocks(world->all(), error -= 1h);
-    wait(20s);
+    stay_out(20s);
     for (const ReplicaId id : world->all()) node(id).start();
     await_all_ready();
-    expect_its_true_time_left(error);
+    expect_its_time_left(error);
   }
 }
 
-TEST_P(ClockSteps, BackThatAnOutageOutlastsGiveAHoldNoTime) {
+TEST_P(ClockSteps, BackThatAnOutageOutlastsGiveAHoldOnlyTheOutage) {
   hold();
   Duration error{};
   for (const Duration step : {8s, 27s, 33s}) {
     wait(step / 4);
     for (const ReplicaId id : world->all()) node(id).kill();
     set_clocks(world->all(), error -= step);
-    wait(30s);
+    stay_out(30s);
     for (const ReplicaId id : world->all()) node(id).start();
     await_all_ready();
-    expect_its_true_time_left(error);
-    // No later leader logs it again.
+    expect_its_time_left(error);
+    // No later leader counts it again.
     for (const ReplicaId id : world->all()) node(id).kill();
+    stay_out(0s);
     for (const ReplicaId id : world->all()) node(id).start();
     await_all_ready();
-    expect_its_true_time_left(error);
+    expect_its_time_left(error);
   }
 }
 
-TEST_P(ClockSteps, BackCountWhateverKindOfOutageOutlastsThem) {
+TEST_P(ClockSteps, BackEndNoHoldWhateverKindOfOutageOutlastsThem) {
   hold();
   Duration error{};
   const auto outage = [&](Duration step, const std::function<void()>& begin) {
     steer_to(a);
-    expect_its_true_time_left(error);
+    expect_its_time_left(error);
     begin();
-    wait(1s);
+    stay_out(1s);
     set_clocks(world->all(), error -= step);
-    wait(13s);
+    stay_out(13s);
     world->heal();
     await_all_ready();
-    expect_its_true_time_left(error);
+    expect_its_time_left(error);
   };
   for (const Duration step : {8s, 13s, 17s}) {
     outage(step, [&] {
@@ -319,24 +350,24 @@ TEST_P(ClockSteps, BackCountWhateverKindOfOutageOutlastsThem) {
   }
 }
 
-TEST_P(ClockSteps, BackThatALeaderSawLongBeforeItCouldLeadCount) {
+TEST_P(ClockSteps, BackThatALeaderSawLongBeforeItCouldLeadEndNoHold) {
   setup.replicas = 3;
   hold();
   Duration error{};
   for (int round = 0; round < 4; ++round) {
     steer_to(a);
-    expect_its_true_time_left(error);
+    expect_its_time_left(error);
     for (const ReplicaId deaf : {b, c}) {
       for (const ReplicaId id : world->all_but({deaf})) {
         world->fabric().cut(node(id).ip(), node(deaf).ip());
       }
     }
-    wait(2s);
+    stay_out(2s);
     set_clocks(world->all(), error -= 12s);
-    wait(15s);
+    stay_out(15s);
     world->heal();
     await_all_ready();
-    expect_its_true_time_left(error);
+    expect_its_time_left(error);
   }
 }
 
@@ -347,25 +378,26 @@ TEST_P(ClockSteps, AreNotShortenedByOneThatStoppedALittleEarlier) {
     wait(1s);
     node(e).kill();
     wait(4400ms);
-    expect_its_true_time_left(error);
+    expect_its_time_left(error);
     for (const ReplicaId id : world->all()) node(id).kill();
     set_clocks(world->all(), error += step);
+    stay_out(0s);
     for (const ReplicaId id : world->all()) node(id).start();
     await_all_ready();
-    expect_its_true_time_left(error);
+    expect_its_time_left(error);
   }
 }
 
-TEST_P(ClockSteps, BackInAShortPauseOfMostGiveAHoldNoTime) {
+TEST_P(ClockSteps, BackInAShortPauseOfMostGiveAHoldOnlyThePause) {
   hold();
   wait(1s);
   for (const ReplicaId id : {a, b, c, d}) node(id).pause();
-  wait(1s);
+  stay_out(1s);
   set_clocks(world->all(), -13s);
-  wait(2100ms);
+  stay_out(2100ms);
   for (const ReplicaId id : {a, b}) node(id).resume();
   wait(3s);
-  expect_its_true_time_left(-13s);
+  expect_its_time_left(-13s);
 }
 
 TEST_P(ClockSteps, BackAreNotShrunkByTheLongRoundTripOfAPeerThatWakes) {
@@ -374,73 +406,69 @@ TEST_P(ClockSteps, BackAreNotShrunkByTheLongRoundTripOfAPeerThatWakes) {
   for (const ReplicaId id : {b, e}) node(id).pause();
   wait(100ms);
   for (const ReplicaId id : {b, d}) world->isolate(id);
-  wait(2s);
+  stay_out(2s);
   set_clocks(world->all(), -1h);
-  wait(600ms);
+  stay_out(600ms);
   node(b).resume();
   wait(700ms);
   node(e).resume();
   wait(700ms);
   world->heal();
   await_all_ready();
-  expect_its_true_time_left(-1h);
+  expect_its_time_left(-1h);
 }
 
-// Expected to fail: it asserts the miss. Two monotonic clocks that have leapt would look the same.
-TEST_P(ClockSteps, BackThatOnlyAMinorityCanTellLengthenAHold) {
+TEST_P(ClockSteps, BackWhileAMajorityRebootsGiveAHoldOnlyTheOutage) {
   hold();
   wait(1s);
   for (const ReplicaId id : {a, b}) node(id).kill();
   for (const ReplicaId id : {c, d, e}) node(id).reboot();
   set_clocks(world->all(), -10s);
-  wait(30s);
+  stay_out(30s);
   for (const ReplicaId id : world->all()) node(id).start();
   await_all_ready();
-  ends_ += 10s;
-  expect_its_true_time_left(-10s);
+  expect_its_time_left(-10s);
 }
 
-// Expected to fail: it asserts the miss. Its look does not tell how much of its absence the log
-// saw.
-TEST_P(ClockSteps, ThatOnlyALongAbsentOneCanTellCostAHoldItsAbsence) {
+TEST_P(ClockSteps, WhileAllButALongAbsentOneRebootCostAHoldNothing) {
   hold();
   wait(1s);
   node(e).kill();
   wait(20s);
-  expect_its_true_time_left(0s);
+  expect_its_time_left(0s);
   for (const ReplicaId id : {a, b, c, d}) node(id).reboot();
   set_clocks(world->all(), 1h);
+  stay_out(0s);
   node(e).start();
   for (const ReplicaId id : {a, b, c, d}) node(id).start();
   await_all_ready();
-  ends_ -= 20s;
-  expect_its_true_time_left(1h);
+  expect_its_time_left(1h);
 }
 
-// Expected to fail: it asserts the miss. No clock has run through the outage.
-TEST_P(ClockSteps, WhileEveryMachineRebootsAreTakenForTheOutage) {
+TEST_P(ClockSteps, WhileEveryMachineRebootsCostAHoldNothing) {
   hold();
   for (const ReplicaId id : world->all()) node(id).reboot();
   set_clocks(world->all(), 1h);
+  stay_out(0s);
   for (const ReplicaId id : world->all()) node(id).start();
   await_all_ready();
-  EXPECT_EQ(status_of(send(api::ReadHold{hold_})), api::Status::kExpired);
+  expect_its_time_left(1h);
 }
 
-TEST_P(ClockSteps, AreNotMadeOfAPauseOrAnOutage) {
+TEST_P(ClockSteps, AreNotNeededForAHoldToOutliveAPauseOrAnOutage) {
   hold();
   for (const World::Places& places : {World::Places{a}, World::Places{b, c, d}, world->all()}) {
     for (const ReplicaId id : places) node(id).pause();
-    wait(12s);
+    places.size() > 2 ? stay_out(12s) : wait(12s);
     for (const ReplicaId id : places) node(id).resume();
     await_all_ready();
+    expect_its_time_left(0s);
     for (const ReplicaId id : places) node(id).kill();
-    wait(12s);
+    places.size() > 2 ? stay_out(12s) : wait(12s);
     for (const ReplicaId id : places) node(id).start();
     await_all_ready();
+    expect_its_time_left(0s);
   }
-  EXPECT_FALSE(reached("log time set forward"));
-  expect_its_true_time_left(0s);
 }
 
 TEST_P(ClockSteps, AreNotMadeOfStatusesThatHadStoppedEchoingAPausedReplica) {
@@ -450,39 +478,106 @@ TEST_P(ClockSteps, AreNotMadeOfStatusesThatHadStoppedEchoingAPausedReplica) {
     node(sleeper).pause();
     wait(1500ms);
     for (const ReplicaId id : world->all_but({sleeper})) node(id).kill();
-    wait(12s);
+    stay_out(12s);
     node(sleeper).resume();
     wait(100ms);
     for (const ReplicaId id : world->all_but({sleeper})) node(id).start();
     await_all_ready();
-    expect_its_true_time_left(0s);
+    expect_its_time_left(0s);
   }
-  EXPECT_FALSE(reached("log time set forward"));
 }
 
-using ClockStepMisses = ClockSteps;
-INSTANTIATE_TEST_SUITE_P(Seeds, ClockStepMisses, testing::Values(6));
-
-// Expected to fail: it asserts the miss.
-TEST_P(ClockStepMisses, TwoStepsBackAsAnOutageBeginsLengthenAHold) {
+TEST_P(ClockSteps, BackTwiceAsAnOutageBeginsGiveAHoldOnlyTheOutage) {
   hold();
   wait(1s);
   set_clocks({a, b}, -8s);
   wait(1s);
   set_clocks(world->all(), -8s);
   for (const ReplicaId id : world->all()) world->isolate(id);
-  wait(1s);
+  stay_out(1s);
   set_clocks(world->all(), -22s);
-  wait(6500ms);
+  stay_out(6500ms);
   for (const ReplicaId id : {a, c, e}) node(id).kill();
-  wait(2s);
+  stay_out(2s);
   world->fabric().mend_all();
-  wait(7s);
+  stay_out(7s);
   world->heal();
   await_all_ready();
-  const Attempt& read = send(api::ReadHold{hold_});
-  const UnixMs deadline = std::get<api::HoldInfo>(result_of(read)).deadline;
-  EXPECT_GT(deadline - read.stamp.time, (ends_ - world->now() + 5s) / 1ms);
+  expect_its_time_left(-22s);
+}
+
+TEST_P(ClockSteps, ForwardAfterACrashThatFollowedOneBackCostAHoldNothing) {
+  hold();
+  Duration error{};
+  for (const Duration lives : {10ms, 40ms, 60ms, 90ms}) {
+    wait(1s);
+    set_clocks(world->all(), error -= 1h);
+    wait(lives);
+    for (const ReplicaId id : world->all()) node(id).kill();
+    set_clocks(world->all(), error += 1min);
+    stay_out(2s);
+    for (const ReplicaId id : world->all()) node(id).start();
+    await_all_ready();
+    expect_its_time_left(error);
+  }
+}
+
+using HoldTime = ClockSteps;
+INSTANTIATE_TEST_SUITE_P(Seeds, HoldTime, kScriptSeeds);
+
+TEST_P(HoldTime, IsLoggedEverySecondWhileAHoldIsLiveAndNotOtherwise) {
+  hold();
+  for (const ReplicaId leader : {a, b}) {
+    steer_to(leader);
+    wait(100ms);
+    for (int second = 0; second < 10; ++second) {
+      const Index before = report(leader).last;
+      wait(1s);
+      EXPECT_GT(report(leader).last, before);
+      EXPECT_LE(report(leader).last, before + 2);
+    }
+  }
+  expect_its_time_left(0s);
+  EXPECT_EQ(status_of(send(api::Purchase{hold_})), api::Status::kOk);
+  wait(100ms);
+  const Index last = report(b).last;
+  wait(20s);
+  EXPECT_EQ(report(b).last, last);
+}
+
+TEST_P(HoldTime, FollowsOneRuleBeforeAndAfterTheSwitch) {
+  setup.format = kPreviousFormat;
+  hold();
+  for (const Duration error : {1h, 2h}) {
+    if (error == 2h) world->switch_format();
+    wait(20s);
+    for (const ReplicaId id : world->all()) node(id).reboot();
+    set_clocks(world->all(), error);
+    stay_out(20s);
+    world->heal();
+    await_all_ready();
+    expect_its_time_left(error);
+  }
+}
+
+TEST_P(HoldTime, PassesInAGroupWhoseCommitsTakeSeconds) {
+  hold();
+  for (const ReplicaId id : world->all())
+    node(id).paces().least_sync = node(id).paces().most_sync = 2s;
+  wait(60s);
+  world->heal();
+  wait(10s);
+  expect_its_time_left(0s);
+}
+
+TEST_P(HoldTime, StandsStillWhileAMajoritysDisksHang) {
+  hold();
+  for (const ReplicaId id : {c, d, e}) node(id).paces().log.hung = true;
+  wait(1s);
+  stay_out(60s);
+  world->heal();
+  await_all_ready();
+  expect_its_time_left(0s);
 }
 
 }  // namespace

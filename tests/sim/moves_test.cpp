@@ -32,6 +32,11 @@ TEST(MoveSeeds, EnrolmentWinsAndLosesAgainstWriteOffs) {
   EXPECT_TRUE(reached("write-off comes too late"));
 }
 
+TEST(MoveSeeds, MovesAmidStepsOfTheClocksAndOutagesPass) {
+  for (uint64_t seed = 1; seed <= 30; ++seed)
+    EXPECT_EQ(run_move_seed(seed, 0, Plot::kClocks).violation, std::nullopt) << seed;
+}
+
 TEST(MoveSeeds, ALateStepOfARetiredGroupBeginsNoArrival) {
   for (const uint64_t seed : {4312147, 4313522, 4317123, 4319104})
     EXPECT_EQ(run_move_seed(seed, 0, Plot::kTour).violation, std::nullopt) << seed;

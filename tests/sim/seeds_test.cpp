@@ -78,6 +78,10 @@ TEST(Seeds, SomePassOnNarrowLinks) {
   }
 }
 
+TEST(Seeds, SomePassWithStepsOfTheClocksAndOutages) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) expect_pass(seed, {.clocks = true});
+}
+
 TEST(Seeds, SomePassWithSlowSnapshots) {
   reached_marks().clear();
   for (uint64_t seed = 1; seed <= 60; ++seed) expect_pass(seed, {.slow_snapshots = 5s});
@@ -144,6 +148,7 @@ TEST(PlantedBugs, ReplyBeforeSync) { expect_caught("reply_before_sync", "durabil
 TEST(PlantedBugs, AckWithoutBody) { expect_caught("ack_without_body", "durability"); }
 // transfer_test.cpp plants no_transfer_fencing.
 TEST(PlantedBugs, NoDuplicateCheck) { expect_caught("no_duplicate_check", "model"); }
+TEST(PlantedBugs, GapUnmarked) { expect_caught("gap_unmarked", "model", {.clocks = true}); }
 TEST(PlantedBugs, LocalRead) { expect_caught("local_read", "linearizable"); }
 TEST(PlantedBugs, NoProbation) { expect_caught("no_probation", "agreement", {.rollbacks = true}); }
 TEST(PlantedBugs, StaleProofCounts) {

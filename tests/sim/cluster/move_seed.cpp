@@ -3,6 +3,7 @@
 #include "sim/cluster/backups.h"
 #include "sim/cluster/faults.h"
 #include "sim/cluster/movers.h"
+#include "sim/harness/clock_faults.h"
 #include "sim/harness/violation.h"
 #include "tessera/tickets/inventory/catalogue.h"
 
@@ -257,7 +258,24 @@ class Story {
     if (random_.chance(0.5)) call_off_a_move(event);
   }
 
+  // All groups' clocks step alike, and one group may be out meanwhile.
+  void upset_the_clocks() {
+    std::vector<Node*> all;
+    std::vector<Node*> out;
+    std::vector<GroupId> running = cluster_.running();
+    const GroupId victim = random_.element(running);
+    for (const GroupId id : running) {
+      cluster_.group(id).oracle.expect_clocks_off(kFurthestUpset);
+      for (Node& node : cluster_.group(id).nodes) {
+        all.push_back(&node);
+        if (id == victim) out.push_back(&node);
+      }
+    }
+    upset_clocks(cluster_.scheduler(), all, out);
+  }
+
   void act() {
+    if (plot_ == Plot::kClocks && random_.chance(0.15)) return upset_the_clocks();
     const auto group = static_cast<GroupId>(random_.below(cluster_.size()));
     const api::EventId event = random_.chance(0.15) ? doomed_ : random_.element(audience_.events());
     switch (random_.below(24)) {

@@ -12,6 +12,8 @@ enum class Plot : uint8_t {
   // As kBustle, but one or two groups start or reach group 0 late. Events are placed in them, and
   // at about that time they are written off, retired and backed up.
   kNewcomers,
+  // As kBustle, but all clocks step, and groups are out for seconds.
+  kClocks,
 };
 
 // Draws a cluster, a sale, moves, backups and faults from the seed, and checks all that happens.

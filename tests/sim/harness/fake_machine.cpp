@@ -170,7 +170,7 @@ void FakeMachine::begin_entry(const EntryStart& entry) {
     oracle_.reached_state(applied_, state_->state_digest());
   }
   applied_ = index;
-  oracle_.applied_entry(life_, index, time, stepped);
+  oracle_.applied_entry(life_, index, time);
   state_->begin_entry(entry);
 }
 

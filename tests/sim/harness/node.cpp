@@ -53,7 +53,6 @@ class Node::Server final : private Observer {
         replica({node.id_, node.incarnation_, run_, directory_->pledged()}, around_.settings,
                 {socket_, file_, log, machine, machine, *this, {}, &spill},
                 std::move(found.recovery), around_.scheduler.now()) {
-    if (node.look_) replica.recall(*node.look_);
     if (!node.diverged_.empty()) replica.stay_stopped(node.diverged_);
     socket_.watch([this](const Packet& packet) {
       around_.oracle.sent(life_, packet);
@@ -67,7 +66,7 @@ class Node::Server final : private Observer {
  private:
   void begin_turn() {
     const Instant now = around_.scheduler.now();
-    replica.set_time(now, true_time(now + node_.clock_error_));
+    replica.set_time(now, true_time(now + node_.clock_error_ + node_.clock_steps_));
     for (size_t taken = 0; taken < kDatagramsPerTurn && !bodies_.empty(); ++taken) {
       take(*bodies_.front().first, bodies_.front().second);
       bodies_.pop_front();
@@ -77,7 +76,6 @@ class Node::Server final : private Observer {
   Instant end_turn() {
     const Instant next = replica.poll();
     log.flush();
-    node_.look_ = replica.look();
     return bodies_.empty() ? next : around_.scheduler.now();
   }
 
@@ -274,7 +272,6 @@ void Node::reboot() {
   cut_power();
   surroundings_.scheduler.trace(1, "r{} is rebooted", id_);
   memory_->contents.clear();
-  look_.reset();
   proven_ = false;
 }
 

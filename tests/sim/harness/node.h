@@ -76,6 +76,8 @@ class Node {
   // Each start takes this long from now on.
   void set_start_time(Duration time) { start_time_ = time; }
   void set_clock_error(Duration error) { clock_error_ = error; }
+  // On top of that error.
+  void step_clock(Duration step) { clock_steps_ += step; }
   // What the operator does when its log says that the clocks cannot be told apart.
   void on_unclear_clocks(std::function<void()> set_clocks) { set_clocks_ = std::move(set_clocks); }
 
@@ -116,10 +118,10 @@ class Node {
   std::shared_ptr<state::MemoryBackend> state_ = std::make_shared<state::MemoryBackend>();
   // The life that `state_` belongs to. The state is not on `disk_`, so a rejoin cannot move it.
   Incarnation incarnation_ = Incarnation::kNone;
-  std::optional<Look> look_;  // In the machine's memory.
   Paces paces_;
   SpillRoom spill_room_;
   Duration clock_error_{};
+  Duration clock_steps_{};
   std::function<void()> set_clocks_;
   Duration start_time_{};
   std::unique_ptr<Process> starting_;

@@ -96,10 +96,8 @@ void Oracle::diverged(Life life, std::string_view reason) const {
   require(divergence_, "agreement: replica {} stops, because {}", life.id, reason);
 }
 
-void Oracle::applied_entry(Life life, Index index, UnixMs time, bool stepped) {
+void Oracle::applied_entry(Life life, Index index, UnixMs time) {
   if (divergence_) return;
-  require(!stepped || clock_error_ms_ > 0, "log time: entry {} is a step that no majority took",
-          number(index));
   Slot& slot = slots_[index];
   const auto logged = slot.newest_logged.find(life);
   require(logged != slot.newest_logged.end(), "agreement: replica {} applies {} without logging it",

@@ -41,7 +41,7 @@ class Oracle {
   void sent(Life life, const Packet& packet) const;
   void role_changed(Life life, Role role, Term term);
 
-  void applied_entry(Life life, Index index, UnixMs time, bool stepped);
+  void applied_entry(Life life, Index index, UnixMs time);
   void applied_write(const Request& request, Stamp stamp, const Answer& answer);
   void reached_state(Index index, Checksum state);
 

@@ -1,5 +1,6 @@
 #include "sim/harness/seed.h"
 
+#include "sim/harness/clock_faults.h"
 #include "sim/harness/nemesis.h"
 #include "sim/harness/tally.h"
 #include "sim/harness/tickets.h"
@@ -57,8 +58,9 @@ LoadShape draw_load(Random& random) {
   return load;
 }
 
-std::unique_ptr<Workload> draw_workload(Random& random) {
-  if (random.chance(0.4)) return std::make_unique<Tickets>(random.one_of({200ms, 2000ms}));
+std::unique_ptr<Workload> draw_workload(Random& random, bool with_holds) {
+  if (random.chance(0.4) || with_holds)
+    return std::make_unique<Tickets>(random.one_of({200ms, 2000ms}));
   return std::make_unique<Tally>(random.one_of({kKiB, 20 * kKiB, 150 * kKiB}));
 }
 
@@ -111,7 +113,16 @@ void strand_replicas(World& world, Random& random) {
   }
 }
 
-void play(World& world, Random& random, bool stranding, bool rollbacks) {
+void rage_at_clocks(World& world, Nemesis& nemesis) {
+  for (size_t round = world.random().between(1, 4); round > 0; --round) {
+    nemesis.rage(world.random().between(100ms, 1s));
+    std::vector<Node*> nodes;
+    for (const ReplicaId id : world.all()) nodes.push_back(&world.node(id));
+    upset_clocks(world.scheduler(), nodes, nodes);
+  }
+}
+
+void play(World& world, Random& random, const Hardship& hardship) {
   world.fabric().weather() = draw_weather(random);
   for (const ReplicaId id : world.all()) {
     world.node(id).set_clock_error(random.between(0ms, 40ms) - 20ms);
@@ -120,9 +131,13 @@ void play(World& world, Random& random, bool stranding, bool rollbacks) {
   trace_plan(world, load);
   world.clients().set_load(load);
   world.run_for(random.between(0ms, 700ms));
-  if (stranding) strand_replicas(world, random);
+  if (hardship.slow_snapshots > 0us) strand_replicas(world, random);
 
-  Nemesis nemesis(world, rollbacks);
+  Nemesis nemesis(world, hardship.rollbacks);
+  if (hardship.clocks) {
+    world.oracle().expect_clocks_off(kFurthestUpset);
+    rage_at_clocks(world, nemesis);
+  }
   nemesis.rage(random.between(1s, 4s));
   world.clients().set_load({});
   world.fabric().widen_all();
@@ -151,11 +166,11 @@ Outcome run_seed(uint64_t seed, int verbosity, const Hardship& hardship) {
   }
   if (hardship.relays) setup.settings.bodies_per_s = 20;
   try {
-    World world(setup, draw_workload(random));
+    World world(setup, draw_workload(random, hardship.clocks));
     for (const ReplicaId id : world.all()) world.node(id).paces().most_sync = hardship.slow_syncs;
     give_room_to_spill(world, seed);
     if (hardship.narrow_links) narrow_some_links(world, seed);
-    play(world, random, hardship.slow_snapshots > 0us, hardship.rollbacks);
+    play(world, random, hardship);
     return {std::nullopt, world.clients().history().size(), world.fabric().fingerprint()};
   } catch (const std::exception& error) {
     return {error.what()};

@@ -21,6 +21,7 @@ struct Hardship {
   Duration slow_snapshots{};  // Each takes this long, even after the healing, and many are needed.
   bool relays = false;        // So few bodies are allowed that even a few clients are relayed.
   bool rollbacks = false;     // Machines are rolled back, mark and all. Not on narrow links.
+  bool clocks = false;        // All clocks step, and the whole group is out for seconds.
 };
 
 // Draws settings, weather, load and faults from the seed, and checks all that happens.

@@ -15,6 +15,8 @@ constexpr uint32_t kSeatsPerRow = 12;
 constexpr uint32_t kSeats = kSections * kRows * kSeatsPerRow;
 static_assert(kSeats == Tickets::kSpareSeat);
 constexpr uint32_t kBuyers = 60;
+// As docs/inventory.md has it.
+constexpr UnixMs kLongestGapMs = 5'000;
 
 class TicketMachine final : public StateMachine {
  public:
@@ -25,7 +27,7 @@ class TicketMachine final : public StateMachine {
         watcher_(watcher) {}
 
   void begin_entry(const EntryStart& entry) override {
-    entry_times_[index_ = entry.index] = {entry.time, entry.stepped};
+    entry_times_[index_ = entry.index] = entry.time;
     service_.begin_entry(entry);
   }
   void expect(std::span<const Request> requests) override { service_.expect(requests); }
@@ -39,6 +41,7 @@ class TicketMachine final : public StateMachine {
     if (watcher_) watcher_(index_, service_.custody());
     return service_.sample_state();
   }
+  bool awaits_time() override { return service_.awaits_time(); }
   state::CheckpointJob freeze(Bytes meta) override { return service_.freeze(std::move(meta)); }
   bool install(const Snapshot& snapshot) override { return service_.install(snapshot); }
   Checksum state_digest() override { return service_.state_digest(); }
@@ -130,10 +133,10 @@ void Tickets::learn(const Attempt& answered) {
 std::vector<api::Standstill> Tickets::standstills() const {
   std::vector<api::Standstill> found;
   Stamp before;
-  for (const auto& [index, entry] : entry_times_) {
-    const auto [time, stepped] = entry;
+  for (const auto& [index, time] : entry_times_) {
     const Stamp now{position_of(index, 0), time};
-    if (time < before.time || stepped) found.push_back({api::group_scope(group_), before, now});
+    if (time < before.time || time > before.time + kLongestGapMs)
+      found.push_back({api::group_scope(group_), before, now});
     before = now;
   }
   return found;

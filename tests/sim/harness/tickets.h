@@ -11,8 +11,7 @@ namespace tessera::sim {
 
 class Tickets final : public Workload {
  public:
-  // Each with whether the clocks stepped forward to it.
-  using EntryTimes = std::map<Index, std::pair<UnixMs, bool>>;
+  using EntryTimes = std::map<Index, UnixMs>;
 
   static constexpr api::EventId kEvent = api::event_id(1, 0);
   // The first of a row that next() never asks for.
@@ -38,7 +37,7 @@ class Tickets final : public Workload {
   // The same as verify, for several groups.
   static void verify(const History& history, std::vector<api::Standstill> standstills,
                      std::vector<api::Arrival> arrivals);
-  // The gaps and the steps back in this group's log.
+  // The gaps and the steps back in this group's log, by its times alone.
   [[nodiscard]] std::vector<api::Standstill> standstills() const;
 
  private:

@@ -25,6 +25,7 @@ struct Options {
   unsigned slow_snapshots_ms = 0;
   bool relays = false;
   bool rollbacks = false;
+  bool clocks = false;
   bool moves = false;
   Plot plot = Plot::kBustle;
   bool marks = false;
@@ -51,8 +52,12 @@ void name_the_seed(int signal) {
 
 void work(const Options& options, Totals& totals) {
   const PlantedBug bug(options.bug);
-  const Hardship hardship{options.slow_syncs_ms * 1ms, options.narrow_links,
-                          options.slow_snapshots_ms * 1ms, options.relays, options.rollbacks};
+  const Hardship hardship{options.slow_syncs_ms * 1ms,
+                          options.narrow_links,
+                          options.slow_snapshots_ms * 1ms,
+                          options.relays,
+                          options.rollbacks,
+                          options.clocks};
   for (uint64_t offset = totals.taken++; offset < options.count; offset = totals.taken++) {
     const uint64_t seed = options.first + offset;
     last_words = fmt::format("seed {}: crashed\n", seed);
@@ -104,6 +109,7 @@ int main(int argc, char** argv) {
   app.add_option("--slow-snapshots", options.slow_snapshots_ms, "Each takes this many ms");
   app.add_flag("--relays", options.relays, "Even a few clients send through relays");
   app.add_flag("--rollbacks", options.rollbacks, "Machines are rebooted, and rolled back");
+  app.add_flag("--clocks", options.clocks, "All clocks step, and whole groups are out for seconds");
   app.add_flag("--moves", options.moves, "Several groups, with events moving between them");
   using tessera::sim::Plot;
   const auto add_plot = [&](const char* flag, Plot plot, const char* help) {
@@ -116,5 +122,6 @@ int main(int argc, char** argv) {
   app.add_flag("--marks", options.marks, "Print how many seeds reached each mark");
   app.add_option("--plant", options.bug, "Plant this bug");
   CLI11_PARSE(app, argc, argv);
+  if (options.clocks) options.plot = Plot::kClocks;
   return tessera::sim::run(options);
 }

@@ -1,13 +1,13 @@
-"""A restarted group tells its outage from a step of the clocks.
+"""A hold outlives an outage, whatever the machine's clocks make of it, and otherwise ends on time.
 
-A time namespace holds the monotonic clocks back. To a replica that is the same as a wall clock that
-has been set forward.
+A time namespace that holds the monotonic clocks back is what a replica sees of a wall clock that
+was set forward, or of a frozen virtual machine.
 """
 
 import subprocess
 import sys
 import time
-from pathlib import Path
+from datetime import datetime
 
 import scenario
 from rig import Cluster
@@ -16,29 +16,48 @@ from scenario import promise
 GAP_S = 7
 
 
-def deadline_moves_if_these_miss_an_outage(*clocks):
-    prefix = ["unshare", "--time", "--fork", *(f"--{clock}=-{GAP_S}" for clock in clocks)]
+def hold_for(cluster, seconds):
+    cluster("event", "create", "gala", "--grid", "1x1x1", "--hold-time", f"{seconds}s")
+    return cluster.json("hold", "gala", "--buyer", 1, "--best", 1)["hold"]
+
+
+def expect_a_hold_to_gain_an_outage_with(**offsets):
+    prefix = ["unshare", "--time", "--fork", *(f"--{clock}={s}" for clock, s in offsets.items())]
     cluster = Cluster.up(log_bytes=16 << 20)
-    cluster("event", "create", "gala", "--grid", "1x2x2", "--hold-time", "600s")
-    hold = cluster.json("hold", "gala", "--buyer", 1, "--best", 1)["hold"]
-    before = cluster.json("show-hold", "gala", hold)["expires_at"]
-    looks = Path("/dev/shm").glob
-    scenario.eventually(lambda: sum(one.stat().st_size > 0 for one in looks("*/*.look")) == 3)
+    hold = hold_for(cluster, 600)
+
+    def deadline():
+        return datetime.fromisoformat(cluster.json("show-hold", "gala", hold)["expires_at"])
+
+    began = time.monotonic()
+    before = deadline()
     cluster.stop()
     time.sleep(GAP_S)
     for replica in range(3):
         cluster.start(0, replica, prefix=prefix)
     cluster.wait_ready()
-    return cluster.json("show-hold", "gala", hold)["expires_at"] > before
+    gained = (deadline() - before).total_seconds()
+    promise(gained >= GAP_S, "the outage aged the hold")
+    promise(gained <= time.monotonic() - began, "the hold gained more than the outage")
 
 
 def test_clocks_that_are_set_while_all_are_stopped_cost_a_hold_nothing():
-    moved = deadline_moves_if_these_miss_an_outage("monotonic", "boottime")
-    promise(moved, "the step counts as time")
+    expect_a_hold_to_gain_an_outage_with(monotonic=-GAP_S, boottime=-GAP_S)
 
 
-def test_a_suspension_is_no_step():
-    promise(not deadline_moves_if_these_miss_an_outage("monotonic"), "the hold lives too long")
+def test_a_suspension_costs_a_hold_nothing():
+    expect_a_hold_to_gain_an_outage_with(monotonic=-GAP_S)
+
+
+def test_a_start_in_a_time_namespace_that_is_an_hour_on_costs_a_hold_nothing():
+    expect_a_hold_to_gain_an_outage_with(boottime=3600)
+
+
+def test_a_hold_ends_in_a_group_that_gets_no_request():
+    cluster = Cluster.up(log_bytes=16 << 20)
+    hold_for(cluster, GAP_S - 1)
+    time.sleep(GAP_S)
+    promise("hold" in cluster.json("hold", "gala", "--buyer", 2, "--best", 1), "the hold lives on")
 
 
 if subprocess.call([*scenario.UNSHARE, "--time", "true"]) != 0:

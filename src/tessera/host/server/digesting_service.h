@@ -28,6 +28,7 @@ class DigestingService final : public Service {
     service_->read(request, stamp, sink);
   }
   Checksum sample_state() override { return service_->sample_state(); }
+  bool awaits_time() override { return service_->awaits_time(); }
   bool take_erasures() override { return service_->take_erasures(); }
 
   // The rest are called between entries.

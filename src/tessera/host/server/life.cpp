@@ -39,7 +39,6 @@ Life::Life(const Host& host, Link& link, Recovered recovered)
                 forged_steps(host.options.keys), &spill_},
                std::move(recovered.recovery), os::since_boot()),
       operator_handler_(host, link_, machine_, replica_, set_aside_) {
-  if (const std::optional<Look> look = last_look_.read()) replica_.recall(*look);
   link_.set_peers(replica_.report().addresses);
   if (const std::optional<std::string>& reason = host.directory.divergence()) {
     replica_.stay_stopped(*reason);
@@ -103,7 +102,6 @@ void Life::run() {
       machine_.report_failure();
       if (machine_.found_damage()) replica_.check_state();
       publish_status();
-      last_look_.write(replica_.look());
       operator_handler_.tidy(now);
       if (operator_handler_.is_over(now)) return;
       link_.follow(host_.whereabouts.binding());

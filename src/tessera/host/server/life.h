@@ -1,6 +1,5 @@
 #pragma once
 
-#include "tessera/host/server/last_look.h"
 #include "tessera/host/server/moving.h"
 #include "tessera/host/server/operator_handler.h"
 #include "tessera/host/server/pinning.h"
@@ -52,7 +51,6 @@ class Life final : private Observer {
   bool was_ready_ = false;
   bool bodies_left_ = false;  // The last turn did not empty the data socket.
   SetAsideFiles set_aside_{host_.directory};
-  LastLook last_look_{host_.options};
   SpillFolder spill_{host_.directory.state_folder(), mailbox_};
   ThreadedMachine machine_;
   storage::ThreadedLog log_;

@@ -83,14 +83,14 @@ void remove_surplus(const Path& folder) {
 
 }  // namespace
 
-Path memory_file(const Owner& owner, const char* extension) {
+Path memory_file(const Owner& owner) {
   const uint64_t generation = os::machine_generation();
   return mark_file(fmt::format("/dev/shm/tessera-{}", geteuid()), owner)
-      .replace_extension(generation == 0 ? extension : fmt::format("{}.{}", generation, extension));
+      .replace_extension(generation == 0 ? "proof" : fmt::format("{}.proof", generation));
 }
 
-std::shared_ptr<Memory> open_memory(const Owner& owner, const char* extension) {
-  const Path path = memory_file(owner, extension);
+std::shared_ptr<Memory> open_memory(const Owner& owner) {
+  const Path path = memory_file(owner);
   try {
     const os::Descriptor folder = open_private_folder(path.parent_path());
     os::Descriptor file(openat(folder.get(), path.filename().c_str(),

@@ -7,15 +7,11 @@
 
 namespace tessera::storage {
 
-// It has a file for each record.
-constexpr const char* kProofExtension = "proof";
-constexpr const char* kLookExtension = "look";
-
-Path memory_file(const Owner& owner, const char* extension = kProofExtension);
+Path memory_file(const Owner& owner);
 
 // Makes the file if need be, and changes nothing in it. If there are thousands, it removes the
 // oldest that are not in use. Throws Refusal if the machine has no such place for this user.
-std::shared_ptr<Memory> open_memory(const Owner& owner, const char* extension = kProofExtension);
+std::shared_ptr<Memory> open_memory(const Owner& owner);
 
 // Deletes the proof, and returns whether there was one. Throws Refusal if the replica is running.
 bool erase_memory(const Owner& owner);

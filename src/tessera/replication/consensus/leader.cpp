@@ -15,6 +15,8 @@ constexpr int kEagerOffers = 3;
 constexpr int kTripsFromFoothold = 3;
 // In election timeouts. Sales pause for no longer because an heir is farther than the quorum.
 constexpr int kLongestWaitForHeir = 6;
+// A second, less some room for a turn that comes late.
+constexpr UnixMs kTellTimeMs = 900;
 
 }  // namespace
 
@@ -34,37 +36,38 @@ Leader::Leader(Parts& parts, Duration voting_took, std::vector<Ballot> ballots)
 }
 
 Index Leader::propose(wire::Entry entry) {
-  follow_clocks();
+  follow_clocks_back();
   entry.time = std::max(parts_.log.last_time(), time().value_or(0));
   return append(std::move(entry));
 }
 
-// The time up to a step has passed, however long the log has been idle, so it gets an entry first.
-void Leader::follow_clocks() {
-  const std::optional<peers::Step> step = parts_.watch_clocks();
-  if (!takes_entries()) return;
-  const bool forward = step && step->to > step->from;
-  if (step && step->from > parts_.log.last_time()) append({.time = step->from});
-  if (step && forward) {
-    TESSERA_MARK("log time set forward");
-    parts_.context.observer.note("setting log time forward, as a majority's clocks have been");
-    append({.time = step->to}, wire::Entry::kStepped);
-  }
-  std::optional<UnixMs> corrected = corrected_time();
-  // After an outage the clocks may have passed the log's time again.
-  if (!corrected && step && step->proven && !forward) corrected = step->to;
-  if (corrected) {
-    TESSERA_MARK("log time set back");
-    parts_.context.observer.note("setting log time back, as a majority's clocks have been");
-    append({.time = step ? std::min(step->to, *corrected) : *corrected});
-  }
+void Leader::tell_time() {
+  peers::Context& context = parts_.context;
+  // It does not wait for each commit, which may take seconds. But when none comes, nobody is
+  // served, and the log must show that as a gap.
+  if (timed_ && context.now > timed_->second + std::chrono::milliseconds(peers::kMostClockGapMs))
+    return;
+  const std::optional<UnixMs> now = time();
+  if (!now) return;
+  const UnixMs due = std::max(*now, parts_.log.last_time() + kTellTimeMs);
+  if (context.due(context.now + std::chrono::milliseconds(due - *now))) propose({});
 }
 
-Index Leader::append(wire::Entry entry, uint8_t flags) {
+void Leader::follow_clocks_back() {
+  const std::optional<UnixMs> time = parts_.roster.clocks().set_back_from(parts_.log.last_time());
+  if (!time || !takes_entries()) return;
+  TESSERA_MARK("log time set back");
+  parts_.context.observer.note("setting log time back, as a majority's clocks have been");
+  append({.time = *time});
+}
+
+Index Leader::append(wire::Entry entry) {
   RaftLog& log = parts_.log;
   entry.term = parts_.context.term;
   if (entry.membership) entry.membership->since = log.last() + 1;
-  entry.rules = std::max(entry.rules, parts_.context.format) | flags;
+  entry.rules = std::max(entry.rules, parts_.context.format);
+  if (entry.time > log.last_time() + peers::kMostClockGapMs && !TESSERA_PLANTED("gap_unmarked"))
+    entry.rules |= wire::Entry::kStepped;
   entry.ballots = std::exchange(ballots_, {});
   entry.chain.era = era_;
   entry.chain.hash = entry.hash_after(log.chain_at(log.last()));
@@ -77,10 +80,6 @@ Index Leader::append(wire::Entry entry, uint8_t flags) {
 
 std::optional<UnixMs> Leader::time() const {
   return parts_.roster.clocks().after(parts_.log.last_time());
-}
-
-std::optional<UnixMs> Leader::corrected_time() const {
-  return parts_.roster.clocks().set_back_from(parts_.log.last_time());
 }
 
 bool Leader::under_way() const {
@@ -401,7 +400,7 @@ const char* Leader::reason_to_step_down() {
 const char* Leader::poll() {
   // A hollow replica leads only until a whole one has caught up from it.
   if (parts_.context.draining || parts_.context.hollow) hand_over(kNoReplica);
-  follow_clocks();
+  follow_clocks_back();
   admit_learners();
   record_moves_back();
   if (parts_.context.format < parts_.context.pledged && takes_entries()) switch_format();

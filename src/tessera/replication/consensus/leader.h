@@ -24,6 +24,8 @@ class Leader {
   [[nodiscard]] Duration commit_time() const;
   // Fills in the term and the time.
   Index propose(wire::Entry entry);
+  // Proposes an entry that only tells the time, if the log would otherwise go a second without one.
+  void tell_time();
   bool replace(ReplicaId id, std::string name);
   [[nodiscard]] bool fit_heir(ReplicaId id) const;
   bool hand_over(ReplicaId to);
@@ -33,8 +35,8 @@ class Leader {
   [[nodiscard]] const char* poll();
 
  private:
-  void follow_clocks();
-  Index append(wire::Entry entry, uint8_t flags = 0);
+  void follow_clocks_back();
+  Index append(wire::Entry entry);
   [[nodiscard]] bool may_change(ReplicaId id) const;
   void set_member(ReplicaId id, Member member);
   void admit_learners();
@@ -47,8 +49,6 @@ class Leader {
   [[nodiscard]] Duration laggards_trip() const;
   [[nodiscard]] bool waits_for_disks(Index reached) const;
   [[nodiscard]] bool disk_is_stuck() const;
-  // The time by a quorum's clocks, if they have been set back far behind the log.
-  [[nodiscard]] std::optional<UnixMs> corrected_time() const;
   void time_commits();
   void offer_footholds();
   void make_way();

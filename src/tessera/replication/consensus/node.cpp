@@ -363,10 +363,7 @@ void Node::poll_probation() {
 void Node::poll() {
   parts_.log.poll();
   stays_.poll();
-  if (leader() == nullptr) {
-    parts_.watch_clocks();
-    poll_election();
-  }
+  if (leader() == nullptr) poll_election();
   if (leader() != nullptr) {
     if (const char* reason = leader()->poll()) {
       become<Follower>(reason, parts_);

@@ -10,7 +10,8 @@
 
 namespace tessera::peers {
 
-// Clocks that are no further apart tell the same time. No status is this late.
+// Clocks that are no further apart tell the same time. No status is this late, and no failover this
+// long, so a longer gap between two entries is an outage, or a step of the clocks.
 constexpr UnixMs kMostClockGapMs = 5'000;
 
 // The clocks of the replicas that are heard. Any quorum has a right one, but only in a whole group

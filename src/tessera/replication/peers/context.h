@@ -5,7 +5,6 @@
 
 #include "tessera/replication/peers/pull_window.h"
 #include "tessera/replication/ports/counters.h"
-#include "tessera/replication/ports/look.h"
 #include "tessera/replication/ports/observer.h"
 #include "tessera/replication/ports/settings.h"
 #include "tessera/replication/wire/limits.h"
@@ -32,15 +31,14 @@ struct Context {
   // Written by consensus alone.
   Term term{};
   ReplicaId leader = kNoReplica;
-  Index commit{};
-  // The part of the commit that a majority holds whole: in state and log, with no hole between.
-  Index solid{};
-  Membership membership;  // The newest in the log, committed or not.
+  // The newest in the log, committed or not.
   // The rules in force: those of the newest entry in the log. It falls again only if a switch that
   // was never committed is truncated.
   uint8_t format = kLogFormat;
-  std::optional<Look> look;  // At first an earlier run's, if the machine remembers it.
-
+  Index commit{};
+  // The part of the commit that a majority holds whole: in state and log, with no hole between.
+  Index solid{};
+  Membership membership;
   Run run;
   // The newest format that its files may hold. No release that lacks it will open them.
   uint8_t pledged = kLogFormat;
@@ -51,6 +49,7 @@ struct Context {
   std::optional<Index> split;
   bool catching_up = false;  // Written by transfers alone.
   bool hollow = false;       // Its log starts past its state. Written by the applier alone.
+  bool awaits_time = false;  // As the service last said. Written by the applier alone.
   bool draining = false;
   PullWindow pulls;
 

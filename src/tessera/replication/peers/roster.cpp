@@ -157,10 +157,6 @@ void Roster::time_paths() {
 void Roster::stamp(wire::Status& status) {
   reckon_time();
   status.reckoned = reckoning();
-  if (const std::optional<Look>& look = context_.look) {
-    status.look = {look->time, static_cast<uint64_t>((context_.now - look->at) / 1ms),
-                   look->idle_ms};
-  }
   status.sent_us = run_clock_us();
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     if (id == context_.id || !heard_lately(id)) continue;
@@ -288,32 +284,6 @@ Clocks Roster::clocks() const {
                id == context_.id ? own : reckoned);
   }
   return clocks;
-}
-
-Steps::Readings Roster::steady_clocks() const {
-  Steps::Readings readings;
-  for (ReplicaId id = 0; id < context_.size(); ++id) {
-    const Peer& peer = peers_[id];
-    if (id == context_.id) {
-      readings[id] = {.ms = run_clock_us() / 1000};
-    } else if (is_timely(id)) {
-      readings[id] = {peer.run, (peer.status.sent_us + (context_.now - peer.heard).count()) / 1000};
-    }
-  }
-  return readings;
-}
-
-Steps::Looks Roster::looks() const {
-  Steps::Looks looks;
-  if (context_.look) looks.push_back(*context_.look);
-  for (ReplicaId id = 0; id < context_.size(); ++id) {
-    const Peer& peer = peers_[id];
-    if (id == context_.id || !is_timely(id) || !peer.status.look) continue;
-    const auto [time, age_ms, idle_ms] = *peer.status.look;
-    looks.push_back(
-        {time, peer.heard - peer.round_trip - std::chrono::milliseconds(age_ms), idle_ms});
-  }
-  return looks;
 }
 
 std::optional<UnixMs> Roster::reckoning() const {

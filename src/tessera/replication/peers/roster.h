@@ -1,7 +1,7 @@
 #pragma once
 
+#include "tessera/replication/peers/clocks.h"
 #include "tessera/replication/peers/paths.h"
-#include "tessera/replication/peers/steps.h"
 #include "tessera/replication/ports/address_book.h"
 #include "tessera/replication/wire/peer_messages.h"
 
@@ -123,8 +123,6 @@ class Roster {
   [[nodiscard]] ReplicaSet open() const { return open_; }
   // Of those whose statuses are timely.
   [[nodiscard]] Clocks clocks() const;
-  [[nodiscard]] Steps::Readings steady_clocks() const;
-  [[nodiscard]] Steps::Looks looks() const;
 
  private:
   [[nodiscard]] bool is_timely(ReplicaId id) const;

@@ -38,8 +38,8 @@ class Service {
  public:
   virtual ~Service() = default;
 
-  // Comes before each entry's requests. If the clocks have `stepped` forward, or the time is before
-  // the last entry's, none has passed since that one, and what was timed by them moves with them.
+  // Comes before each entry's requests. If it has `stepped` over a gap, or its time is before the
+  // last entry's, the service's deadlines move with it, and none comes nearer.
   virtual void begin_entry(const EntryStart& entry) = 0;
   // A hint that changes nothing: these requests come next, so their cache misses can overlap.
   virtual void expect(std::span<const Request> /*requests*/) {}
@@ -49,6 +49,8 @@ class Service {
   virtual void read(const Request& request, Stamp stamp, AnswerSink& sink) = 0;
   // Comes after each entry's requests, so it is quick. Replicas compare what it returns.
   virtual Checksum sample_state() = 0;
+  // Asked between entries. While it is true, one comes at least every second, even with no request.
+  virtual bool awaits_time() { return false; }
   // Asked every few seconds. True if the log may hold payloads that the state has erased, unless
   // that was said already since they were logged.
   virtual bool take_erasures() { return false; }

@@ -43,15 +43,20 @@ class Applier::Batch final : public Job {
     for (const auto& [entry, answered_here] : work_) {
       applied_.push_back(replies::apply_entry(service, entry, answered_here));
     }
+    awaits_time_ = service.awaits_time();
     return false;
   }
   void fetch() override {}
-  void finish() override { applier_.on_applied(std::move(applied_)); }
+  void finish() override {
+    applier_.context_.awaits_time = awaits_time_;
+    applier_.on_applied(std::move(applied_));
+  }
 
  private:
   Applier& applier_;
   std::vector<std::pair<consensus::EntryPtr, uint64_t>> work_;
   std::vector<replies::AppliedEntry> applied_;
+  bool awaits_time_ = false;
 };
 
 Applier::Applier(peers::Context& context, const peers::Roster& roster, peers::Post& post,

@@ -313,12 +313,6 @@ void Replica::set_time(Instant now, UnixMs wall_clock) {
   parts_->context.wall_clock = wall_clock;
 }
 
-std::optional<Look> Replica::look() const { return parts_->context.look; }
-
-void Replica::recall(Look look) {
-  if (look.at <= parts_->context.now) parts_->context.look = look;
-}
-
 void Replica::on_datagram(const Datagram& datagram) {
   Parts& parts = *parts_;
   if (parts.silenced) return;

@@ -7,7 +7,6 @@
 #include "tessera/replication/ports/directory.h"
 #include "tessera/replication/ports/headway.h"
 #include "tessera/replication/ports/log.h"
-#include "tessera/replication/ports/look.h"
 #include "tessera/replication/ports/machine.h"
 #include "tessera/replication/ports/network.h"
 #include "tessera/replication/ports/observer.h"
@@ -81,11 +80,8 @@ class Replica {
           Instant now);
   ~Replica();
 
-  // `now` should run on through a suspension, and from one run to the next until a reboot.
+  // `now` should run on through a suspension.
   void set_time(Instant now, UnixMs wall_clock);
-  // For the machine to keep in its memory, and to give to the next run before its first turn.
-  [[nodiscard]] std::optional<Look> look() const;
-  void recall(Look look);
   void on_datagram(const Datagram& datagram);
   // Every record up to this one is durable. The last `mark_wait` of the time that it took was the
   // mark's.

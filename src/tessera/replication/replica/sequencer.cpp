@@ -89,7 +89,11 @@ void Sequencer::poll(consensus::Leader& leader, size_t clients, const std::funct
   issue_grant(leader, clients);
   fitness_.poll(leader, !pool_.next_to_order() || room());
   if (issued_.busy && between_entries()) context_.wake_at(next_cut_);
-  if (!leader.takes_entries() || !pool_.next_to_order() || !context_.due(next_cut_)) return;
+  if (!leader.takes_entries()) return;
+  // Time passes for the service only while a request could be ordered too.
+  if (context_.awaits_time && !between_entries() && roster_.quorum_alive() && room())
+    leader.tell_time();
+  if (!pool_.next_to_order() || !context_.due(next_cut_)) return;
   // Until the time is known, an entry would get an old one, and revive expired holds.
   if (!leader.time()) return note_clocks();
   clocks_noted_ = false;

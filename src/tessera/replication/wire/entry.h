@@ -21,7 +21,7 @@ struct Entry {
   uint8_t rules = 2;
   std::vector<Ballot> ballots;  // In a term's first: those that elected its leader.
 
-  // The clocks stepped forward to its time: none has passed since the entry before.
+  // Its time is far past that of the entry before, and that gap brings no deadline nearer.
   static constexpr uint8_t kStepped = 0x80;
 
   [[nodiscard]] uint8_t format() const { return chain == Chain{} ? 1 : rules % kStepped; }

@@ -102,13 +102,6 @@ struct IssuedGrant {
   Grant grant;
 };
 
-// What ports/look.h has, for a replica with another monotonic clock.
-struct AgedLook {
-  UnixMs time = 0;
-  uint64_t age_ms = 0;
-  uint64_t idle_ms = 0;
-};
-
 // Every replica tells all the others, after each sync and at each heartbeat. It serves as the
 // acknowledgement, so a replier sees a commit as soon as the leader does.
 struct Status {
@@ -158,7 +151,7 @@ struct Status {
   std::vector<EntryBodies> wanted;                      // Extras that still lack a majority.
   std::vector<BodyKey> offers;                          // Whole bodies that nobody has ordered.
   uint64_t last_era = 0;
-  std::optional<AgedLook> look;
+  std::optional<std::array<uint64_t, 3>> unused;  // Release 0.2.0 sends it.
   std::optional<uint32_t> spilled;  // How many entries up to `base` it has on disk for its peers.
 
   // It can give the entries after this one to a peer that is catching up.

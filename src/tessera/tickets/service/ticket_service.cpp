@@ -171,6 +171,8 @@ Checksum TicketService::sample_state() {
   return {outcomes.value + parts_->inventory.digest_of_seats(parts_->written).value};
 }
 
+bool TicketService::awaits_time() { return parts_->inventory.has_live_holds(); }
+
 bool TicketService::take_erasures() {
   Parts& parts = *parts_;
   parts.store.tidy();

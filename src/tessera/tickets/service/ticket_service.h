@@ -39,6 +39,7 @@ class TicketService final : public Service {
   void write(const Request& request, Stamp stamp, AnswerSink& sink) override;
   void read(const Request& request, Stamp stamp, AnswerSink& sink) override;
   Checksum sample_state() override;
+  bool awaits_time() override;
   bool take_erasures() override;
 
   // Call between entries, once the last job has returned. The job makes the state as of now

@@ -28,10 +28,7 @@ struct LocalCluster::Parts {
     fs::remove_all(options.folder, ignored);
     if (admin == nullptr) return;
     for (const Target target : admin->all_targets()) {
-      for (const char* extension : {storage::kProofExtension, storage::kLookExtension}) {
-        fs::remove(storage::memory_file({cluster.id, target.group, target.replica}, extension),
-                   ignored);
-      }
+      fs::remove(storage::memory_file({cluster.id, target.group, target.replica}), ignored);
     }
   }
 
