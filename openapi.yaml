@@ -113,7 +113,7 @@ paths:
                 allOf: [$ref: "#/components/schemas/Answer"]
                 required: [expires_at]
                 properties:
-                  expires_at: {$ref: "#/components/schemas/Time"}
+                  expires_at: {$ref: "#/components/schemas/Expiry"}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/events/{event}/holds/{hold}/release:
@@ -1046,6 +1046,12 @@ components:
       description: Stands for the orders as the pages of an export have shown them so far
     OrderId: {type: string, pattern: "^ord_[0-9]+$"}
     Time: {type: string, format: date-time}
+    Expiry:
+      type: string
+      format: date-time
+      description: >-
+        The hold's earliest end. It ends later by any outage of over 5 s, and by any time for which a
+        move has frozen its event. A step of the cluster's clocks by over 5 s takes this time along.
     TimeOrNone:
       description: With `none` an event has no such limit, and a channel has the event's
       anyOf: [$ref: "#/components/schemas/Time", {type: string, enum: [none]}]
@@ -1218,14 +1224,14 @@ components:
       required: [hold, expires_at]
       properties:
         hold: {$ref: "#/components/schemas/HoldId"}
-        expires_at: {$ref: "#/components/schemas/Time"}
+        expires_at: {$ref: "#/components/schemas/Expiry"}
     Hold:
       allOf: [$ref: "#/components/schemas/Places"]
       required: [hold, buyer, expires_at]
       properties:
         hold: {$ref: "#/components/schemas/HoldId"}
         buyer: {$ref: "#/components/schemas/Decimal"}
-        expires_at: {$ref: "#/components/schemas/Time"}
+        expires_at: {$ref: "#/components/schemas/Expiry"}
     Purchased:
       allOf: [$ref: "#/components/schemas/Answer"]
       required: [order, total]
@@ -1273,12 +1279,12 @@ components:
           description: Ties together the changes of one hold
         returned_ms:
           type: integer
-          description: The clocks were set forward this far, and every live hold's deadline with them
+          description: Every live hold's deadline is this much later, after an outage, a move or a step of the clocks
         rewound_ms:
           type: integer
           description: The clocks were set back this far, and every live hold's deadline with them
         order: {$ref: "#/components/schemas/OrderId"}
-        expires_at: {$ref: "#/components/schemas/Time"}
+        expires_at: {$ref: "#/components/schemas/Expiry"}
 
     Counts:
       type: object

@@ -28,7 +28,7 @@ struct Held {
   HoldId hold;
   Places places;
   Money total = 0;
-  uint64_t expires_in_ms = 0;  // The deadline is the answer's log time plus this.
+  uint64_t expires_in_ms = 0;  // Its earliest end is the answer's log time plus this.
   Revision revision = 0;       // The hold keeps its prices and hold times, and so does its order.
   bool operator==(const Held&) const = default;
 };
@@ -170,7 +170,7 @@ enum class ChangeKind : uint8_t {
   kRewound,   // The clocks were set back, and the deadlines of all live holds with them.
   kAmended,   // The manifest has changed. It may have more places, which a map then lacks.
   kErased,    // An order's payload.
-  kReturned,  // The clocks were set forward, and those deadlines with them.
+  kReturned,  // An outage, a move or a step of the clocks has put those deadlines later.
 };
 
 // It names no buyer and no hold ID, so a feed can be shown to anyone. Unused fields are zero.
