@@ -60,6 +60,11 @@ void examine(Row& row, const admin::Status& status, UnixMs from, UnixMs to) {
     row.warnings.push_back(
         admin::describe_wait(row.target.group, row.target.replica, report.awaited));
   }
+  if (report.headway.losing_ground) {
+    row.warnings.emplace_back(
+        "it is losing ground: its link, disk or processor, or its source's, is too slow for this "
+        "load");
+  }
   for (const std::string& problem : status.unresolved) row.warnings.push_back("there, " + problem);
   if (!status.damage.empty()) row.warnings.push_back(status.damage);
   if (status.set_aside == admin::SetAside::kLostEntries) {
@@ -173,6 +178,20 @@ const char* state_of(const replica::Report& report) {
   return report.catching_up ? "catching up" : "not ready";
 }
 
+std::string progress_of(const Headway& headway) {
+  if (headway.stage == Headway::Stage::kInstall) return "installing a snapshot";
+  const std::string stage =
+      headway.stage == Headway::Stage::kSnapshot
+          ? fmt::format("has fetched {} of a snapshot's {} MiB",
+                        (headway.snapshot_bytes - headway.snapshot_bytes_left) / kMiB,
+                        headway.snapshot_bytes / kMiB)
+          : fmt::format("{} entries behind", headway.entries_behind);
+  return stage + (headway.seconds_left
+                      ? fmt::format(", about {} left",
+                                    span_of(static_cast<int64_t>(*headway.seconds_left) * 1000))
+                      : "");
+}
+
 void print_table(const std::vector<Row>& rows) {
   constexpr std::string_view kName = "{:<5} {:<7} {:<21} ";
   constexpr std::string_view kState = "{:<9} {:<11} {:>5} {:>10} {:>10} {:>12} {:>12} {:>8}  {}\n";
@@ -194,6 +213,9 @@ void print_table(const std::vector<Row>& rows) {
                report.counters.requests_applied, report.counters.replies,
                row.status.value->host.peak_memory_bytes / kMiB,
                admin::name_of(row.status.value->build));
+    if (report.headway.stage != Headway::Stage::kNone) {
+      notes += fmt::format("{}: {}\n", name, progress_of(report.headway));
+    }
     if (row.diverged()) {
       notes += fmt::format("{} has diverged, and its log ends at index {}: {}\n", name,
                            number(report.last), report.diverged);
