@@ -48,7 +48,7 @@ class Snapshot:
 
 
 def seals_by_web_hosts(tap):
-    """Each distinct datagram, with what gives its key and nonce: the header, and any salt."""
+    """Each distinct datagram, with what gives its key and nonce."""
     seals = {}
     while True:
         try:
@@ -56,8 +56,8 @@ def seals_by_web_hosts(tap):
         except BlockingIOError:
             return seals
         datagram = packet[28:]
-        if packet[9] == socket.IPPROTO_UDP and datagram[1] % 128 == 0:
-            seals[datagram] = datagram[:28] + (datagram[-24:-16] if datagram[1] else b"")
+        if packet[9] == socket.IPPROTO_UDP and datagram[1] == 0:
+            seals[datagram] = datagram[:28] + (datagram[-24:-16] if datagram[0] >= 128 else b"")
 
 
 def test_a_restored_gateway_repeats_no_nonce_and_gives_each_caller_its_own_answer():

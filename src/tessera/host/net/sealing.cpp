@@ -15,13 +15,13 @@ namespace tessera::net {
 namespace {
 
 struct [[gnu::packed]] Header {
-  uint8_t version;
-  KeyKind kind : 7;
+  uint8_t version : 7;
   bool salted : 1;
+  KeyKind kind;
   GroupId group;
   uint64_t run_high;
   uint64_t run_low;
-  uint64_t counter;
+  uint64_t counter;  // A salted datagram has the salt here, and the counter after the message.
 };
 
 constexpr size_t kTagBytes = 16;
@@ -69,13 +69,14 @@ void update(EVP_CIPHER_CTX* cipher, ByteView in, uint8_t* out) {
   TESSERA_CHECK(EVP_CipherUpdate(cipher, out, &size, in.data(), static_cast<int>(in.size())) == 1);
 }
 
-// It lies between the message and the tag.
-std::span<uint8_t> salt_in(std::span<uint8_t> sealed, const Header& header) {
-  return sealed.first(sealed.size() - kTagBytes).last(header.salted ? sizeof(uint64_t) : 0);
+uint8_t* salt_in(std::span<uint8_t> sealed) { return &sealed[offsetof(Header, counter)]; }
+
+uint8_t* counter_in(std::span<uint8_t> salted) {
+  return salted.last(sizeof(Header::counter) + kTagBytes).data();
 }
 
 std::span<uint8_t> message_in(std::span<uint8_t> sealed, const Header& header) {
-  return {sealed.data() + sizeof header, salt_in(sealed, header).data()};
+  return sealed.subspan(sizeof header, sealed.size() - Draft{.salted = header.salted}.size());
 }
 
 // Encrypts or decrypts the message in place. The nonce is the salt and the counter's lower half, or
@@ -84,10 +85,8 @@ void transform(EVP_CIPHER_CTX* cipher, std::span<uint8_t> sealed, const Header& 
   constexpr int kSameDirection = -1;
   std::array<uint8_t, 12> nonce{};
   std::ranges::copy(sealed.first(sizeof header).last(nonce.size()), nonce.begin());
-  if (header.salted) {
-    std::ranges::copy(sealed.subspan(offsetof(Header, counter), 4),
-                      std::ranges::copy(salt_in(sealed, header), nonce.begin()).out);
-  }
+  if (header.salted)
+    std::copy_n(counter_in(sealed), 4, std::copy_n(salt_in(sealed), 8, nonce.begin()));
   TESSERA_CHECK(
       EVP_CipherInit_ex2(cipher, nullptr, nullptr, nonce.data(), kSameDirection, nullptr) == 1);
   update(cipher, sealed.first(sizeof header), nullptr);
@@ -139,8 +138,8 @@ void Sealer::seal_one(const Draft& draft, uint64_t draw, std::span<uint8_t> data
   if (leaps && std::exchange(stream.leapt_by, draw) != draw) [[unlikely]] {
     stream.counter = unsalted::leap(stream.counter, draw);
   }
-  const Header header{version_,  draft.kind, draft.salted,    draft.group,
-                      run_.high, run_.low,   stream.counter++};
+  const Header header{version_,  draft.salted, draft.kind,      draft.group,
+                      run_.high, run_.low,     stream.counter++};
   const uint64_t epoch = header.counter >> kEpochBits;
   if (std::exchange(stream.epoch, epoch) != epoch || !stream.cipher) {
     stream.cipher = derive_cipher(keyring_, header, kEncrypt);
@@ -149,7 +148,10 @@ void Sealer::seal_one(const Draft& draft, uint64_t draw, std::span<uint8_t> data
   uint8_t* tag = datagram.last(kTagBytes).data();
   int size = 0;
   std::memcpy(datagram.data(), &header, sizeof header);
-  if (draft.salted) std::memcpy(salt_in(datagram, header).data(), &draw, sizeof draw);
+  if (draft.salted) {
+    std::copy_n(salt_in(datagram), sizeof header.counter, counter_in(datagram));
+    std::memcpy(salt_in(datagram), &draw, sizeof draw);
+  }
   transform(cipher, datagram, header);
   TESSERA_CHECK(EVP_CipherFinal_ex(cipher, tag, &size) == 1);
   TESSERA_CHECK(EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag) == 1);
@@ -163,6 +165,13 @@ std::optional<Opened> Opener::open(Address from, std::span<uint8_t> sealed) {
   if (sealed.size() < sizeof header) return std::nullopt;
   std::memcpy(&header, sealed.data(), sizeof header);
   if (sealed.size() < Draft{.salted = header.salted}.size()) return std::nullopt;
+  std::optional<uint64_t> salt;
+  if (header.salted) {
+    uint64_t counter = 0;
+    std::memcpy(&counter, counter_in(sealed), sizeof counter);
+    salt = uint64_t{header.counter};
+    header.counter = counter;
+  }
   const GroupId group = header.group;
   const KeyKind kind = header.kind;
   if (std::ranges::find(kinds_, kind) == kinds_.end() || group_.value_or(group) != group) {
@@ -182,11 +191,11 @@ std::optional<Opened> Opener::open(Address from, std::span<uint8_t> sealed) {
     if (recent_.size() >= kCachedKeys) older_ = std::exchange(recent_, {});
     recent_.emplace(name, std::move(cipher));
   }
-  Opened opened{group, {from, kind, run, message_in(sealed, header)}, header.version};
-  if (header.salted)
-    std::memcpy(&opened.salt.emplace(), salt_in(sealed, header).data(), sizeof(uint64_t));
-  opened.sender_opens_salted = header.salted || header.counter >= unsalted::kCallersFirstCounter;
-  return opened;
+  return Opened{group,
+                {from, kind, run, message_in(sealed, header)},
+                header.version,
+                salt,
+                header.salted || header.counter >= unsalted::kCallersFirstCounter};
 }
 
 }  // namespace tessera::net
