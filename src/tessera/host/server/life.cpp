@@ -175,6 +175,7 @@ void Life::publish_status() {
   }
   spill_.survey(status.report.checkpoint);
   link_.set_peers(status.report.addresses);
+  if (status.report.format >= kLogFormat) link_.start_salting();
   moving_.set_leading(replica_.leads() && status.report.ready);
   if (!status.report.diverged.empty()) moving_.stop();
   log_problems(status);

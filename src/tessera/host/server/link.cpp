@@ -77,6 +77,10 @@ void Link::flush(bool leading) {
   if (path_changes_ != data_.path_changes()) fit_to_paths();
 }
 
+void Link::start_salting() {
+  for (net::Endpoint* endpoint : {&data_, &control_}) endpoint->start_salting(group_);
+}
+
 bool Link::receive(Port port, Handler handle) {
   net::Endpoint& endpoint = port == Port::kData ? data_ : control_;
   if (!bound_) return endpoint.socket().receive(kReadsPerTurn, ignore);

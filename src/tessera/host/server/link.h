@@ -28,6 +28,8 @@ class Link final : public Network {
   }
   // `leading` says whether what was queued since the last flush counts as a leader's.
   void flush(bool leading);
+  // As in net::Endpoint.
+  void start_salting();
   // Takes a bounded batch. Returns whether more may be waiting.
   bool receive(Port port, Handler handle);
   // Forgets what came while nobody was reading.
