@@ -13,8 +13,8 @@ info:
     of the event's group. A load balancer may route by it.
 
     Money is in minor units. IDs are strings. Unknown fields and nulls in requests are errors.
-    So is a JSON number of 2^53 or more, which may have been rounded. Every POST needs
-    `Content-Length`, even if that is 0, or a chunked body.
+    So is a JSON number of 2^53 or more, which may have been rounded. A POST other than
+    pause, resume and erase-payload needs `Content-Length`, even if that is 0, or a chunked body.
 servers:
   - url: http://127.0.0.1:8080
 security:

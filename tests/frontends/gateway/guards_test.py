@@ -125,6 +125,9 @@ class Guards(ClusterTest):
         # Both seats are still there to refund.
         whole = self.send(head[:-2] + b"Content-Length: 0\r\n\r\n")
         self.assertEqual(json.loads(whole.split(b"\r\n\r\n")[1])["places"], 2)
+        pause = (f"POST {event}/pause HTTP/1.1\r\nHost: t\r\nConnection: close\r\n"
+                 f"Authorization: Bearer {self.operator.token}\r\n\r\n").encode()
+        self.assertTrue(self.send(pause).startswith(b"HTTP/1.1 200"))
 
     def test_a_number_that_may_have_been_rounded_is_refused(self) -> None:
         event = self.create()

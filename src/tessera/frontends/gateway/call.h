@@ -52,6 +52,7 @@ struct Route {
   void (*serve)(const SharedCall&) = nullptr;
   api::Command (*build)(Input) = nullptr;  // For serve_command. It throws json::Error.
   unsigned success = 200;
+  bool takes_body = true;  // For a write: whether a body can change what it does.
 };
 
 struct Call {

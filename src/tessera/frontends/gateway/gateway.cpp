@@ -128,8 +128,10 @@ class Handler final : public http::Handler {
       Rooms& rooms = shared_->rooms;
       if (!is_write) return http::Admission{0, true, &rooms.reads, found.operation};
       return found.route->role == Role::kOperator
-                 ? http::Admission{kMaxOperatorBodyBytes, true, &rooms.uploads, found.operation}
-                 : http::Admission{kMaxSaleBodyBytes, true, &rooms.sales, found.operation};
+                 ? http::Admission{kMaxOperatorBodyBytes, true, &rooms.uploads, found.operation,
+                                   found.route->takes_body}
+                 : http::Admission{kMaxSaleBodyBytes, true, &rooms.sales, found.operation,
+                                   found.route->takes_body};
     } catch (const json::Error& error) {
       return to_response(problem_of(error.status(), error.what()));
     }

@@ -39,7 +39,7 @@ Problem problem_of(http::Fault fault) {
   // Where a retry of the same bytes could pass, so could an earlier try, and its key is unread.
   switch (fault) {
     case http::Fault::kLengthRequired:
-      return {411, "length_required", "A POST needs Content-Length, or a chunked body",
+      return {411, "length_required", "This operation needs Content-Length, or a chunked body",
               "without a body, send Content-Length: 0, as curl does with --data ''"};
     case http::Fault::kHeadTooLarge:
       return {431, "head_too_large", "The request's line and headers are too large"};

@@ -64,6 +64,7 @@ Command export_orders(Input in) {
 
 constexpr Role kSale = Role::kSale;
 constexpr Role kOperator = Role::kOperator;
+constexpr bool kNoBody = false;
 constexpr auto kCommand = serve_command;
 
 // The busiest come first.
@@ -93,11 +94,12 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/events/{event}/imports", kOperator, serve_import_seats},
     {"POST", "/v1/events/{event}/channels/{channel}", kOperator, kCommand, set_aside},
     {"POST", "/v1/events/{event}/channels/{channel}/open", kOperator, kCommand, open_channel},
-    {"POST", "/v1/events/{event}/orders/{order}/erase-payload", kOperator, kCommand, erase_payload},
+    {"POST", "/v1/events/{event}/orders/{order}/erase-payload", kOperator, kCommand, erase_payload,
+     200, kNoBody},
     {"POST", "/v1/events/{event}/block", kOperator, kCommand, block},
     {"POST", "/v1/events/{event}/unblock", kOperator, kCommand, unblock},
-    {"POST", "/v1/events/{event}/pause", kOperator, kCommand, plain<api::Pause>},
-    {"POST", "/v1/events/{event}/resume", kOperator, kCommand, plain<api::Resume>},
+    {"POST", "/v1/events/{event}/pause", kOperator, kCommand, plain<api::Pause>, 200, kNoBody},
+    {"POST", "/v1/events/{event}/resume", kOperator, kCommand, plain<api::Resume>, 200, kNoBody},
     {"POST", "/v1/events/{event}/archive", kOperator, serve_archive},
     {"GET", "/v1/events/{event}/blocks", kOperator, kCommand, read_blocks},
     {"GET", "/v1/events/{event}/orders", kOperator, kCommand, export_orders},

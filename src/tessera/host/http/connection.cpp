@@ -318,8 +318,7 @@ class Connection final : public Watcher,
 
   std::optional<Fault> take_terms(const Admission& terms) {
     operation_ = terms.operation;
-    // HTTP gives such a request no body. If its sender meant one, it would mean something else.
-    if (request_.method == "POST" && !parser_->content_length() && !parser_->chunked())
+    if (terms.needs_length && !parser_->content_length() && !parser_->chunked())
       return Fault::kLengthRequired;
     const uint64_t declared = parser_->content_length().value_or(0);
     if (declared > terms.max_body_bytes) return Fault::kBodyTooLarge;

@@ -65,6 +65,8 @@ struct Admission {
   bool known = false;
   Room* room = nullptr;  // For its body and its answer, unless they are small.
   size_t operation = 0;  // For Handler::count.
+  // Its body decides what it does. Without a length or chunks, HTTP would give it none.
+  bool needs_length = false;
 };
 
 // Each I/O thread has its own.
