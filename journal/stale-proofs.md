@@ -45,5 +45,23 @@ So a peer passes on a question that is repeated, and passes the answer back.
 - **`vouch` waits for nobody.** The replica begins a stay, and each peer records it when they meet, but none has to. So a move by `vouch` begins with `tessera vacate` on the old machine, which deletes the proof there.
   `vouch` cannot insist on that, since the old machine may be gone. A vouch that its replica has not yet used up also overrules any stay, as it overrules receipts.
 - **Two copies that run at once.** The first has asked already. It loses its proof when a peer that starts tells it of the second.
-- **A snapshot from before the switch to format 4** starts by the old rule, since its peers may not know the question.
+- **A move before the switch to format 4** began no stay, since the peers might not have known the question. A snapshot from before the switch does ask, before it acknowledges or votes for a log from after it.
 - **A witness whose disk hangs** cannot record a stay. It used to count towards acknowledging, though not towards voting.
+
+## What it costs
+
+All five reboot and four start. This is the time to the first answer in the simulator, as the median and the worst of 40 seeds.
+
+| Each sync | Without stays | With them | And without the wait below |
+|---|---|---|---|
+| 1 ms | 0.24 s, 0.41 s | 0.27 s, 0.37 s | The same |
+| 150 ms | 1.47 s, 1.53 s | 1.64 s, 1.83 s | 1.08 s, 1.33 s |
+| 300 ms | 2.77 s, 2.83 s | 2.91 s, and 3 seeds got no answer in time | 2.14 s, 2.42 s |
+
+We had expected the stay to share the sync of the new term. But the term queues behind the replica's own record of its stay. The trace also showed a second in which nothing happened:
+after it syncs a term, a replica waits for the other disks to finish that term's election. A term that began for want of a proof has none, so that wait is gone.
+
+## Receipts hid the bug from our first tests
+
+With the bug planted, 400 seeds with changes of host passed. Under load, A and B always saw C acknowledge something on the second host. Now they miss its statuses there, and 3 seeds of 300 caught it.
+Our first test on real processes lost no sale on 620845a for the same reason: it waited with `tessera status`, which adds an entry. With `/readyz` instead, 620845a gives the seat to a second buyer.

@@ -50,6 +50,17 @@ TEST_P(Reboots, OfAllFiveResumeInTimeOnSlowDisks) {
   world->expect_progress();
 }
 
+// Each must also have its stay synced by the other three.
+TEST_P(Reboots, OfAllFiveResumeInTimeThoughEverySyncIsOfTheSlowest) {
+  start();
+  reboot(world->all());
+  for (const ReplicaId id : world->all()) {
+    node(id).paces().least_sync = node(id).paces().most_sync = 300ms;
+  }
+  start_again({b, c, d, e});
+  world->expect_progress();
+}
+
 TEST_P(Reboots, LeaveThreeWaitingForAFourth) {
   start();
   for (const ReplicaId id : {d, e}) node(id).kill();

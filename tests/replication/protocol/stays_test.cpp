@@ -78,6 +78,19 @@ TEST_F(Stays, ChangeNeitherWireNorLogBeforeTheSwitch) {
   EXPECT_EQ(wire::encode_vote({{Term{3}, 1}}), (Bytes{3, 1, 0}));
 }
 
+TEST_F(Stays, AreAskedAboutBeforeALogFromBeforeTheSwitchVotesForOneFromAfter) {
+  context.format = kPreviousFormat;
+  consensus::Node node(parts, {}, Proof::kNewest);
+  peers::Sender candidate = header(1, 0);
+  candidate.format = kLogFormat;
+  const wire::VoteAsk ask{true, Index{1}, Term{}, Incarnation::kFounder};
+  node.on_vote_ask(candidate, ask);
+  EXPECT_TRUE(take_sent<wire::Vote>().empty());
+  for (const ReplicaId id : {1, 2}) node.on_stay_answer(id, answer_of(id));
+  node.on_vote_ask(candidate, ask);
+  EXPECT_EQ(take_sent<wire::Vote>().size(), 1);
+}
+
 TEST_F(Stays, OfVotersOutlastAnyNumberOfOthersAndFitTheSmallestDatagram) {
   consensus::Stays stays(parts, Proof::kNewest);
   const wire::Stay voters{2, Incarnation::kFounder, 1, 1};

@@ -7,7 +7,7 @@ import struct
 from pathlib import Path
 
 import scenario
-from rig import Cluster
+from rig import Cluster, Web, port_of
 from scenario import eventually, known_issue, promise
 
 A, B, C, D, E = ALL = [(0, replica) for replica in range(5)]
@@ -22,6 +22,11 @@ def founded(**settings):
 def start(cluster, *replicas):
     for replica in replicas:
         cluster.start(*replica)
+
+
+def await_ready(replica):
+    """Unlike `tessera status`, this adds nothing to the log."""
+    eventually(lambda: Web(port_of(*replica) + 2)("GET", "/readyz")[0] == 200, "its readiness")
 
 
 def memory_of(replica):
@@ -123,12 +128,14 @@ def test_a_volume_that_returns_to_its_first_host_waits_for_a_witness():
     cluster = founded()
     cluster.stop(C)
     cluster.sell("gala", 99, "--seats", "S1", 1, 4, "--timeout", "60s")  # So another leads.
-    cluster.start_all()
+    start(cluster, C)
+    await_ready(C)
     cluster.stop(C)
     first_host = snapshot(cluster, C) | {path: path.read_bytes() for path in memory_of(C)}
     reboot(C)  # The second host has a memory of its own.
     # Nothing commits until A and B are down, so they get no receipt that would expose it.
-    cluster.start_all()
+    start(cluster, C)
+    await_ready(C)
     cluster.stop(A, B)
     sell_without_a_and_b(cluster)
     restore(cluster, C, first_host)

@@ -166,6 +166,7 @@ void Node::on_vote_ask(const peers::Sender& from, const wire::VoteAsk& ask) {
   // A new incarnation votes only once a candidate's log has admitted it.
   if (ask.voter != context.incarnation && !TESSERA_PLANTED("wiped_replica_votes")) return;
   if (from.term != context.term) return;
+  stays_.on_candidate(from);
   const Reach end(ask.last_term, ask.last);
   if (end < log.end() || (probation_ && !probation_->allows(end))) return;
   if (ask.trial) {
@@ -277,7 +278,9 @@ void Node::on_synced(WriteId write, Duration mark_wait) {
   if (!vote_written_ || !parts_.log.vote_synced()) return;
   // The other disks may be slower than this one was, or have started later.
   const Duration took = context.now - *std::exchange(vote_written_, {});
-  disks_due_ = context.now + std::min(2 * took, 4 * context.settings.election_timeout);
+  // A term that began only for want of a proof has no election to wait for.
+  if (!abstains())
+    disks_due_ = context.now + std::min(2 * took, 4 * context.settings.election_timeout);
   count_votes();
 }
 

@@ -27,7 +27,9 @@ class Stays {
     must_begin_ = true;
     confirmed_ = false;
   }
-  // A start that caught up before the switch to format 4 begins no stay after it.
+  // Its own log may be from before the switch to format 4, though the group's is not.
+  void on_candidate(const wire::PeerHeader& from) { switched_ |= from.format >= kLogFormat; }
+  // A start that caught up before that switch begins no stay after it.
   void on_caught_up() { must_begin_ = false; }
 
   // Whether enough others have answered for this replica to vote and acknowledge.
@@ -39,7 +41,7 @@ class Stays {
 
  private:
   [[nodiscard]] bool in_force() const {
-    return parts_.context.format >= kLogFormat && parts_.context.size() > 1;
+    return (switched_ || parts_.context.format >= kLogFormat) && parts_.context.size() > 1;
   }
   [[nodiscard]] wire::Stay own() const;
   [[nodiscard]] wire::StayAsk question(ReplicaSet pass_to) const;
@@ -51,6 +53,7 @@ class Stays {
 
   Parts& parts_;
   bool trusted_;  // By the operator's word. It tells its peers, but waits for none.
+  bool switched_ = false;
   bool must_begin_;
   bool began_ = false;  // In this run.
   bool confirmed_ = false;
