@@ -8,6 +8,21 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// As if the copy's first try had been lost.
+TEST_F(Sale, ARetryRunsOnceThoughACopyOfItsClientHasTakenItsPlace) {
+  client::Request request{event_, api::HoldBest{.buyer = 1, .count = 1}};
+  web_.call(request);
+  const client::Reply original = web_.call(request);
+  ASSERT_EQ(original.id.counter, 1);
+  request.id = original.id;
+  ++request.id->client.low;
+  const client::Reply copys = web_.call(request);
+  EXPECT_NE(copys.as<api::Held>().hold, original.as<api::Held>().hold);
+  EXPECT_EQ(web_.call(request).stamp, copys.stamp);
+  request.command = api::HoldBest{.buyer = 2, .count = 1};
+  EXPECT_TRUE(web_.call(request).is(api::Status::kIdReused));
+}
+
 TEST_F(Sale, OrdersAndResultsSurviveAPowerCutOfAllFive) {
   buy(20);
   for (const auto& answer : cluster_.admin().call_all(all(), admin::Checkpoint{}, 30s)) {

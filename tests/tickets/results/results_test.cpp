@@ -53,7 +53,8 @@ class ResultsTest : public testing::Test {
                           .payload_size = payload == 0 ? 0U : 1U,
                           .payload_digest = {{payload}},
                           .payload_checksum = {payload},
-                          .format = format_};
+                          .format = format_,
+                          .new_id = new_id_};
     Bytes result;
     results_->apply(request, stamp_, sink_, [&] { return ByteView(result = encode(++runs_)); });
     return sink_.get();
@@ -62,6 +63,7 @@ class ResultsTest : public testing::Test {
   std::shared_ptr<state::Backend> backend_ = std::make_shared<state::MemoryBackend>();
   ClientLimits limits_{.shelf_bytes = 0};
   uint8_t format_ = kLogFormat;
+  bool new_id_ = false;
   std::unique_ptr<state::Store> store_;
   std::unique_ptr<Results> results_;
   state::CheckpointJob job_;
@@ -115,8 +117,10 @@ TEST_F(ResultsTest, EachDrawAtAPlaceOnAStrandRunsOnce) {
     const uint32_t counter = 1 + (choice < 300 ? random() % (1 + step / 20) : step / 20);
     const RequestId id = wire::id_on_strand(choice % 3, counter / 10 * 3 + random() % 3, counter);
     const auto first = firsts.find(id);
+    new_id_ = random() % 2 == 0;
     if (first == firsts.end()) {
-      const Answer& answer = firsts[id] = send(1, id);
+      Answer& answer = firsts[id] = send(1, id);
+      if (answer.result == kReused && !std::exchange(new_id_, true)) answer = send(1, id);
       ASSERT_TRUE(same(answer, {stamp_, encode(firsts.size())})) << step;
     } else if (choice % 5 == 0) {
       ASSERT_EQ(send(1, id, "other").result, kReused) << step;
@@ -128,8 +132,16 @@ TEST_F(ResultsTest, EachDrawAtAPlaceOnAStrandRunsOnce) {
 }
 
 TEST_F(ResultsTest, DrawsThatShareAHalfGetNoAnswerOfEachOther) {
+  new_id_ = true;
   send(1, wire::id_on_strand(1, 5, 1));
   EXPECT_EQ(send(1, wire::id_on_strand(1, 5 + (uint64_t{1} << 40), 1)).result, kReused);
+}
+
+TEST_F(ResultsTest, AnOldRetryOnAStrandIsFetchedLate) {
+  const Answer first = send(1, wire::id_on_strand(1, 5, 1));
+  age();
+  EXPECT_TRUE(same(send(1, wire::id_on_strand(1, 5, 1)), first));
+  EXPECT_TRUE(sink_.late);
 }
 
 TEST_F(ResultsTest, ThePreviousFormatKnowsNoStrands) {

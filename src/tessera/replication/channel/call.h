@@ -37,7 +37,7 @@ struct Call {
   bool urgent = false;  // Goes ahead of the others, and is shed last.
   Instant deadline = kNever;
   std::function<void(const Completion&)> done;  // Called exactly once. It may submit.
-  bool new_id = false;                          // The client made the ID up for this call.
+  bool new_id = false;                          // The client expects the ID to be new to the group.
   // If it says so, the call ends at its deadline though its answer is arriving. May be empty.
   std::function<bool()> abandoned;
   // A random number, drawn after the call arrived. It goes into the digest of the call's body, so

@@ -11,8 +11,8 @@ namespace {
 // first.
 constexpr uint8_t kOwnClient = 4;
 constexpr uint8_t kPayloadDigest = 8;
-constexpr uint8_t kNoPayloadChecksum = 16;
-constexpr uint8_t kAllFlags = kOwnClient | kPayloadDigest | kNoPayloadChecksum;
+constexpr uint8_t kNewId = 16;  // It then needs no checksum of its payload.
+constexpr uint8_t kAllFlags = kOwnClient | kPayloadDigest | kNewId;
 
 }  // namespace
 
@@ -67,7 +67,7 @@ void BodyBuilder::add(RequestKind kind, uint64_t scope, const RequestId& id, Byt
   const bool own_client = kind != RequestKind::kRead && id.client != client_;
   Writer out(requests_);
   out.put(static_cast<uint8_t>(static_cast<uint8_t>(kind) | (own_client ? kOwnClient : 0) |
-                               kPayloadDigest | (new_id ? kNoPayloadChecksum : 0)),
+                               kPayloadDigest | (new_id ? kNewId : 0)),
           scope);
   if (own_client) out.put(id.client);
   if (kind != RequestKind::kRead) out.put(id.counter);
@@ -146,6 +146,7 @@ uint8_t CoreReader::parse(Request& request) {
   uint8_t first = 0;
   valid_ = reader_.get(first, request.scope);
   request.kind = static_cast<RequestKind>(first & ~kAllFlags);
+  request.new_id = (first & kNewId) != 0;
   if (request.kind != RequestKind::kRead) {
     request.id.client = header_.client;
     if ((first & kOwnClient) != 0) valid_ &= reader_.get(request.id.client);
@@ -159,7 +160,7 @@ uint8_t CoreReader::parse(Request& request) {
     valid_ &= reader_.get(request.payload_size);
     if (request.payload_size > 0) {
       if ((first & kPayloadDigest) != 0) valid_ &= reader_.get(request.payload_digest);
-      if ((first & kNoPayloadChecksum) == 0) valid_ &= reader_.get(request.payload_checksum);
+      if ((first & kNewId) == 0) valid_ &= reader_.get(request.payload_checksum);
     }
   }
   valid_ &= request.kind <= RequestKind::kKeptPayload && request.payload_size <= kMaxPayloadBytes &&

@@ -86,7 +86,7 @@ class BodyBuilder {
   explicit BodyBuilder(Uid client);
   ~BodyBuilder();
 
-  // `new_id` says that the client made the ID up for this call.
+  // `new_id` is as in channel::Call.
   void add(RequestKind kind, uint64_t scope, const RequestId& id, ByteView command,
            ByteView payload, bool new_id = false);
   // They must be well formed, and each name its own client.

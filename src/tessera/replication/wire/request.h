@@ -42,6 +42,7 @@ struct Request {
   // The format of its entry. An entry that an earlier release logged must be applied by that
   // release's rules, since other replicas have its effects in their checkpoints.
   uint8_t format = kLogFormat;
+  bool new_id = false;  // As in channel::Call.
 };
 
 }  // namespace tessera

@@ -21,9 +21,11 @@ constexpr RequestId id_on_strand(uint64_t number, uint64_t draw, uint32_t counte
   return {{kStrandMark << 32 | static_cast<uint32_t>(number), draw}, counter};
 }
 
+constexpr bool is_on_strand(const RequestId& id) {
+  return id.client.high >> 32 == kStrandMark && id.counter - 1 < UINT32_MAX;
+}
 constexpr bool is_on_strand(const Request& request) {
-  return request.id.client.high >> 32 == kStrandMark && request.id.counter - 1 < UINT32_MAX &&
-         request.format >= kStrandFormat;
+  return is_on_strand(request.id) && request.format >= kStrandFormat;
 }
 
 constexpr Uid strand_of(const RequestId& id) { return {id.client.high}; }

@@ -93,12 +93,20 @@ void Results::apply(const Request& request, Stamp stamp, AnswerSink& sink,
   Client* client = counter != 0 ? &client_of(caller) : nullptr;
   if (client != nullptr && client->seen.check(counter) != Seen::Verdict::kNew &&
       wire::is_on_strand(request)) {
-    // Unlike other repeats, it cannot be left to another thread: it may turn out to be new.
-    if (const auto first = find(caller, *client, counter)) {
+    // It is a repeat, or comes from a copy of the client. To tell which may take the disk, for
+    // which this thread waits only if the client expects the ID to be new. A copy's retry whose
+    // first try was lost thus gets id_reused, and its router sends it again as new.
+    const Caller off_strand{caller.event, wire::key_off_strand(request.id)};
+    if (!request.new_id) {
+      const uint64_t fingerprint = fingerprint_of(off_strand.client, /*free_form=*/true);
+      if (caller_filter_.may_know(caller.event, fingerprint) &&
+          answer_key(off_strand, repeat, sink))
+        return;
+    } else if (const auto first = find(caller, *client, counter)) {
       if (have_one_draw(first->content, repeat.content)) {
         return void(send(repeat.outcome_after(*first), sink));
       }
-      caller.client = wire::key_off_strand(request.id);
+      caller = off_strand;
       client = nullptr;
       counter = 0;
     }

@@ -4,6 +4,7 @@
 
 #include "tessera/base/codec.h"
 #include "tessera/base/hooks.h"
+#include "tessera/replication/wire/strand.h"
 #include "tessera/tickets/api/command.h"
 #include "tessera/tickets/api/result.h"
 
@@ -23,6 +24,12 @@ std::optional<T> result_in(const channel::Completion& completion) {
   const auto result = decode<api::Result>(completion.result);
   const T* typed = result ? std::get_if<T>(&*result) : nullptr;
   return typed != nullptr ? std::optional(*typed) : std::nullopt;
+}
+
+// A group runs a request whose place on a strand a copy has taken only if it is sent as new.
+bool may_be_new_after_all(const channel::Completion& answer) {
+  return !answer.call->new_id && wire::is_on_strand(answer.call->id) &&
+         result_in<api::Status>(answer) == api::Status::kIdReused;
 }
 
 size_t bytes_of(const channel::Call& call) {
@@ -111,11 +118,13 @@ void Router::on_end(uint32_t ticket, const channel::Completion& completion) {
     place = result_in<api::Elsewhere>(completion);
   }
   const bool recalled = completion.ending == Ending::kTimedOut && now_ < open.deadline;
-  if (!place && !recalled) return end(ticket, completion);
+  const bool as_new = answered && may_be_new_after_all(completion);
+  if (!place && !recalled && !as_new) return end(ticket, completion);
 
   open.sent |= completion.sent;
   channel::Call call = std::move(*completion.call);
   call.deadline = open.deadline;
+  call.new_id |= as_new;
   if (place) learn(open.scope, *place);
   GroupId next = home_of(open.scope).group;
   reach(next);
