@@ -14,8 +14,8 @@ PROGRAM = BIN / "tessera"
 SMALL = {"warm_bytes": 0, "log_bytes": 64 << 20, "priority": 0}
 
 
-def tessera(*words, check=True, timeout=3 * PATIENCE_S, **options):
-    done = subprocess.run([PROGRAM, *map(str, words)], capture_output=True, text=True,
+def tessera(*words, check=True, timeout=3 * PATIENCE_S, program=PROGRAM, **options):
+    done = subprocess.run([program, *map(str, words)], capture_output=True, text=True,
                           timeout=timeout, **options)
     assert not check or done.returncode == 0, (words, done.returncode, done.stdout, done.stderr)
     return done
@@ -84,9 +84,9 @@ class Cluster:
     def marks(self, group, replica):
         return self.folder / f"marks-g{group}-r{replica}"
 
-    def spawn(self, name, *words, prefix=(), **options):
+    def spawn(self, name, *words, prefix=(), program=PROGRAM, **options):
         with open(self.folder / f"{name}.out", "ab") as log:
-            return subprocess.Popen([str(word) for word in (*prefix, PROGRAM, *words)],
+            return subprocess.Popen([str(word) for word in (*prefix, program, *words)],
                                     **{"stdout": log, "stderr": log} | options)
 
     def start(self, group, replica, *flags, file=None, **options):

@@ -1,0 +1,239 @@
+"""A rolling upgrade from the real previous release, which scripts/build-previous builds.
+
+TESSERA_PREVIOUS may name that release's program instead.
+"""
+
+import itertools
+import json
+import os
+import shutil
+import signal
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import scenario
+from rig import PROGRAM as NEW, Cluster, addresses, settings, tessera
+from scenario import PATIENCE_S, eventually
+
+OLD = Path(os.environ.get("TESSERA_PREVIOUS") or scenario.ROOT / "build/previous/bin/tessera")
+GROUPS = (0, 1)
+WORKLOAD = """
+duration_s = 6
+users = 100_000
+clients = 3
+mix = { hold_best = 0.5, hold_seats = 0.3, read_availability = 0.1, read_order = 0.1 }
+
+[inventory]
+events = 6
+sections = 4
+rows = 20
+seats_per_row = 25
+max_per_buyer = 8
+hold_ttl_s = 2
+
+[traffic]
+party_size = [[1, 0.3], [2, 0.5], [4, 0.2]]
+payload_bytes = [[1000, 1.0]]
+repeat_share = 0.05
+repeat_after_ms = [0, 3000]
+
+[after_hold]
+purchase = 0.4
+release = 0.4
+abandon = 0.2
+think_ms = [10, 300]
+refund_share = 0.1
+"""
+
+
+def venue(rows):
+    return "section,row,seat,price\n" + "".join(
+        f"S,{row},{seat},10\n" for row in range(1, rows + 1) for seat in range(1, 101))
+
+
+class Sale:
+    """The previous release's C++ clients and gateway, which sell until they are stopped.
+
+    Two benchmarks run in rounds. Each round checks its answers and compares the replicas' states.
+    One more buyer goes on between rounds, at an event that lasts through the whole upgrade.
+    """
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.web = cluster.gateway(program=OLD)
+        assert self.web("POST", "/v1/imports?name=gala", venue(300), "gala")[0] in (200, 201)
+        Path("load.toml").write_text(WORKLOAD)
+        self.over = threading.Event()
+        self.rounds = []
+        self.calls = []
+        pool = ThreadPoolExecutor(3)
+        self.work = [pool.submit(self.bench, "library", "--set", "moves_per_s=1"),
+                     pool.submit(self.bench, "http", "--gateway", "http://127.0.0.1:8080"),
+                     pool.submit(self.buy)]
+
+    def bench(self, name, *flags):
+        while not self.over.is_set():
+            file = Path(f"{name}-{len(self.rounds)}.json")
+            # A busy machine may void the timing, which is not under test.
+            ran = self.cluster("bench", "load.toml", "--rate", 400, "--timeout", 30, *flags,
+                               "--report", file, program=OLD, check=False)
+            assert file.exists(), ran
+            report = json.loads(file.read_text())
+            assert report["check"]["ok"], report["check"]
+            assert report["answered"] == report["offered"] > 0, report["outcomes"]
+            self.rounds.append(report)
+
+    def post(self, path, body):
+        call = ("POST", f"/v1/events/gala/{path}", body, f"key-{len(self.calls)}")
+        status, answer = self.web(*call)
+        assert status in (200, 201), (call, status, answer)
+        self.calls.append((call, answer))
+        return answer
+
+    def buy(self):
+        for buyer in itertools.count(1):
+            held = self.post("holds", {"buyer": str(buyer), "best": {"count": 1}})
+            self.post(f"holds/{held['hold']}/purchase", {})
+            if self.over.wait(0.05):
+                return
+
+    def expect_agreement(self):
+        """Waits for a round that ends later than now, with equal states on every replica."""
+        now_ms = time.time() * 1000
+
+        def agreed():
+            for work in self.work:
+                assert not work.done(), work.result()
+            return any(report["started_at_ms"] + 1000 * report["duration_s"] > now_ms
+                       and report["check"]["replicas_compared"] == 5 * len(GROUPS)
+                       for report in self.rounds)
+        eventually(agreed, "a round that compares every replica", 3 * PATIENCE_S)
+
+    def stop(self):
+        self.over.set()
+        for work in self.work:
+            work.result()
+
+
+def restart(cluster, replica, program, wipe=False, how=signal.SIGTERM):
+    """Restarts that replica of each group, one at a time. Returns their statuses."""
+    for group in GROUPS:
+        cluster.stop((group, replica), how=how)
+        if wipe:
+            shutil.rmtree(cluster.data(group, replica))
+        cluster.start(group, replica, program=program)
+        cluster.wait_ready()
+    statuses = [one for one in cluster.status() if one["replica"] == replica]
+    assert all(one["rejoins"] == wipe for one in statuses), statuses
+    return statuses
+
+
+def lead_with(cluster, replica):
+    for group in GROUPS:
+        cluster("hand-over", "--group", group, "--to", replica)
+
+
+def formats(cluster):
+    return {one["log_format"] for one in cluster.status()}
+
+
+def files_in(*folders):
+    return {file: file.read_bytes() for folder in folders for file in folder.rglob("*")
+            if file.is_file()}
+
+
+def mix_the_releases(cluster, sale):
+    """Leaves replicas 1, 2 and 3 upgraded, after faults under leaders of both releases."""
+    restart(cluster, 0, NEW)
+    for leader, program, wiped, its_program in ((4, OLD, 0, NEW), (0, NEW, 4, OLD)):
+        lead_with(cluster, leader)
+        restart(cluster, leader, program, how=signal.SIGKILL)
+        lead_with(cluster, leader)
+        sale.expect_agreement()
+        # All its peers run the other release.
+        statuses = restart(cluster, wiped, its_program, wipe=True, how=signal.SIGKILL)
+        assert all(one["snapshots_installed"] > 0 for one in statuses), statuses
+        if program == OLD:
+            for replica in (1, 2, 3):
+                restart(cluster, replica, NEW)
+    restart(cluster, 0, OLD)
+
+
+def expect_the_previous_rules(cluster, web):
+    refused = cluster("upgrade", "finish", check=False)
+    assert refused.returncode == 1 and "replica 4 of group 1 still runs 0.2.0" in refused.stderr
+    assert "replica 0 of group 0 still runs 0.2.0" in cluster("status").stdout
+    status, problem = web("POST", "/v1/events/gala/imports", venue(301), "too-early")
+    assert (status, problem["outcome"]) == (400, "not_done"), problem
+    assert "tessera upgrade finish" in problem["detail"], problem
+    cluster.sell("gala", 1_000_000)
+    cluster("backup", "before")
+    tessera("verify-backup", "before", program=OLD)
+    assert formats(cluster) == {3}
+
+
+def expect_no_way_back(cluster):
+    cluster.stop((1, 2), how=signal.SIGTERM)
+    files = files_in(cluster.data(1, 2), cluster.marks(1, 2))
+    assert cluster.start(1, 2, program=OLD).wait(PATIENCE_S) == 1
+    assert "these files are in format 4" in cluster.log(1, 2)
+    assert files_in(cluster.data(1, 2), cluster.marks(1, 2)) == files
+
+    shutil.rmtree(cluster.data(1, 2))
+    cluster.start(1, 2, program=OLD)
+    eventually(lambda: "g1-r2: its group has switched" in cluster("status", check=False).stdout)
+    cluster("backup", "after")
+    assert "in format 4" in tessera("verify-backup", "after", program=OLD, check=False).stderr
+    by_old = cluster("backup", "by-old", program=OLD, check=False)
+    assert by_old.returncode == 1 and "newer tessera" in by_old.stderr, by_old
+    assert cluster.status()[5 + 2]["last_index"] == 0
+    cluster.stop((1, 2))
+    cluster.start_all()
+
+
+def test_it_is_upgraded_while_it_sells():
+    groups = [word for group in GROUPS for word in ("--group", addresses(group, 5))]
+    tessera("init", "cluster", *groups, *settings(retained_bytes=256 << 10), program=OLD)
+    cluster = Cluster()
+    for place in itertools.product(GROUPS, range(5)):
+        cluster.start(*place, program=OLD)
+    cluster.wait_ready()
+    sale = Sale(cluster)
+    sale.expect_agreement()
+
+    mix_the_releases(cluster, sale)
+    web = cluster.gateway(port=8081)
+    expect_the_previous_rules(cluster, web)
+    sale.expect_agreement()
+
+    for replica in (0, 4):
+        restart(cluster, replica, NEW)
+    assert formats(cluster) == {3}
+    cluster("upgrade", "finish")
+    eventually(lambda: formats(cluster) == {4})
+    sale.expect_agreement()
+    assert web("POST", "/v1/events/gala/imports", venue(301), "too-early")[0] == 400
+    assert web("POST", "/v1/events/gala/imports", venue(301), "in-time")[0] == 200
+    expect_no_way_back(cluster)
+    sale.expect_agreement()
+    sale.stop()
+
+    for call, answer in sale.calls:
+        again = web(*call)[1]
+        assert answer.items() <= again.items(), (answer, again)
+    orders = cluster("event", "export", "gala", "--json").stdout.splitlines()
+    assert len(orders) == len(sale.calls) // 2 + 1
+    print(sum(report["answered"] for report in sale.rounds) + len(sale.calls), "requests,",
+          sum(len(report["moves"]) for report in sale.rounds), "moves, longest silence",
+          max(report["longest_silence_ms"] for report in sale.rounds), "ms")
+
+
+if __name__ == "__main__":
+    if "TESSERA_PREVIOUS" not in os.environ and not OLD.exists():
+        print(f"There is no {OLD}. scripts/build-previous makes it, in a checkout with history.")
+        sys.exit(scenario.SKIPPED)
+    os.environ["TESSERA_PREVIOUS"] = str(OLD.absolute())
+    scenario.main()

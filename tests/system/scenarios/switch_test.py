@@ -1,0 +1,115 @@
+"""`tessera upgrade finish`, and where it meets new groups, moves, backups and restores."""
+
+import subprocess
+from pathlib import Path
+
+import scenario
+from rig import Cluster, addresses, drop, ip_of, settings, tessera
+from scenario import eventually
+
+
+def just_upgraded(groups, replicas=3):
+    """Each group has one event, which is named after it and has sold a seat."""
+    lists = [word for group in range(groups) for word in ("--group", addresses(group, replicas))]
+    tessera("init", "cluster", *lists, "--log-format", 3, *settings())
+    cluster = Cluster()
+    cluster.start_all()
+    Path("venue.csv").write_text(
+        "section,row,seat,price\n" + "".join(f"S,A,{seat},10\n" for seat in range(1, 9)))
+    for group in range(groups):
+        cluster("event", "create", f"show-{group}", "--csv", "venue.csv", "--group", group)
+        cluster.sell(f"show-{group}", 1)
+    return cluster
+
+
+def expect_formats(cluster, *formats):
+    eventually(lambda: [group["format"] for group in cluster.json("status", check=False)["groups"]]
+               == list(formats), f"the formats {formats}")
+
+
+def add_group(cluster):
+    group = len(cluster.groups())
+    cluster("add-group", addresses(group, 1))
+    cluster.start(group, 0)
+
+
+def restored(backup, groups, site):
+    lists = [word for group in range(groups) for word in ("--group", addresses(group, 1, site))]
+    tessera("restore", backup, f"site-{site}", *lists, *settings())
+    cluster = Cluster(f"site-{site}")
+    cluster.start_all()
+    return cluster
+
+
+def test_it_switches_no_group_while_a_member_is_down_and_may_be_repeated():
+    cluster = just_upgraded(2)
+    cluster.stop((1, 2))
+    expect_formats(cluster, 3, 3)
+    refused = cluster("upgrade", "finish", check=False)
+    assert refused.returncode == 1 and "replica 2 of group 1 does not answer" in refused.stderr
+    assert cluster.json("status", check=False)["upgrade"] == [
+        "replica 2 of group 1 does not answer", "the last step is: tessera upgrade finish"]
+    expect_formats(cluster, 3, 3)
+
+    # An empty place holds nothing up, and its new machine joins in the new format.
+    cluster("replace", "--group", 1, "--replica", 2, "127.1.1.9:10190")
+    assert cluster("upgrade", "finish").stdout.count("has switched") == 2
+    assert cluster("upgrade", "finish").stdout.count("has switched") == 0
+    cluster.start_all()
+    cluster.stop()
+    cluster.start_all()
+    assert {one["log_format"] for one in cluster.status()} == {4}
+    assert cluster.json("status")["upgrade"] == []
+
+
+def test_new_groups_and_backups_keep_to_the_clusters_format():
+    cluster = just_upgraded(1)
+    add_group(cluster)
+    expect_formats(cluster, 3, 3)
+    cluster("backup", "before")
+    cluster("upgrade", "finish")
+    add_group(cluster)
+    expect_formats(cluster, 4, 4, 4)
+    eventually(lambda: cluster.json("status")["groups"][2]["state"] == "open")
+    cluster("event", "move", "show-0", "--to", 2)
+    cluster("backup", "after")
+
+    for site, backup, formats in ((2, "before", (3, 3)), (3, "after", (4, 4, 4))):
+        copy = restored(backup, len(formats), site)
+        expect_formats(copy, *formats)
+        copy("upgrade", "finish")
+        expect_formats(copy, *(4 for _ in formats))
+        copy.sell("show-0", 2)
+        assert len(copy("event", "export", "show-0", "--json").stdout.splitlines()) == 2
+
+
+def test_a_cluster_that_is_half_switched_sells_and_is_backed_up_but_moves_wait():
+    cluster = just_upgraded(2)
+    # The operator hears this follower, but its leader does not.
+    unheard = (cluster.leader(1) + 1) % 3
+    drop(f"ip saddr {ip_of(1, unheard)} ip daddr 127.1.1.0/24")
+    finishing = cluster.spawn("finish", "upgrade", "finish", "--config", cluster.file,
+                              stdout=subprocess.PIPE)
+    assert b"Group 0 has switched" in finishing.stdout.readline()
+    finishing.kill()
+    add_group(cluster)
+    expect_formats(cluster, 4, 3, 4)
+    for source, target in ((0, 1), (1, 0)):
+        refused = cluster("event", "move", f"show-{source}", "--to", target, check=False)
+        assert refused.returncode != 0 and "upgrade" in refused.stderr + refused.stdout, refused
+        cluster.sell(f"show-{source}", 2)
+    cluster("backup", "midway")
+    copy = restored("midway", 3, site=2)
+    expect_formats(copy, 4, 3, 4)
+
+    drop()
+    for one in (cluster, copy):
+        one("upgrade", "finish")
+        expect_formats(one, 4, 4, 4)
+        for source, target in ((0, 1), (1, 0)):
+            one("event", "move", f"show-{source}", "--to", target)
+            assert len(one("event", "export", f"show-{source}", "--json").stdout.splitlines()) == 2
+
+
+if __name__ == "__main__":
+    scenario.main()
