@@ -32,9 +32,7 @@ struct GroupLog {
   api::Result ask(const api::Command& command) {
     return send({api::group_scope(group), {{1, 1}, number(index) + 1}, command});
   }
-  api::Result take(const moves::Step& step) {
-    return ask(api::MoveStep{moves::pass_of(bytes_of("secret")), encode(step)});
-  }
+  api::Result take(const moves::Step& step) { return ask(letter_with(step, format)); }
   // Always under the same ID.
   api::Result create() {
     return send({api::event_id(1, group),

@@ -3,6 +3,8 @@
 #include "tessera/base/codec.h"
 #include "tessera/tickets/api/command.h"
 #include "tessera/tickets/api/result.h"
+#include "tessera/tickets/moves/seal.h"
+#include "tessera/tickets/moves/steps.h"
 
 namespace tessera::service {
 
@@ -28,5 +30,12 @@ struct Call {
   Bytes command;
   Request head;
 };
+
+// As a group of that format sends it.
+inline api::MoveStep letter_with(const moves::Step& step, uint8_t format = kLogFormat) {
+  return {.pass = moves::pass_of(bytes_of("secret")),
+          .step = encode(step),
+          .format = moves::format_in_step(format)};
+}
 
 }  // namespace tessera::service

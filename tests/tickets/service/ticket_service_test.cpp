@@ -105,6 +105,26 @@ TEST(TicketService, AStateOrASnapshotOfAnotherSecretIsRefused) {
   EXPECT_THROW((void)other.install(frozen->snapshot()), WrongKey);
 }
 
+TEST(TicketService, ANewFieldIsStoredAsInvalidUntilTheSwitch) {
+  Node node;
+  node.send(creation(1));
+  const auto addition = [](uint64_t counter, size_t sections, api::Listing listing,
+                           uint8_t format) {
+    Call call{kEvent,
+              {kOperator, counter},
+              api::AddSeats{api::pack(api::grid_manifest(sections, 20, 20)), listing}};
+    call.head.format = format;
+    return call;
+  };
+  using enum api::Listing;
+  const Answer early = node.send(addition(2, 3, kWholeVenue, kPreviousFormat));
+  EXPECT_EQ(status_of(early), Status::kInvalid);
+  EXPECT_EQ(status_of(node.send(addition(3, 3, kUnstated, kPreviousFormat))), Status::kOk);
+  EXPECT_EQ(encode(node.send(addition(2, 3, kWholeVenue, kLogFormat))), encode(early));
+  EXPECT_EQ(status_of(node.send(addition(2, 4, kWholeVenue, kLogFormat))), Status::kIdReused);
+  EXPECT_EQ(status_of(node.send(addition(4, 4, kWholeVenue, kLogFormat))), Status::kOk);
+}
+
 TEST(TicketService, Format1KnowsNoLaterCommand) {
   Node node;
   node.send(creation(1));
@@ -182,8 +202,7 @@ TEST(TicketService, APieceOfAMoveThatIsLoggedToNoEffectAsksForAWipe) {
   Node node;
   const moves::Attempt attempt{api::event_id(1, 1), 2, 1};
   const auto wipes_after = [&](const moves::Step& step) {
-    const api::MoveStep command{moves::pass_of(bytes_of("secret")), encode(step)};
-    node.send({api::group_scope(0), {kOperator, 1}, command});
+    node.send({api::group_scope(0), {kOperator, 1}, letter_with(step)});
     return node.service->take_erasures();
   };
   const moves::Piece piece{attempt, 1, false, bytes_of("Ada Lovelace")};
@@ -426,8 +445,7 @@ class Heir : public testing::Test {
     return result_of(node_.send(call));
   }
   api::StepTaken take(const moves::Step& step, uint8_t format = 3) {
-    return std::get<api::StepTaken>(
-        ask(api::MoveStep{moves::pass_of(bytes_of("secret")), encode(step)}, format));
+    return std::get<api::StepTaken>(ask(letter_with(step, format), format));
   }
   void bequeath(uint8_t format) { take(moves::Bequest{.from = 2, .last = true}, format); }
   // Whether it lets group 1 thaw an event that was on its way to group 2.

@@ -20,13 +20,14 @@ std::string_view meaning_of(MoveProblem problem) {
   return pick(
       std::array{
           "nothing went wrong", "the source's cluster file lacks the target, or has it as retired",
-          "the target did not answer, or still waits for group 0",
+          "the target did not answer, or still waits for group 0 or for its upgrade to be finished",
           "the target is being drained or retired, or the event was written off",
           "a backup under way needs the target's earlier copy of the event",
           "the two groups' clocks are too far apart",
           "the event changes faster than it can be copied",
           "the move was interrupted again and again", "the target's copy differed from the event",
-          "the steps took seconds on their way, which is too long to compare the groups' clocks"},
+          "the steps took seconds on their way, which is too long to compare the groups' clocks",
+          "an upgrade had switched only one of the two groups"},
       problem);
 }
 

@@ -40,6 +40,7 @@ enum class MoveProblem : uint8_t {
   kInterrupted,
   kMismatch,
   kTooSlow,
+  kFormats,
 };
 // A clause for a person.
 std::string_view meaning_of(MoveProblem problem);
@@ -146,6 +147,8 @@ struct MoveStep {
   bool can_wait = false;           // The bulk of a copy, which a target without room may shed.
   Uid seal;                        // Checked before it is logged: see moves/seal.h.
   std::vector<GroupNames> groups;  // The sender's, for the receiver to pass on to callers.
+  // Of the source, for the steps that copy an event's stored values. It is 0 before format 4.
+  uint8_t format = 0;
 };
 
 // ---- Results ----

@@ -20,11 +20,7 @@ constexpr size_t kMaxLookaheadBytes = 160;
 class Inventory::Impl {
  public:
   Impl(state::Store& store, GroupId group, ByteView secret, ForEach for_each)
-      : store_(store),
-        group_(group),
-        cipher_(secret),
-        catalogue_(checked_format(store)),
-        events_(store, for_each) {
+      : store_(store), group_(group), cipher_(secret), catalogue_(store), events_(store, for_each) {
     const std::shared_ptr<const state::View> view = store.view();
     if (const std::optional<Bytes> saved = view->get(state::Key::global(kGroupTable))) {
       Reader reader(*saved);
@@ -112,15 +108,6 @@ class Inventory::Impl {
 
  private:
   friend class Inventory;
-
-  static state::Store& checked_format(state::Store& store) {
-    const state::Key key = state::Key::global(kFormatTable);
-    const Bytes current = encode(kFormatVersion);
-    const std::optional<Bytes> found = store.view()->get(key);
-    if (found > current) throw state::DiskError("the inventory was saved by a newer tessera");
-    if (found != current) store.put(key, current);
-    return store;
-  }
 
   // These two are flattened, since the codec's layers of calls cost as much as its work.
   [[gnu::flatten]] static void put(const Result& result, Bytes& out) { Writer(out).put(result); }
@@ -276,9 +263,27 @@ void Inventory::Impl::read(const Request& request, Stamp stamp, AnswerSink& sink
   std::visit(run, command);
 }
 
+namespace {
+
+uint8_t stored_format(state::Store& store) {
+  const std::optional<Bytes> found = store.view()->get(state::Key::global(kFormatTable));
+  const uint8_t format = found ? decode<uint8_t>(*found).value_or(UINT8_MAX) : 0;
+  if (format > kFormatVersion) throw state::DiskError("the inventory was saved by a newer tessera");
+  return format;
+}
+
+}  // namespace
+
 Inventory::Inventory(state::Store& store, GroupId group, ByteView secret, ForEach for_each)
-    : impl_(std::make_unique<Impl>(store, group, secret, for_each)) {}
+    : format_(stored_format(store)), impl_(std::make_unique<Impl>(store, group, secret, for_each)) {
+  raise_format(kPreviousFormat);
+}
 Inventory::~Inventory() = default;
+
+void Inventory::raise_format(uint8_t format) {
+  if (format > format_)
+    impl_->store_.put(state::Key::global(kFormatTable), encode(format_ = format));
+}
 
 uint64_t Inventory::skip_to(UnixMs time, uint8_t format) { return impl_->skip_to(time, format); }
 bool Inventory::has_live_holds() { return impl_->events_.has_live_holds(); }

@@ -28,6 +28,10 @@ class Inventory {
   // Expires the holds that are due. Comes before each entry's requests, whose stamps have this
   // time. A time before the last moves the live holds back with it, and it returns by how much.
   uint64_t advance(UnixMs time);
+  // The format of the log so far. It is stored, so that an earlier release's tools refuse the
+  // state.
+  void raise_format(uint8_t format);
+  [[nodiscard]] uint8_t format() const { return format_; }
   // Comes before advance if the time since the last entry is to age no hold. It moves the live
   // holds forward, and returns by how much.
   uint64_t skip_to(UnixMs time, uint8_t format = kLogFormat);
@@ -98,6 +102,7 @@ class Inventory {
 
  private:
   class Impl;
+  uint8_t format_;
   std::unique_ptr<Impl> impl_;
 };
 

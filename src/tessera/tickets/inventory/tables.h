@@ -9,11 +9,11 @@
 namespace tessera::inventory {
 
 // Covers every table below. What earlier formats wrote is read as it is.
-constexpr uint8_t kFormatVersion = 3;
+constexpr uint8_t kFormatVersion = 4;
 
 enum Tables : state::Table {
   // Global.
-  kFormatTable = 0,     // -> kFormatVersion
+  kFormatTable = 0,     // -> the log's format, up to kFormatVersion
   kEventsTable = 1,     // event ID -> its Presence
   kCatalogueTable = 2,  // event ID -> its entry in the catalogue
   kGroupTable = 7,      // -> the log time, and what restores have left

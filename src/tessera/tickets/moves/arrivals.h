@@ -24,6 +24,11 @@ class Arrivals {
   api::StepTaken take(const Cancel& step, Stamp stamp);
   api::StepTaken take(const CancelIfIdle& step, Stamp stamp);
   api::StepTaken take(const Inquire& step, Stamp stamp);
+  // For a step from a group in another format, whose stored values may mean something else here.
+  api::StepTaken refuse_format(const Attempt& attempt) {
+    strays_ = true;
+    return refuse(attempt, api::MoveProblem::kFormats);
+  }
 
   void on_checkpoint() {
     unsaved_.clear();

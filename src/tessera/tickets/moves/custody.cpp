@@ -170,6 +170,10 @@ Result Custody::run(const api::MoveStep& command, Stamp stamp) {
         if constexpr (api::OneOf<T, Claim, Freeze, Undo, Leave>) {
           return departures_.take(typed, stamp);
         } else if constexpr (api::OneOf<T, Open, Piece, Cancel, CancelIfIdle, Inquire>) {
+          if (api::OneOf<T, Open, Piece> &&
+              command.format != format_in_step(holdings_.residences.format())) {
+            return arrivals_.refuse_format(typed.attempt);
+          }
           return arrivals_.take(typed, stamp);
         } else if constexpr (std::same_as<T, NoteHomes>) {
           for (const auto [event, epoch] : typed.homes) {
@@ -279,6 +283,7 @@ Agenda Custody::agenda() const {
                 .may_close = estate_.may_close(),
                 .arrivals = residences.own().arrivals,
                 .groups = residences.own().groups};
+  agenda.format = format_in_step(holdings_.inventory.format());
   for (const api::EventId event : residences.in_transit()) {
     const Residence known = residences.get(event);
     const GroupId source = known.stay == Stay::kArriving ? known.peer : group_;

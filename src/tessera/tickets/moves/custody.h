@@ -26,6 +26,7 @@ struct Agenda {
   bool may_close = false;
   uint64_t arrivals = 0;
   std::vector<api::GroupNames> groups;  // Each that it has dealt with.
+  uint8_t format = 0;                   // As in api::MoveStep.
 };
 
 // The part of a group's replicated state that knows which events it has. docs/moves.md has the

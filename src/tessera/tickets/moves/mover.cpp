@@ -114,6 +114,12 @@ void Mover::visit() {
 
 void Mover::follow(Visit& visit) {
   visiting_ = false;
+  for (const auto& [event, job] : jobs_) {
+    // The group has switched, and the rest of the copy would not match its beginning.
+    if (visit.agenda.format != agenda_.format && std::exchange(job->shipment, nullptr)) {
+      job->failure = MoveProblem::kFormats;
+    }
+  }
   for (Visit::Wanted& wanted : visit.rounds) {
     const Job& job = *jobs_.at(wanted.attempt.event);
     if (job.shipment) job.shipment->take(std::move(wanted.round), now_);
@@ -269,7 +275,7 @@ void Mover::send_off(const std::shared_ptr<Job>& job, size_t& under_way) {
   if (job->failure != MoveProblem::kNone) return run(errand, group_, Undo{attempt, job->failure});
   if (residence.mover == name_) {
     job->shipped = true;
-    job->shipment = std::make_shared<Shipment>(ports_, limits_, agenda_.pass,
+    job->shipment = std::make_shared<Shipment>(ports_, limits_, agenda_.pass, agenda_.format,
                                                Open{attempt, names_of(group_), agenda_.time},
                                                target, job->claimed, now_);
   } else if (api::GroupNames names = names_of(target); names.replicas.empty()) {

@@ -26,11 +26,12 @@ constexpr size_t kLeastReplayWorkPerS = 16 * kMiB;
 
 }  // namespace
 
-Shipment::Shipment(MoverPorts& ports, const MoveLimits& limits, Uid pass, Open open, GroupId target,
-                   Instant claimed, Instant now)
+Shipment::Shipment(MoverPorts& ports, const MoveLimits& limits, Uid pass, uint8_t format, Open open,
+                   GroupId target, Instant claimed, Instant now)
     : ports_(ports),
       limits_(limits),
       pass_(pass),
+      format_(format),
       attempt_(open.attempt),
       target_(target),
       source_{open.source},
@@ -49,6 +50,7 @@ void Shipment::post(int64_t number, GroupId to, const Step& step, Instant now) {
 void Shipment::send(int64_t number, Letter& letter) {
   letter.due = kNever;
   api::MoveStep step{pass_, letter.step, number >= 0 && number < bulk_pieces_};
+  step.format = format_;
   // A target that refuses the attempt sends callers here too.
   if (number == kOpen) step.groups = source_;
   ports_.send(letter.to, std::move(step), kCallTimeout,

@@ -23,8 +23,8 @@ constexpr Duration kBurst = 2ms;
 class Shipment : public std::enable_shared_from_this<Shipment> {
  public:
   // It sends Open at its first poll. The attempt's Claim was sent at `claimed`.
-  Shipment(MoverPorts& ports, const MoveLimits& limits, Uid pass, Open open, GroupId target,
-           Instant claimed, Instant now);
+  Shipment(MoverPorts& ports, const MoveLimits& limits, Uid pass, uint8_t format, Open open,
+           GroupId target, Instant claimed, Instant now);
 
   // When it next needs a round, or kNever.
   [[nodiscard]] Instant round_due() const;
@@ -65,6 +65,7 @@ class Shipment : public std::enable_shared_from_this<Shipment> {
   MoverPorts& ports_;
   const MoveLimits& limits_;
   Uid pass_;
+  uint8_t format_;
   Attempt attempt_;
   GroupId target_;
   std::vector<api::GroupNames> source_;

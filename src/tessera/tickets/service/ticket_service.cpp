@@ -1,6 +1,7 @@
 #include "tessera/tickets/service/ticket_service.h"
 
 #include "tessera/base/codec.h"
+#include "tessera/compat/api/previous_commands.h"
 #include "tessera/tickets/api/result.h"
 #include "tessera/tickets/inventory/catalogue.h"
 #include "tessera/tickets/inventory/inventory.h"
@@ -48,6 +49,13 @@ struct TicketService::Parts {
     if (Reader(meta).get(index, term, time)) inventory.assume_time(time);
   }
 
+  // It lasts until the next call.
+  const Request& as_read(const Request& logged) {
+    if (logged.format < kLogFormat) [[unlikely]]
+      return before_switch = api::previous::as_read(logged);
+    return logged;
+  }
+
   state::Store store;
   inventory::Inventory inventory;
   results::Results results;
@@ -59,6 +67,7 @@ struct TicketService::Parts {
   bool catalogue_has_payloads = true;  // In the log. A rename leaves one there.
   uint64_t shreddings = 0;
   Bytes result;  // Kept for its memory.
+  Request before_switch;
   Index index{};
   api::EventId written = api::kCatalogue;  // By this entry's last write.
 };
@@ -79,6 +88,7 @@ void TicketService::begin_entry(const EntryStart& entry) {
   parts_->written = api::kCatalogue;
   if (index == Index{1}) [[unlikely]]
     parts_->custody.on_founded(format);
+  parts_->inventory.raise_format(entry.format);
   parts_->custody.pass_time(entry);
   parts_->results.begin_entry(time);
 }
@@ -89,8 +99,9 @@ void TicketService::expect(std::span<const Request> requests) {
   parts_->custody.count(requests);
 }
 
-void TicketService::write(const Request& request, Stamp stamp, AnswerSink& sink) {
+void TicketService::write(const Request& logged, Stamp stamp, AnswerSink& sink) {
   Parts& parts = *parts_;
+  const Request& request = parts.as_read(logged);
   parts.result.clear();
   parts.written = request.scope;
   stamp.position += parts.inventory.position_lead();
@@ -123,7 +134,7 @@ void TicketService::write(const Request& request, Stamp stamp, AnswerSink& sink)
     return sink.answer(stamp, encode(parts.custody.write(request, stamp)));
 
   bool sold = false;
-  parts.results.apply(request, stamp, sink, [&] {
+  parts.results.apply(logged, stamp, sink, [&] {
     if (parts.custody.bars(request)) [[unlikely]] {
       parts.result = encode(api::Result{api::Status::kGroupClosed});
     } else if (moves::Custody::claims(request)) [[unlikely]] {
@@ -149,7 +160,8 @@ void TicketService::write(const Request& request, Stamp stamp, AnswerSink& sink)
   }
 }
 
-void TicketService::read(const Request& request, Stamp stamp, AnswerSink& sink) {
+void TicketService::read(const Request& logged, Stamp stamp, AnswerSink& sink) {
+  const Request& request = parts_->as_read(logged);
   moves::Custody& custody = parts_->custody;
   // A backup finds the log's own index by a read of the group.
   if (!api::is_group_scope(request.scope)) stamp.position += parts_->inventory.position_lead();

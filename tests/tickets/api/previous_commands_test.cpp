@@ -1,0 +1,33 @@
+#include "tessera/compat/api/previous_commands.h"
+
+#include <gtest/gtest.h>
+
+#include "tessera/tickets/api/command.h"
+
+namespace tessera::api {
+namespace {
+
+TEST(PreviousRelease, HasTheLastFieldOfEachOfItsCommands) {
+  for (const Command& command : std::vector<Command>{
+           HoldSeats{.channel = "c"}, HoldBest{.channel = "c"}, HoldStanding{.channel = "c"},
+           ReadSeatMap{"c"}, ReadManifest{Revision{}}, Block{.even_taken = true},
+           Unblock{.pools = {1}}, Archive{.discard_payloads = true}, ExportOrders{.seen = 1},
+           Amend{.decimals = 2}, ReserveEvent{.digest = digest_of({})}, MoveEvent{.pin = true},
+           AvoidGroups{.surveyed = 1}, MoveStep{.groups = {{1}}}, WriteOffGroup{}}) {
+    Bytes bytes = encode(command);
+    EXPECT_FALSE(previous::lacks(bytes)) << name_of(command);
+    // One more field, or the next command.
+    ++bytes[std::holds_alternative<WriteOffGroup>(command) ? 0 : 1];
+    EXPECT_TRUE(previous::lacks(bytes)) << name_of(command);
+  }
+}
+
+TEST(PreviousRelease, ReadsOnlyTheTagOfACommandWithANewField) {
+  const Bytes bytes = encode(Command{MoveStep{.format = kLogFormat}});
+  const ByteView read = previous::as_read({.command = bytes}).command;
+  EXPECT_EQ(tag_of(read), tag_of(bytes));
+  EXPECT_FALSE(decode<Command>(read));
+}
+
+}  // namespace
+}  // namespace tessera::api
