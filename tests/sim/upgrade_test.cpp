@@ -1,4 +1,5 @@
 // The switch from the previous release's format, and the races around it.
+#include "sim/cluster/move_seed.h"
 #include "sim/scenario.h"
 
 namespace tessera::sim {
@@ -8,10 +9,17 @@ class Upgrade : public Scenario {
  protected:
   void SetUp() override {
     setup.format = kPreviousFormat;
+    setup.settings.retained_bytes = 8 * kKiB;
     start();
     load(300);
   }
 
+  void checkpoint_all() {
+    wait(300ms);
+    for (const ReplicaId id : world->all())
+      node(id).tell([](auto& replica) { replica.checkpoint([] {}); });
+    wait(300ms);
+  }
   bool all_have(uint8_t replica::Report::*field, uint8_t format) {
     return std::ranges::all_of(world->all(),
                                [&](ReplicaId id) { return report(id).*field == format; });
@@ -28,9 +36,10 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Upgrade, kScriptSeeds);
 TEST_P(Upgrade, NeitherRestartsNorAWipedReplicaChangeTheFormat) {
   for (const uint8_t format : {kPreviousFormat, kLogFormat}) {
     if (format == kLogFormat) world->switch_format();
+    checkpoint_all();
     node(b).wipe();
     node(b).start();
-    wait(11s);  // Past a checkpoint.
+    await_all_ready();
     for (const ReplicaId id : world->all()) node(id).cut_power();
     world->heal();
     await_all_ready();
@@ -49,6 +58,68 @@ TEST_P(Upgrade, TheSwitchWaitsForAMemberThatIsDown) {
   node(e).start();
   await_all_switched();
   EXPECT_TRUE(reached("format switched"));
+}
+
+TEST_P(Upgrade, AMemberThatGoesBackJustAsTheSwitchIsAskedForHoldsItUpAndStillCounts) {
+  node(a).tell(&replica::Replica::pledge);
+  node(e).install(kPreviousFormat);
+  wait(1s);
+  EXPECT_TRUE(all_have(&replica::Report::format, kPreviousFormat));
+  for (const ReplicaId id : {a, b}) node(id).kill();
+  world->expect_progress();
+  node(e).install(kLogFormat);
+  world->heal();
+  await_all_switched();
+}
+
+TEST_P(Upgrade, ASwitchThatWasNeverCommittedIsTruncated) {
+  world->fabric().set_filter([&](const Packet& packet, Address /*to*/) {
+    return reached("format switched") && packet.from.ip == node(a).ip();
+  });
+  node(a).tell(&replica::Replica::pledge);
+  until("the leader's switch", [] { return reached("format switched"); });
+  world->isolate(a);
+  world->fabric().set_filter({});
+  node(e).wipe();
+  node(e).install(kPreviousFormat);
+  node(e).start();
+  world->expect_progress();
+  world->heal();
+  await_all_ready();
+  steer_to(a);
+  world->expect_progress();
+  EXPECT_TRUE(all_have(&replica::Report::format, kPreviousFormat));
+  node(e).install(kLogFormat);
+  await_all_switched();
+}
+
+TEST_P(Upgrade, ThePreviousReleaseOnAnEmptyDiskGetsNothingAfterTheSwitch) {
+  world->switch_format();
+  checkpoint_all();
+  node(e).wipe();
+  node(e).install(kPreviousFormat);
+  node(e).start();
+  wait(1s);
+  EXPECT_EQ(report(e).last, Index{});
+  EXPECT_EQ(report(a).membership.since, Index{});
+  world->expect_progress();
+  node(e).install(kLogFormat);
+  await_all_switched();
+  EXPECT_GT(report(e).counters.snapshots_installed, 0);
+}
+
+TEST(UpgradeSeeds, PassWithMixedReleases) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    const Hardship hardship{
+        .slow_snapshots = seed % 4 == 1 ? 5s : 0s, .rollbacks = seed % 4 == 0, .upgrade = true};
+    EXPECT_EQ(run_seed(seed, 0, hardship).violation, std::nullopt) << "seed " << seed;
+  }
+}
+
+TEST(UpgradeSeeds, PassWhileEventsMove) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    EXPECT_EQ(run_move_seed(seed, 0, Plot::kUpgrade).violation, std::nullopt) << "seed " << seed;
+  }
 }
 
 }  // namespace

@@ -79,6 +79,7 @@ api::Command Audience::draw_command(api::EventId event) {
     case 3:
       return api::Amend{.hold_ms = random_.between(100, 2000), .prices = {{0, random_.below(99)}}};
     case 4:
+      if (!shape_.adds_seats) return api::Unblock{seats};
       return api::AddSeats{api::pack(api::grid_manifest(random_.between(4, 6), 6, 12, 30))};
     case 5:
       return api::SetAside{"fans", seats};

@@ -15,6 +15,7 @@ class Audience {
     Duration patience = 1s;
     Duration hold_time = 1s;
     GroupId groups_in_old_file = 1;  // Some callers know no others. Events are created in these.
+    bool adds_seats = true;          // A group refuses that until it has switched.
   };
 
   Audience(Cluster& cluster, const Shape& shape);

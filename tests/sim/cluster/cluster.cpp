@@ -111,7 +111,8 @@ void Cluster::watch_freezes(Group& group, const std::set<api::EventId>& selling,
   }
   for (const api::EventId event : selling) {
     const auto stopped = stopped_.extract(event);
-    if (!stopped) continue;
+    // Before the switch a freeze ages holds like any other time.
+    if (!stopped || holdings.inventory.format() < kLogFormat) continue;
     const auto [source, from] = stopped.mapped();
     Stamp to = stamp_of(event);
     if (source != &group) to.time = std::max(to.time, from.time);

@@ -52,8 +52,12 @@ class Story {
  public:
   // Braces, so that the draws have an order.
   Story(Random& random, int verbosity, Plot plot)
-      : cluster_{random.next(), verbosity, draw_move_settings(random), draw_groups(random, plot),
-                 random.one_of<size_t>({3, 3, 3, 3, 5})},
+      : cluster_{random.next(),
+                 verbosity,
+                 draw_move_settings(random),
+                 draw_groups(random, plot),
+                 random.one_of<size_t>({3, 3, 3, 3, 5}),
+                 plot == Plot::kUpgrade ? kPreviousFormat : kLogFormat},
         random_(cluster_.random()),
         chief_(cluster_, Cluster::kFirstClientIp, KeyKind::kOperator, cluster_.size()),
         // Sometimes the last group has just joined.
@@ -64,7 +68,8 @@ class Story {
                              .most_payload_bytes = random_.one_of({size_t{64}, kKiB}),
                              .patience = random_.one_of<Duration>({400ms, 2s, 1h}),
                              .hold_time = random_.one_of({200ms, 2000ms}),
-                             .groups_in_old_file = old_groups_}),
+                             .groups_in_old_file = old_groups_,
+                             .adds_seats = plot != Plot::kUpgrade}),
         movers_{cluster_,
                 chief_,
                 draw_limits(random_),
@@ -78,6 +83,7 @@ class Story {
     open();
     stir();
     for (const GroupId id : away_) bring_in(id);
+    if (plot_ == Plot::kUpgrade) plan_switches();
     plot_ == Plot::kTour ? tour() : rage();
     settle();
     return {std::nullopt, audience_.history().size(), cluster_.fabric().fingerprint()};
@@ -178,6 +184,17 @@ class Story {
           if (result == api::Result{api::Status::kOk})
             switch_off(id, random_.one_of({api::GroupState::kOpen, api::GroupState::kRetired}));
         });
+  }
+
+  void plan_switches() {
+    for (const GroupId id : cluster_.running()) {
+      cluster_.repeat(10ms, [this, id, due = cluster_.now() + random_.between(0ms, 2s)] {
+        Node* leader = cluster_.group(id).leader();
+        if (cluster_.now() < due || leader == nullptr) return true;
+        leader->tell(&replica::Replica::pledge);
+        return leader->report().format < kLogFormat;
+      });
+    }
   }
 
   void rage() {

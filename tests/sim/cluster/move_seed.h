@@ -14,6 +14,8 @@ enum class Plot : uint8_t {
   kNewcomers,
   // As kBustle, but all clocks step, and groups are out for seconds.
   kClocks,
+  // As kBustle, but the groups begin in the previous format, and each switches at its own time.
+  kUpgrade,
 };
 
 // Draws a cluster, a sale, moves, backups and faults from the seed, and checks all that happens.

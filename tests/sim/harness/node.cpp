@@ -75,8 +75,16 @@ class Node::Server final : private Observer {
 
   Instant end_turn() {
     const Instant next = replica.poll();
+    check_format();
     log.flush();
     return bodies_.empty() ? next : around_.scheduler.now();
+  }
+
+  void check_format() {
+    const CheckpointMeta& applied = replica.history();
+    require(applied.format <= directory_->pledged(),
+            "format: replica {} applies one that it has not pledged", life_.id);
+    around_.oracle.reached_format(applied.index, applied.format);
   }
 
   void receive(const PacketPtr& packet) {
@@ -131,6 +139,7 @@ class Node::Server final : private Observer {
   }
 
   void pledge_wanted() override {
+    if (node_.release_ < kLogFormat) return;
     process.after(1ms + 2 * node_.paces_.most_sync, [this] {
       try {
         directory_->pledge();
@@ -212,6 +221,7 @@ void Node::boot(std::string rejoin_reason) {
                                          .log_bytes = surroundings_.settings.log_bytes,
                                          .random = [&] { return scheduler.random().next(); },
                                          .memory = memory_});
+    release_ = std::max(release_, directory->pledged());
     for (;;) {
       if (!rejoin_reason.empty()) directory->rejoin(std::exchange(rejoin_reason, {}));
       if (directory->incarnation() != incarnation_) {
@@ -279,6 +289,14 @@ void Node::vouch() {
   kill();
   surroundings_.scheduler.trace(1, "r{} is vouched for", id_);
   vouched_ = proven_ = true;
+}
+
+void Node::install(uint8_t release) {
+  if (std::exchange(release_, release) == release) return;
+  surroundings_.scheduler.trace(1, "r{} gets the release of format {}", id_, release);
+  if (!up() || server_->exiting()) return;
+  kill();
+  start();
 }
 
 void Node::pause() {

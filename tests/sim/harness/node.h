@@ -55,6 +55,10 @@ class Node {
   void reboot();
   // Kills it, and gives its next start the operator's word.
   void vouch();
+  // Gives it the release whose newest format this is, and restarts it if it ran another. The
+  // previous release is this code, but it never pledges. If it refuses the files, this one is put
+  // back.
+  void install(uint8_t release);
   void pause();
   void resume();
 
@@ -126,6 +130,7 @@ class Node {
   Duration start_time_{};
   std::unique_ptr<Process> starting_;
   uint64_t starts_ = 0;
+  uint8_t release_ = kLogFormat;
   bool lost_ = true;
   bool proven_ = true;
   bool vouched_ = false;

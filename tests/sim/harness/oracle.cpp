@@ -146,6 +146,16 @@ void Oracle::reached_state(Index index, Checksum state) {
   first = state;
 }
 
+void Oracle::reached_format(Index index, uint8_t format) {
+  if (format < kLogFormat) {
+    last_unswitched_ = std::max(last_unswitched_, index);
+  } else {
+    first_switched_ = std::min(first_switched_, index);
+  }
+  require(last_unswitched_ < first_switched_ || divergence_, "format: it falls again by {}",
+          number(last_unswitched_));
+}
+
 // The places that by `when` had the entry and the payload in their log, or behind a checkpoint.
 size_t Oracle::holders(Index index, Digest payload, Instant when) const {
   const Slot& slot = slots_.at(index);

@@ -44,6 +44,7 @@ class Oracle {
   void applied_entry(Life life, Index index, UnixMs time);
   void applied_write(const Request& request, Stamp stamp, const Answer& answer);
   void reached_state(Index index, Checksum state);
+  void reached_format(Index index, uint8_t format);
 
   // The last datagram of the answer left its replica at `replied`.
   void answered(const Attempt& attempt, Instant replied);
@@ -101,6 +102,8 @@ class Oracle {
   RecordReader records_;
   std::function<void(ReplicaId)> watcher_ = [](ReplicaId /*id*/) {};
   Index applied_{};
+  Index last_unswitched_{};
+  Index first_switched_{UINT64_MAX};
   bool divergence_ = false;
   UnixMs clock_error_ms_ = 0;
 };

@@ -4,6 +4,7 @@
 #include "sim/harness/nemesis.h"
 #include "sim/harness/tally.h"
 #include "sim/harness/tickets.h"
+#include "sim/harness/upgrader.h"
 #include "sim/harness/violation.h"
 #include "tessera/replication/wire/limits.h"
 
@@ -131,6 +132,8 @@ void play(World& world, Random& random, const Hardship& hardship) {
   trace_plan(world, load);
   world.clients().set_load(load);
   world.run_for(random.between(0ms, 700ms));
+  std::optional<Upgrader> upgrader;
+  if (hardship.upgrade) upgrader.emplace(world);
   if (hardship.slow_snapshots > 0us) strand_replicas(world, random);
 
   Nemesis nemesis(world, hardship.rollbacks);
@@ -139,6 +142,7 @@ void play(World& world, Random& random, const Hardship& hardship) {
     rage_at_clocks(world, nemesis);
   }
   nemesis.rage(random.between(1s, 4s));
+  if (upgrader) upgrader->finish();
   world.clients().set_load({});
   world.fabric().widen_all();
   if (random.chance(0.5)) {
@@ -147,6 +151,10 @@ void play(World& world, Random& random, const Hardship& hardship) {
     world.heal();
   }
   world.expect_progress();
+  if (upgrader) {
+    world.heal();
+    world.switch_format();
+  }
   world.settle();
 }
 
@@ -164,6 +172,7 @@ Outcome run_seed(uint64_t seed, int verbosity, const Hardship& hardship) {
     setup.settings.retained_bytes = 8 * kKiB;
     setup.settings.log_bytes = 16 * kMiB;  // A hollow replica cannot trim.
   }
+  if (hardship.upgrade) setup.format = kPreviousFormat;
   if (hardship.relays) setup.settings.bodies_per_s = 20;
   try {
     World world(setup, draw_workload(random, hardship.clocks));

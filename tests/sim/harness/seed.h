@@ -22,6 +22,7 @@ struct Hardship {
   bool relays = false;        // So few bodies are allowed that even a few clients are relayed.
   bool rollbacks = false;     // Machines are rolled back, mark and all. Not on narrow links.
   bool clocks = false;        // All clocks step, and the whole group is out for seconds.
+  bool upgrade = false;  // The group begins in the previous format, and mixes the two releases.
 };
 
 // Draws settings, weather, load and faults from the seed, and checks all that happens.

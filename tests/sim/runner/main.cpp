@@ -26,6 +26,7 @@ struct Options {
   bool relays = false;
   bool rollbacks = false;
   bool clocks = false;
+  bool upgrade = false;
   bool moves = false;
   Plot plot = Plot::kBustle;
   bool marks = false;
@@ -57,7 +58,8 @@ void work(const Options& options, Totals& totals) {
                           options.slow_snapshots_ms * 1ms,
                           options.relays,
                           options.rollbacks,
-                          options.clocks};
+                          options.clocks,
+                          options.upgrade};
   for (uint64_t offset = totals.taken++; offset < options.count; offset = totals.taken++) {
     const uint64_t seed = options.first + offset;
     last_words = fmt::format("seed {}: crashed\n", seed);
@@ -109,6 +111,7 @@ int main(int argc, char** argv) {
   app.add_option("--slow-snapshots", options.slow_snapshots_ms, "Each takes this many ms");
   app.add_flag("--relays", options.relays, "Even a few clients send through relays");
   app.add_flag("--rollbacks", options.rollbacks, "Machines are rebooted, and rolled back");
+  app.add_flag("--upgrade", options.upgrade, "Two releases are mixed, and the format is switched");
   app.add_flag("--clocks", options.clocks, "All clocks step, and whole groups are out for seconds");
   app.add_flag("--moves", options.moves, "Several groups, with events moving between them");
   using tessera::sim::Plot;
@@ -123,5 +126,6 @@ int main(int argc, char** argv) {
   app.add_option("--plant", options.bug, "Plant this bug");
   CLI11_PARSE(app, argc, argv);
   if (options.clocks) options.plot = Plot::kClocks;
+  if (options.upgrade) options.plot = Plot::kUpgrade;
   return tessera::sim::run(options);
 }

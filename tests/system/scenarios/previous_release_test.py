@@ -64,11 +64,12 @@ class Sale:
     def __init__(self, cluster):
         self.cluster = cluster
         self.web = cluster.gateway(program=OLD)
-        assert self.web("POST", "/v1/imports?name=gala", venue(300), "gala")[0] in (200, 201)
+        assert self.web("POST", "/v1/imports?name=gala", venue(299), "gala")[0] in (200, 201)
         Path("load.toml").write_text(WORKLOAD)
         self.over = threading.Event()
         self.rounds = []
         self.calls = []
+        self.post("imports", venue(300))
         pool = ThreadPoolExecutor(3)
         self.work = [pool.submit(self.bench, "library", "--set", "moves_per_s=1"),
                      pool.submit(self.bench, "http", "--gateway", "http://127.0.0.1:8080"),
@@ -162,13 +163,15 @@ def mix_the_releases(cluster, sale):
     restart(cluster, 0, OLD)
 
 
-def expect_the_previous_rules(cluster, web):
+def expect_the_previous_rules(cluster, sale, web):
     refused = cluster("upgrade", "finish", check=False)
     assert refused.returncode == 1 and "replica 4 of group 1 still runs 0.2.0" in refused.stderr
     assert "replica 0 of group 0 still runs 0.2.0" in cluster("status").stdout
     status, problem = web("POST", "/v1/events/gala/imports", venue(301), "too-early")
     assert (status, problem["outcome"]) == (400, "not_done"), problem
     assert "tessera upgrade finish" in problem["detail"], problem
+    addition, answer = sale.calls[0]
+    assert answer.items() <= web(*addition)[1].items()
     cluster.sell("gala", 1_000_000)
     cluster("backup", "before")
     tessera("verify-backup", "before", program=OLD)
@@ -196,7 +199,7 @@ def expect_no_way_back(cluster):
 
 def test_it_is_upgraded_while_it_sells():
     groups = [word for group in GROUPS for word in ("--group", addresses(group, 5))]
-    tessera("init", "cluster", *groups, *settings(retained_bytes=256 << 10), program=OLD)
+    tessera("init", "cluster", *groups, *settings(retained_bytes=1 << 20), program=OLD)
     cluster = Cluster()
     for place in itertools.product(GROUPS, range(5)):
         cluster.start(*place, program=OLD)
@@ -206,7 +209,7 @@ def test_it_is_upgraded_while_it_sells():
 
     mix_the_releases(cluster, sale)
     web = cluster.gateway(port=8081)
-    expect_the_previous_rules(cluster, web)
+    expect_the_previous_rules(cluster, sale, web)
     sale.expect_agreement()
 
     for replica in (0, 4):
