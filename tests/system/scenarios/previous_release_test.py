@@ -205,7 +205,8 @@ def test_it_is_upgraded_while_it_sells():
         cluster.start(*place, program=OLD)
     cluster.wait_ready()
     sale = Sale(cluster)
-    sale.expect_agreement()
+    # Only after one does a wiped replica need a snapshot.
+    eventually(lambda: all(one["checkpoints"] for one in cluster.status()), "checkpoints")
 
     mix_the_releases(cluster, sale)
     web = cluster.gateway(port=8081)
