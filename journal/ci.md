@@ -20,3 +20,60 @@ start. Several of those frames have no symbol, so it cannot be narrowed by funct
 **A bare system.** In a minimal Debian 12 with only `make`, on 2 cores and with no compiler cache,
 `make demo` took 537 s and `make tests` another 528 s. The largest process took 577 MiB. The 577
 tests then took 582 s, and their largest process 1.8 GiB.
+
+## From 50 minutes towards 25
+
+**Problem.** By 620845a a cold run took 46 to 55 minutes on 32 cores. The stages ran in turn, each
+ended on a few long jobs, and cluster tests ran two at a time. The limit is 30 minutes, with no test
+left out or loosened. The figures below were taken piece by piece, with every core busy.
+
+| Work | Processor minutes before | After |
+|---|---|---|
+| The plain build | 70 | 31 by units alone |
+| The ASan build | not measured | 71 |
+| The TSan build | not measured | 33 |
+| The previous release | none | about 30 |
+| clang-tidy's pattern checks | about 100 | 20 |
+| Its analyser | 120 to 190, by two samples | the same |
+| The simulator's tests | 30 | the same |
+| Those that ASan runs | about 125: 20, times the 6 of three samples | the same |
+
+That is about 500 minutes, or 16 on 32 cores. Cluster tests are different: they mostly wait.
+
+| Tests, run one after another | Seconds | Cores used | Cores claimed |
+|---|---|---|---|
+| 108 under load (`faults`, `hosts`, `bench`) | 468 | 1.0 | 8 |
+| 50 of those under TSan | 324 | 3.1, and at most 4.8 | 8 |
+| 128 scenarios | 572 | 0.2 | 2 |
+| 4 in a browser | 310, and 116 for the longest | 1.0 | 2 |
+
+**Units.** A dozen private names clashed. The simulator replaces `check_failed` by linking its own
+first, which works only while that function has an object to itself, so its file stays out of the unit.
+The codecs of `Command` and `Result` are now compiled once, and ten modules without hooks have no
+hooked twin, which saves about two minutes of each build. We had expected much of the codecs, but
+after units they were 4% of all object code. Under ASan the inventory's unit took 334 s and 2.5 GB,
+because `[[gnu::flatten]]` inlines a whole codec with every check. Without that it takes 144 s.
+
+**The lint.** The analyser looks only at the file that it is given, and so do the checks for unused
+declarations, so those still read each file alone. To see that nothing is lost, we planted the same
+mistakes in a module, a test, an example and two files that are in no unit, and one in a
+header. The old way and the new gave the same 287 findings, of 56 checks.
+
+**The schedule.** Three ways were weighed, by sums from the tables above.
+
+| Way | Minutes | Verdict |
+|---|---|---|
+| Three sets of eight cores for clusters, and one for the rest | about 30 | A set is mostly idle, and nobody else may use it |
+| All computing first, then all clusters | about 30 | The same waste, in time and not in space |
+| Computing at idle priority, beside the plain and ASan clusters | about 24 | Chosen |
+
+TSan's tests and those that allow no shed call have failed beside other work before, so they keep the
+whole machine. All builds end, and their files are synced, before any cluster starts. CTest now hands
+out 32 cores and not 16.
+
+**A trap.** The replicas of `sale_cli`, `moves` and `backup` warm 1.8 GB of heap each. With twice the
+slots, eleven such tests at once could have asked for 99 GB. They now take turns.
+
+**What did not help.** Huge pages for clang-tidy's heap: 7.9 s against 7.6. Keeping no stack for each
+allocation under ASan: 55 s against 51, for three of the simulator's tests. Two CTests that start at
+once in a new build folder broke each other's lists of tests, so each build now writes those first.
