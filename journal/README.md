@@ -13,6 +13,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | Which replicas keep a payload | [late-keepers](late-keepers.md) |
 | When a client sends a body | [batching](batching.md) |
 | Which digests decide identity | [digests](digests.md) |
+| How to tell a restored or cloned process from its original | [copies-of-a-process](copies-of-a-process.md), [the bug](bugs/restored-gateway-gets-anothers-hold.md) |
 | How to compress payloads | [payload-compression](payload-compression.md) |
 | Whom to ask for a lost body | [repair-source](repair-source.md) |
 | How to mend a loss without a round trip | [parity](parity.md) |

@@ -3,13 +3,14 @@
 import os
 import signal
 import socket
+import ssl
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import scenario
 from rig import Cluster
-from scenario import eventually, promise
+from scenario import eventually, promise, system
 
 CHUNK = 1 << 20
 
@@ -87,6 +88,31 @@ def test_a_restored_gateway_repeats_no_nonce_and_gives_each_caller_its_own_answe
     promise(len(set(holds)) == len(holds), f"two callers got one hold: {holds}")
     assert len(seals) >= len(holds)
     promise(len(set(seals.values())) == len(seals), "one key and nonce sealed two messages")
+
+
+def server_random(port):
+    """Of a TLS handshake's second message."""
+    hello = ssl.MemoryBIO()
+    with suppress(ssl.SSLWantReadError):
+        ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), hello).do_handshake()
+    with suppress(ConnectionRefusedError), socket.create_connection(("127.0.0.1", port)) as link:
+        link.sendall(hello.read())
+        return link.recv(43, socket.MSG_WAITALL)[11:]
+
+
+def test_a_restored_gateway_draws_new_tls_secrets():
+    cluster = Cluster.up(1, 1)
+    system("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=gateway",
+           "-keyout", "key.pem", "-out", "cert.pem")
+    gateway = cluster.spawn("gateway", "gateway", "--config", cluster.file, "--port", 8443,
+                            "--threads", 1, "--tls-cert", "cert.pem", "--tls-key", "key.pem")
+    eventually(lambda: server_random(8443), "the gateway")
+    snapshot = Snapshot(gateway)
+    first = server_random(8443)
+    snapshot.restore()
+    second = server_random(8443)
+    assert first and second
+    promise(first != second, "two handshakes had the same random bytes")
 
 
 scenario.main()
