@@ -1,6 +1,7 @@
 """Restored clusters, and spares that idle beside another copy of their backup."""
 
 import shutil
+import time
 from pathlib import Path
 
 import scenario
@@ -63,6 +64,22 @@ def test_an_event_that_is_created_again_shares_no_number_with_the_lost_one():
     restored("event", "create", "gala", "--grid", "1x1x9", "--group", 1)
     restored.sell("gala", 2)
     promise(restored("refund", "gala", lost, check=False).returncode != 0, "a stranger's refund")
+
+
+def test_a_hold_keeps_the_time_that_it_had_left_in_the_backup():
+    cluster = Cluster.up(replicas=1)
+    cluster("event", "create", "gala", "--grid", "1x1x9")
+    held = cluster.json("hold", "gala", "--buyer", 1, "--best", 1)
+    cluster("backup", "saved")
+    cluster.stop()
+    time.sleep(6)
+    restored = restore("restored", 1, site=2)
+    restored.start_all()
+    shown = restored.json("show-hold", "gala", held["hold"])
+    promise(shown["expires_at"] > held["expires_at"], "the hold aged in the backup")
+    # The lost cluster would have given this cursor to its next change.
+    status, _ = restored.gateway()("GET", "/v1/events/gala/changes?after=2")[:2]
+    promise(status == 410, "a lost cursor was given out again")
 
 
 def test_a_revision_is_not_given_out_again():

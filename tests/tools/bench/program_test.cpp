@@ -113,6 +113,15 @@ TEST_F(Program, StrikesWithEveryActionAndStillPasses) {
   EXPECT_EQ(number("/check/replicas_compared"), 5);
 }
 
+TEST_F(Program, ChecksShortHoldsAcrossMovesAndAnOutage) {
+  const Ran ran = bench(R"(--groups 2 --setting log_bytes=16777216 --set duration_s=10 \
+      --set moves_per_s=10 --set inventory.hold_ttl_s=0.5 --set 'fault=[
+      {at_s=1.5, for_s=5.5, action="restart_group", group=1}]')");
+  ASSERT_EQ(ran.code, 0) << ran.output;
+  EXPECT_GT(number("/longest_silence_ms"), 5000);
+  EXPECT_GT(number("/moves/2/bytes"), 0);
+}
+
 TEST_F(Program, SharesMergeAndOneClusterTakesSeveralRuns) {
   const std::string config = start_cluster();
   cluster::PortLeases ports;
