@@ -22,28 +22,30 @@ UnixMs Holds::first_deadline(const Hold& hold) const {
 Slot Holds::next_due() const {
   const Slot queued = queue_.empty() ? kNoSlot : queue_.front();
   if (extended_due_.empty()) return queued;
-  const std::pair<Due, HoldNumber> extended = *extended_due_.begin();
+  auto first = extended_due_.lower_bound({due_at(0), 0});
+  if (first == extended_due_.end()) first = extended_due_.begin();
+  const std::pair extended(first->first + shifted_ms_, first->second);
   const bool queued_first =
-      queued != kNoSlot && std::pair((*this)[queued].due, queue_start_) < extended;
+      queued != kNoSlot && std::pair(deadline(slots_[queued]), queue_start_) < extended;
   return queued_first ? queued : find(extended.second);
 }
 
 Slot Holds::add(HoldNumber number, UnixMs deadline) {
-  const Due due = due_at(deadline);
-  if (due < std::exchange(last_due_, due)) {
+  if (deadline < std::exchange(last_deadline_, deadline)) {
     // The queue's deadlines ascend, so those that are overtaken are at its end.
     for (size_t at = queue_.size(); at-- > 0 && !queue_.empty();) {
       const Slot queued = queue_[at];
       if (queued == kNoSlot) continue;
-      if (slots_[queued].due <= due) break;
-      extend(queued, this->deadline(slots_[queued]));
+      const UnixMs its_deadline = this->deadline(slots_[queued]);
+      if (its_deadline <= deadline) break;
+      extend(queued, its_deadline);
     }
   }
   const Slot slot = first_free_ == kNoSlot ? slots_.size() : first_free_;
   Hold& hold = first_free_ == kNoSlot ? slots_.push_back({}) : slots_[slot];
   first_free_ = hold.older;
   hold.number = number;
-  hold.due = due;
+  hold.due = due_at(deadline);
   ++live_;
 
   if (queue_.empty()) queue_start_ = number;
@@ -84,6 +86,11 @@ void Holds::extend(Slot slot, UnixMs deadline) {
   }
   hold.due = due_at(deadline);
   extended_due_.emplace(hold.due, hold.number);
+}
+
+void Holds::shift(int64_t ms) {
+  shifted_ms_ += ms;
+  last_deadline_ = std::max<int64_t>(0, static_cast<int64_t>(last_deadline_) + ms);
 }
 
 void Holds::end(Slot slot, Fate fate) {

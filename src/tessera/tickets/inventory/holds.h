@@ -21,7 +21,8 @@ using Slot = uint32_t;
 constexpr Slot kNoSlot = UINT32_MAX;
 
 // A deadline, less all the shifts that its event's holds have had. So a shift touches no hold.
-using Due = int64_t;
+// It may wrap, so only deadlines can be compared.
+using Due = uint64_t;
 
 struct alignas(kCacheLineBytes) Hold {
   HoldNumber number = 0;
@@ -68,7 +69,7 @@ class Holds {
   void extend(Slot slot, UnixMs deadline);
   void end(Slot slot, Fate fate);
   // Moves every live hold's times.
-  void shift(int64_t ms) { shifted_ms_ += ms; }
+  void shift(int64_t ms);
 
   // For Lookahead.
   [[nodiscard]] HoldNumber oldest_queued() const { return queue_start_; }
@@ -99,9 +100,7 @@ class Holds {
     Due first_due;
   };
 
-  [[nodiscard]] Due due_at(UnixMs deadline) const {
-    return static_cast<Due>(deadline - shifted_ms_);
-  }
+  [[nodiscard]] Due due_at(UnixMs deadline) const { return deadline - shifted_ms_; }
   // False if the hold has been extended, and so is not there.
   bool leave_queue(HoldNumber number);
 
@@ -112,8 +111,8 @@ class Holds {
   // By number, from queue_start_. kNoSlot marks a gap, and is never at the front.
   boost::circular_buffer<Slot> queue_;
   HoldNumber queue_start_ = 0;
-  Due last_due_ = 0;         // None in the queue is later.
-  uint64_t shifted_ms_ = 0;  // Since the load, so it differs between replicas. It may wrap.
+  UnixMs last_deadline_ = 0;  // None in the queue is later.
+  uint64_t shifted_ms_ = 0;   // Since the load, so it differs between replicas.
   Bytes fates_;
   absl::flat_hash_map<HoldNumber, Extension> extended_;
   absl::btree_set<std::pair<Due, HoldNumber>> extended_due_;
