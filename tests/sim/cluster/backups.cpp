@@ -89,24 +89,32 @@ void Backups::start() {
   const auto backup = std::make_shared<Backup>(
       Backup{cluster_.random().next(), cluster_.now(), audience_.events(), cluster_.running()});
   std::erase_if(backup->groups, [this](GroupId id) { return cluster_.group(id).written_off; });
-  tell_all(backup, 60s, [this, backup] { copy_next(backup); });
+  tell_all(backup, api::KeepForBackup{backup->name, 60'000},
+           [this, backup](bool /*lapsed*/) { copy_next(backup); });
 }
 
-void Backups::tell_all(const Ptr& backup, Duration keep_for, const Action& then) {
+void Backups::tell_all(const Ptr& backup, const api::Command& command,
+                       const std::function<void(bool)>& then) {
   const auto left = std::make_shared<size_t>(backup->groups.size());
+  const auto lapsed = std::make_shared<bool>();
   for (const GroupId group : backup->groups) {
-    chief_.insist(api::group_scope(group),
-                  api::KeepForBackup{backup->name, static_cast<uint32_t>(keep_for / 1ms)},
-                  [left, then](const std::optional<api::Result>&, Stamp) {
-                    if (--*left == 0) then();
+    chief_.insist(api::group_scope(group), command,
+                  [left, lapsed, then](const std::optional<api::Result>& result, Stamp) {
+                    *lapsed |= result == api::Result{api::Status::kExpired};
+                    if (--*left == 0) then(*lapsed);
                   });
   }
 }
 
 void Backups::copy_next(const Ptr& backup) {
   if (backup->copies.size() == backup->groups.size()) {
-    restore(*backup);
-    return tell_all(backup, 0s, [this] { --under_way_; });
+    const bool in_doubt = may_lapse_;
+    if (!in_doubt) restore(*backup);
+    return tell_all(backup, api::RenewForBackup{backup->name, 0},
+                    [this, backup, in_doubt](bool lapsed) {
+                      if (in_doubt && !lapsed) restore(*backup);
+                      --under_way_;
+                    });
   }
   const GroupId group = backup->groups.rbegin()[std::ssize(backup->copies)];
   cluster_.scheduler().after(cluster_.random().skewed(0us, 600ms), [this, backup, group] {

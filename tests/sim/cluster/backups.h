@@ -11,13 +11,17 @@ class Backups {
       : cluster_(cluster), chief_(chief), audience_(audience) {}
 
   void start();
+  // A step of the clocks can end a lease. The real command then fails, so it promises nothing.
+  void expect_lapses() { may_lapse_ = true; }
   [[nodiscard]] bool under_way() const { return under_way_ > 0; }
 
  private:
   struct Backup;
   using Ptr = std::shared_ptr<Backup>;
 
-  void tell_all(const Ptr& backup, Duration keep_for, const Action& then);
+  // `then` hears whether any group's lease had lapsed.
+  void tell_all(const Ptr& backup, const api::Command& command,
+                const std::function<void(bool)>& then);
   void copy_next(const Ptr& backup);
   void copy(const Ptr& backup, GroupId group, Index confirmed);
   void restore(const Backup& backup) const;
@@ -26,6 +30,7 @@ class Backups {
   Caller& chief_;
   const Audience& audience_;
   size_t under_way_ = 0;
+  bool may_lapse_ = false;
 };
 
 }  // namespace tessera::sim

@@ -288,6 +288,7 @@ class Story {
         if (id == victim) out.push_back(&node);
       }
     }
+    backups_.expect_lapses();
     upset_clocks(cluster_.scheduler(), all, out);
   }
 

@@ -82,6 +82,7 @@ class Node {
   void set_clock_error(Duration error) { clock_error_ = error; }
   // On top of that error.
   void step_clock(Duration step) { clock_steps_ += step; }
+  [[nodiscard]] Duration clock_steps() const { return clock_steps_; }
   // What the operator does when its log says that the clocks cannot be told apart.
   void on_unclear_clocks(std::function<void()> set_clocks) { set_clocks_ = std::move(set_clocks); }
 

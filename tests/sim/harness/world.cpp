@@ -117,6 +117,7 @@ void World::replace(ReplicaId id) {
   addresses_[id].ip = static_cast<Ip>(nodes_.size() + replaced_.size());
   replaced_.push_back(
       std::exchange(nodes_[id], std::make_unique<Node>(surroundings(), id, addresses_)));
+  node(id).step_clock(replaced_.back()->clock_steps());
   node(id).start();
   clients_.configure(id, addresses_[id]);
   moving_ = id;
