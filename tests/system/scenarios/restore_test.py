@@ -67,7 +67,7 @@ def test_an_event_that_is_created_again_shares_no_number_with_the_lost_one():
 
 
 def test_a_hold_keeps_the_time_that_it_had_left_in_the_backup():
-    cluster = Cluster.up(replicas=1)
+    cluster = Cluster.up(replicas=1, flags=("--log-format", 3))
     cluster("event", "create", "gala", "--grid", "1x1x9")
     held = cluster.json("hold", "gala", "--buyer", 1, "--best", 1)
     cluster("backup", "saved")

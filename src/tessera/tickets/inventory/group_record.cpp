@@ -1,5 +1,7 @@
 #include "tessera/tickets/inventory/group_record.h"
 
+#include <numeric>
+
 #include "tessera/replication/wire/ids.h"
 
 namespace tessera::inventory {
@@ -17,7 +19,13 @@ api::Cursor newest_cursor(const Event& event) {
 
 }  // namespace
 
-void GroupRecord::note_restore(UnixMs now, EventId newest) {
+void GroupRecord::note_restore(Events& events, UnixMs now, EventId newest) {
+  // The first entry tells the feed of its gap before it leaps, so that takes a cursor of its own.
+  // Halfway differs between restores, and leaves room for the leap that follows.
+  for (const auto& [id, tracked] : events.all()) {
+    if (time && *time < now && tracked->event.state().holds().live() > 0)
+      tracked->event.leap(std::midpoint(*time, now));
+  }
   restored_at = now;
   newest_restored = newest;
   spare = true;

@@ -18,7 +18,7 @@ struct GroupRecord {
   UnixMs leapt_at = 0;
   uint64_t index_lead = 0;
 
-  void note_restore(UnixMs now, api::EventId newest);
+  void note_restore(Events& events, UnixMs now, api::EventId newest);
   void follow_clock(Index index);
   // `newest` is the catalogue's.
   void begin_selling(Events& events, api::EventId newest,

@@ -28,11 +28,9 @@ class Inventory::Impl {
     }
   }
 
-  uint64_t skip_to(UnixMs now, uint8_t format) {
+  uint64_t skip_to(UnixMs now) {
     const UnixMs before = own_.time.value_or(now);
     if (now <= before) return 0;
-    // Moving the holds writes to their feeds, whose next cursors a restore may have lost.
-    if (own_.restored_at && format >= 4) own_.leap(events_, newest_event(), now);
     events_.move_holds(before, now);
     return now - before;
   }
@@ -285,7 +283,7 @@ void Inventory::raise_format(uint8_t format) {
     impl_->store_.put(state::Key::global(kFormatTable), encode(format_ = format));
 }
 
-uint64_t Inventory::skip_to(UnixMs time, uint8_t format) { return impl_->skip_to(time, format); }
+uint64_t Inventory::skip_to(UnixMs time) { return impl_->skip_to(time); }
 bool Inventory::has_live_holds() { return impl_->events_.has_live_holds(); }
 uint64_t Inventory::advance(UnixMs time) { return impl_->advance(time); }
 void Inventory::expect(std::span<const Request> requests) { impl_->expect(requests); }
@@ -297,7 +295,9 @@ void Inventory::read(const Request& request, Stamp stamp, AnswerSink& sink) {
   impl_->read(request, stamp, sink);
 }
 void Inventory::assume_time(UnixMs time) { impl_->own_.time = impl_->own_.time.value_or(time); }
-void Inventory::note_restore(UnixMs now, EventId newest) { impl_->own_.note_restore(now, newest); }
+void Inventory::note_restore(UnixMs now, EventId newest) {
+  impl_->own_.note_restore(impl_->events_, now, newest);
+}
 bool Inventory::is_spare() const { return impl_->own_.spare; }
 void Inventory::follow_clock(Index index) { impl_->own_.follow_clock(index); }
 void Inventory::begin_selling(const absl::btree_set<EventId>& in_transit, uint8_t format) {

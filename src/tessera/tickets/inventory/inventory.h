@@ -34,7 +34,7 @@ class Inventory {
   [[nodiscard]] uint8_t format() const { return format_; }
   // Comes before advance if the time since the last entry is to age no hold. It moves the live
   // holds forward, and returns by how much.
-  uint64_t skip_to(UnixMs time, uint8_t format = kLogFormat);
+  uint64_t skip_to(UnixMs time);
   // In any event that is not dormant.
   [[nodiscard]] bool has_live_holds();
   // The last time, for a state of format 1, which did not keep it. Any other state ignores this.

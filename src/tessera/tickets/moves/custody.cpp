@@ -37,7 +37,7 @@ void Custody::pass_time(const EntryStart& entry) {
   const UnixMs before = inventory.time();
   const bool stands_still = entry.time < before || (entry.stepped && inventory.has_live_holds());
   if (entry.stepped) {
-    const uint64_t skipped_ms = inventory.skip_to(entry.time, entry.format);
+    const uint64_t skipped_ms = inventory.skip_to(entry.time);
     if (entry.format < 4) holdings_.residences.skip(skipped_ms);
   }
   if (const uint64_t rewound_ms = inventory.advance(entry.time))
