@@ -2,6 +2,7 @@
 #include "tessera/host/client/steps.h"
 
 #include "tessera/base/codec.h"
+#include "tessera/compat/client/amendments.h"
 #include "tessera/host/client/outcome.h"
 
 namespace tessera::client::steps {
@@ -55,27 +56,7 @@ class Amending : public std::enable_shared_from_this<Amending> {
     if (!reply.is(api::Status::kIdReused) || is_bare || amendment_.name ||
         reply.outcome == Outcome::kUnknown)
       return on_amended(std::move(reply));
-    // Format 2 logged neither the second step here nor a payload. The ID is used, so this is no
-    // write.
-    refusal_ = std::move(reply);
-    amendment_.payload.clear();
-    to_event({}, &Amending::on_bare_answer);
-  }
-
-  // If the key has made this very amendment, nothing says whether it was sent with the rest.
-  void on_bare_answer(Reply&& reply) {
-    if (reply.outcome != Outcome::kDone) return finish(std::move(reply));
-    amended_ = std::move(reply);
-    refusal_.outcome = Outcome::kUnknown;
-    refusal_.detail = "this key has made the amendment, but with no expected demand or payload";
-    if (!has_second_step()) return finish(std::move(refusal_));
-    to_catalogue({amendment_.event}, &Amending::on_probed);
-  }
-
-  // A change of nothing has shown whether a second step was ever logged.
-  void on_probed(Reply&& reply) {
-    if (reply.is(api::Status::kIdReused)) return to_catalogue(entry_, &Amending::on_noted);
-    finish(std::move(reply.result ? refusal_ : reply));
+    repeat_bare_amendment(client_, amendment_, std::move(reply), calling(&Amending::finish));
   }
 
   void on_amended(Reply&& reply) {
@@ -101,7 +82,6 @@ class Amending : public std::enable_shared_from_this<Amending> {
   Callback done_;
   Operation operation_;
   Reply amended_;
-  Reply refusal_;
 };
 
 }  // namespace

@@ -6,7 +6,10 @@
 namespace tessera::client::steps {
 
 // The reservation must have this client's count of the groups.
-void create(EmbeddedClient& client, PackedEvent event, Callback done);
+void create(EmbeddedClient& client, PackedEvent packed, Callback done);
+// The first step of that, under this ID.
+void reserve(EmbeddedClient& client, const PackedEvent& event, std::optional<RequestId> id,
+             Callback done);
 void amend(EmbeddedClient& client, Amendment amendment, Callback done);
 void archive(EmbeddedClient& client, api::EventId event, api::Archive archive, Duration timeout,
              Callback done);

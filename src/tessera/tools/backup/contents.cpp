@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "tessera/base/codec.h"
+#include "tessera/compat/backup/with_keys.h"
 #include "tessera/host/rocks/files.h"
 #include "tessera/host/storage/files.h"
 #include "tessera/host/storage/real_disk.h"
@@ -14,25 +15,6 @@ namespace {
 
 // Part of the format: each piece's digest seeds the next one's.
 constexpr uint64_t kPieceBytes = kMiB;
-
-// Versions before 3 kept the service key itself.
-struct GroupWithKey {
-  Snapshot snapshot;
-  std::vector<Checksum> digests;
-  config::Secret service_key{};
-};
-
-std::optional<Contents> decode_with_keys(ByteView bytes) {
-  Contents contents;
-  std::vector<GroupWithKey> groups;
-  if (Reader reader(bytes); !reader.get(contents.cluster, groups) || !reader.done())
-    return std::nullopt;
-  for (GroupWithKey& group : groups) {
-    contents.groups.push_back(
-        {std::move(group.snapshot), std::move(group.digests), heritage_of(group.service_key)});
-  }
-  return contents;
-}
 
 bool is_sound(const SavedGroup& group) {
   return group.digests.size() == group.snapshot.files.size();
