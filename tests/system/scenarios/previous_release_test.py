@@ -20,6 +20,7 @@ from scenario import PATIENCE_S, eventually
 
 OLD = Path(os.environ.get("TESSERA_PREVIOUS") or scenario.ROOT / "build/previous/bin/tessera")
 GROUPS = (0, 1)
+GATEWAY = "http://127.0.0.1:8080"
 WORKLOAD = """
 duration_s = 6
 users = 100_000
@@ -57,7 +58,8 @@ def venue(rows):
 class Sale:
     """The previous release's C++ clients and gateway, which sell until they are stopped.
 
-    Two benchmarks run in rounds. Each round checks its answers and compares the replicas' states.
+    Two of its benchmarks run in rounds, beside one of today's. Each round checks its answers and
+    compares the replicas' states.
     One more buyer goes on between rounds, at an event that lasts through the whole upgrade.
     """
 
@@ -70,21 +72,29 @@ class Sale:
         self.rounds = []
         self.calls = []
         self.post("imports", venue(300))
-        pool = ThreadPoolExecutor(3)
-        self.work = [pool.submit(self.bench, "library", "--set", "moves_per_s=1"),
-                     pool.submit(self.bench, "http", "--gateway", "http://127.0.0.1:8080"),
+        self.old_moves_per_s = 1
+        self.old_moves_ended = threading.Event()
+        pool = ThreadPoolExecutor(4)
+        self.work = [pool.submit(self.bench, "library", OLD, self.old_moves),
+                     pool.submit(self.bench, "http", OLD, lambda: ("--gateway", GATEWAY)),
+                     pool.submit(self.bench, "today", NEW, lambda: ("--set", "moves_per_s=1")),
                      pool.submit(self.buy)]
 
-    def bench(self, name, *flags):
+    def old_moves(self):
+        if (rate := self.old_moves_per_s) == 0:
+            self.old_moves_ended.set()
+        return "--set", f"moves_per_s={rate}"
+
+    def bench(self, name, program, flags):
         while not self.over.is_set():
             file = Path(f"{name}-{len(self.rounds)}.json")
             # A busy machine may void the timing, which is not under test.
-            ran = self.cluster("bench", "load.toml", "--rate", 400, "--timeout", 30, *flags,
-                               "--report", file, program=OLD, check=False)
+            ran = self.cluster("bench", "load.toml", "--rate", 400, "--timeout", 30, *flags(),
+                               "--report", file, program=program, check=False)
             assert file.exists(), ran
             report = json.loads(file.read_text())
-            assert report["check"]["ok"], report["check"]
-            assert report["answered"] == report["offered"] > 0, report["outcomes"]
+            assert report["check"]["ok"], (name, report["check"])
+            assert report["answered"] == report["offered"] > 0, (name, report["outcomes"])
             self.rounds.append(report)
 
     def post(self, path, body):
@@ -213,8 +223,11 @@ def test_it_is_upgraded_while_it_sells():
     expect_the_previous_rules(cluster, sale, web)
     sale.expect_agreement()
 
+    # After the switch a move ages no hold, which only today's checker knows.
+    sale.old_moves_per_s = 0
     for replica in (0, 4):
         restart(cluster, replica, NEW)
+    assert sale.old_moves_ended.wait(3 * PATIENCE_S)
     assert formats(cluster) == {3}
     cluster("upgrade", "finish")
     eventually(lambda: formats(cluster) == {4})
