@@ -31,7 +31,7 @@ void Errands::expire(std::deque<Errand>& queue, Instant stood_since) {
     const Instant queued = queue.front().queued;
     const Instant end = std::max(queued + kStandingWait, std::min(queued, stood_since) + kPatience);
     if (queue.size() <= kMaxQueuedErrands && !context_.due(end)) return;
-    give_up_(std::move(queue.front()));
+    give_up_(queue.front());
   }
 }
 
