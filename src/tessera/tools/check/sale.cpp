@@ -188,7 +188,7 @@ Result Sale::run(const api::Extend& command) {
   Hold& hold = holds_[number - 1];
   const api::Terms& terms = editions_[counted(hold.info.revision)].terms;
   const uint64_t cap_ms = terms.max_hold_ms != 0 ? terms.max_hold_ms : 2 * terms.hold_ms;
-  const UnixMs wanted = std::min(at_.now + std::min(command.for_ms, cap_ms), hold.created + cap_ms);
+  const UnixMs wanted = at_.now + std::min(command.for_ms, hold.created + cap_ms - at_.now);
   if (wanted > hold.info.deadline) {
     hold.info.deadline = wanted;
     deadlines_.emplace(wanted, number);
