@@ -54,6 +54,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | How to change an event that sells | [corrections](corrections.md) |
 | How to move an event that sells, and which | [moves](moves.md) |
 | What log time does when clocks that were ahead are set right | [log-time](log-time.md) |
+| How to keep a hold from ending early | [holds-stand-still](holds-stand-still.md) |
 | What the CSV import refuses | [manifest-import](manifest-import.md) |
 | How an addition avoids selling a seat twice | [whole-venue](whole-venue.md) |
 | How to get payloads off the disk | [erasure](erasure.md) |
@@ -334,6 +335,7 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 | A chaos run answered 37% of its load | [known-h](bugs/known-h-a-chaos-run-answered-a-third.md) |
 | Two runs of seat maps had error answers of unknown status | [known-j](bugs/known-j-errors-beside-seat-maps.md) |
 | The last lines of the log were lost at an abort | [last-lines-lost-at-an-abort](bugs/last-lines-lost-at-an-abort.md) |
+| A restart in another time namespace ended every hold | [last-look-across-time-namespaces](bugs/last-look-across-time-namespaces.md) |
 | A look that was a few seconds older than the log shortened a step forward | [last11-1](bugs/last11-1-older-look-shortens-a-step-forward.md) |
 | A pause of under 5 s shrank a step back | [last11-2](bugs/last11-2-short-pause-shrinks-a-step-back.md) |
 | A replica that saw a step back long before it could lead never logged it | [last11-3](bugs/last11-3-step-back-seen-live-in-an-outage-is-unlogged.md) |

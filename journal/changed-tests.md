@@ -195,3 +195,16 @@ A sixth model, which made none of the changes, read those from 2808b394 to 84f16
 | With `--rollbacks`, volumes also change hosts and return. That takes the place of up to half of the plain rollbacks, and the run on the second host first revives all | A return is a rollback too, and every check is the same. The seeds that are pinned with rollbacks no longer replay the runs that once failed |
 | Every start asks its peers about stays, which shifts the timing of all seeds | The draws and checks are the same |
 | Two peers confirm the stay of `LoneReplica` before each of its tests | It could not stand otherwise. The assertions are the same |
+
+## Holds that stand still
+
+| Change | Why it is as strict |
+|---|---|
+| The `ClockSteps` scripts keep their faults and seeds. Those named after the looks have new names, and none asks for the mark "log time set forward" | A hold must still not end 500 ms early, and must now gain each outage less 5 s. The upper bound is wider, as the promise is: the outage, 2 s for its election, and 1 s for each step. After a step back in an outage, log time may be 5 s ahead |
+| The four scripts that asserted a miss assert those bounds | They ran on fewer seeds, and demanded the wrong answer |
+| `steps_test.cpp` went with its class | Its two expected failures gave readings by hand. `ForwardAfterACrashThatFollowedOneBack` and the time namespaces of `clock_test.py` have those faults |
+| `a_suspension_is_no_step` is now `a_suspension_costs_a_hold_nothing` | The fault is the same, and the rule is reversed. The gain is bounded on both sides |
+| `ClocksThatStepForwardWhileAnEventIsFrozenEndNoHold` is now `FrozenHolds.OutliveAStepOfTheClocks` | The same 100 ms, around a deadline that includes the freeze |
+| `AnEventTakesItsOrdersHoldsAnswersAndFeedAlong` allows `returned` at the feed's end | Their sum must be exactly what the hold has gained |
+| The oracle no longer refuses a `stepped` entry when no clock was set | The model takes gaps from the times alone, so a flag that is missing or false gives a wrong answer about any live hold |
+| The simulator's backup ends with `RenewForBackup` | It is checked as before, unless the clocks have stepped and a lease has lapsed |

@@ -52,3 +52,5 @@ A step is two entries, with the times before and after it. The first expires wha
 A replica dates a step to its last look at the clocks, and keeps it until the log's time shows that it is logged. So a new leader logs it once.
 
 Steps of 5 s or less count as time. Restarts, suspensions and what cannot be told are [in a later note](bugs/core6-steps-of-the-clocks.md).
+
+That watching was later replaced by [one rule about gaps](holds-stand-still.md).
