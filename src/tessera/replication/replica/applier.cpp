@@ -272,9 +272,13 @@ void Applier::forget_entries() {
       std::max(3 * budget, context_.now > nobody_lagged_ + kLongLag ? kKeptForALongLag : 0);
   while (log_.base() < std::min({checkpointed_, applied_, context_.solid}) &&
          log_.memory_bytes() > budget) {
-    const bool spills = spill_.wants_oldest();
-    if ((spills ? spill_.busy() : log_.base() >= asked) && log_.memory_bytes() <= most) break;
-    if (spills) spill_.take_oldest();
+    if (!spill_.wants_oldest()) {
+      if (log_.base() >= asked && log_.memory_bytes() <= most) break;
+    } else if (!spill_.busy()) {
+      spill_.take_oldest();
+    } else if (log_.memory_bytes() <= most + context_.settings.log_bytes) {
+      break;  // A checkpoint frees up to a whole log at once.
+    }
     log_.forget_oldest();
   }
 }

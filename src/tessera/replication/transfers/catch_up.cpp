@@ -293,9 +293,7 @@ void CatchUp::fetch_entries(consensus::Follower& follower, bool room) {
     entries_on_offer = source != kNoReplica;
     // The peers that still hold the entries may be heard and yet be out of reach. So they take
     // turns with those that have a snapshot, even if those have failed too.
-    if (!entries_on_offer ||
-        (!trusted(source) && !awaits_spill() && comes_before(snapshot_source(), source)))
-      break;
+    if (!entries_on_offer || (!trusted(source) && comes_before(snapshot_source(), source))) break;
     const uint64_t fit =
         std::clamp<uint64_t>(slots_.chunk_bytes() / entry_bytes_, 1, most_entries_);
     const auto count = static_cast<uint32_t>(
@@ -406,7 +404,8 @@ void CatchUp::poll(bool room) {
   if (const auto failure = slots_.poll()) {
     restart_at(taken_ + 1);
     if (phase() == Phase::kSnapshot) fetch()->resume(failure->refused);
-    if (failure->timed_out) shunned_until_[failure->source] = context_.now + kShunTime;
+    if (failure->timed_out && !(phase() == Phase::kEntries && awaits_spill()))
+      shunned_until_[failure->source] = context_.now + kShunTime;
   }
   next_ = std::max(next_, context_.commit + 1);
   if (phase() == Phase::kSnapshot) review_snapshot(*fetch());

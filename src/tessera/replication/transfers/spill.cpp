@@ -76,7 +76,6 @@ void Spill::poll(ReplicaSet copying) {
 
 bool Spill::wants_oldest() const {
   if (!need_ || *need_ > log_.base() || *need_ < base()) return false;
-  if (busy() && unwritten_bytes_ >= context_.settings.retained_bytes) return false;
   // For one that is away, a snapshot is far quicker than entries of twice its size.
   return bytes() < file_->capacity() && records_.size() < kMostSpilledEntries &&
          (fetched_ || bytes() < 2 * file_->state_bytes());
