@@ -105,6 +105,26 @@ TEST_F(Enrolment, AGroupOfFormat3KnowsNothingOfItAndNeverWaits) {
   EXPECT_EQ(log.create(), ok_);
 }
 
+TEST_F(Enrolment, NoGroupIsAddedInFormat3OnceGroup0HasSwitched) {
+  GroupLog heir(0, 3);
+  EXPECT_EQ(heir.ask(api::ClaimGroup{{1, {"a:1"}}, 4}), invalid_);
+  EXPECT_EQ(heir.ask(api::ClaimGroup{{1, {"a:1"}}}), ok_);
+  heir.format = 4;
+  EXPECT_EQ(heir.ask(api::ClaimGroup{{2, {"b:1"}}}), invalid_) << "as 0.2.0 sends it";
+  EXPECT_EQ(heir.ask(api::ClaimGroup{{2, {"c:1"}}, 4}), ok_);
+}
+
+TEST_F(Enrolment, ALateStepOfARetiredGroupBeginsNoArrival) {
+  GroupLog heir(0);
+  ASSERT_EQ(heir.take(moves::Bequest{.from = 2, .last = true}), taken_);
+  const auto open_from = [&](GroupId source) {
+    return heir.take(moves::Open{{api::event_id(1, source), 2, source}, {}, 1000});
+  };
+  EXPECT_EQ(open_from(2), api::Result{api::StepTaken{.problem = api::MoveProblem::kInterrupted}});
+  EXPECT_TRUE(heir.service->custody().holdings().residences.in_transit().empty());
+  EXPECT_EQ(open_from(1), taken_);
+}
+
 TEST_F(Enrolment, WhatFormat3StoredStaysInForceAndNoMoreIsAdded) {
   const api::EventId event = api::event_id(1, 2);
   GroupLog witness(1, 3);

@@ -426,14 +426,14 @@ TEST(TicketService, ACatalogueThatKeptNoCountKnowsTheGroupsOfItsEvents) {
     return status_of(node.send({api::kCatalogue, {kOperator, ++counter}, command}));
   };
   ASSERT_EQ(ask(api::ReserveEvent{.name = "gala", .group = 2, .group_count = 3}), Status::kOk);
-  EXPECT_EQ(ask(api::ClaimGroup{{2, {"a:1"}}}), Status::kNameTaken);
-  EXPECT_EQ(ask(api::ClaimGroup{{3, {"a:1"}}}), Status::kOk);
+  EXPECT_EQ(ask(api::ClaimGroup{{2, {"a:1"}}, kLogFormat}), Status::kNameTaken);
+  EXPECT_EQ(ask(api::ClaimGroup{{3, {"a:1"}}, kLogFormat}), Status::kOk);
   node.checkpoint();
   node.restart();
-  EXPECT_EQ(ask(api::ClaimGroup{{3, {"b:1"}}}), Status::kNameTaken);
-  EXPECT_EQ(ask(api::ClaimGroup{{3, {"a:1"}}}), Status::kOk);
+  EXPECT_EQ(ask(api::ClaimGroup{{3, {"b:1"}}, kLogFormat}), Status::kNameTaken);
+  EXPECT_EQ(ask(api::ClaimGroup{{3, {"a:1"}}, kLogFormat}), Status::kOk);
   ASSERT_EQ(ask(api::NoteGroups{3, 4}), Status::kOk);
-  EXPECT_EQ(ask(api::ClaimGroup{{3, {"a:1"}}}), Status::kNameTaken) << "it has begun";
+  EXPECT_EQ(ask(api::ClaimGroup{{3, {"a:1"}}, kLogFormat}), Status::kNameTaken) << "it has begun";
 }
 
 // Group 0, and what it believes of group 2.

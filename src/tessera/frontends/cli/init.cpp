@@ -50,10 +50,11 @@ void add_group(const AddGroupFlags& flags) {
       flags.group_list.empty() ? ports.lease_group(options.cluster.groups[0].names.size())
                                : parse_group(flags.group_list),
       [&](const config::Cluster& wanted) {
-        client::claim_last_group(client, wanted);
         // Before an upgrade is finished, the new group too must be able to go back.
         admin::Client asker(options.cluster, options.keys);
-        return admin::format_of(asker, 0, 10s);
+        const uint8_t format = admin::format_of(asker, 0, 10s);
+        client::claim_last_group(client, wanted, format);
+        return format;
       });
   fmt::print("Added group {} to {}.\n", grown.groups.size() - 1, file);
   print_founders(file, grown, grown.groups.size() - 1);

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "tessera/compat/client/older_groups.h"
+#include "tessera/replication/wire/request.h"
 
 namespace tessera::client {
 namespace {
@@ -54,10 +55,14 @@ void require_every_group_heard_of(Client& client, const config::Cluster& file) {
   if (const auto* info = reply.get<api::GroupInfo>()) compare(info->roster, file);
 }
 
-void claim_last_group(Client& client, const config::Cluster& grown) {
+void claim_last_group(Client& client, const config::Cluster& grown, uint8_t format) {
   const auto group = static_cast<GroupId>(grown.groups.size() - 1);
-  const Reply reply = client.call({.command = api::ClaimGroup{{group, grown.groups[group].names}}});
+  api::ClaimGroup claim{{group, grown.groups[group].names}};
+  if (format > kPreviousFormat) claim.format = format;
+  const Reply reply = client.call({.command = claim});
   if (reply.outcome == Outcome::kDone) return;
+  if (reply.is(api::Status::kInvalid))
+    throw std::runtime_error("group 0 has just switched its format. Repeat the command");
   throw std::runtime_error(reply.result ? describe_lack(read_roster(client), group)
                                         : silence_of(reply));
 }

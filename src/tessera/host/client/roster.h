@@ -14,8 +14,9 @@ api::Roster require_every_group(Client& client, const config::Cluster& file);
 // The same, for a repair that must not need group 0. It lets that be silent.
 void require_every_group_heard_of(Client& client, const config::Cluster& file);
 
-// Takes the number of the last group of `grown`. Throws too if the cluster has given that out.
-void claim_last_group(Client& client, const config::Cluster& grown);
+// Takes the number of the last group of `grown`, which is to begin in `format`. Throws too if the
+// cluster has given that number out, or group 0 has another format.
+void claim_last_group(Client& client, const config::Cluster& grown, uint8_t format);
 
 // Has group 0 answer from now on for a group that it has not accepted. Throws if it has.
 // `accept_loss` and the count of lost events are for compat/client/older_groups.h.

@@ -104,7 +104,11 @@ struct RenewForBackup {
 // To group 0, before a group is founded. Gives Status::kNameTaken if the number has been given out.
 // It may be repeated with the same names, until that group has begun.
 struct ClaimGroup {
+  static constexpr size_t kFirstFields = 1;
   GroupNames names;
+  // In which it is to begin, or 0 before format 4. Any but group 0's gives Status::kInvalid, since
+  // a group of an older format would sell before it is accepted.
+  uint8_t format = 0;
 };
 
 // To group 0, for a group that began before format 4, and so never enlisted: it has begun, and its

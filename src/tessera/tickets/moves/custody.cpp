@@ -133,7 +133,8 @@ Result Custody::run(const api::RenewForBackup& command, Stamp stamp) {
 }
 
 Result Custody::run(const api::ClaimGroup& command, Stamp /*stamp*/) {
-  if (group_ != api::kHeir) return Status::kInvalid;
+  if (group_ != api::kHeir || command.format != format_in_step(holdings_.residences.format()))
+    return Status::kInvalid;
   return holdings_.inventory.catalogue().claim(command.names, roster().count);
 }
 
