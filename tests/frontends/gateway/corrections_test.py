@@ -58,7 +58,7 @@ class Corrections(ClusterTest):
         self.assertEqual(fewer.problem, (409, "mismatch", "not_done"))
         self.assertIn("none can be removed", fewer["detail"])
 
-    def import_event(self, sheet: str) -> str:
+    def import_event(self, sheet: str | bytes) -> str:
         created = self.operator.post(f"/v1/imports?name={uuid.uuid4()}&default_price=1", sheet)
         return f"/v1/events/{created['event']}"
 
@@ -74,6 +74,21 @@ class Corrections(ClusterTest):
         mended = spoilt.replace("1.1", "1.10").replace("46115", "3-4") + "Box,A,1,1,\n"
         self.assertEqual(self.operator.post(f"{event}/imports", mended)["added_seats"], 3)
         self.assertEqual(self.operator.post(f"{event}/imports", spoilt, "key").text, refused.text)
+
+    def test_a_dry_run_says_why_a_place_that_seems_to_be_listed_is_not(self) -> None:
+        event = self.import_event("section,row,seat\nS\u00fcd,A,1\n".encode())
+        refused = self.operator.post(f"{event}/imports?dry_run=true",
+                                     "section,row,seat\nSu\u0308d,A,1\n".encode())
+        self.assertEqual(refused["seats_not_listed"], 1)
+        self.assertIn("looks like", refused["errors"][0]["message"])
+
+    def test_true_labels_that_a_wrong_code_page_could_make_are_added(self) -> None:
+        def sheet(rows: str) -> bytes:
+            return ("section,row,seat\n" + "".join(f"S,{row},1\n" for row in rows)).encode()
+
+        event = self.import_event(sheet("ÄÖŁ"))
+        added = self.operator.post(f"{event}/imports", sheet("ÄÖŁŽÍLБあ"))
+        self.assertEqual(added["added_seats"], 5)
 
     def test_a_file_of_new_places_needs_the_confirmation_of_its_own_dry_run(self) -> None:
         event = self.import_event("section,row,seat\nS,A,1\n")

@@ -122,8 +122,10 @@ class Guards(ClusterTest):
         # The last is a body that has yet to follow its head.
         for body in (part, b"\r\n " + part, b"\xef\xbb\xbf" + part, b""):
             self.assertEqual(refusal(self.send(head + body)), (411, "length_required"))
+        empty = head[:-2] + b"Content-Length: 0\r\n\r\n"
+        self.assertEqual(refusal(self.send(empty + part)), (400, "malformed_http"))
         # Both seats are still there to refund.
-        whole = self.send(head[:-2] + b"Content-Length: 0\r\n\r\n")
+        whole = self.send(empty)
         self.assertEqual(json.loads(whole.split(b"\r\n\r\n")[1])["places"], 2)
         pause = (f"POST {event}/pause HTTP/1.1\r\nHost: t\r\nConnection: close\r\n"
                  f"Authorization: Bearer {self.operator.token}\r\n\r\n").encode()

@@ -87,13 +87,17 @@ Draft read_csv(const Call& call) {
   return draft;
 }
 
-http::Response refuse(const Call& call, const Draft& draft, bool may_have_it) {
-  json::Object extra = json::make_object();
-  json::put_objects(extra, "errors", draft.problems,
+void put_errors(json::Object& out, const Draft& draft) {
+  json::put_objects(out, "errors", draft.problems,
                     [](json::Object& item, const manifest::Problem& problem) {
                       if (problem.line != 0) item["line"] = problem.line;
                       item["message"] = json::utf8_only(problem.message);
                     });
+}
+
+http::Response refuse(const Call& call, const Draft& draft, bool may_have_it) {
+  json::Object extra = json::make_object();
+  put_errors(extra, draft);
   Problem problem = invalid_manifest(manifest::describe(draft.problems.front()));
   problem.unknown = problem_of(call.operation.after_bad_file(may_have_it)).unknown;
   return to_response(problem, extra);
@@ -172,11 +176,12 @@ std::variant<Addition, http::Response> prepare_addition(const Call& call, Draft 
     return addition;
   }
   json::Object body{{"event", json::event_text(event.id)}};
+  for (const std::string& problem : difference.problems) draft.problems.push_back({0, problem});
   if (difference.unlisted.any()) {
+    put_errors(body, draft);
     json::write_unlisted(body, difference.unlisted, event.index);
     return to_response(problem_of(api::Status::kMismatch), body);
   }
-  for (const std::string& problem : difference.problems) draft.problems.push_back({0, problem});
   if (!draft.problems.empty()) return refuse(call, draft, false);
   proposal.write_dry_run(body, difference, event.index.manifest(), wanted);
   return dry_run_response(draft, std::move(body));

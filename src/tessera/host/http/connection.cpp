@@ -280,7 +280,7 @@ class Connection final : public Watcher,
       } else if (error) {
         return false;
       } else if (!had_head && parser_->is_header_done()) {
-        refusal = accept_head();
+        refusal = accept_head(input);
       }
       if (refusal) return input = {}, refuse(std::move(*refusal)), false;
       if (!had_head && !parser_->is_done() && parser_->is_header_done() &&
@@ -316,10 +316,13 @@ class Connection final : public Watcher,
     body_claim_.set(0);
   }
 
-  std::optional<Fault> take_terms(const Admission& terms) {
+  std::optional<Fault> take_terms(const Admission& terms, std::string_view rest) {
     operation_ = terms.operation;
     if (terms.needs_length && !parser_->content_length() && !parser_->chunked())
       return Fault::kLengthRequired;
+    // No request begins so. It is a body that its head denies.
+    const size_t next = rest.find_first_not_of(" \t\r\n");
+    if (parser_->is_done() && next < rest.size() && rest[next] == '{') return Fault::kMalformed;
     const uint64_t declared = parser_->content_length().value_or(0);
     if (declared > terms.max_body_bytes) return Fault::kBodyTooLarge;
     if (terms.known && !known_) {
@@ -336,14 +339,14 @@ class Connection final : public Watcher,
   }
 
   // Returns the refusal, if there is one.
-  std::optional<Response> accept_head() {
+  std::optional<Response> accept_head(std::string_view rest) {
     version_ = parser_->version();
     keep_alive_ = parser_->keep_alive();
     head_only_ = parser_->wants_head_only();
     if (!parser_->finish_head()) return site_.handler->describe(Fault::kMalformed);
     auto verdict = site_.handler->admit(request_);
     if (auto* refusal = std::get_if<Response>(&verdict)) return std::move(*refusal);
-    const auto fault = take_terms(std::get<Admission>(verdict));
+    const auto fault = take_terms(std::get<Admission>(verdict), rest);
     return fault ? std::optional(site_.handler->describe(*fault)) : std::nullopt;
   }
 
