@@ -41,10 +41,10 @@ class ClockSteps : public Scenario {
     for (const ReplicaId id : places) node(id).set_clock_error(error);
     latest_ += 1s;
   }
-  // The group cannot serve for so long, and then needs an election. A step back can hide the gap.
+  // The group cannot serve for so long, and then needs an election.
   void stay_out(Duration time) {
     wait(time);
-    earliest_ += std::max<Duration>(time - 5s, 0s);
+    out_ += time;
     latest_ += time + 2s;
     was_out_ = true;
   }
@@ -60,12 +60,15 @@ class ClockSteps : public Scenario {
     const Instant ends =
         world->now() +
         static_cast<int64_t>(std::get<api::HoldInfo>(result).deadline - read.stamp.time) * 1ms;
+    // A gap of up to 5 s counts as time, and a step back can shrink a longer one to that.
+    if (out_ > 5s) earliest_ += error < error_ ? out_ - 5s : out_;
     EXPECT_GT((ends - earliest_) / 1ms, -500);
     EXPECT_LT((ends - latest_) / 1ms, 500);
     ahead_ = std::max(ahead, Duration{});
     earliest_ = std::max(earliest_, ends);
     latest_ = ends + ahead_;
     error_ = error;
+    out_ = {};
     was_out_ = false;
   }
 
@@ -77,6 +80,7 @@ class ClockSteps : public Scenario {
   // At the last check, and since.
   Duration error_{};
   Duration ahead_{};
+  Duration out_{};
   bool was_out_ = false;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, ClockSteps, script_seeds(3, {6}));
@@ -574,6 +578,8 @@ TEST_P(HoldTime, StandsStillWhileAMajoritysDisksHang) {
   hold();
   for (const ReplicaId id : {c, d, e}) node(id).paces().log.hung = true;
   wait(1s);
+  // The leader logs the time until an entry has waited for 5 s.
+  earliest_ -= 5s;
   stay_out(60s);
   world->heal();
   await_all_ready();

@@ -8,7 +8,7 @@ import socket
 import scenario
 from groups_test import copy_folder, deaf_file, refused, write_off_the_last
 from rig import Cluster, addresses, ip_of, port_of, tessera
-from scenario import PATIENCE_S, eventually, promise, within
+from scenario import PATIENCE_S, eventually, known_issue, promise, within
 
 
 def init_older(groups, **changed):
@@ -255,6 +255,13 @@ def test_a_written_off_group_that_came_back_and_died_is_written_off_again():
     cluster.start(1, 0, file=cluster.folder / "before.toml")
     promise(within(60, lambda: "may have orders" in cluster(
         "group", "retire", 1, check=False).stderr), "its next return goes unheard")
+
+
+@known_issue
+def test_one_that_is_written_off_before_the_switch_and_cannot_reach_group_0_stops_selling():
+    cluster, deaf, event = write_off_a_group_that_runs_on()
+    done = cluster("hold", event, "--buyer", 2, "--best", 1, file=deaf, check=False)
+    promise(done.returncode != 0, "it holds a seat of an event that was archived")
 
 
 def test_the_switch_enrols_a_group_that_has_never_reached_group_0():
