@@ -1124,7 +1124,7 @@ components:
         pools_not_listed: {type: array, items: {type: string}}
         errors:
           type: array
-          description: For `invalid_manifest`
+          description: For `invalid_manifest`, and a dry run's `mismatch`
           items:
             type: object
             required: [message]

@@ -144,6 +144,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | Twelfth | [independent-check-12](independent-check-12.md) | |
 | Thirteenth | [independent-check-13](independent-check-13.md) | |
 | Fourteenth | [independent-check-14](independent-check-14.md) | |
+| Fifteenth | [independent-check-15](independent-check-15.md) | |
 
 ## Bugs
 
@@ -153,6 +154,7 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 | Bug | In |
 |---|---|
 | Seats on opposite sides were sold as a pair | [opposite-sides-are-sold-as-a-pair](bugs/opposite-sides-are-sold-as-a-pair.md) |
+| An older `add-group` founded a group that did not wait | [older-add-group-founds-a-group-that-does-not-wait](bugs/older-add-group-founds-a-group-that-does-not-wait.md) |
 | A rounded number merged two buyers | [rounded-buyer-number-is-accepted](bugs/rounded-buyer-number-is-accepted.md) |
 | A body without a length made a refund whole | [late-body-makes-a-refund-whole](bugs/late-body-makes-a-refund-whole.md) |
 | The page hid, disowned and doubted its own sales | [page-misreports-its-own-sale](bugs/page-misreports-its-own-sale.md) |
