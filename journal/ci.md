@@ -34,7 +34,7 @@ left out or loosened. The figures below were taken piece by piece, with every co
 | The TSan build | not measured | 33 |
 | The previous release | none | about 30 |
 | clang-tidy's pattern checks | about 100 | 20 |
-| Its analyser | 120 to 190, by two samples | the same |
+| Its analyser | about 140, by samples | the same |
 | The simulator's tests | 30 | the same |
 | Those that ASan runs | about 125: 20, times the 6 of three samples | the same |
 
@@ -53,6 +53,8 @@ The codecs of `Command` and `Result` are now compiled once, and ten modules with
 hooked twin, which saves about two minutes of each build. We had expected much of the codecs, but
 after units they were 4% of all object code. Under ASan the inventory's unit took 334 s and 2.5 GB,
 because `[[gnu::flatten]]` inlines a whole codec with every check. Without that it takes 144 s.
+Units change what is inlined, so we timed the on-sale in `inventory_benchmark`, in turns: 550 and 570 ns
+a request before, and 506 and 518 after.
 
 **The lint.** The analyser looks only at the file that it is given, and so do the checks for unused
 declarations, so those still read each file alone. To see that nothing is lost, we planted the same
