@@ -129,6 +129,14 @@ class Sale:
             work.result()
 
 
+def every_status(cluster):
+    """`status` waits a second, which a replica on a busy machine may miss."""
+    def complete():
+        statuses = cluster.status()
+        return all("error" not in one for one in statuses) and statuses
+    return eventually(complete, "every replica's status")
+
+
 def restart(cluster, replica, program, wipe=False, how=signal.SIGTERM):
     """Restarts that replica of each group, one at a time. Returns their statuses."""
     for group in GROUPS:
@@ -137,7 +145,7 @@ def restart(cluster, replica, program, wipe=False, how=signal.SIGTERM):
             shutil.rmtree(cluster.data(group, replica))
         cluster.start(group, replica, program=program)
         cluster.wait_ready()
-    statuses = [one for one in cluster.status() if one["replica"] == replica]
+    statuses = [one for one in every_status(cluster) if one["replica"] == replica]
     assert all(one["rejoins"] == wipe for one in statuses), statuses
     return statuses
 
@@ -148,7 +156,7 @@ def lead_with(cluster, replica):
 
 
 def formats(cluster):
-    return {one["log_format"] for one in cluster.status()}
+    return {one["log_format"] for one in every_status(cluster)}
 
 
 def files_in(*folders):
@@ -188,6 +196,20 @@ def expect_the_previous_rules(cluster, sale, web):
     assert formats(cluster) == {3}
 
 
+def expect_the_old_gateway_to_follow(cluster, old, new):
+    """It meets what only format 4 does: a hold that a move has lengthened, and a new refusal."""
+    gala = "/v1/events/gala"
+    hold = old("POST", f"{gala}/holds", {"buyer": "2000000", "best": {"count": 1}})[1]["hold"]
+    cursor = old("GET", f"{gala}/seat-map")[1]["cursor"]
+    for group in GROUPS:
+        cluster("event", "move", "gala", "--to", group, program=OLD)
+    for path in (gala, f"{gala}/holds/{hold}", f"{gala}/changes?after={cursor}", "/v1/cluster"):
+        assert old("GET", path)[0] == 200, (path, old("GET", path))
+    assert len({web("GET", f"{gala}/holds/{hold}")[1]["expires_at"] for web in (old, new)}) == 1
+    status, problem = old("POST", f"{gala}/imports", "section,row,seat,price\nT,1,1,10\n", "part")
+    assert (status, problem["outcome"]) == (409, "not_done"), problem
+
+
 def expect_no_way_back(cluster):
     cluster.stop((1, 2), how=signal.SIGTERM)
     files = files_in(cluster.data(1, 2), cluster.marks(1, 2))
@@ -202,7 +224,7 @@ def expect_no_way_back(cluster):
     assert "in format 4" in tessera("verify-backup", "after", program=OLD, check=False).stderr
     by_old = cluster("backup", "by-old", program=OLD, check=False)
     assert by_old.returncode == 1 and "newer tessera" in by_old.stderr, by_old
-    assert cluster.status()[5 + 2]["last_index"] == 0
+    assert every_status(cluster)[5 + 2]["last_index"] == 0
     cluster.stop((1, 2))
     cluster.start_all()
 
@@ -216,7 +238,7 @@ def test_it_is_upgraded_while_it_sells():
     cluster.wait_ready()
     sale = Sale(cluster)
     # Only after one does a wiped replica need a snapshot.
-    eventually(lambda: all(one["checkpoints"] for one in cluster.status()), "checkpoints")
+    eventually(lambda: all(one["checkpoints"] for one in every_status(cluster)), "checkpoints")
 
     mix_the_releases(cluster, sale)
     web = cluster.gateway(port=8081)
@@ -234,6 +256,7 @@ def test_it_is_upgraded_while_it_sells():
     sale.expect_agreement()
     assert web("POST", "/v1/events/gala/imports", venue(301), "too-early")[0] == 400
     assert web("POST", "/v1/events/gala/imports", venue(301), "in-time")[0] == 200
+    expect_the_old_gateway_to_follow(cluster, sale.web, web)
     expect_no_way_back(cluster)
     sale.expect_agreement()
     sale.stop()
