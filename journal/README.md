@@ -43,6 +43,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | How to fail over behind full queues | [full-queues](full-queues.md), [slow-link-margin](slow-link-margin.md), [busy-machines](busy-machines.md) |
 | What to do when the quorum needs a replica that lags | [lagging-quorum](lagging-quorum.md), [far-followers](far-followers.md) |
 | Letting a replica log ahead of its state, and what bounds that | [hollow-replicas](hollow-replicas.md), [hollow-memory](hollow-memory.md) |
+| How a cluster is upgraded while it sells | [rolling-upgrades](rolling-upgrades.md) |
 
 ## The sale and its state
 

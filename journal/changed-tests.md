@@ -208,3 +208,13 @@ A sixth model, which made none of the changes, read those from 2808b394 to 84f16
 | `AnEventTakesItsOrdersHoldsAnswersAndFeedAlong` allows `returned` at the feed's end | Their sum must be exactly what the hold has gained |
 | The oracle no longer refuses a `stepped` entry when no clock was set | The model takes gaps from the times alone, so a flag that is missing or false gives a wrong answer about any live hold |
 | The simulator's backup ends with `RenewForBackup` | It is checked as before, unless the clocks have stepped and a lease has lapsed |
+
+## Rolling upgrades
+
+| Change | Why it is as strict |
+|---|---|
+| A wiped replica pledges before it catches up, and a peer's header has two more bytes. That shifts the timing of all seeds | The draws and checks are the same, and two checks of the format are new |
+| Hand-made peer headers and steps of a move name their format | They would be ignored or refused otherwise. The assertions are the same |
+| The simulator expects a freeze to lengthen holds only in format 4 | Only the new runs with `--upgrade` have a freeze in format 3. Those add no seats, which is refused before the switch |
+| In the upgrade from 620845a, that release's benchmark stops moving events before the switch | Its model of a hold is wrong from then on. Today's benchmark was added, and moves and checks throughout |
+| That test first waits for checkpoints, and asks again for a status that is missing | Without a checkpoint no wiped replica needs a snapshot. A replica that stays silent still fails it |

@@ -59,8 +59,8 @@ class Sale:
     """The previous release's C++ clients and gateway, which sell until they are stopped.
 
     Two of its benchmarks run in rounds, beside one of today's. Each round checks its answers and
-    compares the replicas' states.
-    One more buyer goes on between rounds, at an event that lasts through the whole upgrade.
+    compares the replicas' states. One more buyer goes on between rounds, at an event that lasts
+    through the whole upgrade.
     """
 
     def __init__(self, cluster):
