@@ -12,7 +12,7 @@ Each replica's wall clock was set through a preloaded library. The tester made t
 | Holds | Steps of 6 s to 50 years both ways, on minorities and majorities, and steps among mixed releases. Pauses and outages. 24 steps during moves, and moves between clocks that differ. Extensions and a closing time across a pause |
 | Under load | 42,599 requests with holds of 2 s and 68 moves, amid pauses, kills and steps. The checker found no flaw |
 
-The page and the C++ library's additions were not tried, nor hung disks.
+The page and the C++ library's additions were not tried, nor hung disks. After the fixes, the load, the races and the extensions were run again, with no find.
 
 ## Finds
 
@@ -26,6 +26,7 @@ The page and the C++ library's additions were not tried, nor hung disks.
 These remain:
 
 - A group that was written off before the switch, and cannot reach group 0, goes on selling. The manual says so.
+- The lost cursor is still taken if 0.2.0's `restore` made the directories, and this release is the first to start them. The manual says to restore again.
 - A hold that ran out while a group of 0.2.0 was idle can be bought after the upgrade. The changelog says so.
 - 0.2.0's gateway answers `id_reused` and `not_done` to the retry of an addition that this release has made. The same goes for a creation from a file whose sides are now apart, which gets `name_taken` without a key.
 - Sides are not seen in full-width or Arabic digits. Nor are they where seats are left out on both hands of the change, as in 1 3 9 10 4 2, whose 9 and 10 adjoin.
