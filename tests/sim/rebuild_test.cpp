@@ -103,6 +103,7 @@ TEST_P(Rebuilds, ADamagedSpillCostsOnlyASnapshot) {
   for (const ReplicaId id : world->all()) node(id).spill_room().rotten = true;
   restart_b_after(2s);
   until("the damage", [] { return reached("spill damaged"); });
+  EXPECT_TRUE(reached("spill damaged"));  // As seeds_test.cpp looks for it.
   for (const ReplicaId id : world->all()) node(id).spill_room().rotten = false;
   expect_b_to_get_ready(1);
   EXPECT_EQ(report(b).counters.malformed, 0);

@@ -39,7 +39,9 @@ std::set<std::string> marks_in_the_source() {
 void expect_one_pass(uint64_t seed, const Hardship& hardship) {
   const Outcome outcome = run_seed(seed, 0, hardship);
   EXPECT_FALSE(outcome.violation) << "seed " << seed << (hardship.relays ? " --relays" : "")
-                                  << (hardship.rollbacks ? " --rollbacks" : "") << ": "
+                                  << (hardship.rollbacks ? " --rollbacks" : "")
+                                  << (hardship.host_changes ? " --host-changes" : "")
+                                  << (hardship.spills ? " --spills" : "") << ": "
                                   << outcome.violation.value_or("");
 }
 
@@ -80,6 +82,19 @@ TEST(Seeds, SomePassOnNarrowLinks) {
 
 TEST(Seeds, SomePassWithStepsOfTheClocksAndOutages) {
   for (uint64_t seed = 1; seed <= 30; ++seed) expect_pass(seed, {.clocks = true});
+}
+
+TEST(Seeds, TheFixedSetPassesWithSpills) {
+  for (uint64_t seed = 1; seed <= kFixedSeeds / 2; ++seed) expect_pass(seed, {.spills = true});
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    expect_one_pass(seed, {.slow_snapshots = 5s, .spills = true});
+  }
+}
+
+TEST(Seeds, TheFixedSetPassesWithChangesOfHost) {
+  for (uint64_t seed = 4; seed <= kFixedSeeds; seed += 4) {
+    expect_one_pass(seed, {.relays = seed % 3 == 0, .rollbacks = true, .host_changes = true});
+  }
 }
 
 TEST(Seeds, SomePassWithSlowSnapshots) {
@@ -152,7 +167,7 @@ TEST(PlantedBugs, GapUnmarked) { expect_caught("gap_unmarked", "model", {.clocks
 TEST(PlantedBugs, LocalRead) { expect_caught("local_read", "linearizable"); }
 TEST(PlantedBugs, NoProbation) { expect_caught("no_probation", "agreement", {.rollbacks = true}); }
 TEST(PlantedBugs, StaleProofCounts) {
-  expect_caught("stale_proof_counts", "agreement", {.rollbacks = true});
+  expect_caught("stale_proof_counts", "agreement", {.rollbacks = true, .host_changes = true});
 }
 TEST(PlantedBugs, WipedReplicaVotes) { expect_caught("wiped_replica_votes", "learner"); }
 

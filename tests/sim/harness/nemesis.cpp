@@ -4,7 +4,7 @@
 
 namespace tessera::sim {
 
-Nemesis::Nemesis(World& world, bool rollbacks)
+Nemesis::Nemesis(World& world, bool rollbacks, bool host_changes)
     : world_(world),
       random_(world.random()),
       usual_weather_(world.fabric().weather()),
@@ -12,7 +12,8 @@ Nemesis::Nemesis(World& world, bool rollbacks)
       longest_fault_(random_.one_of({100ms, 600ms, 600ms, 2000ms})),
       wrong_clock_(random_.below(world.all().size())),
       ambushes_left_(random_.one_of({0, 8, 40})),
-      rollbacks_(rollbacks) {
+      rollbacks_(rollbacks),
+      host_changes_(host_changes) {
   const double share = random_.one_of({0.2, 0.5, 1.0});
   while (faults_.empty()) {
     for (const Fault fault :
@@ -27,7 +28,7 @@ Nemesis::Nemesis(World& world, bool rollbacks)
   if (!rollbacks) return;
   faults_.insert(faults_.end(), random_.one_of({0, 2, 6}), &Nemesis::reboot);
   faults_.insert(faults_.end(), random_.one_of({0, 1}), &Nemesis::reboot_many);
-  faults_.insert(faults_.end(), random_.one_of({0, 2}), &Nemesis::change_host);
+  if (host_changes) faults_.insert(faults_.end(), random_.one_of({0, 2}), &Nemesis::change_host);
 }
 
 void Nemesis::rage(Duration duration) {
@@ -367,7 +368,7 @@ void Nemesis::roll_back(ReplicaId id) {
   random_.shuffle(others);
   const std::span away(others.data(), others.size() / 2);
   const std::span holders(others.begin() + std::ssize(away), others.end());
-  const bool on_a_second_host = random_.chance(0.3);
+  const bool on_a_second_host = host_changes_ && random_.chance(0.3);
   if (on_a_second_host) run_on_a_second_host(id, away);
   for (const ReplicaId other : away) {
     (this->*random_.one_of({&Nemesis::crash, &Nemesis::pause, &Nemesis::split}))(other);

@@ -8,8 +8,8 @@ namespace tessera::sim {
 class Nemesis {
  public:
   // Each run uses only some kinds of fault, which lets those go deeper. With `rollbacks`, machines
-  // are also rebooted and restored.
-  Nemesis(World& world, bool rollbacks);
+  // are also rebooted and restored, and with `host_changes` too their volumes leave and return.
+  Nemesis(World& world, bool rollbacks, bool host_changes);
 
   // Strikes for this long. Faults still in force at the end stay so.
   void rage(Duration duration);
@@ -74,6 +74,7 @@ class Nemesis {
   std::map<ReplicaId, Node::Image> snapshots_;
   std::map<ReplicaId, Node::Image> left_hosts_;
   bool rollbacks_;
+  bool host_changes_;
   ReplicaId rolled_back_ = kNoReplica;  // The last one.
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::shared_ptr<bool> raging_;

@@ -89,10 +89,9 @@ void narrow_some_links(World& world, uint64_t seed) {
   }
 }
 
-// Likewise. Half of the seeds give none, and so need more snapshots.
+// Likewise.
 void give_room_to_spill(World& world, uint64_t seed) {
   Random random(~seed - 1);
-  if (random.chance(0.5)) return;
   for (const ReplicaId id : world.all()) {
     world.node(id).spill_room() = {random.one_of({32 * kKiB, 64 * kMiB}), random.chance(0.1)};
   }
@@ -136,7 +135,7 @@ void play(World& world, Random& random, const Hardship& hardship) {
   if (hardship.upgrade) upgrader.emplace(world);
   if (hardship.slow_snapshots > 0us) strand_replicas(world, random);
 
-  Nemesis nemesis(world, hardship.rollbacks);
+  Nemesis nemesis(world, hardship.rollbacks, hardship.host_changes);
   if (hardship.clocks) {
     world.oracle().expect_clocks_off(kFurthestUpset);
     rage_at_clocks(world, nemesis);
@@ -177,7 +176,7 @@ Outcome run_seed(uint64_t seed, int verbosity, const Hardship& hardship) {
   try {
     World world(setup, draw_workload(random, hardship.clocks));
     for (const ReplicaId id : world.all()) world.node(id).paces().most_sync = hardship.slow_syncs;
-    give_room_to_spill(world, seed);
+    if (hardship.spills) give_room_to_spill(world, seed);
     if (hardship.narrow_links) narrow_some_links(world, seed);
     play(world, random, hardship);
     return {std::nullopt, world.clients().history().size(), world.fabric().fingerprint()};

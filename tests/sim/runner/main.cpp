@@ -27,6 +27,8 @@ struct Options {
   bool rollbacks = false;
   bool clocks = false;
   bool upgrade = false;
+  bool host_changes = false;
+  bool spills = false;
   bool moves = false;
   Plot plot = Plot::kBustle;
   bool marks = false;
@@ -59,7 +61,9 @@ void work(const Options& options, Totals& totals) {
                           options.relays,
                           options.rollbacks,
                           options.clocks,
-                          options.upgrade};
+                          options.upgrade,
+                          options.host_changes,
+                          options.spills};
   for (uint64_t offset = totals.taken++; offset < options.count; offset = totals.taken++) {
     const uint64_t seed = options.first + offset;
     last_words = fmt::format("seed {}: crashed\n", seed);
@@ -109,8 +113,11 @@ int main(int argc, char** argv) {
   app.add_option("--slow-syncs", options.slow_syncs_ms, "Up to this many ms more for each sync");
   app.add_flag("--narrow-links", options.narrow_links, "Up to three replicas take in little");
   app.add_option("--slow-snapshots", options.slow_snapshots_ms, "Each takes this many ms");
+  app.add_flag("--spills", options.spills, "Replicas keep entries on disk for absent peers");
   app.add_flag("--relays", options.relays, "Even a few clients send through relays");
   app.add_flag("--rollbacks", options.rollbacks, "Machines are rebooted, and rolled back");
+  app.add_flag("--host-changes", options.host_changes, "Volumes return to hosts that they had left")
+      ->needs("--rollbacks");
   app.add_flag("--upgrade", options.upgrade, "Two releases are mixed, and the format is switched");
   app.add_flag("--clocks", options.clocks, "All clocks step, and whole groups are out for seconds");
   app.add_flag("--moves", options.moves, "Several groups, with events moving between them");
