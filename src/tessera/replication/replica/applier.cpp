@@ -288,7 +288,7 @@ void Applier::poll() {
   dispatch();
   trim_log();
   if (!installing_ && !hollow_budget_) eraser_.poll(trimmed_for_);
-  if (eraser_.awaits_trim()) spill_.on_erasure();
+  if (const auto through = eraser_.wiped_through()) spill_.on_erasure(*through);
   if (checkpoint_due()) {
     checkpointing_ = true;
     log_.save_solid();

@@ -21,10 +21,11 @@ std::optional<Index> Spill::need_of(ReplicaId peer) const {
   Index need = status.catching_up ? status.keep_after : Index{};
   if (status.last >= base()) need = std::max(status.commit, base());
   if (need < base()) return std::nullopt;
-  // A power cut may take the end of what it has reported.
+  // A power cut may take the end of what it has reported. That margin stops at an earlier erasure.
+  const Index floor = std::max(base(), last_moved_[peer].erased);
   return roster_.alive(peer)
              ? need
-             : need - std::min<uint64_t>(lead(need, base()), context_.settings.catch_up_entries);
+             : need - std::min<uint64_t>(lead(need, floor), context_.settings.catch_up_entries);
 }
 
 bool Spill::is_next_after(ReplicaId peer, Index need) const {
@@ -46,10 +47,10 @@ bool Spill::has_left(ReplicaId peer) {
   const Index commit = roster_[peer].status.commit;
   if (fetches(peer) || commit != last.commit ||
       (commit >= context_.commit && roster_.alive(peer))) {
-    last = {commit, context_.now};
+    last = {commit, context_.now, erased_};
   }
-  return context_.now >
-         last.time + (erased_ > last.time ? kLongestAbsenceWithErasures : kLongestAbsence);
+  const bool needs_erased = erased_ > std::min(last.erased, commit);
+  return context_.now > last.time + (needs_erased ? kLongestAbsenceWithErasures : kLongestAbsence);
 }
 
 void Spill::poll(ReplicaSet copying) {

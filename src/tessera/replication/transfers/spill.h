@@ -20,7 +20,7 @@ class Spill {
   // Those in `copying` are fetching a snapshot from this replica.
   void poll(ReplicaSet copying);
   // The log is being wiped of erased payloads, which may be here too.
-  void on_erasure() { erased_ = context_.now; }
+  void on_erasure(Index through) { erased_ = through; }
 
   // Whether the log's oldest entry should come here before it is forgotten.
   [[nodiscard]] bool wants_oldest() const;
@@ -53,6 +53,7 @@ class Spill {
   struct Sighting {
     Index commit{};
     Instant time = Instant::min();
+    Index erased{};
   };
 
   [[nodiscard]] const Record& at(Index index) const { return records_.at(lead(index, base()) - 1); }
@@ -71,7 +72,7 @@ class Spill {
   SpillFile* file_;
 
   Instant next_poll_;
-  Instant erased_ = Instant::min();
+  Index erased_{};  // Entries up to it may hold erased payloads, which memory keeps.
   std::array<Sighting, kMaxReplicas> last_moved_;
   ReplicaSet served_ = 0;
   bool fetched_ = false;       // One of them is catching up.
