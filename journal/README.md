@@ -146,6 +146,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | Thirteenth | [independent-check-13](independent-check-13.md) | |
 | Fourteenth | [independent-check-14](independent-check-14.md) | |
 | Fifteenth | [independent-check-15](independent-check-15.md) | |
+| Seventeenth | [independent-check-17](independent-check-17.md) | |
 
 ## Bugs
 
@@ -415,6 +416,7 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 | A client's path is checked later than the first tests asked | [paths-of-clients-are-checked-late](bugs/paths-of-clients-are-checked-late.md) |
 | The proofs of deleted clusters piled up in `/dev/shm` | [proofs-pile-up](bugs/proofs-pile-up.md) |
 | A replica confirmed a sale into deleted files | [emptied-directory](bugs/emptied-directory-still-votes.md) |
+| An erased payload came back to the disk in a spill | [erased-payload-returns-in-a-spill](bugs/erased-payload-returns-in-a-spill.md) |
 | `vouch` took a grown log that lacked its newest file | [vouch-misses-a-segment](bugs/vouch-misses-a-segment.md) |
 | A thin client's calls waited for seconds after an outage | [record11-1](bugs/record11-1-calls-stay-stuck-after-an-outage-with-relays.md) |
 | A crash just after a step back hides a later step forward | [record12-1](bugs/record12-1-crash-just-after-a-step-back-hides-a-step-forward.md) |

@@ -192,7 +192,7 @@ A sixth model, which made none of the changes, read those from 2808b394 to 84f16
 | Change | Why it is as strict |
 |---|---|
 | `a_copy_that_a_move_left_behind_loses_no_sale` runs `vacate` on the old machine, and is no longer expected to fail | That step is now part of a move by `vouch`. The rest is the same. Without the step the sale is still lost, which the manual says |
-| With `--rollbacks`, volumes also change hosts and return. That takes the place of up to half of the plain rollbacks, and the run on the second host first revives all | A return is a rollback too, and every check is the same. The seeds that are pinned with rollbacks no longer replay the runs that once failed |
+| With `--rollbacks`, volumes also changed hosts and returned, in place of up to half of the plain rollbacks | It was weaker, and [is now a run of its own](independent-check-17.md) |
 | Every start asks its peers about stays, which shifts the timing of all seeds | The draws and checks are the same |
 | Two peers confirm the stay of `LoneReplica` before each of its tests | It could not stand otherwise. The assertions are the same |
 
