@@ -19,6 +19,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | How to mend a loss without a round trip | [parity](parity.md) |
 | Which replica replies | [replier-choice](replier-choice.md) |
 | When others step in for a replier, a keeper or a leader | [late-answers](late-answers.md) |
+| How orders are read, and what a queue for the disk does in an overload | [reads-from-the-disk](reads-from-the-disk.md) |
 
 ## Overload
 
