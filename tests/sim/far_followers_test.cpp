@@ -131,11 +131,18 @@ TEST_P(FarSite, IsWaitedForByALeaderThatIsCutOffFromTheNearOnes) {
 }
 
 using FarSiteMisses = FarSite;
-INSTANTIATE_TEST_SUITE_P(Seeds, FarSiteMisses, testing::Values(3));
+INSTANTIATE_TEST_SUITE_P(Seeds, FarSiteMisses, testing::Values(47));
 
 // Expected to fail: it asserts the miss. Both fetch a snapshot, commits stall, and votes split.
+// That takes one run in 60, and any change of timing makes it another. So the test searches, from
+// a seed that is known to show it.
 TEST_P(FarSiteMisses, WhenTheNearOnesCannotHearTheLeader) {
-  EXPECT_GT(silence_after_a_cut(false, true), 3s);
+  constexpr uint64_t kSeeds = 150;
+  for (uint64_t tried = 0; tried < kSeeds; ++tried, setup.seed = setup.seed % kSeeds + 1) {
+    if (silence_after_a_cut(false, true) > 3s) return;
+    std::exchange(world, nullptr)->settle();
+  }
+  FAIL() << "No run was silent for over 3 s";
 }
 
 }  // namespace
