@@ -216,5 +216,6 @@ A sixth model, which made none of the changes, read those from 2808b394 to 84f16
 | A wiped replica pledges before it catches up, and a peer's header has two more bytes. That shifts the timing of all seeds | The draws and checks are the same, and two checks of the format are new |
 | Hand-made peer headers and steps of a move name their format | They would be ignored or refused otherwise. The assertions are the same |
 | The simulator expects a freeze to lengthen holds only in format 4 | Only the new runs with `--upgrade` have a freeze in format 3. Those add no seats, which is refused before the switch |
+| With `--upgrade --rollbacks`, a volume returns only to a host that it left after the switch | Seed 5060 split a group of three at format 3, by a return to a host with its old proof. That is 620845a's bug, and the manual promises its fix only from the switch on. Later returns, and all runs without `--upgrade`, are as before |
 | In the upgrade from 620845a, that release's benchmark stops moving events before the switch | Its model of a hold is wrong from then on. Today's benchmark was added, and moves and checks throughout |
 | That test first waits for checkpoints, and asks again for a status that is missing | Without a checkpoint no wiped replica needs a snapshot. A replica that stays silent still fails it |

@@ -325,7 +325,8 @@ bool Nemesis::may_roll_back(ReplicaId id) {
 void Nemesis::change_host(ReplicaId id) {
   world_.scheduler().trace(1, "r{} goes to another host", id);
   world_.node(id).kill();
-  left_hosts_[id] = world_.node(id).image();
+  // Before the switch no peer records a stay, so the operator must vacate the old host.
+  if (world_.oracle().has_switched()) left_hosts_[id] = world_.node(id).image();
   reboot(id);
 }
 

@@ -45,6 +45,7 @@ class Oracle {
   void applied_write(const Request& request, Stamp stamp, const Answer& answer);
   void reached_state(Index index, Checksum state);
   void reached_format(Index index, uint8_t format);
+  [[nodiscard]] bool has_switched() const { return first_switched_ != Index{UINT64_MAX}; }
 
   // The last datagram of the answer left its replica at `replied`.
   void answered(const Attempt& attempt, Instant replied);

@@ -38,6 +38,7 @@ World::World(const Setup& setup, std::unique_ptr<Workload> workload)
     node(id).found(setup.format);
     node(id).start();
   }
+  if (setup.format == kLogFormat) oracle_.reached_format(Index{1}, kLogFormat);
   patrol();
   if (const std::optional<Operation> opening = workload_->opening()) {
     const Attempt& attempt = clients_.call(0, clients_.complete(0, *opening));
