@@ -60,7 +60,7 @@ class MoveScripts : public testing::Test {
   void await_stay(GroupId group, Stay stay) {
     cluster_.run_until("the event's stay", kLimit, [&] {
       moves::Custody* custody = cluster_.group(group).newest_state();
-      return custody != nullptr && custody->holdings().residences.get(event_).stay == stay;
+      return custody != nullptr && custody->holdings().tenants.residence_of(event_).stay == stay;
     });
   }
   api::Elsewhere place_known_to(GroupId group) {

@@ -24,7 +24,7 @@ void settle_all(const Copies& copies, const std::vector<GroupId>& groups) {
   std::vector<moves::Stake> stakes;
   std::vector<GroupId> open;
   for (auto& [group, service] : services) {
-    if (!service.custody().holdings().residences.closed()) open.push_back(group);
+    if (!service.custody().holdings().standing.closed()) open.push_back(group);
     std::ranges::copy(moves::stakes_of(service.custody().holdings()), std::back_inserter(stakes));
   }
   try {
@@ -144,16 +144,15 @@ void Backups::copy(const Ptr& backup, GroupId group, Index confirmed) {
 void Backups::restore(const Backup& backup) const {
   settle_all(backup.copies, backup.groups);
   Services services = open_all(backup.copies);
-  const inventory::Catalogue& catalogue =
-      services.at(api::kHeir).custody().holdings().inventory.catalogue();
+  const inventory::Catalogue& catalogue = services.at(api::kHeir).custody().holdings().catalogue;
   std::map<api::EventId, GroupId> homes;
   for (auto& [group, service] : services) {
     const moves::Holdings& holdings = service.custody().holdings();
-    require(holdings.residences.in_transit().empty(), "backup: group {} is in mid-move", group);
+    require(holdings.tenants.in_transit().empty(), "backup: group {} is in mid-move", group);
     const bool enrolled =
-        !holdings.residences.waits() && catalogue.has_begun(group) && !catalogue.is_closed(group);
-    require(enrolled || holdings.residences.closed(), "backup: group {} is not enrolled", group);
-    for (const api::EventId event : holdings.inventory.events()) {
+        !holdings.standing.waits() && catalogue.has_begun(group) && !catalogue.is_closed(group);
+    require(enrolled || holdings.standing.closed(), "backup: group {} is not enrolled", group);
+    for (const api::EventId event : holdings.tenants.events()) {
       require(homes.emplace(event, group).second, "backup: event {} is there twice", event);
       require(follow_trail(services, event) == group, "backup: no trail leads to event {}", event);
     }

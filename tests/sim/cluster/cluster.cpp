@@ -7,7 +7,7 @@ namespace tessera::sim {
 
 std::set<api::EventId> events_on_sale(moves::Custody& custody) {
   std::set<api::EventId> events;
-  for (const api::EventId event : custody.holdings().inventory.events()) {
+  for (const api::EventId event : custody.holdings().tenants.events()) {
     if (Stamp stamp; custody.serves(event, stamp)) events.insert(event);
   }
   return events;
@@ -73,11 +73,11 @@ void Cluster::watch(GroupId id, Index index, moves::Custody& custody) {
   group.selling = selling;
 
   moves::Holdings& holdings = custody.holdings();
-  group.state = holdings.residences.own().state;
+  group.state = holdings.standing.own().state;
   watch_enrolment(id, holdings);
-  if (group.arrivals == holdings.residences.own().arrivals) return;
+  if (group.arrivals == holdings.standing.own().arrivals) return;
   for (const api::Arrival& arrival :
-       moves::Residences::read_arrivals(*holdings.store.view(), group.arrivals)) {
+       moves::Standing::read_arrivals(*holdings.store.view(), group.arrivals)) {
     scheduler_.trace(1, "event {} arrives in group {} from {}", arrival.event, id, arrival.from);
     arrivals_.push_back(arrival);
     group.arrivals = arrival.number;
@@ -85,16 +85,15 @@ void Cluster::watch(GroupId id, Index index, moves::Custody& custody) {
 }
 
 void Cluster::watch_enrolment(GroupId id, const moves::Holdings& holdings) {
-  const bool waits = holdings.residences.waits();
+  const bool waits = holdings.standing.waits();
   require(!waits || !groups_[id].enrolled, "enrolment: group {} waits again", id);
-  require(
-      !waits || (holdings.inventory.event_count() == 0 && holdings.residences.in_transit().empty()),
-      "enrolment: group {} has an event while it waits", id);
+  require(!waits || (holdings.tenants.event_count() == 0 && holdings.tenants.in_transit().empty()),
+          "enrolment: group {} has an event while it waits", id);
   groups_[id].enrolled = !waits;
   for (GroupId other = 0; other < size(); ++other) {
     Group& group = groups_[other];
-    group.written_off |= holdings.inventory.catalogue().closure_of(other) ==
-                         inventory::Catalogue::Closure::kWrittenOff;
+    group.written_off |=
+        holdings.catalogue.closure_of(other) == inventory::Catalogue::Closure::kWrittenOff;
     require(!group.written_off || !group.enrolled, "enrolment: group {} is also written off",
             other);
   }
@@ -103,8 +102,8 @@ void Cluster::watch_enrolment(GroupId id, const moves::Holdings& holdings) {
 void Cluster::watch_freezes(Group& group, const std::set<api::EventId>& selling,
                             moves::Holdings& holdings) {
   const auto stamp_of = [&](api::EventId event) {
-    return holdings.residences.get(event).shown(
-        {position_of(group.applied, 0), holdings.inventory.time()});
+    return holdings.tenants.residence_of(event).shown(
+        {position_of(group.applied, 0), holdings.group.time()});
   };
   for (const api::EventId event : group.selling) {
     if (!selling.contains(event)) stopped_[event] = {&group, stamp_of(event)};
@@ -112,7 +111,7 @@ void Cluster::watch_freezes(Group& group, const std::set<api::EventId>& selling,
   for (const api::EventId event : selling) {
     const auto stopped = stopped_.extract(event);
     // Before the switch a freeze ages holds like any other time.
-    if (!stopped || holdings.inventory.format() < kLogFormat) continue;
+    if (!stopped || holdings.group.format() < kLogFormat) continue;
     const auto [source, from] = stopped.mapped();
     Stamp to = stamp_of(event);
     if (source != &group) to.time = std::max(to.time, from.time);
@@ -175,7 +174,7 @@ std::string Cluster::summary() {
                         group.leader() != nullptr ? "has" : "lacks", fmt::join(group.selling, " "));
     moves::Custody* custody = group.newest_state();
     if (custody == nullptr) continue;
-    for (const auto& [event, known] : custody->holdings().residences.all()) {
+    for (const auto& [event, known] : custody->holdings().tenants.records()) {
       text += fmt::format("    event {}: stay {} epoch {} peer {} bound for {} claims {}\n", event,
                           static_cast<int>(known.stay), known.epoch, known.peer,
                           known.bound_for ? int{*known.bound_for} : -1, known.claims);

@@ -19,7 +19,9 @@ GroupId partner_in(const moves::Step& step, GroupId to, Cluster::Group& sender) 
       [&](const auto& typed) {
         if constexpr (requires { typed.attempt; }) {
           if (moves::Custody* custody = sender.newest_state()) {
-            return custody->holdings().residences.get(typed.attempt.event).bound_for.value_or(to);
+            return custody->holdings()
+                .tenants.residence_of(typed.attempt.event)
+                .bound_for.value_or(to);
           }
         }
         return to;

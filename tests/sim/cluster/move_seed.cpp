@@ -348,14 +348,14 @@ class Story {
   bool is_at_rest() {
     return std::ranges::all_of(cluster_.running(), [this](GroupId id) {
       moves::Custody* custody = cluster_.group(id).newest_state();
-      return custody != nullptr && custody->holdings().residences.in_transit().empty();
+      return custody != nullptr && custody->holdings().tenants.in_transit().empty();
     });
   }
 
   bool catalogue_is_right() {
     moves::Custody* custody = cluster_.group(api::kHeir).newest_state();
     if (custody == nullptr) return false;
-    const api::Result list = custody->holdings().inventory.catalogue().run(api::ListEvents{});
+    const api::Result list = custody->holdings().catalogue.run(api::ListEvents{});
     return std::ranges::all_of(std::get<api::EventPage>(list).events, [&](const auto& entry) {
       return entry.event == doomed_ || cluster_.seller_of(entry.event) == entry.group();
     });

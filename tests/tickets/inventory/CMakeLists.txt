@@ -1,2 +1,2 @@
 find_package(rapidcheck REQUIRED)
-tessera_test(inventory USES inventory LIBS rapidcheck)
+tessera_test(inventory USES tenants LIBS rapidcheck)

@@ -12,7 +12,7 @@ using namespace api;
 
 struct Copy : testing::Test, Rig {
   void send(CopyStage stage) {
-    const CopyUpdate update = mark.advance(*inventory().event(kEvent), stage).value();
+    const CopyUpdate update = mark.advance(seats(), stage).value();
     for (const Bytes& suffix : update.gone) erase_in_copy(target.store(), kEvent, suffix);
     for (const KeyRange& range : update.ranges) {
       store().view()->scan(all, range.from, [&](ByteView suffix, ByteView value) {
@@ -33,10 +33,16 @@ struct Copy : testing::Test, Rig {
     return found;
   }
 
+  tenants::Chore prepare_load() {
+    const Bytes image =
+        get_stored(*store().view(), state::Key::of_event(kEvent, kImageTable), "an image");
+    return target.tenant().receive(tenants::Pair{Bytes{kImageTable}, image});
+  }
+
   void expect_a_true_copy() {
     EXPECT_TRUE(contents(target) == contents(*this));
-    target.inventory().load_dormant(kEvent);
-    EXPECT_EQ(target.inventory().event(kEvent)->digest(), inventory().event(kEvent)->digest());
+    target.tenant().receive(tenants::Whole{});
+    EXPECT_EQ(target.seats().digest(), seats().digest());
   }
 
   const state::Key all = state::Key::whole_event(kEvent);
@@ -64,7 +70,7 @@ TEST_F(Copy, AnotherThreadMayPrepareTheLoad) {
   send(CopyStage::kBulk);
   buy(hold(1, {0, 1}), "A", "first");
   send(CopyStage::kImage);
-  const std::jthread other(target.inventory().prepare_load(kEvent));
+  const std::jthread other(prepare_load());
   expect_a_true_copy();
 }
 
@@ -72,8 +78,9 @@ TEST_F(Copy, ALoadThatWasPreparedGoesWithItsCopy) {
   create(one_row(4));
   send(CopyStage::kBulk);
   send(CopyStage::kImage);
-  const std::function<void()> late = target.inventory().prepare_load(kEvent);
-  target.inventory().drop(kEvent);
+  const std::function<void()> late = prepare_load();
+  target.tenant().settle({.stay = tenants::Stay::kArriving});
+  target.tenant().settle({.stay = tenants::Stay::kAway});
   hold(1, {0, 1});
   send(CopyStage::kBulk);
   send(CopyStage::kImage);
@@ -85,7 +92,7 @@ TEST_F(Copy, TheFeedMayTurnOverBeforeTheImage) {
   create(one_row(4));
   hold(1, {0, 1});
   send(CopyStage::kBulk);
-  Event& event = *inventory().event(kEvent);
+  Event& event = seats();
   for (uint64_t changes = 0; changes < kFeedRetention; ++changes)
     event.commit(now(), record::Paused{false});
   send(CopyStage::kImage);

@@ -202,7 +202,7 @@ TEST_F(Corrections, AnErasedPayloadIsGoneAndTheSaleStays) {
   EXPECT_EQ(status(ErasePayload{order}), Status::kOk);
   EXPECT_EQ(store().shreddings(), 1);
   restart();
-  EXPECT_TRUE(inventory().has_erased());
+  EXPECT_TRUE(group().tenants().has_erased());
   const auto orders = get<OrderPage>(ExportOrders{.with_payloads = true}).orders;
   EXPECT_TRUE(orders[0].payload.empty() && orders[0].payload_erased);
   EXPECT_EQ(text_of(orders[1].payload), "Grace");
@@ -359,9 +359,9 @@ TEST_F(Corrections, AMapAndTheFeedStayTheWholeTruth) {
     if (const auto* bought = std::get_if<Purchased>(&result)) order = bought->order;
     wait(below(3));
     if (below(500) == 0) {
-      const Checksum before = inventory().digest();
+      const Checksum before = group().digest();
       restart();
-      ASSERT_EQ(inventory().digest(), before);
+      ASSERT_EQ(group().digest(), before);
     }
 
     // The changes of places, in the order of their kinds.

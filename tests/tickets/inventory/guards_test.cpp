@@ -99,7 +99,7 @@ TEST_F(Guards, OnlyDecimalsThatWereAssumedCanBeStated) {
     restart();
     EXPECT_EQ(unpack(get<PackedManifest>(ReadManifest{}).bytes), manifest);
   }
-  inventory().event(kEvent)->save_image();
+  seats().save_image();
   restart();
   EXPECT_EQ(unpack(get<PackedManifest>(ReadManifest{}).bytes), manifest);
 }
@@ -224,8 +224,8 @@ TEST_F(Guards, AnEventThatMovesWhileTheClocksAreBehindKeepsItsHolds) {
     target.store().put(state::Key(all).add(suffix), value);
     return true;
   });
-  target.inventory().load_dormant(kEvent);
-  target.inventory().wake(kEvent, now(), target.now());
+  target.tenant().receive(tenants::Whole{});
+  target.tenant().resume({}, {now(), target.now()});
   ASSERT_EQ(target.total().held, 1);
 
   target.set_forward(kStepMs);
@@ -257,7 +257,7 @@ struct Restores : Guards {
 
   void restore() {
     crash();
-    inventory().note_restore(now(), inventory().newest_event());
+    group().note_restore(now(), group().catalogue().newest());
     wait(1);
   }
 
@@ -290,7 +290,7 @@ TEST_F(Restores, AHoldKeepsItsTimeAndTheFeedSaysSoUnderANewCursor) {
   hold(2, {1, 1});
   const Cursor lost = get<SeatMap>(ReadSeatMap{}).cursor;
   crash();
-  inventory().note_restore(now() + kDayMs, inventory().newest_event());
+  group().note_restore(now() + kDayMs, group().catalogue().newest());
   set_forward(kDayMs);
   EXPECT_EQ(get<HoldInfo>(ReadHold{held.hold}).deadline, now() + 600);
   EXPECT_EQ(status(ReadChanges{lost}), Status::kCursorTooOld);

@@ -86,9 +86,9 @@ TEST_F(Lifecycle, ArchivingDeletesEverythingForGood) {
   hold(1, {1, 1});
   EXPECT_EQ(status(Archive{.force = true}), Status::kOk);
   wait(5000);
-  const Checksum archived = inventory().digest();
+  const Checksum archived = group().digest();
   restart();
-  EXPECT_EQ(inventory().digest(), archived);
+  EXPECT_EQ(group().digest(), archived);
   EXPECT_EQ(stored_bytes(state::Key::whole_event(kEvent)), 0);
   EXPECT_EQ(status(ReadOrder{1}), Status::kEventArchived);
   EXPECT_EQ(status(CreateEvent{pack(one_row(3))}), Status::kEventArchived);
@@ -97,24 +97,25 @@ TEST_F(Lifecycle, ArchivingDeletesEverythingForGood) {
 TEST_F(Lifecycle, ReplayAfterACrashGivesTheSameAnswersAndState) {
   create(one_row(2000));
   checkpoint();
-  const Checksum saved = inventory().digest();
+  const Checksum saved = group().digest();
   const auto work = [&] {
     churn(1000);
     return hold(1, {0, 1});
   };
   const Held held = work();
-  const Checksum lost = inventory().digest();
+  const Checksum lost = group().digest();
   EXPECT_NE(lost, saved);
   crash();
-  EXPECT_EQ(inventory().digest(), saved);
+  EXPECT_EQ(group().digest(), saved);
   EXPECT_EQ(work(), held);
-  EXPECT_EQ(inventory().digest(), lost);
+  EXPECT_EQ(group().digest(), lost);
 }
 
 TEST_F(Lifecycle, ALateAnswerShowsTheMomentOfItsRead) {
   create(one_row(3));
   const std::string payload(kMaxPayloadBytes, '\0');
   const OrderId id = buy(hold(1, {0, 1}), "A", payload).order;
+  restart();  // Until then the payload is in memory.
   const Capture read = start({.scope = kEvent, .command = encode(Command{ReadOrder{id}})});
   EXPECT_TRUE(read.deferred);
   EXPECT_EQ(status(Refund{id}), Status::kOk);
@@ -149,7 +150,7 @@ TEST_F(Lifecycle, ALostImageOrAnotherFormatIsReported) {
   store().erase(state::Key::of_event(kEvent, kImageTable));
   EXPECT_THROW(restart(), state::Damaged);
   store().put(state::Key::global(kFormatTable), Bytes{kFormatVersion + 1});
-  EXPECT_THROW(Inventory(store(), 0, {}), state::DiskError);
+  EXPECT_THROW(tenants::Group(store(), 0, {}), state::DiskError);
 }
 
 }  // namespace

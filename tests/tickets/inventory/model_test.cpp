@@ -29,7 +29,7 @@ class Trial {
     if (random_() % 200 == 0) restless_.checkpoint();
     if (random_() % 500 == 0) {
       restless_.restart();
-      ASSERT_EQ(restless_.inventory().digest(), steady_.inventory().digest());
+      ASSERT_EQ(restless_.group().digest(), steady_.group().digest());
     }
 
     const uint64_t i = random_() % kEvents;
@@ -103,9 +103,9 @@ TEST(MangledCommands, AreAnsweredAndLeaveAStateThatReloads) {
     }
     rig.wait(i % 2);
   }
-  const Checksum digest = rig.inventory().digest();
+  const Checksum digest = rig.group().digest();
   rig.restart();
-  EXPECT_EQ(rig.inventory().digest(), digest);
+  EXPECT_EQ(rig.group().digest(), digest);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// An inventory on a fake disk, driven with typed commands.
+// A group on a fake disk, driven with typed commands.
 #pragma once
 
 #include <gtest/gtest.h>
@@ -7,8 +7,8 @@
 #include "tessera/base/codec.h"
 #include "tessera/tickets/api/command.h"
 #include "tessera/tickets/api/result.h"
-#include "tessera/tickets/inventory/inventory.h"
 #include "tessera/tickets/state/memory_backend.h"
+#include "tessera/tickets/tenants/group.h"
 
 namespace tessera::inventory {
 
@@ -43,20 +43,20 @@ class Rig {
   }
 
   [[nodiscard]] UnixMs now() const { return now_; }
-  Inventory& inventory() { return *inventory_; }
+  tenants::Group& group() { return *own_; }
+  tenants::Tenant& tenant() { return own_->tenants().of(kEvent); }
+  // For tests that change the seats behind their tenant's back.
+  Event& seats() { return const_cast<Event&>(*own_->tenants().seats_of(kEvent)); }
   state::Store& store() { return *store_; }
 
-  void wait(uint64_t ms) { inventory_->advance(now_ += ms); }
+  void wait(uint64_t ms) { own_->advance(now_ += ms); }
 
-  void set_back(uint64_t ms) { inventory_->advance(now_ -= ms); }
+  void set_back(uint64_t ms) { own_->advance(now_ -= ms); }
   void set_forward(uint64_t ms) {
-    inventory_->skip_to(now_ + ms);
+    own_->skip_to(now_ + ms);
     wait(ms);
   }
-  void checkpoint() {
-    inventory_->save();
-    store_->freeze({1})();
-  }
+  void checkpoint() { store_->freeze({1}, own_->save())(); }
   // Back to the last checkpoint.
   void crash() { open(); }
   void restart() {
@@ -64,16 +64,20 @@ class Rig {
     open();
   }
 
-  Capture start(const Request& request) {
+  // A write without an ID gets a new one.
+  Capture start(Request request) {
     Capture capture;
     const Stamp stamp{++position_, now_};
-    if (looks_ahead) inventory_->expect({&request, 1});
+    if (request.kind != RequestKind::kRead && request.id == RequestId{})
+      request.id = {{1, 1}, ++writes_};
+    if (looks_ahead) own_->tenants().expect({&request, 1});
+    tenants::Tenant& owner = own_->tenants().of(request.scope);
+    const tenants::Show& show = owner.show(request.scope);
     if (request.kind == RequestKind::kRead) {
-      inventory_->read(request, stamp, capture);
+      own_->read(&show, request, stamp, capture);
     } else {
-      Bytes result;
-      inventory_->write(request, stamp, result);
-      capture.answer(stamp, result);
+      owner.apply(request, stamp, capture,
+                  [&](tenants::Turn& turn) { return own_->decide(turn, request, now_); });
     }
     return capture;
   }
@@ -123,19 +127,20 @@ class Rig {
 
  private:
   void open() {
-    inventory_ = nullptr;
+    own_ = nullptr;
     store_ = std::make_unique<state::Store>(backend_);
-    inventory_ = std::make_unique<Inventory>(*store_, group_, bytes_of(secret_));
-    inventory_->advance(now_);
+    own_ = std::make_unique<tenants::Group>(*store_, group_, bytes_of(secret_));
+    own_->advance(now_);
   }
 
   GroupId group_;
   std::string secret_;
   UnixMs now_ = kStart;
   Position position_ = 0;
+  uint64_t writes_ = 0;
   std::shared_ptr<state::MemoryBackend> backend_ = std::make_shared<state::MemoryBackend>();
   std::unique_ptr<state::Store> store_;
-  std::unique_ptr<Inventory> inventory_;
+  std::unique_ptr<tenants::Group> own_;
 };
 
 // One row at 100 a place, with holds of one second.

@@ -195,7 +195,7 @@ TEST_F(Sale, TheLargestEventSellsOutInOrder) {
 
 TEST_F(Sale, BadRequestsAreRefusedAndChangeNothing) {
   create(one_row(300));
-  const Checksum before = inventory().digest();
+  const Checksum before = group().digest();
   EXPECT_EQ(status(HoldSeats{1, {{0, 2}, {1, 2}}}), Status::kInvalid);
   EXPECT_EQ(status(HoldSeats{1, {{UINT32_MAX, 2}}}), Status::kInvalid);
   EXPECT_EQ(status(HoldSeats{1, {{0, kMaxPlacesPerHold + 1}}}), Status::kInvalid);
@@ -216,7 +216,7 @@ TEST_F(Sale, BadRequestsAreRefusedAndChangeNothing) {
   EXPECT_EQ(as_buyer(RequestKind::kWrite, encode(Command{Purchase{}})), Status::kInvalid);
   EXPECT_EQ(as_buyer(RequestKind::kWrite, encode(Command{Archive{}})), Status::kForbidden);
   EXPECT_EQ(as_buyer(RequestKind::kRead, encode(Command{ExportOrders{}})), Status::kForbidden);
-  EXPECT_EQ(inventory().digest(), before);
+  EXPECT_EQ(group().digest(), before);
 }
 
 }  // namespace

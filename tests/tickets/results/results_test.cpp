@@ -22,7 +22,15 @@ class ResultsTest : public testing::Test {
   void restart() {
     job_ = nullptr;
     store_ = std::make_unique<state::Store>(backend_);
-    results_ = std::make_unique<Results>(*store_, kReused, bytes_of("secret"), limits_);
+    recorder_ = std::make_unique<Recorder>(*store_, kReused, bytes_of("secret"), limits_);
+    events_.clear();
+    for (Results& loaded : Results::load(*recorder_)) {
+      Results& own = results_of(loaded.event());
+      own = std::move(loaded);
+    }
+  }
+  Results& results_of(uint64_t event) {
+    return events_.try_emplace(event, *recorder_, event).first->second;
   }
 
   void finish_checkpoint() {
@@ -30,7 +38,8 @@ class ResultsTest : public testing::Test {
   }
   void start_checkpoint() {
     finish_checkpoint();
-    job_ = store_->freeze({}, results_->freeze());
+    job_ = store_->freeze({}, recorder_->freeze());
+    sweep_due_ = true;
   }
   // Leaves no result in memory.
   void age() {
@@ -46,7 +55,10 @@ class ResultsTest : public testing::Test {
   Answer send(uint64_t event, const RequestId& id, std::string_view command = "c",
               uint64_t payload = 0) {
     stamp_ = {stamp_.position + 1, stamp_.time + 1};
-    results_->begin_entry(stamp_.time);
+    recorder_->begin_entry(stamp_.time);
+    if (std::exchange(sweep_due_, false)) {
+      for (auto& [any, results] : events_) results.sweep();
+    }
     const Request request{.scope = event,
                           .id = id,
                           .command = bytes_of(command),
@@ -56,7 +68,8 @@ class ResultsTest : public testing::Test {
                           .format = format_,
                           .new_id = new_id_};
     Bytes result;
-    results_->apply(request, stamp_, sink_, [&] { return ByteView(result = encode(++runs_)); });
+    results_of(event).apply(request, stamp_, sink_,
+                            [&] { return ByteView(result = encode(++runs_)); });
     return sink_.get();
   }
 
@@ -65,7 +78,9 @@ class ResultsTest : public testing::Test {
   uint8_t format_ = kLogFormat;
   bool new_id_ = false;
   std::unique_ptr<state::Store> store_;
-  std::unique_ptr<Results> results_;
+  std::unique_ptr<Recorder> recorder_;
+  std::map<uint64_t, Results> events_;
+  bool sweep_due_ = false;
   state::CheckpointJob job_;
   state::LastAnswer sink_;
   Stamp stamp_{position_of(Index{1'000'000}, 0), 1'800'000'000'000};
@@ -147,11 +162,11 @@ TEST_F(ResultsTest, AnOldRetryOnAStrandIsFetchedLate) {
 TEST_F(ResultsTest, ThePreviousFormatKnowsNoStrands) {
   for (uint32_t counter = 1; counter <= 9; ++counter)
     send(1, wire::id_on_strand(1, counter, counter));
-  EXPECT_EQ(results_->resident_clients(), 1);
+  EXPECT_EQ(recorder_->resident_clients(), 1);
   format_ = wire::kStrandFormat - 1;
   for (uint32_t counter = 1; counter <= 9; ++counter)
     send(2, wire::id_on_strand(1, counter, counter));
-  EXPECT_EQ(results_->resident_clients(), 1 + 9);
+  EXPECT_EQ(recorder_->resident_clients(), 1 + 9);
 }
 
 TEST_F(ResultsTest, AnOldResultIsFetchedLateAndOutlivesItsEventAndTheService) {
@@ -163,8 +178,8 @@ TEST_F(ResultsTest, AnOldResultIsFetchedLateAndOutlivesItsEventAndTheService) {
   const LateAnswer late = sink_.late;
   ASSERT_TRUE(late);
   store_->drop_event(1);
-  results_->forget_event(1);
-  EXPECT_EQ(results_->resident_clients(), 0);
+  results_of(1).forget();
+  EXPECT_EQ(recorder_->resident_clients(), 0);
   age();
   restart();
   EXPECT_TRUE(same(late(), first));
@@ -194,7 +209,7 @@ TEST_F(ResultsTest, AnEventThatIsUsedAgainGetsNoResultFromBeforeItsDrop) {
   send(2, 1, 2);
   age();
   store_->drop_event(2);
-  results_->forget_event(2);
+  results_of(2).forget();
   age();
   // The gap is too old to be listed, so the stored results decide.
   for (uint64_t gaps = 1; gaps <= Seen::kMaxGaps + 1; ++gaps) send(2, 1, 1 + 2 * gaps);
@@ -210,7 +225,7 @@ TEST_F(ResultsTest, AStartKnowsTheRecentClientsAndTheirGaps) {
   send(1, 2, 1);
   age();
   restart();
-  EXPECT_EQ(results_->resident_clients(), 2);
+  EXPECT_EQ(recorder_->resident_clients(), 2);
   for (const uint64_t counter : {1, 2, 5, 6}) send(1, 1, counter);
   send(1, 2, 1);
   EXPECT_EQ(runs_, 5);
@@ -226,10 +241,10 @@ TEST_F(ResultsTest, AStartTakesNoMoreClientsThanFitAndNoneOfADroppedEvent) {
     age();
   }
   store_->drop_event(1);
-  results_->forget_event(1);
+  results_of(1).forget();
   age();
   restart();
-  EXPECT_EQ(results_->resident_clients(), 5);
+  EXPECT_EQ(recorder_->resident_clients(), 5);
   for (uint64_t client = 0; client < 30; ++client) send(client % 2, client, 1);
   EXPECT_EQ(runs_, 45);
 }
@@ -285,10 +300,10 @@ TEST_F(ResultsTest, IdleClientsLeaveMemoryOnlyOnceSaved) {
   stamp_.time += uint64_t{1000} * limits_.idle_s + 1000;
   start_checkpoint();
   send(9, 0, 1);
-  EXPECT_EQ(results_->resident_clients(), 101);
+  EXPECT_EQ(recorder_->resident_clients(), 101);
   start_checkpoint();
   send(9, 0, 2);
-  EXPECT_EQ(results_->resident_clients(), 1);
+  EXPECT_EQ(recorder_->resident_clients(), 1);
   EXPECT_EQ(send(3, 3, 1).result, encode(uint64_t{4}));
 }
 
@@ -309,14 +324,14 @@ TEST_F(ResultsTest, PagesSpendUnderFourteenBytesARequestBesideTheResult) {
 
 TEST_F(ResultsTest, TheDigestFollowsNewOutcomesOnly) {
   send(1, 1, 1);
-  const Checksum one = results_->digest();
+  const Checksum one = recorder_->digest();
   send(1, 1, 1);
   send(1, 1, 1, "other");
   age();
   restart();
-  EXPECT_EQ(results_->digest(), one);
+  EXPECT_EQ(recorder_->digest(), one);
   send(1, 1, 0);
-  EXPECT_NE(results_->digest(), one);
+  EXPECT_NE(recorder_->digest(), one);
 }
 
 // One client's counters, saved a checkpoint at a time.
@@ -383,27 +398,29 @@ TEST_F(SaverTest, AClientsPagesAreWrittenInKeyOrder) {
 }
 
 TEST(CallerFilter, KnowsAllThatItWasToldAndFewOthers) {
-  CallerFilter caller_filter(kMiB);
+  CallerFilter::Budget budget{kMiB};
+  CallerFilter caller_filter;
   constexpr uint64_t kCallers = 100'000;
-  for (uint64_t i = 0; i < kCallers; ++i) caller_filter.add(1, fingerprint_of({i, 0}, true));
+  for (uint64_t i = 0; i < kCallers; ++i) caller_filter.add(fingerprint_of({i, 0}, true), budget);
   uint64_t false_hits = 0;
   for (uint64_t i = 0; i < kCallers; ++i) {
-    ASSERT_TRUE(caller_filter.may_know(1, fingerprint_of({i, 0}, true)));
-    false_hits += caller_filter.may_know(1, fingerprint_of({i, 1}, true)) ? 1 : 0;
+    ASSERT_TRUE(caller_filter.may_know(fingerprint_of({i, 0}, true), budget));
+    false_hits += caller_filter.may_know(fingerprint_of({i, 1}, true), budget) ? 1 : 0;
   }
   EXPECT_LT(false_hits, kCallers / 50);
-  caller_filter.drop_event(1);
-  EXPECT_EQ(caller_filter.bytes(), 0);
+  caller_filter.clear(budget);
+  EXPECT_EQ(budget.bytes, 0);
 }
 
 TEST(CallerFilter, StaysBoundedWithoutForgettingAnyone) {
-  CallerFilter caller_filter(4 * kKiB);
-  for (uint64_t i = 0; i < 50'000; ++i) caller_filter.add(i / 1000, fingerprint_of({i, 0}, true));
-  EXPECT_LT(caller_filter.bytes(), 16 * kKiB);
-  caller_filter.drop_event(0);
-  caller_filter.add(49, 0);
+  CallerFilter::Budget budget{4 * kKiB};
+  std::vector<CallerFilter> filters(50);
+  for (uint64_t i = 0; i < 50'000; ++i) filters[i / 1000].add(fingerprint_of({i, 0}, true), budget);
+  EXPECT_LT(budget.bytes, 16 * kKiB);
+  filters[0].clear(budget);
+  filters[49].add(0, budget);
   for (uint64_t i = 1000; i < 50'000; ++i) {
-    ASSERT_TRUE(caller_filter.may_know(i / 1000, fingerprint_of({i, 0}, true)));
+    ASSERT_TRUE(filters[i / 1000].may_know(fingerprint_of({i, 0}, true), budget));
   }
 }
 

@@ -94,7 +94,7 @@ TEST_F(Enrolment, NoPartOfAWriteOffArchivesTheEventOfAGroupThatMayYetBeAccepted)
   GroupLog heir(0);
   const api::EventId event = api::event_id(1, 1);
   EXPECT_EQ(heir.ask(api::WriteOffGroup{1, {{event, 0, 1}}, false}), invalid_);
-  EXPECT_FALSE(heir.service->custody().holdings().inventory.is_archived(event));
+  EXPECT_FALSE(heir.service->custody().holdings().tenants.is_archived(event));
 }
 
 TEST_F(Enrolment, AGroupOfFormat3KnowsNothingOfItAndNeverWaits) {
@@ -121,7 +121,7 @@ TEST_F(Enrolment, ALateStepOfARetiredGroupBeginsNoArrival) {
     return heir.take(moves::Open{{api::event_id(1, source), 2, source}, {}, 1000});
   };
   EXPECT_EQ(open_from(2), api::Result{api::StepTaken{.problem = api::MoveProblem::kInterrupted}});
-  EXPECT_TRUE(heir.service->custody().holdings().residences.in_transit().empty());
+  EXPECT_TRUE(heir.service->custody().holdings().tenants.in_transit().empty());
   EXPECT_EQ(open_from(1), taken_);
 }
 
@@ -135,7 +135,7 @@ TEST_F(Enrolment, WhatFormat3StoredStaysInForceAndNoMoreIsAdded) {
     EXPECT_EQ(log->ask(api::WriteOffGroup{3, {{event, 0, 3}}}), invalid_);
     log->restart();
   }
-  const moves::Residences& known = witness.service->custody().holdings().residences;
+  const moves::Standing& known = witness.service->custody().holdings().standing;
   EXPECT_TRUE(moves::format_3::is_banned(known, 2, event));
   EXPECT_FALSE(moves::format_3::is_banned(known, 3, event));
   EXPECT_EQ(absent.create(), api::Result{api::Status::kGroupClosed});

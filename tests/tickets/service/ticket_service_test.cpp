@@ -219,7 +219,7 @@ TEST(TicketService, AnEventThatHasMovedSellsAfterLogTimeWasNearZero) {
   Node node;
   node.time = kToday;
   node.send(creation(1));
-  node.service->custody().holdings().residences.put(kEvent, {.floor = kToday - 8000, .epoch = 3});
+  node.service->custody().holdings().settle(kEvent, {.floor = kToday - 8000, .epoch = 3});
   node.time = 1000;
   node.send({kEvent, {}, api::ReadAvailability{}});
   node.time = kToday + 5000;
@@ -310,8 +310,7 @@ TEST(TicketService, ABackupThatThawsAnEventUsesNoCursorThatItsTargetGaveOut) {
     source.send(creation(1));
     const Stamp frozen_at = source.send(hold(1, 0)).stamp;
     moves::Holdings& holdings = source.service->custody().holdings();
-    holdings.inventory.put_to_sleep(kEvent);
-    holdings.residences.put(
+    holdings.settle(
         kEvent, {.stay = moves::Stay::kFrozen, .frozen_at = frozen_at, .skipped_ms = skipped_ms});
     source.service->begin_entry(++source.index, copied_at);
     moves::settle(holdings, {{kEvent, 0, 1}});

@@ -13,7 +13,7 @@
 #include "tessera/tickets/api/status.h"
 
 namespace tessera::moves {
-class Residences;
+class Standing;
 struct Holdings;
 struct Stake;
 }  // namespace tessera::moves
@@ -35,11 +35,11 @@ struct WriteOffs {
 // In any group but 0.
 api::Status hear_of(Holdings& holdings, const api::WriteOffGroup& command);
 
-bool is_banned(const Residences& residences, GroupId source, api::EventId event);
+bool is_banned(const Standing& standing, GroupId source, api::EventId event);
 // Such an event neither sells nor leaves.
-bool has_forfeited(const Residences& residences, api::EventId event);
+bool has_forfeited(const Holdings& holdings, api::EventId event);
 // Whether the write is to such an event, and is none of Pause, ErasePayload and Archive.
-bool is_forfeit(const Residences& residences, const Request& request);
+bool is_forfeit(const Holdings& holdings, const Request& request);
 // Throws std::runtime_error if a backup's stakes in one event show that it has escaped its bans.
 void require_no_escape(std::span<const Stake> stakes, const Stake& best);
 

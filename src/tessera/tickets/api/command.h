@@ -271,9 +271,6 @@ using Command =
                  ReadPlacement, Locate, ReadGroup, SetGroupState, KeepForBackup, AvoidGroups,
                  MoveStep, RenewForBackup, ClaimGroup, NoteGroups, WriteOffGroup>;
 
-// How many of them format 1 had.
-constexpr uint8_t kCommandsOfFormat1 = 27;
-
 template <class T, class... Set>
 concept OneOf = (std::same_as<T, Set> || ...);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "tessera/compat/inventory/quirks.h"
 #include "tessera/tickets/inventory/tables.h"
 
 namespace tessera::inventory {
@@ -196,7 +197,7 @@ Result Catalogue::reserve(const api::ReserveEvent& command, uint8_t format, uint
     return Status::kInvalid;
   }
   if (const Entry* known = bearer_of(command.name);
-      known != nullptr && (!known->retired || format == 1)) {
+      known != nullptr && (!known->retired || quirk::kRetiredNameStaysTaken.in(format))) {
     const Entry& entry = *known;
     // Where either has no digest, CreateEvent still compares the manifests' own.
     const bool have_digests = entry.digest != Digest{} && command.digest != Digest{};
@@ -207,7 +208,7 @@ Result Catalogue::reserve(const api::ReserveEvent& command, uint8_t format, uint
         (!command.group || *command.group == api::group_of(entry.event) ||
          *command.group == entry.group()) &&
         (command.expected_demand == 0 || command.expected_demand == entry.expected_demand);
-    if (!as_asked && format > 1) return Status::kPlacedOtherwise;
+    if (!as_asked && !quirk::kAnyPlacingMatches.in(format)) return Status::kPlacedOtherwise;
     return entry.shown();
   }
   if (command.group && !takes_events(*command.group, now)) return Status::kGroupClosed;

@@ -1,5 +1,6 @@
 #include "tessera/tickets/inventory/corrections.h"
 
+#include "tessera/compat/inventory/quirks.h"
 #include "tessera/tickets/api/seen.h"
 #include "tessera/tickets/compare/difference.h"
 #include "tessera/tickets/inventory/runs.h"
@@ -210,9 +211,8 @@ Result Correction::run(api::AddSeats& command) {
     return Status::kInvalid;
   const api::SeatIndex present(event_.manifest()());
   api::Difference added =
-      compare::difference(present, *wanted, command.listing,
-                          format_ >= 3 ? compare::Rules::kCurrent : compare::Rules::kOfFormat2);
-  if (added.unlisted.any() && format_ >= 4) {
+      compare::difference(present, *wanted, command.listing, quirk::comparison_in(format_));
+  if (added.unlisted.any() && !quirk::kUnlistedPlacesPass.in(format_)) {
     // A program that states no listing cannot read the longer answer.
     if (command.listing == api::Listing::kUnstated) return Status::kMismatch;
     added.unlisted.revision = event_.shown_revision();

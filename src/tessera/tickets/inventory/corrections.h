@@ -11,7 +11,7 @@ api::Status check_archive(const Event& event, const api::Archive& command, UnixM
 // The rules for one write of an operator to one event, as Write has a buyer's.
 class Correction {
  public:
-  Correction(Event& event, unsigned format, UnixMs now)
+  Correction(Event& event, uint8_t format, UnixMs now)
       : event_(event), state_(event.state()), stock_(state_.stock()), format_(format), now_(now) {}
 
   api::Result run(api::Block& command);
@@ -43,7 +43,7 @@ class Correction {
   Event& event_;
   const EventState& state_;
   const Stock& stock_;
-  unsigned format_;  // The request's.
+  uint8_t format_;  // The request's.
   UnixMs now_;
 };
 

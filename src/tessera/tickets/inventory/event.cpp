@@ -145,6 +145,12 @@ Checksum Event::digest() const {
   return checksum_of(bytes);
 }
 
+void Event::move_holds(UnixMs from, UnixMs to, UnixMs now) {
+  if (state_.holds().live() == 0) return;
+  if (to < from) commit(now, record::Rewound{from - to});
+  if (to > from) commit(now, record::Returned{to - from});
+}
+
 bool Event::expire_one(UnixMs now) {
   const Slot slot = state_.holds().next_due();
   if (slot == kNoSlot) return false;

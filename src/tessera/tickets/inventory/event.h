@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tessera/base/prefetch.h"
 #include "tessera/tickets/api/addition.h"
 #include "tessera/tickets/inventory/event_state.h"
 #include "tessera/tickets/inventory/hold_cipher.h"
@@ -10,8 +11,8 @@ namespace tessera::inventory {
 
 // An event's state, and its copy in the store: the manifest and what was added to it, an occasional
 // image, and the journal. Saving happens as the sale goes, so a checkpoint only has to flush the
-// journal's last page.
-class Event {
+// journal's last page. Every request loads it, so it lies in as few cache lines as it can.
+class alignas(kCacheLineBytes) Event {
  public:
   // Fresh. Follow with create or load.
   Event(state::Store& store, api::EventId id, std::shared_ptr<const Layout> layout);
@@ -89,6 +90,8 @@ class Event {
   // `manifest` has the addition already. A record of the new revision must follow.
   void grow(const api::Addition& addition, const api::Manifest& manifest);
 
+  // Time has gone from one to the other, and the live holds keep what they had left.
+  void move_holds(UnixMs from, UnixMs to, UnixMs now);
   // Expires the hold that is due first. False if none is due.
   bool expire_one(UnixMs now);
   // No hold falls due before this, even one that is made or extended later. Nothing if none is

@@ -47,8 +47,8 @@ Layout::Layout(const api::Manifest& manifest, ByteView packed_manifest)
     parts.push_back({last == number ? number : parts[last].first});
     if (last != number) parts[std::exchange(last, number)].next = number;
   }
-  fits_format_1 = last_parts.size() == parts.size() && channels.empty() &&
-                  manifest.decimals == api::kUsualDecimals;
+  is_plain = last_parts.size() == parts.size() && channels.empty() &&
+             manifest.decimals == api::kUsualDecimals;
   if (!manifest.decimals_assumed) decimals = manifest.decimals;
   unsold.tiers.resize(manifest.tiers.size());
   unsold.sections.resize(manifest.sections.size());

@@ -74,7 +74,7 @@ struct Layout {
   // These two are only what an event begins with.
   std::shared_ptr<const Revisions> revisions;
   std::vector<api::Channel> channels;
-  bool fits_format_1 = true;
+  bool is_plain = true;             // For quirk::kOnlyPlainManifests.
   std::optional<uint8_t> decimals;  // Unless they are assumed.
   Digest digest;
   Bytes packed;

@@ -1,6 +1,7 @@
 #include "tessera/tickets/inventory/writes.h"
 
 #include "tessera/base/check.h"
+#include "tessera/compat/inventory/quirks.h"
 #include "tessera/tickets/inventory/runs.h"
 
 namespace tessera::inventory {
@@ -34,7 +35,8 @@ api::Purchased Write::first_receipt_of(OrderNumber number) const {
 }
 
 Status Write::too_few(FreeSeats::Filter filter) const {
-  const bool has_seats = request_.format == 1 || state_.stock().free_seats().has_seats(filter);
+  const bool has_seats =
+      quirk::kNoSeatsIsSoldOut.in(request_.format) || state_.stock().free_seats().has_seats(filter);
   return has_seats ? Status::kSoldOut : Status::kNoSeats;
 }
 
@@ -113,7 +115,8 @@ Result Write::grant(api::BuyerId buyer, api::Places& places) {
   }
   const HoldNumber number = state_.holds().issued() + 1;
   // Standing places have no names, so the feed must say that these were not among the free ones.
-  if (channel_ != kGeneralSale && standing.count > 0 && request_.format >= 3)
+  if (channel_ != kGeneralSale && standing.count > 0 &&
+      !quirk::kChannelHoldsUnshown.in(request_.format))
     event_.commit(now_, record::Shown{{{}, standing}, false, state_.revision()});
   event_.commit(now_, record::Held{number, buyer, places, channel_});
   const api::Money total = state_.layout().price_of(places, newest);
@@ -159,16 +162,17 @@ Result Write::run(api::Purchase& command) {
     const Status refusal = refusal_for(holds, number);
     if (refusal != Status::kAlreadyPurchased) return refusal;
     const OrderNumber order = orders.of_hold(number);
-    return request_.format == 1 ? first_receipt_of(order) : receipt_of(event_, order);
+    return quirk::kRepeatGetsFirstReceipt.in(request_.format) ? first_receipt_of(order)
+                                                              : receipt_of(event_, order);
   }
   if (orders.of_reference(command.reference) != 0) return Status::kReferenceTaken;
 
   const OrderNumber order = orders.count() + 1;
   const ByteView payload = request_.payload;
   if (!payload.empty()) event_.store().put(payload_key(event_.id(), order), payload);
-  event_.commit(now_, record::Sold{number, holds[slot].places, order, command.reference,
-                                   static_cast<uint32_t>(payload.size()),
-                                   request_.format == 1 ? request_.payload_checksum : Checksum{}});
+  event_.commit(
+      now_, record::Sold{number, holds[slot].places, order, command.reference,
+                         static_cast<uint32_t>(payload.size()), quirk::kept_checksum_of(request_)});
   return first_receipt_of(order);
 }
 

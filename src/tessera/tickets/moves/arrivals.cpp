@@ -21,18 +21,17 @@ bool clocks_agree(UnixMs source, UnixMs target) {
 // While its source is frozen, the event can have started at a higher epoch only through this
 // attempt. So the answer holds wherever the event has gone since.
 api::StepTaken Arrivals::refuse(const Attempt& attempt, MoveProblem problem) {
-  const Residence known = residences_.get(attempt.event);
+  const Residence known = holdings_.tenants.residence_of(attempt.event);
   const bool arrived = TESSERA_PLANTED("target_forgets_arrival")
                            ? known.stay == Stay::kHere && known.epoch == attempt.epoch + 1
                            : known.entered > attempt.epoch;
   if (arrived) return {.arrived = true};
   const bool open_to_it = known.stay == Stay::kArriving || known.stay == Stay::kAway;
   if (open_to_it && known.epoch <= attempt.epoch && !TESSERA_PLANTED("refusal_not_final")) {
-    if (known.stay == Stay::kArriving) holdings_.drop(attempt.event);
-    residences_.put(attempt.event, {.stay = Stay::kAway,
-                                    .epoch = attempt.epoch + 2,
-                                    .peer = attempt.source,
-                                    .entered = known.entered});
+    holdings_.settle(attempt.event, {.stay = Stay::kAway,
+                                     .epoch = attempt.epoch + 2,
+                                     .peer = attempt.source,
+                                     .entered = known.entered});
   }
   return {.problem = problem};
 }
@@ -42,7 +41,7 @@ api::StepTaken Arrivals::take(const Cancel& step, Stamp /*stamp*/) {
 }
 
 api::StepTaken Arrivals::take(const CancelIfIdle& step, Stamp stamp) {
-  const Residence known = residences_.get(step.attempt.event);
+  const Residence known = holdings_.tenants.residence_of(step.attempt.event);
   const bool coming = known.stay == Stay::kArriving && known.epoch == step.attempt.epoch &&
                       stamp.time - known.fed_at < kIdleMs;
   return coming ? api::StepTaken{} : refuse(step.attempt, MoveProblem::kInterrupted);
@@ -50,15 +49,16 @@ api::StepTaken Arrivals::take(const CancelIfIdle& step, Stamp stamp) {
 
 api::StepTaken Arrivals::take(const Inquire& step, Stamp /*stamp*/) {
   using Closure = inventory::Catalogue::Closure;
-  const std::optional<Closure> closure = holdings_.inventory.catalogue().closure_of(step.target);
+  const std::optional<Closure> closure = holdings_.catalogue.closure_of(step.target);
   if (closure == Closure::kInherited || (closure == Closure::kUnproven && step.retired))
     return refuse(step.attempt, MoveProblem::kInterrupted);
-  return {.arrived = residences_.get(step.attempt.event).entered > step.attempt.epoch};
+  return {.arrived =
+              holdings_.tenants.residence_of(step.attempt.event).entered > step.attempt.epoch};
 }
 
 api::StepTaken Arrivals::take(const Open& step, Stamp stamp) {
   const Attempt& attempt = step.attempt;
-  const Residence known = residences_.get(attempt.event);
+  const Residence known = holdings_.tenants.residence_of(attempt.event);
   if (known.stay == Stay::kArriving && known.epoch == attempt.epoch) return {};
   // A frozen copy is out of date if the event has since been elsewhere.
   const bool outdated = known.stay == Stay::kFrozen && known.epoch < attempt.epoch;
@@ -66,29 +66,28 @@ api::StepTaken Arrivals::take(const Open& step, Stamp stamp) {
       (known.stay == Stay::kFrozen && !outdated)) {
     return refuse(attempt, MoveProblem::kInterrupted);
   }
-  if (residences_.own().state != api::GroupState::kOpen)
+  if (standing_.own().state != api::GroupState::kOpen)
     return refuse(attempt, MoveProblem::kNotOpen);
-  if (outdated && residences_.keeps_departed(stamp.time))
+  if (outdated && standing_.keeps_departed(stamp.time))
     return refuse(attempt, MoveProblem::kBackup);
   // It was under way when its source retired, and nobody would follow it up.
-  if (!residences_.first_rules() && holdings_.inventory.catalogue().closure_of(attempt.source) ==
-                                        inventory::Catalogue::Closure::kInherited) {
+  if (!holdings_.has(quirk::kOpensForRetired) &&
+      holdings_.catalogue.closure_of(attempt.source) == inventory::Catalogue::Closure::kInherited) {
     return {.problem = MoveProblem::kInterrupted};
   }
   if (!clocks_agree(step.time, stamp.time)) return refuse(attempt, MoveProblem::kClocks);
-  if (known.stay != Stay::kAway) holdings_.drop(attempt.event);
-  residences_.learn(step.source);
-  residences_.put(attempt.event, {.stay = Stay::kArriving,
-                                  .epoch = attempt.epoch,
-                                  .peer = attempt.source,
-                                  .entered = outdated ? known.epoch + 1 : known.entered,
-                                  .since = stamp.time});
+  standing_.learn(step.source);
+  holdings_.settle(attempt.event, {.stay = Stay::kArriving,
+                                   .epoch = attempt.epoch,
+                                   .peer = attempt.source,
+                                   .entered = outdated ? known.epoch + 1 : known.entered,
+                                   .since = stamp.time});
   return {};
 }
 
 api::StepTaken Arrivals::take(const Piece& step, Stamp stamp) {
   const api::EventId event = step.attempt.event;
-  Residence residence = residences_.get(event);
+  Residence residence = holdings_.tenants.residence_of(event);
   if (residence.stay != Stay::kArriving ||
       (residence.epoch != step.attempt.epoch && !TESSERA_PLANTED("target_ignores_epoch"))) {
     strays_ = true;
@@ -102,7 +101,7 @@ api::StepTaken Arrivals::take(const Piece& step, Stamp stamp) {
     return {};
   }
   residence.bytes += step.bytes.size();
-  if (!residences_.first_rules()) residence.fed_at = stamp.time;
+  if (!holdings_.has(quirk::kPiecesUntimed)) residence.fed_at = stamp.time;
   MoveProblem problem = MoveProblem::kNone;
   if (step.number == residence.next_piece && step.ends_crate) {
     ++residence.next_piece;
@@ -120,7 +119,7 @@ api::StepTaken Arrivals::take(const Piece& step, Stamp stamp) {
   }
   if (problem != MoveProblem::kNone) return refuse(step.attempt, problem);
   const bool arrived = residence.stay == Stay::kHere;
-  residences_.put(event, std::move(residence));
+  holdings_.settle(event, std::move(residence));
   return {.arrived = arrived};
 }
 
@@ -145,40 +144,24 @@ std::optional<Bytes> Arrivals::unstash(api::EventId event, Residence& residence)
 
 MoveProblem Arrivals::unpack(api::EventId event, Residence& residence, ByteView crate,
                              Stamp stamp) {
-  inventory::Event* copy = holdings_.inventory.event(event);
-  Item item;
+  tenants::Tenant& tenant = holdings_.tenants.of(event);
+  tenants::Item item;
   for (Reader reader(crate); !reader.done();) {
     if (!reader.get(item)) return MoveProblem::kMismatch;
-    if (const auto* pair = std::get_if<Pair>(&item)) {
-      if (copy != nullptr) {
-        inventory::follow_copy(*copy, pair->suffix, pair->value);
-      } else {
-        holdings_.store.put(state::Key::whole_event(event).add(pair->suffix), pair->value);
-        holdings_.results.note_copied(event, pair->suffix.front(), pair->value);
-        if (pair->suffix.front() == inventory::kImageTable)
-          chores_.push_back(holdings_.inventory.prepare_load(event));
-      }
-    } else if (const auto* gone = std::get_if<Gone>(&item)) {
-      inventory::erase_in_copy(holdings_.store, event, gone->suffix);
-    } else if (const auto* streak = std::get_if<results::Streak>(&item)) {
-      holdings_.results.adopt(event, *streak);
-    } else if (const auto* complete = std::get_if<Complete>(&item)) {
+    if (const auto* complete = std::get_if<tenants::Complete>(&item))
       return start(event, residence, *complete, stamp);
-    } else {
-      holdings_.inventory.load_dormant(event);
-      copy = holdings_.inventory.event(event);
-    }
+    if (std::holds_alternative<tenants::Whole>(item)) holdings_.group.leap_if_restored();
+    if (tenants::Chore chore = tenant.receive(item)) chores_.push_back(std::move(chore));
   }
   // A first read sorts all recent writes. Left until the event starts, that could be millions.
   std::ignore = holdings_.store.view()->get(stash_key(event, UINT64_MAX));
   return MoveProblem::kNone;
 }
 
-MoveProblem Arrivals::start(api::EventId event, Residence& residence, const Complete& complete,
-                            Stamp stamp) {
-  if (format_3::is_banned(residences_, residence.peer, event)) return MoveProblem::kNotOpen;
-  const inventory::Event* copy = holdings_.inventory.event(event);
-  if (copy == nullptr || inventory::likeness_of(*copy) != complete.likeness) {
+MoveProblem Arrivals::start(api::EventId event, Residence& residence,
+                            const tenants::Complete& complete, Stamp stamp) {
+  if (format_3::is_banned(standing_, residence.peer, event)) return MoveProblem::kNotOpen;
+  if (!holdings_.tenants.of(event).is_complete(complete)) {
     TESSERA_MARK("copy differs");
     return MoveProblem::kMismatch;
   }
@@ -188,8 +171,8 @@ MoveProblem Arrivals::start(api::EventId event, Residence& residence, const Comp
   }
   ++residence.epoch;
   residence.pinned = complete.pinned;
-  residences_.admit(event, residence, complete.frozen_at, stamp);
-  holdings_.wake(event, complete.frozen_at, residence.shown(stamp, residences_.first_rules()));
+  standing_.admit(event, residence, complete.frozen_at, stamp);
+  holdings_.resume(event, residence, complete.frozen_at, stamp);
   holdings_.meter.start_at(event, complete.rate);
   return MoveProblem::kNone;
 }

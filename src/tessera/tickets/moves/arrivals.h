@@ -1,6 +1,5 @@
 #pragma once
 
-#include "tessera/tickets/moves/cargo.h"
 #include "tessera/tickets/moves/holdings.h"
 #include "tessera/tickets/moves/steps.h"
 
@@ -17,7 +16,7 @@ class Arrivals {
   // A copy that has had no piece for this long is idle.
   static constexpr uint64_t kIdleMs = 1000;
 
-  explicit Arrivals(Holdings& holdings) : holdings_(holdings), residences_(holdings.residences) {}
+  explicit Arrivals(Holdings& holdings) : holdings_(holdings), standing_(holdings.standing) {}
 
   api::StepTaken take(const Open& step, Stamp stamp);
   api::StepTaken take(const Piece& step, Stamp stamp);
@@ -38,20 +37,20 @@ class Arrivals {
   // the payloads in it are erased.
   bool take_strays() { return std::exchange(strays_, false); }
   // Work that another thread may do, to spare a later step. Whether it does changes no outcome.
-  std::vector<std::function<void()>> take_chores() { return std::exchange(chores_, {}); }
+  std::vector<tenants::Chore> take_chores() { return std::exchange(chores_, {}); }
 
  private:
   api::StepTaken refuse(const Attempt& attempt, api::MoveProblem problem);
   // The crate whose turn it is, if all its pieces have been stashed.
   std::optional<Bytes> unstash(api::EventId event, Residence& residence);
   api::MoveProblem unpack(api::EventId event, Residence& residence, ByteView crate, Stamp stamp);
-  api::MoveProblem start(api::EventId event, Residence& residence, const Complete& complete,
-                         Stamp stamp);
+  api::MoveProblem start(api::EventId event, Residence& residence,
+                         const tenants::Complete& complete, Stamp stamp);
 
   Holdings& holdings_;
-  Residences& residences_;
+  Standing& standing_;
   absl::btree_set<std::pair<api::EventId, uint64_t>> unsaved_;  // Stashed pieces, on this replica.
-  std::vector<std::function<void()>> chores_;
+  std::vector<tenants::Chore> chores_;
   bool strays_ = false;
 };
 

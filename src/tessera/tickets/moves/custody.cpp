@@ -28,56 +28,64 @@ uint64_t size_of(const inventory::Event& event, uint64_t requests) {
 
 }  // namespace
 
-Custody::Custody(state::Store& store, inventory::Inventory& inventory, results::Results& results,
-                 GroupId group, ByteView secret)
-    : group_(group), pass_(pass_of(secret)), holdings_{store, inventory, results, {store, group}} {}
+Custody::Custody(state::Store& store, tenants::Group& group, ByteView secret)
+    : group_(group.id()), pass_(pass_of(secret)), holdings_{store, group} {}
 
 void Custody::pass_time(const EntryStart& entry) {
-  inventory::Inventory& inventory = holdings_.inventory;
-  const UnixMs before = inventory.time();
-  const bool stands_still = entry.time < before || (entry.stepped && inventory.has_live_holds());
+  tenants::Group& group = holdings_.group;
+  const UnixMs before = group.time();
+  const bool stands_still =
+      entry.time < before || (entry.stepped && holdings_.tenants.has_live_holds());
   if (entry.stepped) {
-    const uint64_t skipped_ms = inventory.skip_to(entry.time);
-    if (entry.format < 4) holdings_.residences.skip(skipped_ms);
+    const uint64_t skipped_ms = group.skip_to(entry.time);
+    if (quirk::kFreezeAgesHolds.in(entry.format)) quirk::note_gap(holdings_.tenants, skipped_ms);
   }
-  if (const uint64_t rewound_ms = inventory.advance(entry.time))
-    holdings_.residences.rewind(rewound_ms, entry.time);
-  if (inventory.is_spare()) [[unlikely]]
-    inventory.follow_clock(entry.index);
-  if (!stands_still || entry.format < 4) return;
-  const Position at = position_of(entry.index, 0) + inventory.position_lead();
+  if (const uint64_t rewound_ms = group.advance(entry.time)) rewind(rewound_ms, entry.time);
+  if (group.is_spare()) [[unlikely]]
+    group.follow_clock(entry.index);
+  if (!stands_still || quirk::kNoStandstills.in(entry.format)) return;
+  const Position at = position_of(entry.index, 0) + group.position_lead();
   holdings_.standstills.add({api::group_scope(group_), {at - 1, before}, {at, entry.time}});
 }
 
+void Custody::rewind(uint64_t ms, UnixMs now) {
+  for (const auto& [event, known] : holdings_.tenants.records()) {
+    if (known.floor <= now) continue;
+    Residence moved = known;
+    moved.floor -= ms;
+    holdings_.settle(event, std::move(moved));
+  }
+  holdings_.standing.rewind(ms);
+}
+
 bool Custody::serves_stranger(api::EventId scope) const {
-  return api::is_group_scope(scope) ||
-         holdings_.inventory.catalogue().is_closed(api::group_of(scope));
+  return api::is_group_scope(scope) || holdings_.catalogue.is_closed(api::group_of(scope));
 }
 
 api::Elsewhere Custody::whereabouts(api::EventId event) const {
-  const Residence known = holdings_.residences.get(event);
+  const Residence known = holdings_.tenants.residence_of(event);
   if (known.stay == Stay::kFrozen) return {known.peer, known.epoch + 1, true};
   if (known.stay == Stay::kHere) {
     // Callers wait with the group. A refusal could prove false, if the heir gets the event.
-    return holdings_.residences.closed() ? api::Elsewhere{api::kHeir, known.epoch + 1}
-                                         : api::Elsewhere{group_, known.epoch, waits()};
+    return holdings_.standing.closed() ? api::Elsewhere{api::kHeir, known.epoch + 1}
+                                       : api::Elsewhere{group_, known.epoch, waits()};
   }
-  if (holdings_.residences.find(event) == nullptr && serves_stranger(event)) return {group_, 1};
+  if (holdings_.tenants.record_of(event) == nullptr && serves_stranger(event)) return {group_, 1};
   return {known.peer, known.epoch};
 }
 
 Status Custody::admit(const std::optional<api::Command>& command, const Request& request) const {
-  if (holdings_.inventory.is_archived(request.scope)) return Status::kEventArchived;
+  if (holdings_.tenants.is_archived(request.scope)) return Status::kEventArchived;
   if (!command || request.kind != api::kind_of(*command)) return Status::kInvalid;
   if (api::is_operator_only(*command) && !request.from_operator) return Status::kForbidden;
   if (std::visit([]<class T>(const T&) { return api::GroupCommand<T>; }, *command)) {
     return request.scope == api::group_scope(group_) ? Status::kOk : Status::kInvalid;
   }
-  return holdings_.inventory.is_live(request.scope) ? Status::kOk : Status::kUnknownEvent;
+  return holdings_.tenants.is_live(request.scope) ? Status::kOk : Status::kUnknownEvent;
 }
 
 Result Custody::write(const Request& request, Stamp stamp) {
-  const auto rules = holdings_.residences.apply_as(request.format);
+  const auto rules = holdings_.apply_as(request.format);
   const auto command = decode<api::Command>(request.command);
   if (const Status status = admit(command, request); status != Status::kOk || !command)
     return status;
@@ -85,7 +93,7 @@ Result Custody::write(const Request& request, Stamp stamp) {
       [&]<class T>(const T& typed) -> Result {
         if constexpr (api::OneOf<T, api::MoveEvent, api::PinEvent>) {
           // Whatever moves a spare's event has first ended its time as a spare.
-          const bool stays = std::same_as<T, api::MoveEvent> && holdings_.inventory.is_spare();
+          const bool stays = std::same_as<T, api::MoveEvent> && holdings_.group.is_spare();
           if (!stays) departures_.run(request.scope, typed);
           return placement(request.scope);
         } else if constexpr (api::GroupCommand<T> && !api::ReadCommand<T>) {
@@ -101,9 +109,9 @@ Result Custody::run(const api::SetGroupState& command, Stamp /*stamp*/) {
   const bool retires = command.state == GroupState::kRetiring;
   if (command.state > GroupState::kRetiring || (retires && group_ == api::kHeir))
     return Status::kInvalid;
-  if (holdings_.residences.closed() || holdings_.residences.own().write_offs.own)
+  if (holdings_.standing.closed() || holdings_.standing.own().write_offs.own)
     return retires ? Status::kOk : Status::kGroupClosed;
-  holdings_.residences.change_own([&](Residences::Own& own) {
+  holdings_.standing.change_own([&](Standing::Own& own) {
     own.state = command.state;
     own.problem = api::MoveProblem::kNone;
   });
@@ -112,8 +120,8 @@ Result Custody::run(const api::SetGroupState& command, Stamp /*stamp*/) {
 
 Result Custody::run(const api::KeepForBackup& command, Stamp stamp) {
   Status status = Status::kOk;
-  holdings_.residences.change_own([&](Residences::Own& own) {
-    std::erase_if(own.leases, [&](const Residences::Lease& lease) {
+  holdings_.standing.change_own([&](Standing::Own& own) {
+    std::erase_if(own.leases, [&](const Standing::Lease& lease) {
       return lease.backup == command.backup || stamp.time - lease.from >= lease.for_ms;
     });
     if (command.for_ms == 0) return;
@@ -126,21 +134,21 @@ Result Custody::run(const api::KeepForBackup& command, Stamp stamp) {
 // By the same time as decides whether a copy may go, so no clock's step or pause can hide a lapse.
 Result Custody::run(const api::RenewForBackup& command, Stamp stamp) {
   const bool lasts =
-      std::ranges::any_of(holdings_.residences.own().leases, [&](const Residences::Lease& lease) {
+      std::ranges::any_of(holdings_.standing.own().leases, [&](const Standing::Lease& lease) {
         return lease.backup == command.backup && stamp.time - lease.from < lease.for_ms;
       });
   return lasts ? run(api::KeepForBackup{command.backup, command.for_ms}, stamp) : Status::kExpired;
 }
 
 Result Custody::run(const api::ClaimGroup& command, Stamp /*stamp*/) {
-  if (group_ != api::kHeir || command.format != format_in_step(holdings_.residences.format()))
+  if (group_ != api::kHeir || command.format != format_in_step(holdings_.format))
     return Status::kInvalid;
-  return holdings_.inventory.catalogue().claim(command.names, roster().count);
+  return holdings_.catalogue.claim(command.names, roster().count);
 }
 
 Result Custody::run(const api::NoteGroups& command, Stamp /*stamp*/) {
   if (group_ != api::kHeir) return Status::kInvalid;
-  return holdings_.inventory.catalogue().run(command);
+  return holdings_.catalogue.run(command);
 }
 
 Result Custody::run(const api::WriteOffGroup& command, Stamp stamp) {
@@ -153,17 +161,17 @@ Result Custody::run(const api::AvoidGroups& command, Stamp stamp) {
   const auto unsurveyed = [&](GroupId group) { return group >= command.surveyed; };
   if (command.surveyed > 0 && std::ranges::any_of(command.groups, unsurveyed))
     return Status::kInvalid;
-  holdings_.inventory.catalogue().avoid(command, stamp.time);
+  holdings_.catalogue.avoid(command, stamp.time);
   return Status::kOk;
 }
 
 Result Custody::run(const api::MoveStep& command, Stamp stamp) {
   if (command.pass != pass_) return Status::kForbidden;
   const std::optional<Step> step = decode<Step>(command.step);
-  constexpr size_t kStepsOfFormat3 = boost::mp11::mp_find<Step, Enlist>::value;
-  if (!step || (holdings_.residences.format() < 4 && step->index() >= kStepsOfFormat3))
+  constexpr size_t kFirstOfEnrolment = boost::mp11::mp_find<Step, Enlist>::value;
+  if (!step || (holdings_.has(quirk::kNoEnrolment) && step->index() >= kFirstOfEnrolment))
     return Status::kInvalid;
-  for (const api::GroupNames& names : command.groups) holdings_.residences.learn(names);
+  for (const api::GroupNames& names : command.groups) holdings_.standing.learn(names);
   // That is no verdict, so the source asks again.
   if (waits() && std::holds_alternative<Open>(*step)) return Status::kGroupClosed;
   return std::visit(
@@ -171,14 +179,13 @@ Result Custody::run(const api::MoveStep& command, Stamp stamp) {
         if constexpr (api::OneOf<T, Claim, Freeze, Undo, Leave>) {
           return departures_.take(typed, stamp);
         } else if constexpr (api::OneOf<T, Open, Piece, Cancel, CancelIfIdle, Inquire>) {
-          if (api::OneOf<T, Open, Piece> &&
-              command.format != format_in_step(holdings_.residences.format())) {
+          if (api::OneOf<T, Open, Piece> && command.format != format_in_step(holdings_.format)) {
             return arrivals_.refuse_format(typed.attempt);
           }
           return arrivals_.take(typed, stamp);
         } else if constexpr (std::same_as<T, NoteHomes>) {
           for (const auto [event, epoch] : typed.homes) {
-            holdings_.inventory.catalogue().note_home(event, typed.group, epoch);
+            holdings_.catalogue.note_home(event, typed.group, epoch);
           }
           return {};
         } else {
@@ -188,7 +195,7 @@ Result Custody::run(const api::MoveStep& command, Stamp stamp) {
       *step);
 }
 
-void Custody::read(const Request& request, Stamp stamp, AnswerSink& sink) {
+void Custody::read_placement(const Request& request, Stamp stamp, AnswerSink& sink) {
   const auto answer = [&](const Result& result) { sink.answer(stamp, encode(result)); };
   const auto command = decode<api::Command>(request.command);
   if (const Status status = admit(command, request); status != Status::kOk || !command) {
@@ -201,14 +208,14 @@ void Custody::read(const Request& request, Stamp stamp, AnswerSink& sink) {
   sink.defer([stamp, bare = info(), after = *group->arrivals_after, also = group->standstills_after,
               view = holdings_.store.view()] {
     api::GroupInfo whole = bare;
-    whole.page = Residences::read_arrivals(*view, after);
+    whole.page = Standing::read_arrivals(*view, after);
     if (also) whole.standstills = Standstills::read(*view, *also);
     return Answer{stamp, encode(Result{std::move(whole)})};
   });
 }
 
 api::Placement Custody::placement(api::EventId event) const {
-  const Residence known = holdings_.residences.get(event);
+  const Residence known = holdings_.tenants.residence_of(event);
   return {group_, known.pinned, known.bound_for, known.problem};
 }
 
@@ -220,9 +227,9 @@ Result Custody::locate(const api::Locate& command) const {
   for (const api::Elsewhere& place : located.places) others.insert(place.group);
   // The trail may lead through a group that is down.
   for (const api::EventId event : command.events) {
-    if (const auto home = holdings_.inventory.catalogue().moved_to(event)) others.insert(*home);
+    if (const auto home = holdings_.catalogue.moved_to(event)) others.insert(*home);
   }
-  for (const api::GroupNames& names : holdings_.residences.own().groups) {
+  for (const api::GroupNames& names : holdings_.standing.own().groups) {
     if (others.erase(names.group) > 0 && !names.replicas.empty()) located.groups.push_back(names);
   }
   others.erase(group_);
@@ -235,17 +242,16 @@ Result Custody::locate(const api::Locate& command) const {
 }
 
 api::GroupInfo Custody::info() const {
-  const Residences::Own& own = holdings_.residences.own();
-  api::GroupInfo info{own.state,   holdings_.inventory.event_count(), 0, 0, own.problem,
-                      own.arrivals};
+  const Standing::Own& own = holdings_.standing.own();
+  api::GroupInfo info{own.state, holdings_.tenants.event_count(), 0, 0, own.problem, own.arrivals};
   info.roster = roster();
   if (has_backup()) {
     info.problem = api::MoveProblem::kBackup;
   } else if (own.problem == api::MoveProblem::kBackup) {
     info.problem = api::MoveProblem::kNone;
   }
-  for (const auto& [event, known] : holdings_.residences.all()) {
-    const bool live = holdings_.inventory.is_live(event);
+  for (const auto& [event, known] : holdings_.tenants.records()) {
+    const bool live = holdings_.tenants.is_live(event);
     if (known.stay == Stay::kArriving && !live) ++info.events;
     if (known.stay == Stay::kHere && known.mover != 0 && own.problem == api::MoveProblem::kNone)
       ++info.moving;
@@ -255,38 +261,37 @@ api::GroupInfo Custody::info() const {
 }
 
 api::Roster Custody::roster() const {
-  api::Roster roster = holdings_.inventory.catalogue().roster();
+  api::Roster roster = holdings_.catalogue.roster();
   roster.include(group_);
-  for (const api::GroupNames& names : holdings_.residences.own().groups)
-    roster.include(names.group);
+  for (const api::GroupNames& names : holdings_.standing.own().groups) roster.include(names.group);
   return roster;
 }
 
 uint64_t Custody::note_restore() {
-  Residences& residences = holdings_.residences;
-  residences.change_own([](Residences::Own& own) { own.leases.clear(); });
-  residences.set_waiting(false);
+  Standing& standing = holdings_.standing;
+  standing.change_own([](Standing::Own& own) { own.leases.clear(); });
+  standing.set_waiting(false);
   Position most = 0;
-  for (const auto& [event, known] : residences.all()) {
+  for (const auto& [event, known] : holdings_.tenants.records()) {
     Residence level = known;
     most = std::max(most, std::exchange(level.lead, 0));
-    if (known.lead > 0) residences.put(event, std::move(level));
+    if (known.lead > 0) holdings_.settle(event, std::move(level));
   }
   return most / position_of(Index{1}, 0);
 }
 
 Agenda Custody::agenda() const {
-  const Residences& residences = holdings_.residences;
+  const Standing& standing = holdings_.standing;
   Agenda agenda{.pass = pass_,
-                .time = holdings_.inventory.time(),
-                .state = residences.own().state,
+                .time = holdings_.group.time(),
+                .state = standing.own().state,
                 .waits = waits(),
                 .may_close = estate_.may_close(),
-                .arrivals = residences.own().arrivals,
-                .groups = residences.own().groups};
-  agenda.format = format_in_step(holdings_.inventory.format());
-  for (const api::EventId event : residences.in_transit()) {
-    const Residence known = residences.get(event);
+                .arrivals = standing.own().arrivals,
+                .groups = standing.own().groups};
+  agenda.format = format_in_step(holdings_.group.format());
+  for (const api::EventId event : holdings_.tenants.in_transit()) {
+    const Residence known = holdings_.tenants.residence_of(event);
     const GroupId source = known.stay == Stay::kArriving ? known.peer : group_;
     agenda.transits.push_back({{event, known.epoch, source}, known});
   }
@@ -295,10 +300,10 @@ Agenda Custody::agenda() const {
 
 NoteHomes Custody::homes(uint64_t& after) const {
   absl::btree_map<uint64_t, Home> by_arrival;
-  for (const auto& [event, known] : holdings_.residences.all()) {
+  for (const auto& [event, known] : holdings_.tenants.records()) {
     // One that is frozen may yet stay.
     const bool here = known.stay == Stay::kHere || known.stay == Stay::kFrozen;
-    if (here && known.arrival > after && holdings_.inventory.is_live(event)) {
+    if (here && known.arrival > after && holdings_.tenants.is_live(event)) {
       by_arrival[known.arrival] = {event, known.epoch};
     }
   }
@@ -308,29 +313,28 @@ NoteHomes Custody::homes(uint64_t& after) const {
     note.homes.push_back(home);
     after = arrival;
   }
-  after = holdings_.residences.own().arrivals;
+  after = holdings_.standing.own().arrivals;
   return note;
 }
 
 api::GroupLoad Custody::load(Instant now, uint64_t shed) {
-  const Residences& residences = holdings_.residences;
-  inventory::Inventory& inventory = holdings_.inventory;
+  const Standing& standing = holdings_.standing;
   const auto sells_here = [&](api::EventId event) {
-    const Residence* known = residences.find(event);
-    return inventory.is_live(event) && (known == nullptr || known->stay == Stay::kHere);
+    const Residence* known = holdings_.tenants.record_of(event);
+    return holdings_.tenants.is_live(event) && (known == nullptr || known->stay == Stay::kHere);
   };
   std::vector<Meter::Reading> readings = holdings_.meter.read(now, shed);
   std::erase_if(readings,
                 [&](const Meter::Reading& reading) { return !sells_here(reading.event); });
   api::GroupLoad load{.state = shown_state(),
-                      .events = inventory.event_count(),
-                      .arrivals = residences.own().arrivals,
+                      .events = holdings_.tenants.event_count(),
+                      .arrivals = standing.own().arrivals,
                       .shed_per_s = holdings_.meter.shed_per_s(),
-                      .spare = inventory.is_spare(),
-                      .groups = inventory.catalogue().noted_groups(),
+                      .spare = holdings_.group.is_spare(),
+                      .groups = holdings_.catalogue.noted_groups(),
                       .stalls = stalls_};
   // Until its first entry, it does not know yet that it is new.
-  if (inventory.time() == 0 && group_ != api::kHeir) load.state = GroupState::kWaiting;
+  if (holdings_.group.time() == 0 && group_ != api::kHeir) load.state = GroupState::kWaiting;
   for (const Meter::Reading& reading : readings) {
     load.rate.requests_per_s += reading.rate.requests_per_s;
     load.rate.bytes_per_s += reading.rate.bytes_per_s;
@@ -339,13 +343,13 @@ api::GroupLoad Custody::load(Instant now, uint64_t shed) {
   absl::btree_set<api::EventId> listed;
   const auto list = [&](const Meter::Reading& reading) {
     if (!listed.insert(reading.event).second) return;
-    const Residence known = residences.get(reading.event);
+    const Residence known = holdings_.tenants.residence_of(reading.event);
     load.hottest.push_back({reading.event, reading.rate,
-                            size_of(*inventory.event(reading.event), reading.requests),
+                            size_of(*holdings_.tenants.seats_of(reading.event), reading.requests),
                             known.pinned, known.bound_for});
     if (known.arrival > 0) {
       load.hottest.back().arrived_ms_ago =
-          inventory.time() - std::min(inventory.time(), known.since);
+          holdings_.group.time() - std::min(holdings_.group.time(), known.since);
     }
   };
   const auto most = readings.begin() + std::min<ptrdiff_t>(kEventsInLoad, std::ssize(readings));
@@ -353,19 +357,19 @@ api::GroupLoad Custody::load(Instant now, uint64_t shed) {
     return std::pair(reading.rate.requests_per_s, reading.event);
   });
   std::for_each(readings.begin(), most, list);
-  for (const api::EventId event : residences.in_transit()) {
+  for (const api::EventId event : holdings_.tenants.in_transit()) {
     if (!sells_here(event)) {
-      load.events -= inventory.is_live(event) ? 1 : 0;
+      load.events -= holdings_.tenants.is_live(event) ? 1 : 0;
     } else if (listed.size() < 2 * kEventsInLoad) {
       list({event, holdings_.meter.rate_of(event)});
     }
   }
   if (load.state == GroupState::kOpen) return load;
-  std::vector<api::EventId> events = inventory.events();
+  std::vector<api::EventId> events = holdings_.tenants.events();
   std::ranges::sort(events);
   for (const api::EventId event : events) {
     if (listed.size() >= 3 * kEventsInLoad) break;
-    if (sells_here(event) && !residences.get(event).pinned)
+    if (sells_here(event) && !holdings_.tenants.residence_of(event).pinned)
       list({event, holdings_.meter.rate_of(event)});
   }
   return load;

@@ -30,61 +30,77 @@ struct Agenda {
 };
 
 // The part of a group's replicated state that knows which events it has. docs/moves.md has the
-// rules. Like the inventory it is deterministic, and belongs to one thread.
+// rules. It is deterministic, and belongs to one thread.
 class Custody {
  public:
   // Loads what the store holds. `secret` is the same in every group.
-  Custody(state::Store& store, inventory::Inventory& inventory, results::Results& results,
-          GroupId group, ByteView secret);
+  Custody(state::Store& store, tenants::Group& group, ByteView secret);
+
+  // Comes first for each write, and makes `stamp` what its event shows. It gives the answers that
+  // are not stored: to a write that may not reach its tenant, and to a step of a move.
+  [[nodiscard]] std::optional<Bytes> intercept(const tenants::Tenant& tenant,
+                                               const Request& request, Stamp& stamp) {
+    if (!serves(request.scope, tenant.record(), stamp, request.format) &&
+        !quirk::kNoMoves.in(request.format)) [[unlikely]] {
+      if (TESSERA_PLANTED("elsewhere_stored")) return std::nullopt;
+      return encode(api::Result{whereabouts(request.scope)});
+    }
+    // Its tenant has one answer for everything.
+    if (tenant.show(request.scope).archived()) return std::nullopt;
+    // Whatever its ID has, so that it neither takes an operator's key nor reads that one's result.
+    if (!request.from_operator && api::is_operators_tag(api::tag_of(request.command)) &&
+        !quirk::kForbiddenIsStored.in(request.format)) [[unlikely]] {
+      return encode(api::Result{api::Status::kForbidden});
+    }
+    if (is_step(request)) [[unlikely]]
+      return encode(write(request, stamp));
+    return std::nullopt;
+  }
+  // What any other write does if its ID is new, for Tenant::apply.
+  api::Result decide(tenants::Turn& turn, const Request& request, Stamp stamp) {
+    if (Stamp any; TESSERA_PLANTED("elsewhere_stored") && !serves(request.scope, any))
+      return whereabouts(request.scope);
+    if (holdings_.standing.own().write_offs.own && format_3::is_forfeit(holdings_, request))
+        [[unlikely]]
+      return api::Status::kGroupClosed;
+    if (claims(request)) [[unlikely]]
+      return write(request, stamp);
+    return holdings_.group.decide(turn, request, stamp.time);
+  }
+  void read(const Request& request, Stamp stamp, AnswerSink& sink) {
+    const tenants::Tenant* tenant = holdings_.tenants.find(request.scope);
+    if (!serves(request.scope, tenant != nullptr ? tenant->record() : nullptr, stamp, kLogFormat) &&
+        !quirk::kNoMoves.in(request.format))
+      return sink.answer(stamp, encode(api::Result{whereabouts(request.scope)}));
+    if (claims(request)) return read_placement(request, stamp, sink);
+    holdings_.group.read(tenant != nullptr ? &tenant->show(request.scope) : nullptr, request, stamp,
+                         sink);
+  }
 
   // Whether this group answers for the scope. If so, it makes `stamp` what the event shows.
-  [[nodiscard]] bool serves(api::EventId scope, Stamp& stamp, uint8_t format = 3) const {
-    const Residence* known = holdings_.residences.find(scope);
-    if (known == nullptr) {
-      return (api::group_of(scope) == group_ && !holdings_.residences.closed() && !waits()) ||
-             serves_stranger(scope);
-    }
-    if (!sells(*known)) return false;
-    stamp = known->shown(stamp, format < 3);
-    return true;
+  [[nodiscard]] bool serves(api::EventId scope, Stamp& stamp) const {
+    return serves(scope, holdings_.tenants.record_of(scope), stamp, kLogFormat);
   }
   [[nodiscard]] api::Elsewhere whereabouts(api::EventId event) const;
-  // Whether the write is refused because this group was written off before format 4.
-  [[nodiscard]] bool bars(const Request& request) const {
-    return holdings_.residences.own().write_offs.own &&
-           format_3::is_forfeit(holdings_.residences, request);
-  }
 
-  // Whether it is one of api/placement.h. Those go to write or read, once `serves` has let them in.
-  static bool claims(const Request& request) {
-    const uint8_t tag = api::tag_of(request.command);
-    if (tag < kFirstTag) return false;
-    // Format 2 knew none with added fields.
-    return request.format >= 3
-               ? tag <= kLastTag
-               : request.format == 2 && tag <= kStepTag && request.command[0] == tag;
-  }
   static bool is_step(const Request& request) {
-    return claims(request) && api::tag_of(request.command) == kStepTag;
+    return api::tag_of(request.command) == kStepTag && claims(request);
   }
-  api::Result write(const Request& request, Stamp stamp);
-  void read(const Request& request, Stamp stamp, AnswerSink& sink);
 
   // At the first entry of the group's log. A restored group has none.
   void on_founded(uint8_t format) {
-    holdings_.residences.set_waiting(group_ != api::kHeir && format >= 4 &&
-                                     !TESSERA_PLANTED("group_sells_unaccepted"));
+    holdings_.standing.set_waiting(group_ != api::kHeir && !quirk::kNoEnrolment.in(format) &&
+                                   !TESSERA_PLANTED("group_sells_unaccepted"));
   }
   void on_checkpoint() { arrivals_.on_checkpoint(); }
-  void on_archived(api::EventId event) { departures_.call_off(event); }
-  // Comes first in each entry, and takes the inventory to its time.
+  // Comes first in each entry, and takes the group to its time.
   void pass_time(const EntryStart& entry);
   // The state is a backup's. Returns by how many entries any event's positions were ahead of the
   // log's. From now on none are.
   uint64_t note_restore();
   // Whether a backup that needs this group is under way.
   [[nodiscard]] bool has_backup() const {
-    return holdings_.residences.keeps_departed(holdings_.inventory.time());
+    return holdings_.standing.keeps_departed(holdings_.group.time());
   }
   // Every group that this one has heard of.
   [[nodiscard]] api::Roster roster() const;
@@ -93,7 +109,7 @@ class Custody {
   // The rest changes nothing that another replica would have to know.
 
   void count(std::span<const Request> requests) { holdings_.meter.count(requests); }
-  std::vector<std::function<void()>> take_chores() { return arrivals_.take_chores(); }
+  std::vector<tenants::Chore> take_chores() { return arrivals_.take_chores(); }
   bool take_strays() { return arrivals_.take_strays(); }
   // For `load` to pass on.
   void note_stalls(std::vector<std::string> stalls) { stalls_ = std::move(stalls); }
@@ -112,17 +128,42 @@ class Custody {
   static constexpr uint8_t kStepTag = boost::mp11::mp_find<api::Command, api::MoveStep>::value;
   static constexpr uint8_t kLastTag = boost::mp11::mp_find<api::Command, api::WriteOffGroup>::value;
 
+  // Whether it is one of api/placement.h.
+  static bool claims(const Request& request) {
+    const uint8_t tag = api::tag_of(request.command);
+    if (tag < kFirstTag || quirk::kNoMoves.in(request.format)) return false;
+    if (quirk::kFewerPlacementCommands.in(request.format))
+      return tag <= kStepTag && request.command[0] == tag;
+    return tag <= kLastTag;
+  }
+  // These two are for such a request.
+  api::Result write(const Request& request, Stamp stamp);
+  void read_placement(const Request& request, Stamp stamp, AnswerSink& sink);
+
+  // `known` is the scope's record, or null.
+  [[nodiscard]] bool serves(api::EventId scope, const Residence* known, Stamp& stamp,
+                            uint8_t format) const {
+    if (known == nullptr) {
+      return (api::group_of(scope) == group_ && !holdings_.standing.closed() && !waits()) ||
+             serves_stranger(scope);
+    }
+    if (!sells(*known)) return false;
+    stamp = known->shown(stamp, format);
+    return true;
+  }
+  // Log time has stepped back.
+  void rewind(uint64_t ms, UnixMs now);
   [[nodiscard]] bool sells(const Residence& known) const {
     return (known.stay == Stay::kHere ||
             (known.stay == Stay::kFrozen && TESSERA_PLANTED("frozen_event_sells"))) &&
-           !holdings_.residences.closed();
+           !holdings_.standing.closed();
   }
   [[nodiscard]] bool serves_stranger(api::EventId scope) const;
   [[nodiscard]] bool waits() const {
-    return holdings_.residences.waits() && !holdings_.residences.closed();
+    return holdings_.standing.waits() && !holdings_.standing.closed();
   }
   [[nodiscard]] api::GroupState shown_state() const {
-    return waits() ? api::GroupState::kWaiting : holdings_.residences.own().state;
+    return waits() ? api::GroupState::kWaiting : holdings_.standing.own().state;
   }
   // The refusal, if the command may not run as this request.
   [[nodiscard]] api::Status admit(const std::optional<api::Command>& command,

@@ -14,28 +14,28 @@ constexpr size_t kLegaciesPerBequest = 1024;
 }  // namespace
 
 api::StepTaken Estate::take(const Enlist& step, Stamp /*stamp*/) {
-  if (holdings_.inventory.catalogue().accept(step.group)) return {};
+  if (holdings_.catalogue.accept(step.group)) return {};
   TESSERA_MARK("group turned away");
   return {.problem = api::MoveProblem::kNotOpen};
 }
 
 api::StepTaken Estate::take(const Enrol& step, Stamp /*stamp*/) {
   if (step.accepted || TESSERA_PLANTED("refused_group_enrols")) {
-    residences_.set_waiting(false);
-  } else if (!residences_.closed()) {
-    residences_.change_own([](Residences::Own& own) { own.state = GroupState::kRetiring; });
+    standing_.set_waiting(false);
+  } else if (!standing_.closed()) {
+    standing_.change_own([](Standing::Own& own) { own.state = GroupState::kRetiring; });
   }
   return {};
 }
 
 bool Estate::may_close() const {
-  return residences_.own().state == GroupState::kRetiring &&
-         holdings_.inventory.event_count() == 0 && residences_.in_transit().empty();
+  return standing_.own().state == GroupState::kRetiring && holdings_.tenants.event_count() == 0 &&
+         holdings_.tenants.in_transit().empty();
 }
 
 api::StepTaken Estate::take(const Close& /*step*/, Stamp stamp) {
   if (!may_close()) return {.problem = api::MoveProblem::kInterrupted};
-  residences_.change_own([&](Residences::Own& own) {
+  standing_.change_own([&](Standing::Own& own) {
     own.state = GroupState::kClosed;
     own.closed_at = stamp;
   });
@@ -43,32 +43,32 @@ api::StepTaken Estate::take(const Close& /*step*/, Stamp stamp) {
 }
 
 api::StepTaken Estate::take(const Retire& /*step*/, Stamp /*stamp*/) {
-  if (!residences_.closed()) return {.problem = api::MoveProblem::kInterrupted};
+  if (!standing_.closed()) return {.problem = api::MoveProblem::kInterrupted};
   TESSERA_MARK("group retired");
-  residences_.change_own([](Residences::Own& own) { own.state = GroupState::kRetired; });
+  standing_.change_own([](Standing::Own& own) { own.state = GroupState::kRetired; });
   return {};
 }
 
 Bequest Estate::bequest(api::EventId after) const {
-  std::vector<api::EventId> events = holdings_.inventory.archived_events();
-  for (const auto& [event, residence] : residences_.all()) {
-    if (!holdings_.inventory.is_archived(event)) events.push_back(event);
+  std::vector<api::EventId> events = holdings_.tenants.archived_events();
+  for (const auto& [event, residence] : holdings_.tenants.records()) {
+    if (!holdings_.tenants.is_archived(event)) events.push_back(event);
   }
   std::erase_if(events, [&](api::EventId event) { return event <= after; });
   std::ranges::sort(events);
-  Bequest bequest{.from = residences_.group(),
-                  .groups = residences_.own().groups,
+  Bequest bequest{.from = standing_.group(),
+                  .groups = standing_.own().groups,
                   .last = events.size() <= kLegaciesPerBequest};
   events.resize(std::min(events.size(), kLegaciesPerBequest));
   for (const api::EventId event : events) {
-    const Residence known = residences_.get(event);
+    const Residence known = holdings_.tenants.residence_of(event);
     if (known.stay == Stay::kAway) {
       bequest.events.push_back({event, known.epoch, known.entered, known.peer});
-    } else if (!holdings_.inventory.is_archived(event)) {
-      bequest.events.push_back({event, known.epoch + 1, known.entered, residences_.group()});
+    } else if (!holdings_.tenants.is_archived(event)) {
+      bequest.events.push_back({event, known.epoch + 1, known.entered, standing_.group()});
     } else {
       bequest.events.push_back({event, known.epoch + 1, known.entered, std::nullopt,
-                                known.shown(residences_.own().closed_at)});
+                                known.shown(standing_.own().closed_at)});
     }
   }
   return bequest;
@@ -76,19 +76,21 @@ Bequest Estate::bequest(api::EventId after) const {
 
 void Estate::inherit(GroupId from, const Legacy& legacy, Stamp stamp) {
   const api::EventId event = legacy.event;
-  inventory::Catalogue& catalogue = holdings_.inventory.catalogue();
-  if (holdings_.inventory.is_archived(event)) return;
-  Residence known = residences_.get(event);
-  const bool went_on = known.stay == Stay::kFrozen && !residences_.first_rules() &&
+  inventory::Catalogue& catalogue = holdings_.catalogue;
+  if (holdings_.tenants.is_archived(event)) return;
+  Residence known = holdings_.tenants.residence_of(event);
+  const bool went_on = known.stay == Stay::kFrozen &&
+                       !holdings_.has(quirk::kFrozenIgnoresBequest) &&
                        legacy.entered > std::max(known.entered, known.epoch + 1);
   // A source that is still frozen will ask here whether the retired group started its event.
   known.entered = std::max(known.entered, legacy.entered);
   if (!legacy.group) {
-    holdings_.drop(event, /*archived=*/true);
     catalogue.run(api::RetireEvent{event});
     known = {.epoch = std::max(known.epoch, legacy.epoch), .peer = from, .since = stamp.time};
-    residences_.admit(event, known, legacy.last, stamp);
-  } else if (legacy.group == from) {
+    standing_.admit(event, known, legacy.last, stamp);
+    return holdings_.tenants.of(event).settle_archived(std::move(known), holdings_.format);
+  }
+  if (legacy.group == from) {
     if (known.stay == Stay::kAway && known.epoch < legacy.epoch)
       return await(event, legacy.epoch, from);
   } else {
@@ -97,32 +99,33 @@ void Estate::inherit(GroupId from, const Legacy& legacy, Stamp stamp) {
     if (went_on) known.peer = *legacy.group;
     const bool elsewhere = known.stay == Stay::kAway || known.stay == Stay::kArriving;
     if (elsewhere && known.epoch < legacy.epoch) {
-      if (known.stay == Stay::kArriving) holdings_.drop(event);
       known = {.stay = Stay::kAway,
                .epoch = legacy.epoch,
                .peer = *legacy.group,
                .entered = known.entered};
     }
   }
-  residences_.put(event, std::move(known));
+  holdings_.settle(event, std::move(known));
 }
 
 void Estate::await(api::EventId event, uint64_t epoch, GroupId from) {
-  residences_.put(event, {.epoch = epoch, .peer = from, .entered = epoch});
-  holdings_.inventory.catalogue().note_home(event, api::kHeir, epoch);
+  holdings_.settle(event, {.epoch = epoch, .peer = from, .entered = epoch});
+  holdings_.catalogue.note_home(event, api::kHeir, epoch);
 }
 
 api::StepTaken Estate::take(const Bequest& step, Stamp stamp) {
   for (const Legacy& legacy : step.events) inherit(step.from, legacy, stamp);
   for (const api::GroupNames& names : step.groups) {
     // Names that a group gave itself are likely to be newer.
-    const auto& known = residences_.own().groups;
-    if (residences_.first_rules() ||
+    const auto& known = standing_.own().groups;
+    if (holdings_.has(quirk::kHearsayReplacesNames) ||
         std::ranges::count(known, names.group, &api::GroupNames::group) == 0)
-      residences_.learn(names);
+      standing_.learn(names);
   }
   if (step.last)
-    succeed(step.from, residences_.first_rules() ? Closure::kUnproven : Closure::kInherited, stamp);
+    succeed(step.from,
+            holdings_.has(quirk::kClosureUnproven) ? Closure::kUnproven : Closure::kInherited,
+            stamp);
   return {};
 }
 
@@ -132,8 +135,9 @@ api::Status Estate::write_off(const api::WriteOffGroup& command, Stamp stamp) {
       command.traces.size() > api::kMaxItemsPerPage) {
     return api::Status::kInvalid;
   }
-  const inventory::Catalogue& catalogue = holdings_.inventory.catalogue();
-  if (residences_.format() < 4 || catalogue.closure_of(absent) == Closure::kWrittenOff)
+  const inventory::Catalogue& catalogue = holdings_.catalogue;
+  if (holdings_.has(quirk::kWriteOffInParts) ||
+      catalogue.closure_of(absent) == Closure::kWrittenOff)
     return write_off_older(command, stamp);
   // It takes one entry, so that no acceptance can come in the middle.
   if (!command.last || !command.traces.empty()) return api::Status::kInvalid;
@@ -146,13 +150,14 @@ api::Status Estate::write_off(const api::WriteOffGroup& command, Stamp stamp) {
 }
 
 void Estate::succeed(GroupId group, Closure why, Stamp stamp) {
-  inventory::Catalogue& catalogue = holdings_.inventory.catalogue();
+  inventory::Catalogue& catalogue = holdings_.catalogue;
   catalogue.close(group, why);
   // These were reserved and not yet created. Their creation may be on its way, or be retried under
   // its key, and now comes here.
   for (const api::EventId event : catalogue.created_in(group)) {
-    if (residences_.find(event) != nullptr) continue;
-    residences_.first_rules() ? inherit(group, {event, 1}, stamp) : await(event, 1, group);
+    if (holdings_.tenants.record_of(event) != nullptr) continue;
+    holdings_.has(quirk::kReservedAreArchived) ? inherit(group, {event, 1}, stamp)
+                                               : await(event, 1, group);
   }
 }
 

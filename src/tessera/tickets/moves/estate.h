@@ -10,7 +10,7 @@ namespace tessera::moves {
 
 class Estate {
  public:
-  explicit Estate(Holdings& holdings) : holdings_(holdings), residences_(holdings.residences) {}
+  explicit Estate(Holdings& holdings) : holdings_(holdings), standing_(holdings.standing) {}
 
   [[nodiscard]] bool may_close() const;
   // The next part of a closed group's bequest.
@@ -34,7 +34,7 @@ class Estate {
   api::Status write_off_older(const api::WriteOffGroup& command, Stamp stamp);
 
   Holdings& holdings_;
-  Residences& residences_;
+  Standing& standing_;
 };
 
 }  // namespace tessera::moves

@@ -1,36 +1,52 @@
 #pragma once
 
-#include "tessera/tickets/inventory/inventory.h"
+#include <absl/cleanup/cleanup.h>
+
+#include "tessera/base/hooks.h"
+#include "tessera/compat/moves/quirks.h"
 #include "tessera/tickets/moves/meter.h"
-#include "tessera/tickets/moves/residences.h"
+#include "tessera/tickets/moves/standing.h"
 #include "tessera/tickets/moves/standstills.h"
-#include "tessera/tickets/results/results.h"
+#include "tessera/tickets/tenants/group.h"
 
 namespace tessera::moves {
 
-// All that a group has of its events.
+using tenants::Round;
+
+// What the steps of moves work on: a group's tenants, and its own state beside them.
 struct Holdings {
   state::Store& store;
-  inventory::Inventory& inventory;
-  results::Results& results;
-  Residences residences;
+  tenants::Group& group;
+  tenants::Tenants& tenants = group.tenants();
+  inventory::Catalogue& catalogue = group.catalogue();
+  Standing standing{store, group.id()};
   Meter meter;
   Standstills standstills{store};
+  uint8_t format = kLogFormat;  // Of the request that is being applied.
 
-  // A step ends the event's freeze. Its holds have the time left that they had when that began.
-  // Before format 4, they gained only `skipped_ms`.
-  void wake(api::EventId event, Stamp frozen_at, Stamp now, uint64_t skipped_ms = 0) {
-    if (residences.format() < 4 || TESSERA_PLANTED("freeze_ages_holds")) [[unlikely]]
-      return inventory.wake(event, frozen_at.time, now.time, frozen_at.time + skipped_ms);
-    inventory.wake(event, frozen_at.time, now.time);
-    standstills.add({event, frozen_at, now});
+  // While it lasts, the rules are those of a request of that format.
+  [[nodiscard]] auto apply_as(uint8_t of_request) {
+    format = of_request;
+    return absl::Cleanup([this] { format = kLogFormat; });
+  }
+  [[nodiscard]] bool has(quirk::Quirk old) const {
+    return old.in(format) || (TESSERA_PLANTED("record_runs_backwards") &&
+                              old.last_format == quirk::kRecordRunsBackwards.last_format);
   }
 
-  // Unless it is `archived`, only its residence is left. Its payloads leave the disk too, since
-  // this group will not hear if they are erased.
-  void drop(api::EventId event, bool archived = false) {
-    inventory.drop(event, archived);
-    results.forget_event(event);
+  // As in Tenant.
+  void settle(api::EventId event, Residence next) const {
+    tenants.of(event).settle(std::move(next), format);
+  }
+
+  // The step at `stamp` ends a freeze. Holds have the time left that they had when that began.
+  void resume(api::EventId event, const Residence& next, Stamp frozen_at, Stamp stamp) {
+    const Stamp now = next.shown(stamp, format);
+    const bool ages = has(quirk::kFreezeAgesHolds) || TESSERA_PLANTED("freeze_ages_holds");
+    tenants.of(event).resume(
+        next, {frozen_at.time, now.time, ages ? frozen_at.time + next.skipped_ms : now.time},
+        format);
+    if (!ages) standstills.add({event, frozen_at, now});
   }
 };
 

@@ -3,10 +3,6 @@
 #include <set>
 #include <stdexcept>
 
-#include "tessera/base/hooks.h"
-#include "tessera/tickets/inventory/catalogue.h"
-#include "tessera/tickets/inventory/event.h"
-
 namespace tessera::moves {
 namespace {
 
@@ -68,28 +64,27 @@ void mark_superseded(const std::vector<Stake>& stakes, std::vector<Ruling>& ruli
 }  // namespace
 
 std::vector<Stake> stakes_of(const Holdings& holdings) {
-  const Residences& residences = holdings.residences;
+  const tenants::Tenants& tenants = holdings.tenants;
+  const GroupId here = holdings.group.id();
   std::vector<Stake> stakes;
   const auto add = [&](api::EventId event) {
-    const Residence known = residences.get(event);
-    const bool whole = holdings.inventory.is_live(event) && known.stay != Stay::kArriving;
-    const bool awaited =
-        known.stay == Stay::kHere && !whole && !holdings.inventory.is_archived(event);
+    const Residence known = tenants.residence_of(event);
+    const bool whole = tenants.is_live(event) && known.stay != Stay::kArriving;
+    const bool awaited = known.stay == Stay::kHere && !whole && !tenants.is_archived(event);
     const Stake::Kind live = whole ? Stake::kWhole : awaited ? Stake::kAwaited : Stake::kRecord;
     // An earlier restore may have ruled on an event that has yet to be created here.
-    if (awaited && api::group_of(event) == residences.group()) return;
-    stakes.push_back({event, residences.group(),
-                      holdings.inventory.is_archived(event) ? Stake::kArchived : live, known.epoch,
-                      residences.find(event) != nullptr,
-                      known.stay == Stay::kHere ? residences.group() : known.peer});
+    if (awaited && api::group_of(event) == here) return;
+    stakes.push_back({event, here, tenants.is_archived(event) ? Stake::kArchived : live,
+                      known.epoch, tenants.record_of(event) != nullptr,
+                      known.stay == Stay::kHere ? here : known.peer});
   };
-  for (const auto& [event, residence] : residences.all()) add(event);
-  for (const auto& events : {holdings.inventory.events(), holdings.inventory.archived_events()}) {
+  for (const auto& [event, residence] : tenants.records()) add(event);
+  for (const auto& events : {tenants.events(), tenants.archived_events()}) {
     for (const api::EventId event : events) {
-      if (residences.find(event) == nullptr) add(event);
+      if (tenants.record_of(event) == nullptr) add(event);
     }
   }
-  for (const inventory::Catalogue::Listing& listing : holdings.inventory.catalogue().listings()) {
+  for (const inventory::Catalogue::Listing& listing : holdings.catalogue.listings()) {
     stakes.push_back({listing.event, listing.group, Stake::kListed, listing.epoch,
                       listing.epoch > 0, listing.group, listing.retired, listing.names});
   }
@@ -111,42 +106,17 @@ std::vector<Ruling> rule(std::vector<Stake> stakes, const std::vector<GroupId>& 
 }
 
 void settle(Holdings& holdings, const std::vector<Ruling>& rulings) {
-  Residences& residences = holdings.residences;
-  inventory::Inventory& inventory = holdings.inventory;
   for (const auto [event, group, epoch, archived, superseded] : rulings) {
-    inventory.catalogue().note_home(event, group, epoch);
-    inventory.catalogue().set_retired(event, archived || superseded);
-    if (archived && group == residences.group() && !inventory.is_archived(event))
-      holdings.drop(event, /*archived=*/true);
-    const Residence known = residences.get(event);
-    if (group == residences.group() || inventory.is_archived(event)) {
-      if (known.stay == Stay::kFrozen && !archived) {
-        TESSERA_MARK("backup thaws an event");
-        // Waking writes to its feed, whose next cursors the target may have given out.
-        inventory.event(event)->leap(inventory.time());
-        inventory.wake(event, known.frozen_at.time, known.shown({0, inventory.time()}).time);
-      }
-      residences.put(event, {.lead = known.lead,
-                             .floor = known.floor,
-                             .epoch = epoch,
-                             .entered = epoch,
-                             .pinned = known.pinned});
-      continue;
-    }
-    // Its birthplace may have only refusals from before the creation, and those go too.
-    const bool has_some = known.stay != Stay::kAway;
-    if (has_some && !TESSERA_PLANTED("backup_keeps_both")) holdings.drop(event);
-    const bool is_asked = has_some || residences.group() == api::kHeir;
-    if (is_asked || residences.find(event) != nullptr) {
-      residences.put(event, {.stay = Stay::kAway, .epoch = epoch, .peer = group, .entered = epoch});
-    }
+    holdings.catalogue.note_home(event, group, epoch);
+    holdings.catalogue.set_retired(event, archived || superseded);
+    holdings.tenants.of(event).settle_in(group, epoch, archived, holdings.group.time());
   }
 }
 
 void enrol(Holdings& heir, const std::vector<GroupId>& open) {
   for (const GroupId group : open) {
-    heir.inventory.catalogue().reopen(group);
-    heir.inventory.catalogue().accept(group);
+    heir.catalogue.reopen(group);
+    heir.catalogue.accept(group);
   }
 }
 

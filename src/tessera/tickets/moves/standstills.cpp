@@ -1,6 +1,6 @@
 #include "tessera/tickets/moves/standstills.h"
 
-#include "tessera/tickets/moves/residences.h"
+#include "tessera/tickets/moves/standing.h"
 #include "tessera/tickets/moves/stored.h"
 
 namespace tessera::moves {

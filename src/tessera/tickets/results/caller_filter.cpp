@@ -29,12 +29,11 @@ CallerFilter::Block CallerFilter::bits_of(uint64_t fingerprint) {
   return bits;
 }
 
-bool CallerFilter::may_know(uint64_t event, uint64_t fingerprint) const {
-  const auto found = events_.find(event);
-  if (found == events_.end()) return missed_an_event_;
+bool CallerFilter::may_know(uint64_t fingerprint, const Budget& budget) const {
+  if (empty()) return budget.missed_an_event;
   const Block bits = bits_of(fingerprint);
   bool known = false;  // No early exit, so that the cache misses overlap.
-  for (const Filter& filter : found->second.filters) {
+  for (const Filter& filter : filters_) {
     const Block& block = filter[block_of(fingerprint, filter.size())];
     uint32_t lacking = 0;
     for (size_t i = 0; i < bits.words.size(); ++i) lacking |= bits.words[i] & ~block.words[i];
@@ -43,41 +42,36 @@ bool CallerFilter::may_know(uint64_t event, uint64_t fingerprint) const {
   return known;
 }
 
-void CallerFilter::prefetch(uint64_t event, uint64_t fingerprint) const {
-  const auto found = events_.find(event);
-  if (found == events_.end()) return;
-  for (const Filter& filter : found->second.filters) {
+void CallerFilter::prefetch(uint64_t fingerprint) const {
+  for (const Filter& filter : filters_) {
     tessera::prefetch(&filter[block_of(fingerprint, filter.size())]);
   }
 }
 
-void CallerFilter::add(uint64_t event, uint64_t fingerprint) {
-  if (!events_.contains(event)) {
-    missed_an_event_ |= bytes_ >= max_bytes_;
-    if (missed_an_event_) return;
+void CallerFilter::add(uint64_t fingerprint, Budget& budget) {
+  if (empty()) {
+    budget.missed_an_event |= budget.bytes >= budget.max_bytes;
+    if (budget.missed_an_event) return;
   }
-  Filters& filters = events_[event];
-  if (filters.room <= 0 && bytes_ < max_bytes_) grow(filters);
-  --filters.room;
-  Filter& filter = filters.filters.back();
+  if (room_ <= 0 && budget.bytes < budget.max_bytes) grow(budget);
+  --room_;
+  Filter& filter = filters_.back();
   Block& block = filter[block_of(fingerprint, filter.size())];
   const Block bits = bits_of(fingerprint);
   for (size_t i = 0; i < bits.words.size(); ++i) block.words[i] |= bits.words[i];
 }
 
-void CallerFilter::grow(Filters& event) {
-  const size_t blocks = event.filters.empty()
-                            ? kFirstBlocks
-                            : std::min(kGrowth * event.filters.back().size(), kMaxBlocks);
-  event.filters.emplace_back(blocks);
-  event.room = static_cast<int64_t>(blocks * kCallersPerBlock);
-  bytes_ += blocks * sizeof(Block);
+void CallerFilter::grow(Budget& budget) {
+  const size_t blocks =
+      empty() ? kFirstBlocks : std::min(kGrowth * filters_.back().size(), kMaxBlocks);
+  filters_.emplace_back(blocks);
+  room_ = static_cast<int64_t>(blocks * kCallersPerBlock);
+  budget.bytes += blocks * sizeof(Block);
 }
 
-void CallerFilter::drop_event(uint64_t event) {
-  const auto dropped = events_.extract(event);
-  if (!dropped) return;
-  for (const Filter& filter : dropped.mapped().filters) bytes_ -= filter.size() * sizeof(Block);
+void CallerFilter::clear(Budget& budget) {
+  for (const Filter& filter : filters_) budget.bytes -= filter.size() * sizeof(Block);
+  *this = {};
 }
 
 }  // namespace tessera::results

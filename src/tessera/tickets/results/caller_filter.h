@@ -7,20 +7,24 @@ namespace tessera::results {
 // A caller's name in the filter. It is stored, so it must never change.
 uint64_t fingerprint_of(const Uid& client, bool free_form);
 
-// Tells that a client or a free-form key is new to an event, without asking the store. Each event
-// has Bloom filters of growing size, at two bytes a caller.
+// Tells that a client or a free-form key is new to one event, without asking the store. It has
+// Bloom filters of growing size, at two bytes a caller.
 class CallerFilter {
  public:
-  // Past `max_bytes` filters stop growing, and more newcomers cost a look in the store.
-  explicit CallerFilter(size_t max_bytes) : max_bytes_(max_bytes) {}
+  // Past `max_bytes` the filters that share it stop growing, and more newcomers cost a look in the
+  // store.
+  struct Budget {
+    size_t max_bytes = 0;
+    size_t bytes = 0;
+    bool missed_an_event = false;  // Then an empty filter is certain of nothing.
+  };
 
   // False is certain.
-  [[nodiscard]] bool may_know(uint64_t event, uint64_t fingerprint) const;
-  void prefetch(uint64_t event, uint64_t fingerprint) const;
-  void add(uint64_t event, uint64_t fingerprint);
-  void drop_event(uint64_t event);
-
-  [[nodiscard]] size_t bytes() const { return bytes_; }
+  [[nodiscard]] bool may_know(uint64_t fingerprint, const Budget& budget) const;
+  void prefetch(uint64_t fingerprint) const;
+  void add(uint64_t fingerprint, Budget& budget);
+  void clear(Budget& budget);
+  [[nodiscard]] bool empty() const { return filters_.empty(); }
 
  private:
   // A fingerprint sets one bit in each word of one block, so a filter costs one cache miss.
@@ -28,18 +32,12 @@ class CallerFilter {
     std::array<uint32_t, 8> words{};
   };
   using Filter = std::vector<Block>;
-  struct Filters {
-    std::vector<Filter> filters;
-    int64_t room = 0;  // In the last one.
-  };
 
   static Block bits_of(uint64_t fingerprint);
-  void grow(Filters& event);
+  void grow(Budget& budget);
 
-  size_t max_bytes_;
-  size_t bytes_ = 0;
-  bool missed_an_event_ = false;  // Then nothing is certain about an event without filters.
-  absl::flat_hash_map<uint64_t, Filters> events_;
+  std::vector<Filter> filters_;
+  int64_t room_ = 0;  // In the last one.
 };
 
 }  // namespace tessera::results

@@ -4,6 +4,7 @@
 
 #include "tessera/base/codec.h"
 #include "tessera/base/heritage.h"
+#include "tessera/compat/results/unkeyed.h"
 
 namespace tessera::results {
 
@@ -18,10 +19,8 @@ Checksum ContentKey::content_of(const Request& request) {
 }
 
 Checksum ContentKey::hash(const Request& request) {
-  // A body of format 1 that was not committed before the upgrade may be in a later entry.
-  if (request.format == 1 || (request.payload_size > 0 && request.payload_digest == Digest{})) {
-    return unkeyed_content_of(request);
-  }
+  if (quirk::is_unkeyed(request)) [[unlikely]]
+    return quirk::unkeyed_content_of(request);
   input_.clear();
   Writer(input_).put(request.command);
   if (request.payload_size > 0) Writer(input_).put(request.payload_digest);

@@ -25,9 +25,4 @@ class ContentKey {
 // For two contents on a strand.
 inline bool have_one_draw(Checksum a, Checksum b) { return (a.value ^ b.value) << 32 == 0; }
 
-// The same as format 1 stored it, with no key.
-inline Checksum unkeyed_content_of(const Request& request) {
-  return checksum_of(request.command, request.payload_checksum.value);
-}
-
 }  // namespace tessera::results

@@ -1,6 +1,8 @@
 #include "tessera/tickets/results/results.h"
 
 #include "tessera/base/hooks.h"
+#include "tessera/base/prefetch.h"
+#include "tessera/compat/results/unkeyed.h"
 
 namespace tessera::results {
 
@@ -11,9 +13,8 @@ struct Results::Repeat {
   const Request& request;
   ByteView id_reused;
 
-  // The unkeyed content matches only an outcome that format 1 stored.
   [[nodiscard]] Outcome outcome_after(const Outcome& first) const {
-    return first.content == content || first.content == unkeyed_content_of(request)
+    return first.content == content || first.content == quirk::unkeyed_content_of(request)
                ? first
                : Outcome{stamp, content, id_reused};
   }
@@ -41,47 +42,36 @@ bool send(const Outcome& outcome, AnswerSink& sink) {
 
 }  // namespace
 
-Results::Results(state::Store& store, Bytes id_reused, ByteView secret, ClientLimits limits,
-                 ForEach for_each)
-    : store_(store),
-      id_reused_(std::move(id_reused)),
-      content_key_(secret),
-      clients_(limits),
-      rolls_(std::make_shared<Rolls>(*store.durable_view(), clients_, for_each)),
-      shelves_(limits.shelf_bytes),
-      caller_filter_(limits.caller_filter_bytes),
-      digest_(load_digest(*store.durable_view())) {
-  load_caller_filter(*store.durable_view(), caller_filter_, for_each);
-  for (auto& period : periods_) period = std::make_shared<Period>(store.pool());
-}
-
-void Results::begin_entry(UnixMs time) {
-  const uint32_t before_s = std::exchange(now_s_, static_cast<uint32_t>(time / 1000));
-  if (now_s_ < before_s) clients_.rewind(before_s - now_s_);
-  clients_.sweep(now_s_, *periods_[0], *periods_[1]);
-}
-
-void Results::expect(std::span<const Request> requests) {
-  for (const Request& request : requests) clients_.prefetch_event(request.scope);
-  for (const Request& request : requests) {
-    const Caller caller = caller_of(request);
-    if (request.id.counter != 0) {
-      clients_.prefetch(caller);
-    } else if (request.kind != RequestKind::kRead) {
-      caller_filter_.prefetch(caller.event, fingerprint_of(caller.client, /*free_form=*/true));
-      prefetch_key(periods_[open_]->keys(), caller);
-    }
+std::vector<Results> Results::load(Recorder& recorder, ForEach for_each) {
+  const std::shared_ptr<const state::View> view = recorder.store_.durable_view();
+  CallersByEvent loaded = recorder.rolls_->load(*view, for_each);
+  load_newcomers(*view, for_each, [&](uint64_t event, std::span<const Checksum> newcomers) {
+    CallerFilter& filter = loaded[event].filter;
+    for (const Checksum caller : newcomers) filter.add(caller.value, recorder.filter_budget_);
+  });
+  std::vector<Results> all;
+  for (auto& [event, callers] : loaded) {
+    recorder.resident_clients_ += callers.clients.size();
+    all.emplace_back(recorder, event).callers_ = std::move(callers);
   }
-  if (clients_.size() < kClientsInCache) return;
-  for (const Request& request : requests) {
-    if (request.id.counter == 0) continue;
-    const Caller caller = caller_of(request);
-    if (const Client* client = clients_.find(caller)) {
-      prefetch(&client->seen);
-      prefetch(&client->last_used_s);
-    } else {
-      caller_filter_.prefetch(request.scope, fingerprint_of(caller.client, /*free_form=*/false));
-    }
+  return all;
+}
+
+void Results::prefetch_caller(const Request& request) const {
+  const Caller caller = caller_of(request);
+  if (request.id.counter != 0) return prefetch_key(callers_.clients, caller.client);
+  callers_.filter.prefetch(fingerprint_of(caller.client, /*free_form=*/true));
+  prefetch_key(recorder_->periods_[recorder_->open_]->keys(), caller);
+}
+
+void Results::prefetch_client(const Request& request) const {
+  if (recorder_->resident_clients_ < kClientsInCache || request.id.counter == 0) return;
+  const Uid client = caller_of(request).client;
+  if (const auto found = callers_.clients.find(client); found != callers_.clients.end()) {
+    prefetch(&found->second.seen);
+    prefetch(&found->second.last_used_s);
+  } else {
+    callers_.filter.prefetch(fingerprint_of(client, /*free_form=*/false));
   }
 }
 
@@ -89,7 +79,8 @@ void Results::apply(const Request& request, Stamp stamp, AnswerSink& sink,
                     absl::FunctionRef<ByteView()> execute) {
   Caller caller = caller_of(request);
   uint64_t counter = request.id.counter;
-  const Repeat repeat{stamp, content_key_.content_of(request), request, id_reused_};
+  const Repeat repeat{stamp, recorder_->content_key_.content_of(request), request,
+                      recorder_->id_reused_};
   Client* client = counter != 0 ? &client_of(caller) : nullptr;
   if (client != nullptr && client->seen.check(counter) != Seen::Verdict::kNew &&
       wire::is_on_strand(request)) {
@@ -99,7 +90,7 @@ void Results::apply(const Request& request, Stamp stamp, AnswerSink& sink,
     const Caller off_strand{caller.event, wire::key_off_strand(request.id)};
     if (!request.new_id) {
       const uint64_t fingerprint = fingerprint_of(off_strand.client, /*free_form=*/true);
-      if (caller_filter_.may_know(caller.event, fingerprint) &&
+      if (callers_.filter.may_know(fingerprint, recorder_->filter_budget_) &&
           answer_key(off_strand, repeat, sink))
         return;
     } else if (const auto first = find(caller, *client, counter)) {
@@ -123,58 +114,55 @@ void Results::apply(const Request& request, Stamp stamp, AnswerSink& sink,
 }
 
 void Results::keep(const Caller& caller, Client* client, uint64_t counter, const Outcome& outcome) {
-  Period& period = *periods_[open_];
+  Period& period = *recorder_->periods_[recorder_->open_];
   if (client != nullptr) {
-    period.add(caller, client->hints[open_], client->seen, counter, outcome);
+    period.add(caller, client->hints[recorder_->open_], client->seen, counter, outcome);
     client->seen.add(counter);
   } else {
     period.add_key(caller, outcome);
   }
-  add_to_digest(caller, counter, outcome);
-  if (trails_.empty()) return;
-  if (const auto trail = trails_.find(caller.event); trail != trails_.end()) {
-    trail->second.add({caller.client, counter}, outcome);
-    if (trail->second.size() > kMaxTrail) trails_.erase(trail);
-  }
+  recorder_->add_to_digest(caller, counter, outcome);
+  if (!trail_) return;
+  trail_->add({caller.client, counter}, outcome);
+  if (trail_->size() > kMaxTrail) stop_trail();
 }
 
-void Results::forget_event(uint64_t event) {
-  forgotten_.push_back(event);
-  clients_.drop_event(event);
-  shelves_.drop_event(event);
-  caller_filter_.drop_event(event);
-  unlist_event(event, store_);
-  periods_[open_]->forget(event);
-  rewritten_[open_].insert(event);
-  stop_trail(event);
+void Results::forget() {
+  recorder_->resident_clients_ -= callers_.clients.size();
+  callers_.filter.clear(recorder_->filter_budget_);
+  callers_ = {};
+  recorder_->forget(event_);
+  stop_trail();
 }
 
-Trail Results::start_trail(uint64_t event, std::shared_ptr<const state::View> view) {
-  trails_.insert_or_assign(event, Trail(store_.pool()));
-  Trail trail(store_.pool());
-  periods_[open_]->settle();
-  trail.borrow(event, periods_[open_]);
+Trail Results::start_trail(std::shared_ptr<const state::View> view) {
+  trail_ = std::make_unique<Trail>(recorder_->store_.pool());
+  Trail trail(recorder_->store_.pool());
+  recorder_->periods_[recorder_->open_]->settle();
+  trail.borrow(event_, recorder_->periods_[recorder_->open_]);
   // What it had before it was forgotten has come back since, with a copy.
-  if (!periods_[open_]->forgotten().contains(event) && !TESSERA_PLANTED("frozen_results_left")) {
-    trail.borrow_frozen(event, periods_[open_ ^ 1], frozen_digest_, std::move(view));
+  if (!recorder_->periods_[recorder_->open_]->forgotten().contains(event_) &&
+      !TESSERA_PLANTED("frozen_results_left")) {
+    trail.borrow_frozen(event_, recorder_->periods_[recorder_->open_ ^ 1],
+                        recorder_->frozen_digest_, std::move(view));
   }
-  lent_ = {true, true};
+  recorder_->lent_ = {true, true};
   return trail;
 }
 
-std::optional<Trail> Results::take_trail(uint64_t event) {
-  const auto trail = trails_.find(event);
-  if (trail == trails_.end()) return std::nullopt;
-  return std::exchange(trail->second, Trail(store_.pool()));
+std::optional<Trail> Results::take_trail() {
+  if (!trail_) return std::nullopt;
+  return std::exchange(*trail_, Trail(recorder_->store_.pool()));
 }
 
-void Results::note_copied(uint64_t event, state::Table table, ByteView value) {
-  rewritten_[open_].insert(event);
-  enrol_copied(event, table, value, caller_filter_, store_);
+void Results::note_copied(state::Table table, ByteView value) {
+  recorder_->rewritten_[recorder_->open_].insert(event_);
+  for (const Checksum caller : enrol_copied(event_, table, value, recorder_->store_))
+    callers_.filter.add(caller.value, recorder_->filter_budget_);
 }
 
-void Results::adopt(uint64_t event, const Streak& streak) {
-  const Caller caller{event, streak.first.client};
+void Results::adopt(const Streak& streak) {
+  const Caller caller{event_, streak.first.client};
   uint64_t counter = streak.first.counter;
   Client* const client = counter != 0 ? &client_of(caller) : nullptr;
   if (client == nullptr) may_be_known(caller, /*free_form=*/true);
@@ -183,28 +171,27 @@ void Results::adopt(uint64_t event, const Streak& streak) {
   }
 }
 
-std::shared_ptr<const state::View> Results::saved_view(uint64_t event) {
-  const bool rewritten = rewritten_[0].contains(event) || rewritten_[1].contains(event);
-  return rewritten ? store_.view() : store_.durable_view();
-}
-
 bool Results::may_be_known(const Caller& caller, bool free_form) {
   const uint64_t fingerprint = fingerprint_of(caller.client, free_form);
-  if (caller_filter_.may_know(caller.event, fingerprint)) return true;
-  caller_filter_.add(caller.event, fingerprint);
+  if (callers_.filter.may_know(fingerprint, recorder_->filter_budget_)) return true;
+  callers_.filter.add(fingerprint, recorder_->filter_budget_);
   return false;
 }
 
 Client& Results::client_of(const Caller& caller) {
-  Client* client = clients_.find(caller);
-  if (client == nullptr) {
+  auto found = callers_.clients.find(caller.client);
+  if (found == callers_.clients.end()) {
     const bool saved = may_be_known(caller, /*free_form=*/false);
-    client = &clients_.add(caller, saved ? load_seen(*saved_view(caller.event), caller) : Seen());
+    Client added{saved ? load_seen(*recorder_->saved_view(caller.event), caller) : Seen()};
+    found = callers_.clients.emplace(caller.client, std::move(added)).first;
+    ++recorder_->resident_clients_;
   }
+  Client* const client = &found->second;
   if (std::exchange(client->gaps_unread, false)) {
-    client->seen = Seen(client->seen.highest(), load_gaps(*saved_view(caller.event), caller));
+    client->seen =
+        Seen(client->seen.highest(), load_gaps(*recorder_->saved_view(caller.event), caller));
   }
-  client->last_used_s = now_s_;
+  client->last_used_s = recorder_->age_s_;
   return *client;
 }
 
@@ -213,26 +200,28 @@ std::optional<SavedOutcome> Results::find(const Caller& caller, const Client& cl
   if (const auto kept = find_in_memory(caller, client, counter)) {
     return SavedOutcome{{kept->stamp, copy_of(kept->result)}, kept->content};
   }
-  return load_outcome(*saved_view(caller.event), caller, counter);
+  return load_outcome(*recorder_->saved_view(caller.event), caller, counter);
 }
 
 std::optional<Outcome> Results::find_in_memory(const Caller& caller, const Client& client,
                                                uint64_t counter) {
-  for (size_t i = 0; i < periods_.size(); ++i) {
-    if (const auto* record = periods_[i]->find(client.hints[i], counter)) return record->outcome();
+  for (size_t i = 0; i < recorder_->periods_.size(); ++i) {
+    if (const auto* record = recorder_->periods_[i]->find(client.hints[i], counter))
+      return record->outcome();
   }
-  return shelves_.find(caller, counter);
+  return recorder_->shelves_.find(caller, counter);
 }
 
 bool Results::answer_key(const Caller& key, const Repeat& repeat, AnswerSink& sink) {
   if (!may_be_known(key, /*free_form=*/true)) return false;
-  for (const auto& period : periods_) {
+  for (const auto& period : recorder_->periods_) {
     if (const auto* record = period->find_key(key)) {
       return send(repeat.outcome_after(record->outcome()), sink);
     }
   }
-  if (const auto shelved = shelves_.find(key, 0)) return send(repeat.outcome_after(*shelved), sink);
-  const auto saved = load_outcome(*saved_view(key.event), key, 0);
+  if (const auto shelved = recorder_->shelves_.find(key, 0))
+    return send(repeat.outcome_after(*shelved), sink);
+  const auto saved = load_outcome(*recorder_->saved_view(key.event), key, 0);
   return saved && send(repeat.outcome_after(*saved), sink);
 }
 
@@ -244,13 +233,13 @@ bool Results::answer_counter(const Caller& caller, const Client& client, uint64_
     return send(repeat.outcome_after(*kept), sink);
   }
   if (verdict == Seen::Verdict::kUnsure) {
-    const auto saved = load_outcome(*saved_view(caller.event), caller, counter);
+    const auto saved = load_outcome(*recorder_->saved_view(caller.event), caller, counter);
     return saved && send(repeat.outcome_after(*saved), sink);
   }
   TESSERA_MARK("old_result_deferred");
-  sink.defer([view = saved_view(caller.event), caller, counter, stamp = repeat.stamp,
+  sink.defer([view = recorder_->saved_view(caller.event), caller, counter, stamp = repeat.stamp,
               content = repeat.content, command = copy_of(repeat.request.command),
-              payload = repeat.request.payload_checksum, id_reused = id_reused_] {
+              payload = repeat.request.payload_checksum, id_reused = recorder_->id_reused_] {
     const auto saved = load_outcome(*view, caller, counter);
     if (!saved) throw state::Damaged("a stored result is missing");
     const Request request{.command = command, .payload_checksum = payload};
@@ -260,38 +249,16 @@ bool Results::answer_counter(const Caller& caller, const Client& client, uint64_
   return true;
 }
 
-void Results::add_to_digest(const Caller& caller, uint64_t counter, const Outcome& outcome) {
-  const std::array<uint64_t, 8> words{caller.event,           caller.client.high,
-                                      caller.client.low,      counter,
-                                      outcome.stamp.position, outcome.stamp.time,
-                                      outcome.content.value,  checksum_of(outcome.result).value};
-  digest_ =
-      checksum_of({reinterpret_cast<const uint8_t*>(words.data()), sizeof words}, digest_.value);
-}
-
-std::function<void(state::Batch&)> Results::freeze() {
-  periods_[open_]->settle();
-  const std::shared_ptr<const Period> frozen = periods_[open_];
-  auto before = rewritten_[open_].empty() ? store_.durable_view() : store_.view();
-  open_ ^= 1;
-  if (std::exchange(lent_[open_], false)) {
-    periods_[open_] = std::make_shared<Period>(store_.pool(), periods_[open_].get());
-  } else {
-    periods_[open_]->clear();
-  }
-  rewritten_[open_].clear();
-  frozen_digest_ = digest_;
-  clients_.start_sweep();
-  Shelves::Turn turn = shelves_.turn(forgotten_);
-  return [saver = saver_, rolls = rolls_, frozen, before = std::move(before), digest = digest_,
-          forgotten = std::exchange(forgotten_, {}),
-          shelves = std::move(turn)](state::Batch& batch) mutable {
-    shelves.old.clear();
-    saver->save(*frozen, *before, batch);
-    shelve(batch, *shelves.empty);
-    rolls->save(*frozen, forgotten, batch);
-    save_digest(digest, batch);
-  };
+void Results::sweep() {
+  Recorder& recorder = *recorder_;
+  const bool too_many = recorder.resident_clients_ > recorder.limits_.max_resident;
+  recorder.resident_clients_ -= absl::erase_if(callers_.clients, [&](const auto& entry) {
+    const Client& client = entry.second;
+    return (too_many || recorder.age_s_ - client.last_used_s >= recorder.limits_.idle_s) &&
+           !recorder.periods_[0]->has(client.hints[0]) &&
+           !recorder.periods_[1]->has(client.hints[1]);
+  });
+  if (callers_.clients.empty()) callers_.clients.rehash(0);
 }
 
 }  // namespace tessera::results

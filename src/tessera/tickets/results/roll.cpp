@@ -37,7 +37,7 @@ state::Key key_of(uint64_t number) { return state::Key::global(kRolls).add(numbe
 [[noreturn]] void fail() { throw state::Damaged("a roll of clients is malformed"); }
 
 // A client's newest line is the true one, since no newer roll is ever missing.
-void read_part(const std::vector<Roll>& newest_first, size_t part, Clients& clients) {
+void read_part(const std::vector<Roll>& newest_first, size_t part, CallersByEvent& events) {
   absl::flat_hash_set<uint64_t> forgotten;
   for (const Roll& roll : newest_first) {
     forgotten.insert(roll.forgotten.begin(), roll.forgotten.end());
@@ -45,15 +45,15 @@ void read_part(const std::vector<Roll>& newest_first, size_t part, Clients& clie
     for (Reader reader(roll.parts[part]); !reader.done();) {
       if (!reader.get(line)) fail();
       if (forgotten.contains(line.event)) continue;
-      clients.restore({line.event, line.client}, line.highest, line.has_gaps);
+      const auto [client, added] = events[line.event].clients.try_emplace(line.client);
+      if (added) client->second = {.seen = Seen(line.highest, {}), .gaps_unread = line.has_gaps};
     }
   }
 }
 
 }  // namespace
 
-Rolls::Rolls(const state::View& view, Clients& clients, ForEach for_each)
-    : max_clients_(clients.limits().max_resident) {
+CallersByEvent Rolls::load(const state::View& view, ForEach for_each) {
   std::deque<Bytes> stored;
   std::vector<Roll> rolls;
   view.scan(state::Key::global(kRolls), {}, [&](ByteView number, ByteView bytes) {
@@ -63,10 +63,11 @@ Rolls::Rolls(const state::View& view, Clients& clients, ForEach for_each)
     return true;
   });
   std::ranges::reverse(rolls);
-  std::deque<Clients> parts;
-  while (parts.size() < kParts) parts.emplace_back(clients.limits());
+  std::array<CallersByEvent, kParts> parts;
   for_each(kParts, [&](size_t part) { read_part(rolls, part, parts[part]); });
-  for (Clients& part : parts) clients.merge(std::move(part));
+  CallersByEvent all;
+  for (CallersByEvent& part : parts) all.merge(part);
+  return all;
 }
 
 void Rolls::save(const Period& period, std::vector<uint64_t> forgotten, state::Batch& batch) {

@@ -11,11 +11,13 @@
 
 namespace tessera::results {
 
-// After the constructor, only checkpoints use it.
+// After `load`, only checkpoints use it.
 class Rolls {
  public:
-  // Adds the clients of the saved rolls to `clients`, which is empty.
-  Rolls(const state::View& view, Clients& clients, ForEach for_each);
+  explicit Rolls(size_t max_clients) : max_clients_(max_clients) {}
+
+  // The clients of the saved rolls. It comes first.
+  CallersByEvent load(const state::View& view, ForEach for_each);
 
   // It must be given each period in order, with the events that were dropped in its time.
   void save(const Period& period, std::vector<uint64_t> forgotten, state::Batch& batch);

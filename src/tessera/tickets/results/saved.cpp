@@ -50,12 +50,6 @@ std::optional<T> load(const state::View& view, const Key& key) {
   return decode_saved<T>(*bytes);
 }
 
-void enrol(uint64_t event, ByteView newcomers, CallerFilter& caller_filter) {
-  for (const Checksum fingerprint : decode_saved<std::vector<Checksum>>(newcomers)) {
-    caller_filter.add(event, fingerprint.value);
-  }
-}
-
 // Visits a page's counters and outcomes, until told to stop.
 template <class Visit>
 void walk(ByteView page, uint64_t first, Visit visit) {
@@ -242,11 +236,11 @@ void shelve(const state::Batch& batch, Shelf& shelf) {
   shelf.index();
 }
 
-void enrol_copied(uint64_t event, state::Table table, ByteView value, CallerFilter& caller_filter,
-                  state::Store& store) {
-  if (table != kNewcomers) return;
+std::vector<Checksum> enrol_copied(uint64_t event, state::Table table, ByteView value,
+                                   state::Store& store) {
+  if (table != kNewcomers) return {};
   store.put(Key::global(kEvents).add(event), {});
-  enrol(event, value, caller_filter);
+  return decode_saved<std::vector<Checksum>>(value);
 }
 
 void save_digest(Checksum digest, state::Batch& batch) {
@@ -308,7 +302,8 @@ Gaps load_gaps(const state::View& view, const Caller& caller) {
   return load<Gaps>(view, key_of(kClients, caller)).value_or(Gaps());
 }
 
-void load_caller_filter(const state::View& view, CallerFilter& caller_filter, ForEach for_each) {
+void load_newcomers(const state::View& view, ForEach for_each,
+                    absl::FunctionRef<void(uint64_t event, std::span<const Checksum>)> take) {
   std::vector<uint64_t> events;
   view.scan(Key::global(kEvents), {}, [&](ByteView suffix, ByteView /*nothing*/) {
     events.push_back(state::number_in(suffix));
@@ -320,7 +315,7 @@ void load_caller_filter(const state::View& view, CallerFilter& caller_filter, Fo
     for (const uint64_t event : std::span(events).subspan(begin, end - begin)) {
       ordered->scan(Key::of_event(event, kNewcomers), {}, [&](ByteView /*name*/, ByteView list) {
         const std::lock_guard lock(mutex);
-        enrol(event, list, caller_filter);
+        take(event, decode_saved<std::vector<Checksum>>(list));
         return true;
       });
     }

@@ -41,9 +41,10 @@ void shelve(const state::Batch& batch, Shelf& shelf);
 void save_digest(Checksum digest, state::Batch& batch);
 // Erases the one key that Store::drop_event leaves.
 void unlist_event(uint64_t event, state::Store& store);
-// For each value that is copied from another store's tables for the event.
-void enrol_copied(uint64_t event, state::Table table, ByteView value, CallerFilter& caller_filter,
-                  state::Store& store);
+// For each value that is copied from another store's tables for the event. Returns the fingerprints
+// of the callers that it lists, if any.
+std::vector<Checksum> enrol_copied(uint64_t event, state::Table table, ByteView value,
+                                   state::Store& store);
 
 // Counter 0 finds a free-form key.
 std::optional<SavedOutcome> load_outcome(const state::View& view, const Caller& caller,
@@ -53,7 +54,9 @@ void scan_results(const state::View& view,
                   absl::FunctionRef<bool(uint64_t event, ByteView result)> visit);
 Seen load_seen(const state::View& view, const Caller& caller);
 Gaps load_gaps(const state::View& view, const Caller& caller);
-void load_caller_filter(const state::View& view, CallerFilter& caller_filter, ForEach for_each);
+// Gives the fingerprints of all saved callers, one list at a time.
+void load_newcomers(const state::View& view, ForEach for_each,
+                    absl::FunctionRef<void(uint64_t event, std::span<const Checksum>)> take);
 Checksum load_digest(const state::View& view);
 
 }  // namespace tessera::results

@@ -3,7 +3,12 @@
 
 #include <stdexcept>
 
-#include "tessera/tickets/inventory/inventory.h"
+#include "tessera/base/checksum.h"
+#include "tessera/tickets/state/store.h"
+
+namespace tessera::tenants {
+class Tenants;
+}
 
 namespace tessera::service {
 
@@ -20,6 +25,6 @@ class WrongKey : public std::runtime_error {
 Checksum fingerprint_of(ByteView secret);
 
 // Throws WrongKey if the state was made under another secret, and otherwise records this one.
-void check_key(state::Store& store, const inventory::Inventory& inventory, ByteView secret);
+void check_key(state::Store& store, const tenants::Tenants& tenants, ByteView secret);
 
 }  // namespace tessera::service

@@ -1,4 +1,4 @@
-// The replicated state machine: the inventory behind an exactly-once layer.
+// The replicated state machine: a group's tenants, behind the custody that knows which it has.
 //
 // A host implements ports/machine.h with this class and its backend:
 //
@@ -52,7 +52,7 @@ class TicketService final : public Service {
   // Call between entries. An install replaces it.
   [[nodiscard]] moves::Custody& custody();
 
-  // As in inventory::Inventory and moves::Custody. A checkpoint must follow.
+  // As in tenants::Group and moves::Custody. A checkpoint must follow.
   uint64_t note_restore(UnixMs now, uint64_t newest_event);
   [[nodiscard]] uint64_t newest_event() const;
 

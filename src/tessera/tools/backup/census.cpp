@@ -7,12 +7,12 @@
 namespace tessera::backup {
 
 bool Census::add(moves::Custody& copy) {
-  const moves::Residences& residences = copy.holdings().residences;
+  const moves::Standing& standing = copy.holdings().standing;
   const api::Roster roster = copy.roster();
   count_ = std::max(count_, roster.count);
-  copied_.push_back(residences.group());
-  if (!residences.closed()) open_.push_back(residences.group());
-  if (residences.group() == api::kHeir) {
+  copied_.push_back(standing.group());
+  if (!standing.closed()) open_.push_back(standing.group());
+  if (standing.group() == api::kHeir) {
     closed_ = roster.closed;
     written_off_ = roster.written_off;
   }
@@ -21,7 +21,7 @@ bool Census::add(moves::Custody& copy) {
                                 static_cast<GroupId>(api::group_of(stake.event) + 1)});
     stakes_.push_back(stake);
   }
-  return !residences.all().empty();
+  return !copy.holdings().tenants.records().empty();
 }
 
 std::vector<GroupId> Census::missing() const {
@@ -53,8 +53,8 @@ void Census::drop_superseded(const std::function<bool(api::EventId)>& is_archive
 
 void Census::settle(moves::Custody& copy) const {
   moves::settle(copy.holdings(), rulings_);
-  if (copy.holdings().residences.group() != api::kHeir) return;
-  inventory::Catalogue& catalogue = copy.holdings().inventory.catalogue();
+  if (copy.holdings().standing.group() != api::kHeir) return;
+  inventory::Catalogue& catalogue = copy.holdings().catalogue;
   catalogue.note_count(count_);
   moves::enrol(copy.holdings(), open_);
   for (const GroupId group : missing())

@@ -8,7 +8,7 @@
 #include "tessera/tickets/inventory/copy.h"
 #include "tessera/tickets/results/trail.h"
 
-namespace tessera::moves {
+namespace tessera::tenants {
 
 // A key under the event, without that prefix.
 struct Pair {
@@ -72,4 +72,4 @@ class Round {
   size_t replay_work_ = 0;
 };
 
-}  // namespace tessera::moves
+}  // namespace tessera::tenants

@@ -1,8 +1,8 @@
-#include "tessera/tickets/moves/cargo.h"
+#include "tessera/tickets/tenants/cargo.h"
 
 #include "tessera/base/codec.h"
 
-namespace tessera::moves {
+namespace tessera::tenants {
 namespace {
 
 // A hold's, in a page.
@@ -73,4 +73,4 @@ Bytes Round::pack(size_t bytes) {
   return crate;
 }
 
-}  // namespace tessera::moves
+}  // namespace tessera::tenants

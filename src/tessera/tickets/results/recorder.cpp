@@ -1,0 +1,65 @@
+#include "tessera/tickets/results/recorder.h"
+
+namespace tessera::results {
+
+Recorder::Recorder(state::Store& store, Bytes id_reused, ByteView secret, ClientLimits limits)
+    : store_(store),
+      id_reused_(std::move(id_reused)),
+      content_key_(secret),
+      limits_(limits),
+      digest_(load_digest(*store.durable_view())) {
+  for (auto& period : periods_) period = std::make_shared<Period>(store.pool());
+}
+
+void Recorder::begin_entry(UnixMs time) {
+  const uint64_t before_s = std::exchange(last_entry_s_, time / 1000);
+  if (last_entry_s_ > before_s) age_s_ += last_entry_s_ - before_s;
+}
+
+void Recorder::forget(uint64_t event) {
+  forgotten_.push_back(event);
+  shelves_.drop_event(event);
+  unlist_event(event, store_);
+  periods_[open_]->forget(event);
+  rewritten_[open_].insert(event);
+}
+
+std::shared_ptr<const state::View> Recorder::saved_view(uint64_t event) {
+  const bool rewritten = rewritten_[0].contains(event) || rewritten_[1].contains(event);
+  return rewritten ? store_.view() : store_.durable_view();
+}
+
+void Recorder::add_to_digest(const Caller& caller, uint64_t counter, const Outcome& outcome) {
+  const std::array<uint64_t, 8> words{caller.event,           caller.client.high,
+                                      caller.client.low,      counter,
+                                      outcome.stamp.position, outcome.stamp.time,
+                                      outcome.content.value,  checksum_of(outcome.result).value};
+  digest_ =
+      checksum_of({reinterpret_cast<const uint8_t*>(words.data()), sizeof words}, digest_.value);
+}
+
+std::function<void(state::Batch&)> Recorder::freeze() {
+  periods_[open_]->settle();
+  const std::shared_ptr<const Period> frozen = periods_[open_];
+  auto before = rewritten_[open_].empty() ? store_.durable_view() : store_.view();
+  open_ ^= 1;
+  if (std::exchange(lent_[open_], false)) {
+    periods_[open_] = std::make_shared<Period>(store_.pool(), periods_[open_].get());
+  } else {
+    periods_[open_]->clear();
+  }
+  rewritten_[open_].clear();
+  frozen_digest_ = digest_;
+  Shelves::Turn turn = shelves_.turn(forgotten_);
+  return [saver = saver_, rolls = rolls_, frozen, before = std::move(before), digest = digest_,
+          forgotten = std::exchange(forgotten_, {}),
+          shelves = std::move(turn)](state::Batch& batch) mutable {
+    shelves.old.clear();
+    saver->save(*frozen, *before, batch);
+    shelve(batch, *shelves.empty);
+    rolls->save(*frozen, forgotten, batch);
+    save_digest(digest, batch);
+  };
+}
+
+}  // namespace tessera::results

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "tessera/tickets/results/clients.h"
+#include "tessera/tickets/results/content.h"
+#include "tessera/tickets/results/roll.h"
+#include "tessera/tickets/results/saved.h"
+
+namespace tessera::results {
+
+// Takes the outcomes of one thread's events to the store, and keeps the budgets that their Results
+// share. The last two checkpoint periods are in memory, and the newest saved pages on shelves.
+class Recorder {
+ public:
+  // `id_reused` is the result for a known ID with other content. No caller knows `secret`.
+  // Results::load must follow.
+  Recorder(state::Store& store, Bytes id_reused, ByteView secret, ClientLimits limits = {});
+
+  void begin_entry(UnixMs time);
+  // Returns the `finish` for a Store::freeze that follows at once.
+  [[nodiscard]] std::function<void(state::Batch&)> freeze();
+
+  // Covers every outcome ever kept, in order.
+  [[nodiscard]] Checksum digest() const { return digest_; }
+  [[nodiscard]] size_t resident_clients() const { return resident_clients_; }
+
+ private:
+  friend class Results;
+
+  // Where the event's older outcomes are.
+  std::shared_ptr<const state::View> saved_view(uint64_t event);
+  void add_to_digest(const Caller& caller, uint64_t counter, const Outcome& outcome);
+  // Voids all that it has of the event.
+  void forget(uint64_t event);
+
+  state::Store& store_;
+  Bytes id_reused_;
+  ContentKey content_key_;
+  ClientLimits limits_;
+  size_t resident_clients_ = 0;
+  CallerFilter::Budget filter_budget_{limits_.caller_filter_bytes};
+  Shelves shelves_{limits_.shelf_bytes};
+  std::vector<uint64_t> forgotten_;  // Since the last freeze.
+  // They take turns. The frozen one is cleared at the next freeze, when the store surely has it.
+  std::array<std::shared_ptr<Period>, 2> periods_;
+  size_t open_ = 0;
+  std::array<bool, 2> lent_{};  // To a trail, so it is replaced and not cleared.
+  // For each period: the events that the store has dropped or been given a copy of.
+  std::array<absl::flat_hash_set<uint64_t>, 2> rewritten_;
+  // Only checkpoints use these two.
+  std::shared_ptr<Rolls> rolls_ = std::make_shared<Rolls>(limits_.max_resident);
+  std::shared_ptr<Saver> saver_ = std::make_shared<Saver>();
+  // The log time that has passed since the start. A step back leaves it as it is.
+  uint32_t age_s_ = 0;
+  uint64_t last_entry_s_ = UINT64_MAX;
+  Checksum digest_;
+  Checksum frozen_digest_ = digest_;
+};
+
+}  // namespace tessera::results

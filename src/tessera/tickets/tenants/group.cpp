@@ -1,0 +1,155 @@
+#include "tessera/tickets/tenants/group.h"
+
+#include <numeric>
+
+namespace tessera::tenants {
+namespace {
+
+using inventory::count_by_clock;
+using inventory::Event;
+using inventory::kSlowLeapPerMs;
+using inventory::Numbering;
+
+// By then the clock has passed whatever expiries have added to the last leap.
+constexpr uint64_t kLeastLeapGapMs = 1000;
+
+uint8_t stored_format(state::Store& store) {
+  const std::optional<Bytes> found = store.view()->get(state::Key::global(inventory::kFormatTable));
+  const uint8_t format = found ? decode<uint8_t>(*found).value_or(UINT8_MAX) : 0;
+  if (format > inventory::kFormatVersion)
+    throw state::DiskError("the inventory was saved by a newer tessera");
+  return format;
+}
+
+// No number that the event has given out is higher.
+api::Cursor newest_cursor(const Event& event) {
+  return event.numbering().number_of(Numbering::kChanges, event.journal().cursor());
+}
+
+// Whether it may lead to a number being given out, here or where it moves an event. What a cluster
+// does by itself must not, since a spare may idle for long.
+bool puts_spare_to_use(const Request& request) {
+  if (quirk::kScopeEndsSpare.in(request.format)) return !api::is_group_scope(request.scope);
+  const auto command = decode<api::Command>(request.command);
+  if (!command || (api::is_operator_only(*command) && !request.from_operator)) return false;
+  if (const auto* move = std::get_if<api::MoveEvent>(&*command)) return !move->only_from;
+  if (const auto* set = std::get_if<api::SetGroupState>(&*command))
+    return set->state != api::GroupState::kOpen;
+  return std::visit([]<class T>(const T&) { return !api::PlacementCommand<T>; }, *command);
+}
+
+}  // namespace
+
+Group::Group(state::Store& store, GroupId id, ByteView secret, ForEach for_each)
+    : store_(store),
+      id_(id),
+      format_(stored_format(store)),
+      catalogue_(store),
+      tenants_(store, id, secret, for_each) {
+  if (const auto saved = store.view()->get(state::Key::global(inventory::kGroupTable))) {
+    Reader reader(*saved);
+    own_ = inventory::read_stored<Record>(reader, "the group's record");
+  }
+  raise_format(kPreviousFormat);
+}
+
+void Group::raise_format(uint8_t format) {
+  if (format > format_)
+    store_.put(state::Key::global(inventory::kFormatTable), encode(format_ = format));
+}
+
+uint64_t Group::skip_to(UnixMs now) {
+  const UnixMs before = own_.time.value_or(now);
+  if (now <= before) return 0;
+  tenants_.move_holds(before, now);
+  return now - before;
+}
+
+uint64_t Group::advance(UnixMs now) {
+  const UnixMs before = std::exchange(own_.time, now).value_or(now);
+  // Two restores of a backup may be made together, but the second sells only after the first. So
+  // the log's time sets them further apart, once it is more than a copy of the backup's.
+  if (own_.restored_at && now != before) leap(now);
+  if (now < before) tenants_.move_holds(before, now);
+  tenants_.expire_holds(now);
+  tenants_.sweep(now);
+  return before - std::min(before, now);
+}
+
+void Group::note_restore(UnixMs now, api::EventId newest) {
+  // The first entry tells the feed of its gap before it leaps, so that takes a cursor of its own.
+  // Halfway differs between restores, and leaves room for the leap that follows.
+  tenants_.renumber([&](Event& event, bool /*in_transit*/) {
+    if (own_.time && *own_.time < now && event.state().holds().live() > 0)
+      event.leap(std::midpoint(*own_.time, now));
+  });
+  own_.restored_at = now;
+  own_.newest_restored = newest;
+  own_.spare = true;
+  own_.index_lead = 0;
+}
+
+void Group::follow_clock(Index index) {
+  const uint64_t by_clock = count_by_clock(time(), kSlowLeapPerMs);
+  own_.index_lead = std::max(own_.index_lead, by_clock - std::min(by_clock, number(index)));
+}
+
+void Group::consider_selling(const Request& request) {
+  if (!puts_spare_to_use(request)) return;
+  own_.spare = false;
+  const UnixMs now = time();
+  // The log's time may still be the backup's, which another restore of it has too.
+  const UnixMs own_time = own_.restored_at.value_or(now);
+  tenants_.renumber([&](Event& event, bool in_transit) {
+    if (!in_transit && !quirk::kRevisionsNeverLeap.in(request.format))
+      event.leap_revisions(own_time);
+  });
+  if (own_.restored_at) return;
+  if (now > own_.leapt_at + kLeastLeapGapMs) return leap(now, /*unless_in_transit=*/true);
+  if (quirk::kNoEarlySecondLeap.in(request.format)) return;
+  // So soon after the first leap, a number that the clock has yet to pass is no wrong clock's.
+  own_.leapt_serial = std::max(own_.leapt_serial, count_by_clock(now, kSlowLeapPerMs));
+  tenants_.renumber([&](Event& event, bool in_transit) {
+    const std::vector<Numbering::Leap>& leaps = event.numbering().leaps();
+    const uint64_t highest = std::max(newest_cursor(event), leaps.empty() ? 0 : leaps.back().base);
+    if (highest < count_by_clock(now, inventory::kEventLeapPerMs) && !in_transit) event.leap(now);
+  });
+}
+
+void Group::leap(UnixMs now, bool unless_in_transit) {
+  own_.restored_at.reset();
+  own_.leapt_at = now;
+  const uint64_t serial = std::max(own_.leapt_serial, api::serial_of(catalogue_.newest()));
+  own_.leapt_serial = inventory::leap_from(serial, now, kSlowLeapPerMs);
+  tenants_.renumber([&](Event& event, bool in_transit) {
+    if (!in_transit || !unless_in_transit) event.leap(now);
+  });
+}
+
+void Group::note_created(Event& event, uint8_t format, UnixMs now) const {
+  // Its ID, or else its name, may have been that of an event that a restore lost.
+  const bool lost_id = event.id() <= own_.newest_restored;
+  if (quirk::kOnlyLostIdsLeap.in(format)) {
+    if (lost_id) event.leap(now);
+  } else if (lost_id || api::follows_restore(event.id())) {
+    const UnixMs own_time = std::max(now, own_.leapt_at);
+    event.leap(own_time);
+    event.leap_revisions(own_time);
+  }
+}
+
+bool Group::has_lost(const Event& event, api::Cursor cursor) const {
+  return own_.spare && cursor > newest_cursor(event);
+}
+
+std::function<void(state::Batch&)> Group::save() {
+  store_.put(state::Key::global(inventory::kGroupTable), encode(own_));
+  return tenants_.save();
+}
+
+Checksum Group::digest() const {
+  return {catalogue_.digest().value + checksum_of(encode(own_)).value +
+          tenants_.digest_of_events().value};
+}
+
+}  // namespace tessera::tenants

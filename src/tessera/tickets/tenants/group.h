@@ -1,0 +1,113 @@
+#pragma once
+
+#include "tessera/tickets/inventory/catalogue.h"
+#include "tessera/tickets/tenants/tenants.h"
+
+namespace tessera::tenants {
+
+// One group's tenants, and beside them what belongs to none: the time, what restores have left, and
+// in group 0 the catalogue. docs/inventory.md has the rules. It is deterministic, and belongs to
+// one thread.
+class Group {
+ public:
+  // Loads what `store` holds, which waits for the disk and may throw state::Error. `secret` keys
+  // the hold IDs: it may have any length, must be the same on every replica of the group for good,
+  // and must not be known to buyers. `for_each` loads the events.
+  Group(state::Store& store, GroupId id, ByteView secret, ForEach for_each = in_turn);
+
+  [[nodiscard]] GroupId id() const { return id_; }
+  [[nodiscard]] Tenants& tenants() { return tenants_; }
+  [[nodiscard]] inventory::Catalogue& catalogue() { return catalogue_; }
+
+  // The format of the log so far. It is stored, so that an earlier release's tools refuse the
+  // state.
+  void raise_format(uint8_t format);
+  [[nodiscard]] uint8_t format() const { return format_; }
+
+  // ---- Requests. In requests.cpp. ----
+
+  // What a write with a new ID does, for Tenant::apply. Of the group's own state, a write to an
+  // event changes only what leap_if_restored does.
+  api::Result decide(Turn& turn, const Request& request, UnixMs now);
+  // `show` is null if the scope has no tenant. It changes nothing that another replica would have
+  // to know.
+  void read(const Show* show, const Request& request, Stamp stamp, AnswerSink& sink);
+
+  // ---- Time ----
+
+  [[nodiscard]] UnixMs time() const { return own_.time.value_or(0); }
+  // Expires the holds that are due. Comes before each entry's requests, whose stamps have this
+  // time. A time before the last moves the live holds back with it, and it returns by how much.
+  uint64_t advance(UnixMs now);
+  // Comes before advance if the time since the last entry is to age no hold. It moves the live
+  // holds forward, and returns by how much.
+  uint64_t skip_to(UnixMs now);
+  // The last time, for a state that did not keep it. Any other ignores this.
+  void assume_time(UnixMs time) { own_.time = own_.time.value_or(time); }
+
+  // ---- Restores ----
+
+  // The state is a backup's, and what followed it is lost. So numbers will leap before the next is
+  // given out. `newest` is the newest event in the same backup's catalogue.
+  void note_restore(UnixMs now, api::EventId newest);
+  // Comes before a number is given out, and before an event falls dormant.
+  void leap_if_restored() {
+    if (own_.restored_at) [[unlikely]]
+      leap(*own_.restored_at);
+  }
+  // A restored group may run idle beside another copy of its backup that sells. So until its first
+  // write its positions follow the clock, and that write makes the numbers leap again.
+  [[nodiscard]] bool is_spare() const { return own_.spare; }
+  // Only while it is spare, after advance.
+  void follow_clock(Index index);
+  // Comes before each write.
+  void note_write(const Request& request) {
+    if (own_.spare) [[unlikely]]
+      consider_selling(request);
+  }
+  // What callers' positions are ahead of the log's, in whole entries.
+  [[nodiscard]] Position position_lead() const { return position_of(Index{own_.index_lead}, 0); }
+
+  // As Tenants::save.
+  [[nodiscard]] std::function<void(state::Batch&)> save();
+  // Of the events, the catalogue and the group's record.
+  [[nodiscard]] Checksum digest() const;
+
+ private:
+  // As it is stored.
+  struct Record {
+    using Growable = void;
+    std::optional<UnixMs> time;         // Of the last entry.
+    std::optional<UnixMs> restored_at;  // Until the numbers have leapt.
+    api::EventId newest_restored = 0;   // An event up to this may have been created, and lost.
+    uint64_t leapt_serial = 0;
+    bool spare = false;  // It has had no write since its restore.
+    UnixMs leapt_at = 0;
+    uint64_t index_lead = 0;
+  };
+
+  // The checks that need no event.
+  template <class T>
+  [[nodiscard]] api::Status admit(const Request& request) const;
+  template <class T>
+  api::Result run(Turn& turn, T& command, const Request& request, UnixMs now);
+  api::Status create(Turn& turn, const Request& request, ByteView packed_manifest,
+                     UnixMs now) const;
+
+  void consider_selling(const Request& request);
+  // An event whose copy is on its way to or from another group must not change unseen. A backup has
+  // none, so the first leap takes all.
+  void leap(UnixMs now, bool unless_in_transit = false);
+  void note_created(inventory::Event& event, uint8_t format, UnixMs now) const;
+  // Until its numbers have leapt past the other copy's, a spare finds that one's cursors ahead.
+  [[nodiscard]] bool has_lost(const inventory::Event& event, api::Cursor cursor) const;
+
+  state::Store& store_;
+  GroupId id_;
+  uint8_t format_;
+  Record own_;
+  inventory::Catalogue catalogue_;
+  Tenants tenants_;
+};
+
+}  // namespace tessera::tenants

@@ -1,0 +1,146 @@
+#include "tessera/tickets/tenants/tenant.h"
+
+#include "tessera/base/check.h"
+#include "tessera/base/hooks.h"
+
+namespace tessera::tenants {
+namespace {
+
+// Flattened, since the codec's layers of calls cost as much as its work.
+[[gnu::flatten]] ByteView encode_into(Bytes& out, const api::Result& result) {
+  out.clear();
+  Writer(out).put(result);
+  return out;
+}
+
+}  // namespace
+
+void Tenant::apply(const Request& request, Stamp stamp, AnswerSink& sink,
+                   absl::FunctionRef<api::Result(Turn&)> decide) {
+  Show& own = shows_[place_of(request.scope)];
+  // Its results went with it, so this goes for old IDs too, the archive's own included.
+  if (own.archived_) [[unlikely]]
+    return sink.answer(stamp, encode(api::Result{api::Status::kEventArchived}));
+  Turn turn(own);
+  own.results_.apply(request, stamp, sink,
+                     [&] { return encode_into(own.lane_->answer, decide(turn)); });
+  own.enlist(own.unswept_, own.lane_->unswept);
+  if (turn.archives_) [[unlikely]] {
+    own.archive();
+    call_off_move();
+  } else if (turn.touched_) {
+    own.tend(stamp.time);
+  }
+}
+
+Show& Tenant::shipped() {
+  TESSERA_CHECK(shows_.size() == 1);
+  return shows_.front();
+}
+
+std::optional<Round> Tenant::ship(inventory::CopyStage stage, api::Rate rate) {
+  const Residence known = residence();
+  std::optional<Complete> complete;
+  if (known.stay == Stay::kFrozen && stage == inventory::CopyStage::kChanges)
+    complete = {
+        .frozen_at = known.frozen_at, .pinned = known.pinned || known.pin_there, .rate = rate};
+  return shipped().ship(stage, rate, complete);
+}
+
+bool Tenant::is_complete(const Complete& complete) {
+  const inventory::Event* copy = shipped().seats();
+  return copy != nullptr && inventory::likeness_of(*copy) == complete.likeness;
+}
+
+void Tenant::call_off_move() {
+  if (!record_ || !record_->bound_for) return;
+  TESSERA_MARK("move called off");
+  Residence next = *record_;
+  next.bound_for.reset();
+  next.end_attempt();
+  settle(std::move(next));
+}
+
+void Tenant::settle(Residence next, uint8_t format) {
+  const Residence was = residence();
+  const bool new_copy =
+      next.stay == Stay::kArriving && (was.stay != Stay::kArriving || was.epoch != next.epoch);
+  for (Show& own : shows_) {
+    TESSERA_CHECK(next.stay != Stay::kHere || !own.dormant_);
+    if (was.stay != Stay::kAway && (next.stay == Stay::kAway || new_copy)) own.drop();
+    if (was.stay != Stay::kFrozen && next.stay == Stay::kFrozen) own.put_to_sleep();
+  }
+  save_record(std::move(next), format);
+}
+
+void Tenant::resume(Residence next, Waking waking, uint8_t format) {
+  TESSERA_CHECK(next.stay == Stay::kHere);
+  for (Show& own : shows_) own.wake(waking);
+  save_record(std::move(next), format);
+}
+
+void Tenant::settle_archived(Residence next, uint8_t format) {
+  TESSERA_CHECK(next.stay == Stay::kHere);
+  for (Show& own : shows_) own.archive();
+  save_record(std::move(next), format);
+}
+
+void Tenant::settle_in(GroupId home, uint64_t epoch, bool archived, UnixMs now) {
+  const Residence known = residence();
+  const Residence here{.lead = known.lead,
+                       .floor = known.floor,
+                       .epoch = epoch,
+                       .entered = epoch,
+                       .pinned = known.pinned};
+  if (std::ranges::all_of(shows_, &Show::archived)) return settle(here);
+  if (home != lane().group) {
+    const Residence away{.stay = Stay::kAway, .epoch = epoch, .peer = home, .entered = epoch};
+    if (TESSERA_PLANTED("backup_keeps_both")) return save_record(away, kLogFormat);
+    // Its birthplace may have only refusals from before the creation, and those go too.
+    const bool is_asked = known.stay != Stay::kAway || lane().group == api::kHeir;
+    if (is_asked || record_) settle(away);
+    return;
+  }
+  if (archived) return settle_archived(here);
+  if (known.stay != Stay::kFrozen) return settle(here);
+  TESSERA_MARK("backup thaws an event");
+  // Waking writes to the feed, whose next cursors the target may have given out.
+  for (Show& own : shows_) own.seats_->leap(now);
+  resume(here, {known.frozen_at.time, known.shown({0, now}).time});
+}
+
+// A record never runs backwards, which is what keeps a frozen copy from thawing once its event has
+// started elsewhere.
+void Tenant::save_record(Residence next, uint8_t format) {
+  if (record_ && !quirk::kRecordRunsBackwards.in(format) &&
+      !TESSERA_PLANTED("record_runs_backwards")) {
+    TESSERA_CHECK(next.epoch >= record_->epoch);
+    next.entered = std::max(next.entered, record_->entered);
+  }
+  if (record_ && record_->epoch != next.epoch) {
+    for (Show& own : shows_) own.stop_copying();
+  }
+  lane().store.put(state::Key::global(kResidencesTable).add(id()), encode(next));
+  set_record(std::move(next));
+}
+
+void Tenant::set_record(Residence next) {
+  if (next.in_transit()) {
+    lane().in_transit.insert(id());
+  } else {
+    lane().in_transit.erase(id());
+  }
+  if (!record_) {
+    record_ = std::make_unique<Residence>();
+    lane().records.emplace_back(id(), *record_);
+  }
+  *record_ = std::move(next);
+}
+
+bool Tenant::is_vacant() const {
+  return !record_ && std::ranges::all_of(shows_, [](const Show& own) {
+    return !own.seats_ && !own.archived_ && own.results_.empty();
+  });
+}
+
+}  // namespace tessera::tenants

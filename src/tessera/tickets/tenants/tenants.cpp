@@ -1,0 +1,125 @@
+#include "tessera/tickets/tenants/tenants.h"
+
+namespace tessera::tenants {
+
+using api::EventId;
+
+// Flattened, since the codec's layers of calls cost as much as its work.
+[[gnu::flatten]] bool parse(const Request& request, api::Command& command) {
+  Reader reader(request.command);
+  return reader.get(command) && reader.done() && !quirk::lacks_command(request);
+}
+
+Tenants::Tenants(state::Store& store, GroupId group, ByteView secret, ForEach for_each)
+    : lane_(store, group, secret) {
+  load_seats(for_each);
+  for (results::Results& loaded : results::Results::load(lane_.recorder, for_each)) {
+    Show& show = show_of(loaded.event());
+    show.results_ = std::move(loaded);
+  }
+  store.view()->scan(state::Key::global(kResidencesTable), {}, [&](ByteView id, ByteView value) {
+    std::optional<Residence> record = decode<Residence>(value);
+    if (!record) throw state::Damaged("a record about moves is malformed");
+    of(state::number_in(id)).set_record(std::move(*record));
+    return true;
+  });
+}
+
+void Tenants::load_seats(ForEach for_each) {
+  using namespace inventory;
+  std::vector<Show*> live;
+  lane_.store.view()->scan(state::Key::global(kEventsTable), {}, [&](ByteView id, ByteView value) {
+    Reader reader(value);
+    const auto presence = read_stored<Presence>(reader, "the list of events");
+    Show& show = show_of(state::number_in(id));
+    show.dormant_ = presence == Presence::kDormant;
+    show.archived_ = presence == Presence::kArchived;
+    if (!show.archived_) live.push_back(&show);
+    return true;
+  });
+  const std::shared_ptr<const state::View> saved = lane_.store.durable_view();
+  // Events share only their layouts, which never change.
+  for_each_stretch(for_each, live.size(), [&](size_t begin, size_t end) {
+    const auto ordered =
+        saved->in_key_order({{kManifestTable, kJournalTable}, {kLeapsTable, kAdditionsTable}});
+    for (Show* show : std::span(live).subspan(begin, end - begin))
+      show->seats_ = Show::load_seats(lane_.store, *lane_.layouts, *ordered, show->id());
+  });
+  lane_.events = live.size();
+  for (Show* show : live) show->set_alarm(0);
+}
+
+Tenant& Tenants::add(EventId event) {
+  return *(all_[event] = std::make_unique<Tenant>(lane_, event));
+}
+
+Show& Tenants::show_of(EventId event) {
+  Tenant& tenant = of(event);
+  return tenant.shows_[tenant.place_of(event)];
+}
+
+Show* Tenants::find_show(EventId event) const {
+  const auto found = all_.find(event);
+  if (found == all_.end()) return nullptr;
+  return &found->second->shows_[found->second->place_of(event)];
+}
+
+const Residence* Tenants::record_of(EventId event) const {
+  const Tenant* tenant = find(event);
+  return tenant != nullptr ? tenant->record() : nullptr;
+}
+
+Residence Tenants::residence_of(EventId event) const {
+  const Residence* record = record_of(event);
+  return record != nullptr ? *record : birth_residence(event, lane_.group);
+}
+
+const inventory::Event* Tenants::seats_of(EventId event) const {
+  const Show* show = find_show(event);
+  return show != nullptr ? show->seats() : nullptr;
+}
+
+bool Tenants::is_archived(EventId event) const {
+  const Show* show = find_show(event);
+  return show != nullptr && show->archived();
+}
+
+std::vector<EventId> Tenants::events_that(bool (*fits)(const Show&)) const {
+  std::vector<EventId> ids;
+  for (const auto& [id, tenant] : all_) {
+    if (fits(tenant->show(id))) ids.push_back(id);
+  }
+  return ids;
+}
+
+std::vector<EventId> Tenants::events() const {
+  return events_that([](const Show& show) { return show.seats() != nullptr; });
+}
+
+std::vector<EventId> Tenants::archived_events() const {
+  return events_that([](const Show& show) { return show.archived(); });
+}
+
+bool Tenants::has_erased() const {
+  return !events_that([](const Show& show) { return show.has_erased(); }).empty();
+}
+
+void Tenants::renumber(absl::FunctionRef<void(inventory::Event&, bool)> leap) {
+  for (const EventId id : events()) leap(*show_of(id).seats_, in_transit().contains(id));
+}
+
+// These two are sums, since the table's order differs between replicas.
+Checksum Tenants::digest_of_events() const {
+  uint64_t sum = 0;
+  for (const EventId id : events()) sum += seats_of(id)->digest().value;
+  for (const EventId id : archived_events()) sum += checksum_of(encode(id)).value;
+  return {sum};
+}
+
+Checksum Tenants::digest_of_records() const {
+  uint64_t sum = 0;
+  for (const auto& [id, record] : records()) sum += checksum_of(encode(id, record)).value;
+  return {sum};
+}
+
+}  // namespace tessera::tenants

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "tessera/tickets/tenants/tenant.h"
+
+namespace tessera::tenants {
+
+// A lane and its tenants. It finds them, and does the upkeep that takes many at once: loading,
+// looking ahead, expiry, saving and sweeping. Lists come in an order that differs between replicas.
+class Tenants {
+ public:
+  // Loads what the store holds. `for_each` loads the events.
+  Tenants(state::Store& store, GroupId group, ByteView secret, ForEach for_each);
+
+  // The event's tenant, which is a vacant one if the group knows nothing of it. It lasts at least
+  // until the next `sweep`.
+  [[nodiscard]] Tenant& of(api::EventId event) {
+    const auto found = all_.find(event);
+    return found != all_.end() ? *found->second : add(event);
+  }
+  // The same, or null in place of a new one.
+  [[nodiscard]] const Tenant* find(api::EventId event) const {
+    const auto found = all_.find(event);
+    return found != all_.end() ? found->second.get() : nullptr;
+  }
+
+  // As in Tenant and Show, for any ID.
+  [[nodiscard]] const Residence* record_of(api::EventId event) const;
+  [[nodiscard]] Residence residence_of(api::EventId event) const;
+  [[nodiscard]] const inventory::Event* seats_of(api::EventId event) const;
+  [[nodiscard]] bool is_live(api::EventId event) const { return seats_of(event) != nullptr; }
+  [[nodiscard]] bool is_archived(api::EventId event) const;
+
+  // Those that are live, or dormant.
+  [[nodiscard]] std::vector<api::EventId> events() const;
+  [[nodiscard]] size_t event_count() const { return lane_.events; }
+  [[nodiscard]] std::vector<api::EventId> archived_events() const;
+  [[nodiscard]] const auto& records() const { return lane_.records; }
+  // Those that are leaving or arriving.
+  [[nodiscard]] const absl::btree_set<api::EventId>& in_transit() const { return lane_.in_transit; }
+  // Whether any has ever deleted a payload.
+  [[nodiscard]] bool has_erased() const;
+
+  // Optional, and changes nothing: these requests come next. In a large sale, announcing 16 to 64
+  // at a time lets their cache misses overlap.
+  void expect(std::span<const Request> requests);
+  // For a read, which changes no tenant.
+  [[nodiscard]] const inventory::HoldCipher& cipher() const { return lane_.cipher; }
+  [[nodiscard]] Bytes& answer_buffer() { return lane_.answer; }
+
+  void expire_holds(UnixMs now);
+  // In any event that is not dormant.
+  [[nodiscard]] bool has_live_holds() { return next_to_ring() != nullptr; }
+  // The live holds keep the time that they had left.
+  void move_holds(UnixMs from, UnixMs to);
+  // Lets `leap` change the numbering of each live or dormant event, after a restore.
+  void renumber(absl::FunctionRef<void(inventory::Event& event, bool in_transit)> leap);
+  // Once for each entry. It does a few microseconds of giving back what idle clients and vacant
+  // tenants take.
+  void sweep(UnixMs now);
+  [[nodiscard]] size_t resident_clients() const { return lane_.recorder.resident_clients(); }
+
+  // Puts whatever the store still lacks of the seats: one small page for each event changed since
+  // the last call. Returns the `finish` for a Store::freeze that follows at once.
+  [[nodiscard]] std::function<void(state::Batch&)> save();
+
+  // Each is equal on replicas that have applied the same entries. The first takes about a
+  // millisecond for each large event, and the second no time.
+  [[nodiscard]] Checksum digest_of_events() const;
+  [[nodiscard]] Checksum digest_of_results() const { return lane_.recorder.digest(); }
+  [[nodiscard]] Checksum digest_of_records() const;
+
+ private:
+  Tenant& add(api::EventId event);
+  Show& show_of(api::EventId event);
+  // Null if the event has no tenant.
+  [[nodiscard]] Show* find_show(api::EventId event) const;
+  [[nodiscard]] std::vector<api::EventId> events_that(bool (*fits)(const Show&)) const;
+  void load_seats(ForEach for_each);
+  // The event of the first alarm, or null. Alarms with nothing to expire are dropped on the way.
+  Show* next_to_ring();
+  // Tops up due_ with events whose alarms have rung. False if it stays empty.
+  bool gather_due(UnixMs now);
+
+  Lane lane_;
+  absl::flat_hash_map<api::EventId, std::unique_ptr<Tenant>> all_;
+  std::vector<api::EventId> sweeping_;  // What is left of the pass that a checkpoint began.
+  std::vector<Show*> due_;              // Only during expire_holds.
+  std::vector<std::pair<const Request*, const Tenant*>> expected_;  // Only during expect.
+};
+
+// Whether the request's bytes, which are untrusted, are a command.
+bool parse(const Request& request, api::Command& command);
+
+}  // namespace tessera::tenants

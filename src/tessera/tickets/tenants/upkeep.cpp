@@ -1,0 +1,128 @@
+// What Tenants does for many events at once, so that their cache misses overlap.
+#include "tessera/tickets/tenants/tenants.h"
+
+namespace tessera::tenants {
+namespace {
+
+// A longer command is not one of the common ones, and not worth decoding twice.
+constexpr size_t kMaxLookaheadBytes = 160;
+// Enough cache misses to keep the memory busy, and few enough lines to stay in the cache.
+constexpr size_t kEventsExpiredTogether = 32;
+constexpr size_t kEventsFlushedAhead = 4;
+// A step of a sweep ends with the event in which it passes this many clients.
+constexpr size_t kClientsPerStep = 2048;
+
+}  // namespace
+
+void Tenants::expect(std::span<const Request> requests) {
+  // With thousands of events even finding one misses the cache. Short loops let those overlap.
+  for (const Request& request : requests) prefetch_key(all_, request.scope);
+  expected_.clear();
+  for (const Request& request : requests) {
+    const Tenant* tenant = find(request.scope);
+    prefetch(tenant, sizeof(Tenant));
+    if (tenant != nullptr && request.kind != RequestKind::kRead)
+      expected_.emplace_back(&request, tenant);
+  }
+  api::Command command;
+  for (const auto& [request, tenant] : expected_) {
+    const Show& show = tenant->show(request->scope);
+    show.results_.prefetch_caller(*request);
+    if (show.seats_ && request->command.size() <= kMaxLookaheadBytes && parse(*request, command))
+      lane_.lookahead.add(*show.seats_, request->scope, command);
+  }
+  for (const auto& [request, tenant] : expected_)
+    tenant->show(request->scope).results_.prefetch_client(*request);
+  lane_.lookahead.run();
+}
+
+bool Tenants::gather_due(UnixMs now) {
+  auto& alarms = lane_.alarms;
+  for (; due_.size() < kEventsExpiredTogether && !alarms.empty() && alarms.top().first <= now;
+       alarms.pop()) {
+    Show* show = find_show(alarms.top().second);
+    if (show == nullptr || show->alarm_ != alarms.top().first) continue;
+    show->alarm_.reset();
+    if (!show->dormant_) due_.push_back(show);
+  }
+  return !due_.empty();
+}
+
+void Tenants::expire_holds(UnixMs now) {
+  // Each round expires one hold in each of several events.
+  while (gather_due(now)) {
+    for (const Show* show : due_) lane_.lookahead.add_expiry(*show->seats_);
+    lane_.lookahead.run();
+    std::erase_if(due_, [&](Show* show) {
+      if (show->seats_->expire_one(now)) return false;
+      show->tend(now);
+      return true;
+    });
+  }
+}
+
+Show* Tenants::next_to_ring() {
+  for (; !lane_.alarms.empty(); lane_.alarms.pop()) {
+    const auto [time, id] = lane_.alarms.top();
+    Show* show = find_show(id);
+    if (show == nullptr || show->alarm_ != time) continue;
+    if (show->seats_->state().holds().live() > 0 && !show->dormant_) return show;
+    show->alarm_.reset();
+  }
+  return nullptr;
+}
+
+void Tenants::move_holds(UnixMs from, UnixMs to) {
+  std::vector<Show*> holding;
+  while (Show* show = next_to_ring()) {
+    show->alarm_.reset();
+    holding.push_back(show);
+  }
+  for (Show* show : holding) {
+    show->seats_->move_holds(from, to, to);
+    show->tend(to);
+  }
+}
+
+std::function<void(state::Batch&)> Tenants::save() {
+  // Apply waits for this, and most of these events have left the cache.
+  std::vector<std::pair<api::EventId, Tenant*>> changed;
+  changed.reserve(lane_.unsaved.size());
+  for (const api::EventId id : lane_.unsaved) changed.emplace_back(id, &of(id));
+  lane_.unsaved.clear();
+  const auto listed = [&](size_t at) { return changed[std::min(at, changed.size() - 1)]; };
+  const auto show_at = [&](size_t at) -> Show& {
+    const auto [id, tenant] = listed(at);
+    return tenant->shows_[tenant->place_of(id)];
+  };
+  for (size_t at = 0; at < changed.size(); ++at) {
+    prefetch(listed(at + 3 * kEventsFlushedAhead).second);
+    if (const auto* far = show_at(at + 2 * kEventsFlushedAhead).seats())
+      prefetch(&far->journal(), sizeof(inventory::Journal));
+    if (const auto* near = show_at(at + kEventsFlushedAhead).seats())
+      near->journal().prefetch_flush();
+    Show& show = show_at(at);
+    show.unsaved_ = false;
+    if (show.seats_) show.seats_->flush();
+  }
+  if (sweeping_.empty()) sweeping_.swap(lane_.unswept);
+  return lane_.recorder.freeze();
+}
+
+void Tenants::sweep(UnixMs now) {
+  lane_.recorder.begin_entry(now);
+  for (size_t passed = 0; passed < kClientsPerStep && !sweeping_.empty(); sweeping_.pop_back()) {
+    const api::EventId id = sweeping_.back();
+    Show& show = show_of(id);
+    passed += 1 + show.results_.resident_clients();
+    show.results_.sweep();
+    show.unswept_ = false;
+    if (show.results_.resident_clients() > 0) {
+      show.enlist(show.unswept_, lane_.unswept);
+    } else if (of(id).is_vacant()) {
+      all_.erase(id);
+    }
+  }
+}
+
+}  // namespace tessera::tenants
