@@ -148,6 +148,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | Thirteenth | [independent-check-13](independent-check-13.md) | |
 | Fourteenth | [independent-check-14](independent-check-14.md) | |
 | Fifteenth | [independent-check-15](independent-check-15.md) | |
+| Sixteenth | [independent-check-16](independent-check-16.md) | |
 | Seventeenth | [independent-check-17](independent-check-17.md) | |
 
 ## Bugs
