@@ -52,6 +52,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 | Decision | In |
 |---|---|
 | How to lay out the inventory in memory | [apply-cache-misses](apply-cache-misses.md) |
+| Who owns an event's seats, results and residence | [one-owner](one-owner.md) |
 | How to save the inventory | [inventory-checkpoints](inventory-checkpoints.md) |
 | How to keep every result | [stored-results](stored-results.md) |
 | How to change an event that sells | [corrections](corrections.md) |
