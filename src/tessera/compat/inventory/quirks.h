@@ -15,6 +15,10 @@ constexpr Quirk kRetiredNameStaysTaken{1};
 constexpr Quirk kAnyPlacingMatches{1};
 // The feed does not say that a channel's standing places were never among the free ones.
 constexpr Quirk kChannelHoldsUnshown{2};
+// A record that blocks or unblocks seats does not say which revision's prices the feed is to show.
+constexpr Quirk kBlocksStateNoRevision{2};
+// A new channel may have no places.
+constexpr Quirk kEmptyChannelIsMade{2};
 // A manifest that adds places may leave out some that the event has.
 constexpr Quirk kUnlistedPlacesPass{3};
 

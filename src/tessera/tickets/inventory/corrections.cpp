@@ -79,7 +79,8 @@ bool Correction::may_revise(size_t times, size_t tiers) const {
 }
 
 std::optional<api::Revision> Correction::stated_revision() const {
-  return format_ >= 3 ? std::optional(state_.revision()) : std::nullopt;
+  if (quirk::kBlocksStateNoRevision.in(format_)) return std::nullopt;
+  return state_.revision();
 }
 
 template <class Record>
@@ -281,7 +282,8 @@ Result Correction::run(api::SetAside& command) {
     covered.places += count;
     covered.taken += taken;
   }
-  if (format_ >= 3 && known == nullptr && covered.places == 0) return Status::kUnknownChannel;
+  if (known == nullptr && covered.places == 0 && !quirk::kEmptyChannelIsMade.in(format_))
+    return Status::kUnknownChannel;
   rehome(added.seats, record::SetAside{state_.revision() + 1, old.id, added});
   return covered;
 }
