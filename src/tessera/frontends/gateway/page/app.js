@@ -160,12 +160,16 @@ function showArchived() {
 function showUnfinished() {
   const shown = basket.sale;
   if (shown?.state.unseen && !shown.state.pending) shown.update({unseen: false});
+  // One of them may be under the pointer, or have the keyboard, so it stays when its text changes.
+  const earlier = [...$('elsewhere').children];
   const notes = Sale.unfinished().filter((event) => event !== menu.chosen && sales.has(event)).map((event) => {
     const news = sales.get(event).state.pending ? 'waiting for the answer' : 'see how it ended';
-    return button(() => watchEvent(event), `${menu.nameOf(event)}: ${news}`);
+    const note = earlier.find(({value}) => value === event) ?? button(() => watchEvent(event), '');
+    note.value = event;
+    note.firstChild.data = `${menu.nameOf(event)}: ${news}`;
+    return note;
   });
-  // One of them may be under the pointer, or have the keyboard.
-  if (notes.map(({textContent}) => textContent).join('') !== $('elsewhere').textContent) $('elsewhere').replaceChildren(...notes);
+  if (notes.length !== earlier.length || notes.some((note, at) => note !== earlier[at])) $('elsewhere').replaceChildren(...notes);
 }
 
 function addSale(event, decimals) {
