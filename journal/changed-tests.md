@@ -219,3 +219,11 @@ A sixth model, which made none of the changes, read those from 2808b394 to 84f16
 | With `--upgrade --rollbacks`, a volume returns only to a host that it left after the switch | Seed 5060 split a group of three at format 3, by a return to a host with its old proof. That is 620845a's bug, and the manual promises its fix only from the switch on. Later returns, and all runs without `--upgrade`, are as before |
 | In the upgrade from 620845a, that release's benchmark stops moving events before the switch | Its model of a hold is wrong from then on. Today's benchmark was added, and moves and checks throughout |
 | That test first waits for checkpoints, and asks again for a status that is missing | Without a checkpoint no wiped replica needs a snapshot. A replica that stays silent still fails it |
+
+## Found by the first whole run
+
+| Change | Why it is as strict |
+|---|---|
+| The datagram fuzzer lets a client take a new run | A forgery under a client's run is just what a copy sends. The check against a needless new run is new, and holds in every other test |
+| `the_proofs_of_deleted_clusters_do_not_pile_up` expects one file for each replica | The second was the last look at the clocks, which is gone. Each proof must still survive |
+| `FarSiteMisses` searches for its miss | See [reads-from-the-disk](reads-from-the-disk.md#a-test-that-was-replaced) |

@@ -132,6 +132,7 @@ void fuzz(FuzzedDataProvider& input) {
   World world({.replicas = 3, .clients = 2, .settings = settings},
               std::make_unique<Tally>(4 * kKiB));
   Forger forger(input, victims, world);
+  world.clients().expect_copies();
   world.fabric().set_filter([&](const Packet& packet, Address to) {
     forger.see(packet, to);
     return false;

@@ -39,6 +39,8 @@ class Clients {
   // Kills a client, and starts another in its place. Others retry its open writes.
   // With `copy_of`, the new one is what a snapshot from the start of that client's run would be.
   void restart(size_t client, std::optional<size_t> copy_of = {});
+  // For a test that sends under their runs, which a client cannot tell from a copy of itself.
+  void expect_copies() { has_copies_ = true; }
   // The same, right after the client next sends a datagram.
   void restart_mid_send(size_t client);
   // Calls off any such restart that has not happened yet.

@@ -326,7 +326,7 @@ def test_the_proofs_of_deleted_clusters_do_not_pile_up():
     start(cluster, C)
     eventually(lambda: cluster.log(*C).count("serving") == 2, "its start")
     promise(len(list(idle.parent.iterdir())) < 4100, "they all stay")
-    assert all(len(memory_of(replica)) == 2 for replica in (A, B, C))
+    assert all(len(memory_of(replica)) == 1 for replica in (A, B, C))
 
 
 scenario.main()
