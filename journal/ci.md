@@ -79,3 +79,8 @@ slots, eleven such tests at once could have asked for 99 GB. They now take turns
 **What did not help.** Huge pages for clang-tidy's heap: 7.9 s against 7.6. Keeping no stack for each
 allocation under ASan: 55 s against 51, for three of the simulator's tests. Two CTests that start at
 once in a new build folder broke each other's lists of tests, so each build now writes those first.
+
+## The first whole run side by side
+
+A cold run of ec54fa2 on 32 cores took 1,558 s, with some other work on the machine for its first ten minutes. The builds ended at 370 s, the lint at 1,009 s and the simulator under ASan at
+1,200 s. TSan's tests took the last 294 s. No test missed a deadline. One simulated test took 561 s of its 600 at idle priority, so those are now limited to 600 s of processor time.

@@ -71,10 +71,19 @@ void Nemesis::watch_for_too_few_voters() {
     watch_for_too_few_voters();
     size_t voters = world_.all().size();
     bool waits = false;
+    Membership newest;
+    for (const ReplicaId id : good_disks()) {
+      if (!world_.node(id).up()) continue;
+      const Membership known = world_.node(id).report().membership;
+      if (known.since >= newest.since) newest = known;
+    }
     for (const ReplicaId id : world_.all()) {
       if (!world_.node(id).up()) continue;
       const replica::Report report = world_.node(id).report();
-      if (report.role == Role::kLearner) --voters;
+      // A volume from before its replica rejoined still takes itself for the voter.
+      const bool superseded = world_.node(id).lost() && newest.since > report.membership.since &&
+                              !newest.votes(id, world_.node(id).incarnation());
+      if (report.role == Role::kLearner || superseded) --voters;
       waits = waits || report.awaited != 0;
     }
     if (!waits || voters > majority_of(world_.all().size())) return;
