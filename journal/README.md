@@ -1,8 +1,8 @@
 # The journal, by decision
 
 Each file has a problem, the options with their numbers, the choice, and what failed. It is a record
-of its day: names, figures and even the mechanism may have changed since. [The manual](../docs/architecture.md)
-describes the present, and [the glossary](../docs/glossary.md) has today's names.
+of its day: names, figures and even the mechanism may have changed since. [The manual](../docs/README.md)
+describes the present, and [the concepts](../docs/concepts.md) have today's names.
 
 ## Bodies, ordering and replies
 
@@ -127,6 +127,7 @@ describes the present, and [the glossary](../docs/glossary.md) has today's names
 |---|---|
 | Where did we start? | [baseline](baseline.md) |
 | What did d131133 measure? | [figures-of-d131133](figures-of-d131133.md) |
+| Which figures did the manual of 0.2.0 give? | [figures-of-0.2.0](figures-of-0.2.0.md) |
 | What did the fixes of 0.2.0 cost? | [cost-of-the-fixes](cost-of-the-fixes.md) |
 | What limits one machine? | [one-machine](one-machine.md) |
 | Where does a replica's processor time go? | [processor-time](processor-time.md) |

@@ -42,7 +42,7 @@ At 100,000 a second the median run's p99 is 0.4 ms longer, outside the old range
 ## Other operations, at bffe8186
 
 `scripts/time_operations.py`, `scripts/bench-gateway 5 512 --maps 0,8,64,512` and `scripts/bench-starts cut orders@200 events@50 --returning 3` ran for both commits in turn, three times each.
-[The timings](../docs/timings.md) have all the new figures. These are the ones that changed, and the starts.
+[The timings](figures-of-0.2.0.md#timings) have all the new figures. These are the ones that changed, and the starts.
 
 | Figure | d131133 | bffe8186 |
 |---|---|---|

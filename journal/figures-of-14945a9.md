@@ -208,4 +208,4 @@ fell behind at 90,000/s in every run of commit 35537f1. Most of a replica's thre
 ![Twenty leader kills at 400,000 requests a second](one-machine-failover.svg)
 
 **The gateway**, on 8 cores, answers 150,000 1 KB holds a second from wrk at a p99 of 17 to 24 ms.
-[Timings](../docs/timings.md) has those runs, 50 million keys, whole seat maps, and every operation's wait.
+[Timings](figures-of-0.2.0.md#timings) has those runs, 50 million keys, whole seat maps, and every operation's wait.

@@ -12,7 +12,7 @@ interface, so that they are compiled once for plain and TLS. No other shape was 
 ## 1 KB holds under wrk
 
 The target is 100,000 a second at a p99 of 20 ms. It was not reached in these first runs, on a
-full machine. docs/timings.md has later ones that reach it.
+full machine. figures-of-0.2.0.md has later ones that reach it.
 
 `scripts/bench-gateway SECONDS CONNECTIONS...`: one gateway on 8 cores, one group of five, 20 events
 of 250,000 seats, a random key and buyer for each request. The payload is 1,000 random base64
@@ -85,7 +85,7 @@ Two gaps were fixed:
 
 ### With the library beside them
 
-The library was then timed too (docs/timings.md). The gateway adds under 1 ms to a small request.
+The library was then timed too (figures-of-0.2.0.md). The gateway adds under 1 ms to a small request.
 
 | Gap | Fix | Before | After |
 |---|---|---|---|

@@ -11,7 +11,7 @@ an extra then holds up only its own body, and catch-up moves an eighth of the by
 **What three copies cost.** The reply waits for the slowest of three, not the third of five.
 Simulated at 107f3af (3 ms round trip, 1% loss, three seeds), the p99 is 12.2 to 12.3 ms against 10.8
 to 11.8. So the default keeps five until there is pressure. Throughput on one machine is in
-[the figures](../docs/performance.md).
+[the figures](figures-of-0.2.0.md).
 
 **On real links** three copies raise the ceiling and not the floor of the wait. Capped at 1 Gbit/s, they carried
 172,000/s against 114,000. On five VMs with room to spare, five copies had the lower p99: 24 ms at 260,000/s

@@ -122,7 +122,7 @@ With the rows for a full group it was 1,967,000 and 1,985,000, against 1,815,000
 
 ## The last measurements
 
-docs/performance.md has them. Sets D and E ran 0bf3e2e, but for E's last three pairs at 1,500,000, its five copies, its control and the cut-off. Those, set F, the twenty groups and the peer ran 0984a06, which differs only in
+figures-of-0.2.0.md has them. Sets D and E ran 0bf3e2e, but for E's last three pairs at 1,500,000, its five copies, its control and the cut-off. Those, set F, the twenty groups and the peer ran 0984a06, which differs only in
 how it treats relays, shut doors and hollow replicas. The one-machine rows ran the code of 0bf3e2e. D and E were loaded at the same time, while other machines ran simulator seeds, so they may have slowed each other.
 
 - **On the weakest set this build answered 9 to 11% less than 14945a9** in two of three pairs of 60 s, and the same in the third. On E it answered 9 to 13% more. I do not know why D differs.

@@ -22,7 +22,7 @@ includes 15 million holds and 1.5 million orders; restart 5.9 s; the first key k
 
 ### Through the gateway
 
-Two runs sent over 50 million keys from wrk to five replicas. docs/timings.md has the second. The first,
+Two runs sent over 50 million keys from wrk to five replicas. figures-of-0.2.0.md has the second. The first,
 with 768 connections at a load of 22 to 38, gave 76,000 to 125,000 a second and p99s of 16 to 45 ms
 for each 20 s, in at most 1,454 MB. I had expected reads of the store after a filter's false hit to
 slow it as the keys grew. At 30 million they were 11% of the apply thread, with 40 reads a second
