@@ -43,7 +43,7 @@ def known_issue(test):
         except Broken as broken:
             print("Failed as expected:", broken)
             return
-        raise AssertionError("It passes now. Unmark it, and take it off the README's known issues.")
+        raise AssertionError("It passes now. Unmark it, and take it off docs/known-issues.md.")
     return expect_to_fail
 
 
