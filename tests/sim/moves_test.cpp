@@ -32,6 +32,13 @@ TEST(MoveSeeds, EnrolmentWinsAndLosesAgainstWriteOffs) {
   EXPECT_TRUE(reached("write-off comes too late"));
 }
 
+TEST(MoveSeeds, AnEventThatTheHeirCreatesIsCheckedAgainstTheHeirsLog) {
+  reached_marks().clear();
+  for (uint64_t seed = 352; seed < 552 && !reached("heir creates an event"); ++seed)
+    EXPECT_EQ(run_move_seed(seed, 0, Plot::kNewcomers).violation, std::nullopt) << seed;
+  EXPECT_TRUE(reached("heir creates an event"));
+}
+
 TEST(MoveSeeds, MovesAmidStepsOfTheClocksAndOutagesPass) {
   for (uint64_t seed = 1; seed <= 30; ++seed)
     EXPECT_EQ(run_move_seed(seed, 0, Plot::kClocks).violation, std::nullopt) << seed;

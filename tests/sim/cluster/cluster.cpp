@@ -1,6 +1,7 @@
 #include "sim/cluster/cluster.h"
 
 #include "sim/harness/violation.h"
+#include "tessera/base/hooks.h"
 #include "tessera/tickets/inventory/catalogue.h"
 
 namespace tessera::sim {
@@ -75,6 +76,16 @@ void Cluster::watch(GroupId id, Index index, moves::Custody& custody) {
   moves::Holdings& holdings = custody.holdings();
   group.state = holdings.standing.own().state;
   watch_enrolment(id, holdings);
+  // The heir creates an event that was reserved in a group which has gone. No move brought it, and
+  // its ID names that other group, so the check has to be told whose log its stamps are from.
+  for (const api::EventId event : selling) {
+    if (api::group_of(event) != id && holdings.tenants.residence_of(event).arrival == 0 &&
+        std::ranges::count(arrivals_, event, &api::Arrival::event) == 0) {
+      TESSERA_MARK("heir creates an event");
+      require(id == api::kHeir, "one seller: group {} sells event {}, which never came", id, event);
+      arrivals_.push_back({.event = event, .from = api::group_of(event), .to = id});
+    }
+  }
   if (group.arrivals == holdings.standing.own().arrivals) return;
   for (const api::Arrival& arrival :
        moves::Standing::read_arrivals(*holdings.store.view(), group.arrivals)) {
