@@ -169,6 +169,46 @@ TEST_F(ResultsTest, ThePreviousFormatKnowsNoStrands) {
   EXPECT_EQ(recorder_->resident_clients(), 1 + 9);
 }
 
+// As when a backup from before the switch is restored, and a caller retries before and after the
+// restored group's own switch.
+TEST_F(ResultsTest, AnIdOnAStrandThatThePreviousFormatTookRunsOnce) {
+  limits_.max_resident = 0;
+  restart();
+  const RequestId id = wire::id_on_strand(1, 5, 3);
+  format_ = wire::kStrandFormat - 1;
+  const Answer first = send(1, id);
+  format_ = wire::kStrandFormat;
+  for (int round = 0; round < 6; ++round) {
+    new_id_ = round % 2 == 1;
+    EXPECT_TRUE(same(send(1, id), first)) << round;
+    EXPECT_EQ(send(1, id, "other").result, kReused) << round;
+    EXPECT_EQ(send(1, wire::id_on_strand(1, 5, 4)).result, encode(uint64_t{2})) << round;
+    EXPECT_EQ(send(1, wire::id_on_strand(1, 6, 5)).result, encode(uint64_t{3})) << round;
+    if (round == 1) age();
+    if (round == 3) restart();
+  }
+}
+
+TEST_F(ResultsTest, AnIdOnAStrandThatThePreviousFormatTookIsKnownWhereItsEventMoves) {
+  const RequestId saved = wire::id_on_strand(1, 5, 1);
+  const RequestId recent = wire::id_on_strand(1, 6, 2);
+  format_ = wire::kStrandFormat - 1;
+  const Answer first = send(1, saved);
+  age();
+  const Answer second = send(1, recent);
+  format_ = wire::kStrandFormat;
+
+  const auto view = store_->view();
+  view->scan(state::Key::whole_event(1), {}, [&](ByteView suffix, ByteView value) {
+    store_->put(state::Key::whole_event(2).add(suffix), value);
+    results_of(2).note_copied(suffix, value);
+    return true;
+  });
+  for (const Streak& streak : results_of(1).start_trail(view).take(9)) results_of(2).adopt(streak);
+  EXPECT_TRUE(same(send(2, saved), first));
+  EXPECT_TRUE(same(send(2, recent), second));
+}
+
 TEST_F(ResultsTest, AnOldResultIsFetchedLateAndOutlivesItsEventAndTheService) {
   const Answer first = send(1, 1, 1);
   send(1, 1, 1);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tessera/compat/results/whole_clients.h"
 #include "tessera/tickets/results/caller_filter.h"
 #include "tessera/tickets/results/period.h"
 #include "tessera/tickets/results/seen.h"
@@ -29,6 +30,7 @@ struct ClientLimits {
 struct Callers {
   absl::flat_hash_map<Uid, Client> clients;
   CallerFilter filter;
+  quirk::WholeClients whole;  // This alone is complete, and the same on every replica.
 };
 
 // As a start loads them.

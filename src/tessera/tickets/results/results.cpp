@@ -49,6 +49,8 @@ std::vector<Results> Results::load(Recorder& recorder, ForEach for_each) {
     CallerFilter& filter = loaded[event].filter;
     for (const Checksum caller : newcomers) filter.add(caller.value, recorder.filter_budget_);
   });
+  for (const Caller& caller : load_whole_clients(*view, for_each))
+    loaded[caller.event].whole.note(caller.client);
   std::vector<Results> all;
   for (auto& [event, callers] : loaded) {
     recorder.resident_clients_ += callers.clients.size();
@@ -75,8 +77,10 @@ void Results::prefetch_client(const Request& request) const {
   }
 }
 
-void Results::apply(const Request& request, Stamp stamp, AnswerSink& sink,
+void Results::apply(const Request& logged, Stamp stamp, AnswerSink& sink,
                     absl::FunctionRef<ByteView()> execute) {
+  std::optional<Request> older;
+  const Request& request = callers_.whole.as_filed(logged, older);
   Caller caller = caller_of(request);
   uint64_t counter = request.id.counter;
   const Repeat repeat{stamp, recorder_->content_key_.content_of(request), request,
@@ -118,6 +122,7 @@ void Results::keep(const Caller& caller, Client* client, uint64_t counter, const
   if (client != nullptr) {
     period.add(caller, client->hints[recorder_->open_], client->seen, counter, outcome);
     client->seen.add(counter);
+    callers_.whole.note(caller.client);
   } else {
     period.add_key(caller, outcome);
   }
@@ -155,9 +160,10 @@ std::optional<Trail> Results::take_trail() {
   return std::exchange(*trail_, Trail(recorder_->store_.pool()));
 }
 
-void Results::note_copied(state::Table table, ByteView value) {
+void Results::note_copied(ByteView suffix, ByteView value) {
+  if (const auto client = client_in(suffix)) callers_.whole.note(*client);
   recorder_->rewritten_[recorder_->open_].insert(event_);
-  for (const Checksum caller : enrol_copied(event_, table, value, recorder_->store_))
+  for (const Checksum caller : enrol_copied(event_, suffix.front(), value, recorder_->store_))
     callers_.filter.add(caller.value, recorder_->filter_budget_);
 }
 

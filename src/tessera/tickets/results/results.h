@@ -23,7 +23,7 @@ class Results {
   void prefetch_caller(const Request& request) const;
   void prefetch_client(const Request& request) const;
   // For a new ID, calls `execute` and keeps its result. Otherwise answers as the first time.
-  void apply(const Request& request, Stamp stamp, AnswerSink& sink,
+  void apply(const Request& logged, Stamp stamp, AnswerSink& sink,
              absl::FunctionRef<ByteView()> execute);
   // Lets go of them all, when the store has just dropped the event.
   void forget();
@@ -37,7 +37,7 @@ class Results {
 
   // For an event that arrives, after `forget`: first all that its source's store had under it, once
   // that is in this store too, and then its trails.
-  void note_copied(state::Table table, ByteView value);
+  void note_copied(ByteView suffix, ByteView value);
   void adopt(const Streak& streak);
 
   // Lets go of the clients that are idle or too many, unless they are in either period.
@@ -45,7 +45,7 @@ class Results {
   [[nodiscard]] size_t resident_clients() const { return callers_.clients.size(); }
   // Whether a new one would do as well.
   [[nodiscard]] bool empty() const {
-    return callers_.clients.empty() && callers_.filter.empty() && !trail_;
+    return callers_.clients.empty() && callers_.filter.empty() && callers_.whole.empty() && !trail_;
   }
 
  private:

@@ -5,6 +5,7 @@
 
 #include "tessera/base/codec.h"
 #include "tessera/base/prefetch.h"
+#include "tessera/compat/results/whole_clients.h"
 
 namespace tessera::results {
 namespace {
@@ -172,6 +173,19 @@ void save_keys(const Period& period, state::Batch& batch) {
   newcomers.flush();
 }
 
+std::vector<uint64_t> events_in(const state::View& view) {
+  std::vector<uint64_t> events;
+  view.scan(Key::global(kEvents), {}, [&](ByteView suffix, ByteView /*nothing*/) {
+    events.push_back(state::number_in(suffix));
+    return true;
+  });
+  return events;
+}
+
+Uid uid_in(ByteView key) {
+  return {state::number_in(key), state::number_in(key, sizeof(uint64_t))};
+}
+
 }  // namespace
 
 Gaps Saver::gaps_before(const Period::Series& series, const state::View& before) const {
@@ -304,11 +318,7 @@ Gaps load_gaps(const state::View& view, const Caller& caller) {
 
 void load_newcomers(const state::View& view, ForEach for_each,
                     absl::FunctionRef<void(uint64_t event, std::span<const Checksum>)> take) {
-  std::vector<uint64_t> events;
-  view.scan(Key::global(kEvents), {}, [&](ByteView suffix, ByteView /*nothing*/) {
-    events.push_back(state::number_in(suffix));
-    return true;
-  });
+  const std::vector<uint64_t> events = events_in(view);
   std::mutex mutex;
   for_each_stretch(for_each, events.size(), [&](size_t begin, size_t end) {
     const auto ordered = view.in_key_order({{kNewcomers, kNewcomers}});
@@ -320,6 +330,28 @@ void load_newcomers(const state::View& view, ForEach for_each,
       });
     }
   });
+}
+
+std::vector<Caller> load_whole_clients(const state::View& view, ForEach for_each) {
+  const std::vector<uint64_t> events = events_in(view);
+  std::vector<Caller> found;
+  std::mutex mutex;
+  for_each_stretch(for_each, events.size(), [&](size_t begin, size_t end) {
+    const auto ordered = view.in_key_order({{kClients, kClients}});
+    for (const uint64_t event : std::span(events).subspan(begin, end - begin)) {
+      ordered->scan(Key::of_event(event, kClients), {}, [&](ByteView name, ByteView /*gaps*/) {
+        if (!quirk::WholeClients::is_one(uid_in(name))) return true;
+        const std::lock_guard lock(mutex);
+        found.push_back({event, uid_in(name)});
+        return true;
+      });
+    }
+  });
+  return found;
+}
+
+std::optional<Uid> client_in(ByteView suffix) {
+  return suffix.front() == kClients ? std::optional(uid_in(suffix.subspan(1))) : std::nullopt;
 }
 
 Checksum load_digest(const state::View& view) {

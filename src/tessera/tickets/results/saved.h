@@ -57,6 +57,10 @@ Gaps load_gaps(const state::View& view, const Caller& caller);
 // Gives the fingerprints of all saved callers, one list at a time.
 void load_newcomers(const state::View& view, ForEach for_each,
                     absl::FunctionRef<void(uint64_t event, std::span<const Checksum>)> take);
+// Those of quirk::WholeClients.
+std::vector<Caller> load_whole_clients(const state::View& view, ForEach for_each);
+// The client that a key stands for, if any. `suffix` follows its event.
+std::optional<Uid> client_in(ByteView suffix);
 Checksum load_digest(const state::View& view);
 
 }  // namespace tessera::results

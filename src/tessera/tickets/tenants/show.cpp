@@ -93,7 +93,7 @@ Chore Show::receive(const Item& item) {
     enlist(unsaved_, lane_->unsaved);
   } else if (pair != nullptr) {
     lane_->store.put(state::Key::whole_event(id()).add(pair->suffix), pair->value);
-    results_.note_copied(pair->suffix.front(), pair->value);
+    results_.note_copied(pair->suffix, pair->value);
     if (pair->suffix.front() != inventory::kImageTable) return nullptr;
     begin_load();
     return [loading = copying_->loading] { loading.wait(); };
