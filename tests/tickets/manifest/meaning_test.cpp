@@ -159,6 +159,15 @@ TEST(Meaning, OddAndEvenSidesMeetOnlyWhereTheNumbersStart) {
   EXPECT_EQ(runs_of("section,row,seat,tier\nS,A,1,x\nS,A,3,y\nS,A,2,y\nS,A,4,x"), "1|3|2|4");
 }
 
+TEST(Meaning, SidesAreSeenWhereSeatsAreLeftOutBesideTheChange) {
+  for (const std::string runs : {"1 3|9|10|4 2", "1|9|10|2", "2 4|10|11|17 19", "1 3|9|10 8|2",
+                                 "9|1 2|10", "3|7 8|12", "1 3 5|101 102", "1 2 3|9 10|14 15"}) {
+    std::string seats = runs;
+    std::ranges::replace(seats, '|', ' ');
+    EXPECT_EQ(runs_of(row_of(seats)), runs);
+  }
+}
+
 TEST(Meaning, WhatASpreadsheetDidToALabelIsUndoneOrRefused) {
   EXPECT_EQ(load("section,row,from,to\n101.0,1.0,1.0,2.0"), load("section,row,from,to\n101,1,1,2"));
   EXPECT_EQ(runs_of(row_of("1.0 2,00 7.0")), "1 2|7");

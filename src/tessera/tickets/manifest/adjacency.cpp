@@ -18,11 +18,13 @@ std::vector<int64_t> steps_of(std::span<const std::string> labels) {
   return steps;
 }
 
+bool turns(Steps steps) { return std::ranges::min(steps) < 0 && std::ranges::max(steps) > 0; }
+
 // An odd or an even side, or both where they meet, as in 5 3 1 2 4. In 1 2 4, seat 3 is missing.
 bool counts_in_twos(Steps steps, bool row_has_ones) {
   const auto ones = std::ranges::count(steps, 1) + std::ranges::count(steps, -1);
   if (ones == 0) return steps.size() > 1 || !row_has_ones;
-  return ones == 1 && std::ranges::min(steps) < 0 && std::ranges::max(steps) > 0;
+  return ones == 1 && turns(steps);
 }
 
 // Each stretch between two jumps has a numbering of its own, as in 1 3 5 101 102 103.
@@ -50,8 +52,7 @@ bool is_sides(Steps steps) {
     twos_running |= at > 0 && std::abs(steps[at]) == 2 && steps[at] == steps[at - 1];
   }
   if (twos == 0) return false;
-  const bool turns = std::ranges::min(steps) < 0 && std::ranges::max(steps) > 0;
-  return turns || (twos > lone_ones && (twos_running || ones <= 1));
+  return turns(steps) || (twos > lone_ones && (twos_running || ones <= 1));
 }
 
 // Whether the numbers fall to 1, or 101, at this seat or the next, and then rise again.
@@ -66,6 +67,18 @@ bool is_centre(std::span<const std::string> labels, size_t at) {
   return (number(lowest) == 0 || number(lowest) % 100 == 1) &&
          number(other) == number(lowest) + 1 && number(2 * lowest - other) > number(lowest) &&
          (number(beyond) < 0 || number(beyond) > number(other));
+}
+
+// Whether the row is odd up to this step and even after it, or the reverse, as 1 3 9 10 4 2 is. It
+// must also turn or go in twos somewhere, since 3 7 8 12 may be what is left of a count. A pair
+// such as 101 102 begins a count of its own between the sides.
+bool divides_row(std::span<const std::string> labels, Steps steps, size_t at) {
+  const auto lower = number_in(labels[steps[at] > 0 ? at : at + 1]);
+  if (lower && lower->value % 100 == 1) return false;
+  const auto is_even = [](int64_t step) { return step != 0 && step % 2 == 0; };
+  return at > 0 && at + 1 < steps.size() && std::ranges::all_of(steps.first(at), is_even) &&
+         std::ranges::all_of(steps.subspan(at + 1), is_even) &&
+         (turns(steps) || std::ranges::count(steps, 2) + std::ranges::count(steps, -2) > 0);
 }
 
 }  // namespace
@@ -83,9 +96,10 @@ std::vector<size_t> find_changes_of_side(std::span<const std::string> labels) {
   std::vector<size_t> changes;
   for (size_t start = 0, end = 0; start < steps.size(); start = end + 1) {
     end = next_jump(steps, start);
-    if (!is_sides(Steps(steps).subspan(start, end - start))) continue;
+    const bool sides = is_sides(Steps(steps).subspan(start, end - start));
     for (size_t at = start; at < end; ++at) {
-      if (changes_after(at) && !is_centre(labels, at)) changes.push_back(at + 1);
+      if (changes_after(at) && (sides || divides_row(labels, steps, at)) && !is_centre(labels, at))
+        changes.push_back(at + 1);
     }
   }
   return changes;
