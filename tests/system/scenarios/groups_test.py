@@ -187,6 +187,8 @@ def test_a_new_group_takes_no_event_until_group_0_has_accepted_it():
         promise(cluster.json("event", "create", name, "--grid", "1x1x5")["group"] == 0, name)
     done = cluster("event", "move", "gala", "--to", 1, check=False)
     promise(done.returncode == 2 and "waits for group 0" in done.stdout + done.stderr, done)
+    said = cluster("group", "open", 1).stdout
+    promise(reason in said, said)
     shutil.copy(cluster.file, deaf)
     cluster.wait_ready()
     cluster("event", "move", "gala", "--to", 1)

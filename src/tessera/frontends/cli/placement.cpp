@@ -300,8 +300,10 @@ void add_group_commands(CLI::App& app) {
   add("drain", "Move its events to the others, and give it no more", drain)
       ->add_flag("--no-wait", flags->no_wait, "Only start");
   add("open", "Let a drained group take events again", [](const GroupFlags& given) {
-    GroupSession(given).set(GroupState::kOpen);
-    fmt::print("Group {} takes events.\n", given.group);
+    GroupSession session(given);
+    session.set(GroupState::kOpen);
+    fmt::print("Group {} takes {}.\n", given.group,
+               session.runs() ? "events" : "no events until group 0 has accepted it");
   });
   add("retire", "Drain it, and take it out of the cluster for good", retire)
       ->add_flag(

@@ -222,6 +222,9 @@ api::Placement Custody::placement(api::EventId event) const {
 Result Custody::locate(const api::Locate& command) const {
   if (command.events.size() > api::kMaxItemsPerPage) return Status::kInvalid;
   api::Located located{shown_state()};
+  // One that has closed unaccepted may never reach its heir, and can still be written off.
+  if (holdings_.standing.waits() && located.state == GroupState::kClosed)
+    located.state = GroupState::kWaiting;
   for (const api::EventId event : command.events) located.places.push_back(whereabouts(event));
   absl::btree_set<GroupId> others;
   for (const api::Elsewhere& place : located.places) others.insert(place.group);
