@@ -15,11 +15,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import scenario
+from groups_test import start_with_a_deaf_group, states
 from rig import PROGRAM as NEW, Cluster, addresses, settings, tessera
-from scenario import PATIENCE_S, eventually
+from scenario import PATIENCE_S, eventually, known_issue, promise
 
 OLD = Path(os.environ.get("TESSERA_PREVIOUS") or scenario.ROOT / "build/previous/bin/tessera")
 GROUPS = (0, 1)
+LONG_GAP_S = 6
 GATEWAY = "http://127.0.0.1:8080"
 WORKLOAD = """
 duration_s = 6
@@ -269,6 +271,90 @@ def test_it_is_upgraded_while_it_sells():
     print(sum(report["answered"] for report in sale.rounds) + len(sale.calls), "requests,",
           sum(len(report["moves"]) for report in sale.rounds), "moves, longest silence",
           max(report["longest_silence_ms"] for report in sale.rounds), "ms")
+
+
+def hold(web, buyer, seat):
+    seats = [{"section": "S1", "row": "1", "seat": str(seat)}]
+    return web("POST", "/v1/events/gala/holds", {"buyer": str(buyer), "seats": seats})
+
+
+def one_old_replica(*terms):
+    """It has an event with two live holds. Returns the cluster, its gateway and the holds."""
+    tessera("init", "cluster", "--group", addresses(0, 1), *settings(), program=OLD)
+    cluster = Cluster()
+    cluster.start(0, 0, program=OLD)
+    cluster.wait_ready()
+    web = cluster.gateway(program=OLD)
+    cluster("event", "create", "gala", "--grid", "1x1x9", *terms, program=OLD)
+    return cluster, web, [hold(web, buyer, buyer)[1] for buyer in (1, 2)]
+
+
+def test_a_spare_that_it_restored_gives_out_no_lost_cursor():
+    cluster, web, _ = one_old_replica()
+    cluster("backup", "saved", program=OLD)
+    hold(web, 3, 3)
+    lost = web("GET", "/v1/events/gala/seat-map")[1]["cursor"]
+    cluster.stop()
+    tessera("restore", "saved", "spare", "--group", addresses(0, 3, 2), *settings(), program=OLD)
+    time.sleep(LONG_GAP_S)
+    spare = Cluster("spare")
+    for replica in (0, 1):
+        spare.start(0, replica)
+    spare.leader()
+    spare.start(0, 2, program=OLD)
+    spare.wait_ready()
+    status = spare.gateway()("GET", f"/v1/events/gala/changes?after={lost}")[0]
+    promise(status == 410, "a lost cursor was given out again")
+    spare("hand-over", "--group", 0, "--to", 2)
+    spare.sell("gala", 4)
+    spare.wait_ready()
+
+
+def test_a_hold_that_it_left_to_run_out_ends_late_but_only_once():
+    """Its idle groups log no time, so this release takes the idle spell for an outage."""
+    cluster, web, (seen, _) = one_old_replica("--hold-time", "3s")
+
+    def buy(held):
+        return web("POST", f"/v1/events/gala/holds/{held['hold']}/purchase", {})
+
+    eventually(lambda: web("GET", f"/v1/events/gala/holds/{seen['hold']}")[0] != 200, "its end")
+    unseen = hold(web, 3, 3)[1]
+    time.sleep(LONG_GAP_S)
+    cluster.stop((0, 0))
+    cluster.start(0, 0)
+    answers = [buy(unseen)[0], hold(web, 4, 3)[0]]
+    promise(sum(status in (200, 201) for status in answers) == 1, answers)
+    promise(buy(seen)[1]["code"] == "expired", "a hold that was shown to have ended is back")
+
+
+def retry_through_it(path, body, existing=None):
+    cluster = Cluster.up(replicas=1)
+    new, old = cluster.gateway(), cluster.gateway(port=8081, program=OLD)
+    if existing:
+        assert new("POST", "/v1/imports?name=gala", existing, "first")[0] in (200, 201)
+    status, answer = new("POST", path, body, "key")
+    assert status in (200, 201), answer
+    again = old("POST", path, body, "key")
+    promise(again[0] == status and again[1].get("revision") == answer.get("revision"), again)
+
+
+def test_its_retry_of_an_addition_gets_the_first_answer():
+    retry_through_it("/v1/events/gala/imports", venue(3), existing=venue(2))
+
+
+@known_issue
+def test_its_retry_of_a_file_with_two_sides_gets_the_first_answer():
+    retry_through_it("/v1/imports?name=gala", "section,row,seat,price\n" + "".join(
+        f"S,A,{seat},10\n" for seat in (1, 3, 2, 4)))
+
+
+def test_a_waiting_group_that_it_began_to_retire_is_written_off():
+    cluster, _ = start_with_a_deaf_group(2)
+    retiring = cluster.spawn("retire", "group", "retire", 1, "--config", cluster.file, program=OLD)
+    eventually(lambda: states(cluster) == ["open", "closed"], "the group to close")
+    retiring.kill()
+    done = cluster("group", "retire", 1, check=False)
+    promise(done.returncode == 0 and "written off" in done.stdout, done)
 
 
 if __name__ == "__main__":

@@ -125,6 +125,34 @@ TEST(TicketService, ANewFieldIsStoredAsInvalidUntilTheSwitch) {
   EXPECT_EQ(status_of(node.send(addition(4, 4, kWholeVenue, kLogFormat))), Status::kOk);
 }
 
+TEST(TicketService, AnOlderProgramsRetryOfAnAdditionGetsItsAnswer) {
+  Node node;
+  node.send(creation(1));
+  const auto add = [&](RequestId id, size_t sections, api::Listing listing) {
+    return node.send(
+        {kEvent, id, api::AddSeats{api::pack(api::grid_manifest(sections, 20, 20)), listing}});
+  };
+  using enum api::Listing;
+  const RequestId counted{kOperator, 2};
+  const RequestId refused{kOperator, 3};
+  const RequestId key{{9, 9}};
+  const Answer first = add(counted, 3, kWholeVenue);
+  const Answer second = add(key, 4, kWholeVenue);
+  ASSERT_EQ(status_of(first), Status::kOk);
+  ASSERT_TRUE(std::holds_alternative<api::Unlisted>(result_of(add(refused, 1, kWholeVenue))));
+  for (int pass = 0; pass < 2; ++pass) {
+    EXPECT_EQ(encode(add(counted, 3, kUnstated)), encode(first));
+    EXPECT_EQ(encode(add(key, 4, kUnstated)), encode(second));
+    EXPECT_EQ(result_of(add(refused, 1, kUnstated)), api::Result{Status::kMismatch});
+    EXPECT_EQ(status_of(add(counted, 5, kUnstated)), Status::kIdReused);
+    EXPECT_EQ(status_of(add(key, 5, kUnstated)), Status::kIdReused);
+    EXPECT_EQ(status_of(add(key, 4, kOnlyNew)), Status::kIdReused);
+    node.checkpoint();
+    node.restart();
+  }
+  EXPECT_EQ(std::get<api::Amended>(result_of(add({kOperator, 4}, 5, kUnstated))).seats, 400);
+}
+
 TEST(TicketService, Format1KnowsNoLaterCommand) {
   Node node;
   node.send(creation(1));

@@ -66,8 +66,10 @@ Index Leader::append(wire::Entry entry) {
   entry.term = parts_.context.term;
   if (entry.membership) entry.membership->since = log.last() + 1;
   entry.rules = std::max(entry.rules, parts_.context.format);
-  if (entry.time > log.last_time() + peers::kMostClockGapMs && !TESSERA_PLANTED("gap_unmarked"))
+  if (entry.time > log.last_time() + peers::kMostClockGapMs &&
+      log.last_time() != parts_.context.unmarked_gap_from && !TESSERA_PLANTED("gap_unmarked")) {
     entry.rules |= wire::Entry::kStepped;
+  }
   entry.ballots = std::exchange(ballots_, {});
   entry.chain.era = era_;
   entry.chain.hash = entry.hash_after(log.chain_at(log.last()));

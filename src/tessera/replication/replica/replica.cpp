@@ -90,6 +90,7 @@ struct Replica::Parts {
             {log, node, pool, intake, repair, door, keeping, duty, applier, agreement, catch_up}) {
     context.run = identity.run;
     context.pledged = identity.pledged;
+    context.unmarked_gap_from = recovery.unmarked_gap_from();
     roster.poll();
   }
 

@@ -3,6 +3,7 @@
 #include "tessera/base/codec.h"
 #include "tessera/compat/api/previous_commands.h"
 #include "tessera/compat/service/format_1.h"
+#include "tessera/compat/service/unstated_additions.h"
 #include "tessera/tickets/moves/custody.h"
 #include "tessera/tickets/service/erasures.h"
 #include "tessera/tickets/service/key_check.h"
@@ -75,11 +76,15 @@ void TicketService::write(const Request& logged, Stamp stamp, AnswerSink& sink) 
   tenants::Tenant& tenant = parts.group.tenants().of(request.scope);
   const Erasures::Watch watch(request, tenant.show(request.scope));
   const std::optional<Bytes> unstored = parts.custody.intercept(tenant, request, stamp);
+  const auto decide = [&](tenants::Turn& turn) {
+    return parts.custody.decide(turn, request, stamp);
+  };
   if (unstored) {
     sink.answer(stamp, *unstored);
+  } else if (is_unstated_addition(logged)) [[unlikely]] {
+    apply_unstated_addition(tenant, logged, stamp, sink, decide);
   } else {
-    tenant.apply(logged, stamp, sink,
-                 [&](tenants::Turn& turn) { return parts.custody.decide(turn, request, stamp); });
+    tenant.apply(logged, stamp, sink, decide);
   }
   parts.erasures.note(watch, /*taken=*/!unstored);
 }
@@ -132,6 +137,8 @@ uint64_t TicketService::note_restore(UnixMs now, uint64_t newest_event) {
 }
 
 uint64_t TicketService::newest_event() const { return parts_->group.catalogue().newest(); }
+
+bool TicketService::gap_takes_lost_cursor() const { return parts_->group.gap_takes_lost_cursor(); }
 
 Checksum TicketService::state_digest() {
   const tenants::Tenants& tenants = parts_->group.tenants();

@@ -55,6 +55,7 @@ class TicketService final : public Service {
   // As in tenants::Group and moves::Custody. A checkpoint must follow.
   uint64_t note_restore(UnixMs now, uint64_t newest_event);
   [[nodiscard]] uint64_t newest_event() const;
+  [[nodiscard]] bool gap_takes_lost_cursor() const;
 
   // Equal on all replicas that have applied the same entries, whatever their checkpoints,
   // restarts and installs. Call between entries. It takes about a millisecond for each large

@@ -89,6 +89,17 @@ void Group::note_restore(UnixMs now, api::EventId newest) {
   own_.index_lead = 0;
 }
 
+bool Group::gap_takes_lost_cursor() const {
+  if (!own_.restored_at) return false;
+  const uint64_t halfway =
+      count_by_clock(std::midpoint(time(), *own_.restored_at), inventory::kEventLeapPerMs);
+  return std::ranges::any_of(tenants_.events(), [&](api::EventId id) {
+    const Event& event = *tenants_.seats_of(id);
+    const std::vector<Numbering::Leap>& leaps = event.numbering().leaps();
+    return event.state().holds().live() > 0 && (leaps.empty() || leaps.back().base < halfway);
+  });
+}
+
 void Group::follow_clock(Index index) {
   const uint64_t by_clock = count_by_clock(time(), kSlowLeapPerMs);
   own_.index_lead = std::max(own_.index_lead, by_clock - std::min(by_clock, number(index)));

@@ -50,6 +50,9 @@ class Group {
   // The state is a backup's, and what followed it is lost. So numbers will leap before the next is
   // given out. `newest` is the newest event in the same backup's catalogue.
   void note_restore(UnixMs now, api::EventId newest);
+  // Whether an entry that has stepped would tell a feed so under a cursor that the restore lost.
+  // note_restore prevents that, but 0.2.0's did not.
+  [[nodiscard]] bool gap_takes_lost_cursor() const;
   // Comes before a number is given out, and before an event falls dormant.
   void leap_if_restored() {
     if (own_.restored_at) [[unlikely]]
