@@ -1,11 +1,15 @@
 """`tessera upgrade finish`, and where it meets new groups, moves, backups and restores."""
 
+import json
+import signal
 import subprocess
+import time
 from pathlib import Path
 
 import scenario
+from previous_release_test import LONG_GAP_S, WORKLOAD
 from rig import Cluster, addresses, drop, ip_of, settings, tessera
-from scenario import eventually
+from scenario import PATIENCE_S, eventually
 
 
 def just_upgraded(groups, replicas=3):
@@ -109,6 +113,20 @@ def test_a_cluster_that_is_half_switched_sells_and_is_backed_up_but_moves_wait()
         for source, target in ((0, 1), (1, 0)):
             one("event", "move", f"show-{source}", "--to", target)
             assert len(one("event", "export", f"show-{source}", "--json").stdout.splitlines()) == 2
+
+
+def test_the_benchmark_checks_holds_across_an_outage_before_the_switch():
+    cluster = Cluster.up(replicas=1, flags=("--log-format", 3))
+    Path("load.toml").write_text(WORKLOAD)
+    bench = cluster.spawn("bench", "bench", "load.toml", "--config", cluster.file, "--rate", 400,
+                          "--timeout", 30, "--report", "report.json")
+    eventually(lambda: cluster.status()[0].get("last_index", 0) > 200 or bench.poll() is not None)
+    cluster.processes[0, 0].send_signal(signal.SIGSTOP)
+    time.sleep(LONG_GAP_S)
+    cluster.processes[0, 0].send_signal(signal.SIGCONT)
+    bench.wait(3 * PATIENCE_S)
+    check = json.loads(Path("report.json").read_text())["check"]
+    assert check["ok"], check
 
 
 if __name__ == "__main__":

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "tessera/compat/bench/unlisted_gaps.h"
 #include "tessera/host/net/poll.h"
 #include "tessera/tools/bench/replicas.h"
 
@@ -28,7 +29,11 @@ bool Chronicle::read(GroupId group, Duration timeout) {
   for (;;) {
     client::Reply reply = ask(next);
     // Before format 4, a group may refuse to be asked for standstills.
-    if (reply.get<api::Status>() != nullptr) reply = ask({next.arrivals_after});
+    unswitched_.erase(group);
+    if (reply.get<api::Status>() != nullptr) {
+      unswitched_.insert(group);
+      reply = ask({next.arrivals_after});
+    }
     const auto* info = reply.get<api::GroupInfo>();
     if (info == nullptr) return false;
     if (info->page.empty() && info->standstills.empty()) return true;
@@ -51,12 +56,14 @@ void Chronicle::watch(const std::stop_token& stop) {
   }
 }
 
-check::Background Chronicle::finish() {
+check::Background Chronicle::finish(std::span<const api::EventId> events) {
   clients_groups_ = 0;  // Their addresses may have changed too.
   for (const GroupId group : live_groups()) {
     if (!read(group, plan_.patience))
       throw std::runtime_error(fmt::format("group {} did not list its moves", group));
   }
+  for (const api::EventId event : events)
+    add_unlisted_gaps(client_.value(), event, unswitched_, plan_.patience, found_.standstills);
   std::ranges::stable_sort(found_.arrivals, {}, &api::Arrival::ended);
   return std::move(found_);
 }

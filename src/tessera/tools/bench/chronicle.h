@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "tessera/host/client/client.h"
 #include "tessera/tools/bench/plan.h"
@@ -19,7 +20,7 @@ class Chronicle {
   void watch(const std::stop_token& stop);
   // Its arrivals are oldest first. Throws std::runtime_error if a group does not answer within the
   // plan's patience.
-  check::Background finish();
+  check::Background finish(std::span<const api::EventId> events);
 
  private:
   // Groups may have come and gone since the run began.
@@ -32,6 +33,7 @@ class Chronicle {
   std::optional<client::Client> client_;
   size_t clients_groups_ = 0;
   std::map<GroupId, api::ReadGroup> next_;
+  std::set<GroupId> unswitched_;  // As of their last answers.
   check::Background found_;
 };
 

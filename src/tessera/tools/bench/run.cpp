@@ -221,7 +221,7 @@ class Share {
 
   void judge() {
     check::Background background;
-    if (first()) note_failure([&] { background = chronicle_->finish(); });
+    if (first()) note_failure([&] { background = chronicle_->finish(lineup_); });
     background = broadcast(exchange_, background);
     results_.moves = background.arrivals;
     Task<Comparison> comparison([this](const std::stop_token&) {

@@ -40,15 +40,16 @@ void Itinerary::add(const Mark& mark, MarkWriter& marks, Verdict& verdict) const
             {{mark.stamp.position - stay.lead, mark.stamp.time}, mark.sent_us, mark.ended_us});
 }
 
-std::vector<api::Standstill> Itinerary::standstills_between(Position after,
-                                                            Position through) const {
+std::vector<api::Standstill> Itinerary::standstills_between(Stamp last, Stamp next) const {
   if (standstills_.empty()) return {};
+  Position after = last.position;
+  const Position through = next.position;
   const Standstills freezes = between(standstills_, event_, after, through);
   std::vector found(freezes.begin(), freezes.end());
   while (after < through) {
     const api::Arrival stay = stay_at(after);
-    const auto next = std::ranges::upper_bound(arrivals_, after, {}, &api::Arrival::first);
-    const Position end = next == arrivals_.end() ? through : std::min(through, next->first);
+    const auto later = std::ranges::upper_bound(arrivals_, after, {}, &api::Arrival::first);
+    const Position end = later == arrivals_.end() ? through : std::min(through, later->first);
     for (api::Standstill gap :
          between(standstills_, api::group_scope(stay.to), after - stay.lead, end - stay.lead)) {
       const Position at = gap.to.position += stay.lead;
@@ -59,7 +60,12 @@ std::vector<api::Standstill> Itinerary::standstills_between(Position after,
     }
     after = end;
   }
-  std::ranges::sort(found, {}, [](const api::Standstill& one) { return one.to.position; });
+  for (const api::Standstill& gap : unplaced(standstills_, event_)) {
+    if (last.time < gap.to.time && gap.to.time <= next.time) found.push_back(gap);
+  }
+  std::ranges::sort(found, {}, [](const api::Standstill& one) {
+    return std::pair(one.to.position, one.to.time);
+  });
   return found;
 }
 

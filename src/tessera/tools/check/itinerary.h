@@ -16,10 +16,9 @@ class Itinerary {
 
   // Adds the mark to its group's log, as far as that is known.
   void add(const Mark& mark, MarkWriter& marks, Verdict& verdict) const;
-  // Its own, and its groups' while it sold there, that end after one of its positions, up to
+  // Its own, and its groups' while it sold there, that end after one of its stamps, up to
   // another. They are in order.
-  [[nodiscard]] std::vector<api::Standstill> standstills_between(Position after,
-                                                                 Position through) const;
+  [[nodiscard]] std::vector<api::Standstill> standstills_between(Stamp last, Stamp next) const;
   // Takes each of the event's requests, in order, and checks that against real time and log time.
   void follow(const Mark& mark, bool rewound, Verdict& verdict);
 

@@ -189,8 +189,7 @@ class EventCheck {
         ((call.stamp.position | kAfterEntry) - last.position) / position_of(Index{1}, 0);
     UnixMs latest = last.time + entries * kLongestGapMs;
     bool rewound = false;
-    for (const auto& [scope, from, to, number] :
-         itinerary_.standstills_between(last.position, call.stamp.position)) {
+    for (const auto& [scope, from, to, number] : itinerary_.standstills_between(last, call.stamp)) {
       if (model != nullptr) model->move_holds(from.time, to.time);
       latest += to.time - from.time;
       rewound |= to.time < from.time;

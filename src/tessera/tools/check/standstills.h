@@ -15,6 +15,11 @@ inline std::pair<api::EventId, Position> key_of(const api::Standstill& standstil
   return {standstill.scope, standstill.to.position};
 }
 
+// Those of the event that are known by their times alone, and have no positions.
+inline Standstills unplaced(Standstills all, api::EventId event) {
+  return std::ranges::equal_range(all, std::pair(event, Position{0}), {}, key_of);
+}
+
 // Those of the scope that end after one position, up to another.
 inline Standstills between(Standstills all, api::EventId scope, Position after, Position through) {
   return {std::ranges::upper_bound(all, std::pair(scope, after), {}, key_of),
