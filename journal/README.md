@@ -161,6 +161,10 @@ Other pages have [what became of the leads](leads.md), and [the promises that ar
 | Bug | In |
 |---|---|
 | Seats on opposite sides were sold as a pair | [opposite-sides-are-sold-as-a-pair](bugs/opposite-sides-are-sold-as-a-pair.md) |
+| A request ran twice across a restore and a second switch | [strand-id-runs-twice-after-a-restore](bugs/strand-id-runs-twice-after-a-restore.md) |
+| A spare that 0.2.0 restored gave out a lost cursor | [older-spare-takes-a-lost-cursor](bugs/older-spare-takes-a-lost-cursor.md) |
+| A program of 0.2.0 said "not done" to a retry (partly open) | [older-program-disowns-a-retry](bugs/older-program-disowns-a-retry.md) |
+| The other finds of the fifteenth and seventeenth checks | [what-two-checks-left](what-two-checks-left.md) |
 | An older `add-group` founded a group that did not wait | [older-add-group-founds-a-group-that-does-not-wait](bugs/older-add-group-founds-a-group-that-does-not-wait.md) |
 | A rounded number merged two buyers | [rounded-buyer-number-is-accepted](bugs/rounded-buyer-number-is-accepted.md) |
 | A body without a length made a refund whole | [late-body-makes-a-refund-whole](bugs/late-body-makes-a-refund-whole.md) |

@@ -209,6 +209,12 @@ A sixth model, which made none of the changes, read those from 2808b394 to 84f16
 | The oracle no longer refuses a `stepped` entry when no clock was set | The model takes gaps from the times alone, so a flag that is missing or false gives a wrong answer about any live hold |
 | The simulator's backup ends with `RenewForBackup` | It is checked as before, unless the clocks have stepped and a lease has lapsed |
 
+## Events that the heir creates
+
+| Change | Why it is as strict |
+|---|---|
+| The simulator tells the checker of an event that group 0 created for a retired group | [Its answers were checked against the wrong log](what-two-checks-left.md). None is left out, no draw changes, and one check is new |
+
 ## Rolling upgrades
 
 | Change | Why it is as strict |

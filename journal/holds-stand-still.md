@@ -43,7 +43,7 @@ From format 4, an event that wakes moves its holds by the time since its freeze,
 
 A restored group's first entry follows a gap, so the backup's holds live again. Reading that path showed a trap: the gap wrote `returned` to the feed before the numbers had leapt, under a cursor
 that the lost history had given out. The first fix leapt before the gap, from format 4. That was too narrow: a backup is restored in its own format, and a test on real processes got the lost cursor again.
-So `restore` itself now leaps each event that has live holds. One cursor can still come twice if 620845a restores a cluster, and this release is the first to start it.
+So `restore` itself now leaps each event that has live holds. A cluster that 620845a restored needed [a fix of its own](bugs/older-spare-takes-a-lost-cursor.md).
 
 ## The checker
 

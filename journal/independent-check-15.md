@@ -23,7 +23,7 @@ The page and the C++ library's additions were not tried, nor hung disks. After t
 | A body after `Content-Length: 0` made a partial refund whole. 0.2.0 refused that if both came together | Refused again. A body that comes later still cannot be seen |
 | A gateway's dry run said that `Süd` was missing from a file that encoded its accent otherwise, and not why | It gives the `errors` too |
 
-These remain:
+These remained, and [most were mended later](what-two-checks-left.md):
 
 - A group that was written off before the switch, and cannot reach group 0, goes on selling. The manual says so.
 - The lost cursor is still taken if 0.2.0's `restore` made the directories, and this release is the first to start them. The manual says to restore again.
