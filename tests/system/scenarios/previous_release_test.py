@@ -298,13 +298,13 @@ def test_a_spare_that_it_restored_gives_out_no_lost_cursor():
     tessera("restore", "saved", "spare", "--group", addresses(0, 3, 2), *settings(), program=OLD)
     time.sleep(LONG_GAP_S)
     spare = Cluster("spare")
-    for replica in (0, 1):
-        spare.start(0, replica)
-    spare.leader()
-    spare.start(0, 2, program=OLD)
-    spare.wait_ready()
+    spare.start_all()
     status = spare.gateway()("GET", f"/v1/events/gala/changes?after={lost}")[0]
     promise(status == 410, "a lost cursor was given out again")
+    # A replica that goes back replays that entry to the same state.
+    spare.stop((0, 2))
+    spare.start(0, 2, program=OLD)
+    spare.wait_ready()
     spare("hand-over", "--group", 0, "--to", 2)
     spare.sell("gala", 4)
     spare.wait_ready()
