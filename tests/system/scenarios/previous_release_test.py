@@ -317,11 +317,11 @@ def test_a_hold_that_it_left_to_run_out_ends_late_but_only_once():
     def buy(held):
         return web("POST", f"/v1/events/gala/holds/{held['hold']}/purchase", {})
 
-    eventually(lambda: web("GET", f"/v1/events/gala/holds/{seen['hold']}")[0] != 200, "its end")
+    eventually(lambda: b'"expired"' in web.raw("GET", f"/v1/events/gala/holds/{seen['hold']}")[1])
     unseen = hold(web, 3, 3)[1]
     time.sleep(LONG_GAP_S)
     cluster.stop((0, 0))
-    cluster.start(0, 0)
+    cluster.start_all()
     answers = [buy(unseen)[0], hold(web, 4, 3)[0]]
     promise(sum(status in (200, 201) for status in answers) == 1, answers)
     promise(buy(seen)[1]["code"] == "expired", "a hold that was shown to have ended is back")

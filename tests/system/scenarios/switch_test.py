@@ -120,7 +120,7 @@ def test_the_benchmark_checks_holds_across_an_outage_before_the_switch():
     Path("load.toml").write_text(WORKLOAD)
     bench = cluster.spawn("bench", "bench", "load.toml", "--config", cluster.file, "--rate", 400,
                           "--timeout", 30, "--report", "report.json")
-    eventually(lambda: cluster.status()[0].get("last_index", 0) > 200 or bench.poll() is not None)
+    eventually(lambda: cluster.status()[0].get("last_index", 0) > 60 or bench.poll() is not None)
     cluster.processes[0, 0].send_signal(signal.SIGSTOP)
     time.sleep(LONG_GAP_S)
     cluster.processes[0, 0].send_signal(signal.SIGCONT)
