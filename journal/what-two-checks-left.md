@@ -38,3 +38,6 @@ Someone who wrote none of them read these.
 | `--host-changes` and `--spills` | As strict as 620845a, whose runs are back. But the suite no longer has either with `--upgrade`, nor spills with `--clocks` or narrow links. Only sweeps do |
 | `FarSiteMisses` searches 150 seeds, where it named one | As strict. The fault, the load and the 3 s are the same, and each run is checked. Neither form notices if the miss gets more common |
 | `Lifecycle.ALateAnswerShowsTheMomentOfItsRead` restarts before its read | As strict. It still requires a deferred read, with the same assertions |
+| The datagram fuzzer lets a client take a new run | As strict as 620845a, which lacked that check. The flag turns off no other |
+| `the_proofs_of_deleted_clusters_do_not_pile_up` expects one file | As strict. The count is still exact, so a lost proof fails it |
+| A simulated test may take 600 s of processor time and 1,800 s in all, where it had 600 s in all | As strict for the product, whose limits are in simulated time. A loop is stopped after as much work. A test that hangs idle is stopped later, and so is any outside CI |

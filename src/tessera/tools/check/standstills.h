@@ -17,7 +17,9 @@ inline std::pair<api::EventId, Position> key_of(const api::Standstill& standstil
 
 // Those of the event that are known by their times alone, and have no positions.
 inline Standstills unplaced(Standstills all, api::EventId event) {
-  return std::ranges::equal_range(all, std::pair(event, Position{0}), {}, key_of);
+  const std::pair key(event, Position{0});
+  return {std::ranges::lower_bound(all, key, {}, key_of),
+          std::ranges::upper_bound(all, key, {}, key_of)};
 }
 
 // Those of the scope that end after one position, up to another.
