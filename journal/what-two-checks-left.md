@@ -41,3 +41,4 @@ Someone who wrote none of them read these.
 | The datagram fuzzer lets a client take a new run | As strict as 620845a, which lacked that check. The flag turns off no other |
 | `the_proofs_of_deleted_clusters_do_not_pile_up` expects one file | As strict. The count is still exact, so a lost proof fails it |
 | A simulated test may take 600 s of processor time and 1,800 s in all, where it had 600 s in all | As strict for the product, whose limits are in simulated time. A loop is stopped after as much work. A test that hangs idle is stopped later, and so is any outside CI |
+| The simulated operator counts a volume from before a rejoin as a lost voter | As strict. It counts only a harmed disk that a good one's newer membership excludes, and vouches only for good disks, as the runbook says. But that replica still calls itself a voter, so a real operator has less to go by |
