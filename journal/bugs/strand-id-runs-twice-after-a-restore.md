@@ -16,5 +16,6 @@ After the restored cluster's own switch it retries again, and the request runs a
 
 Nothing new is stored, since replicas of 0.2.0 would not store it. The stored clients' names tell: a strand has no draw. So a start now reads those names,
 and a move notes them as they pass. Only the chosen option was built.
+`service_speed 3000000 50 80` applied a request in 0.64 to 0.67 µs before, and 0.66 to 0.73 after, in three runs each on a busy machine. The start was not timed.
 
 **Tests.** The two `ResultsTest.AnIdOnAStrandThatThePreviousFormatTook...` failed before. They cover eviction, a restart and a move.
