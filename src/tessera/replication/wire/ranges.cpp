@@ -74,7 +74,8 @@ bool Assembly::add(uint32_t total, uint32_t offset, ByteView piece) {
   started_ = true;
   total_ = total;
   bytes_.resize(total);
-  std::ranges::copy(piece, bytes_.begin() + offset);
+  // GCC 12 compiles ranges::copy to a loop over single bytes.
+  std::copy_n(piece.data(), piece.size(), bytes_.data() + offset);
   coverage_.add({offset, static_cast<uint32_t>(offset + piece.size())});
   return true;
 }
