@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 #include <rocksdb/db.h>
+#include <sys/resource.h>
 
 #include <thread>
 
@@ -200,6 +201,37 @@ TEST_F(Damage, ALargeStateOpensUnreadAndTheBackgroundFindsTheDamage) {
     EXPECT_NO_THROW(backend->report_failure());
   }
 }
+
+// A sanitizer's runtime needs descriptors of its own.
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+template <class Work>
+void without_descriptors(Work work) {
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit none{0, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &none);
+  work();
+  setrlimit(RLIMIT_NOFILE, &usual);
+}
+
+TEST_F(Damage, IsNotTakenFromALackOfDescriptorsAndIsStillFoundAfterIt) {
+  flip(files([](auto name) { return name.ends_with(".blob"); })[0], 0.5);
+  const auto backend =
+      open_rocks_backend(temp_ / "copy", {.verified_first_bytes = 0, .scrub_after = 1s});
+  const auto exported = backend->export_newest();
+  without_descriptors([&] {
+    EXPECT_THROW(std::ignore = exported->read(exported->snapshot().files[0].name, 0, 1), DiskError);
+    std::this_thread::sleep_for(1300ms);
+    EXPECT_FALSE(backend->found_damage());
+  });
+  for (int tries = 0; tries < 3000 && !backend->found_damage(); ++tries) {
+    std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_TRUE(backend->found_damage());
+  EXPECT_THROW(backend->verify(), Damaged);
+  EXPECT_NO_THROW(backend->report_failure());
+}
+#endif
 
 TEST_F(Damage, ALargeStateDoesNotOpenWithAFileMissingOrShort) {
   for (const auto& file : files(is_data_file)) {

@@ -40,8 +40,10 @@ OpenFile::OpenFile(std::filesystem::path path, int flags) : path_(std::move(path
 
 size_t OpenFile::checked(ssize_t result) const {
   if (result >= 0) return result;
-  const std::string reason = std::generic_category().message(errno);
-  throw DiskError(path_.string() + ": " + reason);
+  const int error = errno;
+  const std::string what = path_.string() + ": " + std::generic_category().message(error);
+  if (error == EMFILE || error == ENFILE) throw OutOfDescriptors(what);
+  throw DiskError(what);
 }
 
 void OpenFile::go_direct() const { ::fcntl(descriptor(), F_SETFL, O_DIRECT); }

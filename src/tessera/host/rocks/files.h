@@ -19,6 +19,12 @@ constexpr std::string_view kVolumeSuffix = ".vol";
 // False on a tmpfs before Linux 6.6, for one.
 bool takes_direct_writes(const std::filesystem::path& directory);
 
+// Says nothing of the disk, and may pass.
+class OutOfDescriptors : public DiskError {
+ public:
+  using DiskError::DiskError;
+};
+
 class OpenFile {
  public:
   // What the places and sizes of direct reads and writes are multiples of.

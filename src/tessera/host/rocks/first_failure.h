@@ -21,6 +21,16 @@ class FirstFailure {
     }
   }
 
+  // Keeps only one kind of failure, and lets the others through.
+  template <class Kind, class Work>
+  void guard_against(Work work) {
+    try {
+      work();
+    } catch (const Kind&) {
+      guard([] { throw; });
+    }
+  }
+
   [[nodiscard]] bool happened() const {
     const std::lock_guard lock(mutex_);
     return failure_ != nullptr;

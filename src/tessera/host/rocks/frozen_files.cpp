@@ -31,7 +31,8 @@ class CheckedExport final : public Export {
     const std::lock_guard lock(mutex_);
     Bytes bytes;
     damage_->rethrow();
-    damage_->guard([&] { bytes = copy_of(read(readings_.at(file), offset, size)); });
+    damage_->guard_against<Damaged>(
+        [&] { bytes = copy_of(read(readings_.at(file), offset, size)); });
     damage_->rethrow();
     return bytes;
   }

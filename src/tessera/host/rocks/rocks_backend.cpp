@@ -78,6 +78,7 @@ class RocksBackend final : public Backend {
   [[nodiscard]] bool found_damage() const override { return damage_->happened(); }
 
   void report_failure() const override {
+    scrubber_.report_failure();
     const std::lock_guard lock(published_mutex_);
     failure_->rethrow();
   }

@@ -11,13 +11,18 @@ constexpr uint64_t kScrubbedBytesPerS = 32 * kMiB;
 // A step ends with the file that takes it past this.
 constexpr uint64_t kScrubStepBytes = 16 * kMiB;
 
-// Takes the files that it reads out of `left`, and returns their size.
+// Takes the files that it reads out of `left`, and returns their size. With none left it starts
+// over.
 uint64_t scrub_some(const FrozenFiles& frozen, std::set<std::string>& left) {
+  if (left.empty()) {
+    for (const FrozenFiles::File& file : frozen.files()) left.insert(file.name);
+  }
   DirectReader direct(kReadPieceBytes);
   uint64_t bytes = 0;
   for (const FrozenFiles::File& file : frozen.files()) {
-    if (left.erase(file.name) == 0) continue;
+    if (!left.contains(file.name)) continue;
     frozen.verify(file, &direct);
+    left.erase(file.name);
     if ((bytes += file.size) >= kScrubStepBytes) return bytes;
   }
   left.clear();  // The others have been deleted.
@@ -39,15 +44,19 @@ void Scrubber::run(const std::stop_token& stop) {
     const Duration wait = std::exchange(asked_, {}).value_or(kTimeBetweenPasses);
     if (changed_.wait_for(lock, stop, wait, [this] { return asked_.has_value(); })) continue;
     lock.unlock();
-    if (!stop.stop_requested()) damage_.guard([&] { pass(stop); });
+    failure_.guard([&] { damage_.guard_against<Damaged>([&] { pass(stop); }); });
   }
 }
 
 void Scrubber::pass(const std::stop_token& stop) {
   std::set<std::string> left;
-  for (const auto frozen = newest_(); const auto& file : frozen->files()) left.insert(file.name);
-  while (!left.empty() && !stop.stop_requested()) {
-    const uint64_t bytes = scrub_some(*newest_(), left);
+  while (!stop.stop_requested()) {
+    uint64_t bytes = kScrubStepBytes;
+    try {
+      bytes = scrub_some(*newest_(), left);
+      if (left.empty()) return;
+    } catch (const OutOfDescriptors&) {  // The next step tries again.
+    }
     std::unique_lock lock(mutex_);
     changed_.wait_for(lock, stop, bytes * Duration(1s) / kScrubbedBytesPerS, [] { return false; });
   }

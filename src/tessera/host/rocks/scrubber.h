@@ -18,6 +18,8 @@ class Scrubber {
 
   // Has a pass begin then, or as soon after as the one under way has ended.
   void begin_after(Duration wait);
+  // Throws if the disk has failed a read.
+  void report_failure() const { failure_.rethrow(); }
 
  private:
   void run(const std::stop_token& stop);
@@ -25,6 +27,7 @@ class Scrubber {
 
   Newest newest_;
   FirstFailure& damage_;
+  FirstFailure failure_;
   std::mutex mutex_;
   std::condition_variable_any changed_;
   std::optional<Duration> asked_;

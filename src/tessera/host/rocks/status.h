@@ -3,7 +3,7 @@
 #include <rocksdb/status.h>
 
 #include "tessera/base/bytes.h"
-#include "tessera/tickets/state/error.h"
+#include "tessera/host/rocks/files.h"
 
 namespace tessera::state {
 
@@ -18,6 +18,9 @@ inline void throw_if_failed(const rocksdb::Status& status) {
   const bool disk_failed =
       text.find("IO error") != std::string::npos &&
       text.find(rocksdb::Status::PathNotFound().ToString()) == std::string::npos;
+  if (text.find(std::generic_category().message(EMFILE)) != std::string::npos) {
+    throw OutOfDescriptors("the checkpoint cannot be opened: " + text);
+  }
   // RocksDB is only asked for files that its own records name, so a missing one is damage.
   if ((status.IsCorruption() && !disk_failed) || status.IsPathNotFound() || status.IsNotFound()) {
     throw Damaged("the checkpoint is damaged: " + text);
