@@ -58,7 +58,7 @@ class Rebuilds : public Scenario {
     EXPECT_EQ(status_of(hold_the_seats()), api::Status::kConflict);
   }
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, Rebuilds, script_seeds(2));
+INSTANTIATE_TEST_SUITE_P(Seeds, Rebuilds, script_seeds(2, {14}));
 
 TEST_P(Rebuilds, OneSnapshotWillDoThoughItsInstallOutlastsTheMemory) {
   start_busy();

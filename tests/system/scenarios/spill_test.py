@@ -55,4 +55,13 @@ def test_an_erased_payload_does_not_return_to_the_disk():
     promise("installed a snapshot" not in cluster.log(*absent), "the spill did not do")
 
 
+def test_a_spill_holds_no_payload_that_an_erasure_would_have_to_reach():
+    cluster, web = large_cluster()
+    cluster.stop((0, (cluster.leader() + 1) % 3))
+    sell_until_it_spills(cluster, web)
+    spill = min(cluster.folder.glob("*/state/spill/*"))
+    eventually(lambda: spill.stat().st_size >= MIB, "the spill's first write")
+    promise(b"x" * 32 not in spill.read_bytes(), "the spill's payloads can be read")
+
+
 scenario.main()

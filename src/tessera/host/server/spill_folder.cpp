@@ -1,5 +1,6 @@
 #include "tessera/host/server/spill_folder.h"
 
+#include <sodium.h>
 #include <spdlog/spdlog.h>
 
 #include "tessera/host/rocks/files.h"
@@ -33,6 +34,7 @@ size_t within_file(uint64_t offset, size_t size) {
 
 SpillFolder::SpillFolder(const std::filesystem::path& state_folder, net::Mailbox& home)
     : folder_(state_folder / "spill"), home_(home) {
+  TESSERA_CHECK(sodium_init() >= 0);  // It picks the processor's quickest code.
   worker_.post([this] { remove_all(); });
 }
 
@@ -44,6 +46,17 @@ SpillFolder::~SpillFolder() {
 
 std::filesystem::path SpillFolder::file_at(uint64_t offset) const {
   return folder_ / std::to_string(offset / kSpillFileBytes);
+}
+
+// No offset is written twice, so one stream will do.
+void SpillFolder::apply_key(uint64_t offset, Bytes& bytes) const {
+  constexpr size_t kStreamBlockBytes = 64;
+  constexpr std::array<uint8_t, crypto_stream_chacha20_NONCEBYTES> kNonce{};
+  const auto skipped = static_cast<ptrdiff_t>(offset % kStreamBlockBytes);
+  bytes.insert(bytes.begin(), skipped, 0);
+  crypto_stream_chacha20_xor_ic(bytes.data(), bytes.data(), bytes.size(), kNonce.data(),
+                                offset / kStreamBlockBytes, key_.data());
+  bytes.erase(bytes.begin(), bytes.begin() + skipped);
 }
 
 void SpillFolder::remove_all() const {
@@ -77,6 +90,7 @@ void SpillFolder::survey(Index checkpoint) {
 void SpillFolder::write(uint64_t offset, Bytes bytes, std::function<void()> done) {
   worker_.post([this, offset, bytes = std::move(bytes), done = std::move(done)]() mutable {
     written_ = offset + bytes.size();
+    apply_key(offset, bytes);
     attempt([&] {
       std::filesystem::create_directory(folder_);
       for (ByteView rest = bytes; !rest.empty();) {
@@ -99,6 +113,7 @@ void SpillFolder::read(uint64_t offset, size_t size, std::function<void(Bytes)> 
         append(bytes, state::read_at(file_at(at), at % kSpillFileBytes,
                                      within_file(at, size - bytes.size())));
       }
+      apply_key(offset, bytes);
     });
     home_.post(
         [done = std::move(done), bytes = std::move(bytes)]() mutable { done(std::move(bytes)); });

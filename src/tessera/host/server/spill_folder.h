@@ -1,15 +1,18 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <filesystem>
 
+#include "tessera/host/os/random.h"
 #include "tessera/host/server/worker.h"
 #include "tessera/replication/ports/spill_file.h"
 #include "tessera/replication/wire/ids.h"
 
 namespace tessera::server {
 
-// A SpillFile as numbered files in the state's folder, with a thread of its own.
+// A SpillFile as numbered files in the state's folder, with a thread of its own. They are
+// encrypted with a key that only its memory has.
 class SpillFolder final : public SpillFile {
  public:
   SpillFolder(const std::filesystem::path& state_folder, net::Mailbox& home);
@@ -26,12 +29,15 @@ class SpillFolder final : public SpillFile {
 
  private:
   [[nodiscard]] std::filesystem::path file_at(uint64_t offset) const;
+  // Encrypts or decrypts the bytes that belong at `offset`.
+  void apply_key(uint64_t offset, Bytes& bytes) const;
   // After an error it gives up all that it holds.
   void attempt(const std::function<void()>& work);
   void remove_all() const;
 
   std::filesystem::path folder_;
   net::Mailbox& home_;
+  const std::array<uint8_t, 32> key_ = os::random<std::array<uint8_t, 32>>();
   Index surveyed_{};
   std::atomic<uint64_t> capacity_ = 0;
   std::atomic<uint64_t> state_bytes_ = 0;

@@ -9,6 +9,7 @@ namespace tessera {
 // Scratch space on the disk, written at its end and released from its start. A restart empties it.
 // No call blocks, calls take effect in order, and completions run as they do for Machine. Nothing
 // here is needed for a right answer, so a disk error stops nothing: a read then gives other bytes.
+// Erasures do not reach it, so like memory it must be of no use to anyone but this process.
 class SpillFile {
  public:
   virtual ~SpillFile() = default;

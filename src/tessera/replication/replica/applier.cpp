@@ -288,7 +288,6 @@ void Applier::poll() {
   dispatch();
   trim_log();
   if (!installing_ && !hollow_budget_) eraser_.poll(trimmed_for_);
-  if (const auto through = eraser_.wiped_through()) spill_.on_erasure(*through);
   if (checkpoint_due()) {
     checkpointing_ = true;
     log_.save_solid();

@@ -14,7 +14,6 @@ class Eraser {
   void poll(Index trimmed_for);
   // While so, the log must not be kept for a lagging peer.
   [[nodiscard]] bool awaits_trim() const { return wiped_through_.has_value(); }
-  [[nodiscard]] std::optional<Index> wiped_through() const { return wiped_through_; }
 
  private:
   class Question;

@@ -80,6 +80,7 @@ void Source::serve(ReplicaId to, const wire::ChunkAsk& ask, const wire::ListingC
   end_lease(to);
   const uint64_t id = ++last_snapshot_id_;
   lease = Lease{chunk.round, id, std::nullopt, context_.now};
+  spill_.on_copy_begun(to);
   snapshots_.open(id, [this, to, id, ask](Snapshot snapshot) {
     if (!leases_[to] || leases_[to]->id != id) return snapshots_.close(id);
     leases_[to]->snapshot = std::move(snapshot);
@@ -110,15 +111,14 @@ void Source::serve(ReplicaId to, const wire::ChunkAsk& ask, const wire::FileChun
 void Source::end_lease(ReplicaId peer) {
   if (leases_[peer] && leases_[peer]->snapshot) snapshots_.close(leases_[peer]->id);
   leases_[peer].reset();
+  spill_.on_copy_ended(peer);
 }
 
 void Source::poll() {
-  ReplicaSet copying = 0;
   for (ReplicaId peer = 0; peer < context_.size(); ++peer) {
     if (leases_[peer] && context_.now > leases_[peer]->used + kLeaseLife) end_lease(peer);
-    if (leases_[peer]) copying |= only(peer);
   }
-  spill_.poll(copying);
+  spill_.poll();
 }
 
 }  // namespace tessera::transfers

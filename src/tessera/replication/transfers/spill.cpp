@@ -7,8 +7,6 @@ namespace {
 
 // Covers a slow reboot.
 constexpr Duration kLongestAbsence = 15min;
-// An erased payload must leave the log within two minutes.
-constexpr Duration kLongestAbsenceWithErasures = 100s;
 constexpr size_t kSpillWriteBytes = kMiB;
 // Their list takes under 100 MiB of memory, and a busy leader needs half an hour to cut them.
 constexpr size_t kMostSpilledEntries = 2'000'000;
@@ -20,12 +18,13 @@ std::optional<Index> Spill::need_of(ReplicaId peer) const {
   // One that has begun a snapshot gives it up if these entries will do.
   Index need = status.catching_up ? status.keep_after : Index{};
   if (status.last >= base()) need = std::max(status.commit, base());
+  // A checkpoint here may free the entries before it has learnt its snapshot's index and said so.
+  if (need < base()) need = copying_after_[peer].value_or(need);
   if (need < base()) return std::nullopt;
-  // A power cut may take the end of what it has reported. That margin stops at an earlier erasure.
-  const Index floor = std::max(base(), last_moved_[peer].erased);
+  // A power cut may take the end of what it has reported.
   return roster_.alive(peer)
              ? need
-             : need - std::min<uint64_t>(lead(need, floor), context_.settings.catch_up_entries);
+             : need - std::min<uint64_t>(lead(need, base()), context_.settings.catch_up_entries);
 }
 
 bool Spill::is_next_after(ReplicaId peer, Index need) const {
@@ -47,13 +46,18 @@ bool Spill::has_left(ReplicaId peer) {
   const Index commit = roster_[peer].status.commit;
   if (fetches(peer) || commit != last.commit ||
       (commit >= context_.commit && roster_.alive(peer))) {
-    last = {commit, context_.now, erased_};
+    last = {commit, context_.now};
   }
-  const bool needs_erased = erased_ > std::min(last.erased, commit);
-  return context_.now > last.time + (needs_erased ? kLongestAbsenceWithErasures : kLongestAbsence);
+  return context_.now > last.time + kLongestAbsence;
 }
 
-void Spill::poll(ReplicaSet copying) {
+void Spill::on_copy_begun(ReplicaId peer) {
+  copying_after_[peer] = log_.base();
+  next_poll_ = context_.now;
+  poll();
+}
+
+void Spill::poll() {
   if (file_ == nullptr || context_.now < next_poll_) return;
   next_poll_ = context_.now + context_.settings.heartbeat;
   const ReplicaSet before = std::exchange(served_, 0);
@@ -65,7 +69,7 @@ void Spill::poll(ReplicaSet copying) {
     const wire::Status& status = roster_[peer].status;
     // Nobody could take over then.
     const bool begun = status.catching_up || *need < log_.base();
-    if (contains(copying, peer) ||
+    if (copying_after_[peer] ||
         (begun ? contains(before, peer) : is_next_after(peer, status.commit))) {
       served_ |= only(peer);
       fetched_ |= fetches(peer);

@@ -17,10 +17,10 @@ class Spill {
         SpillFile* file)
       : context_(context), roster_(roster), log_(log), file_(file) {}
 
-  // Those in `copying` are fetching a snapshot from this replica.
-  void poll(ReplicaSet copying);
-  // The log is being wiped of erased payloads, which may be here too.
-  void on_erasure(Index through) { erased_ = through; }
+  void poll();
+  // Between these, the peer is fetching a snapshot from this replica.
+  void on_copy_begun(ReplicaId peer);
+  void on_copy_ended(ReplicaId peer) { copying_after_[peer].reset(); }
 
   // Whether the log's oldest entry should come here before it is forgotten.
   [[nodiscard]] bool wants_oldest() const;
@@ -53,7 +53,6 @@ class Spill {
   struct Sighting {
     Index commit{};
     Instant time = Instant::min();
-    Index erased{};
   };
 
   [[nodiscard]] const Record& at(Index index) const { return records_.at(lead(index, base()) - 1); }
@@ -72,7 +71,7 @@ class Spill {
   SpillFile* file_;
 
   Instant next_poll_;
-  Index erased_{};  // Entries up to it may hold erased payloads, which memory keeps.
+  std::array<std::optional<Index>, kMaxReplicas> copying_after_;  // The log's base as each began.
   std::array<Sighting, kMaxReplicas> last_moved_;
   ReplicaSet served_ = 0;
   bool fetched_ = false;       // One of them is catching up.
