@@ -50,19 +50,57 @@ erased payloads that were not yet zeroed. The janitor now looks at just those pl
 In the run that failed calls, 35,000 had already failed during the plain copy, and a build ran beside it. So cores were short, but the
 snapshot's missing cap may have added to that.
 
-**A rebuild in twice the time of a plain copy was not reached**: it takes seven or eight times. I suspect the source, which reads and checks one MiB at a
-time on one thread, and the pull window, which takes a slow answer for a full link. Neither was profiled.
+Three first tries on a 32-core machine, whose one disk all five replicas shared, gave no figure.
+One, at 5 GB, met its time limit during the power cut. That was never traced, and three later cuts did not repeat it. At 10 GB the disk of 80 GB filled. At 7 GB the fill at 220,000/s had
+brought the group down to 8,000 answers a second before any fault, and two replicas were fetching snapshots. The wiped one was not ready after 120 s.
 
-**Nothing was measured at 10 GB.** Three tries on a 32-core machine, whose one disk all five replicas shared, gave no figure.
-The first, at 5 GB, met my time limit during the power cut, for a reason that I did not trace. At 10 GB the disk of 80 GB filled, after a plain copy of 31.8 s. At 7 GB the fill at 220,000/s had
-brought the group down to 8,000 answers a second before any fault, and two replicas were fetching snapshots. The wiped one then took 107 s to
-its install, and was not ready after 120 s. Whether spills and uncapped snapshots make such an overload worse than in 620845a is not known.
+### On an idle 32-core machine
+
+Each replica had four cores. Each figure is from one run. Those with a star had the rests that are described below, and that were not kept.
+
+| State; requests a second; disks | A plain copy | A wiped replica is ready | Away for 15 s | After a cut of all |
+|---|---|---|---|---|
+| 10.3 to 11.3 GB; 125,000; in memory* | 6.6 s | 17.0 s, one snapshot, no call failed, p99 26 ms | 8.5 s, no snapshot, no call failed | First answer in 2.8 s |
+| 6.6 to 7.7 GB; 150,000; in memory, before the fix of `Assembly::add` | 4.2 s | 13.9 s | | All ready in 2.8 s |
+| 4.3 to 4.8 GB; 80,000; one for all* | 7.9 s, and 123,000 calls failed | 21.5 s, no call failed, p99 721 ms | | |
+| 5.4 to 6.6 GB; 80,000; one for all, before that fix | | 30.3 s. 620845a was not ready after 35 s | | All ready in 7.3 s |
+
+**A rebuild in twice the time of a plain copy was not reached**: it takes 2.6 times. I had suspected the source's reads and the pull window, and in memory it was neither.
+`Assembly::add` took two fifths of the receiver's network thread, since GCC 12 copies a range byte by byte. The limit is now the source's network thread,
+which is 98% busy at about 1 GB/s, half of that with the sale. The next step would be to seal and send chunks on another thread.
+
+**A start is bound by the processor in memory**, where no function has a tenth of the time. On the shared disk the five replicas made 50,000 small reads a second, I think of journal pages, of which each checkpoint writes one for each event.
+
+### Do spills, or the missing cap, make an overload worse?
+
+**They did not start the collapse of the fill.** At 220,000/s five replicas write 1.5 GB/s. After 20 to 30 s of that the disk gave only 0.6 to 1.1 GB/s, and the logs stayed full.
+620845a then answered 110,000 to 166,000 a second, and this version 48,000 to 205,000, with no spill and no snapshot under way. Both recovered with the disk. The fall to 8,000 did not come again, so what two snapshots added to it is not known.
+
+**With too few cores every version sheds calls.** Here the group and its load share four cores, with 2 GB in memory. The three versions ran side by side.
+The third rests for three times as long as each 32 MiB took, if commits were slow or calls were shed meanwhile. Seconds until ready, and calls that failed:
+
+| Requests a second | 620845a | Now | With rests |
+|---|---|---|---|
+| 45,000 | 19; 0 | 16; 3,842 | 12; 0 |
+| 55,000 | 20; 0 | 12; 0 | 19; 3,563 |
+| 62,000 | 26; 31,067 | 15; 7,060 | Not ready after 33 |
+| 70,000, at 2.7 GB. Answers a second in the worst 6 s | 44; 65,000 | 36; 56,000 | 44; 55,000 |
+
+One run failed 6,000 calls well after its rebuild, so the smaller counts are within the noise. In the last row the sale does lose more without the cap.
+The rests showed no gain there and made rebuilds longer, so they were left out.
+
+## Three later fixes
+
+- **Spills are encrypted**, with a key that only memory has. One kept erased payloads for as long as its peer fetched. To give it up after 100 s would have kept a large rebuild
+  from ending while events are archived. Now a spill knows nothing of erasures, and a dead keeper leaves nothing readable either.
+- **A spill begins when the snapshot is opened.** It had waited for the receiver to say what it needed, and a checkpoint in between cost a second snapshot (`Rebuilds.ADamagedSpillCostsOnlyASnapshot`, seed 14).
+- **The background pass tries again if it is out of descriptors.** It had taken any error for damage, and so stopped a sound replica.
 
 ## Left
 
 - A source that stays down costs what was fetched from it, and a keeper's restart costs its spill.
 - A file that RocksDB compacts between two rounds is fetched again in its new form.
-- A start still loads every live order. With 1.5 GB of 1 KB orders that took 0.44 s on four cores, from a disk in memory, so about 3 s at 10 GB.
+- A start still loads every live order.
 
 ## Changed fault tests
 

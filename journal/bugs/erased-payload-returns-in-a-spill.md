@@ -12,5 +12,6 @@ The shorter limit of 100 s did not apply, because it asked whether the erasure c
 To use the short limit whenever the margin reaches a wiped entry would have been simpler. But it would still write the payload to the disk, perhaps days after its erasure.
 
 **What it leaves.** A power cut within 512 entries of a wipe may cost a snapshot. A spill for two peers deletes whole files of 32 MiB, so one file can outlast the first peer's limit.
+So this fix was later replaced: [spills are encrypted](../catching-up-at-size.md#three-later-fixes).
 
 **Test.** `scenarios.spill.an_erased_payload_does_not_return_to_the_disk` failed before. No test has the peer that was behind.
