@@ -3,6 +3,6 @@
 # need every call answered cannot share the processors.
 tessera_test(faults USES audit bench cluster json server storage
              ALONE "Operations.AllTwentyFive*:Operations.AnAddedGroup*:Operations.ARolling*:Replier.*"
-             PROPERTIES PROCESSORS 8 COST 50)
+             PROPERTIES PROCESSORS 8 COST 50 LABELS loaded)
 add_dependencies(faults_test tessera)
 target_compile_definitions(faults_test PRIVATE TESSERA_PROGRAM="$<TARGET_FILE:tessera>")

@@ -1,5 +1,5 @@
 # Each test runs five replicas and a load, against deadlines, on a network of its own.
-tessera_test(hosts USES bench cluster server PROPERTIES PROCESSORS 8 COST 50)
+tessera_test(hosts USES bench cluster server PROPERTIES PROCESSORS 8 COST 50 LABELS loaded)
 target_sources(hosts_test PRIVATE ../faults/load.cpp ../faults/rig.cpp)
 
 # Other programs load it too, so it must not need a sanitizer's runtime.
