@@ -20,6 +20,7 @@ describes the present, and [the concepts](../docs/concepts.md) have today's name
 | Which replica replies | [replier-choice](replier-choice.md) |
 | When others step in for a replier, a keeper or a leader | [late-answers](late-answers.md) |
 | How orders are read, and what a queue for the disk does in an overload | [reads-from-the-disk](reads-from-the-disk.md) |
+| What the rules of format 4 cost the on-sale | [cost-of-format-4](cost-of-format-4.md) |
 
 ## Overload
 

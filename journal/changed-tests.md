@@ -234,3 +234,4 @@ A sixth model, which made none of the changes, read those from 2808b394 to 84f16
 | `the_proofs_of_deleted_clusters_do_not_pile_up` expects one file for each replica | The second was the last look at the clocks, which is gone. Each proof must still survive |
 | `FarSiteMisses` searches for its miss | See [reads-from-the-disk](reads-from-the-disk.md#a-test-that-was-replaced) |
 | The simulated operator also counts a volume from before a rejoin as a lost voter | Seeds 6002752 and 6004902 with `--rollbacks --host-changes --spills` made no progress. In both, one disk was damaged, another went back to an earlier incarnation, and a third replica had rebooted. It then has two witnesses, and must wait for `vouch`. The operator already vouched after any other loss of two voters. No check has changed |
+| `Lifecycle.ALateAnswerShowsTheMomentOfItsRead` restarts before it reads | A recent payload is now answered at once. The assertions about the late answer are the same |

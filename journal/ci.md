@@ -84,3 +84,7 @@ once in a new build folder broke each other's lists of tests, so each build now 
 
 A cold run of ec54fa2 on 32 cores took 1,558 s, with some other work on the machine for its first ten minutes. The builds ended at 370 s, the lint at 1,009 s and the simulator under ASan at
 1,200 s. TSan's tests took the last 294 s. No test missed a deadline. One simulated test took 561 s of its 600 at idle priority, so those are now limited to 600 s of processor time.
+
+A second cold run, of ee31553 on a quiet machine, took 1,544 s. Under ASan, `NarrowPaths.ThroughARouter...` shed 10 calls of 1,600, beside three other clusters, the simulator and the lint.
+It is short of processor time there: of six runs each, it shed in none under ASan on eight cores and in one on two. Without ASan, both releases had the same waits on four cores, and 620845a shed once on one core.
+So ASan's clusters under load run as they used to, two at a time with nothing beside them.
