@@ -13,6 +13,10 @@ namespace tessera::http {
 class Places {
  public:
   using Ticket = uint64_t;
+  struct Place {
+    Ticket ticket = 0;
+    bool known = false;
+  };
 
   Places(size_t max_known, size_t spare) : max_known_(max_known), spare_(spare) {}
 
@@ -28,17 +32,24 @@ class Places {
   }
 
   // Fails at the limit, and for a stranger that has been evicted.
-  [[nodiscard]] bool make_known(Ticket ticket) {
+  [[nodiscard]] bool make_known(Place& place) {
+    if (place.known) return true;
     const std::lock_guard lock(mutex_);
-    if (known_ == max_known_ || strangers_.erase(ticket) == 0) return false;
+    if (known_ == max_known_ || strangers_.erase(place.ticket) == 0) return false;
     ++known_;
-    return true;
+    return place.known = true;
   }
 
-  void leave(Ticket ticket, bool known) {
+  // Whether others have all but the last eighth of the places, which is kept for sales.
+  [[nodiscard]] bool is_nearly_full(const Place& own) {
     const std::lock_guard lock(mutex_);
-    known_ -= known ? 1 : 0;
-    strangers_.erase(ticket);
+    return known_ - (own.known ? 1 : 0) >= max_known_ - max_known_ / 8;
+  }
+
+  void leave(const Place& place) {
+    const std::lock_guard lock(mutex_);
+    known_ -= place.known ? 1 : 0;
+    strangers_.erase(place.ticket);
   }
 
  private:

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tessera/host/rocks/files.h"
+#include "tessera/host/rocks/pacer.h"
 
 namespace tessera::state {
 
@@ -8,7 +9,7 @@ namespace tessera::state {
 class VolumeWriter {
  public:
   // For power-cut tests, `hold` keeps what is written in the process until it is synced.
-  explicit VolumeWriter(bool hold) : hold_(hold) {}
+  VolumeWriter(Pacer& pacer, bool hold) : pacer_(pacer), hold_(hold) {}
 
   // Goes on in this file, at the start of a block.
   void begin(const std::filesystem::path& file, uint64_t offset);
@@ -25,6 +26,7 @@ class VolumeWriter {
 
   void write_out();
 
+  Pacer& pacer_;
   bool hold_;
   std::vector<Unsynced> files_;
   AlignedBuffer buffer_;

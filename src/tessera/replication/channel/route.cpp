@@ -1,5 +1,7 @@
 #include "tessera/replication/channel/route.h"
 
+#include "tessera/replication/wire/pieces.h"
+
 namespace tessera::channel {
 namespace {
 
@@ -107,9 +109,10 @@ size_t Route::send_encoded(ReplicaSet to, ByteView head, ByteView bytes) {
   return sent;
 }
 
-void Route::multicast(const wire::BodyPiece& piece, ByteView body, ReplicaSet open) {
+void Route::multicast(const wire::BodyPiece& piece, ByteView body, ReplicaSet open,
+                      uint8_t format) {
   if (settings_.spread == Spread::kLeader && leader_ != kNoReplica) open = only(leader_);
-  wire::for_each_piece_of(piece, body, open, room(),
+  wire::for_each_piece_of(piece, body, open, room(), format,
                           [this](ReplicaSet to, const wire::BodyPiece& head, ByteView bytes) {
                             send(to, head, bytes);
                           });

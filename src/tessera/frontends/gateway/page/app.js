@@ -303,10 +303,16 @@ $('sign-in').onsubmit = (event) => {
 };
 
 // A link may carry the token after #, which the browser sends to nobody.
-const linked = new URLSearchParams(location.hash.slice(1)).get('token');
-if (linked) {
+function takeLinkedToken() {
+  const linked = new URLSearchParams(location.hash.slice(1)).get('token');
+  if (!linked) return false;
   sessionStorage.setItem('token', linked);
   history.replaceState(null, '', location.pathname);
+  return true;
 }
+
+// On an open page, such a link loads nothing by itself.
+addEventListener('hashchange', () => void (takeLinkedToken() && location.reload()));
+takeLinkedToken();
 if (sessionStorage.getItem('token')) signIn();
 else showSignIn('');

@@ -1,0 +1,61 @@
+#include "tessera/host/server/vouch.h"
+
+#include <gtest/gtest.h>
+
+namespace tessera::server {
+namespace {
+
+// Replica 4 has a new disk. The entry that admits it has reached only these.
+Voters voters_of(std::initializer_list<ReplicaId> ids, ReplicaSet informed) {
+  constexpr Incarnation kNewDisk{7};
+  Voters voters;
+  for (const ReplicaId id : ids) {
+    admin::Status& status = voters[id];
+    status.incarnation = id == 4 ? kNewDisk : Incarnation::kFounder;
+    status.report.membership = founding_membership(5);
+    status.report.membership.members[4].incarnation =
+        contains(informed, id) ? kNewDisk : Incarnation::kNone;
+  }
+  return voters;
+}
+
+TEST(Vouch, CountsTheVotersOfTheBestLog) {
+  Voters voters = voters_of({0, 2, 4}, only(0) | only(4));
+  voters[2].report.last_term = Term{2};
+  EXPECT_FALSE(can_elect(voters));
+  voters[0].report.last_term = Term{3};
+  EXPECT_TRUE(can_elect(voters));
+  EXPECT_TRUE(can_elect(voters_of({0, 2, 4}, only(0) | only(2) | only(4))));
+}
+
+// The admission is entry 5, of term 2, so replica 2 would vote for either of the others.
+TEST(Vouch, SeesAnElectionWhicheverReplicasReportNoLastTerm) {
+  for (ReplicaSet older = 0; older <= first_replicas(5); ++older) {
+    Voters voters = voters_of({0, 2, 4}, only(0) | only(4));
+    for (auto& [id, status] : voters) {
+      status.report.term = Term{2};
+      status.report.last = id == 2 ? Index{4} : Index{5};
+      if (!contains(older, id)) status.report.last_term = Term{2};
+    }
+    EXPECT_TRUE(can_elect(voters)) << int{older};
+  }
+}
+
+TEST(Vouch, TakesALogWithNoLastTermToEndInAnyTermThatItsReplicaHasReached) {
+  Voters voters = voters_of({0, 2, 4}, only(0) | only(4));
+  for (auto& [id, status] : voters) {
+    status.report.term = id == 2 ? Term{3} : Term{2};
+    status.report.last = id == 2 ? Index{9} : Index{5};
+  }
+  EXPECT_TRUE(can_elect(voters)) << "the longest log may end in term 1";
+  voters[2].report.last_term = Term{3};
+  EXPECT_FALSE(can_elect(voters));
+}
+
+TEST(Vouch, CountsAnyMajorityThatAgrees) {
+  EXPECT_TRUE(can_elect(voters_of({0, 2, 3, 4}, only(0) | only(4))));
+  EXPECT_FALSE(can_elect(voters_of({0, 4}, only(0) | only(4))));
+}
+
+}  // namespace
+}  // namespace tessera::server
