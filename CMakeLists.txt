@@ -14,12 +14,6 @@ if(PROJECT_IS_TOP_LEVEL)
 endif()
 tessera_modules_beneath(client client_modules)
 add_library(tessera::client ALIAS tessera_client)
-# The client library links into a shared object too, such as another language's extension. Nobody
-# replaces its functions as it loads, so the compiler may inline them as it does in a program.
-foreach(module client ${client_modules})
-  set_target_properties(tessera_${module} PROPERTIES POSITION_INDEPENDENT_CODE ON)
-  target_compile_options(tessera_${module} PRIVATE -fno-semantic-interposition)
-endforeach()
 include(cmake/PublicHeaders.cmake)
 if(NOT PROJECT_IS_TOP_LEVEL)
   return()

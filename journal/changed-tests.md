@@ -235,106 +235,3 @@ A sixth model, which made none of the changes, read those from 2808b394 to 84f16
 | `FarSiteMisses` searches for its miss | See [reads-from-the-disk](reads-from-the-disk.md#a-test-that-was-replaced) |
 | The simulated operator also counts a volume from before a rejoin as a lost voter | Seeds 6002752 and 6004902 with `--rollbacks --host-changes --spills` made no progress. In both, one disk was damaged, another went back to an earlier incarnation, and a third replica had rebooted. It then has two witnesses, and must wait for `vouch`. The operator already vouched after any other loss of two voters. No check has changed |
 | `Lifecycle.ALateAnswerShowsTheMomentOfItsRead` restarts before it reads | A recent payload is now answered at once. The assertions about the late answer are the same |
-| The fixtures of `Unproven` and `Stays.ChangeNeitherWireNorLogBeforeTheSwitch` have not pledged | They had a log of format 3, and the pledge of format 4 by default. Stays now begin at the pledge. Every assertion is the same |
-| `Directory.RefusesAMarkInsideTheDataDirectory` is gone | That layout is now [allowed](containers.md). `a_pods_volume_that_sold_on_a_second_node_and_returns_rolled_back_waits` rolls such a volume back, and no sale is lost |
-
-## The reading before 0.3.0
-
-A seventh model, which made none of these changes, read those under `tests/sim` and `tests/system` since c31be9aa, the upgrade test's since 620845a, and the others that are named here. It ran only what is said to have been run.
-
-| Weaker, and mended | How |
-|---|---|
-| The web clients' load, in 45020564 | A commit about lint replaced the check of seat maps with a count of the feeds' changes. A wrong map would have passed. It now checks both: the maps' cursors equal the changes, their sold seats the purchases, and none is held (run) |
-| `each_key_has_a_number_from_after_its_call`, in 99eef9a9 | Its calls came one after the other for every client, though only Node's share a draw. Python's are concurrent again (run) |
-| `it_mends_what_is_deleted`, in d8a2fce9 | Data files were deleted only while the backup was stopped, where they had been deleted under it, as the manual allows. That hid a bug: a file that went in mid-round was made again with a hole, which spoilt every later point. The test deletes under it again, and ff9f2bde mends the bug |
-
-| Still weaker | How |
-|---|---|
-| `ALeaderWhoseDiskIsALittleSlowerStays` allows one hand-over, in 37b917db | The old form fails on 2 seeds of 6 (run), and that hand-over [is wanted](full-logs.md). But the test takes the leader's own word that it was due. The limit on silence stands, and a new test has a leader that must stay |
-| A retry by 0.2.0 of a file with two sides, in 4a4808fc | The expected failure asked for the first answer. Its successor asks only that the outcome be `unknown`, which is all that the product now gives. It gains an addition, a second key and a control. This release's own retry was compared by its status alone, and is now by its revision too (run) |
-
-| As strict, or stricter | Why |
-|---|---|
-| `overload_is_shed_with_429` fills the room first, in f736871d | The first refusal could come from a shortage of processor time, so the old form was wrong. The burst must still be refused in part, fewer than 4,500 calls may be admitted in all, and the other assertions stand |
-| ASan's loaded tests run apart, in 3ce45ea | The two label filters are complements, so each test still runs once. Limits, loads and faults are the same. They lose only the chance load of the simulator and the lint |
-| Viewers get 1,142 connections, in f2d97b32 | That leaves them the 1,000 that they had, and 1,800 still do not fit. `/healthz` alone could now pass on a reserved place, but the viewers' own answers are checked. That check let a closed connection pass, and now takes only 200 or no answer yet (run) |
-| Two searches begin at a later seed, in 2754130b and 7e1f8b2a | Both wrap round, so they try the same 2,000 and 150 seeds for the same finding. Only 1 of those 150 shows the far site's miss, and by 0.1 s, so a change of timing may hide it without a fix |
-| The upgrade waits for checkpoints, in 428fc4a5 | It dropped one comparison, among replicas that all ran 0.2.0. Those of mixed groups stand, and wiped replicas must still install snapshots |
-| Today's benchmark takes over the moves, in 4004b2a5 | The old one still moves events through every fault of the mixed groups, and both check throughout |
-| The older spare starts whole, in 44618144 | A new group needs that. A replica of 0.2.0 must still join it, lead and sell, and the lost cursor is judged as before |
-| The hold that ran out is awaited by name, in 0985559a | Stricter: any failed read had ended the wait |
-| `Crowding` halves two leaders' links, in 613f2e60 | Relief now suffices at the old width, where a new test demands prompt answers and no hand-over. The test of a quick leader's share reverses its rule, and gains a limit on waits. Three marks have one new name |
-| Checkpoints use the simulated disk, in e6148ae7 | Harsher. The lanes of 676deb45 left no trace in the tests |
-| The load for Node keeps sold seats in an array, in 4e027638 | Every seat has its own place in it, and one outside it fails |
-| The following backup's messages, its count of sold seats and its archived date | They name more of the message, count the export's real form, and ask for a refusal |
-| The following backup's test repeats a move, in 8d0ca642 | Only after the refusal that a backup is under way, which is the rule. Any other failure still ends it |
-| The simulator follows the feed of orders, in 1500b36b | Only a new plot does. The draws and checks of the others are the same |
-| `MovingDemand` at twice the capacity was turned round, in 3ddf6aaf | All ten seeds must now get even. But its model reads the speed of a move from the new rule, so it shows that this speed suffices, and not that real movers reach it |
-| `a_gateway_that_is_behind_refuses_holds_before_purchases` has a request timeout of 120 s | The test was wrong: it leaves 99 peers unread while it reads the first, and the gateway rightly closed them after 10 s. Its load and assertion are the same, and no refusal depends on that limit. A peer that the gateway stalls is now noticed after 60 s |
-| Receipts name their era, the full disk is resized with other options, and `old_data` calls another parser | They follow the code or the machine |
-
-## The last changes before 0.3.0
-
-An eighth model, which made none of these changes, read them and ran none.
-
-| Weaker in part | How |
-|---|---|
-| With `--host-changes`, 8 staged rollbacks in 10 go by a second host, where 3 did | This changed the mix of faults after `StaleProofCounts` had failed. That test was wrong: it measures the simulator, and by its author's count only 4 seeds of 1,500 caught the bug, so 300 would miss it 45% of the time. Now 15 do, which leaves 5%. Its seeds and its check are the same, so it is as strict. The sweep meets that bug more often, but has under a third as many staged rollbacks on one host among its changes of host. The same 75 seeds still run with `--rollbacks` alone, unchanged, so only that mixture is thinner. Running both mixes would restore it |
-| `Pacer.GetsOutOfTheWayOfCheckpointsThatFollowAtOnce`, in c0fae475 | The sixth checkpoint must take under 5 ms, where the fifth had to. The [slower pace](checkpoint-tails.md) is meant: the first now takes 469 ms instead of 333, so the fifth takes 5.8. The test gains that each takes a third of the one before |
-| The [twentieth check](independent-check-20.md) lets `refunded` differ between clusters | The manual allows that only for a refund from before the switch, and the check for any plain event's purchase. But its match with the clients' answers still forbids a refund in any other purchase's record, and within a cluster no record may change |
-
-| As strict, or stricter | Why |
-|---|---|
-| `Stalls` lowers `thin_above_bytes_per_s`, in 6a2b4862 | With `Copies::kMajority` that only arms the new rule for the lead, and it is a sixteenth of the default, like the test's load. So the leader that must stay now has one more way to fail. Loads, seeds and limits are the same |
-| `Pacer.SpreadsACheckpointOverAThirdOfItsPeriodOrOfThreeSeconds`, in c0fae475 | Its bytes and times are tripled, as the rule's limit is, and it still allows 3 ms |
-| The twentieth check's model allows an exchange without a net gain | The manual says that a change counts the net gain. A gain past a limit must still be refused |
-| That check takes the last point that was complete before `--at` | The manual says "the last before", and a point that had only begun may hold later calls. Those are now forbidden too |
-
-After that verdict, the sweep with changes of host went from every fourth seed to every seed. So it again has as many staged rollbacks on one host.
-
-An outside tester (a model), which did not make that change (7be4dc80), finds it **stricter**. The 75 seeds that ran before still run, with the same flags and checks, and 225 are new.
-In expectation, staged rollbacks on one host are as 300 × 0.2 to the first mix's 75 × 0.7, so a seventh more, and those by a second host over ten times as many. That is arithmetic, and no count.
-The first mix's very runs are not back, but none of them was pinned for a bug. The sweep passed in 73 s, of the 600 s of processor time that CI allows.
-
-## The simulated operator
-
-Of 20,000 seeds with `--rollbacks --host-changes`, seed 18951 made no progress. Two disks were lost and the other three machines had rebooted, so they waited, as the manual says, for the operator to vouch.
-The simulated operator did not, because it took one of the new disks for a voter. That one had been admitted by an entry that was never committed, and that the next leader lacked.
-The operator now goes by the members in the best log, as the replicas do. The faults, the limits and the seeds are the same, and that seed is now pinned.
-
-An outside tester (a model), which did not make that change (8517365c), read it and traced that seed before and after. **The test was wrong, and the new one is as strict, with one reservation.**
-The traces are equal until the healing. Replica 1 was wiped, and replica 4's admission at index 5 is only in its own log and replica 0's, which lose to those of 2 and 3.
-So each rebooted replica has two witnesses and must wait, and the promise of 3 s excludes it. Once they are vouched for, they elect a leader in 333 ms, and 5,691 calls pass the check.
-The reservation is that the operator takes the best log of the good disks that are up, while replicas take it from any witness. So it might vouch needlessly while an admission is under way. That was not counted.
-
-**The seed also points to a bug in `tessera vouch`, at 9fc1e593. It was found by reading, and not run.** The simulated operator vouches for all three at once, and skips that command's checks.
-`can_vote` in `host/server/vouch.cpp` makes the old operator's mistake: it believes each replica's own list of members.
-If an operator stops, vouches for and starts each in turn, the third is refused, because the first two and replica 4 "can elect a leader". They cannot, since no candidate gets more than two votes that count.
-Started without a vouch, the third waits again. No sale is lost, but the group stays down until the operator stops another replica and repeats the command.
-
-## A first try that is overtaken
-
-`Program.ChecksEveryAnswerThroughGatewaysWhileLeadersFail` failed once under TSan. During the failover, the workload's altered repeat of a request overtook the request itself, which had been sent as a first try.
-The gateway answered `id_reused` with the outcome `unknown`, as [a collision of IDs](copies-of-a-process.md) must be reported. The benchmark expected `not_done` of every refusal.
-With `traffic.repeat_after_ms=[1,50]` and more repeats, the first run showed it. The benchmark now requires `unknown` in that one case, and `not_done` as before in all others. The test itself is unchanged.
-Another model read the change, and found that the check had been wrong, and that the new one is as strict.
-
-## A leader that sent nothing large
-
-`NarrowPaths.IntoTheReplicas` once waited in vain for the leader to find its narrow paths. It had counted on a random loss to make the leader repair a large body, but followers do nearly all repairs. No call had waited over 54 ms.
-Once its load has ended, the test now keeps a client's large datagrams from the followers, so that only the leader can supply them. Its assertions are the same.
-Another model agreed that the test was wrong, but noted that the load no longer ran while the leader's paths narrowed. So the test first waits under load, as it did. A third model found it still **slightly weaker**: if those 10 s bring no repair, the forced one gets 10 s more, and runs without load.
-
-## Premises that held by luck
-
-CI failed once on the first of these. Running the plain and both sanitized suites at once showed the next two. A model that had not written the changes judged them by reading, and proposed the last.
-
-| Test | What went wrong | Change | Verdict |
-|---|---|---|---|
-| `NarrowPaths...FoundAtOnce` | Under ASan the load begins thinly. A purchase was answered while the leader still assumed wide paths, so its entries were probably small. The log does not prove that | It waits until a follower has dropped a large packet from the leader | **Very slightly weaker:** the leader gains the time of one call of `nft` |
-| `Rollbacks.WithNoWitness...` | The load's holds keep the leader logging the time, so A and B could see C go past its image. They then rightly exposed the rollback. It failed twice in three crowded runs | A and B stop before the image is taken | As strict |
-| `a_thousand_streams_at_once` | The refusals about fill a default receive buffer, and a peer that does not take them gets resets. A probe got `REFUSED_STREAM` in 1 of 50 connections, and in none with 1 MiB | The peer has that buffer. The manual now gives the bound | **Narrower:** a peer with the default buffer is no longer tried |
-| `Transfers.TwoTrimmedPast...` | By reading: the power could fail before D had synced its foothold | It waits for that sync | The reviewer's own proposal |
-
-With the machine several times oversubscribed, tests that allow no shed call failed too, nearly always under a sanitizer. So did `TwoTrimmedPast` under TSan, whose last snapshot then takes over 30 s in pieces of 4 KiB. Their limits are unchanged, and CI gives them the machine.
-The reviewer also saw small chances that a hand-over upsets `DeadMachines.TwoOfFive`, `TwoTrimmedPast` or `TheLeaderIsKilledWhileEverySyncIsSlow`, and that a thin start upsets `ThatNarrowUnderLoad`.

@@ -32,6 +32,3 @@ its first entry. A group that has applied nothing now shows `waiting`.
 **Write-offs before the switch** still work as they did. Making them wait would deadlock a cluster with a group that never started, since the switch needs every group.
 
 **What is left.** A group that was written off under the old rules cannot learn of the new one while it is cut off. Bans, forfeits and returns stay in `compat` for such groups.
-
-We looked for a rule once more: a replica of this release sells only when it has heard from group 0, and notes that beside its log. But a written-off group that is cut off has the same files, and hears the same,
-as a healthy one while group 0 is down. So the rule would stop the healthy one in the middle of an upgrade. And machines that were given up for gone are not upgraded: they run 0.2.0, which no new rule reaches. To let only replicas that have heard from group 0 since their upgrade sell is the same rule, and fails for the same two reasons.

@@ -45,23 +45,8 @@ So a peer passes on a question that is repeated, and passes the answer back.
 - **`vouch` waits for nobody.** The replica begins a stay, and each peer records it when they meet, but none has to. So a move by `vouch` begins with `tessera vacate` on the old machine, which deletes the proof there.
   `vouch` cannot insist on that, since the old machine may be gone. A vouch that its replica has not yet used up also overrules any stay, as it overrules receipts.
 - **Two copies that run at once.** The first has asked already. It loses its proof when a peer that starts tells it of the second.
-- **A move before the switch to format 4** began no stay, since the peers might not have known the question. See [below](#proofs-from-before-the-switch).
+- **A move before the switch to format 4** began no stay, since the peers might not have known the question. A snapshot from before the switch does ask, before it acknowledges or votes for a log from after it.
 - **A witness whose disk hangs** cannot record a stay. It used to count towards acknowledging, though not towards voting.
-
-## Proofs from before the switch
-
-C moves at format 3, the group switches and sells, and C's old disk returns. It asks, nobody knows of a later stay, and the sale is lost. `FromBeforeTheSwitchWouldLoseASaleIfTheyDid` shows it.
-
-| Option | Verdict |
-|---|---|
-| Every replica begins a stay at the switch | No. Nobody could acknowledge until three others had synced, so the switch would pause the sale, and stop it if two failed just then |
-| No proof counts at format 3 | No. A restart with two others away would stop a group that 0.2.0 keeps selling |
-| A proof on a log of format 3 is void once a peer has pledged | Built first. A switch can wait long for a member that is down, and a restart meanwhile then counted as a reboot. 7 seeds with mixed releases failed, and 5 with moves lost their leader for good |
-| **A disk that has not pledged loses its proof before a peer that has switched** | Chosen. Every voter pledges before the switch, so such a disk is certainly old, and no healthy replica waits |
-
-Two things complete it. A move after the pledge begins a stay at once, without waiting for the switch. And `upgrade finish` succeeds only when every voter has switched, since two that had not could still elect with the old disk.
-Files that were made in this very run are exempt: our first version made every wiped replica ask for witnesses.
-Then 5 seeds of 1,500 stalled. A founder had pledged with an empty log, and after a restart passed for one that had switched. It now pledges only once it has an entry.
 
 ## What it costs
 

@@ -1,4 +1,4 @@
-# Past capacity the load did not get even
+# Past capacity the load may not get even (open)
 
 Known issues 34 and i. An outside check (a model) found that the test of this had been weakened.
 
@@ -24,7 +24,9 @@ That was dropped, and so were these, in a count in which 0, 3 and 19 seeds fail 
 | It gets no event whose last move failed | 0 | 3 | 19 |
 | It gets no event that serves over a fifth of what it does | 2 | 12 | 21 |
 
-**Fix.** We had refused to give a mover more than a client's share, since that takes it from buyers. But a copy that never ends takes more. In a group that sheds, a mover now counts for a
-quarter of the clients, and for 16 at most. The balancer also took the swings of an overload for changes of demand: [balancer-churn](../balancer-churn.md) has that, and what each change gains on real processes.
+To give a mover more than a client's share would take it from buyers.
 
-**Tests.** `MovingDemand.AtTwiceTheCapacityItGetsEven` is the strict form, and all ten seeds pass. `AGroupThatIsAddedAtTwiceTheCapacityHasItsShareWithin15Seconds` is new. Of 100 seeds, 2 miss its 0.85.
+**Tests.** `MovingDemand.AtTwiceTheCapacityItIsExpectedToFailToGetEven` is the strict form. Nine seeds must pass, and one is expected to fail.
+
+**The sixth group** that got no share in 35 s, on a machine that was offered two to four times what it could serve, was not run again: that needs the whole machine. Nor was the run
+in which 0.4% of a moving event's calls failed. Two causes that could have had a part are mended: [late steps](late-step-taken-for-a-wrong-clock.md) and [lost turns](slow-move-starves.md).

@@ -119,30 +119,18 @@ TEST_P(Crowding, ALeaderWhoseSyncsTrailKeepsLittleAndStays) {
   EXPECT_EQ(report(a).term, term);
 }
 
-TEST_P(Crowding, FollowersThatAreAllSlowKeepEvenShares) {
+TEST_P(Crowding, ALeaderThatIsQuickerThanItsFollowersKeepsTheMost) {
   setup.settings = {.copies = Copies::kMajority, .log_bytes = 64 * kMiB};
   start();
   for (const ReplicaId id : {b, c, d, e})
     node(id).paces().least_sync = node(id).paces().most_sync = 4ms;
-  const Instant began = world->now();
   load(kCallsPerSecond);
   wait(2s);
-  EXPECT_LE(percentile(waits_since(began), 99), 30ms);
-  for (const ReplicaId id : {b, c, d, e})
-    EXPECT_LT(report(id).counters.payloads_logged, total(&Counters::payloads_logged) / 4);
+  EXPECT_GT(report(a).counters.payloads_logged, total(&Counters::payloads_logged) / 4);
 }
 
-TEST_P(Crowding, ALeaderThatReliefIsEnoughForStays) {
+TEST_P(Crowding, ALeaderHandsOverOnce) {
   start_with_narrow_link(a);
-  const Term term = report(a).term;
-  wait(3s);
-  expect_a_prompt_second();
-  EXPECT_EQ(report(b).term, term);
-}
-
-TEST_P(Crowding, ALeaderThatTheCoresAloneCrowdHandsOverOnce) {
-  start_with_narrow_link(a);
-  world->fabric().narrow(node(a).ip(), kNarrowBytesPerSecond / 2);
   const Term term = report(a).term;
   wait(3s);
   EXPECT_TRUE(reached("leader is crowded"));
@@ -151,23 +139,9 @@ TEST_P(Crowding, ALeaderThatTheCoresAloneCrowdHandsOverOnce) {
   EXPECT_EQ(report(b).term, Term{static_cast<uint64_t>(term) + 1});
 }
 
-// Relief keeps those three level with the fourth, so their logs do not show who has room.
-TEST_P(Crowding, TheLeadGoesToTheOneFollowerWithRoom) {
-  start_with_narrow_link(a);
-  world->fabric().narrow(node(a).ip(), kNarrowBytesPerSecond / 2);
-  for (const ReplicaId id : {b, c, d})
-    world->fabric().narrow(node(id).ip(), kNarrowBytesPerSecond * 2);
-  const Term term = report(a).term;
-  until(
-      "a hand-over", [&] { return report(e).term != term; }, 5s);
-  wait(500ms);
-  EXPECT_EQ(leader_among(world->all()), e);
-}
-
 TEST_P(Crowding, AnHeirStaysFiveSecondsAndThenHandsOver) {
   start_with_narrow_link(b);
   steer_to(b);
-  world->fabric().narrow(node(b).ip(), kNarrowBytesPerSecond / 2);
   const Term term = report(b).term;
   wait(4900ms);
   EXPECT_EQ(report(b).term, term);

@@ -136,33 +136,6 @@ TEST_P(WithRoom, ARollingRestartShedsNothing) {
   EXPECT_EQ(shed(), 0);
 }
 
-TEST_P(WithRoom, ClocksThatAreSlewedApartDelayNoCall) {
-  start();
-  for (const ReplicaId id : {d, e}) node(id).kill();
-  offer(2000, kKiB);
-  wait(500ms);
-  const Instant began = world->now();
-  node(b).slew_clock(1.0 / 12);
-  wait(2s);
-  EXPECT_LT(waits_since(began).back(), 20ms);
-  EXPECT_EQ(shed(), 0);
-}
-
-TEST_P(WithRoom, SlowSyncsCostAGatewayAmongThinClientsNoCall) {
-  setup.clients = 1000;
-  start();
-  for (const ReplicaId id : world->all())
-    node(id).paces().least_sync = node(id).paces().most_sync = 200ms;
-  offer(800, kKiB);
-  wait(3s);
-  const Instant began = world->now();
-  for (Clients& clients = world->clients(); world->now() < began + 6s; wait(5ms))
-    clients.call(1, clients.make(1, RequestKind::kWrite));
-  EXPECT_LT(waits_since(began).back(), 3s);
-  EXPECT_LT(waits_since(began + 4s).back(), 1500ms);
-  EXPECT_EQ(shed(), 0);
-}
-
 TEST_P(WithRoom, PathsThatGetMuchLongerShedNothing) {
   lengthen_paths(60ms);
   hand_over_twice();
@@ -172,14 +145,14 @@ TEST_P(WithRoom, PathsThatGetMuchLongerShedNothing) {
 TEST_P(WithRoom, PathsThatGetFarLongerShedNothing) {
   lengthen_paths(200ms);
   wait(3s);
-  EXPECT_TRUE(reached("delay after a silence is no queue"));
+  EXPECT_TRUE(reached("delay is no queue"));
   world->fabric().weather().delay -= 200ms;
   EXPECT_EQ(shed(), 0);
 }
 
 TEST_P(WithRoom, PathsThatGetALittleLongerShedNothing) {
   lengthen_paths(10ms);
-  EXPECT_TRUE(reached("delay after a silence is no queue"));
+  EXPECT_TRUE(reached("level delay is no queue"));
   hand_over_twice();
   EXPECT_EQ(shed(), 0);
 }
@@ -221,7 +194,7 @@ TEST_P(WithRoom, PathsThatGetALittleLongerAndUnsteadyShedNothing) {
     wait(20ms);
     world->fabric().weather().delay -= 5ms;
   }
-  EXPECT_TRUE(reached("delay after a silence is no queue"));
+  EXPECT_TRUE(reached("level delay is no queue"));
   EXPECT_EQ(shed(), 0);
 }
 

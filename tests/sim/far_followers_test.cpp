@@ -131,10 +131,10 @@ TEST_P(FarSite, IsWaitedForByALeaderThatIsCutOffFromTheNearOnes) {
 }
 
 using FarSiteMisses = FarSite;
-INSTANTIATE_TEST_SUITE_P(Seeds, FarSiteMisses, testing::Values(90));
+INSTANTIATE_TEST_SUITE_P(Seeds, FarSiteMisses, testing::Values(47));
 
 // Expected to fail: it asserts the miss. Both fetch a snapshot, commits stall, and votes split.
-// That takes one run in 150, and any change of timing makes it another. So the test searches, from
+// That takes one run in 60, and any change of timing makes it another. So the test searches, from
 // a seed that is known to show it.
 TEST_P(FarSiteMisses, WhenTheNearOnesCannotHearTheLeader) {
   constexpr uint64_t kSeeds = 150;

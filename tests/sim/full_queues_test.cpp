@@ -221,19 +221,6 @@ TEST_P(Doors, APathThatGetsLongerIsNotTakenForAQueueForLong) {
   start_sending_to_all(1000);
   for (const ReplicaId id : {b, c, d, e}) world->fabric().delay_into(node(id).ip(), 160ms);
   expect_all_waits_under(1500ms);
-  EXPECT_FALSE(reached("replica is flooded"));
-  EXPECT_GT(share_of_b(), 95);
-  for (const ReplicaId id : {b, c, d, e}) world->fabric().delay_into(node(id).ip(), {});
-}
-
-TEST_P(Doors, APathThatGrowsAsAQueueWouldIsNotTakenForOneForLong) {
-  start_sending_to_all(1000);
-  for (Duration delay{}; delay <= 160ms; delay += 1ms) {
-    world->scheduler().after(delay, [=, this] {
-      for (const ReplicaId id : {b, c, d, e}) world->fabric().delay_into(node(id).ip(), delay);
-    });
-  }
-  expect_all_waits_under(1500ms);
   EXPECT_TRUE(reached("replica is flooded"));
   EXPECT_TRUE(reached("delay is no queue"));
   EXPECT_GT(share_of_b(), 95);

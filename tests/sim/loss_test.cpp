@@ -72,19 +72,6 @@ TEST_P(Loss, OnePercentCostsLittleAndIsRepairedByFollowers) {
   EXPECT_LT(after.bodies_resent * 1000, after.bodies - before.bodies);
 }
 
-TEST_P(Loss, OfOneDatagramOfALargeBodyNeedsNoRepair) {
-  start();
-  result_of(hold_the_seats(0));  // The answer tells the client the group's format.
-  std::map<Address, size_t> pieces;
-  world->fabric().set_filter([&](const Packet& packet, Address to) {
-    return packet.message.size() > kKiB && ++pieces[to] == 5;
-  });
-  result_of(send(api::CreateEvent{Bytes(40 * kKiB)}, 0));
-  world->fabric().set_filter({});
-  ASSERT_EQ(pieces.size(), 5);
-  EXPECT_EQ(world->clients().traffic().bodies_resent, 0);  // All five lost the same one.
-}
-
 TEST_P(Loss, FivePercentInBurstsCausesNoCollapse) {
   start();
   world->fabric().weather().loss = 0.05;

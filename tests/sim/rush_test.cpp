@@ -164,36 +164,5 @@ TEST_P(Rush, ThinClientsLeaveARelayThatAppliesNothing) {
   EXPECT_LT(waits_since(struck).back(), 3s);
 }
 
-class RushMisses : public Rush {
- protected:
-  // The scripts above show that the group recovers, which takes long to simulate.
-  void TearDown() override {}
-};
-INSTANTIATE_TEST_SUITE_P(Seeds, RushMisses, script_seeds(1));
-
-// A known issue. Such a client hears nothing until it probes, and thousands share the probes.
-TEST_P(RushMisses, AThinClientWhoseDatagramIsLostIsExpectedToFailToHearSoon) {
-  start_in_a_lull(4000);
-  offer(5 * kCapacity);
-  const auto make_calls = [&](size_t first_client) {
-    Clients& clients = world->clients();
-    std::vector<const Attempt*> calls;
-    for (size_t client = first_client; client < first_client + 100; ++client)
-      calls.push_back(&clients.call(client, clients.make(client, RequestKind::kWrite)));
-    return calls;
-  };
-  for (size_t client = 0; client < 100; ++client) {
-    for (const ReplicaId id : world->all()) world->fabric().cut(Clients::ip(client), node(id).ip());
-  }
-  const std::vector<const Attempt*> lost = make_calls(0);
-  const std::vector<const Attempt*> others = make_calls(100);
-  wait(1ms);
-  world->fabric().mend_all();
-  wait(99ms);
-  const auto is_open = [](const Attempt* call) { return call->ended == kNever; };
-  EXPECT_LT(std::ranges::count_if(others, is_open), 50);
-  EXPECT_GT(std::ranges::count_if(lost, is_open), 50);
-}
-
 }  // namespace
 }  // namespace tessera::sim

@@ -1,4 +1,4 @@
-// The disks of all five replicas are slow: each sync takes long, or they take too few bytes.
+// Every sync of the log and of the mark is slow, on all five replicas.
 #include "sim/scenario.h"
 
 namespace tessera::sim {
@@ -195,86 +195,6 @@ TEST_P(CrawlingDisks, ALeaderStaysWhenEveryLivingQuorumNeedsASlowDisk) {
   wait(10s);
   ASSERT_GT(percentile(waits_since(slowed), 50), kMostSync);
   expect_no_hand_over();
-}
-
-// The log alone would keep each disk busy, and checkpoints have to write it all again.
-class OverloadedDisks : public Scenario {
- protected:
-  static constexpr uint64_t kBytesPerS = 6 * kMiB;
-
-  void start_overloaded() {
-    setup.settings.copies = Copies::kAll;
-    start();
-    term = report(a).term;
-    for (const ReplicaId id : world->all()) node(id).paces().disk_bytes_per_s = kBytesPerS;
-    world->clients().set_load({.calls_per_s = 2000,
-                               .least_payload_bytes = 4 * kKiB,
-                               .most_payload_bytes = 4 * kKiB,
-                               .patience = 10s,
-                               .gives_up = true,
-                               .most_open = 100'000});
-  }
-
-  // Returns how many calls are answered in that time.
-  size_t expect_no_silence_for(Duration time) {
-    std::vector<Instant> answers{world->now()};
-    wait(time);
-    for (const Attempt& call : world->clients().history()) {
-      if (call.answered() && call.ended > answers.front()) answers.push_back(call.ended);
-    }
-    answers.push_back(world->now());
-    std::ranges::sort(answers);
-    Duration silence{};
-    for (size_t i = 1; i < answers.size(); ++i)
-      silence = std::max(silence, answers[i] - answers[i - 1]);
-    EXPECT_LE(silence / 1ms, 500);
-    return answers.size() - 2;
-  }
-
-  void TearDown() override {
-    for (const ReplicaId id : world->all()) node(id).paces().disk_bytes_per_s = 0;
-    Scenario::TearDown();
-  }
-
-  Term term{};
-};
-INSTANTIATE_TEST_SUITE_P(Seeds, OverloadedDisks, kScriptSeeds);
-
-TEST_P(OverloadedDisks, CauseNoElectionAndNoSilence) {
-  start_overloaded();
-  // As many as a disk takes if each payload is written twice.
-  EXPECT_GE(expect_no_silence_for(15s), 15 * kBytesPerS / (2 * 4 * kKiB));
-  EXPECT_EQ(report(a).term, term);
-}
-
-TEST_P(OverloadedDisks, ALeaderWithASlowerDiskLeavesOnlyIfItsLogTrails) {
-  start_overloaded();
-  node(a).paces().disk_bytes_per_s = kBytesPerS * 3 / 4;
-  expect_no_silence_for(15s);
-  EXPECT_EQ(report(a).term, reached("leader's disk is stuck") ? next(term) : term);
-}
-
-TEST_P(OverloadedDisks, ALeaderWhoseCheckpointsTakeASecondLongerStays) {
-  start_overloaded();
-  node(a).paces().state = {1s, 1s};
-  expect_no_silence_for(15s);
-  EXPECT_EQ(report(a).term, term);
-}
-
-TEST_P(OverloadedDisks, FollowersSetThePaceOfALeaderWithAQuickDisk) {
-  start_overloaded();
-  node(a).paces().disk_bytes_per_s = 0;
-  expect_no_silence_for(15s);
-  EXPECT_EQ(report(a).term, term);
-}
-
-TEST_P(OverloadedDisks, ALeaderWhoseCheckpointHangsStillHandsOver) {
-  start_overloaded();
-  wait(5s);
-  node(a).paces().state.hung = true;
-  until(
-      "a hand-over", [&] { return !node(a).leads(); }, 12s);
-  EXPECT_TRUE(reached("leader's log is full"));
 }
 
 }  // namespace

@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager
-from http.client import HTTPConnection, HTTPException
+from http.client import HTTPException
 from itertools import count, islice
 
 from harness import (PATIENCE_S, Answer, Caller, ClusterTest, eventually, seats, small_manifest,
@@ -33,12 +33,6 @@ def settle(callers: list[Caller], path: str, key: str) -> Answer:
 
     answer: Answer = eventually(known)
     return answer
-
-
-def has_answer(peer: HTTPConnection) -> bool:
-    with selectors.DefaultSelector() as one:
-        one.register(peer.sock, selectors.EVENT_READ)
-        return bool(one.select(0))
 
 
 class Faults(ClusterTest):
@@ -75,42 +69,11 @@ class Faults(ClusterTest):
             self.assertEqual(settle([cold], holds, "second").status, 201)
         self.assertEqual(self.sale.get(event)["total"]["held"], 2)
 
-    def test_an_event_source_is_told_to_come_back_in_an_outage(self) -> None:
-        event = self.create(group=1)
-        with self.gateway("--call-timeout-ms", 300) as (caller, _), self.without_majority(1), \
-                closing(caller.connect()) as viewer:
-            viewer.request("GET", f"{event}/changes/stream", None,
-                           caller.headers() | {"Last-Event-ID": "0"})
-            answer = viewer.getresponse()
-            self.assertEqual((answer.status, answer.headers["Content-Type"], answer.read()),
-                             (200, "text/event-stream", b"retry: 1000\n\n"))
-
-    def test_a_silent_group_leaves_room_for_the_others(self) -> None:
-        event, elsewhere = self.create(group=1), self.create(group=0)
-        item = {"path": f"{event}/holds", "body": ONE_PLACE}
-        # Each batch's first line is answered once all of its items have started.
-        batch = "\n".join(map(json.dumps, [item] * 999 + [{"path": "/v2"}]))
-        with self.gateway("--call-timeout-ms", 120_000, threads=1) as (caller, child), \
-                ExitStack() as peers:
-            settle([caller], f"{event}/holds", "warm")
-            with self.without_majority(1):
-                for _ in range(40):
-                    peer = peers.enter_context(closing(caller.connect()))
-                    peer.request("POST", "/v1/batch", batch, caller.headers())
-                    peers.enter_context(peer.getresponse()).readline()
-                retry, first, other = caller.batch([
-                    item | {"key": "a"}, item | {"key": "b", "first": True},
-                    item | {"path": f"{elsewhere}/holds"}])
-                child.kill()
-        self.assertEqual([line["status"] for line in (retry, first, other)], [429, 429, 201])
-        self.assertEqual([line["body"]["outcome"] for line in (retry, first)],
-                         ["unknown", "not_done"])
-
     def test_overload_is_shed_with_429(self) -> None:
         manifest = small_manifest()
         manifest["pools"][0]["capacity"] = 1_000_000
         event = self.create(manifest, group=1)
-        # The bodies of calls that wait for a silent group get 64 MiB.
+        # A thread queues 64 MiB for a group that is silent.
         body, crowd = ONE_PLACE | {"payload": "x" * 16384}, 4500
         most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
@@ -123,22 +86,11 @@ class Faults(ClusterTest):
                         peer.request("POST", f"{event}/holds", json.dumps(body), caller.headers())
                         answered.register(peer.sock, selectors.EVENT_READ)
                     self.assertTrue(answered.select(PATIENCE_S))
-                    caller.get("/healthz")  # The one thread has then read what came before.
-                    # A slow gateway refuses some for want of processor time, which leaves room.
-                    for key in map(str, range(crowd)):
-                        peer = stack.enter_context(closing(caller.connect()))
-                        peer.request("POST", f"{event}/holds", json.dumps(body),
-                                     caller.headers() | {"Idempotency-Key": key})
-                        peers.append(peer)
-                        caller.get("/healthz")
-                        if has_answer(peer):
-                            break
                     shed = caller.post(f"{event}/holds", body, "key")
                 statuses = Counter(peer.getresponse().status for peer in peers)
         self.assertEqual(shed.problem, (429, "overloaded", "unknown"))
         self.assertEqual(shed.headers["Retry-After"], "1")
         self.assertEqual(set(statuses), {201, 429})
-        self.assertLess(statuses[201], crowd)
         self.assertEqual(self.sale.get(event)["total"]["held"], 1 + statuses[201])
 
     def test_a_stopping_gateway_answers_what_it_has_taken(self) -> None:

@@ -193,34 +193,6 @@ class Basket(PageTest):
         self.assertEqual(self.spot("mine"), before)
         self.pick("Circle A 60")
 
-    def test_a_phone_shows_the_count_and_messages_and_zooms_by_a_pinch(self) -> None:
-        def touch(kind: str, *points: tuple[int, int]) -> None:
-            self.browser.execute_cdp_cmd("Input.dispatchTouchEvent", {"type": kind, "touchPoints": [
-                {"x": x, "y": y, "id": finger} for finger, (x, y) in enumerate(points)]})
-
-        self.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", {
-            "width": 390, "height": 700, "deviceScaleFactor": 1, "mobile": True})
-        hold = self.web_hold(1, 2, 3, 4)
-        self.take_over()
-        self.see("#sum", "4 places")
-        self.browser.execute_script("scrollTo(0, 0)")
-        x, y = eventually(lambda: self.spot("mine"))
-        touch("touchStart", (x + 40, y), (x + 100, y))
-        touch("touchMove", (x + 40, y), (x + 130, y))
-        touch("touchEnd")
-        eventually(lambda: self.spot("mine")[0] < x - 10)
-        self.sale.post(f"{hold}/release")
-        self.see_warning("released")
-        self.assertTrue(self.browser.execute_script(
-            "const {top, bottom} = document.getElementById('message').getBoundingClientRect();"
-            "return top >= 0 && bottom <= innerHeight"))
-
-    def test_a_link_signs_in_on_an_open_form(self) -> None:
-        self.press("#sign-out")
-        eventually(lambda: self.browser.execute_script(
-            "return document.getElementById('sign-in')?.hidden === false"))
-        self.open(self.clerk, self.event)
-
     def test_the_basket_follows_its_hold(self) -> None:
         hold = self.web_hold(1, 2, 3, 4)
         self.take_over()

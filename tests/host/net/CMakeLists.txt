@@ -1,1 +1,1 @@
-tessera_test(net USES net LIBS OpenSSL::Crypto)
+tessera_test(net USES net)

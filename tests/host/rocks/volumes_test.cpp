@@ -226,36 +226,6 @@ TEST_F(VolumesTest, ALaterRoundOfASnapshotNeedsOnlyWhatWasAppended) {
   EXPECT_EQ(contents_of(*target->view(), table_of(1)).size(), 400);
 }
 
-TEST_F(VolumesTest, WhatWasAppendedIsCheckedWithoutTheRest) {
-  put_range(*store_, 1, 0, 200);
-  checkpoint();
-  const SnapshotFile first = backend_->export_newest()->snapshot().files.front();
-  put_range(*store_, 1, 200, 400);
-  checkpoint();
-  const fs::path volume = files(kVolumeSuffix).at(0);
-  const auto read_gain = [&] {
-    return backend_->export_newest()->read(first.name, first.size, size_of(volume) - first.size);
-  };
-  write_at(volume, 0, Bytes(1));
-  EXPECT_FALSE(read_gain().empty());
-  write_at(volume, first.size, Bytes(1));
-  EXPECT_THROW(read_gain(), Damaged);
-}
-
-TEST_F(VolumesTest, AWipedOneIsExportedUnderANewName) {
-  put_range(*store_, 1, 0, 200);
-  checkpoint();
-  const auto name = [&] { return backend_->export_newest()->snapshot().files.front().name; };
-  const std::string before = name();
-  store_->shred(table_of(1).add(7));
-  checkpoint();
-  store_ = nullptr;
-  EXPECT_TRUE(backend_->purge());
-  EXPECT_TRUE(name() != before && name().ends_with(kVolumeSuffix));
-  const auto target = open_rocks_backend(temp_ / "target");
-  EXPECT_TRUE(target->install(stage_copy(*backend_, *target)));
-}
-
 TEST_F(VolumesTest, WhatAnUnfinishedCheckpointAppendedIsCutOff) {
   put_range(*store_, 1, 0, 200);
   checkpoint();

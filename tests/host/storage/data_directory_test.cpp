@@ -72,6 +72,12 @@ TEST_F(Directory, RefusesANewerFormat) {
   expect_refusal(options(), "in format " + std::to_string(kFormatVersion + 1));
 }
 
+TEST_F(Directory, RefusesAMarkInsideTheDataDirectory) {
+  DirectoryOptions wanted = options();
+  wanted.marks_folder = "/other/../data/marks/";
+  expect_refusal(wanted, "must lie outside");
+}
+
 TEST_F(Directory, AFlippedVersionIsDamageAndNotANewerFormat) {
   disk.flip_bit("/data/identity", offsetof(Envelope, version) * 8 + 1);
   expect_rejoin("identity file is damaged");

@@ -1,9 +1,5 @@
-#include <numeric>
-#include <set>
-
 #include "replication/protocol/bench_top.h"
 #include "tessera/replication/bodies/parity.h"
-#include "tessera/replication/wire/pieces.h"
 
 namespace tessera {
 namespace {
@@ -77,69 +73,6 @@ TEST_F(Parity, AWrongOneGivesNoCore) {
   arrive(1, made.size());
   EXPECT_FALSE(named[0]->content.has_core());
   EXPECT_EQ(context.counters.malformed, 1);
-}
-
-class PieceParity : public BenchTop {
- protected:
-  // Sends a new body, less this replica's datagrams with the `lost` numbers.
-  const bodies::Content& multicast(ReplicaSet keepers, size_t room, std::set<size_t> lost,
-                                   uint8_t format = kLogFormat) {
-    std::string payload(2000, 0);
-    std::iota(payload.begin(), payload.end(), ++sequence_);
-    const MadeBody body = make_body(sequence_, payload, keepers);
-    const wire::BodyRef& ref = body.ref;
-    datagrams = 0;
-    wire::for_each_piece_of(
-        {sequence_, ref.key.digest, ref.shape.core_size, ref.shape.extra_size, 0, keepers},
-        body.bytes, 0b11111, room, format,
-        [&](ReplicaSet to, const wire::BodyPiece& piece, ByteView bytes) {
-          if (!contains(to, context.id) || lost.contains(datagrams++)) return;
-          Bytes sent = copy_of(bytes);
-          if (bodies::is_parity(piece, bytes)) sent[0] ^= damage;
-          intake.on_piece(ref.key.id.run, ref.origin, piece, sent);
-        });
-    intake.use_parity();
-    return pool.find(ref.key)->content;
-  }
-
-  size_t datagrams = 0;
-  uint8_t damage = 0;
-
- private:
-  uint64_t sequence_ = 0;
-};
-
-TEST_F(PieceParity, MakesUpForAnyOneDatagram) {
-  for (size_t room = 20; room <= 120; ++room) {
-    for (const ReplicaSet keepers : {0b00111, 0b11100}) {
-      for (size_t lost = 0; lost == 0 || lost < datagrams; ++lost) {
-        const bodies::Content& content = multicast(keepers, room, {lost});
-        ASSERT_TRUE(content.has_core()) << room << " " << lost;
-        ASSERT_EQ(content.has_extra(), contains(keepers, context.id)) << room << " " << lost;
-      }
-    }
-  }
-  EXPECT_EQ(context.counters.malformed, 0);
-}
-
-TEST_F(PieceParity, LeavesTwoLossesToRepair) {
-  hear_everyone();
-  EXPECT_FALSE(multicast(0b00111, 100, {3, 4}).has_extra());
-  EXPECT_FALSE(multicast(0b00111, 100, {3, 9}).has_extra());
-  repair.poll(true);
-  EXPECT_EQ(context.counters.repairs_asked, 2);
-  EXPECT_EQ(context.counters.malformed, 0);
-}
-
-TEST_F(PieceParity, AWrongOneGivesNoWrongBytes) {
-  damage = 1;
-  EXPECT_FALSE(multicast(0b00111, 100, {0}).has_core());
-  EXPECT_FALSE(multicast(0b00111, 100, {5}).has_extra());
-}
-
-TEST_F(PieceParity, IsNotSentBeforeTheSwitch) {
-  const size_t bytes = multicast(0b00111, 100, {}, kPreviousFormat).memory_bytes();
-  EXPECT_EQ(datagrams, (bytes + 99) / 100);
 }
 
 TEST_F(Pool, DropsBytesThatDoNotMatchTheirDigest) {

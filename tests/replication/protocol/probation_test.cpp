@@ -6,9 +6,6 @@ namespace {
 
 class Unproven : public BenchTop {
  protected:
-  // Stays have tests of their own.
-  Unproven() { context.pledged = kPreviousFormat; }
-
   // The witness's log is of term 1.
   void testify(ReplicaId id, uint64_t term, uint64_t last, ReplicaSet backed = 0,
                ReplicaId voted_for = kNoReplica) {
@@ -140,29 +137,6 @@ TEST_F(Unproven, VotesByTheLogsOfThreeThatHaveLeftTheOldTerm) {
   testify(4, 3, 4);  // Any three will do.
   EXPECT_FALSE(votes_for(1, 4, 3));
   EXPECT_TRUE(votes_for(1, 5, 4));
-}
-
-// `tessera vouch` counts the vote of a replica that awaits nobody. It is run for replica 4, which
-// is stopped.
-TEST_F(Unproven, AwaitsAStoppedPeerUntilItCanVoteWithoutIt) {
-  const auto awaited_later = [this](uint64_t last_of_3) {
-    context.now += 24h;
-    for (const ReplicaId id : {1, 2}) hear(id, {.last = Index{1}, .last_term = Term{1}});
-    hear(3, {.last = Index{last_of_3}, .last_term = Term{1}});
-    settle();
-    return node.awaited();
-  };
-  for (const ReplicaId id : {1, 2}) testify(id, 1, 1);
-  EXPECT_EQ(awaited_later(2), only(3) | only(4)) << "it has two witnesses";
-  testify(3, 1, 2);
-  EXPECT_EQ(awaited_later(2), only(4)) << "they have not left the old term";
-  for (const ReplicaId id : {1, 2, 3}) testify(id, 2, id == 3 ? 2 : 1);
-  EXPECT_EQ(awaited_later(1), only(4)) << "none has a log that it may vote for";
-  EXPECT_FALSE(votes_for(1, 3, 1));
-
-  EXPECT_EQ(awaited_later(2), 0);
-  EXPECT_TRUE(votes_for(3, 4, 2));
-  EXPECT_TRUE(node.on_probation());
 }
 
 // Replica 3 was wiped, had a leader's entry that emptied its place, and got its old disk back.

@@ -69,7 +69,7 @@ TEST_F(Stays, ANewIncarnationHearsThree) {
 }
 
 TEST_F(Stays, ChangeNeitherWireNorLogBeforeTheSwitch) {
-  context.format = context.pledged = kPreviousFormat;
+  context.format = kPreviousFormat;
   consensus::Stays stays(parts, Proof::kNone);
   stays.poll();
   EXPECT_TRUE(stays.settled());

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <random>
-
 #include "tessera/replication/wire/grant.h"
 
 namespace tessera::wire {
@@ -39,33 +37,6 @@ TEST(Body, CompressesAnExtraThatShrinks) {
   EXPECT_LT(body.bytes.size(), 200);
   const CoreReader reader(ByteView(body.bytes).first(body.core_size), false);
   EXPECT_EQ(unpack_extra(reader.header(), ByteView(body.bytes).subspan(body.core_size)), payload);
-}
-
-TEST(Body, IsTheSameWhetherBuiltAtOnceOrRequestByRequest) {
-  std::mt19937 random(1);
-  Bytes noise(2 * kMaxPayloadBytes);
-  std::ranges::generate(noise, std::ref(random));
-  const Bytes plain(noise.size(), 'a');
-  // Every length around SHA-256's blocks, and more requests than the hash keeps jobs for.
-  for (size_t size = 0; size < kMaxPayloadBytes - 70; size += size < 300 ? 1 : 1231) {
-    std::vector<Asked> requests(size % 50 == 1 ? kMaxRequestsPerBody : 1 + random() % 70);
-    BodyBuilder singly(kClient);
-    for (Asked& request : requests) {
-      const size_t bytes = random() % 8 == 0 ? random() % 70 : size + random() % 3;
-      request = {
-          static_cast<RequestKind>(random() % 3),
-          7,
-          {kClient, random()},
-          bytes_of("hold"),
-          ByteView(size % 5 == 0 ? plain : noise).subspan(random() % kMaxPayloadBytes, bytes),
-          random() % 2 == 0};
-      const auto& [kind, scope, id, command, payload, new_id] = request;
-      singly.add(kind, scope, id, command, payload, new_id);
-    }
-    const BuiltBody expected = singly.finish(size);
-    const BuiltBody body = BodyBuilder(kClient).build(requests, size);
-    ASSERT_TRUE(body.bytes == expected.bytes && body.digest == expected.digest) << size;
-  }
 }
 
 // XXH3 multiplies the second word of a short input by the first, less its secret.

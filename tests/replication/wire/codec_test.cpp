@@ -56,8 +56,6 @@ TEST(Codec, TheFullestStatusFitsTheSmallestDatagram) {
   status.probes_against.fill(UINT32_MAX);
   status.last_era = UINT64_MAX;
   status.spilled = 2'000'000;
-  status.ration = UINT32_MAX;
-  status.checkpoint_ms = UINT16_MAX;
   status.logged.assign(wire::Status::kMaxLogged, {kFar, kLate, UINT64_MAX});
   status.wanted.assign(wire::Status::kMaxWanted, {kFar, kLate, UINT64_MAX});
   status.offers.assign(wire::Status::kMaxOffers, {{{}, UINT64_MAX}, {}});
@@ -68,7 +66,7 @@ TEST(Codec, TheFullestStatusFitsTheSmallestDatagram) {
   status.echoes_us.fill(number(kFar));
   status.state.emplace();
   status.reckoned = number(kFar);
-  status.usual_wait_us = UINT32_MAX;
+  status.strain_us = UINT32_MAX;
   status.unused = {number(kFar), number(kFar), number(kFar)};
   status.intake_wait_us = status.work_wait_us = status.relayed_clients = UINT32_MAX;
   status.grant = {kLate, number(kFar), true, true, kLargestGrant};

@@ -8,8 +8,6 @@ namespace {
 
 // Digesting a whole state is the dearest check, so only these indexes get it.
 constexpr uint64_t kStateCheckEvery = 64;
-// A checkpoint writes one piece at a time and the log all that it has, so a busy log starves it.
-constexpr uint64_t kCheckpointPieceBytes = 8 * kKiB;
 
 class CopyingSink final : public AnswerSink {
  public:
@@ -36,14 +34,12 @@ Index checkpoint_index(const std::optional<Bytes>& meta) {
   return meta ? decode_meta(*meta).value().index : Index{};
 }
 
-FakeMachine::FakeMachine(Scheduler& scheduler, Process& process, const Paces& paces,
-                         DiskQueue& disk, Oracle& oracle, Life life,
-                         std::shared_ptr<state::Backend> backend,
+FakeMachine::FakeMachine(Scheduler& scheduler, Process& process, const Paces& paces, Oracle& oracle,
+                         Life life, std::shared_ptr<state::Backend> backend,
                          std::unique_ptr<StateMachine> state, Duration snapshot_time)
     : scheduler_(scheduler),
       process_(process),
       paces_(paces),
-      disk_(disk),
       oracle_(oracle),
       life_(life),
       backend_(std::move(backend)),
@@ -74,14 +70,6 @@ void FakeMachine::submit(std::unique_ptr<Job> job) {
   });
 }
 
-void FakeMachine::write_checkpoint(uint64_t bytes, Action written) {
-  if (bytes == 0) return checkpoints_.push(std::move(written));
-  const uint64_t piece = std::min(bytes, kCheckpointPieceBytes);
-  process_.after(disk_.write(scheduler_.now(), piece), [=, this, written = std::move(written)] {
-    write_checkpoint(bytes - piece, written);
-  });
-}
-
 void FakeMachine::checkpoint(Bytes meta, std::function<void()> durable) {
   require(!checkpointing_ && !installing_, "port: a checkpoint overlaps other work");
   checkpointing_ = true;
@@ -89,7 +77,7 @@ void FakeMachine::checkpoint(Bytes meta, std::function<void()> durable) {
     const Index index = checkpoint_index(meta);
     require(index == applied_, "port: a checkpoint of {} is labelled {}", number(applied_),
             number(index));
-    write_checkpoint(disk_.take_unsaved(), [this, index, durable, job = state_->freeze(meta)] {
+    checkpoints_.push([this, index, durable, job = state_->freeze(meta)] {
       job();
       scheduler_.trace(2, "r{} checkpoint at {}", life_.id, number(index));
       oracle_.checkpointed(life_, index);

@@ -2,7 +2,6 @@
 
 #include <list>
 
-#include "sim/harness/disk_queue.h"
 #include "sim/harness/lane.h"
 #include "sim/harness/oracle.h"
 #include "tessera/replication/ports/machine.h"
@@ -17,17 +16,16 @@ struct Paces {
   // On top of `log`, for each sync of the log or the mark. All values between are equally likely.
   Duration least_sync{};
   Duration most_sync{};
-  Pace state{100us, 5ms};         // Checkpoints, snapshot files and late answers.
-  uint64_t disk_bytes_per_s = 0;  // See DiskQueue.
+  Pace state{100us, 5ms};  // Checkpoints, snapshot files and late answers.
 };
 
 // A host's threads and snapshot files. It shows the oracle all that is applied, and holds the
 // replica to its side of ports/machine.h.
 class FakeMachine final : public Machine, public Snapshots, private Service {
  public:
-  FakeMachine(Scheduler& scheduler, Process& process, const Paces& paces, DiskQueue& disk,
-              Oracle& oracle, Life life, std::shared_ptr<state::Backend> backend,
-              std::unique_ptr<StateMachine> state, Duration snapshot_time);
+  FakeMachine(Scheduler& scheduler, Process& process, const Paces& paces, Oracle& oracle, Life life,
+              std::shared_ptr<state::Backend> backend, std::unique_ptr<StateMachine> state,
+              Duration snapshot_time);
 
   void submit(std::unique_ptr<Job> job) override;
   void checkpoint(Bytes meta, std::function<void()> durable) override;
@@ -56,7 +54,6 @@ class FakeMachine final : public Machine, public Snapshots, private Service {
   [[nodiscard]] bool checkpointing() const { return checkpointing_; }
 
  private:
-  void write_checkpoint(uint64_t bytes, Action written);
   void begin_entry(const EntryStart& entry) override;
   bool awaits_time() override { return state_->awaits_time(); }
   void expect(std::span<const Request> requests) override { state_->expect(requests); }
@@ -67,7 +64,6 @@ class FakeMachine final : public Machine, public Snapshots, private Service {
   Scheduler& scheduler_;
   Process& process_;
   const Paces& paces_;
-  DiskQueue& disk_;
   Oracle& oracle_;
   Life life_;
   std::shared_ptr<state::Backend> backend_;

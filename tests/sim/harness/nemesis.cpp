@@ -72,26 +72,18 @@ void Nemesis::watch_for_too_few_voters() {
     size_t voters = world_.all().size();
     bool waits = false;
     Membership newest;
-    std::pair<Term, Index> best_log;
     for (const ReplicaId id : good_disks()) {
       if (!world_.node(id).up()) continue;
-      const replica::Report report = world_.node(id).report();
-      const Life life{id, world_.node(id).incarnation()};
-      const std::pair log{world_.oracle().term_at(life, report.last), report.last};
-      if (log < best_log) continue;
-      best_log = log;
-      newest = report.membership;
+      const Membership known = world_.node(id).report().membership;
+      if (known.since >= newest.since) newest = known;
     }
     for (const ReplicaId id : world_.all()) {
       if (!world_.node(id).up()) continue;
       const replica::Report report = world_.node(id).report();
       // A volume from before its replica rejoined still takes itself for the voter.
-      const bool superseded = world_.node(id).lost() && newest.since > report.membership.since;
-      // So does one that was admitted by an entry which a later leader never had.
-      const bool unconfirmed = newest.since < report.membership.since;
-      const bool mistaken =
-          (superseded || unconfirmed) && !newest.votes(id, world_.node(id).incarnation());
-      if (report.role == Role::kLearner || mistaken) --voters;
+      const bool superseded = world_.node(id).lost() && newest.since > report.membership.since &&
+                              !newest.votes(id, world_.node(id).incarnation());
+      if (report.role == Role::kLearner || superseded) --voters;
       waits = waits || report.awaited != 0;
     }
     if (!waits || voters > majority_of(world_.all().size())) return;
@@ -386,7 +378,7 @@ void Nemesis::roll_back(ReplicaId id) {
   random_.shuffle(others);
   const std::span away(others.data(), others.size() / 2);
   const std::span holders(others.begin() + std::ssize(away), others.end());
-  const bool on_a_second_host = host_changes_ && random_.chance(0.8);
+  const bool on_a_second_host = host_changes_ && random_.chance(0.3);
   if (on_a_second_host) run_on_a_second_host(id, away);
   for (const ReplicaId other : away) {
     (this->*random_.one_of({&Nemesis::crash, &Nemesis::pause, &Nemesis::split}))(other);

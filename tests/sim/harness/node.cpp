@@ -44,12 +44,11 @@ class Node::Server final : private Observer {
         socket_(around_.fabric, node.address(), run_,
                 [this](const PacketPtr& packet) { receive(packet); }),
         file_(node.addresses_),
-        log(std::move(found.log), around_.scheduler, process, node.paces_, disk_queue,
-            around_.oracle, life_,
+        log(std::move(found.log), around_.scheduler, process, node.paces_, around_.oracle, life_,
             {[this](WriteId write) { process.post([this, write] { replica.on_synced(write); }); },
              [this](std::string_view error) { exit(error, false); }}),
-        machine(around_.scheduler, process, node.paces_, disk_queue, around_.oracle, life_,
-                node.state_, std::move(found.state), around_.snapshot_time),
+        machine(around_.scheduler, process, node.paces_, around_.oracle, life_, node.state_,
+                std::move(found.state), around_.snapshot_time),
         spill(around_.scheduler, process, node.paces_.state, node.spill_room_),
         replica({node.id_, node.incarnation_, run_, directory_->pledged()}, around_.settings,
                 {socket_, file_, log, machine, machine, *this, {}, &spill},
@@ -65,14 +64,9 @@ class Node::Server final : private Observer {
   [[nodiscard]] bool exiting() const { return exiting_ != nullptr; }
 
  private:
-  [[nodiscard]] Duration slewed() const {
-    const auto [since, gain] = node_.slew_;
-    return std::chrono::duration_cast<Duration>((around_.scheduler.now() - since) * gain);
-  }
-
   void begin_turn() {
     const Instant now = around_.scheduler.now();
-    replica.set_time(now + slewed(), true_time(now + node_.clock_error_ + node_.clock_steps_));
+    replica.set_time(now, true_time(now + node_.clock_error_ + node_.clock_steps_));
     for (size_t taken = 0; taken < kDatagramsPerTurn && !bodies_.empty(); ++taken) {
       take(*bodies_.front().first, bodies_.front().second);
       bodies_.pop_front();
@@ -83,8 +77,7 @@ class Node::Server final : private Observer {
     const Instant next = replica.poll();
     check_format();
     log.flush();
-    if (!bodies_.empty()) return around_.scheduler.now();
-    return next == kNever ? next : next - slewed();
+    return bodies_.empty() ? next : around_.scheduler.now();
   }
 
   void check_format() {
@@ -184,7 +177,6 @@ class Node::Server final : private Observer {
   ClusterFile file_;
 
  public:
-  DiskQueue disk_queue{node_.paces_.disk_bytes_per_s};
   WatchedLog log;
   FakeMachine machine;
   FakeSpillFile spill;

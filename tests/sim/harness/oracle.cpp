@@ -47,14 +47,6 @@ void Oracle::skipped(Life life, const CheckpointMeta& point) {
   skipped_to_[life] = std::max(skipped_to_[life], point.index);
 }
 
-Term Oracle::term_at(Life life, Index index) const {
-  const auto slot = slots_.find(index);
-  if (slot == slots_.end()) return {};
-  const std::map<Life, Term>& logged = slot->second.newest_logged;
-  // What it has not logged came in a snapshot.
-  return logged.contains(life) ? logged.at(life) : slot->second.committed.value_or(Term{});
-}
-
 Index Oracle::checkpointed_to(Life life) const {
   const auto found = checkpoints_.find(life);
   return found == checkpoints_.end() || found->second.empty() ? Index{}

@@ -64,7 +64,6 @@ class Oracle {
   void expect_clocks_off(Duration error) { clock_error_ms_ = milliseconds(error); }
 
   [[nodiscard]] Index applied() const { return applied_; }
-  [[nodiscard]] Term term_at(Life life, Index index) const;
 
  private:
   struct Copy {

@@ -5,12 +5,11 @@
 namespace tessera::sim {
 
 WatchedLog::WatchedLog(std::shared_ptr<storage::LogParts> parts, Scheduler& scheduler,
-                       Process& process, const Paces& paces, DiskQueue& disk, Oracle& oracle,
-                       Life life, Callbacks callbacks)
+                       Process& process, const Paces& paces, Oracle& oracle, Life life,
+                       Callbacks callbacks)
     : log_(std::move(parts)),
       scheduler_(scheduler),
       paces_(paces),
-      disk_(disk),
       oracle_(oracle),
       life_(life),
       callbacks_(std::move(callbacks)),
@@ -25,7 +24,6 @@ WriteId WatchedLog::append(RecordKind kind, Index index, std::span<const ByteVie
   scheduler_.trace(2, "r{} write {}: kind {} at {}, term {}, {} bytes", life_.id, write,
                    static_cast<int>(kind), number(index),
                    static_cast<uint64_t>(unsynced_.back().second.term), record.size());
-  unwritten_bytes_ += record.size();
   dirty_ = true;
   return write;
 }
@@ -42,7 +40,6 @@ void WatchedLog::flush() {
     dirty_ = false;
     log_.write();
     if (log_.mark_is_due() && marker_.idle()) on_lane(marker_, [this] { mark(); });
-    writer_.stall(disk_.log(scheduler_.now(), std::exchange(unwritten_bytes_, 0)));
     writer_.stall(draw_sync_delay());
   });
   on_lane(writer_, [this] {

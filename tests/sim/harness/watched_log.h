@@ -14,7 +14,7 @@ class WatchedLog final : public Log {
   };
 
   WatchedLog(std::shared_ptr<storage::LogParts> parts, Scheduler& scheduler, Process& process,
-             const Paces& paces, DiskQueue& disk, Oracle& oracle, Life life, Callbacks callbacks);
+             const Paces& paces, Oracle& oracle, Life life, Callbacks callbacks);
 
   WriteId append(RecordKind kind, Index index, std::span<const ByteView> parts) override;
   void trim(Index through) override;
@@ -37,14 +37,12 @@ class WatchedLog final : public Log {
   storage::SteppedLog log_;
   Scheduler& scheduler_;
   const Paces& paces_;
-  DiskQueue& disk_;
   Oracle& oracle_;
   Life life_;
   Callbacks callbacks_;
   Lane writer_;
   Lane marker_;
   std::deque<std::pair<WriteId, Oracle::Receipt>> unsynced_;
-  uint64_t unwritten_bytes_ = 0;
   bool dirty_ = false;
 };
 

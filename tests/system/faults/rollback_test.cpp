@@ -14,9 +14,7 @@ namespace fs = std::filesystem;
 class Rollbacks : public Rig {
  protected:
   // C, D and E sell while A and B are down. All lose power, and C goes back to before the sale.
-  // `running` are those that are up when its image is taken.
-  void sell_and_roll_back(
-      const Replicas& running, const std::function<void()>& after_the_image = [] {}) {
+  void sell_and_roll_back(const std::function<void()>& while_all_run = [] {}) {
     const fs::path data = cluster->data_folder({0, c});
     const fs::path mark = storage::mark_file(setup.folder / "marks", {cluster->config().id, 0, c});
     power_cut({c});
@@ -24,8 +22,8 @@ class Rollbacks : public Rig {
     const std::string earlier_mark = config::read_text(mark);
     const std::string earlier_memory = config::read_text(memory_file(c));
     restart({c});
-    await_ready(running);
-    after_the_image();
+    await_ready(all);
+    while_all_run();
     power_cut({a, b});
     buy_the_seats();
     power_cut(all);
@@ -40,7 +38,7 @@ class Rollbacks : public Rig {
     with_memory = true;
     start();
     finish();
-    sell_and_roll_back(all, [&] {
+    sell_and_roll_back([&] {
       call({event, api::ReadAvailability{}});
       wait(500ms);
     });
@@ -101,7 +99,7 @@ TEST_F(Rollbacks, ARebootOfAllNeedsOnlyFourBack) {
 TEST_F(Rollbacks, LoseNothingWhenAllFiveStartAndTheWitnessesAreSlowest) {
   start();
   without_a_majority([&] {
-    sell_and_roll_back(all);
+    sell_and_roll_back();
     const Instant began = net::now();
     start_with_slow_syncs({d, e}, 600ms);
     restart({a, b, c});
@@ -149,8 +147,7 @@ TEST_F(Rollbacks, WithNoWitnessStopTheGroupLoudlyUntilTheOperatorHasChosen) {
   with_memory = true;
   start();
   finish();
-  power_cut({a, b});  // Or they might see C go past its image, and so be witnesses.
-  sell_and_roll_back({c, d, e});
+  sell_and_roll_back();
   restart({a, b, c});
   const api::HoldId second_sale = hold_the_seats(2);
   restart({d, e});

@@ -16,16 +16,9 @@ class NarrowPaths : public Site {
 
   // Before fragments are joined, and with no ICMP.
   void drop_large_packets_into(const std::string& host, int mtu) {
-    on(host, fmt::format("nft 'table ip hole {{ set senders {{ type ipv4_addr; flags dynamic; }}; "
-                         "chain in {{ type filter hook prerouting priority -500; "
-                         "ip length > {} add @senders {{ ip saddr }} drop; }}; }}'",
+    on(host, fmt::format("nft 'table ip hole {{ chain in {{ type filter hook prerouting priority "
+                         "-500; ip length > {} drop; }}; }}'",
                          mtu));
-  }
-
-  void await_a_dropped_packet(ReplicaId from, ReplicaId to) {
-    on(machine(to), fmt::format("timeout 10 sh -c 'until nft list set ip hole senders | "
-                                "grep -qwF {}; do sleep 0.003; done'",
-                                ip_of(from)));
   }
 
   // By all, since whoever leads sends the entries.
@@ -49,20 +42,11 @@ TEST_F(NarrowPaths, IntoTheReplicas) {
   start();
   expect_large_requests_and_answers();
   // A path is checked once it carries a large datagram, as the leader's do only for a repair.
-  const Instant end = net::now() + 10s;
-  while (status(a).datagram_bytes == 8972 && net::now() < end) wait(50ms);
-  EXPECT_EQ(run_on(kWeb, {"status"}).code, 0);
-  expect_a_flawless_load();
-
-  // The load's losses nearly always bring one about. This makes sure of it.
-  for (const ReplicaId id : {b, c, d, e})
-    on(machine(id),
-       "nft add rule ip hole in ip saddr 10.9.0.100 ip protocol udp ip length gt 600 drop");
-  expect_the_seats_sold();
   until(
       "the leader's check", [&] { return status(a).datagram_bytes != 8972; }, 10s);
   EXPECT_EQ(status(a).datagram_bytes, 1472);
-  for (const ReplicaId id : all) on(machine(id), "nft flush ruleset");
+  EXPECT_EQ(run_on(kWeb, {"status"}).code, 0);
+  expect_a_flawless_load();
 }
 
 TEST_F(NarrowPaths, IntoTheReplicasAreFoundAtOnceByALeaderWithLargeEntries) {
@@ -70,7 +54,6 @@ TEST_F(NarrowPaths, IntoTheReplicasAreFoundAtOnceByALeaderWithLargeEntries) {
   setup.settings.entry_gap = 20ms;
   for (const ReplicaId id : all) drop_large_packets_into(machine(id), 1500);
   start();
-  await_a_dropped_packet(a, b);  // Entries are small until enough of the clients have begun.
   expect_large_requests_and_answers();
   EXPECT_EQ(status(a).datagram_bytes, 1472);
 }

@@ -15,7 +15,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import scenario
-from following_test import follow, moment, next_point, references, restore
 from groups_test import start_with_a_deaf_group, states
 from rig import PROGRAM as NEW, Cluster, addresses, settings, tessera
 from scenario import PATIENCE_S, eventually, known_issue, promise
@@ -328,23 +327,6 @@ def test_a_hold_that_it_left_to_run_out_ends_late_but_only_once():
     promise(buy(seen)[1]["code"] == "expired", "a hold that was shown to have ended is back")
 
 
-def test_a_backup_follows_it_through_the_switch():
-    cluster, _, holds = one_old_replica()
-    follow(cluster)
-    cluster("buy", "gala", holds[0]["hold"], "--reference", "before")
-    next_point(cluster)
-    before = moment()
-    cluster.stop((0, 0))
-    cluster.start_all()
-    cluster("upgrade", "finish")
-    cluster("buy", "gala", holds[1]["hold"], "--reference", "after")
-    next_point(cluster)
-    cluster.stop()
-    older, newest = restore("older", 1, 2, "--at", before)[0], restore("newest", 1, 3)[0]
-    assert (formats(older), references(older, "gala")) == ({3}, {"before"})
-    assert (formats(newest), references(newest, "gala")) == ({4}, {"before", "after"})
-
-
 def retry_through_it(path, body, existing=None):
     cluster = Cluster.up(replicas=1)
     new, old = cluster.gateway(), cluster.gateway(port=8081, program=OLD)
@@ -360,98 +342,10 @@ def test_its_retry_of_an_addition_gets_the_first_answer():
     retry_through_it("/v1/events/gala/imports", venue(3), existing=venue(2))
 
 
-TWO_SIDES = "section,row,seat,price\n" + "".join(f"S,A,{seat},10\n" for seat in (1, 3, 2, 4))
-
-
-def test_its_retry_of_a_file_with_two_sides_is_never_called_not_done():
-    cluster = Cluster.up(replicas=1)
-    new, old = cluster.gateway(), cluster.gateway(port=8081, program=OLD)
-    grown = TWO_SIDES + "".join(f"S,B,{seat},10\n" for seat in (1, 3, 2, 4))
-    for path, body, keys in (("/v1/imports?name=gala", TWO_SIDES, ("key", "another")),
-                             ("/v1/events/gala/imports", grown, ("key",))):
-        first = new("POST", path, body, "key")
-        assert first[0] in (200, 201), first
-        for key in keys:
-            again = old("POST", path, body, key)[1]
-            promise(again.get("outcome") == "unknown", again)
-        own = new("POST", path, body, "key")
-        promise(own[0] == first[0] and own[1].get("revision") == first[1].get("revision"), own)
-    other = old("POST", "/v1/imports?name=gala", venue(2), "other")[1]
-    promise((other["code"], other["outcome"]) == ("name_taken", "not_done"), other)
-
-
 @known_issue
-def test_opposite_sides_that_it_imported_are_no_pair():
-    cluster = Cluster.up(1, 1, flags=("--log-format", 3))
-    new, old = cluster.gateway(), cluster.gateway(port=8081, program=OLD)
-    assert old("POST", "/v1/imports?name=gala", TWO_SIDES)[0] == 201
-    cluster("upgrade", "finish")
-    status, answer = new("POST", "/v1/events/gala/holds", {"buyer": "1", "best": {"count": 3}})
-    promise(status != 201, answer)
-
-
-def test_before_the_switch_no_import_takes_effect_that_its_retry_would_disown():
-    cluster = Cluster.up(1, 1, flags=("--log-format", 3))
-    new, old = cluster.gateway(), cluster.gateway(port=8081, program=OLD)
-    status, refusal = new("POST", "/v1/imports?name=gala", TWO_SIDES, "key")
-    promise(status == 400 and "`run` column" in refusal["detail"], refusal)
-    promise(new("GET", "/v1/events/gala")[0] == 404, "it was created")
-
-    made = old("POST", "/v1/imports?name=gala", TWO_SIDES, "its-own")[1]
-    for key in ("its-own", "another"):
-        again = new("POST", "/v1/imports?name=gala", TWO_SIDES, key)[1]
-        promise(again.get("event") == made["event"], again)
-
-    marked = "section,row,seat,run,price\n" + "".join(
-        f"S,A,{seat},{seat % 2},10\n" for seat in (1, 3, 2, 4))
-    first, again = (web("POST", "/v1/imports?name=opera", marked, "runs")[1] for web in (new, old))
-    promise(again.get("event") == first["event"], again)
-    cluster("upgrade", "finish")
-    promise("event" in new("POST", "/v1/imports?name=later", TWO_SIDES, "later")[1], "refused")
-
-
-def in_other_digits(sections):
-    """Each section has 20 seats, of which no three adjoin. 0.2.0 cuts only the last row."""
-    rows = ("１ ３ ２ ４", "٢ ٤ ٥ ٧", "१ २ ४ ५", "1 3 2 4", "1 2 4 ７")
-    return "section,row,seat,price\n" + "".join(
-        f"{section},{row},{seat},10\n"
-        for section in sections for row, seats in enumerate(rows, 1) for seat in seats.split())
-
-
-def test_its_imports_in_other_digits_get_their_first_answers_and_take_more_seats():
-    cluster = Cluster.up(1, 1, flags=("--log-format", 3))
-    webs = {NEW: cluster.gateway(), OLD: cluster.gateway(port=8081, program=OLD)}
-
-    def post(path, sections, key, program=NEW):
-        status, answer = webs[program]("POST", path, in_other_digits(sections).encode(), key)
-        promise(status in (200, 201), answer)
-        return answer
-
-    def command(verb, sections, key, program=NEW):
-        return cluster.json("event", verb, "opera", "--csv", "-", *(("--key", key) if key else ()),
-                            "--timeout", f"{PATIENCE_S}s", input=in_other_digits(sections),
-                            encoding="utf-8", program=program)
-
-    def answers(program):
-        return [post("/v1/imports?name=gala", "S", "made", program),
-                post("/v1/events/gala/imports", "ST", "grown", program),
-                # It takes no key, so each repeat has its own position and time.
-                command("create", "S", None, program)["event"],
-                command("add-seats", "ST", "grown", program)]
-
-    first = answers(OLD)
-    promise((again := answers(NEW)) == first, (first, again))
-    cluster("upgrade", "finish")
-    promise((again := answers(NEW)) == first, (first, again))
-
-    for sections, added in (("ST", 0), ("STU", 20)):
-        for answer in (post("/v1/events/gala/imports", sections, sections),
-                       command("add-seats", sections, sections)):
-            promise(answer["added_seats"] == added, answer)
-    for event, (count, status) in itertools.product(("gala", "opera"), ((3, 409), (2, 201))):
-        held = webs[NEW]("POST", f"/v1/events/{event}/holds",
-                         {"buyer": "1", "best": {"count": count, "section": "U"}})
-        promise(held[0] == status, held)
+def test_its_retry_of_a_file_with_two_sides_gets_the_first_answer():
+    retry_through_it("/v1/imports?name=gala", "section,row,seat,price\n" + "".join(
+        f"S,A,{seat},10\n" for seat in (1, 3, 2, 4)))
 
 
 def test_a_waiting_group_that_it_began_to_retire_is_written_off():

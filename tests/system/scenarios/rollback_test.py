@@ -7,7 +7,7 @@ import struct
 from pathlib import Path
 
 import scenario
-from rig import Cluster, Web, image_of, port_of, roll_back
+from rig import Cluster, Web, port_of
 from scenario import eventually, known_issue, promise
 
 A, B, C, D, E = ALL = [(0, replica) for replica in range(5)]
@@ -40,12 +40,24 @@ def reboot(*replicas):
             record.unlink()
 
 
+def files_of(cluster, replica):
+    tops = cluster.data(*replica), cluster.marks(*replica)
+    return [path for top in tops for path in top.rglob("*") if path.is_file()]
+
+
 def snapshot(cluster, replica):
-    return image_of(cluster.data(*replica), cluster.marks(*replica))
+    return {path: path.read_bytes() for path in files_of(cluster, replica)}
 
 
 def restore(cluster, replica, image):
-    roll_back(image, cluster.data(*replica), cluster.marks(*replica))
+    """Writes in place, as the snapshot of a volume does, so that the mark is believed."""
+    for path in set(files_of(cluster, replica)) - set(image):
+        path.unlink()
+    for path, content in image.items():
+        with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+            file.write(content)
+            if path.stat().st_size > len(content):
+                file.truncate()
 
 
 def vouch(cluster, replica, **options):

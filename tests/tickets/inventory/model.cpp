@@ -42,10 +42,9 @@ std::optional<Result> Model::call(const Command& command, HoldId new_id, std::st
   payload_ = payload;
   return std::visit(
       [this]<class T>(const T& parsed) -> std::optional<Result> {
-        if constexpr (std::same_as<T, CancelEvent> || CatalogueCommand<T> || PlacementCommand<T> ||
-                      FeedCommand<T> ||
+        if constexpr (CatalogueCommand<T> || PlacementCommand<T> ||
                       OneOf<T, CreateEvent, Archive, ReadManifest, Amend, AddSeats, SetAside,
-                            OpenChannel, ErasePayload, HoldPackage, ChangeOrder>) {
+                            OpenChannel, ErasePayload>) {
           return std::nullopt;
         } else {
           return this->run(parsed);

@@ -1,5 +1,4 @@
 // A tenant's seats, results and residence go everywhere together.
-#include "tessera/replication/wire/strand.h"
 #include "tickets/inventory/rig.h"
 
 namespace tessera::inventory {
@@ -22,15 +21,13 @@ struct Tenancy : testing::Test, Rig {
   }
 
   // Returns the round's last item, if that ends the move.
-  std::optional<tenants::Complete> ship(
-      CopyStage stage, const std::function<void()>& after_each = [] {}) {
+  std::optional<tenants::Complete> ship(CopyStage stage) {
     tenants::Round round = tenant().ship(stage, {}).value();
     for (Bytes crate = round.pack(kKiB); !crate.empty(); crate = round.pack(kKiB)) {
       tenants::Item item;
       for (Reader reader(crate); !reader.done() && reader.get(item);) {
         if (const auto* last = std::get_if<tenants::Complete>(&item)) return *last;
-        target.receive(item);
-        after_each();
+        target.tenant().receive(item);
       }
     }
     return std::nullopt;
@@ -61,54 +58,6 @@ TEST_F(Tenancy, ShippingTakesTheSeatsWithTheResults) {
   EXPECT_EQ(target.total().held, 3);
   for (api::SeatNumber seat = 0; seat < 3; ++seat)
     EXPECT_EQ(encode(hold_once(target, seat)), encode(firsts[seat]));
-}
-
-TEST_F(Tenancy, ACopysKeysReplaceTheRefusalsThatItsTargetGaveToAStranger) {
-  const Bytes command = encode(api::Command{api::HoldBest{1, 1}});
-  const auto hold = [&](Rig& rig, uint64_t key) {
-    return encode(
-        rig.start(
-               {.kind = RequestKind::kWrite, .scope = kEvent, .id = {{2, key}}, .command = command})
-            .fetch());
-  };
-  hold(target, 1);
-  target.checkpoint();
-  const Bytes first = hold(*this, 2);
-  checkpoint();
-  target.tenant().settle({.stay = Stay::kArriving});
-  for (const CopyStage stage : {CopyStage::kBulk, CopyStage::kImage, CopyStage::kLoad}) ship(stage);
-  target.tenant().resume({.epoch = 1}, {now(), now()});
-  EXPECT_EQ(hold(target, 2), first);
-  EXPECT_EQ(target.total().held, 1);
-}
-
-TEST_F(Tenancy, ATargetThatRestartsAfterAnyPairKnowsEveryKindOfId) {
-  const Bytes command = encode(api::Command{api::HoldBest{1, 1}});
-  std::vector<std::pair<Request, Bytes>> firsts;
-  for (const uint8_t logged : {kPreviousFormat, kLogFormat}) {
-    group().tenants().set_format(logged);
-    for (const RequestId id :
-         {RequestId{{2, logged}}, RequestId{{3, logged}, 1}, wire::id_on_strand(logged, 5, 1)}) {
-      Request request{.kind = RequestKind::kWrite, .scope = kEvent, .id = id, .command = command};
-      request.format = logged;
-      const Bytes answer = encode(start(request).fetch());
-      request.format = kLogFormat;
-      firsts.emplace_back(request, answer);
-    }
-  }
-  checkpoint();
-  // Only one restart in each copy, since a later one would mend what it missed.
-  for (uint64_t turn = 1, pairs = 1; turn <= pairs; ++turn) {
-    target.tenant().settle({.stay = Stay::kArriving, .epoch = turn});
-    pairs = 0;
-    ship(CopyStage::kBulk, [&] {
-      if (++pairs == turn) target.restart();
-    });
-    for (const CopyStage stage : {CopyStage::kImage, CopyStage::kLoad}) ship(stage);
-    target.tenant().resume({.epoch = turn}, {now(), now()});
-    for (const auto& [request, answer] : firsts)
-      EXPECT_EQ(encode(target.start(request).fetch()), answer) << "after pair " << turn;
-  }
 }
 
 TEST_F(Tenancy, ANewEpochEndsTheShipping) {

@@ -20,36 +20,12 @@ std::string row_of(const std::string& seats) {
 }
 
 // As "1 2|4", with a bar between seats that don't adjoin.
-std::string runs_in(const api::Manifest& manifest) {
+std::string runs_of(const std::string& text) {
   Labels runs;
-  for (const api::Section& section : manifest.sections) {
+  for (const api::Section& section : load(text).sections) {
     for (const api::Row& row : section.rows) runs.push_back(absl::StrJoin(row.seats, " "));
   }
   return absl::StrJoin(runs, "|");
-}
-
-std::string runs_of(const std::string& text) { return runs_in(load(text)); }
-
-// The file of a row that should have these runs.
-std::string row_with(std::string runs) {
-  std::ranges::replace(runs, '|', ' ');
-  return row_of(runs);
-}
-
-// Writes each digit in the next of the scripts, each of which is its ten digits.
-std::string in_scripts(std::string_view text, const Labels& scripts) {
-  std::string written;
-  size_t digits = 0;
-  for (const char letter : text) {
-    if (letter < '0' || letter > '9') {
-      written += letter;
-      continue;
-    }
-    const std::string& script = scripts[digits++ % scripts.size()];
-    const size_t bytes = script.size() / 10;
-    written += script.substr((letter - '0') * bytes, bytes);
-  }
-  return written;
 }
 
 TEST(Meaning, APricesHeadingNamesItsUnit) {
@@ -189,55 +165,6 @@ TEST(Meaning, SidesAreSeenWhereSeatsAreLeftOutBesideTheChange) {
     std::string seats = runs;
     std::ranges::replace(seats, '|', ' ');
     EXPECT_EQ(runs_of(row_of(seats)), runs);
-  }
-}
-
-TEST(Meaning, DigitsOfEveryScriptCutARowAlike) {
-  const Labels all = {"0123456789", "０１２３４５６７８９", "٠١٢٣٤٥٦٧٨٩", "۰۱۲۳۴۵۶۷۸۹",
-                      "०१२३४५६७८९", "๐๑๒๓๔๕๖๗๘๙",           "၀၁၂၃၄၅၆၇၈၉", "𝟎𝟏𝟐𝟑𝟒𝟓𝟔𝟕𝟖𝟗"};
-  std::vector<Labels> mixes = {all};
-  for (const std::string& one : all) {
-    for (const std::string& other : all) mixes.push_back({one, other});
-  }
-  for (const char* plain :
-       {"1 3|2 4", "2 4 6|7 9", "5 3 1 2 4", "1 2|4 5", "1 3 5", "8 9 10 11", "1 3|9|10|4 2",
-        "01 03|02 04", "A1 A3|A2 A4", "1L 3L|2R 4R", "3L 1L 2R 4R", "1番 3番|2番 4番",
-        "105 103 101 102 104", "5 3 1|101 102|2 4 6", "11 12 12A 13", "12A 12B|12F"}) {
-    for (const Labels& scripts : mixes) {
-      const std::string runs = in_scripts(plain, scripts);
-      EXPECT_EQ(runs_of(row_with(runs)), runs);
-    }
-  }
-}
-
-TEST(Meaning, OtherDigitsObeyRunCellsAndTiers) {
-  EXPECT_EQ(runs_of("section,row,seat,run\nS,A,１,a\nS,A,３,a\nS,A,２,a\nS,A,４,b"), "１ ３ ２|４");
-  EXPECT_EQ(runs_of("section,row,seat,tier\nS,A,٢,x\nS,A,٤,x\nS,A,٦,y\nS,A,٧,y\nS,A,٩,x"),
-            "٢ ٤|٦|٧|٩");
-}
-
-TEST(Meaning, ASuperscriptIsNoPartOfASeatsNumber) {
-  EXPECT_EQ(runs_of(row_of("1 2 2² 3")), "1 2 2² 3");
-}
-
-// The second of each pair is what that release's program makes of the row.
-TEST(Meaning, TheOlderReadingHasTheRunsOfRelease020) {
-  for (const auto& [runs, older] : Cases{{"1 3|2 4", "1 3 2 4"},
-                                         {"2 4 6|7 9", "2|4|6 7|9"},
-                                         {"１ ３|２ ４", "１ ３ ２ ４"},
-                                         {"٢ ٤ ٦|٧ ٩", "٢ ٤ ٦ ٧ ٩"},
-                                         {"１ ２|４ ５", "１ ２ ４ ５"},
-                                         {"1 2|4 ５|７", "1 2|4 ５ ７"},
-                                         {"8 9 1０ 11", "8 9 1０ 11"},
-                                         {"5 3 1 2 ４", "5 3 1 2 ４"},
-                                         {"３ 1 2 4", "３ 1 2|4"},
-                                         {"３ 1 2 4|８", "３ 1 2|4 ８"},
-                                         {"1 2|4 5", "1 2|4 5"},
-                                         {"５ ３ １ ２ ４", "５ ３ １ ２ ４"}}) {
-    const Import import = import_csv(row_with(runs), {.default_price = 100});
-    EXPECT_EQ(runs_in(import.manifest), runs);
-    EXPECT_EQ(import.older_reading.has_value(), older != runs) << runs;
-    EXPECT_EQ(runs_in(import.older_reading.value_or(import.manifest)), older);
   }
 }
 

@@ -6,7 +6,6 @@
 
 #include "tessera/base/codec.h"
 #include "tessera/tickets/results/saved.h"
-#include "tessera/tickets/results/tables.h"
 #include "tessera/tickets/state/memory_backend.h"
 #include "tickets/state/helpers.h"
 
@@ -42,24 +41,6 @@ class ResultsTest : public testing::Test {
     job_ = store_->freeze({}, recorder_->freeze());
     sweep_due_ = true;
   }
-  // As a move does. Returns how many pairs that took.
-  size_t copy_event(uint64_t from, uint64_t to) {
-    const auto view = store_->view();
-    Trail trail = results_of(from).start_trail(view);
-    size_t pairs = 0;
-    view->scan(state::Key::whole_event(from), {}, [&](ByteView suffix, ByteView value) {
-      store_->put(state::Key::whole_event(to).add(suffix), value);
-      results_of(to).note_copied(suffix, value);
-      return ++pairs;
-    });
-    for (const Streak& streak : trail.take(UINT32_MAX)) results_of(to).adopt(streak);
-    return pairs;
-  }
-  size_t rows_in(uint64_t event, state::Table table) {
-    size_t rows = 0;
-    store_->view()->scan(state::Key::of_event(event, table), {}, [&](auto...) { return ++rows; });
-    return rows;
-  }
   // Leaves no result in memory.
   void age() {
     start_checkpoint();
@@ -74,7 +55,6 @@ class ResultsTest : public testing::Test {
   Answer send(uint64_t event, const RequestId& id, std::string_view command = "c",
               uint64_t payload = 0) {
     stamp_ = {stamp_.position + 1, stamp_.time + 1};
-    recorder_->set_format(format_);
     recorder_->begin_entry(stamp_.time);
     if (std::exchange(sweep_due_, false)) {
       for (auto& [any, results] : events_) results.sweep();
@@ -108,21 +88,6 @@ class ResultsTest : public testing::Test {
 };
 
 bool same(const Answer& a, const Answer& b) { return a.stamp == b.stamp && a.result == b.result; }
-
-// A known issue. Outcomes that come during a move's copy wait in memory, even after a checkpoint
-// has saved them. With too many the trail is lost, and the move fails.
-TEST_F(ResultsTest, ATrailIsExpectedToFailToOutlastALongCopy) {
-  limits_.max_trail = 100;
-  restart();
-  const Trail earlier = results_of(1).start_trail(store_->view());
-  uint64_t counter = 0;
-  const auto survives = [&](size_t writes) {
-    for (size_t done = 0; done < writes; ++done, age()) send(1, 1, ++counter);
-    return results_of(1).take_trail().has_value();
-  };
-  EXPECT_TRUE(survives(limits_.max_trail));
-  EXPECT_FALSE(survives(limits_.max_trail + 1));
-}
 
 TEST_F(ResultsTest, MatchesAPlainMapThroughCheckpointsEvictionsAndRestarts) {
   limits_ = {.idle_s = 1, .max_resident = 20, .shelf_bytes = 64 * kKiB};
@@ -165,8 +130,7 @@ TEST_F(ResultsTest, EachDrawAtAPlaceOnAStrandRunsOnce) {
     if (choice < 3) start_checkpoint();
     if (choice == 3) start_checkpoint(), finish_checkpoint(), restart();
     const uint32_t counter = 1 + (choice < 300 ? random() % (1 + step / 20) : step / 20);
-    const RequestId id =
-        wire::id_on_strand(choice % 3, 1 + counter / 10 * 3 + random() % 3, counter);
+    const RequestId id = wire::id_on_strand(choice % 3, counter / 10 * 3 + random() % 3, counter);
     const auto first = firsts.find(id);
     new_id_ = random() % 2 == 0;
     if (first == firsts.end()) {
@@ -205,20 +169,6 @@ TEST_F(ResultsTest, ThePreviousFormatKnowsNoStrands) {
   EXPECT_EQ(recorder_->resident_clients(), 1 + 9);
 }
 
-TEST_F(ResultsTest, AnIdWithAStrandsMarkAndNoDrawRunsOnceAcrossTheSwitch) {
-  const RequestId id = wire::id_on_strand(1, 0, 1);
-  format_ = wire::kStrandFormat - 1;
-  const Answer first = send(1, id);
-  format_ = wire::kStrandFormat;
-  new_id_ = true;
-  for (int round = 0; round < 3; ++round) {
-    EXPECT_TRUE(same(send(1, id), first)) << round;
-    EXPECT_EQ(send(1, wire::id_on_strand(1, 5, 1)).result, encode(uint64_t{2})) << round;
-    round == 0 ? age() : restart();
-  }
-  EXPECT_EQ(runs_, 2);
-}
-
 // As when a backup from before the switch is restored, and a caller retries before and after the
 // restored group's own switch.
 TEST_F(ResultsTest, AnIdOnAStrandThatThePreviousFormatTookRunsOnce) {
@@ -248,79 +198,15 @@ TEST_F(ResultsTest, AnIdOnAStrandThatThePreviousFormatTookIsKnownWhereItsEventMo
   const Answer second = send(1, recent);
   format_ = wire::kStrandFormat;
 
-  copy_event(1, 2);
+  const auto view = store_->view();
+  view->scan(state::Key::whole_event(1), {}, [&](ByteView suffix, ByteView value) {
+    store_->put(state::Key::whole_event(2).add(suffix), value);
+    results_of(2).note_copied(suffix, value);
+    return true;
+  });
+  for (const Streak& streak : results_of(1).start_trail(view).take(9)) results_of(2).adopt(streak);
   EXPECT_TRUE(same(send(2, saved), first));
   EXPECT_TRUE(same(send(2, recent), second));
-}
-
-// The event moves back and forth, so each place has had another life's bundles before.
-TEST_F(ResultsTest, KeysRunOnceThroughTheSwitchMovesAndRestarts) {
-  limits_.shelf_bytes = 64 * kKiB;
-  restart();
-  std::mt19937_64 random(1);
-  std::vector<std::pair<RequestId, Answer>> firsts;
-  uint64_t event = 1;
-  for (uint64_t step = 0; step < 60'000; ++step) {
-    format_ = step < 3000 ? 3 : 4;
-    const uint64_t choice = random() % 2000;
-    if (choice < 4) start_checkpoint();
-    if (choice == 4) finish_checkpoint();
-    if (choice == 5) start_checkpoint(), finish_checkpoint(), restart();
-    if (choice == 6) {
-      copy_event(event, 3 - event);
-      store_->drop_event(event);
-      results_of(std::exchange(event, 3 - event)).forget();
-    }
-    if (step % 3 != 2) {
-      const RequestId id{{random(), random()}};
-      const Answer& answer = firsts.emplace_back(id, send(event, id)).second;
-      ASSERT_TRUE(same(answer, {stamp_, encode(firsts.size())})) << step;
-      continue;
-    }
-    const auto& [id, first] = firsts.rbegin()[random() % firsts.size() >> choice % 8];
-    ASSERT_TRUE(same(send(event, id), first)) << step;
-    ASSERT_EQ(send(event, id, "other").result, kReused) << step;
-  }
-  for (const auto& [id, first] : firsts) ASSERT_TRUE(same(send(event, id), first));
-  for (const auto& [id, first] : firsts) send(3 - event, id);
-  EXPECT_EQ(runs_, 2 * firsts.size());
-}
-
-TEST_F(ResultsTest, KeysAreRowsBeforeTheSwitchAndShareFewPagesAfterIt) {
-  constexpr size_t kKeys = 10'000;
-  for (format_ = 3; format_ <= 4; ++format_) {
-    for (uint64_t key = 0; key < kKeys; ++key) send(format_, key, 0);
-  }
-  age();
-  EXPECT_EQ(rows_in(3, kKeyRows), kKeys);
-  EXPECT_EQ(rows_in(3, kNewcomers), 1);
-  EXPECT_EQ(copy_event(3, 13), kKeys + 1);
-  EXPECT_LT(copy_event(4, 14), kKeys / 100);
-}
-
-TEST_F(ResultsTest, KeysWithOneFingerprintAreToldApart) {
-  const ContentKey hasher(bytes_of("secret"));
-  KeyIndex index;
-  uint64_t later = 0;
-  for (; index.find(hasher.hash_of({7, later})).empty(); ++later)
-    index.add(hasher.hash_of({7, later}), later);
-  const uint64_t earlier = index.find(hasher.hash_of({7, later})).front();
-  for (const uint64_t checkpoints : {0, 1, 2, 3}) {
-    const uint64_t event = checkpoints;
-    const Answer first = send(event, earlier, 0);
-    for (uint64_t i = 0; i < checkpoints; ++i) start_checkpoint(), send(event, ~i, 0);
-    const Answer second = send(event, later, 0);
-    EXPECT_TRUE(same(second, {stamp_, encode(runs_)}));
-    for (int pass = 0; pass < 2; ++pass, age(), restart()) {
-      EXPECT_TRUE(same(send(event, earlier, 0), first));
-      EXPECT_TRUE(same(send(event, later, 0), second));
-    }
-  }
-}
-
-// Stored bundles could not be searched with another.
-TEST(ContentKey, HashesKeysAsFormat4Does) {
-  EXPECT_EQ(ContentKey(bytes_of("secret")).hash_of({1, 2}), 10428557519105814229U);
 }
 
 TEST_F(ResultsTest, AnOldResultIsFetchedLateAndOutlivesItsEventAndTheService) {

@@ -18,8 +18,8 @@ Request as_read(const Request& request);
 // The detail for Status::kInvalid, if the previous release lacks the command. The stored result
 // does not say whether the group had switched.
 constexpr const char* kNeedsSwitch =
-    "either it breaks a rule in the manual, or it came too early: it is new in release 0.3.0, so "
-    "an upgraded cluster takes it only after `tessera upgrade finish`, and under a new "
-    "idempotency key";
+    "this request is new in release 0.3.0, and an upgraded cluster refuses it until `tessera "
+    "upgrade "
+    "finish` has run. If it was first sent before that, it needs a new idempotency key";
 
 }  // namespace tessera::api::previous

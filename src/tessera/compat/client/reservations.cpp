@@ -1,16 +1,10 @@
 #include "tessera/compat/client/reservations.h"
 
-#include "tessera/compat/api/previous_commands.h"
 #include "tessera/host/client/outcome.h"
 #include "tessera/host/client/steps.h"
 
 namespace tessera::client {
 namespace {
-
-constexpr const char* kRunsNeedSwitch =
-    "release 0.2.0 finds other runs in a row of this file, which has an odd and an even side, or "
-    "non-ASCII digits. Mark the runs in a `run` column, or wait for `tessera upgrade finish`. Then "
-    "use a new idempotency key";
 
 class OlderReservations : public std::enable_shared_from_this<OlderReservations> {
  public:
@@ -19,23 +13,15 @@ class OlderReservations : public std::enable_shared_from_this<OlderReservations>
 
   void on_answer(Reply&& reply) {
     id_ = reply.id;
-    // The group took the last try for one of 0.2.0, and hid that it refuses.
-    if (refusal_.is(api::Status::kIdReused) && reply.cause == Cause::kAnswered && !reply.result)
-      return finish(std::move(refusal_));
     // The ID is used, so none of these takes effect.
     if (reply.is(api::Status::kIdReused) && event_->id && (take_older_reading() || drop_digest())) {
-      reply.encoded = {};
-      refusal_ = std::move(reply);
       return steps::reserve(client_, *event_, id_, calling(&OlderReservations::on_answer));
     }
-    // The switch is awaited, unless 0.2.0 has made this very event.
-    const bool too_early = reply.detail == api::previous::kNeedsSwitch && event_->older_reading;
-    if (too_early) reply.detail = kRunsNeedSwitch;
-    if (!(too_early || reply.is(api::Status::kNameTaken)) ||
+    if (!reply.is(api::Status::kNameTaken) ||
         (!event_->without_decimals && !event_->older_reading)) {
       return finish(std::move(reply));
     }
-    refusal_ = std::move(reply);
+    name_taken_ = std::move(reply);
     client_.submit({.command = api::FindEvent{event_->reserve.name}, .timeout = event_->timeout},
                    calling(&OlderReservations::on_bearer));
   }
@@ -50,7 +36,6 @@ class OlderReservations : public std::enable_shared_from_this<OlderReservations>
     if (!older) return false;
     event_->reserve.manifest = older->reserve.manifest;
     event_->reserve.digest = older->reserve.digest;
-    event_->reserve.older_reading.reset();
     event_->create = older->create;
     event_->without_decimals = older->without_decimals;
     return true;
@@ -76,14 +61,14 @@ class OlderReservations : public std::enable_shared_from_this<OlderReservations>
     take_older_reading();
     if (entry != nullptr && entry->manifest != event_->reserve.manifest) drop_decimals();
     if (entry == nullptr || entry->retired || entry->manifest != event_->reserve.manifest)
-      return finish(std::move(refusal_));
+      return finish(std::move(name_taken_));
     steps::reserve(client_, *event_, id_in_catalogue(api::kCatalogue, id_),
                    calling(&OlderReservations::on_second_answer));
   }
 
   // If that is refused too, the first refusal is the answer.
   void on_second_answer(Reply&& reply) {
-    finish(std::move(reply.is(api::Status::kNameTaken) ? refusal_ : reply));
+    finish(std::move(reply.is(api::Status::kNameTaken) ? name_taken_ : reply));
   }
 
   void finish(Reply&& reply) {
@@ -95,7 +80,7 @@ class OlderReservations : public std::enable_shared_from_this<OlderReservations>
   std::shared_ptr<PackedEvent> event_;
   Callback done_;
   RequestId id_;
-  Reply refusal_;
+  Reply name_taken_;
 };
 
 }  // namespace

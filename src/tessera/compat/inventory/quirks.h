@@ -5,8 +5,6 @@
 
 namespace tessera::quirk {
 
-// Changes to channels use up the revisions that prices and terms need.
-constexpr Quirk kAllRevisionsWeigh{3};
 // Best-available says `sold_out` even where the filter matches no seat at all.
 constexpr Quirk kNoSeatsIsSoldOut{1};
 // Buying a hold again gives the receipt as it first was.
@@ -23,8 +21,6 @@ constexpr Quirk kBlocksStateNoRevision{2};
 constexpr Quirk kEmptyChannelIsMade{2};
 // A manifest that adds places may leave out some that the event has.
 constexpr Quirk kUnlistedPlacesPass{3};
-// A refund has no record in the feed of orders, so its order's purchase shows it.
-constexpr Quirk kRefundLeavesNoEdit{3};
 
 // An order of format 1 keeps its payload's checksum.
 inline Checksum kept_checksum_of(const Request& request) {

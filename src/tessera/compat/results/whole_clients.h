@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <memory>
+#include <optional>
 
 #include "tessera/replication/wire/strand.h"
 
@@ -15,7 +16,9 @@ namespace tessera::quirk {
 class WholeClients {
  public:
   // Whether a client under which a result is filed is one. A strand itself has no draw.
-  static bool is_one(Uid client) { return wire::is_on_strand(RequestId{client, 1}); }
+  static bool is_one(Uid client) {
+    return wire::is_on_strand(RequestId{client, 1}) && client.low != 0;
+  }
 
   // Takes any client under which a result is filed.
   void note(Uid client) {
@@ -25,14 +28,12 @@ class WholeClients {
     clients_->insert(client);
   }
 
-  // The request, or else its copy in `older`, with the format by which it is filed. That is no
-  // std::optional, since g++ would clear all of one for every request.
-  const Request& as_filed(const Request& request, std::unique_ptr<Request>& older) const {
+  // The request, or else its copy in `older`, with the format by which it is filed.
+  const Request& as_filed(const Request& request, std::optional<Request>& older) const {
     if (!clients_ || !clients_->contains(request.id.client) || !wire::is_on_strand(request))
         [[likely]]
       return request;
-    older = std::make_unique<Request>(request);
-    older->format = wire::kStrandFormat - 1;
+    older.emplace(request).format = wire::kStrandFormat - 1;
     return *older;
   }
 

@@ -23,39 +23,7 @@ bool says_reused(const Answer& answer) {
   return answer.result == encode(api::Result{api::Status::kIdReused});
 }
 
-// No result has this encoding. Each status that 0.2.0 takes for unknown would give a false reason.
-Bytes unreadable_result() { return {UINT8_MAX}; }
-
-// Only then can another reading of its file have been added.
-bool may_be_misread(ByteView packed_manifest, size_t seats) {
-  size_t listed = 0;
-  const api::Manifest manifest = api::unpack(packed_manifest).value_or(api::Manifest{});
-  for (const api::Section& section : manifest.sections) {
-    for (const api::Row& row : section.rows) listed += row.seats.size();
-  }
-  return listed > 0 && listed <= seats;
-}
-
 }  // namespace
-
-void apply_reservation(const inventory::Catalogue& catalogue, tenants::Tenant& tenant,
-                       const Request& request, Stamp stamp, AnswerSink& sink,
-                       absl::FunctionRef<api::Result(tenants::Turn&)> decide) {
-  const std::optional<api::Command> command = decode<api::Command>(request.command);
-  if (!command || !catalogue.is_older_reading(std::get<api::ReserveEvent>(*command)))
-    return tenant.apply(request, stamp, sink, decide);
-  KeptAnswer kept;
-  tenant.apply(request, stamp, kept, decide);
-  const auto soften = [get = kept.get] {
-    Answer answer = get();
-    if (says_reused(answer) || answer.result == encode(api::Result{api::Status::kNameTaken}))
-      answer.result = unreadable_result();
-    return answer;
-  };
-  if (kept.late) return sink.defer(soften);
-  const Answer answer = soften();
-  sink.answer(answer.stamp, answer.result);
-}
 
 void apply_unstated_addition(tenants::Tenant& tenant, const Request& request, Stamp stamp,
                              AnswerSink& sink,
@@ -75,13 +43,9 @@ void apply_unstated_addition(tenants::Tenant& tenant, const Request& request, St
   stated.command = whole;
   KeptAnswer as_stated;
   tenant.apply(stated, stamp, as_stated, decide);
-  const inventory::Event* event = tenant.show(request.scope).seats();
-  const auto choose = [sent = as_sent.get, restated = as_stated.get,
-                       packed = std::move(std::get<api::AddSeats>(*command).packed_manifest),
-                       seats = event != nullptr ? event->state().layout().seat_count : 0] {
+  const auto choose = [sent = as_sent.get, restated = as_stated.get] {
     Answer answer = sent();
     if (says_reused(answer)) answer = restated();
-    if (says_reused(answer) && may_be_misread(packed, seats)) answer.result = unreadable_result();
     // That program cannot read the longer refusal.
     const auto result = decode<api::Result>(answer.result);
     if (result && std::holds_alternative<api::Unlisted>(*result))

@@ -5,7 +5,6 @@
 #include "tessera/host/config/cluster.h"
 #include "tessera/host/config/settings.h"
 #include "tessera/replication/wire/request.h"
-#include "tessera/tools/cluster/ports.h"
 
 namespace tessera::cli {
 
@@ -15,7 +14,6 @@ struct FoundingFlags {
   size_t replicas = 5;
   std::vector<std::string> assignments;
   unsigned format = kLogFormat;
-  std::pair<uint16_t, uint16_t> ports = cluster::PortLeases::kUsualRange;
 
   void add_to(CLI::App& command) {
     command.add_option("--groups", groups, "Groups on this machine's loopback")
@@ -24,10 +22,6 @@ struct FoundingFlags {
     command.add_option("--replicas", replicas, "Replicas in each of them")
         ->check(CLI::IsMember({1, 3, 5, 7}))
         ->capture_default_str();
-    command.add_option("--ports", ports, "The range that their ports come from")
-        ->type_name("FIRST-LAST")
-        ->delimiter('-')
-        ->default_str("10000-31999");
     command.add_option("--set", assignments, "A setting, as KEY=VALUE")->allow_extra_args(false);
     command
         .add_option("--log-format", format,

@@ -7,7 +7,6 @@
 #include "tessera/frontends/cli/commands.h"
 #include "tessera/frontends/cli/heap.h"
 #include "tessera/host/admin/names.h"
-#include "tessera/host/os/descriptor.h"
 #include "tessera/tools/cluster/process.h"
 
 int main(int argc, char** argv) {
@@ -16,7 +15,6 @@ int main(int argc, char** argv) {
   report_lack_of_memory();
   tessera::cluster::die_with_parent();
   std::signal(SIGPIPE, SIG_IGN);
-  tessera::os::grow_descriptor_table();
 
   CLI::App app("Tessera: a replicated ticket inventory", "tessera");
   app.set_version_flag("--version", name_of(this_build()));
@@ -27,16 +25,13 @@ int main(int argc, char** argv) {
   add_vouch(app);
   add_gateway_command(app);
   add_status(app);
-  add_can_stop(app);
   add_bench_commands(app);
   add_membership_commands(app);
   add_group_commands(app);
   add_upgrade_commands(app);
-  add_key_commands(app);
   add_backup_commands(app);
   add_event_commands(app);
   add_sale_commands(app);
-  add_feed_commands(app);
 
   try {
     parse_strictly(app, argc, argv);

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <memory>
 
 #include "tessera/frontends/cli/cluster_flags.h"
@@ -10,7 +9,6 @@
 #include "tessera/host/client/outcome.h"
 #include "tessera/tickets/api/seat_index.h"
 #include "tessera/tickets/json/fields.h"
-#include "tessera/tickets/json/neighbours.h"
 
 namespace tessera::cli {
 
@@ -20,7 +18,7 @@ constexpr int kExitUnknown = 3;
 
 // One run of one command. A call that is not done is reported, and then throws CLI::RuntimeError
 // with its exit code.
-class SaleSession final : public json::Neighbours {
+class SaleSession {
  public:
   // What a command takes, beside its own flags.
   enum class Kind : uint8_t {
@@ -39,10 +37,6 @@ class SaleSession final : public json::Neighbours {
   const api::SeatIndex& index();
   // This one asks again if the event has been amended since. That ends the last index's life.
   const api::SeatIndex& index_for(const client::Reply& reply);
-
-  api::EventId id_of(std::string_view reference) override;
-  Found find(std::string_view reference) override;
-  const api::SeatIndex& labels(api::EventId event, api::Revision least) override;
 
   client::Client& client();
   [[nodiscard]] Duration timeout() const { return timeout_; }
@@ -72,7 +66,7 @@ class SaleSession final : public json::Neighbours {
                          json::Object extra) const;
 
  private:
-  client::Reply look_up(api::EventId scope, const api::Command& command);
+  client::Reply look_up(api::EventId scope, api::Command command);
   const api::PackedManifest& packed_manifest();
   // Draws a key if none was given.
   RequestId request_id();
@@ -92,7 +86,6 @@ class SaleSession final : public json::Neighbours {
   bool name_reused_ = false;
   std::optional<api::PackedManifest> packed_manifest_;
   std::optional<api::SeatIndex> index_;
-  std::map<api::EventId, api::SeatIndex> neighbours_;
 };
 
 }  // namespace tessera::cli

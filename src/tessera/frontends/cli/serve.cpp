@@ -7,7 +7,6 @@
 #include "tessera/frontends/cli/heap.h"
 #include "tessera/host/config/address.h"
 #include "tessera/host/config/layout.h"
-#include "tessera/host/os/memory.h"
 #include "tessera/host/os/path.h"
 #include "tessera/host/server/vouch.h"
 
@@ -22,7 +21,6 @@ struct ServeFlags {
   size_t replica = 0;
   std::string data;
   std::string marks;
-  std::string proofs;
   std::string listen;
   std::string http = "127.0.0.1";
   bool allow_faults = false;
@@ -36,19 +34,11 @@ struct ServeFlags {
     cluster.add_to(command);
     command.add_option("-g,--group", group, "Its group, from 0")->required();
     command.add_option("-r,--replica", replica, "Its place in the group, from 0")->required();
-    command
-        .add_option("--data", data, "Its data directory (default: gG-rR, beside the cluster file)")
-        ->envname("TESSERA_DATA");
-    command
-        .add_option("--marks", marks,
-                    "A folder that is never rolled back with the data (default: where the mark "
-                    "is, or else this machine's state directory)")
-        ->envname("TESSERA_MARKS");
-    command
-        .add_option(
-            "--proofs", proofs,
-            "A folder in the host's memory (a tmpfs) that outlives a container (default: /dev/shm)")
-        ->envname("TESSERA_PROOFS");
+    command.add_option("--data", data,
+                       "Its data directory (default: gG-rR, beside the cluster file)");
+    command.add_option("--marks", marks,
+                       "A folder that is never rolled back with the data (default: where the mark "
+                       "is, or else this machine's state directory)");
   }
 };
 
@@ -74,7 +64,6 @@ server::Options options_from(const ServeFlags& flags) {
                                                                  options.replica)
                                    : fs::path(flags.data));
   if (!flags.marks.empty()) options.marks_folder = os::plain(flags.marks);
-  if (!flags.proofs.empty()) options.proofs_folder = os::plain(flags.proofs);
   if (!flags.listen.empty()) {
     const Address listen = with_default_port(flags.listen, options.port);
     options.listen_ip = listen.ip;
@@ -99,17 +88,11 @@ void vouch(const ServeFlags& flags) {
     config::name_of(options.cluster, options.group, id);
     stopped |= only(id);
   }
-  fmt::print("{}\n", server::vouch(options, stopped,
-                                   flags.accept_loss ? storage::ShortLog::kAccept
-                                                     : storage::ShortLog::kRefuse));
-}
-
-// The defaults suit 4 GiB and more. What the cluster file sets is left alone.
-void fit_to_memory(Settings& settings) {
-  for (const auto budget : {&Settings::pool_bytes, &Settings::retained_bytes}) {
-    if (settings.*budget != Settings{}.*budget) continue;
-    settings.*budget = std::clamp(os::usable_memory_bytes() / 16, 16 * kMiB, settings.*budget);
-  }
+  const Index highest =
+      server::vouch(options, stopped,
+                    flags.accept_loss ? storage::ShortLog::kAccept : storage::ShortLog::kRefuse);
+  fmt::print("{} will vote from its next start. Its log reaches index {}.\n",
+             config::replica_name(options.group, options.replica), number(highest));
 }
 
 }  // namespace
@@ -153,7 +136,6 @@ void add_serve(CLI::App& app, const admin::Build& build) {
   command.callback([flags, build] {
     server::Options options = options_from(*flags);
     options.build = build;
-    fit_to_memory(options.cluster.settings);
     const std::jthread warmer = warm_heap(options.cluster.settings.warm_bytes, Warming::kStayAhead);
     try {
       server::serve(options);

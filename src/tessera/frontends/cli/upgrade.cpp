@@ -19,7 +19,7 @@ void finish_upgrade(const ClusterFlags& flags) {
   admin::Client replicas(options.cluster, options.keys);
   std::vector<GroupId> groups = client::enrol_older_groups(staff, options.cluster);
   std::erase_if(groups, [&](GroupId group) {
-    return admin::have_all_switched(replicas.call_all(replicas.targets(group), admin::GetStatus{}));
+    return admin::format_of(replicas, group, kSwitchPatience) == kLogFormat;
   });
 
   std::vector<std::string> obstacles;

@@ -1,23 +1,8 @@
 #include "tessera/frontends/gateway/backend.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
-#include "tessera/base/prefetch.h"
-#include "tessera/host/os/clock.h"
-
 namespace tessera::gateway {
-namespace {
-
-void prefetch_after(const Errands& errands, size_t current) {
-  constexpr size_t kObjectBytes = 384;
-  if (current + 2 < errands.size()) prefetch(errands[current + 2].get(), sizeof(Errand));
-  if (current + 1 == errands.size()) return;
-  for (const void* object : errands[current + 1]->touched) prefetch(object, kObjectBytes);
-}
-
-}  // namespace
 
 GroupId Homes::of(api::EventId event) const {
   const auto found = moved_.find(event);
@@ -42,9 +27,7 @@ Backend::Backend(Station& station, Senders& senders) : station_(station) {
 void Backend::work(Link& link) { link.alarm->ring_by(link.sender.work(link.leaving)); }
 
 Errand& Backend::add(api::EventId event, client::Callback done) {
-  const GroupId group = station_.homes.of(event);
-  ++open_[group];
-  Link& link = links_[group % links_.size()];
+  Link& link = links_[station_.homes.of(event) % links_.size()];
   if (link.leaving.empty()) {
     station_.loop.post([&link] {
       if (!link.leaving.empty()) work(link);
@@ -52,17 +35,15 @@ Errand& Backend::add(api::EventId event, client::Callback done) {
   }
   Errand& errand = *link.leaving.emplace_back(std::make_unique<Errand>());
   errand.origin = this;
-  errand.group = group;
   errand.request.event = event;
   errand.done = std::move(done);
   return errand;
 }
 
-void Backend::submit(client::Request request, client::Callback done, Touched touched) {
+void Backend::submit(client::Request request, client::Callback done) {
   request.timeout = station_.timeout;
   Errand& errand = add(request.event, std::move(done));
   errand.request = std::move(request);
-  errand.touched = touched;
 }
 
 void Backend::create_event(client::PackedEvent event, client::Callback done) {
@@ -81,14 +62,9 @@ void Backend::amend_event(client::Amendment amendment, client::Callback done) {
 }
 
 void Backend::archive_event(api::EventId event, api::Archive archive, client::Callback done) {
-  add(event, std::move(done)).steps = [event, archive = std::move(archive),
-                                       timeout = station_.timeout](auto& client, auto finish) {
+  add(event, std::move(done)).steps = [=, timeout = station_.timeout](auto& client, auto finish) {
     client.archive_event(event, archive, std::move(finish), timeout);
   };
-}
-
-size_t Backend::open_calls(api::EventId event) {
-  return open_[station_.homes.of(event)] * station_.threads;
 }
 
 void Backend::take_back(Errands& errands) {
@@ -100,26 +76,16 @@ void Backend::take_back(Errands& errands) {
   if (first) station_.loop.post([this] { deliver(); });
 }
 
-void Backend::log_silence(const std::string& reason) {
-  constexpr Duration kGap = 10s;
-  if (reason.empty() || os::now() < log_due_) return;
-  log_due_ = os::now() + kGap;
-  spdlog::warn("a call timed out: {}", reason);
-}
-
 void Backend::deliver() {
   {
     const std::lock_guard lock(mutex_);
     delivering_.swap(returned_);
   }
   for (std::unique_ptr<Errand>& errand : delivering_) {
-    prefetch_after(delivering_, &errand - delivering_.data());
-    --open_[errand->group];
     if (!errand->steps && errand->reply.cause == client::Cause::kAnswered) {
       station_.homes.note(errand->request.event, errand->reply.group);
       station_.on_answer(errand->reply.stages);
     }
-    if (errand->reply.cause == client::Cause::kTimedOut) log_silence(errand->reply.detail);
     errand->done(std::move(errand->reply));
     errand.reset();
   }

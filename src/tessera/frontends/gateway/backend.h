@@ -37,13 +37,10 @@ class Backend final : public Origin {
   // The threads' backends divide the senders' sockets among them.
   Backend(Station& station, Senders& senders);
 
-  void submit(client::Request request, client::Callback done, Touched touched = {});
+  void submit(client::Request request, client::Callback done);
   void create_event(client::PackedEvent event, client::Callback done);
   void amend_event(client::Amendment amendment, client::Callback done);
   void archive_event(api::EventId event, api::Archive archive, client::Callback done);
-
-  // To the event's group, from all threads if the others have as many as this one.
-  [[nodiscard]] size_t open_calls(api::EventId event);
 
  private:
   struct Link {
@@ -55,13 +52,10 @@ class Backend final : public Origin {
   Errand& add(api::EventId event, client::Callback done);
   static void work(Link& link);
   void take_back(Errands& errands) override;
-  void log_silence(const std::string& reason);
   void deliver();
 
   Station& station_;
   std::deque<Link> links_;
-  absl::flat_hash_map<GroupId, size_t> open_;
-  Instant log_due_;
   Errands delivering_;
   std::mutex mutex_;
   Errands returned_;

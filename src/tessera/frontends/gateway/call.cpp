@@ -2,7 +2,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "tessera/frontends/gateway/routes.h"
 #include "tessera/tickets/json/commands.h"
 
 namespace tessera::gateway {
@@ -26,31 +25,24 @@ std::optional<Problem> problem_in(absl::FunctionRef<void()> work) {
 }
 
 client::Request build_request(const Call& call) {
-  client::Request request{.event = call.event->id,
-                          .id = call.key,
-                          .abandoned = caller_has_left(call),
-                          .first_try = call.exchange->request().first_try};
-  call.neighbours.begin(/*needs_ids=*/call.key.has_value());
+  client::Request request{
+      .event = call.event->id, .id = call.key, .abandoned = caller_has_left(call)};
   json::Fields query = call.query_fields();
   if (call.is_write()) {
-    const json::Document parsed(call.exchange->request().body);
+    const json::Value parsed = json::parse(call.exchange->request().body);
     json::Fields body(parsed);
-    request.command =
-        call.route.build({body, call.item, call.event->id, call.event->index, call.neighbours});
+    request.command = call.route.build({body, call.item, call.event->id, call.event->index});
     request.payload = json::read_payload(body);
     body.finish();
   } else {
-    request.command =
-        call.route.build({query, call.item, call.event->id, call.event->index, call.neighbours});
+    request.command = call.route.build({query, call.item, call.event->id, call.event->index});
   }
   query.finish();
   return request;
 }
 
 // The read has given the stamp, and the news that the event is still there.
-http::Response render_manifest(const SharedEvent& event, Stamp stamp) {
-  json::Writer body;
-  body["event"] = json::event_text(event->id);
+http::Response render_manifest(const SharedEvent& event, json::Object body, Stamp stamp) {
   body["revision"] = event->index.revision();
   json::write_stamp(body, stamp);
   http::Response response = json_response(200, body);
@@ -59,14 +51,7 @@ http::Response render_manifest(const SharedEvent& event, Stamp stamp) {
   return response;
 }
 
-void fail(const SharedCall& call, Problem problem) {
-  if (call->neighbours.may_mend(problem.code == api::name_of(api::Status::kUnknownSeat))) {
-    return call->neighbours.mend([call](const client::Reply* failure) {
-      failure != nullptr ? answer_look_up(call, *failure) : call->route.serve(call);
-    });
-  }
-  // An earlier try may have taken effect while a date in the body still had that name.
-  problem.unknown |= problem.code == api::name_of(api::Status::kNameReused);
+void fail(const SharedCall& call, const Problem& problem) {
   if (problem.code != api::name_of(api::Status::kUnknownSeat) || call->has_newest) {
     return call->exchange->respond(to_response(problem));
   }
@@ -78,11 +63,6 @@ void fail(const SharedCall& call, Problem problem) {
 // The call outlasts both.
 template <class Work, class Then>
 void attempt_in(std::optional<http::Lane> lane, const SharedCall& call, Work work, Then then) {
-  if (!lane) {
-    std::optional<std::invoke_result_t<Work&>> result;
-    const std::optional<Problem> problem = problem_in([&] { result.emplace(work()); });
-    return result ? then(std::move(*result)) : fail(call, problem.value_or(Problem()));
-  }
   struct Attempt {
     void run() {
       problem = problem_in([this] { result = work(); });
@@ -96,32 +76,19 @@ void attempt_in(std::optional<http::Lane> lane, const SharedCall& call, Work wor
     std::invoke_result_t<Work&> result{};
     std::optional<Problem> problem;
   };
-  const auto away = std::make_shared<Attempt>(Attempt{std::move(work), std::move(then)});
+  Attempt here{std::move(work), std::move(then)};
+  if (!lane) {
+    here.run();
+    return here.finish(call);
+  }
+  const auto away = std::make_shared<Attempt>(std::move(here));
   call->services.loop.offload([away] { away->run(); }, [away, call] { away->finish(call); }, *lane);
 }
 
-// A key, an order's number, a cursor or a cancellation means something in one event only.
+// A key, an order's number or a cursor means something in one event only.
 bool needs_id(const Call& call) {
-  if (call.is_write())
-    return call.key || call.route.path.find("{order}") != std::string::npos ||
-           call.route.path.ends_with("/cancel");
+  if (call.is_write()) return call.key || call.route.path.find("{order}") != std::string::npos;
   return call.exchange->request().last_event_id || call.query.get_object().contains("after");
-}
-
-// What the call's reference meant when it was last looked up.
-std::optional<Named> recall_name(Call& call) {
-  const std::optional<Named> named = call.services.events.recall(call.reference);
-  // A refusal names the event, and nothing would show that the one in the cache is archived by now.
-  if (!named || (named->reused && needs_id(call))) return std::nullopt;
-  call.recalled = named->event;
-  return named;
-}
-
-// Whether the call has its event without waiting.
-bool has_event(Call& call) {
-  if (call.event) return true;
-  if (const auto named = recall_name(call)) call.event = call.services.events.cached(named->event);
-  return call.event != nullptr;
 }
 
 void with_named(const SharedCall& call, Named named, std::function<void()> then) {
@@ -135,19 +102,14 @@ void with_named(const SharedCall& call, Named named, std::function<void()> then)
       });
 }
 
-// A group may have no more calls open than there is room left for, so that one which is silent
-// leaves room for the others. Urgent calls may go further.
-bool has_its_share(const Call& call) {
-  const size_t open = call.services.sale.open_calls(call.event->id);
-  const size_t left = call.services.rooms.calls.free_bytes() / http::kCallBytes;
-  return open > left && (!is_urgent(call.route) || open > 2 * left);
-}
+// Someone who has a hold waits for it.
+bool is_urgent(const Call& call) { return call.route.path.find("{hold}/") != std::string::npos; }
 
 void deliver(const SharedCall& call, client::Reply&& reply);
 
 // Its event has been archived, so the name may have gone to another.
 void ask_for_name_again(const SharedCall& call, const client::Reply& archived) {
-  call->services.events.find_id(call->reference, is_urgent(call->route),
+  call->services.events.find_id(call->reference, is_urgent(*call),
                                 [call, before = std::exchange(call->recalled, {}), archived](
                                     std::optional<Named> named, const client::Reply& why) {
                                   if (named && named->event == before)
@@ -193,22 +155,19 @@ void deliver(const SharedCall& call, client::Reply&& reply) {
       api::revision_of(*reply.result) > call->event->index.revision()) {
     return fetch_labels(call, std::move(reply));
   }
-  if (reply.result && !call->neighbours.can_show(*reply.result)) {
-    return call->neighbours.mend(
-        [call, reply = std::move(reply)](const client::Reply* failure) mutable {
-          failure != nullptr ? answer_look_up(call, *failure) : deliver(call, std::move(reply));
-        });
-  }
-  if (!reply.result || !json::is_large(*reply.result)) return call->respond(render(*call, reply));
   // A write has taken effect, so its answer is not turned away here.
   http::Claim waiting(call->is_write() ? nullptr : &call->services.rooms.backlog);
-  const size_t items = json::items_in(*reply.result);
-  if (!waiting.grow_to(std::min(items, 2 * kHugeItems) * kItemBytes)) {
-    return call->exchange->respond(to_response(problem_of(http::Fault::kNoRoom)));
+  std::optional<http::Lane> lane;
+  if (reply.result && json::is_large(*reply.result)) {
+    const size_t items = json::items_in(*reply.result);
+    if (!waiting.grow_to(std::min(items, 2 * kHugeItems) * kItemBytes)) {
+      return call->exchange->respond(to_response(problem_of(http::Fault::kNoRoom)));
+    }
+    const bool sells = call->is_write() && call->route.role != Role::kOperator;
+    lane = sells ? http::Lane::kUrgent : lane_for(items > kHugeItems);
   }
-  const bool sells = call->is_write() && call->route.role != Role::kOperator;
   attempt_in(
-      sells ? http::Lane::kUrgent : lane_for(items > kHugeItems), call,
+      lane, call,
       [call = call.get(), reply = std::move(reply), waiting = std::move(waiting)] {
         return render(*call, reply);
       },
@@ -224,12 +183,6 @@ void Call::add_origin(http::Response& response) const {
 }
 
 void Call::respond(http::Response response) const {
-  // An EventSource gives up for good at any status but 200, and comes back after an end.
-  if ((response.status == 429 || response.status == 504) && route.form == Form::kStream &&
-      exchange->request().last_event_id) {
-    response = {200,     "text/event-stream", "retry: 1000\n\n", {{"Cache-Control", "no-store"}},
-                nullptr, response.outcome};
-  }
   add_origin(response);
   exchange->respond(std::move(response));
 }
@@ -239,31 +192,23 @@ std::function<bool()> caller_has_left(const Call& call) {
 }
 
 http::Response render(const Call& call, const client::Reply& reply) try {
-  if (call.event && reply.get<api::PackedManifest>() != nullptr)
-    return render_manifest(call.event, reply.stamp);
-  json::Writer body;
-  const bool logged = reply.stamp != Stamp{};
-  std::optional<Problem> problem;
-  if (!logged || !reply.is(api::Status::kOk)) {
-    problem = problem_of(reply);
-    problem->unknown = problem->unknown && call.is_write();
-    if (logged && reply.get<api::Unlisted>() != nullptr)
-      problem->detail.clear();  // It has its own.
-    write_problem(body, *problem);
+  json::Object body = json::make_object();
+  if (call.event) body["event"] = json::event_text(call.event->id);
+  if (call.event && reply.get<api::PackedManifest>() != nullptr) {
+    return render_manifest(call.event, std::move(body), reply.stamp);
   }
-  // An entry names its event itself.
-  if (call.event && !(logged && reply.get<api::EventEntry>() != nullptr))
-    body["event"] = json::event_text(call.event->id);
-  if (logged && reply.result) {
-    json::write_result(body, *reply.result, reply.stamp, call.event ? &call.event->index : nullptr,
-                       &call.neighbours);
+  if (reply.stamp != Stamp{} && reply.result) {
+    json::write_result(body, *reply.result, reply.stamp, call.event ? &call.event->index : nullptr);
+    if (api::status_of(*reply.result) == api::Status::kOk) {
+      http::Response response = json_response(call.route.success, body);
+      // A read's answer is counted at once, since it may wait for its thread or have many takers.
+      if (call.is_write() || put_in(&call.services.rooms.reads, response)) return response;
+      return to_response(problem_of(http::Fault::kNoRoom));
+    }
   }
-  http::Response response =
-      problem ? problem_response(*problem, body) : json_response(call.route.success, body);
-  // A read's answer is counted at once, since it may wait for its thread or have many takers.
-  if (!problem && !call.is_write() && !put_in(&call.services.rooms.reads, response))
-    response = to_response(problem_of(http::Fault::kNoRoom));
-  return response;
+  Problem problem = problem_of(reply);
+  problem.unknown = problem.unknown && call.is_write();
+  return to_response(problem, body);
 } catch (const std::exception& error) {
   return to_response(internal_error(error.what()));
 }
@@ -278,9 +223,14 @@ void attempt(const SharedCall& call, bool heavy, std::function<void()> work,
 
 void with_event(const SharedCall& call, std::function<void()> then) {
   if (call->event) return then();
-  if (const auto named = recall_name(*call)) return with_named(call, *named, std::move(then));
+  // A refusal names the event, and nothing would show that the one in the cache is archived by now.
+  if (const std::optional<Named> named = call->services.events.recall(call->reference);
+      named && !(named->reused && needs_id(*call))) {
+    call->recalled = named->event;
+    return with_named(call, *named, std::move(then));
+  }
   call->services.events.find_id(
-      call->reference, is_urgent(call->route),
+      call->reference, is_urgent(*call),
       [call, then = std::move(then)](std::optional<Named> named, const client::Reply& why) {
         named ? with_named(call, *named, then) : answer_look_up(call, why);
       });
@@ -302,18 +252,6 @@ void answer(const SharedCall& call, client::Reply&& reply) {
           call->is_write() ? call->operation.after_write(std::move(reply)) : std::move(reply));
 }
 
-client::Callback answering(const SharedCall& call) {
-  return [call](client::Reply&& reply) { answer(call, std::move(reply)); };
-}
-
-void read_body(const Call& call, const std::function<void(json::Fields&)>& read) {
-  call.query_fields().finish();
-  const json::Document parsed(call.exchange->request().body);
-  json::Fields body(parsed);
-  read(body);
-  body.finish();
-}
-
 void answer_look_up(const SharedCall& call, client::Reply reply) {
   deliver(call,
           call->is_write() ? call->operation.after_look_up(std::move(reply)) : std::move(reply));
@@ -326,22 +264,18 @@ void refuse_name(const SharedCall& call, api::EventId event) {
 }
 
 void serve_command(const SharedCall& call) {
-  if (!has_event(*call)) return with_event(call, [call] { serve_command(call); });
-  if (call->route.role != Role::kOperator && has_its_share(*call))
-    return answer_look_up(call, {.cause = client::Cause::kShed});
-  const bool heavy = call->exchange->request().body.size() > kMaxSaleBodyBytes;
-  attempt_in(
-      lane_for_body(*call, heavy), call, [call = call.get()] { return build_request(*call); },
-      [call](client::Request&& request) {
-        // Only a name can make it start again. The next call finds this memory in the cache.
-        if (json::parse_event(call->reference)) std::string().swap(call->exchange->request().body);
-        const Services& services = call->services;
-        Backend& backend =
-            call->route.role == Role::kOperator ? *services.operators : services.sale;
-        backend.submit(std::move(request),
-                       [call](client::Reply&& reply) { answer(call, std::move(reply)); },
-                       {call.get(), call->exchange.get()});
-      });
+  with_event(call, [call] {
+    const bool heavy = call->exchange->request().body.size() > kMaxSaleBodyBytes;
+    attempt_in(
+        lane_for_body(*call, heavy), call, [call = call.get()] { return build_request(*call); },
+        [call](client::Request request) {
+          const Services& services = call->services;
+          Backend& backend =
+              call->route.role == Role::kOperator ? *services.operators : services.sale;
+          backend.submit(std::move(request),
+                         [call](client::Reply&& reply) { answer(call, std::move(reply)); });
+        });
+  });
 }
 
 }  // namespace tessera::gateway

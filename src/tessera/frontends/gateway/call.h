@@ -2,7 +2,6 @@
 #pragma once
 
 #include "tessera/frontends/gateway/events.h"
-#include "tessera/frontends/gateway/neighbours.h"
 #include "tessera/frontends/gateway/problems.h"
 #include "tessera/frontends/gateway/rooms.h"
 #include "tessera/frontends/gateway/tokens.h"
@@ -20,21 +19,18 @@ struct Call;
 class ClusterView;
 class Feeds;
 class Metrics;
-class PublicMaps;
 class SeatMaps;
 using SharedCall = std::shared_ptr<Call>;
 
 // What the calls of one I/O thread share.
 struct Services {
   http::Loop& loop;
-  http::Handler& handler;
   Backend& sale;
   Backend* operators;  // Null, like `cluster`, in a gateway without operator tokens.
   ClusterView* cluster;
   EventFinder& events;
   Feeds& feeds;
   SeatMaps& seat_maps;
-  PublicMaps& public_maps;
   Rooms& rooms;
   const Homes& homes;
   const Metrics& metrics;
@@ -47,11 +43,7 @@ struct Input {
   std::string_view item;
   api::EventId event = 0;
   const api::SeatIndex& index;
-  json::Neighbours& neighbours;
 };
-
-// What an operation takes and gives. Only kJson can be an item of a batch.
-enum class Form : uint8_t { kJson, kText, kStream, kBatch };
 
 struct Route {
   std::string_view method;
@@ -61,7 +53,6 @@ struct Route {
   api::Command (*build)(Input) = nullptr;  // For serve_command. It throws json::Error.
   unsigned success = 200;
   bool takes_body = true;  // For a write: whether a body can change what it does.
-  Form form = Form::kJson;
 };
 
 struct Call {
@@ -79,8 +70,6 @@ struct Call {
   bool has_newest = false;  // `event` was read after the call came.
   // The event's, for an answer that comes without `event`: it is new, or archived.
   std::optional<GroupId> group;
-  // It only remembers what has been looked up.
-  mutable Neighbours neighbours{services.events};
 
   [[nodiscard]] bool is_write() const { return route.method != "GET"; }
   // Adds the cluster's ID, and the hint for load balancers.
@@ -91,9 +80,6 @@ struct Call {
     return json::Fields(query, json::Fields::Source::kQuery);
   }
 };
-
-// For a write without a query. It throws json::Error, also for a field that `read` leaves.
-void read_body(const Call& call, const std::function<void(json::Fields&)>& read);
 
 // Each step below either goes on to `then`, or answers the call with a problem.
 
@@ -111,7 +97,6 @@ std::function<bool()> caller_has_left(const Call& call);
 http::Response render(const Call& call, const client::Reply& reply);
 // Answers with that.
 void answer(const SharedCall& call, client::Reply&& reply);
-client::Callback answering(const SharedCall& call);
 // For a failed read that was to prepare the call, or to show its result.
 void answer_look_up(const SharedCall& call, client::Reply reply);
 // The call's name is ambiguous, and `event` has it now.

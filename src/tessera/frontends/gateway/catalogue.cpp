@@ -17,17 +17,18 @@ constexpr std::string_view kPricePrefix = "price.";
 
 struct Draft {
   client::NewEvent event;
-  std::optional<std::string> series;  // Its name or ID.
-  json::Proposal proposal;            // For a new event, only whether it is a dry run.
+  json::Proposal proposal;  // For a new event, only whether it is a dry run.
   bool is_spreadsheet = false;
   std::vector<manifest::Problem> problems;
   std::vector<std::string> ignored_columns;
   std::vector<size_t> ignored_lines;
 };
 
-void read_placement(json::Fields& fields, Draft& draft) {
-  client::NewEvent& event = draft.event;
-  if (fields.has("series") && !event.is_series) draft.series = fields.text("series");
+client::Callback answering(const SharedCall& call) {
+  return [call](client::Reply&& reply) { answer(call, std::move(reply)); };
+}
+
+void read_placement(json::Fields& fields, client::NewEvent& event) {
   event.name = json::read_event_name(fields);
   event.expected_demand = fields.number_or<uint64_t>("expected_demand", 0);
   if (fields.has("group")) event.group = fields.number<GroupId>("group");
@@ -43,9 +44,9 @@ Draft read_json(const Call& call) {
   draft.proposal = proposal_of(call, query);
   query.finish();
 
-  const json::Document parsed(call.exchange->request().body);
+  const json::Value parsed = json::parse(call.exchange->request().body);
   json::Fields body(parsed);
-  if (!call.event) read_placement(body, draft);
+  if (!call.event) read_placement(body, draft.event);
   if (!body.has("manifest")) throw json::Error("manifest is required");
   body.object("manifest",
               [&](json::Fields& fields) { draft.event.manifest = json::read_manifest(fields); });
@@ -53,21 +54,6 @@ Draft read_json(const Call& call) {
   for (std::string& problem : api::validate(draft.event.manifest)) {
     draft.problems.push_back({0, std::move(problem)});
   }
-  return draft;
-}
-
-Draft read_series(const Call& call) {
-  Draft draft{.event = {.is_series = true}};
-  call.query_fields().finish();
-  const json::Document parsed(call.exchange->request().body);
-  json::Fields body(parsed);
-  read_placement(body, draft);
-  api::Manifest& manifest = draft.event.manifest;
-  manifest.decimals = body.number_or("decimals", manifest.decimals);
-  body.object("terms", [&](json::Fields& terms) { manifest.terms = json::read_terms(terms); });
-  body.finish();
-  const std::vector<std::string> problems = api::validate_series(manifest);
-  if (!problems.empty()) throw json::Error(problems.front());
   return draft;
 }
 
@@ -79,7 +65,7 @@ Draft read_csv(const Call& call) {
   if (call.event) {
     options = manifest::options_for_adding_to(call.event->index.manifest());
   } else {
-    read_placement(query, draft);
+    read_placement(query, draft.event);
     options.terms = json::read_terms(query);
     if (query.has("decimals")) options.decimals = query.number<unsigned>("decimals");
   }
@@ -131,32 +117,8 @@ bool may_be_imported(const Call& call, const Draft& draft) {
   return call.key && draft.is_spreadsheet && !draft.proposal.dry_run;
 }
 
-struct Creation {
-  client::PackedEvent event;
-  std::optional<std::string> series;  // As in Draft.
-};
-
-void create(const SharedCall& call, Creation creation) {
-  if (!creation.series) {
-    return call->services.operators->create_event(
-        std::move(creation.event), [call](client::Reply&& reply) {
-          if (const auto* entry = reply.get<api::EventEntry>()) call->group = entry->group();
-          answer(call, std::move(reply));
-        });
-  }
-  call->services.events.find_id(*creation.series, false,
-                                [call, event = std::move(creation.event)](
-                                    std::optional<Named> named, const client::Reply& why) mutable {
-                                  if (!named) return answer_look_up(call, why);
-                                  if (named->reused && call->key)
-                                    return refuse_name(call, named->event);
-                                  event.reserve.series = named->event;
-                                  create(call, {std::move(event)});
-                                });
-}
-
 // An event to create, the final answer, or a bad file that an earlier try may have imported.
-using Prepared = std::variant<Creation, http::Response, Draft>;
+using Prepared = std::variant<client::PackedEvent, http::Response, Draft>;
 
 Prepared prepare(const Call& call, Draft draft) {
   if (!draft.problems.empty())
@@ -167,7 +129,7 @@ Prepared prepare(const Call& call, Draft draft) {
     return dry_run_response(draft, std::move(body));
   }
   draft.event.id = call.key;
-  return Creation{client::pack_event(std::move(draft.event)), std::move(draft.series)};
+  return client::pack_event(std::move(draft.event));
 }
 
 void serve_draft(const SharedCall& call, Draft (*read)(const Call&)) {
@@ -175,8 +137,13 @@ void serve_draft(const SharedCall& call, Draft (*read)(const Call&)) {
   attempt(
       call, true, [call, prepared, read] { *prepared = prepare(*call, read(*call)); },
       [call, prepared] {
-        if (auto* creation = std::get_if<Creation>(prepared.get()))
-          return create(call, std::move(*creation));
+        if (auto* event = std::get_if<client::PackedEvent>(prepared.get())) {
+          return call->services.operators->create_event(
+              std::move(*event), [call](client::Reply&& reply) {
+                if (const auto* entry = reply.get<api::EventEntry>()) call->group = entry->group();
+                answer(call, std::move(reply));
+              });
+        }
         const auto* bad = std::get_if<Draft>(prepared.get());
         if (bad == nullptr)
           return call->exchange->respond(std::get<http::Response>(std::move(*prepared)));
@@ -267,7 +234,7 @@ void serve_amendment(const SharedCall& call,
   auto amendment = std::make_shared<client::Amendment>();
   const auto read = [call, amendment, read_body] {
     call->query_fields().finish();
-    const json::Document parsed(call->exchange->request().body);
+    const json::Value parsed = json::parse(call->exchange->request().body);
     json::Fields body(parsed);
     *amendment = read_body(body, call->event->index);
     amendment->event = call->event->id;
@@ -295,7 +262,6 @@ void serve_amend(const SharedCall& call) { serve_amendment(call, read_terms); }
 void serve_rename(const SharedCall& call) { serve_amendment(call, read_name); }
 
 void serve_create(const SharedCall& call) { serve_draft(call, read_json); }
-void serve_create_series(const SharedCall& call) { serve_draft(call, read_series); }
 void serve_import(const SharedCall& call) { serve_draft(call, read_csv); }
 
 void serve_list(const SharedCall& call) {
@@ -318,7 +284,11 @@ void serve_list(const SharedCall& call) {
 void serve_archive(const SharedCall& call) {
   auto archive = std::make_shared<api::Archive>();
   const auto read = [call, archive] {
-    read_body(*call, [&](json::Fields& body) { *archive = json::read_archive(body); });
+    call->query_fields().finish();
+    const json::Value parsed = json::parse(call->exchange->request().body);
+    json::Fields body(parsed);
+    *archive = json::read_archive(body);
+    body.finish();
   };
   attempt(call, true, read, [call, archive] {
     call->services.events.find_id(

@@ -40,15 +40,6 @@ size_t text_bytes_of(const api::Manifest& manifest) {
   return bytes;
 }
 
-// Null if it cannot be read, or memory is short.
-SharedEvent unpack_event(api::EventId id, const api::PackedManifest& packed,
-                         EventCache* cache = nullptr) try {
-  const auto event = std::make_shared<const Event>(id, index_of(packed));
-  return cache != nullptr ? cache->insert(event) : event;
-} catch (const std::exception&) {
-  return nullptr;
-}
-
 }  // namespace
 
 Event::Event(api::EventId id, api::SeatIndex labels)
@@ -56,9 +47,9 @@ Event::Event(api::EventId id, api::SeatIndex labels)
 
 const std::string& Event::manifest_text() const {
   std::call_once(manifest_written_, [this] {
-    json::Writer manifest;
+    json::Object manifest = json::make_object();
     json::write_manifest(manifest, index.manifest());
-    manifest_text_ = manifest.finish("}\n");
+    manifest_text_ = json::to_text(manifest) + "}\n";
     manifest_text_.shrink_to_fit();
   });
   return manifest_text_;
@@ -137,26 +128,6 @@ void EventFinder::find(api::EventId id, api::Revision least, Found found) {
   if (first) load(id);
 }
 
-void EventFinder::find_labels(api::EventId id, api::Revision least, Found found) {
-  find(id, least,
-       [this, id, found = std::move(found)](SharedEvent event, const client::Reply& why) {
-         const bool archived = api::is_date(id) && why.is(api::Status::kEventArchived);
-         archived ? load_archived(id, found) : found(std::move(event), why);
-       });
-}
-
-void EventFinder::load_archived(api::EventId id, Found found) {
-  const client::Request request{.event = id, .command = api::ReadManifest{.even_archived = true}};
-  backend_.submit(request, [this, id, found = std::move(found)](client::Reply&& reply) {
-    const auto* packed = reply.get<api::PackedManifest>();
-    if (packed == nullptr) return found(nullptr, reply.is(api::Status::kOk) ? unreadable() : reply);
-    auto event = std::make_shared<SharedEvent>();
-    loop_.offload([id, event, packed = *packed] { *event = unpack_event(id, packed); },
-                  [event, found] { found(*event, *event ? client::Reply{} : unreadable()); },
-                  http::Lane::kWide);
-  });
-}
-
 void EventFinder::load(api::EventId id) {
   const SharedEvent known = cache_.find(id);
   const api::ReadManifest read{known ? std::optional(known->index.revision()) : std::nullopt};
@@ -173,7 +144,11 @@ void EventFinder::load(api::EventId id) {
           *event = cache_.find(id);
           if (*event && (*event)->index.revision() >= api::revision_after(packed.past_prices))
             return;
-          *event = unpack_event(id, packed, &cache_);
+          try {
+            *event = cache_.insert(std::make_shared<const Event>(id, index_of(packed)));
+          } catch (const std::exception&) {
+            *event = nullptr;
+          }
         },
         [this, id, event] { finish(id, *event, *event ? client::Reply{} : unreadable()); },
         http::Lane::kUrgent);

@@ -48,9 +48,7 @@ void start_now(const SharedCall& call) {
 }
 
 std::string problem_text(const Problem& problem) {
-  json::Writer data;
-  write_problem(data, problem);
-  return fmt::format("event: problem\ndata: {}\n\n", data.finish());
+  return fmt::format("event: problem\ndata: {}\n\n", json::to_text(to_json(problem)));
 }
 
 }  // namespace
@@ -64,13 +62,11 @@ void serve_stream(const SharedCall& call) {
   });
 }
 
-Feeds::Feeds(http::Loop& loop, Backend& backend, EventFinder& events, http::Room& room,
-             const Tokens& tokens)
+Feeds::Feeds(http::Loop& loop, Backend& backend, EventFinder& events, http::Room& room)
     : loop_(loop),
       backend_(backend),
       events_(events),
       room_(room),
-      tokens_(tokens),
       alarm_(loop.make_alarm([this] { read_due(); })) {}
 
 void Feeds::open(const SharedCall& call, api::Cursor after) {
@@ -80,8 +76,8 @@ void Feeds::open(const SharedCall& call, api::Cursor after) {
                                   {"X-Content-Type-Options", "nosniff"},
                                   {"X-Accel-Buffering", "no"}}};
   call->add_origin(head);
-  call->exchange->open_stream(head, [this, call, after] {
-    wait({call->exchange, &call->route, os::now()}, call->event, after, true);
+  call->exchange->open_stream(std::move(head), [this, call, after] {
+    wait({call->exchange, os::now()}, call->event, after, true);
   });
 }
 
@@ -134,9 +130,9 @@ Feeds::Delivery Feeds::render(const Audience& audience, const client::Reply& rep
   if (const auto* page = reply.get<api::ChangePage>()) {
     delivery.next = page->next - page->changes.size();
     for (const api::Change& change : page->changes) {
-      json::Writer data;
+      json::Object data = json::make_object();
       json::write_change(data, change, ++delivery.next, audience.event->index);
-      delivery.text += fmt::format("id: {}\ndata: {}\n\n", delivery.next, data.finish());
+      delivery.text += fmt::format("id: {}\ndata: {}\n\n", delivery.next, json::to_text(data));
       if (delivery.text.size() >= audience.page_bytes) break;
     }
     const size_t written = page->changes.size() - (page->next - delivery.next);
@@ -171,33 +167,20 @@ void Feeds::on_reply(const std::shared_ptr<Audience>& audience, client::Reply re
       [this, audience, delivery] { deliver(*audience, std::move(*delivery)); });
 }
 
-bool Feeds::turns_out(const Viewer& viewer) const {
-  if (!viewer.exchange->is_open()) return true;
-  const Bearer bearer = tokens_.bearer_of(viewer.exchange->request().authorization);
-  if (bearer.may_call(*viewer.route)) return false;
-  const Problem forbidden = problem_of(api::Status::kForbidden, "");
-  viewer.exchange->write_stream(
-      http::share(problem_text(bearer.role == Role::kAnyone ? unauthorized(forbidden) : forbidden),
-                  http::Claim()),
-      [exchange = viewer.exchange] { exchange->end_stream(); });
-  return true;
-}
-
 void Feeds::deliver(Audience& audience, Delivery delivery) {
   const Instant now = os::now();
   const bool quiet = delivery.text.empty();
   const http::SharedText text =
       share(quiet ? ":\n\n" : std::move(delivery.text), std::move(audience.claim));
   for (const Viewer& viewer : audience.viewers) {
-    if (turns_out(viewer)) continue;
     if (quiet && now < viewer.last_write + kHeartbeatInterval) {
       wait(viewer, audience.event, delivery.next, false);
       continue;
     }
     viewer.exchange->write_stream(
         text,
-        [this, viewer = Viewer{viewer.exchange, viewer.route, now, delivery.change_bytes},
-         event = audience.event, next = delivery.next, more = delivery.more, last = delivery.last] {
+        [this, viewer = Viewer{viewer.exchange, now, delivery.change_bytes}, event = audience.event,
+         next = delivery.next, more = delivery.more, last = delivery.last] {
           last ? viewer.exchange->end_stream() : wait(viewer, event, next, more);
         });
   }

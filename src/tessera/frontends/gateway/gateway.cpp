@@ -1,24 +1,17 @@
 #include "tessera/frontends/gateway/gateway.h"
 
 #include <absl/strings/str_replace.h>
-#include <fmt/compile.h>
-#include <spdlog/spdlog.h>
-
-#include <charconv>
+#include <fmt/core.h>
 
 #include "tessera/frontends/gateway/assets.h"
-#include "tessera/frontends/gateway/batch.h"
 #include "tessera/frontends/gateway/cluster_view.h"
 #include "tessera/frontends/gateway/feeds.h"
 #include "tessera/frontends/gateway/metrics.h"
-#include "tessera/frontends/gateway/overload.h"
-#include "tessera/frontends/gateway/public_maps.h"
 #include "tessera/frontends/gateway/routes.h"
 #include "tessera/frontends/gateway/seat_maps.h"
 #include "tessera/frontends/gateway/target.h"
 #include "tessera/host/config/text_file.h"
 #include "tessera/host/os/memory.h"
-#include "tessera/replication/wire/strand.h"
 
 namespace tessera::gateway {
 namespace {
@@ -35,7 +28,7 @@ Senders make_senders(client::Options options, KeyKind role, size_t count) {
 
 struct Shared {
   explicit Shared(Options given) : options(std::move(given)) {
-    if (options.access.tokens.operators.empty()) return;
+    if (options.tokens.operators.empty()) return;
     operators = make_senders(options.client, KeyKind::kOperator, 1);
     cluster = std::make_unique<ClusterView>(options.client);
   }
@@ -44,7 +37,6 @@ struct Shared {
   const std::string cluster_id =
       config::to_hex(std::bit_cast<std::array<uint8_t, sizeof(Uid)>>(options.client.cluster.id));
   Rooms rooms;
-  PublicMaps public_maps{options.access.public_events};
   EventCache events{bytes_to_cache()};
   Senders sale = make_senders(options.client, KeyKind::kSale, options.server.threads);
   // A body's answers travel together, and a hold would wait for every datagram of a map.
@@ -56,52 +48,28 @@ struct Shared {
   size_t handlers = 0;
 };
 
-// "tessera:CLIENT:COUNTER". Each ID has one spelling, so that keys which differ stay apart.
-std::optional<RequestId> read_counted_key(std::string_view key) {
-  constexpr std::string_view kPrefix = "tessera:";
-  constexpr size_t kDigits = 2 * sizeof(uint64_t);
-  constexpr uint64_t kCounterEnd = uint64_t{1} << 53;
-  if (!key.starts_with(kPrefix) || key.size() < kPrefix.size() + 2 * kDigits + 2)
-    return std::nullopt;
-  RequestId id;
-  const char* client = &key[kPrefix.size()];
-  std::from_chars(client, client + kDigits, id.client.high, 16);
-  std::from_chars(client + kDigits, client + 2 * kDigits, id.client.low, 16);
-  std::from_chars(client + 2 * kDigits + 1, key.data() + key.size(), id.counter);
-  std::array<char, 64> text;
-  const char* end = fmt::format_to(text.data(), FMT_COMPILE("tessera:{:016x}{:016x}:{}"),
-                                   id.client.high, id.client.low, id.counter);
-  const bool counted = key == std::string_view(text.data(), end) && id.client != Uid{} &&
-                       id.counter > 0 && id.counter < kCounterEnd;
-  // Format 4 would take such a client's earlier results for a strand's, and run a retry again.
-  const bool names_a_strand = wire::is_on_strand(id) && id.client == wire::strand_of(id);
-  return counted && !names_a_strand ? std::optional(id) : std::nullopt;
-}
-
 // The IETF draft puts the key in quotes, with escapes, and most callers don't. Both mean the same
 // key.
-RequestId read_key(std::string_view key) {
-  std::string unquoted;
+RequestId read_key(std::string key) {
   if (key.size() >= 2 && key.starts_with('"') && key.ends_with('"')) {
-    key = unquoted =
-        absl::StrReplaceAll({&key[1], key.size() - 2}, {{R"(\\)", R"(\)"}, {R"(\")", R"(")"}});
+    key =
+        absl::StrReplaceAll(key.substr(1, key.size() - 2), {{R"(\\)", R"(\)"}, {R"(\")", R"(")"}});
   }
   if (key.empty() || key.size() > kMaxKeyBytes) {
     throw json::Error(fmt::format("Idempotency-Key must have 1 to {} bytes", kMaxKeyBytes));
   }
-  const std::optional<RequestId> counted = read_counted_key(key);
-  return counted ? *counted : client::id_from_key(key);
+  return client::id_from_key(key);
 }
 
 client::Operation operation_of(const http::Request& head) {
   using enum client::Operation::Tries;
-  return client::Operation(head.may_be_retry() ? kKeyed : kFirst);
+  return client::Operation(head.method != "GET" && head.idempotency_key ? kKeyed : kFirst);
 }
 
 // What needs no token.
 std::optional<http::Response> find_public(const Target& target) {
   if (target.segments.size() > 1) return std::nullopt;
-  const std::string name(target.segments.empty() ? "" : target.segments.front());
+  const std::string name = target.segments.empty() ? "" : target.segments.front();
   if (name == "healthz") return json_response(200, {{"status", "ok"}});
   return find_asset(name);
 }
@@ -115,46 +83,6 @@ http::Response refuse_path(std::string allowed) {
   return response;
 }
 
-http::Response refuse_bearer(const Bearer& bearer, const Route& route, const http::Request& head) {
-  Problem forbidden =
-      problem_of(operation_of(head).after_look_up(client::rejection(api::Status::kForbidden)));
-  if (bearer.role >= route.role) {
-    forbidden.detail = fmt::format("this token lacks the scope {}",
-                                   config::kScopeNames[static_cast<size_t>(scope_of(route))]);
-  }
-  return to_response(bearer.role == Role::kAnyone ? unauthorized(forbidden) : forbidden);
-}
-
-// Before it is sent on, so that one whose answer never comes is there too.
-void log_write(const config::Token& token, const http::Request& request) {
-  spdlog::info(
-      "{} calls {} {:?}{}", token.name, request.method, request.target,
-      request.idempotency_key ? fmt::format(" with key {:?}", *request.idempotency_key) : "");
-}
-
-http::Admission terms_of(const Match& found, Rooms& rooms) {
-  using enum http::Standing;
-  const Route& route = *found.route;
-  http::Admission terms{.operation = found.operation, .calls = &rooms.calls};
-  if (route.role == Role::kAnyone) {
-    terms.room = &rooms.crowd;
-    return terms;
-  }
-  if (route.method == "GET") {
-    terms.standing = route.form == Form::kStream ? kViewer : kReader;
-    terms.room = &rooms.reads;
-    return terms;
-  }
-  const bool uploads = route.role == Role::kOperator;
-  terms.standing = kWriter;
-  terms.room = uploads ? &rooms.uploads : &rooms.sales;
-  terms.needs_length = route.takes_body;
-  terms.max_body_bytes = uploads                      ? kMaxOperatorBodyBytes
-                         : route.form == Form::kBatch ? kMaxBatchBytes
-                                                      : kMaxSaleBodyBytes;
-  return terms;
-}
-
 class Handler final : public http::Handler {
  public:
   Handler(std::shared_ptr<Shared> shared, http::Loop& loop)
@@ -165,17 +93,15 @@ class Handler final : public http::Handler {
         sale_(station_, shared_->sale),
         operators_(station_, shared_->operators),
         events_(shared_->events, sale_, loop),
-        feeds_(loop, sale_, events_, shared_->rooms.feeds, tokens_),
+        feeds_(loop, sale_, events_, shared_->rooms.feeds),
         seat_maps_(station_, shared_->seat_maps),
         services_{loop,
-                  *this,
                   sale_,
                   shared_->cluster ? &operators_ : nullptr,
                   shared_->cluster.get(),
                   events_,
                   feeds_,
                   seat_maps_,
-                  shared_->public_maps,
                   shared_->rooms,
                   station_.homes,
                   shared_->metrics,
@@ -185,20 +111,27 @@ class Handler final : public http::Handler {
   std::variant<http::Admission, http::Response> admit(const http::Request& head) override {
     if (head.method == "OPTIONS" && head.target == "*") return refuse_path("GET, POST");
     try {
-      admitted_ = nullptr;
-      const Target& target = target_ = parse_target(head.target);
-      const Match& found = found_ = match(head.method, target.segments);
-      admitted_ = &head;
+      const Target target = parse_target(head.target);
+      const Match found = match(head.method, target.segments);
       if (found.route == nullptr) {
         if (!find_public(target)) return refuse_path(found.allowed);
         if (head.method != "GET") return refuse_path("GET");
         return http::Admission{};
       }
-      bearer_ = tokens_.bearer_of(head.authorization);
-      if (!bearer_.may_call(*found.route)) return refuse_bearer(bearer_, *found.route, head);
-      http::Admission terms = terms_of(found, shared_->rooms);
-      terms.if_overdue = refusal_if_overdue(*found.route, head);
-      return terms;
+      const Role role = shared_->options.tokens.role_of(head.authorization);
+      const bool is_write = head.method != "GET";
+      if (role == Role::kAnyone || role < found.route->role) {
+        const Problem forbidden = problem_of(
+            operation_of(head).after_look_up(client::rejection(api::Status::kForbidden)));
+        return to_response(role == Role::kAnyone ? unauthorized(forbidden) : forbidden);
+      }
+      Rooms& rooms = shared_->rooms;
+      if (!is_write) return http::Admission{0, true, &rooms.reads, found.operation};
+      return found.route->role == Role::kOperator
+                 ? http::Admission{kMaxOperatorBodyBytes, true, &rooms.uploads, found.operation,
+                                   found.route->takes_body}
+                 : http::Admission{kMaxSaleBodyBytes, true, &rooms.sales, found.operation,
+                                   found.route->takes_body};
     } catch (const json::Error& error) {
       return to_response(problem_of(error.status(), error.what()));
     }
@@ -206,22 +139,9 @@ class Handler final : public http::Handler {
 
   void handle(std::shared_ptr<http::Exchange> exchange) override {
     const http::Request& request = exchange->request();
-    if (std::exchange(admitted_, nullptr) != &request) {
-      target_ = parse_target(request.target);
-      found_ = match(request.method, target_.segments);
-      // The token may have been revoked while the body came.
-      bearer_ = tokens_.bearer_of(request.authorization);
-      if (found_.route != nullptr && !bearer_.may_call(*found_.route))
-        return exchange->respond(refuse_bearer(bearer_, *found_.route, request));
-    }
-    Target& target = target_;
-    Match& found = found_;
+    Target target = parse_target(request.target);
+    Match found = match(request.method, target.segments);
     if (found.route == nullptr) return exchange->respond(*find_public(target));
-    if (const http::Response* refusal = refusal_if_overdue(*found.route, request))
-      return exchange->respond(*refusal);
-    if (bearer_.role == Role::kOperator && found.route->method != "GET" &&
-        scope_of(*found.route) != config::Scope::kSell)
-      log_write(*bearer_.token, request);
 
     auto call = std::make_shared<Call>(Call{services_, *found.route, std::move(exchange),
                                             std::move(found.reference), std::move(found.item),
@@ -230,7 +150,7 @@ class Handler final : public http::Handler {
         call, false,
         [&] {
           if (call->is_write() && request.idempotency_key) {
-            call->key = read_key(*request.idempotency_key);
+            call->key = read_key(std::string(*request.idempotency_key));
           }
         },
         [&] { call->route.serve(call); });
@@ -242,19 +162,8 @@ class Handler final : public http::Handler {
     shared_->metrics.count(station_.thread, operation, answer, wait);
   }
 
-  void give(const Tokens& tokens) {
-    tokens_ = tokens;
-    admitted_ = nullptr;
-  }
-
-  void give(const Access& access) {
-    give(access.tokens);
-    if (station_.thread == 0) shared_->public_maps.publish(access.public_events);
-  }
-
  private:
   std::shared_ptr<Shared> shared_;
-  Tokens tokens_ = shared_->options.access.tokens;
   Station station_;
   Backend sale_;
   Backend operators_;
@@ -262,11 +171,6 @@ class Handler final : public http::Handler {
   Feeds feeds_;
   SeatMaps seat_maps_;
   Services services_;
-  // The request that was admitted last, which is nearly always the one that is handled next.
-  const http::Request* admitted_ = nullptr;
-  Target target_;
-  Match found_;
-  Bearer bearer_;
 };
 
 }  // namespace
@@ -276,14 +180,6 @@ std::unique_ptr<http::Server> start(Options options) {
   return std::make_unique<http::Server>(shared->options.server, [shared](http::Loop& loop) {
     return std::make_unique<Handler>(shared, loop);
   });
-}
-
-void set_tokens(http::Server& server, const Tokens& tokens) {
-  server.update([tokens](http::Handler& own) { static_cast<Handler&>(own).give(tokens); });
-}
-
-void reload(http::Server& server, const Access& access) {
-  server.reload([access](http::Handler& own) { static_cast<Handler&>(own).give(access); });
 }
 
 }  // namespace tessera::gateway

@@ -15,7 +15,6 @@ unsigned http_status_of(api::Status status) {
     case kUnknownHold:
     case kUnknownOrder:
     case kUnknownChannel:
-    case kUnknownConsumer:
       return 404;
     case kEventArchived:
     case kExpired:
@@ -28,10 +27,6 @@ unsigned http_status_of(api::Status status) {
     default:
       return 409;
   }
-}
-
-void write_members(json::Writer& out, const json::Object& members) {
-  for (const auto& member : members) out[member.key()] = member.value();
 }
 
 }  // namespace
@@ -55,7 +50,7 @@ Problem problem_of(http::Fault fault) {
     case http::Fault::kTooManyConnections:
       return {429, "too_many_connections", "The gateway has no room for a connection", "", true};
     case http::Fault::kNoRoom:
-      return {429, "overloaded", "The gateway has no room for the request or its answer", "", true};
+      return {429, "overloaded", "The gateway has no room for so large a body or answer", "", true};
     case http::Fault::kMalformed:
       break;
   }
@@ -77,7 +72,7 @@ Problem problem_of(const client::Reply& reply) {
   if (reply.cause == client::Cause::kShed) {
     return {429, "overloaded", "The event's group is past its capacity", "", unknown};
   }
-  return {504, "timed_out", "The event's group did not answer in time", reply.detail, unknown};
+  return {504, "timed_out", "The event's group did not answer in time", "", unknown};
 }
 
 Problem unauthorized(const Problem& forbidden) {
@@ -98,24 +93,20 @@ Problem internal_error(std::string detail) {
   return {500, "internal_error", "The gateway failed", std::move(detail), true};
 }
 
-void write_problem(json::Writer& out, const Problem& problem) {
+json::Object to_json(const Problem& problem, const json::Object& extra) {
+  json::Object out = json::make_object();
   out["type"] = "urn:tessera:" + std::string(problem.code);
   out["title"] = problem.title;
   out["status"] = problem.status;
-  if (!problem.detail.empty()) out["detail"] = problem.detail;
+  if (!problem.detail.empty()) out["detail"] = json::utf8_only(problem.detail);
   out["code"] = problem.code;
   out["outcome"] = problem.unknown ? "unknown" : "not_done";
+  for (const auto& member : extra) out[member.key()] = member.value();
+  return out;
 }
 
 http::Response to_response(const Problem& problem, const json::Object& extra) {
-  json::Writer body;
-  write_problem(body, problem);
-  write_members(body, extra);
-  return problem_response(problem, body);
-}
-
-http::Response problem_response(const Problem& problem, json::Writer& body) {
-  http::Response response = json_response(problem.status, body);
+  http::Response response = json_response(problem.status, to_json(problem, extra));
   response.content_type = "application/problem+json";
   response.outcome = problem.code;
   if (problem.status == 401) response.headers.push_back({"WWW-Authenticate", "Bearer"});
@@ -126,16 +117,10 @@ http::Response problem_response(const Problem& problem, json::Writer& body) {
 }
 
 http::Response json_response(unsigned status, const json::Object& body) {
-  json::Writer text;
-  write_members(text, body);
-  return json_response(status, text);
-}
-
-http::Response json_response(unsigned status, json::Writer& body) {
-  http::Response response{status, "application/json", std::string(body.finish("\n"))};
-  response.headers.push_back({"Cache-Control", "no-store"});
-  response.headers.push_back({"X-Content-Type-Options", "nosniff"});
-  return response;
+  return {status,
+          "application/json",
+          json::to_text(body) + '\n',
+          {{"Cache-Control", "no-store"}, {"X-Content-Type-Options", "nosniff"}}};
 }
 
 }  // namespace tessera::gateway

@@ -3,7 +3,6 @@
 
 #include "tessera/base/bytes.h"
 #include "tessera/host/http/room.h"
-#include "tessera/host/os/memory.h"
 
 namespace tessera::gateway {
 
@@ -19,10 +18,6 @@ struct Rooms {
   http::Room backlog{32 * kMiB};
   // Pages of changes for streams. Without room, a stream goes on in small pages.
   http::Room feeds{32 * kMiB};
-  // Requests for public maps, and their answers.
-  http::Room crowd{64 * kMiB};
-  // Items of batches and streams of HTTP/2: 32,000 at once, unless memory is short.
-  http::Room calls{std::min(256 * kMiB, os::usable_memory_bytes() / 16)};
 };
 
 }  // namespace tessera::gateway

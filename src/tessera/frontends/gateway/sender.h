@@ -20,14 +20,9 @@ class Origin {
   virtual void take_back(Errands& errands) = 0;
 };
 
-// Objects that a callback will use. They have left the cache by the time of its reply.
-using Touched = std::array<const void*, 2>;
-
 // One call, on its way to a sender and back.
 struct Errand {
   Origin* origin = nullptr;
-  GroupId group = 0;  // The one that it was counted for.
-  Touched touched{};
   client::Request request;
   // For what takes the client several requests. If it is set, it is done in place of `request`.
   std::function<void(client::EmbeddedClient&, client::Callback)> steps;

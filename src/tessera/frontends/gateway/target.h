@@ -6,8 +6,7 @@
 namespace tessera::gateway {
 
 struct Target {
-  absl::InlinedVector<std::string_view, 6> segments;  // In the text, or in `decoded`.
-  std::unique_ptr<std::vector<std::string>> decoded;
+  absl::InlinedVector<std::string, 6> segments;
   json::Object query;  // Its values are strings.
 };
 

@@ -51,25 +51,6 @@ enum class SetAside : uint8_t {
   kLostEntries,  // They hold committed entries that the group lacks.
 };
 
-// The sums over the events that a group has now.
-struct Sales {
-  using Growable = void;
-  uint64_t free = 0;
-  uint64_t held = 0;
-  uint64_t sold = 0;
-  uint64_t orders = 0;
-};
-
-// One of the keys that seal datagrams, as config::Fingerprints.
-struct KeyStatus {
-  using Growable = void;
-  uint64_t in_use = 0;
-  uint64_t second = 0;
-  bool second_is_next = false;
-  uint64_t second_unused_ms = 0;  // At most since the key's file changed.
-  Address second_user;            // The last, or zero.
-};
-
 struct Status {
   using Growable = void;
   Run run;  // Counters start again when it changes.
@@ -83,11 +64,7 @@ struct Status {
   std::string file_problem;             // Why it has not taken its cluster file as that now stands.
   api::GroupLoad load;
   SetAside set_aside = SetAside::kNone;
-  std::string damage;           // To its state. It rejoins once the others are all ready.
-  bool keeps_no_proof = false;  // So each of its starts waits for witnesses.
-  Sales sales;
-  std::vector<KeyStatus> keys;  // In the order of config::kSealingKeys.
-  std::string key_problem;      // Why it has not taken a key's file as that now stands.
+  std::string damage;  // To its state. It rejoins once the others are all ready.
 };
 
 struct StateDigest {
@@ -217,16 +194,9 @@ struct Pledge {
   using Answer = Done;
 };
 
-// For the metrics: a verified backup has all that was confirmed before this time.
-struct NoteBackup {
-  using Growable = void;
-  using Answer = Done;
-  UnixMs time = 0;
-};
-
 // A new request goes on the end, and gets a handler in server/operator_handler.h.
 using Request =
     std::variant<GetStatus, GetDigest, HandOver, Replace, Checkpoint, Faults, OpenBackup,
-                 ReadBackup, CloseBackup, CheckState, Dismiss, DeleteFiles, Pledge, NoteBackup>;
+                 ReadBackup, CloseBackup, CheckState, Dismiss, DeleteFiles, Pledge>;
 
 }  // namespace tessera::admin

@@ -100,17 +100,11 @@ std::vector<std::string> obstacles_to_switch(GroupId group,
   return obstacles;
 }
 
-bool have_all_switched(std::span<const Answered<Status>> statuses) {
-  return obstacles_to_switch(0, statuses).empty() &&
-         std::ranges::all_of(statuses, [](const Answered<Status>& status) {
-           return !status.value || status.value->report.format == kLogFormat;
-         });
-}
-
 void switch_format(Client& client, GroupId group, Duration timeout) {
   with_leader(client, group, timeout, [&](Target leader, std::string& obstacle) {
     const auto statuses = client.call_all(client.targets(group), GetStatus{});
-    if (have_all_switched(statuses)) return true;
+    const std::optional<Status>& leading = statuses[leader.replica].value;
+    if (leading && leading->report.format == kLogFormat) return true;
     obstacle = fmt::to_string(fmt::join(obstacles_to_switch(group, statuses), "; "));
     if (obstacle.empty()) obstacle = ask(client, leader, Pledge{});
     return false;

@@ -20,10 +20,7 @@ uint8_t format_of(Client& client, GroupId group, Duration timeout);
 std::vector<std::string> obstacles_to_switch(GroupId group,
                                              std::span<const Answered<Status>> statuses);
 
-// Only a peer that has switched can expose a disk from before the switch, so all must have.
-bool have_all_switched(std::span<const Answered<Status>> statuses);
-
-// Returns once each replica has committed the switch to this release's format. It begins only while
+// Returns once the group has committed the switch to this release's format. It begins only while
 // there is no obstacle.
 void switch_format(Client& client, GroupId group, Duration timeout);
 

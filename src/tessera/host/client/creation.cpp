@@ -1,6 +1,4 @@
 // Creating an event: the catalogue reserves its name, and then its group takes its seats.
-#include <fmt/format.h>
-
 #include "tessera/compat/client/reservations.h"
 #include "tessera/host/client/outcome.h"
 #include "tessera/host/client/steps.h"
@@ -18,22 +16,6 @@ void try_each_count(EmbeddedClient& client, const Request& request, Callback don
     }
     try_each_count(client, next, std::move(done));
   });
-}
-
-// A package adds its dates' prices. `read` is the answer to a read of the series' manifest.
-std::optional<Reply> check_decimals(const PackedEvent& date, Reply read) {
-  // The catalogue refuses that, or has the answer to an earlier try.
-  if (read.is(api::Status::kEventArchived)) return std::nullopt;
-  if (const auto* packed = read.get<api::PackedManifest>()) {
-    const std::optional<api::Manifest> series = api::unpack(packed->bytes);
-    if (!series) return rejection(api::Status::kInvalid, "its series' manifest cannot be read");
-    if (series->decimals == date.decimals) return std::nullopt;
-    return rejection(
-        api::Status::kInvalid,
-        fmt::format("its currency must have {} decimals, as its series' has", series->decimals));
-  }
-  const Operation operation(date.id ? Operation::Tries::kKeyed : Operation::Tries::kFirst);
-  return operation.after_look_up(std::move(read));
 }
 
 }  // namespace
@@ -60,7 +42,7 @@ void reserve(EmbeddedClient& client, const PackedEvent& event, std::optional<Req
 
 void create(EmbeddedClient& client, PackedEvent packed, Callback done) {
   const auto event = std::make_shared<PackedEvent>(std::move(packed));
-  auto on_reserved = [&client, event, done](Reply&& reserved) {
+  auto on_reserved = [&client, event, done = std::move(done)](Reply&& reserved) {
     reserved.encoded = {};
     const auto* entry = reserved.get<api::EventEntry>();
     if (entry == nullptr) return done(std::move(reserved));
@@ -74,18 +56,8 @@ void create(EmbeddedClient& client, PackedEvent packed, Callback done) {
           done(std::move(reply.outcome == Outcome::kDone ? reserved : reply));
         });
   };
-  auto start = [&client, event, on_reserved] {
-    reserve(client, *event, event->id, with_older_reservations(client, event, on_reserved));
-  };
-  const api::EventId series = event->reserve.series;
-  if (!api::is_series(series)) return start();
-  client.submit({.event = series, .command = api::ReadManifest{}, .timeout = event->timeout},
-                [event, start, done = std::move(done)](Reply&& read) {
-                  std::optional<Reply> refusal = check_decimals(*event, std::move(read));
-                  if (!refusal) return start();
-                  refusal->id = event->id.value_or(RequestId{});
-                  done(std::move(*refusal));
-                });
+  reserve(client, *event, event->id,
+          with_older_reservations(client, event, std::move(on_reserved)));
 }
 
 }  // namespace tessera::client::steps

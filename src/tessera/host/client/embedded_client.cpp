@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include "tessera/base/codec.h"
-#include "tessera/base/prefetch.h"
 #include "tessera/compat/api/previous_commands.h"
 #include "tessera/compat/client/additions.h"
 #include "tessera/host/client/ids.h"
@@ -13,41 +12,19 @@
 #include "tessera/host/client/steps.h"
 #include "tessera/host/client/survey.h"
 #include "tessera/host/client/urgency.h"
-#include "tessera/replication/wire/strand.h"
 #include "tessera/tickets/api/event_text.h"
 
 namespace tessera::client {
 namespace {
 
-constexpr uint32_t kSlotsAhead = 2;
+// Most commands fit, so that encoding one allocates once.
+constexpr size_t kUsualCommandBytes = 40;
 // A callback that retries on kUnknown would never let a close end.
 constexpr int kClosingRounds = 100;
 // One that submits two for each would fill the memory first.
 constexpr size_t kClosingGrowth = 65'536;
 // Nor would it let the caller's loop sleep, while its request cannot be sent.
 constexpr Duration kRetryPause = 10ms;
-
-// The allocator would touch a buffer as it frees it and as it hands it out, and miss the cache.
-class CommandBuffers {
- public:
-  Bytes take() {
-    if (spare_.empty()) spare_.emplace_back().reserve(kUsualBytes);
-    Bytes buffer = std::move(spare_.back());
-    spare_.pop_back();
-    buffer.clear();
-    return buffer;
-  }
-  void give_back(Bytes& buffer) {
-    if (buffer.capacity() == kUsualBytes && spare_.size() < kMostSpare)
-      spare_.push_back(std::move(buffer));
-  }
-
- private:
-  static constexpr size_t kUsualBytes = 40;  // Most commands fit.
-  static constexpr size_t kMostSpare = 256;
-
-  std::vector<Bytes> spare_;
-};
 
 std::optional<Reply> check_size(std::string_view what, size_t size, size_t limit) {
   if (size <= limit) return std::nullopt;
@@ -58,12 +35,7 @@ std::optional<Reply> check_size(std::string_view what, size_t size, size_t limit
 // The command line and the gateway would take such a name for another event's ID.
 std::optional<Reply> check_name(const api::Command& command) {
   std::string_view name;
-  if (const auto* reserve = std::get_if<api::ReserveEvent>(&command)) {
-    if (reserve->series != 0 && !api::is_series(reserve->series))
-      return rejection(api::Status::kInvalid,
-                       "what was given as its series is an event, not a series");
-    name = reserve->name;
-  }
+  if (const auto* reserve = std::get_if<api::ReserveEvent>(&command)) name = reserve->name;
   if (const auto* amend = std::get_if<api::AmendEntry>(&command); amend != nullptr && amend->name)
     name = *amend->name;
   if (!api::parse_event(name)) return std::nullopt;
@@ -89,24 +61,20 @@ struct EmbeddedClient::Parts {
         survey(std::bind_front(&EmbeddedClient::submit, &owner)) {}
 
   // Open calls live in recycled slots, so that what a channel keeps is too small to allocate.
-  // They are taken in a circle that is at most half full. A body's calls are then neighbours, and
-  // each can fetch a later one into the cache, which they have left by the time of their answer.
   uint32_t remember(Open call) {
-    ++open_count;
-    do {
-      if (++newest_slot >= 2 * open_count) newest_slot = 0;
-      if (newest_slot + kSlotsAhead >= open.size()) open.resize(newest_slot + kSlotsAhead + 1);
-    } while (open[newest_slot].done);
-    prefetch(&open[newest_slot + kSlotsAhead], sizeof(Open));
-    open[newest_slot] = std::move(call);
-    return newest_slot;
+    if (free_slots.empty()) {
+      free_slots.push_back(open.size());
+      open.emplace_back();
+    }
+    const uint32_t slot = free_slots.back();
+    free_slots.pop_back();
+    open[slot] = std::move(call);
+    return slot;
   }
 
   void complete(uint32_t slot, const channel::Completion& completion, GroupId group) {
-    prefetch(&open[slot + kSlotsAhead], sizeof(Open));
     const Open call = std::exchange(open[slot], {});
-    --open_count;
-    if (completion.call != nullptr) commands.give_back(completion.call->command);
+    free_slots.push_back(slot);
     Reply reply = judge(completion, call.id, call.fresh, call.harmless);
     if (reply.is(api::Status::kUnknownEvent) && !routes.router().can_reach(call.event)) {
       const Operation operation(call.fresh ? Operation::Tries::kFirst : Operation::Tries::kKeyed);
@@ -114,9 +82,7 @@ struct EmbeddedClient::Parts {
       reply.id = call.id;
     }
     if (reply.is(api::Status::kEventArchived)) archived.insert(call.event);
-    const bool knows_strands = call.fresh && wire::is_on_strand(call.id);
-    if (!knows_strands && !reply.is(api::Status::kUnknownEvent))
-      ids.on_answer(call.event, completion.format);
+    if (!reply.is(api::Status::kUnknownEvent)) ids.on_answer(call.event, completion.format);
     reply.group = group;
     if (reply.cause == Cause::kTimedOut) reply.detail = routes.explain_silence(group);
     if (call.needs_switch && reply.is(api::Status::kInvalid))
@@ -148,14 +114,12 @@ struct EmbeddedClient::Parts {
   }
 
   KeyKind role;
-  CommandBuffers commands;
   Ids ids;
   Routes routes;
   Survey survey;
   absl::flat_hash_set<api::EventId> archived;  // As answers have said.
   std::vector<Open> open;
-  uint32_t open_count = 0;
-  uint32_t newest_slot = 0;
+  std::vector<uint32_t> free_slots;
   std::vector<std::pair<Callback, Reply>> refused;  // Until the next poll.
   bool closed = false;
   bool endless = false;  // Its callbacks outlasted the close, and what they refer to may be gone.
@@ -179,12 +143,11 @@ void EmbeddedClient::close() {
 
 RequestId EmbeddedClient::submit(Request request, Callback done) {
   Parts& parts = *parts_;
-  parts.ids.prefetch(request.event);
   const RequestKind kind = api::kind_of(request.command);
-  const bool unnamed = kind == RequestKind::kRead || !request.id;
-  const bool fresh = unnamed || request.first_try;
-  RequestId id = unnamed ? RequestId{} : request.id.value_or(RequestId{});
-  Bytes command = parts.commands.take();
+  const bool fresh = kind == RequestKind::kRead || !request.id;
+  RequestId id = fresh ? RequestId{} : request.id.value_or(RequestId{});
+  Bytes command;
+  command.reserve(kUsualCommandBytes);
   Writer(command).put(request.command);
 
   if (std::optional<Reply> reply = parts.refuse(request, command, fresh)) {
@@ -199,7 +162,7 @@ RequestId EmbeddedClient::submit(Request request, Callback done) {
   const Instant now = net::now();
   bool harmless = fresh;
   if (fresh && kind != RequestKind::kRead) {
-    if (unnamed) id = parts.ids.next(request.event, now);
+    id = parts.ids.next(request.event, now);
     harmless = parts.archived.contains(request.event);
   }
 
@@ -220,9 +183,7 @@ RequestId EmbeddedClient::submit(Request request, Callback done) {
 }
 
 void EmbeddedClient::create_event(NewEvent event, Callback done) {
-  if (const auto problems =
-          event.is_series ? api::validate_series(event.manifest) : api::validate(event.manifest);
-      !problems.empty()) {
+  if (const auto problems = api::validate(event.manifest); !problems.empty()) {
     parts_->refused.emplace_back(
         std::move(done),
         rejection(api::Status::kInvalid, fmt::format("{}", fmt::join(problems, "\n"))));
@@ -261,7 +222,7 @@ void EmbeddedClient::amend_event(Amendment amendment, Callback done) {
 
 void EmbeddedClient::archive_event(api::EventId event, api::Archive archive, Callback done,
                                    Duration timeout) {
-  steps::archive(*this, event, std::move(archive), timeout, std::move(done));
+  steps::archive(*this, event, archive, timeout, std::move(done));
 }
 
 Instant EmbeddedClient::poll(bool readable) {
@@ -282,7 +243,9 @@ void EmbeddedClient::learn(const api::GroupNames& names) {
   parts_->routes.learn(names, /*current=*/true);
 }
 
-size_t EmbeddedClient::open_calls() const { return parts_->open_count + parts_->refused.size(); }
+size_t EmbeddedClient::open_calls() const {
+  return parts_->open.size() - parts_->free_slots.size() + parts_->refused.size();
+}
 
 channel::Traffic EmbeddedClient::traffic() const { return parts_->routes.traffic(); }
 

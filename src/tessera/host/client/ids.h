@@ -4,7 +4,6 @@
 
 #include <optional>
 
-#include "tessera/base/prefetch.h"
 #include "tessera/replication/wire/request.h"
 
 namespace tessera::client {
@@ -20,7 +19,6 @@ class Ids {
   // Later calls may have arrived in a copy, so they need a new draw.
   void end_burst() { drawn_ = Instant::min(); }
 
-  void prefetch(uint64_t event) const { prefetch_key(events_, event); }
   RequestId next(uint64_t event, Instant now);
   // An entry of this format has answered a call to the event.
   void on_answer(uint64_t event, uint8_t format);

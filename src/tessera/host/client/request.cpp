@@ -25,11 +25,7 @@ PackedEvent pack_event(NewEvent event) {
                      .create = {api::pack(event.manifest)},
                      .timeout = event.timeout,
                      .id = event.id};
-  packed.reserve.is_series = event.is_series;
-  packed.reserve.series = event.series;
-  if (!event.manifest.decimals_assumed) packed.decimals = event.manifest.decimals;
   if (event.older_reading) {
-    packed.reserve.older_reading = api::manifest_digest(*event.older_reading);
     packed.older_reading =
         std::make_shared<PackedEvent>(pack_event({.manifest = std::move(*event.older_reading)}));
   }

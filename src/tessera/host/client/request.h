@@ -23,8 +23,6 @@ struct Request {
   // Whether nobody waits for the answer any more. If so the call ends at its timeout, even while a
   // large answer is arriving. The client's thread asks, and never after the callback.
   std::function<bool()> abandoned;
-  // No earlier try under `id` can have taken effect, as if the client had just assigned it.
-  bool first_try = false;
 };
 
 // The ID for a free-form idempotency key: the first half of its SHA-256, with counter 0.
@@ -42,8 +40,6 @@ struct NewEvent {
   std::optional<RequestId> id;
   // What 0.2.0 made of the same spreadsheet, if that differs. A repeat matches such an event too.
   std::optional<api::Manifest> older_reading;
-  bool is_series = false;   // Its manifest is then an api::series_manifest.
-  api::EventId series = 0;  // Of which it is to be a date.
 };
 
 // Packing a large manifest takes tens of milliseconds, which a busy loop can spend elsewhere.
@@ -55,9 +51,8 @@ struct PackedEvent {
   // As format 1 knew the manifest, if that differs. A repeat must match an event of that time too.
   std::optional<std::pair<Checksum, api::CreateEvent>> without_decimals;
   std::shared_ptr<const PackedEvent> older_reading;
-  std::optional<uint8_t> decimals;  // Unless they are assumed.
 };
-// The manifest must have passed api::validate, or be that of a series with valid terms.
+// The manifest must have passed api::validate.
 PackedEvent pack_event(NewEvent event);
 
 // Its terms and prices are in the event's log, and its expected demand and name in the catalogue's.

@@ -39,9 +39,9 @@ class Routes::Route final : public Network, private Directory {
       : routes_(routes),
         group_(group),
         datagram_bytes_(routes.datagram_bytes(group)),
-        channel_({routes.endpoint_.run(), routes.options_.uid.value_or(Uid{}), routes.options_.role,
-                  routes.options_.own_group.has_value()},
-                 routes.options_.cluster.settings, replicas, *this, *this) {}
+        channel_(
+            {routes.endpoint_.run(), routes.options_.uid.value_or(Uid{}), routes.options_.role},
+            routes.options_.cluster.settings, replicas, *this, *this) {}
 
   void send(std::span<const Address> to, KeyKind key, ByteView head, ByteView tail) override {
     routes_.endpoint_.send(group_, to, key, head, tail);
@@ -88,7 +88,6 @@ void Routes::start_new_run() {
 void Routes::follow_changes(Instant now) {
   if (now >= refresh_due_) {
     group_count();
-    if (keys_.refresh()) endpoint_.set_keys(keys_.keys());
     refresh_due_ = now + kRefreshGap;
   }
   for (size_t group = 0; group < routes_.size(); ++group) {
@@ -148,7 +147,7 @@ std::string Routes::explain_silence(GroupId group) {
     return fmt::format("this client's cluster file has no group {}, nor has group 0 told of it",
                        group);
   }
-  std::string problems = keys_.problem();
+  std::string problems;
   for (const std::string& name : names_of(group)) {
     const std::string problem = atlas_.problem_with(name);
     problems += problems.empty() || problem.empty() ? problem : "; " + problem;

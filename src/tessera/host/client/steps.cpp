@@ -84,69 +84,6 @@ class Amending : public std::enable_shared_from_this<Amending> {
   Reply amended_;
 };
 
-// The catalogue names the feed's consumers, the event's group checks them and archives the event,
-// and the catalogue notes that.
-class Archiving : public std::enable_shared_from_this<Archiving> {
- public:
-  Archiving(EmbeddedClient& client, api::EventId event, api::Archive archive, Duration timeout,
-            Callback done)
-      : client_(client),
-        event_(event),
-        archive_(std::move(archive)),
-        timeout_(timeout),
-        done_(std::move(done)) {}
-
-  void start() { send(api::kCatalogue, api::ListConsumers{}, &Archiving::on_listed); }
-
- private:
-  void send(api::EventId scope, api::Command command, void (Archiving::*next)(Reply&&)) {
-    client_.submit({.event = scope, .command = std::move(command), .timeout = timeout_},
-                   std::bind_front(next, shared_from_this()));
-  }
-
-  void on_listed(Reply&& reply) {
-    listed_ = std::move(reply);
-    if (const auto* list = listed_.get<api::ConsumerList>()) {
-      archive_.consumers = list->consumers;
-    } else if (!listed_.result) {
-      // There may be one that has read nothing.
-      archive_.consumers.emplace(1);
-    }
-    send(event_, archive_, &Archiving::on_archived);
-  }
-
-  void on_archived(Reply&& reply) {
-    // Before its switch, a group refuses the field. It may do without if no consumer is known.
-    const auto* list = listed_.get<api::ConsumerList>();
-    if (reply.is(api::Status::kInvalid) && archive_.consumers &&
-        (list == nullptr || list->consumers.empty())) [[unlikely]] {
-      archive_.consumers.reset();
-      return send(event_, archive_, &Archiving::on_archived);
-    }
-    if (reply.is(api::Status::kFeedUnread) && !listed_.result)
-      return done_(operation_.after_look_up(std::move(listed_)));
-    if (reply.is(api::Status::kEventArchived)) reply.outcome = Outcome::kDone;
-    reply = operation_.after_write(std::move(reply));
-    if (reply.outcome != Outcome::kDone) return done_(std::move(reply));
-    group_ = reply.group;
-    send(api::kCatalogue, api::RetireEvent{event_}, &Archiving::on_retired);
-  }
-
-  void on_retired(Reply&& reply) {
-    reply.group = group_;
-    done_(operation_.after_write(std::move(reply)));
-  }
-
-  EmbeddedClient& client_;
-  api::EventId event_;
-  api::Archive archive_;
-  Duration timeout_;
-  Callback done_;
-  Operation operation_;
-  Reply listed_;
-  GroupId group_ = 0;
-};
-
 }  // namespace
 
 void amend(EmbeddedClient& client, Amendment amendment, Callback done) {
@@ -155,7 +92,19 @@ void amend(EmbeddedClient& client, Amendment amendment, Callback done) {
 
 void archive(EmbeddedClient& client, api::EventId event, api::Archive archive, Duration timeout,
              Callback done) {
-  std::make_shared<Archiving>(client, event, std::move(archive), timeout, std::move(done))->start();
+  client.submit({.event = event, .command = archive, .timeout = timeout},
+                [&client, event, timeout, done = std::move(done)](Reply&& archived) mutable {
+                  if (archived.is(api::Status::kEventArchived)) archived.outcome = Outcome::kDone;
+                  Operation operation;
+                  archived = operation.after_write(std::move(archived));
+                  if (archived.outcome != Outcome::kDone) return done(std::move(archived));
+                  client.submit({.command = api::RetireEvent{event}, .timeout = timeout},
+                                [operation, group = archived.group,
+                                 done = std::move(done)](Reply&& retired) mutable {
+                                  retired.group = group;
+                                  done(operation.after_write(std::move(retired)));
+                                });
+                });
 }
 
 }  // namespace tessera::client::steps

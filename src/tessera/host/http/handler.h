@@ -5,7 +5,6 @@
 #include <memory>
 #include <variant>
 
-#include "tessera/base/check.h"
 #include "tessera/base/time.h"
 #include "tessera/host/http/message.h"
 
@@ -19,25 +18,15 @@ class Exchange {
   virtual Request& request() = 0;
   // Call either this or `open_stream`, once.
   virtual void respond(Response response) = 0;
-  [[nodiscard]] virtual bool is_open() const = 0;
-  // The peer has gone, or has closed only its own side: TCP does not say which. Any thread may ask.
-  [[nodiscard]] virtual bool peer_has_closed() const = 0;
-
-  // The rest is only for an exchange that the server has made.
-
-  // Sends a `shared_rest` ahead of the one that `respond` will end with. The first gives the head.
-  virtual void respond_in_part(const Response& /*part*/) { TESSERA_CHECK(false); }
 
   // Starts an answer that lasts until `end_stream`. `written` runs once the kernel has the bytes,
   // and never if the peer has gone. A peer that closes its own side ends it. One step at a time.
-  using Written = std::function<void()>;
-  virtual void open_stream(const Response& /*head*/, Written&& /*written*/) {
-    TESSERA_CHECK(false);
-  }
-  virtual void write_stream(const SharedText& /*text*/, Written&& /*written*/) {
-    TESSERA_CHECK(false);
-  }
-  virtual void end_stream() { TESSERA_CHECK(false); }
+  virtual void open_stream(Response head, std::function<void()> written) = 0;
+  virtual void write_stream(SharedText text, std::function<void()> written) = 0;
+  virtual void end_stream() = 0;
+  [[nodiscard]] virtual bool is_open() const = 0;
+  // The peer has gone, or has closed only its own side: TCP does not say which. Any thread may ask.
+  [[nodiscard]] virtual bool peer_has_closed() const = 0;
 };
 
 // An alarm on a loop. Destroying it cancels it.
@@ -69,29 +58,15 @@ class Loop {
   }
 };
 
-// A stranger has shown no token, and its connection gives way to newer ones. Of the others, each
-// leaves some of the server to those after it. A viewer asks for a stream.
-enum class Standing : uint8_t { kStranger, kViewer, kReader, kWriter };
-
-// What a request takes beside its head, with a small body or a small answer.
-constexpr size_t kCallBytes = 8 * kKiB;
-
 // The terms on which a request may go on.
 struct Admission {
   size_t max_body_bytes = 0;
-  Standing standing = Standing::kStranger;
+  // It has shown who it is. Until a request has, its connection gives way to newer ones.
+  bool known = false;
   Room* room = nullptr;  // For its body and its answer, unless they are small.
   size_t operation = 0;  // For Handler::count.
   // Its body decides what it does. Without a length or chunks, HTTP would give it none.
   bool needs_length = false;
-  Room* calls = nullptr;  // For the rest of it, if it shares its connection with other requests.
-  // The answer that Request::overdue has earned it. It may be given at once, to spare the body.
-  const Response* if_overdue = nullptr;
-
-  [[nodiscard]] bool make_room_for_call(Claim& claim, size_t head_bytes) const {
-    claim = Claim(calls);
-    return claim.grow_to(kCallBytes + head_bytes, 1 + static_cast<size_t>(standing));
-  }
 };
 
 // Each I/O thread has its own.

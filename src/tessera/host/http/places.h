@@ -13,10 +13,6 @@ namespace tessera::http {
 class Places {
  public:
   using Ticket = uint64_t;
-  struct Place {
-    Ticket ticket = 0;
-    bool known = false;
-  };
 
   Places(size_t max_known, size_t spare) : max_known_(max_known), spare_(spare) {}
 
@@ -32,24 +28,17 @@ class Places {
   }
 
   // Fails at the limit, and for a stranger that has been evicted.
-  [[nodiscard]] bool make_known(Place& place) {
-    if (place.known) return true;
+  [[nodiscard]] bool make_known(Ticket ticket) {
     const std::lock_guard lock(mutex_);
-    if (known_ == max_known_ || strangers_.erase(place.ticket) == 0) return false;
+    if (known_ == max_known_ || strangers_.erase(ticket) == 0) return false;
     ++known_;
-    return place.known = true;
+    return true;
   }
 
-  // Whether others have all but the last eighth of the places, which is kept for sales.
-  [[nodiscard]] bool is_nearly_full(const Place& own) {
+  void leave(Ticket ticket, bool known) {
     const std::lock_guard lock(mutex_);
-    return known_ - (own.known ? 1 : 0) >= max_known_ - max_known_ / 8;
-  }
-
-  void leave(const Place& place) {
-    const std::lock_guard lock(mutex_);
-    known_ -= place.known ? 1 : 0;
-    strangers_.erase(place.ticket);
+    known_ -= known ? 1 : 0;
+    strangers_.erase(ticket);
   }
 
  private:

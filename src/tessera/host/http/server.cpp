@@ -37,18 +37,6 @@ size_t count_places(const ServerOptions& options) {
                    os::usable_memory_bytes() / 4 / bytes_each});
 }
 
-// HTTP/2 gets a sixteenth of the memory beside that.
-Places make_sessions(size_t max_known) {
-  const size_t fitting = std::max<size_t>(4, os::usable_memory_bytes() / 16 / kSessionBytes);
-  const size_t spare = std::min(kSparePlaces, fitting / 4);
-  return {std::min(max_known, fitting - spare), spare};
-}
-
-std::optional<Tls> load_tls(const ServerOptions& options) {
-  if (options.certificate_file.empty() && options.key_file.empty()) return std::nullopt;
-  return Tls::for_server(options.certificate_file, options.key_file);
-}
-
 // Gives `at` the port that it got. Throws std::system_error.
 os::Descriptor listen_at(Endpoint& at) {
   os::Descriptor listener(
@@ -72,12 +60,14 @@ struct Counts {
 
 class Worker {
  public:
-  Worker(Background& background, const ServerOptions& options, Places& places, Places& sessions,
-         const std::optional<Tls>& tls, Counts& counts, const HandlerFactory& make_handler)
+  Worker(Background& background, const ServerOptions& options, Places& places, const Tls* tls,
+         Counts& counts, const HandlerFactory& make_handler)
       : loop_(&background),
-        site_{loop_,  options.limits,
-              places, sessions,
-              tls,    {loop_, std::max<size_t>(1, kMaxHandshakes / options.threads)}},
+        site_{loop_,
+              options.limits,
+              places,
+              tls,
+              {loop_, std::max<size_t>(1, kMaxHandshakes / options.threads)}},
         handler_(make_handler(loop_)) {
     site_.handler = handler_.get();
     site_.on_closed = [&counts] { --counts.open; };
@@ -92,17 +82,12 @@ class Worker {
     thread_ = std::thread([this] {
       pthread_setname_np(pthread_self(), "http");
       net::sharpen_timers();
-      while (!stopping_) {
-        loop_.wait(site_.backlog.empty() ? kNever : Instant());
-        site_.backlog.run_slice();
-        // A call is sent, its reply is taken, and its answer is written, each by a task.
-        for (int step = 0; step < 3; ++step) loop_.run_tasks();
-      }
+      while (!stopping_) loop_.turn(kNever);
     });
   }
 
   void serve(int socket, Places::Ticket ticket) {
-    loop_.post([this, socket, ticket] { site_.serve({socket, "accept"}, ticket); });
+    loop_.post([this, socket, ticket] { serve_connection(site_, {socket, "accept"}, ticket); });
   }
 
   void drain() {
@@ -111,16 +96,10 @@ class Worker {
     });
   }
 
-  void evict(Places::Ticket ticket) { site_.evict(ticket); }
-
-  void update(const std::function<void(Handler&)>& change) {
-    loop_.post([this, change] { change(*handler_); });
-  }
-
-  void reload(const std::optional<Tls>& tls, const std::function<void(Handler&)>& update) {
-    loop_.post([this, tls, update] {
-      site_.tls = tls;
-      update(*handler_);
+  void evict(Places::Ticket ticket) {
+    loop_.post([this, ticket] {
+      const auto found = site_.open.find(ticket);
+      if (found != site_.open.end()) found->second->close();
     });
   }
 
@@ -140,21 +119,22 @@ class Worker {
 
 }  // namespace
 
-struct Server::Parts final : EventLoop::Watcher {
+struct Server::Parts final : Watcher {
   Parts(const ServerOptions& options, const HandlerFactory& make_handler)
       : options(options),
         make_handler(make_handler),
         place_count(count_places(options)),
-        places(max_known(), place_count - max_known()),
-        sessions(make_sessions(max_known())),
-        tls(load_tls(options)) {
+        places(max_known(), place_count - max_known()) {
+    if (!options.certificate_file.empty() || !options.key_file.empty()) {
+      tls = Tls::for_server(options.certificate_file, options.key_file);
+    }
     listen();
     for (size_t i = 0; i < options.threads; ++i) {
-      workers.push_back(std::make_unique<Worker>(background, options, places, sessions, tls, counts,
-                                                 make_handler));
+      workers.push_back(std::make_unique<Worker>(background, options, places, tls ? &*tls : nullptr,
+                                                 counts, make_handler));
     }
     EventLoop& loop = workers.front()->loop();
-    listening = loop.add(listener.get(), *this);
+    loop.add(listener.get(), *this);
     pause = loop.make_alarm([this] { accept(); });
   }
 
@@ -179,7 +159,7 @@ struct Server::Parts final : EventLoop::Watcher {
     }
   }
 
-  void on_ready(Readiness /*readiness*/) override { accept(); }
+  void on_ready(uint32_t /*events*/) override { accept(); }
 
   // Deals connections out in turn, which spreads them more evenly than SO_REUSEPORT's hash.
   void accept() {
@@ -200,7 +180,6 @@ struct Server::Parts final : EventLoop::Watcher {
   void stop_accepting() {
     std::promise<void> stopped;
     workers.front()->loop().post([&] {
-      listening.reset();
       listener = {};
       stopped.set_value();
     });
@@ -211,13 +190,11 @@ struct Server::Parts final : EventLoop::Watcher {
   const HandlerFactory make_handler;
   const size_t place_count;
   Places places;
-  Places sessions;
   std::optional<Tls> tls;
   Counts counts;
   std::vector<std::unique_ptr<Worker>> workers;
   Background background;  // After the workers, because its last work posts to their loops.
   os::Descriptor listener;
-  EventLoop::Event listening;
   Endpoint endpoint;
   std::unique_ptr<Alarm> pause;
   size_t accepted = 0;
@@ -240,15 +217,6 @@ Server::~Server() {
   // Every loop runs until all are done, since one thread's requests may need another's.
   while (const size_t alive = parts_->counts.alive) parts_->counts.alive.wait(alive);
   for (const auto& worker : parts_->workers) worker->stop();
-}
-
-void Server::update(const std::function<void(Handler&)>& change) {
-  for (const auto& worker : parts_->workers) worker->update(change);
-}
-
-void Server::reload(const std::function<void(Handler&)>& update) {
-  const std::optional<Tls> tls = load_tls(parts_->options);
-  for (const auto& worker : parts_->workers) worker->reload(tls, update);
 }
 
 uint16_t Server::port() const { return parts_->endpoint.port(); }

@@ -5,7 +5,6 @@
 #include <span>
 #include <string>
 
-#include "tessera/host/http/event_loop.h"
 #include "tessera/host/os/descriptor.h"
 
 struct ssl_st;
@@ -18,7 +17,7 @@ class Tls {
  public:
   static Tls for_server(const std::string& certificate_file, const std::string& key_file);
   // Trusts the certificates in that file, or without one the system's.
-  static Tls for_client(const std::string& trusted_file, bool http2);
+  static Tls for_client(const std::string& trusted_file);
 
  private:
   friend class Stream;
@@ -35,11 +34,7 @@ class Stream {
   ~Stream();
 
   [[nodiscard]] int fd() const { return socket_.get(); }
-  // The watcher must pass what it hears to `note`.
-  void watch(EventLoop& loop, EventLoop::Watcher& watcher) { watch_ = loop.add(fd(), watcher); }
-  void note(Readiness readiness);
-  // Lets `hung_up` show a reset without a read.
-  void look_for_reset();
+  void note(uint32_t events);
 
   // Each of these does what it can now. If that is not all, call it again after the next event.
 
@@ -73,7 +68,6 @@ class Stream {
   bool succeeds(int (*call)(ssl_st*, Arguments...), std::type_identity_t<Arguments>... arguments);
 
   os::Descriptor socket_;
-  EventLoop::Event watch_;
   int error_ = 0;
   bool readable_ = false;
   bool hung_up_ = false;

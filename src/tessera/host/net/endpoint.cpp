@@ -13,8 +13,7 @@ namespace {
 constexpr uint8_t kSliceTag = 252;
 constexpr uint8_t kProbeTag = 253;
 constexpr uint8_t kEchoTag = 254;
-// "I speak the version on this seal", or if that is the receiver's too, "I have retired its key."
-// It must stay the same in every version.
+// "I speak the version on this seal." It must stay the same in every version.
 constexpr uint8_t kNoticeTag = 255;
 
 constexpr Duration kNoticeGap = 1ms;
@@ -29,21 +28,12 @@ KeyKind opposite_of(KeyKind key) {
 }  // namespace
 
 std::string describe(const Stranger& stranger) {
-  if (const std::optional<KeyKind> key = stranger.retired) {
-    const std::string who = config::to_string(stranger.address);
-    const std::string file = config::key_file({}, *key);
-    return is_callers(opposite_of(*key))
-               ? fmt::format("{} has retired this key: get the cluster's current {}", who, file)
-               : fmt::format("{} uses a retired {}", who, file);
-  }
   return fmt::format("{} speaks wire version {}, and this program speaks version {}",
                      config::to_string(stranger.address), stranger.version, kWireVersion);
 }
 
 Endpoint::Endpoint(const Keyring& keyring, const EndpointOptions& options)
     : socket_(options.local, options.buffer_bytes),
-      keys_(keyring.keys),
-      key_use_(keys_),
       sealer_(keyring),
       opener_(keyring, options.accepts, options.only_group),
       outbox_(socket_, sources_),
@@ -55,8 +45,7 @@ Endpoint::Endpoint(const Keyring& keyring, const EndpointOptions& options)
 
 Draft Endpoint::prepare(GroupId group, KeyKind key, Address to, size_t message_bytes) {
   if (!outbox_.has_room(message_bytes + kSealBytes)) flush();
-  return {group, key, salting_.applies(group, key, to), static_cast<uint32_t>(message_bytes),
-          key_use_.secret_for(key, to)};
+  return {group, key, salting_.applies(group, key, to), static_cast<uint32_t>(message_bytes)};
 }
 
 void Endpoint::compose(const Draft& draft, ByteView head, ByteView tail) {
@@ -64,10 +53,8 @@ void Endpoint::compose(const Draft& draft, ByteView head, ByteView tail) {
   Draft::write(head, tail, outbox_.compose(draft.size()));
 }
 
-void Endpoint::answer(GroupId group, const Datagram& datagram, ByteView message, Which secret) {
-  Draft draft = prepare(group, opposite_of(datagram.key), datagram.from, message.size());
-  draft.secret = secret;
-  compose(draft, message, {});
+void Endpoint::answer(GroupId group, const Datagram& datagram, ByteView message) {
+  compose(prepare(group, opposite_of(datagram.key), datagram.from, message.size()), message, {});
   outbox_.address_to(datagram.from);
 }
 
@@ -107,15 +94,6 @@ void Endpoint::send(GroupId group, std::span<const Address> to, KeyKind key, Byt
 void Endpoint::start_new_run() {
   flush();
   sealer_.start_new_run();
-}
-
-void Endpoint::set_keys(const config::Keys& keys) {
-  if (keys == keys_) return;
-  flush();
-  keys_ = keys;
-  key_use_.set_keys(keys);
-  sealer_.set_keys(keys);
-  opener_.set_keys(keys);
 }
 
 void Endpoint::flush() {
@@ -171,10 +149,9 @@ bool Endpoint::receive(size_t max_reads, Handler handle) {
     salting_.hear(*opened);
     opened->datagram.waited = from.waited;
     const ByteView message = opened->datagram.message;
-    if (opened->version != kWireVersion || opened->secret == Which::kRetired) [[unlikely]]
-      return on_stranger(*opened);
-    key_use_.hear(*opened);
-    if (!message.empty() && message[0] >= kSliceTag) {
+    if (opened->version != kWireVersion) {
+      on_stranger(*opened);
+    } else if (!message.empty() && message[0] >= kSliceTag) {
       on_own_message(*opened, handle);
     } else {
       handle(opened->group, opened->datagram);
@@ -196,12 +173,10 @@ void Endpoint::on_own_message(const Opened& opened, Handler handle) {
       handle(group, {datagram.from, datagram.key, datagram.run, *whole, datagram.waited});
     }
   } else if (tag == kProbeTag && reader.get(probe)) {
-    answer(group, datagram, encode(kEchoTag, probe), opened.secret);
+    answer(group, datagram, encode(kEchoTag, probe));
   } else if (tag == kEchoTag && reader.get(probe)) {
     paths_.on_echo(probe, now(),
                    [&](const PathProbe& next) { send_probe(group, datagram.from, back, next); });
-  } else if (tag == kNoticeTag && is_callers(back) && on_stranger_) {
-    on_stranger_({datagram.from, opened.version, datagram.key});
   } else {
     ++received_.rejected;
   }
@@ -210,14 +185,11 @@ void Endpoint::on_own_message(const Opened& opened, Handler handle) {
 // A caller is told. Replicas hear each other anyway, and nobody answers a reply.
 void Endpoint::on_stranger(const Opened& opened) {
   const Datagram& datagram = opened.datagram;
-  Stranger stranger{datagram.from, opened.version};
-  if (opened.secret == Which::kRetired) stranger.retired = datagram.key;
-  ++(stranger.retired ? received_.rejected : received_.other_version);
-  if (stranger.retired && is_callers(opposite_of(datagram.key))) return;
-  if (on_stranger_) on_stranger_(stranger);
+  ++received_.other_version;
+  if (on_stranger_) on_stranger_({datagram.from, opened.version});
   if (!is_callers(datagram.key) || now() < notice_due_) return;
   notice_due_ = now() + kNoticeGap;
-  answer(opened.group, datagram, encode(kNoticeTag), opened.secret);
+  answer(opened.group, datagram, encode(kNoticeTag));
 }
 
 }  // namespace tessera::net

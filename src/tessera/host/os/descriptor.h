@@ -1,10 +1,8 @@
 #pragma once
 
-#include <fcntl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <cerrno>
 #include <system_error>
 #include <utility>
@@ -34,16 +32,6 @@ class Descriptor {
   int fd_ = -1;
 };
 
-// Linux doubles a process's table of descriptors as it fills. Once there are threads, all that open
-// anything meanwhile sleep for 20 to 40 ms. This gets that over with, for at most half a megabyte.
-inline void grow_descriptor_table() {
-  constexpr rlim_t kMostDescriptors = 65'536;
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  const int last = static_cast<int>(std::min(limit.rlim_cur, kMostDescriptors)) - 1;
-  if (const int copy = fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, last); copy >= 0) close(copy);
-}
-
 // Most systems start a process with room for only 1,024 descriptors. Raises that as far as it may,
 // and returns the new limit.
 inline size_t raise_descriptor_limit() {
@@ -51,7 +39,6 @@ inline size_t raise_descriptor_limit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
-  grow_descriptor_table();
   return limit.rlim_max;
 }
 

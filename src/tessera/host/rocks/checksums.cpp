@@ -13,10 +13,7 @@ class Generator final : public rocksdb::FileChecksumGenerator {
  public:
   Generator() { XXH3_64bits_reset(&state_); }
 
-  void Update(const char* data, size_t size) override {
-    XXH3_64bits_update(&state_, data, size);
-    clear_vector_state();
-  }
+  void Update(const char* data, size_t size) override { XXH3_64bits_update(&state_, data, size); }
   void Finalize() override {}
   [[nodiscard]] std::string GetChecksum() const override {
     return std::to_string(XXH3_64bits_digest(&state_));

@@ -7,7 +7,6 @@
 
 #include "tessera/base/codec.h"
 #include "tessera/base/prefetch.h"
-#include "tessera/host/os/clock.h"
 #include "tessera/host/rocks/files.h"
 #include "tessera/host/rocks/status.h"
 #include "tessera/host/rocks/view.h"
@@ -89,13 +88,13 @@ Header read_header(rocksdb::DB& db) {
 
 // Deletes what an unfinished checkpoint, compaction or wipe has left. It writes nothing, whereas
 // RocksDB must write a manifest before it tidies up.
-void free_room(const std::filesystem::path& directory, const Tuning& tuning) {
+void free_room(const std::filesystem::path& directory, const rocksdb::Options& options) {
   rocksdb::DB* opened = nullptr;
-  throw_if_failed(rocksdb::DB::OpenForReadOnly(tuning.options(), directory, &opened));
+  throw_if_failed(rocksdb::DB::OpenForReadOnly(options, directory, &opened));
   const std::unique_ptr<rocksdb::DB> db(opened);
   read_header(*db);
   FirstFailure unused;
-  Volumes(*db, unused, tuning).remove_leftovers();
+  Volumes(*db, unused, false).remove_leftovers();
   std::vector<std::string> live;
   uint64_t manifest_size = 0;
   throw_if_failed(db->GetLiveFiles(live, &manifest_size, /*flush_memtable=*/false));
@@ -131,7 +130,6 @@ Sorted sort_by_table(std::span<const Batch* const> batches) {
   absl::flat_hash_map<uint64_t, size_t> dropped_before;  // A place in `others`.
   for (const Batch* batch : batches) {
     for (const auto* write = batch->first(); write != nullptr; write = write->next) {
-      write->prefetch_later();
       const ByteView key = bytes_of(write->key());
       if (write->action == Batch::Action::kErasePrefix) {
         sorted.drops.push_back(write);
@@ -187,11 +185,11 @@ Database::Database(std::filesystem::path directory, std::shared_ptr<const Tuning
     throw Damaged("the checkpoint is damaged: " + directory_.string() + " has no CURRENT file");
   }
   if (std::filesystem::space(directory_).available < kRoomToOpen) {
-    free_room(directory_, *tuning_);
+    free_room(directory_, tuning_->options());
   }
   db_ = open(directory_, tuning_->options(), *failure_);
   read_header(*db_);  // First, since what a later format has written would look like damage.
-  volumes_.emplace(*db_, *failure_, *tuning_);
+  volumes_.emplace(*db_, *failure_, tuning_->choices().hold_unsynced_writes);
   reclaimer_.emplace(*db_, *failure_);
 }
 
@@ -215,9 +213,6 @@ void Database::commit(std::span<const Batch* const> batches, ByteView meta) {
   failure_->rethrow();
   count_nothing();
   const Sorted sorted = sort_by_table(batches);
-  uint64_t bytes = 0;
-  for (const Batch* batch : batches) bytes += batch->bytes();
-  tuning_->pacer().plan(bytes, os::now());
   writes_.Clear();
   make_room(writes_, sorted.other_bytes);
   for (const Batch::Write* drop : sorted.drops) {
@@ -247,7 +242,6 @@ bool Database::purge() {
   const bool wiped = volumes_->finish_chores();
   Header header = read_header(*db_);
   if (!std::exchange(header.holds_shredded, false)) return wiped;
-  tuning_->pacer().SetBytesPerSecond(INT64_MAX);  // No log is being written.
   reclaimer_->rewrite_now();
   writes_.Clear();
   write_durably(*db_, writes_, header);

@@ -20,11 +20,8 @@ class CheckedExport final : public Export {
                 std::shared_ptr<FirstFailure> damage)
       : frozen_(std::move(frozen)), damage_(std::move(damage)), snapshot_{std::move(meta)} {
     for (const FrozenFiles::File& file : frozen_->files()) {
-      // A wiped volume gets a new name, so that nobody keeps an earlier copy in its place.
-      const std::string name =
-          (file.edition == 0 ? "" : std::to_string(file.edition) + "0000000") + prefix + file.name;
-      snapshot_.files.push_back({name, file.size, is_data_file(file.name)});
-      readings_.emplace(name, Reading{file});
+      snapshot_.files.push_back({prefix + file.name, file.size, is_data_file(file.name)});
+      readings_.emplace(prefix + file.name, Reading{file});
     }
   }
 
@@ -43,28 +40,22 @@ class CheckedExport final : public Export {
  private:
   struct Reading {
     const FrozenFiles::File& file;
-    uint64_t from = UINT64_MAX;  // The bytes between these two have been checked.
-    uint64_t checked = 0;
-    FileCheck check;  // Until the end is reached.
+    uint64_t checked = 0;  // Bytes, from the start.
+    FileCheck check;       // While some are, but not all.
   };
 
   ByteView read(Reading& reading, uint64_t offset, uint64_t size) const {
-    // Whoever has the start of a volume asks only for what it has gained.
-    if (offset < reading.from) {
-      uint64_t from = offset;
-      reading.check = reading.file.new_check(from);
-      reading.from = reading.checked = from;
-    }
     while (reading.checked < offset) {
       read_on(reading, reading.checked, std::min(offset - reading.checked, kReadPieceBytes));
     }
     return read_on(reading, offset, size);
   }
 
-  // The check has reached `offset`.
+  // All before `offset` has been checked.
   ByteView read_on(Reading& reading, uint64_t offset, uint64_t size) const {
     const ByteView bytes = reader_.read(frozen_->path_of(reading.file), offset, size);
     if (offset + size <= reading.checked) return bytes;
+    if (reading.checked == 0) reading.check = reading.file.new_check();
     reading.check(bytes.subspan(reading.checked - offset));
     reading.checked = offset + size;
     if (reading.checked == reading.file.size) reading.check = nullptr;
@@ -86,8 +77,7 @@ FrozenFiles::FrozenFiles(std::shared_ptr<rocksdb::DB> db, const Volumes& volumes
   for (const auto& [serial, volume] : volumes.list()) {
     files_.push_back(
         {volume_path({}, serial), volume.size,
-         std::bind_front(check_of_volume, std::ref(*db_), snapshot_.snapshot(), serial, volume),
-         volumes.edition_of(serial)});
+         std::bind_front(check_of_volume, std::ref(*db_), snapshot_.snapshot(), serial, volume)});
   }
   std::vector<rocksdb::LiveFileStorageInfo> live;
   throw_if_failed(db_->GetLiveFilesStorageInfo(
@@ -99,15 +89,10 @@ FrozenFiles::FrozenFiles(std::shared_ptr<rocksdb::DB> db, const Volumes& volumes
   for (const rocksdb::LiveFileStorageInfo& file : live) {
     if (!is_data_file(file.relative_filename) && !is_manifest(file.relative_filename)) continue;
     // The manifest has a checksum in each record, which RocksDB checks when it opens a copy.
-    File& added =
-        files_.emplace_back(File{file.relative_filename, file.size,
-                                 [](uint64_t& /*from*/) { return [](ByteView /*piece*/) {}; }});
+    File& added = files_.emplace_back(
+        File{file.relative_filename, file.size, [] { return [](ByteView /*piece*/) {}; }});
     if (!is_data_file(added.name) || file.file_checksum.empty()) continue;
-    added.new_check = [path = path_of(added), size = file.size,
-                       sum = file.file_checksum](uint64_t& from) {
-      from = 0;
-      return check_by_xxh3(path, size, sum);
-    };
+    added.new_check = std::bind_front(check_by_xxh3, path_of(added), file.size, file.file_checksum);
   }
 }
 
@@ -117,9 +102,8 @@ std::filesystem::path FrozenFiles::path_of(const File& file) const {
 
 void FrozenFiles::verify(const File& file, DirectReader* direct) const {
   const std::filesystem::path path = path_of(file);
-  uint64_t at = 0;
-  const FileCheck check = file.new_check(at);
-  for (; at < file.size; at += kReadPieceBytes) {
+  const FileCheck check = file.new_check();
+  for (uint64_t at = 0; at < file.size; at += kReadPieceBytes) {
     const size_t size = std::min(file.size - at, kReadPieceBytes);
     direct != nullptr ? check(direct->read(path, at, size)) : check(read_at(path, at, size));
   }

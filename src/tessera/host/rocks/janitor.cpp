@@ -21,11 +21,8 @@ struct Janitor::Era {
   std::shared_ptr<Era> next;
 };
 
-Janitor::Janitor(std::filesystem::path directory, Pacer& pacer, FirstFailure& failure)
-    : directory_(std::move(directory)),
-      pacer_(pacer),
-      failure_(failure),
-      era_(std::make_shared<Era>(*this)) {}
+Janitor::Janitor(std::filesystem::path directory, FirstFailure& failure)
+    : directory_(std::move(directory)), failure_(failure), era_(std::make_shared<Era>(*this)) {}
 
 Janitor::~Janitor() {
   era_ = nullptr;
@@ -69,12 +66,6 @@ bool Janitor::finish() {
   return has_wiped_.exchange(false);
 }
 
-uint64_t Janitor::edition_of(uint64_t volume) const {
-  const std::lock_guard lock(mutex_);
-  const auto found = editions_.find(volume);
-  return found == editions_.end() ? 0 : found->second;
-}
-
 bool Janitor::is_wiped(uint64_t volume, const std::vector<Place>& places) const {
   const std::filesystem::path path = volume_path(directory_, volume);
   DirectReader reader;
@@ -88,7 +79,7 @@ void Janitor::wipe(uint64_t volume, const std::vector<Place>& places) const {
   const std::filesystem::path path = volume_path(directory_, volume);
   const std::filesystem::path draft = volume_path(directory_, 0);
   DirectReader reader;
-  VolumeWriter writer(pacer_, /*hold=*/false);
+  VolumeWriter writer(/*hold=*/false);
   writer.begin(draft, 0);
   for (uint64_t at = 0, size = size_of(path); at < size; at += kReadPieceBytes) {
     Bytes piece = copy_of(reader.read(path, at, std::min(size - at, kReadPieceBytes)));
@@ -124,7 +115,6 @@ void Janitor::run() {
     if (!due_.deletions.empty()) {
       const uint64_t volume = due_.deletions.back();
       due_.deletions.pop_back();
-      editions_.erase(volume);
       unlocked([&] { std::filesystem::remove(volume_path(directory_, volume)); });
     } else if (wiping_order_.empty()) {
       changed_.wait(lock);
@@ -134,18 +124,16 @@ void Janitor::run() {
       const auto dirty = due_.wipes.extract(wiping_order_.front());
       wiping_order_.pop_front();
       if (!dirty) continue;
-      bool replaced = false;
       // The rest is short enough for every volume to get its turn within the longest wait.
       unlocked([&] {
         if (is_wiped(dirty.key(), dirty.mapped())) return;
         wipe(dirty.key(), dirty.mapped());
-        has_wiped_ = replaced = true;
+        has_wiped_ = true;
         const auto files = std::distance(std::filesystem::directory_iterator(directory_), {});
         const uint64_t bytes = size_of(volume_path(directory_, dirty.key()));
         next_wipe = os::now() + std::min<Duration>(bytes * Duration(1s) / kShreddingBytesPerS,
                                                    kLongestShreddingWait / files);
       });
-      if (replaced) ++editions_[dirty.key()];
     }
   }
 }

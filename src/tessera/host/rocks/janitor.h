@@ -11,7 +11,6 @@
 
 #include "tessera/base/time.h"
 #include "tessera/host/rocks/first_failure.h"
-#include "tessera/host/rocks/pacer.h"
 
 namespace tessera::state {
 
@@ -31,7 +30,7 @@ class Janitor {
   using Pin = std::shared_ptr<const void>;
 
   // It does no more once a chore has failed.
-  Janitor(std::filesystem::path directory, Pacer& pacer, FirstFailure& failure);
+  Janitor(std::filesystem::path directory, FirstFailure& failure);
   // Leaves the chores to the next start, which finds them by itself. No pin may be left.
   ~Janitor();
 
@@ -43,8 +42,6 @@ class Janitor {
   // Waits for the chores that no pin holds back, and has them done without rests. Returns whether
   // any place has been zeroed since the last call.
   bool finish();
-  // How often it has replaced that volume with a copy.
-  [[nodiscard]] uint64_t edition_of(uint64_t volume) const;
 
  private:
   struct Era;
@@ -54,16 +51,14 @@ class Janitor {
   void wipe(uint64_t volume, const std::vector<Place>& places) const;
 
   std::filesystem::path directory_;
-  Pacer& pacer_;
   FirstFailure& failure_;
   std::shared_ptr<Era> era_;
   std::atomic<bool> has_wiped_ = false;
 
-  mutable std::mutex mutex_;  // For the rest.
+  std::mutex mutex_;  // For the rest.
   std::condition_variable changed_;
   Chores due_;
   std::deque<uint64_t> wiping_order_;  // May name volumes that have been deleted since.
-  std::map<uint64_t, uint64_t> editions_;
   bool busy_ = false;
   bool hurried_ = false;
   bool stopped_ = false;

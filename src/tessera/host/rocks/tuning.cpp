@@ -1,6 +1,5 @@
 #include "tessera/host/rocks/tuning.h"
 
-#include <isa-l/crc.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
@@ -9,7 +8,6 @@
 #include "tessera/base/check.h"
 #include "tessera/base/codec.h"
 #include "tessera/base/last_words.h"
-#include "tessera/base/xxh3.h"
 #include "tessera/host/rocks/checksums.h"
 #include "tessera/host/rocks/files.h"
 #include "tessera/host/rocks/held_writes.h"
@@ -102,6 +100,7 @@ void spare_the_disk(rocksdb::Options& options) {
   options.compression = rocksdb::kNoCompression;
   options.enable_blob_files = true;
   options.min_blob_size = kLargeValueBytes;
+  options.blob_garbage_collection_age_cutoff = 0.5;
   options.bytes_per_sync = kMiB;
   options.allow_fallocate = false;
   options.max_manifest_file_size = 16 * kMiB;
@@ -117,7 +116,6 @@ Tuning::Tuning(const std::filesystem::path& directory, const RocksOptions& choic
   options_.env = env_.get();
   options_.table_factory.reset(NewBlockBasedTableFactory(table_options(choices.cache_bytes)));
   spare_the_disk(options_);
-  options_.rate_limiter = pacer_;
   options_.use_direct_io_for_flush_and_compaction =
       choices.direct_writes && !choices.hold_unsynced_writes && takes_direct_writes(directory);
 
@@ -147,19 +145,6 @@ Tuning::Tuning(const std::filesystem::path& directory, const RocksOptions& choic
 }
 
 }  // namespace tessera::state
-
-// Debian builds RocksDB without the processor's CRC instructions, and a third of a flush then goes
-// to the checksums of its large values. This takes the place of its function.
-namespace rocksdb::crc32c {
-// NOLINTNEXTLINE(readability-identifier-naming)
-[[gnu::visibility("default")]] uint32_t Extend(uint32_t crc, const char* data, size_t size) {
-  TESSERA_CHECK(size <= INT_MAX);
-  auto* const bytes = reinterpret_cast<unsigned char*>(const_cast<char*>(data));
-  crc = ~crc32_iscsi(bytes, static_cast<int>(size), ~crc);
-  tessera::clear_vector_state();
-  return crc;
-}
-}  // namespace rocksdb::crc32c
 
 // Debian builds RocksDB with its assertions, and some of them assert that the disk works. This
 // takes the place of the C library's handler, which would abort without naming the error.

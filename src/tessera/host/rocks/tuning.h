@@ -4,7 +4,6 @@
 #include <rocksdb/file_system.h>
 #include <rocksdb/options.h>
 
-#include "tessera/host/rocks/pacer.h"
 #include "tessera/host/rocks/rocks_backend.h"
 
 namespace tessera::state {
@@ -17,12 +16,10 @@ class Tuning {
          std::shared_ptr<rocksdb::FileSystem> files = rocksdb::FileSystem::Default());
   [[nodiscard]] const rocksdb::Options& options() const { return options_; }
   [[nodiscard]] const RocksOptions& choices() const { return choices_; }
-  [[nodiscard]] Pacer& pacer() const { return *pacer_; }
 
  private:
   RocksOptions choices_;
   std::unique_ptr<rocksdb::Env> env_;
-  std::shared_ptr<Pacer> pacer_ = std::make_shared<Pacer>();
   rocksdb::Options options_;
 };
 

@@ -7,6 +7,8 @@
 namespace tessera::state {
 namespace {
 
+// A write of the log waits behind at most one.
+constexpr size_t kPieceBytes = 512 * kKiB;
 // A file system with a journal commits it once for all of these.
 constexpr size_t kFilesSyncedTogether = 32;
 
@@ -14,17 +16,17 @@ constexpr size_t kFilesSyncedTogether = 32;
 
 void VolumeWriter::begin(const std::filesystem::path& file, uint64_t offset) {
   files_.size() < kFilesSyncedTogether ? write_out() : sync();
-  if (buffer_.size() == 0) buffer_ = AlignedBuffer(Pacer::kPieceBytes, OpenFile::kBlockBytes);
+  if (buffer_.size() == 0) buffer_ = AlignedBuffer(kPieceBytes, OpenFile::kBlockBytes);
   files_.push_back({OpenFile(file, O_WRONLY | O_CREAT), offset});
   if (!hold_) files_.back().file.go_direct();
 }
 
 void VolumeWriter::append(ByteView bytes) {
   while (!bytes.empty()) {
-    const size_t size = std::min(bytes.size(), Pacer::kPieceBytes - buffered_);
+    const size_t size = std::min(bytes.size(), buffer_.size() - buffered_);
     std::copy_n(bytes.begin(), size, buffer_.span().begin() + buffered_);
     bytes = bytes.subspan(size);
-    if ((buffered_ += size) == Pacer::kPieceBytes) write_out();
+    if ((buffered_ += size) == buffer_.size()) write_out();
   }
 }
 
@@ -34,7 +36,6 @@ void VolumeWriter::write_out() {
   std::ranges::fill(blocks.subspan(std::exchange(buffered_, 0)), 0);
   Unsynced& last = files_.back();
   if (hold_) return tessera::append(last.held, blocks);
-  pacer_.Request(std::ssize(blocks), rocksdb::Env::IO_HIGH);
   last.file.write(last.offset, blocks);
   last.offset += blocks.size();
 }

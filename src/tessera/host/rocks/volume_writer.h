@@ -1,7 +1,6 @@
 #pragma once
 
 #include "tessera/host/rocks/files.h"
-#include "tessera/host/rocks/pacer.h"
 
 namespace tessera::state {
 
@@ -9,7 +8,7 @@ namespace tessera::state {
 class VolumeWriter {
  public:
   // For power-cut tests, `hold` keeps what is written in the process until it is synced.
-  VolumeWriter(Pacer& pacer, bool hold) : pacer_(pacer), hold_(hold) {}
+  explicit VolumeWriter(bool hold) : hold_(hold) {}
 
   // Goes on in this file, at the start of a block.
   void begin(const std::filesystem::path& file, uint64_t offset);
@@ -26,7 +25,6 @@ class VolumeWriter {
 
   void write_out();
 
-  Pacer& pacer_;
   bool hold_;
   std::vector<Unsynced> files_;
   AlignedBuffer buffer_;

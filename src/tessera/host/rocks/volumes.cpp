@@ -34,14 +34,10 @@ class VolumeCheck {
  public:
   VolumeCheck(std::filesystem::path path, uint64_t event) : path_(std::move(path)), event_(event) {}
 
-  // These three describe the volume, from its start to its end.
+  // These two describe the volume, from its start to its end.
   void expect_padding(uint64_t end) {
     if (end > described_) stretches_.push_back({Kind::kPadding, end - described_});
     described_ = end;
-  }
-  void skip_to(uint64_t offset) {
-    stretches_.clear();
-    described_ = offset;
   }
   void expect(const Run& run) {
     expect_padding(run.offset);
@@ -89,11 +85,11 @@ class VolumeCheck {
 
 }  // namespace
 
-Volumes::Volumes(rocksdb::DB& db, FirstFailure& failure, const Tuning& tuning)
+Volumes::Volumes(rocksdb::DB& db, FirstFailure& failure, bool hold_unsynced_writes)
     : db_(db),
       directory_(db.GetName()),
-      writer_(tuning.pacer(), tuning.choices().hold_unsynced_writes),
-      janitor_(directory_, tuning.pacer(), failure) {
+      writer_(hold_unsynced_writes),
+      janitor_(directory_, failure) {
   scan_all_runs(db_, [&](uint64_t event, const Run& run) {
     Owned& owned = events_[event];
     owned.highest = run.last();
@@ -110,14 +106,11 @@ Volumes::Volumes(rocksdb::DB& db, FirstFailure& failure, const Tuning& tuning)
 }
 
 FileCheck check_of_volume(rocksdb::DB& db, const rocksdb::Snapshot* snapshot, uint64_t serial,
-                          const Volumes::Volume& volume, uint64_t& from) {
-  const uint64_t wanted = std::exchange(from, 0);
+                          const Volumes::Volume& volume) {
   VolumeCheck check(volume_path(db.GetName(), serial), volume.event);
   scan_runs(db, snapshot, volume.event, volume.first, [&](uint64_t /*event*/, const Run& run) {
-    if (run.volume != serial) return false;
-    if (run.offset == wanted) check.skip_to(from = run.offset);
-    check.expect(run);
-    return true;
+    if (run.volume == serial) check.expect(run);
+    return run.volume == serial;
   });
   check.expect_padding(volume.size);
   return check;
@@ -162,7 +155,6 @@ void Volumes::strike(Run& run, uint64_t number) {
 Volumes::Fresh Volumes::sift(const Writes& writes, std::vector<const Batch::Write*>& rest,
                              rocksdb::WriteBatch& batch) {
   Fresh fresh{event_of(writes[0]), 0, writes};
-  for (const Batch::Write* write : writes) prefetch(write, 2 * kCacheLineBytes);
   if (!std::ranges::is_sorted(writes, {}, number_of)) {
     std::ranges::stable_sort(fresh.puts, {}, number_of);
   }
@@ -210,7 +202,7 @@ void Volumes::append(const Fresh& fresh, rocksdb::WriteBatch& batch) {
     while (next != fresh.puts.end() && volume.size < kVolumeBytes) {
       Run run{serial, volume.size, number_of(*next)};
       do {
-        if (fresh.puts.end() - next > 2) prefetch(next[2]->value().data(), kKiB + 1);
+        if (next + 1 != fresh.puts.end()) prefetch(next[1], kKiB);
         const ByteView value = bytes_of((*next)->value());
         const Checksum checksum = checksum_of_value(fresh.event, number_of(*next), value);
         writer_.append(value);

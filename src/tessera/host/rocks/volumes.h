@@ -5,7 +5,6 @@
 #include "tessera/host/rocks/file_check.h"
 #include "tessera/host/rocks/janitor.h"
 #include "tessera/host/rocks/run.h"
-#include "tessera/host/rocks/tuning.h"
 #include "tessera/host/rocks/volume_writer.h"
 #include "tessera/tickets/state/batch.h"
 
@@ -24,13 +23,12 @@ class Volumes {
   // All that a commit does to one event's bulk table, in order.
   using Writes = std::vector<const Batch::Write*>;
 
-  Volumes(rocksdb::DB& db, FirstFailure& failure, const Tuning& tuning);
+  Volumes(rocksdb::DB& db, FirstFailure& failure, bool hold_unsynced_writes);
 
   // By number, from 1.
   [[nodiscard]] const std::map<uint64_t, Volume>& list() const { return volumes_; }
   // Keeps readable all that a view made now can see.
   [[nodiscard]] Janitor::Pin pin() const { return janitor_.pin(); }
-  [[nodiscard]] uint64_t edition_of(uint64_t volume) const { return janitor_.edition_of(volume); }
 
   // Removes what a commit or the janitor left half done.
   void remove_leftovers();
@@ -74,8 +72,7 @@ class Volumes {
 };
 
 // Any thread may call it, with a pin and a description from the time of the snapshot.
-// The check begins at `from` if a run does. Otherwise it sets that to 0.
 FileCheck check_of_volume(rocksdb::DB& db, const rocksdb::Snapshot* snapshot, uint64_t serial,
-                          const Volumes::Volume& volume, uint64_t& from);
+                          const Volumes::Volume& volume);
 
 }  // namespace tessera::state

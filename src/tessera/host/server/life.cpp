@@ -36,7 +36,7 @@ Life::Life(const Host& host, Link& link, Recovered recovered)
                 host.directory.pledged()},
                host.options.cluster.settings,
                {link_, host.whereabouts, log_, machine_, machine_, *this,
-                forged_steps(host.whereabouts), &spill_},
+                forged_steps(host.options.keys), &spill_},
                std::move(recovered.recovery), os::since_boot()),
       operator_handler_(host, link_, machine_, replica_, set_aside_) {
   link_.set_peers(replica_.report().addresses);
@@ -104,7 +104,6 @@ void Life::run() {
       publish_status();
       operator_handler_.tidy(now);
       if (operator_handler_.is_over(now)) return;
-      link_.set_keys(host_.whereabouts.keys());
       link_.follow(host_.whereabouts.binding());
       data.fd = link_.socket(Link::Port::kData).fd();
       control.fd = link_.socket(Link::Port::kControl).fd();
@@ -189,7 +188,6 @@ void Life::publish_status() {
 void Life::log_problems(const admin::Status& status) {
   std::vector<std::string> problems = status.unresolved;
   if (!status.file_problem.empty()) problems.push_back(status.file_problem);
-  if (!status.key_problem.empty()) problems.push_back(status.key_problem);
   for (const std::string& problem : problems) {
     if (std::ranges::count(problems_, problem) == 0) spdlog::warn("{}", problem);
   }

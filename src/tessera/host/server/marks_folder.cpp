@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -10,6 +11,7 @@
 #include "tessera/host/os/path.h"
 #include "tessera/host/storage/mark.h"
 #include "tessera/host/storage/real_disk.h"
+#include "tessera/host/storage/real_memory.h"
 
 namespace tessera::server {
 namespace {
@@ -17,9 +19,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kRecordFile = "marks-folder";
-// For a machine with no other place. They are recorded in this form, to move with the data.
+// For a machine with no other place. It is recorded in this form, so that it moves with the data.
 constexpr const char* kBesideData = "../marks";
-constexpr const char* kWithinData = "marks";
 // The last resort of a user whose home is on the data's volume.
 constexpr const char* kSharedFolder = "/var/tmp";
 
@@ -81,14 +82,6 @@ std::optional<fs::path> state_folder(const fs::path& data) {
   return best_marks_folder(data, candidates);
 }
 
-// What lies beside a container's one volume goes with the container. A mark on the data's volume
-// leaves it to the proof to expose a rollback of that volume.
-fs::path folder_near(const fs::path& data) {
-  const Volume beside = volume_of(resolve(data, kBesideData));
-  const bool lasts = beside.lasting || beside.device == volume_of(data).device;
-  return resolve(data, beside.writable && lasts ? kBesideData : kWithinData);
-}
-
 }  // namespace
 
 Volume volume_of(const fs::path& folder) {
@@ -130,24 +123,32 @@ storage::DirectoryOptions directory_options(const Options& options) {
                                    .random = [] { return config::random_uid().low; }};
   std::optional<fs::path> in_use = recorded_folder(data);
   if (in_use && is_left_behind(storage::mark_file(*in_use, chosen.owner))) in_use.reset();
+  const fs::path beside = resolve(data, kBesideData);
   if (!options.marks_folder.empty()) {
     chosen.move_mark_from = in_use;
   } else if (in_use) {
     chosen.marks_folder = *in_use;
   } else {
     // A group of one has no newer replica to catch up from, so its folder may as well be whole.
-    const fs::path near = folder_near(data);
-    chosen.marks_folder = options.group_size() == 1 ? near : state_folder(data).value_or(near);
+    chosen.marks_folder = options.group_size() == 1 ? beside : state_folder(data).value_or(beside);
   }
   return chosen;
 }
 
+std::shared_ptr<storage::Memory> memory_if_any(const Options& options) {
+  if (options.group_size() == 1) return nullptr;
+  try {
+    return storage::open_memory({options.cluster.id, options.group, options.replica});
+  } catch (const storage::Refusal& reason) {
+    spdlog::warn("{}. So every start is like one after a reboot, and no vouch ends its wait",
+                 reason.what());
+    return nullptr;
+  }
+}
+
 void record_marks_folder(const fs::path& data, const fs::path& marks) {
   if (recorded_folder(data) == marks) return;
-  std::string folder = marks;
-  for (const char* relative : {kBesideData, kWithinData}) {
-    if (marks == resolve(data, relative)) folder = relative;
-  }
+  const std::string folder = marks == resolve(data, kBesideData) ? kBesideData : marks.string();
   config::replace_text(data / kRecordFile, folder + '\n');
 }
 

@@ -12,6 +12,8 @@ namespace tessera::server {
 // Its marks folder is the one that the options name; or else the one in use, so that a change of
 // environment loses no mark; or else the best of the machine's state folders.
 storage::DirectoryOptions directory_options(const Options& options);
+// Where it keeps its proof. Null for a group of one, or with a warning if there is no such place.
+std::shared_ptr<storage::Memory> memory_if_any(const Options& options);
 // Notes in the data directory which folder is in use.
 void record_marks_folder(const std::filesystem::path& data, const std::filesystem::path& marks);
 

@@ -1,13 +1,9 @@
 #include "tessera/host/server/monitor.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
-
-#include <fstream>
 
 #include "tessera/host/admin/names.h"
 #include "tessera/host/config/address.h"
-#include "tessera/host/config/text_file.h"
 #include "tessera/host/net/poll.h"
 
 namespace tessera::server {
@@ -19,24 +15,6 @@ constexpr size_t kMaxConnections = 64;
 // Each is a time series for whoever collects them.
 constexpr size_t kEventsInMetrics = 10;
 
-constexpr const char* kBackupNote = "last-backup";
-
-// Its name and value. Prometheus wants times in seconds, and units spelt out.
-std::pair<std::string, std::string> in_base_units(const admin::Figure& figure) {
-  using Unit = std::tuple<std::string_view, std::string_view, double>;
-  constexpr std::array<Unit, 4> kUnits{{{"_unix_ms", "_timestamp_seconds", 1e3},
-                                        {"_ms", "_seconds", 1e3},
-                                        {"_us", "_seconds", 1e6},
-                                        {"_per_s", "_per_second", 1}}};
-  std::string_view name = figure.name;
-  for (const auto& [ours, theirs, ratio] : kUnits) {
-    if (!name.ends_with(ours)) continue;
-    name.remove_suffix(ours.size());
-    return {fmt::format("{}{}", name, theirs), fmt::to_string(figure.value / ratio)};
-  }
-  return {std::string(name), fmt::to_string(figure.value)};
-}
-
 http::Response plain(unsigned status, std::string text) {
   return {status, "text/plain; charset=utf-8", std::move(text)};
 }
@@ -47,7 +25,6 @@ class Monitor final : public http::Handler {
       : labels_(fmt::format(R"(group="{}",replica="{}")", options.group, options.replica)),
         build_labels_(fmt::format(R"(,version="{}",commit="{}")", options.build.version,
                                   options.build.commit)),
-        options_(options),
         board_(board) {}
 
   std::variant<http::Admission, http::Response> admit(const http::Request& head) override {
@@ -78,8 +55,6 @@ class Monitor final : public http::Handler {
 
     std::string text = metric({"ready", "It votes, is caught up, and hears a leader", ready});
     text += metric({"build_info", "Its labels name the build", 1}, build_labels_);
-    text += metric({"group_replicas", "The size of its group", options_.group_size()});
-    text += disk_metrics();
     if (posting) {
       const bool leads = posting->status.report.role == Role::kLeader;
       text += metric({"is_leader", "It leads its group", leads});
@@ -92,35 +67,20 @@ class Monitor final : public http::Handler {
 
   [[nodiscard]] std::string metric(const admin::Figure& figure,
                                    std::string_view more_labels = {}) const {
-    const auto [name, value] = in_base_units(figure);
     return fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n{0}{{{3}{4}}} {5}\n",
-                       fmt::format("tessera_{}{}", name, figure.cumulative ? "_total" : ""),
+                       fmt::format("tessera_{}{}", figure.name, figure.cumulative ? "_total" : ""),
                        figure.help, figure.cumulative ? "counter" : "gauge", labels_, more_labels,
-                       value);
-  }
-
-  [[nodiscard]] std::string disk_metrics() const {
-    std::error_code error;
-    const std::filesystem::space_info space = std::filesystem::space(options_.data_folder, error);
-    if (error) return {};
-    std::string text =
-        metric({"disk_free_bytes", "What is left on its data's file system", space.available}) +
-        metric({"disk_size_bytes", "The size of that file system", space.capacity});
-    if (options_.group != 0) return text;
-    UnixMs time = 0;
-    std::ifstream(options_.data_folder / kBackupNote) >> time;
-    return text +
-           metric({"last_backup_unix_ms", "When the last verified backup began, or 0", time});
+                       figure.value);
   }
 
   [[nodiscard]] std::string hottest(const api::GroupLoad& load) const {
     std::string text =
-        "# HELP tessera_event_requests_per_second What its group's busiest events have lately been "
+        "# HELP tessera_event_requests_per_s What its group's busiest events have lately been "
         "asked\n"
-        "# TYPE tessera_event_requests_per_second gauge\n";
+        "# TYPE tessera_event_requests_per_s gauge\n";
     const size_t shown = std::min(load.hottest.size(), kEventsInMetrics);
     for (const api::EventLoad& event : std::span(load.hottest).first(shown)) {
-      text += fmt::format("tessera_event_requests_per_second{{{},event=\"evt_{}\"}} {}\n", labels_,
+      text += fmt::format("tessera_event_requests_per_s{{{},event=\"evt_{}\"}} {}\n", labels_,
                           event.event, event.rate.requests_per_s);
     }
     return text;
@@ -140,7 +100,6 @@ class Monitor final : public http::Handler {
 
   std::string labels_;
   std::string build_labels_;
-  const Options& options_;
   const StatusBoard& board_;
 };
 
@@ -159,16 +118,6 @@ void StatusBoard::clear() {
 std::optional<StatusBoard::Posting> StatusBoard::read() const {
   const std::lock_guard lock(mutex_);
   return posting_;
-}
-
-void note_backup(const std::filesystem::path& data_folder, UnixMs time) {
-  try {
-    const std::filesystem::path file = data_folder / kBackupNote;
-    if (!exists(file)) config::create_text(file, "", 0600);
-    config::replace_text(file, fmt::format("{}\n", time));
-  } catch (const std::runtime_error& error) {
-    spdlog::warn("cannot note the backup's time: {}", error.what());
-  }
 }
 
 std::unique_ptr<http::Server> start_monitor(const Options& options, const StatusBoard& board) {

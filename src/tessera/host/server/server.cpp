@@ -16,7 +16,6 @@
 #include "tessera/host/server/life.h"
 #include "tessera/host/server/logging.h"
 #include "tessera/host/server/marks_folder.h"
-#include "tessera/host/server/proof_folder.h"
 #include "tessera/tickets/service/key_check.h"
 
 namespace tessera::server {
@@ -35,7 +34,7 @@ void open_link(std::optional<Link>& link, const Options& options, Whereabouts& w
                int stop_fd) {
   const Binding binding = whereabouts.await_binding(stop_fd);
   try {
-    link.emplace(options, binding).set_keys(whereabouts.keys());
+    link.emplace(options, binding);
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::address_not_available) throw;
     throw std::runtime_error(
@@ -71,14 +70,11 @@ void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
   disk.set_sync_delay(options.sync_delay);
   storage::DirectoryOptions wanted = directory_options(options);
   wanted.find_history = [&] { return find_history(options, whereabouts, *link, stop_fd); };
-  const ProofPlace proof = open_proof_place(options);
-  if (!proof.problem.empty()) spdlog::warn("{}", proof.problem);
-  wanted.memory = proof.memory;
+  wanted.memory = memory_if_any(options);
   storage::DataDirectory directory(disk, wanted);
   record_marks_folder(options.data_folder, wanted.marks_folder);
   spdlog::info("its mark is in {}", wanted.marks_folder.string());
   Host host{options, whereabouts, disk, directory, board, stop_fd, generation};
-  host.keeps_no_proof = !proof.problem.empty() && !options.cluster.settings.trust_unproven_disks;
   for (;;) {
     if (!directory.rejoin_reason().empty()) {
       ++host.rejoins;

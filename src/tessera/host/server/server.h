@@ -18,8 +18,7 @@ struct Options {
   std::filesystem::path data_folder;
   // Empty for the default, which server/marks_folder.h describes.
   std::filesystem::path marks_folder;
-  std::filesystem::path proofs_folder;  // Empty for /dev/shm.
-  std::optional<uint32_t> listen_ip;    // Absent: it follows from the replica's name.
+  std::optional<uint32_t> listen_ip;  // Absent: it follows from the replica's name.
   uint16_t port = 0;
   std::optional<Address> http;  // For metrics and health.
   admin::Build build;

@@ -18,7 +18,6 @@ ThreadedMachine::ThreadedMachine(std::shared_ptr<state::Backend> backend, Digest
     : home_(home),
       backend_(std::move(backend)),
       service_(std::move(service)),
-      needs_gap_unmarked_(service_.gap_takes_lost_cursor()),
       apply_("apply", home),
       fetch_("fetch", home, kFetchThreads),
       checkpoint_("checkpoint", home),
@@ -150,7 +149,6 @@ void ThreadedMachine::install(Snapshot snapshot, std::function<void(bool)> done)
                snapshot = std::move(snapshot), done = std::move(done)]() mutable {
     all_staged.get();
     const bool intact = service_.install(snapshot);
-    if (intact) needs_gap_unmarked_ = service_.gap_takes_lost_cursor();
     home_.post([done = std::move(done), intact] { done(intact); });
     installed.set_value();
   });

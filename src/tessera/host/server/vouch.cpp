@@ -6,13 +6,10 @@
 
 #include <thread>
 
-#include "tessera/compat/server/last_term.h"
 #include "tessera/host/admin/client.h"
-#include "tessera/host/config/layout.h"
 #include "tessera/host/net/socket.h"
 #include "tessera/host/os/clock.h"
 #include "tessera/host/server/marks_folder.h"
-#include "tessera/host/server/proof_folder.h"
 #include "tessera/host/server/recover.h"
 #include "tessera/host/storage/real_disk.h"
 #include "tessera/host/storage/real_memory.h"
@@ -50,14 +47,14 @@ void check_that_none_has_history(const Options& options, ReplicaId id,
       id));
 }
 
-// Returns the others that take themselves for voters, if they are a majority. Throws if anything
-// else speaks against vouching.
-Voters ask_the_others(admin::Client& admin, const Options& options, ReplicaSet stopped,
-                      bool unused) {
+// Returns the others that can elect a leader, if they are enough. Throws if anything else speaks
+// against vouching.
+std::vector<int> ask_the_others(admin::Client& admin, const Options& options, ReplicaSet stopped,
+                                bool unused) {
   std::vector<admin::Target> others = admin.targets(options.group);
   others.erase(others.begin() + options.replica);
   const auto answers = admin.call_all(others, admin::GetStatus{});
-  Voters voters;
+  std::vector<int> voters;
   std::vector<int> silent;
   std::string silences;
   for (size_t i = 0; i < others.size(); ++i) {
@@ -69,14 +66,14 @@ Voters ask_the_others(admin::Client& admin, const Options& options, ReplicaSet s
             "up, on an empty directory if it has diverged");
       }
       if (unused) check_that_none_has_history(options, id, *status);
-      if (can_vote(id, *status)) voters.emplace(id, *status);
+      if (can_vote(id, *status)) voters.push_back(id);
     } else if (!contains(stopped, id) && !is_free_here(admin.address_of(others[i]))) {
       silent.push_back(id);
       silences += fmt::format("\n  replica {}: {}", id, answers[i].error);
     }
   }
   const size_t quorum = majority_of(options.group_size());
-  if (voters.size() >= quorum && (silent.empty() || can_elect(voters))) return voters;
+  if (voters.size() >= quorum) return voters;
   if (voters.size() + silent.size() >= quorum) {
     throw std::runtime_error(fmt::format(
         "the group may have a leader that cannot be heard from here:{}\nMake those reachable. Or "
@@ -92,15 +89,11 @@ void check_the_others(const Options& options, ReplicaSet stopped, bool unused) {
   const Instant end = os::now() + kElectionPatience * options.cluster.settings.election_timeout;
   for (;; std::this_thread::sleep_for(options.cluster.settings.heartbeat)) {
     const bool last_time = os::now() >= end;
-    const Voters voters = ask_the_others(admin, options, stopped, unused);
+    const std::vector<int> voters = ask_the_others(admin, options, stopped, unused);
     if (voters.empty()) return;
     if (!last_time) continue;
-    if (!can_elect(voters)) return;
-    std::vector<int> ids;
-    ids.reserve(voters.size());
-    for (const auto& [id, status] : voters) ids.push_back(id);
     throw std::runtime_error(fmt::format(
-        "replicas {} can elect a leader, so this one needs no vouching", fmt::join(ids, ", ")));
+        "replicas {} can elect a leader, so this one needs no vouching", fmt::join(voters, ", ")));
   }
 }
 
@@ -116,21 +109,7 @@ void refuse_root_for_another_user(const std::filesystem::path& data, const char*
 
 }  // namespace
 
-bool can_elect(const Voters& voters) {
-  for (const auto& [place, candidate] : voters) {
-    const Membership& members = candidate.report.membership;
-    const Reach at_most(latest_last_term(candidate.report), candidate.report.last);
-    ReplicaSet votes = 0;
-    for (const auto& [id, voter] : voters) {
-      const Reach at_least(voter.report.last_term, voter.report.last);
-      if (members.votes(id, voter.incarnation) && at_least <= at_most) votes |= only(id);
-    }
-    if (members.is_quorum(votes)) return true;
-  }
-  return false;
-}
-
-std::string vouch(const Options& options, ReplicaSet stopped, storage::ShortLog short_log) {
+Index vouch(const Options& options, ReplicaSet stopped, storage::ShortLog short_log) {
   refuse_root_for_another_user(options.data_folder, "vouch");
   storage::RealDisk disk;
   const auto identity = storage::read_identity(disk, options.data_folder);
@@ -138,29 +117,17 @@ std::string vouch(const Options& options, ReplicaSet stopped, storage::ShortLog 
   check_the_others(options, stopped, identity && identity->unused());
   storage::DirectoryOptions wanted = directory_options(options);
   // The operator's word is kept where a snapshot cannot bring it back.
-  const ProofPlace proof = open_proof_place(options);
-  wanted.memory = proof.memory;
+  wanted.memory = memory_if_any(options);
   const Index highest = storage::vouch(disk, wanted, voter_readers(options), short_log);
   record_marks_folder(options.data_folder, wanted.marks_folder);
-  const std::string name = config::replica_name(options.group, options.replica);
-  if (proof.problem.empty() || options.cluster.settings.trust_unproven_disks) {
-    return fmt::format("{} will vote from its next start. Its log reaches index {}.", name,
-                       number(highest));
-  }
-  std::string half =
-      fmt::format("{} has a new mark, but will vote only once it has heard most of the others: {}",
-                  name, proof.problem);
-  // On a machine with no shared memory at all, that is the most that can be done.
-  if (!proof.memory && options.proofs_folder.empty()) return half;
-  throw std::runtime_error(half);
+  return highest;
 }
 
 std::string vacate(const Options& options) {
   refuse_root_for_another_user(options.data_folder, "vacate");
   const storage::Owner owner{options.cluster.id, options.group, options.replica};
-  const std::string file = storage::memory_file(owner, proofs_folder(options));
-  if (storage::erase_memory(owner, proofs_folder(options)))
-    return fmt::format("Deleted its proof, {}.", file);
+  const std::string file = storage::memory_file(owner);
+  if (storage::erase_memory(owner)) return fmt::format("Deleted its proof, {}.", file);
   return fmt::format(
       "It has no proof at {}. If it ran as another user or in a container, run this there too.",
       file);

@@ -145,7 +145,7 @@ OpenedLog DataDirectory::open_log(const RecordVisitor& visit) {
   return {.parts = std::make_shared<LogParts>(
               LogParts{{layout, found}, std::move(writer), std::move(*mark), start, start}),
           .torn_tail = !found.torn.empty(),
-          .proof = proof == Proof::kNewest && !rejoin_reason_.empty() ? Proof::kFresh : proof};
+          .proof = proof};
 }
 
 void DataDirectory::pledge() {

@@ -30,7 +30,7 @@ struct OpenedLog {
 
 struct DirectoryOptions {
   Path folder;
-  // Best outside `folder`, so that it is not rolled back with it. Replicas may share it.
+  // Outside `folder`, so that it is not copied or rolled back with it. Replicas may share it.
   Path marks_folder;
   Owner owner;
   // Settings::log_bytes. A few KiB work on a FakeDisk.

@@ -27,6 +27,10 @@ std::optional<Incarnation> from_hex(std::string_view text) {
 DirectoryOptions checked(DirectoryOptions options) {
   options.folder = os::plain(options.folder);
   options.marks_folder = os::plain(options.marks_folder);
+  if (os::is_within(options.marks_folder, options.folder)) {
+    throw Refusal(fmt::format("the marks folder {} must lie outside the data directory {}",
+                              options.marks_folder.string(), options.folder.string()));
+  }
   return options;
 }
 
@@ -86,9 +90,7 @@ void finish_clearing(Disk& disk, const Path& folder, Incarnation successor) {
   const auto made = std::ranges::find(all, successor, successor_of_aside);
   const Path aside = made != all.end() ? *made : folder / kSetAside / ("before-" + hex(successor));
   for (const char* name : {kSegments, kState}) {
-    if (!disk.exists(folder / name)) continue;
-    // An empty one is the next life's. Any other is left from a move that went file by file.
-    if (disk.exists(aside / name) && disk.list(folder / name).empty()) continue;
+    if (!disk.exists(folder / name) || disk.exists(aside / name)) continue;
     make_folders(disk, aside);
     disk.rename(folder / name, aside / name);
     disk.sync_folder(aside);

@@ -190,15 +190,6 @@ void RealDisk::make_folder(const Path& folder) {
 void RealDisk::rename(const Path& from, const Path& to) {
   std::error_code error;
   fs::rename(from, to, error);
-  // An overlay renames no folder of an image's layer, though it does rename each file.
-  if (std::error_code ignored;
-      error == std::errc::cross_device_link && fs::is_directory(from, ignored)) {
-    if (!exists(to)) make_folder(to);
-    sync_folder(to.parent_path());
-    for (const std::string& name : list(from)) rename(from / name, to / name);
-    sync_folder(to);
-    fs::remove(from, error);
-  }
   if (error) fail("rename", from, error);
 }
 

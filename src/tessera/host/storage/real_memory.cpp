@@ -83,14 +83,14 @@ void remove_surplus(const Path& folder) {
 
 }  // namespace
 
-Path memory_file(const Owner& owner, const Path& top) {
+Path memory_file(const Owner& owner) {
   const uint64_t generation = os::machine_generation();
-  return mark_file(top / fmt::format("tessera-{}", geteuid()), owner)
+  return mark_file(fmt::format("/dev/shm/tessera-{}", geteuid()), owner)
       .replace_extension(generation == 0 ? "proof" : fmt::format("{}.proof", generation));
 }
 
-std::shared_ptr<Memory> open_memory(const Owner& owner, const Path& top) {
-  const Path path = memory_file(owner, top);
+std::shared_ptr<Memory> open_memory(const Owner& owner) {
+  const Path path = memory_file(owner);
   try {
     const os::Descriptor folder = open_private_folder(path.parent_path());
     os::Descriptor file(openat(folder.get(), path.filename().c_str(),
@@ -108,8 +108,8 @@ std::shared_ptr<Memory> open_memory(const Owner& owner, const Path& top) {
   }
 }
 
-bool erase_memory(const Owner& owner, const Path& top) {
-  const Path path = memory_file(owner, top);
+bool erase_memory(const Owner& owner) {
+  const Path path = memory_file(owner);
   const int fd = open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC);
   if (fd < 0 && errno == ENOENT) return false;
   const os::Descriptor file(fd, path.c_str());

@@ -1,22 +1,19 @@
-// A replica's share of the machine's memory, as a file under `top`, which is on a tmpfs. The file's
-// name has the machine's generation, so that a machine that knows of its restore does not find the
-// record that came back with it.
+// A replica's share of the machine's memory, as a file in /dev/shm. Every user and the packaged
+// service can write there. The file's name has the machine's generation, so that a machine that
+// knows of its restore does not find the record that came back with it.
 #pragma once
 
 #include "tessera/host/storage/proof.h"
 
 namespace tessera::storage {
 
-// Every user and the packaged service can write there.
-constexpr const char* kSharedMemory = "/dev/shm";
-
-Path memory_file(const Owner& owner, const Path& top = kSharedMemory);
+Path memory_file(const Owner& owner);
 
 // Makes the file if need be, and changes nothing in it. If there are thousands, it removes the
 // oldest that are not in use. Throws Refusal if the machine has no such place for this user.
-std::shared_ptr<Memory> open_memory(const Owner& owner, const Path& top = kSharedMemory);
+std::shared_ptr<Memory> open_memory(const Owner& owner);
 
 // Deletes the proof, and returns whether there was one. Throws Refusal if the replica is running.
-bool erase_memory(const Owner& owner, const Path& top = kSharedMemory);
+bool erase_memory(const Owner& owner);
 
 }  // namespace tessera::storage

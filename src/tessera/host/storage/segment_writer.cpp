@@ -59,7 +59,7 @@ void SegmentWriter::write_frame(File& file, uint64_t file_bytes, uint64_t offset
   const uint64_t end = offset + blocks.size();
   if (end < file_bytes || end >= layout_.segment_bytes) return file.write(offset, blocks);
   const AlignedBuffer with_filler = make_filler(blocks.size() + 1, layout_.block_bytes);
-  std::memcpy(with_filler.span().data(), blocks.data(), blocks.size());
+  std::ranges::copy(blocks, with_filler.span().begin());
   file.write(offset, with_filler.span());
 }
 

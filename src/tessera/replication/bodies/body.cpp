@@ -1,7 +1,5 @@
 #include "tessera/replication/bodies/body.h"
 
-#include "tessera/base/prefetch.h"
-
 namespace tessera::bodies {
 namespace {
 
@@ -10,9 +8,6 @@ void store(std::unique_ptr<uint8_t[]>& buffer, uint32_t& size, uint32_t full_siz
   if (bytes.empty()) return;
   if (!buffer) buffer = std::make_unique_for_overwrite<uint8_t[]>(size = full_size);
   std::memcpy(buffer.get() + offset, bytes.data(), bytes.size());
-  // The buffer is cold, and the next piece's part of it can load while that piece is decrypted.
-  const size_t end = offset + bytes.size();
-  prefetch(buffer.get() + end, std::min({bytes.size(), size - end, 2 * kKiB}));
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 #include "tessera/replication/bodies/intake.h"
 
 #include "tessera/base/hooks.h"
-#include "tessera/replication/bodies/parity.h"
 
 namespace tessera::bodies {
 namespace {
@@ -18,20 +17,6 @@ constexpr int kPeriodsRemembered = 20;
 bool fits(const wire::BodyPiece& piece, ByteView bytes) {
   return piece.shape().valid() && piece.digest != Digest{} && !bytes.empty() &&
          uint64_t{piece.offset} + bytes.size() <= piece.shape().size();
-}
-
-bool is_parity(wire::BodyPiece piece, ByteView bytes) {
-  return std::exchange(piece.offset, 0) == wire::BodyPiece::kParity && fits(piece, bytes);
-}
-
-uint32_t Intake::share_of(const Body& body) const {
-  const wire::BodyShape& shape = body.ref.shape;
-  return contains(shape.keepers, context_.id) ? shape.size() : shape.core_size;
-}
-
-void Intake::use_parity() {
-  if (const BodyPtr body = std::exchange(parity_of_, nullptr))
-    rebuild_piece(pool_, body, share_of(*body), parity_);
 }
 
 Intake::Sender& Intake::hear(Run run, const wire::Origin& origin) {
@@ -68,27 +53,21 @@ void Intake::on_piece(Run run, const wire::Origin& origin, const wire::BodyPiece
   if (news && kept_out) sender.highest = id.sequence - 1;
   note_sequence(sender, id, origin);
   // One late copy of a datagram would take the room of a whole body, which nobody will finish.
-  if (!news && !pool_.has({id, piece.digest})) return TESSERA_MARK("late piece of a body");
+  if (!news && !pool_.find({id, piece.digest})) return TESSERA_MARK("late piece of a body");
 
-  const BodyPtr& body =
+  const BodyPtr body =
       pool_.admit(run, origin, piece, (piece.flags & wire::BodyPiece::kUrgent) != 0);
   if (!body) return;
   body->from_client = true;
   if (!resent) repair_.came_from_client(*body);
   // A huge body comes again in many rounds, and its search must not be given up between them.
   if (resent && body->names == 0) body->search.tries = std::min<uint8_t>(body->search.tries, 1);
-  const bool parity = piece.offset == wire::BodyPiece::kParity;
-  if (parity) {
-    use_parity();
-    parity_of_ = body;
-    parity_.assign(bytes.begin(), bytes.end());
-  } else {
-    pool_.fill(body, piece.offset, bytes);
-  }
+  pool_.fill(body, piece.offset, bytes);
   if (resent) repair_.on_resent(*body, bytes.size());
 
-  if (!parity && piece.offset + bytes.size() >= share_of(*body)) {
-    use_parity();
+  const wire::BodyShape& shape = body->ref.shape;
+  const uint32_t share = contains(shape.keepers, context_.id) ? shape.size() : shape.core_size;
+  if (piece.offset + bytes.size() >= share) {
     if (id.sequence == sender.highest) sender.unfinished = nullptr;
     repair_.lost(body);
   } else {

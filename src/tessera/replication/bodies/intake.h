@@ -13,8 +13,6 @@ class Intake {
       : context_(context), pool_(pool), repair_(repair) {}
 
   void on_piece(Run run, const wire::Origin& origin, const wire::BodyPiece& piece, ByteView bytes);
-  // Call once the datagrams that have arrived are in. It rebuilds a last piece that did not come.
-  void use_parity();
   // A follower holds this body, and no entry here names it.
   void on_offer(const wire::BodyKey& key);
   // An entry names this body.
@@ -52,8 +50,6 @@ class Intake {
     size_t relayed = 0;
   };
 
-  // How much of the body its sender sends here.
-  [[nodiscard]] uint32_t share_of(const Body& body) const;
   Sender& hear(Run run, const wire::Origin& origin);
   void note_sequence(Sender& sender, const wire::BodyId& id, const wire::Origin& origin);
 
@@ -62,9 +58,6 @@ class Intake {
   Repair& repair_;
   absl::flat_hash_map<Run, Sender> senders_;
   Sender untracked_;
-  // The newest parity, which waits for the piece that follows it.
-  BodyPtr parity_of_;
-  Bytes parity_;
   Instant shut_ = Instant::min();  // When it last was.
   // Clients are counted afresh in each period.
   Instant period_began_;
@@ -75,7 +68,5 @@ class Intake {
 
 // Whether a piece's bytes lie within a body that may exist.
 bool fits(const wire::BodyPiece& piece, ByteView bytes);
-// Whether they are the parity of such a body.
-bool is_parity(wire::BodyPiece piece, ByteView bytes);
 
 }  // namespace tessera::bodies

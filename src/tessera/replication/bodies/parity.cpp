@@ -1,7 +1,6 @@
 #include "tessera/replication/bodies/parity.h"
 
 #include "tessera/base/hooks.h"
-#include "tessera/replication/wire/pieces.h"
 
 namespace tessera::bodies {
 namespace {
@@ -12,27 +11,21 @@ constexpr size_t kLeastBytesPerParityByte = 24;
 constexpr size_t kMaxWaiting = 32;
 
 void mix_in(Bytes& parity, ByteView core) {
-  if (!parity.empty()) wire::fold_into(parity, 0, core);
+  const size_t size = std::min(parity.size(), core.size());
+  uint8_t* const to = parity.data();
+  size_t at = 0;
+  for (uint64_t a = 0, b = 0; at + sizeof a <= size; at += sizeof a) {
+    std::memcpy(&a, to + at, sizeof a);
+    std::memcpy(&b, core.data() + at, sizeof b);
+    a ^= b;
+    std::memcpy(to + at, &a, sizeof a);
+  }
+  for (; at < size; ++at) to[at] ^= core[at];
 }
 
 bool whole(const BodyPtr& body) { return body->content.has_core(); }
 
 }  // namespace
-
-void rebuild_piece(Pool& pool, const BodyPtr& body, uint32_t end, std::span<uint8_t> parity) {
-  const wire::Ranges holes = body->content.coverage().missing({0, end});
-  if (holes.size() != 1 || !body->pooled) return;
-  const wire::Range hole = holes[0];
-  const size_t place = hole.begin % parity.size();
-  if (place + hole.size() > parity.size()) return;
-  TESSERA_MARK("piece rebuilt from a parity");
-  const wire::BodyShape& shape = body->ref.shape;
-  for (const wire::Range held :
-       body->content.coverage().held({{0, shape.core_size}, {shape.core_size, end}})) {
-    wire::fold_into(parity, held.begin, body->content.bytes(shape, held));
-  }
-  pool.fill(body, hole.begin, parity.subspan(place, hole.size()));  // It verifies.
-}
 
 Bytes parity_of(std::span<const BodyPtr> bodies, size_t room) {
   size_t longest = 0;

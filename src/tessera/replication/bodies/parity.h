@@ -1,15 +1,11 @@
-// A parity is the XOR of a body's pieces, or of the cores that one append names. A replica that
-// lacks just one of them rebuilds it at once, so its log does not stand still for the round trip of
-// a repair.
+// The XOR of the cores that one append names. A follower that lacks just one of them rebuilds it at
+// once, so its log does not stand still for the round trip of a repair.
 #pragma once
 
 #include "tessera/replication/bodies/pool.h"
 #include "tessera/replication/wire/entry.h"
 
 namespace tessera::bodies {
-
-// If just one piece is missing before `end`, rebuilds it from its sender's parity of them all.
-void rebuild_piece(Pool& pool, const BodyPtr& body, uint32_t end, std::span<uint8_t> parity);
 
 // Each body has its core. Empty if the parity exceeds `room`, or is not small beside the bodies.
 Bytes parity_of(std::span<const BodyPtr> bodies, size_t room);

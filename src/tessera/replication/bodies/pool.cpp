@@ -17,31 +17,20 @@ bool same_sizes(const wire::BodyShape& a, const wire::BodyShape& b) {
   return a.core_size == b.core_size && a.extra_size == b.extra_size;
 }
 
-// Most searches are for one of the last few, and the tree's root is seldom in the cache.
-template <class Tree>
-auto lower_bound_near_end(const Tree& tree, uint64_t key) {
-  auto it = tree.end();
-  for (int steps = 0; steps < 4; ++steps, --it) {
-    if (it == tree.begin() || std::prev(it)->first < key) return it;
-  }
-  return tree.lower_bound(key);
-}
-
 }  // namespace
 
-const BodyPtr& Pool::look_up(const wire::BodyKey& key) const {
-  static const BodyPtr none;
+BodyPtr Pool::find(const wire::BodyKey& key) const {
   if (latest_ && latest_->pooled && latest_->ref.key == key) return latest_;
   const auto sender = senders_.find(key.id.run);
-  if (sender == senders_.end()) return none;
+  if (sender == senders_.end()) return nullptr;
   const BySequence& bodies = sender->second;
   // A body that only a gap has shown is alone under its ID, and stands for any digest.
-  for (auto it = lower_bound_near_end(bodies, key.id.sequence);
+  for (auto it = bodies.lower_bound(key.id.sequence);
        it != bodies.end() && it->first == key.id.sequence; ++it) {
     const BodyPtr& body = it->second;
     if (key.digest == Digest{} || !body->known() || body->ref.key == key) return body;
   }
-  return none;
+  return nullptr;
 }
 
 bool Pool::has_room(bool urgent) const {
@@ -65,27 +54,27 @@ void Pool::reshape(Body& body, const wire::BodyRef& ref) {
   body.content.clear();
 }
 
-const BodyPtr& Pool::admit(Run run, const wire::Origin& origin, const wire::BodyPiece& piece,
-                           bool urgent) {
+BodyPtr Pool::admit(Run run, const wire::Origin& origin, const wire::BodyPiece& piece,
+                    bool urgent) {
   const wire::BodyRef ref{{{run, piece.sequence}, piece.digest}, origin, piece.shape()};
-  BodyPtr& body = latest_ = look_up(ref.key);
+  BodyPtr body = find(ref.key);
   if ((!body || !body->known()) && !has_room(urgent)) {
     TESSERA_MARK("pool full");
     ++context_.counters.bodies_shed;
-    return body = nullptr;
+    return nullptr;
   }
   if (!body) body = create(ref);
   if (!body->known()) reshape(*body, ref);
   if (!same_sizes(body->ref.shape, ref.shape) ||
       body->ref.origin.from_operator != ref.origin.from_operator) {
     ++context_.counters.malformed;
-    return body = nullptr;
+    return nullptr;
   }
   body->urgent |= urgent;
   body->demand = piece.demand;
   const uint16_t awaited_ms = piece.demand.awaited_ms;
   body->awaited_until = awaited_ms == UINT16_MAX ? kNever : context_.now + awaited_ms * 1ms;
-  return body;
+  return latest_ = body;
 }
 
 BodyPtr Pool::expect(const wire::BodyId& id, const wire::Origin& origin) {
@@ -151,8 +140,7 @@ void Pool::erase(Body& body) {
   body.content.drop_extra();
   const auto sender = senders_.find(body.ref.key.id.run);
   BySequence& bodies = sender->second;
-  auto it = bodies.begin();  // Bodies mostly go in the order that they came.
-  if (it->first != body.ref.key.id.sequence) it = bodies.lower_bound(body.ref.key.id.sequence);
+  auto it = bodies.lower_bound(body.ref.key.id.sequence);
   while (it->second.get() != &body) ++it;
   bodies.erase(it);
   if (bodies.empty()) senders_.erase(sender);

@@ -20,12 +20,9 @@ class Pool {
       : context_(context), refuses_(std::move(refuses)) {}
 
   // A zero digest matches any body of that ID.
-  [[nodiscard]] BodyPtr find(const wire::BodyKey& key) const { return look_up(key); }
-  [[nodiscard]] bool has(const wire::BodyKey& key) const { return look_up(key) != nullptr; }
-  // Finds the body, or makes room for it. Null if the pool is full or the shapes disagree. The
-  // result lasts until the next call.
-  const BodyPtr& admit(Run run, const wire::Origin& origin, const wire::BodyPiece& piece,
-                       bool urgent);
+  [[nodiscard]] BodyPtr find(const wire::BodyKey& key) const;
+  // Finds the body, or makes room for it. Null if the pool is full or the shapes disagree.
+  BodyPtr admit(Run run, const wire::Origin& origin, const wire::BodyPiece& piece, bool urgent);
   // Notes a body of which only the ID is known. Null if it is here already, or the pool is full.
   BodyPtr expect(const wire::BodyId& id, const wire::Origin& origin);
   void fill(const BodyPtr& body, uint32_t offset, ByteView bytes, bool checked_core = false);
@@ -57,8 +54,6 @@ class Pool {
   using BySequence = absl::btree_multimap<uint64_t, BodyPtr>;
   using Arrival = std::pair<Instant, BodyPtr>;
 
-  // Copying a BodyPtr is atomic, and so waits until the last piece's bytes have reached the cache.
-  [[nodiscard]] const BodyPtr& look_up(const wire::BodyKey& key) const;
   BodyPtr create(const wire::BodyRef& ref);
   void reshape(Body& body, const wire::BodyRef& ref);
   [[nodiscard]] bool is_refused(const Body& body) const;

@@ -25,7 +25,6 @@ struct Channel::Parts {
   Parts(const Identity& identity, const Settings& given, size_t replicas, Directory& directory,
         Network& network)
       : settings(given),
-        credit(timing, identity.moves_events),
         builder(identity.client),
         route(identity, settings, replicas, directory, network, traffic) {}
 
@@ -41,7 +40,7 @@ struct Channel::Parts {
   Settings settings;
   Traffic traffic;
   Timing timing;
-  Credit credit;
+  Credit credit{timing};
   Backlog backlog;
   wire::BodyBuilder builder;
   wire::BodyBuilder relay_builder{{}};  // Each request names its client.
@@ -52,12 +51,7 @@ struct Channel::Parts {
 };
 
 void Channel::Parts::multicast(Flight& flight, uint64_t sequence, wire::Demand demand) {
-  std::vector<wire::Asked> requests;
-  requests.reserve(flight.calls.size());
-  for (const OpenCall& call : flight.calls) {
-    requests.push_back({call.kind, call.scope, call.id, call.command, call.payload, call.new_id});
-  }
-  wire::BuiltBody built = builder.build(requests, draws_of(flight));
+  wire::BuiltBody built = builder.finish(draws_of(flight));
   flight.name = wire::name_of(built.digest);
   flight.body = std::move(built.bytes);
   const auto extra_size = static_cast<uint32_t>(flight.body.size() - built.core_size);
@@ -75,14 +69,11 @@ void Channel::Parts::multicast(Flight& flight, uint64_t sequence, wire::Demand d
                   .keepers = keepers,
                   .flags = any(&OpenCall::urgent) ? wire::BodyPiece::kUrgent : uint16_t{0},
                   .demand = demand};
-  route.multicast(flight.piece, flight.body, credit.grant().open, flights.format());
+  route.multicast(flight.piece, flight.body, credit.grant().open);
   if (keepers != route.everyone()) ++traffic.bodies_thinned;
 }
 
 void Channel::Parts::submit_to_relay(Flight& flight, uint64_t sequence, wire::Demand demand) {
-  for (const OpenCall& call : flight.calls) {
-    relay_builder.add(call.kind, call.scope, call.id, call.command, call.payload, call.new_id);
-  }
   const wire::Packed packed = relay_builder.packed();
   flight.name = checksum_of(packed.requests, draws_of(flight));
   flight.body.reserve(wire::Submit::kMaxHeadBytes + relay_builder.size());
@@ -103,6 +94,8 @@ void Channel::Parts::send_body(size_t most_bytes, ReplicaId relay, Instant now) 
        (flight.calls.empty() || flight.charge + next->bytes() <= most_bytes);
        next = backlog.next(now)) {
     OpenCall& call = flight.calls.emplace_back(backlog.pop(now));
+    (relay != kNoReplica ? relay_builder : builder)
+        .add(call.kind, call.scope, call.id, call.command, call.payload, call.new_id);
     flight.charge += call.bytes();
     flight.awaited_until = std::max(flight.awaited_until, call.deadline);
     call.tries += call.tries < UINT8_MAX ? 1 : 0;
@@ -110,11 +103,9 @@ void Channel::Parts::send_body(size_t most_bytes, ReplicaId relay, Instant now) 
   flight.charge += wire::kBodyCharge;
   credit.on_sent(flight.charge, now);
   const uint64_t sequence = flights.next_sequence(relay != kNoReplica, draws_of(flight));
-  const bool held_back = backlog.bytes() > credit.grant().window_bytes;
-  const wire::Demand demand{
-      .used_bytes = relay == kNoReplica || held_back ? credit.used_bytes() : 0,
-      .awaited_ms = wire::Demand::ms_until(flight.awaited_until, now),
-      .shed = backlog.take_shed_count()};
+  const wire::Demand demand{.used_bytes = credit.used_bytes(),
+                            .awaited_ms = wire::Demand::ms_until(flight.awaited_until, now),
+                            .shed = backlog.take_shed_count()};
   relay != kNoReplica ? submit_to_relay(flight, sequence, demand)
                       : multicast(flight, sequence, demand);
   flights.add(sequence, std::move(flight), now);

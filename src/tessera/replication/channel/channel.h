@@ -15,7 +15,6 @@ struct Identity {
   Run run;                       // Also seeds the channel's randomness.
   Uid client;                    // The `client` of most request IDs. Others cost 16 bytes more.
   KeyKind key = KeyKind::kSale;  // kSale or kOperator.
-  bool moves_events = false;     // See Credit::windows_of_mover.
 };
 
 // One thread drives it. Each turn: any submits and datagrams, then poll.

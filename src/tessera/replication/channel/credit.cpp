@@ -39,10 +39,7 @@ bool Credit::recent(Instant now) const {
 }
 
 Credit::Room Credit::room(Instant now) const {
-  size_t window = grant_.window_bytes;
-  if (moves_events_ && grant_.sheds() && whole_reserve_ > 0)
-    window *= windows_of_mover(wire::Feedback::kReserveBytes / whole_reserve_);
-  const size_t bytes = window - std::min(open_bytes_, window);
+  const size_t bytes = grant_.window_bytes - used_bytes();
   if (!live(now) && !idle()) {
     // With thousands of clients one call is many reserves.
     if (whole_reserve_ < wire::kBodyCharge && now < resends_paid_) return {};

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-
 #include "tessera/replication/channel/timing.h"
 #include "tessera/replication/wire/client_messages.h"
 
@@ -13,15 +11,7 @@ namespace tessera::channel {
 // group that has a leader. Otherwise each word allows a small reserve, and silence allows nothing.
 class Credit {
  public:
-  explicit Credit(const Timing& timing, bool moves_events = false)
-      : timing_(timing), moves_events_(moves_events) {}
-
-  // How many clients a mover counts for in a group that is full. All of an event's callers make it
-  // grow, so with one client's window the copy of a busy event would never catch up. The bound is
-  // for a group whose clients are mostly idle, where one window is a large part of the whole.
-  static constexpr size_t windows_of_mover(size_t clients) {
-    return std::clamp<size_t>(clients / 4, 1, 16);
-  }
+  explicit Credit(const Timing& timing) : timing_(timing) {}
 
   // A replica that is cut off has no say while the group is heard.
   void hear(const wire::Feedback& feedback, Instant now);
@@ -74,7 +64,6 @@ class Credit {
   [[nodiscard]] bool idle() const { return open_bytes_ == 0 && answered_; }
 
   const Timing& timing_;
-  bool moves_events_;
   wire::Grant grant_;
   struct {
     ReplicaSet replica = 0;

@@ -43,7 +43,6 @@ class Flights {
   }
   // Ends the calls that are due by `now`, and returns the earliest deadline left.
   Instant end_due(Instant now, Ending ending);
-  [[nodiscard]] uint8_t format() const { return format_; }
 
  private:
   using Map = std::map<uint64_t, Flight>;

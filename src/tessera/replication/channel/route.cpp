@@ -1,7 +1,5 @@
 #include "tessera/replication/channel/route.h"
 
-#include "tessera/replication/wire/pieces.h"
-
 namespace tessera::channel {
 namespace {
 
@@ -109,10 +107,9 @@ size_t Route::send_encoded(ReplicaSet to, ByteView head, ByteView bytes) {
   return sent;
 }
 
-void Route::multicast(const wire::BodyPiece& piece, ByteView body, ReplicaSet open,
-                      uint8_t format) {
+void Route::multicast(const wire::BodyPiece& piece, ByteView body, ReplicaSet open) {
   if (settings_.spread == Spread::kLeader && leader_ != kNoReplica) open = only(leader_);
-  wire::for_each_piece_of(piece, body, open, room(), format,
+  wire::for_each_piece_of(piece, body, open, room(),
                           [this](ReplicaSet to, const wire::BodyPiece& head, ByteView bytes) {
                             send(to, head, bytes);
                           });

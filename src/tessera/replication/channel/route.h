@@ -42,7 +42,7 @@ class Route {
   [[nodiscard]] size_t room() const;
   // Sends the core to those that are `open` and the extra to its keepers, sealing each datagram
   // once.
-  void multicast(const wire::BodyPiece& piece, ByteView body, ReplicaSet open, uint8_t format);
+  void multicast(const wire::BodyPiece& piece, ByteView body, ReplicaSet open);
   // These return the bytes sent.
   size_t resend(ReplicaId to, wire::BodyPiece piece, ByteView body, const wire::Ranges& ranges);
   size_t send(ReplicaSet to, const wire::ToReplica& message, ByteView bytes = {});

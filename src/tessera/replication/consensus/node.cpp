@@ -6,10 +6,7 @@
 namespace tessera::consensus {
 
 Node::Node(Parts parts, wire::StoredVote vote, Proof proof)
-    : parts_(std::move(parts)),
-      voted_for_(vote.voted_for),
-      fresh_(proof == Proof::kFresh),
-      stays_(parts_, proof) {
+    : parts_(std::move(parts)), voted_for_(vote.voted_for), stays_(parts_, proof) {
   // A restored checkpoint brings a term with it, but no vote record.
   const Term log_term = parts_.log.term_at(parts_.log.last());
   parts_.context.term = vote.term;
@@ -71,14 +68,6 @@ void Node::observe_term(Term term) {
   if (was_leader) restart_timer();
 }
 
-void Node::on_missed_switch() {
-  missed_switch_ = true;
-  if (fresh_ || TESSERA_PLANTED("stale_proof_counts")) return;
-  if (lose_proof(
-          "its files are old ones: the group has switched to a format that they have not pledged"))
-    stays_.on_exposed();
-}
-
 bool Node::on_append(const wire::PeerHeader& from, wire::Append append) {
   peers::Context& context = parts_.context;
   if (from.term != context.term || leader() != nullptr) return true;
@@ -130,7 +119,6 @@ void Node::on_receipt(const wire::Receipt& receipt) {
 }
 
 void Node::on_stay_ask(const peers::Sender& from, wire::StayAsk ask) {
-  if (parts_.context.pledged < kLogFormat) return;  // Its files may not hold a stay yet.
   if (stays_.on_ask(from, std::move(ask))) on_later_stay();
 }
 

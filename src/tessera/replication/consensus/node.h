@@ -21,14 +21,6 @@ class Node {
 
   // Comes first for every peer message.
   void observe_term(Term term);
-  // A peer has switched to a format that this disk has not pledged. Every voter pledges before the
-  // switch, so the disk is an old one, whatever its proof says. No stay records so early a move.
-  void on_missed_switch();
-  // With an empty log, a founder's next start would take the pledge for its group's format.
-  [[nodiscard]] bool may_pledge() const {
-    return missed_switch_ || parts_.log.last() > Index{} ||
-           parts_.context.incarnation != Incarnation::kFounder;
-  }
   // False if the leader knows of an acknowledgement that this disk has lost.
   [[nodiscard]] bool on_append(const wire::PeerHeader& from, wire::Append append);
   void on_inquiry(const peers::Sender& from, const wire::Inquiry& inquiry);
@@ -95,8 +87,6 @@ class Node {
   std::variant<Candidate, Follower, Leader> role_;
   Role announced_ = Role::kCandidate;
   ReplicaId voted_for_;
-  bool fresh_;  // Its files were made in this run.
-  bool missed_switch_ = false;
   Stays stays_;
   std::optional<Probation> probation_;
   Chain copied_end_;  // Of the witness's log, when it last answered.

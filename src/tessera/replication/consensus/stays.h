@@ -40,11 +40,8 @@ class Stays {
   [[nodiscard]] ReplicaSet heard() const { return heard_; }
 
  private:
-  // A start without a proof may be a move, which is recorded from the pledge on.
   [[nodiscard]] bool in_force() const {
-    const peers::Context& context = parts_.context;
-    const uint8_t format = must_begin_ || began_ ? context.pledged : context.format;
-    return (switched_ || std::max(format, context.format) >= kLogFormat) && context.size() > 1;
+    return (switched_ || parts_.context.format >= kLogFormat) && parts_.context.size() > 1;
   }
   [[nodiscard]] wire::Stay own() const;
   [[nodiscard]] wire::StayAsk question(ReplicaSet pass_to) const;

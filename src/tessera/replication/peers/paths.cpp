@@ -25,10 +25,6 @@ void Paths::hear(ReplicaId from, bool new_run, const wire::Status& status,
   if (!flooded() || delay < path.least_delay.get()) path.least_delay.add(delay, now);
   path.heard = now;
   path.queue = delay - path.least_delay.get();
-  if (round_trip) discount_drift(path, *round_trip);
-  measure_link(path);
-  // Under load this averages over a second or two. One long stall must not outweigh the rest.
-  usual_wait_us_ += (std::min(path.queue, kPeriod).count() - usual_wait_us_) / 4096;
   path.its_queue = status.queue_ms * 1ms;
   if (round_trip) {
     // No empty path is slower than this was. A pause at either end must have passed for distance.
@@ -36,45 +32,9 @@ void Paths::hear(ReplicaId from, bool new_run, const wire::Status& status,
     path.round_trip.add(*round_trip);
     path.distance.add(std::max(*round_trip - path.queue - path.its_queue, 1us));
   }
+  drained_ = std::max(drained_, path.drained());
   // A quiet period may hold only the status of a peer whose own link is slow.
   if (link_wait_.add(now - drained_, now)) end_period(link_wait_.last(now));
-}
-
-void Paths::on_datagram(Duration waited, bool from_client) {
-  const Instant arrived = std::max(context_.now - waited, last_arrival_);
-  silence_ = std::max(silence_, arrived - std::exchange(last_arrival_, arrived));
-  if (from_client) socket_wait_.add(waited, context_.now);
-}
-
-// Clocks that run apart add to the delay of one direction, but not to the round trip.
-void Paths::discount_drift(Path& path, Duration round_trip) {
-  if (path.queue < kStanding / 4) path.empty_trip = round_trip - path.queue;
-  path.empty_trip = std::min(path.empty_trip, round_trip);
-  path.queue = std::min(path.queue, round_trip - path.empty_trip);
-}
-
-// The link's queue is the delay that all paths share, and that built up while datagrams came.
-void Paths::measure_link(Path& path) {
-  const Instant now = context_.now;
-  const Duration before = std::exchange(last_status_, now) - drained_;
-  path.unshared = std::min(path.unshared, path.queue);
-  drained_ = std::max(drained_, path.drained() + path.unshared);
-
-  // A slow link is silent before each datagram, so only the longest silence counts.
-  if (!queued_lately() && now > stepped_ + kLongQueue) step_ = 0us;
-  const Duration step =
-      std::min({link_queue() - before, link_queue(), std::exchange(silence_, {})});
-  if (step > std::max(step_, kStanding)) {
-    TESSERA_MARK("delay after a silence is no queue");
-    const Duration more = step - std::exchange(step_, step);
-    for (Path& each : paths_) each.least_delay.raise(more);
-    path.queue -= more;
-    drained_ += more;
-    stepped_ = now;
-  }
-
-  if (path.queue - path.unshared <= link_queue() + kStanding) path.level = now;
-  if (now > path.level + kLongQueue) path.unshared = path.queue - link_queue();
 }
 
 void Paths::end_period(Duration queue) {

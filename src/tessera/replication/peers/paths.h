@@ -1,7 +1,5 @@
 #pragma once
 
-#include <cmath>
-
 #include "tessera/replication/peers/context.h"
 #include "tessera/replication/wire/peer_messages.h"
 #include "tessera/replication/wire/round_trip.h"
@@ -30,8 +28,8 @@ class Paths {
   // `round_trip` is empty if the status echoes nothing of this run.
   void hear(ReplicaId from, bool new_run, const wire::Status& status,
             std::optional<Duration> round_trip);
-  // For every datagram, with how long it has waited in the socket.
-  void on_datagram(Duration waited, bool from_client);
+  // A body has waited this long in the socket.
+  void on_body(Duration waited) { socket_wait_.add(waited, context_.now); }
 
   // With the queues at both ends, and without.
   [[nodiscard]] Duration round_trip(ReplicaId peer) const { return paths_[peer].round_trip.mean(); }
@@ -48,9 +46,6 @@ class Paths {
   [[nodiscard]] Duration intake_wait() const {
     return link_wait_.last(context_.now) + socket_wait_.last(context_.now);
   }
-
-  // How late statuses come on average. Unlike a queue, that shows a machine which often stalls.
-  [[nodiscard]] Duration usual_wait() const { return Duration(std::lround(usual_wait_us_)); }
 
   // For how long no quorum was last heard, less the time since. A pause of this process counts,
   // and so does the stall from a flood that proved to be a longer path.
@@ -77,11 +72,8 @@ class Paths {
     wire::RoundTrip round_trip;
     wire::RoundTrip distance;
     wire::RecentLeast least_delay;  // The difference between the two clocks on an empty path.
-    Duration empty_trip{};          // The least round trip since the way here was last empty.
     Instant heard;
     Duration queue{};
-    Duration unshared{};  // The part of that which the other paths have long been without.
-    Instant level;        // When the rest was last like theirs.
     Duration its_queue{};
 
     // When its last status would have come on an empty path.
@@ -113,8 +105,6 @@ class Paths {
     Instant fell;
   };
 
-  static void discount_drift(Path& path, Duration round_trip);
-  void measure_link(Path& path);
   void end_period(Duration queue);
   void measure_flood(Duration queue);
 
@@ -122,13 +112,7 @@ class Paths {
   std::array<Path, kMaxReplicas> paths_;
   PeriodLeast link_wait_;
   PeriodLeast socket_wait_;
-  double usual_wait_us_ = 0;
   Instant drained_;  // The latest of any path.
-  Instant last_arrival_;
-  Instant last_status_;
-  Duration silence_{};  // The longest between two datagrams since then.
-  Duration step_{};     // By which all paths have lately got longer.
-  Instant stepped_;
   Duration backed_up_{};
   Duration last_queue_{};
   Instant measured_;

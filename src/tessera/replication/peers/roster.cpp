@@ -3,8 +3,10 @@
 namespace tessera::peers {
 namespace {
 
-// Turns and syncs of sound replicas differ by this much, however quick the group.
-constexpr Duration kLeastPatience = 2ms;
+// A replica that syncs this much later than the majority would spoil the tail as a keeper.
+constexpr Duration kSlowLag = 20ms;
+// It then rests this long, so that a slow one isn't tried again on every request.
+constexpr Duration kSlowRest = 50ms;
 
 }  // namespace
 
@@ -167,9 +169,8 @@ void Roster::poll() {
   book_.update(context_.membership, context_.now);
   context_.name = book_[context_.id].listed_name;
   time_paths();
-  find_overdue();
   healthy_ = failing_ = open_ = 0;
-  ReplicaSet late = 0;
+  ReplicaSet rested = 0;
   // Long enough to show that a heartbeat is missing.
   const Duration silence = context_.settings.heartbeat * 8 / 5;
   for (ReplicaId id = 0; id < context_.size(); ++id) {
@@ -179,17 +180,18 @@ void Roster::poll() {
       peer.goal = context_.commit;
       peer.goal_set = context_.now;
     }
+    if (lag(id) > kSlowLag) peer.slow_until = context_.now + kSlowRest;
     if (!heard_within(id, silence) || lag(id) > context_.settings.election_timeout || !votes(id)) {
       failing_ |= only(id);
     }
     // After a pause it knows of its queue before it can tell a flood.
-    const bool takes_bodies = peer.status.open && peer.status.queue_ms * 1ms <= Paths::kShortQueue;
+    const bool takes_bodies = peer.status.open && peer.status.queue_ms * 1ms <= Paths::kLongQueue;
     if (heard_within(id, 2 * context_.settings.heartbeat) && takes_bodies) open_ |= only(id);
     if (alive(id) && would_vote(id) && !peer.status.catching_up && !peer.status.draining) {
-      (peer.reached >= overdue_ && !contains(failing_, id) ? healthy_ : late) |= only(id);
+      (peer.slow_until < context_.now ? healthy_ : rested) |= only(id);
     }
   }
-  if (!context_.membership.is_quorum(healthy_)) healthy_ |= late;
+  wake_rested(rested);
   note_return();
 }
 
@@ -202,20 +204,21 @@ void Roster::note_return() {
   }
 }
 
-// It covers one repair, or one more sync. In a full group all are late in turn, and stepping in for
-// them takes what would have served others.
-Duration Roster::patience() const {
-  const wire::Grant& grant = grant_.grant;
-  return std::max<Duration>(distance_ + kLeastPatience, 1ms * grant.commit_ms) *
-         (grant.sheds() ? 4 : 1);
-}
-
-void Roster::find_overdue() {
-  if (context_.commit > (commits_.empty() ? overdue_ : commits_.back().first))
-    commits_.emplace_back(context_.commit, context_.now);
-  for (; !commits_.empty() && commits_.front().second + patience() <= context_.now;
-       commits_.pop_front())
-    overdue_ = commits_.front().first;
+// On a full network replicas are slow in turn. Resting them all would overload the others, and with
+// no majority left, clients would send every payload to everyone. So a second one rests only while
+// it really lags, and a majority is always at work.
+void Roster::wake_rested(ReplicaSet rested) {
+  while (rested != 0) {
+    ReplicaId best = kNoReplica;
+    for (ReplicaId id = 0; id < context_.size(); ++id) {
+      if (!contains(rested, id)) continue;
+      if (best == kNoReplica || peers_[id].slow_until < peers_[best].slow_until) best = id;
+    }
+    const bool needed = !context_.membership.is_quorum(healthy_);
+    if (!needed && (rested == only(best) || lag(best) > kSlowLag)) return;
+    healthy_ |= only(best);
+    rested &= ~only(best);
+  }
 }
 
 ReplicaSet Roster::whole() const {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <deque>
-
 #include "tessera/replication/peers/clocks.h"
 #include "tessera/replication/peers/paths.h"
 #include "tessera/replication/ports/address_book.h"
@@ -28,6 +26,7 @@ struct Peer {
   // It keeps up if it reaches `goal`, the commit at `goal_set`, soon after.
   Index goal{};
   Instant goal_set;
+  Instant slow_until = Instant::min();
 };
 
 // What each replica of the group last said, and what follows from that.
@@ -94,19 +93,15 @@ class Roster {
   [[nodiscard]] ReplicaSet whole() const;
   // How long it has been short of something that is committed.
   [[nodiscard]] Duration lag(ReplicaId id) const;
-  // The furthest commit that anyone has reported, and when it was first reported.
-  [[nodiscard]] Index furthest_commit() const { return furthest_commit_; }
+  // When the furthest commit that anyone has reported was first reported.
   [[nodiscard]] Instant commit_moved() const { return commit_moved_; }
   // The leader's commit when this replica last got back in touch with it, or ended a catch-up.
   // Empty until then.
   [[nodiscard]] std::optional<Index> commit_on_return() const { return commit_on_return_; }
-  // A replica is late once it trails the quorum by this long. It then gets no new work, and others
-  // take over what it has.
-  [[nodiscard]] Duration patience() const;
-  // The voters that can take duties, and are not late unless a majority needs them.
+  // The voters that are alive, keep up, and can take duties.
   [[nodiscard]] ReplicaSet healthy() const { return healthy_; }
   [[nodiscard]] const Paths& paths() const { return paths_; }
-  void on_datagram(Duration waited, bool from_client) { paths_.on_datagram(waited, from_client); }
+  void on_body(Duration waited) { paths_.on_body(waited); }
   // The usual round trip to the peers that are worth asking, with the wait in this replica's
   // socket.
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
@@ -137,7 +132,7 @@ class Roster {
   [[nodiscard]] bool outdated(const wire::PeerHeader& header, Run run,
                               const wire::Status& status) const;
 
-  void find_overdue();
+  void wake_rested(ReplicaSet rested);
   void note_return();
   void time_paths();
   void note_turn();
@@ -164,8 +159,6 @@ class Roster {
   Index furthest_commit_{};
   Instant commit_moved_;
   std::optional<Index> commit_on_return_;
-  Index overdue_{};                                // The commit as it was patience() ago.
-  std::deque<std::pair<Index, Instant>> commits_;  // The later ones.
   ReplicaSet healthy_ = 0;
   ReplicaSet failing_ = 0;
   ReplicaSet open_ = 0;

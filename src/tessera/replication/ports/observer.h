@@ -14,7 +14,6 @@ enum class Proof : uint8_t {
   kNone,
   kNewest,
   kVouched,  // The operator has said that it is to stand, whatever the peers remember.
-  kFresh,    // Its files were made in this very run. This is never kept.
 };
 
 // What a replica tells its host. Calls come on the replica's thread, and must not call back in.

@@ -33,14 +33,14 @@ struct Settings {
   // only if no machine or volume is ever restored. See journal/proof-in-memory.md.
   bool trust_unproven_disks = false;
   // Under load the leader cuts entries no more often than this, to save datagrams. It waits up to
-  // six times as long as bodies come more often.
+  // twelve times as long as the load passes `thin_above_bytes_per_s`.
   Duration entry_gap = 300us;
   // The most entries that one replier may owe.
   size_t reply_queue_bound = 64;
   // Under load a client sends a group bodies no more often than this share of its least wait.
   size_t batch_percent_of_round_trip = 25;
   // A group's clients share this rate of bodies, as far as a wait of 10 ms brings them to it. Once
-  // it would take twice that, thin clients send through a follower. Quick commits double the rate.
+  // it would take twice that, thin clients send through a follower.
   size_t bodies_per_s = 8000;
   // With Copies::kAuto, a replica is given no more than this, unless a majority needs it.
   size_t thin_above_bytes_per_s = 80 * kMiB;

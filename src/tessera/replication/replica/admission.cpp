@@ -5,17 +5,6 @@
 #include "tessera/base/hooks.h"
 
 namespace tessera::replica {
-namespace {
-
-Duration queue_of(const wire::Status& status) {
-  // The queue into it is its own snapshot's, and sales have their share of that link.
-  if (status.hollow()) return Duration(status.work_wait_us);
-  const Duration queue = Duration(status.work_wait_us) + Duration(status.intake_wait_us);
-  // It has stopped taking in what the others take, so the queue is what it has yet to fetch.
-  return status.open ? queue : std::max(queue, 4 * Admission::kTarget);
-}
-
-}  // namespace
 
 Admission::Admission(const peers::Context& context, const peers::Roster& roster)
     : context_(context), roster_(roster), began_(context.now), reviewed_(context.now) {
@@ -27,10 +16,11 @@ void Admission::on_ordered(const bodies::Body& body) {
   used_sum_ += 1.0 * body.demand.used_bytes * body.ref.shape.size();
   bytes_ += body.ref.shape.size();
   sends_ += body.demand.senders;
+  if (body.demand.shed > 0) detour_.on_shed(context_.now);
   least_pool_wait_ = std::min(least_pool_wait_, context_.now - std::max(body.first_seen, began_));
 }
 
-Duration Admission::group_queue() const {
+Duration Admission::at_quorum(Duration (*queue_of)(const wire::Status&)) const {
   std::array<Duration, kMaxReplicas> queues;
   queues.fill(Duration::max());
   for (ReplicaId id = 0; id < context_.size(); ++id) {
@@ -39,6 +29,30 @@ Duration Admission::group_queue() const {
   std::ranges::sort(queues);
   const Duration quorums = queues[context_.membership.quorum() - 1];
   return std::max(quorums == Duration::max() ? 0us : quorums, roster_.paths().intake_wait());
+}
+
+Duration Admission::group_queue() const {
+  return at_quorum([](const wire::Status& status) {
+    // The queue into it is its own snapshot's, and sales have their share of that link.
+    if (status.hollow()) return Duration(status.work_wait_us);
+    const Duration queue = Duration(status.work_wait_us) + Duration(status.intake_wait_us);
+    // It has stopped taking in what the others take, so the queue is what it has yet to fetch.
+    return status.open ? queue : std::max(queue, 4 * kTarget);
+  });
+}
+
+Duration Admission::less_detour(Duration queue, wire::Grant& grant) {
+  const Duration delay =
+      at_quorum([](const wire::Status& status) { return Duration(status.intake_wait_us); });
+  if (queued_ < context_.now - kMemory) calm_quota_ = grant.quota_bytes;
+  const Duration known = detour_.length();
+  if (detour_.review(delay, roster_.all_alive(), bytes_per_s_, context_.now)) {
+    shedding_.on_stall(peers::Paths::kStallPerStep * (delay - known));
+    grant.quota_bytes = std::max(grant.quota_bytes, calm_quota_);
+    queued_ = Instant::min();
+  }
+  grant.longer_path_ms = detour_.length() / 1ms;
+  return std::max(queue - detour_.length(), 0us);
 }
 
 void Admission::set_window(Duration queue, bool held_back, Duration commit_time, size_t clients,
@@ -54,14 +68,11 @@ void Admission::set_window(Duration queue, bool held_back, Duration commit_time,
                        stirred_ < context_.now;
     // Bodies that were sent under an earlier, larger window say nothing of this one.
     const double used = std::min<double>(most_used_, quota);
-    // A rush may begin with the window of a client that has heard nothing, unless clients are many.
-    const double idle =
-        std::max<double>(1.0 * kIdleBytes / clients, grant.relay ? 0 : wire::Grant{}.window_bytes);
     // In a stall clients would otherwise send all that they have. This is fourfold in each commit.
+    const double idle = 1.0 * kIdleBytes / clients;
     const double growth =
-        quota < idle || bytes_per_s_ < kIdleBytes
-            ? kGrowth
-            : std::min(kGrowth, 1 + 1.4 * kPeriod / std::max(commit_time, kPeriod));
+        quota < idle ? kGrowth
+                     : std::min(kGrowth, 1 + 1.4 * kPeriod / std::max(commit_time, kPeriod));
     quota = std::min(spare ? quota * growth : std::max(quota, used * factor),
                      std::max(idle, kHeadroom * recent_use_));
   } else if (queue <= kTarget || queue < last_queue_ - kPeriod / 2) {
@@ -85,8 +96,11 @@ void Admission::set_pace(Duration commit_time, size_t clients, wire::Grant& gran
   const Duration fair = Duration(1s) * clients / context_.settings.bodies_per_s;
   // The relays share the work, and the gap bounds what a rush sends them before it hears a grant.
   const Duration longest = std::max<Duration>(fair / 4, kLongestGap);
-  // A quick commit shows that the group has time for more bodies, and that the wait would be felt.
-  const Duration shared = std::clamp(commit_time * 3 / 4, fair / 2, fair);
+  // Clients that seldom send leave their part to the others. It moves more slowly than the rate is
+  // measured, or it would swing.
+  const double used = sends_per_s_ / context_.settings.bodies_per_s;
+  busy_part_ = std::clamp(busy_part_ * std::pow(used, 1.0 / 16), 0.5, 1.0);
+  const auto shared = std::chrono::duration_cast<Duration>(fair * busy_part_);
   // Beside a slow commit a longer wait costs little, and bodies would pile up behind it.
   const Duration gap =
       std::max(std::min(shared, longest), std::min(commit_time / 8, Shedding::kShedAfter));
@@ -122,7 +136,7 @@ void Admission::review(Duration oldest, Duration commit_time, size_t clients, wi
   // Waits are taken as work is done, so a stall makes none. A smaller window would not end it.
   if (bytes_ > 0 || oldest == 0us) pool_wait_ = bytes_ > 0 ? least_pool_wait_ : 0us;
   // Bodies may have to wait for the last entry's commit, and the next entry then takes them all.
-  const Duration met = std::max(group_queue(), pool_wait_ - commit_time);
+  const Duration met = std::max(less_detour(group_queue(), grant), pool_wait_ - commit_time);
   const Duration queue = less_noise(met, elapsed, clients, grant);
   smooth_queue_ += std::chrono::duration_cast<Duration>((queue - smooth_queue_) * weight);
   set_pace(commit_time, clients, grant);
@@ -132,7 +146,8 @@ void Admission::review(Duration oldest, Duration commit_time, size_t clients, wi
   set_window(queue, held_back, commit_time, clients, grant);
   const bool light =
       bytes_per_s_ < kIdleBytes && best_sends_per_s_ < context_.settings.bodies_per_s / 4.0;
-  shedding_.review({queued_, commit_time, smooth_queue_, light}, elapsed, grant);
+  shedding_.review({queued_, commit_time, smooth_queue_, light, detour_.on_trial(context_.now)},
+                   elapsed, grant);
   grant.commit_ms = std::min<Duration>(commit_time, 1s) / 1ms;
   most_used_ = 0;
   used_sum_ = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tessera/replication/bodies/body.h"
+#include "tessera/replication/replica/detour.h"
 #include "tessera/replication/replica/shedding.h"
 
 namespace tessera::replica {
@@ -39,8 +40,12 @@ class Admission {
   [[nodiscard]] double bytes_per_s() const { return bytes_per_s_; }
 
  private:
-  // All that a request meets at the quorum's slowest member, or on the way into the leader.
+  // The queue at the quorum's slowest member, or on the way into the leader.
+  [[nodiscard]] Duration at_quorum(Duration (*queue_of)(const wire::Status&)) const;
+  // All that a request meets there.
   [[nodiscard]] Duration group_queue() const;
+  // Takes back the cuts that a longer path has caused.
+  [[nodiscard]] Duration less_detour(Duration queue, wire::Grant& grant);
   [[nodiscard]] Duration less_noise(Duration queue, Duration elapsed, size_t clients,
                                     const wire::Grant& grant);
   void set_window(Duration queue, bool held_back, Duration commit_time, size_t clients,
@@ -64,9 +69,12 @@ class Admission {
   double bytes_per_s_ = 0;
   double sends_per_s_ = 0;
   double best_sends_per_s_ = 0;  // Fading.
+  double busy_part_ = 1;         // Of the clients: those that send a body after every gap.
   Duration smooth_queue_{};
   Duration noise_{};  // The queue that was left when clients sent next to nothing. It fades.
   Instant loaded_ = began_;
+  Detour detour_{kTarget, roster_.grant().grant.longer_path_ms * 1ms};
+  uint32_t calm_quota_ = 0;           // From before the cuts.
   Instant queued_ = Instant::min();   // When the queue was last over its target.
   Instant stirred_ = Instant::min();  // When there last was one to speak of.
   Instant cut_ = Instant::min();

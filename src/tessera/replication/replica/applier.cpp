@@ -16,10 +16,7 @@ constexpr Duration kCheckpointPeriod = 10s;
 // are written again and again, but only if they all fit.
 constexpr uint64_t kUsualCheckpointBytes = 192 * kMiB;
 // Each checkpoint writes the busy events' pages again, so a rush may use more of the log.
-constexpr Duration kLeastCheckpointGap = 3400ms;
-// For the log, in the race with its checkpoint. It lets a sale that the disk can take run
-// unchecked.
-constexpr Duration kHeadStart = 1s;
+constexpr Duration kLeastCheckpointGap = 3s;
 // Bounds the results that the service holds in memory when requests are tiny.
 constexpr uint64_t kCheckpointRequests = 1'000'000;
 // A small budget may hold less than the shortest round of a snapshot, and must not keep a peer from
@@ -27,7 +24,7 @@ constexpr uint64_t kCheckpointRequests = 1'000'000;
 constexpr Duration kLongLag = 5s;
 constexpr size_t kKeptForALongLag = 64 * kMiB;
 
-uint64_t left_of(uint64_t limit, uint64_t used) { return limit - std::min(limit, used); }
+uint64_t nearly_all(uint64_t budget) { return budget - budget / 16; }
 
 }  // namespace
 
@@ -82,12 +79,6 @@ Applier::Applier(peers::Context& context, const peers::Roster& roster, peers::Po
       checkpointed_(checkpoint.index),
       trimmed_for_(std::min(log.base(), checkpoint.index)),
       checkpoint_began_(context.now) {
-  on_state_loaded();
-}
-
-void Applier::on_state_loaded() {
-  context_.unmarked_gap_from =
-      machine_.needs_gap_unmarked() ? std::optional(dispatched_.time) : std::nullopt;
   notice_hollow();
 }
 
@@ -105,35 +96,16 @@ std::optional<Stamp> Applier::state_stamp() const {
   return Stamp{position_of(dispatched_.index, kAfterEntry), dispatched_.time};
 }
 
-Duration Applier::checkpoint_time() const {
-  return std::max(checkpoint_took_, checkpointing_ ? context_.now - checkpoint_began_ : 0us);
-}
-
-// The room that is left as a checkpoint begins must last until it ends, so it comes free ever more
-// slowly. A log that outruns its checkpoint thus leaves it more and more of the disk, but never
-// stops. After a quick checkpoint, two thirds are free at once and four fifths in a second. After
-// one of 3 s, a quarter is free at once and half in 2 s.
-std::optional<uint32_t> Applier::ration() const {
-  if (!checkpointing_ || hollow_budget_ || gives_way()) return std::nullopt;
-  const uint64_t budget = context_.settings.log_bytes;
-  const Duration expected = std::max(checkpoint_took_, kHeadStart / 2);
-  const Duration age = kHeadStart + (context_.now - checkpoint_began_);
-  const double withheld =
-      left_of(budget, used_at_checkpoint_) * (1.0 * expected / (expected + age));
-  return std::min<uint64_t>(
-      left_of(budget - static_cast<uint64_t>(withheld), disk_.usage().used_bytes), UINT32_MAX);
-}
-
 uint64_t Applier::log_room() const {
   const LogUsage usage = disk_.usage();
-  const uint64_t buffer =
-      left_of(std::min(kMaxUnsyncedBytes, context_.settings.log_bytes / 4), usage.unsynced_bytes);
-  if (buffer == 0) return 0;
+  const uint64_t budget = context_.settings.log_bytes;
+  if (usage.unsynced_bytes >= std::min(kMaxUnsyncedBytes, budget / 4)) return 0;
   if (hollow_budget_ && context_.catching_up)
     return UINT64_MAX;  // What it fetches adds to its allowance.
   if (hollow_budget_) return hollow_budget_->room(usage.used_bytes);
-  if (gives_way()) return buffer;
-  return std::min(buffer, left_of(context_.settings.log_bytes, usage.used_bytes));
+  // The budget gives way when no checkpoint could free anything.
+  const bool gives_way = checkpointed_ >= context_.commit || past_solid();
+  return usage.used_bytes < nearly_all(budget) || gives_way ? UINT64_MAX : 0;
 }
 
 void Applier::dispatch() {
@@ -201,12 +173,12 @@ bool Applier::checkpoint_due() const {
   const uint64_t used = disk_.usage().used_bytes;
   const uint64_t budget = context_.settings.log_bytes;
   // Each replica keeps its own rhythm, so that a majority seldom writes checkpoints at once.
-  const auto own = [this](auto period) { return period - period / 16 * context_.id; };
-  const bool recent = context_.now < checkpoint_began_ + own(kLeastCheckpointGap);
+  const auto own = [this](uint64_t period) { return period - period / 16 * context_.id; };
+  const bool recent = context_.now < checkpoint_began_ + kLeastCheckpointGap;
   const uint64_t enough = recent ? budget / 2 : std::min(budget / 2, kUsualCheckpointBytes);
   return hollow_budget_ || peer_needs_checkpoint() ||
          (used >= own(enough) && used >= used_after_trim_ + enough / 4) ||
-         (used >= budget - budget / 16 && !past_solid()) ||
+         (used >= nearly_all(budget) && !past_solid()) ||
          context_.counters.requests_applied >= requests_at_checkpoint_ + own(kCheckpointRequests) ||
          !waiting_for_checkpoint_.empty() || context_.now >= checkpoint_began_ + kCheckpointPeriod;
 }
@@ -259,7 +231,7 @@ bool Applier::install(Snapshot snapshot, CheckpointMeta meta, std::function<void
                          dispatched_ = meta;
                          applied_ = meta.index;
                          on_checkpoint(meta.index);
-                         on_state_loaded();
+                         notice_hollow();
                        }
                        done(whole);
                      });
@@ -321,10 +293,8 @@ void Applier::poll() {
     log_.save_solid();
     requests_at_checkpoint_ = context_.counters.requests_applied;
     checkpoint_began_ = context_.now;
-    used_at_checkpoint_ = disk_.usage().used_bytes;
     machine_.checkpoint(encode_meta(dispatched_), [this, index = dispatched_.index] {
       checkpointing_ = false;
-      checkpoint_took_ = context_.now - checkpoint_began_;
       ++context_.counters.checkpoints;
       on_checkpoint(index);
     });

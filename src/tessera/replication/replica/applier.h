@@ -34,14 +34,10 @@ class Applier {
   // How many bytes of bodies the log should take in this turn.
   [[nodiscard]] uint64_t log_room() const;
   [[nodiscard]] bool log_has_room() const { return log_room() > 0; }
-  // For these two, see wire::Status.
-  [[nodiscard]] std::optional<uint32_t> ration() const;
-  [[nodiscard]] Duration checkpoint_time() const;
 
  private:
   class Batch;
 
-  void on_state_loaded();
   void notice_hollow();
   void dispatch();
   void on_applied(std::vector<replies::AppliedEntry> entries);
@@ -51,8 +47,6 @@ class Applier {
   // The log is not trimmed then, since a third whole copy may have to come from it. It grows no
   // faster than that of the hollow replica which lets it commit.
   [[nodiscard]] bool past_solid() const { return context_.solid < checkpointed_; }
-  // The budget gives way when no checkpoint could free anything.
-  [[nodiscard]] bool gives_way() const { return checkpointed_ >= context_.commit || past_solid(); }
   [[nodiscard]] bool peer_needs_old_log() const;
   void trim_log();
   void forget_entries();
@@ -80,8 +74,6 @@ class Applier {
   Index checkpointed_;
   Index trimmed_for_;  // The checkpoint behind which the log was last trimmed.
   Instant checkpoint_began_;
-  Duration checkpoint_took_{};
-  uint64_t used_at_checkpoint_ = 0;
   uint64_t requests_at_checkpoint_ = 0;
   uint64_t used_after_trim_ = 0;
   bool checkpointing_ = false;

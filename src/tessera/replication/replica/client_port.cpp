@@ -30,7 +30,7 @@ bool ClientPort::on_datagram(const Datagram& datagram) {
 
 bool ClientPort::on_piece(Run run, const wire::Origin& origin, const wire::BodyPiece& piece,
                           ByteView bytes) {
-  if (!bodies::fits(piece, bytes) && !bodies::is_parity(piece, bytes)) return false;
+  if (!bodies::fits(piece, bytes)) return false;
   if (!catch_up.far_behind()) intake.on_piece(run, origin, piece, bytes);
   if (TESSERA_PLANTED("local_read")) {
     const auto body = pool.find({{run, piece.sequence}, piece.digest});

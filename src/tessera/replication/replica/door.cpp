@@ -7,6 +7,9 @@ namespace {
 
 // After a flood the door stays shut for this long, so that it does not swing.
 constexpr Duration kRest = 400ms;
+// For all clients together, while the group answers nothing: a tenth of a second on the slowest
+// link that a failover allows for.
+constexpr size_t kReserveBytes = 256 * kKiB;
 
 }  // namespace
 
@@ -25,8 +28,6 @@ bool Door::in_the_way() const {
   // Its peers' statuses may be stuck behind bodies.
   if (!context_.leads() && !roster_.others_heard()) return true;
   if (open_) return false;
-  // What it fetches keeps a full link's delay level, which passes for a longer path.
-  if (context_.catching_up && was_flooded_) return true;
   return (repair_.starved() || context_.catching_up) && roster_.paths().queued_lately();
 }
 
@@ -39,7 +40,7 @@ void Door::write_feedback() {
   if (!feedback.live) feedback.grant.open = roster_.open();
   if (!open_) feedback.grant.open &= ~only(context_.id);
   if (feedback.live) feedback.grant.open |= only(context_.leader);
-  feedback.reserve_bytes = std::max<size_t>(wire::Feedback::kReserveBytes / clients(), 1);
+  feedback.reserve_bytes = std::max<size_t>(kReserveBytes / clients(), 1);
   // A probe goes to one replica, so it costs less than half a body. One that is sent while the last
   // still queues is no use.
   const Duration shared = Duration(1s) * clients() / (2 * context_.settings.bodies_per_s);
@@ -50,7 +51,6 @@ void Door::write_feedback() {
 void Door::poll() {
   restarted_ &= context_.leader == kNoReplica || !roster_.quorum_alive();
   open_ = !in_the_way();
-  was_flooded_ = !open_ && (was_flooded_ || roster_.paths().flooded());
   intake_.set_shut(!contains(post_.feedback().grant.open, context_.id));
 
   const ReplicaSet before = post_.feedback().grant.open;

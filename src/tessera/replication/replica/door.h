@@ -39,7 +39,6 @@ class Door {
   const transfers::CatchUp& catch_up_;
   bool restarted_;  // Until it hears a leader.
   bool open_ = true;
-  bool was_flooded_ = false;  // Since it was last open.
 };
 
 }  // namespace tessera::replica

@@ -11,24 +11,22 @@ namespace tessera::replica {
 class Fitness {
  public:
   // `heir` says that the last leader handed over to this one.
-  Fitness(peers::Context& context, const peers::Roster& roster, const Sharing& sharing, bool heir);
+  Fitness(peers::Context& context, const Sharing& sharing, bool heir);
 
   void on_ordered(const bodies::Body& body);
   // `room` is false while bodies wait for room in the log.
   void poll(consensus::Leader& leader, bool room);
 
  private:
-  void review_period(consensus::Leader& leader, bool room);
+  void review_period(consensus::Leader& leader);
   void check_hearing(consensus::Leader& leader);
   void check_crowding(consensus::Leader& leader);
-  [[nodiscard]] bool checkpoint_is_stuck() const;
   void check_room(consensus::Leader& leader, bool room);
 
   peers::Context& context_;
-  const peers::Roster& roster_;
   const Sharing& sharing_;
   Instant stays_until_;  // However crowded it is.
-  Instant next_try_;     // After a hand-over that failed, it orders for a while.
+  Instant had_room_;
 
   // The bodies ordered in this period, and those of them that came only through followers.
   Instant period_began_;

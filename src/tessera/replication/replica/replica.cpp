@@ -90,6 +90,7 @@ struct Replica::Parts {
             {log, node, pool, intake, repair, door, keeping, duty, applier, agreement, catch_up}) {
     context.run = identity.run;
     context.pledged = identity.pledged;
+    context.unmarked_gap_from = recovery.unmarked_gap_from();
     roster.poll();
   }
 
@@ -117,7 +118,7 @@ struct Replica::Parts {
     });
   }
   void pledge() {
-    if (context.pledged < kLogFormat && node.may_pledge() && !std::exchange(pledging, true))
+    if (context.pledged < kLogFormat && !std::exchange(pledging, true))
       context.observer.pledge_wanted();
   }
   void remind(const wire::PeerHeader& peer);
@@ -259,7 +260,6 @@ bool Replica::Parts::on_peer_datagram(const Datagram& datagram) {
   Reader reader(datagram.message);
   if (!reader.get(header, message) || !contains(context.others(), header.from)) return false;
   if (!contains(header.to, context.id)) return false;
-  if (header.format > context.pledged) node.on_missed_switch();
   if (header.pledged > context.pledged) pledge();
   // To a replica that holds a format, one that may not hold it is down, and the other way round.
   if (header.format > context.pledged || context.format > header.pledged) return true;
@@ -288,8 +288,8 @@ void Replica::Parts::order() {
     return node.append_ready(applier.log_room());
   }
   if (!sequencer || sequencer->term() != context.term)
-    sequencer.emplace(context, roster, post, pool, log, node.is_heir());
-  sequencer->poll(*leader, door.clients(), [this] { return applier.log_room(); });
+    sequencer.emplace(context, roster, post, pool, node.is_heir());
+  sequencer->poll(*leader, door.clients(), [this] { return applier.log_has_room(); });
 }
 
 bool Replica::Parts::stop_if_diverged() {
@@ -318,7 +318,7 @@ void Replica::on_datagram(const Datagram& datagram) {
   Parts& parts = *parts_;
   if (parts.silenced) return;
   const bool from_client = datagram.key == KeyKind::kSale || datagram.key == KeyKind::kOperator;
-  parts.roster.on_datagram(datagram.waited, from_client);
+  if (from_client) parts.roster.on_body(datagram.waited);
   const bool understood =
       from_client ? parts.clients.on_datagram(datagram)
                   : datagram.key == KeyKind::kReplica && parts.on_peer_datagram(datagram);
@@ -346,7 +346,6 @@ Instant Replica::poll() {
   if (parts.context.format > parts.context.pledged) parts.pledge();
   parts.status_sender.tell_self();
   parts.roster.poll();
-  parts.intake.use_parity();
   parts.parities.poll();
   parts.relay.poll(parts.intake.relayed_clients());
   parts.order();
@@ -455,8 +454,7 @@ Report Replica::report() const {
           .pledged = context.pledged,
           .newest_format = kLogFormat,
           .headway = parts.catch_up.headway(),
-          .spilled_bytes = parts.spill.bytes(),
-          .last_term = parts.log.term_at(parts.log.last())};
+          .spilled_bytes = parts.spill.bytes()};
 }
 
 }  // namespace tessera::replica

@@ -68,7 +68,6 @@ struct Report {
   uint8_t newest_format = kPreviousFormat;  // That its program can run.
   Headway headway;
   uint64_t spilled_bytes = 0;
-  Term last_term{};
 
   // Its log starts past its state.
   [[nodiscard]] bool hollow() const { return first > applied + 1; }

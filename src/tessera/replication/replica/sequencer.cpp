@@ -13,19 +13,19 @@ constexpr size_t kEntryBytes = kMiB;
 }  // namespace
 
 Sequencer::Sequencer(peers::Context& context, peers::Roster& roster, peers::Post& post,
-                     bodies::Pool& pool, const consensus::RaftLog& log, bool heir)
+                     bodies::Pool& pool, bool heir)
     : context_(context),
       roster_(roster),
       post_(post),
       pool_(pool),
-      log_(log),
       repliers_(context, roster),
       admission_(context, roster),
       sharing_(context, roster),
-      fitness_(context, roster, sharing_, heir),
+      fitness_(context, sharing_, heir),
       issued_{.term = context.term, .grant = roster.grant().grant} {}
 
 void Sequencer::issue_grant(const consensus::Leader& leader, size_t clients) {
+  sharing_.watch();
   const ReplicaSet open = roster_.open() | only(context_.id);
   const bool news = open != issued_.grant.open || leader.under_way() != issued_.under_way;
   if ((context_.now < next_grant_ && !news) || !roster_.quorum_alive()) return;
@@ -48,42 +48,21 @@ void Sequencer::issue_grant(const consensus::Leader& leader, size_t clients) {
 
 Duration Sequencer::entry_gap(const consensus::Leader& leader) const {
   const Settings& settings = context_.settings;
-  // Each entry costs every replica a sync and its statuses, so under load they are 2 ms apart.
-  const double bodies = admission_.sends_per_s() * (settings.entry_gap / 1.0s);
+  // Under load, fewer entries mean fewer syncs and statuses, and a parity that is worth its bytes.
+  const double load =
+      admission_.bytes_per_s() / std::max<size_t>(settings.thin_above_bytes_per_s, 1);
   const auto gap =
-      std::chrono::duration_cast<Duration>(settings.entry_gap * std::clamp(2 * bodies, 1.0, 6.0));
+      std::chrono::duration_cast<Duration>(settings.entry_gap * std::clamp(2 * load, 1.0, 12.0));
   // Slow commits must not fill the repliers' queues with small entries.
   return std::max(gap, std::min(leader.commit_time() / 32, settings.heartbeat));
 }
 
-// What this log and a quorum's may take now. The rest waits in the pool, which slows clients down.
-// Followers take whatever is ordered, since one that kept to its own ration would fall behind.
-uint64_t Sequencer::ration() const {
-  std::array<uint64_t, kMaxReplicas> left{};
-  for (ReplicaId id = 0; id < context_.size(); ++id) {
-    if (!roster_.alive(id)) continue;
-    const wire::Status& peer = roster_[id].status;
-    left[id] = peer.ration ? *peer.ration : UINT64_MAX;
-    if (!peer.ration) continue;
-    for (Index index = log_.last(); left[id] > 0 && index > std::max(peer.appended, log_.base());
-         index = index - 1) {
-      left[id] -= std::min(left[id], log_.at(index)->body_bytes());
-    }
-  }
-  const uint64_t own = left[context_.id];
-  std::ranges::sort(left, std::greater());
-  // A body now and then ends the silence after a large one, and shows if nothing commits.
-  const uint64_t least = context_.now > next_cut_ + context_.settings.election_timeout ? 1 : 0;
-  return std::max(least, std::min(own, left[context_.membership.quorum() - 1]));
-}
-
-uint64_t Sequencer::cut_entry(consensus::Leader& leader, ReplicaId replier, uint64_t room) {
+void Sequencer::cut_entry(consensus::Leader& leader, ReplicaId replier) {
   wire::Entry entry{.replier = replier};
   const size_t most = consensus::bodies_per_entry(post_);
   const uint64_t enough =
-      std::min({kEntryBytes, context_.settings.log_bytes / 64, leader.quorum_room(), room});
-  uint64_t bytes = 0;
-  while (entry.bodies.size() < most && bytes < enough) {
+      std::min({kEntryBytes, context_.settings.log_bytes / 64, leader.quorum_room()});
+  for (size_t bytes = 0; entry.bodies.size() < most && bytes < enough;) {
     const bodies::BodyPtr body = pool_.take_to_order();
     if (!body) break;
     entry.bodies.push_back(body->ref);
@@ -96,7 +75,6 @@ uint64_t Sequencer::cut_entry(consensus::Leader& leader, ReplicaId replier, uint
   }
   const size_t count = entry.bodies.size();
   repliers_.assign(replier, leader.propose(std::move(entry)), count);
-  return room - std::min(room, bytes);
 }
 
 void Sequencer::note_clocks() {
@@ -107,14 +85,13 @@ void Sequencer::note_clocks() {
       "which is right; set them, or start another replica");
 }
 
-void Sequencer::poll(consensus::Leader& leader, size_t clients,
-                     const std::function<uint64_t()>& room) {
+void Sequencer::poll(consensus::Leader& leader, size_t clients, const std::function<bool()>& room) {
   issue_grant(leader, clients);
-  fitness_.poll(leader, !pool_.next_to_order() || (!rationed_ && room() > 0));
+  fitness_.poll(leader, !pool_.next_to_order() || room());
   if (issued_.busy && between_entries()) context_.wake_at(next_cut_);
   if (!leader.takes_entries()) return;
   // Time passes for the service only while a request could be ordered too.
-  if (context_.awaits_time && !between_entries() && roster_.quorum_alive() && room() > 0)
+  if (context_.awaits_time && !between_entries() && roster_.quorum_alive() && room())
     leader.tell_time();
   if (!pool_.next_to_order() || !context_.due(next_cut_)) return;
   // Until the time is known, an entry would get an old one, and revive expired holds.
@@ -122,14 +99,10 @@ void Sequencer::poll(consensus::Leader& leader, size_t clients,
   clocks_noted_ = false;
   // The next leader would have to sync these entries before it could even ask for votes.
   if (!roster_.quorum_alive()) return;
-  const uint64_t allowed = ration();
-  rationed_ = allowed == 0;
-  // Payloads are logged later in the turn, so `room` would not show what these entries take.
-  for (uint64_t left = std::min(room(), allowed);
-       left > 0 && pool_.next_to_order() && leader.quorum_room() > 0;) {
+  while (pool_.next_to_order() && room() && leader.quorum_room() > 0) {
     const ReplicaId replier = repliers_.choose();
     if (replier == kNoReplica) return TESSERA_MARK("all reply queues full");
-    left = cut_entry(leader, replier, left);
+    cut_entry(leader, replier);
     next_cut_ = context_.now + entry_gap(leader);
     if (issued_.busy) context_.wake_at(next_cut_);
   }

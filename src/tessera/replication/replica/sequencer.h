@@ -10,26 +10,23 @@ namespace tessera::replica {
 class Sequencer {
  public:
   Sequencer(peers::Context& context, peers::Roster& roster, peers::Post& post, bodies::Pool& pool,
-            const consensus::RaftLog& log, bool heir);
+            bool heir);
 
   [[nodiscard]] Term term() const { return issued_.term; }
   [[nodiscard]] bool between_entries() const { return context_.now < next_cut_; }
-  // `room` says how many bytes the log can take.
-  void poll(consensus::Leader& leader, size_t clients, const std::function<uint64_t()>& room);
+  // `room` says whether the log can take another entry.
+  void poll(consensus::Leader& leader, size_t clients, const std::function<bool()>& room);
 
  private:
   void issue_grant(const consensus::Leader& leader, size_t clients);
   [[nodiscard]] Duration entry_gap(const consensus::Leader& leader) const;
-  [[nodiscard]] uint64_t ration() const;
   void note_clocks();
-  // Returns how much of `room` is left.
-  uint64_t cut_entry(consensus::Leader& leader, ReplicaId replier, uint64_t room);
+  void cut_entry(consensus::Leader& leader, ReplicaId replier);
 
   peers::Context& context_;
   peers::Roster& roster_;
   peers::Post& post_;
   bodies::Pool& pool_;
-  const consensus::RaftLog& log_;
   replies::ReplierChoice repliers_;
   Admission admission_;
   Sharing sharing_;
@@ -37,7 +34,6 @@ class Sequencer {
   wire::IssuedGrant issued_;
   Instant next_grant_;
   Instant next_cut_;
-  bool rationed_ = false;  // The ration allowed nothing when an entry was last due.
   bool clocks_noted_ = false;
 };
 

@@ -56,12 +56,14 @@ void Shedding::review(const Load& load, Duration elapsed, wire::Grant& grant) {
   excuse_ =
       std::max({excuse_ - elapsed / (drains ? wire::kExcuseFadesOver : 1),
                 load.commit_time - load.queue, standstill(), roster_.paths().recent_silence()});
+  // A delay that proves to be a queue leaves no excuse behind.
+  const Duration excuse = std::max(excuse_, load.on_trial);
   // Those that are left may be far. It takes a round trip to find that their delay is no queue, and
   // another until clients hear of it through them.
   const Duration patience = lost_a_peer() ? kPatience + 2 * roster_.distance()
                             : load.light  ? kPatience
                                           : kShedAfter;
-  const Duration limit = std::max({patience, kShedAfter + excuse_ / 2, excuse_ * 3 / 2});
+  const Duration limit = std::max({patience, kShedAfter + excuse / 2, excuse * 3 / 2});
   grant.shed_after_ms = full ? std::min<int64_t>(limit / 1ms, 60'000) : wire::Grant::kNoShedding;
 }
 

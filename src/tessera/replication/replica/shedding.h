@@ -19,10 +19,12 @@ class Shedding {
     Duration commit_time;
     Duration queue;  // The part of that which is the load's doing.
     bool light = false;
+    Duration on_trial{};  // Detour::on_trial
   };
 
   Shedding(const peers::Context& context, const peers::Roster& roster);
 
+  void on_stall(Duration length) { excuse_ = std::max(excuse_, length); }
   void review(const Load& load, Duration elapsed, wire::Grant& grant);
 
  private:

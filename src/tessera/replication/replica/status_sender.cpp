@@ -30,7 +30,7 @@ wire::Status StatusSender::status() const {
           .open = from_.door.open(),
           .intake_wait_us = microseconds(roster_.paths().intake_wait()),
           .work_wait_us = microseconds(for_bodies + from_.applier.wait()),
-          .usual_wait_us = microseconds(roster_.paths().usual_wait()),
+          .strain_us = microseconds(strain()),
           .last = from_.log.last(),
           .last_term = from_.log.term_at(from_.log.last()),
           .base = from_.log.base(),
@@ -41,9 +41,16 @@ wire::Status StatusSender::status() const {
           .applied = from_.applier.applied(),
           .replied = from_.duty.replied(from_.applier.applied()),
           .keep_after = from_.catch_up.keep_after(),
-          .probes_against = from_.duty.probes_against(),
-          .checkpoint_ms = std::min<int64_t>(from_.applier.checkpoint_time() / 1ms, UINT16_MAX),
-          .ration = from_.applier.ration()};
+          .probes_against = from_.duty.probes_against()};
+}
+
+Duration StatusSender::strain() const {
+  const ReplicaSet peers = roster_.all_alive() & context_.others();
+  Duration strain = from_.log.sync_time();
+  for (ReplicaId id = 0; id < context_.size(); ++id) {
+    if (contains(peers, id)) strain += roster_.paths().queue_from(id) / std::popcount(peers);
+  }
+  return strain;
 }
 
 // An entry normally names a body within half a round trip and one entry gap of its arrival.

@@ -33,6 +33,7 @@ class StatusSender {
  private:
   // Made each turn, so without what only peers read: the lists, and log_full, which takes a lock.
   [[nodiscard]] wire::Status status() const;
+  [[nodiscard]] Duration strain() const;
   [[nodiscard]] Instant offers_due();
   [[nodiscard]] Duration offer_age() const;
   [[nodiscard]] ReplicaSet audience();

@@ -4,12 +4,15 @@
 namespace tessera::replies {
 namespace {
 
+// A standby waits a round trip and this for the replier's word. A needless reply costs one small
+// datagram, so it also covers a replier that is merely late.
+constexpr Duration kStandbyMargin = 3ms;
 // Shorter than a client's wait before it probes.
 constexpr Duration kMaxStandbyDelay = 20ms;
 // In entries. A replica that has just returned syncs well while it still replays its log for
 // seconds.
 constexpr uint64_t kStandbyBacklog = 128;
-// How long a keeper that is not late gets for a payload that it lacks. It covers a few repairs.
+// How long a healthy keeper gets before a spare fetches the payload too. It covers one repair.
 constexpr Duration kKeeperPatience = 15ms;
 // After this, a reply that still waits for copies no longer holds up this replier's queue. A few
 // bodies that their clients have given up on would otherwise stop all ordering until they expire.
@@ -113,7 +116,7 @@ bool Duty::pay(Debt& debt) {
   Recent& recent = *debt.recent;
   if (std::exchange(recent.judged_in, polls_) != polls_) {
     recent.safe = keeping_.safe(*entry);
-    recent.orphans = keeping_.orphans(*entry, roster_.failing());
+    recent.orphans = keeping_.orphans(*entry);
   }
   const uint64_t safe = recent.safe & debt.bodies;
   debt.bodies &= ~safe;
@@ -209,7 +212,8 @@ void Duty::forget_old() {
 
 void Duty::poll() {
   // A replier that has applied an entry waits only for copies, as a standby would.
-  stand_by(seen_applied_, std::min(roster_.round_trip() + roster_.patience(), kMaxStandbyDelay),
+  const Duration margin = full() ? kMaxStandbyDelay : kStandbyMargin;
+  stand_by(seen_applied_, std::min(roster_.round_trip() + margin, kMaxStandbyDelay),
            &wire::Status::applied);
   stand_by(seen_replied_, kMaxStandbyDelay, &wire::Status::replied);
   ++polls_;

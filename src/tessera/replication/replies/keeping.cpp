@@ -9,7 +9,8 @@ namespace {
 constexpr size_t kMaxEntriesTracked = 65536;
 // Keepers are mostly late because the network is full, and fetching their payloads again would fill
 // it further. So a spare fetches at most this part of the group's payloads, and saves up a little.
-constexpr int64_t kSpareShare = 32;
+constexpr int64_t kSpareShare = 64;
+constexpr int64_t kMaxSpareBytes = 2 * kMiB;
 // After the first of these a spare steps in whatever it costs, and after the second all do.
 constexpr Duration kLongWait = 120ms;
 constexpr Duration kLastResort = 250ms;
@@ -48,21 +49,9 @@ void Keeping::on_named(const consensus::EntryPtr& entry) {
 }
 
 bool Keeping::first_spare(const wire::BodyRef& body) const {
-  const ReplicaSet sound = roster_.healthy() & ~roster_.failing();
-  const ReplicaSet spares = sound & ~body.shape.keepers;
-  // With two keepers late, it takes all that are left.
-  if (contains(sound, context_.id) && !context_.membership.is_quorum(sound & context_.others()))
-    return true;
+  const ReplicaSet spares = roster_.healthy() & ~roster_.failing() & ~body.shape.keepers;
   // By no figure on which replicas may differ, such as the shares.
   return wire::draw_one(body.key.digest.words[0], {}, spares) == context_.id;
-}
-
-uint64_t Keeping::given_here(const consensus::HeldEntry& entry) const {
-  uint64_t bodies = 0;
-  for (size_t i = 0; i < entry.bodies.size(); ++i) {
-    if (contains(entry.bodies[i].shape.keepers, context_.id)) bodies |= bit(i);
-  }
-  return bodies;
 }
 
 void Keeping::on_wanted(const consensus::EntryPtr& entry, uint64_t bodies) {
@@ -71,32 +60,20 @@ void Keeping::on_wanted(const consensus::EntryPtr& entry, uint64_t bodies) {
     news_.push_back({entry->index, entry->term, copies.synced[context_.id]});
   }
   copies.first_wanted = std::min(copies.first_wanted, context_.now);
-  const Duration waited = context_.now - copies.first_wanted;
-  const uint64_t due = waited >= kLastResort ? bodies : given_here(*entry);
-  take_over(entry, bodies, due, waited >= kLongWait ? bodies : orphans(*entry, roster_.failing()));
-}
-
-void Keeping::stand_in(const consensus::EntryPtr& entry) {
-  const uint64_t lost = orphans(*entry, roster_.failing());
-  // Half of the budget is kept for payloads that a replier has already waited for.
-  // In a full group all are late in turn, and these fetches would hold up the repairs.
-  const bool room = spare_bytes_ > kMaxSpareBytes / 2 && !roster_.grant().grant.sheds();
-  const uint64_t late = room ? orphans(*entry, ~roster_.healthy()) : 0;
-  take_over(entry, lost | late, lost & given_here(*entry), lost);
-}
-
-void Keeping::take_over(const consensus::EntryPtr& entry, uint64_t bodies, uint64_t due,
-                        uint64_t at_any_cost) {
+  const bool everyone = context_.now >= copies.first_wanted + kLastResort;
+  const uint64_t orphaned = orphans(*entry);
   uint64_t mine = 0;
-  bodies &= all_bodies(entry->bodies.size()) & ~copies_of(*entry).undertaken;
-  for_each_body(bodies, [&](size_t i) {
+  for_each_body(bodies & all_bodies(entry->bodies.size()) & ~copies.undertaken, [&](size_t i) {
     const wire::BodyRef& body = entry->bodies[i];
-    if (body.shape.extra_size == 0 || ((due & bit(i)) == 0 && !first_spare(body))) return;
-    if (((due | at_any_cost) & bit(i)) == 0) {
-      if (spare_bytes_ < 0) return;
-      spare_bytes_ -= body.shape.extra_size;
+    if (body.shape.extra_size == 0) return;
+    if (everyone || contains(body.shape.keepers, context_.id) ||
+        (first_spare(body) && (orphaned & bit(i)) != 0)) {
+      mine |= bit(i);
+    } else if (first_spare(body) &&
+               (spare_bytes_ >= 0 || context_.now >= copies.first_wanted + kLongWait)) {
+      spare_bytes_ = std::max(spare_bytes_ - body.shape.extra_size, -kMaxSpareBytes);
+      mine |= bit(i);
     }
-    mine |= bit(i);
   });
   undertake(entry, mine);
   for_each_body(mine, [&](size_t i) {
@@ -179,11 +156,11 @@ uint64_t Keeping::safe(const consensus::HeldEntry& entry) const {
   return covered(entry, copies_of(entry).synced);
 }
 
-uint64_t Keeping::orphans(const consensus::HeldEntry& entry, ReplicaSet without) const {
-  if (without == 0) return 0;
+uint64_t Keeping::orphans(const consensus::HeldEntry& entry) const {
+  if (roster_.failing() == 0) return 0;
   ByReplica hopes = copies_of(entry).synced;
   for (size_t i = 0; i < entry.bodies.size(); ++i) {
-    const ReplicaSet sound = entry.bodies[i].shape.keepers & ~without;
+    const ReplicaSet sound = entry.bodies[i].shape.keepers & ~roster_.failing();
     for (ReplicaId id = 0; id < context_.size(); ++id) {
       if (contains(sound, id)) hopes[id] |= bit(i);
     }

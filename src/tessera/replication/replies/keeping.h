@@ -21,8 +21,6 @@ class Keeping {
   void on_named(const consensus::EntryPtr& entry);
   // A replier waits for more copies of these. Says again what is here, and steps in for a keeper.
   void on_wanted(const consensus::EntryPtr& entry, uint64_t bodies);
-  // Steps in for the keepers of this entry that are late.
-  void stand_in(const consensus::EntryPtr& entry);
   // Those of the bodies that have been wanted for long, although they are safe. Their replier
   // cannot hear all of the keepers, and must be told.
   [[nodiscard]] uint64_t wanted_in_vain(const consensus::HeldEntry& entry, uint64_t bodies) const;
@@ -35,8 +33,8 @@ class Keeping {
 
   // The bodies of the entry whose extras are synced by a majority, or empty.
   [[nodiscard]] uint64_t safe(const consensus::HeldEntry& entry) const;
-  // The bodies that cannot get a majority of copies without these keepers.
-  [[nodiscard]] uint64_t orphans(const consensus::HeldEntry& entry, ReplicaSet without) const;
+  // The bodies that cannot get a majority of copies without a failing keeper.
+  [[nodiscard]] uint64_t orphans(const consensus::HeldEntry& entry) const;
   // About how long a copy takes to sync, going by this replica's disk.
   [[nodiscard]] Duration sync_time() const { return log_.sync_time(); }
   void forget_through(Index index);
@@ -58,11 +56,6 @@ class Keeping {
   };
 
   void undertake(const consensus::EntryPtr& entry, uint64_t bodies);
-  // Fetches those of `bodies` that are `due` from this replica, and those whose spare it is. The
-  // latter must fit its budget, unless they are wanted `at_any_cost`.
-  void take_over(const consensus::EntryPtr& entry, uint64_t bodies, uint64_t due,
-                 uint64_t at_any_cost);
-  [[nodiscard]] uint64_t given_here(const consensus::HeldEntry& entry) const;
   [[nodiscard]] bool first_spare(const wire::BodyRef& body) const;
   // The bodies that have a majority of these copies, are vouched for, or have no extra.
   [[nodiscard]] uint64_t covered(const consensus::HeldEntry& entry, const ByReplica& copies) const;
@@ -80,9 +73,7 @@ class Keeping {
   std::deque<std::pair<WriteId, wire::EntryBodies>> unsynced_;
   std::deque<wire::EntryBodies> news_;
   Bytes head_;
-  static constexpr int64_t kMaxSpareBytes = 8 * kMiB;
-  int64_t spare_bytes_ =
-      kMaxSpareBytes / 2;  // What it may still fetch for keepers that are merely late.
+  int64_t spare_bytes_ = 0;  // What it may still fetch for keepers that are merely late.
 };
 
 // How long a reply waits for a majority of copies, and so how long an extra is worth fetching.

@@ -1,7 +1,6 @@
 #include "tessera/replication/replies/relay.h"
 
 #include "tessera/base/hooks.h"
-#include "tessera/replication/wire/pieces.h"
 
 namespace tessera::replies {
 namespace {
@@ -44,7 +43,6 @@ bool Relay::on_submit(Run client, const wire::Origin& origin, const wire::Submit
                             packed.count,
                             packed.count});
   builder_.add(packed);
-  filling_.held_at = std::max(filling_.held_at, submit.demand.used_bytes);
   filling_.shed += submit.demand.shed;
   filling_.awaited_until =
       std::max(filling_.awaited_until, context_.now + submit.demand.awaited_ms * 1ms);
@@ -83,21 +81,19 @@ void Relay::send(Pack pack) {
     keepers =
         (keepers & ~only(wire::draw_one(built.digest.words[0], {}, keepers))) | only(context_.id);
   }
-  // The mean would hide one heavy client, whose window must grow while the group has room.
-  const auto used = std::max<uint32_t>((open_bytes_ + pack.charge) / clients_ + 1,
-                                       grant.sheds() || !waiting_.empty() ? 0 : pack.held_at);
   const wire::BodyPiece piece{
       .sequence = sequence,
       .digest = built.digest,
       .core_size = built.core_size,
       .extra_size = static_cast<uint32_t>(built.bytes.size() - built.core_size),
       .keepers = keepers,
-      .demand = {used, static_cast<uint16_t>(pack.parts.size()),
+      .demand = {static_cast<uint32_t>((open_bytes_ + pack.charge) / clients_ + 1),
+                 static_cast<uint16_t>(pack.parts.size()),
                  wire::Demand::ms_until(pack.awaited_until, context_.now), pack.shed}};
   if (context_.now < pack.awaited_until) pack.body = pool_.admit(run_, {}, piece, true);
   if (!pack.body) return turn_away(pack);
   wire::for_each_piece_of(piece, built.bytes, grant.open & context_.others(),
-                          post_.peer_room() - sizeof piece - 1, context_.format,
+                          post_.peer_room() - sizeof piece - 1,
                           [this](ReplicaSet to, const wire::BodyPiece& head, ByteView bytes) {
                             post_.to_peers(to, head, bytes);
                           });

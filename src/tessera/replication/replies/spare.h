@@ -4,14 +4,15 @@
 
 namespace tessera::replies {
 
-// Steps in for a keeper as soon as it is late, for all that it has been given. The replier would
-// ask only after apply, and for one entry at a time.
+// Steps in for a failing keeper while the entry still waits for its commit. The replier would ask
+// only after apply, and on slow disks its reply would expire before the new copy was synced.
 class Spare {
  public:
   Spare(peers::Context& context, const peers::Roster& roster, const consensus::RaftLog& log,
         Keeping& keeping)
       : context_(context), roster_(roster), log_(log), keeping_(keeping) {}
 
+  // Looks once a heartbeat. Quick disks commit most entries before that.
   void poll();
 
  private:
@@ -20,8 +21,6 @@ class Spare {
   const consensus::RaftLog& log_;
   Keeping& keeping_;
   Instant due_;
-  Index judged_{};                               // The last entry that has been looked at.
-  std::pair<ReplicaSet, ReplicaSet> judged_by_;  // Who was sound then, and who was failing.
 };
 
 }  // namespace tessera::replies

@@ -1,12 +1,8 @@
 #include "tessera/replication/wire/body.h"
 
-#include <absl/container/inlined_vector.h>
 #include <zstd.h>
 
 #include <bit>
-
-#include "tessera/base/digests.h"
-#include "tessera/base/prefetch.h"
 
 namespace tessera::wire {
 namespace {
@@ -17,10 +13,6 @@ constexpr uint8_t kOwnClient = 4;
 constexpr uint8_t kPayloadDigest = 8;
 constexpr uint8_t kNewId = 16;  // It then needs no checksum of its payload.
 constexpr uint8_t kAllFlags = kOwnClient | kPayloadDigest | kNewId;
-
-bool goes_in_extra(const Asked& request) {
-  return request.kind != RequestKind::kKeptPayload && !request.payload.empty();
-}
 
 }  // namespace
 
@@ -72,13 +64,6 @@ BodyBuilder::~BodyBuilder() = default;
 
 void BodyBuilder::add(RequestKind kind, uint64_t scope, const RequestId& id, ByteView command,
                       ByteView payload, bool new_id) {
-  const Asked request{kind, scope, id, command, payload, new_id};
-  add_to_core(request, goes_in_extra(request) ? digest_of(payload) : Digest{});
-  if (goes_in_extra(request)) append(extra_, payload);
-}
-
-void BodyBuilder::add_to_core(const Asked& request, const Digest& digest) {
-  const auto& [kind, scope, id, command, payload, new_id] = request;
   const bool own_client = kind != RequestKind::kRead && id.client != client_;
   Writer out(requests_);
   out.put(static_cast<uint8_t>(static_cast<uint8_t>(kind) | (own_client ? kOwnClient : 0) |
@@ -91,8 +76,9 @@ void BodyBuilder::add_to_core(const Asked& request, const Digest& digest) {
     out.put(payload);
   } else {
     out.put(payload.size());
-    if (!payload.empty()) out.put(digest);
+    if (!payload.empty()) out.put(digest_of(payload));
     if (!payload.empty() && !new_id) out.put(checksum_of(payload));
+    append(extra_, payload);
   }
   ++count_;
 }
@@ -109,47 +95,20 @@ void BodyBuilder::clear() {
   extra_.clear();
 }
 
-BuiltBody BodyBuilder::finish(uint64_t draw) { return finish(std::array{ByteView(extra_)}, draw); }
-
-BuiltBody BodyBuilder::build(std::span<const Asked> requests, uint64_t draw) {
-  constexpr size_t kUsualCount = 64;
-  absl::InlinedVector<ByteView, kUsualCount> payloads;
-  for (const Asked& request : requests) {
-    prefetch(request.command.data());
-    if (goes_in_extra(request)) payloads.push_back(request.payload);
-  }
-  absl::InlinedVector<Digest, kUsualCount> digests(payloads.size());
-  digests_of(payloads, digests);
-  const Digest* next = digests.data();
-  for (const Asked& request : requests) {
-    add_to_core(request, goes_in_extra(request) ? *next++ : Digest{});
-  }
-  return finish(payloads, draw);
-}
-
-BuiltBody BodyBuilder::finish(std::span<const ByteView> pieces, uint64_t draw) {
-  BuiltBody body = lay_out(pieces, /*compressed=*/false, draw);
-  const ByteView shrunk = compressor_->shrink(ByteView(body.bytes).subspan(body.core_size));
-  if (!shrunk.empty()) body = lay_out({&shrunk, 1}, /*compressed=*/true, draw);
-  body.digest = digest_of(ByteView(body.bytes).first(body.core_size));
-  clear();
-  return body;
-}
-
-BuiltBody BodyBuilder::lay_out(std::span<const ByteView> pieces, bool compressed,
-                               uint64_t draw) const {
-  CoreHeader header{.client = client_, .extra_compressed = compressed, .requests = count_};
-  for (const ByteView piece : pieces) header.extra_size += piece.size();
+BuiltBody BodyBuilder::finish(uint64_t draw) {
+  const ByteView shrunk = compressor_->shrink(extra_);
+  const ByteView extra = shrunk.empty() ? ByteView(extra_) : shrunk;
   BuiltBody body;
-  body.bytes.reserve(sizeof header + requests_.size() + sizeof draw + header.extra_size);
-  Writer(body.bytes).put(header);
+  body.bytes.reserve(sizeof(CoreHeader) + requests_.size() + sizeof draw + extra.size());
+  Writer(body.bytes)
+      .put(CoreHeader{client_, static_cast<uint32_t>(extra.size()), checksum_of(extra),
+                      !shrunk.empty(), count_});
   append(body.bytes, requests_);
   if (draw != 0) Writer(body.bytes).put(Checksum{draw});
   body.core_size = static_cast<uint32_t>(body.bytes.size());
-  for (const ByteView piece : pieces) append(body.bytes, piece);
-  // Every checksum takes the same room.
-  header.extra_checksum = checksum_of(ByteView(body.bytes).subspan(body.core_size));
-  std::ranges::copy(encode(header), body.bytes.begin());
+  body.digest = digest_of(body.bytes);
+  append(body.bytes, extra);
+  clear();
   return body;
 }
 
@@ -183,37 +142,29 @@ bool CoreReader::well_formed(const Packed& packed) {
 }
 
 uint8_t CoreReader::parse(Request& request) {
-  // Field by field, since g++ clears a whole request with an instruction that is slow to start.
-  request.from_operator = from_operator_;
-  request.format = format_;
-  request.id = {};
-  request.payload = {};
-  request.payload_digest = {};
-  request.payload_checksum = {};
-  Reader in = reader_;  // A copy can stay in registers.
+  request = {.from_operator = from_operator_, .format = format_};
   uint8_t first = 0;
-  bool valid = in.get(first, request.scope);
+  valid_ = reader_.get(first, request.scope);
   request.kind = static_cast<RequestKind>(first & ~kAllFlags);
   request.new_id = (first & kNewId) != 0;
   if (request.kind != RequestKind::kRead) {
     request.id.client = header_.client;
-    if ((first & kOwnClient) != 0) valid &= in.get(request.id.client);
-    valid &= in.get(request.id.counter);
+    if ((first & kOwnClient) != 0) valid_ &= reader_.get(request.id.client);
+    valid_ &= reader_.get(request.id.counter);
   }
-  valid &= in.get(request.command);
+  valid_ &= reader_.get(request.command);
   if (request.kind == RequestKind::kKeptPayload) {
-    valid &= in.get(request.payload);
+    valid_ &= reader_.get(request.payload);
     request.payload_size = static_cast<uint32_t>(request.payload.size());
   } else {
-    valid &= in.get(request.payload_size);
+    valid_ &= reader_.get(request.payload_size);
     if (request.payload_size > 0) {
-      if ((first & kPayloadDigest) != 0) valid &= in.get(request.payload_digest);
-      if ((first & kNewId) == 0) valid &= in.get(request.payload_checksum);
+      if ((first & kPayloadDigest) != 0) valid_ &= reader_.get(request.payload_digest);
+      if ((first & kNewId) == 0) valid_ &= reader_.get(request.payload_checksum);
     }
   }
-  valid_ = valid && request.kind <= RequestKind::kKeptPayload &&
-           request.payload_size <= kMaxPayloadBytes && request.command.size() <= kMaxCommandBytes;
-  reader_ = in;
+  valid_ &= request.kind <= RequestKind::kKeptPayload && request.payload_size <= kMaxPayloadBytes &&
+            request.command.size() <= kMaxCommandBytes;
   ++taken_;
   return first;
 }

@@ -80,22 +80,13 @@ struct BuiltBody {
   Digest digest;
 };
 
-// A request as its client has it.
-struct Asked {
-  RequestKind kind = RequestKind::kRead;
-  uint64_t scope = 0;
-  RequestId id;
-  ByteView command;
-  ByteView payload;
-  bool new_id = false;  // As in channel::Call.
-};
-
 // Packs requests into bodies, one body after another.
 class BodyBuilder {
  public:
   explicit BodyBuilder(Uid client);
   ~BodyBuilder();
 
+  // `new_id` is as in channel::Call.
   void add(RequestKind kind, uint64_t scope, const RequestId& id, ByteView command,
            ByteView payload, bool new_id = false);
   // They must be well formed, and each name its own client.
@@ -106,18 +97,9 @@ class BodyBuilder {
   void clear();
   // A `draw` other than 0 follows the requests, where it changes nothing but the digest.
   BuiltBody finish(uint64_t draw = 0);
-  // The same as adding each to an empty builder and finishing, but it hashes the payloads together
-  // and copies them only once.
-  BuiltBody build(std::span<const Asked> requests, uint64_t draw);
 
  private:
   class Compressor;
-
-  void add_to_core(const Asked& request, const Digest& digest);
-  // The extra is the pieces, end to end.
-  BuiltBody finish(std::span<const ByteView> pieces, uint64_t draw);
-  [[nodiscard]] BuiltBody lay_out(std::span<const ByteView> pieces, bool compressed,
-                                  uint64_t draw) const;
 
   Uid client_;
   uint16_t count_ = 0;

@@ -13,9 +13,8 @@ namespace tessera::wire {
 // What a body tells of the load behind it.
 struct Demand {
   using RawEncoding = void;
-  // How much of its window the sender was using. A relay is told only if that holds calls back.
-  uint32_t used_bytes = 0;
-  uint16_t senders = 1;  // For a relay's body: how many clients' sends it holds.
+  uint32_t used_bytes = 0;  // How much of its window the sender was using.
+  uint16_t senders = 1;     // For a relay's body: how many clients' sends it holds.
   // When its last caller gives up. After that it is not ordered.
   uint16_t awaited_ms = UINT16_MAX;
   uint64_t shed = 0;  // Calls that the sender has given up unsent since its last body.
@@ -31,8 +30,6 @@ struct BodyPiece {
   using RawEncoding = void;
   static constexpr uint16_t kUrgent = 1;
   static constexpr uint16_t kResent = 2;
-  // As the offset, from format 4: the bytes are the XOR of all the pieces for this receiver.
-  static constexpr uint32_t kParity = UINT32_MAX;
 
   uint64_t sequence = 0;
   Digest digest;
@@ -47,6 +44,21 @@ struct BodyPiece {
     return {core_size, extra_size, static_cast<ReplicaSet>(keepers)};
   }
 };
+
+// Cuts a body into pieces of `room` bytes, and calls `send(to, piece, bytes)` so that the core goes
+// to all of `to`, and the extra to its keepers among them.
+template <class Send>
+void for_each_piece_of(BodyPiece piece, ByteView body, ReplicaSet to, size_t room, Send send) {
+  const ReplicaSet keepers = to & piece.shape().keepers;
+  for_each_piece({{0, piece.shape().size()}}, room, kMaxBodyBytes, [&](Range range, bool /*last*/) {
+    piece.offset = range.begin;
+    const bool all_core = range.end <= piece.core_size;
+    send(all_core ? to : keepers, piece, slice(body, range));
+    if (!all_core && range.begin < piece.core_size) {
+      send(to & ~keepers, piece, slice(body, {range.begin, piece.core_size}));
+    }
+  });
+}
 
 // Replicas see loss in gaps, so what goes to a relay has numbers of its own, above this.
 constexpr uint64_t kFirstRelayed = uint64_t{1} << 48;
@@ -158,8 +170,6 @@ struct Feedback {
   // The group's clients share what it can take while it answers nothing: each may send this much
   // more before it hears again, and ask this often.
   uint32_t reserve_bytes = 0;
-  // The sum of those parts: a tenth of a second on the slowest link that a failover allows for.
-  static constexpr size_t kReserveBytes = 256 * kKiB;
   uint16_t probe_gap_ms = 0;
   // As a relay it answers nearly all within this, so a send that takes longer was probably lost.
   // Zero if it has relayed nothing.

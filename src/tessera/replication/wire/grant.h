@@ -46,7 +46,8 @@ struct Grant {
   // What a relay may have unanswered for each of its clients. It can be far less than one call.
   uint32_t quota_bytes = window_bytes;
   ReplicaSet failing = 0;  // Silent or far behind, and so of no use as a relay.
-  uint8_t unused = 0;      // Release 0.2.0 sends it.
+  // For the next leader: this much of what looks like a queue has proved to be a longer path.
+  uint8_t longer_path_ms = 0;
 
   [[nodiscard]] bool sheds() const { return shed_after_ms != kNoShedding; }
 };

@@ -128,7 +128,8 @@ struct Status {
   // How long bodies now queue on their way in, and entries for their bodies and for apply.
   uint32_t intake_wait_us = 0;
   uint32_t work_wait_us = 0;
-  uint32_t usual_wait_us = 0;    // As peers/paths.h has it. Release 0.2.0 adds its syncs.
+  // Its last sync, and how late its peers' last statuses came. Leading changes neither by itself.
+  uint32_t strain_us = 0;
   uint32_t relayed_clients = 0;  // In the last second or so.
   IssuedGrant grant;             // The newest that it knows.
   Index last{};                  // The end of its log.
@@ -152,9 +153,6 @@ struct Status {
   uint64_t last_era = 0;
   std::optional<std::array<uint64_t, 3>> unused;  // Release 0.2.0 sends it.
   std::optional<uint32_t> spilled;  // How many entries up to `base` it has on disk for its peers.
-  // How long its last checkpoint took, or the one that it is writing if that has taken longer.
-  std::optional<uint16_t> checkpoint_ms;
-  std::optional<uint32_t> ration;  // While it writes one: the bytes that its log may take now.
 
   // It can give the entries after this one to a peer that is catching up.
   [[nodiscard]] Index gives_after() const {

@@ -13,7 +13,7 @@ void Coverage::add(Range range) {
     ranges_.insert(first, range);
   } else {
     *first = range;
-    if (first + 1 != after) ranges_.erase(first + 1, after);
+    ranges_.erase(first + 1, after);
   }
 }
 

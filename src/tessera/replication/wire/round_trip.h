@@ -18,11 +18,6 @@ class RecentLeast {
     newer_ = std::min(newer_, sample);
     least_ = std::min(least_, sample);
   }
-  // As if all samples so far had been longer by `step`.
-  void raise(Duration step) {
-    for (Duration* least : {&least_, &newer_})
-      *least = std::min(*least, Duration::max() - step) + step;
-  }
   // Duration::max() before the first sample.
   [[nodiscard]] Duration get() const { return least_; }
 

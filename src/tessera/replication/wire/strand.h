@@ -21,9 +21,8 @@ constexpr RequestId id_on_strand(uint64_t number, uint64_t draw, uint32_t counte
   return {{kStrandMark << 32 | static_cast<uint32_t>(number), draw}, counter};
 }
 
-// Without a draw it is an ordinary counted ID, which every format files alike.
 constexpr bool is_on_strand(const RequestId& id) {
-  return id.client.high >> 32 == kStrandMark && id.counter - 1 < UINT32_MAX && id.client.low != 0;
+  return id.client.high >> 32 == kStrandMark && id.counter - 1 < UINT32_MAX;
 }
 constexpr bool is_on_strand(const Request& request) {
   return is_on_strand(request.id) && request.format >= kStrandFormat;

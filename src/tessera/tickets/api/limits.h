@@ -34,8 +34,6 @@ constexpr size_t kMaxChannels = 32;
 // its tiers plus kRevisionWeight, so an event of ten tiers can be amended 7,000 times.
 constexpr size_t kMaxRevisionWeight = 100'000;
 constexpr size_t kRevisionWeight = 4;
-// Those that change no price or term, such as a channel's, are counted apart. Each takes a byte.
-constexpr size_t kMaxLightRevisions = 100'000;
 // What all other corrections together can add to a manifest, so that it can always be read. Each
 // seat may be a run of its own in a channel, at four bytes; the rest is for shares, names and
 // prices.
@@ -43,8 +41,7 @@ constexpr size_t kMaxCorrectionBytes = 4 * size_t{kMaxSeats} + 64 * kKiB;
 constexpr size_t kMaxCorrectedManifestBytes = kMaxManifestBytes + kMaxCorrectionBytes;
 // It is read with its past prices, at up to six bytes each, which leaves room for their revisions.
 // The rest is for a compressor that does worse than the one that first packed it.
-static_assert(kMaxPackedManifestBytes + kMaxCorrectionBytes + 6 * kMaxRevisionWeight +
-                  kMaxLightRevisions + 256 * kKiB <=
+static_assert(kMaxPackedManifestBytes + kMaxCorrectionBytes + 6 * kMaxRevisionWeight + 256 * kKiB <=
               kMaxResultBytes);
 // The packed manifest and the plain encodings of all that is added to it, so that it can be read.
 constexpr size_t kMaxGrownManifestBytes = 3 * kMiB;
@@ -53,10 +50,6 @@ constexpr size_t kMaxNames = 100;
 
 // Seats and standing together.
 constexpr uint32_t kMaxPlacesPerHold = 256;
-// Dates in one package, each with up to that many places.
-constexpr size_t kMaxPartsPerPackage = 128;
-// With those that exchanges have added.
-constexpr size_t kMaxOrdersPerPackage = 256;
 // The search keeps one bit for each length of free stretch, and must tell a party plus two apart.
 constexpr uint32_t kMaxParty = 62;
 

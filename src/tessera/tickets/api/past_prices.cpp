@@ -44,7 +44,6 @@ const std::vector<Money>& prices_at(const PastPrices& past, Revision revision) {
   for (size_t at = 0; at + 1 < leaps.size() && leaps[at + 1] <= revision; at += 2)
     place = leaps[at] + (revision - leaps[at + 1]);
   if (place >= rows) throw std::out_of_range("the event has had no such revision");
-  while (place > 0 && past[place].empty()) --place;
   return past[place];
 }
 

@@ -40,10 +40,6 @@ class Catalogue {
   [[nodiscard]] api::Result run(const api::FindEvent& command) const;
   [[nodiscard]] api::Result run(const api::ListEvents& command) const;
 
-  // Whether 0.2.0 makes this of the file from which the name's bearer was created. This and
-  // note_older_reading are in compat/inventory/older_readings.cpp.
-  [[nodiscard]] bool is_older_reading(const api::ReserveEvent& command) const;
-
   // Where the event has moved, unless a later epoch is known.
   void note_home(api::EventId event, GroupId group, uint64_t epoch);
   // New events go elsewhere: for some seconds, and for good.
@@ -64,7 +60,7 @@ class Catalogue {
     return moved_to(event) == group && group != api::group_of(event);
   }
   [[nodiscard]] bool has_retired() const { return std::ranges::any_of(entries_, &Entry::retired); }
-  // Those that are not retired, and whose IDs name the group. Dates are left to their series.
+  // Those that are not retired, and whose IDs name the group.
   [[nodiscard]] std::vector<api::EventId> created_in(GroupId group) const;
 
   // It looks at every entry, since a release that kept no count left only those.
@@ -88,10 +84,8 @@ class Catalogue {
   void reopen(GroupId group);
 
   [[nodiscard]] Checksum digest() const;
-  // Of those in no series. 0 if there is none.
-  [[nodiscard]] api::EventId newest() const;
-  // The highest that an event or a series has taken up.
-  [[nodiscard]] uint64_t highest_serial() const;
+  // 0 if there is none.
+  [[nodiscard]] api::EventId newest() const { return entries_.empty() ? 0 : entries_.back().event; }
 
  private:
   // As it is stored. Format 1 ends after `retired`.
@@ -135,21 +129,16 @@ class Catalogue {
   // Adds the entry to its group's load, or for -1 takes it off.
   void count(const Entry& entry, int times);
   void note_begun(GroupId group);
-  void note_older_reading(const api::ReserveEvent& command);
   void save_groups();
   // The event that is not retired, or else the newest. Null if none has had the name.
   [[nodiscard]] const Entry* bearer_of(const std::string& name) const;
   Entry* find(api::EventId event);
-  // Its entry, and a series' dates' after it. Empty if there is none.
-  std::span<Entry> with_dates(api::EventId event);
-  api::Result reserve_date(Entry entry, const api::ReserveEvent& command, uint64_t serial);
-  Entry& add(Entry entry);
-  api::EventEntry enter(Entry entry);
+  void add(Entry entry);
   void save(const Entry& entry);
 
   state::Store& store_;
-  std::vector<Entry> entries_;  // In the order of their IDs.
-  absl::flat_hash_map<std::string, std::vector<api::EventId>> by_name_;  // All that have had it.
+  std::vector<Entry> entries_;                                     // In the order of their IDs.
+  absl::flat_hash_map<std::string, std::vector<size_t>> by_name_;  // All that have had it.
   std::vector<Load> loads_;  // By group. Those past the end have none.
   Groups groups_;
 };

@@ -3,7 +3,6 @@
 #include "tessera/compat/inventory/quirks.h"
 #include "tessera/tickets/api/seen.h"
 #include "tessera/tickets/compare/difference.h"
-#include "tessera/tickets/inventory/reads.h"
 #include "tessera/tickets/inventory/runs.h"
 #include "tessera/tickets/inventory/tables.h"
 
@@ -21,8 +20,9 @@ uint64_t seen_of(const Event& event, bool with_payloads) {
   const EventState& state = event.state();
   api::Seen seen;
   for (OrderNumber number = 1; number <= state.orders().count(); ++number) {
-    seen.add(describe_order(event, number),
-             with_payloads && state.orders()[number].payload_size > 0);
+    const Order& order = state.orders()[number];
+    seen.add(event.id_of(number), order, state.erased().contains(number),
+             with_payloads && order.payload_size > 0);
   }
   return seen.value();
 }
@@ -74,12 +74,8 @@ api::Covered Correction::cover(const SeatRuns& seats) const {
   return {static_cast<uint32_t>(count_of(seats)), static_cast<uint32_t>(count_of(taken))};
 }
 
-bool Correction::may_revise(size_t times, size_t tiers, bool amends) const {
-  if (quirk::kAllRevisionsWeigh.in(format_))
-    return is_within_weight(state_.revision() + times, tiers);
-  const size_t light = times - (amends ? 1 : 0);
-  return (!amends || is_within_weight(state_.amendments() + 1, tiers)) &&
-         (light == 0 || state_.revision() - state_.amendments() + light <= api::kMaxLightRevisions);
+bool Correction::may_revise(size_t times, size_t tiers) const {
+  return (state_.revision() + times) * (tiers + api::kRevisionWeight) <= api::kMaxRevisionWeight;
 }
 
 std::optional<api::Revision> Correction::stated_revision() const {
@@ -182,7 +178,6 @@ Result Correction::run(api::Pause& /*command*/) { return set_paused(true); }
 Result Correction::run(api::Resume& /*command*/) { return set_paused(false); }
 
 Result Correction::set_paused(bool paused) {
-  if (state_.cancelled()) return Status::kCancelled;
   if (state_.paused() != paused) event_.commit(now_, record::Paused{paused});
   return Status::kOk;
 }
@@ -203,9 +198,8 @@ Result Correction::run(api::Amend& command) {
       return Status::kInvalid;
     if (!created && command.decimals != state_.decimals()) amended.decimals = command.decimals;
   }
-  const bool amends = amended.terms != old.terms || amended.prices != old.prices;
-  if (amends || amended.decimals) {
-    if (!may_revise(1, old.prices.size(), amends)) return Status::kTooMany;
+  if (amended.terms != old.terms || amended.prices != old.prices || amended.decimals) {
+    if (!may_revise(1, old.prices.size())) return Status::kTooMany;
     event_.commit(now_, amended);
   }
   return api::Amended{event_.shown_revision()};
@@ -214,8 +208,7 @@ Result Correction::run(api::Amend& command) {
 Result Correction::run(api::AddSeats& command) {
   const std::optional<api::Manifest> wanted =
       api::unpack(command.packed_manifest, api::kMaxManifestBytes);
-  if (!wanted || !validate_content(*wanted).empty() || command.listing > api::Listing::kOnlyNew ||
-      api::is_series(event_.id()))
+  if (!wanted || !validate_content(*wanted).empty() || command.listing > api::Listing::kOnlyNew)
     return Status::kInvalid;
   const api::SeatIndex present(event_.manifest()());
   api::Difference added =
@@ -234,8 +227,7 @@ Result Correction::run(api::AddSeats& command) {
   api::Manifest grown = present.manifest();
   extend(grown, added.addition);
   if (!event_.has_room_for(added.addition) ||
-      !may_revise(1 + added.channels.size(), grown.tiers.size(),
-                  grown.tiers.size() > state_.newest().prices.size())) {
+      !may_revise(1 + added.channels.size(), grown.tiers.size())) {
     return Status::kTooMany;
   }
   event_.grow(added.addition, grown);
@@ -272,9 +264,7 @@ Result Correction::run(api::SetAside& command) {
     return status;
   if (const Status status = select(pools); status != Status::kOk) return status;
   // So that a misspelt name makes no channel.
-  const bool needs_places =
-      known == nullptr && (!command.allow_empty || api::is_series(event_.id()));
-  if (needs_places && command.seats.empty() && in_areas.empty() && pools.empty())
+  if (known == nullptr && command.seats.empty() && in_areas.empty() && pools.empty())
     return Status::kUnknownChannel;
   if (old.id == kGeneralSale || !may_revise(1, state_.newest().prices.size()))
     return Status::kTooMany;
@@ -292,7 +282,7 @@ Result Correction::run(api::SetAside& command) {
     covered.places += count;
     covered.taken += taken;
   }
-  if (needs_places && covered.places == 0 && !quirk::kEmptyChannelIsMade.in(format_))
+  if (known == nullptr && covered.places == 0 && !quirk::kEmptyChannelIsMade.in(format_))
     return Status::kUnknownChannel;
   rehome(added.seats, record::SetAside{state_.revision() + 1, old.id, added});
   return covered;

@@ -31,8 +31,7 @@ class Correction {
   // Makes the list ascend.
   [[nodiscard]] api::Status select(std::vector<uint16_t>& pools) const;
   [[nodiscard]] api::Covered cover(const api::SeatRuns& seats) const;
-  // `amends` is whether one of them changes a price or a term.
-  [[nodiscard]] bool may_revise(size_t times, size_t tiers, bool amends = false) const;
+  [[nodiscard]] bool may_revise(size_t times, size_t tiers) const;
   // For the records that show places in the feed.
   [[nodiscard]] std::optional<api::Revision> stated_revision() const;
   // Commits a record that changes the homes of these seats, or of standing places. Then tells the

@@ -5,8 +5,19 @@
 #include "tessera/tickets/inventory/tables.h"
 
 namespace tessera::inventory {
+namespace {
 
 using api::SeatState;
+
+struct SavedHold {
+  HoldNumber hold = 0;
+  api::BuyerId buyer = 0;
+  api::Places places;
+  UnixMs first_deadline = 0;
+  uint64_t extended_ms = 0;
+};
+
+}  // namespace
 
 EventState::EventState(std::shared_ptr<const Layout> layout)
     : layout_(std::move(layout)), stock_(*layout_) {
@@ -39,21 +50,17 @@ void EventState::set_revisions(Revisions revisions) {
 
 void EventState::revise(const api::Terms& terms, std::vector<api::Money> prices) {
   Revision next{holds_.issued(), terms, std::move(prices)};
-  seldom_->amendments += next.amends(*newest_) ? 1 : 0;
-  if (ties_) ties_->listed_channels.reset();
   if (revision_ == 0) seldom_->revisions = revisions();
   seldom_->revisions.push_back(std::move(next));
   set_revisions(std::exchange(seldom_->revisions, {}));
 }
 
 api::SaleState EventState::sale_at(UnixMs time, UnixMs opens_at, UnixMs closes_at) const {
-  if (cancelled()) return api::SaleState::kCancelled;
   if (opens_at == 0) opens_at = newest_->terms.opens_at;
   if (closes_at == 0) closes_at = newest_->terms.closes_at;
   if (time < opens_at) return api::SaleState::kNotOpen;
   if (closes_at != 0 && time >= closes_at) return api::SaleState::kClosed;
-  const bool paused = paused_ || (series() != nullptr && series()->own->paused_);
-  return paused ? api::SaleState::kPaused : api::SaleState::kOpen;
+  return paused_ ? api::SaleState::kPaused : api::SaleState::kOpen;
 }
 
 Slot EventState::add_hold(const record::Held& held, UnixMs deadline) {
@@ -62,7 +69,7 @@ Slot EventState::add_hold(const record::Held& held, UnixMs deadline) {
     seldom_->channels.set_origin(held.hold, held.channel);
   const Slot slot = holds_.add(held.hold, deadline);
   Buyer& buyer = buyers_.enter(held.buyer);
-  count(buyer, +1, held.places);
+  buyer.places += count_of(held.places);
   Hold& hold = holds_[slot];
   hold.buyer = held.buyer;
   hold.places = held.places;
@@ -82,8 +89,6 @@ void EventState::end_hold(Slot slot, Fate fate, Buyer& buyer) {
   const Hold& hold = holds_[slot];
   if (hold.older != kNoSlot) holds_[hold.older].newer = hold.newer;
   (hold.newer == kNoSlot ? buyer.newest_hold : holds_[hold.newer].older) = hold.older;
-  if (ties_) [[unlikely]]
-    untie(hold.number, fate);
   holds_.end(slot, fate);
 }
 
@@ -93,7 +98,7 @@ void EventState::free_hold(Slot slot, Fate fate) {
   stock_.give_back(hold.places, origin, SeatState::kHeld);
   if (origin != kGeneralSale) seldom_->channels.forget_origin(hold.number);
   Buyer& buyer = buyers_.at(hold.buyer);
-  count(buyer, -1, hold.places);
+  buyer.places -= count_of(hold.places);
   end_hold(slot, fate, buyer);
   if (buyer.has_nothing()) buyers_.remove(buyer);
 }
@@ -111,7 +116,7 @@ void EventState::apply(UnixMs /*time*/, const record::Released& released) {
   Hold& hold = holds_[slot];
   if (released.places == hold.places) return free_hold(slot, Fate::kReleased);
   stock_.give_back(released.places, origin_of(hold.number), SeatState::kHeld);
-  count(buyers_.at(hold.buyer), -1, released.places);
+  buyers_.at(hold.buyer).places -= count_of(released.places);
   hold.places = without(hold.places, released.places);
 }
 
@@ -119,9 +124,13 @@ void EventState::apply(UnixMs /*time*/, const record::Expired& expired) {
   free_hold(live_slot(expired.hold), Fate::kExpired);
 }
 
-void EventState::add_order(UnixMs time, const record::Sold& sold, Buyer& buyer) {
+void EventState::apply(UnixMs time, const record::Sold& sold) {
+  const Slot slot = live_slot(sold.hold);
+  const api::BuyerId owner = holds_[slot].buyer;
+  stock_.sell(sold.places);
+  Buyer& buyer = buyers_.at(owner);
   buyer.newest_order = orders_.add({.hold = sold.hold,
-                                    .buyer = buyer.id,
+                                    .buyer = owner,
                                     .time = time,
                                     .places = sold.places,
                                     .reference = std::string(sold.reference),
@@ -129,31 +138,14 @@ void EventState::add_order(UnixMs time, const record::Sold& sold, Buyer& buyer) 
                                     .payload_size = sold.payload_size,
                                     .older = buyer.newest_order});
   TESSERA_CHECK(buyer.newest_order == sold.order);
-}
-
-void EventState::apply(UnixMs time, const record::Sold& sold) {
-  const Slot slot = live_slot(sold.hold);
-  stock_.sell(sold.places);
-  Buyer& buyer = buyers_.at(holds_[slot].buyer);
-  add_order(time, sold, buyer);
   end_hold(slot, Fate::kPurchased, buyer);
-}
-
-void EventState::note_edit(UnixMs time, OrderNumber number, api::RecordKind kind) {
-  const uint64_t step = orders_.count() + edits().count() + 1;
-  OrderEdit edit{number, kind, time, step, orders_[number].gone, lineage_of(number).passed};
-  if (const Package* package = package_of(orders_[number].hold)) {
-    edit.package_parts = package->parts.size();
-    edit.package_refunded = package->refunded.amount;
-  }
-  seldom_->edits.add(std::move(edit));
 }
 
 void EventState::apply(UnixMs /*time*/, const record::Refunded& refunded) {
   Order& order = orders_[refunded.order];
   stock_.give_back(refunded.places, origin_of(order.hold), SeatState::kSold);
-  count(buyers_.at(order.buyer), -1, refunded.places);
-  order.gone = joined(std::move(order.gone), refunded.places);
+  buyers_.at(order.buyer).places -= count_of(refunded.places);
+  order.refunded = joined(std::move(order.refunded), refunded.places);
 }
 
 void EventState::apply(UnixMs /*time*/, const record::Blocked& blocked) {
@@ -219,7 +211,15 @@ void EventState::apply(UnixMs /*time*/, const record::Erased& erased) {
   seldom_->erased.insert(erased.order);
 }
 
-void EventState::write_image_end(Writer& image) const {
+void EventState::write_image(Writer& image) const {
+  image.put(paused_, holds_.issued(), holds_.fates(), holds_.live());
+  holds_.for_each([&](const Hold& hold) {
+    const UnixMs first = holds_.first_deadline(hold);
+    image.put(
+        SavedHold{hold.number, hold.buyer, hold.places, first, holds_.deadline(hold) - first});
+  });
+  image.put(orders_.count());
+  for (OrderNumber id = 1; id <= orders_.count(); ++id) image.put(orders_[id]);
   image.put(seldom_->blocks.size());
   for (const auto& [first, block] : seldom_->blocks) image.put(block);
 
@@ -229,12 +229,7 @@ void EventState::write_image_end(Writer& image) const {
   image.put(seldom_->erased.size());
   for (const OrderNumber order : seldom_->erased) image.put(order);
   seldom_->channels.write_image(image, stock_, layout_->seat_count);
-  const bool tied = ties_ && ties_->size() > 0;
-  const bool goes_on = tied || edits().count() > 0;
-  if (seldom_->decimals || goes_on) image.put(seldom_->decimals);
-  if (goes_on) image.put(edits().singles());
-  if (tied) ties_->write_image(image);
-  if (cancelled()) image.put(edits().cancellation());
+  if (seldom_->decimals) image.put(seldom_->decimals);
 }
 
 void EventState::read_image(Reader& image) {
@@ -253,10 +248,10 @@ void EventState::read_image(Reader& image) {
     if (saved.extended_ms > 0) holds_.extend(slot, saved.first_deadline + saved.extended_ms);
   }
   for (Order& order : orders) {
-    const api::Places kept = without(order.places, order.gone);
+    const api::Places kept = without(order.places, order.refunded);
     stock_.take(kept, kGeneralSale, SeatState::kSold);
     Buyer& buyer = buyers_.enter(order.buyer);
-    count(buyer, +1, kept);
+    buyer.places += count_of(kept);
     buyer.newest_order = orders_.add(std::move(order));
   }
   for (const api::BlockedRun& block : blocks) apply(0, record::Blocked{block.seats, block.reason});
@@ -266,25 +261,18 @@ void EventState::read_image(Reader& image) {
   std::vector<api::BlockedPool> pools;
   std::vector<OrderNumber> erased;
   expect_intact(image.get(revisions, pools, erased) && !revisions.empty(), "an event's image");
-  for (size_t at = 1; at < revisions.size(); ++at)
-    seldom_->amendments += revisions[at].amends(revisions[at - 1]) ? 1 : 0;
   if (revisions.size() > 1) set_revisions(std::move(revisions));
   for (const auto& [pool, reason] : pools) apply(0, record::Reblocked{true, {}, {pool}, reason});
   seldom_->erased.insert(erased.begin(), erased.end());
   seldom_->channels.read_image(image, stock_);
   expect_intact(image.done() || image.get(seldom_->decimals), "an event's image");
-  if (image.done()) return;
-  for (OrderEdit& edit : read_stored<std::vector<OrderEdit>>(image, "an event's image"))
-    seldom_->edits.add(std::move(edit));
-  if (!image.done()) ties().read_image(image);
-  if (cancelled()) seldom_->edits.end_with(read_stored<Cancellation>(image, "an event's image"));
 }
 
 size_t EventState::image_weight() const {
   constexpr size_t kFatesPerHold = 64;  // They take as many bytes as one live hold.
   constexpr size_t kSeatsPerHold = 16;  // Listing the channels' seats looks at every one.
-  return holds_.live() + orders_.count() + edits().count() + seldom_->blocks.size() +
-         holds_.issued() / kFatesPerHold + revision_ + (ties_ ? ties_->size() : 0) +
+  return holds_.live() + orders_.count() + seldom_->blocks.size() +
+         holds_.issued() / kFatesPerHold + revision_ +
          (seldom_->channels.by_name().empty() ? 0 : layout_->seat_count / kSeatsPerHold);
 }
 

@@ -5,21 +5,11 @@
 #include "tessera/base/codec.h"
 #include "tessera/tickets/inventory/buyers.h"
 #include "tessera/tickets/inventory/channels.h"
-#include "tessera/tickets/inventory/order_edits.h"
 #include "tessera/tickets/inventory/orders.h"
 #include "tessera/tickets/inventory/record.h"
 #include "tessera/tickets/inventory/stock.h"
 
 namespace tessera::inventory {
-
-// A live hold in an image, which lists them in any order.
-struct SavedHold {
-  HoldNumber hold = 0;
-  api::BuyerId buyer = 0;
-  api::Places places;
-  UnixMs first_deadline = 0;
-  uint64_t extended_ms = 0;
-};
 
 // One event's state in memory. Only records change it, so a replay cannot differ from the sale.
 class EventState {
@@ -33,7 +23,6 @@ class EventState {
   [[nodiscard]] const Stock& stock() const { return stock_; }
   [[nodiscard]] const Holds& holds() const { return holds_; }
   [[nodiscard]] const Orders& orders() const { return orders_; }
-  [[nodiscard]] const OrderEdits& edits() const { return seldom_->edits; }
   [[nodiscard]] const Blocks& blocks() const { return seldom_->blocks; }
   [[nodiscard]] bool paused() const { return paused_; }
   [[nodiscard]] const Channels& channels() const { return seldom_->channels; }
@@ -49,29 +38,6 @@ class EventState {
   [[nodiscard]] api::SaleState sale_at(UnixMs time, UnixMs opens_at = 0,
                                        UnixMs closes_at = 0) const;
   [[nodiscard]] const Buyers& buyers() const { return buyers_; }
-  [[nodiscard]] bool passes_limit(api::BuyerId buyer, int64_t change) const {
-    const uint32_t limit = newest_->terms.max_per_buyer;
-    return limit != 0 && buyers_.get(buyer).places + change > limit;
-  }
-
-  // These, and the others for Ties, are in ties.cpp. The pointers are null for none.
-  [[nodiscard]] const Series* series() const {
-    return ties_ && ties_->series != nullptr && ties_->series->own != nullptr ? ties_->series
-                                                                              : nullptr;
-  }
-  [[nodiscard]] bool has_ties() const { return ties_ != nullptr; }
-  [[nodiscard]] bool cancelled() const { return ties_ && ties_->cancelled; }
-  // For the manifest.
-  [[nodiscard]] std::vector<api::Channel> listed_channels() const;
-  [[nodiscard]] bool passes_series_limit(api::BuyerId buyer, int64_t change) const;
-  [[nodiscard]] Bond bond_of(HoldNumber hold) const {
-    return ties_ ? ties_->bond_of(hold) : Bond::kNone;
-  }
-  [[nodiscard]] const Package* package_of(HoldNumber hold) const;
-  [[nodiscard]] const api::Lineage& lineage_of(OrderNumber order) const;
-  // Between the two, its buyers' places count in the series too.
-  void join(Series& series);
-  void leave_series();
 
   [[nodiscard]] const Revisions& revisions() const {
     return revision_ == 0 ? *seldom_->shared_revisions : seldom_->revisions;
@@ -79,8 +45,6 @@ class EventState {
   // A copy for other threads.
   [[nodiscard]] std::shared_ptr<const Revisions> shared_revisions() const;
   [[nodiscard]] api::Revision revision() const { return revision_; }
-  // How many of those have changed a price or a term.
-  [[nodiscard]] size_t amendments() const { return seldom_->amendments; }
   [[nodiscard]] const Revision& newest() const { return *newest_; }
   [[nodiscard]] api::Revision revision_of(HoldNumber hold) const {
     return hold > newest_->holds_before ? revision_ : inventory::revision_of(hold, revisions());
@@ -114,16 +78,10 @@ class EventState {
   void apply(UnixMs time, const record::SetAside& set_aside);
   void apply(UnixMs time, const record::Opened& opened);
   void apply(UnixMs time, const record::Erased& erased);
-  void apply(UnixMs time, const record::HeldTied& tied);
-  void apply(UnixMs time, const record::SoldTied& tied);
-  void apply(UnixMs time, const record::Repacked& repacked);
-  void apply(UnixMs time, const record::RefundedTied& tied);
-  void apply(UnixMs time, const record::Passed& passed);
-  void apply(UnixMs time, const record::Cancelled& cancelled);  // In cancelling.cpp.
-  void apply(UnixMs /*time*/, const record::ShownRefund& /*shown*/) {}
 
-  // For ImageDraft: all that follows the holds and the orders.
-  void write_image_end(Writer& image) const;
+  // An image is the holds, orders, blocks, revisions and channels; the rest follows from them.
+  // Equal states give equal bytes.
+  void write_image(Writer& image) const;
   // Into a fresh state.
   void read_image(Reader& image);
   // About what an image costs, counted in holds.
@@ -131,23 +89,9 @@ class EventState {
 
  private:
   Slot add_hold(const record::Held& held, UnixMs deadline);
-  void add_order(UnixMs time, const record::Sold& sold, Buyer& buyer);
   [[nodiscard]] Slot live_slot(HoldNumber number) const;
   void end_hold(Slot slot, Fate fate, Buyer& buyer);
   void free_hold(Slot slot, Fate fate);
-  // The only way to change what counts against a buyer's limits.
-  void count(Buyer& buyer, int64_t change) {
-    buyer.places += change;
-    if (ties_ && ties_->series != nullptr) [[unlikely]]
-      ties_->series->count(buyer.id, change);
-  }
-  void count(Buyer& buyer, int sign, const api::Places& places) {
-    count(buyer, sign * static_cast<int64_t>(count_of(places)));
-  }
-  Ties& ties();
-  // Comes before each change of an order.
-  void note_edit(UnixMs time, OrderNumber number, api::RecordKind kind);
-  void untie(HoldNumber hold, Fate fate);
 
   void set_revisions(Revisions revisions);
   void revise(const api::Terms& terms, std::vector<api::Money> prices);
@@ -155,7 +99,6 @@ class EventState {
   bool paused_ = false;
   uint32_t revision_ = 0;
   const Revision* newest_ = nullptr;
-  std::unique_ptr<Ties> ties_;  // Null until it has any.
   std::shared_ptr<const Layout> layout_;
   Stock stock_;
   Buyers buyers_;
@@ -171,8 +114,6 @@ class EventState {
     // The layout's until then. Afterwards it is made when somebody asks for it.
     std::shared_ptr<const Revisions> shared_revisions;
     std::optional<uint8_t> decimals;
-    size_t amendments = 0;
-    OrderEdits edits;
   };
   std::unique_ptr<Seldom> seldom_ = std::make_unique<Seldom>();
 };

@@ -54,20 +54,14 @@ void Journal::flush() {
   page_.clear();
 }
 
-std::vector<api::Cursor>::const_iterator Journal::first_kept_at(api::Cursor cursor) const {
-  return std::ranges::partition_point(
-      page_ends_, [&](api::Cursor end) { return end + api::kFeedRetention <= cursor; });
-}
-
-Bytes Journal::index() {
+void Journal::cut(Writer& index) {
   flush();
-  return encode(cursor_, std::vector(first_kept_at(cursor_), page_ends_.cend()));
-}
-
-void Journal::cut(api::Cursor cursor) {
-  const auto kept = first_kept_at(cursor);
-  for (auto end = page_ends_.cbegin(); end != kept; ++end) store_.erase(pages_of(event_).add(*end));
+  auto kept = page_ends_.begin();
+  for (; kept != page_ends_.end() && *kept + api::kFeedRetention <= cursor_; ++kept) {
+    store_.erase(pages_of(event_).add(*kept));
+  }
   page_ends_.erase(page_ends_.begin(), kept);
+  index.put(cursor_, page_ends_);
 }
 
 void Journal::restore(Reader& index) {

@@ -13,9 +13,6 @@ struct Revision {
   api::Terms terms;
   std::vector<api::Money> prices;  // By tier.
 
-  [[nodiscard]] bool amends(const Revision& before) const {
-    return terms != before.terms || prices != before.prices;
-  }
   [[nodiscard]] uint64_t max_hold_ms() const {
     return terms.max_hold_ms != 0 ? terms.max_hold_ms : 2 * terms.hold_ms;
   }
@@ -23,11 +20,6 @@ struct Revision {
 
 // Oldest first. A list never changes once it is shared, so any thread may read it.
 using Revisions = std::vector<Revision>;
-
-// Whether so many revisions can each list their prices.
-inline bool is_within_weight(size_t revisions, size_t tiers) {
-  return revisions * (tiers + api::kRevisionWeight) <= api::kMaxRevisionWeight;
-}
 
 inline api::Revision revision_of(HoldNumber hold, const Revisions& revisions) {
   return std::ranges::lower_bound(revisions, hold, {}, &Revision::holds_before) -

@@ -1,6 +1,3 @@
 find_package(Boost 1.81 REQUIRED COMPONENTS json GLOBAL)
-find_package(RapidJSON REQUIRED)  # It has only headers.
-find_package(simdjson 3 REQUIRED GLOBAL)
 
-tessera_module(json USES api LIBS Boost::json
-  PRIVATE_LIBS absl::strings absl::time fmt::fmt simdjson::simdjson)
+tessera_module(json USES api LIBS Boost::json PRIVATE_LIBS absl::strings absl::time fmt::fmt)

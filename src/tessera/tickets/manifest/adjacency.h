@@ -1,6 +1,5 @@
 // Which of a row's single seats adjoin, as far as their numbering shows. The labels are in the
 // file's order, and each place that is returned is that of the first seat after a break.
-// Only ASCII digits count here, so pass labels through with_ascii_digits first.
 #pragma once
 
 #include <span>

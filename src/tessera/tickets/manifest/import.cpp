@@ -6,13 +6,12 @@
 
 #include <algorithm>
 
-#include "tessera/compat/manifest/older_reading.h"
 #include "tessera/tickets/api/addition.h"
 #include "tessera/tickets/compare/likeness.h"
+#include "tessera/tickets/manifest/adjacency.h"
 #include "tessera/tickets/manifest/cells.h"
 #include "tessera/tickets/manifest/labels.h"
 #include "tessera/tickets/manifest/readings.h"
-#include "tessera/tickets/manifest/stretches.h"
 #include "tessera/tickets/manifest/text.h"
 #include "tessera/tickets/manifest/totals.h"
 
@@ -119,12 +118,64 @@ std::string seat_key(std::string_view seat) {
   return compare::likeness(seat) + padding;
 }
 
+// Seats that the file lists together.
+struct Stretch {
+  api::Row row;
+  bool one_by_one = false;
+  bool named = false;    // A `run` cell says that they adjoin, whatever their labels.
+  bool is_side = false;  // It was cut from a longer one, at a change of side.
+};
+
 struct RowDraft {
   std::vector<Stretch> stretches;
   std::optional<std::string> open_run;  // The `run` cell, while single seats may join the last.
   absl::flat_hash_map<std::string, size_t> line_of_seat;     // By seat_key.
   absl::flat_hash_map<std::string, size_t> channel_of_seat;  // Only for those that have one.
 };
+
+// The parts of a row between these places in it.
+std::vector<api::Row> cut(const api::Row& row, std::vector<size_t> ends) {
+  ends.push_back(row.seats.size());
+  std::vector<api::Row> parts;
+  auto start = row.seats.begin();
+  for (const size_t end : ends) {
+    const auto stop = row.seats.begin() + static_cast<ptrdiff_t>(end);
+    parts.push_back({row.label, row.tier, {std::exchange(start, stop), stop}});
+  }
+  return parts;
+}
+
+// The whole row shows its sides, since a tier may have as little of it as the 6 7 of 2 4 6 7 9.
+std::vector<Stretch> with_sides_apart(const std::vector<Stretch>& stretches) {
+  std::vector<std::string> seats;
+  for (const Stretch& stretch : stretches)
+    seats.insert(seats.end(), stretch.row.seats.begin(), stretch.row.seats.end());
+  const std::vector<size_t> changes = find_changes_of_side(seats);
+  auto change = changes.begin();
+  std::vector<Stretch> sides;
+  size_t first = 0;
+  for (const auto& [row, one_by_one, named, is_side] : stretches) {
+    std::vector<size_t> ends;
+    for (; change != changes.end() && *change < first + row.seats.size(); ++change) {
+      if (*change > first && one_by_one && !named) ends.push_back(*change - first);
+    }
+    for (api::Row& side : cut(row, ends))
+      sides.push_back({std::move(side), one_by_one, named, !ends.empty()});
+    first += row.seats.size();
+  }
+  return sides;
+}
+
+void append_runs(const std::vector<Stretch>& stretches, std::vector<api::Row>& runs) {
+  const bool has_ones = std::ranges::any_of(stretches, [](const Stretch& stretch) {
+    return stretch.one_by_one && counts_in_ones(stretch.row.seats, stretch.is_side);
+  });
+  for (const auto& [row, one_by_one, named, is_side] : stretches) {
+    std::vector<size_t> gaps;
+    if (one_by_one && !named) gaps = find_gaps(row.seats, has_ones);
+    for (api::Row& run : cut(row, gaps)) runs.push_back(std::move(run));
+  }
+}
 
 // Exports with a line for each seat may still fill in its last seat and its count.
 bool is_one_seat(const Line& line) {
@@ -220,15 +271,15 @@ class Draft {
   void finish_sections() {
     api::Manifest& manifest = import_.manifest;
     api::SeatNumber number = 0;
-    OlderReading older;
+    bool has_sides = false;
     for (auto& [name, line, rows] : sections_.items()) {
       std::vector<api::Row>& runs = manifest.sections.emplace_back(api::Section{name}).rows;
-      older.begin_section(name);
       review_labels(rows, import_);
       for (const auto& row : rows.items()) {
-        append_runs(row.value.stretches, runs);
-        older.add_row(row.value.stretches);
-        for (const Stretch& stretch : row.value.stretches) {
+        const std::vector<Stretch> sides = with_sides_apart(row.value.stretches);
+        has_sides |= sides.size() > row.value.stretches.size();
+        append_runs(sides, runs);
+        for (const Stretch& stretch : sides) {
           for (const std::string& seat : stretch.row.seats) {
             const auto channel = row.value.channel_of_seat.find(seat);
             if (channel != row.value.channel_of_seat.end())
@@ -238,7 +289,13 @@ class Draft {
         }
       }
     }
-    import_.older_reading = std::move(older).if_other_than(manifest);
+    if (!has_sides) return;
+    auto section = import_.older_reading.emplace(manifest).sections.begin();
+    for (auto& item : sections_.items()) {
+      std::vector<api::Row>& runs = section++->rows;
+      runs.clear();
+      for (const auto& row : item.value.items()) append_runs(row.value.stretches, runs);
+    }
   }
 
   // For a cell that means nothing on this kind of line.

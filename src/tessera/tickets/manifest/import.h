@@ -48,7 +48,8 @@ struct Import {
   std::vector<Problem> problems;
   std::vector<std::string> ignored_columns;
   std::vector<size_t> ignored_lines;  // Those above the header that are not empty.
-  // With the runs that 0.2.0 made of the file, if they differ. A retry needs it to be recognised.
+  // With its odd and even sides joined, as 0.2.0 read the file, if that differs. A retry needs it
+  // to be recognised.
   std::optional<api::Manifest> older_reading;
 };
 

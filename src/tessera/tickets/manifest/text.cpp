@@ -6,7 +6,6 @@
 #include <fmt/core.h>
 #include <unicode/bytestream.h>
 #include <unicode/normalizer2.h>
-#include <unicode/uchar.h>
 #include <unicode/utf8.h>
 
 #include <algorithm>
@@ -76,21 +75,6 @@ bool is_year(std::string_view text) {
 }
 
 bool has_digit(std::string_view text) { return std::ranges::any_of(text, absl::ascii_isdigit); }
-
-std::string with_ascii_digits(std::string_view text) {
-  std::string plain;
-  for (size_t at = 0; at < text.size();) {
-    const size_t start = at;
-    UChar32 letter = 0;
-    U8_NEXT(text, at, text.size(), letter);
-    if (const int32_t digit = letter < 0 ? -1 : u_charDigitValue(letter); digit >= 0) {
-      plain += static_cast<char>('0' + digit);
-    } else {
-      plain += text.substr(start, at - start);
-    }
-  }
-  return plain;
-}
 
 std::string appearance(std::string_view label) {
   if (std::ranges::all_of(label, absl::ascii_isascii)) return std::string(label);

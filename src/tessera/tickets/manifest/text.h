@@ -25,8 +25,6 @@ bool is_nothing(std::string_view cell);
 bool is_number(std::string_view text);
 bool is_year(std::string_view text);
 bool has_digit(std::string_view text);
-// With 0 to 9 for the decimal digits of every script, so "A１٢" gives "A12". All other bytes stay.
-std::string with_ascii_digits(std::string_view text);
 // Equal if no reader could tell the labels apart: they differ in how accents or spaces are encoded.
 std::string appearance(std::string_view label);
 

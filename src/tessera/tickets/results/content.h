@@ -14,16 +14,11 @@ class ContentKey {
 
   // What a new outcome of this request is stored with.
   [[nodiscard]] Checksum content_of(const Request& request);
-  // Places a free-form key in its bundle and its index, where no caller can make keys crowd. What
-  // is stored depends on it, so it must never change.
-  [[nodiscard]] uint64_t hash_of(const Uid& key) const {
-    return checksum_of({reinterpret_cast<const uint8_t*>(&key), sizeof key}, key_.words[2]).value;
-  }
 
  private:
   Checksum hash(const Request& request);
 
-  Digest key_;   // Two words for contents, and one for keys.
+  Digest key_;
   Bytes input_;  // Kept for its memory.
 };
 

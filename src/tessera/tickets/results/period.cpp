@@ -12,11 +12,8 @@ namespace {
 constexpr size_t kMaxSpareRecords = 256;
 
 constexpr size_t kMaxUnfiled = 128;
-// Spare series and places for keys left the cache long ago.
+// Spare series left the cache long ago.
 constexpr size_t kSeriesAhead = 4;
-constexpr size_t kKeysAppendedAhead = 16;
-// At most, on average. Only repeats walk a chain, and few chains stay in the cache.
-constexpr size_t kKeysPerChain = 4;
 
 auto first_at_least(const Period::Series& series, uint64_t counter) {
   const auto& records = series.records;
@@ -73,38 +70,20 @@ void Period::settle() {
   unfiled_.clear();
 }
 
-void Period::chain(size_t place) {
-  Listed& listed = keys_[place];
-  listed.next = std::exchange(chains_[listed.hash & (chains_.size() - 1)], place + 1);
-}
-
-uint64_t Period::add_key(const Caller& key, uint64_t hash, const Outcome& outcome,
-                         uint64_t unused) {
-  const auto [open, begins] =
-      open_bundles_.try_emplace({key.event, unused == kAsRows}, bundles_.size());
-  if (begins) bundles_.push_back({key.event, unused});
-  uint8_t* const place = arena_.allocate(sizeof(Keyed) + outcome.result.size());
-  std::ranges::copy(outcome.result, place + sizeof(Keyed));
-  const auto* const keyed =
-      new (place) Keyed{key.client, hash, {outcome.stamp, outcome.content, outcome.result.size()}};
-  if (keys_.size() == kKeysPerChain * chains_.size()) {
-    chains_.assign(2 * chains_.size(), 0);
-    for (size_t earlier = 0; earlier < keys_.size(); ++earlier) chain(earlier);
-  }
-  prefetch(keys_.data() + std::min(keys_.size() + kKeysAppendedAhead, keys_.capacity()));
-  keys_.push_back({keyed, hash, open->second, 0});
-  chain(keys_.size() - 1);
-  Bundle& bundle = bundles_[open->second];
-  ++bundle.keys;
-  return bundle.number;
+void Period::add_key(const Caller& key, const Outcome& outcome) {
+  keys_[key] = keep(outcome);
+  keys_added_ = true;
 }
 
 void Period::forget(uint64_t event) {
   forgotten_[event] = series_count_;
-  for (const bool as_rows : {false, true}) {
-    if (const auto open = open_bundles_.extract({event, as_rows}))
-      bundles_[open.mapped()].is_void = true;
-  }
+  // One bequest forgets a thousand events that were never here.
+  if (!std::exchange(keys_added_, false) && !keyed_events_.contains(event)) return;
+  keyed_events_.clear();
+  absl::erase_if(keys_, [&](const auto& key) {
+    if (key.first.event != event) keyed_events_.insert(key.first.event);
+    return key.first.event == event;
+  });
 }
 
 bool Period::is_void(size_t series) const {
@@ -121,10 +100,8 @@ void Period::list(uint64_t event, std::deque<Named>& records) const {
       records.push_back({{series.caller.client, counter}, record});
     }
   }
-  for (const Listed& listed : keys_) {
-    const Bundle& bundle = bundles_[listed.bundle];
-    if (bundle.event == event && !bundle.is_void)
-      records.push_back({{listed.keyed->key, 0}, &listed.keyed->record});
+  for (const auto& [key, record] : keys_) {
+    if (key.event == event) records.push_back({{key.client, 0}, record});
   }
 }
 
@@ -133,10 +110,9 @@ void Period::clear() {
   arena_.clear();
   series_count_ = 0;
   ++generation_;
-  if (!keys_.empty()) std::ranges::fill(chains_, 0);
+  const size_t keys = keys_.size();
   keys_.clear();
-  bundles_.clear();
-  open_bundles_.clear();
+  keys_.reserve(keys);
 }
 
 const Period::Record* Period::find(Hint hint, uint64_t counter) {
@@ -147,14 +123,9 @@ const Period::Record* Period::find(Hint hint, uint64_t counter) {
   return found != series.records.end() && found->counter == counter ? found->record : nullptr;
 }
 
-const Period::Record* Period::find_key(const Caller& key, uint64_t hash) const {
-  for (uint32_t at = chains_[hash & (chains_.size() - 1)]; at != 0; at = keys_[at - 1].next) {
-    const Listed& listed = keys_[at - 1];
-    if (listed.hash != hash || listed.keyed->key != key.client) continue;
-    const Bundle& bundle = bundles_[listed.bundle];
-    if (bundle.event == key.event && !bundle.is_void) return &listed.keyed->record;
-  }
-  return nullptr;
+const Period::Record* Period::find_key(const Caller& key) const {
+  const auto found = keys_.find(key);
+  return found != keys_.end() ? found->second : nullptr;
 }
 
 }  // namespace tessera::results

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <deque>
@@ -58,30 +59,6 @@ class Period {
     uint32_t series = 0;
   };
 
-  // A free-form key. Its result follows it in memory.
-  struct Keyed {
-    Uid key;
-    uint64_t hash;
-    Record record;
-  };
-
-  struct Listed {
-    const Keyed* keyed;
-    uint64_t hash;
-    uint32_t bundle;  // Its place in this period.
-    uint32_t next;    // In its chain, counting from 1.
-  };
-
-  // One event's keys.
-  struct Bundle {
-    uint64_t event = 0;
-    uint64_t number = 0;
-    uint32_t keys = 0;
-    bool is_void = false;
-  };
-  // In place of a bundle's number, for compat/results/key_rows.h.
-  static constexpr uint64_t kAsRows = UINT64_MAX;
-
   struct Named {
     RequestId id;
     const Record* record;
@@ -96,9 +73,7 @@ class Period {
   // `seen` has the caller's counters before this one. Updates the hint.
   void add(const Caller& caller, Hint& hint, const Seen& seen, uint64_t counter,
            const Outcome& outcome);
-  // Returns the number of the event's bundle, which is `unused` if this key begins it.
-  uint64_t add_key(const Caller& key, uint64_t hash, const Outcome& outcome, uint64_t unused);
-  void prefetch_chain(uint64_t hash) const { prefetch(&chains_[hash & (chains_.size() - 1)]); }
+  void add_key(const Caller& key, const Outcome& outcome);
   // Files the latest records in their series. Call it before another thread reads.
   void settle();
   // Voids what it has of the event so far. The hints to that must be dropped.
@@ -109,12 +84,11 @@ class Period {
   [[nodiscard]] bool has(Hint hint) const { return hint.generation == generation_; }
   // Both give null if there is none.
   [[nodiscard]] const Record* find(Hint hint, uint64_t counter);
-  [[nodiscard]] const Record* find_key(const Caller& key, uint64_t hash) const;
+  [[nodiscard]] const Record* find_key(const Caller& key) const;
 
   [[nodiscard]] size_t series_count() const { return series_count_; }
   [[nodiscard]] const Series& series(size_t number) const { return series_[number]; }
-  [[nodiscard]] std::span<const Listed> keys() const { return keys_; }
-  [[nodiscard]] std::span<const Bundle> bundles() const { return bundles_; }
+  [[nodiscard]] const auto& keys() const { return keys_; }
   // Each such event, with the number of series that there were.
   [[nodiscard]] const auto& forgotten() const { return forgotten_; }
   [[nodiscard]] bool is_void(size_t series) const;
@@ -130,7 +104,6 @@ class Period {
 
   const Record* keep(const Outcome& outcome) { return keep(outcome, arena_); }
   Hint start_series(const Caller& caller, const Seen& seen);
-  void chain(size_t place);
 
   state::Arena arena_;
   std::deque<Series> series_;  // Those past series_count_ are spares.
@@ -138,12 +111,10 @@ class Period {
   uint32_t generation_;
   // Filing a record takes two cache misses. Filing many at once overlaps them.
   std::vector<Unfiled> unfiled_;
-  std::vector<Listed> keys_;
-  // The newest key of each chain, counting from 1. Their number is a power of two.
-  std::vector<uint32_t> chains_ = {0};
-  std::vector<Bundle> bundles_;
-  // The places of those that are not void, by event and by whether they are kAsRows.
-  absl::flat_hash_map<std::pair<uint64_t, bool>, uint32_t> open_bundles_;
+  absl::flat_hash_map<Caller, const Record*> keys_;
+  // The events of keys_ as `forget` last saw them, unless a key has been added since.
+  absl::flat_hash_set<uint64_t> keyed_events_;
+  bool keys_added_ = false;
   absl::flat_hash_map<uint64_t, size_t> forgotten_;
 };
 

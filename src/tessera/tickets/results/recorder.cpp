@@ -56,9 +56,9 @@ std::function<void(state::Batch&)> Recorder::freeze() {
           shelves = std::move(turn)](state::Batch& batch) mutable {
     shelves.old.clear();
     saver->save(*frozen, *before, batch);
+    shelve(batch, *shelves.empty);
     rolls->save(*frozen, forgotten, batch);
     save_digest(digest, batch);
-    shelve(batch, *shelves.empty);
   };
 }
 

@@ -17,11 +17,7 @@ class Recorder {
   // Results::load must follow.
   Recorder(state::Store& store, Bytes id_reused, ByteView secret, ClientLimits limits = {});
 
-  // That of the log so far. It decides how keys are stored.
-  void set_format(uint8_t format) { format_ = format; }
   void begin_entry(UnixMs time);
-  // Comes after a batch's calls of Results::prefetch_caller, before anything is applied.
-  void prefetch_keys() { key_lookahead_.run(); }
   // Returns the `finish` for a Store::freeze that follows at once.
   [[nodiscard]] std::function<void(state::Batch&)> freeze();
 
@@ -41,9 +37,7 @@ class Recorder {
   state::Store& store_;
   Bytes id_reused_;
   ContentKey content_key_;
-  KeyIndex::Lookahead key_lookahead_;
   ClientLimits limits_;
-  uint8_t format_ = kLogFormat;
   size_t resident_clients_ = 0;
   CallerFilter::Budget filter_budget_{limits_.caller_filter_bytes};
   Shelves shelves_{limits_.shelf_bytes};

@@ -2,7 +2,6 @@
 
 #include "tessera/base/hooks.h"
 #include "tessera/base/prefetch.h"
-#include "tessera/compat/results/key_rows.h"
 #include "tessera/compat/results/unkeyed.h"
 
 namespace tessera::results {
@@ -26,6 +25,11 @@ struct Results::Repeat {
 
 namespace {
 
+// With no more than these, finding each client twice costs more than it saves.
+constexpr size_t kClientsInCache = 8192;
+// Some 300 MB, and ten seconds of a whole group. A move that is further behind cannot catch up.
+constexpr size_t kMaxTrail = 4'000'000;
+
 Caller caller_of(const Request& request) {
   return {request.scope,
           wire::is_on_strand(request) ? wire::strand_of(request.id) : request.id.client};
@@ -38,11 +42,15 @@ bool send(const Outcome& outcome, AnswerSink& sink) {
 
 }  // namespace
 
-std::vector<Results> Results::load(Recorder& recorder, ForEach for_each,
-                                   const std::vector<uint64_t>& moving) {
+std::vector<Results> Results::load(Recorder& recorder, ForEach for_each) {
   const std::shared_ptr<const state::View> view = recorder.store_.durable_view();
   CallersByEvent loaded = recorder.rolls_->load(*view, for_each);
-  load_callers(*view, for_each, moving, loaded, recorder.filter_budget_);
+  load_newcomers(*view, for_each, [&](uint64_t event, std::span<const Checksum> newcomers) {
+    CallerFilter& filter = loaded[event].filter;
+    for (const Checksum caller : newcomers) filter.add(caller.value, recorder.filter_budget_);
+  });
+  for (const Caller& caller : load_whole_clients(*view, for_each))
+    loaded[caller.event].whole.note(caller.client);
   std::vector<Results> all;
   for (auto& [event, callers] : loaded) {
     recorder.resident_clients_ += callers.clients.size();
@@ -54,15 +62,12 @@ std::vector<Results> Results::load(Recorder& recorder, ForEach for_each,
 void Results::prefetch_caller(const Request& request) const {
   const Caller caller = caller_of(request);
   if (request.id.counter != 0) return prefetch_key(callers_.clients, caller.client);
-  const uint64_t hash = recorder_->content_key_.hash_of(caller.client);
-  if (callers_.bundles) recorder_->key_lookahead_.add(callers_.bundles->index(), hash);
-  recorder_->periods_[recorder_->open_]->prefetch_chain(hash);
-  if (callers_.has_key_rows) [[unlikely]]
-    callers_.filter.prefetch(fingerprint_of(caller.client, /*free_form=*/true));
+  callers_.filter.prefetch(fingerprint_of(caller.client, /*free_form=*/true));
+  prefetch_key(recorder_->periods_[recorder_->open_]->keys(), caller);
 }
 
 void Results::prefetch_client(const Request& request) const {
-  if (request.id.counter == 0) return;
+  if (recorder_->resident_clients_ < kClientsInCache || request.id.counter == 0) return;
   const Uid client = caller_of(request).client;
   if (const auto found = callers_.clients.find(client); found != callers_.clients.end()) {
     prefetch(&found->second.seen);
@@ -74,7 +79,7 @@ void Results::prefetch_client(const Request& request) const {
 
 void Results::apply(const Request& logged, Stamp stamp, AnswerSink& sink,
                     absl::FunctionRef<ByteView()> execute) {
-  std::unique_ptr<Request> older;
+  std::optional<Request> older;
   const Request& request = callers_.whole.as_filed(logged, older);
   Caller caller = caller_of(request);
   uint64_t counter = request.id.counter;
@@ -88,7 +93,10 @@ void Results::apply(const Request& logged, Stamp stamp, AnswerSink& sink,
     // first try was lost thus gets id_reused, and its router sends it again as new.
     const Caller off_strand{caller.event, wire::key_off_strand(request.id)};
     if (!request.new_id) {
-      if (answer_key(off_strand, repeat, sink)) return;
+      const uint64_t fingerprint = fingerprint_of(off_strand.client, /*free_form=*/true);
+      if (callers_.filter.may_know(fingerprint, recorder_->filter_budget_) &&
+          answer_key(off_strand, repeat, sink))
+        return;
     } else if (const auto first = find(caller, *client, counter)) {
       if (have_one_draw(first->content, repeat.content)) {
         return void(send(repeat.outcome_after(*first), sink));
@@ -116,24 +124,12 @@ void Results::keep(const Caller& caller, Client* client, uint64_t counter, const
     client->seen.add(counter);
     callers_.whole.note(caller.client);
   } else {
-    keep_key(caller, outcome);
+    period.add_key(caller, outcome);
   }
   recorder_->add_to_digest(caller, counter, outcome);
   if (!trail_) return;
   trail_->add({caller.client, counter}, outcome);
-  if (trail_->size() > recorder_->limits_.max_trail) stop_trail();
-}
-
-void Results::keep_key(const Caller& key, const Outcome& outcome) {
-  Period& period = *recorder_->periods_[recorder_->open_];
-  const uint64_t hash = recorder_->content_key_.hash_of(key.client);
-  if (recorder_->format_ <= key_rows::kLastFormat) [[unlikely]] {
-    callers_.has_key_rows = true;
-    may_be_known(key, /*free_form=*/true);
-    return void(period.add_key(key, hash, outcome, Period::kAsRows));
-  }
-  if (!callers_.bundles) callers_.bundles = std::make_unique<Bundles>();
-  callers_.bundles->add(key, hash, outcome, period);
+  if (trail_->size() > kMaxTrail) stop_trail();
 }
 
 void Results::forget() {
@@ -165,15 +161,17 @@ std::optional<Trail> Results::take_trail() {
 }
 
 void Results::note_copied(ByteView suffix, ByteView value) {
+  if (const auto client = client_in(suffix)) callers_.whole.note(*client);
   recorder_->rewritten_[recorder_->open_].insert(event_);
-  enrol_copied(event_, suffix, value, recorder_->store_, callers_, recorder_->filter_budget_);
-  if (callers_.bundles) callers_.bundles->note_copied(suffix, value, recorder_->content_key_);
+  for (const Checksum caller : enrol_copied(event_, suffix.front(), value, recorder_->store_))
+    callers_.filter.add(caller.value, recorder_->filter_budget_);
 }
 
 void Results::adopt(const Streak& streak) {
   const Caller caller{event_, streak.first.client};
   uint64_t counter = streak.first.counter;
   Client* const client = counter != 0 ? &client_of(caller) : nullptr;
+  if (client == nullptr) may_be_known(caller, /*free_form=*/true);
   for (PageReader page(streak.page); const auto outcome = page.next(); ++counter) {
     keep(caller, client, counter, *outcome);
   }
@@ -205,7 +203,9 @@ Client& Results::client_of(const Caller& caller) {
 
 std::optional<SavedOutcome> Results::find(const Caller& caller, const Client& client,
                                           uint64_t counter) {
-  if (const auto kept = find_in_memory(caller, client, counter)) return own(kept);
+  if (const auto kept = find_in_memory(caller, client, counter)) {
+    return SavedOutcome{{kept->stamp, copy_of(kept->result)}, kept->content};
+  }
   return load_outcome(*recorder_->saved_view(caller.event), caller, counter);
 }
 
@@ -218,39 +218,17 @@ std::optional<Outcome> Results::find_in_memory(const Caller& caller, const Clien
   return recorder_->shelves_.find(caller, counter);
 }
 
-std::optional<SavedOutcome> Results::find_key(const Caller& key) {
-  const uint64_t hash = recorder_->content_key_.hash_of(key.client);
-  const auto in_periods = [&]() -> std::optional<SavedOutcome> {
-    for (const auto& period : recorder_->periods_) {
-      if (const auto* record = period->find_key(key, hash)) return own(record->outcome());
-    }
-    return std::nullopt;
-  };
-  const Bundles* const bundles = callers_.bundles.get();
-  for (const BundlePage& name :
-       bundles != nullptr ? bundles->pages_for(event_, hash) : std::vector<BundlePage>()) {
-    if (auto found = bundles->is_old(name) ? std::nullopt : in_periods()) return found;
-    const std::optional<ByteView> shelved = recorder_->shelves_.find(name);
-    const auto stored = shelved ? std::nullopt : recorder_->saved_view(event_)->get(name.key());
-    if (!shelved && !stored) {
-      if (bundles->is_old(name)) throw state::Damaged("a page of results is missing");
-    } else if (const auto found =
-                   find_in_bundle_page(shelved ? *shelved : ByteView(*stored), key.client)) {
-      return own(found);
+bool Results::answer_key(const Caller& key, const Repeat& repeat, AnswerSink& sink) {
+  if (!may_be_known(key, /*free_form=*/true)) return false;
+  for (const auto& period : recorder_->periods_) {
+    if (const auto* record = period->find_key(key)) {
+      return send(repeat.outcome_after(record->outcome()), sink);
     }
   }
-  if (!callers_.has_key_rows ||
-      !callers_.filter.may_know(fingerprint_of(key.client, /*free_form=*/true),
-                                recorder_->filter_budget_)) [[likely]]
-    return std::nullopt;
-  if (auto found = in_periods()) return found;
-  if (const auto shelved = recorder_->shelves_.find(key, 0)) return own(shelved);
-  return key_rows::load(*recorder_->saved_view(event_), key);
-}
-
-bool Results::answer_key(const Caller& key, const Repeat& repeat, AnswerSink& sink) {
-  const std::optional<SavedOutcome> first = find_key(key);
-  return first && send(repeat.outcome_after(*first), sink);
+  if (const auto shelved = recorder_->shelves_.find(key, 0))
+    return send(repeat.outcome_after(*shelved), sink);
+  const auto saved = load_outcome(*recorder_->saved_view(key.event), key, 0);
+  return saved && send(repeat.outcome_after(*saved), sink);
 }
 
 bool Results::answer_counter(const Caller& caller, const Client& client, uint64_t counter,

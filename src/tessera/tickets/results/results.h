@@ -14,10 +14,8 @@ class Results {
  public:
   // For an event that `load` has not given, or whose last Results was empty.
   Results(Recorder& recorder, uint64_t event) : recorder_(&recorder), event_(event) {}
-  // Those of the events that have results in the recorder's store. It lists a copy only part
-  // of the way through, so `moving` must have each event that is arriving, in order.
-  static std::vector<Results> load(Recorder& recorder, ForEach for_each = in_turn,
-                                   const std::vector<uint64_t>& moving = {});
+  // Those of the events that have results in the recorder's store.
+  static std::vector<Results> load(Recorder& recorder, ForEach for_each = in_turn);
 
   [[nodiscard]] uint64_t event() const { return event_; }
 
@@ -45,12 +43,9 @@ class Results {
   // Lets go of the clients that are idle or too many, unless they are in either period.
   void sweep();
   [[nodiscard]] size_t resident_clients() const { return callers_.clients.size(); }
-  // The same on every replica.
-  [[nodiscard]] bool has_bundles() const { return callers_.bundles != nullptr; }
   // Whether a new one would do as well.
   [[nodiscard]] bool empty() const {
-    return callers_.clients.empty() && callers_.filter.empty() && callers_.whole.empty() &&
-           !callers_.bundles && !trail_;
+    return callers_.clients.empty() && callers_.filter.empty() && callers_.whole.empty() && !trail_;
   }
 
  private:
@@ -66,8 +61,6 @@ class Results {
   std::optional<SavedOutcome> find(const Caller& caller, const Client& client, uint64_t counter);
   std::optional<Outcome> find_in_memory(const Caller& caller, const Client& client,
                                         uint64_t counter);
-  std::optional<SavedOutcome> find_key(const Caller& key);
-  void keep_key(const Caller& key, const Outcome& outcome);
   // Each returns false if the ID is new, and otherwise answers.
   bool answer_key(const Caller& key, const Repeat& repeat, AnswerSink& sink);
   bool answer_counter(const Caller& caller, const Client& client, uint64_t counter,

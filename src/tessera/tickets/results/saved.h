@@ -5,7 +5,9 @@
 
 #include "tessera/base/for_each.h"
 #include "tessera/replication/ports/service.h"
-#include "tessera/tickets/results/clients.h"
+#include "tessera/tickets/results/caller_filter.h"
+#include "tessera/tickets/results/period.h"
+#include "tessera/tickets/results/seen.h"
 #include "tessera/tickets/results/shelves.h"
 #include "tessera/tickets/state/batch.h"
 #include "tessera/tickets/state/store.h"
@@ -15,24 +17,6 @@ namespace tessera::results {
 struct SavedOutcome {
   Answer answer;
   Checksum content;
-};
-
-std::optional<SavedOutcome> own(const std::optional<Outcome>& outcome);
-
-// Saves the fingerprints of a checkpoint's new callers, which must come grouped by event.
-class Newcomers {
- public:
-  Newcomers(state::Batch& batch, bool free_form) : batch_(batch), free_form_(free_form) {}
-
-  void add(const Caller& caller, const Period::Record& record);
-  void flush();
-
- private:
-  state::Batch& batch_;
-  bool free_form_;
-  uint64_t event_ = 0;
-  Position position_ = 0;
-  std::vector<Checksum> fingerprints_;
 };
 
 // Adds periods to their checkpoints' batches. It must be given each one, in order.
@@ -50,29 +34,33 @@ class Saver {
   // The gaps that the last checkpoint wrote. Past capacity, shed requests change every client's,
   // and reading each back from a busy disk would hold up the checkpoint until the log is full.
   EncodedGaps last_written_;
-  std::vector<const Period::Record*> records_;  // Kept for its memory.
-  BundleSaver bundles_;
 };
 
-// Lists the pages that a Saver has put in the batch.
+// Copies the pages that a Saver has put in the batch.
 void shelve(const state::Batch& batch, Shelf& shelf);
 void save_digest(Checksum digest, state::Batch& batch);
 // Erases the one key that Store::drop_event leaves.
 void unlist_event(uint64_t event, state::Store& store);
-// For each pair that is copied from another store's tables for the event, in order.
-void enrol_copied(uint64_t event, ByteView suffix, ByteView value, state::Store& store,
-                  Callers& callers, CallerFilter::Budget& budget);
+// For each value that is copied from another store's tables for the event. Returns the fingerprints
+// of the callers that it lists, if any.
+std::vector<Checksum> enrol_copied(uint64_t event, state::Table table, ByteView value,
+                                   state::Store& store);
 
+// Counter 0 finds a free-form key.
 std::optional<SavedOutcome> load_outcome(const state::View& view, const Caller& caller,
                                          uint64_t counter);
-// Visits every result outside bundles, until told to stop.
+// Visits the results of every event, until told to stop.
 void scan_results(const state::View& view,
                   absl::FunctionRef<bool(uint64_t event, ByteView result)> visit);
 Seen load_seen(const state::View& view, const Caller& caller);
 Gaps load_gaps(const state::View& view, const Caller& caller);
-// Fills in all but the clients, for each event that has results or is moving.
-void load_callers(const state::View& view, ForEach for_each, const std::vector<uint64_t>& moving,
-                  CallersByEvent& events, CallerFilter::Budget& budget);
+// Gives the fingerprints of all saved callers, one list at a time.
+void load_newcomers(const state::View& view, ForEach for_each,
+                    absl::FunctionRef<void(uint64_t event, std::span<const Checksum>)> take);
+// Those of quirk::WholeClients.
+std::vector<Caller> load_whole_clients(const state::View& view, ForEach for_each);
+// The client that a key stands for, if any. `suffix` follows its event.
+std::optional<Uid> client_in(ByteView suffix);
 Checksum load_digest(const state::View& view);
 
 }  // namespace tessera::results

@@ -4,7 +4,6 @@
 
 #include "tessera/base/codec.h"
 #include "tessera/base/hooks.h"
-#include "tessera/base/prefetch.h"
 #include "tessera/replication/wire/strand.h"
 #include "tessera/tickets/api/command.h"
 #include "tessera/tickets/api/result.h"
@@ -19,8 +18,6 @@ constexpr Duration kAskTimeout = 2s;
 constexpr Duration kLongestAskGap = 100ms;
 constexpr Duration kLeastSearchGap = 20ms;
 constexpr size_t kParkedCallBytes = 200;
-// Tickets mostly come in a row, and end so too.
-constexpr uint32_t kTicketsAhead = 3;
 
 template <class T>
 std::optional<T> result_in(const channel::Completion& completion) {
@@ -46,7 +43,7 @@ Duration search_gap(Duration so_far) {
 }  // namespace
 
 api::Elsewhere Router::home_of(api::EventId scope) const {
-  const auto found = homes_.empty() ? homes_.end() : homes_.find(api::tenant_of(scope));
+  const auto found = homes_.empty() ? homes_.end() : homes_.find(scope);
   return found != homes_.end() ? found->second : api::Elsewhere{api::group_of(scope)};
 }
 
@@ -67,8 +64,7 @@ bool Router::can_reach(api::EventId scope) {
 
 void Router::submit(uint32_t ticket, channel::Call call, Instant now) {
   now_ = now;
-  if (ticket + kTicketsAhead >= open_.size()) open_.resize(ticket + kTicketsAhead + 1);
-  prefetch(&open_[ticket + kTicketsAhead]);
+  if (ticket >= open_.size()) open_.resize(ticket + 1);
   open_[ticket] = {call.scope, call.deadline, now};
   dispatch(ticket, std::move(call));
 }
@@ -112,7 +108,6 @@ void Router::hear(GroupId group) {
 }
 
 void Router::on_end(uint32_t ticket, const channel::Completion& completion) {
-  prefetch(&open_[ticket + kTicketsAhead]);
   Open& open = open_[ticket];
   open.in_channel = false;
   --groups_[open.group].open;
@@ -140,7 +135,7 @@ void Router::on_end(uint32_t ticket, const channel::Completion& completion) {
 bool Router::learn(api::EventId event, api::Elsewhere place) {
   const auto age = [](api::Elsewhere at) { return std::pair(at.epoch, !at.underway); };
   if (age(place) <= age(home_of(event))) return false;
-  homes_[api::tenant_of(event)] = place;
+  homes_[event] = place;
   return true;
 }
 

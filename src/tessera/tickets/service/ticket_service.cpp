@@ -74,7 +74,7 @@ void TicketService::write(const Request& logged, Stamp stamp, AnswerSink& sink) 
   parts.group.note_write(request);
 
   tenants::Tenant& tenant = parts.group.tenants().of(request.scope);
-  const Erasures::Watch watch(request, tenant);
+  const Erasures::Watch watch(request, tenant.show(request.scope));
   const std::optional<Bytes> unstored = parts.custody.intercept(tenant, request, stamp);
   const auto decide = [&](tenants::Turn& turn) {
     return parts.custody.decide(turn, request, stamp);
@@ -83,8 +83,6 @@ void TicketService::write(const Request& logged, Stamp stamp, AnswerSink& sink) 
     sink.answer(stamp, *unstored);
   } else if (is_unstated_addition(logged)) [[unlikely]] {
     apply_unstated_addition(tenant, logged, stamp, sink, decide);
-  } else if (is_reservation(logged)) [[unlikely]] {
-    apply_reservation(parts.group.catalogue(), tenant, logged, stamp, sink, decide);
   } else {
     tenant.apply(logged, stamp, sink, decide);
   }

@@ -3,7 +3,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <cstring>
 
 #include "tessera/base/bytes.h"
 
@@ -65,8 +64,8 @@ inline bool is_bulk(std::string_view key) {
 // Reads back a number that Key::add wrote at `offset`.
 inline uint64_t number_in(ByteView key, size_t offset = 0) {
   uint64_t number = 0;
-  std::memcpy(&number, key.subspan(offset, sizeof number).data(), sizeof number);
-  return __builtin_bswap64(number);
+  for (const uint8_t byte : key.subspan(offset, sizeof number)) number = number << 8 | byte;
+  return number;
 }
 
 }  // namespace tessera::state

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "tessera/tickets/inventory/catalogue.h"
-#include "tessera/tickets/tenants/consumers.h"
 #include "tessera/tickets/tenants/tenants.h"
 
 namespace tessera::tenants {
@@ -98,8 +97,6 @@ class Group {
   api::Status create(Turn& turn, const Request& request, ByteView packed_manifest,
                      UnixMs now) const;
 
-  [[nodiscard]] api::Result read_feed(const api::ReadFeed& command, Stamp stamp) const;
-
   void consider_selling(const Request& request);
   // An event whose copy is on its way to or from another group must not change unseen. A backup has
   // none, so the first leap takes all.
@@ -113,7 +110,6 @@ class Group {
   uint8_t format_;
   Record own_;
   inventory::Catalogue catalogue_;
-  Consumers consumers_{store_};
   Tenants tenants_;
 };
 

@@ -13,17 +13,16 @@ using api::EventId;
 Tenants::Tenants(state::Store& store, GroupId group, ByteView secret, ForEach for_each)
     : lane_(store, group, secret) {
   load_seats(for_each);
+  for (results::Results& loaded : results::Results::load(lane_.recorder, for_each)) {
+    Show& show = show_of(loaded.event());
+    show.results_ = std::move(loaded);
+  }
   store.view()->scan(state::Key::global(kResidencesTable), {}, [&](ByteView id, ByteView value) {
     std::optional<Residence> record = decode<Residence>(value);
     if (!record) throw state::Damaged("a record about moves is malformed");
     of(state::number_in(id)).set_record(std::move(*record));
     return true;
   });
-  const std::vector<uint64_t> moving(lane_.in_transit.begin(), lane_.in_transit.end());
-  for (results::Results& loaded : results::Results::load(lane_.recorder, for_each, moving)) {
-    Show& show = show_of(loaded.event());
-    show.results_ = std::move(loaded);
-  }
 }
 
 void Tenants::load_seats(ForEach for_each) {
@@ -33,35 +32,36 @@ void Tenants::load_seats(ForEach for_each) {
     Reader reader(value);
     const auto presence = read_stored<Presence>(reader, "the list of events");
     Show& show = show_of(state::number_in(id));
-    show.dormant_ = presence == Presence::kDormant || presence == Presence::kComing;
+    show.dormant_ = presence == Presence::kDormant;
     show.archived_ = presence == Presence::kArchived;
-    if (!show.archived_ && presence != Presence::kComing) live.push_back(&show);
+    if (!show.archived_) live.push_back(&show);
     return true;
   });
   const std::shared_ptr<const state::View> saved = lane_.store.durable_view();
   // Events share only their layouts, which never change.
   for_each_stretch(for_each, live.size(), [&](size_t begin, size_t end) {
     const auto ordered =
-        saved->in_key_order({{kManifestTable, kJournalTable}, {kLeapsTable, kBookmarksTable}});
+        saved->in_key_order({{kManifestTable, kJournalTable}, {kLeapsTable, kAdditionsTable}});
     for (Show* show : std::span(live).subspan(begin, end - begin))
       show->seats_ = Show::load_seats(lane_.store, *lane_.layouts, *ordered, show->id());
   });
-  for (Show* show : live) {
-    lane_.events += api::is_date(show->id()) ? 0 : 1;
-    show->set_alarm(0);
-    of(show->id()).link(*show);
-  }
+  lane_.events = live.size();
+  for (Show* show : live) show->set_alarm(0);
 }
 
 Tenant& Tenants::add(EventId event) {
   return *(all_[event] = std::make_unique<Tenant>(lane_, event));
 }
 
-Show& Tenants::show_of(EventId event) { return of(event).show_to_change(event); }
+Show& Tenants::show_of(EventId event) {
+  Tenant& tenant = of(event);
+  return tenant.shows_[tenant.place_of(event)];
+}
 
 Show* Tenants::find_show(EventId event) const {
-  const auto found = all_.find(api::tenant_of(event));
-  return found == all_.end() ? nullptr : found->second->find_show(event);
+  const auto found = all_.find(event);
+  if (found == all_.end()) return nullptr;
+  return &found->second->shows_[found->second->place_of(event)];
 }
 
 const Residence* Tenants::record_of(EventId event) const {
@@ -88,10 +88,6 @@ std::vector<EventId> Tenants::events_that(bool (*fits)(const Show&)) const {
   std::vector<EventId> ids;
   for (const auto& [id, tenant] : all_) {
     if (fits(tenant->show(id))) ids.push_back(id);
-    if (!tenant->dates_) continue;
-    for (const auto& [date, show] : tenant->dates_->shows) {
-      if (fits(show)) ids.push_back(date);
-    }
   }
   return ids;
 }
@@ -109,8 +105,7 @@ bool Tenants::has_erased() const {
 }
 
 void Tenants::renumber(absl::FunctionRef<void(inventory::Event&, bool)> leap) {
-  for (const EventId id : events())
-    leap(*show_of(id).seats_, in_transit().contains(api::tenant_of(id)));
+  for (const EventId id : events()) leap(*show_of(id).seats_, in_transit().contains(id));
 }
 
 // These two are sums, since the table's order differs between replicas.

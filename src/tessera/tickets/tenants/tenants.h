@@ -16,12 +16,12 @@ class Tenants {
   // The event's tenant, which is a vacant one if the group knows nothing of it. It lasts at least
   // until the next `sweep`.
   [[nodiscard]] Tenant& of(api::EventId event) {
-    const auto found = all_.find(api::tenant_of(event));
-    return found != all_.end() ? *found->second : add(api::tenant_of(event));
+    const auto found = all_.find(event);
+    return found != all_.end() ? *found->second : add(event);
   }
   // The same, or null in place of a new one.
   [[nodiscard]] const Tenant* find(api::EventId event) const {
-    const auto found = all_.find(api::tenant_of(event));
+    const auto found = all_.find(event);
     return found != all_.end() ? found->second.get() : nullptr;
   }
 
@@ -34,7 +34,6 @@ class Tenants {
 
   // Those that are live, or dormant.
   [[nodiscard]] std::vector<api::EventId> events() const;
-  // A series counts as one.
   [[nodiscard]] size_t event_count() const { return lane_.events; }
   [[nodiscard]] std::vector<api::EventId> archived_events() const;
   [[nodiscard]] const auto& records() const { return lane_.records; }
@@ -50,7 +49,6 @@ class Tenants {
   [[nodiscard]] const inventory::HoldCipher& cipher() const { return lane_.cipher; }
   [[nodiscard]] Bytes& answer_buffer() { return lane_.answer; }
 
-  void set_format(uint8_t format) { lane_.recorder.set_format(format); }
   void expire_holds(UnixMs now);
   // In any event that is not dormant.
   [[nodiscard]] bool has_live_holds() { return next_to_ring() != nullptr; }

@@ -7,7 +7,7 @@ namespace {
 // A longer command is not one of the common ones, and not worth decoding twice.
 constexpr size_t kMaxLookaheadBytes = 160;
 // Enough cache misses to keep the memory busy, and few enough lines to stay in the cache.
-constexpr size_t kEventsExpiredTogether = 16;
+constexpr size_t kEventsExpiredTogether = 32;
 constexpr size_t kEventsFlushedAhead = 4;
 // A step of a sweep ends with the event in which it passes this many clients.
 constexpr size_t kClientsPerStep = 2048;
@@ -24,12 +24,10 @@ void Tenants::expect(std::span<const Request> requests) {
     if (tenant != nullptr && request.kind != RequestKind::kRead)
       expected_.emplace_back(&request, tenant);
   }
-  for (const auto& [request, tenant] : expected_)
-    tenant->show(request->scope).results_.prefetch_caller(*request);
-  lane_.recorder.prefetch_keys();
   api::Command command;
   for (const auto& [request, tenant] : expected_) {
     const Show& show = tenant->show(request->scope);
+    show.results_.prefetch_caller(*request);
     if (show.seats_ && request->command.size() <= kMaxLookaheadBytes && parse(*request, command))
       lane_.lookahead.add(*show.seats_, request->scope, command);
   }
@@ -51,15 +49,12 @@ bool Tenants::gather_due(UnixMs now) {
 }
 
 void Tenants::expire_holds(UnixMs now) {
-  // Each round expires a few holds in each of several events.
+  // Each round expires one hold in each of several events.
   while (gather_due(now)) {
     for (const Show* show : due_) lane_.lookahead.add_expiry(*show->seats_);
-    const size_t each = 2 * kEventsExpiredTogether / due_.size();
-    lane_.lookahead.run_expiries(now, each);
+    lane_.lookahead.run();
     std::erase_if(due_, [&](Show* show) {
-      size_t expired = 0;
-      while (expired < each && show->seats_->expire_one(now)) ++expired;
-      if (expired == each) return false;
+      if (show->seats_->expire_one(now)) return false;
       show->tend(now);
       return true;
     });
@@ -98,7 +93,7 @@ std::function<void(state::Batch&)> Tenants::save() {
   const auto listed = [&](size_t at) { return changed[std::min(at, changed.size() - 1)]; };
   const auto show_at = [&](size_t at) -> Show& {
     const auto [id, tenant] = listed(at);
-    return tenant->show_to_change(id);
+    return tenant->shows_[tenant->place_of(id)];
   };
   for (size_t at = 0; at < changed.size(); ++at) {
     prefetch(listed(at + 3 * kEventsFlushedAhead).second);
@@ -124,10 +119,8 @@ void Tenants::sweep(UnixMs now) {
     show.unswept_ = false;
     if (show.results_.resident_clients() > 0) {
       show.enlist(show.unswept_, lane_.unswept);
-    } else if (show.is_vacant()) {
-      const Tenant& tenant = of(id);
-      if (api::is_date(id)) tenant.dates_->erase(id);
-      if (tenant.is_vacant() && !tenant.own_.unswept_) all_.erase(api::tenant_of(id));
+    } else if (of(id).is_vacant()) {
+      all_.erase(id);
     }
   }
 }

@@ -12,13 +12,10 @@ namespace tessera::bench {
 
 // How an offered request ended. Refusals follow these, as kRefused plus their api::Status.
 enum class Outcome : uint8_t {
-  // Those up to kRefunded changed the state.
+  // These four changed the state.
   kHeld,
   kPurchased,
   kReleased,
-  kPackageHeld,
-  kExchanged,
-  kTransferred,
   kRefunded,
   kAvailabilityRead,
   kOrderRead,
@@ -43,9 +40,6 @@ struct Marks {
 struct Second {
   uint64_t answered = 0;  // Answers that arrived in it.
   CoarseHistogram waits;  // Of the requests offered in it.
-  uint64_t changed = 0;   // Those of them that changed the state.
-
-  void merge(const Second& other);
 };
 
 struct GroupTally {
@@ -54,18 +48,6 @@ struct GroupTally {
   Marks answering;
 
   [[nodiscard]] Duration longest_silence() const;
-};
-
-// A thread that makes load.
-struct Generator {
-  std::string host;
-  uint32_t share = 0;
-  uint32_t thread = 0;
-  uint64_t cpu_us = 0;
-  FineHistogram lag;  // How long after its intended time the thread got to each request.
-  std::vector<uint64_t> most_lag_us;  // By the second of that intended time.
-
-  void count(Duration intended, Duration late);
 };
 
 // Times count from the start of the run.
@@ -85,11 +67,12 @@ struct Tally {
   FineHistogram purchase_waits;
   FineHistogram shed_waits;  // From a call to its being shed.
   StageTally stages;
-  std::vector<Generator> generators;
+  FineHistogram lag;  // How long after its intended time the generator got to each request.
   std::vector<GroupTally> groups;
   uint64_t retries = 0;
   uint64_t clients_replaced = 0;
   uint64_t settled = 0;  // Unknown outcomes that were learned afterwards.
+  uint64_t cpu_us = 0;
   channel::Traffic traffic;
   GatewayTally gateways;
 
@@ -103,10 +86,6 @@ struct Tally {
   [[nodiscard]] uint64_t offered() const { return waits.total(); }
   [[nodiscard]] uint64_t answered() const;
   [[nodiscard]] uint64_t state_changing() const;
-  // Over all groups, in steps of this many seconds.
-  [[nodiscard]] std::vector<Second> series(Duration duration, size_t seconds) const;
-  // Over all generators.
-  [[nodiscard]] FineHistogram lag() const;
   [[nodiscard]] bool kept_up() const;
 };
 

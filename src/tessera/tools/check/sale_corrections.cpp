@@ -29,8 +29,7 @@ api::Manifest Sale::manifest() {
     manifest.decimals = *stated;
     manifest.decimals_assumed = false;
   }
-  manifest.channels = channels_at_revision_.value_or(std::vector<api::Channel>());
-  if (channels_at_revision_) return manifest;
+  manifest.channels.clear();
   for (const auto& [name, channel] : channels_) {
     const auto is_its = [number = channel.number](const Seat& seat) {
       return seat.channel == number;
@@ -166,29 +165,9 @@ Result Sale::run(const api::Pause& /*command*/) { return set_paused(true); }
 Result Sale::run(const api::Resume& /*command*/) { return set_paused(false); }
 
 Result Sale::set_paused(bool paused) {
-  if (cancelled_) return Status::kCancelled;
   if (paused != paused_) note({paused ? ChangeKind::kPaused : ChangeKind::kResumed, at_.now});
   paused_ = paused;
   return Status::kOk;
-}
-
-Result Sale::run(const api::CancelEvent& /*command*/) {
-  if (series() == this) return Status::kInvalid;
-  if (!std::exchange(cancelled_, true)) note({ChangeKind::kPaused, at_.now});
-  release_packages();
-  for (uint32_t number = 1; number <= holds_.size(); ++number) {
-    if (status_of(number) == Status::kOk)
-      release(number, api::Places(holds_[number - 1].info.places));
-  }
-  api::Refunded all;
-  for (Order& order : orders_) {
-    const api::Refunded one = refund(order, kept_of(order.info));
-    if (order.info.lineage.package != 0 && one.places > 0)
-      series()->note_in_package(order.info.lineage.package, one, ChangeKind::kRefunded);
-    all.places += one.places;
-    all.amount += one.amount;
-  }
-  return all;
 }
 
 Result Sale::run(const api::Archive& command) {
@@ -207,27 +186,19 @@ Result Sale::run(const api::Archive& command) {
   api::Seen whole;
   api::Seen bare;
   for (const Order& order : orders_) {
-    whole.add(order.info, !order.info.payload.empty());
-    bare.add(order.info, false);
+    whole.add(order.info.id, order.info, order.info.payload_erased, !order.info.payload.empty());
+    bare.add(order.info.id, order.info, order.info.payload_erased, false);
   }
   if (seen == whole.value()) return Status::kOk;
   if (seen != bare.value()) return Status::kOrdersUnseen;
   return command.discard_payloads ? Status::kOk : Status::kPayloadsUnseen;
 }
 
-bool Sale::may_revise(const Edition& next, size_t times) const {
-  if (next.terms != editions_.back().terms || next.prices != editions_.back().prices) {
-    if (amendments_ >= api::kMaxRevisionWeight / (next.prices.size() + api::kRevisionWeight))
-      return false;
-    if (--times == 0) return true;
-  }
-  return editions_.size() - 1 - amendments_ + times <= api::kMaxLightRevisions;
+bool Sale::may_revise(size_t times, size_t tiers) const {
+  return counted(revision()) + times <= api::kMaxRevisionWeight / (tiers + api::kRevisionWeight);
 }
 
 void Sale::revise(Edition edition) {
-  if (edition.terms != editions_.back().terms || edition.prices != editions_.back().prices)
-    ++amendments_;
-  channels_at_revision_.reset();
   editions_.push_back(std::move(edition));
   note({.kind = ChangeKind::kAmended, .time = at_.now, .revision = revision()});
 }
@@ -253,13 +224,12 @@ Result Sale::run(const api::Amend& command) {
     return Status::kInvalid;
   }
   if (encode(edition) == encode(editions_.back())) return api::Amended{revision()};
-  if (!may_revise(edition)) return Status::kTooMany;
+  if (!may_revise(1, edition.prices.size())) return Status::kTooMany;
   revise(edition);
   return api::Amended{revision()};
 }
 
 Result Sale::run(const api::AddSeats& command) {
-  if (series() == this) return Status::kInvalid;
   const std::optional<api::Manifest> wanted =
       api::unpack(command.packed_manifest, api::kMaxManifestBytes);
   if (!wanted || !api::validate_content(*wanted).empty()) return Status::kInvalid;
@@ -279,7 +249,7 @@ Result Sale::run(const api::AddSeats& command) {
   for (const api::Tier& tier : added.addition.tiers) edition.prices.push_back(tier.price);
   const size_t bytes = added_bytes_ + encode(added.addition).size();
   if (packed_manifest_.size() + bytes > api::kMaxGrownManifestBytes ||
-      !may_revise(edition, 1 + added.channels.size())) {
+      !may_revise(1 + added.channels.size(), edition.prices.size())) {
     return Status::kTooMany;
   }
   added_bytes_ = bytes;
@@ -328,10 +298,9 @@ Result Sale::run(const api::SetAside& command) {
   for (const api::Share share : command.standing) pools.push_back(share.pool);
   const Selection selection = select(command.seats, command.areas, pools);
   if (selection.status != Status::kOk) return selection.status;
-  if (is_new && (!command.allow_empty || series() == this) && selection.all.empty() &&
-      pools.empty())
-    return Status::kUnknownChannel;
-  if ((is_new && channels_.size() == api::kMaxChannels) || !may_revise(editions_.back())) {
+  if (is_new && selection.all.empty() && pools.empty()) return Status::kUnknownChannel;
+  if ((is_new && channels_.size() == api::kMaxChannels) ||
+      !may_revise(1, editions_.back().prices.size())) {
     return Status::kTooMany;
   }
 
@@ -347,8 +316,7 @@ Result Sale::run(const api::SetAside& command) {
       return Status::kSoldOut;
     covered = {covered.places + count, covered.taken + taken};
   }
-  if (is_new && (!command.allow_empty || series() == this) && covered.places == 0)
-    return Status::kUnknownChannel;
+  if (is_new && covered.places == 0) return Status::kUnknownChannel;
   revise(editions_.back());
   show([&] { set_aside(added); });
   return covered;
@@ -360,7 +328,7 @@ Result Sale::run(const api::OpenChannel& command) {
   if (selection.status != Status::kOk) return selection.status;
   if (!channels_.contains(command.channel)) return Status::kUnknownChannel;
   const bool ends = selection.all.empty();
-  if (!ends && !may_revise(editions_.back())) return Status::kTooMany;
+  if (!ends && !may_revise(1, editions_.back().prices.size())) return Status::kTooMany;
 
   const Channel channel = channels_[command.channel];
   const SeatRuns seats = seats_where(ends ? all_seats() : selection.all, [&](const Seat& seat) {

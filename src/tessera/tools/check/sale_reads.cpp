@@ -39,13 +39,6 @@ Result Sale::run(const api::ReadManifest& command) {
     result.bytes = revision() == 0 ? packed_manifest_ : pack(manifest());
   for (api::Revision past = 0; past + 1 < editions_.size(); ++past)
     result.past_prices.push_back(editions_[past].prices);
-  if (editions_.size() - 1 >
-      api::kMaxChannels +
-          api::kMaxRevisionWeight / (editions_.back().prices.size() + api::kRevisionWeight)) {
-    for (size_t past = 1; past < result.past_prices.size(); ++past) {
-      if (editions_[past].prices == editions_[past - 1].prices) result.past_prices[past].clear();
-    }
-  }
   api::note_leaps(result.past_prices, [&](size_t place) { return shown(place); });
   return result;
 }
@@ -55,15 +48,8 @@ Result Sale::run(const api::ReadHold& command) {
   const Status status = status_of(number);
   if (status != Status::kOk && status != Status::kAlreadyPurchased) return status;
   const Hold& hold = holds_[number - 1];
-  if (status != Status::kOk) return receipt_of(hold.order);
-  if (!packages_.contains(number)) return hold.info;
-  api::Held held{
-      command.hold, {}, hold.info.total, hold.info.deadline - at_.now, hold.info.revision};
-  for_each_part(number, [&](const Sale& date, uint32_t own) {
-    const api::HoldInfo& part = date.holds_[own - 1].info;
-    held.parts.push_back({date.id_, part.total, 0, part.places, part.revision});
-  });
-  return held;
+  if (status == Status::kOk) return hold.info;
+  return receipt_of(hold.order);
 }
 
 Result Sale::run(const api::ReadOrder& command) {
@@ -81,7 +67,7 @@ Result Sale::run(const api::FindOrder& command) {
 Result Sale::run(const api::ReadBuyer& command) {
   const auto found = buyers_.find(command.buyer);
   const Buyer buyer = found == buyers_.end() ? Buyer{} : found->second;
-  api::BuyerInfo info{.places = series() == this ? places_in_series(command.buyer) : buyer.places};
+  api::BuyerInfo info{.places = buyer.places};
   for (uint32_t number = buyer.newest_hold;
        number != 0 && info.holds.size() < api::kMaxItemsPerPage;
        number = holds_[number - 1].buyers_previous) {
@@ -122,7 +108,7 @@ Result Sale::run(const api::ExportOrders& command) {
     if (!command.with_payloads) page.orders.back().payload.clear();
     orders_[i].read_back |= command.with_payloads;
     const api::Order& listed = page.orders.back();
-    seen.add(listed, !listed.payload.empty());
+    seen.add(listed.id, listed, listed.payload_erased, !listed.payload.empty());
   }
   page.seen = seen.value();
   return page;

@@ -303,16 +303,10 @@ $('sign-in').onsubmit = (event) => {
 };
 
 // A link may carry the token after #, which the browser sends to nobody.
-function takeLinkedToken() {
-  const linked = new URLSearchParams(location.hash.slice(1)).get('token');
-  if (!linked) return false;
+const linked = new URLSearchParams(location.hash.slice(1)).get('token');
+if (linked) {
   sessionStorage.setItem('token', linked);
   history.replaceState(null, '', location.pathname);
-  return true;
 }
-
-// On an open page, such a link loads nothing by itself.
-addEventListener('hashchange', () => void (takeLinkedToken() && location.reload()));
-takeLinkedToken();
 if (sessionStorage.getItem('token')) signIn();
 else showSignIn('');

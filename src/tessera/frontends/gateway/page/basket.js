@@ -55,8 +55,6 @@ export class Basket {
     const amount = (minor) => sale ? money(minor, sale.decimals) : '';
     $('basket').replaceChildren(
         ...places.map(({name, price}) => element('li', '', element('span', '', name), amount(price))));
-    const count = (hold?.seats ?? picked).length + (hold?.standing?.count ?? 0);
-    $('sum-label').textContent = count > 1 ? `Total for ${count} places` : 'Total';
     $('total').textContent = amount(totalOf(hold ?? {seats: picked}));
     $('hint').hidden = places.length > 0;
     for (const [id, value] of Object.entries({customer, reference, area})) {

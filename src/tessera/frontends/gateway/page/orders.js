@@ -81,7 +81,6 @@ export class Orders {
                    element('b', '', [order.order, order.reference, money(order.total, sale.decimals)].filter(Boolean).join(' · ')),
                    element('time', '', new Date(order.purchased_at).toLocaleString('en-GB')),
                    element('p', '', namesOf(order)),
-                   order.passed ? element('p', 'bad', `Passed on: ${namesOf(order.passed)}`) : '',
                    refunded && element('p', 'bad', `Refunded ${money(order.refunded.total, sale.decimals)}: ${refunded}`));
   }
 

@@ -188,27 +188,14 @@ export class SeatMap {
     return null;
   }
 
-  // One finger has moved, and the map stays put under the other.
-  #pinch(fingers, moved, to) {
-    const [, still] = [...fingers].find(([id]) => id !== moved);
-    const reach = ({x, y}) => Math.max(1, Math.hypot(x - still.x, y - still.y));
-    this.zoom(reach(to) / reach(fingers.get(moved)), still.x, still.y);
-    fingers.set(moved, to);
-  }
-
   #listen(onPick, onHover) {
     const canvas = this.canvas;
     let press = null;
-    const fingers = new Map();
     canvas.addEventListener('pointerdown', (event) => {
-      const at = {x: event.offsetX, y: event.offsetY};
-      if (event.isPrimary) fingers.clear();
-      fingers.set(event.pointerId, at);
-      press = fingers.size > 1 ? null : {...at, view: {...this.#view}, dragged: false};
+      press = {x: event.offsetX, y: event.offsetY, view: {...this.#view}, dragged: false};
       canvas.setPointerCapture(event.pointerId);
     });
-    canvas.addEventListener('pointermove', ({offsetX, offsetY, pointerId}) => {
-      if (fingers.size === 2 && fingers.has(pointerId)) return this.#pinch(fingers, pointerId, {x: offsetX, y: offsetY});
+    canvas.addEventListener('pointermove', ({offsetX, offsetY}) => {
       if (!press) {
         const seat = this.#seatAt(offsetX, offsetY);
         canvas.classList.toggle('on-seat', seat !== null);
@@ -224,7 +211,6 @@ export class SeatMap {
     canvas.addEventListener('pointerup', (event) => {
       const seat = press?.dragged === false && this.#seatAt(event.offsetX, event.offsetY);
       press = null;
-      fingers.delete(event.pointerId);
       if (seat) onPick(seat);
     });
     canvas.addEventListener('pointerenter', () => this.#pointedAt = true);
