@@ -11,7 +11,7 @@ from itertools import islice
 from urllib.parse import quote
 
 import contract
-from harness import ClusterTest, connect, eventually, seats, small_manifest, tessera
+from harness import ClusterTest, cluster_up, connect, eventually, seats, small_manifest, tessera
 
 
 class Operations(ClusterTest):
@@ -297,7 +297,7 @@ class Growth(ClusterTest):
         first = self.operator.post("/v1/events", body, "k")
         old_file = shutil.copy(self.folder / "cluster.toml", self.folder / "old.toml")
         tessera("add-group", "-c", self.folder / "cluster.toml")
-        tessera("cluster", "up", self.folder)
+        cluster_up(self.folder)
         self.assertEqual(self.operator.post("/v1/events", body, "k").text, first.text)
         hold = (f"{self.create(group=1)}/holds", {"buyer": "1", "seats": seats(1)}, "k")
         held = self.sale.post(*hold)

@@ -13,8 +13,8 @@ from contextlib import ExitStack, closing, contextmanager
 from http.client import HTTPException
 from itertools import count, islice
 
-from harness import (PATIENCE_S, Answer, Caller, ClusterTest, eventually, seats, small_manifest,
-                     tessera)
+from harness import (PATIENCE_S, Answer, Caller, ClusterTest, cluster_up, eventually, seats,
+                     small_manifest)
 
 ONE_PLACE = {"buyer": "1", "standing": {"pool": "Floor", "count": 1}}
 
@@ -135,7 +135,7 @@ class Faults(ClusterTest):
                     self.signal_replica(1, leader, signal.SIGKILL)
                     process.kill()
                     go_on()
-                    tessera("cluster", "up", self.folder)
+                    cluster_up(self.folder)
                     go_on()
                 finally:
                     enough.set()

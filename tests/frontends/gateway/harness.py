@@ -12,7 +12,7 @@ import time
 import unittest
 import uuid
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -28,7 +28,7 @@ PATIENCE_S = 60
 def tessera(*arguments: Any, check: bool = True) -> "subprocess.CompletedProcess[str]":
     command = [str(part) for part in (BIN / "tessera", *arguments)]
     done = subprocess.run(command, capture_output=True, text=True, timeout=300)
-    assert not check or done.returncode == 0, done.stdout + done.stderr
+    assert done.returncode == 0 or (done.returncode > 0 and not check), done.stdout + done.stderr
     return done
 
 
@@ -40,17 +40,54 @@ def eventually(condition: Callable[[], Any]) -> Any:
     return result
 
 
+def thread_states(pid: int) -> set[str]:
+    """The letters of proc(5), and "?" for a thread that ended during the look."""
+    try:
+        tasks = list(Path(f"/proc/{pid}/task").iterdir())
+    except OSError:
+        return set()
+    try:
+        return {(task / "stat").read_text().rpartition(")")[2].split()[0] for task in tasks}
+    except OSError:
+        return {"?"}
+
+
+def has_ended(pid: int) -> bool:
+    return thread_states(pid) <= {"Z"}
+
+
 def send_signal(pid: int, number: int) -> None:
-    """A process's other threads run on until one has taken a SIGSTOP, so this waits for all."""
+    """Each thread of a process stops or dies in its own time, so this waits for all."""
+    assert not has_ended(pid), f"process {pid} has ended by itself"
     os.kill(pid, number)
-
-    def has_stopped(task: Path) -> bool:
-        with suppress(OSError):
-            return (task / "stat").read_text().rpartition(")")[2].split()[0] == "T"
-        return False
-
     if number == signal.SIGSTOP:
-        eventually(lambda: all(map(has_stopped, Path(f"/proc/{pid}/task").iterdir())))
+        eventually(lambda: thread_states(pid) == {"T"})
+    elif number == signal.SIGKILL:
+        eventually(lambda: has_ended(pid))
+
+
+def pid_in(file: Path) -> int:
+    return int(file.read_text().split()[0])
+
+
+def assert_all_run(folder: Path) -> None:
+    """A test that ends one of a cluster's processes removes its file in run/."""
+    for file in folder.glob("run/*.pid"):
+        log = folder / f"logs/{file.stem}.log"
+        assert not has_ended(pid_in(file)), (
+            f"{file.stem} has ended by itself:\n{log.read_text(errors='replace')[-4000:]}")
+
+
+def cluster_up(folder: Path, *flags: Any) -> None:
+    assert_all_run(folder)
+    tessera("cluster", "up", folder, "--gateway-port", 0, *flags)
+
+
+def cluster_down(folder: Path) -> None:
+    try:
+        assert_all_run(folder)
+    finally:
+        tessera("cluster", "down", folder)
 
 
 def seats(*numbers: int, row: str = "A", section: str = "Stalls") -> list[dict[str, str]]:
@@ -154,6 +191,17 @@ def read_messages(response: http.client.HTTPResponse) -> Iterator[dict[str, Any]
         message = {}
 
 
+class Gateway(subprocess.Popen[str]):
+    """Knows which exit codes the signals that found it running can explain."""
+
+    explained: tuple[int, ...] = ()
+
+    def send_signal(self, sig: int) -> None:
+        if self.poll() is None and sig in (signal.SIGTERM, signal.SIGINT, signal.SIGKILL):
+            self.explained += (-sig if sig == signal.SIGKILL else 0,)
+        super().send_signal(sig)
+
+
 class ClusterTest(unittest.TestCase):
     """One `tessera cluster up` for all the tests of a class."""
 
@@ -167,8 +215,8 @@ class ClusterTest(unittest.TestCase):
         # Not /tmp, which may be a file system without direct writes.
         scratch = cls.enterClassContext(tempfile.TemporaryDirectory(dir=BIN.parent))
         cls.folder = Path(scratch) / "cluster"
-        cls.addClassCleanup(tessera, "cluster", "down", cls.folder)
-        tessera("cluster", "up", cls.folder, "--gateway-port", 0, *cls.shape)
+        cls.addClassCleanup(cluster_down, cls.folder)
+        cluster_up(cls.folder, *cls.shape)
         url = (cls.folder / "gateway.url").read_text().strip()
         cls.sale = Caller(url, (cls.folder / "keys/sale.token").read_text().strip())
         cls.operator = Caller(url, (cls.folder / "keys/operator.token").read_text().strip())
@@ -189,16 +237,16 @@ class ClusterTest(unittest.TestCase):
     @contextmanager
     def gateway(self, *flags: Any, limit: str | None = None,
                 **more: Any) -> Iterator[tuple[Caller, "subprocess.Popen[str]"]]:
-        """Another gateway. It must stop cleanly, unless the test has killed it."""
+        """Another gateway. It must run until it is told to stop, and then stop cleanly."""
         command = [BIN / "tessera", *self.gateway_command("--port", 0, *flags, **more)]
         command = ["prlimit", limit, *command] if limit else command
-        with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True) as child:
+        with Gateway(list(map(str, command)), stdout=subprocess.PIPE, text=True) as child:
             assert child.stdout
             try:
                 yield Caller(child.stdout.readline().split()[-1], self.sale.token), child
             finally:
                 child.terminate()
-        self.assertIn(child.returncode, (0, -signal.SIGKILL))
+        self.assertIn(child.returncode, child.explained, "the gateway ended by itself")
 
     def make_certificate(self) -> tuple[list[Any], ssl.SSLContext]:
         """A gateway's flags for TLS, and a context that trusts it."""
@@ -210,5 +258,7 @@ class ClusterTest(unittest.TestCase):
         return flags, ssl.create_default_context(cafile=certificate)
 
     def signal_replica(self, group: int, replica: int, number: int) -> None:
-        pid = (self.folder / f"run/g{group}-r{replica}.pid").read_text().split()[0]
-        send_signal(int(pid), number)
+        file = self.folder / f"run/g{group}-r{replica}.pid"
+        send_signal(pid_in(file), number)
+        if number == signal.SIGKILL:
+            file.unlink()

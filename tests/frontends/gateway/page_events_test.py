@@ -5,7 +5,7 @@ import time
 import unittest
 
 from browser import PageTest
-from harness import Caller, eventually, small_manifest, tessera
+from harness import Caller, cluster_down, cluster_up, eventually, small_manifest, tessera
 from relay import relay_to
 
 TIME_OUT_ONE_WRITE = """
@@ -144,8 +144,8 @@ class Events(PageTest):
     def test_another_cluster_at_the_same_address_gets_no_basket(self) -> None:
         def found(name: str) -> tuple[Caller, str]:
             folder = self.folder.parent / name
-            self.addCleanup(tessera, "cluster", "down", folder)
-            tessera("cluster", "up", folder, "--gateway-port", 0, "--groups", 1, "--replicas", 3)
+            self.addCleanup(cluster_down, folder)
+            cluster_up(folder, "--groups", 1, "--replicas", 3)
             self.relay.gateway_url = (folder / "gateway.url").read_text().strip()
             caller = Caller(self.relay.url, (folder / "keys/operator.token").read_text().strip())
             made = caller.post("/v1/events", {"name": name, "manifest": small_manifest()})

@@ -13,6 +13,7 @@
 #include "tessera/host/net/poll.h"
 #include "tessera/tools/cluster/local.h"
 #include "tessera/tools/cluster/process.h"
+#include "tessera/tools/cluster/replicas.h"
 
 namespace tessera {
 
@@ -55,6 +56,16 @@ inline Ran run_tessera(std::vector<std::string> arguments) {
   const Scratch scratch;
   const int code = cluster::Child({TESSERA_PROGRAM, std::move(arguments), scratch / "out"}).wait();
   return {code, config::read_text(scratch / "out")};
+}
+
+// `tessera cluster down`. A process that has ended by itself fails the test.
+inline Ran cluster_down(const std::filesystem::path& folder) {
+  std::error_code never_started;
+  for (const auto& file : std::filesystem::directory_iterator(folder / "run", never_started)) {
+    EXPECT_TRUE(cluster::Daemon(file).running())
+        << cluster::end_of_log(cluster::log_file_in(folder, file.path().stem()));
+  }
+  return run_tessera({"cluster", "down", folder});
 }
 
 class Sale : public testing::Test {

@@ -142,7 +142,7 @@ TEST_F(Sale, AFullDiskStopsTheReplicaWithAClearMessageAndLosesNothing) {
   const Target full = leader();
   inject(full, {.disk_full = true});
   buy(5);
-  ASSERT_TRUE(eventually([&] { return !cluster_.running(full); }));
+  ASSERT_EQ(cluster_.await_exit(full), 1);
   EXPECT_TRUE(logged(full, "the disk is full or failing"));
   cluster_.start(full);
   cluster_.wait_ready();

@@ -166,7 +166,7 @@ TEST_F(Disks, TheLeaderIsKilledWhileEverySyncIsSlow) {
 TEST_F(Disks, TheLeadersDiskFillsUp) {
   start();
   inject({a}, {.disk_full = true});
-  until("it to stop", [&] { return !cluster->running({0, a}); });
+  EXPECT_EQ(cluster->await_exit({0, a}), 1);
   EXPECT_TRUE(mentions(config::read_text(cluster->log_file({0, a})), "the disk is full"));
   buy_the_seats();
 }

@@ -107,7 +107,8 @@ def test_a_failed_erasure_stops_an_idle_replica_at_once():
     cluster("backup", "saved")  # It checkpoints the rest.
     leave_free(cluster.data(0, 0), MIB)
     assert web("POST", f"/v1/events/gala/orders/{orders[150]}/erase-payload", {}, "erase")[0] == 200
-    promise(within(PATIENCE_S, cluster.processes[0, 0].poll) == 1, "the failure is hidden")
+    promise(within(PATIENCE_S, cluster.processes[0, 0].may_exit().poll) == 1,
+            "the failure is hidden")
     assert "No space left" in cluster.log(0, 0)
     assert not list(cluster.data(0, 0).glob("state/*/0.vol"))
 
@@ -135,7 +136,7 @@ def test_a_read_only_marks_folder_costs_no_vote():
     marks = cluster.marks(0, 0)
     system("mount", "--bind", "-o", "ro", marks, marks)
     start = cluster.spawn("g0-r0", "serve", "--config", cluster.file, "--group", 0, "--replica", 0)
-    promise(within(20, start.poll) == 1, "it chose another folder")
+    promise(within(20, start.may_exit().poll) == 1, "it chose another folder")
     assert "Read-only file system" in cluster.log(0, 0)
     system("umount", marks)
     cluster.start_all()
@@ -149,7 +150,7 @@ def test_a_snapshot_that_fills_the_disk_is_deleted_and_named():
     cluster.stop((0, 2))
     sell_enough_for_a_volume(cluster, 600, [0, 1])
     leave_free(data, 2 * MIB)
-    promise(within(PATIENCE_S, cluster.start(0, 2).poll) == 1, "it did not stop")
+    promise(within(PATIENCE_S, cluster.start(0, 2).may_exit().poll) == 1, "it did not stop")
     assert "while fetching a snapshot" in cluster.log(0, 2)
     promise(not (data / "state/staged").exists(), "the snapshot keeps the disk full")
 
@@ -161,7 +162,7 @@ def test_a_record_of_the_marks_folder_that_cannot_be_examined_stops_the_start():
     record.unlink()
     record.symlink_to(record)
     start = cluster.spawn("g0-r0", "serve", "--config", cluster.file, "--group", 0, "--replica", 0)
-    promise(within(20, start.poll) == 1, "it chose another folder")
+    promise(within(20, start.may_exit().poll) == 1, "it chose another folder")
     assert "cannot examine" in cluster.log(0, 0) and "new incarnation" not in cluster.log(0, 0)
 
 

@@ -73,7 +73,7 @@ def test_a_start_that_is_refused_a_thread_says_so():
 
 def test_a_process_that_is_refused_memory_says_so():
     cluster = Cluster.up(1, 1)
-    replica = cluster.processes[0, 0]
+    replica = cluster.processes[0, 0].may_exit()
     resource.prlimit(replica.pid, resource.RLIMIT_AS, (1, 1))
     for event in range(1000):
         if replica.poll() is None:

@@ -8,6 +8,7 @@ import tomllib
 from contextlib import closing
 from pathlib import Path
 
+from exits import CRASHES, Server
 from scenario import BIN, PATIENCE_S, eventually, system
 
 PROGRAM = BIN / "tessera"
@@ -17,7 +18,8 @@ SMALL = {"warm_bytes": 0, "log_bytes": 64 << 20, "priority": 0}
 def tessera(*words, check=True, timeout=3 * PATIENCE_S, program=PROGRAM, **options):
     done = subprocess.run([program, *map(str, words)], capture_output=True, text=True,
                           timeout=timeout, **options)
-    assert not check or done.returncode == 0, (words, done.returncode, done.stdout, done.stderr)
+    fine = done.returncode == 0 if check else done.returncode not in CRASHES
+    assert fine, (words, done.returncode, done.stdout, done.stderr)
     return done
 
 
@@ -85,9 +87,10 @@ class Cluster:
         return self.folder / f"marks-g{group}-r{replica}"
 
     def spawn(self, name, *words, prefix=(), program=PROGRAM, **options):
+        kind = Server if words[0] in ("serve", "gateway") else subprocess.Popen
         with open(self.folder / f"{name}.out", "ab") as log:
-            return subprocess.Popen([str(word) for word in (*prefix, program, *words)],
-                                    **{"stdout": log, "stderr": log} | options)
+            return kind([str(word) for word in (*prefix, program, *words)],
+                        **{"stdout": log, "stderr": log} | options)
 
     def start(self, group, replica, *flags, file=None, **options):
         self.processes[group, replica] = self.spawn(

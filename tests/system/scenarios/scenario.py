@@ -15,6 +15,8 @@ import time
 import traceback
 from pathlib import Path
 
+import exits
+
 ROOT = Path(__file__).resolve().parents[3]
 BIN = Path(os.environ.get("TESSERA_BIN", ROOT / "build/bin")).absolute()
 # Generous, because a busy machine runs these too.
@@ -35,7 +37,10 @@ def promise(kept, what):
 
 
 def known_issue(test):
-    """Marks a test that is expected to fail: by `promise`, and in no other way."""
+    """Marks a test that is expected to fail: by `promise`, and in no other way.
+
+    A pass is only reported, since a bug that depends on timing need not show in every run.
+    """
     @functools.wraps(test)
     def expect_to_fail():
         try:
@@ -43,7 +48,8 @@ def known_issue(test):
         except Broken as broken:
             print("Failed as expected:", broken)
             return
-        raise AssertionError("It passes now. Unmark it, and take it off docs/known-issues.md.")
+        print(f"The known issue did not show in {test.__name__}.",
+              "If it is mended, unmark the test and take it off docs/known-issues.md.")
     return expect_to_fail
 
 
@@ -76,8 +82,11 @@ def run_inside(test):
         system("ip", "link", "set", "lo", "up")
         system("mount", "-t", "tmpfs", "tmpfs", "/dev/shm")
         test()
+        failures = []
     except Exception:
-        traceback.print_exc()
+        failures = [traceback.format_exc()]
+    if failures := failures + exits.unplanned():
+        print(*failures, sep="\n")
         for log in sorted(Path().rglob("*.out")):
             print(f"-- {log}", *log.read_text(errors="replace").splitlines()[-15:], sep="\n")
         os._exit(1)

@@ -27,7 +27,7 @@ class Moves : public Sale {
     cluster_.wait_ready();
     event_ = create("gala", 1);
   }
-  ~Moves() override { run_tessera({"cluster", "down", restored_}); }
+  ~Moves() override { cluster_down(restored_); }
 
   api::Placement placement(api::EventId event) {
     return result_of<api::Placement>(

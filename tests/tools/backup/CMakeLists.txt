@@ -1,3 +1,3 @@
-tessera_test(backup USES backup json PROPERTIES PROCESSORS 4 ${TESSERA_WARM_REPLICAS})
+tessera_test(backup USES backup cluster json PROPERTIES PROCESSORS 4 ${TESSERA_WARM_REPLICAS})
 target_compile_definitions(backup_test PRIVATE TESSERA_PROGRAM="$<TARGET_FILE:tessera>")
 add_dependencies(backup_test tessera)

@@ -29,7 +29,7 @@ void flip_bit(const fs::path& file, uint64_t offset) {
 
 class Backup : public Sale {
  protected:
-  ~Backup() override { run_tessera({"cluster", "down", restored_}); }
+  ~Backup() override { cluster_down(restored_); }
 
   void back_up() { EXPECT_RAN(run({"backup", saved_}), 0, "Wrote and verified"); }
 
@@ -90,7 +90,7 @@ TEST_F(Backup, ARestoredClusterHasEveryOrderResultAndHold) {
       result_of<api::EventEntry>(staff.create_event({"third", api::grid_manifest(1, 1, 1)}));
   EXPECT_GT(third.event >> 16, other >> 16);
 
-  EXPECT_RAN(run_tessera({"cluster", "down", restored_}), 0, "Stopped");
+  EXPECT_RAN(cluster_down(restored_), 0, "Stopped");
   EXPECT_RAN(run_tessera({"cluster", "up", restored_}), 0, "ready");
   expect_nothing_lost(config::cluster_file_in(restored_));
 }
@@ -120,7 +120,7 @@ TEST_F(Backup, TwoRestoresOfOneBackupGiveOutNothingThatWasGivenBefore) {
   for (int round = 0; round < 2; ++round) {
     restore_and_start();
     sell(config::cluster_file_in(restored_));
-    EXPECT_RAN(run_tessera({"cluster", "down", restored_}), 0, "Stopped");
+    EXPECT_RAN(cluster_down(restored_), 0, "Stopped");
     fs::remove_all(restored_);
   }
 }

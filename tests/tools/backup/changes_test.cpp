@@ -16,7 +16,7 @@ using api::Status;
 class BackupAmidChanges : public testing::Test {
  protected:
   BackupAmidChanges() { cluster_.wait_ready(); }
-  ~BackupAmidChanges() override { run_tessera({"cluster", "down", restored_}); }
+  ~BackupAmidChanges() override { cluster_down(restored_); }
 
   static client::Options staff_of(const fs::path& folder) {
     return client::load_options(config::cluster_file_in(folder), KeyKind::kOperator);

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "tessera/host/config/layout.h"
+#include "tessera/host/net/poll.h"
 #include "tessera/host/storage/real_memory.h"
 #include "tessera/tools/cluster/founding.h"
 #include "tessera/tools/cluster/ports.h"
@@ -100,9 +101,19 @@ void LocalCluster::stop(Target target) {
   const auto replica = parts_->replicas.find(target);
   if (replica == parts_->replicas.end()) return;
   resume(target);
-  replica->second.process.signal(SIGTERM);
-  replica->second.process.wait();
+  replica->second.process.stop();
   parts_->replicas.erase(replica);
+}
+
+int LocalCluster::await_exit(Target target, Duration timeout) {
+  for (const Instant deadline = net::now() + timeout; running(target);
+       std::this_thread::sleep_for(3ms)) {
+    if (net::now() < deadline) continue;
+    throw std::runtime_error("a replica did not exit in time; " + end_of_log(log_file(target)));
+  }
+  const int code = parts_->replicas.at(target).process.wait();
+  parts_->replicas.erase(target);
+  return code;
 }
 
 void LocalCluster::pause(Target target) { parts_->set_paused(target, true); }

@@ -48,6 +48,8 @@ class LocalCluster {
   void start(Target target, const std::vector<std::string>& flags = {});
   void kill(Target target);  // SIGKILL, and waits for the exit.
   void stop(Target target);  // SIGTERM, and waits for the exit.
+  // For a replica that is meant to end by itself. Returns what Child::wait does.
+  int await_exit(Target target, Duration timeout = 30s);
   void pause(Target target);
   void resume(Target target);
   // Kills it and empties its data directory. start() brings it back.

@@ -24,6 +24,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kParentVariable = "TESSERA_PARENT_PID";
 constexpr const char* kRecordVariable = "TESSERA_PID_FILE";
+constexpr int kBySignal = 128;
 
 std::vector<char*> pointers_to(std::vector<std::string>& strings) {
   std::vector<char*> pointers;
@@ -81,6 +82,16 @@ siginfo_t peek_at_exit(pid_t pid, int flags) {
   return info;
 }
 
+int await_exit_code(pid_t pid) {
+  const siginfo_t info = peek_at_exit(pid, 0);
+  return info.si_code == CLD_EXITED ? info.si_status : kBySignal + info.si_status;
+}
+
+std::atomic<void (*)(const std::string&)>& exit_listener() {
+  static std::atomic<void (*)(const std::string&)> listener = nullptr;
+  return listener;
+}
+
 std::string first_line(const fs::path& file) {
   std::string line;
   std::getline(std::ifstream(file), line);
@@ -111,7 +122,9 @@ std::string identity_of(const fs::path& folder) {
 
 }  // namespace
 
-Child::Child(const Launch& launch) {
+void on_unplanned_exit(void (*tell)(const std::string& what)) { exit_listener() = tell; }
+
+Child::Child(const Launch& launch) : log_(launch.log) {
   std::promise<pid_t> started;
   std::future<pid_t> pid = started.get_future();
   parent_ = std::thread([&launch, started = std::move(started)]() mutable {
@@ -135,16 +148,31 @@ Child::Child(const Launch& launch) {
 Child::~Child() {
   signal(SIGKILL);
   parent_.join();
+  const int code = await_exit_code(pid_);
   waitpid(pid_, nullptr, 0);
+  const auto sent = [this](int number) { return (signals_sent_ >> number & 1) != 0; };
+  const bool planned = awaited_ || (sent(SIGKILL) && code == kBySignal + SIGKILL) ||
+                       (sent(SIGTERM) && (code == 0 || code == kBySignal + SIGTERM));
+  if (const auto tell = exit_listener().load(); tell != nullptr && !planned) {
+    tell(fmt::format("a process ended by itself, with {}; {}", code, end_of_log(log_)));
+  }
 }
 
-void Child::signal(int number) const { kill(pid_, number); }
+void Child::signal(int number) const {
+  if (running()) signals_sent_ |= uint64_t{1} << number;
+  kill(pid_, number);
+}
 
 bool Child::running() const { return peek_at_exit(pid_, WNOHANG).si_pid == 0; }
 
 int Child::wait() const {
-  const siginfo_t info = peek_at_exit(pid_, 0);
-  return info.si_code == CLD_EXITED ? info.si_status : 128 + info.si_status;
+  awaited_ = true;
+  return await_exit_code(pid_);
+}
+
+void Child::stop() const {
+  signal(SIGTERM);
+  await_exit_code(pid_);
 }
 
 void die_with_parent() {

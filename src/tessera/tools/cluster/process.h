@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <filesystem>
 #include <string>
 #include <thread>
@@ -16,6 +17,10 @@ struct Launch {
   std::filesystem::path log;  // Its output is appended here.
 };
 
+// From now on, `tell` hears of each Child that has ended by itself and was never waited for, with
+// the end of its log. It is called when that Child is destroyed.
+void on_unplanned_exit(void (*tell)(const std::string& what));
+
 // A process that is killed when this object or this process ends.
 class Child {
  public:
@@ -26,9 +31,14 @@ class Child {
   [[nodiscard]] bool running() const;
   // Waits for the end. Returns the exit code, or 128 plus the signal.
   int wait() const;
+  // Sends SIGTERM, and waits for the end. Any end but a clean one is unplanned.
+  void stop() const;
 
  private:
+  std::filesystem::path log_;
   pid_t pid_ = 0;
+  mutable std::atomic<bool> awaited_ = false;
+  mutable std::atomic<uint64_t> signals_sent_ = 0;  // A bit for each that found it running.
   // The kernel ties a child's life to the thread that started it, so each has a thread of its own.
   std::thread parent_;
 };
