@@ -550,7 +550,7 @@ TEST_P(HoldTime, IsLoggedEverySecondWhileAHoldIsLiveAndNotOtherwise) {
 }
 
 TEST_P(HoldTime, FollowsOneRuleBeforeAndAfterTheSwitch) {
-  setup.format = kPreviousFormat;
+  setup.format = kOldestFormat;
   hold();
   for (const Duration error : {1h, 2h}) {
     if (error == 2h) world->switch_format();

@@ -7,8 +7,9 @@ namespace {
 
 class Upgrade : public Scenario {
  protected:
+  [[nodiscard]] virtual uint8_t first_format() const { return kPreviousFormat; }
   void SetUp() override {
-    setup.format = kPreviousFormat;
+    setup.format = first_format();
     setup.settings.retained_bytes = 8 * kKiB;
     start();
     load(300);
@@ -48,9 +49,26 @@ TEST_P(Upgrade, NeitherRestartsNorAWipedReplicaChangeTheFormat) {
   }
 }
 
+class UpgradeFromFormat3 : public Upgrade {
+  [[nodiscard]] uint8_t first_format() const override { return kOldestFormat; }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, UpgradeFromFormat3, kScriptSeeds);
+
+TEST_P(UpgradeFromFormat3, ThePreviousReleasesSwitchLeavesTheWayBackToIt) {
+  node(e).install(kPreviousFormat);
+  await_all_ready();
+  node(e).pledge(kPreviousFormat);
+  until(
+      "the first switch", [&] { return all_have(&replica::Report::format, kPreviousFormat); }, 10s);
+  EXPECT_TRUE(all_have(&replica::Report::pledged, kPreviousFormat));
+  node(e).install(kLogFormat);
+  world->switch_format();
+  await_all_switched();
+}
+
 TEST_P(Upgrade, TheSwitchWaitsForAMemberThatIsDown) {
   node(e).kill();
-  node(b).tell(&replica::Replica::pledge);
+  node(b).pledge(kLogFormat);
   wait(2s);
   EXPECT_EQ(report(a).pledged, kLogFormat);
   EXPECT_EQ(report(a).format, kPreviousFormat);
@@ -61,7 +79,7 @@ TEST_P(Upgrade, TheSwitchWaitsForAMemberThatIsDown) {
 }
 
 TEST_P(Upgrade, AMemberThatGoesBackJustAsTheSwitchIsAskedForHoldsItUpAndStillCounts) {
-  node(a).tell(&replica::Replica::pledge);
+  node(a).pledge(kLogFormat);
   node(e).install(kPreviousFormat);
   wait(1s);
   EXPECT_TRUE(all_have(&replica::Report::format, kPreviousFormat));
@@ -76,7 +94,7 @@ TEST_P(Upgrade, ASwitchThatWasNeverCommittedIsTruncated) {
   world->fabric().set_filter([&](const Packet& packet, Address /*to*/) {
     return reached("format switched") && packet.from.ip == node(a).ip();
   });
-  node(a).tell(&replica::Replica::pledge);
+  node(a).pledge(kLogFormat);
   until("the leader's switch", [] { return reached("format switched"); });
   world->isolate(a);
   world->fabric().set_filter({});

@@ -6,7 +6,7 @@ namespace {
 
 class Stays : public BenchTop {
  protected:
-  Stays() { context.format = kLogFormat; }
+  Stays() { context.format = consensus::kStaysFormat; }
 
   wire::StayAnswer answer_of(ReplicaId id, wire::Stay synced = {}) {
     return {0,
@@ -69,7 +69,7 @@ TEST_F(Stays, ANewIncarnationHearsThree) {
 }
 
 TEST_F(Stays, ChangeNeitherWireNorLogBeforeTheSwitch) {
-  context.format = kPreviousFormat;
+  context.format = consensus::kStaysFormat - 1;
   consensus::Stays stays(parts, Proof::kNone);
   stays.poll();
   EXPECT_TRUE(stays.settled());
@@ -79,10 +79,10 @@ TEST_F(Stays, ChangeNeitherWireNorLogBeforeTheSwitch) {
 }
 
 TEST_F(Stays, AreAskedAboutBeforeALogFromBeforeTheSwitchVotesForOneFromAfter) {
-  context.format = kPreviousFormat;
+  context.format = consensus::kStaysFormat - 1;
   consensus::Node node(parts, {}, Proof::kNewest);
   peers::Sender candidate = header(1, 0);
-  candidate.format = kLogFormat;
+  candidate.format = consensus::kStaysFormat;
   const wire::VoteAsk ask{true, Index{1}, Term{}, Incarnation::kFounder};
   node.on_vote_ask(candidate, ask);
   EXPECT_TRUE(take_sent<wire::Vote>().empty());

@@ -52,7 +52,7 @@ Cluster::Cluster(uint64_t seed, int verbosity, const Settings& settings, size_t 
 }
 
 void Cluster::switch_format(GroupId id) {
-  for (Node& node : group(id).nodes) node.tell(&replica::Replica::pledge);
+  for (Node& node : group(id).nodes) node.pledge(kLogFormat);
   run_until("the switch", 10s, [&] {
     const Node* leader = group(id).leader();
     return leader != nullptr && leader->report().format == kLogFormat;
@@ -114,7 +114,7 @@ void Cluster::watch_freezes(Group& group, const std::set<api::EventId>& selling,
                             moves::Holdings& holdings) {
   const auto stamp_of = [&](api::EventId event) {
     return holdings.tenants.residence_of(event).shown(
-        {position_of(group.applied, 0), holdings.group.time()});
+        {position_of(group.applied, 0), holdings.group.time()}, holdings.format());
   };
   for (const api::EventId event : group.selling) {
     if (!selling.contains(event)) stopped_[event] = {&group, stamp_of(event)};
@@ -122,7 +122,7 @@ void Cluster::watch_freezes(Group& group, const std::set<api::EventId>& selling,
   for (const api::EventId event : selling) {
     const auto stopped = stopped_.extract(event);
     // Before the switch a freeze ages holds like any other time.
-    if (!stopped || holdings.group.format() < kLogFormat) continue;
+    if (!stopped || quirk::kFreezeAgesHolds.in(holdings.format())) continue;
     const auto [source, from] = stopped.mapped();
     Stamp to = stamp_of(event);
     if (source != &group) to.time = std::max(to.time, from.time);

@@ -51,13 +51,13 @@ size_t draw_groups(Random& random, Plot plot) {
 class Story {
  public:
   // Braces, so that the draws have an order.
-  Story(Random& random, int verbosity, Plot plot)
+  Story(Random& random, int verbosity, Plot plot, uint8_t format)
       : cluster_{random.next(),
                  verbosity,
                  draw_move_settings(random),
                  draw_groups(random, plot),
                  random.one_of<size_t>({3, 3, 3, 3, 5}),
-                 plot == Plot::kUpgrade ? kPreviousFormat : kLogFormat},
+                 format},
         random_(cluster_.random()),
         chief_(cluster_, Cluster::kFirstClientIp, KeyKind::kOperator, cluster_.size()),
         // Sometimes the last group has just joined.
@@ -69,7 +69,7 @@ class Story {
                              .patience = random_.one_of<Duration>({400ms, 2s, 1h}),
                              .hold_time = random_.one_of({200ms, 2000ms}),
                              .groups_in_old_file = old_groups_,
-                             .adds_seats = plot != Plot::kUpgrade}),
+                             .adds_seats = format > 3}),
         movers_{cluster_,
                 chief_,
                 draw_limits(random_),
@@ -191,7 +191,7 @@ class Story {
       cluster_.repeat(10ms, [this, id, due = cluster_.now() + random_.between(0ms, 2s)] {
         Node* leader = cluster_.group(id).leader();
         if (cluster_.now() < due || leader == nullptr) return true;
-        leader->tell(&replica::Replica::pledge);
+        leader->pledge(kLogFormat);
         return leader->report().format < kLogFormat;
       });
     }
@@ -416,8 +416,9 @@ class Story {
 
 Outcome run_move_seed(uint64_t seed, int verbosity, Plot plot) {
   Random random(seed);
+  const uint8_t older = seed % 2 == 0 ? kPreviousFormat : kOldestFormat;
   try {
-    return Story(random, verbosity, plot).play();
+    return Story(random, verbosity, plot, plot == Plot::kUpgrade ? older : kLogFormat).play();
   } catch (const std::exception& error) {
     return {error.what()};
   }

@@ -14,7 +14,7 @@ enum class Plot : uint8_t {
   kNewcomers,
   // As kBustle, but all clocks step, and groups are out for seconds.
   kClocks,
-  // As kBustle, but the groups begin in the previous format, and each switches at its own time.
+  // As kBustle, but the groups begin in an earlier format, and each switches at its own time.
   kUpgrade,
 };
 

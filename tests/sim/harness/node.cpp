@@ -138,12 +138,13 @@ class Node::Server final : private Observer {
     node_.proven_ = proof != Proof::kNone;
   }
 
-  void pledge_wanted() override {
-    if (node_.release_ < kLogFormat) return;
-    process.after(1ms + 2 * node_.paces_.most_sync, [this] {
+  void pledge_wanted(uint8_t asked) override {
+    const uint8_t format = std::min(asked, node_.release_);
+    if (format <= directory_->pledged()) return;
+    process.after(1ms + 2 * node_.paces_.most_sync, [this, format] {
       try {
-        directory_->pledge();
-        process.post([this] { replica.on_pledged(); });
+        directory_->pledge(format);
+        process.post([this, format] { replica.on_pledged(format); });
       } catch (const storage::DiskError& error) {
         exit(error.what(), false);
       }
@@ -289,6 +290,10 @@ void Node::vouch() {
   kill();
   surroundings_.scheduler.trace(1, "r{} is vouched for", id_);
   vouched_ = proven_ = true;
+}
+
+void Node::pledge(uint8_t format) {
+  tell([format](replica::Replica& replica) { replica.pledge(format); });
 }
 
 void Node::install(uint8_t release) {

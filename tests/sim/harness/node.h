@@ -56,8 +56,8 @@ class Node {
   // Kills it, and gives its next start the operator's word.
   void vouch();
   // Gives it the release whose newest format this is, and restarts it if it ran another. The
-  // previous release is this code, but it never pledges. If it refuses the files, this one is put
-  // back.
+  // previous release is this code, but it pledges no later format. If it refuses the files, this
+  // one is put back.
   void install(uint8_t release);
   void pause();
   void resume();
@@ -88,6 +88,7 @@ class Node {
 
   // Runs `command` in the replica's next turn, if it has one.
   void tell(std::function<void(replica::Replica&)> command);
+  void pledge(uint8_t format);
 
   [[nodiscard]] ReplicaId id() const { return id_; }
   [[nodiscard]] Address address() const { return addresses_[id_]; }

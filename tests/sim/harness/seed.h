@@ -22,7 +22,7 @@ struct Hardship {
   bool relays = false;        // So few bodies are allowed that even a few clients are relayed.
   bool rollbacks = false;     // Machines are rolled back, mark and all. Not on narrow links.
   bool clocks = false;        // All clocks step, and the whole group is out for seconds.
-  bool upgrade = false;  // The group begins in the previous format, and mixes the two releases.
+  bool upgrade = false;       // The group begins in an earlier format, and mixes the two releases.
   bool host_changes = false;  // Some rollbacks return a volume to a host that it had left.
   bool spills = false;        // Replicas have room to spill, and so need fewer snapshots.
 };

@@ -16,7 +16,7 @@ void Upgrader::act() {
   Random& random = world_.random();
   Node& node = world_.node(random.below(world_.all().size()));
   if (!finishing_) node.install(random.chance(0.2) ? kPreviousFormat : kLogFormat);
-  if (finishing_ || world_.now() >= asks_from_) node.tell(&replica::Replica::pledge);
+  if (finishing_ || world_.now() >= asks_from_) node.pledge(kLogFormat);
   world_.scheduler().after(random.between(1ms, longest_gap_),
                            [this, alive = std::weak_ptr(alive_)] {
                              if (!alive.expired()) act();

@@ -138,7 +138,7 @@ void World::push_replacement() {
 
 void World::switch_format() {
   scheduler_.trace(1, "the upgrade is to be finished");
-  for (const ReplicaId id : all()) node(id).tell(&replica::Replica::pledge);
+  for (const ReplicaId id : all()) node(id).pledge(kLogFormat);
   run_until("the switch", kSettleLimit, [this] {
     const std::optional<ReplicaId> leading = leader();
     return leading && node(*leading).report().format == kLogFormat;

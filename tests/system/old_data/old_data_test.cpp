@@ -97,8 +97,12 @@ class OldData : public testing::TestWithParam<const char*> {
     start();
   }
 
+  static uint8_t first_format() {
+    return GetParam() == std::string_view("6748e4c") ? 4 : kOldestFormat;
+  }
+
   void finish_the_upgrade() {
-    EXPECT_EQ(admin::format_of(*admin_, 0, 60s), kPreviousFormat);
+    EXPECT_EQ(admin::format_of(*admin_, 0, 60s), first_format());
     const Ran ran =
         run_tessera({"upgrade", "finish", "--config", config::cluster_file_in(folder_)});
     EXPECT_EQ(ran.code, 0) << ran.output;
@@ -183,7 +187,7 @@ TEST_P(OldData, ItsEventsMoveToANewGroupWhole) {
   move_in();
   const fs::path file = config::cluster_file_in(folder_);
   cluster::found_group(file, ports_.lease_group(3),
-                       [](const config::Cluster& /*grown*/) { return kPreviousFormat; });
+                       [](const config::Cluster& /*grown*/) { return first_format(); });
   start();
   const Ran ran = run_tessera({"group", "drain", "0", "--config", file});
   ASSERT_EQ(ran.code, 0) << ran.output;
@@ -301,7 +305,7 @@ TEST_P(OldData, AnotherServiceKeyIsRefusedAndChangesNothing) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, OldData,
-                         testing::Values("14945a9", "07bf891", "d131133", "620845a"));
+                         testing::Values("14945a9", "07bf891", "d131133", "620845a", "6748e4c"));
 INSTANTIATE_TEST_SUITE_P(Releases, WithoutDigests, testing::Values("14945a9"));
 INSTANTIATE_TEST_SUITE_P(Releases, WithoutDecimals, testing::Values("14945a9", "07bf891"));
 

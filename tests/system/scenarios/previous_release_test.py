@@ -15,9 +15,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import scenario
-from groups_test import start_with_a_deaf_group, states
 from rig import PROGRAM as NEW, Cluster, addresses, settings, tessera
-from scenario import PATIENCE_S, eventually, known_issue, promise
+from scenario import PATIENCE_S, eventually, promise
 
 OLD = Path(os.environ.get("TESSERA_PREVIOUS") or scenario.ROOT / "build/previous/bin/tessera")
 GROUPS = (0, 1)
@@ -65,7 +64,7 @@ class Sale:
     through the whole upgrade.
     """
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, adds_seats):
         self.cluster = cluster
         self.web = cluster.gateway(program=OLD)
         assert self.web("POST", "/v1/imports?name=gala", venue(299), "gala")[0] in (200, 201)
@@ -73,25 +72,19 @@ class Sale:
         self.over = threading.Event()
         self.rounds = []
         self.calls = []
-        self.post("imports", venue(300))
-        self.old_moves_per_s = 1
-        self.old_moves_ended = threading.Event()
+        if adds_seats:
+            self.post("imports", venue(300))
         pool = ThreadPoolExecutor(4)
-        self.work = [pool.submit(self.bench, "library", OLD, self.old_moves),
-                     pool.submit(self.bench, "http", OLD, lambda: ("--gateway", GATEWAY)),
-                     pool.submit(self.bench, "today", NEW, lambda: ("--set", "moves_per_s=1")),
+        self.work = [pool.submit(self.bench, "library", OLD, ("--set", "moves_per_s=1")),
+                     pool.submit(self.bench, "http", OLD, ("--gateway", GATEWAY)),
+                     pool.submit(self.bench, "today", NEW, ("--set", "moves_per_s=1")),
                      pool.submit(self.buy)]
-
-    def old_moves(self):
-        if (rate := self.old_moves_per_s) == 0:
-            self.old_moves_ended.set()
-        return "--set", f"moves_per_s={rate}"
 
     def bench(self, name, program, flags):
         while not self.over.is_set():
             file = Path(f"{name}-{len(self.rounds)}.json")
             # A busy machine may void the timing, which is not under test.
-            ran = self.cluster("bench", "load.toml", "--rate", 400, "--timeout", 30, *flags(),
+            ran = self.cluster("bench", "load.toml", "--rate", 400, "--timeout", 30, *flags,
                                "--report", file, program=program, check=False)
             assert file.exists(), ran
             report = json.loads(file.read_text())
@@ -183,23 +176,26 @@ def mix_the_releases(cluster, sale):
     restart(cluster, 0, OLD)
 
 
-def expect_the_previous_rules(cluster, sale, web):
+def expect_the_previous_rules(cluster, sale, web, old_format):
     refused = cluster("upgrade", "finish", check=False)
-    assert refused.returncode == 1 and "replica 4 of group 1 still runs 0.2.0" in refused.stderr
-    assert "replica 0 of group 0 still runs 0.2.0" in cluster("status").stdout
-    status, problem = web("POST", "/v1/events/gala/imports", venue(301), "too-early")
-    assert (status, problem["outcome"]) == (400, "not_done"), problem
-    assert "tessera upgrade finish" in problem["detail"], problem
-    addition, answer = sale.calls[0]
-    assert answer.items() <= web(*addition)[1].items()
+    assert refused.returncode == 1 and "replica 4 of group 1 still runs 0.3.0" in refused.stderr
+    assert "replica 0 of group 0 still runs 0.3.0" in cluster("status").stdout
+    status, answer = web("POST", "/v1/events/gala/imports", venue(301), "early")
+    if old_format == 3:
+        assert (status, answer["outcome"]) == (400, "not_done"), answer
+        assert "tessera upgrade finish" in answer["detail"], answer
+    else:
+        assert status == 200, answer
+    first, answer = sale.calls[0]
+    assert answer.items() <= web(*first)[1].items()
     cluster.sell("gala", 1_000_000)
     cluster("backup", "before")
     tessera("verify-backup", "before", program=OLD)
-    assert formats(cluster) == {3}
+    assert formats(cluster) == {old_format}
 
 
 def expect_the_old_gateway_to_follow(cluster, old, new):
-    """It meets what only format 4 does: a hold that a move has lengthened, and a new refusal."""
+    """It meets a hold that a move has lengthened, and the refusal of a part of a venue."""
     gala = "/v1/events/gala"
     hold = old("POST", f"{gala}/holds", {"buyer": "2000000", "best": {"count": 1}})[1]["hold"]
     cursor = old("GET", f"{gala}/seat-map")[1]["cursor"]
@@ -216,14 +212,14 @@ def expect_no_way_back(cluster):
     cluster.stop((1, 2), how=signal.SIGTERM)
     files = files_in(cluster.data(1, 2), cluster.marks(1, 2))
     assert cluster.start(1, 2, program=OLD).wait(PATIENCE_S) == 1
-    assert "these files are in format 4" in cluster.log(1, 2)
+    assert "these files are in format 5" in cluster.log(1, 2)
     assert files_in(cluster.data(1, 2), cluster.marks(1, 2)) == files
 
     shutil.rmtree(cluster.data(1, 2))
     cluster.start(1, 2, program=OLD)
     eventually(lambda: "g1-r2: its group has switched" in cluster("status", check=False).stdout)
     cluster("backup", "after")
-    assert "in format 4" in tessera("verify-backup", "after", program=OLD, check=False).stderr
+    assert "in format 5" in tessera("verify-backup", "after", program=OLD, check=False).stderr
     by_old = cluster("backup", "by-old", program=OLD, check=False)
     assert by_old.returncode == 1 and "newer tessera" in by_old.stderr, by_old
     assert every_status(cluster)[5 + 2]["last_index"] == 0
@@ -231,33 +227,32 @@ def expect_no_way_back(cluster):
     cluster.start_all()
 
 
-def test_it_is_upgraded_while_it_sells():
+def upgrade_while_it_sells(old_format):
     groups = [word for group in GROUPS for word in ("--group", addresses(group, 5))]
-    tessera("init", "cluster", *groups, *settings(retained_bytes=1 << 20), program=OLD)
+    tessera("init", "cluster", *groups, "--log-format", old_format,
+            *settings(retained_bytes=1 << 20), program=OLD)
     cluster = Cluster()
     for place in itertools.product(GROUPS, range(5)):
         cluster.start(*place, program=OLD)
     cluster.wait_ready()
-    sale = Sale(cluster)
+    sale = Sale(cluster, adds_seats=old_format > 3)
     # Only after one does a wiped replica need a snapshot.
     eventually(lambda: all(one["checkpoints"] for one in every_status(cluster)), "checkpoints")
 
     mix_the_releases(cluster, sale)
     web = cluster.gateway(port=8081)
-    expect_the_previous_rules(cluster, sale, web)
+    expect_the_previous_rules(cluster, sale, web, old_format)
     sale.expect_agreement()
 
-    # After the switch a move ages no hold, which only today's checker knows.
-    sale.old_moves_per_s = 0
     for replica in (0, 4):
         restart(cluster, replica, NEW)
-    assert sale.old_moves_ended.wait(3 * PATIENCE_S)
-    assert formats(cluster) == {3}
+    assert formats(cluster) == {old_format}
     cluster("upgrade", "finish")
-    eventually(lambda: formats(cluster) == {4})
+    eventually(lambda: formats(cluster) == {5})
     sale.expect_agreement()
-    assert web("POST", "/v1/events/gala/imports", venue(301), "too-early")[0] == 400
-    assert web("POST", "/v1/events/gala/imports", venue(301), "in-time")[0] == 200
+    early = web("POST", "/v1/events/gala/imports", venue(301), "early")
+    assert early[0] == (400 if old_format == 3 else 200), early
+    assert web("POST", "/v1/events/gala/imports", venue(302), "in-time")[0] == 200
     expect_the_old_gateway_to_follow(cluster, sale.web, web)
     expect_no_way_back(cluster)
     sale.expect_agreement()
@@ -271,6 +266,29 @@ def test_it_is_upgraded_while_it_sells():
     print(sum(report["answered"] for report in sale.rounds) + len(sale.calls), "requests,",
           sum(len(report["moves"]) for report in sale.rounds), "moves, longest silence",
           max(report["longest_silence_ms"] for report in sale.rounds), "ms")
+
+
+def test_it_is_upgraded_while_it_sells():
+    upgrade_while_it_sells(4)
+
+
+def test_it_is_upgraded_while_it_sells_in_format_3():
+    upgrade_while_it_sells(3)
+
+
+def test_its_own_switch_leaves_upgraded_replicas_the_way_back():
+    tessera("init", "cluster", "--group", addresses(0, 3), "--log-format", 3, *settings(),
+            program=OLD)
+    cluster = Cluster()
+    cluster.start(0, 0, program=OLD)
+    cluster.start_all()
+    cluster("hand-over", "--group", 0, "--to", 1)
+    cluster("upgrade", "finish", program=OLD)
+    eventually(lambda: formats(cluster) == {4}, "format 4")
+    cluster.stop()
+    for replica in range(3):
+        cluster.start(0, replica, program=OLD)
+    cluster.wait_ready()
 
 
 def hold(web, buyer, seat):
@@ -310,8 +328,7 @@ def test_a_spare_that_it_restored_gives_out_no_lost_cursor():
     spare.wait_ready()
 
 
-def test_a_hold_that_it_left_to_run_out_ends_late_but_only_once():
-    """Its idle groups log no time, so this release takes the idle spell for an outage."""
+def test_a_hold_that_it_left_to_run_out_ends_only_once():
     cluster, web, (seen, _) = one_old_replica("--hold-time", "3s")
 
     def buy(held):
@@ -342,19 +359,9 @@ def test_its_retry_of_an_addition_gets_the_first_answer():
     retry_through_it("/v1/events/gala/imports", venue(3), existing=venue(2))
 
 
-@known_issue
 def test_its_retry_of_a_file_with_two_sides_gets_the_first_answer():
     retry_through_it("/v1/imports?name=gala", "section,row,seat,price\n" + "".join(
         f"S,A,{seat},10\n" for seat in (1, 3, 2, 4)))
-
-
-def test_a_waiting_group_that_it_began_to_retire_is_written_off():
-    cluster, _ = start_with_a_deaf_group(2)
-    retiring = cluster.spawn("retire", "group", "retire", 1, "--config", cluster.file, program=OLD)
-    eventually(lambda: states(cluster) == ["open", "closed"], "the group to close")
-    retiring.kill()
-    done = cluster("group", "retire", 1, check=False)
-    promise(done.returncode == 0 and "written off" in done.stdout, done)
 
 
 if __name__ == "__main__":

@@ -11,11 +11,13 @@ from previous_release_test import LONG_GAP_S, WORKLOAD
 from rig import Cluster, addresses, drop, ip_of, settings, tessera
 from scenario import PATIENCE_S, eventually
 
+NEW = 5
 
-def just_upgraded(groups, replicas=3):
+
+def just_upgraded(groups, old):
     """Each group has one event, which is named after it and has sold a seat."""
-    lists = [word for group in range(groups) for word in ("--group", addresses(group, replicas))]
-    tessera("init", "cluster", *lists, "--log-format", 3, *settings())
+    lists = [word for group in range(groups) for word in ("--group", addresses(group, 3))]
+    tessera("init", "cluster", *lists, "--log-format", old, *settings())
     cluster = Cluster()
     cluster.start_all()
     Path("venue.csv").write_text(
@@ -45,15 +47,15 @@ def restored(backup, groups, site):
     return cluster
 
 
-def test_it_switches_no_group_while_a_member_is_down_and_may_be_repeated():
-    cluster = just_upgraded(2)
+def test_it_switches_no_group_while_a_member_is_down_and_may_be_repeated(old=4):
+    cluster = just_upgraded(2, old)
     cluster.stop((1, 2))
-    expect_formats(cluster, 3, 3)
+    expect_formats(cluster, old, old)
     refused = cluster("upgrade", "finish", check=False)
     assert refused.returncode == 1 and "replica 2 of group 1 does not answer" in refused.stderr
     assert cluster.json("status", check=False)["upgrade"] == [
         "replica 2 of group 1 does not answer", "the last step is: tessera upgrade finish"]
-    expect_formats(cluster, 3, 3)
+    expect_formats(cluster, old, old)
 
     # An empty place holds nothing up, and its new machine joins in the new format.
     cluster("replace", "--group", 1, "--replica", 2, "127.1.1.9:10190")
@@ -62,33 +64,33 @@ def test_it_switches_no_group_while_a_member_is_down_and_may_be_repeated():
     cluster.start_all()
     cluster.stop()
     cluster.start_all()
-    assert {one["log_format"] for one in cluster.status()} == {4}
+    assert {one["log_format"] for one in cluster.status()} == {NEW}
     assert cluster.json("status")["upgrade"] == []
 
 
-def test_new_groups_and_backups_keep_to_the_clusters_format():
-    cluster = just_upgraded(1)
+def test_new_groups_and_backups_keep_to_the_clusters_format(old=4):
+    cluster = just_upgraded(1, old)
     add_group(cluster)
-    expect_formats(cluster, 3, 3)
+    expect_formats(cluster, old, old)
     cluster("backup", "before")
     cluster("upgrade", "finish")
     add_group(cluster)
-    expect_formats(cluster, 4, 4, 4)
+    expect_formats(cluster, NEW, NEW, NEW)
     eventually(lambda: cluster.json("status")["groups"][2]["state"] == "open")
     cluster("event", "move", "show-0", "--to", 2)
     cluster("backup", "after")
 
-    for site, backup, formats in ((2, "before", (3, 3)), (3, "after", (4, 4, 4))):
+    for site, backup, formats in ((2, "before", (old, old)), (3, "after", (NEW, NEW, NEW))):
         copy = restored(backup, len(formats), site)
         expect_formats(copy, *formats)
         copy("upgrade", "finish")
-        expect_formats(copy, *(4 for _ in formats))
+        expect_formats(copy, *(NEW for _ in formats))
         copy.sell("show-0", 2)
         assert len(copy("event", "export", "show-0", "--json").stdout.splitlines()) == 2
 
 
-def test_a_cluster_that_is_half_switched_sells_and_is_backed_up_but_moves_wait():
-    cluster = just_upgraded(2)
+def test_a_cluster_that_is_half_switched_sells_and_is_backed_up_but_moves_wait(old=4):
+    cluster = just_upgraded(2, old)
     # The operator hears this follower, but its leader does not.
     unheard = (cluster.leader(1) + 1) % 3
     drop(f"ip saddr {ip_of(1, unheard)} ip daddr 127.1.1.0/24")
@@ -97,22 +99,34 @@ def test_a_cluster_that_is_half_switched_sells_and_is_backed_up_but_moves_wait()
     assert b"Group 0 has switched" in finishing.stdout.readline()
     finishing.kill()
     add_group(cluster)
-    expect_formats(cluster, 4, 3, 4)
+    expect_formats(cluster, NEW, old, NEW)
     for source, target in ((0, 1), (1, 0)):
         refused = cluster("event", "move", f"show-{source}", "--to", target, check=False)
         assert refused.returncode != 0 and "upgrade" in refused.stderr + refused.stdout, refused
         cluster.sell(f"show-{source}", 2)
     cluster("backup", "midway")
     copy = restored("midway", 3, site=2)
-    expect_formats(copy, 4, 3, 4)
+    expect_formats(copy, NEW, old, NEW)
 
     drop()
     for one in (cluster, copy):
         one("upgrade", "finish")
-        expect_formats(one, 4, 4, 4)
+        expect_formats(one, NEW, NEW, NEW)
         for source, target in ((0, 1), (1, 0)):
             one("event", "move", f"show-{source}", "--to", target)
             assert len(one("event", "export", f"show-{source}", "--json").stdout.splitlines()) == 2
+
+
+def test_format_3_switches_no_group_while_a_member_is_down():
+    test_it_switches_no_group_while_a_member_is_down_and_may_be_repeated(3)
+
+
+def test_format_3_is_kept_by_new_groups_and_backups():
+    test_new_groups_and_backups_keep_to_the_clusters_format(3)
+
+
+def test_format_3_sells_and_is_backed_up_beside_groups_that_have_switched():
+    test_a_cluster_that_is_half_switched_sells_and_is_backed_up_but_moves_wait(3)
 
 
 def test_the_benchmark_checks_holds_across_an_outage_before_the_switch():

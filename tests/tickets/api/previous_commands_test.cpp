@@ -15,16 +15,28 @@ TEST(PreviousRelease, HasTheLastFieldOfEachOfItsCommands) {
            Amend{.decimals = 2}, ReserveEvent{.digest = digest_of({})}, MoveEvent{.pin = true},
            AvoidGroups{.surveyed = 1}, MoveStep{.groups = {{1}}}, WriteOffGroup{}}) {
     Bytes bytes = encode(command);
-    EXPECT_FALSE(previous::lacks(bytes)) << name_of(command);
+    EXPECT_FALSE(previous::lacks(bytes, 3)) << name_of(command);
     // One more field, or the next command.
     ++bytes[std::holds_alternative<WriteOffGroup>(command) ? 0 : 1];
-    EXPECT_TRUE(previous::lacks(bytes)) << name_of(command);
+    EXPECT_TRUE(previous::lacks(bytes, 3)) << name_of(command);
+  }
+}
+
+TEST(PreviousRelease, HasTheFieldsThatFormat4Added) {
+  for (const Command& command :
+       std::vector<Command>{AddSeats{.confirmation = 1}, ReadGroup{0, 0}, ClaimGroup{.format = 4},
+                            MoveStep{.format = 4}}) {
+    Bytes bytes = encode(command);
+    EXPECT_TRUE(previous::lacks(bytes, 3)) << name_of(command);
+    EXPECT_FALSE(previous::lacks(bytes, 4)) << name_of(command);
+    ++bytes[1];
+    EXPECT_TRUE(previous::lacks(bytes, 4)) << name_of(command);
   }
 }
 
 TEST(PreviousRelease, ReadsOnlyTheTagOfACommandWithANewField) {
   const Bytes bytes = encode(Command{MoveStep{.format = kLogFormat}});
-  const ByteView read = previous::as_read({.command = bytes}).command;
+  const ByteView read = previous::as_read({.command = bytes, .format = 3}).command;
   EXPECT_EQ(tag_of(read), tag_of(bytes));
   EXPECT_FALSE(decode<Command>(read));
 }

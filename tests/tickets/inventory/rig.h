@@ -44,6 +44,7 @@ class Rig {
 
   [[nodiscard]] UnixMs now() const { return now_; }
   tenants::Group& group() { return *own_; }
+  void set_format(uint8_t next) { own_->tenants().set_format(next); }
   tenants::Tenant& tenant() { return own_->tenants().of(kEvent); }
   // For tests that change the seats behind their tenant's back.
   Event& seats() { return const_cast<Event&>(*own_->tenants().seats_of(kEvent)); }

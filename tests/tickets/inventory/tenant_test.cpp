@@ -105,7 +105,9 @@ TEST_F(Tenancy, OnlyAnEntryOfAnEarlierReleaseLowersARecord) {
   tenant().settle({.stay = Stay::kFrozen, .epoch = 2, .entered = 9});
   tenant().settle({.stay = Stay::kAway, .epoch = 3, .entered = 3});
   EXPECT_EQ(tenant().residence().entered, 9);
-  tenant().settle({.stay = Stay::kAway, .epoch = 4, .entered = 3}, 2);
+  set_format(2);
+  tenant().settle({.stay = Stay::kAway, .epoch = 4, .entered = 3});
+  set_format(3);
   tenant().settle({.stay = Stay::kAway, .epoch = 5});
   EXPECT_EQ(tenant().residence().entered, 3);
 }

@@ -35,7 +35,7 @@ struct Call {
 inline api::MoveStep letter_with(const moves::Step& step, uint8_t format = kLogFormat) {
   return {.pass = moves::pass_of(bytes_of("secret")),
           .step = encode(step),
-          .format = moves::format_in_step(format)};
+          .format = api::format_as_named(format)};
 }
 
 }  // namespace tessera::service

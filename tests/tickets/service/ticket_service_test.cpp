@@ -39,7 +39,7 @@ struct Node {
   // In an entry of its own.
   Answer send(const Call& call) {
     const Stamp stamp{position_of(++index, 0), time ? * time += 10 : 1000 + 10 * number(index)};
-    service->begin_entry(index, stamp.time);
+    service->begin_entry({.index = index, .time = stamp.time, .format = call.head.format});
     state::LastAnswer sink;
     if (call.head.kind == RequestKind::kRead) {
       service->read(call.request(), stamp, sink);
@@ -117,9 +117,9 @@ TEST(TicketService, ANewFieldIsStoredAsInvalidUntilTheSwitch) {
     return call;
   };
   using enum api::Listing;
-  const Answer early = node.send(addition(2, 3, kWholeVenue, kPreviousFormat));
+  const Answer early = node.send(addition(2, 3, kWholeVenue, kOldestFormat));
   EXPECT_EQ(status_of(early), Status::kInvalid);
-  EXPECT_EQ(status_of(node.send(addition(3, 3, kUnstated, kPreviousFormat))), Status::kOk);
+  EXPECT_EQ(status_of(node.send(addition(3, 3, kUnstated, kOldestFormat))), Status::kOk);
   EXPECT_EQ(encode(node.send(addition(2, 3, kWholeVenue, kLogFormat))), encode(early));
   EXPECT_EQ(status_of(node.send(addition(2, 4, kWholeVenue, kLogFormat))), Status::kIdReused);
   EXPECT_EQ(status_of(node.send(addition(4, 4, kWholeVenue, kLogFormat))), Status::kOk);

@@ -10,8 +10,8 @@ namespace {
 template <class T>
 constexpr size_t kTag = boost::mp11::mp_find<Command, T>::value;
 
-// For each of its commands, how many fields it knows after kFirstFields.
-constexpr auto kAddedFields = [] {
+// For each command of a format, how many fields it has after kFirstFields.
+constexpr auto kFieldsOfFormat3 = [] {
   std::array<uint8_t, kTag<WriteOffGroup> + 1> added{};
   for (const size_t tag :
        {kTag<HoldSeats>, kTag<HoldBest>, kTag<HoldStanding>, kTag<ReadSeatMap>, kTag<ReadManifest>,
@@ -24,18 +24,35 @@ constexpr auto kAddedFields = [] {
   return added;
 }();
 
+constexpr auto kFieldsOfFormat4 = [] {
+  auto added = kFieldsOfFormat3;
+  added[kTag<ReadGroup>] = added[kTag<ClaimGroup>] = 1;
+  added[kTag<AddSeats>] = 2;
+  added[kTag<MoveStep>] = 3;
+  return added;
+}();
+
+// What formats 1 and 2 lack besides is among their quirks.
+ByteView added_fields_in(uint8_t format) {
+  return format <= 3 ? kFieldsOfFormat3 : kFieldsOfFormat4;
+}
+static_assert(kPreviousFormat == 4,
+              "describe the commands of the release that is now the previous");
+
 }  // namespace
 
-bool lacks(ByteView command) {
+bool lacks(ByteView command, uint8_t format) {
+  const ByteView added = added_fields_in(format);
   const uint8_t tag = tag_of(command);
-  return tag >= kAddedFields.size() || (command.size() > 1 && command[0] != tag &&
-                                        (kAddedFields[tag] == 0 || command[1] > kAddedFields[tag]));
+  return tag >= added.size() ||
+         (command.size() > 1 && command[0] != tag && (added[tag] == 0 || command[1] > added[tag]));
 }
 
 Request as_read(const Request& request) {
   Request read = request;
-  if (lacks(request.command)) {
-    read.command = request.command.first(tag_of(request.command) < kAddedFields.size() ? 1 : 0);
+  if (lacks(request.command, request.format)) {
+    const bool has_tag = tag_of(request.command) < added_fields_in(request.format).size();
+    read.command = request.command.first(has_tag ? 1 : 0);
   }
   return read;
 }

@@ -1,5 +1,5 @@
-// Which commands the previous release can read. Until a group has switched, all its replicas must
-// treat the others as that release does: it logs them, and stores Status::kInvalid.
+// Which commands earlier releases can read. Until a group has switched, all its replicas must
+// treat the others as its format's release does: it logs them, and stores Status::kInvalid.
 //
 // A command or a field that is added as docs/formats.md says needs no entry here.
 #pragma once
@@ -8,18 +8,18 @@
 
 namespace tessera::api::previous {
 
-// Of an encoded command: whether it, or a field that it uses, is new in this release.
-bool lacks(ByteView command);
+// Of an encoded command: whether it, or a field that it uses, is newer than that earlier format.
+bool lacks(ByteView command, uint8_t format);
 
-// The request as the rules of its format see it. A new command keeps only what the previous release
-// makes of it: at most a tag, with nothing that can be read behind it.
+// The request as the rules of its format see it. A new command keeps only what that format's
+// release makes of it: at most a tag, with nothing that can be read behind it.
 Request as_read(const Request& request);
 
-// The detail for Status::kInvalid, if the previous release lacks the command. The stored result
+// The detail for Status::kInvalid, if an earlier format lacks the command. The stored result
 // does not say whether the group had switched.
 constexpr const char* kNeedsSwitch =
-    "this request is new in release 0.3.0, and an upgraded cluster refuses it until `tessera "
-    "upgrade "
-    "finish` has run. If it was first sent before that, it needs a new idempotency key";
+    "this request is new in a recent release, and an upgraded cluster refuses it until "
+    "`tessera upgrade finish` has run. If it was first sent before that, it needs a new "
+    "idempotency key";
 
 }  // namespace tessera::api::previous

@@ -57,7 +57,7 @@ api::Status ban(Holdings& holdings, const api::WriteOffGroup& command) {
 }  // namespace
 
 api::Status hear_of(Holdings& holdings, const api::WriteOffGroup& command) {
-  if (holdings.format > 3 || command.group == api::kHeir ||
+  if (!holdings.has(quirk::kWriteOffInParts) || command.group == api::kHeir ||
       command.traces.size() > api::kMaxItemsPerPage) {
     return api::Status::kInvalid;
   }

@@ -8,6 +8,9 @@
 
 namespace tessera::net {
 
+// The first log format in which replicas salt their seals.
+constexpr uint8_t kSaltFormat = 4;
+
 // Who is known to open salted seals, which release 0.2.0 does not. A group's replicas begin at its
 // switch, and a caller follows when one of them answers it so.
 class Salting {

@@ -25,8 +25,8 @@ struct FoundingFlags {
     command.add_option("--set", assignments, "A setting, as KEY=VALUE")->allow_extra_args(false);
     command
         .add_option("--log-format", format,
-                    "Start in the previous release's format, to rehearse an upgrade")
-        ->check(CLI::Range(unsigned{kPreviousFormat}, unsigned{kLogFormat}))
+                    "Start in an earlier release's format, to rehearse an upgrade")
+        ->check(CLI::Range(unsigned{kOldestFormat}, unsigned{kLogFormat}))
         ->capture_default_str();
   }
 

@@ -192,6 +192,7 @@ struct DeleteFiles {
 struct Pledge {
   using Growable = void;
   using Answer = Done;
+  uint8_t format = 4;  // Release 0.3.0 sends none, and means this.
 };
 
 // A new request goes on the end, and gets a handler in server/operator_handler.h.

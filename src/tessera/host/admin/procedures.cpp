@@ -106,7 +106,7 @@ void switch_format(Client& client, GroupId group, Duration timeout) {
     const std::optional<Status>& leading = statuses[leader.replica].value;
     if (leading && leading->report.format == kLogFormat) return true;
     obstacle = fmt::to_string(fmt::join(obstacles_to_switch(group, statuses), "; "));
-    if (obstacle.empty()) obstacle = ask(client, leader, Pledge{});
+    if (obstacle.empty()) obstacle = ask(client, leader, Pledge{kLogFormat});
     return false;
   });
 }

@@ -166,8 +166,8 @@ RequestId EmbeddedClient::submit(Request request, Callback done) {
     harmless = parts.archived.contains(request.event);
   }
 
-  const uint32_t slot = parts.remember(
-      {std::move(done), id, request.event, fresh, harmless, api::previous::lacks(command)});
+  const uint32_t slot = parts.remember({std::move(done), id, request.event, fresh, harmless,
+                                        api::previous::lacks(command, kOldestFormat)});
   channel::Call call{.kind = kind,
                      .scope = request.event,
                      .id = id,

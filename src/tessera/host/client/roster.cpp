@@ -58,7 +58,7 @@ void require_every_group_heard_of(Client& client, const config::Cluster& file) {
 void claim_last_group(Client& client, const config::Cluster& grown, uint8_t format) {
   const auto group = static_cast<GroupId>(grown.groups.size() - 1);
   api::ClaimGroup claim{{group, grown.groups[group].names}};
-  if (format > kPreviousFormat) claim.format = format;
+  claim.format = api::format_as_named(format);
   const Reply reply = client.call({.command = claim});
   if (reply.outcome == Outcome::kDone) return;
   if (reply.is(api::Status::kInvalid))

@@ -175,7 +175,7 @@ void Life::publish_status() {
   }
   spill_.survey(status.report.checkpoint);
   link_.set_peers(status.report.addresses);
-  if (status.report.format >= kLogFormat) link_.start_salting();
+  if (status.report.format >= net::kSaltFormat) link_.start_salting();
   moving_.set_leading(replica_.leads() && status.report.ready);
   if (!status.report.diverged.empty()) moving_.stop();
   log_problems(status);
@@ -204,11 +204,11 @@ void Life::note(std::string_view event) { spdlog::info("{}", event); }
 
 void Life::proof_changed(Proof proof) { host_.directory.set_proof(proof); }
 
-void Life::pledge_wanted() {
-  machine_.in_background([this] {
-    host_.directory.pledge();
-    spdlog::info("its files are now in format {}, which no earlier release opens", kLogFormat);
-    mailbox_.post([this] { replica_.on_pledged(); });
+void Life::pledge_wanted(uint8_t format) {
+  machine_.in_background([this, format] {
+    host_.directory.pledge(format);
+    spdlog::info("its files are now in format {}, which no earlier release opens", format);
+    mailbox_.post([this, format] { replica_.on_pledged(format); });
   });
 }
 

@@ -27,7 +27,7 @@ class Life final : private Observer {
   void role_changed(Role role, Term term, std::string_view reason) override;
   void note(std::string_view event) override;
   void proof_changed(Proof proof) override;
-  void pledge_wanted() override;
+  void pledge_wanted(uint8_t format) override;
   void must_rejoin(std::string_view reason) override;
   void diverged(std::string_view reason) override;
 

@@ -196,11 +196,10 @@ void OperatorHandler::handle(const admin::DeleteFiles& /*request*/,
   respond({.value = gauge_->backup ? kAfterBackup : kUnderWay});
 }
 
-void OperatorHandler::handle(const admin::Pledge& /*request*/,
-                             const Respond<admin::Pledge>& respond) {
+void OperatorHandler::handle(const admin::Pledge& request, const Respond<admin::Pledge>& respond) {
   if (host_.directory.divergence())
     return respond({.error = "it has diverged, and changes no file"});
-  replica_.pledge();
+  replica_.pledge(request.format);
   respond({.value = admin::Done{}});
 }
 

@@ -148,8 +148,8 @@ OpenedLog DataDirectory::open_log(const RecordVisitor& visit) {
           .proof = proof};
 }
 
-void DataDirectory::pledge() {
-  identity_.pledged = kLogFormat;
+void DataDirectory::pledge(uint8_t format) {
+  identity_.pledged = std::max(identity_.pledged, format);
   write_identity(disk_, options_.folder, identity_);
 }
 

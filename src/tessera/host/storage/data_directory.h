@@ -101,9 +101,9 @@ class DataDirectory {
 
   [[nodiscard]] Incarnation incarnation() const { return identity_.incarnation; }
   [[nodiscard]] uint8_t pledged() const { return identity_.pledged; }
-  // From now on only this release or a later one opens the directory. It may run beside an open
+  // From now on only a release that has this format opens the directory. It may run beside an open
   // log.
-  void pledge();
+  void pledge(uint8_t format);
   [[nodiscard]] Path state_folder() const { return state_folder_of(options_.folder); }
   // Why this object last rejoined, or empty if it has not.
   [[nodiscard]] const std::string& rejoin_reason() const { return rejoin_reason_; }

@@ -27,7 +27,7 @@ std::optional<Identity> read_identity(Disk& disk, const Path& folder) {
     return std::nullopt;
   }
   // No release rewrote the file before it had a pledge to record.
-  identity.pledged = std::max(identity.pledged, kPreviousFormat);
+  identity.pledged = std::max(identity.pledged, kOldestFormat);
   return identity;
 }
 

@@ -28,7 +28,7 @@ struct Identity {
   Incarnation incarnation = Incarnation::kNone;
   Stage stage = Stage::kClearing;
   // The newest log format that the directory may hold. It is stored as the file's version.
-  uint8_t pledged = kPreviousFormat;
+  uint8_t pledged = kOldestFormat;
 
   [[nodiscard]] bool unused() const {
     return stage == Stage::kFounded || stage == Stage::kRestored;

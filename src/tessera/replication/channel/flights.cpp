@@ -19,7 +19,7 @@ constexpr size_t kCheapBytes = 512;
 
 uint64_t Flights::next_sequence(bool relayed, uint64_t draw) {
   uint64_t& last = relayed ? last_relayed_ : last_;
-  if (format_ < kLogFormat) [[unlikely]] {
+  if (format_ < kNamedAnswersFormat) [[unlikely]] {
     last += sequence_leap(draw);
     needs_new_run_ |= last % wire::kFirstRelayed > wire::kFirstRelayed / 2;
   }

@@ -91,7 +91,7 @@ class RaftLog {
   [[nodiscard]] UnixMs last_time() const { return time_at(last()); }
   // No group goes on in an older format than the previous release's.
   [[nodiscard]] uint8_t format_at(Index index) const {
-    return std::max(kPreviousFormat, index == base_ ? base_format_ : at(index)->format());
+    return std::max(kOldestFormat, index == base_ ? base_format_ : at(index)->format());
   }
   // What a log needs in order to go on from here. From base() to last().
   [[nodiscard]] CheckpointMeta point_at(Index index) const;

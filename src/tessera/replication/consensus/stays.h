@@ -6,6 +6,9 @@
 
 namespace tessera::consensus {
 
+// The first log format in which replicas record stays.
+constexpr uint8_t kStaysFormat = 4;
+
 // A proof shows only that a disk is the newest that its machine has seen. The replica may have run
 // on another machine since. So a start without a proof begins a new stay, and has a majority of the
 // others record it. A start with a proof asks enough others to meet any such majority.
@@ -28,7 +31,7 @@ class Stays {
     confirmed_ = false;
   }
   // Its own log may be from before the switch to format 4, though the group's is not.
-  void on_candidate(const wire::PeerHeader& from) { switched_ |= from.format >= kLogFormat; }
+  void on_candidate(const wire::PeerHeader& from) { switched_ |= from.format >= kStaysFormat; }
   // A start that caught up before that switch begins no stay after it.
   void on_caught_up() { must_begin_ = false; }
 
@@ -41,7 +44,7 @@ class Stays {
 
  private:
   [[nodiscard]] bool in_force() const {
-    return (switched_ || parts_.context.format >= kLogFormat) && parts_.context.size() > 1;
+    return (switched_ || parts_.context.format >= kStaysFormat) && parts_.context.size() > 1;
   }
   [[nodiscard]] wire::Stay own() const;
   [[nodiscard]] wire::StayAsk question(ReplicaSet pass_to) const;

@@ -26,9 +26,9 @@ class Observer {
   virtual void note(std::string_view event) = 0;
   // For the next start to find, unless the disk is then an older one.
   virtual void proof_changed(Proof proof) = 0;
-  // The host must close its files to earlier releases, durably, and then call Replica::on_pledged.
-  // A host that starts its replica pledged is never asked.
-  virtual void pledge_wanted() {}
+  // The host must close its files to releases without that format, durably, and then call
+  // Replica::on_pledged. A host that starts its replica pledged is never asked.
+  virtual void pledge_wanted(uint8_t /*format*/) {}
   // The disk holds less than this incarnation once acknowledged. The replica has gone silent. The
   // host must set the files aside and start a new incarnation.
   virtual void must_rejoin(std::string_view reason) = 0;

@@ -117,9 +117,11 @@ struct Replica::Parts {
       return entry.valid(context.size()) && entry.term <= term;
     });
   }
-  void pledge() {
-    if (context.pledged < kLogFormat && !std::exchange(pledging, true))
-      context.observer.pledge_wanted();
+  void pledge(uint8_t asked) {
+    const uint8_t format = std::min(asked, kLogFormat);
+    if (format <= std::max(context.pledged, pledging)) return;
+    pledging = format;
+    context.observer.pledge_wanted(format);
   }
   void remind(const wire::PeerHeader& peer);
   void order();
@@ -152,7 +154,7 @@ struct Replica::Parts {
   StatusSender status_sender;
 
   bool silenced = false;
-  bool pledging = false;
+  uint8_t pledging = 0;
   std::string diverged;
   Instant warning_due;
   Instant drain_ends = kNever;
@@ -260,7 +262,7 @@ bool Replica::Parts::on_peer_datagram(const Datagram& datagram) {
   Reader reader(datagram.message);
   if (!reader.get(header, message) || !contains(context.others(), header.from)) return false;
   if (!contains(header.to, context.id)) return false;
-  if (header.pledged > context.pledged) pledge();
+  if (header.pledged > context.pledged) pledge(header.pledged);
   // To a replica that holds a format, one that may not hold it is down, and the other way round.
   if (header.format > context.pledged || context.format > header.pledged) return true;
   node.observe_term(header.term);
@@ -343,7 +345,7 @@ Instant Replica::poll() {
     return parts.warning_due;
   }
   // A copy of a running replica's files may have a log that is ahead of its pledge.
-  if (parts.context.format > parts.context.pledged) parts.pledge();
+  if (parts.context.format > parts.context.pledged) parts.pledge(parts.context.format);
   parts.status_sender.tell_self();
   parts.roster.poll();
   parts.parities.poll();
@@ -375,9 +377,11 @@ bool Replica::replace(ReplicaId id, std::string name) {
   return leads() && parts_->node.leader()->replace(id, std::move(name));
 }
 
-void Replica::pledge() { parts_->pledge(); }
+void Replica::pledge(uint8_t format) { parts_->pledge(format); }
 
-void Replica::on_pledged() { parts_->context.pledged = kLogFormat; }
+void Replica::on_pledged(uint8_t format) {
+  parts_->context.pledged = std::max(parts_->context.pledged, format);
+}
 
 void Replica::stay_stopped(std::string reason) {
   parts_->silenced = true;

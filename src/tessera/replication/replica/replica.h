@@ -63,9 +63,9 @@ struct Report {
   // It cannot prove its disk to be its newest, and takes no part until it hears more of these.
   ReplicaSet awaited = 0;
   // The previous release reports none of these three.
-  uint8_t format = kPreviousFormat;  // Its group's, as of its commit.
-  uint8_t pledged = kPreviousFormat;
-  uint8_t newest_format = kPreviousFormat;  // That its program can run.
+  uint8_t format = kOldestFormat;  // Its group's, as of its commit.
+  uint8_t pledged = kOldestFormat;
+  uint8_t newest_format = kOldestFormat;  // That its program can run.
   Headway headway;
   uint64_t spilled_bytes = 0;
 
@@ -94,11 +94,11 @@ class Replica {
   // Moves a place to a new machine, which then joins by itself. False unless it leads, no other
   // change is under way, and `id` is another replica.
   bool replace(ReplicaId id, std::string name);
-  // Gives up the way back to the previous release. Every peer that hears of it does the same, and
-  // once all have, the leader logs the switch to this release's format.
-  void pledge();
+  // Gives up the way back to releases without this format. Every peer that hears of it does the
+  // same, and once all have, the leader logs the switch to it.
+  void pledge(uint8_t format);
   // Answers Observer::pledge_wanted.
-  void on_pledged();
+  void on_pledged(uint8_t format);
   // Makes it take no part, as an earlier run found that it had diverged.
   void stay_stopped(std::string reason);
   // Starts to give up leadership and reply duty, before a planned stop.

@@ -37,9 +37,9 @@ struct CheckpointMeta {
   UnixMs time = 0;
   Membership membership;
   Chain chain;
-  std::vector<EraStart> eras;        // Ascending. Only a checkpoint has them.
-  std::vector<Election> elections;   // The same.
-  uint8_t format = kPreviousFormat;  // The group's, after that entry.
+  std::vector<EraStart> eras;       // Ascending. Only a checkpoint has them.
+  std::vector<Election> elections;  // The same.
+  uint8_t format = kOldestFormat;   // The group's, after that entry.
 
   // Whether an entry with this chain certainly is not the one that this history has there.
   [[nodiscard]] bool excludes(Index at, Chain other) const;

@@ -264,8 +264,8 @@ struct PeerHeader {
   // would count there.
   ReplicaSet to = 0;
   // As in peers::Context. The previous release sends neither.
-  uint8_t format = kPreviousFormat;
-  uint8_t pledged = kPreviousFormat;
+  uint8_t format = kOldestFormat;
+  uint8_t pledged = kOldestFormat;
 };
 // With a term below 2^56.
 constexpr size_t kMaxPeerHeaderBytes = 1 + 1 + 10 + 4 + 8 + 1 + 2 + 1 + 3;

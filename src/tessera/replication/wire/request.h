@@ -15,10 +15,13 @@ struct RequestId {
   auto operator<=>(const RequestId&) const = default;
 };
 
-// The newest rules that this release can run. A group that is being upgraded runs the previous
-// release's until its log switches.
-constexpr uint8_t kLogFormat = 4;
-constexpr uint8_t kPreviousFormat = 3;
+// The newest formats of this release and of the previous one. An upgraded group keeps its format
+// until its log switches. Both numbers rise with a release, so no rule may depend on them: each
+// rule has a constant of its own, such as wire::kStrandFormat or a quirk::Quirk.
+constexpr uint8_t kLogFormat = 5;
+constexpr uint8_t kPreviousFormat = 4;
+// The oldest in which a group logs new entries. One with older files goes on in this.
+constexpr uint8_t kOldestFormat = 3;
 
 enum class RequestKind : uint8_t {
   kRead,         // Has no ID, and runs on one replica.

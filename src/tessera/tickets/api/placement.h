@@ -17,6 +17,13 @@ constexpr bool is_group_scope(EventId scope) { return serial_of(scope) == 0; }
 // It answers for what a retired group has left behind.
 constexpr GroupId kHeir = 0;
 
+// The first log format that a command can name, and how a command names one. Format 3 reads only
+// commands that name none.
+constexpr uint8_t kFirstNamedFormat = 4;
+constexpr uint8_t format_as_named(uint8_t format) {
+  return format < kFirstNamedFormat ? 0 : format;
+}
+
 // It goes from kRetiring to kRetired by itself.
 enum class GroupState : uint8_t {
   kOpen,

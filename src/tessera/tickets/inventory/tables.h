@@ -2,6 +2,7 @@
 #pragma once
 
 #include "tessera/base/codec.h"
+#include "tessera/replication/wire/request.h"
 #include "tessera/tickets/api/types.h"
 #include "tessera/tickets/inventory/holds.h"
 #include "tessera/tickets/state/store.h"
@@ -9,7 +10,7 @@
 namespace tessera::inventory {
 
 // Covers every table below. What earlier formats wrote is read as it is.
-constexpr uint8_t kFormatVersion = 4;
+constexpr uint8_t kFormatVersion = kLogFormat;
 
 enum Tables : state::Table {
   // Global.

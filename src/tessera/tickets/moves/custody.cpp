@@ -33,6 +33,7 @@ Custody::Custody(state::Store& store, tenants::Group& group, ByteView secret)
 
 void Custody::pass_time(const EntryStart& entry) {
   tenants::Group& group = holdings_.group;
+  holdings_.tenants.set_format(entry.format);
   const UnixMs before = group.time();
   const bool stands_still =
       entry.time < before || (entry.stepped && holdings_.tenants.has_live_holds());
@@ -85,7 +86,6 @@ Status Custody::admit(const std::optional<api::Command>& command, const Request&
 }
 
 Result Custody::write(const Request& request, Stamp stamp) {
-  const auto rules = holdings_.apply_as(request.format);
   const auto command = decode<api::Command>(request.command);
   if (const Status status = admit(command, request); status != Status::kOk || !command)
     return status;
@@ -141,7 +141,7 @@ Result Custody::run(const api::RenewForBackup& command, Stamp stamp) {
 }
 
 Result Custody::run(const api::ClaimGroup& command, Stamp /*stamp*/) {
-  if (group_ != api::kHeir || command.format != format_in_step(holdings_.format))
+  if (group_ != api::kHeir || command.format != api::format_as_named(holdings_.format()))
     return Status::kInvalid;
   return holdings_.catalogue.claim(command.names, roster().count);
 }
@@ -179,7 +179,8 @@ Result Custody::run(const api::MoveStep& command, Stamp stamp) {
         if constexpr (api::OneOf<T, Claim, Freeze, Undo, Leave>) {
           return departures_.take(typed, stamp);
         } else if constexpr (api::OneOf<T, Open, Piece, Cancel, CancelIfIdle, Inquire>) {
-          if (api::OneOf<T, Open, Piece> && command.format != format_in_step(holdings_.format)) {
+          if (api::OneOf<T, Open, Piece> &&
+              command.format != api::format_as_named(holdings_.format())) {
             return arrivals_.refuse_format(typed.attempt);
           }
           return arrivals_.take(typed, stamp);
@@ -292,7 +293,7 @@ Agenda Custody::agenda() const {
                 .may_close = estate_.may_close(),
                 .arrivals = standing.own().arrivals,
                 .groups = standing.own().groups};
-  agenda.format = format_in_step(holdings_.group.format());
+  agenda.format = api::format_as_named(holdings_.group.format());
   for (const api::EventId event : holdings_.tenants.in_transit()) {
     const Residence known = holdings_.tenants.residence_of(event);
     const GroupId source = known.stay == Stay::kArriving ? known.peer : group_;

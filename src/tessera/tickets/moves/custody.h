@@ -69,7 +69,8 @@ class Custody {
   }
   void read(const Request& request, Stamp stamp, AnswerSink& sink) {
     const tenants::Tenant* tenant = holdings_.tenants.find(request.scope);
-    if (!serves(request.scope, tenant != nullptr ? tenant->record() : nullptr, stamp, kLogFormat) &&
+    if (!serves(request.scope, tenant != nullptr ? tenant->record() : nullptr, stamp,
+                holdings_.group.format()) &&
         !quirk::kNoMoves.in(request.format))
       return sink.answer(stamp, encode(api::Result{whereabouts(request.scope)}));
     if (claims(request)) return read_placement(request, stamp, sink);
@@ -79,7 +80,7 @@ class Custody {
 
   // Whether this group answers for the scope. If so, it makes `stamp` what the event shows.
   [[nodiscard]] bool serves(api::EventId scope, Stamp& stamp) const {
-    return serves(scope, holdings_.tenants.record_of(scope), stamp, kLogFormat);
+    return serves(scope, holdings_.tenants.record_of(scope), stamp, holdings_.group.format());
   }
   [[nodiscard]] api::Elsewhere whereabouts(api::EventId event) const;
 
@@ -93,7 +94,7 @@ class Custody {
                                    !TESSERA_PLANTED("group_sells_unaccepted"));
   }
   void on_checkpoint() { arrivals_.on_checkpoint(); }
-  // Comes first in each entry, and takes the group to its time.
+  // Comes first in each entry, and takes the group to its time and its format.
   void pass_time(const EntryStart& entry);
   // The state is a backup's. Returns by how many entries any event's positions were ahead of the
   // log's. From now on none are.

@@ -82,7 +82,7 @@ api::StepTaken Departures::take(const Freeze& step, Stamp stamp) {
   residence->stay = Stay::kFrozen;
   residence->skipped_ms = 0;
   residence->peer = *residence->bound_for;
-  residence->frozen_at = residence->shown(stamp, holdings_.format);
+  residence->frozen_at = residence->shown(stamp, holdings_.format());
   holdings_.settle(step.attempt.event, std::move(*residence));
   return {};
 }

@@ -68,7 +68,7 @@ Bequest Estate::bequest(api::EventId after) const {
       bequest.events.push_back({event, known.epoch + 1, known.entered, standing_.group()});
     } else {
       bequest.events.push_back({event, known.epoch + 1, known.entered, std::nullopt,
-                                known.shown(standing_.own().closed_at)});
+                                known.shown(standing_.own().closed_at, holdings_.group.format())});
     }
   }
   return bequest;
@@ -88,7 +88,7 @@ void Estate::inherit(GroupId from, const Legacy& legacy, Stamp stamp) {
     catalogue.run(api::RetireEvent{event});
     known = {.epoch = std::max(known.epoch, legacy.epoch), .peer = from, .since = stamp.time};
     standing_.admit(event, known, legacy.last, stamp);
-    return holdings_.tenants.of(event).settle_archived(std::move(known), holdings_.format);
+    return holdings_.tenants.of(event).settle_archived(std::move(known));
   }
   if (legacy.group == from) {
     if (known.stay == Stay::kAway && known.epoch < legacy.epoch)

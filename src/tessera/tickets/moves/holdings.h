@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/cleanup/cleanup.h>
-
 #include "tessera/base/hooks.h"
 #include "tessera/compat/moves/quirks.h"
 #include "tessera/tickets/moves/meter.h"
@@ -22,30 +20,24 @@ struct Holdings {
   Standing standing{store, group.id()};
   Meter meter;
   Standstills standstills{store};
-  uint8_t format = kLogFormat;  // Of the request that is being applied.
 
-  // While it lasts, the rules are those of a request of that format.
-  [[nodiscard]] auto apply_as(uint8_t of_request) {
-    format = of_request;
-    return absl::Cleanup([this] { format = kLogFormat; });
-  }
+  [[nodiscard]] uint8_t format() const { return tenants.format(); }
   [[nodiscard]] bool has(quirk::Quirk old) const {
-    return old.in(format) || (TESSERA_PLANTED("record_runs_backwards") &&
-                              old.last_format == quirk::kRecordRunsBackwards.last_format);
+    return old.in(format()) || (TESSERA_PLANTED("record_runs_backwards") &&
+                                old.last_format == quirk::kRecordRunsBackwards.last_format);
   }
 
   // As in Tenant.
   void settle(api::EventId event, Residence next) const {
-    tenants.of(event).settle(std::move(next), format);
+    tenants.of(event).settle(std::move(next));
   }
 
   // The step at `stamp` ends a freeze. Holds have the time left that they had when that began.
   void resume(api::EventId event, const Residence& next, Stamp frozen_at, Stamp stamp) {
-    const Stamp now = next.shown(stamp, format);
+    const Stamp now = next.shown(stamp, format());
     const bool ages = has(quirk::kFreezeAgesHolds) || TESSERA_PLANTED("freeze_ages_holds");
     tenants.of(event).resume(
-        next, {frozen_at.time, now.time, ages ? frozen_at.time + next.skipped_ms : now.time},
-        format);
+        next, {frozen_at.time, now.time, ages ? frozen_at.time + next.skipped_ms : now.time});
     if (!ages) standstills.add({event, frozen_at, now});
   }
 };

@@ -12,9 +12,6 @@
 
 namespace tessera::moves {
 
-// The previous release reads a step only if it names no format.
-constexpr uint8_t format_in_step(uint8_t format) { return format > kPreviousFormat ? format : 0; }
-
 struct Attempt {
   api::EventId event = 0;
   uint64_t epoch = 0;

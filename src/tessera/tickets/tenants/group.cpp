@@ -50,7 +50,8 @@ Group::Group(state::Store& store, GroupId id, ByteView secret, ForEach for_each)
     Reader reader(*saved);
     own_ = inventory::read_stored<Record>(reader, "the group's record");
   }
-  raise_format(kPreviousFormat);
+  raise_format(kOldestFormat);
+  tenants_.set_format(format_);
 }
 
 void Group::raise_format(uint8_t format) {

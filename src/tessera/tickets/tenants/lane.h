@@ -23,6 +23,7 @@ struct Lane {
         cipher(secret) {}
 
   GroupId group;
+  uint8_t format = 0;          // As Tenants::format.
   state::Store& store;         // The open batch.
   results::Recorder recorder;  // Unsaved outcomes, their running digest, and the budgets.
   inventory::HoldCipher cipher;

@@ -62,7 +62,7 @@ struct Residence {
   [[nodiscard]] bool in_transit() const { return bound_for || stay == Stay::kArriving; }
   // What the event shows for the stamp of a request of that format. Log time that steps far back
   // takes `floor` below zero.
-  [[nodiscard]] Stamp shown(Stamp stamp, uint8_t format = kLogFormat) const {
+  [[nodiscard]] Stamp shown(Stamp stamp, uint8_t format) const {
     const bool binds = static_cast<int64_t>(floor) > 0 || quirk::kFloorWraps.in(format);
     return {stamp.position + lead, binds ? std::max(stamp.time, floor) : stamp.time};
   }

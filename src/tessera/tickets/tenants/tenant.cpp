@@ -61,7 +61,7 @@ void Tenant::call_off_move() {
   settle(std::move(next));
 }
 
-void Tenant::settle(Residence next, uint8_t format) {
+void Tenant::settle(Residence next) {
   const Residence was = residence();
   const bool new_copy =
       next.stay == Stay::kArriving && (was.stay != Stay::kArriving || was.epoch != next.epoch);
@@ -70,19 +70,19 @@ void Tenant::settle(Residence next, uint8_t format) {
     if (was.stay != Stay::kAway && (next.stay == Stay::kAway || new_copy)) own.drop();
     if (was.stay != Stay::kFrozen && next.stay == Stay::kFrozen) own.put_to_sleep();
   }
-  save_record(std::move(next), format);
+  save_record(std::move(next));
 }
 
-void Tenant::resume(Residence next, Waking waking, uint8_t format) {
+void Tenant::resume(Residence next, Waking waking) {
   TESSERA_CHECK(next.stay == Stay::kHere);
   for (Show& own : shows_) own.wake(waking);
-  save_record(std::move(next), format);
+  save_record(std::move(next));
 }
 
-void Tenant::settle_archived(Residence next, uint8_t format) {
+void Tenant::settle_archived(Residence next) {
   TESSERA_CHECK(next.stay == Stay::kHere);
   for (Show& own : shows_) own.archive();
-  save_record(std::move(next), format);
+  save_record(std::move(next));
 }
 
 void Tenant::settle_in(GroupId home, uint64_t epoch, bool archived, UnixMs now) {
@@ -95,7 +95,7 @@ void Tenant::settle_in(GroupId home, uint64_t epoch, bool archived, UnixMs now) 
   if (std::ranges::all_of(shows_, &Show::archived)) return settle(here);
   if (home != lane().group) {
     const Residence away{.stay = Stay::kAway, .epoch = epoch, .peer = home, .entered = epoch};
-    if (TESSERA_PLANTED("backup_keeps_both")) return save_record(away, kLogFormat);
+    if (TESSERA_PLANTED("backup_keeps_both")) return save_record(away);
     // Its birthplace may have only refusals from before the creation, and those go too.
     const bool is_asked = known.stay != Stay::kAway || lane().group == api::kHeir;
     if (is_asked || record_) settle(away);
@@ -106,13 +106,13 @@ void Tenant::settle_in(GroupId home, uint64_t epoch, bool archived, UnixMs now) 
   TESSERA_MARK("backup thaws an event");
   // Waking writes to the feed, whose next cursors the target may have given out.
   for (Show& own : shows_) own.seats_->leap(now);
-  resume(here, {known.frozen_at.time, known.shown({0, now}).time});
+  resume(here, {known.frozen_at.time, known.shown({0, now}, lane().format).time});
 }
 
 // A record never runs backwards, which is what keeps a frozen copy from thawing once its event has
 // started elsewhere.
-void Tenant::save_record(Residence next, uint8_t format) {
-  if (record_ && !quirk::kRecordRunsBackwards.in(format) &&
+void Tenant::save_record(Residence next) {
+  if (record_ && !quirk::kRecordRunsBackwards.in(lane().format) &&
       !TESSERA_PLANTED("record_runs_backwards")) {
     TESSERA_CHECK(next.epoch >= record_->epoch);
     next.entered = std::max(next.entered, record_->entered);

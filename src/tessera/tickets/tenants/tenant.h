@@ -11,8 +11,7 @@ namespace tessera::tenants {
 // the residence that says where they are. It is their only owner, and no call takes one of the
 // three anywhere without the others. Today each has one event, whose ID it bears.
 //
-// It is deterministic, and changes nothing outside itself but its lane. A `format` is that of the
-// request which makes the change.
+// It is deterministic, and changes nothing outside itself but its lane.
 class alignas(kCacheLineBytes) Tenant {
  public:
   Tenant(Lane& lane, api::EventId id) { shows_.emplace_back(lane, id); }
@@ -50,11 +49,11 @@ class alignas(kCacheLineBytes) Tenant {
 
   // It stays, and `next` has other details; or it freezes, and its events fall dormant; or it is
   // away or begins to arrive, and all that it had is dropped. A new epoch ends any shipping.
-  void settle(Residence next, uint8_t format = kLogFormat);
+  void settle(Residence next);
   // The one way from frozen or arriving to here, since its dormant events need a time.
-  void resume(Residence next, Waking waking, uint8_t format = kLogFormat);
+  void resume(Residence next, Waking waking);
   // All that it had is dropped, and its events count as archived here.
-  void settle_archived(Residence next, uint8_t format = kLogFormat);
+  void settle_archived(Residence next);
   // For a backup's copy, whose time is `now`: it comes to rest in the group `home`.
   void settle_in(GroupId home, uint64_t epoch, bool archived, UnixMs now);
 
@@ -68,7 +67,7 @@ class alignas(kCacheLineBytes) Tenant {
   }
   // The items of a round name no event, so a move can carry only one.
   Show& shipped();
-  void save_record(Residence next, uint8_t format);
+  void save_record(Residence next);
   void set_record(Residence next);
   // Whether a new one would do as well.
   [[nodiscard]] bool is_vacant() const;

@@ -13,6 +13,10 @@ class Tenants {
   // Loads what the store holds. `for_each` loads the events.
   Tenants(state::Store& store, GroupId group, ByteView secret, ForEach for_each);
 
+  // By whose rules they change: that of the entry being applied, or before any, the stored one.
+  [[nodiscard]] uint8_t format() const { return lane_.format; }
+  void set_format(uint8_t format) { lane_.format = format; }
+
   // The event's tenant, which is a vacant one if the group knows nothing of it. It lasts at least
   // until the next `sweep`.
   [[nodiscard]] Tenant& of(api::EventId event) {

@@ -43,7 +43,7 @@ Contents read_contents(const Path& folder) {
 }
 
 void write_contents(const Path& folder, const Contents& contents) {
-  uint8_t format = kPreviousFormat;
+  uint8_t format = kOldestFormat;
   for (const SavedGroup& group : contents.groups) {
     if (!group.retired()) format = std::max(format, checkpoint_of(group.snapshot).format);
   }

@@ -185,8 +185,8 @@ Restored restore(const Path& folder, const Contents& contents, const Path& clust
   const Path file = config::cluster_file_in(draft.path());
   config::Keys keys = config::generate_keys();
   keys.inherited = contents.groups.front().heritage;
-  config::Cluster cluster = cluster::found_cluster(
-      file, std::move(groups), settings, kPreviousFormat, keys, storage::Stage::kRestored);
+  config::Cluster cluster = cluster::found_cluster(file, std::move(groups), settings, kOldestFormat,
+                                                   keys, storage::Stage::kRestored);
   const UnixMs now = os::wall_clock();
   uint64_t newest_event = 0;
   for (const GroupId group : live) {
