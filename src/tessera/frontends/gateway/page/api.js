@@ -31,6 +31,10 @@ export async function inSight() {
   while (document.hidden) await new Promise((done) => document.addEventListener('visibilitychange', done, {once: true}));
 }
 
+// A page that the tab has left may run again from the browser's cache. It then saves and sends nothing.
+export let wasLeft = false;
+addEventListener('pagehide', () => wasLeft = true);
+
 export const randomId = () => crypto.getRandomValues(new BigUint64Array(1))[0].toString();
 
 // Tells of a token that the gateway has refused, by the event "refused". Another cluster at the same
@@ -77,6 +81,7 @@ class Request {
   }
 
   async send(path, {headers = {}, ...options} = {}) {
+    if (wasLeft) throw new Problem({}, 'Reload the page.');
     const token = sessionStorage.getItem('token');
     if (token === null) throw new Problem({}, 'Sign in again.');
     const failuresBefore = failures;

@@ -48,7 +48,8 @@ function noteTrouble(step, words) {
   if (words) troubles.set(step, words);
   else troubles.delete(step);
   $('trouble').hidden = troubles.size === 0;
-  $('trouble').textContent = `${[...troubles.values()][0]} What you see may be out of date. The page keeps trying.`;
+  $('trouble').textContent = `${[...troubles.values()][0]} What you see may be out of date. The page keeps trying. ` +
+                             'A hold stands still while the ticket servers are down.';
 }
 
 function showNote(text) {
@@ -73,6 +74,7 @@ function apply(batch) {
   }
   if (batch.length > 0) map.redraw();
   basket.followMap();
+  if (batch.some(({kind}) => kind === 'refunded')) basket.sale.checkOrder();
   $('feed').prepend(...batch.slice(-kFeedLines).reverse().map(feedLine));
   while ($('feed').children.length > kFeedLines) $('feed').lastChild.remove();
 }
@@ -214,8 +216,11 @@ function watchEvent(event) {
   repeat((working) => followMap(event, known, signal, working), kChangesPollMs, signal);
   repeat(async () => {
     try {
+      const sale = sales.get(event);
+      const shut = sale?.state.shut;
       const totals = await get(`events/${event}`, signal);
       if (basket.loaded) showTotals(totals);
+      if (shut && shut === sale.state.shut && totals.sale === 'open') sale.say('');
     } catch (error) {
       if (!signal.aborted) showLink('offline', false);
       throw error;
@@ -303,10 +308,16 @@ $('sign-in').onsubmit = (event) => {
 };
 
 // A link may carry the token after #, which the browser sends to nobody.
-const linked = new URLSearchParams(location.hash.slice(1)).get('token');
-if (linked) {
+function takeLinkedToken() {
+  const linked = new URLSearchParams(location.hash.slice(1)).get('token');
+  if (!linked) return false;
   sessionStorage.setItem('token', linked);
   history.replaceState(null, '', location.pathname);
+  return true;
 }
+
+// A link to the page that is open loads nothing.
+addEventListener('hashchange', () => takeLinkedToken() && $('main').hidden && signIn());
+takeLinkedToken();
 if (sessionStorage.getItem('token')) signIn();
 else showSignIn('');

@@ -2,6 +2,9 @@
 import {$, element, money, placesOf, setOptions, totalOf} from './view.js';
 
 const kTickMs = 500;
+const kLinesInSight = 6;
+const kMostSeated = 62;
+const kMostStanding = 256;
 
 export class Basket {
   sale = null;
@@ -34,6 +37,7 @@ export class Basket {
     const areas = [area('Any section', {}), ...[...sections].map((name) => area(name, {section: name})),
                    ...manifest.pools.map(({name}) => area(`${name} (standing)`, {pool: name}))];
     setOptions($('area'), areas);
+    if (loaded) sale.checkOrder();
     this.followMap();
     this.show();
   }
@@ -56,6 +60,7 @@ export class Basket {
     $('basket').replaceChildren(
         ...places.map(({name, price}) => element('li', '', element('span', '', name), amount(price))));
     $('total').textContent = amount(totalOf(hold ?? {seats: picked}));
+    $('lines').textContent = places.length > kLinesInSight ? ` of ${places.length} lines` : '';
     $('hint').hidden = places.length > 0;
     for (const [id, value] of Object.entries({customer, reference, area})) {
       if ($(id).value !== value) $(id).value = value;
@@ -76,8 +81,9 @@ export class Basket {
   }
 
   #holdBest() {
-    if (!$('party').reportValidity()) return;
     const wanted = {...JSON.parse($('area').value || '{}'), count: Number($('party').value)};
+    $('party').max = 'pool' in wanted ? kMostStanding : kMostSeated;
+    if (!$('party').reportValidity()) return;
     this.sale.take('pool' in wanted ? {standing: wanted} : {best: wanted});
   }
 
@@ -88,9 +94,10 @@ export class Basket {
   }
 
   #showCountdown() {
-    const {hold = null, pending = null, deadline = 0} = this.sale?.state ?? {};
-    const left = Math.max(0, Math.ceil((deadline - Date.now()) / 1000));
+    const {hold = null, pending = null, deadline = 0, heard = Date.now()} = this.sale?.state ?? {};
+    const unheard = this.sale?.unheard;
+    const left = Math.max(0, Math.ceil((deadline - (unheard ? heard : Date.now())) / 1000));
     const clock = `${Math.floor(left / 60)}:${String(left % 60).padStart(2, '0')}`;
-    $('countdown').textContent = pending ? 'waiting for the answer' : hold ? `held for ${clock}` : '';
+    $('countdown').textContent = pending ? 'waiting for the answer' : hold ? `held for ${clock}${unheard ? ' at last look' : ''}` : '';
   }
 }

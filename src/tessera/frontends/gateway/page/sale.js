@@ -1,6 +1,6 @@
 // One event's sale in this tab: what is picked, held and bought. It is saved at each step, so a
 // reload loses nothing, not even a request whose answer has not come.
-import {buyerOf, get, post, randomId, sleep} from './api.js';
+import {buyerOf, get, post, randomId, sleep, wasLeft} from './api.js';
 import {thisTab} from './tab.js';
 import {money, namesOf, seatName, totalOf} from './view.js';
 
@@ -18,10 +18,12 @@ const areSame = (one, other) => namesOf(one) === namesOf(other) && totalOf(one) 
 // The tab that sold it may be this one's original, or this one before it crashed.
 const soldEarlier = (receipt) => `This tab was copied or reopened, and the hold was bought before that, as ${receipt}. ` +
                                  'The customer may have paid already: check that, and do not charge twice.';
+const putBack = (seats) => seats.length > 0 ? `Not held, and taken out of the basket: ${namesOf({seats})}.` : '';
 const notAvailable = (names) => `${names.join('; ')} ${names.length > 1 ? 'are' : 'is'} not available any more.`;
 
 export class Sale {
   archived = false;
+  unheard = false;  // The last read of the hold got no answer, so its deadline may have moved.
 
   #checking = false;
 
@@ -37,12 +39,14 @@ export class Sale {
       hold: null,
       takenOver: false,  // The hold was made elsewhere.
       deadline: 0,    // By this browser's clock, which may differ from the cluster's.
+      heard: 0,       // When the cluster last told of the hold, by the same clock.
       pending: null,  // The request whose outcome is not known yet.
       unseen: false,  // The basket has not shown the last request's outcome yet.
       orders: [],     // IDs, the newest first.
       message: '',
       tone: '',
-      sold: null,     // The receipt and the tab, while the message tells of a sale.
+      sold: null,     // The order, its receipt and the tab, while the message tells of a sale.
+      shut: null,     // The refused request's key, while the message says that the sale is not open.
     };
     this.decimals = decimals === undefined ? this.state.decimals ?? null : decimals;
     const {sold} = this.state;
@@ -72,7 +76,8 @@ export class Sale {
   }
 
   update(changes) {
-    Object.assign(this.state, 'message' in changes && {sold: null}, changes, {decimals: this.decimals});
+    if (wasLeft) return;
+    Object.assign(this.state, 'message' in changes && {sold: null, shut: null}, changes, {decimals: this.decimals});
     sessionStorage.setItem(this.path, JSON.stringify(this.state));
     this.onChange(this);
   }
@@ -141,7 +146,24 @@ export class Sale {
 
   // Takes over a hold as a read or the hold's own answer gives it, at the cluster's `time`.
   adopt(hold, time, changes = {}) {
-    this.update({...changes, hold, deadline: deadlineOf(hold, time), picked: []});
+    const held = hold.seats.map(seatName);
+    const message = putBack(this.state.picked.filter((seat) => !held.includes(seatName(seat))));
+    this.unheard = false;
+    this.update({...changes, ...message && {message, tone: 'bad'}, hold, deadline: deadlineOf(hold, time), heard: Date.now(), picked: []});
+  }
+
+  // Others may refund the order that the message tells of.
+  async checkOrder() {
+    const {sold} = this.state;
+    for (; sold?.order && sold === this.state.sold; await sleep(kRetryMs)) {
+      try {
+        const refunded = this.#refundsOf(await get(`${this.path}/orders/${sold.order}`));
+        if (sold !== this.state.sold || refunded === sold.refunded) return;
+        return this.say(`Sold as ${sold.receipt}.${refunded}`, 'bad', {sold: {...sold, refunded}});
+      } catch (error) {
+        if (isGone(error)) return;
+      }
+    }
   }
 
   // Others may extend, cut, release or buy the hold, and only the cluster can say that it has expired.
@@ -152,9 +174,13 @@ export class Sale {
     const current = () => this.state.hold?.hold === id && !this.state.pending;
     try {
       const answer = await this.#readHold();
+      this.unheard = false;
+      this.state.heard = Date.now();
       if (current()) this.#follow(answer);
     } catch (error) {
+      this.unheard = true;
       if (current() && isGone(error)) this.#refused(error);
+      else this.update({});
     }
     this.#checking = false;
   }
@@ -255,7 +281,7 @@ export class Sale {
     const orders = [order.order, ...this.state.orders.filter((other) => other !== order.order)].slice(0, kOrdersKept);
     const receipt = this.#receipt(order);
     const refunded = this.#refundsOf(order);
-    const changes = {orders, sold: {receipt, tab: thisTab}};
+    const changes = {orders, sold: {order: order.order, receipt, refunded, tab: thisTab}};
     if (areSame(shown, order)) return this.#end(`Bought: ${receipt}${refunded && `.${refunded}`}`, refunded ? 'bad' : 'good', changes);
     this.#end(`The hold was changed elsewhere just before the purchase, so do not charge ${this.#money(shown.total)}. ` +
               `Only this was sold, as ${receipt}: ${namesOf(order)}.${refunded}`, 'bad', changes);
@@ -297,7 +323,8 @@ export class Sale {
     const taken = (body.seats ?? []).map(seatName);
     if (taken.length > 0) message = notAvailable(taken);
     if (body.code === 'over_limit') message = 'That would take this customer over the limit of places for each buyer.';
-    this.say(message, 'bad', {pending: null, picked: this.state.picked.filter((seat) => !taken.includes(seatName(seat)))});
+    const shut = ['paused', 'not_open', 'closed'].includes(body.code) ? this.state.pending?.key : null;
+    this.say(message, 'bad', {shut, pending: null, picked: this.state.picked.filter((seat) => !taken.includes(seatName(seat)))});
   }
 
   // However a sale ends, nothing of its customer may reach the next one.

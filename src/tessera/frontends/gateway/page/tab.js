@@ -22,9 +22,11 @@ function leave() {
 }
 
 addEventListener('pagehide', leave);
-// The browser kept this page while the tab was elsewhere, and a copy may have taken its name.
+// The browser kept this page while the tab was elsewhere. Another page of the tab may have sold since,
+// or a copy have taken its name, so nothing that this one shows or remembers can be trusted.
 addEventListener('pageshow', ({persisted}) => {
-  if (!persisted || take(thisTab)) return;
+  if (!persisted) return;
+  document.body.hidden = true;
   removeEventListener('pagehide', leave);
   location.reload();
 });
