@@ -20,6 +20,20 @@ class Refused(Exception):
     """The write certainly did not happen."""
 
 
+def send(request: Request) -> dict[str, Any]:
+    """One try. Any error but Refused leaves its outcome unknown."""
+    try:
+        with urlopen(request, timeout=15) as response:
+            answer: dict[str, Any] = json.load(response)
+            return answer
+    except HTTPError as error:
+        text = error.read().decode(errors="replace")
+        from_tessera = error.headers.get_content_type() == "application/problem+json"
+        if from_tessera and json.loads(text)["outcome"] == "not_done":
+            raise Refused(text) from None
+        raise OSError(text) from None
+
+
 def write(path: str, body: dict[str, Any]) -> dict[str, Any]:
     """Retries under one key until the outcome is known, so it takes effect at most once."""
     key = str(uuid.uuid4())
@@ -35,14 +49,7 @@ def write(path: str, body: dict[str, Any]) -> dict[str, Any]:
     last = ""
     for _ in range(5):
         try:
-            with urlopen(request, timeout=15) as response:
-                answer: dict[str, Any] = json.load(response)
-                return answer
-        except HTTPError as error:
-            last = error.read().decode()
-            from_tessera = error.headers.get_content_type() == "application/problem+json"
-            if from_tessera and json.loads(last)["outcome"] == "not_done":
-                raise Refused(last) from None
+            return send(request)
         except (OSError, HTTPException) as error:
             last = str(error)
         time.sleep(1)

@@ -1,29 +1,37 @@
 #!/bin/sh
-# Imports a venue, holds two seats, buys them and reads the order back. Needs curl and jq, and
-# TESSERA_URL, TESSERA_SALE_TOKEN and TESSERA_OPERATOR_TOKEN.
+# Imports the event gala unless it exists, holds two seats, buys them and reads the order back.
+# Needs curl and jq, and TESSERA_URL, TESSERA_SALE_TOKEN and TESSERA_OPERATOR_TOKEN.
 set -eu
 
 answer=$(mktemp)
 trap 'rm -f "$answer"' EXIT
 
-# --retry repeats a request after a timeout or a 429. With the same key, that is always safe.
-# The answer goes to a file, since curl cannot take a failed try's body back from a pipe.
+# Repeats a request until its outcome is known. With the same key, that is always safe.
+# curl reads the token from its input, since every user of this machine can see its arguments.
 call() {
   token=$1 path=$2
   shift 2
-  : >"$answer"
-  if ! curl --silent --show-error --fail-with-body --retry 5 --output "$answer" \
-    -H "Authorization: Bearer $token" "$@" "$TESSERA_URL/v1/$path"; then
+  for _ in 1 2 3 4 5 6; do
+    : >"$answer"
+    if echo "Authorization: Bearer $token" | curl --silent --show-error --fail-with-body \
+      --max-time 15 --output "$answer" -H @- "$@" "$TESSERA_URL/v1/$path"; then
+      cat "$answer"
+      return
+    fi
     cat "$answer" >&2
-    return 1
-  fi
-  cat "$answer"
+    [ "$(jq -r .outcome "$answer" 2>/dev/null)" != not_done ] || return 1
+    sleep 1
+  done
+  echo "The outcome is unknown. Repeat $path later with the keys and the reference of cart $cart" >&2
+  return 3
 }
 
 cart=$(cat /proc/sys/kernel/random/uuid)
 
-call "$TESSERA_OPERATOR_TOKEN" 'imports?name=gala' -H "Idempotency-Key: $cart/import" \
-  -H 'Content-Type: text/csv' --data-binary @"$(dirname "$0")/venue.csv"
+if ! call "$TESSERA_SALE_TOKEN" events/gala >/dev/null 2>&1; then
+  call "$TESSERA_OPERATOR_TOKEN" 'imports?name=gala' -H "Idempotency-Key: $cart/import" \
+    -H 'Content-Type: text/csv' --data-binary @"$(dirname "$0")/venue.csv"
+fi
 
 hold=$(call "$TESSERA_SALE_TOKEN" events/gala/holds -H "Idempotency-Key: $cart/hold" \
   --json '{"buyer": "42", "best": {"count": 2}}')
