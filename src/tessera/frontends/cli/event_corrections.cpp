@@ -117,7 +117,6 @@ void change_places(SaleSession& session, const CorrectionFlags& flags) {
 }
 
 void erase_payload(SaleSession& session, const CorrectionFlags& flags) {
-  session.event(/*needs_id=*/true);
   session.run(api::ErasePayload{json::parse_order(flags.subject)});
 }
 

@@ -54,6 +54,8 @@ void watch_file_until(const sigset_t& stops, const client::Options& options) {
 }
 
 void run(GatewayFlags& flags) {
+  // A gateway has nothing to reload, and a closed terminal is no reason to drop the calls in hand.
+  std::signal(SIGHUP, SIG_IGN);
   const sigset_t stops = os::block_stop_signals();
   const server::Logging logging("gateway");
 

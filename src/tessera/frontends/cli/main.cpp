@@ -6,6 +6,7 @@
 #include "tessera/frontends/cli/build_name.h"
 #include "tessera/frontends/cli/commands.h"
 #include "tessera/frontends/cli/heap.h"
+#include "tessera/frontends/cli/terminal.h"
 #include "tessera/host/admin/names.h"
 #include "tessera/tools/cluster/process.h"
 
@@ -38,7 +39,7 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error);
   } catch (const std::exception& error) {
-    std::cerr << "tessera: " << error.what() << '\n';
+    std::cerr << "tessera: " << escape_controls(error.what(), "\n\t") << '\n';
     return 1;
   }
   return 0;

@@ -71,9 +71,7 @@ void buy(SaleSession& session, const SaleFlags& flags) {
 }
 
 void refund(SaleSession& session, const SaleFlags& flags) {
-  const api::Refund command{json::parse_order(flags.subject), part_of(session, flags)};
-  session.event(/*needs_id=*/true);
-  session.run(command);
+  session.run(api::Refund{json::parse_order(flags.subject), part_of(session, flags)});
 }
 
 void show_hold(SaleSession& session, const SaleFlags& flags) {
@@ -118,7 +116,6 @@ void show_map(SaleSession& session, const SaleFlags& flags) {
 
 void show_changes(SaleSession& session, const SaleFlags& flags) {
   constexpr Duration kPollGap = 200ms;
-  session.event(/*needs_id=*/flags.cursor.has_value());
   for (api::Cursor cursor = json::parse_decimal(flags.cursor.value_or("0"), "the cursor");;) {
     const client::Reply reply = session.call(api::ReadChanges{cursor});
     const auto& [changes, next] = reply.as<api::ChangePage>();

@@ -1,25 +1,21 @@
 #include "tessera/frontends/cli/sale_output.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <boost/json/serialize.hpp>
 
+#include "tessera/frontends/cli/terminal.h"
 #include "tessera/tickets/manifest/csv_line.h"
 
 namespace tessera::cli {
 namespace {
 
 std::string scalar_text(const json::Value& value) {
-  if (!value.is_string()) return boost::json::serialize(value);
-  std::string text;
-  for (const char letter : value.get_string()) {
-    text += absl::ascii_iscntrl(letter) ? absl::CEscape({&letter, 1}) : std::string(1, letter);
-  }
-  return text;
+  return value.is_string() ? escape_controls(value.get_string()) : boost::json::serialize(value);
 }
 
 bool is_flat_object(const json::Value& value) {
@@ -83,6 +79,14 @@ void put_object(const json::Object& object, const std::string& indent, std::stri
 }  // namespace
 
 void write_output(std::string_view text) {
+  // A file gets CSV and JSON as they are.
+  static const bool to_terminal = isatty(STDOUT_FILENO) != 0;
+  std::string escaped;
+  if (to_terminal) {
+    escaped =
+        escape_controls(absl::StrReplaceAll({text.data(), text.size()}, {{"\r\n", "\n"}}), "\n");
+    text = escaped;
+  }
   if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot write the output");
   }

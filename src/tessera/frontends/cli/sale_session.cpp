@@ -41,7 +41,10 @@ CLI::App& SaleSession::add(CLI::App& parent, const std::string& name, const std:
             "The same from a file, or - for standard input")
         ->excludes(text);
   }
-  command.callback([session, action = std::move(action)] {
+  command.callback([&command, session, action = std::move(action)] {
+    session->needs_id_ = std::ranges::any_of(command.parse_order(), [](const CLI::Option* given) {
+      return json::needs_event_id(given->get_single_name());
+    });
     if (session->has_key())
       session->operation_ = client::Operation(client::Operation::Tries::kKeyed);
     try {
@@ -75,9 +78,8 @@ api::EventId SaleSession::event(bool needs_id) {
     const auto& entry = reply.as<api::EventEntry>();
     event_ = entry.event;
     name_reused_ = entry.name_reused;
-    needs_id |= has_key();
   }
-  if (name_reused_ && needs_id) {
+  if (name_reused_ && (needs_id || needs_id_)) {
     report(operation_.after_look_up(client::rejection(api::Status::kNameReused)),
            {{"event", json::event_text(*event_)}});
   }

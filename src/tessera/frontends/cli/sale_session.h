@@ -31,8 +31,8 @@ class SaleSession {
   static CLI::App& add(CLI::App& parent, const std::string& name, const std::string& help,
                        Kind kind, KeyKind role, std::function<void(SaleSession&)> action);
 
-  // These ask the cluster, once. A name that an archived event had is refused with a key, and
-  // with `needs_id`: for a command that may be meant for that event.
+  // These ask the cluster, once. A name that an archived event had is refused with an argument
+  // that json::needs_event_id names, and with `needs_id`.
   api::EventId event(bool needs_id = false);
   const api::SeatIndex& index();
   // This one asks again if the event has been amended since. That ends the last index's life.
@@ -84,6 +84,7 @@ class SaleSession {
   std::unique_ptr<client::Client> client_;
   std::optional<api::EventId> event_;
   bool name_reused_ = false;
+  bool needs_id_ = false;
   std::optional<api::PackedManifest> packed_manifest_;
   std::optional<api::SeatIndex> index_;
 };

@@ -4,6 +4,7 @@
 
 #include <boost/json/serialize.hpp>
 
+#include "tessera/frontends/cli/terminal.h"
 #include "tessera/host/client/embedded_client.h"
 #include "tessera/host/net/poll.h"
 #include "tessera/tickets/json/scalars.h"
@@ -79,8 +80,8 @@ void print_loads(const json::Array& groups) {
     const json::Value* to = event.if_contains("moving_to");
     const std::string note = to != nullptr ? fmt::format("moving to {}", to->to_number<int>())
                                            : (event.at("pinned").as_bool() ? "pinned" : "");
-    // As JSON, so that a name cannot steer the terminal.
-    const std::string name = event.contains("name") ? boost::json::serialize(event.at("name")) : "";
+    const std::string name =
+        event.contains("name") ? escape_controls(boost::json::serialize(event.at("name"))) : "";
     fmt::print(kEvent, event.at("event").as_string().c_str(), entry.first, rate, note, name);
   }
 }

@@ -28,6 +28,11 @@ std::string time_text(UnixMs time);          // RFC 3339, in UTC, with milliseco
 
 // Empty unless the text has the form of an event's ID. Any other text is an event's name.
 std::optional<api::EventId> parse_event(std::string_view text);
+// Whether the path parameter, query parameter or flag of this name has a value that means something
+// in one event only: a key, an order's number or a cursor. With one, a reused name is refused.
+constexpr bool needs_event_id(std::string_view parameter) {
+  return parameter == "key" || parameter == "order" || parameter == "after" || parameter == "seen";
+}
 
 // These throw Error. `what` names the value in its message.
 api::HoldId parse_hold(std::string_view text);

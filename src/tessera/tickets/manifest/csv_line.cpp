@@ -1,12 +1,23 @@
 #include "tessera/tickets/manifest/csv_line.h"
 
 #include <csv.h>
+#include <unicode/uniset.h>
+#include <unicode/unistr.h>
 
 namespace tessera::manifest {
 namespace {
 
-// Some spreadsheets skip white space before they look for a formula.
-bool could_be_formula(std::string_view cell) { return cell.find_first_of("=+-@ \t\r\n\v\f") == 0; }
+// Some spreadsheets skip what cannot be seen before they look for a formula, and some take the
+// full-width signs too.
+bool could_be_formula(std::string_view cell) {
+  static const icu::UnicodeSet starts = [] {
+    UErrorCode error = U_ZERO_ERROR;
+    return icu::UnicodeSet(uR"([=+\-@\uFF1D\uFF0B\uFF0D\uFF20[:White_Space:][:Cc:][:Cf:]])", error);
+  }();
+  return !cell.empty() &&
+         starts.contains(icu::UnicodeString::fromUTF8(cell.substr(0, U8_MAX_LENGTH)).char32At(0)) !=
+             0;
+}
 
 }  // namespace
 
