@@ -356,7 +356,9 @@ paths:
         "200":
           description: >
             Each message's `id` is a cursor and its `data` a Change. If the feed can't go on, the
-            last message has the type `problem`, and its `data` is a Problem.
+            last message has the type `problem`, and its `data` is a Problem. A request with
+            `Last-Event-ID` gets a stream that ends at once in place of 429 or 504, so that an
+            EventSource tries again.
           content: {text/event-stream: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -595,6 +597,8 @@ paths:
                   items: {$ref: "#/components/schemas/StandingCount"}
                 opens_at: {$ref: "#/components/schemas/TimeOrNone"}
                 closes_at: {$ref: "#/components/schemas/TimeOrNone"}
+                payload: {$ref: "#/components/schemas/Payload"}
+                payload_base64: {$ref: "#/components/schemas/PayloadBase64"}
       responses:
         "200": {$ref: "#/components/responses/Covered"}
         default: {$ref: "#/components/responses/Problem"}
@@ -609,6 +613,7 @@ paths:
       description: Without `seats` and `areas` it gives all of them, and the channel ends.
       parameters: [$ref: "#/components/parameters/Key"]
       requestBody:
+        required: true
         content:
           application/json:
             schema:
@@ -617,6 +622,8 @@ paths:
               properties:
                 seats: {$ref: "#/components/schemas/SeatLabels"}
                 areas: {$ref: "#/components/schemas/Areas"}
+                payload: {$ref: "#/components/schemas/Payload"}
+                payload_base64: {$ref: "#/components/schemas/PayloadBase64"}
       responses:
         "200": {$ref: "#/components/responses/Covered"}
         default: {$ref: "#/components/responses/Problem"}
@@ -629,6 +636,7 @@ paths:
       security: [operator: []]
       summary: Delete an order's payload for good, and keep the sale
       parameters: [$ref: "#/components/parameters/Key"]
+      requestBody: {$ref: "#/components/requestBodies/PayloadOnly"}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}
@@ -660,6 +668,8 @@ paths:
                   default: false
                   description: The same for `seats`, which must otherwise be free
                 reason: {type: string, maxLength: 200}
+                payload: {$ref: "#/components/schemas/Payload"}
+                payload_base64: {$ref: "#/components/schemas/PayloadBase64"}
       responses:
         "200": {$ref: "#/components/responses/Covered"}
         default: {$ref: "#/components/responses/Problem"}
@@ -683,6 +693,8 @@ paths:
                 seats: {$ref: "#/components/schemas/SeatLabels"}
                 areas: {$ref: "#/components/schemas/Areas"}
                 pools: {type: array, items: {type: string}}
+                payload: {$ref: "#/components/schemas/Payload"}
+                payload_base64: {$ref: "#/components/schemas/PayloadBase64"}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}
@@ -732,6 +744,7 @@ paths:
       security: [operator: []]
       summary: Stop new holds
       parameters: [$ref: "#/components/parameters/Key"]
+      requestBody: {$ref: "#/components/requestBodies/PayloadOnly"}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}
@@ -744,6 +757,7 @@ paths:
       security: [operator: []]
       summary: Allow new holds again
       parameters: [$ref: "#/components/parameters/Key"]
+      requestBody: {$ref: "#/components/requestBodies/PayloadOnly"}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Problem"}
@@ -924,8 +938,18 @@ components:
       schema: {$ref: "#/components/schemas/Decimal"}
 
   requestBodies:
+    PayloadOnly:
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            properties:
+              payload: {$ref: "#/components/schemas/Payload"}
+              payload_base64: {$ref: "#/components/schemas/PayloadBase64"}
     Part:
-      description: Without `seats` and `standing`, all of it
+      description: Without `seats` and `standing`, as in `{}`, all of it
+      required: true
       content:
         application/json:
           schema:

@@ -40,7 +40,7 @@ class Answers(ClusterTest):
         first = self.sale.post(purchase, key="pay")
         self.sale.post(f"{event}/orders/{first['order']}/refund", {"seats": seats(1)})
         self.assertEqual(self.sale.post(purchase)["refunded"], {"places": 1, "amount": 5000})
-        self.sale.post(f"{event}/orders/{first['order']}/refund")
+        self.sale.post(f"{event}/orders/{first['order']}/refund", {})
         again = self.sale.post(purchase)
         self.assertEqual(again.problem, (410, "order_refunded", "not_done"))
         self.assertEqual(again["order"], first["order"])
@@ -85,7 +85,7 @@ class Answers(ClusterTest):
         self.operator.post(f"{event}/pause")
         archive = f"{event}/archive"
         seen = {"seen": self.operator.get(f"{event}/orders?payloads=true")["seen"]}
-        self.sale.post(f"{event}/orders/{order}/refund")
+        self.sale.post(f"{event}/orders/{order}/refund", {})
         self.assertEqual(self.operator.post(archive, seen).problem,
                          (409, "orders_unseen", "not_done"))
         seen = {"seen": self.operator.get(f"{event}/orders")["seen"]}

@@ -128,7 +128,7 @@ class Operations(ClusterTest):
         self.assertEqual(operator.post(f"{event}/channels/fans", aside)["places"], 30)
         self.assertEqual(self.sale.get(event)["channels"],
                          [{"name": "fans", "sale": "open", "free": 30}])
-        operator.post(f"{event}/channels/fans/open")
+        operator.post(f"{event}/channels/fans/open", {})
         row = {"areas": [{"section": "Stalls", "row": "A"}], "pools": ["Floor"]}
         blocked = operator.post(f"{event}/block", row | {"reason": "leak"})
         self.assertEqual((blocked["places"], blocked["taken"]), (1010, 1))
@@ -179,7 +179,7 @@ class Operations(ClusterTest):
         hold = f"{holds}/{self.sale.post(holds, {'buyer': '1', 'seats': seats(1, 2)})['hold']}"
         for slip in ({"seat": seats(1)}, {"seats": None}, {"seats": []}, '{"seats": [', "null"):
             self.assertEqual(self.sale.post(f"{hold}/release", slip).status, 400, slip)
-        self.assertEqual(self.sale.post(f"{hold}/release?seats=1").status, 400)
+        self.assertEqual(self.sale.post(f"{hold}/release?seats=1", {}).status, 400)
         self.assertEqual(len(self.sale.get(hold)["seats"]), 2)
 
     def test_a_retry_through_any_gateway_gets_the_original_answer(self) -> None:
@@ -200,7 +200,7 @@ class Operations(ClusterTest):
         wanted = {"buyer": "1", "seats": seats(1)}
         held = self.sale.post(holds, wanted)
         refused = self.sale.post(holds, wanted, "k")
-        self.sale.post(f"{holds}/{held['hold']}/release")
+        self.sale.post(f"{holds}/{held['hold']}/release", {})
         self.assertEqual(self.sale.post(holds, wanted, "k").text, refused.text)
         self.assertEqual(self.sale.post(holds, wanted, "k2").status, 201)
 

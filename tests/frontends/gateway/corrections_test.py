@@ -136,7 +136,7 @@ class Corrections(ClusterTest):
         self.assertEqual(named["seats"][0]["seat"], "1")
         unknown = self.sale.post(f"{event}/holds", best | {"channel": "nope"})
         self.assertEqual(unknown.problem, (404, "unknown_channel", "not_done"))
-        self.operator.post(f"{event}/channels/house/open")
+        self.operator.post(f"{event}/channels/house/open", {})
         self.assertEqual(self.sale.get(f"{event}/seat-map")["states"], "hhfhh")
 
     def test_no_retry_reaches_the_next_event_of_a_name(self) -> None:

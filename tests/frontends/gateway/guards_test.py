@@ -125,7 +125,7 @@ class Guards(ClusterTest):
         empty = head[:-2] + b"Content-Length: 0\r\n\r\n"
         self.assertEqual(refusal(self.send(empty + part)), (400, "malformed_http"))
         # Both seats are still there to refund.
-        whole = self.send(empty)
+        whole = self.send(head[:-2] + b"Content-Length: 2\r\n\r\n{}")
         self.assertEqual(json.loads(whole.split(b"\r\n\r\n")[1])["places"], 2)
         pause = (f"POST {event}/pause HTTP/1.1\r\nHost: t\r\nConnection: close\r\n"
                  f"Authorization: Bearer {self.operator.token}\r\n\r\n").encode()

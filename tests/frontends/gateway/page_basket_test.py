@@ -199,7 +199,7 @@ class Basket(PageTest):
         self.sale.post(f"{hold}/release", {"seats": seats(3, 4)})
         self.see_warning("The total is now 100.00, not 200.00")
         self.assertNotIn("seat 3", self.find("#basket").text)
-        self.sale.post(f"{hold}/release")
+        self.sale.post(f"{hold}/release", {})
         self.see_warning("released")
         self.assertEqual((self.find("#basket").text, self.find("#countdown").text), ("", ""))
 
@@ -416,7 +416,7 @@ class Basket(PageTest):
                 self.press(ending)
             else:
                 (hold,) = self.sale.get(f"{self.event}/buyers/41")["holds"]
-                self.sale.post(f"{self.event}/holds/{hold['hold']}/release")
+                self.sale.post(f"{self.event}/holds/{hold['hold']}/release", {})
             self.see("#message", "eleased")
             for field in ("#customer", "#reference"):
                 self.assertEqual(self.find(field).get_attribute("value"), "")

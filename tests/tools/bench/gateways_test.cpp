@@ -13,7 +13,7 @@ namespace {
 class MetricsHandler : public http::Handler {
  public:
   std::variant<http::Admission, http::Response> admit(const http::Request& /*head*/) override {
-    return http::Admission{.known = true};
+    return http::Admission{.rank = http::Rank::kWriter};
   }
   void handle(std::shared_ptr<http::Exchange> exchange) override {
     answers_ += 7;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tessera/host/os/clock.h"
+
 namespace tessera::gateway {
 
 GroupId Homes::of(api::EventId event) const {
@@ -13,6 +15,15 @@ void Homes::note(api::EventId event, GroupId group) {
   if (group == of(event)) return;
   if (moved_.size() == kMaxMoved) moved_.clear();
   moved_[event] = group;
+}
+
+bool Silences::is_silent(GroupId group, Instant now) const {
+  const auto found = since_.find(group);
+  return found != since_.end() && now > found->second + kPatience;
+}
+
+void Silences::on_asked(GroupId group) {
+  if (const auto [place, is_new] = since_.try_emplace(group); is_new) place->second = os::now();
 }
 
 Backend::Backend(Station& station, Senders& senders) : station_(station) {
@@ -27,7 +38,9 @@ Backend::Backend(Station& station, Senders& senders) : station_(station) {
 void Backend::work(Link& link) { link.alarm->ring_by(link.sender.work(link.leaving)); }
 
 Errand& Backend::add(api::EventId event, client::Callback done) {
-  Link& link = links_[station_.homes.of(event) % links_.size()];
+  const GroupId group = station_.homes.of(event);
+  station_.silences.on_asked(group);
+  Link& link = links_[group % links_.size()];
   if (link.leaving.empty()) {
     station_.loop.post([&link] {
       if (!link.leaving.empty()) work(link);
@@ -35,6 +48,7 @@ Errand& Backend::add(api::EventId event, client::Callback done) {
   }
   Errand& errand = *link.leaving.emplace_back(std::make_unique<Errand>());
   errand.origin = this;
+  errand.group = group;
   errand.request.event = event;
   errand.done = std::move(done);
   return errand;
@@ -82,6 +96,8 @@ void Backend::deliver() {
     delivering_.swap(returned_);
   }
   for (std::unique_ptr<Errand>& errand : delivering_) {
+    if (errand->reply.cause == client::Cause::kAnswered)
+      station_.silences.on_answered(errand->group);
     if (!errand->steps && errand->reply.cause == client::Cause::kAnswered) {
       station_.homes.note(errand->request.event, errand->reply.group);
       station_.on_answer(errand->reply.stages);

@@ -21,6 +21,18 @@ class Homes {
   absl::flat_hash_map<api::EventId, GroupId> moved_;
 };
 
+// Which groups have left one thread's calls unanswered for longer than a healthy group nearby does.
+class Silences {
+ public:
+  [[nodiscard]] bool is_silent(GroupId group, Instant now) const;
+  void on_asked(GroupId group);
+  void on_answered(GroupId group) { since_.erase(group); }
+
+ private:
+  static constexpr Duration kPatience = 100ms;
+  absl::flat_hash_map<GroupId, Instant> since_;
+};
+
 // What the backends of one I/O thread share.
 struct Station {
   http::Loop& loop;
@@ -29,6 +41,7 @@ struct Station {
   Duration timeout{};
   std::function<void(const Stages&)> on_answer;
   Homes homes;
+  Silences silences;
 };
 
 // One I/O thread's way to a set of senders. The calls of one turn go over together.

@@ -42,13 +42,13 @@ client::Request build_request(const Call& call) {
 }
 
 // The read has given the stamp, and the news that the event is still there.
-http::Response render_manifest(const SharedEvent& event, json::Object body, Stamp stamp) {
-  body["revision"] = event->index.revision();
+http::Response render_manifest(const Call& call, json::Object body, Stamp stamp) {
+  body["revision"] = call.event->index.revision();
   json::write_stamp(body, stamp);
   http::Response response = json_response(200, body);
   response.body.replace(response.body.rfind('}'), std::string::npos, R"(,"manifest":)");
-  response.shared_rest = {event, &event->manifest_text()};
-  return response;
+  response.shared_rest = call.event->manifest_text(call.services.rooms.reads);
+  return response.shared_rest ? response : to_response(problem_of(http::Fault::kNoRoom));
 }
 
 void fail(const SharedCall& call, const Problem& problem) {
@@ -85,14 +85,43 @@ void attempt_in(std::optional<http::Lane> lane, const SharedCall& call, Work wor
   call->services.loop.offload([away] { away->run(); }, [away, call] { away->finish(call); }, *lane);
 }
 
-// A key, an order's number or a cursor means something in one event only.
 bool needs_id(const Call& call) {
-  if (call.is_write()) return call.key || call.route.path.find("{order}") != std::string::npos;
-  return call.exchange->request().last_event_id || call.query.get_object().contains("after");
+  // A key and a stream's cursor come as headers.
+  if (call.key || (!call.is_write() && call.exchange->request().last_event_id)) return true;
+  const std::string_view item = call.route.path.substr(call.route.path.rfind('{') + 1);
+  return json::needs_event_id(item.substr(0, item.find('}'))) ||
+         std::ranges::any_of(call.query.get_object(),
+                             [](const auto& given) { return json::needs_event_id(given.key()); });
+}
+
+// Answers the call if its group is silent, and too many wait for such groups already.
+bool may_wait_for(api::EventId event, Call& call) {
+  const Services& services = call.services;
+  const http::Request& request = call.exchange->request();
+  call.silent_claim = http::Claim(&services.rooms.silent);
+  if (!services.silences.is_silent(services.homes.of(event), request.arrived) ||
+      call.silent_claim.grow_to(
+          std::max<size_t>(2 * request.body.size(), services.rooms.connection_share))) {
+    return true;
+  }
+  Problem problem = problem_of(call.operation.after_look_up(
+      {.outcome = client::Outcome::kNotDone, .cause = client::Cause::kShed}));
+  problem.detail = "the group is not answering, and too many calls wait for it";
+  call.exchange->respond(to_response(problem));
+  return false;
+}
+
+void refuse_empty_body(const Call& call) {
+  Problem problem =
+      problem_of(api::Status::kInvalid, "the body is empty; send {} for all the places");
+  // A gateway of release 0.3.0 may have carried out an earlier try.
+  problem.unknown = call.key.has_value();
+  call.exchange->respond(to_response(problem));
 }
 
 void with_named(const SharedCall& call, Named named, std::function<void()> then) {
   if (named.reused && needs_id(*call)) return refuse_name(call, named.event);
+  if (!may_wait_for(named.event, *call)) return;
   call->services.events.find(
       named.event, 0, [call, then = std::move(then)](SharedEvent event, const client::Reply& why) {
         if (why.is(api::Status::kEventArchived)) call->group = why.group;
@@ -130,9 +159,9 @@ void fetch_labels(const SharedCall& call, client::Reply&& reply) {
           call->recalled.reset();
           return answer_look_up(call, std::move(why));
         }
-        // These show terms, which are known for the newest revision only.
-        const bool outdated = event->index.revision() != needed &&
-                              (reply.get<api::Availability>() || reply.get<api::PackedManifest>());
+        // It shows terms, which are known for the newest revision only.
+        const bool outdated =
+            event->index.revision() != needed && reply.get<api::Availability>() != nullptr;
         call->event = std::move(event);
         outdated ? call->route.serve(call) : deliver(call, std::move(reply));
       });
@@ -195,7 +224,7 @@ http::Response render(const Call& call, const client::Reply& reply) try {
   json::Object body = json::make_object();
   if (call.event) body["event"] = json::event_text(call.event->id);
   if (call.event && reply.get<api::PackedManifest>() != nullptr) {
-    return render_manifest(call.event, std::move(body), reply.stamp);
+    return render_manifest(call, std::move(body), reply.stamp);
   }
   if (reply.stamp != Stamp{} && reply.result) {
     json::write_result(body, *reply.result, reply.stamp, call.event ? &call.event->index : nullptr);
@@ -229,6 +258,7 @@ void with_event(const SharedCall& call, std::function<void()> then) {
     call->recalled = named->event;
     return with_named(call, *named, std::move(then));
   }
+  if (!may_wait_for(api::kCatalogue, *call)) return;
   call->services.events.find_id(
       call->reference, is_urgent(*call),
       [call, then = std::move(then)](std::optional<Named> named, const client::Reply& why) {
@@ -265,6 +295,8 @@ void refuse_name(const SharedCall& call, api::EventId event) {
 
 void serve_command(const SharedCall& call) {
   with_event(call, [call] {
+    if (call->route.body == Body::kNarrows && call->exchange->request().body.empty())
+      return refuse_empty_body(*call);
     const bool heavy = call->exchange->request().body.size() > kMaxSaleBodyBytes;
     attempt_in(
         lane_for_body(*call, heavy), call, [call = call.get()] { return build_request(*call); },
@@ -275,6 +307,18 @@ void serve_command(const SharedCall& call) {
           backend.submit(std::move(request),
                          [call](client::Reply&& reply) { answer(call, std::move(reply)); });
         });
+  });
+}
+
+void serve_manifest(const SharedCall& call) {
+  const auto found = [call](SharedEvent event, const client::Reply& reply) {
+    if (event) call->event = std::move(event);
+    answer(call, client::Reply(reply));
+  };
+  with_event(call, [call, found] {
+    attempt(
+        call, false, [&] { call->query_fields().finish(); },
+        [&] { call->services.events.find(call->event->id, EventFinder::kNewest, found); });
   });
 }
 

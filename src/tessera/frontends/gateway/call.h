@@ -33,6 +33,7 @@ struct Services {
   SeatMaps& seat_maps;
   Rooms& rooms;
   const Homes& homes;
+  const Silences& silences;
   const Metrics& metrics;
   const std::string& cluster_id;  // As in the cluster file.
 };
@@ -45,6 +46,13 @@ struct Input {
   const api::SeatIndex& index;
 };
 
+// What a write's body does.
+enum class Body : uint8_t {
+  kNothing,  // It has at most a payload.
+  kDecides,
+  kNarrows,  // Without it the write would take everything, so an empty one may be a costly slip.
+};
+
 struct Route {
   std::string_view method;
   std::string_view path;  // As in the OpenAPI file.
@@ -52,7 +60,7 @@ struct Route {
   void (*serve)(const SharedCall&) = nullptr;
   api::Command (*build)(Input) = nullptr;  // For serve_command. It throws json::Error.
   unsigned success = 200;
-  bool takes_body = true;  // For a write: whether a body can change what it does.
+  Body body = Body::kDecides;
 };
 
 struct Call {
@@ -70,6 +78,8 @@ struct Call {
   bool has_newest = false;  // `event` was read after the call came.
   // The event's, for an answer that comes without `event`: it is new, or archived.
   std::optional<GroupId> group;
+  http::Claim query_claim{nullptr};
+  http::Claim silent_claim{nullptr};
 
   [[nodiscard]] bool is_write() const { return route.method != "GET"; }
   // Adds the cluster's ID, and the hint for load balancers.
@@ -104,5 +114,7 @@ void refuse_name(const SharedCall& call, api::EventId event);
 
 // Finds the event, builds the route's command, submits it and answers.
 void serve_command(const SharedCall& call);
+// All who wait for a manifest share one read.
+void serve_manifest(const SharedCall& call);
 
 }  // namespace tessera::gateway

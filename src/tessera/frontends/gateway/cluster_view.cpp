@@ -62,9 +62,7 @@ void ClusterView::follow_file() {
     admin_ = std::make_unique<admin::Client>(std::move(cluster), options_.keys);
 }
 
-http::Response ClusterView::describe() {
-  const std::lock_guard lock(mutex_);
-  if (os::now() < good_until_) return latest_;
+http::Response ClusterView::describe() try {
   follow_file();
   json::Object body = json::make_object();
   body["time"] = json::time_text(os::wall_clock());
@@ -78,16 +76,28 @@ http::Response ClusterView::describe() {
                       item["group"] = id++;
                       write_group(item, group, statuses);
                     });
-  latest_ = json_response(200, body);
-  good_until_ = os::now() + kMaxAge;
-  return latest_;
+  return json_response(200, body);
+} catch (const std::exception& error) {
+  return to_response(internal_error(error.what()));
 }
 
-void serve_cluster(const SharedCall& call) {
-  auto response = std::make_shared<http::Response>();
-  attempt(
-      call, true, [call, response] { *response = call->services.cluster->describe(); },
-      [call, response] { call->exchange->respond(*response); });
+void ClusterView::answer_all(const http::Response& response) {
+  const std::lock_guard lock(mutex_);
+  latest_ = response;
+  good_until_ = os::now() + kMaxAge;
+  for (SharedCall& call : std::exchange(waiting_, {})) {
+    http::Loop& loop = call->services.loop;
+    loop.post([call = std::move(call), response] { call->exchange->respond(response); });
+  }
 }
+
+void ClusterView::serve(const SharedCall& call) {
+  const std::lock_guard lock(mutex_);
+  if (os::now() < good_until_) return call->exchange->respond(latest_);
+  waiting_.push_back(call);
+  if (waiting_.size() == 1) call->services.loop.offload([this] { answer_all(describe()); }, [] {});
+}
+
+void serve_cluster(const SharedCall& call) { call->services.cluster->serve(call); }
 
 }  // namespace tessera::gateway

@@ -13,21 +13,24 @@ void serve_cluster(const SharedCall& call);
 class ClusterView {
  public:
   static constexpr Duration kMaxAge = 250ms;
-  // A replica that takes longer is shown as down.
-  static constexpr Duration kTimeout = 250ms;
+  // A replica that takes longer is shown as down. It is twice the longest path's round trip.
+  static constexpr Duration kTimeout = 1s;
 
   explicit ClusterView(const client::Options& options);
 
-  // Blocks for up to kTimeout.
-  http::Response describe();
+  void serve(const SharedCall& call);
 
  private:
   void follow_file();
+  // Blocks for up to kTimeout, so only one thread at a time does it, for all who wait.
+  http::Response describe();
+  void answer_all(const http::Response& response);
 
   const client::Options& options_;
-  std::mutex mutex_;
   net::Atlas atlas_;
   std::unique_ptr<admin::Client> admin_;
+  std::mutex mutex_;
+  std::vector<SharedCall> waiting_;  // Bounded by the connections.
   http::Response latest_;
   Instant good_until_{};
 };

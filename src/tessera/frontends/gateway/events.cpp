@@ -45,14 +45,21 @@ size_t text_bytes_of(const api::Manifest& manifest) {
 Event::Event(api::EventId id, api::SeatIndex labels)
     : id(id), index(std::move(labels)), bytes(index.bytes() + text_bytes_of(index.manifest())) {}
 
-const std::string& Event::manifest_text() const {
-  std::call_once(manifest_written_, [this] {
+http::SharedText Event::manifest_text(http::Room& room) const {
+  const std::lock_guard lock(text_mutex_);
+  if (http::SharedText lent = lent_text_.lock()) return lent;
+  if (!text_) {
     json::Object manifest = json::make_object();
     json::write_manifest(manifest, index.manifest());
-    manifest_text_ = json::to_text(manifest) + "}\n";
-    manifest_text_.shrink_to_fit();
-  });
-  return manifest_text_;
+    std::string text = json::to_text(manifest) + "}\n";
+    text.shrink_to_fit();
+    text_ = http::share(std::move(text));
+  }
+  const auto loan = std::make_shared<std::pair<http::SharedText, http::Claim>>(text_, &room);
+  if (!loan->second.grow_to(text_->size())) return nullptr;
+  http::SharedText lent(loan, text_.get());
+  lent_text_ = lent;
+  return lent;
 }
 
 SharedEvent EventCache::find(api::EventId id) {
@@ -137,20 +144,27 @@ void EventFinder::load(api::EventId id) {
     const auto* packed = reply.get<api::PackedManifest>();
     if (packed == nullptr)
       return finish(id, nullptr, reply.is(api::Status::kOk) ? unreadable() : reply);
-    if (packed->bytes.empty()) return finish(id, known, {});
+    const client::Reply read{.outcome = client::Outcome::kDone,
+                             .cause = client::Cause::kAnswered,
+                             .stamp = reply.stamp,
+                             .result = api::PackedManifest{}};
+    if (packed->bytes.empty()) return finish(id, known, read);
     auto event = std::make_shared<SharedEvent>();
     loop_.offload(
         [this, id, event, packed = *packed] {
           *event = cache_.find(id);
-          if (*event && (*event)->index.revision() >= api::revision_after(packed.past_prices))
+          // Not a later revision, which the read's stamp would belie.
+          if (*event && (*event)->index.revision() == api::revision_after(packed.past_prices))
             return;
           try {
-            *event = cache_.insert(std::make_shared<const Event>(id, index_of(packed)));
+            *event = std::make_shared<const Event>(id, index_of(packed));
+            const SharedEvent kept = cache_.insert(*event);
+            if (kept->index.revision() == (*event)->index.revision()) *event = kept;
           } catch (const std::exception&) {
             *event = nullptr;
           }
         },
-        [this, id, event] { finish(id, *event, *event ? client::Reply{} : unreadable()); },
+        [this, id, event, read] { finish(id, *event, *event ? read : unreadable()); },
         http::Lane::kUrgent);
   });
 }

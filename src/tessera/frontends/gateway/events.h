@@ -19,16 +19,18 @@ class Event {
   Event(api::EventId id, api::SeatIndex labels);
 
   // The manifest as JSON, and the end of an answer whose last field it is, so that all readers
-  // share it. Only the first call takes long. Any thread may call it.
-  const std::string& manifest_text() const;
+  // share it. Only the first call takes long. Any thread may call it. A reader may outlast the
+  // event, so the text counts in `room` while any has it. Null if it does not fit.
+  http::SharedText manifest_text(http::Room& room) const;
 
   const api::EventId id;
   const api::SeatIndex index;
   const size_t bytes;  // Of the index and the text.
 
  private:
-  mutable std::once_flag manifest_written_;
-  mutable std::string manifest_text_;
+  mutable std::mutex text_mutex_;
+  mutable http::SharedText text_;
+  mutable http::SharedText::weak_type lent_text_;
 };
 
 using SharedEvent = std::shared_ptr<const Event>;
@@ -76,7 +78,8 @@ class EventCache {
 // One thread's way to the cache, and to the cluster for what the cache lacks.
 class EventFinder {
  public:
-  // If the first argument is empty, the reply says why.
+  // If the first argument is empty, the reply says why. An event that was read comes with that
+  // read's reply, without the manifest's contents.
   using FoundId = std::function<void(std::optional<Named>, const client::Reply&)>;
   using Found = std::function<void(SharedEvent, const client::Reply&)>;
 
@@ -88,6 +91,7 @@ class EventFinder {
 
   // A reference is a name or an ID. This one asks nobody.
   std::optional<Named> recall(const std::string& reference);
+  SharedEvent cached(api::EventId id) { return cache_.find(id); }
   // These two may call back at once. The first asks the catalogue about any name.
   void find_id(const std::string& reference, bool urgent, FoundId found);
   void find(api::EventId id, api::Revision least, Found found);

@@ -76,23 +76,24 @@ void Feeds::open(const SharedCall& call, api::Cursor after) {
                                   {"X-Content-Type-Options", "nosniff"},
                                   {"X-Accel-Buffering", "no"}}};
   call->add_origin(head);
-  call->exchange->open_stream(std::move(head), [this, call, after] {
-    wait({call->exchange, os::now()}, call->event, after, true);
-  });
+  call->exchange->open_stream(std::move(head),
+                              [this, exchange = call->exchange, event = call->event->id, after] {
+                                wait({exchange, os::now()}, event, after, true);
+                              });
 }
 
-void Feeds::wait(Viewer viewer, const SharedEvent& event, api::Cursor cursor, bool at_once) {
+Feeds::Audience& Feeds::wait(Viewer viewer, api::EventId event, api::Cursor cursor, bool at_once) {
   const Instant now = os::now();
   // On a common beat, so that audiences merge.
   const Instant beat = now + kPollInterval - now.time_since_epoch() % kPollInterval;
-  Audience& audience = waiting_[{event->id, cursor}];
-  if (!audience.event || audience.event->index.revision() < event->index.revision())
-    audience.event = event;
+  Audience& audience = waiting_[{event, cursor}];
+  audience.id = event;
   audience.cursor = cursor;
   audience.behind |= at_once && viewer.change_bytes > 1;
   audience.due = std::min(audience.due, at_once ? now : beat);
   audience.viewers.push_back(std::move(viewer));
   alarm_->ring_by(audience.due);
+  return audience;
 }
 
 void Feeds::read_due() {
@@ -118,7 +119,7 @@ void Feeds::read_due() {
       return std::ranges::all_of(*viewers, &http::Exchange::peer_has_closed, &Viewer::exchange);
     };
     backend_.submit(
-        {.event = audience->event->id,
+        {.event = audience->id,
          .command = api::ReadChanges{audience->cursor, audience->changes_asked},
          .abandoned = all_have_left},
         [this, audience](client::Reply&& reply) { on_reply(audience, std::move(reply)); });
@@ -148,13 +149,15 @@ Feeds::Delivery Feeds::render(const Audience& audience, const client::Reply& rep
 
 void Feeds::on_reply(const std::shared_ptr<Audience>& audience, client::Reply reply) {
   const api::Revision needed = reply.result ? api::revision_of(*reply.result) : 0;
-  if (needed > audience->event->index.revision()) {
+  if (!audience->event) audience->event = events_.cached(audience->id);
+  if (reply.get<api::ChangePage>() != nullptr &&
+      (!audience->event || needed > audience->event->index.revision())) {
     // The page has no room in which to wait, so it is read again.
-    return events_.find(audience->event->id, needed,
+    return events_.find(audience->id, needed,
                         [this, audience](const SharedEvent& event, const client::Reply& why) {
                           if (!event) return deliver(*audience, render(*audience, why));
                           for (const Viewer& viewer : audience->viewers)
-                            wait(viewer, event, audience->cursor, true);
+                            wait(viewer, event->id, audience->cursor, true).event = event;
                         });
   }
   // A small page is quickly written, and has no room in which to wait.
@@ -174,14 +177,15 @@ void Feeds::deliver(Audience& audience, Delivery delivery) {
       share(quiet ? ":\n\n" : std::move(delivery.text), std::move(audience.claim));
   for (const Viewer& viewer : audience.viewers) {
     if (quiet && now < viewer.last_write + kHeartbeatInterval) {
-      wait(viewer, audience.event, delivery.next, false);
+      wait(viewer, audience.id, delivery.next, false);
       continue;
     }
     viewer.exchange->write_stream(
         text,
-        [this, viewer = Viewer{viewer.exchange, now, delivery.change_bytes}, event = audience.event,
+        [this, viewer = Viewer{viewer.exchange, now, delivery.change_bytes}, event = audience.id,
          next = delivery.next, more = delivery.more, last = delivery.last] {
-          last ? viewer.exchange->end_stream() : wait(viewer, event, next, more);
+          if (last) return viewer.exchange->end_stream();
+          wait(viewer, event, next, more);
         });
   }
 }

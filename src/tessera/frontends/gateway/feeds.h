@@ -29,7 +29,8 @@ class Feeds {
     size_t change_bytes = 1;  // The mean in its last page, if it has had one.
   };
   struct Audience {
-    SharedEvent event;
+    api::EventId id = 0;
+    SharedEvent event;  // A viewer keeps none, or a stalled one would keep an old revision alive.
     api::Cursor cursor = 0;
     Instant due = kNever;
     bool behind = false;  // One of them has taken a whole page, and there was more.
@@ -47,7 +48,7 @@ class Feeds {
   };
 
   static Delivery render(const Audience& audience, const client::Reply& reply);
-  void wait(Viewer viewer, const SharedEvent& event, api::Cursor cursor, bool at_once);
+  Audience& wait(Viewer viewer, api::EventId event, api::Cursor cursor, bool at_once);
   void read_due();
   void on_reply(const std::shared_ptr<Audience>& audience, client::Reply reply);
   void deliver(Audience& audience, Delivery delivery);

@@ -83,6 +83,38 @@ http::Response refuse_path(std::string allowed) {
   return response;
 }
 
+http::Admission terms_for(const Match& found, const http::Request& head, Rooms& rooms) {
+  const Route& route = *found.route;
+  if (route.serve == serve_stream) {
+    // An EventSource gives up for good at any status but 200, and comes back after an end.
+    static const http::Response come_back{.content_type = "text/event-stream",
+                                          .body = "retry: 1000\n",
+                                          .headers = {{"Cache-Control", "no-store"}}};
+    return {0,
+            http::Rank::kViewer,
+            &rooms.reads,
+            found.operation,
+            false,
+            head.last_event_id ? &come_back : nullptr};
+  }
+  if (route.method == "GET") return {0, http::Rank::kReader, &rooms.reads, found.operation};
+  const bool sells = route.role != Role::kOperator;
+  return {sells ? kMaxSaleBodyBytes : kMaxOperatorBodyBytes, http::Rank::kWriter,
+          sells ? &rooms.sales : &rooms.uploads, found.operation, route.body != Body::kNothing};
+}
+
+// A call keeps its query while it waits. Only an import has many parameters, one for each tier.
+bool make_room_for_query(Call& call) {
+  constexpr size_t kFewParameters = 16;
+  constexpr size_t kParameterBytes = 128;
+  const size_t count = call.query.get_object().size();
+  if (count <= kFewParameters) return true;
+  if (!call.route.path.ends_with("/imports"))
+    throw json::Error("the query has too many parameters");
+  call.query_claim = http::Claim(&call.services.rooms.uploads);
+  return call.query_claim.grow_to(count * kParameterBytes);
+}
+
 class Handler final : public http::Handler {
  public:
   Handler(std::shared_ptr<Shared> shared, http::Loop& loop)
@@ -104,6 +136,7 @@ class Handler final : public http::Handler {
                   seat_maps_,
                   shared_->rooms,
                   station_.homes,
+                  station_.silences,
                   shared_->metrics,
                   shared_->cluster_id} {}
 
@@ -119,19 +152,12 @@ class Handler final : public http::Handler {
         return http::Admission{};
       }
       const Role role = shared_->options.tokens.role_of(head.authorization);
-      const bool is_write = head.method != "GET";
       if (role == Role::kAnyone || role < found.route->role) {
         const Problem forbidden = problem_of(
             operation_of(head).after_look_up(client::rejection(api::Status::kForbidden)));
         return to_response(role == Role::kAnyone ? unauthorized(forbidden) : forbidden);
       }
-      Rooms& rooms = shared_->rooms;
-      if (!is_write) return http::Admission{0, true, &rooms.reads, found.operation};
-      return found.route->role == Role::kOperator
-                 ? http::Admission{kMaxOperatorBodyBytes, true, &rooms.uploads, found.operation,
-                                   found.route->takes_body}
-                 : http::Admission{kMaxSaleBodyBytes, true, &rooms.sales, found.operation,
-                                   found.route->takes_body};
+      return terms_for(found, head, shared_->rooms);
     } catch (const json::Error& error) {
       return to_response(problem_of(error.status(), error.what()));
     }
@@ -146,14 +172,19 @@ class Handler final : public http::Handler {
     auto call = std::make_shared<Call>(Call{services_, *found.route, std::move(exchange),
                                             std::move(found.reference), std::move(found.item),
                                             std::move(target.query), operation_of(request)});
+    bool has_room = false;
     attempt(
         call, false,
         [&] {
+          has_room = make_room_for_query(*call);
           if (call->is_write() && request.idempotency_key) {
             call->key = read_key(std::string(*request.idempotency_key));
           }
         },
-        [&] { call->route.serve(call); });
+        [&] {
+          has_room ? call->route.serve(call)
+                   : call->exchange->respond(describe(http::Fault::kNoRoom));
+        });
   }
 
   http::Response describe(http::Fault fault) override { return to_response(problem_of(fault)); }
@@ -177,9 +208,11 @@ class Handler final : public http::Handler {
 
 std::unique_ptr<http::Server> start(Options options) {
   const auto shared = std::make_shared<Shared>(std::move(options));
-  return std::make_unique<http::Server>(shared->options.server, [shared](http::Loop& loop) {
+  auto server = std::make_unique<http::Server>(shared->options.server, [shared](http::Loop& loop) {
     return std::make_unique<Handler>(shared, loop);
   });
+  shared->rooms.connection_share = Rooms::kSalesBytes / server->max_connections();
+  return server;
 }
 
 }  // namespace tessera::gateway

@@ -9,7 +9,8 @@ namespace tessera::gateway {
 // Each kind of traffic has its own, so that stalled readers or uploads can't stop a sale.
 struct Rooms {
   // Bodies and answers of sale writes: 1,500 at once with the largest payloads.
-  http::Room sales{64 * kMiB};
+  static constexpr size_t kSalesBytes = 64 * kMiB;
+  http::Room sales{kSalesBytes};
   // The same of operators' writes: the largest body, and a stadium beside it.
   http::Room uploads{80 * kMiB};
   // Answers to reads, on their way out: 250 different maps of a stadium.
@@ -18,6 +19,11 @@ struct Rooms {
   http::Room backlog{32 * kMiB};
   // Pages of changes for streams. Without room, a stream goes on in small pages.
   http::Room feeds{32 * kMiB};
+
+  // Calls that wait for silent groups leave a quarter of `sales`, and of the connections, to the
+  // other groups. Each counts its body here, or its connection's share of `sales` if that is more.
+  http::Room silent{kSalesBytes * 3 / 4};
+  std::atomic<size_t> connection_share = 0;
 };
 
 }  // namespace tessera::gateway

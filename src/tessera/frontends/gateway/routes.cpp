@@ -24,7 +24,6 @@ Command find_order(Input in) { return api::FindOrder{std::string(in.item)}; }
 // A browser takes the references "." and ".." out of a path, however they are encoded.
 Command query_order(Input in) { return api::FindOrder{std::string(in.fields.text("reference"))}; }
 Command read_buyer(Input in) { return api::ReadBuyer{json::parse_decimal(in.item, "buyer")}; }
-Command read_manifest(Input in) { return api::ReadManifest{in.index.revision()}; }
 Command block(Input in) { return json::read_block(in.fields, in.index); }
 Command unblock(Input in) { return json::read_unblock(in.fields, in.index); }
 Command set_aside(Input in) { return json::read_set_aside(in.item, in.fields, in.index); }
@@ -64,19 +63,20 @@ Command export_orders(Input in) {
 
 constexpr Role kSale = Role::kSale;
 constexpr Role kOperator = Role::kOperator;
-constexpr bool kNoBody = false;
+constexpr Body kNoBody = Body::kNothing;
+constexpr Body kNarrows = Body::kNarrows;
 constexpr auto kCommand = serve_command;
 
 // The busiest come first.
 constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/events/{event}/holds", kSale, kCommand, hold, 201},
     {"POST", "/v1/events/{event}/holds/{hold}/purchase", kSale, kCommand, purchase, 201},
-    {"POST", "/v1/events/{event}/holds/{hold}/release", kSale, kCommand, release},
+    {"POST", "/v1/events/{event}/holds/{hold}/release", kSale, kCommand, release, 200, kNarrows},
     {"POST", "/v1/events/{event}/holds/{hold}/extend", kSale, kCommand, extend},
-    {"POST", "/v1/events/{event}/orders/{order}/refund", kSale, kCommand, refund},
+    {"POST", "/v1/events/{event}/orders/{order}/refund", kSale, kCommand, refund, 200, kNarrows},
     {"GET", "/v1/events/{event}", kSale, kCommand, plain<api::ReadAvailability>},
     {"GET", "/v1/events/{event}/seat-map", kSale, serve_seat_map},
-    {"GET", "/v1/events/{event}/manifest", kSale, kCommand, read_manifest},
+    {"GET", "/v1/events/{event}/manifest", kSale, serve_manifest},
     {"GET", "/v1/events/{event}/holds/{hold}", kSale, kCommand, read_hold},
     {"GET", "/v1/events/{event}/orders/{order}", kSale, kCommand, read_order},
     {"GET", "/v1/events/{event}/references/{reference}", kSale, kCommand, find_order},
@@ -93,7 +93,8 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/events/{event}/seats", kOperator, serve_add_seats},
     {"POST", "/v1/events/{event}/imports", kOperator, serve_import_seats},
     {"POST", "/v1/events/{event}/channels/{channel}", kOperator, kCommand, set_aside},
-    {"POST", "/v1/events/{event}/channels/{channel}/open", kOperator, kCommand, open_channel},
+    {"POST", "/v1/events/{event}/channels/{channel}/open", kOperator, kCommand, open_channel, 200,
+     kNarrows},
     {"POST", "/v1/events/{event}/orders/{order}/erase-payload", kOperator, kCommand, erase_payload,
      200, kNoBody},
     {"POST", "/v1/events/{event}/block", kOperator, kCommand, block},

@@ -17,6 +17,9 @@ constexpr size_t kBodyReadBytes = 48 * kKiB;
 constexpr int kReadsAtOnce = 8;
 // Closing with input unread resets the connection, which can destroy a refusal on its way.
 constexpr Duration kLingerTime = 1s;
+// Some callers read nothing until they have sent the whole body, so one that was refused gets as
+// long as it would have had. This is more than any body that is taken.
+constexpr size_t kMostDiscardedBytes = 128 * kMiB;
 
 void release(std::string& text) { std::string().swap(text); }
 
@@ -52,6 +55,11 @@ class Connection final : public Watcher,
     if (!is_open()) return;
     drop_body();
     if (!put_in(room_, response)) response = site_.handler->describe(Fault::kNoRoom);
+    if (try_later_ != nullptr && (response.status == 429 || response.status == 504)) {
+      const std::string_view outcome = response.outcome;
+      response = *try_later_;
+      response.outcome = outcome;
+    }
     std::string& text = begin_answer(response, response.size(), keep_alive_ && !draining_);
     if (!head_only_) {
       text += response.body;
@@ -85,8 +93,8 @@ class Connection final : public Watcher,
     if (state_ == State::kStarting) return close();
     if (state_ == State::kIdle || state_ == State::kPaused) {
       finish(Linger::kNo);
-    } else if (state_ == State::kStreaming) {
-      enter(State::kStreaming, kLingerTime);
+    } else if (state_ == State::kStreaming || state_ == State::kLingering) {
+      enter(state_, kLingerTime);
     }
   }
 
@@ -135,7 +143,7 @@ class Connection final : public Watcher,
   }
 
   void leave() {
-    site_.places.leave(ticket_, known_);
+    site_.places.leave(ticket_, rank_);
     site_.on_closed();
   }
 
@@ -190,7 +198,7 @@ class Connection final : public Watcher,
     if (!spoke_) return;
     if (!site_.handshakes.enter(ticket_, *this)) return;
     if (stream_->start()) {
-      site_.handshakes.leave(ticket_);
+      site_.handshakes.finish(ticket_);
       await_request();
     } else if (stream_->ended()) {
       close();
@@ -217,6 +225,7 @@ class Connection final : public Watcher,
     head_only_ = false;
     head_bytes_ = 0;
     operation_ = 0;
+    try_later_ = nullptr;
     parser_.emplace(request_, head_text_);
     parser_->header_limit(kMaxHeadBytes);
     // The real limit depends on the head.
@@ -318,6 +327,7 @@ class Connection final : public Watcher,
 
   std::optional<Fault> take_terms(const Admission& terms, std::string_view rest) {
     operation_ = terms.operation;
+    try_later_ = terms.try_later;
     if (terms.needs_length && !parser_->content_length() && !parser_->chunked())
       return Fault::kLengthRequired;
     // No request begins so. It is a body that its head denies.
@@ -325,9 +335,9 @@ class Connection final : public Watcher,
     if (parser_->is_done() && next < rest.size() && rest[next] == '{') return Fault::kMalformed;
     const uint64_t declared = parser_->content_length().value_or(0);
     if (declared > terms.max_body_bytes) return Fault::kBodyTooLarge;
-    if (terms.known && !known_) {
-      known_ = site_.places.make_known(ticket_);
-      if (!known_) return Fault::kTooManyConnections;
+    if (terms.rank > rank_ || terms.rank == Rank::kViewer) {
+      if (!site_.places.promote(ticket_, rank_, terms.rank)) return Fault::kTooManyConnections;
+      rank_ = terms.rank;
     }
     room_ = terms.room;
     body_claim_ = Claim(room_);
@@ -427,8 +437,18 @@ class Connection final : public Watcher,
   }
 
   void discard() {
-    if (!receive(kBodyReadBytes).empty()) return go_on_soon();
-    if (stream_->ended()) close();
+    const size_t got = receive(kBodyReadBytes).size();
+    if (got == 0) {
+      if (stream_->ended()) close();
+      return;
+    }
+    discarded_bytes_ = std::min(discarded_bytes_ + got, kMostDiscardedBytes);
+    if (!draining_) {
+      deadline_ = std::max(deadline_,
+                           request_.arrived + site_.limits.request_timeout +
+                               1s * static_cast<int>(discarded_bytes_ / kBodyBytesPerExtraSecond));
+    }
+    go_on_soon();
   }
 
   // What every request touches comes first.
@@ -436,7 +456,7 @@ class Connection final : public Watcher,
   State state_ = State::kStarting;
   Linger linger_ = Linger::kNo;
   bool spoke_ = false;
-  bool known_ = false;
+  Rank rank_ = Rank::kStranger;
   bool draining_ = false;
   bool going_on_ = false;
   bool unparsed_ = false;  // The parser has not seen `input_` in its present state.
@@ -450,6 +470,7 @@ class Connection final : public Watcher,
   Instant alarm_due_ = kNever;
   std::optional<Stream> stream_;
   Room* room_ = nullptr;
+  const Response* try_later_ = nullptr;
   Claim body_claim_;
   std::string input_;
   std::string output_;  // What is unsent of a head and a small body.
@@ -459,6 +480,7 @@ class Connection final : public Watcher,
   std::string head_text_;
   std::optional<RequestParser> parser_;
 
+  size_t discarded_bytes_ = 0;
   std::function<void()> written_;
   std::unique_ptr<Alarm> alarm_;
   const Places::Ticket ticket_;

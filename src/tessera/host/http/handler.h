@@ -58,15 +58,20 @@ class Loop {
   }
 };
 
+// Whose connection gives way to whose when places are short. A stranger has not shown who it is,
+// and a viewer follows a stream. What a viewer or a reader asks for is safe to ask again.
+enum class Rank : uint8_t { kStranger, kViewer, kReader, kWriter };
+
 // The terms on which a request may go on.
 struct Admission {
   size_t max_body_bytes = 0;
-  // It has shown who it is. Until a request has, its connection gives way to newer ones.
-  bool known = false;
-  Room* room = nullptr;  // For its body and its answer, unless they are small.
-  size_t operation = 0;  // For Handler::count.
+  Rank rank = Rank::kStranger;  // A connection keeps the highest that it has had, until it streams.
+  Room* room = nullptr;         // For its body and its answer, unless they are small.
+  size_t operation = 0;         // For Handler::count.
   // Its body decides what it does. Without a length or chunks, HTTP would give it none.
   bool needs_length = false;
+  // Sent in place of a 429 or a 504, for a caller that would take those as final.
+  const Response* try_later = nullptr;
 };
 
 // Each I/O thread has its own.

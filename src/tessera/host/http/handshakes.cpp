@@ -31,13 +31,21 @@ void Handshakes::leave(Places::Ticket ticket) {
   if (running_.erase(ticket) > 0 && !waiting_.empty()) alarm_->ring_by(os::now());
 }
 
+void Handshakes::finish(Places::Ticket ticket) {
+  last_finish_ = os::now();
+  newest_finished_ = std::max(newest_finished_, running_.at(ticket).began);
+  leave(ticket);
+}
+
 // One for each ring, since a turn takes up to a millisecond of the thread that answers requests.
 void Handshakes::give_turns() {
   if (waiting_.empty()) return;
   if (running_.size() >= most_) {
     const auto oldest = std::ranges::min_element(
         running_, {}, [](const auto& running) { return running.second.began; });
-    const Instant due = oldest->second.began + kTurn;
+    const Instant began = oldest->second.began;
+    const bool overtaken = newest_finished_ >= began + 3 * kTurn;
+    const Instant due = (overtaken ? began : std::max(began, last_finish_)) + kTurn;
     if (os::now() < due) return alarm_->ring_by(due);
     running_.extract(oldest).mapped().peer->on_ousted();
   }

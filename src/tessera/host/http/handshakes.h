@@ -9,8 +9,9 @@
 namespace tessera::http {
 
 // A handshake takes its memory before the peer has shown anything, so only some run at once. The
-// other peers wait, with their bytes in the kernel. A handshake that has had its time makes way for
-// the newest of them, so that a crowd which has stalled delays a later peer only by that time.
+// other peers wait, with their bytes in the kernel. A handshake that has stalled makes way for the
+// newest of them, so that a stalled crowd delays a later peer only briefly. One has not stalled
+// just because it is slow: a caller that opens a pool works through its handshakes in turn.
 class Handshakes {
  public:
   class Peer {
@@ -26,6 +27,8 @@ class Handshakes {
   // it is destroyed.
   [[nodiscard]] bool enter(Places::Ticket ticket, Peer& peer);
   void leave(Places::Ticket ticket);
+  // The same, for one that has succeeded.
+  void finish(Places::Ticket ticket);
 
  private:
   struct Running {
@@ -38,6 +41,8 @@ class Handshakes {
   const size_t most_;
   std::map<Places::Ticket, Running> running_;
   std::map<Places::Ticket, Peer*> waiting_;
+  Instant last_finish_{};
+  Instant newest_finished_{};  // When the newest of those that have finished began.
   std::unique_ptr<Alarm> alarm_;
 };
 

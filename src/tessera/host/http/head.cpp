@@ -87,7 +87,7 @@ void RequestParser::on_field(Field field, Text name, Text value) {
   } else if (field == Field::transfer_encoding) {
     ++encodings_;
   } else if (field == Field::expect) {
-    expects_invitation_ |= beast::iequals(value, "100-continue");
+    expects_invitation_ |= version_ >= 11 && beast::iequals(value, "100-continue");
   } else if (beast::iequals(name, "Idempotency-Key")) {
     keep(idempotency_key_, value);
   } else if (beast::iequals(name, "Last-Event-ID")) {
@@ -103,8 +103,8 @@ bool RequestParser::finish_head() {
   request_.idempotency_key = text_at(idempotency_key_);
   request_.last_event_id = text_at(last_event_id_);
   // A proxy in front could read such a head differently than we do.
-  const bool ambiguous =
-      encodings_ != (chunked() ? 1 : 0) || authorization_.count > 1 || idempotency_key_.count > 1;
+  const bool ambiguous = encodings_ != (chunked() && version_ >= 11 ? 1 : 0) ||
+                         authorization_.count > 1 || idempotency_key_.count > 1;
   return !ambiguous && (hosts_ == 1 ? good_host_ : hosts_ == 0 && version_ < 11);
 }
 

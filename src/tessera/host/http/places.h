@@ -5,49 +5,70 @@
 #include <map>
 #include <mutex>
 
+#include "tessera/host/http/handler.h"
+
 namespace tessera::http {
 
-// A connection is a stranger until one of its requests is known. Only the known count against the
-// limit. Strangers have the places that are left, and some to spare, and the oldest makes way for
-// a new one. So peers that connect and say nothing keep nobody out.
+// Only connections above strangers count against the limit. At the limit, the oldest one of the
+// lowest rank makes way for one of a higher rank. Strangers have the places that are left, and some
+// to spare, and the oldest makes way for a new one. So peers that say nothing keep nobody out.
 class Places {
  public:
   using Ticket = uint64_t;
 
   Places(size_t max_known, size_t spare) : max_known_(max_known), spare_(spare) {}
 
-  // `evict` may run within a later call of this, and must only pass the news on.
+  // `evict` may run within a later call of this or of `promote`, and must only pass the news on.
   Ticket enter(std::function<void(Ticket)> evict) {
     const std::lock_guard lock(mutex_);
-    if (known_ + strangers_.size() >= max_known_ + spare_) {
-      const auto oldest = strangers_.extract(strangers_.begin());
-      oldest.mapped()(oldest.key());
-    }
-    strangers_.emplace(++last_, std::move(evict));
+    if (all_.size() >= max_known_ + spare_) oust(all_.begin());
+    all_.emplace(std::pair(Rank::kStranger, ++last_), std::move(evict));
     return last_;
   }
 
-  // Fails at the limit, and for a stranger that has been evicted.
-  [[nodiscard]] bool make_known(Ticket ticket) {
+  // Fails if there is no place for it, or it has been evicted.
+  [[nodiscard]] bool promote(Ticket ticket, Rank from, Rank to) {
     const std::lock_guard lock(mutex_);
-    if (known_ == max_known_ || strangers_.erase(ticket) == 0) return false;
-    ++known_;
+    const auto place = all_.find({from, ticket});
+    if (place == all_.end()) return false;
+    if (from == Rank::kStranger) {
+      if (known_ == max_known_) {
+        const auto least = all_.lower_bound({Rank::kViewer, 0});
+        if (least == all_.end() || least->first.first >= to) return false;
+        oust(least);
+      }
+      ++known_;
+    }
+    auto moved = all_.extract(place);
+    moved.key().first = to;
+    all_.insert(std::move(moved));
     return true;
   }
 
-  void leave(Ticket ticket, bool known) {
+  void leave(Ticket ticket, Rank rank) {
     const std::lock_guard lock(mutex_);
-    known_ -= known ? 1 : 0;
-    strangers_.erase(ticket);
+    if (const auto place = all_.find({rank, ticket}); place != all_.end()) erase(place);
   }
 
  private:
+  using All = std::map<std::pair<Rank, Ticket>, std::function<void(Ticket)>>;
+
+  void oust(All::iterator place) {
+    place->second(place->first.second);
+    erase(place);
+  }
+
+  void erase(All::iterator place) {
+    if (place->first.first != Rank::kStranger) --known_;
+    all_.erase(place);
+  }
+
   const size_t max_known_;
   const size_t spare_;  // At least 1.
   std::mutex mutex_;
   size_t known_ = 0;
   Ticket last_ = 0;
-  std::map<Ticket, std::function<void(Ticket)>> strangers_;
+  All all_;
 };
 
 }  // namespace tessera::http

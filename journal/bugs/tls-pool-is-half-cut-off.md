@@ -1,0 +1,11 @@
+# A pool of 2,000 TLS connections lost half of them
+
+An outside tester (a model) found it in 0.3.0. Its script was `gateway-8`.
+
+**How it showed.** A caller that needed over a second for its first 1,024 handshakes had 975 closed.
+
+**Cause.** A handshake was closed after 1 s if another waited. Being slow was taken for having stalled.
+
+**Fix.** The oldest is closed only if none has finished for 1 s, or one that began 3 s after it has. The second rule keeps a stalled crowd from hiding behind a trickle of sound handshakes.
+
+**Test.** `scenarios.crowds.a_pool_may_work_through_its_handshakes_in_turn`. `test_stalled_handshakes` still shows the other side.
