@@ -1,1 +1,1 @@
-tessera_test(manifest USES manifest LIBS absl::strings)
+tessera_test(manifest USES manifest LIBS absl::strings PkgConfig::icu fmt::fmt)

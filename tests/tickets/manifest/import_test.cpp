@@ -18,8 +18,9 @@ std::string priced(std::string_view cell) {
 }
 
 TEST(Import, EveryWayOfSavingGivesTheSameSeats) {
-  const api::Manifest clean{.tiers = {{"Gold", 4950}},
-                            .sections = {{"Loge é", {{"Z", 0, {"01", "12A"}}, {"AA", 0, {"9"}}}}}};
+  const api::Manifest clean{
+      .tiers = {{"Gold", 4950}},
+      .sections = {{"Loge é", {{"Z", 0, {"01"}}, {"Z", 0, {"12A"}}, {"AA", 0, {"9"}}}}}};
   for (const std::string_view text : {
            "section,row,seat,tier,price\nLoge é,Z,01,Gold,49.50\nLoge é,Z,12A,Gold,49.50\nLoge "
            "é,AA,9,Gold,49.50\n",
@@ -32,7 +33,9 @@ TEST(Import, EveryWayOfSavingGivesTheSameSeats) {
            "é,AA,9,Gold,49.5\nsection,row,seat,tier,price,,\n"
            "Loge é,Z,12A\xC2\xA0,Gold,\"49,50\"\n\n",
        }) {
-    EXPECT_EQ(load(text), clean) << text;
+    api::Manifest read = load(text);
+    read.currency.clear();
+    EXPECT_EQ(read, clean) << text;
   }
 }
 

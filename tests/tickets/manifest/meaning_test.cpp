@@ -1,32 +1,8 @@
 // Files that could load and mean something else than their authors did.
-#include <absl/strings/str_join.h>
-#include <absl/strings/str_split.h>
-
 #include "loading.h"
 
 namespace tessera::manifest {
 namespace {
-
-using Cases = std::vector<std::pair<std::string, std::string>>;
-
-std::string headed(const std::string& heading, const std::string& price) {
-  return "section;row;seat;" + heading + "\nS;A;1;" + price;
-}
-
-std::string row_of(const std::string& seats) {
-  std::string text = "section;row;seat\n";
-  for (const auto seat : absl::StrSplit(seats, ' ')) text += "S;A;" + std::string(seat) + '\n';
-  return text;
-}
-
-// As "1 2|4", with a bar between seats that don't adjoin.
-std::string runs_of(const std::string& text) {
-  Labels runs;
-  for (const api::Section& section : load(text).sections) {
-    for (const api::Row& row : section.rows) runs.push_back(absl::StrJoin(row.seats, " "));
-  }
-  return absl::StrJoin(runs, "|");
-}
 
 TEST(Meaning, APricesHeadingNamesItsUnit) {
   for (const char* heading : {"Price (pence)", "Price [cents]", "price_in_pence", "Price (¢)",
@@ -106,9 +82,10 @@ TEST(Meaning, SeveralSeatsInACellAreNotOneSeat) {
 }
 
 TEST(Meaning, LabelsWithADashStayLabels) {
-  for (const std::string seats : {"7-1 7-2 7-3", "A-1", "1/4 2/4", "Box-Left"}) {
+  for (const std::string seats : {"7-1 7-2 7-3", "A-1", "Box-Left"}) {
     EXPECT_EQ(runs_of(row_of(seats)), seats);
   }
+  EXPECT_EQ(runs_of(row_of("1/4 2/4")), "1/4|2/4");
   EXPECT_EQ(runs_of("section,row,seat\nS,A-L,1\nS,A-R,1"), "1|1");
   EXPECT_EQ(runs_of("section,row,seat\nS,GA Row B,1\nS,Table A,1"), "1|1");
   EXPECT_EQ(runs_of("section,row,first seat,count\nS,A,7-1,1"), "7-1");
@@ -138,18 +115,18 @@ TEST(Meaning, SeatsThatAreLeftOutBreakARow) {
 TEST(Meaning, OddAndEvenSidesMeetOnlyWhereTheNumbersStart) {
   for (const std::string runs : {"1 3|2 4",         "2 4|1 3",
                                  "4 2|3 1",         "3 1|4 2",
-                                 "1 3|2",           "2 4 6|7 9",
+                                 "1|3|2",           "2 4 6|7 9",
                                  "9 7|6 4 2",       "2 4 6|7 9 11",
-                                 "2 4|5 7",         "2 4 6|7",
-                                 "1|2 4 6",         "1 3 5|6 4 2",
+                                 "2|4|5|7",         "2|4|6|7",
+                                 "1 2|4|6",         "1 3 5|6 4 2",
                                  "1 3 5|4 2",       "9 7 5|6 8",
-                                 "5 3|2 4",         "1 3 5|6 8 10|11 13",
+                                 "5 3|2 4",         "1|3|5|6|8|10|11|13",
                                  "A1 A3|A2 A4",     "01 03|02 04",
                                  "1L 3L|2R 4R",     "A C|B D",
                                  "2 4|10 12|13 15", "5 3 1 2 4",
                                  "4 2 1 3 5",       "3 1 2",
                                  "2 1 3",           "105 103 101 102 104",
-                                 "3L 1L 2R 4R",     "3 1 2 4 6|7 9",
+                                 "3L 1L|2R 4R",     "3 1 2 4 6|7 9",
                                  "1 2|4|6 7",       "1 2|4 5|7 8"}) {
     std::string seats = runs;
     std::ranges::replace(seats, '|', ' ');
@@ -160,7 +137,7 @@ TEST(Meaning, OddAndEvenSidesMeetOnlyWhereTheNumbersStart) {
 }
 
 TEST(Meaning, SidesAreSeenWhereSeatsAreLeftOutBesideTheChange) {
-  for (const std::string runs : {"1 3|9|10|4 2", "1|9|10|2", "2 4|10|11|17 19", "1 3|9|10 8|2",
+  for (const std::string runs : {"1 3|9|10|4 2", "1|9|10|2", "2|4|10|11|17|19", "1 3|9|10 8|2",
                                  "9|1 2|10", "3|7 8|12", "1 3 5|101 102", "1 2 3|9 10|14 15"}) {
     std::string seats = runs;
     std::ranges::replace(seats, '|', ' ');
@@ -210,8 +187,8 @@ TEST(Meaning, ATotalIsRefusedHoweverItIsCalled) {
                            "section,row,seat\nS,A,1\nS,A,2\nTotal,seats,2"}) {
     EXPECT_SAYS(text, "line 4: this looks like a total");
   }
-  EXPECT_EQ(load("section,capacity,price\nLeft,5,9\nRight,5,9\nLawn,10,9").pools.size(), 3U);
-  EXPECT_EQ(load("section,capacity\nLeft,5\nLawn,10\nRight,5").pools.size(), 3U);
+  EXPECT_EQ(load("section,capacity,price\nLeft,5,9\nRight,5,9\nLawn,10 more,9").pools.size(), 3U);
+  EXPECT_EQ(load("section,capacity\nLeft,5\nLawn,10 more\nRight,5").pools.size(), 3U);
   EXPECT_EQ(runs_of("section,row,seat\nTotal Energies Stand,A,1\nSummer Stage,A,1"), "1|1");
 }
 
@@ -328,11 +305,11 @@ TEST(Meaning, ASumIsRefusedWhateverFillsItsOtherCells) {
 
 TEST(Meaning, AnAreaThatOnlyResemblesATotalLoadsOrIsToldHowTo) {
   for (const std::string areas :
-       {"North,500\nSouth,500\nFloor,1000", "Floor,1000\nNorth,500\nSouth,500",
-        "Soma Lounge,80\nClub Soma,70\nFloor,900", "A,500\nOval,1000\nB,500"}) {
+       {"North,500\nSouth,500\nFloor,1000 more", "Floor,1000 more\nNorth,500\nSouth,500",
+        "Soma Lounge,80\nClub Soma,70\nFloor,900", "A,500\nOval,1000 more\nB,500"}) {
     EXPECT_EQ(load("Section,Capacity\n" + areas).pools.size(), 3U) << areas;
   }
-  EXPECT_SAYS("Section,Capacity\nA,500\nB,500\nOval,1000", "move it between those lines");
+  EXPECT_SAYS("Section,Capacity\nA,500\nB,500\nOval,1000", "write its size as \"1000 more\"");
 }
 
 TEST(Meaning, ATotalIsRefusedWithAPriceOfItsOwn) {
@@ -344,7 +321,8 @@ TEST(Meaning, ATotalIsRefusedWithAPriceOfItsOwn) {
   }
   EXPECT_SAYS("Section,Capacity,Price\nAll areas,1500,20\nFloor,1000,30\nLawn,500,45",
               "line 2: this looks like a total");
-  for (const std::string area : {"All areas,50,200", "All Access,1500,90", "Terrace,1500,35"})
+  for (const std::string area :
+       {"All areas,50,200", "All Access,1500 more,90", "Terrace,1500 more,35"})
     EXPECT_EQ(load(areas + area).pools.size(), 3U) << area;
 }
 

@@ -18,7 +18,7 @@ class OlderReservations : public std::enable_shared_from_this<OlderReservations>
       return steps::reserve(client_, *event_, id_, calling(&OlderReservations::on_answer));
     }
     if (!reply.is(api::Status::kNameTaken) ||
-        (!event_->without_decimals && !event_->older_reading)) {
+        (!event_->without_decimals && event_->older_readings.empty())) {
       return finish(std::move(reply));
     }
     name_taken_ = std::move(reply);
@@ -32,12 +32,13 @@ class OlderReservations : public std::enable_shared_from_this<OlderReservations>
   }
 
   bool take_older_reading() {
-    const auto older = std::exchange(event_->older_reading, nullptr);
-    if (!older) return false;
-    event_->reserve.manifest = older->reserve.manifest;
-    event_->reserve.digest = older->reserve.digest;
-    event_->create = older->create;
-    event_->without_decimals = older->without_decimals;
+    if (event_->older_readings.empty()) return false;
+    PackedEvent older = std::move(event_->older_readings.front());
+    event_->older_readings.erase(event_->older_readings.begin());
+    event_->reserve.manifest = older.reserve.manifest;
+    event_->reserve.digest = older.reserve.digest;
+    event_->create = std::move(older.create);
+    event_->without_decimals = std::move(older.without_decimals);
     return true;
   }
 
@@ -58,8 +59,11 @@ class OlderReservations : public std::enable_shared_from_this<OlderReservations>
     if (!reply.result)
       return finish(Operation(Operation::Tries::kKeyed).after_look_up(std::move(reply)));
     const auto* entry = reply.get<api::EventEntry>();
-    take_older_reading();
-    if (entry != nullptr && entry->manifest != event_->reserve.manifest) drop_decimals();
+    const auto differs = [&] {
+      return entry != nullptr && entry->manifest != event_->reserve.manifest;
+    };
+    while (differs() && !event_->older_readings.empty()) take_older_reading();
+    if (differs()) drop_decimals();
     if (entry == nullptr || entry->retired || entry->manifest != event_->reserve.manifest)
       return finish(std::move(name_taken_));
     steps::reserve(client_, *event_, id_in_catalogue(api::kCatalogue, id_),

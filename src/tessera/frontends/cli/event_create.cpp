@@ -11,6 +11,7 @@
 #include "tessera/tickets/json/manifest.h"
 #include "tessera/tickets/json/proposal.h"
 #include "tessera/tickets/manifest/cells.h"
+#include "tessera/tickets/manifest/retries.h"
 
 namespace tessera::cli {
 namespace {
@@ -86,15 +87,19 @@ manifest::Import import_of(const CreateFlags& flags, manifest::ImportOptions opt
   }
 }
 
+json::Object errors_in(const std::vector<manifest::Problem>& problems) {
+  json::Array errors;
+  for (const manifest::Problem& problem : problems) {
+    errors.push_back(
+        json::Object{{"line", problem.line}, {"message", json::utf8_only(problem.message)}});
+  }
+  return {{"errors", errors}, {"detail", "the manifest has errors"}};
+}
+
 void refuse_if_any(SaleSession& session, const std::vector<manifest::Problem>& problems,
                    bool may_have_it = false) {
   if (problems.empty()) return;
-  json::Array errors;
-  for (const auto& [line, message] : problems) {
-    errors.push_back(json::Object{{"line", line}, {"message", json::utf8_only(message)}});
-  }
-  session.report(session.operation().after_bad_file(may_have_it),
-                 {{"errors", errors}, {"detail", "the manifest has errors"}});
+  session.report(session.operation().after_bad_file(may_have_it), errors_in(problems));
 }
 
 void put_ignored(json::Object& out, const manifest::Import& import) {
@@ -112,20 +117,34 @@ json::Proposal proposal_of(const CreateFlags& flags) {
   return json::read_proposal(fields);
 }
 
+client::Reply send_addition(SaleSession& session, const json::Proposal& proposal,
+                            const manifest::Import& import) {
+  const api::SeatIndex& event = session.index();
+  std::vector<api::AddSeats> commands =
+      proposal.commands_for(readings_to_send(import, event, session.has_key()));
+  if (commands.empty()) refuse_if_any(session, import.problems, event.revision() > 0);
+  client::Reply reply;
+  for (api::AddSeats& command : commands) {
+    reply = session.try_call(std::move(command));
+    if (!reply.is(api::Status::kIdReused)) break;
+  }
+  if (reply.is(api::Status::kIdReused) && manifest::may_have_added(event, import.manifest))
+    reply.outcome = client::Outcome::kUnknown;
+  return reply;
+}
+
 void add_seats(SaleSession& session, const CreateFlags& flags) {
   const json::Proposal proposal = proposal_of(flags);
   const api::SeatIndex& event = session.index();
   const manifest::Import import =
       import_of(flags, manifest::options_for_adding_to(event.manifest()));
-  refuse_if_any(session, import.problems, !flags.dry_run && event.revision() > 0);
+  if (flags.dry_run) refuse_if_any(session, import.problems);
   json::Object out;
   if (!flags.dry_run) {
     // It is sent even if it seems to have problems, since it may be the retry of one that had none.
     // The errors below are the event's as it is now, and a repeat must give the first answer.
     const bool may_be_repeat = session.has_key();
-    client::Reply reply = session.try_call(proposal.command_for(import.manifest));
-    if (reply.is(api::Status::kIdReused) && import.older_reading)
-      reply = session.try_call(proposal.command_for(*import.older_reading));
+    const client::Reply reply = send_addition(session, proposal, import);
     if (reply.result != api::Result{api::Status::kMismatch} || may_be_repeat) {
       out = session.to_json(session.require_done(reply));
       put_ignored(out, import);
@@ -147,11 +166,30 @@ void add_seats(SaleSession& session, const CreateFlags& flags) {
   session.print(out);
 }
 
+// An earlier release may have created the event from a file that this one refuses.
+void accept_if_repeated(SaleSession& session, const std::string& name, manifest::Import& import) {
+  client::Client* client = nullptr;
+  try {
+    client = &session.client();
+  } catch (const std::exception&) {
+    return;  // The file's errors come before those of the cluster file.
+  }
+  const client::Reply found =
+      client->call({.command = api::FindEvent{name}, .timeout = session.timeout()});
+  if (!found.result) session.report(found, errors_in(import.problems));
+  const auto* entry = found.get<api::EventEntry>();
+  const client::PackedEvent event =
+      client::pack_event({.manifest = import.manifest, .older_readings = import.older_readings});
+  if (entry != nullptr && is_repeat_of(event, *entry)) import.problems.clear();
+}
+
 void create(SaleSession& session, const CreateFlags& flags) {
   const json::Value named = json::Object{{"name", flags.name}};
   json::Fields fields(named);
   json::read_event_name(fields);
-  const manifest::Import import = import_of(flags, options_for_creation(flags));
+  manifest::Import import = import_of(flags, options_for_creation(flags));
+  if (!flags.dry_run && !import.problems.empty() && import.was_read_whole())
+    accept_if_repeated(session, flags.name, import);
   refuse_if_any(session, import.problems);
 
   json::Object out;
@@ -163,7 +201,7 @@ void create(SaleSession& session, const CreateFlags& flags) {
                                                             flags.group,
                                                             session.timeout(),
                                                             {},
-                                                            import.older_reading})));
+                                                            import.older_readings})));
   }
   json::write_summary(out, import.manifest);
   put_ignored(out, import);

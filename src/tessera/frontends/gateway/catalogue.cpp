@@ -8,7 +8,7 @@
 #include "tessera/tickets/json/commands.h"
 #include "tessera/tickets/json/manifest.h"
 #include "tessera/tickets/json/proposal.h"
-#include "tessera/tickets/manifest/import.h"
+#include "tessera/tickets/manifest/retries.h"
 
 namespace tessera::gateway {
 namespace {
@@ -16,12 +16,10 @@ namespace {
 constexpr std::string_view kPricePrefix = "price.";
 
 struct Draft {
-  client::NewEvent event;
+  client::NewEvent event;   // Without its manifest.
   json::Proposal proposal;  // For a new event, only whether it is a dry run.
   bool is_spreadsheet = false;
-  std::vector<manifest::Problem> problems;
-  std::vector<std::string> ignored_columns;
-  std::vector<size_t> ignored_lines;
+  manifest::Import import;
 };
 
 client::Callback answering(const SharedCall& call) {
@@ -48,12 +46,11 @@ Draft read_json(const Call& call) {
   json::Fields body(parsed);
   if (!call.event) read_placement(body, draft.event);
   if (!body.has("manifest")) throw json::Error("manifest is required");
-  body.object("manifest",
-              [&](json::Fields& fields) { draft.event.manifest = json::read_manifest(fields); });
+  api::Manifest listed;
+  body.object("manifest", [&](json::Fields& fields) { listed = json::read_manifest(fields); });
   body.finish();
-  for (std::string& problem : api::validate(draft.event.manifest)) {
-    draft.problems.push_back({0, std::move(problem)});
-  }
+  draft.import = manifest::import_manifest(std::move(listed),
+                                           call.event ? &call.event->index.manifest() : nullptr);
   return draft;
 }
 
@@ -78,17 +75,12 @@ Draft read_csv(const Call& call) {
   }
   query.finish();
 
-  manifest::Import import = manifest::import_csv(call.exchange->request().body, options);
-  draft.event.manifest = std::move(import.manifest);
-  draft.event.older_reading = std::move(import.older_reading);
-  draft.problems = std::move(import.problems);
-  draft.ignored_columns = std::move(import.ignored_columns);
-  draft.ignored_lines = std::move(import.ignored_lines);
+  draft.import = manifest::import_csv(call.exchange->request().body, options);
   return draft;
 }
 
 void put_errors(json::Object& out, const Draft& draft) {
-  json::put_objects(out, "errors", draft.problems,
+  json::put_objects(out, "errors", draft.import.problems,
                     [](json::Object& item, const manifest::Problem& problem) {
                       if (problem.line != 0) item["line"] = problem.line;
                       item["message"] = json::utf8_only(problem.message);
@@ -98,16 +90,17 @@ void put_errors(json::Object& out, const Draft& draft) {
 http::Response refuse(const Call& call, const Draft& draft, bool may_have_it) {
   json::Object extra = json::make_object();
   put_errors(extra, draft);
-  Problem problem = invalid_manifest(manifest::describe(draft.problems.front()));
+  Problem problem = invalid_manifest(manifest::describe(draft.import.problems.front()));
   problem.unknown = problem_of(call.operation.after_bad_file(may_have_it)).unknown;
   return to_response(problem, extra);
 }
 
 http::Response dry_run_response(const Draft& draft, json::Object body) {
-  if (!draft.ignored_lines.empty())
-    body["ignored_lines"] = json::Array(draft.ignored_lines.begin(), draft.ignored_lines.end());
+  if (!draft.import.ignored_lines.empty())
+    body["ignored_lines"] =
+        json::Array(draft.import.ignored_lines.begin(), draft.import.ignored_lines.end());
   json::Array& ignored = body["ignored_columns"].emplace_array();
-  for (const std::string& column : draft.ignored_columns) {
+  for (const std::string& column : draft.import.ignored_columns) {
     ignored.emplace_back(json::utf8_only(column));
   }
   return json_response(200, body);
@@ -117,19 +110,50 @@ bool may_be_imported(const Call& call, const Draft& draft) {
   return call.key && draft.is_spreadsheet && !draft.proposal.dry_run;
 }
 
-// An event to create, the final answer, or a bad file that an earlier try may have imported.
-using Prepared = std::variant<client::PackedEvent, http::Response, Draft>;
+// An earlier try may have imported it, through a release that did not refuse it.
+struct BadFile {
+  Draft draft;
+  std::optional<client::PackedEvent> as_before;
+};
+// An event to create, or the final answer, or neither yet.
+using Prepared = std::variant<client::PackedEvent, http::Response, BadFile>;
 
 Prepared prepare(const Call& call, Draft draft) {
-  if (!draft.problems.empty())
-    return may_be_imported(call, draft) ? Prepared(std::move(draft)) : refuse(call, draft, false);
+  manifest::Import& import = draft.import;
+  client::NewEvent event = draft.event;
+  event.id = call.key;
+  if (!import.problems.empty() &&
+      !(call.key && import.was_read_whole() && !draft.proposal.dry_run)) {
+    if (may_be_imported(call, draft)) return BadFile{std::move(draft)};
+    return refuse(call, draft, false);
+  }
   if (draft.proposal.dry_run) {
-    json::Object body{{"name", draft.event.name}};
-    json::write_summary(body, draft.event.manifest);
+    json::Object body{{"name", event.name}};
+    json::write_summary(body, import.manifest);
     return dry_run_response(draft, std::move(body));
   }
-  draft.event.id = call.key;
-  return client::pack_event(std::move(draft.event));
+  event.manifest = std::move(import.manifest);
+  event.older_readings = import.older_readings;
+  client::PackedEvent packed = client::pack_event(std::move(event));
+  if (import.problems.empty()) return packed;
+  return BadFile{std::move(draft), std::move(packed)};
+}
+
+void create(const SharedCall& call, client::PackedEvent event) {
+  call->services.operators->create_event(std::move(event), [call](client::Reply&& reply) {
+    if (const auto* entry = reply.get<api::EventEntry>()) call->group = entry->group();
+    answer(call, std::move(reply));
+  });
+}
+
+void repeat_or_refuse(const SharedCall& call, const std::shared_ptr<BadFile>& bad) {
+  call->services.operators->submit(
+      {.command = api::FindEvent{bad->draft.event.name}}, [call, bad](client::Reply&& found) {
+        const auto* entry = found.get<api::EventEntry>();
+        if (entry != nullptr && bad->as_before && client::is_repeat_of(*bad->as_before, *entry))
+          return create(call, std::move(*bad->as_before));
+        call->exchange->respond(refuse(*call, bad->draft, entry != nullptr || !found.result));
+      });
 }
 
 void serve_draft(const SharedCall& call, Draft (*read)(const Call&)) {
@@ -137,69 +161,63 @@ void serve_draft(const SharedCall& call, Draft (*read)(const Call&)) {
   attempt(
       call, true, [call, prepared, read] { *prepared = prepare(*call, read(*call)); },
       [call, prepared] {
-        if (auto* event = std::get_if<client::PackedEvent>(prepared.get())) {
-          return call->services.operators->create_event(
-              std::move(*event), [call](client::Reply&& reply) {
-                if (const auto* entry = reply.get<api::EventEntry>()) call->group = entry->group();
-                answer(call, std::move(reply));
-              });
-        }
-        const auto* bad = std::get_if<Draft>(prepared.get());
-        if (bad == nullptr)
-          return call->exchange->respond(std::get<http::Response>(std::move(*prepared)));
-        call->services.events.find_id(
-            bad->event.name, false, [call, prepared, bad](auto named, const client::Reply& why) {
-              call->exchange->respond(refuse(*call, *bad, named || !why.result));
-            });
+        if (auto* event = std::get_if<client::PackedEvent>(prepared.get()))
+          return create(call, std::move(*event));
+        if (auto* bad = std::get_if<BadFile>(prepared.get()))
+          return repeat_or_refuse(call, {prepared, bad});
+        call->exchange->respond(std::get<http::Response>(std::move(*prepared)));
       });
 }
 
 // It is sent even if it seems to have problems, since it may be the retry of one that had none.
 struct Addition {
-  api::AddSeats command;
+  std::vector<api::AddSeats> commands;  // As in manifest::readings_to_send.
   std::string problems;
-  std::optional<api::AddSeats> older_reading;
+  bool may_be_done = false;
 };
 
 std::variant<Addition, http::Response> prepare_addition(const Call& call, Draft draft) {
   const Event& event = *call.event;
-  if (!draft.problems.empty())
-    return refuse(call, draft, may_be_imported(call, draft) && event.index.revision() > 0);
   const json::Proposal& proposal = draft.proposal;
-  const api::Manifest& wanted = draft.event.manifest;
+  std::vector<api::Manifest> readings =
+      readings_to_send(draft.import, event.index, call.key && !proposal.dry_run);
+  if (readings.empty())
+    return refuse(call, draft, may_be_imported(call, draft) && event.index.revision() > 0);
+  const api::Manifest& wanted = draft.import.manifest;
   api::Difference difference = compare::difference(event.index, wanted, proposal.listing);
   proposal.check_confirmation(event.index.manifest(), wanted, difference.problems);
   if (!proposal.dry_run) {
-    Addition addition{proposal.command_for(wanted), absl::StrJoin(difference.problems, "; ")};
-    if (draft.event.older_reading)
-      addition.older_reading = proposal.command_for(*draft.event.older_reading);
-    return addition;
+    return Addition{proposal.commands_for(std::move(readings)),
+                    absl::StrJoin(difference.problems, "; "),
+                    manifest::may_have_added(event.index, wanted)};
   }
   json::Object body{{"event", json::event_text(event.id)}};
-  for (const std::string& problem : difference.problems) draft.problems.push_back({0, problem});
+  for (const std::string& problem : difference.problems)
+    draft.import.problems.push_back({0, problem});
   if (difference.unlisted.any()) {
     put_errors(body, draft);
     json::write_unlisted(body, difference.unlisted, event.index);
     return to_response(problem_of(api::Status::kMismatch), body);
   }
-  if (!draft.problems.empty()) return refuse(call, draft, false);
+  if (!draft.import.problems.empty()) return refuse(call, draft, false);
   proposal.write_dry_run(body, difference, event.index.manifest(), wanted);
   return dry_run_response(draft, std::move(body));
 }
 
 void send_addition(const SharedCall& call, Addition addition) {
   client::Request request{
-      .event = call->event->id, .command = std::exchange(addition.command, {}), .id = call->key};
-  call->services.operators->submit(std::move(request),
-                                   [call, addition = std::move(addition)](client::Reply&& reply) {
-                                     if (reply.is(api::Status::kIdReused) && addition.older_reading)
-                                       return send_addition(call, {*addition.older_reading});
-                                     // They are the event's as it is now, and a retry must get the
-                                     // first answer's bytes.
-                                     if (reply.is(api::Status::kMismatch) && !call->key)
-                                       reply.detail = addition.problems;
-                                     answer(call, std::move(reply));
-                                   });
+      .event = call->event->id, .command = std::move(addition.commands.front()), .id = call->key};
+  addition.commands.erase(addition.commands.begin());
+  auto on_answer = [call, addition = std::move(addition)](client::Reply&& reply) mutable {
+    if (reply.is(api::Status::kIdReused)) {
+      if (!addition.commands.empty()) return send_addition(call, std::move(addition));
+      if (addition.may_be_done) reply.outcome = client::Outcome::kUnknown;
+    }
+    // They are the event's as it is now, and a retry must get the first answer's bytes.
+    if (reply.is(api::Status::kMismatch) && !call->key) reply.detail = addition.problems;
+    answer(call, std::move(reply));
+  };
+  call->services.operators->submit(std::move(request), std::move(on_answer));
 }
 
 void serve_addition(const SharedCall& call, Draft (*read)(const Call&)) {

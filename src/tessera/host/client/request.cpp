@@ -1,5 +1,6 @@
 #include "tessera/host/client/request.h"
 
+#include <algorithm>
 #include <array>
 
 #include "tessera/base/check.h"
@@ -25,10 +26,8 @@ PackedEvent pack_event(NewEvent event) {
                      .create = {api::pack(event.manifest)},
                      .timeout = event.timeout,
                      .id = event.id};
-  if (event.older_reading) {
-    packed.older_reading =
-        std::make_shared<PackedEvent>(pack_event({.manifest = std::move(*event.older_reading)}));
-  }
+  for (api::Manifest& reading : event.older_readings)
+    packed.older_readings.push_back(pack_event({.manifest = std::move(reading)}));
   if (api::Manifest& manifest = event.manifest;
       manifest.decimals != api::kUsualDecimals && manifest.channels.empty()) {
     manifest.decimals = api::kUsualDecimals;
@@ -36,6 +35,13 @@ PackedEvent pack_event(NewEvent event) {
     packed.without_decimals = {api::manifest_checksum(manifest), {api::pack(manifest)}};
   }
   return packed;
+}
+
+bool is_repeat_of(const PackedEvent& event, const api::EventEntry& entry) {
+  const auto made_it = [&](const PackedEvent& reading) {
+    return reading.reserve.manifest == entry.manifest;
+  };
+  return !entry.retired && (made_it(event) || std::ranges::any_of(event.older_readings, made_it));
 }
 
 std::string_view name_of(Outcome outcome) {

@@ -38,8 +38,9 @@ struct NewEvent {
   Duration timeout = kDefaultTimeout;  // For each of the two steps.
   // For the first step, whose ID and stamp the reply has.
   std::optional<RequestId> id;
-  // What 0.2.0 made of the same spreadsheet, if that differs. A repeat matches such an event too.
-  std::optional<api::Manifest> older_reading;
+  // What earlier releases made of the same spreadsheet, the newest first. A repeat matches such an
+  // event too.
+  std::vector<api::Manifest> older_readings;
 };
 
 // Packing a large manifest takes tens of milliseconds, which a busy loop can spend elsewhere.
@@ -50,10 +51,12 @@ struct PackedEvent {
   std::optional<RequestId> id;
   // As format 1 knew the manifest, if that differs. A repeat must match an event of that time too.
   std::optional<std::pair<Checksum, api::CreateEvent>> without_decimals;
-  std::shared_ptr<const PackedEvent> older_reading;
+  std::vector<PackedEvent> older_readings;
 };
 // The manifest must have passed api::validate.
 PackedEvent pack_event(NewEvent event);
+// Whether the entry is a live one that some reading of this event made.
+bool is_repeat_of(const PackedEvent& event, const api::EventEntry& entry);
 
 // Its terms and prices are in the event's log, and its expected demand and name in the catalogue's.
 struct Amendment {

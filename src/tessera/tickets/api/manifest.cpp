@@ -22,13 +22,78 @@ Bytes content_of(const Manifest& manifest, bool with_usual_decimals = false) {
   return content;
 }
 
+// zstd's header of a skippable frame.
+struct SkippableFrame {
+  using RawEncoding = void;
+  uint32_t magic = ZSTD_MAGIC_SKIPPABLE_START;
+  uint32_t size = 0;
+};
+
+struct Notes {
+  std::string currency;
+  Origin origin;
+};
+
+// Whatever else follows the manifest gives no notes, and no error either: it never was one.
+Notes notes_in(ByteView packed) {
+  const size_t first = ZSTD_findFrameCompressedSize(packed.data(), packed.size());
+  Reader reader(packed.subspan(std::min(first, packed.size())));
+  SkippableFrame frame;
+  Notes notes;
+  const bool found = reader.get(frame, notes) && frame.magic == ZSTD_MAGIC_SKIPPABLE_START &&
+                     notes.currency.size() <= kMaxLabelBytes;
+  return found ? notes : Notes{};
+}
+
+// A byte of an encoding can take fifty in memory, so no list is read past its bound.
+bool get_list(Reader& reader, auto& list, size_t& room, const auto& get_item) {
+  uint64_t count = 0;
+  if (!reader.get(count) || count > room) return false;
+  room -= count;
+  for (; count > 0; --count) {
+    if (!get_item(list.emplace_back())) return false;
+  }
+  return true;
+}
+
+template <class T>
+bool get_list(Reader& reader, std::vector<T>& list, size_t most) {
+  return get_list(reader, list, most, [&](T& item) { return reader.get(item); });
+}
+
+bool get_sections(Reader& reader, std::vector<Section>& sections) {
+  size_t room = kMaxSections;
+  size_t rows = kMaxSeats;
+  size_t seats = kMaxSeats;
+  return get_list(reader, sections, room, [&](Section& section) {
+    return reader.get(section.name) && get_list(reader, section.rows, rows, [&](Row& row) {
+             return reader.get(row.label, row.tier) &&
+                    get_list(reader, row.seats, seats,
+                             [&](std::string& seat) { return reader.get(seat); });
+           });
+  });
+}
+
+bool get_channels(Reader& reader, std::vector<Channel>& channels) {
+  size_t room = kMaxChannels;
+  size_t runs = kMaxSeats;
+  return get_list(reader, channels, room, [&](Channel& channel) {
+    return reader.get(channel.name) &&
+           get_list(reader, channel.seats, runs, [&](SeatRun& run) { return reader.get(run); }) &&
+           get_list(reader, channel.standing, kMaxPools) &&
+           reader.get(channel.opens_at, channel.closes_at);
+  });
+}
+
 }  // namespace
 
 Digest manifest_digest(const Manifest& manifest) { return digest_of(content_of(manifest)); }
 
 Checksum manifest_checksum(const Manifest& manifest) { return checksum_of(content_of(manifest)); }
 
-Bytes pack(const Manifest& manifest) {
+Origin origin_in(ByteView packed) { return notes_in(packed).origin; }
+
+Bytes pack(const Manifest& manifest, const Origin& origin) {
   Bytes plain = encode(kManifestVersion);
   append(plain, content_of(manifest, /*with_usual_decimals=*/!manifest.decimals_assumed));
   // Without channels, the lack of the decimals says it.
@@ -37,7 +102,13 @@ Bytes pack(const Manifest& manifest) {
   const size_t size =
       ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), ZSTD_CLEVEL_DEFAULT);
   TESSERA_CHECK(!ZSTD_isError(size));
-  return copy_of(ByteView(packed).first(size));
+  packed.resize(size);
+  if (!manifest.currency.empty() || origin != Origin{}) {
+    const Bytes notes = encode(Notes{manifest.currency, origin});
+    Writer(packed).put(SkippableFrame{.size = static_cast<uint32_t>(notes.size())});
+    append(packed, notes);
+  }
+  return copy_of(packed);
 }
 
 std::optional<Manifest> unpack(ByteView packed, size_t most) {
@@ -52,13 +123,16 @@ std::optional<Manifest> unpack(ByteView packed, size_t most) {
   uint8_t version = 0;
   Manifest manifest;
   if (!reader.get(version) || version != kManifestVersion ||
-      !reader.get(manifest.tiers, manifest.sections, manifest.pools, manifest.terms)) {
+      !get_list(reader, manifest.tiers, kMaxTiers) || !get_sections(reader, manifest.sections) ||
+      !get_list(reader, manifest.pools, kMaxPools) || !reader.get(manifest.terms)) {
     return std::nullopt;
   }
+  manifest.currency = notes_in(packed).currency;
   manifest.decimals_assumed = reader.done();
   const auto ends_with = [&](auto& field) { return reader.get(field) && reader.done(); };
-  if (reader.done() || ends_with(manifest.decimals) || ends_with(manifest.channels) ||
-      ends_with(manifest.decimals_assumed)) {
+  if (reader.done() || ends_with(manifest.decimals)) return manifest;
+  if (get_channels(reader, manifest.channels) &&
+      (reader.done() || ends_with(manifest.decimals_assumed))) {
     return manifest;
   }
   return std::nullopt;

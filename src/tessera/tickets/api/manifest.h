@@ -72,7 +72,19 @@ struct Manifest {
   // It was stored without its decimals, so they may not be the currency's. Nothing may be turned
   // into major units or from them until an Amend has stated them.
   bool decimals_assumed = false;
+  // As its file named it: a code such as "eur", a sign, or nothing. Only the importer looks at it,
+  // and it is no part of the manifest's digest.
+  std::string currency;
   bool operator==(const Manifest&) const = default;
+};
+
+// What a caller sent, where a manifest is only one release's reading of that. It identifies a
+// retry.
+struct Origin {
+  Digest source;  // Of the file's bytes and the caller's options. Zero if there was no file.
+  // Of the manifest that 0.3.0 makes of that file, which is all that a program of 0.3.0 states.
+  Digest previous_reading;
+  bool operator==(const Origin&) const = default;
 };
 
 // What is wrong with the manifest, one sentence each and at most 100. Empty if it is valid.
@@ -87,9 +99,12 @@ Digest manifest_digest(const Manifest& manifest);
 // What the catalogue shows of it, and all that it kept in format 1.
 Checksum manifest_checksum(const Manifest& manifest);
 
-// The form that travels and is stored: a version byte and the encoding, compressed.
-Bytes pack(const Manifest& manifest);
-// Empty if the bytes are damaged or unpack to more than `most`. It does not validate.
+// The form that travels and is stored: a version byte and the encoding, compressed. The currency
+// and the origin follow in a skippable frame, which zstd passes over for earlier releases.
+Bytes pack(const Manifest& manifest, const Origin& origin = {});
+Origin origin_in(ByteView packed);
+// Empty if the bytes are damaged or unpack to more than `most`, or if a list is longer than any
+// valid manifest's. It does not validate.
 std::optional<Manifest> unpack(ByteView packed, size_t most = kMaxCorrectedManifestBytes);
 
 // Sections "S1", "S2" and so on, with rows and seats numbered from 1, in the one tier "standard".

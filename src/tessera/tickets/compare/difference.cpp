@@ -315,7 +315,8 @@ class Comparison {
     check("pools", event.pools.size() + added.pools.size(), kMaxPools);
     check("channels", channels, kMaxChannels);
     // Half, so that no choice of channels can take it past what may be unpacked.
-    check("bytes of labels", encode(event, added).size(), kMaxManifestBytes / 2);
+    check("bytes of labels", encode(event, added).size() - encode(event.currency).size(),
+          kMaxManifestBytes / 2);
   }
 
   const SeatIndex& event_;

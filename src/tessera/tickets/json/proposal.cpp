@@ -4,8 +4,13 @@
 
 namespace tessera::json {
 
-api::AddSeats Proposal::command_for(const api::Manifest& wanted) const {
-  return {api::pack(wanted), listing, confirmation.value_or(0)};
+std::vector<api::AddSeats> Proposal::commands_for(std::vector<api::Manifest> readings) const {
+  std::vector<api::AddSeats> commands;
+  for (api::Manifest& reading : readings) {
+    reading.currency.clear();  // The event keeps its own.
+    commands.push_back({api::pack(reading), listing, confirmation.value_or(0)});
+  }
+  return commands;
 }
 
 void Proposal::check_confirmation(const api::Manifest& event, const api::Manifest& wanted,

@@ -12,7 +12,7 @@ struct Proposal {
   api::Listing listing = api::Listing::kWholeVenue;
   std::optional<uint64_t> confirmation;
 
-  [[nodiscard]] api::AddSeats command_for(const api::Manifest& wanted) const;
+  [[nodiscard]] std::vector<api::AddSeats> commands_for(std::vector<api::Manifest> readings) const;
   // Adds a problem if there is none, and the confirmation is not that of these manifests.
   void check_confirmation(const api::Manifest& event, const api::Manifest& wanted,
                           std::vector<std::string>& problems) const;

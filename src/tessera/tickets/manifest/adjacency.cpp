@@ -1,130 +1,152 @@
 #include "tessera/tickets/manifest/adjacency.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "tessera/tickets/manifest/labels.h"
+#include "tessera/tickets/manifest/numbering.h"
+#include "tessera/tickets/manifest/text.h"
 
 namespace tessera::manifest {
 namespace {
 
-// Steps of 1 and 2 from each seat to the next, and 0 where the labels don't tell.
-using Steps = std::span<const int64_t>;
+bool names_a_run(std::string_view cell) {
+  return !is_nothing(cell) && !among("no false", folded(cell));
+}
 
-std::vector<int64_t> steps_of(std::span<const std::string> labels) {
-  std::vector<int64_t> steps;
-  for (size_t i = 1; i < labels.size(); ++i) {
-    steps.push_back(distance(labels[i - 1], labels[i]).value_or(0));
+// "C", "AC" and "12C" count in their last letter, and a word does not.
+std::optional<Counter> counting_letter_in(std::string_view label) {
+  if (label.empty() || (label.size() > 2 && absl::ascii_isalpha(label[label.size() - 2])))
+    return std::nullopt;
+  return letter_in(label);
+}
+
+class Neighbours {
+ public:
+  Neighbours(std::span<const Stretch> stretches, std::span<const api::Row* const> present) {
+    absl::flat_hash_set<std::string_view> listed;
+    for (const Stretch& stretch : stretches) {
+      ++stretches_of_run_[stretch.run];
+      for (const std::string& seat : stretch.row.seats) {
+        seats_.push_back({as_counted(seat), &stretch.row});
+        if (!present.empty()) listed.insert(seat);
+      }
+    }
+    listed_ = seats_.size();
+    for (const api::Row* run : present) {
+      for (const std::string& seat : run->seats) {
+        if (!listed.contains(seat)) seats_.push_back({as_counted(seat), run});
+      }
+    }
+    for (const Seat& seat : seats_) {
+      if (const auto number = number_in(seat.label); number && !number->suffix.empty())
+        lettered_.emplace(number->prefix, number->value);
+    }
+    compare_by(number_in);
+    join_inserted_seats();
+    compare_by(counting_letter_in);
   }
-  return steps;
-}
 
-bool turns(Steps steps) { return std::ranges::min(steps) < 0 && std::ranges::max(steps) > 0; }
-
-// An odd or an even side, or both where they meet, as in 5 3 1 2 4. In 1 2 4, seat 3 is missing.
-bool counts_in_twos(Steps steps, bool row_has_ones) {
-  const auto ones = std::ranges::count(steps, 1) + std::ranges::count(steps, -1);
-  if (ones == 0) return steps.size() > 1 || !row_has_ones;
-  return ones == 1 && turns(steps);
-}
-
-// Each stretch between two jumps has a numbering of its own, as in 1 3 5 101 102 103.
-size_t next_jump(Steps steps, size_t start) {
-  while (start < steps.size() && std::abs(steps[start]) <= 2) ++start;
-  return start;
-}
-
-// A step of 1 that is not among three numbers running, as those of 1 3 5 6 7 are.
-bool is_lone_one(Steps steps, size_t at) {
-  return std::abs(steps[at]) == 1 && (at == 0 || steps[at - 1] != steps[at]) &&
-         (at + 1 == steps.size() || steps[at + 1] != steps[at]);
-}
-
-// Whether a stretch is odd and even sides, rather than a count with seats left out, as 1 2 4 5 is.
-bool is_sides(Steps steps) {
-  size_t twos = 0;
-  size_t ones = 0;
-  size_t lone_ones = 0;
-  bool twos_running = false;
-  for (size_t at = 0; at < steps.size(); ++at) {
-    twos += std::abs(steps[at]) == 2 ? 1 : 0;
-    ones += std::abs(steps[at]) == 1 ? 1 : 0;
-    lone_ones += is_lone_one(steps, at) ? 1 : 0;
-    twos_running |= at > 0 && std::abs(steps[at]) == 2 && steps[at] == steps[at - 1];
+  // Of a single seat, by its place among the file's, and the one before it in its stretch.
+  [[nodiscard]] bool adjoins(size_t place, std::string_view run) const {
+    const Seat& seat = seats_[place];
+    if (seat.adjoins == place - 1) return true;
+    // A run that is listed in pieces may have been sorted by price, with its middle elsewhere.
+    return names_a_run(run) && !seat.skips_a_seat &&
+           (seat.is_in_order || stretches_of_run_.at(run) == 1);
   }
-  if (twos == 0) return false;
-  return turns(steps) || (twos > lone_ones && (twos_running || ones <= 1));
-}
 
-// Whether the numbers fall to 1, or 101, at this seat or the next, and then rise again.
-bool is_centre(std::span<const std::string> labels, size_t at) {
-  const auto number = [&](size_t place) {
-    return place < labels.size() ? number_in(labels[place]).value_or(Counter{.value = -1}).value
-                                 : -1;
+ private:
+  struct Seat {
+    std::string label;
+    const api::Row* listed_in = nullptr;
+    std::optional<size_t> adjoins;  // By its label, if nothing is listed between the two.
+    bool skips_a_seat = false;      // The row has one between it and the seat listed before it.
+    bool is_in_order = false;
   };
-  const size_t lowest = number(at) < number(at + 1) ? at : at + 1;
-  const size_t other = lowest == at ? at + 1 : at;
-  const size_t beyond = 2 * other - lowest;
-  return (number(lowest) == 0 || number(lowest) % 100 == 1) &&
-         number(other) == number(lowest) + 1 && number(2 * lowest - other) > number(lowest) &&
-         (number(beyond) < 0 || number(beyond) > number(other));
-}
 
-// Whether the row is odd up to this step and even after it, or the reverse, as 1 3 9 10 4 2 is. It
-// must also turn or go in twos somewhere, since 3 7 8 12 may be what is left of a count. A pair
-// such as 101 102 begins a count of its own between the sides.
-bool divides_row(std::span<const std::string> labels, Steps steps, size_t at) {
-  const auto lower = number_in(labels[steps[at] > 0 ? at : at + 1]);
-  if (lower && lower->value % 100 == 1) return false;
-  const auto is_even = [](int64_t step) { return step != 0 && step % 2 == 0; };
-  return at > 0 && at + 1 < steps.size() && std::ranges::all_of(steps.first(at), is_even) &&
-         std::ranges::all_of(steps.subspan(at + 1), is_even) &&
-         (turns(steps) || std::ranges::count(steps, 2) + std::ranges::count(steps, -2) > 0);
-}
+  void compare_by(std::optional<Counter> (*counter_in)(std::string_view)) {
+    std::map<std::tuple<std::string_view, std::string_view, char>, std::vector<Numbered>> forms;
+    for (size_t place = 0; place < seats_.size(); ++place) {
+      if (const auto counter = counter_in(seats_[place].label)) {
+        forms[{counter->prefix, counter->suffix, counter->alphabet}].push_back(
+            {counter->value, place, seats_[place].listed_in, place < listed_});
+      }
+    }
+    for (const auto& [form, seats] : forms) {
+      const auto& [prefix, suffix, alphabet] = form;
+      for (const Step& step : steps_among(seats)) {
+        Seat& seat = seats_[step.to.place];
+        const bool follows = step.from.place + 1 == step.to.place;
+        const bool skips_lettered =
+            follows && suffix.empty() && alphabet == 0 && has_lettered_within(prefix, step);
+        if (step.adjoins && !skips_lettered && (follows || !seat.adjoins))
+          seat.adjoins = step.from.place;
+        seat.skips_a_seat |= follows && (step.skips_a_seat || skips_lettered);
+        seat.is_in_order |= follows && step.is_in_order;
+      }
+    }
+  }
+
+  // As 12A lies between 12 and 13, and 2W between 1 and 3.
+  [[nodiscard]] bool has_lettered_within(std::string_view prefix, const Step& step) const {
+    const auto [low, high] = std::minmax(step.from.number, step.to.number);
+    return lettered_.lower_bound({prefix, low}) != lettered_.lower_bound({prefix, high});
+  }
+
+  // 1 for 12A, 2 for 12B and so on, if the seat was put in after that one. Otherwise 0.
+  [[nodiscard]] size_t rank_after(size_t place, size_t bare) const {
+    if (bare >= listed_) return 0;
+    const auto own = number_in(seats_[place].label);
+    const auto other = number_in(seats_[bare].label);
+    const auto letter = counting_letter_in(seats_[place].label);
+    const bool is_inserted = own && other && letter && own->suffix.size() == 1 &&
+                             other->suffix.empty() && own->prefix == other->prefix &&
+                             own->value == other->value;
+    return is_inserted ? letter->value + 1 : 0;
+  }
+
+  // 12A adjoins 12, and the last of 12A, 12B and so on adjoins what 12 would.
+  void join_inserted_seats() {
+    std::vector<size_t> joined;
+    for (size_t place = 1; place < listed_; ++place) {
+      if (rank_after(place, place - 1) == 1 || rank_after(place - 1, place) == 1)
+        joined.push_back(place);
+      const size_t before = seats_[place].adjoins.value_or(place - 1);
+      const size_t between = place - before - 1;
+      if (between > 0 && rank_after(place - 1, before) == between) joined.push_back(place);
+      if (between > 0 && rank_after(before + 1, place) == between) joined.push_back(before + 1);
+    }
+    for (const size_t place : joined) seats_[place].adjoins = place - 1;
+  }
+
+  std::vector<Seat> seats_;  // The file's in its order, and then those that only the event has.
+  size_t listed_ = 0;
+  std::set<std::pair<std::string_view, int64_t>> lettered_;  // Their prefixes and numbers.
+  absl::flat_hash_map<std::string_view, size_t> stretches_of_run_;
+};
 
 }  // namespace
 
-std::vector<size_t> find_changes_of_side(std::span<const std::string> labels) {
-  const std::vector<int64_t> steps = steps_of(labels);
-  const auto changes_after = [&](size_t at) {
-    if (steps[at] == 0) {  // The sides may have their own letters, as in 1L 3L 2R 4R.
-      const auto one = number_in(labels[at]);
-      const auto next = number_in(labels[at + 1]);
-      return one && next && (one->value + next->value) % 2 == 1;
-    }
-    return is_lone_one(steps, at);
-  };
-  std::vector<size_t> changes;
-  for (size_t start = 0, end = 0; start < steps.size(); start = end + 1) {
-    end = next_jump(steps, start);
-    const bool sides = is_sides(Steps(steps).subspan(start, end - start));
-    for (size_t at = start; at < end; ++at) {
-      if (changes_after(at) && (sides || divides_row(labels, steps, at)) && !is_centre(labels, at))
-        changes.push_back(at + 1);
+std::vector<api::Row> runs_in(std::span<const Stretch> stretches,
+                              std::span<const api::Row* const> present) {
+  std::optional<Neighbours> neighbours;
+  if (std::ranges::any_of(stretches, &Stretch::one_by_one)) neighbours.emplace(stretches, present);
+  std::vector<api::Row> runs;
+  size_t place = 0;
+  for (const auto& [row, one_by_one, run] : stretches) {
+    for (size_t at = 0; at < row.seats.size(); ++at, ++place) {
+      if (at == 0 || (one_by_one && neighbours && !neighbours->adjoins(place, run)))
+        runs.push_back({row.label, row.tier});
+      runs.back().seats.push_back(row.seats[at]);
     }
   }
-  return changes;
-}
-
-bool counts_in_ones(std::span<const std::string> labels, bool is_side) {
-  const std::vector<int64_t> steps = steps_of(labels);
-  for (size_t at = 0; at < steps.size(); ++at) {
-    if (std::abs(steps[at]) == 1 && !(is_side && is_centre(labels, at))) return true;
-  }
-  return false;
-}
-
-std::vector<size_t> find_gaps(std::span<const std::string> labels, bool row_has_ones) {
-  const std::vector<int64_t> steps = steps_of(labels);
-  std::vector<size_t> gaps;
-  for (size_t start = 0, end = 0; start < steps.size(); start = end + 1) {
-    end = next_jump(steps, start);
-    const bool in_twos = counts_in_twos(Steps(steps).subspan(start, end - start), row_has_ones);
-    for (size_t i = start; i < end && !in_twos; ++i) {
-      if (std::abs(steps[i]) == 2) gaps.push_back(i + 1);
-    }
-    if (end < steps.size()) gaps.push_back(end + 1);
-  }
-  return gaps;
+  return runs;
 }
 
 }  // namespace tessera::manifest

@@ -1,19 +1,23 @@
-// Which of a row's single seats adjoin, as far as their numbering shows. The labels are in the
-// file's order, and each place that is returned is that of the first seat after a break.
+// Which of a row's seats adjoin. Two do only where the file plainly says so: a missed pair costs
+// little, and a false one seats a couple apart. docs/manifests.md has the rules.
 #pragma once
 
 #include <span>
-#include <string>
-#include <vector>
+
+#include "tessera/tickets/api/manifest.h"
 
 namespace tessera::manifest {
 
-// Where seats that go in twos change between odd and even, as in 1 3 2 4 or 2 4 6 7 9. The two
-// sides may lie at opposite walls. They meet only where the numbers start, as in 5 3 1 2 4.
-std::vector<size_t> find_changes_of_side(std::span<const std::string> labels);
-// Where seats were left out, among labels that have no change of side.
-std::vector<size_t> find_gaps(std::span<const std::string> labels, bool row_has_ones);
-// Whether any two in a row are one apart. Beside a change of side, a centre does not count.
-bool counts_in_ones(std::span<const std::string> labels, bool is_side);
+// Seats that the file lists together: one line's run, or single seats of one tier and `run` cell.
+struct Stretch {
+  api::Row row;
+  bool one_by_one = false;
+  std::string run;  // The single seats' cell.
+};
+
+// The runs of a row, whose stretches are in the file's order. For an addition, `present` has the
+// event's runs of that row.
+std::vector<api::Row> runs_in(std::span<const Stretch> stretches,
+                              std::span<const api::Row* const> present);
 
 }  // namespace tessera::manifest

@@ -1,27 +1,21 @@
 #include "tessera/tickets/manifest/cells.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
 #include <algorithm>
 #include <charconv>
 
+#include "tessera/tickets/manifest/currency.h"
 #include "tessera/tickets/manifest/labels.h"
 #include "tessera/tickets/manifest/text.h"
 
 namespace tessera::manifest {
 namespace {
 
-constexpr auto kCurrencySigns = std::to_array<std::string_view>({"$", "€", "£", "¥"});
 constexpr size_t kNowhere = std::string_view::npos;
-
-std::optional<uint64_t> parse_digits(std::string_view digits) {
-  uint64_t value = 0;
-  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), value);
-  if (error != std::errc() || end != digits.end()) return std::nullopt;
-  return value;
-}
 
 // Drops the marks from "1,250,000". Empty if they do not stand between threes.
 std::string ungroup(std::string_view whole) {
@@ -88,6 +82,23 @@ Span span_from(std::string_view first, int64_t distance) {
 
 }  // namespace
 
+std::optional<uint64_t> parse_digits(std::string_view digits) {
+  uint64_t value = 0;
+  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), value);
+  if (error != std::errc() || end != digits.end()) return std::nullopt;
+  return value;
+}
+
+std::string_view without_more(std::string_view cell) {
+  constexpr absl::string_view kMore = " more";
+  if (absl::EndsWithIgnoreCase({cell.data(), cell.size()}, kMore)) cell.remove_suffix(kMore.size());
+  return cell;
+}
+
+bool says_accessible(std::string_view cell) {
+  return among("yes y true 1 x ✓ accessible wheelchair companion", folded(cell));
+}
+
 uint32_t parse_count(std::string_view what, std::string_view cell, uint32_t most) {
   const auto value = parse_digits(cell);
   if (value && *value >= 1 && *value <= most) return *value;
@@ -97,8 +108,17 @@ uint32_t parse_count(std::string_view what, std::string_view cell, uint32_t most
 
 std::string_view sign_of(std::string_view cell) {
   cell = trim(cell);
-  for (const std::string_view sign : kCurrencySigns) {
-    if (cell.starts_with(sign) || cell.ends_with(sign)) return sign;
+  constexpr std::string_view kOfAmounts = "0123456789";
+  const std::string_view before = cell.substr(0, cell.find_first_of(kOfAmounts));
+  const std::string_view after = cell.substr(cell.find_last_of(kOfAmounts) + 1);
+  // The mark of "$.50" or "5.€" is the amount's.
+  for (const std::string_view sign :
+       {trim(before.substr(0, before.find_last_not_of(".,") + 1)),
+        trim(after.substr(std::min(after.find_first_not_of(".,"), after.size())))}) {
+    if (sign.empty() || has_minor_code(sign)) continue;
+    const std::string word = folded(sign);
+    const bool is_ambiguous = before.ends_with('.') && absl::ascii_isalpha(sign.back());  // Fr.50
+    if (is_currency(word) && word != "¢" && !is_scaled_sign(word) && !is_ambiguous) return sign;
   }
   return {};
 }
@@ -144,6 +164,22 @@ api::Money parse_minor_price(std::string_view cell) {
   if (without_sign(cell) == cell) return parse_price(cell, 0);
   throw BadLine(fmt::format("the price {} has a currency's sign, but its column is in minor units",
                             quoted(cell)));
+}
+
+std::optional<std::string> doubt_about_run(const Line& line) {
+  const auto [first, last] = ends_of(line);
+  if (!last.empty()) return std::nullopt;
+  constexpr size_t kLongestAffix = 3;
+  const auto number = number_in(first);
+  const bool is_plain =
+      number ? !has_digit(number->prefix) && number->suffix.size() <= kLongestAffix &&
+                   (number->prefix.size() <= kLongestAffix || folded(number->prefix) == "seat ")
+             : first.size() == 1;
+  if (is_plain) return std::nullopt;
+  return fmt::format(
+      "{} is not plainly a seat to count from; give the first and the last seat in columns of "
+      "their own, or put unnumbered places under \"standing\"",
+      quoted(first));
 }
 
 std::vector<std::string> expand_run(const Line& line) {

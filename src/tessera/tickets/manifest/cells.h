@@ -1,9 +1,17 @@
-// Numbers, prices and runs of seats, as people type them. Each function throws BadLine.
+// Numbers, prices and runs of seats, as people type them. What cannot be parsed throws BadLine.
 #pragma once
 
 #include "tessera/tickets/manifest/table.h"
 
 namespace tessera::manifest {
+
+// Empty unless the cell is a number in plain digits. It never throws.
+std::optional<uint64_t> parse_digits(std::string_view digits);
+// "500 more" is the size of an area that is no total, though it equals one.
+std::string_view without_more(std::string_view cell);
+
+constexpr std::string_view kAccessibleChannel = "accessible";
+bool says_accessible(std::string_view cell);
 
 // A whole number from 1 to `most`. `what` names the cell in messages.
 uint32_t parse_count(std::string_view what, std::string_view cell, uint32_t most);
@@ -18,6 +26,8 @@ std::string_view without_sign(std::string_view cell);
 // For a cell in minor units, such as "4950".
 api::Money parse_minor_price(std::string_view cell);
 
+// For a run of several seats: why counting on from its first label could invent them, if it could.
+std::optional<std::string> doubt_about_run(const Line& line);
 // The labels from the line's first seat to its last, or as many as it counts.
 std::vector<std::string> expand_run(const Line& line);
 

@@ -1,11 +1,13 @@
 #include "tessera/tickets/manifest/columns.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
 #include <algorithm>
 
-#include "tessera/tickets/manifest/currency.h"
+#include "tessera/tickets/manifest/remarks.h"
 #include "tessera/tickets/manifest/text.h"
 
 namespace tessera::manifest {
@@ -49,18 +51,6 @@ constexpr auto kNames = std::to_array<Names>({
 // These loose names need have nothing to do with seats: "No." may count the lines.
 constexpr std::string_view kVagueNames = "number num no nr end";
 
-// What a remark on a price may say. Any other word might be a unit, and so is refused.
-constexpr std::string_view kMinorUnits =
-    "minor pence penny pennies ct cts cent cents ¢ centime centimes centavos öre øre rappen "
-    "paise grosze";
-constexpr std::string_view kHarmlessWords =
-    "major unit units us franc francs kr "
-    "in of per each seat ticket person adult full face value gross net inc incl including ex excl "
-    "excluding with without before after and vat tax taxes fee fees booking";
-// In a remark on another column, these say that it holds something else than its name does.
-constexpr std::string_view kCountingWords =
-    "count qty quantity total range first last from to seated seats sold";
-
 struct Heading {
   std::optional<Column> column;
   bool loose = false;
@@ -84,10 +74,6 @@ Heading find_name(const Words& words) {
   return {};
 }
 
-bool is_price_word(const std::string& word) {
-  return among(kMinorUnits, word) || among(kHarmlessWords, word) || is_currency(word);
-}
-
 Heading read_heading(std::string_view text) {
   if (text.size() > kMaxHeadingBytes) return {};
   const Words words = words_of(text);
@@ -104,29 +90,6 @@ Heading read_heading(std::string_view text) {
   // "Seat (from)" is a name, and "Price (%)" is not.
   const Heading whole = find_name(words);
   return whole.column && whole.column != heading.column ? whole : heading;
-}
-
-// Says why the column can't be read as its name alone would have it, if it can't.
-std::optional<std::string> doubt_about(const Heading& heading, std::optional<unsigned> decimals) {
-  const bool is_price = heading.column == kPrice || heading.column == kMinorPrice;
-  for (const std::string& word : heading.remark) {
-    if (!is_price) {
-      if (!among(kCountingWords, word)) continue;
-      if (heading.column == kCount || heading.column == kFirstSeat || heading.column == kLastSeat ||
-          heading.column == kSeatRange || heading.column == kStep) {
-        continue;
-      }
-      return fmt::format("{} changes what it means; rename it", quoted(word));
-    }
-    if (!is_price_word(word)) {
-      return fmt::format(
-          "{} could be a unit; call it \"price\" for amounts such as 49.50, or \"price minor\" for "
-          "such as 4950",
-          quoted(word));
-    }
-    if (auto doubt = doubt_about_currency(word); doubt && !decimals) return doubt;
-  }
-  return std::nullopt;
 }
 
 // Leaves a loose name its meaning only where no other heading gives the same thing.
@@ -165,6 +128,74 @@ void settle_loose_names(std::vector<Heading>& all) {
   }
 }
 
+// What a heading that is none of our names could still be, as "Seat thru" or "Total seats".
+std::optional<Column> guess_at(std::string_view text) {
+  if (text.size() > kMaxHeadingBytes) return std::nullopt;
+  const Words words = words_of(text);
+  const std::string key = absl::StrJoin(words, "");
+  const auto says = [&](std::string_view part) { return key.find(part) != std::string::npos; };
+  if (says("price")) {
+    constexpr auto kKinds = std::to_array<std::string_view>(
+        {"code", "priceid", "band", "zone", "type", "level", "cat", "class", "group", "scale",
+         "name", "note", "tier", "date"});
+    if (std::ranges::any_of(kKinds, says) || names_a_charge(words)) return std::nullopt;
+    return std::ranges::any_of(words, is_minor_unit) ? kMinorPrice : kPrice;
+  }
+  const std::string rest = absl::StrReplaceAll(key, {{"seats", ""},
+                                                     {"seat", ""},
+                                                     {"number", ""},
+                                                     {"num", ""},
+                                                     {"no", ""},
+                                                     {"nr", ""},
+                                                     {"inrow", "of"},
+                                                     {"perrow", "of"}});
+  if (among("first from start starting begin low lowest min firstof", rest)) return kFirstSeat;
+  if (among("last to upto thru through until end ending final high highest lastof", rest))
+    return kLastSeat;
+  if (rest == "max" && says("seat")) return says("seats") ? kCount : kLastSeat;
+  if (among("of total totalof count qty quantity", rest) && says("seat")) return kCount;
+  if (among("lastrow torow rowto endrow rowend rowthru", rest)) return kRow;
+  return std::nullopt;
+}
+
+// `named` is what the heading would mean on its own.
+std::optional<RivalColumn> rival_in(size_t at, std::string_view text, const Heading& named) {
+  if (!named.column) {
+    const std::optional<Column> guess = guess_at(text);
+    if (!guess) return std::nullopt;
+    return RivalColumn{at, *guess, folded(text).find("seat") == std::string::npos};
+  }
+  // A second name for a section cannot double a seat, since each seat may be listed only once.
+  if (named.column == kSection || (named.column == kSeat && named.vague) ||
+      (is_price(named.column) && names_a_charge(named.remark))) {
+    return std::nullopt;
+  }
+  return RivalColumn{at, *named.column, named.vague || folded(text) == "start"};
+}
+
+// A vague name is the seat's only where a seat's would stand, and if no other heading could be it.
+std::optional<std::string> doubt_about_vague_seat(std::span<const std::string> headings,
+                                                  const std::vector<Heading>& all, size_t seat) {
+  constexpr std::string_view kAboutSeats =
+      "type kind class category status note notes view description attributes";
+  for (size_t at = 0; at < all.size(); ++at) {
+    const Words words = words_of(headings[at]);
+    const auto is_seat = [](const std::string& word) {
+      return word.find("seat") != std::string::npos ||
+             among("place chair position platz sitz sitzplatz siège asiento posto stoel", word);
+    };
+    if (all[at].column || std::ranges::none_of(words, is_seat) || among(kAboutSeats, words.back()))
+      continue;
+    return fmt::format(R"(the seats could be under {} or under {}; rename that one to "seat")",
+                       quoted(headings[seat]), quoted(headings[at]));
+  }
+  if (std::ranges::find(all, kRow, &Heading::column) < all.begin() + static_cast<ptrdiff_t>(seat))
+    return std::nullopt;
+  return fmt::format(
+      R"(the column {} could number the lines; if it has the seats, rename it to "seat")",
+      quoted(headings[seat]));
+}
+
 }  // namespace
 
 std::optional<Column> column_named(std::string_view cell) { return read_heading(cell).column; }
@@ -173,25 +204,37 @@ Columns read_headings(std::span<const std::string> headings, std::optional<unsig
   std::vector<Heading> all;
   for (const std::string& text : headings) {
     Heading& heading = all.emplace_back(read_heading(text));
-    const auto is_minor = [](const std::string& word) { return among(kMinorUnits, word); };
-    if (heading.column == kPrice && std::ranges::any_of(heading.remark, is_minor)) {
+    if (heading.column == kPrice && std::ranges::any_of(heading.remark, is_minor_unit)) {
       heading.column = kMinorPrice;
     }
   }
+  const std::vector<Heading> alone = all;
   settle_loose_names(all);
 
   Columns columns;
   for (size_t i = 0; i < all.size(); ++i) {
     columns.meanings.push_back(all[i].column);
-    if (!all[i].column) continue;
-    const size_t first = std::ranges::find(all, all[i].column, &Heading::column) - all.begin();
+    const std::optional<Column> column = all[i].column;
+    if (!column) {
+      if (const auto rival = rival_in(i, headings[i], alone[i])) columns.rivals.push_back(*rival);
+      continue;
+    }
+    const size_t first = std::ranges::find(all, column, &Heading::column) - all.begin();
     if (first != i) {
-      columns.problems.push_back(fmt::format("the columns {} and {} mean the same; rename one",
-                                             quoted(headings[first]), quoted(headings[i])));
-    } else if (const auto doubt = doubt_about(all[i], decimals)) {
-      columns.problems.push_back(fmt::format("in the column {}, {}", quoted(headings[i]), *doubt));
-    } else if (all[i].column == kPrice || all[i].column == kMinorPrice) {
+      columns.problems.push_back({0, fmt::format("the columns {} and {} mean the same; rename one",
+                                                 quoted(headings[first]), quoted(headings[i]))});
+    } else if (const auto doubt = doubt_about(*column, headings[i], all[i].remark, decimals)) {
+      columns.problems.push_back(
+          {0, fmt::format("in the column {}, {}", quoted(headings[i]), *doubt), true});
+    } else if (is_price(column)) {
+      // Only in capitals is it the Albanian lek.
+      if (headings[i].find("ALL") == std::string::npos || all[i].remark.size() > 1)
+        std::erase(all[i].remark, "all");
       std::ranges::copy(all[i].remark, std::back_inserter(columns.price_remarks));
+    } else if (column == kSeat && all[i].vague) {
+      columns.seat_is_vague = true;
+      if (const auto vague = doubt_about_vague_seat(headings, all, i))
+        columns.problems.push_back({0, *vague, true});
     }
   }
   const auto has = [&](Column column) { return std::ranges::count(columns.meanings, column) > 0; };

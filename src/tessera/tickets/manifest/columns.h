@@ -27,12 +27,24 @@ enum class Column : uint8_t {
 };
 constexpr size_t kColumnCount = static_cast<size_t>(Column::kStanding) + 1;
 
+inline bool is_price(std::optional<Column> column) {
+  return column == Column::kPrice || column == Column::kMinorPrice;
+}
+
+// A column that is not read, though it could say what another does.
+struct RivalColumn {
+  size_t at = 0;
+  Column column{};
+  bool vague = false;  // It may have nothing to do with seats.
+};
+
 struct Columns {
   std::vector<std::optional<Column>> meanings;  // One for each heading.
   // What keeps the headings from being a header at all: "section", "row" or "seat".
   std::vector<std::string_view> missing;
-  // Headings that would be misread.
-  std::vector<std::string> problems;
+  std::vector<Problem> problems;  // Headings that would be misread. They have no line yet.
+  std::vector<RivalColumn> rivals;
+  bool seat_is_vague = false;              // As "No.", which may count the lines.
   std::vector<std::string> price_remarks;  // Their words, which may name a currency.
 };
 

@@ -18,13 +18,34 @@ namespace tessera::manifest {
 namespace {
 
 // Empty unless the word is a code of ISO 4217.
-std::optional<unsigned> decimals_of_currency(std::string_view word) {
-  if (word.size() != 3) return std::nullopt;
+std::u16string iso_code(std::string_view word) {
+  if (word.size() != 3) return u"";
   std::u16string code;
   for (const char letter : word) code += static_cast<char16_t>(absl::ascii_toupper(letter));
-  if (ucurr_getNumericCode(code.c_str()) == 0) return std::nullopt;
+  return ucurr_getNumericCode(code.c_str()) == 0 ? u"" : code;
+}
+
+// ISO 4217's. ICU has only those that a currency is displayed with, which may be fewer.
+std::optional<unsigned> decimals_of_currency(std::string_view word) {
+  if (iso_code(word).empty()) return std::nullopt;
+  const std::string code = folded(word);
+  if (among("bif clp djf gnf isk jpy kmf krw pyg rwf ugx uyi vnd vuv xaf xof xpf", code)) return 0;
+  if (among("bhd iqd jod kwd lyd omr tnd", code)) return 3;
+  return among("clf uyw", code) ? 4 : 2;
+}
+
+// As 0 for the Serbian dinar, so that an event may be in whole dinars.
+unsigned displayed_decimals(std::string_view code) {
   UErrorCode error = U_ZERO_ERROR;
-  return ucurr_getDefaultFractionDigits(code.c_str(), &error);
+  return ucurr_getDefaultFractionDigits(iso_code(code).c_str(), &error);
+}
+
+// Abbreviations that stand for one currency.
+std::string spelt_out(const std::string& word) {
+  static const std::map<std::string, std::string> kCodes{
+      {"zł", "pln"}, {"kč", "czk"}, {"ft", "huf"}, {"lei", "ron"}, {"лв", "bgn"}, {"fr", "chf"}};
+  const auto found = kCodes.find(word);
+  return found == kCodes.end() ? word : found->second;
 }
 
 // Of currencies that have two decimals. Any other sign may have none, as "₩", or stand for both
@@ -67,6 +88,8 @@ std::string sign_for(const std::string& word) {
   if (among("pound pounds sterling", word)) return "£";
   if (among("yen 円", word)) return "¥";
   if (word == "원") return "₩";
+  if (word == "kr") return word;
+  if (spelt_out(word) != word) return sign_for(spelt_out(word));
   if (word == "¢") return "";  // A part of several.
   if (!decimals_of_currency(word)) return split_sign(word).second;
   auto code = icu::UnicodeString::fromUTF8(absl::AsciiStrToUpper(word));
@@ -82,7 +105,7 @@ std::string sign_for(const std::string& word) {
 
 // Empty for a word that several currencies share. A dollar that is not known stands for itself.
 std::string code_for(const std::string& word) {
-  const auto [name, sign] = split_sign(word);
+  const auto [name, sign] = split_sign(spelt_out(word));
   if (decimals_of_currency(name)) return name;
   if (sign != "$" || name.empty()) return "";
   const std::string code = code_of_dollar(name);
@@ -97,12 +120,13 @@ bool may_have(const std::string& word, unsigned decimals) {
     const icu::LocalUEnumerationPointer codes(
         ucurr_openISOCurrencies(UCURR_COMMON | UCURR_NON_DEPRECATED, &error));
     while (const char* code = uenum_next(codes.getAlias(), nullptr, &error)) {
-      if (const auto its = decimals_of_currency(code)) by_sign[sign_for(code)].insert(*its);
+      if (decimals_of_currency(code)) by_sign[sign_for(code)].insert(displayed_decimals(code));
     }
     return by_sign;
   }();
-  if (const auto its = decimals_of_currency(among("yen 円", word) ? "jpy" : code_for(word)))
-    return its == decimals;
+  const std::string code = among("yen 円", word) ? "jpy" : code_for(word);
+  if (const auto its = decimals_of_currency(code))
+    return its == decimals || displayed_decimals(code) == decimals;
   const auto found = kBySign.find(sign_for(word));
   return found == kBySign.end() || found->second.contains(decimals);
 }
@@ -122,22 +146,28 @@ std::vector<std::string> currency_words_of(std::string_view cell) {
 }
 
 bool is_other_unit(const std::string& word) {
-  return has_digit(word) || word.ends_with("¢") ||
+  return has_digit(word) || word == "¢" || is_scaled_sign(word) ||
          among("c ct cts cent cents centimes centavos p penny pence gbx minor", word);
 }
 
-// Exchanges write "GBp" for pence and "ZAc" for cents.
-bool has_minor_code(std::string_view cell) {
-  for (size_t at = 2; at < cell.size(); ++at) {
-    if (absl::ascii_isupper(cell[at - 2]) && absl::ascii_isupper(cell[at - 1]) &&
-        absl::ascii_islower(cell[at])) {
+}  // namespace
+
+bool has_minor_code(std::string_view text) {
+  for (size_t at = 2; at < text.size(); ++at) {
+    if (absl::ascii_isupper(text[at - 2]) && absl::ascii_isupper(text[at - 1]) &&
+        absl::ascii_islower(text[at])) {
       return true;
     }
   }
   return false;
 }
 
-}  // namespace
+bool is_scaled_sign(const std::string& word) {
+  const auto [name, sign] = split_sign(word);
+  if (name.empty() || sign.empty()) return false;
+  if (sign == "$") return among("ct cts k m mn t", name);
+  return sign == "¢" || (!decimals_of_currency(name) && !among("gb£ e£ jp¥ cn¥", word));
+}
 
 bool is_currency(const std::string& word) {
   const auto [name, sign] = split_sign(word);
@@ -159,11 +189,24 @@ std::optional<std::string> doubt_about_currency(const std::string& word) {
                      quoted(word));
 }
 
+OneCurrency::OneCurrency(const api::Manifest* event) {
+  if (event == nullptr) return;
+  hear(event->currency);
+  code_.by_event = !code_.value.empty();
+  sign_.by_event = !sign_.value.empty();
+  if (!event->decimals_assumed && !sign_.by_event) decimals_of_event_ = event->decimals;
+}
+
+std::string OneCurrency::name() const {
+  return is_currency(code_.value) ? code_.value : sign_.value;
+}
+
 void OneCurrency::agree(Said& said, const std::string& value, const std::string& word) {
   if (said.value.empty()) said = {value, word};
   if (value.empty() || value == said.value) return;
-  throw BadLine(fmt::format("this line has {}, and the file also has {}; an event has one currency",
-                            absl::AsciiStrToUpper(word), absl::AsciiStrToUpper(said.word)));
+  throw BadLine(fmt::format(
+      "this line has {}, and the {} {}; an event has one currency", absl::AsciiStrToUpper(word),
+      said.by_event ? "event's prices are in" : "file also has", absl::AsciiStrToUpper(said.word)));
 }
 
 void OneCurrency::hear(const std::string& word) {

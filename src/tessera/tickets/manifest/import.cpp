@@ -1,17 +1,22 @@
 #include "tessera/tickets/manifest/import.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
 #include <algorithm>
 
+#include "tessera/compat/manifest/older_runs.h"
 #include "tessera/tickets/api/addition.h"
 #include "tessera/tickets/compare/likeness.h"
 #include "tessera/tickets/manifest/adjacency.h"
 #include "tessera/tickets/manifest/cells.h"
+#include "tessera/tickets/manifest/currency.h"
 #include "tessera/tickets/manifest/labels.h"
 #include "tessera/tickets/manifest/readings.h"
+#include "tessera/tickets/manifest/review.h"
+#include "tessera/tickets/manifest/rivals.h"
 #include "tessera/tickets/manifest/text.h"
 #include "tessera/tickets/manifest/totals.h"
 
@@ -49,20 +54,18 @@ bool is_no_row(std::string_view row) {
 std::string_view channel_in(const Line& line) {
   constexpr auto kNone =
       std::to_array<std::string_view>({"", "-", "n/a", "none", "no", "n", "false", "0"});
-  constexpr auto kYes = std::to_array<std::string_view>(
-      {"yes", "y", "true", "1", "x", "✓", "accessible", "wheelchair", "companion"});
   constexpr auto kGeneral =
       std::to_array<std::string_view>({"public", "general", "general sale", "open"});
   if (line[Column::kAccessible].empty() && line[Column::kChannel].empty()) return {};
   const std::string accessible = folded(line[Column::kAccessible]);
-  if (std::ranges::count(kYes, accessible) > 0) return "accessible";
+  if (says_accessible(accessible)) return kAccessibleChannel;
   if (std::ranges::count(kNone, accessible) == 0) {
     throw BadLine(fmt::format("the accessible cell {} is neither yes nor no",
                               quoted(line[Column::kAccessible])));
   }
   const std::string channel = folded(line[Column::kChannel]);
   if (std::ranges::count(kNone, channel) + std::ranges::count(kGeneral, channel) > 0) return {};
-  return channel == "accessible" ? "accessible" : line[Column::kChannel];
+  return channel == kAccessibleChannel ? kAccessibleChannel : line[Column::kChannel];
 }
 
 // Things by name, in order of first appearance. Names that look alike are nearly always one name
@@ -102,80 +105,12 @@ class Named {
   size_t recent_ = 0;
 };
 
-// Equal for seats that look alike, but that "1" and "01" are two seats.
-std::string seat_key(std::string_view seat) {
-  const std::string plain =
-      std::ranges::all_of(seat, absl::ascii_isascii) ? std::string(seat) : folded(seat);
-  char padding = 0;
-  bool in_number = false;
-  for (size_t at = 0; at < plain.size(); ++at) {
-    if (plain[at] == '0' && !in_number && absl::ascii_isdigit(plain[at + 1])) {
-      ++padding;
-    } else {
-      in_number = absl::ascii_isdigit(plain[at]);
-    }
-  }
-  return compare::likeness(seat) + padding;
-}
-
-// Seats that the file lists together.
-struct Stretch {
-  api::Row row;
-  bool one_by_one = false;
-  bool named = false;    // A `run` cell says that they adjoin, whatever their labels.
-  bool is_side = false;  // It was cut from a longer one, at a change of side.
-};
-
 struct RowDraft {
   std::vector<Stretch> stretches;
   std::optional<std::string> open_run;  // The `run` cell, while single seats may join the last.
   absl::flat_hash_map<std::string, size_t> line_of_seat;     // By seat_key.
   absl::flat_hash_map<std::string, size_t> channel_of_seat;  // Only for those that have one.
 };
-
-// The parts of a row between these places in it.
-std::vector<api::Row> cut(const api::Row& row, std::vector<size_t> ends) {
-  ends.push_back(row.seats.size());
-  std::vector<api::Row> parts;
-  auto start = row.seats.begin();
-  for (const size_t end : ends) {
-    const auto stop = row.seats.begin() + static_cast<ptrdiff_t>(end);
-    parts.push_back({row.label, row.tier, {std::exchange(start, stop), stop}});
-  }
-  return parts;
-}
-
-// The whole row shows its sides, since a tier may have as little of it as the 6 7 of 2 4 6 7 9.
-std::vector<Stretch> with_sides_apart(const std::vector<Stretch>& stretches) {
-  std::vector<std::string> seats;
-  for (const Stretch& stretch : stretches)
-    seats.insert(seats.end(), stretch.row.seats.begin(), stretch.row.seats.end());
-  const std::vector<size_t> changes = find_changes_of_side(seats);
-  auto change = changes.begin();
-  std::vector<Stretch> sides;
-  size_t first = 0;
-  for (const auto& [row, one_by_one, named, is_side] : stretches) {
-    std::vector<size_t> ends;
-    for (; change != changes.end() && *change < first + row.seats.size(); ++change) {
-      if (*change > first && one_by_one && !named) ends.push_back(*change - first);
-    }
-    for (api::Row& side : cut(row, ends))
-      sides.push_back({std::move(side), one_by_one, named, !ends.empty()});
-    first += row.seats.size();
-  }
-  return sides;
-}
-
-void append_runs(const std::vector<Stretch>& stretches, std::vector<api::Row>& runs) {
-  const bool has_ones = std::ranges::any_of(stretches, [](const Stretch& stretch) {
-    return stretch.one_by_one && counts_in_ones(stretch.row.seats, stretch.is_side);
-  });
-  for (const auto& [row, one_by_one, named, is_side] : stretches) {
-    std::vector<size_t> gaps;
-    if (one_by_one && !named) gaps = find_gaps(row.seats, has_ones);
-    for (api::Row& run : cut(row, gaps)) runs.push_back(std::move(run));
-  }
-}
 
 // Exports with a line for each seat may still fill in its last seat and its count.
 bool is_one_seat(const Line& line) {
@@ -187,10 +122,6 @@ bool is_one_seat(const Line& line) {
 
 // Notes the rows and the single seats whose cells seem to name several.
 void review_labels(Named<RowDraft>& rows, Import& import) {
-  const auto note = [&](size_t line, std::string message) {
-    if (import.problems.size() < kMaxProblems)
-      import.problems.push_back({line, std::move(message)});
-  };
   std::vector<std::string_view> names;
   for (const auto& [name, line, row] : rows.items()) {
     names.emplace_back(name);
@@ -200,11 +131,12 @@ void review_labels(Named<RowDraft>& rows, Import& import) {
       seats.insert(seats.end(), stretch.row.seats.begin(), stretch.row.seats.end());
     }
     for (const std::string_view seat : find_several(seats)) {
-      note(row.line_of_seat.at(seat_key(seat)),
-           fmt::format("the seat {} looks like several seats, or a date; call the column \"seats\" "
-                       "if it holds "
-                       "ranges such as 1-20, or give each seat a line",
-                       quoted(seat)));
+      doubt(
+          import, row.line_of_seat.at(seat_key(seat)),
+          fmt::format("the seat {} looks like several seats, or a date; call the column \"seats\" "
+                      "if it holds "
+                      "ranges such as 1-20, or give each seat a line",
+                      quoted(seat)));
     }
   }
   const auto seats_of = [&](size_t row) {
@@ -213,16 +145,22 @@ void review_labels(Named<RowDraft>& rows, Import& import) {
     return seats;
   };
   for (const std::string_view name : find_several(names, seats_of)) {
-    note(rows.line_of(name),
-         fmt::format("the row {} looks like several rows, or a date; give each its own lines",
-                     quoted(name)));
+    doubt(import, rows.line_of(name),
+          fmt::format("the row {} looks like several rows, or a date; give each its own lines",
+                      quoted(name)));
   }
 }
 
 // Gathers lines into a manifest.
 class Draft {
  public:
-  Draft(const ImportOptions& options, Import& import) : options_(options), import_(import) {}
+  Draft(const ImportOptions& options, Import& import) : options_(options), import_(import) {
+    if (options.event == nullptr) return;
+    for (const api::Section& section : options.event->sections) {
+      present_sections_.insert(section.name);
+      for (const api::Row& run : section.rows) present_[{section.name, run.label}].push_back(&run);
+    }
+  }
 
   void add(const Line& line) {
     totals_.begin(line);
@@ -240,7 +178,8 @@ class Draft {
   }
 
   void finish() {
-    totals_.finish(import_);
+    totals_.finish(options_.event, import_);
+    rivals_.finish();
     api::Manifest& manifest = import_.manifest;
     manifest.terms = options_.terms;
     manifest.decimals = decimals_of(options_);
@@ -264,37 +203,100 @@ class Draft {
       for (const auto& [pool, count] : shares) channel.standing.push_back({pool, count});
     }
     for (auto& item : pools_.items()) manifest.pools.push_back(std::move(item.value));
-    finish_sections();
+    review_sections();
+    number_seats();
+    manifest.sections = sections([&](const std::string& section, const auto& row) {
+      return runs_in(row.value.stretches, present_[{section, row.name}]);
+    });
+  }
+
+  // After `finish`.
+  std::vector<api::Manifest> older_readings() {
+    std::vector<api::Manifest> readings;
+    for (const auto runs_of : {older::runs_of_0_3_0, older::runs_of_0_2_0}) {
+      readings.emplace_back(import_.manifest).sections =
+          sections([&](const std::string& /*section*/, const auto& row) {
+            return runs_of(row.value.stretches);
+          });
+    }
+    return readings;
+  }
+
+  // A pool without a tier is named after its price, which the event may have amended since.
+  void keep_tiers_of_pools(const api::Manifest& event) {
+    std::vector<api::Tier>& tiers = import_.manifest.tiers;
+    for (api::Pool& pool : import_.manifest.pools) {
+      const auto present = std::ranges::find(event.pools, pool.name, &api::Pool::name);
+      if (present == event.pools.end() || pools_with_tiers_.contains(pool.name)) continue;
+      const api::Tier& own = event.tiers[present->tier];
+      const api::Money price = tiers[pool.tier].price;
+      if (price != own.price && price != api::kPriceAsItIs) continue;
+      pool.tier = std::ranges::find(tiers, own.name, &api::Tier::name) - tiers.begin();
+      if (pool.tier == tiers.size()) tiers.push_back({own.name, price});
+    }
   }
 
  private:
-  void finish_sections() {
-    api::Manifest& manifest = import_.manifest;
-    api::SeatNumber number = 0;
-    bool has_sides = false;
+  std::vector<api::Section> sections(const auto& runs_of) {
+    std::vector<api::Section> all;
     for (auto& [name, line, rows] : sections_.items()) {
-      std::vector<api::Row>& runs = manifest.sections.emplace_back(api::Section{name}).rows;
-      review_labels(rows, import_);
+      std::vector<api::Row>& runs = all.emplace_back(api::Section{name}).rows;
       for (const auto& row : rows.items()) {
-        const std::vector<Stretch> sides = with_sides_apart(row.value.stretches);
-        has_sides |= sides.size() > row.value.stretches.size();
-        append_runs(sides, runs);
-        for (const Stretch& stretch : sides) {
+        for (api::Row& run : runs_of(name, row)) runs.push_back(std::move(run));
+      }
+    }
+    return all;
+  }
+
+  void review_sections() {
+    std::vector<std::string_view> names;
+    for (auto& [name, line, rows] : sections_.items()) {
+      review_labels(rows, import_);
+      names.emplace_back(name);
+    }
+    for (const std::string_view name : find_several(names)) {
+      // "1-2" may be a level and a block, and "20 June" a day of a festival.
+      const auto range = range_in(name);
+      if (!range || !has_digit(name) || name.size() <= 4 || present_sections_.contains(name))
+        continue;
+      doubt(import_, sections_.line_of(name),
+            fmt::format("the section {} looks like several sections, or a date; give each its own "
+                        "lines, or rename it",
+                        quoted(name)));
+    }
+  }
+
+  void number_seats() {
+    api::SeatNumber number = 0;
+    for (auto& section : sections_.items()) {
+      for (const auto& [name, line, row] : section.value.items()) {
+        for (const Stretch& stretch : row.stretches) {
           for (const std::string& seat : stretch.row.seats) {
-            const auto channel = row.value.channel_of_seat.find(seat);
-            if (channel != row.value.channel_of_seat.end())
-              append_run(manifest.channels[channel->second].seats, {number, 1});
+            if (const auto found = row.channel_of_seat.find(seat);
+                found != row.channel_of_seat.end())
+              append_run(import_.manifest.channels[found->second].seats, {number, 1});
             ++number;
           }
         }
       }
     }
-    if (!has_sides) return;
-    auto section = import_.older_reading.emplace(manifest).sections.begin();
-    for (auto& item : sections_.items()) {
-      std::vector<api::Row>& runs = section++->rows;
-      runs.clear();
-      for (const auto& row : item.value.items()) append_runs(row.value.stretches, runs);
+  }
+
+  void review(const Line& line, const Places& places) {
+    totals_.add(line, places);
+    rivals_.check(line, places);
+    for (const Column column :
+         {Column::kSection, Column::kRow, Column::kSeat, Column::kFirstSeat}) {
+      if (!is_escaped(line[column])) continue;
+      doubt(import_, line.number,
+            fmt::format("{} is a spreadsheet's way to keep a label as text; write only the label",
+                        quoted(line[column])));
+    }
+    if (!places.channel.empty() && is_nothing(places.channel)) {
+      doubt(import_, line.number,
+            fmt::format("{} could be a channel or the general sale; give the channel a name, or "
+                        "leave the cell empty",
+                        quoted(places.channel)));
     }
   }
 
@@ -352,8 +354,8 @@ class Draft {
 
   // A pool has a line for each of its channels.
   void add_pool(const Line& line) {
-    const uint32_t capacity =
-        parse_count("number of standing places", line[Column::kStanding], api::kMaxStanding);
+    const std::string_view size = without_more(line[Column::kStanding]);
+    const uint32_t capacity = parse_count("number of standing places", size, api::kMaxStanding);
     if (!is_no_row(line[Column::kRow]) || !line[Column::kLastSeat].empty()) {
       throw BadLine(fmt::format(
           "the line has a row or a last seat, but a capacity means standing places; for {} seats "
@@ -361,12 +363,11 @@ class Draft {
           capacity));
     }
     if (const std::string_view count = line[Column::kCount];
-        !count.empty() && count != "0" && count != line[Column::kStanding]) {
+        !count.empty() && count != "0" && count != size) {
       throw BadLine(fmt::format("the line has {} standing places, but a count of {}", capacity,
                                 quoted(count)));
     }
     const std::optional<api::Money> price = price_of(line);
-    totals_.add_standing(line, capacity, {price, line[Column::kTier], channel_in(line)});
     pass_over(line, Column::kStep, "standing places");
     pass_over(line, Column::kRun, "standing places");
     const size_t number = pools_.find_or_add("section", line[Column::kSection], line.number);
@@ -387,6 +388,8 @@ class Draft {
     }
     pool.value = {pool.name, tier, pool.value.capacity + capacity};
     if (channel) channels_.items()[*channel].value[number] = capacity;
+    if (!line[Column::kTier].empty()) pools_with_tiers_.insert(pool.name);
+    review(line, {{}, capacity, price, tier, channel_in(line)});
   }
 
   void add_seats(const Line& line) {
@@ -406,14 +409,16 @@ class Draft {
     std::vector<std::string> seats =
         is_run ? expand_run(line) : std::vector{std::string(line[Column::kSeat])};
     seats_ += seats.size();
-    totals_.add_seats(seats.size(), {price, line[Column::kTier], channel_in(line)});
     pass_over(line, is_run ? Column::kRun : Column::kStep, is_run ? "runs" : "single seats");
     if (seats_ > api::kMaxSeats) {
       throw BadLine(fmt::format("an event has at most {} seats", api::kMaxSeats));
     }
+    review(line, {seats, 0, price, tier, channel_in(line)});
+    if (auto invented = seats.size() > 1 ? doubt_about_run(line) : std::nullopt)
+      doubt(import_, line.number, std::move(*invented));
 
     if (is_run || row.open_run != line[Column::kRun] || row.stretches.back().row.tier != tier) {
-      row.stretches.push_back({{row_name, tier}, !is_run, !line[Column::kRun].empty()});
+      row.stretches.push_back({{row_name, tier}, !is_run, std::string(line[Column::kRun])});
     }
     row.open_run = is_run ? std::nullopt : std::optional<std::string>(line[Column::kRun]);
     for (std::string& seat : seats) {
@@ -436,10 +441,23 @@ class Draft {
   Named<std::map<uint16_t, uint32_t>> channels_;  // With their shares of the pools.
   std::map<std::pair<size_t, std::optional<size_t>>, size_t> pool_lines_;  // By pool and channel.
   size_t seats_ = 0;
+  absl::flat_hash_set<std::string> pools_with_tiers_;
+  absl::flat_hash_set<std::string_view> present_sections_;
+  // The event's runs, by section and row.
+  absl::flat_hash_map<std::pair<std::string_view, std::string_view>, std::vector<const api::Row*>>
+      present_;
   Totals totals_;
+  Rivals rivals_{options_, import_};
   PriceMarks marks_;
   ChannelCodes codes_;
 };
+
+void drop_needless_readings(Import& import) {
+  std::vector<api::Manifest>& older = import.older_readings;
+  older.erase(std::unique(older.begin(), older.end()), older.end());
+  if (import.problems.empty()) std::erase(older, import.manifest);
+  if (!import.was_read_whole()) older.clear();
+}
 
 }  // namespace
 
@@ -447,7 +465,7 @@ ImportOptions options_for_adding_to(const api::Manifest& event) {
   return {.default_price = api::kPriceAsItIs,
           .decimals = event.decimals,
           .decimals_assumed = event.decimals_assumed,
-          .adding = true};
+          .event = &event};
 }
 
 api::Money price_in(std::string_view text, const ImportOptions& options) {
@@ -456,11 +474,14 @@ api::Money price_in(std::string_view text, const ImportOptions& options) {
         "the event was created without its currency's decimals; state them first by amending "
         "its decimals, as 2 for euros or 0 for yen");
   }
-  if (!options.decimals && sign_of(text) == "¥") {
+  const std::string_view sign = options.decimals ? "" : sign_of(text);
+  if (sign == "¥") {
     throw BadLine(fmt::format(
         "the price {} could be in yen or in yuan; give the decimals with the import, as 0 or 2",
         quoted(text)));
   }
+  if (const auto doubt = sign.empty() ? std::nullopt : doubt_about_currency(folded(sign)))
+    throw BadLine(fmt::format("for the price {}, {}", quoted(text), *doubt));
   return parse_price(text, decimals_of(options));
 }
 
@@ -482,12 +503,22 @@ Import import_csv(std::string_view text, const ImportOptions& options) {
   read_table(
       text, options, [&](const Line& line) { draft.add(line); }, import);
   draft.finish();
-  if (import.problems.empty()) {
-    for (std::string& message : api::validate(import.manifest)) {
-      import.problems.push_back({0, std::move(message)});
-    }
+  if (import.was_read_whole()) {
+    import.older_readings = draft.older_readings();
+    if (options.event != nullptr) draft.keep_tiers_of_pools(*options.event);
+    review_places(options.event, import);
+    drop_needless_readings(import);
   }
   std::ranges::stable_sort(import.problems, {}, &Problem::line);
+  return import;
+}
+
+Import import_manifest(api::Manifest manifest, const api::Manifest* event) {
+  Import import{.manifest = std::move(manifest)};
+  review_places(event, import);
+  if (!import.was_read_whole()) return import;
+  review_totals(event, import);
+  if (!import.problems.empty()) import.older_readings.push_back(import.manifest);
   return import;
 }
 

@@ -1,6 +1,7 @@
 // Turns a venue's spreadsheet into a manifest. See docs/manifests.md.
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "tessera/tickets/api/manifest.h"
@@ -21,9 +22,9 @@ struct ImportOptions {
   // The currency's, at most api::kMaxDecimals. If they are not given, a price column that names a
   // currency with other decimals than the usual ones is refused.
   std::optional<unsigned> decimals;
-  bool decimals_assumed = false;   // As in api::Manifest.
-  std::string encoding = "utf-8";  // Any name that ICU knows.
-  bool adding = false;             // To an event, whose decimals these are.
+  bool decimals_assumed = false;         // As in api::Manifest.
+  std::string encoding = "utf-8";        // Any name that ICU knows.
+  const api::Manifest* event = nullptr;  // That the places are added to. It must outlive this.
 };
 
 inline unsigned decimals_of(const ImportOptions& options) {
@@ -38,6 +39,8 @@ ImportOptions options_for_adding_to(const api::Manifest& event);
 struct Problem {
   size_t line = 0;  // From 1, or 0 for the file as a whole.
   std::string message;
+  // The file could be read all the same, but may not mean that. It is refused like any other.
+  bool is_doubt = false;
   bool operator==(const Problem&) const = default;
 };
 // As "line 7: ...".
@@ -48,12 +51,18 @@ struct Import {
   std::vector<Problem> problems;
   std::vector<std::string> ignored_columns;
   std::vector<size_t> ignored_lines;  // Those above the header that are not empty.
-  // With its odd and even sides joined, as 0.2.0 read the file, if that differs. A retry needs it
-  // to be recognised.
-  std::optional<api::Manifest> older_reading;
+  // What earlier releases made of the same bytes, where that differs or is now in doubt. The newest
+  // comes first. They serve only to recognise a retry of what such a release did.
+  std::vector<api::Manifest> older_readings;
+
+  [[nodiscard]] bool was_read_whole() const {
+    return std::ranges::all_of(problems, &Problem::is_doubt);
+  }
 };
 
 // Takes any bytes. It changes nothing anywhere, so a dry run is this call alone.
 Import import_csv(std::string_view text, const ImportOptions& options = {});
+// The same for a manifest that came in another form. `event` is as in ImportOptions.
+Import import_manifest(api::Manifest manifest, const api::Manifest* event = nullptr);
 
 }  // namespace tessera::manifest

@@ -51,8 +51,18 @@ bool are_peers(const Range& sides) {
   };
   // A word may come first, as in "Rows A-F".
   const std::string_view word = sides.first.substr(0, sides.first.rfind(' ') + 1);
-  if (is_letters(sides.first.substr(word.size())) &&
-      is_letters(sides.last.substr(sides.last.starts_with(word) ? word.size() : 0))) {
+  const std::string_view first = sides.first.substr(word.size());
+  std::string_view last = sides.last.substr(sides.last.starts_with(word) ? word.size() : 0);
+  last = trim(last.substr(0, last.find('(')));  // As in "A-K (no I)".
+  // After Z come AA, BB and so on, or AA, AB and so on. "M-WC" is one row.
+  const auto repeats = [](std::string_view text) {
+    return !text.empty() && absl::ascii_isalpha(text[0]) &&
+           text.find_first_not_of(text[0]) == kNotFound;
+  };
+  if (repeats(first) && repeats(last)) return true;
+  if (is_letters(first) && is_letters(last) && !last.empty() &&
+      (first.size() == last.size() || !absl::ascii_isascii(last[0]) ||
+       absl::ascii_toupper(last[0]) == 'A')) {
     return true;
   }
   // A longer list, as "A, B, C".
@@ -134,6 +144,11 @@ bool is_spoilt(std::string_view label) {
          ((label[0] == '#' || label.size() == 3) && among(kErrors, label)) ||
          (absl::ascii_isdigit(label[0]) && label.find("E+") != kNotFound &&
           label.find_first_not_of("0123456789.,E+") == kNotFound);
+}
+
+bool is_escaped(std::string_view label) {
+  return (label.starts_with("=\"") && label.ends_with('"')) ||
+         (label.starts_with('\'') && is_number(label.substr(1)));
 }
 
 std::optional<Range> range_in(std::string_view cell) { return split_at(cell, kRangeMarks); }

@@ -34,6 +34,9 @@ std::optional<int64_t> distance(std::string_view from, std::string_view to);
 // What a spreadsheet left in place of a label: "#REF!", "NaN" or "1.01E+02". It must not be empty.
 bool is_spoilt(std::string_view label);
 
+// What makes a spreadsheet keep a number as text: ="01" or '01.
+bool is_escaped(std::string_view label);
+
 struct Range {
   std::string_view first;
   std::string_view last;

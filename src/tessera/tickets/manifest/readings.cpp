@@ -29,6 +29,19 @@ void PriceMarks::check(std::string_view cell, api::Money price, size_t line) {
   lines.at(groups ? 1 : 0) = line;
 }
 
+void MinorPrices::check(std::string_view cell, size_t line) {
+  if (cell == "0") return;
+  if (first_line_ == 0) first_line_ = line;
+  all_have_decimals_ &= cell.ends_with(".00") || cell.ends_with(",00");
+}
+
+void MinorPrices::finish(Import& import) const {
+  if (first_line_ == 0 || !all_have_decimals_) return;
+  doubt(import, first_line_,
+        "the prices have two decimals, but their column is in minor units; write 4950 for 49.50, "
+        "or call the column \"price\"");
+}
+
 void ChannelCodes::check(std::string_view cell, bool is_general, size_t line) {
   if (cell.empty() || cell.size() > 2 || !std::ranges::all_of(cell, absl::ascii_isalpha)) return;
   if (cell == "Y" || cell == "y") return;

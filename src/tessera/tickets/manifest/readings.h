@@ -1,10 +1,10 @@
-// Cells whose usual reading another line of the file puts in doubt. Each check throws BadLine.
+// Cells whose usual reading another line of the file puts in doubt. A check may throw BadLine.
 #pragma once
 
 #include <array>
 #include <string>
 
-#include "tessera/tickets/api/manifest.h"
+#include "tessera/tickets/manifest/import.h"
 
 namespace tessera::manifest {
 
@@ -16,6 +16,17 @@ class PriceMarks {
  private:
   // The last line with each of "." and ",", before decimals and before thousands.
   std::array<std::array<size_t, 2>, 2> lines_{};
+};
+
+// "4950.00" may be in cents, but a column in which every price looks so is more likely in euros.
+class MinorPrices {
+ public:
+  void check(std::string_view cell, size_t line);
+  void finish(Import& import) const;
+
+ private:
+  size_t first_line_ = 0;
+  bool all_have_decimals_ = true;
 };
 
 // The channel "N" is none, but not beside the channel "M". Nor is "NO" beside "SE".

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "tessera/tickets/api/addition.h"
 #include "tessera/tickets/manifest/cells.h"
 #include "tessera/tickets/manifest/text.h"
 
@@ -51,11 +52,10 @@ std::string complaint(bool is_price, std::string_view cell, std::string_view nex
 
 }  // namespace
 
-Splits::Splits(std::span<const std::string> headings, const Columns& columns)
+Splits::Splits(std::span<const std::string> headings, const Columns& columns,
+               const ImportOptions& options)
     : width_(headings.size()) {
-  const auto is_price = [&](size_t at) {
-    return columns.meanings[at] == Column::kPrice || columns.meanings[at] == Column::kMinorPrice;
-  };
+  const auto is_price = [&](size_t at) { return manifest::is_price(columns.meanings[at]); };
   for (size_t at = 0; at + 1 < width_; ++at) {
     const auto column = columns.meanings[at];
     if (!is_price(at) && column != Column::kStanding && column != Column::kCount) continue;
@@ -64,6 +64,8 @@ Splits::Splits(std::span<const std::string> headings, const Columns& columns)
                                  [&](const std::string& word) { return among(words, word); });
     };
     Watched& watched = watched_.emplace_back(Watched{at, is_price(at)});
+    watched.may_end_lines = !is_price(at) && is_price(at + 1) &&
+                            options.default_price.value_or(api::kPriceAsItIs) != api::kPriceAsItIs;
     if (next_says(kOverText)) {
       watched.next = Holds::kText;
     } else if (is_price(at + 1) || (!columns.meanings[at + 1] && next_says(kOverAmounts))) {
@@ -73,15 +75,18 @@ Splits::Splits(std::span<const std::string> headings, const Columns& columns)
 }
 
 void Splits::check(size_t line, std::span<const std::string> cells) {
-  for (auto& [at, is_price, next, ends_a_line, doubts] : watched_) {
+  for (auto& [at, is_price, next, ends_a_line, may_end_lines, doubts] : watched_) {
     if (cells.size() == at + 1 && !cells[at].empty()) ends_a_line = true;
     if (cells.size() <= at + 1) continue;
+    if (cells[at].size() > 3 && is_number(cells[at])) may_end_lines = false;  // It has no comma.
     const Tail tail = (is_price ? tail_of_price : tail_of_count)(cells[at], cells[at + 1]);
     if (tail == Tail::kNone) continue;
     if (tail == Tail::kPadded || cells.size() > width_ || next == Holds::kText ||
         (tail == Tail::kAmount && next != Holds::kAmounts)) {
       throw BadLine(complaint(is_price, cells[at], cells[at + 1]));
     }
+    // No area holds 500,120, so that line shows that prices of three digits follow the sizes.
+    if (cells[at].size() == 3) may_end_lines = false;
     if (doubts.size() < kMaxProblems)
       doubts.push_back({line, complaint(is_price, cells[at], cells[at + 1])});
   }
@@ -89,10 +94,8 @@ void Splits::check(size_t line, std::span<const std::string> cells) {
 
 void Splits::finish(Import& import) const {
   for (const Watched& watched : watched_) {
-    for (const Problem& doubt : watched.doubts) {
-      if (watched.ends_a_line && import.problems.size() < kMaxProblems)
-        import.problems.push_back(doubt);
-    }
+    if (!watched.ends_a_line && !watched.may_end_lines) continue;
+    for (const Problem& split : watched.doubts) doubt(import, split.line, split.message);
   }
 }
 

@@ -9,7 +9,8 @@ namespace tessera::manifest {
 class Splits {
  public:
   Splits() = default;
-  Splits(std::span<const std::string> headings, const Columns& columns);
+  Splits(std::span<const std::string> headings, const Columns& columns,
+         const ImportOptions& options);
 
   // Throws BadLine if the line alone gives one away.
   void check(size_t line, std::span<const std::string> cells);
@@ -23,6 +24,8 @@ class Splits {
     bool is_price = false;
     Holds next = Holds::kAnything;
     bool ends_a_line = false;
+    // It holds sizes, and the import was given a price, so the prices beside them may be missing.
+    bool may_end_lines = false;
     std::vector<Problem> doubts;
   };
 

@@ -9,6 +9,7 @@
 #include "tessera/tickets/manifest/cells.h"
 #include "tessera/tickets/manifest/currency.h"
 #include "tessera/tickets/manifest/encoding.h"
+#include "tessera/tickets/manifest/readings.h"
 #include "tessera/tickets/manifest/records.h"
 #include "tessera/tickets/manifest/splits.h"
 #include "tessera/tickets/manifest/text.h"
@@ -84,8 +85,8 @@ void review(const Header& header, Import& import) {
                                                                 fmt::join(unknown, " or ")),
                                   name == "seat" ? ", or to give runs, \"first seat\"" : "")});
   }
-  for (const std::string& message : header.columns.problems) {
-    import.problems.push_back({header.line, message});
+  for (const Problem& problem : header.columns.problems) {
+    import.problems.push_back({header.line, problem.message, problem.is_doubt});
   }
 }
 
@@ -99,7 +100,11 @@ std::string_view without_zero_fraction(std::string_view cell) {
 }
 
 Line line_of(const Header& header, const std::vector<std::string>& cells, size_t number = 0) {
-  Line line{.number = number};
+  Line line{.number = number, .seat_is_vague = header.columns.seat_is_vague};
+  for (const auto& [at, column, vague] : header.columns.rivals) {
+    line.rivals.push_back({column, vague, header.headings[at],
+                           at < cells.size() ? without_zero_fraction(cells[at]) : ""});
+  }
   for (size_t i = 0; i < std::min(cells.size(), header.headings.size()); ++i) {
     const auto column = header.columns.meanings[i];
     if (!column) continue;
@@ -213,7 +218,8 @@ class Table {
   void begin(Header header) {
     finish();
     header_ = std::move(header);
-    splits_ = header_.delimiter == ',' ? Splits(header_.headings, header_.columns) : Splits();
+    splits_ =
+        header_.delimiter == ',' ? Splits(header_.headings, header_.columns, options_) : Splits();
     check_line_breaks(header_, header_.headings);
     review(header_, import_);
     for (const std::string& word : header_.columns.price_remarks) currency_.hear(word);
@@ -228,11 +234,19 @@ class Table {
     check_headless(header_, cells, import_);
     splits_.check(line.number, cells);
     currency_.hear_cell(line[Column::kCurrency], options_.decimals.has_value());
-    currency_.hear(std::string(sign_of(line[Column::kPrice])));
+    if (const std::string_view sign = sign_of(line[Column::kPrice]); !sign.empty())
+      currency_.hear(folded(sign));
+    const auto& meanings = header_.columns.meanings;
+    const size_t minor = std::ranges::find(meanings, Column::kMinorPrice) - meanings.begin();
+    if (!line[Column::kMinorPrice].empty()) minor_prices_.check(cells[minor], line.number);
     on_line(line);
   }
 
-  void finish() { splits_.finish(import_); }
+  void finish() {
+    splits_.finish(import_);
+    std::exchange(minor_prices_, {}).finish(import_);
+    import_.manifest.currency = currency_.name();
+  }
 
  private:
   // Reading a heading is slow, and a file's cells repeat.
@@ -287,12 +301,17 @@ class Table {
   Import& import_;
   Header header_;
   Splits splits_;
-  OneCurrency currency_{!options_.adding || options_.decimals_assumed ? std::nullopt
-                                                                      : options_.decimals};
+  MinorPrices minor_prices_;
+  OneCurrency currency_{options_.event};
   absl::flat_hash_map<std::string, std::optional<Column>> named_;
 };
 
 }  // namespace
+
+void doubt(Import& import, size_t line, std::string message) {
+  if (import.problems.size() < kMaxProblems)
+    import.problems.push_back({line, std::move(message), true});
+}
 
 void ignore(const std::string& column, Import& import) {
   constexpr size_t kMaxListed = 1024;
@@ -314,7 +333,7 @@ void read_table(std::string_view bytes, const ImportOptions& options,
   } catch (const BadLine& bad) {
     import.problems.push_back({header.line, bad.what()});
   }
-  if (!import.problems.empty()) return;
+  if (!import.was_read_whole()) return;
   review_above(*text, header, import);
 
   for (Records records(header.below, header.delimiter, header.line_below); records.next();) {

@@ -11,16 +11,40 @@ namespace tessera::manifest {
 
 // A line below the header. Cells are trimmed, and those of absent columns are empty.
 struct Line {
+  // The cell of a RivalColumn.
+  struct Rival {
+    Column column{};
+    bool vague = false;
+    std::string_view heading;
+    std::string_view cell;
+  };
+
   size_t number = 0;
   std::array<std::string_view, kColumnCount> cells;
   std::array<std::string_view, kColumnCount> headings;
+  std::vector<Rival> rivals;
+  bool seat_is_vague = false;
   std::string_view operator[](Column column) const { return cells.at(static_cast<size_t>(column)); }
+};
+
+// What a line was read as.
+struct Places {
+  std::span<const std::string> seats;
+  uint32_t standing = 0;
+  std::optional<api::Money> price;  // The line's own.
+  uint16_t tier = 0;
+  std::string_view channel;
+
+  [[nodiscard]] uint64_t count() const { return seats.size() + standing; }
 };
 
 // What is wrong with the line at hand.
 struct BadLine : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
+
+// Notes a Problem that is a doubt, unless there are too many already.
+void doubt(Import& import, size_t line, std::string message);
 
 // Lists a column as ignored, once. Throws BadLine if there are too many.
 void ignore(const std::string& column, Import& import);

@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 #include <unicode/bytestream.h>
 #include <unicode/normalizer2.h>
+#include <unicode/uchar.h>
 #include <unicode/utf8.h>
 
 #include <algorithm>
@@ -75,6 +76,21 @@ bool is_year(std::string_view text) {
 }
 
 bool has_digit(std::string_view text) { return std::ranges::any_of(text, absl::ascii_isdigit); }
+
+std::string as_counted(std::string_view label) {
+  std::string plain;
+  for (size_t at = 0; at < label.size();) {
+    const size_t start = at;
+    UChar32 letter = 0;
+    U8_NEXT_OR_FFFD(label, at, label.size(), letter);
+    if (u_isdigit(letter) != 0) {
+      plain += static_cast<char>('0' + u_charDigitValue(letter));
+    } else if (u_isUWhiteSpace(letter) == 0 && u_charType(letter) != U_FORMAT_CHAR) {
+      plain += label.substr(start, at - start);
+    }
+  }
+  return plain;
+}
 
 std::string appearance(std::string_view label) {
   if (std::ranges::all_of(label, absl::ascii_isascii)) return std::string(label);

@@ -25,6 +25,8 @@ bool is_nothing(std::string_view cell);
 bool is_number(std::string_view text);
 bool is_year(std::string_view text);
 bool has_digit(std::string_view text);
+// As a label is counted in: with 0 to 9 for the digits of every script, and without white space.
+std::string as_counted(std::string_view label);
 // Equal if no reader could tell the labels apart: they differ in how accents or spaces are encoded.
 std::string appearance(std::string_view label);
 

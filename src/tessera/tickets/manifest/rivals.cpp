@@ -1,0 +1,122 @@
+#include "tessera/tickets/manifest/rivals.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "tessera/tickets/compare/likeness.h"
+#include "tessera/tickets/manifest/cells.h"
+#include "tessera/tickets/manifest/labels.h"
+#include "tessera/tickets/manifest/text.h"
+
+namespace tessera::manifest {
+namespace {
+
+using enum Column;
+
+bool alike(std::string_view one, std::string_view other) {
+  return one == other ||
+         (one.size() <= kMaxWordedBytes && compare::likeness(one) == compare::likeness(other));
+}
+
+// The cell may name the row too, as "A12" does.
+bool is_seat(std::string_view cell, const Line& line, const std::string& seat) {
+  return alike(cell, seat) || alike(cell, std::string(line[kRow]) + seat);
+}
+
+// Under "End" or "Start", a cell such as "North" or "19:30" is about something else.
+bool is_end(const Line::Rival& rival, const Line& line, const std::string& seat) {
+  return is_seat(rival.cell, line, seat) || (rival.vague && !distance(rival.cell, seat));
+}
+
+}  // namespace
+
+bool Rivals::price_agrees(const Line::Rival& rival, const Places& places) const {
+  try {
+    const api::Money price = rival.column == kMinorPrice
+                                 ? parse_minor_price(rival.cell)
+                                 : parse_price(rival.cell, decimals_of(options_));
+    return places.price && (price == *places.price || price == *places.price * places.count());
+  } catch (const BadLine&) {
+    return !has_digit(rival.cell);
+  }
+}
+
+bool Rivals::agrees(const Line::Rival& rival, const Line& line, const Places& places) const {
+  const std::span<const std::string> seats = places.seats;
+  switch (rival.column) {
+    case kSeat:
+    case kFirstSeat:
+      return seats.empty() ? rival.vague : is_end(rival, line, seats.front());
+    case kLastSeat:
+      return seats.empty() ? rival.vague : is_end(rival, line, seats.back());
+    case kSeatRange:
+      if (seats.empty()) return rival.cell == "0";
+      if (const auto range = range_in(rival.cell))
+        return is_seat(range->first, line, seats.front()) &&
+               is_seat(range->last, line, seats.back());
+      [[fallthrough]];
+    case kCount:
+      return parse_digits(rival.cell) == places.count() || (seats.empty() && rival.cell == "0");
+    case kStanding:
+      return parse_digits(rival.cell) == places.standing;
+    case kPrice:
+    case kMinorPrice:
+      return price_agrees(rival, places);
+    case kAccessible:
+      return places.channel == kAccessibleChannel || !says_accessible(rival.cell);
+    default:
+      return alike(rival.cell, line[rival.column]);
+  }
+}
+
+void Rivals::check(const Line& line, const Places& places) {
+  if (line.seat_is_vague && !places.seats.empty()) watch_for_counter(line);
+  if (line.rivals.empty()) return;
+  const RowName row(line[kSection], line[kRow]);
+  if (!row.second.empty()) places_[row] += places.seats.size();
+  places_[{row.first, ""}] += places.seats.size();
+  for (const Line::Rival& rival : line.rivals) {
+    if (is_nothing(rival.cell) || agrees(rival, line, places)) continue;
+    std::string message = fmt::format(
+        "{} under {} does not agree with the {} that the other columns give; correct the line, or "
+        "delete or rename the column that should not count",
+        quoted(rival.cell), quoted(rival.heading), is_price(rival.column) ? "price" : "places");
+    const std::optional<uint64_t> number = parse_digits(rival.cell);
+    if (!number || (rival.column != kCount && rival.column != kSeatRange)) {
+      doubt(import_, line.number, std::move(message));
+    } else if (claims_.empty() || claims_.back().row != row || claims_.back().places != number) {
+      if (claims_.size() == api::kMaxSeats) throw BadLine(message);
+      claims_.push_back({line.number, row, *number, std::move(message)});
+    }
+  }
+}
+
+void Rivals::watch_for_counter(const Line& line) {
+  const std::optional<uint64_t> number = parse_digits(line[kSeat]);
+  counted_.heading = line.headings.at(static_cast<size_t>(kSeat));
+  counted_.has_text |= !number;
+  counted_.numbers.push_back(number.value_or(0));
+  const RowName row(line[kSection], line[kRow]);
+  if (!counted_.first_row) counted_.first_row = row;
+  if (counted_.line_of_second_row == 0 && counted_.first_row != row)
+    counted_.line_of_second_row = line.number;
+}
+
+void Rivals::finish() {
+  for (auto& [line, row, places, message] : claims_) {
+    if (places != places_[row] && places != places_[{row.first, ""}])
+      doubt(import_, line, std::move(message));
+  }
+  // Rows nearly always share some numbers, and lines never do.
+  std::ranges::sort(counted_.numbers);
+  if (counted_.line_of_second_row != 0 && !counted_.has_text &&
+      std::ranges::adjacent_find(counted_.numbers) == counted_.numbers.end()) {
+    doubt(import_, counted_.line_of_second_row,
+          fmt::format("the column {} goes on counting in the next row, so it could number the "
+                      "lines; if it has the seats, rename it to \"seat\"",
+                      quoted(counted_.heading)));
+  }
+}
+
+}  // namespace tessera::manifest

@@ -1,0 +1,48 @@
+// Holds the columns that are not read against those that are. One that could decide a seat or a
+// price is dropped only where it agrees with them.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "tessera/tickets/manifest/table.h"
+
+namespace tessera::manifest {
+
+// Sees each line of a file in turn, and notes a doubt for each cell that disagrees.
+class Rivals {
+ public:
+  Rivals(const ImportOptions& options, Import& import) : options_(options), import_(import) {}
+
+  void check(const Line& line, const Places& places);
+  void finish();
+
+ private:
+  using RowName = std::pair<std::string, std::string>;  // With its section's.
+  // A number that is not its own line's, and so must be that of its row or its section.
+  struct Claim {
+    size_t line = 0;
+    RowName row;
+    uint64_t places = 0;
+    std::string message;
+  };
+
+  [[nodiscard]] bool price_agrees(const Line::Rival& rival, const Places& places) const;
+  [[nodiscard]] bool agrees(const Line::Rival& rival, const Line& line, const Places& places) const;
+  void watch_for_counter(const Line& line);
+
+  const ImportOptions& options_;
+  Import& import_;
+  std::vector<Claim> claims_;
+  absl::flat_hash_map<RowName, uint64_t> places_;  // A section's own are under an empty row.
+
+  // What a vague heading's seats have been so far.
+  struct Counted {
+    std::string heading;
+    std::vector<uint64_t> numbers;
+    std::optional<RowName> first_row;
+    size_t line_of_second_row = 0;
+    bool has_text = false;
+  } counted_;
+};
+
+}  // namespace tessera::manifest
