@@ -364,9 +364,13 @@ def test_its_retry_of_a_file_with_two_sides_gets_the_first_answer():
         f"S,A,{seat},10\n" for seat in (1, 3, 2, 4)))
 
 
-if __name__ == "__main__":
+def main():
     if "TESSERA_PREVIOUS" not in os.environ and not OLD.exists():
         print(f"There is no {OLD}. scripts/build-previous makes it, in a checkout with history.")
         sys.exit(scenario.SKIPPED)
     os.environ["TESSERA_PREVIOUS"] = str(OLD.absolute())
     scenario.main()
+
+
+if __name__ == "__main__":
+    main()

@@ -143,7 +143,7 @@ TEST(TicketService, AnOlderProgramsRetryOfAnAdditionGetsItsAnswer) {
   for (int pass = 0; pass < 2; ++pass) {
     EXPECT_EQ(encode(add(counted, 3, kUnstated)), encode(first));
     EXPECT_EQ(encode(add(key, 4, kUnstated)), encode(second));
-    EXPECT_EQ(result_of(add(refused, 1, kUnstated)), api::Result{Status::kMismatch});
+    EXPECT_EQ(encode(add(refused, 1, kUnstated)), encode(add(refused, 1, kWholeVenue)));
     EXPECT_EQ(status_of(add(counted, 5, kUnstated)), Status::kIdReused);
     EXPECT_EQ(status_of(add(key, 5, kUnstated)), Status::kIdReused);
     EXPECT_EQ(status_of(add(key, 4, kOnlyNew)), Status::kIdReused);

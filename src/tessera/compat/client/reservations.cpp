@@ -14,7 +14,8 @@ class OlderReservations : public std::enable_shared_from_this<OlderReservations>
   void on_answer(Reply&& reply) {
     id_ = reply.id;
     // The ID is used, so none of these takes effect.
-    if (reply.is(api::Status::kIdReused) && event_->id && (take_older_reading() || drop_digest())) {
+    if (reply.is(api::Status::kIdReused) && event_->id &&
+        (drop_origin() || take_older_reading() || drop_digest())) {
       return steps::reserve(client_, *event_, id_, calling(&OlderReservations::on_answer));
     }
     if (!reply.is(api::Status::kNameTaken) ||
@@ -31,8 +32,11 @@ class OlderReservations : public std::enable_shared_from_this<OlderReservations>
     return std::bind_front(next, shared_from_this());
   }
 
+  bool drop_origin() { return std::exchange(event_->reserve.origin, {}) != api::Origin{}; }
+
   bool take_older_reading() {
     if (event_->older_readings.empty()) return false;
+    drop_origin();
     PackedEvent older = std::move(event_->older_readings.front());
     event_->older_readings.erase(event_->older_readings.begin());
     event_->reserve.manifest = older.reserve.manifest;

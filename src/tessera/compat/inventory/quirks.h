@@ -21,6 +21,10 @@ constexpr Quirk kBlocksStateNoRevision{2};
 constexpr Quirk kEmptyChannelIsMade{2};
 // A manifest that adds places may leave out some that the event has.
 constexpr Quirk kUnlistedPlacesPass{3};
+// A manifest in which a pool grows may lower a channel's share of it, or leave that out.
+constexpr Quirk kLowerSharesPass{4};
+// A change of a channel uses up as much of an event's revisions as an amendment.
+constexpr Quirk kEveryRevisionWeighs{4};
 
 // An order of format 1 keeps its payload's checksum.
 inline Checksum kept_checksum_of(const Request& request) {
@@ -28,7 +32,8 @@ inline Checksum kept_checksum_of(const Request& request) {
 }
 
 inline compare::Rules comparison_in(uint8_t format) {
-  return format < 3 ? compare::Rules::kOfFormat2 : compare::Rules::kCurrent;
+  if (format < 3) return compare::Rules::kOfFormat2;
+  return kLowerSharesPass.in(format) ? compare::Rules::kOfFormat4 : compare::Rules::kCurrent;
 }
 
 }  // namespace tessera::quirk

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include "tessera/compat/client/origins.h"
 #include "tessera/frontends/cli/sale_input.h"
 #include "tessera/frontends/cli/sale_output.h"
 #include "tessera/frontends/cli/sale_session.h"
@@ -121,8 +122,17 @@ client::Reply send_addition(SaleSession& session, const json::Proposal& proposal
                             const manifest::Import& import) {
   const api::SeatIndex& event = session.index();
   std::vector<api::AddSeats> commands =
-      proposal.commands_for(readings_to_send(import, event, session.has_key()));
+      proposal.commands_for(readings_to_send(import, event, session.has_key()), import.origin);
   if (commands.empty()) refuse_if_any(session, import.problems, event.revision() > 0);
+  if (!session.has_key() ||
+      !client::needs_its_origin(import.origin, manifest_digest(import.manifest))) {
+    const client::Reply asked =
+        session.client().call({.event = session.event(),
+                               .command = client::asking_about_origins(event.revision()),
+                               .timeout = session.timeout()});
+    if (!asked.result) return session.operation().after_look_up(asked);
+    if (asked.outcome != client::Outcome::kDone) commands.front().origin = {};
+  }
   client::Reply reply;
   for (api::AddSeats& command : commands) {
     reply = session.try_call(std::move(command));
@@ -194,14 +204,14 @@ void create(SaleSession& session, const CreateFlags& flags) {
 
   json::Object out;
   if (!flags.dry_run) {
-    out = session.to_json(
-        session.require_done(session.client().create_event({flags.name,
-                                                            import.manifest,
-                                                            flags.expected_demand,
-                                                            flags.group,
-                                                            session.timeout(),
-                                                            {},
-                                                            import.older_readings})));
+    out = session.to_json(session.require_done(session.client().create_event({flags.name,
+                                                                              import.manifest,
+                                                                              flags.expected_demand,
+                                                                              flags.group,
+                                                                              session.timeout(),
+                                                                              {},
+                                                                              import.older_readings,
+                                                                              import.origin})));
   }
   json::write_summary(out, import.manifest);
   put_ignored(out, import);

@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <fmt/core.h>
 
+#include "tessera/compat/client/origins.h"
 #include "tessera/tickets/compare/difference.h"
 #include "tessera/tickets/json/build.h"
 #include "tessera/tickets/json/commands.h"
@@ -133,7 +134,8 @@ Prepared prepare(const Call& call, Draft draft) {
     return dry_run_response(draft, std::move(body));
   }
   event.manifest = std::move(import.manifest);
-  event.older_readings = import.older_readings;
+  event.older_readings = std::move(import.older_readings);
+  event.origin = import.origin;
   client::PackedEvent packed = client::pack_event(std::move(event));
   if (import.problems.empty()) return packed;
   return BadFile{std::move(draft), std::move(packed)};
@@ -174,6 +176,7 @@ struct Addition {
   std::vector<api::AddSeats> commands;  // As in manifest::readings_to_send.
   std::string problems;
   bool may_be_done = false;
+  bool needs_origin = false;
 };
 
 std::variant<Addition, http::Response> prepare_addition(const Call& call, Draft draft) {
@@ -187,9 +190,10 @@ std::variant<Addition, http::Response> prepare_addition(const Call& call, Draft 
   api::Difference difference = compare::difference(event.index, wanted, proposal.listing);
   proposal.check_confirmation(event.index.manifest(), wanted, difference.problems);
   if (!proposal.dry_run) {
-    return Addition{proposal.commands_for(std::move(readings)),
-                    absl::StrJoin(difference.problems, "; "),
-                    manifest::may_have_added(event.index, wanted)};
+    return Addition{
+        proposal.commands_for(std::move(readings), draft.import.origin),
+        absl::StrJoin(difference.problems, "; "), manifest::may_have_added(event.index, wanted),
+        call.key && client::needs_its_origin(draft.import.origin, manifest_digest(wanted))};
   }
   json::Object body{{"event", json::event_text(event.id)}};
   for (const std::string& problem : difference.problems)
@@ -220,13 +224,26 @@ void send_addition(const SharedCall& call, Addition addition) {
   call->services.operators->submit(std::move(request), std::move(on_answer));
 }
 
+void start_addition(const SharedCall& call, Addition addition) {
+  if (addition.needs_origin || addition.commands.front().origin == api::Origin{})
+    return send_addition(call, std::move(addition));
+  const Event& event = *call->event;
+  call->services.operators->submit(
+      {.event = event.id, .command = client::asking_about_origins(event.index.revision())},
+      [call, addition = std::move(addition)](client::Reply&& asked) mutable {
+        if (!asked.result) return answer_look_up(call, asked);
+        if (asked.outcome != client::Outcome::kDone) addition.commands.front().origin = {};
+        send_addition(call, std::move(addition));
+      });
+}
+
 void serve_addition(const SharedCall& call, Draft (*read)(const Call&)) {
   auto prepared = std::make_shared<std::variant<Addition, http::Response>>();
   const auto send = [call, prepared] {
     auto* addition = std::get_if<Addition>(prepared.get());
     if (addition == nullptr)
       return call->exchange->respond(std::get<http::Response>(std::move(*prepared)));
-    send_addition(call, std::move(*addition));
+    start_addition(call, std::move(*addition));
   };
   with_event(call, [=] {
     with_revision(call, EventFinder::kNewest, [=] {

@@ -1,4 +1,5 @@
 // Creating an event: the catalogue reserves its name, and then its group takes its seats.
+#include "tessera/compat/client/origins.h"
 #include "tessera/compat/client/reservations.h"
 #include "tessera/host/client/outcome.h"
 #include "tessera/host/client/steps.h"
@@ -56,8 +57,21 @@ void create(EmbeddedClient& client, PackedEvent packed, Callback done) {
           done(std::move(reply.outcome == Outcome::kDone ? reserved : reply));
         });
   };
-  reserve(client, *event, event->id,
-          with_older_reservations(client, event, std::move(on_reserved)));
+  const auto start = [&client, event, on_reserved] {
+    reserve(client, *event, event->id, with_older_reservations(client, event, on_reserved));
+  };
+  const api::ReserveEvent& first = event->reserve;
+  if (first.origin == api::Origin{} || (event->id && needs_its_origin(first.origin, first.digest)))
+    return start();
+  client.submit({.command = asking_about_origins(), .timeout = event->timeout},
+                [event, start, on_reserved](Reply&& reply) {
+                  if (reply.outcome != Outcome::kDone) event->reserve.origin = {};
+                  if (reply.result) return start();
+                  reply.id = event->id.value_or(RequestId{});
+                  const auto tries =
+                      event->id ? Operation::Tries::kKeyed : Operation::Tries::kFirst;
+                  on_reserved(Operation(tries).after_look_up(std::move(reply)));
+                });
 }
 
 }  // namespace tessera::client::steps

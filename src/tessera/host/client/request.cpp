@@ -22,8 +22,9 @@ PackedEvent pack_event(NewEvent event) {
                                  .manifest = api::manifest_checksum(event.manifest),
                                  .expected_demand = event.expected_demand,
                                  .group = event.group,
-                                 .digest = api::manifest_digest(event.manifest)},
-                     .create = {api::pack(event.manifest)},
+                                 .digest = api::manifest_digest(event.manifest),
+                                 .origin = event.origin},
+                     .create = {api::pack(event.manifest, event.origin)},
                      .timeout = event.timeout,
                      .id = event.id};
   for (api::Manifest& reading : event.older_readings)

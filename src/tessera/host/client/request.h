@@ -41,6 +41,7 @@ struct NewEvent {
   // What earlier releases made of the same spreadsheet, the newest first. A repeat matches such an
   // event too.
   std::vector<api::Manifest> older_readings;
+  api::Origin origin;  // Of that spreadsheet.
 };
 
 // Packing a large manifest takes tens of milliseconds, which a busy loop can spend elsewhere.

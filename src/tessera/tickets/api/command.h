@@ -82,6 +82,7 @@ struct ReadSeatMap {
 struct ReadManifest {
   static constexpr size_t kFirstFields = 0;
   std::optional<Revision> known;  // If it is still the newest, the result has no bytes.
+  bool needs_origins = false;     // So it is invalid before kOriginFormat.
 };
 
 // Gives HoldInfo while the hold is live, and Purchased once it is an order.
@@ -199,6 +200,7 @@ struct AddSeats {
   Bytes packed_manifest;
   Listing listing = Listing::kWholeVenue;
   uint64_t confirmation = 0;  // For kOnlyNew: from a dry run, or from confirmation_of().
+  Origin origin;
 };
 
 // Puts places in a channel, and makes it if it is new. Those that are held or sold come back to it.
@@ -236,6 +238,7 @@ struct ReserveEvent {
   std::optional<GroupId> group;
   GroupId group_count = 1;
   Digest digest;  // From manifest_digest().
+  Origin origin;
 };
 
 // Follows Archive, and gives the event's demand back to its group. Gives Status::kOk.
@@ -257,8 +260,10 @@ struct FindEvent {
 
 // Gives EventPage.
 struct ListEvents {
+  static constexpr size_t kFirstFields = 2;
   EventId after = 0;
   uint32_t limit = kMaxItemsPerPage;
+  bool needs_origins = false;  // So it is invalid before kOriginFormat.
 };
 
 // The order is the encoding, so new ones go last.

@@ -30,10 +30,17 @@ constexpr size_t kMaxPackedManifestBytes = kMaxCommandBytes - 16;
 
 // Each has an index of its free seats.
 constexpr size_t kMaxChannels = 32;
-// Every revision of an event keeps its prices, for the holds and orders of its time. Each counts as
-// its tiers plus kRevisionWeight, so an event of ten tiers can be amended 7,000 times.
+// Every amendment of an event keeps its prices, for the holds and orders of its time. Each counts
+// as its tiers plus kRevisionWeight, so an event of ten tiers can be amended 7,000 times.
 constexpr size_t kMaxRevisionWeight = 100'000;
 constexpr size_t kRevisionWeight = 4;
+constexpr size_t most_amendments(size_t tiers) {
+  return kMaxRevisionWeight / (tiers + kRevisionWeight);
+}
+// Channels may change until an event has this many revisions.
+constexpr size_t kMaxChannelRevisions = 100'000;
+// That leaves room for all its amendments.
+constexpr size_t kMaxRevisions = 125'000;
 // What all other corrections together can add to a manifest, so that it can always be read. Each
 // seat may be a run of its own in a channel, at four bytes; the rest is for shares, names and
 // prices.
@@ -41,7 +48,8 @@ constexpr size_t kMaxCorrectionBytes = 4 * size_t{kMaxSeats} + 64 * kKiB;
 constexpr size_t kMaxCorrectedManifestBytes = kMaxManifestBytes + kMaxCorrectionBytes;
 // It is read with its past prices, at up to six bytes each, which leaves room for their revisions.
 // The rest is for a compressor that does worse than the one that first packed it.
-static_assert(kMaxPackedManifestBytes + kMaxCorrectionBytes + 6 * kMaxRevisionWeight + 256 * kKiB <=
+static_assert(kMaxPackedManifestBytes + kMaxCorrectionBytes + 6 * kMaxRevisionWeight +
+                  kMaxRevisions + 256 * kKiB <=
               kMaxResultBytes);
 // The packed manifest and the plain encodings of all that is added to it, so that it can be read.
 constexpr size_t kMaxGrownManifestBytes = 3 * kMiB;

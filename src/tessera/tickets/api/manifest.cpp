@@ -91,6 +91,13 @@ Digest manifest_digest(const Manifest& manifest) { return digest_of(content_of(m
 
 Checksum manifest_checksum(const Manifest& manifest) { return checksum_of(content_of(manifest)); }
 
+bool are_of_one_file(const Reading& one, const Reading& other) {
+  if (one.digest == other.digest) return true;
+  if (one.origin == Origin{}) return one.digest == other.origin.previous_reading;
+  if (other.origin == Origin{}) return other.digest == one.origin.previous_reading;
+  return one.origin.source == other.origin.source;
+}
+
 Origin origin_in(ByteView packed) { return notes_in(packed).origin; }
 
 Bytes pack(const Manifest& manifest, const Origin& origin) {

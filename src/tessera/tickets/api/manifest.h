@@ -87,6 +87,17 @@ struct Origin {
   bool operator==(const Origin&) const = default;
 };
 
+// From this log format on, a request is known by its origin or its manifest, and not by its bytes.
+constexpr uint8_t kOriginFormat = 5;
+
+// A manifest's digest, with its origin.
+struct Reading {
+  Digest digest;
+  Origin origin;
+};
+// Whether they are equal, or are what two releases make of one file.
+bool are_of_one_file(const Reading& one, const Reading& other);
+
 // What is wrong with the manifest, one sentence each and at most 100. Empty if it is valid.
 std::vector<std::string> validate(const Manifest& manifest);
 std::vector<std::string> validate(const Terms& terms);

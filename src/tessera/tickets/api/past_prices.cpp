@@ -4,6 +4,8 @@
 #include <span>
 #include <stdexcept>
 
+#include "tessera/tickets/api/limits.h"
+
 namespace tessera::api {
 namespace {
 
@@ -23,6 +25,18 @@ Parts parts_of(const PastPrices& past) {
 }
 
 }  // namespace
+
+bool may_omit_prices(size_t revisions, size_t tiers) {
+  return revisions > most_amendments(tiers) + kMaxChannels;  // Each channel could still be ended.
+}
+
+void omit_repeats(PastPrices& past, size_t tiers) {
+  if (!may_omit_prices(past.size(), tiers)) return;
+  for (size_t place = 1, kept = 0; place < past.size(); ++place) {
+    if (past[place] == past[kept]) past[place].clear();
+    if (!past[place].empty()) kept = place;
+  }
+}
 
 void note_leaps(PastPrices& past, const std::function<Revision(size_t place)>& revision_at) {
   std::vector<Money> row{kLeapsMark};
@@ -44,6 +58,7 @@ const std::vector<Money>& prices_at(const PastPrices& past, Revision revision) {
   for (size_t at = 0; at + 1 < leaps.size() && leaps[at + 1] <= revision; at += 2)
     place = leaps[at] + (revision - leaps[at + 1]);
   if (place >= rows) throw std::out_of_range("the event has had no such revision");
+  while (place > 0 && past[place].empty()) --place;
   return past[place];
 }
 

@@ -7,6 +7,12 @@
 
 namespace tessera::api {
 
+// An empty row has the prices of the one before it. Release 0.3.0 cannot read such a row, so only
+// an event with more revisions than that release allowed may have one.
+bool may_omit_prices(size_t revisions, size_t tiers);
+// Empties the rows that repeat the one before, if it may.
+void omit_repeats(PastPrices& past, size_t tiers);
+
 // Call once all the rows of prices are there. `revision_at` takes a place, up to the newest's.
 void note_leaps(PastPrices& past, const std::function<Revision(size_t place)>& revision_at);
 

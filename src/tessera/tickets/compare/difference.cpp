@@ -67,7 +67,7 @@ class Comparison {
   }
 
   [[nodiscard]] std::string like(std::string_view label) const {
-    return rules_ == Rules::kCurrent ? likeness(label) : likeness_in_format_2(label);
+    return rules_ != Rules::kOfFormat2 ? likeness(label) : likeness_in_format_2(label);
   }
 
   static bool agrees(const Tier& wanted, const Tier& present) {
@@ -150,7 +150,7 @@ class Comparison {
         }
         found_.addition.grown.push_back({*found, pool.capacity - old.capacity});
         found_.standing += pool.capacity - old.capacity;
-        if (rules_ == Rules::kCurrent) check_shares(number, *found, pool.capacity - old.capacity);
+        if (rules_ != Rules::kOfFormat2) check_shares(number, *found, pool.capacity - old.capacity);
         share_out(number, *found, pool.capacity - old.capacity);
       }
       return;
@@ -217,6 +217,13 @@ class Comparison {
         lacking += share - std::min(share, share_of(*old, pool));
       }
     }
+    for (const Channel& old : present) {
+      const auto listed = std::ranges::find(wanted_.channels, old.name, &Channel::name);
+      const uint32_t share = listed == wanted_.channels.end() ? 0 : share_of(*listed, own);
+      if (rules_ != Rules::kCurrent || share >= share_of(old, pool)) continue;
+      report("pool '{}' has {} places for channel '{}', not {}; list its shares as they are now",
+             name, share_of(old, pool), old.name, share);
+    }
     if (lacking > added) {
       report(
           "pool '{}' grows by {}, but its channels would grow by {}; list their shares as they "
@@ -266,7 +273,7 @@ class Comparison {
       if (!event_.find_section(section.name)) continue;
       for (const Row& row : section.rows) {
         NewSeats& in_row = added[section.name][like(row.label)];
-        if (rules_ == Rules::kCurrent && !event_.has_row(section.name, row.label))
+        if (rules_ != Rules::kOfFormat2 && !event_.has_row(section.name, row.label))
           in_row.new_row = row.label;
         for (const std::string& seat : row.seats)
           in_row.seats[like(seat)] = {section.name, row.label, seat};

@@ -7,7 +7,7 @@
 namespace tessera::compare {
 
 // A request that is in a log keeps the effect that it had when it was written.
-enum class Rules : uint8_t { kOfFormat2, kCurrent };
+enum class Rules : uint8_t { kOfFormat2, kOfFormat4, kCurrent };
 
 // `wanted` must be valid. A pool's capacity in it is the total. Its terms are ignored.
 api::Difference difference(const api::SeatIndex& event, const api::Manifest& wanted,

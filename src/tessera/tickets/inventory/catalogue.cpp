@@ -25,6 +25,7 @@ Catalogue::Catalogue(state::Store& store) : store_(store) {
     boost::pfr::for_each_field(entry, [&](auto& field) {
       expect_intact(reader.done() || reader.get(field), "the catalogue");
     });
+    if (!reader.done()) origins_[entry.event] = read_stored<api::Origin>(reader, "the catalogue");
     add(std::move(entry));
     return true;
   });
@@ -57,7 +58,14 @@ Catalogue::Entry* Catalogue::find(api::EventId event) {
 }
 
 void Catalogue::save(const Entry& entry) {
-  store_.put(state::Key::global(kCatalogueTable).add(entry.event), encode(entry));
+  const api::Origin origin = origin_of(entry);
+  store_.put(state::Key::global(kCatalogueTable).add(entry.event),
+             origin == api::Origin{} ? encode(entry) : encode(entry, origin));
+}
+
+api::Origin Catalogue::origin_of(const Entry& entry) const {
+  const auto found = origins_.find(entry.event);
+  return found == origins_.end() ? api::Origin{} : found->second;
 }
 
 void Catalogue::save_groups() { store_.put(state::Key::global(kPlacingTable), encode(groups_)); }
@@ -201,9 +209,11 @@ Result Catalogue::reserve(const api::ReserveEvent& command, uint8_t format, uint
     const Entry& entry = *known;
     // Where either has no digest, CreateEvent still compares the manifests' own.
     const bool have_digests = entry.digest != Digest{} && command.digest != Digest{};
-    if (entry.manifest != command.manifest || (have_digests && entry.digest != command.digest)) {
-      return Status::kNameTaken;
-    }
+    const bool is_repeat = have_digests && entry.digest != command.digest
+                               ? api::are_of_one_file({entry.digest, origin_of(entry)},
+                                                      {command.digest, command.origin})
+                               : entry.manifest == command.manifest;
+    if (!is_repeat) return Status::kNameTaken;
     const bool as_asked =
         (!command.group || *command.group == api::group_of(entry.event) ||
          *command.group == entry.group()) &&
@@ -218,6 +228,7 @@ Result Catalogue::reserve(const api::ReserveEvent& command, uint8_t format, uint
        .manifest = command.manifest,
        .expected_demand = command.expected_demand,
        .digest = command.digest});
+  if (command.origin != api::Origin{}) origins_[entries_.back().event] = command.origin;
   save(entries_.back());
   return entries_.back().shown();
 }

@@ -135,9 +135,12 @@ class Catalogue {
   Entry* find(api::EventId event);
   void add(Entry entry);
   void save(const Entry& entry);
+  [[nodiscard]] api::Origin origin_of(const Entry& entry) const;
 
   state::Store& store_;
-  std::vector<Entry> entries_;                                     // In the order of their IDs.
+  std::vector<Entry> entries_;  // In the order of their IDs.
+  // Of those that stated one. Each is stored behind its entry.
+  absl::flat_hash_map<api::EventId, api::Origin> origins_;
   absl::flat_hash_map<std::string, std::vector<size_t>> by_name_;  // All that have had it.
   std::vector<Load> loads_;  // By group. Those past the end have none.
   Groups groups_;

@@ -75,7 +75,14 @@ api::Covered Correction::cover(const SeatRuns& seats) const {
 }
 
 bool Correction::may_revise(size_t times, size_t tiers) const {
-  return (state_.revision() + times) * (tiers + api::kRevisionWeight) <= api::kMaxRevisionWeight;
+  const size_t revisions = state_.revision() + times;
+  if (quirk::kEveryRevisionWeighs.in(format_)) return revisions <= api::most_amendments(tiers);
+  return state_.amendments() < api::most_amendments(tiers) && revisions <= api::kMaxRevisions;
+}
+
+bool Correction::may_change_channel() const {
+  if (quirk::kEveryRevisionWeighs.in(format_)) return may_revise(1, state_.newest().prices.size());
+  return state_.revision() < api::kMaxChannelRevisions;
 }
 
 std::optional<api::Revision> Correction::stated_revision() const {
@@ -266,8 +273,7 @@ Result Correction::run(api::SetAside& command) {
   // So that a misspelt name makes no channel.
   if (known == nullptr && command.seats.empty() && in_areas.empty() && pools.empty())
     return Status::kUnknownChannel;
-  if (old.id == kGeneralSale || !may_revise(1, state_.newest().prices.size()))
-    return Status::kTooMany;
+  if (old.id == kGeneralSale || !may_change_channel()) return Status::kTooMany;
 
   added.seats =
       either(command.seats, Stock::where(in_areas, [&](SeatNumber seat) {
@@ -297,7 +303,7 @@ Result Correction::run(api::OpenChannel& command) {
   if (channel == nullptr) return Status::kUnknownChannel;
   // Ending a channel is always allowed, and there are only so many.
   const bool ends = command.seats.empty() && in_areas.empty();
-  if (!ends && !may_revise(1, state_.newest().prices.size())) return Status::kTooMany;
+  if (!ends && !may_change_channel()) return Status::kTooMany;
 
   const SeatRuns named =
       ends ? SeatRuns{{0, state_.layout().seat_count}} : either(command.seats, in_areas);

@@ -32,6 +32,7 @@ class Correction {
   [[nodiscard]] api::Status select(std::vector<uint16_t>& pools) const;
   [[nodiscard]] api::Covered cover(const api::SeatRuns& seats) const;
   [[nodiscard]] bool may_revise(size_t times, size_t tiers) const;
+  [[nodiscard]] bool may_change_channel() const;
   // For the records that show places in the feed.
   [[nodiscard]] std::optional<api::Revision> stated_revision() const;
   // Commits a record that changes the homes of these seats, or of standing places. Then tells the

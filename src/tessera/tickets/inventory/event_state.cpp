@@ -1,6 +1,7 @@
 #include "tessera/tickets/inventory/event_state.h"
 
 #include "tessera/base/check.h"
+#include "tessera/tickets/api/past_prices.h"
 #include "tessera/tickets/inventory/runs.h"
 #include "tessera/tickets/inventory/tables.h"
 
@@ -41,16 +42,29 @@ std::shared_ptr<const Revisions> EventState::shared_revisions() const {
   return seldom_->shared_revisions;
 }
 
+const Revision& EventState::amendment_at(api::Revision revision) const {
+  const auto later = std::ranges::upper_bound(seldom_->amendments, revision);
+  return revisions()[later == seldom_->amendments.begin() ? 0 : later[-1]];
+}
+
 void EventState::set_revisions(Revisions revisions) {
   seldom_->revisions = std::move(revisions);
   seldom_->shared_revisions = nullptr;
-  revision_ = seldom_->revisions.size() - 1;
+  const api::Revision known = std::exchange(revision_, seldom_->revisions.size() - 1);
+  for (api::Revision next = known + 1; next <= revision_; ++next) {
+    const Revision& own = seldom_->revisions[next];
+    const Revision& before = amendment_at(next);
+    if (own.terms != before.terms || (!own.prices.empty() && own.prices != before.prices))
+      seldom_->amendments.push_back(next);
+  }
   newest_ = &seldom_->revisions.back();
 }
 
 void EventState::revise(const api::Terms& terms, std::vector<api::Money> prices) {
   Revision next{holds_.issued(), terms, std::move(prices)};
   if (revision_ == 0) seldom_->revisions = revisions();
+  if (api::may_omit_prices(revision_, next.prices.size()) && &amendment_at(revision_) != newest_)
+    seldom_->revisions.back().prices = std::vector<api::Money>();
   seldom_->revisions.push_back(std::move(next));
   set_revisions(std::exchange(seldom_->revisions, {}));
 }

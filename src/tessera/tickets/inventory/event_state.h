@@ -45,13 +45,15 @@ class EventState {
   // A copy for other threads.
   [[nodiscard]] std::shared_ptr<const Revisions> shared_revisions() const;
   [[nodiscard]] api::Revision revision() const { return revision_; }
+  // How many of them changed terms or prices.
+  [[nodiscard]] size_t amendments() const { return seldom_->amendments.size(); }
   [[nodiscard]] const Revision& newest() const { return *newest_; }
   [[nodiscard]] api::Revision revision_of(HoldNumber hold) const {
     return hold > newest_->holds_before ? revision_ : inventory::revision_of(hold, revisions());
   }
   // What the hold was granted on.
   [[nodiscard]] const Revision& terms_of(HoldNumber hold) const {
-    return hold > newest_->holds_before ? *newest_ : revisions()[revision_of(hold)];
+    return hold > newest_->holds_before ? *newest_ : amendment_at(revision_of(hold));
   }
   [[nodiscard]] api::Money price_of(const api::Places& places, HoldNumber hold) const {
     return layout_->price_of(places, terms_of(hold));
@@ -93,6 +95,8 @@ class EventState {
   void end_hold(Slot slot, Fate fate, Buyer& buyer);
   void free_hold(Slot slot, Fate fate);
 
+  // The last revision up to this one that has terms and prices of its own.
+  [[nodiscard]] const Revision& amendment_at(api::Revision revision) const;
   void set_revisions(Revisions revisions);
   void revise(const api::Terms& terms, std::vector<api::Money> prices);
 
@@ -111,6 +115,7 @@ class EventState {
     absl::btree_map<uint16_t, std::string> blocked_pools;  // With their reasons.
     absl::btree_set<OrderNumber> erased;
     Revisions revisions;  // Empty until the first amendment.
+    std::vector<api::Revision> amendments;
     // The layout's until then. Afterwards it is made when somebody asks for it.
     std::shared_ptr<const Revisions> shared_revisions;
     std::optional<uint8_t> decimals;

@@ -73,6 +73,12 @@ Layout::Layout(const api::Manifest& manifest, ByteView packed_manifest)
   for (uint32_t rank = 0; rank < by_tier.size(); ++rank) strips[by_tier[rank]].tier_rank = rank;
 }
 
+bool Layout::repeats(const Layout& first, uint8_t format) const {
+  if (format < api::kOriginFormat) return digest == first.digest;
+  return api::are_of_one_file({digest, api::origin_in(packed)},
+                              {first.digest, api::origin_in(first.packed)});
+}
+
 bool Layout::has(const api::Places& places) const {
   if (places.standing.count > 0 && places.standing.pool >= pool_tiers.size()) return false;
   return places.seats.empty() ||

@@ -36,6 +36,8 @@ struct Layout {
   // The manifest must be valid.
   Layout(const api::Manifest& manifest, ByteView packed_manifest);
 
+  // Whether creating an event with this one repeats its creation with `first`.
+  [[nodiscard]] bool repeats(const Layout& first, uint8_t format) const;
   // Whether the event has these canonical places.
   [[nodiscard]] bool has(const api::Places& places) const;
   [[nodiscard]] api::Money price_of(const api::Places& places, const Revision& revision) const;

@@ -134,6 +134,7 @@ void Read::run(const api::ReadManifest& command) const {
   api::PackedManifest result;
   for (api::Revision past = 0; past < state_.revision(); ++past)
     result.past_prices.push_back(state_.revisions()[past].prices);
+  api::omit_repeats(result.past_prices, state_.newest().prices.size());
   api::note_leaps(result.past_prices, [&](size_t place) { return event_.shown_revision(place); });
   if (command.known == event_.shown_revision()) return reply_.now(result);
   if (state_.revision() == 0) return reply_.now(api::PackedManifest{event_.first_layout().packed});

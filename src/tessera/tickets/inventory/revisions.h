@@ -11,7 +11,7 @@ namespace tessera::inventory {
 struct Revision {
   HoldNumber holds_before = 0;
   api::Terms terms;
-  std::vector<api::Money> prices;  // By tier.
+  std::vector<api::Money> prices;  // By tier. A past one may omit them, as in api::PastPrices.
 
   [[nodiscard]] uint64_t max_hold_ms() const {
     return terms.max_hold_ms != 0 ? terms.max_hold_ms : 2 * terms.hold_ms;

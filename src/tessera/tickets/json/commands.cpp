@@ -96,10 +96,10 @@ api::SeatRuns read_seats(Fields& fields, const api::SeatIndex& index) {
 api::Command read_hold(Fields& fields, const api::SeatIndex& index) {
   const api::BuyerId buyer = fields.id("buyer");
   const api::Standing standing = read_standing(fields, index);
-  if (fields.has("seats") && fields.has("best")) throw Error("give seats or best, not both");
+  api::SeatRuns seats = read_seats(fields, index);
+  if (!seats.empty() && fields.has("best")) throw Error("give seats or best, not both");
   std::string channel = read_channel(fields);
-  if (fields.has("seats"))
-    return api::HoldSeats{buyer, read_seats(fields, index), standing, std::move(channel)};
+  if (!seats.empty()) return api::HoldSeats{buyer, std::move(seats), standing, std::move(channel)};
   if (!fields.has("best")) {
     if (!fields.has("standing")) throw Error("a hold needs seats, best or standing");
     return api::HoldStanding{buyer, standing, std::move(channel)};

@@ -4,12 +4,15 @@
 
 namespace tessera::json {
 
-std::vector<api::AddSeats> Proposal::commands_for(std::vector<api::Manifest> readings) const {
+std::vector<api::AddSeats> Proposal::commands_for(std::vector<api::Manifest> readings,
+                                                  const api::Origin& origin) const {
   std::vector<api::AddSeats> commands;
   for (api::Manifest& reading : readings) {
     reading.currency.clear();  // The event keeps its own.
     commands.push_back({api::pack(reading), listing, confirmation.value_or(0)});
   }
+  if (origin != api::Origin{} && !commands.empty())
+    commands.insert(commands.begin(), commands.front())->origin = origin;
   return commands;
 }
 

@@ -12,7 +12,9 @@ struct Proposal {
   api::Listing listing = api::Listing::kWholeVenue;
   std::optional<uint64_t> confirmation;
 
-  [[nodiscard]] std::vector<api::AddSeats> commands_for(std::vector<api::Manifest> readings) const;
+  // One for each reading. If there is an origin, the first reading with that comes before them.
+  [[nodiscard]] std::vector<api::AddSeats> commands_for(std::vector<api::Manifest> readings,
+                                                        const api::Origin& origin) const;
   // Adds a problem if there is none, and the confirmation is not that of these manifests.
   void check_confirmation(const api::Manifest& event, const api::Manifest& wanted,
                           std::vector<std::string>& problems) const;

@@ -89,6 +89,27 @@ std::optional<uint64_t> parse_digits(std::string_view digits) {
   return value;
 }
 
+std::string_view label(std::string_view what, std::string_view cell) {
+  if (cell.empty()) throw BadLine(fmt::format("the {} is empty", what));
+  if (std::ranges::any_of(cell, [](char c) { return absl::ascii_iscntrl(c); })) {
+    throw BadLine(
+        fmt::format("the {} {} has a line break or another control character", what, quoted(cell)));
+  }
+  if (is_spoilt(cell)) {
+    throw BadLine(fmt::format("the {} {} is a spreadsheet's error or exponent; type it as text",
+                              what, quoted(cell)));
+  }
+  // A dash is what some venues have for a row.
+  if (what != "row" && what != "tier" && std::ranges::all_of(cell, absl::ascii_ispunct)) {
+    throw BadLine(fmt::format("the {} {} has no letter or digit", what, quoted(cell)));
+  }
+  if (cell.size() > api::kMaxLabelBytes) {
+    throw BadLine(
+        fmt::format("the {} {} is longer than {} bytes", what, quoted(cell), api::kMaxLabelBytes));
+  }
+  return cell;
+}
+
 std::string_view without_more(std::string_view cell) {
   constexpr absl::string_view kMore = " more";
   if (absl::EndsWithIgnoreCase({cell.data(), cell.size()}, kMore)) cell.remove_suffix(kMore.size());

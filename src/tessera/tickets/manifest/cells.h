@@ -5,6 +5,9 @@
 
 namespace tessera::manifest {
 
+// Returns the cell, if it can be a label. `what` names it in messages.
+std::string_view label(std::string_view what, std::string_view cell);
+
 // Empty unless the cell is a number in plain digits. It never throws.
 std::optional<uint64_t> parse_digits(std::string_view digits);
 // "500 more" is the size of an area that is no total, though it equals one.

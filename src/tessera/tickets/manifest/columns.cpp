@@ -18,6 +18,8 @@ using Words = std::vector<std::string>;
 
 // A longer cell is a title or a note.
 constexpr size_t kMaxHeadingBytes = 200;
+// Each is looked at on every line.
+constexpr size_t kMaxRivals = 32;
 
 struct Names {
   Column column;
@@ -236,6 +238,12 @@ Columns read_headings(std::span<const std::string> headings, std::optional<unsig
       if (const auto vague = doubt_about_vague_seat(headings, all, i))
         columns.problems.push_back({0, *vague, true});
     }
+  }
+  if (columns.rivals.size() > kMaxRivals) {
+    columns.rivals.clear();
+    columns.problems.push_back(
+        {0, "too many columns could give seats or prices; delete those that should not count",
+         true});
   }
   const auto has = [&](Column column) { return std::ranges::count(columns.meanings, column) > 0; };
   const bool seated = has(kSeat) || has(kFirstSeat) || has(kSeatRange);

@@ -7,13 +7,14 @@
 
 #include <algorithm>
 
+#include "tessera/base/codec.h"
 #include "tessera/compat/manifest/older_runs.h"
 #include "tessera/tickets/api/addition.h"
-#include "tessera/tickets/compare/likeness.h"
 #include "tessera/tickets/manifest/adjacency.h"
 #include "tessera/tickets/manifest/cells.h"
 #include "tessera/tickets/manifest/currency.h"
 #include "tessera/tickets/manifest/labels.h"
+#include "tessera/tickets/manifest/named.h"
 #include "tessera/tickets/manifest/readings.h"
 #include "tessera/tickets/manifest/review.h"
 #include "tessera/tickets/manifest/rivals.h"
@@ -22,27 +23,6 @@
 
 namespace tessera::manifest {
 namespace {
-
-std::string_view label(std::string_view what, std::string_view cell) {
-  if (cell.empty()) throw BadLine(fmt::format("the {} is empty", what));
-  if (std::ranges::any_of(cell, [](char c) { return absl::ascii_iscntrl(c); })) {
-    throw BadLine(
-        fmt::format("the {} {} has a line break or another control character", what, quoted(cell)));
-  }
-  if (is_spoilt(cell)) {
-    throw BadLine(fmt::format("the {} {} is a spreadsheet's error or exponent; type it as text",
-                              what, quoted(cell)));
-  }
-  // A dash is what some venues have for a row.
-  if (what != "row" && what != "tier" && std::ranges::all_of(cell, absl::ascii_ispunct)) {
-    throw BadLine(fmt::format("the {} {} has no letter or digit", what, quoted(cell)));
-  }
-  if (cell.size() > api::kMaxLabelBytes) {
-    throw BadLine(
-        fmt::format("the {} {} is longer than {} bytes", what, quoted(cell), api::kMaxLabelBytes));
-  }
-  return cell;
-}
 
 // What exports put in the row's cell of a standing area.
 bool is_no_row(std::string_view row) {
@@ -67,43 +47,6 @@ std::string_view channel_in(const Line& line) {
   if (std::ranges::count(kNone, channel) + std::ranges::count(kGeneral, channel) > 0) return {};
   return channel == kAccessibleChannel ? kAccessibleChannel : line[Column::kChannel];
 }
-
-// Things by name, in order of first appearance. Names that look alike are nearly always one name
-// typed twice, and would silently split a row or a section, so they are refused.
-template <class T>
-class Named {
- public:
-  struct Item {
-    std::string name;
-    size_t line = 0;
-    T value{};
-  };
-
-  size_t find_or_add(std::string_view what, std::string_view name, size_t line) {
-    if (recent_ < items_.size() && items_[recent_].name == name) return recent_;
-    const auto [found, added] =
-        by_name_.try_emplace(compare::likeness(label(what, name)), items_.size());
-    if (added) items_.push_back({std::string(name), line});
-    recent_ = found->second;
-    if (const Item& item = items_[recent_]; appearance(item.name) != appearance(name)) {
-      throw BadLine(fmt::format("the {} {} differs only in letter case or form from {} on line {}",
-                                what, quoted(name), quoted(item.name), item.line));
-    }
-    return recent_;
-  }
-  Item& at(std::string_view what, std::string_view name, size_t line) {
-    return items_[find_or_add(what, name, line)];
-  }
-  [[nodiscard]] size_t line_of(std::string_view name) const {
-    return items_[by_name_.at(compare::likeness(name))].line;
-  }
-  std::vector<Item>& items() { return items_; }
-
- private:
-  std::vector<Item> items_;
-  absl::flat_hash_map<std::string, size_t> by_name_;
-  size_t recent_ = 0;
-};
 
 struct RowDraft {
   std::vector<Stretch> stretches;
@@ -452,6 +395,15 @@ class Draft {
   ChannelCodes codes_;
 };
 
+// Stored keys depend on this, so it never changes. An event's own decimals are not the caller's.
+Digest source_of(std::string_view text, const ImportOptions& options) {
+  std::vector<api::Tier> prices;
+  for (const auto& [tier, price] : options.prices) prices.push_back({tier, price});
+  return digest_of(encode(digest_of(bytes_of(text)), options.encoding, options.terms, prices,
+                          options.default_price,
+                          options.event == nullptr ? decimals_of(options) : 0));
+}
+
 void drop_needless_readings(Import& import) {
   std::vector<api::Manifest>& older = import.older_readings;
   older.erase(std::unique(older.begin(), older.end()), older.end());
@@ -507,6 +459,8 @@ Import import_csv(std::string_view text, const ImportOptions& options) {
     import.older_readings = draft.older_readings();
     if (options.event != nullptr) draft.keep_tiers_of_pools(*options.event);
     review_places(options.event, import);
+    if (import.problems.empty())
+      import.origin = {source_of(text, options), manifest_digest(import.older_readings.front())};
     drop_needless_readings(import);
   }
   std::ranges::stable_sort(import.problems, {}, &Problem::line);

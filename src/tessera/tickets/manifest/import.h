@@ -54,6 +54,7 @@ struct Import {
   // What earlier releases made of the same bytes, where that differs or is now in doubt. The newest
   // comes first. They serve only to recognise a retry of what such a release did.
   std::vector<api::Manifest> older_readings;
+  api::Origin origin;  // For a spreadsheet without problems.
 
   [[nodiscard]] bool was_read_whole() const {
     return std::ranges::all_of(problems, &Problem::is_doubt);

@@ -20,11 +20,11 @@ std::vector<api::Manifest> readings_to_send(const Import& import, const api::Sea
   readings.insert(readings.end(), older.begin(), older.end());
   // While an event's decimals are assumed, it takes only files without prices.
   const auto has_price = [](const api::Tier& tier) { return tier.price != api::kPriceAsItIs; };
-  if (readings.front().decimals_assumed || std::ranges::any_of(readings.front().tiers, has_price))
+  if (readings.front().decimals == api::kUsualDecimals ||
+      std::ranges::any_of(readings.front().tiers, has_price))
     return readings;
   for (api::Manifest reading : std::vector(readings)) {
     reading.decimals = api::kUsualDecimals;
-    reading.decimals_assumed = true;
     readings.push_back(std::move(reading));
   }
   return readings;

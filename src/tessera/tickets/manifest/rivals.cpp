@@ -32,13 +32,14 @@ bool is_end(const Line::Rival& rival, const Line& line, const std::string& seat)
 }  // namespace
 
 bool Rivals::price_agrees(const Line::Rival& rival, const Places& places) const {
+  if (!has_digit(rival.cell)) return true;
   try {
     const api::Money price = rival.column == kMinorPrice
                                  ? parse_minor_price(rival.cell)
                                  : parse_price(rival.cell, decimals_of(options_));
     return places.price && (price == *places.price || price == *places.price * places.count());
   } catch (const BadLine&) {
-    return !has_digit(rival.cell);
+    return false;
   }
 }
 
@@ -72,7 +73,7 @@ bool Rivals::agrees(const Line::Rival& rival, const Line& line, const Places& pl
 
 void Rivals::check(const Line& line, const Places& places) {
   if (line.seat_is_vague && !places.seats.empty()) watch_for_counter(line);
-  if (line.rivals.empty()) return;
+  if (line.rivals.empty() || import_.problems.size() >= kMaxProblems) return;
   const RowName row(line[kSection], line[kRow]);
   if (!row.second.empty()) places_[row] += places.seats.size();
   places_[{row.first, ""}] += places.seats.size();

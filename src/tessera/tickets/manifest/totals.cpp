@@ -198,14 +198,20 @@ void Totals::add(const Line& line, const Places& places) {
 void Totals::finish(const api::Manifest* event, Import& import) const {
   using RowName = std::pair<std::string_view, std::string_view>;
   absl::flat_hash_map<RowName, size_t> lines;
-  for (const Part& part : parts_) lines[{part.section, part.row}] += part.lines;
+  uint64_t places = 0;
+  for (const Part& part : parts_) {
+    lines[{part.section, part.row}] += part.lines;
+    places += part.places;
+  }
+  // Such a file is refused for its size, and the search for sums grows with that.
+  if (places > api::kMaxSeats + api::kMaxStanding) return;
   // A file of only new places may have the sums of the whole venue.
   std::vector<Part> venue = parts_;
   std::set<RowName> present;
-  const auto note_present = [&](const std::string& section, std::string_view row, size_t places) {
+  const auto note_present = [&](const std::string& section, std::string_view row, size_t count) {
     present.emplace(section, row);
     if (!lines.contains({section, row}))
-      venue.push_back({0, section, std::string(row), api::kMaxTiers, "", places});
+      venue.push_back({0, section, std::string(row), api::kMaxTiers, "", count});
   };
   if (event != nullptr) {
     for (const api::Section& section : event->sections) {

@@ -18,6 +18,18 @@ Checksum ContentKey::content_of(const Request& request) {
   return {content.value << 32 ^ wire::draw_of(request.id)};
 }
 
+Checksum ContentKey::content_of(const Request& request, const Identity& identity) {
+  const auto part = [&](uint8_t half, const Digest& digest) {
+    const Bytes bytes = encode(uint8_t{UINT8_MAX}, half, digest);  // No command has that tag.
+    Request known = request;
+    known.command = bytes;
+    return content_of(known);
+  };
+  const Checksum as_read = part(0, identity.as_read);
+  if (wire::is_on_strand(request)) return as_read;
+  return {part(1, identity.as_sent).value << 32 | (as_read.value & UINT32_MAX)};
+}
+
 Checksum ContentKey::hash(const Request& request) {
   if (quirk::is_unkeyed(request)) [[unlikely]]
     return quirk::unkeyed_content_of(request);

@@ -5,6 +5,12 @@
 
 namespace tessera::results {
 
+// Stands in for a command's bytes. A repeat is the same request if it shares either of the two.
+struct Identity {
+  Digest as_sent;
+  Digest as_read;
+};
+
 // What is stored with an outcome is 64 bits, under a key that no caller has. So a caller can only
 // guess at a collision, one request at a time. On a strand, half of the bits stand for the draw
 // alone, and the others for the draw and the content.
@@ -14,6 +20,9 @@ class ContentKey {
 
   // What a new outcome of this request is stored with.
   [[nodiscard]] Checksum content_of(const Request& request);
+  // The same for one with an identity, each part of which has half of the bits. A strand has room
+  // only for the second.
+  [[nodiscard]] Checksum content_of(const Request& request, const Identity& identity);
 
  private:
   Checksum hash(const Request& request);
@@ -24,5 +33,9 @@ class ContentKey {
 
 // For two contents on a strand.
 inline bool have_one_draw(Checksum a, Checksum b) { return (a.value ^ b.value) << 32 == 0; }
+// For two contents with identities, off a strand.
+inline bool share_a_half(Checksum a, Checksum b) {
+  return (a.value ^ b.value) << 32 == 0 || (a.value ^ b.value) >> 32 == 0;
+}
 
 }  // namespace tessera::results

@@ -12,11 +12,16 @@ struct Results::Repeat {
   Checksum content;
   const Request& request;
   ByteView id_reused;
+  // For one with an identity: the content that it had in earlier formats.
+  std::optional<Checksum> by_bytes;
 
+  [[nodiscard]] bool has_content(Checksum first) const {
+    if (first == content || first == quirk::unkeyed_content_of(request)) return true;
+    return by_bytes &&
+           (first == by_bytes || (!wire::is_on_strand(request) && share_a_half(first, content)));
+  }
   [[nodiscard]] Outcome outcome_after(const Outcome& first) const {
-    return first.content == content || first.content == quirk::unkeyed_content_of(request)
-               ? first
-               : Outcome{stamp, content, id_reused};
+    return has_content(first.content) ? first : Outcome{stamp, content, id_reused};
   }
   [[nodiscard]] Outcome outcome_after(const SavedOutcome& first) const {
     return outcome_after(Outcome{first.answer.stamp, first.content, first.answer.result});
@@ -78,13 +83,16 @@ void Results::prefetch_client(const Request& request) const {
 }
 
 void Results::apply(const Request& logged, Stamp stamp, AnswerSink& sink,
-                    absl::FunctionRef<ByteView()> execute) {
+                    absl::FunctionRef<ByteView()> execute, const Identity* identity) {
   std::optional<Request> older;
   const Request& request = callers_.whole.as_filed(logged, older);
   Caller caller = caller_of(request);
   uint64_t counter = request.id.counter;
-  const Repeat repeat{stamp, recorder_->content_key_.content_of(request), request,
-                      recorder_->id_reused_};
+  Repeat repeat{stamp, recorder_->content_key_.content_of(request), request, recorder_->id_reused_};
+  if (identity != nullptr) [[unlikely]] {
+    repeat.by_bytes =
+        std::exchange(repeat.content, recorder_->content_key_.content_of(request, *identity));
+  }
   Client* client = counter != 0 ? &client_of(caller) : nullptr;
   if (client != nullptr && client->seen.check(counter) != Seen::Verdict::kNew &&
       wire::is_on_strand(request)) {
@@ -245,11 +253,15 @@ bool Results::answer_counter(const Caller& caller, const Client& client, uint64_
   TESSERA_MARK("old_result_deferred");
   sink.defer([view = recorder_->saved_view(caller.event), caller, counter, stamp = repeat.stamp,
               content = repeat.content, command = copy_of(repeat.request.command),
-              payload = repeat.request.payload_checksum, id_reused = recorder_->id_reused_] {
+              head = repeat.request, by_bytes = repeat.by_bytes,
+              id_reused = recorder_->id_reused_] {
     const auto saved = load_outcome(*view, caller, counter);
     if (!saved) throw state::Damaged("a stored result is missing");
-    const Request request{.command = command, .payload_checksum = payload};
-    const Outcome outcome = Repeat{stamp, content, request, id_reused}.outcome_after(*saved);
+    Request request = head;
+    request.command = command;
+    request.payload = {};
+    const Outcome outcome =
+        Repeat{stamp, content, request, id_reused, by_bytes}.outcome_after(*saved);
     return Answer{outcome.stamp, copy_of(outcome.result)};
   });
   return true;

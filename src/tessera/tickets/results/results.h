@@ -24,7 +24,7 @@ class Results {
   void prefetch_client(const Request& request) const;
   // For a new ID, calls `execute` and keeps its result. Otherwise answers as the first time.
   void apply(const Request& logged, Stamp stamp, AnswerSink& sink,
-             absl::FunctionRef<ByteView()> execute);
+             absl::FunctionRef<ByteView()> execute, const Identity* identity = nullptr);
   // Lets go of them all, when the store has just dropped the event.
   void forget();
 

@@ -3,7 +3,6 @@
 #include "tessera/base/codec.h"
 #include "tessera/compat/api/previous_commands.h"
 #include "tessera/compat/service/format_1.h"
-#include "tessera/compat/service/unstated_additions.h"
 #include "tessera/tickets/moves/custody.h"
 #include "tessera/tickets/service/erasures.h"
 #include "tessera/tickets/service/key_check.h"
@@ -81,8 +80,6 @@ void TicketService::write(const Request& logged, Stamp stamp, AnswerSink& sink) 
   };
   if (unstored) {
     sink.answer(stamp, *unstored);
-  } else if (is_unstated_addition(logged)) [[unlikely]] {
-    apply_unstated_addition(tenant, logged, stamp, sink, decide);
   } else {
     tenant.apply(logged, stamp, sink, decide);
   }

@@ -56,7 +56,8 @@ Status Group::create(Turn& turn, const Request& request, ByteView packed_manifes
   if (!layout || (quirk::kOnlyPlainManifests.in(request.format) && !layout->is_plain))
     return Status::kInvalid;
   if (known != nullptr)
-    return known->first_layout().digest == layout->digest ? Status::kOk : Status::kEventExists;
+    return layout->repeats(known->first_layout(), request.format) ? Status::kOk
+                                                                  : Status::kEventExists;
   note_created(turn.create(std::move(layout)), request.format, now);
   return Status::kOk;
 }

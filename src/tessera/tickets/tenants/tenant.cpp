@@ -2,6 +2,7 @@
 
 #include "tessera/base/check.h"
 #include "tessera/base/hooks.h"
+#include "tessera/tickets/tenants/identity.h"
 
 namespace tessera::tenants {
 namespace {
@@ -22,8 +23,13 @@ void Tenant::apply(const Request& request, Stamp stamp, AnswerSink& sink,
   if (own.archived_) [[unlikely]]
     return sink.answer(stamp, encode(api::Result{api::Status::kEventArchived}));
   Turn turn(own);
-  own.results_.apply(request, stamp, sink,
-                     [&] { return encode_into(own.lane_->answer, decide(turn)); });
+  const auto execute = [&] { return encode_into(own.lane_->answer, decide(turn)); };
+  if (may_have_identity(request)) [[unlikely]] {
+    const std::optional<results::Identity> identity = identity_of(request);
+    own.results_.apply(request, stamp, sink, execute, identity ? &*identity : nullptr);
+  } else {
+    own.results_.apply(request, stamp, sink, execute);
+  }
   own.enlist(own.unswept_, own.lane_->unswept);
   if (turn.archives_) [[unlikely]] {
     own.archive();

@@ -43,9 +43,9 @@ api::Result Model::create(const api::CreateEvent& command, UnixMs now) {
       !api::validate_content(*manifest).empty()) {
     return Status::kInvalid;
   }
-  const Digest digest = api::manifest_digest(*manifest);
-  if (sale_) return digest == manifest_ ? Status::kOk : Status::kEventExists;
-  manifest_ = digest;
+  const api::Reading reading{manifest_digest(*manifest), api::origin_in(command.packed_manifest)};
+  if (sale_) return are_of_one_file(reading, manifest_) ? Status::kOk : Status::kEventExists;
+  manifest_ = reading;
   // As docs/backup.md has it.
   constexpr UnixMs kStartOf2020 = 1'577'836'800'000;
   const uint64_t base = api::follows_restore(event_) ? (now - kStartOf2020) * 4096 : 0;

@@ -31,7 +31,7 @@ class Model {
   api::EventId event_;
   bool keep_feed_;
   bool archived_ = false;
-  Digest manifest_;
+  api::Reading manifest_;
   std::optional<Sale> sale_;
   Catalogue catalogue_;
 };

@@ -156,6 +156,7 @@ class Sale {
   uint64_t base_;
   Venue venue_;
   std::vector<Edition> editions_;  // By revision.
+  size_t amendments_ = 0;          // The editions that differ from the one before.
   std::map<std::string, Channel> channels_;
   ChannelNumber channels_made_ = 0;
   std::optional<api::Manifest> places_;  // Unpacked when it is first needed.

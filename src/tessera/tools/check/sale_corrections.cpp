@@ -195,10 +195,12 @@ Result Sale::run(const api::Archive& command) {
 }
 
 bool Sale::may_revise(size_t times, size_t tiers) const {
-  return counted(revision()) + times <= api::kMaxRevisionWeight / (tiers + api::kRevisionWeight);
+  return amendments_ < api::most_amendments(tiers) &&
+         counted(revision()) + times <= api::kMaxRevisions;
 }
 
 void Sale::revise(Edition edition) {
+  amendments_ += encode(edition) != encode(editions_.back()) ? 1 : 0;
   editions_.push_back(std::move(edition));
   note({.kind = ChangeKind::kAmended, .time = at_.now, .revision = revision()});
 }
@@ -300,7 +302,7 @@ Result Sale::run(const api::SetAside& command) {
   if (selection.status != Status::kOk) return selection.status;
   if (is_new && selection.all.empty() && pools.empty()) return Status::kUnknownChannel;
   if ((is_new && channels_.size() == api::kMaxChannels) ||
-      !may_revise(1, editions_.back().prices.size())) {
+      counted(revision()) >= api::kMaxChannelRevisions) {
     return Status::kTooMany;
   }
 
@@ -328,7 +330,7 @@ Result Sale::run(const api::OpenChannel& command) {
   if (selection.status != Status::kOk) return selection.status;
   if (!channels_.contains(command.channel)) return Status::kUnknownChannel;
   const bool ends = selection.all.empty();
-  if (!ends && !may_revise(1, editions_.back().prices.size())) return Status::kTooMany;
+  if (!ends && counted(revision()) >= api::kMaxChannelRevisions) return Status::kTooMany;
 
   const Channel channel = channels_[command.channel];
   const SeatRuns seats = seats_where(ends ? all_seats() : selection.all, [&](const Seat& seat) {

@@ -39,6 +39,7 @@ Result Sale::run(const api::ReadManifest& command) {
     result.bytes = revision() == 0 ? packed_manifest_ : pack(manifest());
   for (api::Revision past = 0; past + 1 < editions_.size(); ++past)
     result.past_prices.push_back(editions_[past].prices);
+  api::omit_repeats(result.past_prices, editions_.back().prices.size());
   api::note_leaps(result.past_prices, [&](size_t place) { return shown(place); });
   return result;
 }

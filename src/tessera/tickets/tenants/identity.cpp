@@ -1,0 +1,40 @@
+#include "tessera/tickets/tenants/identity.h"
+
+namespace tessera::tenants {
+namespace {
+
+template <class... Fields>
+results::Identity identity_from(const api::Origin& origin, const Fields&... fields) {
+  return {digest_of(encode(origin.source, fields...)),
+          digest_of(encode(origin.previous_reading, fields...))};
+}
+
+// Without a file, the manifest itself is what its caller sent.
+api::Origin origin_of_manifest(ByteView packed) {
+  const std::optional<api::Manifest> manifest = api::unpack(packed, api::kMaxManifestBytes);
+  const Digest digest = manifest ? manifest_digest(*manifest) : digest_of(packed);
+  return {digest, digest};
+}
+
+}  // namespace
+
+std::optional<results::Identity> identity_of(const Request& request) {
+  const std::optional<api::Command> command = decode<api::Command>(request.command);
+  if (!command) return std::nullopt;
+  const size_t tag = command->index();
+  if (const auto* add = std::get_if<api::AddSeats>(&*command)) {
+    return identity_from(
+        add->origin != api::Origin{} ? add->origin : origin_of_manifest(add->packed_manifest), tag,
+        std::max(add->listing, api::Listing::kWholeVenue), add->confirmation);
+  }
+  if (const auto* create = std::get_if<api::CreateEvent>(&*command))
+    return identity_from(origin_of_manifest(create->packed_manifest), tag);
+  const auto* reserve = std::get_if<api::ReserveEvent>(&*command);
+  if (reserve == nullptr || reserve->digest == Digest{}) return std::nullopt;
+  const api::Origin origin = reserve->origin != api::Origin{}
+                                 ? reserve->origin
+                                 : api::Origin{reserve->digest, reserve->digest};
+  return identity_from(origin, tag, reserve->name, reserve->expected_demand, reserve->group);
+}
+
+}  // namespace tessera::tenants

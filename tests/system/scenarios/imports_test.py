@@ -1,0 +1,52 @@
+"""Manifests and baskets, as programs send them to the gateway."""
+
+import scenario
+from rig import Cluster
+from scenario import promise
+
+
+def manifest(*sections, seats=("1", "2"), **more):
+    rows = [{"label": "A", "tier": "T", "seats": list(seats)}]
+    return {"tiers": [{"name": "T", "price": 5000}],
+            "sections": [{"name": name, "rows": rows} for name in sections]} | more
+
+
+def test_json_passes_the_checks_of_a_spreadsheet():
+    web = Cluster.up(replicas=1).gateway()
+    assert web("POST", "/v1/events", {"name": "gala", "manifest": manifest("Stalls")})[0] == 201
+    for bad in (manifest("Stalls", "Balcony", "BALCONY"), manifest("Stalls", "Box", "Box "),
+                manifest("Stalls", seats=("1", "2", "3", "3.0")), manifest("Stalls", "#REF!"),
+                manifest("Stalls", pools=[{"name": "Stalls", "tier": "T", "capacity": 2}])):
+        for path, body in (("/v1/events", {"name": "other"}), ("/v1/events/gala/seats", {})):
+            status, answer = web("POST", path, body | {"manifest": bad}, "key")
+            promise((status, answer.get("outcome")) == (400, "not_done"), (bad, answer))
+
+
+def test_a_retried_addition_outlasts_the_stating_of_decimals():
+    cluster = Cluster.up(replicas=1, flags=("--log-format", 4))
+    web = cluster.gateway()
+    venue = "section,row,first seat,last seat,tier\nStalls,A,1,2,T\nStalls,B,1,5,T\n"
+    for name in ("before", "after"):
+        event = {"name": name, "manifest": manifest("Stalls", decimals_assumed=True)}
+        assert web("POST", "/v1/events", event)[0] == 201
+        first = web("POST", f"/v1/events/{name}/imports", venue, "key")
+        assert first[1]["added_seats"] == 5, first
+        assert web("POST", f"/v1/events/{name}/amend", {"decimals": 0})[0] == 200
+        for text in (venue, venue.replace("\n", "\r\n")):
+            again = web("POST", f"/v1/events/{name}/imports", text, "key")
+            promise(again == first, again)
+        status, other = web("POST", f"/v1/events/{name}/imports", venue + "Stalls,C,1,2,T", "key")
+        promise((status, other["outcome"]) == (422, "not_done"), other)
+        cluster("upgrade", "finish")
+
+
+def test_a_basket_may_have_standing_places_and_no_seats():
+    web = Cluster.up(replicas=1).gateway()
+    assert web("POST", "/v1/imports?name=gala", "Section,Capacity,Price\nFloor,200,20\n")[0] == 201
+    basket = {"buyer": "7", "seats": [], "standing": {"pool": "Floor", "count": 2}}
+    status, held = web("POST", "/v1/events/gala/holds", basket)
+    promise(status == 201 and held["total"] == 4000, held)
+
+
+if __name__ == "__main__":
+    scenario.main()

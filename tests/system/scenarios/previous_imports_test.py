@@ -1,0 +1,79 @@
+"""Imports that the real previous release and this one retry for each other.
+
+It is found as in previous_release_test.py.
+"""
+
+from pathlib import Path
+
+from previous_release_test import OLD, main
+from rig import Cluster
+from scenario import known_issue, promise
+
+HEADER = "section,row,seat,capacity,price\n"
+# Release 0.3.0 takes 4 and 6 for neighbours here.
+WITH_GAPS = (1, 2, 4, 6, 7, 9, 10, 11)
+
+
+def row(label, seats=WITH_GAPS):
+    return "".join(f"Stalls,{label},{seat},,10\n" for seat in seats)
+
+
+def before_the_switch():
+    cluster = Cluster.up(replicas=1, flags=("--log-format", 4))
+    return cluster, cluster.gateway(), cluster.gateway(port=8081, program=OLD)
+
+
+def imports(name, venue, more):
+    return [("POST", f"/v1/imports?name={name}", HEADER + venue, f"create-{name}"),
+            ("POST", f"/v1/events/{name}/imports", HEADER + venue + more, "add")]
+
+
+def test_its_imports_keep_their_answers_though_they_are_now_read_otherwise_or_refused():
+    cluster, new, old = before_the_switch()
+    summed = row("A", (1, 2, 3)) + "Stalls,,,3,10\nBox,A,1,,10\n"
+    calls = imports("gaps", row("A"), row("B")) + imports("sum", summed, "Box,A,2,,10\nBox,,,2,9\n")
+    answers = [old(*call) for call in calls]
+    assert [status for status, _ in answers] == [201, 200] * 2, answers
+    for _ in ("before the switch", "after it"):
+        again = [new(*call) for call in calls]
+        promise(again == answers, (again, answers))
+        for name, call in (("gaps", calls[0]), ("sum", calls[2])):
+            Path("venue.csv").write_text(call[2])
+            repeat = cluster("event", "create", name, "--csv", "venue.csv", check=False)
+            promise(repeat.returncode == 0, repeat)
+        refusal = new(*imports("other", summed, "")[0])
+        promise(refusal[0] == 400, refusal)
+        cluster("upgrade", "finish")
+
+
+def test_it_never_disowns_an_import_of_this_release():
+    cluster, new, old = before_the_switch()
+
+    def retry_through_it(call, must_be_done=True):
+        first = new(*call)
+        assert first[0] < 300 or (not must_be_done and "upgrade" in first[1]["detail"]), first
+        again = old(*call)
+        promise(again == first if first[0] < 300 else again[1].get("outcome") == "not_done", again)
+
+    for call in imports("plain", row("A", (1, 2)), row("B", (1, 2))):
+        retry_through_it(call)
+    retry_through_it(imports("early", row("A"), "")[0], must_be_done=False)
+    more = HEADER + row("A", (1, 2)) + row("B", (1, 2)) + row("C")
+    retry_through_it(("POST", "/v1/events/plain/imports", more, "more"), must_be_done=False)
+    cluster("upgrade", "finish")
+    for call in imports("gaps", row("A"), row("B")):
+        retry_through_it(call)
+
+
+@known_issue
+def test_an_event_that_it_imported_sells_no_false_pair():
+    _, new, old = before_the_switch()
+    venue = HEADER + row("A", ("２", "８"))
+    assert old("POST", "/v1/imports?name=gala", venue.encode())[0] == 201
+    status, held = new("POST", "/v1/events/gala/holds", {"buyer": "1", "best": {"count": 2}})
+    assert status in (201, 409), held
+    promise(status == 409, held)
+
+
+if __name__ == "__main__":
+    main()
