@@ -30,6 +30,21 @@ void make_numbers_decimal(CLI::App& command) {
   for (CLI::App* below : command.get_subcommands({})) make_numbers_decimal(*below);
 }
 
+// The parser takes any word as a value. With KEY unset, `--key $KEY --dry-run` would be no dry run.
+void refuse_flags_as_values(CLI::App& command, std::span<const char* const> words) {
+  const auto check = [&command, words](const std::string& value) -> std::string {
+    const bool stood_alone = std::ranges::find(words, value) != words.end();
+    const std::string name = value.substr(0, value.find('='));
+    if (!stood_alone || !name.starts_with('-') || command.get_option_no_throw(name) == nullptr)
+      return {};
+    return fmt::format("its value is missing. If that is '{}', join the two with =", value);
+  };
+  for (CLI::Option* option : command.get_options()) {
+    if (option->nonpositional() && option->get_items_expected_max() > 0) option->check(check);
+  }
+  for (CLI::App* below : command.get_subcommands({})) refuse_flags_as_values(*below, words);
+}
+
 void refuse_empty(std::span<const char* const> words) {
   for (size_t at = 1; at < words.size(); ++at) {
     const std::string_view word = words[at];
@@ -62,6 +77,7 @@ void parse_strictly(CLI::App& app, int argc, const char* const* argv) {
   refuse_empty({argv, static_cast<size_t>(argc)});
   refuse_marks_among_labels({argv, static_cast<size_t>(argc)});
   make_numbers_decimal(app);
+  refuse_flags_as_values(app, {argv, static_cast<size_t>(argc)});
   app.parse(argc, argv);
 }
 

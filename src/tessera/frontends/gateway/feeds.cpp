@@ -114,7 +114,7 @@ void Feeds::read_due() {
     audience->page_bytes = has_room ? wanted : http::kSmallBytes;
     const size_t fitting = 1 + wanted / audience->viewers.front().change_bytes;
     audience->changes_asked =
-        has_room ? std::min<size_t>(fitting, api::kMaxItemsPerPage) : kSmallPageChanges;
+        std::min(has_room ? fitting : kSmallPageChanges, audience->most_changes);
     const auto all_have_left = [viewers = &audience->viewers] {
       return std::ranges::all_of(*viewers, &http::Exchange::peer_has_closed, &Viewer::exchange);
     };
@@ -150,14 +150,19 @@ Feeds::Delivery Feeds::render(const Audience& audience, const client::Reply& rep
 void Feeds::on_reply(const std::shared_ptr<Audience>& audience, client::Reply reply) {
   const api::Revision needed = reply.result ? api::revision_of(*reply.result) : 0;
   if (!audience->event) audience->event = events_.cached(audience->id);
-  if (reply.get<api::ChangePage>() != nullptr &&
-      (!audience->event || needed > audience->event->index.revision())) {
-    // The page has no room in which to wait, so it is read again.
+  const auto* page = reply.get<api::ChangePage>();
+  if (page != nullptr && (!audience->event || needed > audience->event->index.revision())) {
+    // The page has no room in which to wait, so it is read again. It must not have grown by then,
+    // or it could need a later revision every time.
+    const size_t size = std::max<size_t>(page->changes.size(), 1);
     return events_.find(audience->id, needed,
-                        [this, audience](const SharedEvent& event, const client::Reply& why) {
+                        [this, audience, size](const SharedEvent& event, const client::Reply& why) {
                           if (!event) return deliver(*audience, render(*audience, why));
-                          for (const Viewer& viewer : audience->viewers)
-                            wait(viewer, event->id, audience->cursor, true).event = event;
+                          for (const Viewer& viewer : audience->viewers) {
+                            Audience& again = wait(viewer, event->id, audience->cursor, true);
+                            again.event = event;
+                            again.most_changes = size;
+                          }
                         });
   }
   // A small page is quickly written, and has no room in which to wait.

@@ -38,6 +38,7 @@ class Feeds {
     http::Claim claim;  // For its page, from the read until the last viewer has it.
     size_t page_bytes = 0;
     uint32_t changes_asked = 0;
+    size_t most_changes = api::kMaxItemsPerPage;
   };
   struct Delivery {
     std::string text;

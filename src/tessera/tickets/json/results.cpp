@@ -106,7 +106,7 @@ void put_runs(Object& out, const api::SeatRuns& seats, Labels labels) {
 void put_payload(Object& out, ByteView payload) {
   if (payload.empty()) return;
   const std::string_view bytes = text_of(payload);
-  if (utf8_only(bytes).size() == bytes.size()) out["payload"] = bytes;
+  if (utf8_prefix_size(bytes) == bytes.size()) out["payload"] = bytes;
   out["payload_base64"] = absl::Base64Escape({bytes.data(), bytes.size()});
 }
 

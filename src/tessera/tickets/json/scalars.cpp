@@ -4,7 +4,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <boost/locale/encoding_utf.hpp>
+#include <boost/locale/utf.hpp>
 #include <charconv>
 
 #include "tessera/tickets/api/event_text.h"
@@ -79,16 +79,34 @@ UnixMs parse_time(std::string_view text, std::string_view what) {
                   what, quote(text)));
 }
 
-std::string utf8_only(std::string_view text) {
-  if (std::ranges::all_of(text, [](unsigned char byte) { return byte < 0x80; })) {
-    return std::string(text);
+size_t utf8_prefix_size(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  const char* end = text.data() + text.size();
+  for (const char* at = text.data(); at != end;) {
+    const char* start = at;
+    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(at, end)))
+      return start - text.data();
   }
-  return boost::locale::conv::utf_to_utf<char>(text.data(), text.data() + text.size());
+  return text.size();
+}
+
+std::string utf8_only(std::string_view text) {
+  std::string spelled;
+  while (true) {
+    const size_t sound = utf8_prefix_size(text);
+    spelled += text.substr(0, sound);
+    if (sound == text.size()) return spelled;
+    spelled += fmt::format("\\x{:02x}", static_cast<uint8_t>(text[sound]));
+    text.remove_prefix(sound + 1);
+  }
 }
 
 std::string quote(std::string_view text) {
-  return fmt::format("'{}{}'", utf8_only(text.substr(0, kMaxQuotedBytes)),
-                     text.size() > kMaxQuotedBytes ? "..." : "");
+  size_t size = std::min(text.size(), kMaxQuotedBytes);
+  while (size < text.size() && size < kMaxQuotedBytes + 3 &&
+         boost::locale::utf::utf_traits<char>::is_trail(text[size]))
+    ++size;
+  return fmt::format("'{}{}'", utf8_only(text.substr(0, size)), text.size() > size ? "..." : "");
 }
 
 }  // namespace tessera::json

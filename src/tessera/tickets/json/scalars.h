@@ -40,7 +40,9 @@ api::OrderId parse_order(std::string_view text);
 uint64_t parse_decimal(std::string_view text, std::string_view what);
 UnixMs parse_time(std::string_view text, std::string_view what);  // Needs an explicit offset.
 
-// Without the bytes that are not UTF-8, which JSON can't carry.
+// How many of its first bytes are UTF-8.
+size_t utf8_prefix_size(std::string_view text);
+// Spells out the bytes that are not UTF-8, which JSON can't carry, as in M\xfcller.
 std::string utf8_only(std::string_view text);
 // Someone else's text, made short and safe enough for a message.
 std::string quote(std::string_view text);
