@@ -14,6 +14,11 @@ TEST(Columns, OneThatIsNotReadMustAgreeWithThoseThatAre) {
            "First seat,Last seat,Total seats\nS,A,1,9,5",
            "First seat,Last seat,Seats\nS,A,1,9,5",
            "First seat,Count,Qty\nS,A,1,9,5",
+           "From,To,Total\nS,A,1,9,5",
+           "From,To,Places\nS,A,1,9,5",
+           "From,To,Odd/Even\nS,A,1,9,odd",
+           "From,To,Seat step\nS,A,1,9,2",
+           "From,To,Except\nS,A,1,20,13",
            "Seat,Seats\nS,A,1,1-20",
            "Seat,Seats in row\nS,A,1,20",
            "Seat,Seat name\nS,A,1,14",
@@ -34,6 +39,7 @@ TEST(Columns, OneThatIsNotReadMustAgreeWithThoseThatAre) {
            "Low seat,High seat,Quantity\nS,A,1,2,2",
            "First seat,Last seat,Total seats\nS,A,1,2,2",
            "Seat,Seats in row\nS,A,1,2\nS,A,2,2",
+           "From,To,Side,Except,Total\nS,A,1,2,Left,,99.00",
            "Seat,Seat name,Start\nS,A,1,A1,19:30\nS,A,2,A2,19:30",
            "Seats,Price,Face value,Total price,Price band\nS,A,1-2,5.50,5.5,11.00,3",
        }) {
@@ -72,8 +78,9 @@ TEST(Remarks, AFeeOrATaxIsNoPrice) {
 }
 
 TEST(Remarks, AUnitThatCouldBeMajorOrMinorIsRefused) {
-  for (const char* unit : {"dollars and cents", "pounds & pence", "euros, without cents",
-                           "EUR incl. cents", "$/cents", "GBp", "ZAc", "US¢", "c€", "ct€", "p£"}) {
+  for (const char* unit :
+       {"dollars and cents", "pounds & pence", "euros, without cents", "EUR incl. cents", "$/cents",
+        "GBp", "ZAc", "US¢", "c€", "c$", "ct€", "p£"}) {
     const std::string text = headed(std::string("Price (") + unit + ")", "49");
     EXPECT_SAYS(text, "\"price minor\" for such as 4950") << unit;
     EXPECT_NE(problems(text, {.decimals = 2}), "") << unit;
@@ -92,6 +99,7 @@ TEST(Labels, RangesAndEscapesAreRefusedWhereverTheyStand) {
     EXPECT_SAYS("Section,Row,Seat\n" + cells, "looks like several");
   for (const std::string seat : {"=\"01\"", "\"=\"\"01\"\"\"", "'01"})
     EXPECT_SAYS("Section,Row,Seat\nS,A," + seat, "write only the label");
+  EXPECT_SAYS("Section,Row,Seat\nS,A,１-４", "looks like several seats");
   EXPECT_EQ(runs_of("Section,Row,Seat\nS,M,1\nS,M-WC,1"), "1|1");
 }
 
@@ -121,6 +129,9 @@ TEST(Totals, ASumInASeatsCellIsNoSeat) {
     EXPECT_SAYS("Section,Row,Seat\nStalls,A,1\nStalls,A,2\nStalls,B,1\nStalls,B,2\n" + total,
                 "line 6: this looks like a total");
   }
+  for (const std::string total : {"S,All rows,1,11", "House,2,1,11"})
+    EXPECT_SAYS("Section,Row,From,To\nS,A,1,5\nS,B,1,6\n" + total,
+                "line 4: this looks like a total");
   EXPECT_EQ(problems("Section,Row,From,To\nS,A,1,5\nS,B,1,5\nS,C,1,10\nT,1,1,20"), "");
 }
 

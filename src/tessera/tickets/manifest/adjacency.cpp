@@ -85,7 +85,10 @@ class Neighbours {
         const bool follows = step.from.place + 1 == step.to.place;
         const bool skips_lettered =
             follows && suffix.empty() && alphabet == 0 && has_lettered_within(prefix, step);
-        if (step.adjoins && !skips_lettered && (follows || !seat.adjoins))
+        // "WC" and "WE" are codes, not one side of a row.
+        const bool are_codes = alphabet != 0 && !prefix.empty() && !has_digit(prefix) &&
+                               std::abs(step.to.number - step.from.number) > 1;
+        if (step.adjoins && !are_codes && !skips_lettered && (follows || !seat.adjoins))
           seat.adjoins = step.from.place;
         seat.skips_a_seat |= follows && (step.skips_a_seat || skips_lettered);
         seat.is_in_order |= follows && step.is_in_order;

@@ -143,7 +143,10 @@ std::optional<Column> guess_at(std::string_view text) {
     if (std::ranges::any_of(kKinds, says) || names_a_charge(words)) return std::nullopt;
     return std::ranges::any_of(words, is_minor_unit) ? kMinorPrice : kPrice;
   }
-  const std::string rest = absl::StrReplaceAll(key, {{"seats", ""},
+  const std::string rest = absl::StrReplaceAll(key, {{"seatstep", "step"},
+                                                     {"seatstart", "start"},
+                                                     {"seatside", "side"},
+                                                     {"seats", ""},
                                                      {"seat", ""},
                                                      {"number", ""},
                                                      {"num", ""},
@@ -156,6 +159,12 @@ std::optional<Column> guess_at(std::string_view text) {
     return kLastSeat;
   if (rest == "max" && says("seat")) return says("seats") ? kCount : kLastSeat;
   if (among("of total totalof count qty quantity", rest) && says("seat")) return kCount;
+  if (among("total places tickets", rest)) return kCount;
+  if (among("oddeven evenodd oddoreven parity side step increment interval", rest) ||
+      says("numbering"))
+    return kStep;
+  if (among("except exclude excluded excluding skip skipped omit omitted missing without", rest))
+    return kSeatRange;
   if (among("lastrow torow rowto endrow rowend rowthru", rest)) return kRow;
   return std::nullopt;
 }

@@ -63,6 +63,14 @@ bool is_one_seat(const Line& line) {
          (count.empty() || parse_count("count", count, api::kMaxSeats) == 1);
 }
 
+std::string several_seats(std::string_view seat) {
+  return fmt::format(
+      "the seat {} looks like several seats, or a date; call the column \"seats\" "
+      "if it holds "
+      "ranges such as 1-20, or give each seat a line",
+      quoted(seat));
+}
+
 // Notes the rows and the single seats whose cells seem to name several.
 void review_labels(Named<RowDraft>& rows, Import& import) {
   std::vector<std::string_view> names;
@@ -74,12 +82,7 @@ void review_labels(Named<RowDraft>& rows, Import& import) {
       seats.insert(seats.end(), stretch.row.seats.begin(), stretch.row.seats.end());
     }
     for (const std::string_view seat : find_several(seats)) {
-      doubt(
-          import, row.line_of_seat.at(seat_key(seat)),
-          fmt::format("the seat {} looks like several seats, or a date; call the column \"seats\" "
-                      "if it holds "
-                      "ranges such as 1-20, or give each seat a line",
-                      quoted(seat)));
+      doubt(import, row.line_of_seat.at(seat_key(seat)), several_seats(seat));
     }
   }
   const auto seats_of = [&](size_t row) {
@@ -234,6 +237,12 @@ class Draft {
       doubt(import_, line.number,
             fmt::format("{} is a spreadsheet's way to keep a label as text; write only the label",
                         quoted(line[column])));
+    }
+    // Labels with ASCII digits are reviewed with the rest of their row.
+    if (const std::string seat = as_counted(line[Column::kSeat]);
+        !has_digit(line[Column::kSeat]) && has_digit(seat) &&
+        !find_several(std::array{std::string_view(seat)}).empty()) {
+      doubt(import_, line.number, several_seats(line[Column::kSeat]));
     }
     if (!places.channel.empty() && is_nothing(places.channel)) {
       doubt(import_, line.number,

@@ -87,7 +87,8 @@ std::optional<std::string> doubt_about_price(std::string_view heading, Remark re
       return fmt::format("{} could be a unit; {}", quoted(word), kRemedy);
     if (auto doubt = doubt_about_currency(word); doubt && !decimals) return doubt;
   }
-  if (has_minor_code(heading) || names_both_units(heading, remark))
+  if (has_minor_code(heading) || heading.find("c$") != std::string_view::npos ||
+      names_both_units(heading, remark))
     return fmt::format("the amounts could be in major or in minor units; {}", kRemedy);
   if (names_a_charge(remark)) {
     return "the amounts could be a fee or a tax; if so take \"price\" out of the heading, and "

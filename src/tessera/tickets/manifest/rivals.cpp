@@ -29,6 +29,17 @@ bool is_end(const Line::Rival& rival, const Line& line, const std::string& seat)
   return is_seat(rival.cell, line, seat) || (rival.vague && !distance(rival.cell, seat));
 }
 
+// Under a heading such as "Side" or "Numbering". The run has at least two seats.
+bool step_agrees(const Line::Rival& rival, std::span<const std::string> seats) {
+  const uint64_t step = std::abs(distance(seats[0], seats[1]).value_or(0));
+  const std::vector<std::string> words = words_of(rival.cell);
+  const auto says = [&](std::string_view wanted) {
+    return std::ranges::any_of(words, [&](const std::string& word) { return among(wanted, word); });
+  };
+  if (says("odd odds") != says("even evens")) return step % 2 == 0;
+  return folded(rival.heading) == "side" || parse_digits(rival.cell).value_or(step) == step;
+}
+
 }  // namespace
 
 bool Rivals::price_agrees(const Line::Rival& rival, const Places& places) const {
@@ -58,7 +69,12 @@ bool Rivals::agrees(const Line::Rival& rival, const Line& line, const Places& pl
                is_seat(range->last, line, seats.back());
       [[fallthrough]];
     case kCount:
+      // It may be an amount of money, unless it is too small for the run.
+      if (folded(rival.heading) == "total")
+        return rival.cell == "0" || parse_digits(rival.cell).value_or(UINT64_MAX) >= seats.size();
       return parse_digits(rival.cell) == places.count() || (seats.empty() && rival.cell == "0");
+    case kStep:
+      return seats.size() < 2 || step_agrees(rival, seats);
     case kStanding:
       return parse_digits(rival.cell) == places.standing;
     case kPrice:

@@ -149,9 +149,8 @@ bool is_seated_total(const Part& part, const Sums& sums) {
                        (part.row.size() > 2 && !has_digit(part.row) && part.row[0] != part.row[1]);
   if (is_alone && std::ranges::any_of(words_of(part.section), is_total_word))
     return sums.explain(part, part.seat.value_or(part.places)) || part.seat > 1;
-  if (part.seat)
-    return (is_word || (is_alone && is_number(part.row))) && sums.explain(part, *part.seat);
-  return is_word && (part.row.size() <= 3 || is_alone) && sums.explain(part, part.places);
+  const bool is_count = is_alone && is_number(part.row) && (part.seat || part.row != "1");
+  return (is_word || is_count) && sums.explain(part, part.seat.value_or(part.places));
 }
 
 }  // namespace
@@ -229,8 +228,8 @@ void Totals::finish(const api::Manifest* event, Import& import) const {
     if (!part.row.empty()) {
       if (lines.at({part.section, part.row}) == 1 && is_seated_total(part, of_file)) {
         doubt(import, part.line,
-              "this looks like a total; delete the line, or if it has seats of its own, rename its "
-              "section or its row");
+              "this looks like a total; delete the line, or if it has seats of its own, give its "
+              "row a letter or its seats a line each");
       }
       continue;
     }
