@@ -284,7 +284,8 @@ TEST_F(Corrections, TheLargestManifestCanBeReadAfterTheLargestCorrections) {
     rows.push_back({std::string(kMaxLabelBytes, 'r'), 0, {rows[0].seats.back()}});
     rows[0].seats.pop_back();
   }
-  ASSERT_EQ(validate(venue), std::vector<std::string>{});
+  ASSERT_EQ(validate_content(venue), std::vector<std::string>{});
+  ASSERT_LE(pack(venue).size(), kMaxPackedManifestBytes);
   create(venue);
   std::vector<SetAside> channels(kMaxChannels);
   for (SeatNumber seat = 0; seat < 247'000; ++seat)

@@ -102,8 +102,11 @@ bool are_of_one_file(const Reading& one, const Reading& other);
 std::vector<std::string> validate(const Manifest& manifest);
 std::vector<std::string> validate(const Terms& terms);
 // The same without the check on its packed size, which depends on the version of the compressor
-// and so must not decide anything on a replica.
+// and so must not decide anything on a replica. Nor does it ask for UTF-8.
 std::vector<std::string> validate_content(const Manifest& manifest);
+
+// Whether all its names and labels are. Answers could show two that are not as the same.
+bool is_utf8(const Manifest& manifest);
 
 // Identifies the content, however it was packed.
 Digest manifest_digest(const Manifest& manifest);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/locale/encoding_utf.hpp>
 
 #include "tessera/base/codec.h"
 #include "tessera/tickets/api/manifest.h"
@@ -154,6 +155,22 @@ class Validator {
 
 }  // namespace
 
+bool is_utf8(const Manifest& manifest) {
+  const auto is_text = [](const std::string& label) {
+    return boost::locale::conv::utf_to_utf<char>(label) == label;
+  };
+  const auto are_named = [&](const auto& items) {
+    return std::ranges::all_of(items, [&](const auto& item) { return is_text(item.name); });
+  };
+  for (const Section& section : manifest.sections) {
+    for (const Row& row : section.rows) {
+      if (!is_text(row.label) || !std::ranges::all_of(row.seats, is_text)) return false;
+    }
+  }
+  return are_named(manifest.tiers) && are_named(manifest.sections) && are_named(manifest.pools) &&
+         are_named(manifest.channels);
+}
+
 std::vector<std::string> validate_content(const Manifest& manifest) {
   return Validator(manifest).run();
 }
@@ -165,6 +182,7 @@ std::vector<std::string> validate(const Terms& terms) {
 std::vector<std::string> validate(const Manifest& manifest) {
   std::vector<std::string> problems = validate_content(manifest);
   if (!problems.empty()) return problems;
+  if (!is_utf8(manifest)) return {"names and labels must be UTF-8"};
   const size_t size = encode(manifest).size();
   if (size >= kMaxManifestBytes ||
       (size > kSurelyPacksBytes && pack(manifest).size() > kMaxPackedManifestBytes)) {

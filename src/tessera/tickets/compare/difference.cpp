@@ -54,6 +54,13 @@ class Comparison {
     check_names("tier", found_.addition.tiers, event_.manifest().tiers);
     check_names("channel", found_.channels, event_.manifest().channels);
     check_labels();
+    const Addition& added = found_.addition;
+    if (rules_ == Rules::kCurrent && !is_utf8({.tiers = added.tiers,
+                                               .sections = added.sections,
+                                               .pools = added.pools,
+                                               .channels = found_.channels})) {
+      report("new names and labels must be UTF-8");
+    }
     if (found_.problems.empty()) check_limits();
     return std::move(found_);
   }
