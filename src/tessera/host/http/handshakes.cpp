@@ -33,7 +33,6 @@ void Handshakes::leave(Places::Ticket ticket) {
 
 void Handshakes::finish(Places::Ticket ticket) {
   last_finish_ = os::now();
-  newest_finished_ = std::max(newest_finished_, {ticket, running_.at(ticket).began});
   leave(ticket);
 }
 
@@ -43,10 +42,7 @@ void Handshakes::give_turns() {
   if (running_.size() >= most_) {
     const auto oldest = std::ranges::min_element(
         running_, {}, [](const auto& running) { return running.second.began; });
-    const Instant began = oldest->second.began;
-    const bool overtaken =
-        newest_finished_.first > oldest->first && newest_finished_.second >= began + 3 * kTurn;
-    const Instant due = (overtaken ? began : std::max(began, last_finish_)) + kTurn;
+    const Instant due = std::max(oldest->second.began, last_finish_) + kTurn;
     if (os::now() < due) return alarm_->ring_by(due);
     running_.extract(oldest).mapped().peer->on_ousted();
   }

@@ -42,8 +42,6 @@ class Handshakes {
   std::map<Places::Ticket, Running> running_;
   std::map<Places::Ticket, Peer*> waiting_;
   Instant last_finish_{};
-  // Of those that have finished, the one that connected last, and when it began.
-  std::pair<Places::Ticket, Instant> newest_finished_{};
   std::unique_ptr<Alarm> alarm_;
 };
 
