@@ -5,13 +5,25 @@
 #include <memory>
 
 #include "tessera/base/check.h"
+#include "tessera/base/per_thread.h"
 
 namespace tessera {
+namespace {
+
+// OpenSSL would free its locks at exit, before a static client has ended. Only its first use can
+// prevent that, so this runs before the program's own statics are made.
+[[gnu::constructor(101)]] void keep_openssl_at_exit() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
+
+}  // namespace
 
 Digest digest_of(ByteView bytes) {
   static const EVP_MD* const sha256 = EVP_MD_fetch(nullptr, "SHA256", nullptr);
-  thread_local const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(
-      EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  const auto& context = per_thread([] {
+    return std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)>(EVP_MD_CTX_new(),
+                                                                   EVP_MD_CTX_free);
+  });
   std::array<uint64_t, 4> words{};
   TESSERA_CHECK(
       EVP_DigestInit_ex2(context.get(), sha256, nullptr) == 1 &&

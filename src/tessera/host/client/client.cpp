@@ -23,6 +23,7 @@ struct Client::Parts {
       waiting_calls.notify_all();
       next = client.poll(inputs[0].revents != 0);
     }
+    mailbox.run_tasks();  // Calls that came just before a callback destroyed the client.
     client.close();
   }
 
@@ -58,6 +59,7 @@ struct Client::Parts {
   std::atomic<size_t> waiting_calls = 0;
   bool stopping = false;
   std::thread thread;
+  std::unique_ptr<Parts> orphaned;  // Itself, if a callback has destroyed the client.
 };
 
 thread_local const Client::Parts* Client::Parts::running = nullptr;
@@ -67,6 +69,7 @@ Client::Client(Options options) : parts_(std::make_unique<Parts>(std::move(optio
     pthread_setname_np(pthread_self(), "tessera-client");
     Parts::running = parts;
     parts->run();
+    const std::unique_ptr<Parts> own = std::move(parts->orphaned);
   });
 }
 
@@ -74,6 +77,12 @@ Client::~Client() {
   // The child of a fork has no thread to stop, and the calls are its parent's.
   if (!parts_->birthplace.is_this_process()) {
     std::ignore = parts_.release();
+    return;
+  }
+  if (Parts& parts = *parts_; Parts::running == &parts) {
+    parts.stopping = true;
+    parts.thread.detach();
+    parts.orphaned = std::move(parts_);
     return;
   }
   parts_->post([this] { parts_->stopping = true; });
@@ -85,9 +94,10 @@ void Client::submit(Request request, Callback done) {
     parts_->client.submit(std::move(request), std::move(done));
     return;
   }
-  parts_->post([this, request = std::move(request), done = std::move(done)]() mutable {
-    parts_->client.submit(std::move(request), std::move(done));
-  });
+  parts_->post(
+      [parts = parts_.get(), request = std::move(request), done = std::move(done)]() mutable {
+        parts->client.submit(std::move(request), std::move(done));
+      });
 }
 
 Reply Client::call(Request request) {

@@ -55,7 +55,8 @@ const std::vector<Field>& fields() {
   using S = Settings;
   constexpr uint64_t kTiB = kMiB * kMiB;
   constexpr uint64_t kMs = 1000;
-  static const std::vector<Field> all = {
+  // Never destroyed, since a client may outlive the other statics.
+  static const auto& all = *new std::vector<Field>{
       number("max_datagram_bytes", &S::max_datagram_bytes, kMinDatagramBytes, kMaxDatagramBytes),
       choice("copies", &S::copies, {"auto", "all", "majority"}),
       choice("spread", &S::spread, {"multicast", "leader"}),

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "tessera/base/check.h"
+#include "tessera/base/digest.h"
 #include "tessera/compat/net/unsalted.h"
 #include "tessera/host/os/random.h"
 
@@ -110,7 +111,16 @@ Sealer::Sealer(const Keyring& keyring, uint64_t first_counter, uint8_t version)
     : keyring_(keyring),
       run_(config::random_uid()),
       first_counter_(first_counter),
-      version_(version) {}
+      version_(version) {
+  // OpenSSL takes its locks for milliseconds at an algorithm's first use. That must not be left to
+  // a client's thread, or a fork meanwhile would give the child locks that nobody frees.
+  [[maybe_unused]] static const bool loaded = [] {
+    Keyring any;
+    any.keys.sale.emplace();
+    digest_of({});
+    return derive_cipher(any, {.kind = KeyKind::kSale}, kEncrypt) != nullptr;
+  }();
+}
 
 void Draft::write(ByteView head, ByteView tail, std::span<uint8_t> datagram) {
   std::copy_n(tail.data(), tail.size(),

@@ -12,6 +12,7 @@
 #include <memory>
 #include <system_error>
 
+#include "tessera/base/per_thread.h"
 #include "tessera/host/config/address.h"
 #include "tessera/replication/wire/limits.h"
 
@@ -181,7 +182,7 @@ void Socket::time_arrivals() { set_option(fd(), SOL_SOCKET, SO_TIMESTAMPNS, 1); 
 bool Socket::receive(size_t max_reads, Handler handle) {
   // A thread's sockets share one landing, so a thousand clients cost no more memory than one. A
   // handler that itself receives finds it taken, and makes another.
-  thread_local std::unique_ptr<Landing> spare;
+  std::unique_ptr<Landing>& spare = per_thread([] { return std::unique_ptr<Landing>(); });
   std::unique_ptr<Landing> landing = spare ? std::move(spare) : std::make_unique<Landing>();
   bool more = true;
   for (; more && max_reads > 0; --max_reads) more = landing->read(fd(), handle) == Landing::kSlots;

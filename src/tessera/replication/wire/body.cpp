@@ -4,6 +4,8 @@
 
 #include <bit>
 
+#include "tessera/base/per_thread.h"
+
 namespace tessera::wire {
 namespace {
 
@@ -27,7 +29,7 @@ class BodyBuilder::Compressor {
       return {};
     }
     // One context a thread: a process may hold thousands of builders.
-    thread_local const Context context = make_context();
+    const Context& context = per_thread([] { return make_context(); });
     out_.resize(ZSTD_compressBound(bytes.size()));
     const size_t size =
         ZSTD_compress2(context.get(), out_.data(), out_.size(), bytes.data(), bytes.size());
