@@ -97,6 +97,20 @@ TEST(Seeds, TheFixedSetPassesWithChangesOfHost) {
   }
 }
 
+TEST(Seeds, SomePassWithChangesOfHostAroundTheSwitch) {
+  const Hardship hardship{.rollbacks = true, .upgrade = true, .host_changes = true};
+  for (uint64_t seed = 1; seed <= 40; ++seed) expect_one_pass(seed, hardship);
+  expect_one_pass(5060, hardship);
+  for (uint64_t seed = 1; seed <= 20; ++seed) expect_pass(seed, {.upgrade = true, .spills = true});
+}
+
+// A replica took itself for a voter, and the operator believed it.
+TEST(Seeds, ThoseThatMisledTheOperatorPass) {
+  for (const uint64_t seed : {18951, 6002752, 6004902}) {
+    expect_one_pass(seed, {.rollbacks = true, .host_changes = true});
+  }
+}
+
 TEST(Seeds, SomePassWithSlowSnapshots) {
   reached_marks().clear();
   for (uint64_t seed = 1; seed <= 60; ++seed) expect_pass(seed, {.slow_snapshots = 5s});

@@ -8,11 +8,13 @@ namespace {
 class StaleProofs : public Rollbacks {
  protected:
   // B, D and E are its witnesses there. Returns the volume's snapshot and the first host's memory.
-  Node::Image move_c_while_a_is_down() {
+  Node::Image move_c_while_a_is_down(const std::function<void()>& before_it = [] {}) {
     start();
     steer_to(e);
     wait(200ms);
-    for (const ReplicaId id : {a, c}) node(id).kill();
+    node(a).kill();
+    before_it();
+    node(c).kill();
     Node::Image first_host = node(c).image();
     node(c).reboot();
     // B must get no receipt, which would expose C by itself.
@@ -22,6 +24,22 @@ class StaleProofs : public Rollbacks {
     node(c).start();
     until("C being ready", [&] { return report(c).ready; });
     return first_host;
+  }
+
+  Node::Image move_c_and_then_switch() {
+    setup.format = kOldestFormat;
+    Node::Image first_host = move_c_while_a_is_down();
+    switch_with_c_hidden_from_a_and_b();
+    return first_host;
+  }
+
+  // So they get no receipt of C's.
+  void switch_with_c_hidden_from_a_and_b() {
+    world->partition({a, b}, {c});
+    node(a).start();
+    world->switch_format();
+    wait(200ms);
+    node(a).cut_power();
   }
 
   void sell_and_return_to(const Node::Image& first_host) {
@@ -52,6 +70,43 @@ TEST_P(StaleProofs, DoNotCount) {
 
 TEST_P(StaleProofs, WouldLoseASaleIfTheyDid) {
   const PlantedBug bug("stale_proof_counts");
+  sell_and_return_to(move_c_while_a_is_down());
+  EXPECT_THROW(wait(5s), Violation);
+  world.reset();
+}
+
+TEST_P(StaleProofs, DoNotCountThoughTheMoveWasBeforeTheSwitch) {
+  sell_and_return_to(move_c_and_then_switch());
+  world->fabric().mend_all();
+  expect_no_leader_among({a, b, c});
+  EXPECT_FALSE(node(c).proven());
+  node(d).start();
+  EXPECT_FALSE(seats_are_free());
+}
+
+TEST_P(StaleProofs, FromBeforeTheSwitchWouldLoseASaleIfTheyDid) {
+  const PlantedBug bug("stale_proof_counts");
+  sell_and_return_to(move_c_and_then_switch());
+  world->fabric().mend_all();
+  EXPECT_THROW(wait(5s), Violation);
+  world.reset();
+}
+
+TEST_P(StaleProofs, DoNotCountThoughTheMoveWasBetweenThePledgeAndTheSwitch) {
+  setup.format = kOldestFormat;
+  const Node::Image first_host = move_c_while_a_is_down([this] {
+    node(c).pledge(kLogFormat);
+    wait(200ms);
+  });
+  switch_with_c_hidden_from_a_and_b();
+  sell_and_return_to(first_host);
+  world->fabric().mend_all();
+  expect_a_wait_for_d();
+}
+
+// A known issue: such a group records no stays.
+TEST_P(StaleProofs, StillLoseASaleInAGroupOfFormat3) {
+  setup.format = kOldestFormat;
   sell_and_return_to(move_c_while_a_is_down());
   EXPECT_THROW(wait(5s), Violation);
   world.reset();

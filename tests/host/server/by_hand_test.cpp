@@ -200,7 +200,10 @@ TEST_F(ByHand, FourThatLostTheirMarksAndFetchedFromTheFifthComeBackOnTheOperator
     ASSERT_EQ(status(id).host.rejoins, 1);
   }
   running_.clear();
-  for (const ReplicaId id : {0, 1, 2}) ASSERT_EQ(vouch(id).code, 0);
+  for (const char* id : {"0", "1", "2"}) {
+    const Ran ran = run_tessera({"vouch", "-c", file_, "-g", "0", "-r", id, "--yes", "--vacated"});
+    ASSERT_EQ(ran.code, 0) << ran.output;
+  }
   start({0, 1, 2});
   expect_founders({0, 1, 2});
   expect_the_order();

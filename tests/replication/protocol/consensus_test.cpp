@@ -34,6 +34,20 @@ TEST_F(Consensus, AcknowledgesOnlyWhatIsPresentAndSynced) {
   EXPECT_EQ(node.acknowledged(), Index{2});
 }
 
+TEST_F(Consensus, ChangesNoMemberOnTheWordOfAReplicaOnProbation) {
+  node.observe_term(Term{1});
+  consensus::Parts parts{context, roster, post, log, [](const auto&) {}};
+  consensus::Leader leader(parts, 0us, {});
+  context.commit = log.last();
+  log.raise_solid(log.last());
+  for (const ReplicaId id : {0, 1}) hear(id, {.readiness = Readiness::kReady});
+  hear(2, {.readiness = Readiness::kMayVote});
+  hear(3, {.readiness = Readiness::kWithheld});
+  EXPECT_FALSE(leader.replace(4, "9"));
+  hear(2, {.readiness = Readiness::kProven});
+  EXPECT_TRUE(leader.replace(4, "9"));
+}
+
 TEST_F(Consensus, ASyncOfOverwrittenEntriesProvesNothing) {
   receive(1, {.entries = {{Term{1}}, {Term{1}}}});
   node.observe_term(Term{2});

@@ -6,6 +6,9 @@ namespace {
 
 class Unproven : public BenchTop {
  protected:
+  // Without stays, which have tests of their own.
+  Unproven() { context.pledged = kOldestFormat; }
+
   // The witness's log is of term 1.
   void testify(ReplicaId id, uint64_t term, uint64_t last, ReplicaSet backed = 0,
                ReplicaId voted_for = kNoReplica) {

@@ -6,7 +6,7 @@ namespace {
 
 class Stays : public BenchTop {
  protected:
-  Stays() { context.format = consensus::kStaysFormat; }
+  Stays() { context.format = wire::kStaysFormat; }
 
   wire::StayAnswer answer_of(ReplicaId id, wire::Stay synced = {}) {
     return {0,
@@ -58,6 +58,44 @@ TEST_F(Stays, ALaterOneOverturnsAProofUntilThreeHaveSyncedItsSuccessor) {
   EXPECT_TRUE(stays.settled());
 }
 
+TEST_F(Stays, AVouchStandsOnceTwoKnowOfNoLaterOneAndFallsIfAnyDoes) {
+  consensus::Stays stays(parts, Proof::kVouched);
+  for (const ReplicaId id : {1, 2}) {
+    EXPECT_FALSE(stays.confirmed());
+    EXPECT_FALSE(stays.on_answer(id, answer_of(id)));
+  }
+  EXPECT_TRUE(stays.confirmed());
+  stays.on_caught_up();
+  wire::StayAnswer witness = answer_of(3);
+  ++witness.stays.at(0).number;
+  EXPECT_TRUE(stays.on_answer(3, witness));
+  EXPECT_FALSE(stays.confirmed());
+}
+
+TEST_F(Stays, OfAStrayAreNotRecorded) {
+  consensus::Stays stays(parts, Proof::kNewest);
+  peers::Sender old_host = header(1, 0);
+  old_host.stray = true;
+  EXPECT_FALSE(stays.on_ask(old_host, {.asker = 1, .stays = {{1, Incarnation::kFounder, 9, 9}}}));
+  EXPECT_TRUE(log.stays().empty());
+  EXPECT_TRUE(take_sent<wire::StayAnswer>().at(0).second.stray);
+}
+
+TEST_F(Stays, AreAllKeptByALearnerWhoseMembersAreOld) {
+  context.incarnation = Incarnation{9};
+  consensus::Stays stays(parts, Proof::kNewest);
+  const wire::Stay voters{2, Incarnation{7}, 1, 1};
+  wire::StayAnswer full = answer_of(1);
+  full.stays = {voters};
+  for (uint64_t n = 2; n <= wire::Stay::kMaxKept; ++n) full.stays.push_back({1, Incarnation{n}, n});
+  for (const ReplicaId id : {1, 3, 4}) {
+    full.id = id;
+    EXPECT_FALSE(stays.on_answer(id, full));
+  }
+  ASSERT_TRUE(stays.confirmed());
+  EXPECT_EQ(std::ranges::count(log.stays(), voters), 1);
+}
+
 TEST_F(Stays, ANewIncarnationHearsThree) {
   context.incarnation = Incarnation{9};
   consensus::Stays stays(parts, Proof::kNewest);
@@ -69,7 +107,7 @@ TEST_F(Stays, ANewIncarnationHearsThree) {
 }
 
 TEST_F(Stays, ChangeNeitherWireNorLogBeforeTheSwitch) {
-  context.format = consensus::kStaysFormat - 1;
+  context.format = context.pledged = wire::kStaysFormat - 1;
   consensus::Stays stays(parts, Proof::kNone);
   stays.poll();
   EXPECT_TRUE(stays.settled());
@@ -79,10 +117,10 @@ TEST_F(Stays, ChangeNeitherWireNorLogBeforeTheSwitch) {
 }
 
 TEST_F(Stays, AreAskedAboutBeforeALogFromBeforeTheSwitchVotesForOneFromAfter) {
-  context.format = consensus::kStaysFormat - 1;
+  context.format = wire::kStaysFormat - 1;
   consensus::Node node(parts, {}, Proof::kNewest);
   peers::Sender candidate = header(1, 0);
-  candidate.format = consensus::kStaysFormat;
+  candidate.format = wire::kStaysFormat;
   const wire::VoteAsk ask{true, Index{1}, Term{}, Incarnation::kFounder};
   node.on_vote_ask(candidate, ask);
   EXPECT_TRUE(take_sent<wire::Vote>().empty());

@@ -56,6 +56,7 @@ TEST(Codec, TheFullestStatusFitsTheSmallestDatagram) {
   status.probes_against.fill(UINT32_MAX);
   status.last_era = UINT64_MAX;
   status.spilled = 2'000'000;
+  status.readiness = Readiness::kReady;
   status.logged.assign(wire::Status::kMaxLogged, {kFar, kLate, UINT64_MAX});
   status.wanted.assign(wire::Status::kMaxWanted, {kFar, kLate, UINT64_MAX});
   status.offers.assign(wire::Status::kMaxOffers, {{{}, UINT64_MAX}, {}});

@@ -71,20 +71,17 @@ void Nemesis::watch_for_too_few_voters() {
     watch_for_too_few_voters();
     size_t voters = world_.all().size();
     bool waits = false;
-    Membership newest;
-    for (const ReplicaId id : good_disks()) {
-      if (!world_.node(id).up()) continue;
-      const Membership known = world_.node(id).report().membership;
-      if (known.since >= newest.since) newest = known;
+    // It goes only by what the replicas report, as `tessera vouch` must.
+    replica::Report best;
+    for (const ReplicaId id : world_.all()) {
+      const replica::Report report = world_.node(id).report();
+      const Reach end(report.last_term, report.last);
+      if (world_.node(id).up() && end >= Reach(best.last_term, best.last)) best = report;
+      waits = waits || report.awaited != 0;
     }
     for (const ReplicaId id : world_.all()) {
-      if (!world_.node(id).up()) continue;
-      const replica::Report report = world_.node(id).report();
-      // A volume from before its replica rejoined still takes itself for the voter.
-      const bool superseded = world_.node(id).lost() && newest.since > report.membership.since &&
-                              !newest.votes(id, world_.node(id).incarnation());
-      if (report.role == Role::kLearner || superseded) --voters;
-      waits = waits || report.awaited != 0;
+      const Node& node = world_.node(id);
+      if (node.up() && !best.membership.votes(id, node.incarnation())) --voters;
     }
     if (!waits || voters > majority_of(world_.all().size())) return;
     for (const ReplicaId id : good_disks()) {
@@ -334,8 +331,8 @@ bool Nemesis::may_roll_back(ReplicaId id) {
 void Nemesis::change_host(ReplicaId id) {
   world_.scheduler().trace(1, "r{} goes to another host", id);
   world_.node(id).kill();
-  // Before the switch no peer records a stay, so the operator must vacate the old host.
-  if (world_.oracle().has_switched()) left_hosts_[id] = world_.node(id).image();
+  left_hosts_[id] = world_.node(id).image();
+  if (world_.oracle().has_switched()) left_after_switch_ |= only(id);
   reboot(id);
 }
 
@@ -353,7 +350,10 @@ void Nemesis::run_on_a_second_host(ReplicaId id, std::span<const ReplicaId> unaw
 }
 
 void Nemesis::return_to_host(ReplicaId id) {
-  if (!left_hosts_.contains(id) || !may_roll_back(id)) return reboot(id);
+  // StaleProofs.StillLoseASaleInAGroupOfFormat3 has the return that this leaves out.
+  const bool covered = contains(left_after_switch_, id) ||
+                       world_.oracle().recording_stays() == first_replicas(world_.all().size());
+  if (!left_hosts_.contains(id) || !covered || !may_roll_back(id)) return reboot(id);
   rolled_back_ = id;
   world_.scheduler().trace(1, "r{} returns to the host that it left", id);
   Node& node = world_.node(id);

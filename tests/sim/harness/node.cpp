@@ -39,6 +39,7 @@ class Node::Server final : private Observer {
         life_{node.id_, node.incarnation_},
         run_(around_.scheduler.random().uid()),
         directory_(std::move(found.directory)),
+        vouched_(found.recovery.proof() == Proof::kVouched),
         process(
             around_.scheduler, [this] { begin_turn(); }, [this] { return end_turn(); }),
         socket_(around_.fabric, node.address(), run_,
@@ -50,8 +51,9 @@ class Node::Server final : private Observer {
         machine(around_.scheduler, process, node.paces_, around_.oracle, life_, node.state_,
                 std::move(found.state), around_.snapshot_time),
         spill(around_.scheduler, process, node.paces_.state, node.spill_room_),
-        replica({node.id_, node.incarnation_, run_, directory_->pledged()}, around_.settings,
-                {socket_, file_, log, machine, machine, *this, {}, &spill},
+        replica({node.id_, node.incarnation_, run_, directory_->pledged(),
+                 !directory_->rejoin_reason().empty()},
+                around_.settings, {socket_, file_, log, machine, machine, *this, {}, &spill},
                 std::move(found.recovery), around_.scheduler.now()) {
     if (!node.diverged_.empty()) replica.stay_stopped(node.diverged_);
     socket_.watch([this](const Packet& packet) {
@@ -85,6 +87,7 @@ class Node::Server final : private Observer {
     require(applied.format <= directory_->pledged(),
             "format: replica {} applies one that it has not pledged", life_.id);
     around_.oracle.reached_format(applied.index, applied.format);
+    if (applied.format >= wire::kStaysFormat) around_.oracle.records_stays(life_.id);
   }
 
   void receive(const PacketPtr& packet) {
@@ -136,6 +139,11 @@ class Node::Server final : private Observer {
   void proof_changed(Proof proof) override {
     directory_->set_proof(proof);
     node_.proven_ = proof != Proof::kNone;
+    if (!std::exchange(vouched_, false) || node_.proven_) return;
+    // A peer knows of a start that was cut short. The runbook says to vouch once more.
+    node_.vouched_ = node_.proven_ = true;
+    exit("it is vouched for again", false);
+    around_.scheduler.after(0us, [&node = node_] { node.start(); });
   }
 
   void pledge_wanted(uint8_t asked) override {
@@ -167,6 +175,7 @@ class Node::Server final : private Observer {
   Life life_;
   Run run_;
   std::unique_ptr<storage::DataDirectory> directory_;
+  bool vouched_;
   std::shared_ptr<std::string> exiting_;
   std::deque<std::pair<PacketPtr, Instant>> bodies_;  // And when each came.
 

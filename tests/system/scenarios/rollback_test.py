@@ -60,9 +60,9 @@ def restore(cluster, replica, image):
                 file.truncate()
 
 
-def vouch(cluster, replica, **options):
+def vouch(cluster, replica, *flags, **options):
     return cluster("vouch", "--group", 0, "--replica", replica[1], "--data", cluster.data(*replica),
-                   "--marks", cluster.marks(*replica), "--yes", **options)
+                   "--marks", cluster.marks(*replica), "--yes", *flags, **options)
 
 
 def hold_the_seat(cluster, buyer, timeout="60s", seat=3):
@@ -195,7 +195,7 @@ def test_a_copy_that_a_move_left_behind_loses_no_sale():
     reboot(C)  # The new machine has a memory of its own.
     new_home = "--data", "moved", "--marks", "moved-marks"
     shutil.copytree(cluster.data(*C), "moved", ignore=shutil.ignore_patterns("marks-folder"))
-    cluster("vouch", "--group", 0, "--replica", 2, *new_home, "--yes")
+    cluster("vouch", "--group", 0, "--replica", 2, *new_home, "--yes", "--vacated")
     cluster.processes[C] = cluster.spawn("moved", "serve", "--config", cluster.file, "--group", 0,
                                          "--replica", 2, *new_home)
     start(cluster, D, E)
@@ -203,14 +203,15 @@ def test_a_copy_that_a_move_left_behind_loses_no_sale():
     for path, content in left_behind.items():
         path.write_bytes(content)
     start(cluster, A, B, C)
-    promise(hold_the_seat(cluster, 200).returncode != 0, "the seat was held again")
+    promise(cluster.processes[C].wait(scenario.PATIENCE_S) == 1, "the old copy does not refuse")
+    promise(hold_the_seat(cluster, 200, "2s").returncode != 0, "the seat was held again")
 
 
 def roll_back_to_a_vouch(rebooted):
     cluster = founded()
     cluster.stop()
     shutil.rmtree(cluster.marks(*C))
-    vouch(cluster, C)
+    vouch(cluster, C, "--vacated")
     image = snapshot(cluster, C)
     start(cluster, C, D, E)
     sell_without_a_and_b(cluster)

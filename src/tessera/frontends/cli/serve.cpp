@@ -28,6 +28,7 @@ struct ServeFlags {
   uint32_t sync_delay_ms = 0;
   std::vector<size_t> stopped;
   bool accept_loss = false;
+  bool vacated = false;
   bool yes = false;
 
   void add_replica_to(CLI::App& command) {
@@ -52,6 +53,7 @@ server::Options options_from(const ServeFlags& flags) {
       .cluster = config::load_cluster(flags.cluster.file),
       .cluster_file = fs::absolute(flags.cluster.file),
       .keys = config::load_keys(flags.cluster.key_folder(), config::Holder::kReplica),
+      .original_vacated = flags.vacated,
       .allow_faults = flags.allow_faults,
       .hold_unsynced_writes = flags.hold_unsynced_writes,
       .sync_delay = flags.sync_delay_ms * 1ms};
@@ -109,12 +111,16 @@ void add_vouch(CLI::App& app) {
       ->delimiter(',');
   command.add_flag("--accept-loss", flags->accept_loss,
                    "Also take a log that may lack its last writes, and give up their sales");
+  command.add_flag("--vacated", flags->vacated,
+                   "For a copy: its old host is vacated or gone for good, so it need not wait "
+                   "until every other replica runs");
   command.callback([flags] { vouch(*flags); });
 
   CLI::App& first_step = *app.add_subcommand(
       "vacate", "Declare that a stopped replica leaves this machine, before vouch on another");
   flags->add_replica_to(first_step);
-  first_step.callback([flags] { fmt::print("{}\n", server::vacate(options_from(*flags))); });
+  first_step.callback(
+      [flags] { fmt::print("{}\n", server::vacate(options_from(*flags), !flags->data.empty())); });
 }
 
 void add_serve(CLI::App& app, const admin::Build& build) {

@@ -57,8 +57,7 @@ void examine(Row& row, const admin::Status& status, UnixMs from, UnixMs to) {
         fmt::format("its log's time is {} ahead of this machine's clock", span_of(ahead)));
   }
   if (report.awaited != 0) {
-    row.warnings.push_back(
-        admin::describe_wait(row.target.group, row.target.replica, report.awaited));
+    row.warnings.push_back(admin::describe_wait(row.target.group, row.target.replica, report));
   }
   if (report.headway.losing_ground) {
     row.warnings.emplace_back(

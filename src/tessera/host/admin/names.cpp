@@ -25,10 +25,18 @@ std::string_view name_of(Role role) {
 
 std::string name_of(const Build& build) { return build.version + " (" + build.commit + ")"; }
 
-std::string describe_wait(GroupId group, ReplicaId replica, ReplicaSet awaited) {
+std::string describe_wait(GroupId group, ReplicaId replica, const replica::Report& report) {
   std::vector<int> ids;
   for (ReplicaId id = 0; id < kMaxReplicas; ++id) {
-    if (contains(awaited, id)) ids.push_back(id);
+    if (contains(report.awaited, id)) ids.push_back(id);
+  }
+  if (report.moved) {
+    return fmt::format(
+        "it waits for replica {}: it is a copy, and every other replica must learn that the "
+        "original no longer counts. Start them, with the new cluster file. Or, if its old host is "
+        "vacated or gone for good, stop it, run `tessera vouch --group {} --replica {} --yes "
+        "--vacated` on its host and as its user, and start it",
+        fmt::join(ids, " and "), group, replica);
   }
   return fmt::format(
       "it waits for replica {}: it cannot prove that its disk is its newest, as after a reboot, so "

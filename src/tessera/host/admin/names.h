@@ -11,7 +11,7 @@ std::string_view name_of(Role role);
 std::string name_of(const Build& build);
 
 // What a replica with a Report::awaited is waiting for, and how to end that.
-std::string describe_wait(GroupId group, ReplicaId replica, ReplicaSet awaited);
+std::string describe_wait(GroupId group, ReplicaId replica, const replica::Report& report);
 
 struct Figure {
   std::string_view name;

@@ -103,9 +103,12 @@ std::vector<std::string> obstacles_to_switch(GroupId group,
 void switch_format(Client& client, GroupId group, Duration timeout) {
   with_leader(client, group, timeout, [&](Target leader, std::string& obstacle) {
     const auto statuses = client.call_all(client.targets(group), GetStatus{});
-    const std::optional<Status>& leading = statuses[leader.replica].value;
-    if (leading && leading->report.format == kLogFormat) return true;
     obstacle = fmt::to_string(fmt::join(obstacles_to_switch(group, statuses), "; "));
+    // Two that had not switched could still elect a leader with a disk from before the switch.
+    const auto has_switched = [](const Answered<Status>& status) {
+      return !status.value || status.value->report.format == kLogFormat;
+    };
+    if (obstacle.empty() && std::ranges::all_of(statuses, has_switched)) return true;
     if (obstacle.empty()) obstacle = ask(client, leader, Pledge{kLogFormat});
     return false;
   });

@@ -25,26 +25,35 @@ struct VmClockPage {
 };
 static_assert(offsetof(VmClockPage, generation) == 0x68);
 
-const volatile uint64_t* map_generation() {
-  static const uint64_t kNone = 0;
-  const int fd = open("/dev/vmclock0", O_RDONLY | O_CLOEXEC);
-  if (fd < 0) return &kNone;
+struct Watch {
+  static constexpr uint64_t kNone = 0;
+  const volatile uint64_t* counter = &kNone;
+  std::error_code error;
+};
+
+Watch map_generation() {
+  const int fd = open(kGenerationDevice, O_RDONLY | O_CLOEXEC);
+  if (fd < 0) return {.error = {errno == ENOENT ? 0 : errno, std::generic_category()}};
   const Descriptor device(fd, "open");
   // The driver maps exactly one page. It stays mapped until the process ends.
   const void* mapped = mmap(nullptr, sizeof(VmClockPage), PROT_READ, MAP_SHARED, device.get(), 0);
-  if (mapped == MAP_FAILED) return &kNone;
+  if (mapped == MAP_FAILED) return {.error = {errno, std::generic_category()}};
   const auto* page = static_cast<const VmClockPage*>(mapped);
   const bool offered =
       page->magic == VmClockPage::kMagic && (page->flags & VmClockPage::kHasGeneration) != 0;
-  return offered ? &page->generation : &kNone;
+  return offered ? Watch{&page->generation} : Watch{};
+}
+
+const Watch& watch() {
+  static const Watch kWatch = map_generation();
+  return kWatch;
 }
 
 }  // namespace
 
 // The counter is one aligned word, so it needs none of the page's sequence lock.
-uint64_t machine_generation() {
-  static const volatile uint64_t* const counter = map_generation();
-  return *counter;
-}
+uint64_t machine_generation() { return *watch().counter; }
+
+std::error_code generation_error() { return watch().error; }
 
 }  // namespace tessera::os

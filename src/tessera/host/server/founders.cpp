@@ -67,7 +67,8 @@ class RollCall {
     link_.follow(whereabouts_.binding());
     peers_ = whereabouts_.addresses();
     for (size_t id = 0; id < calls_.size(); ++id) {
-      if (!contains(unheard_, id) || peers_[id] == Address{}) continue;
+      // Also those that have answered: a majority of them may begin without the rest.
+      if (id == options_.replica || peers_[id] == Address{}) continue;
       const Address to = control_of(peers_[id]);
       link_.send({&to, 1}, KeyKind::kOperator, calls_[id].ask(), {});
     }
@@ -84,11 +85,13 @@ class RollCall {
     const auto status =
         answer && answer->value ? decode<admin::Status>(*answer->value) : std::nullopt;
     if (!status) return;
+    calls_[id] = {id, id, admin::GetStatus{}};
+    // Once all have been found unused, any election is one that this founder may join.
+    if (unheard_ == 0) return;
     if (status->incarnation == Incarnation::kFounder) {
       unheard_ &= ~only(id);
     } else {  // It has forgotten what it saw, so its term means nothing until it hears a leader.
       rejoining_ |= only(id);
-      calls_[id] = {id, id, admin::GetStatus{}};
     }
     if (status->report.term > founding_term_) {
       history_ =

@@ -33,7 +33,7 @@ Life::Life(const Host& host, Link& link, Recovered recovered)
                mailbox_),
       log_(std::move(recovered.log), log_callbacks()),
       replica_({host.options.replica, host.directory.incarnation(), link_.run(),
-                host.directory.pledged()},
+                host.directory.pledged(), !host.directory.rejoin_reason().empty()},
                host.options.cluster.settings,
                {link_, host.whereabouts, log_, machine_, machine_, *this,
                 forged_steps(host.options.keys), &spill_},
@@ -180,7 +180,8 @@ void Life::publish_status() {
   if (!status.report.diverged.empty()) moving_.stop();
   log_problems(status);
   if (std::exchange(awaited_, status.report.awaited) != awaited_ && awaited_ != 0) {
-    spdlog::warn("{}", admin::describe_wait(host_.options.group, host_.options.replica, awaited_));
+    spdlog::warn("{}",
+                 admin::describe_wait(host_.options.group, host_.options.replica, status.report));
   }
   host_.board.publish(std::move(status));
 }

@@ -7,6 +7,8 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "tessera/host/config/text_file.h"
 #include "tessera/host/os/path.h"
 #include "tessera/host/storage/mark.h"
@@ -82,6 +84,11 @@ std::optional<fs::path> state_folder(const fs::path& data) {
   return best_marks_folder(data, candidates);
 }
 
+fs::path note_in_memory(const storage::Owner& owner) {
+  return storage::memory_file(owner).replace_filename(
+      "marks-of-" + storage::mark_file({}, owner).stem().string());
+}
+
 }  // namespace
 
 Volume volume_of(const fs::path& folder) {
@@ -120,7 +127,8 @@ storage::DirectoryOptions directory_options(const Options& options) {
                                    .marks_folder = options.marks_folder,
                                    .owner = {options.cluster.id, options.group, options.replica},
                                    .log_bytes = options.cluster.settings.log_bytes,
-                                   .random = [] { return config::random_uid().low; }};
+                                   .random = [] { return config::random_uid().low; },
+                                   .original_vacated = options.original_vacated};
   std::optional<fs::path> in_use = recorded_folder(data);
   if (in_use && is_left_behind(storage::mark_file(*in_use, chosen.owner))) in_use.reset();
   const fs::path beside = resolve(data, kBesideData);
@@ -144,6 +152,16 @@ std::shared_ptr<storage::Memory> memory_if_any(const Options& options) {
                  reason.what());
     return nullptr;
   }
+}
+
+void note_marks_folder(const storage::DirectoryOptions& in_use) {
+  if (!in_use.memory) return;
+  std::ofstream(note_in_memory(in_use.owner)) << in_use.marks_folder;
+}
+
+std::optional<fs::path> noted_marks_folder(const storage::Owner& owner) {
+  fs::path folder;
+  return std::ifstream(note_in_memory(owner)) >> folder ? std::optional(folder) : std::nullopt;
 }
 
 void record_marks_folder(const fs::path& data, const fs::path& marks) {

@@ -31,4 +31,9 @@ std::optional<std::filesystem::path> best_marks_folder(
     const std::filesystem::path& data, const std::vector<std::filesystem::path>& candidates,
     const std::function<Volume(const std::filesystem::path&)>& find_volume = volume_of);
 
+// Until a reboot, the machine's memory says where a replica last kept its mark, so that `vacate`
+// needs no --data. If that cannot be written, `vacate` asks for it.
+void note_marks_folder(const storage::DirectoryOptions& in_use);
+std::optional<std::filesystem::path> noted_marks_folder(const storage::Owner& owner);
+
 }  // namespace tessera::server

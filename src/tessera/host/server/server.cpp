@@ -73,6 +73,7 @@ void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
   wanted.memory = memory_if_any(options);
   storage::DataDirectory directory(disk, wanted);
   record_marks_folder(options.data_folder, wanted.marks_folder);
+  note_marks_folder(wanted);
   spdlog::info("its mark is in {}", wanted.marks_folder.string());
   Host host{options, whereabouts, disk, directory, board, stop_fd, generation};
   for (;;) {
@@ -120,6 +121,12 @@ void serve(const Options& options) {
   const std::unique_ptr<http::Server> monitor = start_monitor(options, board);
   spdlog::info("starting {}, with data in {}", admin::name_of(options.build),
                options.data_folder.string());
+  if (const std::error_code error = os::generation_error()) {
+    spdlog::warn(
+        "cannot read {}: {}. It will not notice if this machine is restored with its memory, which "
+        "can lose a sale. Let its user read that device, and start it again",
+        os::kGenerationDevice, error.message());
+  }
   try {
     serve_through_restores(options, stop.get(), board);
   } catch (const StoppedWaiting&) {

@@ -13,6 +13,7 @@
 #include "tessera/host/server/recover.h"
 #include "tessera/host/storage/real_disk.h"
 #include "tessera/host/storage/real_memory.h"
+#include "tessera/host/storage/vacate.h"
 
 namespace tessera::server {
 namespace {
@@ -123,14 +124,39 @@ Index vouch(const Options& options, ReplicaSet stopped, storage::ShortLog short_
   return highest;
 }
 
-std::string vacate(const Options& options) {
+std::string vacate(const Options& options, bool data_is_named) {
   refuse_root_for_another_user(options.data_folder, "vacate");
-  const storage::Owner owner{options.cluster.id, options.group, options.replica};
-  const std::string file = storage::memory_file(owner);
-  if (storage::erase_memory(owner)) return fmt::format("Deleted its proof, {}.", file);
-  return fmt::format(
-      "It has no proof at {}. If it ran as another user or in a container, run this there too.",
-      file);
+  storage::DirectoryOptions here = directory_options(options);
+  const bool data_is_known =
+      data_is_named || std::filesystem::exists(storage::identity_file(here.folder));
+  if (!data_is_known) here.move_mark_from = noted_marks_folder(here.owner);
+  const std::string proof = storage::memory_file(here.owner);
+  const bool had_proof = storage::erase_memory(here.owner);
+  storage::RealDisk disk;
+  const std::vector<storage::Path> marks = storage::vacate(disk, here);
+  if (marks.empty() && !data_is_known) {
+    throw std::runtime_error(fmt::format(
+        "found neither its data in {} nor its mark in {}. Name the directory that it ran on with "
+        "--data, and any --marks that it had",
+        here.folder.string(), here.marks_folder.string()));
+  }
+  std::string found = had_proof ? fmt::format("Deleted its proof, {}.", proof)
+                                : fmt::format(
+                                      "It has no proof at {}. If it ran as another user or in a "
+                                      "container, run this there too.",
+                                      proof);
+  for (const storage::Path& mark : marks) {
+    found +=
+        fmt::format("\nIts mark {} is vacated, so it will not start here. Its data is unchanged.",
+                    mark.string());
+  }
+  if (marks.empty()) {
+    found += fmt::format(
+        "\nIt has no mark in {}. If it ran with other --data or --marks, run this again with "
+        "those.",
+        here.marks_folder.string());
+  }
+  return found;
 }
 
 }  // namespace tessera::server

@@ -10,8 +10,9 @@ namespace tessera::server {
 // a voter, unless it is among `stopped`, or its port is on this machine and free.
 Index vouch(const Options& options, ReplicaSet stopped, storage::ShortLog short_log);
 
-// Deletes the proof that a stopped replica has on this machine, so that the copy of its files that
-// stays here never votes unwitnessed. Returns what it found, for the operator.
-std::string vacate(const Options& options);
+// Deletes the proof that a stopped replica has on this machine, and vacates its mark, so that the
+// copy of its files that stays here never starts. Returns what it found, for the operator. To find
+// no files is an error, unless the operator has said where they were.
+std::string vacate(const Options& options, bool data_is_named);
 
 }  // namespace tessera::server

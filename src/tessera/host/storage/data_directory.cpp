@@ -99,6 +99,12 @@ std::string DataDirectory::take_over_mark() {
   if (!mark) {
     return fmt::format("the mark {} is damaged or belongs to another incarnation", file.string());
   }
+  if (mark->is_vacated()) {
+    throw Refusal(fmt::format(
+        "this replica has left this machine, by `tessera vacate`, so {} is left as it is. To bring "
+        "it back, delete {} and it will rejoin, or vouch for it if the group has no majority",
+        options_.folder.string(), file.string()));
+  }
   if (unused && mark->end().frame > 0)
     return "the data directory is a copy from before its first start";
   if (mark->is_copy()) {

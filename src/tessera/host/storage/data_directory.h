@@ -47,6 +47,8 @@ struct DirectoryOptions {
   std::shared_ptr<Memory> memory;
   // If not, whatever would rejoin throws Refusal, and leaves the files and the mark as they are.
   bool may_rejoin = true;
+  // For a vouch: the operator's word that no original of these files can start again.
+  bool original_vacated = false;
 };
 
 // Makes the directory of a founding replica: one small file. Only a new cluster may do this.

@@ -11,6 +11,9 @@ namespace {
 
 // Room for the longest slot. A carried frame follows, in the rest of the block.
 constexpr size_t kSlotBytes = 128;
+// A birth in this version says that the mark is vacated. So earlier releases refuse it too.
+constexpr uint8_t kVacatedVersion = 5;
+static_assert(kVacatedVersion != kLayoutVersion && kVacatedVersion <= kFormatVersion);
 
 uint64_t offset_of(uint64_t count, size_t block_bytes) {
   return count % 2 * round_up(kSlotBytes, block_bytes);
@@ -105,13 +108,21 @@ LogEnd Mark::end() const {
 
 size_t Mark::room() const { return round_up(kSlotBytes, block_bytes_) - kSlotBytes; }
 
-bool Mark::is_copy() const {
+Mark::Origin Mark::origin() const {
   const Birth birth = file_->birth();
-  if (birth == Birth{}) return false;
+  uint8_t version = 0;
   const auto contents =
-      read_wrapped(*file_, offset_of_birth(block_bytes_), Magic::kMark, block_bytes_);
+      read_wrapped(*file_, offset_of_birth(block_bytes_), Magic::kMark, block_bytes_, &version);
   const auto recorded = contents ? decode<Birth>(*contents) : std::nullopt;
-  return !recorded || !same_file(*recorded, birth);
+  if (birth != Birth{} && (!recorded || !same_file(*recorded, birth))) return Origin::kCopy;
+  return version == kVacatedVersion ? Origin::kVacated : Origin::kOriginal;
+}
+
+void Mark::vacate(Disk& disk, const Path& file) {
+  const auto out = disk.open(file);
+  write_wrapped(*out, offset_of_birth(disk.block_bytes()), Magic::kMark, encode(out->birth()),
+                disk.block_bytes(), kVacatedVersion);
+  out->sync();
 }
 
 void Mark::move_to(const LogEnd& synced, ByteView next) {

@@ -22,13 +22,18 @@ class Mark {
   // Empty if the file is missing or damaged, or belongs to another life.
   static std::optional<Mark> open(Disk& disk, const Path& file, Checksum life);
 
+  // Records that the replica has left this machine. It lasts until a reset.
+  static void vacate(Disk& disk, const Path& file);
+
   // Includes the carried frame.
   [[nodiscard]] LogEnd end() const;
   // The frame at end(), or nothing.
   [[nodiscard]] ByteView carried() const { return carried_; }
   // The largest frame that it can carry.
   [[nodiscard]] size_t room() const;
-  [[nodiscard]] bool is_copy() const;
+  // A vacated mark counts as a copy too: it may be older than the replica's last word.
+  [[nodiscard]] bool is_copy() const { return origin() != Origin::kOriginal; }
+  [[nodiscard]] bool is_vacated() const { return origin() == Origin::kVacated; }
   // Atomically replaces that file with an original that says the same.
   void write_anew(Disk& disk, const Path& file) const { write(disk, file, slot_, carried_); }
   // Writes and syncs. The log must already be synced as far as `synced`. `next` is nothing, or the
@@ -42,6 +47,7 @@ class Mark {
   Proof lead(std::shared_ptr<ProofRecord> record, std::optional<Proof> given = {});
 
  private:
+  enum class Origin : uint8_t { kOriginal, kCopy, kVacated };
   struct Slot {
     Checksum life;
     uint64_t count = 0;  // Of writes. Its lowest bit picks the block.
@@ -52,6 +58,7 @@ class Mark {
   static void write(Disk& disk, const Path& file, const Slot& slot, ByteView carried);
   static void write_slot(File& file, size_t block_bytes, const Slot& slot, ByteView carried);
   void read_carried();
+  [[nodiscard]] Origin origin() const;
   [[nodiscard]] Checksum slot_digest() const;
   [[nodiscard]] Checksum whole_digest() const;
 

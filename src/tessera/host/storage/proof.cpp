@@ -7,7 +7,7 @@ namespace tessera::storage {
 Proof ProofRecord::proof_of(Checksum slot, Checksum whole) const {
   const auto found = memory_ ? decode<Contents>(memory_->read()) : std::nullopt;
   const bool fits = found && (found->whole == whole || found->next_slot == slot);
-  return fits && found->proof <= Proof::kVouched ? found->proof : Proof::kNone;
+  return fits && found->proof <= Proof::kMoved ? found->proof : Proof::kNone;
 }
 
 void ProofRecord::begin(Checksum whole, Proof proof) {

@@ -81,22 +81,51 @@ void remove_surplus(const Path& folder) {
   }
 }
 
-}  // namespace
-
-Path memory_file(const Owner& owner) {
-  const uint64_t generation = os::machine_generation();
+Path file_in_generation(const Owner& owner, uint64_t generation) {
   return mark_file(fmt::format("/dev/shm/tessera-{}", geteuid()), owner)
       .replace_extension(generation == 0 ? "proof" : fmt::format("{}.proof", generation));
 }
+
+std::vector<Path> files_of_all_generations(const Owner& owner) {
+  const Path plain = file_in_generation(owner, 0);
+  const std::string prefix = plain.stem().string() + '.';
+  std::vector<Path> files;
+  if (!std::filesystem::exists(plain.parent_path())) return files;
+  for (const auto& entry : std::filesystem::directory_iterator(plain.parent_path())) {
+    if (entry.path().filename().string().starts_with(prefix)) files.push_back(entry.path());
+  }
+  return files;
+}
+
+// A run that kept its record under one name has left the other to prove an old disk, and nothing
+// says which ran last.
+void remove_if_several(const Owner& owner) {
+  const std::vector<Path> files = files_of_all_generations(owner);
+  const auto is_current = [current = memory_file(owner)](const Path& file) {
+    std::error_code missing;
+    return file == current || std::filesystem::equivalent(file, current, missing);
+  };
+  if (std::ranges::all_of(files, is_current)) return;
+  for (const Path& file : files) std::filesystem::remove(file);
+}
+
+}  // namespace
+
+Path memory_file(const Owner& owner) { return file_in_generation(owner, os::machine_generation()); }
 
 std::shared_ptr<Memory> open_memory(const Owner& owner) {
   const Path path = memory_file(owner);
   try {
     const os::Descriptor folder = open_private_folder(path.parent_path());
+    remove_if_several(owner);
     os::Descriptor file(openat(folder.get(), path.filename().c_str(),
                                O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR),
                         "open");
     flock(file.get(), LOCK_SH | LOCK_NB);
+    // A run that cannot see the generation must keep this same record up.
+    if (const Path plain = file_in_generation(owner, 0); !std::filesystem::exists(plain)) {
+      std::filesystem::create_hard_link(path, plain);
+    }
     remove_surplus(path.parent_path());
     // So that no write can find the place full. Any other failure leaves that to the first write.
     if (fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, kRoomBytes) != 0 && errno == ENOSPC) {
@@ -109,12 +138,14 @@ std::shared_ptr<Memory> open_memory(const Owner& owner) {
 }
 
 bool erase_memory(const Owner& owner) {
-  const Path path = memory_file(owner);
-  const int fd = open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC);
-  if (fd < 0 && errno == ENOENT) return false;
-  const os::Descriptor file(fd, path.c_str());
-  if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) throw Refusal("it is running: stop it first");
-  return std::filesystem::remove(path);
+  const std::vector<Path> files = files_of_all_generations(owner);
+  for (const Path& path : files) {
+    const os::Descriptor file(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC),
+                              path.c_str());
+    if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) throw Refusal("it is running: stop it first");
+  }
+  for (const Path& path : files) std::filesystem::remove(path);
+  return !files.empty();
 }
 
 }  // namespace tessera::storage

@@ -9,11 +9,13 @@ namespace tessera::storage {
 
 Path memory_file(const Owner& owner);
 
-// Makes the file if need be, and changes nothing in it. If there are thousands, it removes the
-// oldest that are not in use. Throws Refusal if the machine has no such place for this user.
+// Makes the file if need be, and begins anew if the replica has another record here. If there are
+// thousands, it removes the oldest that are not in use. Throws Refusal if the machine has no such
+// place for this user.
 std::shared_ptr<Memory> open_memory(const Owner& owner);
 
-// Deletes the proof, and returns whether there was one. Throws Refusal if the replica is running.
+// Deletes the proofs of all generations, and returns whether there was one. Throws Refusal if the
+// replica is running.
 bool erase_memory(const Owner& owner);
 
 }  // namespace tessera::storage

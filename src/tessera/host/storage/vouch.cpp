@@ -7,6 +7,7 @@
 #include "tessera/host/storage/log_survey.h"
 #include "tessera/host/storage/mark.h"
 #include "tessera/host/storage/segment_writer.h"
+#include "tessera/host/storage/vacate.h"
 
 namespace tessera::storage {
 namespace {
@@ -222,12 +223,13 @@ Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers, S
   if (identity->stage == Stage::kClearing) finish_clearing(disk, folder, identity->incarnation);
   Life life = voting_life(disk, folder, *identity, readers);
   check(disk, options, readers, life, short_log);
+  const Proof proof = proof_of_vouch(disk, options, life.identity);
   const bool was_aside = life.folder != folder;
   if (was_aside) bring_back(disk, options, *identity, life.folder);
   make_folders(disk, options.marks_folder);
   Mark::reset(disk, mark_file(options.marks_folder, options.owner), life_of(life.identity),
               life.found.end)
-      .lead(std::make_shared<ProofRecord>(options.memory), Proof::kVouched);
+      .lead(std::make_shared<ProofRecord>(options.memory), proof);
   if (was_aside) {
     write_identity(disk, folder, life.identity);
     remove_aside(disk, life.folder);

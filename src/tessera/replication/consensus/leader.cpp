@@ -116,14 +116,15 @@ uint64_t Leader::quorum_room() const {
 }
 
 // One change at a time, after the no-op, and only if a quorum hears it without this place. The last
-// change must be solid, or filling the place would not restore a majority of whole copies.
+// change must be solid, or filling the place would not restore a majority of whole copies. A
+// replica on probation does not count, since the change could take away one of its witnesses.
 bool Leader::may_change(ReplicaId id) const {
   const peers::Context& context = parts_.context;
   size_t others = 0;
   for (ReplicaId other = 0; other < context.size(); ++other) {
     const bool in_touch =
         parts_.roster.alive(other) && contains(parts_.roster[other].status.hears, context.id);
-    if (other != id && in_touch && parts_.roster.would_vote(other)) ++others;
+    if (other != id && in_touch && parts_.roster.readiness(other) >= Readiness::kProven) ++others;
   }
   return id != context.id && id < context.size() && takes_entries() &&
          context.solid >= std::max(no_op_, context.membership.since) &&

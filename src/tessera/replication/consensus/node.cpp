@@ -22,6 +22,11 @@ Role Node::role() const {
   return parts_.context.votes() ? Role::kFollower : Role::kLearner;
 }
 
+Readiness Node::readiness() const {
+  if (!probation_) return Readiness::kProven;
+  return probation_->may_vote() ? Readiness::kMayVote : Readiness::kWithheld;
+}
+
 template <class NewRole, class... Args>
 void Node::become(const char* reason, Args&... args) {
   parts_.context.witness = kNoReplica;
@@ -68,6 +73,12 @@ void Node::observe_term(Term term) {
   if (was_leader) restart_timer();
 }
 
+void Node::on_missed_switch() {
+  if (TESSERA_PLANTED("stale_proof_counts")) return;
+  stays_.on_exposed();
+  lose_proof("its proof is stale: its files are from before the group's switch of format");
+}
+
 bool Node::on_append(const wire::PeerHeader& from, wire::Append append) {
   peers::Context& context = parts_.context;
   if (from.term != context.term || leader() != nullptr) return true;
@@ -90,6 +101,7 @@ bool Node::on_append(const wire::PeerHeader& from, wire::Append append) {
 }
 
 void Node::on_inquiry(const peers::Sender& from, const wire::Inquiry& inquiry) {
+  if (from.stray) return;  // With witnesses it would begin a new term, as it hears no leader.
   const peers::Context& context = parts_.context;
   const RaftLog& log = parts_.log;
   parts_.post.to_sender(
@@ -174,6 +186,8 @@ void Node::on_vote_ask(const peers::Sender& from, const wire::VoteAsk& ask) {
                      leader_heard_ > context.now - context.settings.election_timeout * 3 / 4;
     // With a hung disk it could not follow this with a vote, and would only prop up a loser.
     if (led || !log.vote_synced()) return;
+    // It would never hear this replica, unless its log undid the entry that replaces it.
+    if (from.stray && !context.membership.members[from.from].has_left(from.name)) return;
     context.backed |= only(from.from);
     parts_.post.to_sender(from, wire::Vote{true, from.term, ask.run});
     give_way(from.from, ask);

@@ -21,11 +21,14 @@ class Node {
 
   // Comes first for every peer message.
   void observe_term(Term term);
+  // A peer logs stays, and this disk has not pledged to. Every voter pledges before the switch, so
+  // it is an old disk, whatever its proof says. No stay would show a move from that long ago.
+  void on_missed_switch();
   // False if the leader knows of an acknowledgement that this disk has lost.
   [[nodiscard]] bool on_append(const wire::PeerHeader& from, wire::Append append);
   void on_inquiry(const peers::Sender& from, const wire::Inquiry& inquiry);
   void on_testimony(const wire::PeerHeader& from, wire::Testimony testimony);
-  // The roster has passed over its status. By newer members than these it may yet be a witness.
+  // The roster has passed over its status. By its members, which are newer, it may be a witness.
   void on_unheard(const peers::Sender& from);
   void on_receipt(const wire::Receipt& receipt);
   void on_stay_ask(const peers::Sender& from, wire::StayAsk ask);
@@ -50,10 +53,12 @@ class Node {
   // What this replica may acknowledge: the durable part of that.
   [[nodiscard]] Index acknowledged() const;
   [[nodiscard]] Role role() const;
-  // These four are explained in Probation.
+  // What its probation allows, whether or not it is a member: kWithheld, kMayVote or kProven.
+  [[nodiscard]] Readiness readiness() const;
+  // These four are explained in Probation and Stays.
   [[nodiscard]] bool on_probation() const { return probation_.has_value(); }
+  [[nodiscard]] bool moved() const { return stays_.moved(); }
   [[nodiscard]] bool awaits_witnesses() const { return probation_ && probation_->waiting(); }
-  [[nodiscard]] bool abstains() const { return probation_ && probation_->abstains(); }
   [[nodiscard]] ReplicaSet awaited() const { return probation_ ? probation_->awaited() : 0; }
   // Whether it stood in this term because the last leader asked it to.
   [[nodiscard]] bool is_heir() const { return inherited_term_ == parts_.context.term; }
@@ -80,6 +85,7 @@ class Node {
   // appends from the leader that wrote it.
   void copy_from(ReplicaId witness);
   [[nodiscard]] bool copying() const { return parts_.context.witness != kNoReplica; }
+  [[nodiscard]] bool abstains() const { return probation_ && probation_->abstains(); }
   [[nodiscard]] bool may_stand() const;
   [[nodiscard]] Ballot ballot() const;
 

@@ -16,7 +16,7 @@ constexpr int kQuietWait = 2;
 }  // namespace
 
 Probation::Probation(Parts& parts, const Stays& stays, Proof proof)
-    : parts_(parts), stays_(stays), vouched_(proof == Proof::kVouched), began_(parts.context.now) {
+    : parts_(parts), stays_(stays), began_(parts.context.now) {
   const peers::Context& context = parts.context;
   if (proof == Proof::kNone && context.size() > 1 && !context.settings.trust_unproven_disks &&
       !TESSERA_PLANTED("no_probation")) {
@@ -35,7 +35,8 @@ void Probation::on_testimony(const wire::PeerHeader& from, wire::Testimony testi
 
 bool Probation::on_exposed(std::string_view why) {
   const peers::Context& context = parts_.context;
-  if (vouched_ || TESSERA_PLANTED("no_probation") || std::exchange(exposed_, true)) return false;
+  if (stays_.vouched() || TESSERA_PLANTED("no_probation") || std::exchange(exposed_, true))
+    return false;
   context.observer.note(
       std::string(why) +
       ". It takes no part until it has heard a majority of the group besides itself");
@@ -132,7 +133,8 @@ bool Probation::over(Index acknowledged) {
 
 ReplicaSet Probation::awaited() const {
   const peers::Context& context = parts_.context;
-  if (!witnesses_ || context.now < began_ + kQuietWait * context.settings.election_timeout) {
+  if (!witnesses_ && !stays_.moved()) return 0;
+  if (stays_.astray() || context.now < began_ + kQuietWait * context.settings.election_timeout) {
     return 0;
   }
   if (waiting()) return context.others() & ~witnesses_->heard();

@@ -25,8 +25,12 @@ class Probation {
   // It has yet to hear enough witnesses, and takes no part at all.
   [[nodiscard]] bool waiting() const { return witnesses_ && !witnesses_->verdict(); }
   [[nodiscard]] bool may_acknowledge() const;
-  // It neither votes nor stands.
+  // Its witnesses have yet to show what log it may vote for.
   [[nodiscard]] bool abstains() const { return witnesses_ && !floor(); }
+  // One with a proof must hear about its stay too, but any quorum that it is in can tell it.
+  [[nodiscard]] bool may_vote() const {
+    return !abstains() && (stays_.confirmed() || !(unproven() || stays_.moved()));
+  }
   // Whether it may help to elect a log that ends there.
   [[nodiscard]] bool allows(Reach end) const { return stays_.confirmed() && reaches_floor(end); }
   // Whether it may have voted in this term already.
@@ -57,7 +61,6 @@ class Probation {
 
   Parts& parts_;
   const Stays& stays_;
-  bool vouched_;
   bool exposed_ = false;
   std::optional<Witnesses> witnesses_;  // Empty while its disk is proven.
   Instant began_;

@@ -27,9 +27,16 @@ std::vector<Incarnation> voters_of(const Membership& membership) {
 
 Stays::Stays(Parts& parts, Proof proof)
     : parts_(parts),
-      trusted_(proof == Proof::kVouched || parts.context.settings.trust_unproven_disks ||
-               TESSERA_PLANTED("no_probation") || TESSERA_PLANTED("stale_proof_counts")),
-      must_begin_(proof != Proof::kNewest) {}
+      trusted_(parts.context.settings.trust_unproven_disks || TESSERA_PLANTED("no_probation") ||
+               TESSERA_PLANTED("stale_proof_counts")),
+      vouch_(proof >= Proof::kVouched ? std::optional(proof) : std::nullopt),
+      must_begin_(proof == Proof::kNone || (trusted_ && vouch_)) {}
+
+std::vector<wire::Stay> Stays::to_tell() const {
+  std::vector<wire::Stay> stays = parts_.log.stays();
+  stays.resize(std::min(stays.size(), wire::Stay::kMaxKept));
+  return stays;
+}
 
 wire::Stay Stays::own() const {
   return latest_stay(parts_.log.stays(), parts_.context.id, parts_.context.incarnation);
@@ -42,7 +49,7 @@ bool Stays::settled() const {
 
 wire::StayAsk Stays::question(ReplicaSet pass_to) const {
   const peers::Context& context = parts_.context;
-  return {context.id, context.incarnation, context.run, parts_.log.stays(), pass_to};
+  return {context.id, context.incarnation, context.run, to_tell(), pass_to};
 }
 
 void Stays::record(const std::vector<wire::Stay>& stays) {
@@ -63,7 +70,8 @@ void Stays::record(const std::vector<wire::Stay>& stays) {
     return std::tuple(is_own(stay) || context.membership.votes(stay.id, stay.incarnation),
                       stay.number, stay);
   });
-  known.resize(std::min(known.size(), wire::Stay::kMaxKept));
+  // A learner's members may be too old to say which those are.
+  if (context.votes()) known.resize(std::min(known.size(), wire::Stay::kMaxKept));
   if (known == parts_.log.stays()) return;
   parts_.log.save_stays(std::move(known));
   if (confirmed_) ask_anew();  // So the news also reaches those that its source cannot.
@@ -79,7 +87,8 @@ void Stays::begin() {
   const peers::Context& context = parts_.context;
   record({{context.id, context.incarnation,
            std::max<uint64_t>(own().number + 1, context.wall_clock), context.run.low}});
-  must_begin_ = confirmed_ = false;
+  must_begin_ = false;
+  confirmed_ = vouch_ == Proof::kVouched;
   began_ = true;
   ask_anew();
 }
@@ -88,7 +97,8 @@ bool Stays::learn(const std::vector<wire::Stay>& stays) {
   const wire::Stay before = own();
   record(stays);
   if (own() == before) return false;
-  const bool relied_on_it = !trusted_ && (confirmed_ || !(began_ || must_begin_));
+  const bool relied_on_it = !trusted_ && (confirmed_ || vouch_ || !(began_ || must_begin_));
+  if (relied_on_it) vouch_.reset();
   begin();
   return relied_on_it;
 }
@@ -96,11 +106,14 @@ bool Stays::learn(const std::vector<wire::Stay>& stays) {
 bool Stays::on_ask(const peers::Sender& from, wire::StayAsk ask) {
   const peers::Context& context = parts_.context;
   const RaftLog& log = parts_.log;
-  const bool overturned = learn(ask.stays);
+  // A stray may learn that its proof is stale, but must not outbid the replica that took its place.
+  const bool overturned = !from.stray && learn(ask.stays);
   parts_.post.to_sender(
-      from, wire::StayAnswer{ask.asker, ask.run, context.id, context.incarnation, log.stays(),
-                             latest_stay(log.synced_stays(), ask.asker, ask.incarnation),
-                             log.end().first, log.last(), voters_of(context.membership)});
+      from,
+      wire::StayAnswer{ask.asker, ask.run, context.id, context.incarnation, to_tell(),
+                       latest_stay(log.synced_stays(), ask.asker, ask.incarnation), log.end().first,
+                       log.last(), voters_of(context.membership), from.stray});
+  if (from.stray) return false;
   const ReplicaSet others = std::exchange(ask.pass_to, 0) & context.others();
   parts_.post.to_peers(others, std::move(ask));
   return overturned;
@@ -112,15 +125,31 @@ bool Stays::on_answer(ReplicaId from, wire::StayAnswer answer) {
     if (answer.id == from) parts_.post.to_peers(only(asker), std::move(answer));
     return false;
   }
+  note_shunning(answer);
   const bool overturned = learn(answer.stays);
   if (answer.asked_by == context.run && answer.voters.size() == context.size() &&
       contains(context.others(), answer.id) && !must_begin_ &&
       (!began_ || answer.synced == own())) {
     const std::pair who(answer.id, answer.incarnation);
     answers_[who] = std::move(answer);
-    judge();
+    moved() && began_ ? judge_move() : judge();
   }
   return overturned;
+}
+
+void Stays::note_shunning(const wire::StayAnswer& answer) {
+  const bool was_astray = astray();
+  shunning_ = answer.stray ? shunning_ | only(answer.id) : shunning_ & ~only(answer.id);
+  if (was_astray || !astray()) return;
+  parts_.context.observer.note(
+      "its peers look for it at another address. If it has been moved or replaced, stop it");
+}
+
+// A new disk counts too, since it is the one that the original would ask.
+void Stays::judge_move() {
+  const peers::Context& context = parts_.context;
+  for (const auto& [who, answer] : answers_) heard_ |= only(answer.id);
+  confirmed_ |= heard_ == context.others();
 }
 
 // The best log among those that are counted says who votes. Any may be taken for the best, since to
@@ -148,6 +177,7 @@ void Stays::judge() {
     if (answer.end() > log.end()) count_up_to(answer.end(), answer.voters);
   }
   if (confirmed_ && newcomer) record({own()});
+  if (confirmed_ && vouch_ && !began_) begin();
 }
 
 void Stays::ask(const peers::Sender& peer) {

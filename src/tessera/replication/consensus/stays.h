@@ -6,12 +6,13 @@
 
 namespace tessera::consensus {
 
-// The first log format in which replicas record stays.
-constexpr uint8_t kStaysFormat = 4;
-
 // A proof shows only that a disk is the newest that its machine has seen. The replica may have run
 // on another machine since. So a start without a proof begins a new stay, and has a majority of the
 // others record it. A start with a proof asks enough others to meet any such majority.
+//
+// One that was vouched for asks in the same way, since another copy may have run after the vouch.
+// It then begins a stay, and waits for nobody to record it. But if it was moved, and its original
+// may still start, it waits for every other place, so that none of them confirms the original.
 //
 // journal/stale-proofs.md has the argument.
 class Stays {
@@ -29,11 +30,25 @@ class Stays {
   void on_exposed() {
     must_begin_ = true;
     confirmed_ = false;
+    vouch_.reset();
   }
   // Its own log may be from before the switch to format 4, though the group's is not.
-  void on_candidate(const wire::PeerHeader& from) { switched_ |= from.format >= kStaysFormat; }
+  void on_candidate(const wire::PeerHeader& from) {
+    switched_ |= from.format >= wire::kStaysFormat;
+  }
   // A start that caught up before that switch begins no stay after it.
-  void on_caught_up() { must_begin_ = false; }
+  void on_caught_up() {
+    must_begin_ = false;
+    vouch_.reset();
+  }
+
+  // The operator's word lasts until the replica has caught up, or has heard of a later stay.
+  [[nodiscard]] bool vouched() const { return vouch_.has_value(); }
+  [[nodiscard]] bool moved() const { return vouch_ == Proof::kMoved; }
+  // Whether most of its peers look for its place somewhere else.
+  [[nodiscard]] bool astray() const {
+    return 2 * std::popcount(shunning_) >= parts_.context.size();
+  }
 
   // Whether enough others have answered for this replica to vote and acknowledge.
   [[nodiscard]] bool confirmed() const { return confirmed_ || trusted_ || !in_force(); }
@@ -44,24 +59,32 @@ class Stays {
 
  private:
   [[nodiscard]] bool in_force() const {
-    return (switched_ || parts_.context.format >= kStaysFormat) && parts_.context.size() > 1;
+    const peers::Context& context = parts_.context;
+    // A start without a proof may be a move, and those are recorded from the pledge on.
+    const bool moving = (must_begin_ || began_ || vouch_) && context.pledged >= wire::kStaysFormat;
+    return (switched_ || moving || context.format >= wire::kStaysFormat) && context.size() > 1;
   }
   [[nodiscard]] wire::Stay own() const;
+  [[nodiscard]] std::vector<wire::Stay> to_tell() const;
   [[nodiscard]] wire::StayAsk question(ReplicaSet pass_to) const;
   [[nodiscard]] bool learn(const std::vector<wire::Stay>& stays);
   void record(const std::vector<wire::Stay>& stays);
   void ask_anew();
   void begin();
   void judge();
+  void judge_move();
+  void note_shunning(const wire::StayAnswer& answer);
 
   Parts& parts_;
-  bool trusted_;  // By the operator's word. It tells its peers, but waits for none.
+  bool trusted_;  // By a setting. It tells its peers, but waits for none.
+  std::optional<Proof> vouch_;
   bool switched_ = false;
   bool must_begin_;
   bool began_ = false;  // In this run.
   bool confirmed_ = false;
   std::map<std::pair<ReplicaId, Incarnation>, wire::StayAnswer> answers_;  // That confirm its stay.
   ReplicaSet heard_ = 0;
+  ReplicaSet shunning_ = 0;
   std::optional<Instant> asked_;
 };
 

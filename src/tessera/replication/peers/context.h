@@ -52,6 +52,7 @@ struct Context {
   bool hollow = false;       // Its log starts past its state. Written by the applier alone.
   bool awaits_time = false;  // As the service last said. Written by the applier alone.
   bool draining = false;
+  bool damaged = false;  // Written by the self-check alone.
   PullWindow pulls;
 
   [[nodiscard]] ReplicaId size() const { return static_cast<ReplicaId>(membership.size()); }

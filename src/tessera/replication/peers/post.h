@@ -8,6 +8,7 @@ namespace tessera::peers {
 // What came with a peer's message.
 struct Sender : wire::PeerHeader {
   Address source;
+  bool stray = false;  // See Roster::is_stray.
 };
 
 // Addresses and encodes what a replica sends.

@@ -29,9 +29,28 @@ bool Roster::replaced(const Peer& peer) const {
 bool Roster::displaced(const Peer& peer) const {
   const ReplicaId id = peer.header.from;
   const Peer& last = peers_[id];
-  return peer.header.incarnation != last.header.incarnation &&
-         peer.header.name == last.header.name && !peer.answers && alive(id) &&
-         (last.answers || votes(id));
+  if (peer.header.name != last.header.name || peer.answers || !alive(id)) return false;
+  if (peer.header.incarnation != last.header.incarnation) return last.answers || votes(id);
+  return last.answers && peer.run != last.run && peer.source != last.source;
+}
+
+// Hosts may have different names for one place, and NAT may change its address. Then only the echo
+// tells.
+bool Roster::is_stray(const wire::PeerHeader& header, Run run, Address source) const {
+  const Peer& known = peers_[header.from];
+  const bool reached = known.answers && heard_lately(header.from) && !replaced(known);
+  return (reached ? run != known.run : header.name != name(header.from)) &&
+         source != address(header.from);
+}
+
+Readiness Roster::readiness(ReplicaId id) const {
+  if (!votes(id)) return Readiness::kNoVote;
+  const wire::Status& status = peers_[id].status;
+  if (status.readiness) return *status.readiness;
+  // Release 0.3.0 acknowledges nothing while it waits, and its probation ends as it catches up.
+  if (status.abstains) return Readiness::kWithheld;
+  const bool keeps_up = matched(id) > Index{} && lag(id) <= context_.settings.election_timeout;
+  return keeps_up && !status.lags() ? Readiness::kReady : Readiness::kMayVote;
 }
 
 bool Roster::outdated(const wire::PeerHeader& header, Run run, const wire::Status& status) const {
@@ -43,11 +62,16 @@ bool Roster::outdated(const wire::PeerHeader& header, Run run, const wire::Statu
   // A replaced machine that runs on must not take turns with its successor. Nor may it shut out a
   // successor that leads, which alone can tell this replica of the change.
   if (status.leader == header.from && header.term == context_.term) return false;
-  // Of two that know the same members, the one whose name has been left gives way.
-  const Member& place = context_.membership.members[header.from];
+  // Unless one of the two knows newer members, the name that the place has here decides.
+  const auto claim = [&](NameTag under, Index members_since) {
+    const Membership& members = context_.membership;
+    return std::tuple(std::max(members_since, members.since),
+                      !members.members[header.from].has_left(under),
+                      members_since <= members.since && under == name(header.from));
+  };
   return alive(header.from) && header.name != peer.header.name &&
-         std::pair(status.members_since, !place.has_left(header.name)) <=
-             std::pair(peer.status.members_since, !place.has_left(peer.header.name));
+         claim(header.name, status.members_since) <=
+             claim(peer.header.name, peer.status.members_since);
 }
 
 ReplicaSet Roster::all_alive() const {

@@ -73,9 +73,12 @@ class Roster {
   [[nodiscard]] bool votes(ReplicaId id) const {
     return context_.membership.votes(id, peers_[id].header.incarnation);
   }
-  [[nodiscard]] bool would_vote(ReplicaId id) const {
-    return votes(id) && !peers_[id].status.abstains;
-  }
+  // By its last word, and the members here.
+  [[nodiscard]] Readiness readiness(ReplicaId id) const;
+  [[nodiscard]] bool would_vote(ReplicaId id) const { return readiness(id) >= Readiness::kMayVote; }
+  // Whether a message comes from another process than the one that this replica sends to, such as
+  // a replaced machine, or a copy that a move left behind.
+  [[nodiscard]] bool is_stray(const wire::PeerHeader& header, Run run, Address source) const;
   // Whether it votes, and has said within `time` that this replica leads. A later word to the
   // contrary does not count: one heartbeat held up behind a burst is enough to cause it.
   [[nodiscard]] bool follows(ReplicaId id, Duration time) const {

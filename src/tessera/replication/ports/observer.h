@@ -13,7 +13,8 @@ enum class Role : uint8_t { kLearner, kFollower, kCandidate, kLeader };
 enum class Proof : uint8_t {
   kNone,
   kNewest,
-  kVouched,  // The operator has said that it is to stand, whatever the peers remember.
+  kVouched,  // The operator has said that it is to stand, whatever receipts the peers have.
+  kMoved,    // The same, of a copy whose original may still be able to start.
 };
 
 // What a replica tells its host. Calls come on the replica's thread, and must not call back in.

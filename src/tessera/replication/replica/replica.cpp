@@ -88,6 +88,7 @@ struct Replica::Parts {
         status_sender(
             context, roster, post, identity.run,
             {log, node, pool, intake, repair, door, keeping, duty, applier, agreement, catch_up}) {
+    fresh = identity.fresh;
     context.run = identity.run;
     context.pledged = identity.pledged;
     context.unmarked_gap_from = recovery.unmarked_gap_from();
@@ -120,6 +121,11 @@ struct Replica::Parts {
   void pledge(uint8_t asked) {
     const uint8_t format = std::min(asked, kLogFormat);
     if (format <= std::max(context.pledged, pledging)) return;
+    // With an empty log, a founder's next start would take the pledge for its group's format.
+    if (context.incarnation == Incarnation::kFounder && log.last() == Index{} &&
+        context.pledged < wire::kStaysFormat && !missed_switch) {
+      return;
+    }
     pledging = format;
     context.observer.pledge_wanted(format);
   }
@@ -153,6 +159,8 @@ struct Replica::Parts {
   Door door;
   StatusSender status_sender;
 
+  bool fresh = false;
+  bool missed_switch = false;
   bool silenced = false;
   uint8_t pledging = 0;
   std::string diverged;
@@ -184,7 +192,10 @@ bool Replica::Parts::handle(const From& from, wire::Status& status) {
   const auto offers = std::exchange(status.offers, {});
   const bool newest = roster.hear(from, from.run, status, from.source);
   if (newest) agreement.on_status(from.from, status, applier.history());
-  if (!newest && from.name != roster[from.from].header.name) node.on_unheard(from);
+  if (!newest && from.name != roster[from.from].header.name &&
+      status.members_since > context.membership.since) {
+    node.on_unheard(from);
+  }
   log.raise_solid(status.solid);
   if (context.membership.votes(from.from, from.incarnation)) {
     for (const wire::EntryBodies& bodies : logged) keeping.on_logged(from.from, bodies);
@@ -230,7 +241,7 @@ bool Replica::Parts::handle(const From& from, Message& message) {
   } else if constexpr (std::same_as<Message, wire::StayAnswer>) {
     node.on_stay_answer(from.from, std::move(message));
   } else if constexpr (std::same_as<Message, wire::Receipt>) {
-    node.on_receipt(message);
+    if (!from.stray) node.on_receipt(message);
   } else if constexpr (std::same_as<Message, wire::TailAsk>) {
     node.on_tail_ask(from.from, message);
   } else if constexpr (std::same_as<Message, wire::Split>) {
@@ -262,11 +273,15 @@ bool Replica::Parts::on_peer_datagram(const Datagram& datagram) {
   Reader reader(datagram.message);
   if (!reader.get(header, message) || !contains(context.others(), header.from)) return false;
   if (!contains(header.to, context.id)) return false;
+  if (header.format >= wire::kStaysFormat && context.pledged < wire::kStaysFormat) {
+    if (!std::exchange(missed_switch, true) && !fresh) node.on_missed_switch();
+  }
   if (header.pledged > context.pledged) pledge(header.pledged);
   // To a replica that holds a format, one that may not hold it is down, and the other way round.
   if (header.format > context.pledged || context.format > header.pledged) return true;
   node.observe_term(header.term);
-  const From from{{header, datagram.from}, datagram.run, reader.rest()};
+  const bool stray = roster.is_stray(header, datagram.run, datagram.from);
+  const From from{{header, datagram.from, stray}, datagram.run, reader.rest()};
   const bool understood = std::visit([&](auto& held) { return handle(from, held); }, message);
   if (!std::holds_alternative<wire::Receipt>(message)) remind(header);
   return understood;
@@ -424,22 +439,18 @@ Report Replica::report() const {
   const bool led = context.leader != kNoReplica && !parts.silenced;
   std::vector<Address> addresses(context.size());
   for (ReplicaId id = 0; id < context.size(); ++id) addresses[id] = parts.roster.address(id);
-  const Index commit = led ? parts.roster[context.leader].status.commit : Index{};
-  const std::optional<Index> missed = parts.roster.commit_on_return();
-  const Index applied = parts.applier.applied();
-  const bool caught_up = !context.lags() && missed && applied >= *missed &&
-                         lead(commit, applied) <= context.settings.catch_up_entries;
+  const Readiness readiness =
+      parts.silenced ? Readiness::kWithheld : parts.status_sender.readiness();
   return {.role = parts.silenced ? Role::kLearner : parts.node.role(),
           .term = context.term,
           .leader = led ? context.leader : kNoReplica,
-          .ready = led && context.votes() && caught_up && !context.draining &&
-                   !parts.node.on_probation() && parts.log.term_at(context.commit) == context.term,
+          .ready = readiness == Readiness::kReady,
           .catching_up = context.lags(),
           .first = parts.log.base() + 1,
           .last = parts.log.last(),
           .synced = parts.log.synced(),
           .commit = context.commit,
-          .applied = applied,
+          .applied = parts.applier.applied(),
           .checkpoint = parts.applier.checkpointed(),
           .membership = context.membership,
           .pool_bytes = parts.pool.unordered_bytes(),
@@ -458,7 +469,10 @@ Report Replica::report() const {
           .pledged = context.pledged,
           .newest_format = kLogFormat,
           .headway = parts.catch_up.headway(),
-          .spilled_bytes = parts.spill.bytes()};
+          .spilled_bytes = parts.spill.bytes(),
+          .readiness = context.votes() ? readiness : Readiness::kNoVote,
+          .last_term = parts.log.end().first,
+          .moved = parts.node.moved()};
 }
 
 }  // namespace tessera::replica

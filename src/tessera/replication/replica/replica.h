@@ -14,6 +14,7 @@
 #include "tessera/replication/ports/spill_file.h"
 #include "tessera/replication/replica/recovery.h"
 #include "tessera/replication/wire/grant.h"
+#include "tessera/replication/wire/readiness.h"
 
 namespace tessera::replica {
 
@@ -22,6 +23,7 @@ struct Identity {
   Incarnation incarnation = Incarnation::kNone;
   Run run;                       // Also seeds the replica's randomness.
   uint8_t pledged = kLogFormat;  // As in peers::Context.
+  bool fresh = false;            // This incarnation has never run before.
 };
 
 struct Ports {
@@ -68,6 +70,9 @@ struct Report {
   uint8_t newest_format = kOldestFormat;  // That its program can run.
   Headway headway;
   uint64_t spilled_bytes = 0;
+  std::optional<Readiness> readiness;  // By its own members. Release 0.3.0 reports none of these.
+  Term last_term{};
+  bool moved = false;  // It was vouched for as a copy, and needs all that it awaits.
 
   // Its log starts past its state.
   [[nodiscard]] bool hollow() const { return first > applied + 1; }

@@ -12,7 +12,20 @@ constexpr Duration kFreshOfferGap = 1ms;
 
 }  // namespace
 
+Readiness StatusSender::readiness() const {
+  const Readiness proven = from_.node.readiness();
+  if (proven < Readiness::kProven || context_.leader == kNoReplica) return proven;
+  const std::optional<Index> missed = roster_.commit_on_return();
+  const Index applied = from_.applier.applied();
+  const bool caught_up =
+      !context_.lags() && missed && applied >= *missed &&
+      lead(roster_[context_.leader].status.commit, applied) <= context_.settings.catch_up_entries &&
+      from_.log.term_at(context_.commit) == context_.term;
+  return caught_up && context_.votes() && !context_.draining ? Readiness::kReady : proven;
+}
+
 wire::Status StatusSender::status() const {
+  const Readiness own = readiness();
   const consensus::Follower* follower = from_.node.follower();
   const auto microseconds = [](Duration wait) {
     return static_cast<uint32_t>(std::min<int64_t>(wait.count(), UINT32_MAX));
@@ -26,7 +39,7 @@ wire::Status StatusSender::status() const {
           .leader = context_.leader,
           .catching_up = context_.catching_up,
           .draining = context_.draining,
-          .abstains = from_.node.abstains(),
+          .abstains = own < Readiness::kMayVote,
           .open = from_.door.open(),
           .intake_wait_us = microseconds(roster_.paths().intake_wait()),
           .work_wait_us = microseconds(for_bodies + from_.applier.wait()),
@@ -41,7 +54,9 @@ wire::Status StatusSender::status() const {
           .applied = from_.applier.applied(),
           .replied = from_.duty.replied(from_.applier.applied()),
           .keep_after = from_.catch_up.keep_after(),
-          .probes_against = from_.duty.probes_against()};
+          .probes_against = from_.duty.probes_against(),
+          .readiness = own,
+          .damaged = context_.damaged};
 }
 
 Duration StatusSender::strain() const {

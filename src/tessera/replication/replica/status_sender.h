@@ -29,6 +29,8 @@ class StatusSender {
   // Brings this replica's own line in the roster up to date.
   void tell_self() { roster_.hear(post_.header(), run_, status()); }
   void poll();
+  // The one answer to whether this replica may vote, and is ready. It is never kNoVote.
+  [[nodiscard]] Readiness readiness() const;
 
  private:
   // Made each turn, so without what only peers read: the lists, and log_full, which takes a lock.

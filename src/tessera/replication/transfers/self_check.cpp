@@ -9,6 +9,7 @@ void SelfCheck::begin() {
     checking_ = false;
     needed_ = context_.now;
     damage_ = std::move(damage);
+    context_.damaged = !damage_.empty();
     context_.observer.note(damage_.empty()
                                ? "its state is sound"
                                : damage_ + ". It will rejoin once all the others are ready");
@@ -18,7 +19,8 @@ void SelfCheck::begin() {
 bool SelfCheck::others_are_well() const {
   for (ReplicaId id = 0; id < context_.size(); ++id) {
     if (id == context_.id) continue;
-    if (!roster_.alive(id) || !roster_.votes(id) || roster_[id].status.lags()) return false;
+    if (!roster_.alive(id) || roster_.readiness(id) < Readiness::kReady) return false;
+    if (id < context_.id && roster_[id].status.damaged) return false;  // That one goes first.
   }
   return context_.leader != kNoReplica && context_.membership.since <= context_.commit &&
          context_.membership.is_quorum(context_.others());
@@ -27,7 +29,7 @@ bool SelfCheck::others_are_well() const {
 void SelfCheck::poll() {
   if (damage_.empty()) return;
   if (!others_are_well()) needed_ = context_.now;
-  // Several that are damaged go in turn.
+  // By then the others know of its damage, and it has missed any that left without knowing.
   if (context_.due(needed_ + 2 * (context_.id + 1) * context_.settings.election_timeout)) {
     context_.observer.must_rejoin(damage_);
   }

@@ -3,6 +3,7 @@
 
 #include "tessera/replication/wire/client_messages.h"
 #include "tessera/replication/wire/entry.h"
+#include "tessera/replication/wire/readiness.h"
 
 namespace tessera::wire {
 
@@ -123,7 +124,7 @@ struct Status {
   bool catching_up = false;
   bool draining = false;
   bool log_full = false;
-  bool abstains = false;  // It may not vote yet, for want of a proof that its disk is its newest.
+  bool abstains = false;  // All that release 0.3.0 says or reads of a readiness.
   bool open = true;       // It takes bodies from clients.
   // How long bodies now queue on their way in, and entries for their bodies and for apply.
   uint32_t intake_wait_us = 0;
@@ -153,6 +154,9 @@ struct Status {
   uint64_t last_era = 0;
   std::optional<std::array<uint64_t, 3>> unused;  // Release 0.2.0 sends it.
   std::optional<uint32_t> spilled;  // How many entries up to `base` it has on disk for its peers.
+  // Never kNoVote, since the receiver's members decide that. Read it through Roster::readiness.
+  std::optional<Readiness> readiness;
+  bool damaged = false;  // It will give up its vote once the group can spare it.
 
   // It can give the entries after this one to a peer that is catching up.
   [[nodiscard]] Index gives_after() const {

@@ -5,6 +5,9 @@
 
 namespace tessera::wire {
 
+// The first log format in which replicas record stays.
+constexpr uint8_t kStaysFormat = 4;
+
 // One incarnation's time on one machine: from a start without a proof, through each start with one.
 struct Stay {
   // A list of so many fits the smallest datagram, and has room for three incarnations of a place.
@@ -38,6 +41,7 @@ struct StayAnswer {
   Term last_term{};
   Index last{};
   std::vector<Incarnation> voters;  // By place, as that log has them.
+  bool stray = false;               // The answerer looks for the asker's place somewhere else.
 
   [[nodiscard]] Reach end() const { return {last_term, last}; }
 };

@@ -1,0 +1,75 @@
+"""A group whose replicas run and reach each other answers, whichever of them is not yet ready."""
+
+import scenario
+from machines import all_ready, bring_up, sell, selling, start, stop, unused
+from rig import drop
+from scenario import PATIENCE_S, eventually, promise, within
+
+REJOINS = "joining as a new incarnation"
+
+
+def payload(number):
+    return f"<receipt {number}>" * 80
+
+
+def buy_with_payloads(cluster, count):
+    def buy(number):
+        held = cluster.json("hold", "gala", "--buyer", number, "--seats", "S1", 1, 100 + number,
+                            "--timeout", "60s")
+        return cluster.json("buy", "gala", held["hold"], "--payload", payload(number),
+                            "--timeout", "60s")["order"]
+    return [buy(number) for number in range(count)]
+
+
+def await_checkpoints(machines):
+    goal = max(machine.metric("commit_index") for machine in machines)
+    eventually(lambda: all(machine.metric("checkpoint_index") >= goal for machine in machines),
+               "checkpoints")
+
+
+def damage_payload(machine, number):
+    found = [(path, at) for path in machine.data.glob("state/*/*")
+             if (at := path.read_bytes().find(payload(number).encode())) >= 0]
+    assert found, "the payload is in no file"
+    for path, at in found:
+        with path.open("r+b") as file:
+            file.seek(at + 100)
+            file.write(b"!")
+
+
+def test_a_damaged_replica_keeps_its_vote_while_a_peer_waits_for_witnesses():
+    cluster, machines = selling(3)
+    damaged, leader, rebooted = machines
+    buy_with_payloads(cluster, 1)
+    await_checkpoints(machines)
+    rebooted.reboot()
+    damage_payload(damaged, 0)
+
+    def a_backup_finds_it():  # It reads a follower's files first.
+        cluster("hand-over", "--group", 0, "--to", leader.place)
+        cluster("backup", f"backup-{leader.metric('term')}", check=False)
+        return "It will rejoin once" in damaged.log()
+    eventually(a_backup_finds_it, "word of the damage")
+    drop(f"ip saddr {leader.ip} ip daddr {rebooted.ip}")
+    rebooted.start()
+    eventually(lambda: "it waits for" in rebooted.log(), "its wait")
+    promise(not within(2, lambda: REJOINS in damaged.log()), "it gave up a needed vote")
+    drop()
+    eventually(lambda: REJOINS in damaged.log() and all_ready(*machines), "its rejoining")
+
+
+def test_a_waiting_founder_joins_a_majority_that_has_begun():
+    cluster, (a, b, c, d, late) = unused()
+    start(a, b, c, d)
+    eventually(lambda: f"waiting for {late.address}" in d.log(), "the other three's answers")
+    stop(a, b, c)
+    for machine in a, b, c:
+        machine("vouch", "--yes")
+    bring_up(a, b, c)
+    promise(within(PATIENCE_S, d.is_ready), "the fourth still waits")
+    a.stop()
+    cluster("event", "create", "gala", "--grid", "1x1x9", "--timeout", "60s")
+    sell(cluster)
+
+
+scenario.main()
