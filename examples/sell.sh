@@ -6,7 +6,7 @@ set -eu
 answer=$(mktemp)
 trap 'rm -f "$answer"' EXIT
 
-# Repeats a request until its outcome is known. With the same key, that is always safe.
+# Repeats a request until it is done or refused. With the same key, that is always safe.
 # curl reads the token from its input, since every user of this machine can see its arguments.
 call() {
   token=$1 path=$2
@@ -19,7 +19,8 @@ call() {
       return
     fi
     cat "$answer" >&2
-    [ "$(jq -r .outcome "$answer" 2>/dev/null)" != not_done ] || return 1
+    refused=$(jq '.outcome == "not_done" and .status < 429' "$answer" 2>/dev/null) || true
+    [ "$refused" != true ] || return 1
     sleep 1
   done
   echo "The outcome is unknown. Repeat $path later with the keys and the reference of cart $cart" >&2
