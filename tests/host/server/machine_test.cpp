@@ -45,14 +45,15 @@ TEST(MarksFolder, RealVolumes) {
   EXPECT_FALSE(volume_of("/dev/shm/marks").lasting);
 }
 
-uint64_t limit_with(std::string_view memberships, const std::map<std::string, std::string>& files) {
+uint64_t limit_with(std::string_view memberships, const std::map<std::string, std::string>& files,
+                    decltype(&os::core_limit) read = os::memory_limit_bytes) {
   const Scratch scratch;
   config::replace_text(scratch / "memberships", memberships);
   for (const auto& [name, text] : files) {
     fs::create_directories((scratch / name).parent_path());
     config::replace_text(scratch / name, text + '\n');
   }
-  return os::memory_limit_bytes(scratch / "memberships", scratch.path());
+  return read(scratch / "memberships", scratch.path());
 }
 
 TEST(MemoryLimit, IsTheLowestOnTheWayToTheTop) {
@@ -64,6 +65,20 @@ TEST(MemoryLimit, IsTheLowestOnTheWayToTheTop) {
                        {{"memory/memory.limit_in_bytes", "700"}}),
             700);
   EXPECT_EQ(limit_with("", {}), UINT64_MAX);
+}
+
+TEST(CoreLimit, IsTheLowestQuotaRoundedUp) {
+  EXPECT_EQ(limit_with("0::/\n", {{"cpu.max", "max 100000"}}, os::core_limit), UINT64_MAX);
+  EXPECT_EQ(limit_with("0::/\n", {{"cpu.max", "5000 100000"}}, os::core_limit), 1);
+  EXPECT_EQ(limit_with("0::/a/b\n", {{"a/b/cpu.max", "800 100"}, {"a/cpu.max", "250 100"}},
+                       os::core_limit),
+            3);
+  for (const auto& [quota, cores] : {std::pair("200", uint64_t{2}), std::pair("-1", UINT64_MAX)}) {
+    EXPECT_EQ(limit_with("6:cpuset:/\n5:cpu,cpuacct:/docker/id\n",
+                         {{"cpu/cpu.cfs_quota_us", quota}, {"cpu/cpu.cfs_period_us", "100"}},
+                         os::core_limit),
+              cores);
+  }
 }
 
 }  // namespace

@@ -21,6 +21,8 @@ namespace {
 constexpr size_t kSegmentBytes = 32 * kMiB;  // The allocator's.
 constexpr size_t kAlignment = 2 * kSegmentBytes;
 constexpr size_t kTouchStep = 2 * kMiB;  // Short steps leave the address space's lock free.
+// Staying ahead gives each thread a whole touched segment, which comes to some 650 MiB.
+constexpr size_t kLeastToStayAhead = 3072 * kMiB;
 
 // The calling thread already has a segment of the old heap, which it would use first: tens of
 // megabytes of small, untouched pages. Leaking them costs only addresses.
@@ -74,7 +76,10 @@ void report_lack_of_memory() {
 
 std::jthread warm_heap(size_t warm_bytes, Warming warming) {
   if (warm_bytes == 0) return std::jthread([] {});
-  size_t room = os::usable_memory_bytes() + kAlignment;
+  const size_t usable = os::usable_memory_bytes();
+  warm_bytes = std::min(warm_bytes, usable / 4);
+  if (usable < kLeastToStayAhead) warming = Warming::kOnce;
+  size_t room = usable + kAlignment;
   void* start = mmap(nullptr, room, PROT_READ | PROT_WRITE,
                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (start == MAP_FAILED) return warm_heap(0, warming);
@@ -91,7 +96,7 @@ std::jthread warm_heap(size_t warm_bytes, Warming warming) {
   sigfillset(&all);
   pthread_sigmask(SIG_SETMASK, &all, &before);
   std::jthread toucher([region, warm_bytes, warming](const std::stop_token& stop) {
-    touch(region.first(std::min(warm_bytes, region.size() / 4)), stop);
+    touch(region.first(std::min(warm_bytes, region.size())), stop);
     if (warming == Warming::kStayAhead) stay_ahead(region, stop);
   });
   pthread_sigmask(SIG_SETMASK, &before, nullptr);

@@ -142,7 +142,7 @@ std::vector<int> choose_cores(const MachineUse& second, std::vector<int> usable,
 }
 
 Pinning::Pinning(pid_t replica_thread, pid_t apply_thread) {
-  if (os::usable_cores() > kMostCores) return;
+  if (os::allowed_cores() > kMostCores) return;
   watcher_ = std::jthread(watch, std::array{replica_thread, apply_thread});
 }
 
