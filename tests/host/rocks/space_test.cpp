@@ -39,6 +39,23 @@ TEST(Space, DroppedEventsLeaveTheDiskThoughAnotherSharesTheirFiles) {
   EXPECT_EQ(contents_of(*store.view(), Key::of_event(kLasting, 0)).size(), round);
 }
 
+TEST(Space, ASlowSaleDoesNotLeaveAFileForEachCheckpoint) {
+  constexpr uint64_t kCheckpoints = 270;
+  const Scratch temp;
+  const auto backend = open_rocks_backend(temp / "state");
+  Store store(backend);
+  for (uint64_t sale = 0; sale < kCheckpoints; ++sale) {
+    store.put(Key::of_event(1, 0).add(sale), Bytes(kKiB, 1));
+    store.freeze({})();
+  }
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::minutes(1);
+  while (backend->export_newest()->snapshot().files.size() > kCheckpoints / 4) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  EXPECT_EQ(contents_of(*store.view(), Key::of_event(1, 0)).size(), kCheckpoints);
+}
+
 // Too few checkpoints follow to set off an ordinary compaction.
 TEST(Space, ADroppedEventLeavesTheDiskWithinTwoCheckpoints) {
   constexpr uint64_t kValues = 8000;

@@ -28,6 +28,11 @@ constexpr double kMostPatience = 1.0;
 // On a disk that will soon have no room for a rewrite, this share is enough.
 constexpr double kPatienceWhenTight = 0.2;
 
+// Each checkpoint may add a blob file, however small. A rewrite merges them once there are this
+// many, and one more for each kBytesPerBlobFile, which keeps rewrites of a large state rare.
+constexpr uint64_t kLeastBlobFiles = 256;
+constexpr uint64_t kBytesPerBlobFile = 4 * kMiB;
+
 // Spares programs that open a state only briefly.
 constexpr Duration kLeastShreddingWait = 5s;
 constexpr Duration kDueCheckPeriod = 1s;
@@ -75,13 +80,21 @@ rocksdb::SequenceNumber Reclaimer::unpinned() const {
   return oldest == 0 ? latest : std::min(oldest, latest);
 }
 
+bool Reclaimer::has_too_many_files() const {
+  rocksdb::ColumnFamilyMetaData files;
+  db_.GetColumnFamilyMetaData(&files);
+  return files.blob_files.size() > kLeastBlobFiles + stored_bytes() / kBytesPerBlobFile;
+}
+
 bool Reclaimer::rewrite_due() const {
-  if (dead_bytes_ < kLeastDeadBytes && !shredded_) return false;
+  const bool scattered = has_too_many_files();
+  if (dead_bytes_ < kLeastDeadBytes && !shredded_ && !scattered) return false;
   const uint64_t stored = stored_bytes();
   const uint64_t live = stored - std::min(stored, dead_bytes_);
   const uint64_t room = room_();
   // To run out of room would stop the replica.
   if (room < live + kGrowthBytes) return false;
+  if (scattered) return true;
   if (shredded_ && unpinned() >= shredded_->first) {
     const Duration wait = std::clamp<Duration>(stored / kShreddingBytesPerS * 1s,
                                                kLeastShreddingWait, kLongestShreddingWait);

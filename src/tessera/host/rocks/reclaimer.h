@@ -55,6 +55,7 @@ class Reclaimer {
   [[nodiscard]] uint64_t stored_bytes() const;
   // What is erased after this, some view can still read.
   [[nodiscard]] rocksdb::SequenceNumber unpinned() const;
+  [[nodiscard]] bool has_too_many_files() const;
   [[nodiscard]] bool rewrite_due() const;
   void run();
   rocksdb::Status rewrite(std::unique_lock<std::mutex>& lock, uint64_t least_room);
