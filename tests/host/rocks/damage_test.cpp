@@ -268,13 +268,42 @@ TEST_F(Damage, NoExportGivesTheEndOfADamagedFile) {
   }
 }
 
+TEST_F(Damage, AnExportChecksWhatItReadsAgain) {
+  copy_afresh();
+  const auto frozen = open_rocks_backend(temp_ / "copy")->export_newest();
+  const fs::path file = files([](auto name) { return name.ends_with(".vol"); })[0];
+  const auto read_all = [&] {
+    for (const SnapshotFile& one : frozen->snapshot().files)
+      std::ignore = frozen->read(one.name, 0, one.size);
+  };
+  read_all();
+  EXPECT_EQ(frozen->read("1-" + file.filename().string(), 90, 20), read_at(file, 90, 20));
+  read_all();
+  write_at(file, 100, bytes_of("damage"));
+  EXPECT_THROW(read_all(), Damaged);
+}
+
+TEST_F(Damage, AFileThatIsDeletedFailsTheNextCommit) {
+  for (const std::string_view kind : {".sst", ".blob", ".vol", "CURRENT", "MANIFEST"}) {
+    copy_afresh();
+    const auto backend = open_rocks_backend(temp_ / "copy");
+    fs::remove(
+        *std::find_if(fs::directory_iterator(temp_ / "copy/1"), {}, [&](const fs::path& path) {
+          return path.filename().string().find(kind) != std::string::npos;
+        }));
+    EXPECT_THROW(backend->check_files(), DiskError) << kind;
+    EXPECT_THROW(backend->commit({}, {}), DiskError) << kind;
+  }
+}
+
 TEST_F(Damage, AnInstallReadsAllOfALargeStateUnlessItsSourceHas) {
   const auto source = open_rocks_backend(temp_ / "good");
   const auto target = open_rocks_backend(temp_ / "target", kLarge);
   for (const bool trusted : {false, true, false}) {
     const Snapshot snapshot = stage_copy(*source, *target);
     target->stage(snapshot.files.front().name, 100, bytes_of("damage"));
-    if (trusted) target->trust_staged();
+    target->trust_staged(true);  // As an earlier round of the transfer may have.
+    target->trust_staged(trusted);
     EXPECT_EQ(target->install(snapshot), trusted);
   }
   EXPECT_THROW(target->verify(), Damaged);

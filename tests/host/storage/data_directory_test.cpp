@@ -142,7 +142,8 @@ TEST_F(Directory, KeepsOldFilesAsideUntilTheyAreDropped) {
   EXPECT_TRUE(disk.exists(aside / "state/table"));
   EXPECT_FALSE(disk.exists(directory->state_folder()));
   directory->drop(aside);
-  EXPECT_EQ(disk.list("/data"), (std::vector<std::string>{"identity", "notes", "segments"}));
+  EXPECT_EQ(disk.list("/data"),
+            (std::vector<std::string>{"identity", "notes", "segments", "spare-identity"}));
 }
 
 TEST_F(Directory, InspectionNeedsAStoppedReplicaAndChangesNothing) {

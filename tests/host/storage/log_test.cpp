@@ -147,10 +147,13 @@ TEST_F(LogTest, FollowsAChangedBudget) {
     log_bytes = budget;
     ASSERT_EQ(start(), "");
     EXPECT_EQ(recovered.back(), entry(last));
-    commit(last + 1, last + 200);
-    log->trim(Index{last += 200});
-    settle();
-    ASSERT_EQ(start(), "");
+    // The first round outgrows the budget, and may end in a file that is still growing.
+    for (const uint64_t entries : {200, 6}) {
+      commit(last + 1, last + entries);
+      log->trim(Index{last += entries});
+      settle();
+      ASSERT_EQ(start(), "");
+    }
     EXPECT_EQ(disk_bytes(), budget);
   }
 }

@@ -10,6 +10,8 @@ bool mentions(const std::string& text, std::string_view part) {
   return text.find(part) != std::string::npos;
 }
 
+Index vouch(Disk& disk, const DirectoryOptions& options);
+
 // A replica with three entries and a checkpoint file, stopped.
 struct Used : Rig {
   explicit Used(uint64_t seed = 1) : Rig(seed) {
@@ -34,6 +36,15 @@ struct Used : Rig {
     EXPECT_EQ(recovered, records);
     EXPECT_TRUE(disk.exists("/data/state/table"));
     stop();
+  }
+
+  std::string refusal() {
+    try {
+      vouch(disk, options());
+      return {};
+    } catch (const Refusal& refusal) {
+      return refusal.what();
+    }
   }
 
   Records records;
@@ -260,15 +271,6 @@ struct Moved : Used {
     stop();
     disk.remove("/marks");
   }
-
-  std::string refusal() {
-    try {
-      vouch(disk, options());
-      return {};
-    } catch (const Refusal& refusal) {
-      return refusal.what();
-    }
-  }
 };
 
 TEST(Vouch, ForALeftoverFoundingDirectoryLeavesTheMarkOfTheOneInUse) {
@@ -346,12 +348,80 @@ TEST(Vouch, RefusesACopyThatLacksAFileOrPartOfOne) {
   }
   Moved rig;
   rig.disk.remove(newest);
-  EXPECT_TRUE(mentions(rig.refusal(), "only 15 of its 16 files"));
+  EXPECT_TRUE(mentions(rig.refusal(), "no record says that it ended there"));
   for (const auto& name : rig.disk.list("/data/segments")) {
     rig.disk.remove(Path("/data/segments") / name);
   }
   EXPECT_TRUE(mentions(rig.refusal(), "holds no log"));
   EXPECT_THROW(vouch(rig.disk, rig.options(), kReaders, ShortLog::kAccept), Refusal);
+}
+
+TEST(Vouch, RefusesEveryCutOfTheNewestFileWhateverTheBudget) {
+  for (const uint64_t budget : {4 * kKiB, 15 * kKiB, 16 * kKiB, 64 * kKiB}) {
+    for (size_t size = 0; size <= 2 * 192; size += 64) {
+      for (const size_t padded_to : {size, kKiB}) {
+        Moved rig;
+        rig.log_bytes = budget;
+        rig.edit("/data/segments/0002.seg", [&](Bytes& bytes) {
+          bytes.resize(size);
+          bytes.resize(padded_to);
+        });
+        EXPECT_TRUE(mentions(rig.refusal(), "--accept-loss")) << budget << ", " << size;
+      }
+    }
+  }
+}
+
+TEST(Vouch, NoticesThatTheNewestFileIsGoneThoughAStrayOneMakesUpTheCount) {
+  Moved rig;
+  rig.disk.remove("/data/segments/0002.seg");
+  rig.edit("/data/segments/.0002.seg.part", [](Bytes& bytes) { bytes.resize(kKiB); });
+  EXPECT_TRUE(mentions(rig.refusal(), "--accept-loss"));
+}
+
+// The sixth entry begins a segment. Once a start has found it, the replica may act on it.
+TEST(Vouch, NoticesThatTheNewestFileIsGoneWhereverThePowerWasCutAsItBegan) {
+  size_t found = 0;
+  for (uint64_t seed = 0; seed < 80; ++seed) {
+    Used rig(seed);
+    rig.start();
+    rig.commit(4, 5);
+    survives(rig, seed % 8, [&] { rig.commit(6, 6); });
+    ASSERT_EQ(rig.start(), "");
+    rig.stop();
+    rig.disk.remove("/marks");
+    rig.disk.remove("/data/segments/0001.seg");
+    const bool lacks_it = rig.recovered.back() == entry(6);
+    found += lacks_it ? 1 : 0;
+    EXPECT_EQ(mentions(rig.refusal(), "--accept-loss"), lacks_it) << seed;
+  }
+  EXPECT_GT(found, 10);
+}
+
+TEST(Vouch, TakesALogOfAnEarlierReleaseOnlyWithAMarkThatEndsWithIt) {
+  Used rig;
+  write_identity(rig.disk, "/data", {kOwner, Incarnation::kFounder, Stage::kLive, 4});
+  rig.edit("/data/segments/0000.seg",
+           [](Bytes& bytes) { std::fill(bytes.begin() + 3 * 192, bytes.end(), 0xee); });
+  const FakeDisk::Image marks = rig.disk.copy("/marks");
+  rig.disk.remove("/marks");
+  EXPECT_THROW(vouch(rig.disk, rig.options()), Refusal);
+  rig.disk.restore("/marks", marks);
+  vouch(rig.disk, rig.options());
+  rig.expect_whole();
+}
+
+TEST(Vouch, RemembersThatTheGroupShowedFilesToBeShort) {
+  for (const bool set_aside : {false, true}) {
+    Moved rig;
+    vouch(rig.disk, rig.options());
+    DataDirectory(rig.disk, rig.options()).record_lack("it acknowledged more");
+    if (set_aside) DataDirectory(rig.disk, rig.options()).rejoin("told to");
+    EXPECT_TRUE(mentions(rig.refusal(), "it acknowledged more"));
+    vouch(rig.disk, rig.options(), kReaders, ShortLog::kAccept);
+    EXPECT_EQ(rig.refusal(), "");
+    rig.expect_whole();
+  }
 }
 
 TEST(Vouch, MissesNoFileOfALogThatHasOutgrownItsBudget) {
@@ -373,8 +443,9 @@ TEST(Vouch, MissesNoFileOfALogThatHasOutgrownItsBudget) {
   }
 }
 
-TEST(Vouch, CountsTheFilesOfALogWhoseBudgetWasLowered) {
-  for (const bool whole : {true, false}) {
+TEST(Vouch, MissesNoFileOfALogWhoseBudgetWasLowered) {
+  size_t refusals = 0;
+  for (size_t lacking = 0; lacking < 16; ++lacking) {
     Used rig;
     rig.log_bytes /= 2;
     rig.start();
@@ -382,16 +453,16 @@ TEST(Vouch, CountsTheFilesOfALogWhoseBudgetWasLowered) {
     rig.log->trim(Index{19});
     rig.commit(21, 22);
     rig.stop();
+    rig.records.clear();
+    const FoundLog log = inspect_log(rig.disk, "/data", "/marks", collect_into(rig.records));
     rig.disk.remove("/marks");
-    if (whole) {
-      vouch(rig.disk, rig.options());
-      EXPECT_EQ(rig.start(), "");
-      EXPECT_EQ(rig.recovered.back(), entry(22));
-    } else {
-      rig.disk.remove(Path("/data/segments") / rig.disk.list("/data/segments").back());
-      EXPECT_THROW(vouch(rig.disk, rig.options()), Refusal);
-    }
+    const std::string name = rig.disk.list("/data/segments").at(lacking);
+    rig.disk.remove(Path("/data/segments") / name);
+    const bool was_spare = std::ranges::count(log.spare_files, name) > 0;
+    ASSERT_EQ(rig.refusal().empty(), was_spare) << name;
+    was_spare ? rig.expect_whole() : void(++refusals);
   }
+  EXPECT_GE(refusals, 2);
 }
 
 TEST(Vouch, RefusesAFileThatWasCutBetweenFramesThoughTheBudgetWasLowered) {

@@ -68,6 +68,15 @@ INSTANTIATE_TEST_SUITE_P(Writes, OnRealDisk,
                          testing::Values(RealDisk::Writes::kDirect,
                                          RealDisk::Writes::kHeldUntilSync));
 
+TEST_P(OnRealDisk, StopsOnceAnOlderSegmentIsDeleted) {
+  uint64_t index = 1;
+  for (; index <= 3; ++index) ASSERT_TRUE(await(append(*log_, entry(index, 600 * kKiB))));
+  std::filesystem::remove(root_ / "data/segments/0000.seg");
+  std::this_thread::sleep_for(2s);  // The longest rest between two looks at all the segments.
+  EXPECT_FALSE(await(append(*log_, entry(index))));
+  EXPECT_NE(error_.find("0000.seg was deleted"), std::string::npos) << error_;
+}
+
 TEST_P(OnRealDisk, SyncsALoneRecord) {
   ASSERT_TRUE(await(append(*log_, entry(1))));
   EXPECT_EQ(log_->usage().unsynced_bytes, 0);

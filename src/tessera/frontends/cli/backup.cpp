@@ -112,13 +112,15 @@ void add_dump_log(CLI::App& app) {
   const auto flags = std::make_shared<Flags>();
   CLI::App& command =
       *app.add_subcommand("dump-log", "Print a stopped replica's log as JSON lines");
-  command.add_option("data", flags->folder, "Its data directory")->required();
+  command
+      .add_option("data", flags->folder, "Its data directory, or a folder in that one's set-aside/")
+      ->required();
   command.add_option_function<std::string>(
       "--marks", [flags](const std::string& folder) { flags->marks = folder; },
       "Its marks folder, to check that the log is complete");
   command.add_flag("--bytes", flags->bytes, "Add commands and payloads, in base64");
   command.callback([flags] {
-    storage::RealDisk disk;
+    storage::RealDisk disk(storage::RealDisk::Writes::kNone);
     audit::LogPrinter printer(std::cout, flags->bytes);
     const storage::FoundLog log = storage::inspect_log(
         disk, flags->folder, flags->marks, std::bind_front(&audit::LogPrinter::print, &printer));

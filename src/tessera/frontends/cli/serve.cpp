@@ -37,9 +37,11 @@ struct ServeFlags {
     command.add_option("-r,--replica", replica, "Its place in the group, from 0")->required();
     command.add_option("--data", data,
                        "Its data directory (default: gG-rR, beside the cluster file)");
-    command.add_option("--marks", marks,
-                       "A folder that is never rolled back with the data (default: where the mark "
-                       "is, or else this machine's state directory)");
+    command
+        .add_option("--marks", marks,
+                    "A folder that is never rolled back with the data (default: where the mark "
+                    "is, or else this machine's state directory)")
+        ->take_last();  // The packaged unit gives one before the operator's flags.
   }
 };
 

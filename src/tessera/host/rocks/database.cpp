@@ -181,9 +181,7 @@ void add(const Writes& writes, rocksdb::WriteBatch& batch) {
 
 Database::Database(std::filesystem::path directory, std::shared_ptr<const Tuning> tuning)
     : directory_(std::move(directory)), tuning_(std::move(tuning)) {
-  if (!std::filesystem::exists(directory_ / "CURRENT")) {
-    throw Damaged("the checkpoint is damaged: " + directory_.string() + " has no CURRENT file");
-  }
+  require_at(directory_);
   if (std::filesystem::space(directory_).available < kRoomToOpen) {
     free_room(directory_, tuning_->options());
   }
@@ -199,6 +197,40 @@ Database::~Database() {
   db_ = nullptr;
   std::error_code ignored;  // The next start removes what is left.
   if (doomed_) std::filesystem::remove_all(directory_, ignored);
+}
+
+void Database::require_at(const std::filesystem::path& directory) {
+  if (std::filesystem::exists(directory / "CURRENT")) return;
+  throw Damaged("the checkpoint is damaged: " + directory.string() + " has no CURRENT file");
+}
+
+// RocksDB goes on appending to a manifest that was replaced, so the one in its place falls short.
+std::vector<std::string> Database::missing_files() const {
+  std::vector<std::string> needed;
+  uint64_t manifest_size = 0;
+  throw_if_failed(db_->GetLiveFiles(needed, &manifest_size, /*flush_memtable=*/false));
+  for (std::string& name : needed) name.erase(0, 1);  // A slash.
+  std::erase_if(needed, [](const std::string& name) {
+    return name != "CURRENT" && !is_manifest(name) && !is_data_file(name);
+  });
+  for (const uint64_t volume : volumes_->durable()) needed.push_back(volume_path({}, volume));
+  std::erase_if(needed, [&](const std::string& name) {
+    std::error_code error;
+    const uint64_t size = std::filesystem::file_size(directory_ / name, error);
+    return error != std::errc::no_such_file_or_directory &&
+           (!is_manifest(name) || size >= manifest_size);
+  });
+  return needed;
+}
+
+void Database::check_files() const {
+  const std::vector<std::string> missing = missing_files();
+  if (missing.empty()) return;
+  // A file that a compaction or the janitor deleted meanwhile is no longer needed.
+  for (const std::string& name : missing_files()) {
+    if (std::ranges::count(missing, name) == 0) continue;
+    throw DiskError((directory_ / name).string() + " was deleted or replaced while in use");
+  }
 }
 
 void Database::create(const std::filesystem::path& directory, const Tuning& tuning) {
@@ -230,6 +262,7 @@ void Database::commit(std::span<const Batch* const> batches, ByteView meta) {
   if (shreds) reclaimer_->note_shredded();
   reclaimer_->after_commit();
   volumes_->after_commit();
+  check_files();  // The log is trimmed on the strength of this checkpoint.
 }
 
 void Database::resume() {

@@ -18,6 +18,8 @@ class Database : public std::enable_shared_from_this<Database> {
   // Opens an existing directory.
   Database(std::filesystem::path directory, std::shared_ptr<const Tuning> tuning);
   ~Database();
+  // Throws Damaged unless the directory has a database.
+  static void require_at(const std::filesystem::path& directory);
   // Makes a directory that holds no checkpoint.
   static void create(const std::filesystem::path& directory, const Tuning& tuning);
 
@@ -28,6 +30,8 @@ class Database : public std::enable_shared_from_this<Database> {
 
   [[nodiscard]] std::shared_ptr<const FirstFailure> failure() const { return failure_; }
 
+  void check_files() const;  // As in Backend. Any thread may call it.
+
   // These five must not overlap one another.
   void commit(std::span<const Batch* const> batches, ByteView meta);
   bool purge();  // As in Backend.
@@ -36,6 +40,8 @@ class Database : public std::enable_shared_from_this<Database> {
   [[nodiscard]] std::unique_ptr<const FrozenFiles> freeze();
 
  private:
+  [[nodiscard]] std::vector<std::string> missing_files() const;
+
   std::filesystem::path directory_;
   std::shared_ptr<const Tuning> tuning_;
   std::shared_ptr<FirstFailure> failure_ = std::make_shared<FirstFailure>();

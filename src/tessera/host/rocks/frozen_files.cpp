@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <future>
 
+#include "tessera/base/checksum.h"
 #include "tessera/host/rocks/checksums.h"
 
 namespace tessera::state {
@@ -31,35 +32,55 @@ class CheckedExport final : public Export {
     const std::lock_guard lock(mutex_);
     Bytes bytes;
     damage_->rethrow();
-    damage_->guard_against<Damaged>(
-        [&] { bytes = copy_of(read(readings_.at(file), offset, size)); });
+    damage_->guard_against<Damaged>([&] { bytes = read(readings_.at(file), offset, size); });
     damage_->rethrow();
     return bytes;
   }
 
  private:
+  struct Piece {
+    uint64_t size = 0;
+    Checksum checksum;
+  };
   struct Reading {
     const FrozenFiles::File& file;
-    uint64_t checked = 0;  // Bytes, from the start.
-    FileCheck check;       // While some are, but not all.
+    uint64_t checked = 0;              // Bytes, from the start.
+    FileCheck check;                   // While some are, but not all.
+    std::map<uint64_t, Piece> pieces;  // What the check was given, by offset.
   };
 
-  ByteView read(Reading& reading, uint64_t offset, uint64_t size) const {
+  Bytes read(Reading& reading, uint64_t offset, uint64_t size) const {
     while (reading.checked < offset) {
-      read_on(reading, reading.checked, std::min(offset - reading.checked, kReadPieceBytes));
+      read_on(reading, std::min(offset - reading.checked, kReadPieceBytes));
     }
-    return read_on(reading, offset, size);
+    Bytes bytes;
+    while (bytes.size() < size) {
+      const uint64_t at = offset + bytes.size();
+      const uint64_t left = size - bytes.size();
+      append(bytes, at < reading.checked ? read_again(reading, at, left) : read_on(reading, left));
+    }
+    return bytes;
   }
 
-  // All before `offset` has been checked.
-  ByteView read_on(Reading& reading, uint64_t offset, uint64_t size) const {
-    const ByteView bytes = reader_.read(frozen_->path_of(reading.file), offset, size);
-    if (offset + size <= reading.checked) return bytes;
+  ByteView read_on(Reading& reading, uint64_t size) const {
+    const ByteView bytes = reader_.read(frozen_->path_of(reading.file), reading.checked, size);
     if (reading.checked == 0) reading.check = reading.file.new_check();
-    reading.check(bytes.subspan(reading.checked - offset));
-    reading.checked = offset + size;
+    reading.check(bytes);
+    reading.pieces[reading.checked] = {size, checksum_of(bytes)};
+    reading.checked += size;
     if (reading.checked == reading.file.size) reading.check = nullptr;
     return bytes;
+  }
+
+  // Stops at the end of the piece that `offset` is in.
+  ByteView read_again(const Reading& reading, uint64_t offset, uint64_t most) const {
+    const auto& [begin, piece] = *std::prev(reading.pieces.upper_bound(offset));
+    const std::filesystem::path path = frozen_->path_of(reading.file);
+    const ByteView bytes = reader_.read(path, begin, piece.size);
+    if (checksum_of(bytes) != piece.checksum) {
+      throw Damaged("the checkpoint is damaged: " + path.string() + " changed while it was copied");
+    }
+    return bytes.subspan(offset - begin, std::min(most, begin + piece.size - offset));
   }
 
   std::unique_ptr<const FrozenFiles> frozen_;
@@ -69,6 +90,20 @@ class CheckedExport final : public Export {
   mutable std::map<std::string, Reading> readings_;
   mutable DirectReader reader_{kReadPieceBytes};
 };
+
+// Only RocksDB can read its manifest and CURRENT, and it does so only at an open. It takes a
+// damaged last record for a torn write, and then opens a state from before `sequence`.
+FileCheck check_by_opening(rocksdb::DB& db, rocksdb::SequenceNumber sequence, uint64_t size) {
+  return [&db, sequence, left = size](ByteView piece) mutable {
+    if ((left -= piece.size()) > 0) return;
+    rocksdb::Options options = db.GetOptions();
+    options.listeners.clear();
+    rocksdb::DB* opened = nullptr;
+    throw_if_failed(rocksdb::DB::OpenForReadOnly(options, db.GetName(), &opened));
+    if (std::unique_ptr<rocksdb::DB>(opened)->GetLatestSequenceNumber() >= sequence) return;
+    throw Damaged("the checkpoint is damaged: the manifest in " + db.GetName() + " breaks off");
+  };
+}
 
 }  // namespace
 
@@ -88,9 +123,12 @@ FrozenFiles::FrozenFiles(std::shared_ptr<rocksdb::DB> db, const Volumes& volumes
   });
   for (const rocksdb::LiveFileStorageInfo& file : live) {
     if (!is_data_file(file.relative_filename) && !is_manifest(file.relative_filename)) continue;
-    // The manifest has a checksum in each record, which RocksDB checks when it opens a copy.
     File& added = files_.emplace_back(
         File{file.relative_filename, file.size, [] { return [](ByteView /*piece*/) {}; }});
+    if (is_manifest(added.name)) {
+      added.new_check = std::bind_front(check_by_opening, std::ref(*db_),
+                                        snapshot_.snapshot()->GetSequenceNumber(), file.size);
+    }
     if (!is_data_file(added.name) || file.file_checksum.empty()) continue;
     added.new_check = std::bind_front(check_by_xxh3, path_of(added), file.size, file.file_checksum);
   }

@@ -16,6 +16,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A restore installs the backup into a new directory, whose first state is the empty one.
+constexpr uint64_t kRestoredGeneration = 2;
+
 // An exported name is the directory's number, a dash and RocksDB's name, since file numbers repeat
 // after an install. Gives the last part, or nothing for any other name.
 std::optional<std::string> rocks_name_of(const std::string& exported) {
@@ -52,6 +55,7 @@ class RocksBackend final : public Backend {
     } else {
       sync_path(directory_);  // The last run may have died just after a rename.
       generation_ = *generations.rbegin();
+      Database::require_at(path_of(generation_));
       // First, since they may have filled the disk. Only a verified state is given a number.
       for (const uint64_t old : generations) {
         if (old != generation_) fs::remove_all(path_of(old));
@@ -81,6 +85,13 @@ class RocksBackend final : public Backend {
     scrubber_.report_failure();
     const std::lock_guard lock(published_mutex_);
     failure_->rethrow();
+  }
+
+  void check_files() const override {
+    std::unique_lock lock(published_mutex_);
+    const std::shared_ptr<const Database> database = published_;
+    lock.unlock();
+    reporting_disk_errors([&] { database->check_files(); });
   }
 
   [[nodiscard]] std::optional<Bytes> meta() const override {
@@ -116,9 +127,9 @@ class RocksBackend final : public Backend {
     reporting_disk_errors([&] { fs::remove_all(staged()); });
   }
 
-  void trust_staged() override {
+  void trust_staged(bool trusted) override {
     const std::lock_guard lock(staged_mutex_);
-    staged_is_trusted_ = true;
+    staged_is_trusted_ = trusted;
   }
 
   void stage(const std::string& file, uint64_t offset, ByteView bytes) override {
@@ -209,9 +220,11 @@ class RocksBackend final : public Backend {
   void publish() {
     auto meta = database_->meta();
     auto view = database_->view();
+    std::shared_ptr<const Database> database = database_;
     const std::lock_guard lock(published_mutex_);
     meta_.swap(meta);
     view_.swap(view);
+    published_.swap(database);
     failure_ = database_->failure();
   }
 
@@ -228,6 +241,7 @@ class RocksBackend final : public Backend {
   mutable std::mutex published_mutex_;  // Never held while waiting for the disk.
   std::optional<Bytes> meta_;
   std::shared_ptr<const View> view_;
+  std::shared_ptr<const Database> published_;
   std::shared_ptr<const FirstFailure> failure_;
 
   // What exports and the scrubber have found. Unlike a failure, it stops no commit.
@@ -236,6 +250,26 @@ class RocksBackend final : public Backend {
 };
 
 }  // namespace
+
+size_t count_states(const fs::path& directory) {
+  return reporting_disk_errors(
+      [&] { return fs::exists(directory) ? generations_in(directory).size() : 0; });
+}
+
+bool is_where_a_restore_puts_it(const fs::path& directory) {
+  return reporting_disk_errors([&] {
+    return count_states(directory) > 0 &&
+           *generations_in(directory).rbegin() == kRestoredGeneration;
+  });
+}
+
+void move_from_where_a_restore_puts_it(const fs::path& directory) {
+  if (!is_where_a_restore_puts_it(directory)) return;
+  reporting_disk_errors([&] {
+    fs::rename(directory / std::to_string(kRestoredGeneration),
+               directory / std::to_string(kRestoredGeneration + 1));
+  });
+}
 
 std::shared_ptr<Backend> open_rocks_backend(const fs::path& directory, const RocksOptions& options,
                                             const BackendReader& meanwhile) {

@@ -22,6 +22,13 @@ struct RocksOptions {
   bool hold_unsynced_writes = false;
 };
 
+// These three open nothing, and may throw DiskError. A directory has more than one state only while
+// an install ends, or if another directory was copied over it.
+size_t count_states(const std::filesystem::path& directory);
+// If so, a restored directory that is copied over this one overwrites the newest state.
+bool is_where_a_restore_puts_it(const std::filesystem::path& directory);
+void move_from_where_a_restore_puts_it(const std::filesystem::path& directory);
+
 using BackendReader = std::function<void(const std::shared_ptr<Backend>&)>;
 
 // Opens the checkpoints in `directory`, which is this backend's alone, or starts empty if it is

@@ -17,7 +17,7 @@ constexpr size_t kFilesSyncedTogether = 32;
 void VolumeWriter::begin(const std::filesystem::path& file, uint64_t offset) {
   files_.size() < kFilesSyncedTogether ? write_out() : sync();
   if (buffer_.size() == 0) buffer_ = AlignedBuffer(kPieceBytes, OpenFile::kBlockBytes);
-  files_.push_back({OpenFile(file, O_WRONLY | O_CREAT), offset});
+  files_.push_back({OpenFile(file, offset == 0 ? O_WRONLY | O_CREAT : O_WRONLY), offset});
   if (!hold_) files_.back().file.go_direct();
 }
 

@@ -103,6 +103,23 @@ Volumes::Volumes(rocksdb::DB& db, FirstFailure& failure, bool hold_unsynced_writ
     }
     return true;
   });
+  note_durable();
+}
+
+void Volumes::note_durable() {
+  const std::lock_guard lock(durable_mutex_);
+  durable_.clear();
+  for (const auto& [serial, volume] : volumes_) durable_.push_back(serial);
+}
+
+std::vector<uint64_t> Volumes::durable() const {
+  const std::lock_guard lock(durable_mutex_);
+  return durable_;
+}
+
+void Volumes::after_commit() {
+  note_durable();
+  janitor_.add(std::exchange(chores_, {}));
 }
 
 FileCheck check_of_volume(rocksdb::DB& db, const rocksdb::Snapshot* snapshot, uint64_t serial,

@@ -41,7 +41,10 @@ class Volumes {
   // Returns the writes that RocksDB must take itself.
   std::vector<const Batch::Write*> write(std::span<const Writes> events,
                                          rocksdb::WriteBatch& batch);
-  void after_commit() { janitor_.add(std::exchange(chores_, {})); }
+  void after_commit();
+
+  // The numbers of those in the newest durable checkpoint. Any thread may call it.
+  [[nodiscard]] std::vector<uint64_t> durable() const;
 
  private:
   struct Owned {
@@ -60,12 +63,15 @@ class Volumes {
   void strike(Run& run, uint64_t number);
   void append(const Fresh& fresh, rocksdb::WriteBatch& batch);
   uint64_t open_volume(uint64_t event);
+  void note_durable();
 
   rocksdb::DB& db_;
   std::filesystem::path directory_;
   std::map<uint64_t, Volume> volumes_;
   std::map<uint64_t, Owned> events_;
   uint64_t newest_ = 0;
+  mutable std::mutex durable_mutex_;
+  std::vector<uint64_t> durable_;
   VolumeWriter writer_;
   Janitor::Chores chores_;  // Of the commit under way. Until resume(), all struck places.
   Janitor janitor_;

@@ -5,7 +5,6 @@
 #include "tessera/host/admin/names.h"
 #include "tessera/host/os/generation.h"
 #include "tessera/host/os/priority.h"
-#include "tessera/host/storage/file_watch.h"
 
 namespace tessera::server {
 namespace {
@@ -29,6 +28,7 @@ void check_generation(const Host& host) {
 Life::Life(const Host& host, Link& link, Recovered recovered)
     : host_(host),
       link_(link),
+      backend_(recovered.backend),
       machine_(std::move(recovered.backend), {std::move(recovered.service), recovered.checkpoint},
                mailbox_),
       log_(std::move(recovered.log), log_callbacks()),
@@ -53,12 +53,19 @@ Life::~Life() {
   machine_.stop();                // Jobs may point into the replica.
 }
 
+void Life::check_state_files() const {
+  try {
+    backend_->check_files();
+  } catch (const state::Error& error) {
+    throw storage::DiskError(error.what());  // The kind that stops a log.
+  }
+}
+
 storage::ThreadedLog::Callbacks Life::log_callbacks() {
-  const auto files =
-      std::make_shared<storage::DirectoryWatch>(host_.disk, host_.options.data_folder);
   return {.synced =
-              [this, files](WriteId write, Duration mark_wait) {
-                files->check();
+              [this](WriteId write, Duration mark_wait) {
+                directory_watch_.check();
+                state_watch_.run_if_due();
                 mailbox_.post([this, write, mark_wait] { replica_.on_synced(write, mark_wait); });
               },
           .failed =
@@ -79,7 +86,26 @@ void Life::hasten() const {
   if (!std::exchange(done, true)) os::raise_priority(host_.options.cluster.settings.priority);
 }
 
+// Files that were taken away look like damage to whoever reads them. They may come back, so the
+// replica then stops, and keeps its mark.
 void Life::run() {
+  const auto check_files = [this] {
+    directory_watch_.check();
+    check_state_files();
+  };
+  try {
+    serve();
+  } catch (const MustRejoin& reason) {
+    check_files();
+    host_.directory.record_lack(reason.what());
+    throw;
+  } catch (const state::Damaged&) {
+    check_files();
+    throw;
+  }
+}
+
+void Life::serve() {
   net::sharpen_timers();
   hasten();
   machine_.on_apply_thread([this] {

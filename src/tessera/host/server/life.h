@@ -6,6 +6,7 @@
 #include "tessera/host/server/recover.h"
 #include "tessera/host/server/set_aside.h"
 #include "tessera/host/server/spill_folder.h"
+#include "tessera/host/storage/file_watch.h"
 #include "tessera/host/storage/threaded_log.h"
 
 namespace tessera::server {
@@ -31,6 +32,7 @@ class Life final : private Observer {
   void must_rejoin(std::string_view reason) override;
   void diverged(std::string_view reason) override;
 
+  void serve();
   storage::ThreadedLog::Callbacks log_callbacks();
   // The replica has a clock of its own, by which a suspension of the machine is a pause.
   Instant tell_time();
@@ -38,6 +40,7 @@ class Life final : private Observer {
   Instant turn(bool data_ready, bool control_ready);
   // For each thread that requests wait for.
   void hasten() const;
+  void check_state_files() const;
   void publish_status();
   void log_problems(const admin::Status& status);
 
@@ -52,6 +55,9 @@ class Life final : private Observer {
   bool bodies_left_ = false;  // The last turn did not empty the data socket.
   SetAsideFiles set_aside_{host_.directory};
   SpillFolder spill_{host_.directory.state_folder(), mailbox_};
+  storage::DirectoryWatch directory_watch_{host_.disk, host_.options.data_folder};
+  std::shared_ptr<const state::Backend> backend_;
+  storage::PacedCheck state_watch_{[this] { check_state_files(); }};
   ThreadedMachine machine_;
   storage::ThreadedLog log_;
   replica::Replica replica_;

@@ -10,6 +10,7 @@
 #include <fstream>
 
 #include "tessera/host/config/text_file.h"
+#include "tessera/host/os/mounts.h"
 #include "tessera/host/os/path.h"
 #include "tessera/host/storage/mark.h"
 #include "tessera/host/storage/real_disk.h"
@@ -33,7 +34,12 @@ fs::path resolve(const fs::path& data, const fs::path& folder) {
 std::optional<fs::path> recorded_folder(const fs::path& data) {
   if (!storage::RealDisk().exists(data / kRecordFile)) return std::nullopt;
   const std::string text = config::read_text(data / kRecordFile);
-  return resolve(data, text.substr(0, text.rfind('\n')));
+  const std::string folder = text.substr(0, text.rfind('\n'));
+  // A damaged record counts as none, and the start writes it anew.
+  if (folder.find('\0') != std::string::npos) return std::nullopt;
+  if (!folder.starts_with('/') && folder != kBesideData && folder != storage::kMarksWithinData)
+    return std::nullopt;
+  return resolve(data, folder);
 }
 
 // Whether the directory has gone to another machine or user. If the mark cannot be reached for any
@@ -89,6 +95,14 @@ fs::path note_in_memory(const storage::Owner& owner) {
       "marks-of-" + storage::mark_file({}, owner).stem().string());
 }
 
+// What lies beside a container's only volume ends with the container. A mark on the data's volume
+// leaves it to the proof to expose a rollback of that volume.
+fs::path folder_near(const fs::path& data) {
+  const Volume beside = volume_of(resolve(data, kBesideData));
+  const bool lasts = beside.lasting || beside.device == volume_of(data).device;
+  return resolve(data, beside.writable && lasts ? kBesideData : storage::kMarksWithinData);
+}
+
 }  // namespace
 
 Volume volume_of(const fs::path& folder) {
@@ -128,17 +142,18 @@ storage::DirectoryOptions directory_options(const Options& options) {
                                    .owner = {options.cluster.id, options.group, options.replica},
                                    .log_bytes = options.cluster.settings.log_bytes,
                                    .random = [] { return config::random_uid().low; },
-                                   .original_vacated = options.original_vacated};
+                                   .original_vacated = options.original_vacated,
+                                   .group_size = options.group_size()};
   std::optional<fs::path> in_use = recorded_folder(data);
   if (in_use && is_left_behind(storage::mark_file(*in_use, chosen.owner))) in_use.reset();
-  const fs::path beside = resolve(data, kBesideData);
   if (!options.marks_folder.empty()) {
     chosen.move_mark_from = in_use;
   } else if (in_use) {
     chosen.marks_folder = *in_use;
   } else {
     // A group of one has no newer replica to catch up from, so its folder may as well be whole.
-    chosen.marks_folder = options.group_size() == 1 ? beside : state_folder(data).value_or(beside);
+    const fs::path near = folder_near(data);
+    chosen.marks_folder = options.group_size() == 1 ? near : state_folder(data).value_or(near);
   }
   return chosen;
 }
@@ -164,9 +179,23 @@ std::optional<fs::path> noted_marks_folder(const storage::Owner& owner) {
   return std::ifstream(note_in_memory(owner)) >> folder ? std::optional(folder) : std::nullopt;
 }
 
+std::optional<std::string> why_the_proof_will_not_last(const Options& options) {
+  const fs::path folder =
+      storage::memory_file({options.cluster.id, options.group, options.replica}).parent_path();
+  if (!os::ends_with_this_process(folder)) return std::nullopt;
+  return fmt::format(
+      "its /dev/shm ends with this container, so every start is like one after a reboot, and no "
+      "vouch can end its wait. Mount a folder of the host's /dev/shm at {}, both for `serve` and "
+      "for `vouch`",
+      folder.string());
+}
+
 void record_marks_folder(const fs::path& data, const fs::path& marks) {
   if (recorded_folder(data) == marks) return;
-  const std::string folder = marks == resolve(data, kBesideData) ? kBesideData : marks.string();
+  std::string folder = marks;
+  for (const char* relative : {kBesideData, storage::kMarksWithinData}) {
+    if (marks == resolve(data, relative)) folder = relative;
+  }
   config::replace_text(data / kRecordFile, folder + '\n');
 }
 

@@ -14,6 +14,8 @@ namespace tessera::server {
 storage::DirectoryOptions directory_options(const Options& options);
 // Where it keeps its proof. Null for a group of one, or with a warning if there is no such place.
 std::shared_ptr<storage::Memory> memory_if_any(const Options& options);
+// With the remedy. That place must exist.
+std::optional<std::string> why_the_proof_will_not_last(const Options& options);
 // Notes in the data directory which folder is in use.
 void record_marks_folder(const std::filesystem::path& data, const std::filesystem::path& marks);
 

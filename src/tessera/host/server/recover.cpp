@@ -19,7 +19,7 @@ CheckpointMeta meta_or_rejoin(ByteView meta) {
 }
 
 std::optional<CheckpointMeta> checkpoint_in(const storage::Path& state) {
-  if (!std::filesystem::exists(state)) return std::nullopt;
+  if (state::count_states(state) == 0) return std::nullopt;
   const std::optional<Bytes> meta =
       state::open_rocks_backend(state, {.verified_first_bytes = 0})->meta();
   return meta ? std::optional(meta_or_rejoin(*meta)) : std::nullopt;
@@ -52,9 +52,27 @@ std::optional<Membership> members_in_record(RecordKind kind, Index index, ByteVi
     const auto point = decode_meta(record);
     return point ? std::optional(point->membership) : std::nullopt;
   }
+  if (kind != RecordKind::kEntry) return std::nullopt;
   const auto stored = wire::take_stored_entry(record);
   if (!stored || !stored->entry.membership) return std::nullopt;
   return Membership{index, stored->entry.membership->members};
+}
+
+// The group's size is then the cluster file's word. If that is wrong, sound records make no sense,
+// so it reads on for one that names the members.
+std::string read_without_checkpoint(const storage::LogSource& read_log, replica::Recovery& recovery,
+                                    size_t group_size) {
+  std::string senseless;
+  const std::string problem = read_log([&](RecordKind kind, Index index, ByteView record) {
+    if (const auto members = members_in_record(kind, index, record)) {
+      storage::check_group_size(members->size(), group_size);
+    }
+    if (senseless.empty() && !recovery.add(kind, index, record)) {
+      senseless = fmt::format("a record makes no sense at index {} of the log", number(index));
+    }
+    return true;
+  });
+  return problem.empty() ? senseless : problem;
 }
 
 struct Loaded {
@@ -89,9 +107,12 @@ Loaded load_files(const storage::Path& state, const storage::LogSource& read_log
     recovery.emplace(meta
                          ? meta_or_rejoin(*meta)
                          : CheckpointMeta{.membership = founding_membership(options.group_size())});
-    log_problem = read_log(std::bind_front(&replica::Recovery::add, &*recovery));
+    storage::check_group_size(recovery->checkpoint().membership.size(), options.group_size());
+    log_problem = meta ? read_log(std::bind_front(&replica::Recovery::add, &*recovery))
+                       : read_without_checkpoint(read_log, *recovery, options.group_size());
     log_read_s = so_far();
   };
+  const bool had_state = state::count_states(state) > 0;
   auto backend = state::open_rocks_backend(state, rocks, load_and_read_log);
   const double verified_s = so_far();
   // First, since a state of another version must stop the replica, and not be set aside.
@@ -99,6 +120,8 @@ Loaded load_files(const storage::Path& state, const storage::LogSource& read_log
   if (!log_problem.empty()) throw MustRejoin(log_problem);
   if (!recovery->finish())
     throw MustRejoin("entries are missing between the checkpoint and the log");
+  // It would pass for a replica that has yet to fetch its state, but that one has an empty state.
+  if (!had_state && recovery->start().index > Index{}) throw MustRejoin("its state is missing");
   return {std::move(backend), std::move(service), std::move(*recovery),
           fmt::format("log read after {:.2f} s, files checked after {:.2f} s, state loaded after "
                       "{:.2f} s",
@@ -154,6 +177,7 @@ Recovered recover(storage::DataDirectory& directory, const Options& options) {
     log = directory.open_log(visit);
     return log.problem;
   };
+  state::move_from_where_a_restore_puts_it(directory.state_folder());
   Loaded loaded = load_files(directory.state_folder(), open_log, options,
                              {.hold_unsynced_writes = options.hold_unsynced_writes});
   loaded.recovery.set_proof(log.proof);

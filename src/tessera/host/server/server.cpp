@@ -16,6 +16,8 @@
 #include "tessera/host/server/life.h"
 #include "tessera/host/server/logging.h"
 #include "tessera/host/server/marks_folder.h"
+#include "tessera/host/server/other_replicas.h"
+#include "tessera/host/server/settle.h"
 #include "tessera/tickets/service/key_check.h"
 
 namespace tessera::server {
@@ -67,10 +69,16 @@ void serve_from_disk(const Options& options, int stop_fd, StatusBoard& board) {
   link->warn_of_shallow_buffer();
 
   storage::RealDisk disk(options.hold_unsynced_writes ? Writes::kHeldUntilSync : Writes::kDirect);
+  settle_files(options);
+  if (!disk.exists(storage::identity_file(options.data_folder)))
+    check_size_with_the_others(options);
   disk.set_sync_delay(options.sync_delay);
   storage::DirectoryOptions wanted = directory_options(options);
   wanted.find_history = [&] { return find_history(options, whereabouts, *link, stop_fd); };
   wanted.memory = memory_if_any(options);
+  if (const auto problem = wanted.memory ? why_the_proof_will_not_last(options) : std::nullopt) {
+    spdlog::warn("{}", *problem);
+  }
   storage::DataDirectory directory(disk, wanted);
   record_marks_folder(options.data_folder, wanted.marks_folder);
   note_marks_folder(wanted);

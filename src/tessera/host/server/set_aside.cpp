@@ -1,5 +1,6 @@
 #include "tessera/host/server/set_aside.h"
 
+#include <fnmatch.h>
 #include <spdlog/spdlog.h>
 
 #include "tessera/host/server/recover.h"
@@ -19,16 +20,35 @@ struct Ends {
   std::optional<Point> written;  // The last with requests, which may never have been confirmed.
 };
 
-std::optional<Point> checkpoint_of(const storage::Path& aside) {
+// A log reaches at least as far as its checkpoint, so it can speak for one that is damaged.
+std::optional<Point> checkpoint_of(const storage::Path& aside, bool log_was_read) {
   try {
     const auto checkpoint = checkpoint_in(storage::state_folder_of(aside));
     if (checkpoint) return Point{checkpoint->index, checkpoint->chain};
   } catch (const state::Damaged& damage) {
+    if (!log_was_read) throw;
     spdlog::info("in {}, {}", aside.string(), damage.what());
   } catch (const MustRejoin& damage) {
+    if (!log_was_read) throw;
     spdlog::info("in {}, {}", aside.string(), damage.what());
   }
   return std::nullopt;
+}
+
+// First, since even opening a state deletes what it takes for its own leftovers.
+void refuse_foreign_files(const storage::Path& aside) {
+  constexpr std::array kOwn{"mark?(.new)", "lack", "segments/+([0-9]).seg", "state/spill/+([0-9])",
+                            "state/@(staged|+([0-9]))/"
+                            "?(+([0-9])-)@(CURRENT|IDENTITY|LOCK|LOG|@(MANIFEST|OPTIONS)-+([0-9])*|"
+                            "+([0-9]).@(sst|blob|vol|log|dbtmp)*)"};
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(aside)) {
+    const std::string name = entry.path().lexically_relative(aside);
+    const auto fits = [&](const char* pattern) {
+      return fnmatch(pattern, name.c_str(), FNM_PATHNAME | FNM_EXTMATCH) == 0;
+    };
+    if (entry.is_directory() || std::ranges::any_of(kOwn, fits)) continue;
+    throw std::runtime_error(fmt::format("no replica wrote {:?}", name));
+  }
 }
 
 Ends read_ends(const storage::DataDirectory& directory, const storage::Path& aside) {
@@ -52,7 +72,7 @@ Ends read_ends(const storage::DataDirectory& directory, const storage::Path& asi
   });
   while (!open.empty() && !open.back().has_requests) open.pop_back();
   if (!open.empty()) ends.written = open.back();
-  const std::optional<Point> checkpoint = checkpoint_of(aside);
+  const std::optional<Point> checkpoint = checkpoint_of(aside, ends.committed || ends.written);
   if (checkpoint && (!ends.committed || checkpoint->index > ends.committed->index)) {
     ends.committed = checkpoint;
   }
@@ -61,6 +81,7 @@ Ends read_ends(const storage::DataDirectory& directory, const storage::Path& asi
 
 admin::SetAside drop_if_within(storage::DataDirectory& directory, const storage::Path& aside,
                                const CheckpointMeta& history) {
+  refuse_foreign_files(aside);
   const auto [committed, written] = read_ends(directory, aside);
   if (committed && !history.includes(committed->index, committed->chain)) {
     spdlog::error(
@@ -77,6 +98,7 @@ admin::SetAside drop_if_within(storage::DataDirectory& directory, const storage:
     return admin::SetAside::kSome;
   }
   directory.drop(aside);
+  spdlog::info("deleted {}, since the group has all that it held", aside.string());
   return admin::SetAside::kNone;
 }
 

@@ -33,7 +33,7 @@ size_t within_file(uint64_t offset, size_t size) {
 }  // namespace
 
 SpillFolder::SpillFolder(const std::filesystem::path& state_folder, net::Mailbox& home)
-    : folder_(state_folder / "spill"), home_(home) {
+    : folder_(in(state_folder)), home_(home) {
   TESSERA_CHECK(sodium_init() >= 0);  // It picks the processor's quickest code.
   worker_.post([this] { remove_all(); });
 }

@@ -15,6 +15,10 @@ namespace tessera::server {
 // encrypted with a key that only its memory has.
 class SpillFolder final : public SpillFile {
  public:
+  static std::filesystem::path in(const std::filesystem::path& state_folder) {
+    return state_folder / "spill";
+  }
+
   SpillFolder(const std::filesystem::path& state_folder, net::Mailbox& home);
   ~SpillFolder() override;
 

@@ -130,8 +130,8 @@ void ThreadedMachine::stage(std::string file, uint64_t offset, Bytes bytes,
   });
 }
 
-void ThreadedMachine::trust_staged() {
-  files_.post([this] { backend_->trust_staged(); });
+void ThreadedMachine::trust_staged(bool trusted) {
+  files_.post([this, trusted] { backend_->trust_staged(trusted); });
 }
 
 // An install has a place in two orders: among the jobs, and among the staging calls. So the files

@@ -26,7 +26,7 @@ class ThreadedMachine final : public Machine, public Snapshots {
   void verify(std::function<void(std::string)> done) override;
   void discard_staged() override;
   void stage(std::string file, uint64_t offset, Bytes bytes, std::function<void()> done) override;
-  void trust_staged() override;
+  void trust_staged(bool trusted) override;
   void install(Snapshot snapshot, std::function<void(bool)> done) override;
 
   void digest_at(Index index, DigestingService::DigestTaken taken);

@@ -5,9 +5,8 @@
 
 namespace tessera::server {
 
-// storage::vouch, for the replica that `serve` would run. It throws std::runtime_error unless it is
-// sure that the other replicas cannot have a leader without this one. One that is silent counts as
-// a voter, unless it is among `stopped`, or its port is on this machine and free.
+// storage::vouch, for the replica that `serve` would run. It throws std::runtime_error if
+// check_the_others does, or if the next start would not learn of the vouch.
 Index vouch(const Options& options, ReplicaSet stopped, storage::ShortLog short_log);
 
 // Deletes the proof that a stopped replica has on this machine, and vacates its mark, so that the

@@ -4,6 +4,7 @@
 
 #include "tessera/host/os/path.h"
 #include "tessera/host/storage/directory_parts.h"
+#include "tessera/host/storage/end_block.h"
 #include "tessera/host/storage/files.h"
 #include "tessera/host/storage/log_parts.h"
 #include "tessera/host/storage/log_survey.h"
@@ -11,42 +12,96 @@
 namespace tessera::storage {
 namespace {
 
-// The file counts even if it is damaged.
-std::optional<std::string> read_divergence(Disk& disk, const Path& folder) {
-  if (!disk.exists(folder / kDiverged)) return std::nullopt;
-  const auto reason =
-      read_wrapped(*disk.open(folder / kDiverged), 0, Magic::kDivergence, disk.block_bytes());
-  return reason ? std::string(text_of(*reason)) : "the record of the reason is damaged";
+// Without a mark. A log that an earlier release may have written last has no end block.
+FoundLog read_unmarked(Disk& disk, const Path& segments, const Identity& identity,
+                       const RecordVisitor& visit) {
+  const Checksum life = life_of(identity);
+  FoundLog log = read_log(disk, segments, life, {}, visit);
+  if (!log.problem.empty() || log.has_end_block()) return log;
+  log.problem = identity.pledged >= kEndBlockFormat && log.end.frame > 0
+                    ? describe_missing_end(log)
+                    : find_sign_of_more(disk, segments, life, log);
+  return log;
+}
+
+std::string find_lack(Disk& disk, const Path& folder, const Identity& identity, const Mark& mark) {
+  if (mark.end().frame == 0) return {};
+  if (!disk.exists(folder / kSegments)) return "the log's segments are missing";
+  const RecordVisitor ignore = [](auto...) { return true; };
+  return read_log(disk, folder / kSegments, life_of(identity), mark.end(), ignore, mark.carried())
+      .problem;
 }
 
 }  // namespace
 
-void found(Disk& disk, const Path& folder, const Owner& owner, Stage stage, uint8_t format) {
+void found(Disk& disk, const Path& folder, const Owner& owner, Stage stage, uint8_t format,
+           uint8_t group_size) {
   const Path path = os::plain(folder);
   if (disk.exists(identity_file(path)) || disk.exists(path / kSegments)) {
     throw Refusal(fmt::format("{} already belongs to a replica", path.string()));
   }
   make_folders(disk, path);
-  write_identity(disk, path, {owner, Incarnation::kFounder, stage, format});
+  write_identity(disk, path, {owner, Incarnation::kFounder, stage, format, group_size});
+}
+
+void check_group_size(size_t stored, size_t in_cluster_file) {
+  if (stored == in_cluster_file) return;
+  throw Refusal(
+      fmt::format("the cluster file lists {} replicas for this group, but it was founded with {}. "
+                  "A group's size never changes, so put the file right",
+                  in_cluster_file, stored));
+}
+
+bool has_log(Disk& disk, const Path& folder) { return has_files(disk, folder / kSegments); }
+
+void check_fit(Disk& disk, const DirectoryOptions& options) {
+  const Path& folder = options.folder;
+  const auto newest = read_newest_identity(disk, folder);
+  const auto spare = read_spare_identity(disk, folder);
+  const bool has_state = has_files(disk, folder / kState);
+  const auto identity = newest ? newest : spare;
+  if (!identity) {
+    if (disk.exists(identity_file(folder)) || !(has_state || has_log(disk, folder))) return;
+    throw Refusal(fmt::format(
+        "{} has files in {}/, but no identity file. If they are another program's, choose another "
+        "--data. If this is part of a copy, finish it or empty the directory",
+        folder.string(), has_state ? kState : kSegments));
+  }
+  check_owner(*identity, options);
+  if (identity->group_size != 0 && options.group_size != 0) {
+    check_group_size(identity->group_size, options.group_size);
+  }
+  if (identity->unused() &&
+      (spare || has_log(disk, folder) || (has_state && identity->stage == Stage::kFounded))) {
+    throw Refusal(
+        fmt::format("{} has an unused identity beside files of earlier use, so a new directory was "
+                    "copied over an old one. Move it away, and copy the new one to an empty place",
+                    folder.string()));
+  }
+}
+
+std::vector<Path> parts_of(const Path& folder) {
+  return {identity_file(folder), folder / kSegments, folder / kState,
+          folder / kSetAside,    folder / kDiverged, folder / kLack};
 }
 
 Path state_folder_of(const Path& folder) { return folder / kState; }
 
 FoundLog inspect_log(Disk& disk, const Path& folder, const std::optional<Path>& marks_folder,
                      const RecordVisitor& visit) {
-  const auto identity = read_identity(disk, folder);
+  const auto identity = read_newest_identity(disk, folder);
+  if (!identity && successor_of_aside(os::plain(folder)) && disk.exists(folder / kSegments)) {
+    salvage_log(disk, folder / kSegments, visit);
+    return {};
+  }
   if (!identity) {
     throw Refusal(fmt::format(
         "{} is not a replica's data directory: it has no intact identity file", folder.string()));
   }
   const auto lock = take_lock(disk, folder);
   if (identity->stage != Stage::kLive) return {};
+  if (!marks_folder) return read_unmarked(disk, folder / kSegments, *identity, visit);
   const Checksum life = life_of(*identity);
-  if (!marks_folder) {
-    FoundLog log = read_log(disk, folder / kSegments, life, {}, visit);
-    if (log.problem.empty()) log.problem = find_sign_of_more(disk, folder / kSegments, life, log);
-    return log;
-  }
   const auto mark = Mark::open(disk, mark_file(*marks_folder, identity->owner), life);
   if (!mark) throw Refusal(fmt::format("{} has no mark for this log", marks_folder->string()));
   return read_log(disk, folder / kSegments, life, mark->end(), visit, mark->carried());
@@ -56,11 +111,19 @@ DataDirectory::DataDirectory(Disk& disk, DirectoryOptions options)
     : disk_(disk), options_(checked(std::move(options))) {
   make_folders(disk_, options_.folder);
   lock_ = take_lock(disk_, options_.folder);
-  divergence_ = read_divergence(disk_, options_.folder);
+  check_fit(disk_, options_);
+  mark_lock_ = lock_mark(disk_, options_);
+  if (has_log(disk_, options_.folder) && read_identity(disk_, options_.folder)) {
+    free_surplus_files(disk_, options_.folder / kSegments,
+                       {options_.log_bytes, disk_.block_bytes()});
+  }
+  divergence_ = read_reason(disk_, options_.folder / kDiverged, Magic::kDivergence);
   if (std::string reason = find_reason_to_rejoin(); !reason.empty()) {
     rejoin(std::move(reason));
   } else if (identity_.unused()) {
     begin_life();
+  } else if (read_identity(disk_, options_.folder) != read_spare_identity(disk_, options_.folder)) {
+    write_identity(disk_, options_.folder, identity_);
   } else {
     disk_.sync_folder(options_.folder);  // A killed process may have left its identity unsynced.
   }
@@ -68,12 +131,14 @@ DataDirectory::DataDirectory(Disk& disk, DirectoryOptions options)
 }
 
 std::string DataDirectory::find_reason_to_rejoin() {
-  const auto identity = read_identity(disk_, options_.folder);
+  const auto identity = read_newest_identity(disk_, options_.folder);
   if (!identity) {
-    return disk_.exists(identity_file(options_.folder)) ? "the identity file is damaged"
-                                                        : "the data directory is empty";
+    // The files are then set aside under their own name, so that a vouch can bring them back.
+    const auto spare = read_spare_identity(disk_, options_.folder);
+    identity_ = spare.value_or(identity_);
+    if (disk_.exists(identity_file(options_.folder))) return "the identity file is damaged";
+    return spare ? "the identity file is missing" : "the data directory is empty";
   }
-  check_owner(*identity, options_);
   identity_ = *identity;
   if (identity_.stage == Stage::kClearing) {
     finish_clearing(disk_, options_.folder, identity_.incarnation);
@@ -89,9 +154,7 @@ std::string DataDirectory::find_reason_to_rejoin() {
 // Returns what is wrong with the mark, or else leaves it as an original in the marks folder.
 std::string DataDirectory::take_over_mark() {
   const Path home = mark_file(options_.marks_folder, identity_.owner);
-  const Path file = options_.move_mark_from && !disk_.exists(home)
-                        ? mark_file(*options_.move_mark_from, identity_.owner)
-                        : home;
+  const Path file = mark_in_use(disk_, options_);
   const bool unused = identity_.unused();
   if (!disk_.exists(file))
     return unused ? "" : fmt::format("the mark {} is missing", home.string());
@@ -111,12 +174,23 @@ std::string DataDirectory::take_over_mark() {
     return fmt::format("the mark {} is a copy, so it may be as old as the data", file.string());
   }
   if (file != home) {
+    // An old copy of the directory leaves the mark to the original.
+    if (std::string lack = find_lack(disk_, options_.folder, identity_, *mark); !lack.empty()) {
+      record_lack(lack);
+      return lack;
+    }
     make_folders(disk_, options_.marks_folder);
     mark->write_anew(disk_, home);
+    lock_new_mark();
     disk_.remove(file);
     disk_.sync_folder(file.parent_path());
   }
   return {};
+}
+
+void DataDirectory::lock_new_mark() {
+  mark_lock_.reset();
+  mark_lock_ = lock_mark(disk_, options_);
 }
 
 void DataDirectory::begin_life() {
@@ -125,6 +199,7 @@ void DataDirectory::begin_life() {
   // It has promised nothing yet.
   Mark::reset(disk_, mark_file(options_.marks_folder, identity_.owner), life_of(identity_))
       .lead(proof_, Proof::kNewest);
+  lock_new_mark();
   identity_.stage = Stage::kLive;
   write_identity(disk_, options_.folder, identity_);
 }
@@ -146,6 +221,7 @@ OpenedLog DataDirectory::open_log(const RecordVisitor& visit) {
   if (found.lacking) writer.restore(*found.lacking, mark->carried());
   mark->move_to(found.end);
   for (const FramePlace& torn : found.torn) writer.erase(torn);
+  writer.record_end(found);
   writer.lay_out();
   const Progress start = writer.written();
   return {.parts = std::make_shared<LogParts>(
@@ -155,16 +231,24 @@ OpenedLog DataDirectory::open_log(const RecordVisitor& visit) {
 }
 
 void DataDirectory::pledge(uint8_t format) {
+  lock_->check();
   identity_.pledged = std::max(identity_.pledged, format);
   write_identity(disk_, options_.folder, identity_);
 }
 
 void DataDirectory::record_divergence(std::string reason) {
+  lock_->check();
   const std::string& kept = divergence_.emplace(std::move(reason));
   replace_file(disk_, options_.folder / kDiverged, Magic::kDivergence, bytes_of(kept));
 }
 
+void DataDirectory::record_lack(std::string_view reason) {
+  lock_->check();
+  replace_file(disk_, options_.folder / kLack, Magic::kLack, bytes_of(reason));
+}
+
 void DataDirectory::rejoin(std::string reason) {
+  lock_->check();
   if (!options_.may_rejoin) {
     throw Refusal(fmt::format("{} cannot vote: {}", options_.folder.string(), reason));
   }
@@ -180,6 +264,7 @@ void DataDirectory::rejoin(std::string reason) {
 }
 
 void DataDirectory::erase() {
+  lock_->check();
   // First, so that whatever is left if this is cut short has no vote.
   disk_.remove(mark_file(options_.marks_folder, identity_.owner));
   disk_.sync_folder(options_.marks_folder);

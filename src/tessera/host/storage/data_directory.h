@@ -28,9 +28,13 @@ struct OpenedLog {
   Proof proof = Proof::kNone;
 };
 
+// For a container whose only volume is its data directory.
+constexpr const char* kMarksWithinData = "own-marks";
+
 struct DirectoryOptions {
   Path folder;
-  // Outside `folder`, so that it is not copied or rolled back with it. Replicas may share it.
+  // Outside `folder`, so that it is not copied or rolled back with it. Replicas may share it. The
+  // one exception is kMarksWithinData.
   Path marks_folder;
   Owner owner;
   // Settings::log_bytes. A few KiB work on a FakeDisk.
@@ -49,12 +53,26 @@ struct DirectoryOptions {
   bool may_rejoin = true;
   // For a vouch: the operator's word that no original of these files can start again.
   bool original_vacated = false;
+  // As the cluster file has it, or zero to take any.
+  size_t group_size = 0;
 };
 
 // Makes the directory of a founding replica: one small file. Only a new cluster may do this.
 // Throws Refusal if the folder already belongs to a replica.
 void found(Disk& disk, const Path& folder, const Owner& owner, Stage stage = Stage::kFounded,
-           uint8_t format = kLogFormat);
+           uint8_t format = kLogFormat, uint8_t group_size = 0);
+
+// Throws Refusal if the folder's identity does not fit `options`, or its files do not fit that
+// identity. It changes nothing.
+void check_fit(Disk& disk, const DirectoryOptions& options);
+// Throws Refusal if another process has it.
+std::unique_ptr<Lock> take_lock(Disk& disk, const Path& path);
+// Throws Refusal if the two differ.
+void check_group_size(size_t stored, size_t in_cluster_file);
+// Whether a replica has run in that data directory, as far as laying out its log.
+bool has_log(Disk& disk, const Path& folder);
+// The files and folders of a data directory that a start or a vouch relies on, if they exist.
+std::vector<Path> parts_of(const Path& folder);
 
 // Where a directory keeps the service's files. The service creates that folder.
 Path state_folder_of(const Path& folder);
@@ -75,6 +93,8 @@ struct VoterReaders {
   std::function<std::optional<Voter>(RecordKind, Index, ByteView)> record;
   // Why a start on this state and log would rejoin, or nothing.
   std::function<std::string(const Path& state_folder, const LogSource&)> try_start;
+  // What the newest members say that any other replica reports.
+  Voter by_peers;
 };
 
 // What to do with a log that is sound as far as it goes, but may lack its last writes.
@@ -89,7 +109,8 @@ Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers,
             ShortLog short_log = ShortLog::kRefuse);
 
 // Reads the log of a replica that is not running, and changes nothing. Without its mark, a torn
-// tail counts as a problem too. Throws Refusal unless `folder` is an idle data directory.
+// tail counts as a problem too. Throws Refusal unless `folder` is an idle data directory, or one of
+// the folders that it has set aside.
 FoundLog inspect_log(Disk& disk, const Path& folder, const std::optional<Path>& marks_folder,
                      const RecordVisitor& visit);
 
@@ -98,7 +119,8 @@ class DataDirectory {
  public:
   // Creates the folders if need be and takes the lock. Rejoins at once if the directory is empty,
   // or its identity or mark is damaged, missing, a copy or from another life. Throws Refusal,
-  // having changed nothing, if it is in use, another replica's, or in a newer format.
+  // having changed nothing, if it or its mark is in use, it is in a newer format, or check_fit
+  // fails.
   DataDirectory(Disk& disk, DirectoryOptions options);
 
   [[nodiscard]] Incarnation incarnation() const { return identity_.incarnation; }
@@ -115,6 +137,10 @@ class DataDirectory {
   // Lasts until a vouch. These files may hold the only copy of some orders, so from now on
   // whatever would rejoin throws Refusal instead. It may run beside an open log.
   void record_divergence(std::string reason);
+
+  // The group has shown these files to lack what the replica once acknowledged, so a vouch for them
+  // must accept a loss, also after they are set aside. It may run beside an open log.
+  void record_lack(std::string_view reason);
 
   // Streams the records, oldest first, makes them durable, and lays out missing segments. If there
   // is a problem, forget the records and rejoin. No earlier log may still be open.
@@ -142,10 +168,12 @@ class DataDirectory {
   std::string find_reason_to_rejoin();
   std::string take_over_mark();
   void begin_life();
+  void lock_new_mark();
 
   Disk& disk_;
   DirectoryOptions options_;
   std::unique_ptr<Lock> lock_;
+  std::unique_ptr<Lock> mark_lock_;
   std::shared_ptr<ProofRecord> proof_ = std::make_shared<ProofRecord>(options_.memory);
   Identity identity_;
   std::string rejoin_reason_;

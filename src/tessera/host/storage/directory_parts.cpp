@@ -27,23 +27,46 @@ std::optional<Incarnation> from_hex(std::string_view text) {
 DirectoryOptions checked(DirectoryOptions options) {
   options.folder = os::plain(options.folder);
   options.marks_folder = os::plain(options.marks_folder);
-  if (os::is_within(options.marks_folder, options.folder)) {
+  if (os::is_within(options.marks_folder, options.folder) &&
+      options.marks_folder != options.folder / kMarksWithinData) {
     throw Refusal(fmt::format("the marks folder {} must lie outside the data directory {}",
                               options.marks_folder.string(), options.folder.string()));
   }
   return options;
 }
 
-std::unique_ptr<Lock> take_lock(Disk& disk, const Path& folder) {
-  auto lock = disk.lock(folder);
-  if (!lock) throw Refusal(fmt::format("{} is in use by another process", folder.string()));
+std::unique_ptr<Lock> take_lock(Disk& disk, const Path& path) {
+  auto lock = disk.lock(path);
+  if (!lock) throw Refusal(fmt::format("{} is in use by another process", path.string()));
   return lock;
+}
+
+Path mark_in_use(Disk& disk, const DirectoryOptions& options) {
+  const Path home = mark_file(options.marks_folder, options.owner);
+  return options.move_mark_from && !disk.exists(home)
+             ? mark_file(*options.move_mark_from, options.owner)
+             : home;
+}
+
+std::unique_ptr<Lock> lock_mark(Disk& disk, const DirectoryOptions& options) {
+  const Path file = mark_in_use(disk, options);
+  return disk.exists(file) ? take_lock(disk, file) : nullptr;
 }
 
 void check_owner(const Identity& identity, const DirectoryOptions& options) {
   if (identity.owner == options.owner) return;
   throw Refusal(fmt::format("{} belongs to {}, not to {}", options.folder.string(),
                             describe(identity.owner), describe(options.owner)));
+}
+
+bool has_files(Disk& disk, const Path& folder) {
+  return disk.exists(folder) && !disk.list(folder).empty();
+}
+
+std::optional<std::string> read_reason(Disk& disk, const Path& file, Magic magic) {
+  if (!disk.exists(file)) return std::nullopt;
+  const auto reason = read_wrapped(*disk.open(file), 0, magic, disk.block_bytes());
+  return reason ? std::string(text_of(*reason)) : "the record of the reason is damaged";
 }
 
 std::vector<Path> aside_folders(Disk& disk, const Path& folder) {
@@ -79,7 +102,8 @@ Identity set_aside(Disk& disk, const DirectoryOptions& options, const Identity& 
       mark->write_anew(disk, aside / kKeptMark);
     }
   }
-  const Identity clearing{options.owner, successor, Stage::kClearing, identity.pledged};
+  const Identity clearing{options.owner, successor, Stage::kClearing, identity.pledged,
+                          identity.group_size};
   write_identity(disk, options.folder, clearing);
   finish_clearing(disk, options.folder, successor);
   return clearing;
@@ -89,8 +113,10 @@ void finish_clearing(Disk& disk, const Path& folder, Incarnation successor) {
   const std::vector<Path> all = aside_folders(disk, folder);
   const auto made = std::ranges::find(all, successor, successor_of_aside);
   const Path aside = made != all.end() ? *made : folder / kSetAside / ("before-" + hex(successor));
-  for (const char* name : {kSegments, kState}) {
-    if (!disk.exists(folder / name) || disk.exists(aside / name)) continue;
+  for (const std::string_view name : {kLack, kSegments, kState}) {
+    if (!disk.exists(folder / name)) continue;
+    // An empty one is the next life's. Any other is left from a move that went file by file.
+    if (name != kLack && disk.exists(aside / name) && !has_files(disk, folder / name)) continue;
     make_folders(disk, aside);
     disk.rename(folder / name, aside / name);
     disk.sync_folder(aside);

@@ -9,13 +9,20 @@ constexpr const char* kSegments = "segments";
 constexpr const char* kState = "state";
 constexpr const char* kSetAside = "set-aside";
 constexpr const char* kDiverged = "diverged";
+constexpr const char* kLack = "lack";      // Beside files that were shown to be short.
 constexpr const char* kDoomed = "doomed";  // In kSetAside, while it is being deleted.
 constexpr const char* kKeptMark = "mark";  // Beside files that are set aside.
 
 // These three throw Refusal. The first makes the folders plain.
 DirectoryOptions checked(DirectoryOptions options);
-std::unique_ptr<Lock> take_lock(Disk& disk, const Path& folder);
+std::unique_ptr<Lock> lock_mark(Disk& disk, const DirectoryOptions& options);  // Null if missing.
 void check_owner(const Identity& identity, const DirectoryOptions& options);
+
+// The file that a start takes for its mark. It need not exist.
+Path mark_in_use(Disk& disk, const DirectoryOptions& options);
+bool has_files(Disk& disk, const Path& folder);
+// The text in a file such as kDiverged. The file counts even if it is damaged.
+std::optional<std::string> read_reason(Disk& disk, const Path& file, Magic magic);
 
 // The folders in kSetAside. Each is named INCARNATION-before-SUCCESSOR, or only before-SUCCESSOR if
 // its identity was lost.

@@ -22,6 +22,10 @@ class DiskError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+[[noreturn]] inline void fail_as_gone(const Path& path) {
+  throw DiskError(path.string() + " was deleted or replaced while in use");
+}
+
 // The operator must put something right. Starting again will not help.
 class Refusal : public std::runtime_error {
  public:
@@ -57,6 +61,8 @@ class File {
 class Lock {
  public:
   virtual ~Lock() = default;
+  // Throws DiskError if the path no longer leads to what was locked.
+  virtual void check() const {}
 };
 
 // Every call may block, and throws DiskError. A change of names is atomic, and durable once its
@@ -72,15 +78,15 @@ class Disk {
   virtual std::unique_ptr<File> open(const Path& file) = 0;
   // The file must not exist.
   virtual std::unique_ptr<File> create(const Path& file) = 0;
-  // Null if someone else holds it.
-  virtual std::unique_ptr<Lock> lock(const Path& folder) = 0;
+  // For a folder or a file. Null if someone else holds it.
+  virtual std::unique_ptr<Lock> lock(const Path& path) = 0;
 
   virtual bool exists(const Path& path) = 0;
   // Names, sorted.
   virtual std::vector<std::string> list(const Path& folder) = 0;
   // The parent must exist, and the folder may. Only its owner can enter a new one.
   virtual void make_folder(const Path& folder) = 0;
-  // Replaces a file at `to`.
+  // Replaces a file at `to`. On an overlay a folder may go file by file: call again if cut short.
   virtual void rename(const Path& from, const Path& to) = 0;
   // A file, a folder with all that is in it, or nothing.
   virtual void remove(const Path& path) = 0;

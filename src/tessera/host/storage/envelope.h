@@ -16,13 +16,15 @@ namespace tessera::storage {
 constexpr uint8_t kFormatVersion = kLogFormat;
 constexpr uint8_t kLayoutVersion = 3;
 
-// In a file they read TIDN, TMRK, TFRM, TBAK and TDIV.
+// In a file they read TIDN, TMRK, TFRM, TBAK, TDIV, TEND and TLCK.
 enum class Magic : uint32_t {
   kIdentity = 0x4e444954,
   kMark = 0x4b524d54,
   kFrame = 0x4d524654,
   kBackup = 0x4b414254,
-  kDivergence = 0x56494454
+  kDivergence = 0x56494454,
+  kEnd = 0x444e4554,
+  kLack = 0x4b434c54
 };
 
 struct Envelope {

@@ -192,9 +192,9 @@ std::unique_ptr<File> FakeDisk::create(const Path& file) {
   return open(file);
 }
 
-std::unique_ptr<Lock> FakeDisk::lock(const Path& folder) {
-  if (!locked_.insert(folder).second) return nullptr;
-  return std::make_unique<FakeLock>(*this, folder);
+std::unique_ptr<Lock> FakeDisk::lock(const Path& path) {
+  if (!locked_.insert(path).second) return nullptr;
+  return std::make_unique<FakeLock>(*this, path);
 }
 
 bool FakeDisk::exists(const Path& path) { return names_.contains(path.native()) || path == "/"; }

@@ -46,7 +46,7 @@ class FakeDisk final : public Disk {
   [[nodiscard]] size_t block_bytes() const override { return block_bytes_; }
   std::unique_ptr<File> open(const Path& file) override;
   std::unique_ptr<File> create(const Path& file) override;
-  std::unique_ptr<Lock> lock(const Path& folder) override;
+  std::unique_ptr<Lock> lock(const Path& path) override;
   bool exists(const Path& path) override;
   std::vector<std::string> list(const Path& folder) override;
   void make_folder(const Path& folder) override;

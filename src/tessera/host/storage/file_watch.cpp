@@ -4,16 +4,10 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include "tessera/host/os/clock.h"
 #include "tessera/host/storage/data_directory.h"
 
 namespace tessera::storage {
-namespace {
-
-[[noreturn]] void fail_as_gone(const Path& path) {
-  throw DiskError(fmt::format("{} was deleted or replaced while in use", path.string()));
-}
-
-}  // namespace
 
 // It asks for no times: Linux would then stamp the next write exactly, at a cost to its sync.
 std::optional<PathWatch::Inode> PathWatch::look_up() const {
@@ -28,6 +22,16 @@ std::optional<PathWatch::Inode> PathWatch::look_up() const {
 
 void PathWatch::check() const {
   if (!holds()) fail_as_gone(path_);
+}
+
+void PacedCheck::run_if_due() {
+  // So it takes at most half a percent of its thread's time, unless it takes over 10 ms.
+  constexpr int kRest = 200;
+  constexpr Duration kLongestRest = 2s;
+  const Instant began = os::now();
+  if (began < due_) return;
+  check_();
+  due_ = began + std::min<Duration>((os::now() - began) * kRest, kLongestRest);
 }
 
 DirectoryWatch::DirectoryWatch(Disk& disk, const Path& folder)
@@ -51,6 +55,7 @@ void DirectoryWatch::watch_identity() {
 }
 
 void DirectoryWatch::check() {
+  const std::lock_guard lock(mutex_);
   if (!identity_.holds()) watch_identity();
   if (reserved_ && !identity_file_->birth().has_reserve) fail_as_gone(identity_path_);
   state_.check();

@@ -3,8 +3,11 @@
 #pragma once
 
 #include <array>
+#include <functional>
+#include <mutex>
 #include <optional>
 
+#include "tessera/base/time.h"
 #include "tessera/host/storage/identity.h"
 
 namespace tessera::storage {
@@ -26,17 +29,30 @@ class PathWatch {
   std::optional<Inode> first_;
 };
 
+// A check of many files, which is too slow for every sync of a busy log. One thread at a time.
+class PacedCheck {
+ public:
+  explicit PacedCheck(std::function<void()> check) : check_(std::move(check)) {}
+  // It is due after a rest that is in proportion to its last run, and at most 2 s.
+  void run_if_due();
+
+ private:
+  std::function<void()> check_;
+  Instant due_{};
+};
+
 // For the identity and the state of a data directory, which no sync of the log touches.
 class DirectoryWatch {
  public:
   // The state must be open.
   DirectoryWatch(Disk& disk, const Path& folder);
-  // Throws DiskError. One thread at a time.
+  // Throws DiskError. Any thread may call it.
   void check();
 
  private:
   void watch_identity();
 
+  std::mutex mutex_;
   Disk& disk_;
   Path folder_;
   Path identity_path_;

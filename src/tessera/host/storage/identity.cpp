@@ -6,6 +6,25 @@
 #include "tessera/host/storage/files.h"
 
 namespace tessera::storage {
+namespace {
+
+constexpr const char* kSpare = "spare-identity";
+
+std::optional<Identity> read_file(Disk& disk, const Path& file) {
+  if (!disk.exists(file)) return std::nullopt;
+  Identity identity;
+  const auto contents =
+      read_wrapped(*disk.open(file), 0, Magic::kIdentity, disk.block_bytes(), &identity.pledged);
+  if (!contents) return std::nullopt;
+  Reader reader(*contents);
+  if (!reader.get(identity.owner, identity.incarnation, identity.stage)) return std::nullopt;
+  if (!reader.done() && !reader.get(identity.group_size)) return std::nullopt;
+  // No release rewrote the file before it had a pledge to record.
+  identity.pledged = std::max(identity.pledged, kOldestFormat);
+  return identity;
+}
+
+}  // namespace
 
 Checksum life_of(const Identity& identity) {
   return checksum_of(encode(identity.owner, identity.incarnation));
@@ -19,21 +38,26 @@ std::string describe(const Owner& owner) {
 Path identity_file(const Path& folder) { return folder / "identity"; }
 
 std::optional<Identity> read_identity(Disk& disk, const Path& folder) {
-  if (!disk.exists(identity_file(folder))) return std::nullopt;
-  Identity identity;
-  const auto contents = read_wrapped(*disk.open(identity_file(folder)), 0, Magic::kIdentity,
-                                     disk.block_bytes(), &identity.pledged);
-  if (!contents || !Reader(*contents).get(identity.owner, identity.incarnation, identity.stage)) {
-    return std::nullopt;
-  }
-  // No release rewrote the file before it had a pledge to record.
-  identity.pledged = std::max(identity.pledged, kOldestFormat);
-  return identity;
+  return read_file(disk, identity_file(folder));
+}
+
+std::optional<Identity> read_spare_identity(Disk& disk, const Path& folder) {
+  return read_file(disk, folder / kSpare);
+}
+
+std::optional<Identity> read_newest_identity(Disk& disk, const Path& folder) {
+  const auto identity = read_identity(disk, folder);
+  if (!identity || !identity->unused()) return identity;
+  const auto spare = read_spare_identity(disk, folder);
+  return spare && spare->owner == identity->owner ? spare : identity;
 }
 
 void write_identity(Disk& disk, const Path& folder, const Identity& identity) {
-  replace_file(disk, identity_file(folder), Magic::kIdentity,
-               encode(identity.owner, identity.incarnation, identity.stage), identity.pledged);
+  const Bytes contents =
+      encode(identity.owner, identity.incarnation, identity.stage, identity.group_size);
+  replace_file(disk, identity_file(folder), Magic::kIdentity, contents, identity.pledged);
+  if (identity.unused()) return;
+  replace_file(disk, folder / kSpare, Magic::kIdentity, contents, identity.pledged);
 }
 
 }  // namespace tessera::storage

@@ -29,7 +29,9 @@ struct Identity {
   Stage stage = Stage::kClearing;
   // The newest log format that the directory may hold. It is stored as the file's version.
   uint8_t pledged = kOldestFormat;
+  uint8_t group_size = 0;  // As it was founded. Zero if this directory has no record of that.
 
+  bool operator==(const Identity&) const = default;
   [[nodiscard]] bool unused() const {
     return stage == Stage::kFounded || stage == Stage::kRestored;
   }
@@ -42,7 +44,12 @@ std::string describe(const Owner& owner);
 Path identity_file(const Path& folder);
 // Empty if the file is missing or damaged. Throws Refusal for a newer format.
 std::optional<Identity> read_identity(Disk& disk, const Path& folder);
-// Atomic and durable.
+// The same for the copy that a replica keeps from its first start on. No founder's directory has
+// one, so it survives when such a directory is copied over this one.
+std::optional<Identity> read_spare_identity(Disk& disk, const Path& folder);
+// As read_identity, but the spare if the replica's own founding identity has been copied back.
+std::optional<Identity> read_newest_identity(Disk& disk, const Path& folder);
+// Atomic and durable. Unless it is unused, it then becomes the spare too.
 void write_identity(Disk& disk, const Path& folder, const Identity& identity);
 
 }  // namespace tessera::storage

@@ -23,6 +23,9 @@ struct Layout {
         segments(std::max<uint64_t>(log_bytes / segment_bytes, 2)),
         frame_bytes(std::min(segment_bytes, kMaxFrameBytes)) {}
 
+  // What frames may take of a segment. The rest is for the end block.
+  [[nodiscard]] uint64_t room_for_frames() const { return segment_bytes - block_bytes; }
+
   size_t block_bytes;
   uint64_t segment_bytes;
   uint64_t segments;

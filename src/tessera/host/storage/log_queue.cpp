@@ -73,7 +73,8 @@ LogUsage LogQueue::usage(const Tally& durable) const {
 
 void LogQueue::exchange(std::vector<QueuedFrame>& frames) {
   for (QueuedFrame& frame : frames) {
-    if (frame.buffer.size() == layout_.frame_bytes && spare_buffers_.size() < kMaxSpareBuffers) {
+    if (frame.buffer.size() == layout_.frame_bytes + layout_.block_bytes &&
+        spare_buffers_.size() < kMaxSpareBuffers) {
       spare_buffers_.push_back(std::move(frame.buffer));
     }
   }
@@ -86,7 +87,7 @@ QueuedFrame& LogQueue::frame_with_room(size_t bytes) {
   if (!empty() && frames_.back().size + bytes <= frames_.back().max_size) return frames_.back();
   close_frame();
   const uint64_t used_bytes = segments_.back().used_bytes;
-  if (used_bytes > 0 && used_bytes + kFrameOverheadBytes + bytes > layout_.segment_bytes) {
+  if (used_bytes > 0 && used_bytes + kFrameOverheadBytes + bytes > layout_.room_for_frames()) {
     open_segment(bytes);
   } else {
     open_frame(bytes);
@@ -103,15 +104,16 @@ void LogQueue::open_segment(size_t bytes) {
 
 // A record that is larger than a frame, or even than a segment, stretches them.
 void LogQueue::open_frame(size_t bytes) {
-  const uint64_t room = layout_.segment_bytes - segments_.back().used_bytes;
+  const uint64_t room = layout_.room_for_frames() - segments_.back().used_bytes;
   QueuedFrame& frame = frames_.emplace_back();
   frame.max_size = std::max(std::min(room, layout_.frame_bytes), kFrameOverheadBytes + bytes);
   frame.segment = segments_.back().number;
   frame.first_segment = segments_.front().number;
   frame.tally = appended_;
   if (frame.max_size > layout_.frame_bytes || spare_buffers_.empty()) {
-    frame.buffer =
-        AlignedBuffer(std::max(frame.max_size, layout_.frame_bytes), layout_.block_bytes);
+    const size_t with_end_block =
+        std::max(frame.max_size, layout_.frame_bytes) + layout_.block_bytes;
+    frame.buffer = AlignedBuffer(with_end_block, layout_.block_bytes);
   } else {
     frame.buffer = std::move(spare_buffers_.back());
     spare_buffers_.pop_back();

@@ -99,6 +99,7 @@ class LogReader {
       const ByteView rest = next_bytes(framed ? envelope.size : 0);
       if (!read_frame(rest, segment) && !read_carried(segment)) break;
     }
+    segment.has_end_block = is_end_block(next_bytes(disk_.block_bytes()), log_.end);
     // A segment is synced before the next one begins, so a break between two is never a torn tail.
     if (segment.used_bytes == 0 && log_.problem.empty()) {
       log_.problem =
@@ -177,6 +178,11 @@ class LogReader {
 };
 
 }  // namespace
+
+std::string describe_missing_end(const FoundLog& log) {
+  return fmt::format("the log breaks off after write {}, and no record says that it ended there",
+                     log.end.frame);
+}
 
 FoundLog read_log(Disk& disk, const Path& segments_folder, Checksum life, const LogEnd& mark,
                   const RecordVisitor& visit, ByteView carried) {

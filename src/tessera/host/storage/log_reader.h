@@ -15,6 +15,7 @@ struct FoundSegment {
   SegmentNumber number = 0;
   uint64_t used_bytes = 0;
   Index highest{};
+  bool has_end_block = false;  // Behind its last frame.
 };
 
 struct FramePlace {
@@ -33,7 +34,13 @@ struct FoundLog {
   std::vector<std::string> spare_files;
   std::optional<Vote> vote;
   LogEnd end;
+
+  [[nodiscard]] bool has_end_block() const {
+    return !segments.empty() && segments.back().has_end_block;
+  }
 };
+
+std::string describe_missing_end(const FoundLog& log);
 
 // `carried` is the frame at `mark`, or nothing.
 FoundLog read_log(Disk& disk, const Path& segments_folder, Checksum life, const LogEnd& mark,

@@ -39,9 +39,15 @@ os::Descriptor open_path(const Path& path, int flags) {
           "open"};
 }
 
-struct FolderLock final : Lock {
-  explicit FolderLock(os::Descriptor locked) : folder(std::move(locked)) {}
-  os::Descriptor folder;
+class RealLock final : public Lock {
+ public:
+  RealLock(os::Descriptor locked, Path path)
+      : locked_(std::move(locked)), watch_(std::move(path)) {}
+  void check() const override { watch_.check(); }
+
+ private:
+  os::Descriptor locked_;
+  PathWatch watch_;
 };
 
 }  // namespace
@@ -49,7 +55,9 @@ struct FolderLock final : Lock {
 class RealDisk::RealFile final : public File {
  public:
   RealFile(RealDisk& disk, Path path, int flags)
-      : disk_(disk), path_(std::move(path)), fd_(open_path(path_, O_RDWR | flags)) {
+      : disk_(disk),
+        path_(std::move(path)),
+        fd_(open_path(path_, (disk.writes_ == Writes::kNone ? O_RDONLY : O_RDWR) | flags)) {
     // A file system without direct writes, such as tmpfs, refuses this. Syncs still do their job.
     ::fcntl(fd_.get(), F_SETFL, O_DIRECT);
   }
@@ -157,10 +165,14 @@ std::unique_ptr<File> RealDisk::create(const Path& file) {
   return std::make_unique<RealFile>(*this, file, O_CREAT | O_EXCL);
 }
 
-std::unique_ptr<Lock> RealDisk::lock(const Path& folder) {
-  os::Descriptor fd = open_path(folder, O_RDONLY | O_DIRECTORY);
-  if (::flock(fd.get(), LOCK_EX | LOCK_NB) == 0) return std::make_unique<FolderLock>(std::move(fd));
-  if (errno != EWOULDBLOCK) fail("lock", folder, {errno, std::generic_category()});
+std::unique_ptr<Lock> RealDisk::lock(const Path& path) {
+  std::error_code reported_by_open;
+  // NFS locks only a file that is open for writing.
+  os::Descriptor fd =
+      open_path(path, fs::is_regular_file(path, reported_by_open) ? O_RDWR : O_RDONLY);
+  if (::flock(fd.get(), LOCK_EX | LOCK_NB) == 0)
+    return std::make_unique<RealLock>(std::move(fd), path);
+  if (errno != EWOULDBLOCK) fail("lock", path, {errno, std::generic_category()});
   return nullptr;
 }
 
@@ -190,6 +202,15 @@ void RealDisk::make_folder(const Path& folder) {
 void RealDisk::rename(const Path& from, const Path& to) {
   std::error_code error;
   fs::rename(from, to, error);
+  // An overlay renames no folder of an image's layer, though it does rename each file.
+  if (std::error_code ignored;
+      error == std::errc::cross_device_link && fs::is_directory(from, ignored)) {
+    if (!exists(to)) make_folder(to);
+    sync_folder(to.parent_path());
+    for (const std::string& name : list(from)) rename(from / name, to / name);
+    sync_folder(to);
+    fs::remove(from, error);
+  }
   if (error) fail("rename", from, error);
 }
 

@@ -16,6 +16,7 @@ class RealDisk final : public Disk {
   enum class Writes : uint8_t {
     kDirect,
     kHeldUntilSync,  // For fault tests: killing the process loses unsynced writes.
+    kNone,           // Files are opened for reading, so the disk may be read-only.
   };
 
   explicit RealDisk(Writes writes = Writes::kDirect) : writes_(writes) {}
@@ -29,7 +30,7 @@ class RealDisk final : public Disk {
   [[nodiscard]] size_t block_bytes() const override { return 4 * kKiB; }
   std::unique_ptr<File> open(const Path& file) override;
   std::unique_ptr<File> create(const Path& file) override;
-  std::unique_ptr<Lock> lock(const Path& folder) override;
+  std::unique_ptr<Lock> lock(const Path& path) override;
   bool exists(const Path& path) override;
   std::vector<std::string> list(const Path& folder) override;
   void make_folder(const Path& folder) override;

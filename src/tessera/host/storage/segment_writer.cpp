@@ -5,6 +5,8 @@
 #include <cstring>
 #include <utility>
 
+#include "tessera/host/storage/end_block.h"
+
 namespace tessera::storage {
 namespace {
 
@@ -19,6 +21,22 @@ AlignedBuffer make_filler(size_t bytes, size_t block_bytes) {
 }
 
 }  // namespace
+
+void free_surplus_files(Disk& disk, const Path& folder, const Layout& layout) {
+  const AlignedBuffer filler = make_filler(1, layout.block_bytes);
+  const AlignedBuffer start(1, layout.block_bytes);
+  std::vector<std::string> names = disk.list(folder);
+  std::ranges::reverse(names);
+  size_t count = names.size();
+  for (const std::string& name : names) {
+    const auto file = disk.open(folder / name);
+    if (count <= layout.segments && file->size() <= layout.segment_bytes) continue;
+    if (!std::ranges::equal(start.span().first(file->read(0, start.span())), filler.span()))
+      continue;
+    disk.remove(folder / name);
+    --count;
+  }
+}
 
 SegmentWriter::SegmentWriter(Disk& disk, Path folder, const Layout& layout, const FoundLog& found,
                              Checksum life, uint64_t salt)
@@ -36,12 +54,11 @@ SegmentWriter::SegmentWriter(Disk& disk, Path folder, const Layout& layout, cons
   file_ = disk_.open(folder_ / live_.back().name);
   file_->sync();
   offset_ = found.segments.back().used_bytes;
-  file_bytes_ = file_->size();
 }
 
-void SegmentWriter::erase(const FramePlace& torn) {
-  const auto file = disk_.open(folder_ / torn.file);
-  file->write(torn.offset, make_filler(1, layout_.block_bytes).span());
+void SegmentWriter::erase(const FramePlace& place) {
+  const auto file = disk_.open(folder_ / place.file);
+  file->write(place.offset, make_filler(1, layout_.block_bytes).span());
   file->sync();
 }
 
@@ -49,18 +66,21 @@ void SegmentWriter::restore(const FramePlace& place, ByteView frame) {
   const AlignedBuffer blocks(frame.size(), layout_.block_bytes);
   std::fill(std::ranges::copy(frame, blocks.span().begin()).out, blocks.span().end(), 0);
   const auto file = disk_.open(folder_ / place.file);
-  write_frame(*file, file->size(), place.offset, blocks.span());
+  file->write(place.offset, blocks.span());
   file->sync();
 }
 
-// A growing file that ended with its last frame could not be told from one that was cut short.
-void SegmentWriter::write_frame(File& file, uint64_t file_bytes, uint64_t offset,
-                                ByteView blocks) const {
-  const uint64_t end = offset + blocks.size();
-  if (end < file_bytes || end >= layout_.segment_bytes) return file.write(offset, blocks);
-  const AlignedBuffer with_filler = make_filler(blocks.size() + 1, layout_.block_bytes);
-  std::ranges::copy(blocks, with_filler.span().begin());
-  file.write(offset, with_filler.span());
+void SegmentWriter::record_end(const FoundLog& found) {
+  if (found.segments.empty()) return;
+  if (!found.has_end_block()) {
+    const AlignedBuffer block(1, layout_.block_bytes);
+    fill_end_block(block.span(), found.end);
+    file_->write(offset_, block.span());
+    file_->sync();
+  }
+  for (const FoundSegment& earlier : std::span(found.segments).first(found.segments.size() - 1)) {
+    if (earlier.has_end_block) erase({earlier.file, earlier.used_bytes});
+  }
 }
 
 void SegmentWriter::lay_out() {
@@ -126,23 +146,30 @@ void SegmentWriter::write(QueuedFrame& frame) {
   }
   if (live_.empty() || live_.back().segment != frame.segment) begin_segment(frame.segment);
   const auto [blocks, progress] = wrap(frame);
-  append_blocks(blocks);
-  written_ = progress;
-}
-
-void SegmentWriter::append_blocks(ByteView blocks) {
-  write_frame(*file_, file_bytes_, offset_, blocks);
-  offset_ += blocks.size();
+  const auto with_end = frame.buffer.span().first(blocks.size() + layout_.block_bytes);
+  fill_end_block(with_end.last(layout_.block_bytes), progress.end);
+  file_->write(offset_, with_end);
   if (const auto stale = stale_.find(live_.back().name); stale != stale_.end()) {
-    stale->second.from = offset_;
+    stale->second.from = offset_ + with_end.size();
   }
+  offset_ += blocks.size();
   unsynced_ = true;
+  written_ = progress;
 }
 
 Progress SegmentWriter::sync() {
   if (unsynced_) file_->sync();
   unsynced_ = false;
+  // Not earlier, or a kill could leave no end block. Not later, or a copy without the new segment
+  // would pass for whole while it lacks what has been reported.
+  if (const auto outdated = std::exchange(outdated_end_, {})) erase(*outdated);
   return written_;
+}
+
+void SegmentWriter::check_files() const {
+  for (const LiveFile& file : live_) {
+    if (!disk_.exists(folder_ / file.name)) fail_as_gone(folder_ / file.name);
+  }
 }
 
 void SegmentWriter::release_before(SegmentNumber first) {
@@ -157,7 +184,7 @@ void SegmentWriter::release_before(SegmentNumber first) {
         stale_[live_.front().name] = {0, layout_.segment_bytes};
     }
   }
-  // Only after the budget was lowered. Without a mark, a missing file may have been the newest.
+  // Only after the budget was lowered.
   if (file_count() < layout_.segments) make_up_files();
 }
 
@@ -181,19 +208,9 @@ void SegmentWriter::wipe_piece() {
   if (from >= to) stale_.erase(last);
 }
 
-// An empty frame of the next segment. A reader stops before it, but find_sign_of_more sees it.
-void SegmentWriter::point_to(SegmentNumber next) {
-  QueuedFrame pointer;
-  pointer.buffer = AlignedBuffer(kFrameOverheadBytes, layout_.block_bytes);
-  pointer.size = kFrameOverheadBytes;
-  pointer.segment = next;
-  append_blocks(wrap(pointer).first);
-}
-
 void SegmentWriter::begin_segment(SegmentNumber segment) {
-  // Within the budget, the count of files shows that a copy lacks the newest. Past it, this does.
-  if (spare_.empty() && file_) point_to(segment);
   sync();
+  if (file_) outdated_end_ = {live_.back().name, offset_};
   if (spare_.empty()) {
     // Waiting for a trim could deadlock, since a checkpoint may need this very write.
     add_spare();
@@ -203,7 +220,6 @@ void SegmentWriter::begin_segment(SegmentNumber segment) {
   spare_.erase(spare_.begin());
   file_ = disk_.open(folder_ / live_.back().name);
   offset_ = 0;
-  file_bytes_ = file_->size();
 }
 
 std::unique_ptr<File> SegmentWriter::add_spare() {

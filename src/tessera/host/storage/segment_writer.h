@@ -21,16 +21,23 @@ struct MarkMove {
   Bytes next;  // The frame after `synced`, if it covers that too.
 };
 
+// Deletes the files that hold only filler and that a lowered budget has no use for. It needs no
+// room on the disk.
+void free_surplus_files(Disk& disk, const Path& folder, const Layout& layout);
+
 class SegmentWriter {
  public:
   // Goes on at the end of what was found, which it first makes durable.
   SegmentWriter(Disk& disk, Path folder, const Layout& layout, const FoundLog& found, Checksum life,
                 uint64_t salt);
 
-  // Otherwise a later torn write could supply the very blocks that it lacks, and bring it back.
-  void erase(const FramePlace& torn);
+  // Durably overwrites one block. A torn frame needs that, or a later torn write could supply the
+  // very blocks that it lacks, and bring it back.
+  void erase(const FramePlace& place);
   // Durably puts the mark's copy of a frame in its place.
   void restore(const FramePlace& place, ByteView frame);
+  // Leaves an end block behind what was found, and nowhere else. Torn frames must be erased first.
+  void record_end(const FoundLog& found);
   // Brings the files to the budget, writing each new one through so that later syncs have no
   // allocation to record. The mark must have caught up with what was found.
   void lay_out();
@@ -39,6 +46,8 @@ class SegmentWriter {
   std::optional<MarkMove> move_carrying(QueuedFrame& frame, size_t room) const;
   void write(QueuedFrame& frame);
   Progress sync();
+  // Throws DiskError if a segment that the next start needs is gone.
+  void check_files() const;
   // Frees the segments before `first`, once the mark says that no recovery will look for them.
   void release_before(SegmentNumber first);
 
@@ -61,10 +70,7 @@ class SegmentWriter {
 
   // Fills in the headers. Returns the blocks to write, and how far they take the log.
   std::pair<ByteView, Progress> wrap(QueuedFrame& frame) const;
-  void write_frame(File& file, uint64_t file_bytes, uint64_t offset, ByteView blocks) const;
-  void append_blocks(ByteView blocks);
   void begin_segment(SegmentNumber segment);
-  void point_to(SegmentNumber next);
   void make_up_files();
   std::unique_ptr<File> add_spare();
   [[nodiscard]] size_t file_count() const { return live_.size() + spare_.size(); }
@@ -80,7 +86,7 @@ class SegmentWriter {
   std::map<std::string, Stale> stale_;
   SegmentNumber wipe_before_ = 0;
   uint64_t offset_ = 0;
-  uint64_t file_bytes_ = 0;  // When it was opened.
+  std::optional<FramePlace> outdated_end_;  // The end block of the segment before, until a sync.
   bool unsynced_ = false;
   Progress written_;
 };

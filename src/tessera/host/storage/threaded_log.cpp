@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "tessera/host/os/clock.h"
+#include "tessera/host/storage/file_watch.h"
 #include "tessera/host/storage/log_parts.h"
 
 // The mutex guards all the parts but the writer and the mark, which each belong to one thread.
@@ -82,6 +83,7 @@ void ThreadedLog::write_until_stopped() {
   using Clock = std::chrono::steady_clock;
   Clock::time_point next_wipe;
   SegmentNumber first_kept = 0;
+  PacedCheck older_segments([this] { parts_->writer.check_files(); });
   for (;;) {
     bool mark_goes_along = false;
     {
@@ -110,6 +112,7 @@ void ThreadedLog::write_until_stopped() {
     if (frames.empty()) continue;
     for (QueuedFrame& frame : frames) parts_->writer.write(frame);
     const Progress synced = parts_->writer.sync();
+    older_segments.run_if_due();
     std::unique_lock lock(mutex_);
     parts_->synced = synced;
     synced_at_ = os::now();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "tessera/host/storage/directory_parts.h"
+#include "tessera/host/storage/end_block.h"
 #include "tessera/host/storage/files.h"
 #include "tessera/host/storage/log_survey.h"
 #include "tessera/host/storage/mark.h"
@@ -54,68 +55,79 @@ Life newest_copy(const std::vector<Life>& copies, bool in_place) {
   return first;
 }
 
+// The directory, and then what it has set aside, from the newest life back. Those come last whose
+// successor's folder is gone.
+std::vector<std::pair<Path, Identity>> newest_first(Disk& disk, const Path& folder,
+                                                    const Identity& identity) {
+  std::vector<std::pair<Path, Identity>> places{{folder, identity}};
+  for (std::vector<Path> left = aside_folders(disk, folder); !left.empty();) {
+    auto next = std::ranges::find(left, places.back().second.incarnation, successor_of_aside);
+    if (next == left.end()) next = left.begin();
+    if (const auto owner = owner_of_aside(*next)) {
+      places.emplace_back(*next, Identity{identity.owner, *owner, Stage::kLive, identity.pledged,
+                                          identity.group_size});
+    }
+    left.erase(next);
+  }
+  return places;
+}
+
+// Whether each life up to `places[last]` took over from the next, and no other from any of them.
+bool is_one_line(const std::vector<std::pair<Path, Identity>>& places, size_t last) {
+  for (size_t at = 0; at <= last; ++at) {
+    const Incarnation life = places[at].second.incarnation;
+    if (at < last && successor_of_aside(places[at + 1].first) != life) return false;
+    const auto whose = [](const auto& place) { return place.second.incarnation; };
+    if (std::ranges::count(places, life, whose) > 1) return false;
+  }
+  return true;
+}
+
 // A life that the group never admitted has promised nothing, however many entries it has fetched.
 // The promises are in the files of the one that it was to replace.
 Life voting_life(Disk& disk, const Path& folder, const Identity& identity,
                  const VoterReaders& readers) {
-  std::vector<std::pair<Path, Identity>> places{{folder, identity}};
-  for (const Path& aside : aside_folders(disk, folder)) {
-    if (const auto owner = owner_of_aside(aside)) {
-      places.emplace_back(aside, Identity{identity.owner, *owner, Stage::kLive, identity.pledged});
-    }
-  }
+  const auto places = newest_first(disk, folder, identity);
   std::vector<Life> lives;
-  std::vector<Voter> voters(1);
+  Voter voter;
+  const auto note = [&](const Voter& named) {
+    voter = std::ranges::max(voter, named, {}, &Voter::since);
+  };
   std::string newest_damage;
-  for (const auto& [path, whose] : places) {
+  for (size_t at = 0; at < places.size(); ++at) {
+    const auto& [path, whose] = places[at];
     std::string damage;
     try {
-      if (const auto voter = readers.checkpoint(path / kState)) voters.push_back(*voter);
+      if (const auto named = readers.checkpoint(path / kState)) note(*named);
     } catch (const Refusal& refusal) {
       damage = refusal.what();
     }
     if (whose.stage == Stage::kLive && disk.exists(path / kSegments)) {
       const Life& life = lives.emplace_back(read_life(disk, path, whose, readers));
-      voters.push_back(life.voter);
+      note(life.voter);
       if (damage.empty()) damage = life.found.problem;
     }
     if (path == folder) newest_damage = damage;
+    // Its admission ended all earlier lives. Their indexes may be of a history that was given up.
+    if (voter.incarnation == whose.incarnation && is_one_line(places, at)) break;
   }
-  const Incarnation voter = std::ranges::max(voters, {}, &Voter::since).incarnation;
-  std::erase_if(lives, [voter](const Life& life) { return life.identity.incarnation != voter; });
+  std::erase_if(lives,
+                [&](const Life& life) { return life.identity.incarnation != voter.incarnation; });
   const bool in_place = !lives.empty() && lives.front().folder == folder;
   if (!in_place && !newest_damage.empty()) {
     throw Refusal("it cannot tell which of its files have the vote: " + newest_damage);
   }
-  if (!lives.empty()) return newest_copy(lives, in_place);
-  throw Refusal(fmt::format(
-      "{} has no log of a voter. Vouch for the others, and this replica will rejoin them",
-      folder.string()));
-}
-
-// A copy that was cut short may lack the very file that had the newest segment.
-std::string find_lack_of_files(Disk& disk, const Life& life, const Layout& layout) {
-  const Path folder = life.folder / kSegments;
-  const FoundSegment& last = life.found.segments.back();
-  uint64_t files = 0;
-  uint64_t expected = std::min(layout.segments, Layout::kLeastSegments);  // With any log_bytes.
-  uint64_t largest = layout.segment_bytes;  // The files may be from a larger log_bytes.
-  for (const std::string& name : disk.list(folder)) {
-    const uint64_t size = disk.open(folder / name)->size();
-    if (size == layout.segment_bytes) expected = layout.segments;
-    if (size > 0) ++files;
-    largest = std::max(largest, size);
+  if (lives.empty()) {
+    throw Refusal(fmt::format(
+        "{} has no log of a voter. Vouch for the others, and this replica will rejoin them",
+        folder.string()));
   }
-  const uint64_t size = disk.open(folder / last.file)->size();
-  const bool full = size == layout.segment_bytes || size == largest;
-  if (!full && size < last.used_bytes + layout.block_bytes) {
-    return fmt::format("{} is cut short", (folder / last.file).string());
+  if (readers.by_peers.since > voter.since && readers.by_peers.incarnation != voter.incarnation) {
+    throw Refusal(
+        "the group has withdrawn this replica's vote. Vouch for the others, and this replica will "
+        "rejoin them");
   }
-  if (files >= expected) return {};
-  return fmt::format(
-      "{} has only {} of its {} files (if log_bytes was raised since it last ran, vouch with the "
-      "earlier value)",
-      folder.string(), files, expected);
+  return newest_copy(lives, in_place);
 }
 
 // The furthest that is left of that life.
@@ -144,6 +156,7 @@ void check(Disk& disk, const DirectoryOptions& options, const VoterReaders& read
 
   const std::optional<Mark> mark = find_mark(disk, options, life);
   std::string lack;
+  bool whole = life.found.has_end_block();
   if (mark) {
     LogEnd end = mark->end();  // A copy may be from before the last trim.
     end.first_segment = std::max(end.first_segment, life.found.end.first_segment);
@@ -153,20 +166,24 @@ void check(Disk& disk, const DirectoryOptions& options, const VoterReaders& read
     if (lack.empty() && marked.lacking) {
       SegmentWriter(disk, folder, layout, marked, id, 0).restore(*marked.lacking, mark->carried());
       life = read_life(disk, life.folder, life.identity, readers);
+      if (whole) SegmentWriter(disk, folder, layout, life.found, id, 0).record_end(life.found);
     }
+    // Earlier releases wrote no end block, so there the mark is the only record.
+    whole |= life.identity.pledged < kEndBlockFormat && mark->end().frame == life.found.end.frame;
   }
-  // Any other mark may be older than the log, and so excuses no break in it.
+  // A founder that has only been vouched for has yet to write.
+  const bool unwritten = life.found.end.frame == 0;
   const auto own = Mark::open(disk, mark_file(options.marks_folder, options.owner), id);
-  const bool believed =
-      own && !own->is_copy() && (own->end().frame > 0 || life.found.end.frame == 0);
-  if (!believed && life.found.end.frame == 0) {
+  if (unwritten && (!own || own->is_copy())) {
     throw Refusal(
         fmt::format("{} holds no log. Copy it again, or vouch for the others, and this replica "
                     "will rejoin them",
                     folder.string()));
   }
-  if (lack.empty() && !believed) lack = find_sign_of_more(disk, folder, id, life.found);
-  if (lack.empty() && !believed) lack = find_lack_of_files(disk, life, layout);
+  if (lack.empty()) lack = read_reason(disk, life.folder / kLack, Magic::kLack).value_or("");
+  if (lack.empty() && !whole && !unwritten) lack = describe_missing_end(life.found);
+  // A second copy over a first, if it is broken off, may leave the first one's end block.
+  if (lack.empty()) lack = find_sign_of_more(disk, folder, id, life.found);
   if (!lack.empty() && short_log == ShortLog::kRefuse) {
     throw Refusal(
         fmt::format("its log is damaged or incomplete: {}. Copy it again, or vouch for other "
@@ -179,6 +196,11 @@ void check(Disk& disk, const DirectoryOptions& options, const VoterReaders& read
     return read_log(disk, folder, id, {}, visit).problem;
   });
   if (!problem.empty()) throw Refusal("a start would not vote with these files: " + problem);
+
+  // From here on they are what the replica has, and another vouch need not accept the loss again.
+  SegmentWriter writer(disk, folder, layout, life.found, id, 0);
+  for (const FramePlace& torn : life.found.torn) writer.erase(torn);
+  writer.record_end(life.found);
 }
 
 // Until the caller writes the life's own identity, a start or another vouch sets them aside again,
@@ -189,7 +211,7 @@ void bring_back(Disk& disk, const DirectoryOptions& options, const Identity& pre
   if (present.stage == Stage::kLive) set_aside(disk, options, present);
   write_identity(disk, folder,
                  {options.owner, successor_of_aside(aside).value_or(Incarnation::kNone),
-                  Stage::kClearing, present.pledged});
+                  Stage::kClearing, present.pledged, present.group_size});
   for (const char* name : {kState, kSegments}) {
     disk.remove(folder / name);  // A rejoin that was cut short may have left an empty folder.
     if (disk.exists(aside / name)) disk.rename(aside / name, folder / name);
@@ -203,9 +225,10 @@ void bring_back(Disk& disk, const DirectoryOptions& options, const Identity& pre
 Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers, ShortLog short_log) {
   options = checked(std::move(options));
   const Path& folder = options.folder;
-  const auto identity = read_identity(disk, folder);
+  auto identity = read_newest_identity(disk, folder);
+  if (!identity) identity = read_spare_identity(disk, folder);
   if (!identity) throw Refusal(fmt::format("{} has no intact identity file", folder.string()));
-  check_owner(*identity, options);
+  check_fit(disk, options);
   if (identity->unused()) {
     {
       const auto lock = take_lock(disk, folder);
@@ -220,6 +243,7 @@ Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers, S
   }
 
   const auto lock = take_lock(disk, folder);
+  const auto mark_lock = lock_mark(disk, options);
   if (identity->stage == Stage::kClearing) finish_clearing(disk, folder, identity->incarnation);
   Life life = voting_life(disk, folder, *identity, readers);
   check(disk, options, readers, life, short_log);
@@ -230,10 +254,9 @@ Index vouch(Disk& disk, DirectoryOptions options, const VoterReaders& readers, S
   Mark::reset(disk, mark_file(options.marks_folder, options.owner), life_of(life.identity),
               life.found.end)
       .lead(std::make_shared<ProofRecord>(options.memory), proof);
-  if (was_aside) {
-    write_identity(disk, folder, life.identity);
-    remove_aside(disk, life.folder);
-  }
+  write_identity(disk, folder, life.identity);
+  if (was_aside) remove_aside(disk, life.folder);
+  disk.remove(folder / kLack);
   disk.remove(folder / kDiverged);
   disk.sync_folder(folder);
   return life.highest;

@@ -57,7 +57,7 @@ class Snapshots {
   virtual void stage(std::string file, uint64_t offset, Bytes bytes,
                      std::function<void()> done) = 0;
   // Their source has checked the staged bytes, so the next install need not read them all again.
-  virtual void trust_staged() {}
+  virtual void trust_staged(bool /*trusted*/) {}
   // Cuts the staged files to their listed sizes, ignores unlisted ones, and replaces the service's
   // state with them, atomically and durably. Reports false, with the old state intact, if they are
   // damaged. Either way nothing stays staged.

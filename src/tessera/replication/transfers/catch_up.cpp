@@ -324,7 +324,7 @@ void CatchUp::fetch_snapshot(SnapshotFetch& fetch) {
   const Index index = staged->second.index;
   const auto installed = std::bind_front(&CatchUp::on_installed, this, fetch.source());
   if (context_.hollow || index > context_.commit) {
-    if (fetch.checked()) snapshots_.trust_staged();
+    snapshots_.trust_staged(fetch.checked());
     if (!log_.vote_synced() ||
         !state_.install(std::move(staged->first), std::move(staged->second), installed)) {
       return;

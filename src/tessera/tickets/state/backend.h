@@ -33,7 +33,7 @@ class Backend {
   // As in ports/machine.h. A name that no export could have is ignored, and so fails the install.
   virtual void discard_staged() = 0;
   virtual void stage(const std::string& file, uint64_t offset, ByteView bytes) = 0;
-  virtual void trust_staged() {}
+  virtual void trust_staged(bool /*trusted*/) {}
 
   // Reads all of the newest durable checkpoint, and throws Damaged unless it is as it was written.
   virtual void verify() = 0;
@@ -42,6 +42,9 @@ class Backend {
   [[nodiscard]] virtual bool found_damage() const { return false; }
   // Throws what has stopped the work in the background, if anything has. It never waits.
   virtual void report_failure() const = 0;
+  // Throws DiskError if a file that the next open needs has been deleted or replaced. It waits for
+  // no commit.
+  virtual void check_files() const {}
 
   // Rewrites the files at once if they may hold anything that was shredded, and says whether they
   // did. No Store may be open. Otherwise that happens by itself, in the background.

@@ -19,7 +19,7 @@ void found_replicas(const fs::path& cluster_file, const config::Cluster& cluster
   for (size_t id = 0; id < cluster.groups[group].names.size(); ++id) {
     const auto replica = static_cast<ReplicaId>(id);
     storage::found(disk, config::default_data_folder(fs::absolute(cluster_file), group, replica),
-                   {cluster.id, group, replica}, stage, format);
+                   {cluster.id, group, replica}, stage, format, cluster.groups[group].names.size());
   }
 }
 

@@ -1,0 +1,11 @@
+# A cluster file with a wrong group size was taken
+
+An outside tester (a model) found it. Its scripts are `guards-6` and `hosts-6`.
+
+**How it showed.** With fewer replicas in the file, sound logs were set aside as damaged. With more, an emptied replica fetched snapshots for ever.
+
+**Cause.** The size came from the checkpoint, or else from the file, and the two were never compared.
+
+**Fix.** A founder's identity records the size, in a last byte that earlier releases skip. A start compares the file with that, with the checkpoint, and with any members in the log. An empty directory records no size, since its file may be the wrong one. It asks its peers first, and waits up to 300 ms for them.
+
+**Test.** `scenarios.wrong_directory.a_cluster_file_with_another_group_size_is_refused`.

@@ -1,0 +1,11 @@
+# The set-aside copy of lost sales could not be listed
+
+An outside tester (a model) found it. Its script is `hosts-7`.
+
+**How it showed.** The runbook says to settle those orders, but `dump-log` refused the folder.
+
+**Cause.** It needed an identity, which a set-aside folder lacks.
+
+**Fix.** `dump-log` prints every frame that can still be read there, trimmed ones included. For orders that are only in the checkpoint, see the runbook.
+
+**Test.** `scenarios.wrong_directory.files_that_lost_their_identity_can_be_listed_and_brought_back`.

@@ -1,0 +1,11 @@
+#pragma once
+
+#include <filesystem>
+
+namespace tessera::os {
+
+// True of a container's own /dev/shm: the path is on a file system that this process has mounted
+// whole and in no other way, and that no other process is seen to have.
+bool ends_with_this_process(const std::filesystem::path& path);
+
+}  // namespace tessera::os
