@@ -1,1 +1,1 @@
-tessera_test(check USES check service)
+tessera_test(check USES check cluster service)

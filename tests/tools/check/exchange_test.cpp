@@ -2,8 +2,10 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include "tessera/host/config/address.h"
 #include "tessera/tools/check/link.h"
 #include "tessera/tools/check/parallel.h"
+#include "tessera/tools/cluster/ports.h"
 #include "tools/check/random_history.h"
 
 namespace tessera::check {
@@ -11,17 +13,9 @@ namespace {
 
 constexpr uint32_t kCount = 4;
 
-// Below the ephemeral range, and apart from tests that run at the same time.
 uint16_t free_ports() {
-  for (uint32_t block = ::getpid();; ++block) {
-    const auto first = static_cast<uint16_t>(10'000 + block % 1500 * kCount);
-    try {
-      for (uint16_t port = first; port < first + kCount; ++port) Link::listen({0x7f000001, port});
-      return first;
-    } catch (const std::system_error& error) {
-      if (error.code() != std::errc::address_in_use) throw;
-    }
-  }
+  static cluster::PortLeases ports;
+  return config::parse_name(ports.lease_group(kCount).names.front()).port;
 }
 
 // As on machines that were started at different times.

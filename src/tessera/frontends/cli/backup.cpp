@@ -87,7 +87,7 @@ void add_restore(CLI::App& app) {
       init.founding.groups =
           std::ranges::count(contents.groups, false, &backup::SavedGroup::retired);
     }
-    cluster::PortLeases ports;
+    cluster::PortLeases ports(config::cluster_file_in(init.folder));
     const backup::Restored restored =
         backup::restore(flags->backup, contents, init.folder, init.groups(ports),
                         init.founding.applied_to({}), flags->accept_loss);

@@ -30,7 +30,7 @@ void up(const UpFlags& flags, bool describes_cluster) {
   const fs::path file = config::cluster_file_in(flags.folder);
   fs::create_directories(flags.folder);
   const os::Descriptor lock = os::lock_folder(flags.folder);
-  cluster::PortLeases ports;
+  cluster::PortLeases ports(file);
   if (!fs::exists(file)) {
     cluster::found_cluster(file, ports.lease_groups(flags.founding.groups, flags.founding.replicas),
                            flags.founding.applied_to(kLocalSettings), flags.founding.format);

@@ -25,8 +25,8 @@ config::Group parse_group(const std::string& list) {
 }
 
 void init(const InitFlags& flags) {
-  cluster::PortLeases ports;
   const std::filesystem::path file = config::cluster_file_in(flags.folder);
+  cluster::PortLeases ports(file);
   const config::Cluster founded = cluster::found_cluster(
       file, flags.groups(ports), flags.founding.applied_to({}), flags.founding.format);
   fmt::print("Founded {}, with keys in {}.\n", file.string(),
@@ -40,8 +40,8 @@ struct AddGroupFlags {
 };
 
 void add_group(const AddGroupFlags& flags) {
-  cluster::PortLeases ports;
   const std::string& file = flags.cluster.file;
+  cluster::PortLeases ports(file);
   const client::Options options =
       client::load_options(file, KeyKind::kOperator, flags.cluster.key_folder());
   client::Client client(options);

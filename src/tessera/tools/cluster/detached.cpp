@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <set>
 
 #include "tessera/host/config/layout.h"
 #include "tessera/host/config/text_file.h"
@@ -41,14 +42,18 @@ void DetachedCluster::start_replicas(bool allow_faults) const {
   const auto daemon_of = [this](admin::Target target) {
     return daemon(config::replica_name(target.group, target.replica));
   };
-  for (const admin::Target target : admin.all_targets()) {
-    if (daemon_of(target).running()) continue;
+  // One that runs at first may be ending, so each gets its one start whenever it is found down.
+  std::set<admin::Target> started;
+  const auto runs_or_starts = [&](admin::Target target) {
+    if (daemon_of(target).running()) return true;
+    if (!started.insert(target).second) return false;
     Launch launch = serve_launch(folder_, target);
     if (allow_faults) launch.arguments.emplace_back("--allow-faults");
     daemon_of(target).start(launch);
-  }
-  wait_until_ready(admin, folder_, admin.all_targets(), kStartTimeout,
-                   [&](admin::Target target) { return daemon_of(target).running(); });
+    return true;
+  };
+  for (const admin::Target target : admin.all_targets()) runs_or_starts(target);
+  wait_until_ready(admin, folder_, admin.all_targets(), kStartTimeout, runs_or_starts);
 }
 
 std::string DetachedCluster::start_gateway(const std::vector<uint16_t>& ports) const {

@@ -9,11 +9,18 @@ namespace tessera::cluster {
 // ones, even when the replicas that use them are down.
 class PortLeases {
  public:
+  PortLeases() = default;
+  // For a cluster that outlives this object. Its ports then stay its own, among this user's
+  // clusters and until the machine reboots, for as long as that file lists them.
+  explicit PortLeases(const std::filesystem::path& cluster_file)
+      : cluster_file_(std::filesystem::absolute(cluster_file)) {}
+
   // Throws std::runtime_error if there are none.
   config::Group lease_group(size_t replicas);
   std::vector<config::Group> lease_groups(size_t groups, size_t replicas);
 
  private:
+  std::filesystem::path cluster_file_;
   std::vector<net::Descriptor> leases_;
 };
 

@@ -1,0 +1,65 @@
+"""Clusters that share one machine, and `tessera cluster up`."""
+
+import os
+import resource
+import shutil
+import signal
+import socket
+import subprocess
+from pathlib import Path
+
+import scenario
+from rig import PROGRAM, tessera
+from scenario import PATIENCE_S, eventually, promise
+
+ONE = ("--groups", 1, "--replicas", 1)
+
+
+def lease_all_ports_but_for(groups):
+    """Takes the leases that tools/cluster/ports.cpp would, until the result is dropped."""
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    leases = []
+    for first in range(10_000, 32_000 - 20, 21)[groups:]:
+        leases.append(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
+        leases[-1].bind(f"\0tessera-ports-{first}".ljust(108, "\0"))
+    return leases
+
+
+def finds_ports(folder):
+    done = tessera("init", folder, *ONE, check=False)
+    assert done.returncode == 0 or "no free ports" in done.stderr, done.stderr
+    return done.returncode == 0
+
+
+def test_ports_stay_with_a_cluster_until_it_is_deleted():
+    leases = lease_all_ports_but_for(groups=4)
+    tessera("cluster", "up", "first", *ONE)
+    tessera("backup", "saved", "-c", "first/cluster.toml")
+    tessera("restore", "saved", "restored", "--replicas", 1)
+    tessera("add-group", "-c", "first/cluster.toml")
+    assert finds_ports("unstarted")
+    tessera("cluster", "down", "first")
+    promise(not finds_ports("late"), "it was given another cluster's ports")
+    shutil.rmtree("restored")
+    promise(finds_ports("late"), "a deleted cluster keeps its ports")
+    del leases
+
+
+def test_up_starts_a_replica_that_was_still_ending():
+    tessera("cluster", "up", "local", "--groups", 1, "--replicas", 3)
+    files = [Path(f"local/run/g0-r{replica}.pid") for replica in (0, 2)]
+    slow, quick = (int(file.read_text().split()[0]) for file in files)
+    before = files[1].read_text()
+    os.kill(slow, signal.SIGSTOP)
+    os.waitpid(slow, os.WUNTRACED)
+    os.kill(quick, signal.SIGKILL)
+    os.waitpid(quick, 0)
+    up = subprocess.Popen([PROGRAM, "cluster", "up", "local"])
+    eventually(lambda: files[1].read_text() != before, "it to pass over the first replica")
+    os.kill(slow, signal.SIGKILL)
+    promise(up.wait(PATIENCE_S) == 0, "it gave up on a replica that it had not started")
+
+
+if __name__ == "__main__":
+    scenario.main()
