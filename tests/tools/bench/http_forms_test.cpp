@@ -23,7 +23,43 @@ class HttpAnswers : public testing::Test {
     return reply;
   }
 
-  const api::SeatIndex venue_{api::grid_manifest(2, 3, 10)};
+  // Spoils each in turn. The answer must be refused, or read as another, which the checker sees.
+  void expect_each_field_to_count(unsigned status, const json::Object& right) {
+    const client::Reply expected = read(status, right);
+    json::Value body = right;
+    for (std::vector<json::Value*> left{&body}; !left.empty();) {
+      json::Value& field = *left.back();
+      left.pop_back();
+      if (field.is_object()) {
+        for (auto& member : field.get_object()) left.push_back(&member.value());
+      } else if (field.is_array()) {
+        for (json::Value& item : field.get_array()) left.push_back(&item);
+      } else {
+        const json::Value before = std::exchange(field, spoilt(field));
+        EXPECT_FALSE(reads_as(expected, status, body.as_object()))
+            << json::to_text(body.as_object());
+        field = before;
+      }
+    }
+  }
+
+  static json::Value spoilt(const json::Value& field) {
+    if (field.is_bool()) return !field.get_bool();
+    if (field.is_number()) return field.to_number<uint64_t>() + 1;
+    return boost::json::string(field.get_string()).append("1");
+  }
+
+  bool reads_as(const client::Reply& expected, unsigned status, const json::Object& body) {
+    try {
+      const client::Reply got = read(status, body);
+      return got.result == expected.result && got.stamp == expected.stamp &&
+             got.outcome == expected.outcome;
+    } catch (const std::exception&) {
+      return false;
+    }
+  }
+
+  const api::SeatIndex venue_{api::grid_manifest(2, 3, 10, 50)};
   const api::Held held_{{0xabc}, {.seats = {{14, 2}}}, 700, 5'000};
   const Stamp stamp_{99, 1'900'000'000'123};
 };
@@ -50,11 +86,38 @@ TEST_F(HttpAnswers, WhatTheCheckerCannotSeeIsCheckedHere) {
   }
 }
 
+TEST_F(HttpAnswers, NoFieldGoesUnread) {
+  const api::Places places{.seats = {{14, 2}}, .standing = {0, 3}};
+  const api::Manifest& manifest = venue_.manifest();
+  const auto counts = [](const auto& named) { return std::vector<api::Counts>(named.size()); };
+  const std::vector<std::pair<unsigned, api::Result>> answers{
+      {201, api::Held{{0xabc}, places, 700, 5'000}},
+      {201, api::Purchased{1, 700, {1, 350}}},
+      {200, api::Refunded{1, 350}},
+      {200, api::Availability{.sections = counts(manifest.sections),
+                              .tiers = counts(manifest.tiers),
+                              .pools = counts(manifest.pools)}},
+      {200, api::Order{1, 2, "three", 4, places, 700, places, 700, Bytes(6, 'x')}},
+      {200, api::Order{.id = 1, .time = 4, .payload_erased = true}}};
+  for (const auto& [status, result] : answers) {
+    json::Object body{{"event", json::event_text(kEvent)}};
+    json::write_result(body, result, stamp_, &venue_);
+    EXPECT_EQ(read(status, body).result, result);
+    expect_each_field_to_count(status, body);
+  }
+  expect_each_field_to_count(504, {{"type", "urn:tessera:timed_out"},
+                                   {"status", 504},
+                                   {"code", "timed_out"},
+                                   {"outcome", "unknown"}});
+}
+
 TEST_F(HttpAnswers, ARefusalMustHaveTheStatusOfItsCode) {
   json::Object body{
       {"event", json::event_text(kEvent)}, {"code", "sold_out"}, {"outcome", "not_done"}};
   json::write_stamp(body, stamp_);
   body["status"] = 409;
+  body["type"] = "urn:tessera:sold_out";
+  expect_each_field_to_count(409, body);
   EXPECT_TRUE(read(409, body).is(api::Status::kSoldOut));
   body["status"] = 410;
   EXPECT_ANY_THROW(read(410, body));

@@ -164,6 +164,13 @@ TEST_F(WrongHistory, AnswerAfterArchive) {
   expect_wrong(add(api::Release{kFirst}, Status::kEventArchived), Status::kOk);
 }
 
+TEST_F(WrongHistory, NotDoneAfterAnotherTryWasSent) {
+  Try& disowned = repeat(first_hold());
+  disowned.fate = Fate::kNotSent;
+  disowned.sent = first_hold().sent - 1us;
+  expect_caught(Flaw::kNotOnce, [&] { disowned.sent += 2us; });
+}
+
 TEST_F(WrongHistory, ArchivedWithoutAnArchive) {
   Try& archive = add(api::Archive{.force = true}, Status::kEventArchived);
   add(api::ReadSeatMap{}, Status::kEventArchived);

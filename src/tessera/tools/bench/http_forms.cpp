@@ -106,6 +106,24 @@ std::vector<api::Counts> counts_in(const Value& list, const std::vector<Named>& 
   return all;
 }
 
+api::Terms terms_in(const Object& in) {
+  const auto time = [&](std::string_view name) {
+    return in.contains(name) ? json::parse_time(text(in, name), name) : 0;
+  };
+  return {number<uint32_t>(in, "max_per_buyer"), number(in, "hold_ms"),
+          in.contains("max_hold_ms") ? number(in, "max_hold_ms") : 0, time("opens_at"),
+          time("closes_at")};
+}
+
+// Checks the fields that every error has, but for its words, which may change.
+client::Outcome outcome_in(const Object& in, unsigned http_status) {
+  require(number(in, "status") == http_status, "its status is wrong");
+  require(text(in, "type") == fmt::format("urn:tessera:{}", text(in, "code")), "its type is wrong");
+  if (text(in, "outcome") == "not_done") return client::Outcome::kNotDone;
+  require(text(in, "outcome") == "unknown", "its outcome is wrong");
+  return client::Outcome::kUnknown;
+}
+
 // With the HTTP status that the manual gives it.
 api::Status refusal_in(const Object& in, unsigned http_status) {
   using enum api::Status;
@@ -120,8 +138,9 @@ api::Status refusal_in(const Object& in, unsigned http_status) {
                             : among(kIdReused)                                           ? 422
                                                                                          : 409;
   require(status != kOk, "its code is unknown");
-  require(http_status == expected && number(in, "status") == expected, "its status is wrong");
-  require(text(in, "outcome") == "not_done" || status == kEventArchived, "its outcome is wrong");
+  require(http_status == expected, "its status is wrong");
+  require(outcome_in(in, http_status) == client::Outcome::kNotDone || status == kEventArchived,
+          "its outcome is wrong");
   return status;
 }
 
@@ -235,6 +254,7 @@ class AnswerReader::Reading {
     const api::Manifest& manifest = venue_.manifest();
     constexpr std::array kStates{"open", "not_open", "closed", "paused"};
     require(in_.at("channels").as_array().empty(), "it has a channel");
+    require(terms_in(in_.at("terms").as_object()) == manifest.terms, "its terms are wrong");
     return {api::SaleState(std::ranges::find(kStates, text(in_, "sale")) - kStates.begin()),
             counts_in(in_.at("total").as_object()),
             counts_in(in_.at("sections"), manifest.sections),
@@ -250,6 +270,7 @@ class AnswerReader::Reading {
               "its payload is not base64");
     }
     require(!in_.contains("payload") || text(in_, "payload") == payload, "its payloads differ");
+    require(!in_.contains("reference_base64"), "it says that its reference is not text");
     const Object& refunded = in_.at("refunded").as_object();
     return {order_id(),
             decimal(in_, "buyer"),
@@ -259,7 +280,9 @@ class AnswerReader::Reading {
             number(in_, "total"),
             places_in(refunded),
             number(refunded, "total"),
-            copy_of(bytes_of(payload))};
+            copy_of(bytes_of(payload)),
+            api::Revision{},
+            in_.contains("erased") && in_.at("erased").as_bool()};
   }
 
   AnswerReader& reader_;
@@ -276,9 +299,11 @@ void AnswerReader::read(api::EventId event, unsigned status, std::string_view bo
   const Object& in = parsed.as_object();
   if (status == 429 || status == 504) {
     reply.cause = status == 429 ? client::Cause::kShed : client::Cause::kTimedOut;
-    // If the gateway is wrong in this, the checker will find a write that it cannot explain.
-    reply.outcome =
-        text(in, "outcome") == "not_done" ? client::Outcome::kNotDone : client::Outcome::kUnknown;
+    const std::string_view code = text(in, "code");
+    require(status == 504 ? code == "timed_out"
+                          : code == "overloaded" || code == "too_many_connections",
+            "its code is wrong");
+    reply.outcome = outcome_in(in, status);
     return;
   }
   require(in.contains("position"), "it is not from the log");

@@ -40,10 +40,12 @@ struct Plan {
   // Holds a fault back until its group could spare the victim.
   bool spare_a_majority = false;
   bool show_progress = false;
-  // For a caller that strikes by itself. The first is told when the load will start, and the second
-  // ends the load before the workload's duration.
-  std::function<void(Instant)> on_start;
-  std::stop_token end_load;
+
+  // For a caller that strikes by itself.
+  std::function<void(Instant)> on_start;     // It is told when the load will start,
+  std::function<void(uint64_t)> on_answers;  // and then again and again how many have come.
+  std::stop_token end_load;                  // Ends the load before the workload's duration.
+  bool all_replicas_run = false;             // At the end, so each must be compared.
 
   [[nodiscard]] client::Options client_options(KeyKind role) const {
     return {.cluster = cluster, .keys = keys, .role = role};

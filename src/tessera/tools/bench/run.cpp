@@ -153,6 +153,7 @@ class Share {
       for (Driver& driver : drivers_) pulse.merge(driver.pulse());
       pulse = gather_sum(exchange_, std::move(pulse));
       if (first() && plan_.show_progress) show_progress(pulse, at);
+      if (plan_.on_answers) plan_.on_answers(pulse.answered);
       const Bulletin bulletin =
           broadcast(exchange_, programme_ ? programme_->advance(pulse, at) : Bulletin{});
       follow(bulletin);
@@ -222,15 +223,16 @@ class Share {
   void judge() {
     check::Background background;
     if (first()) note_failure([&] { background = chronicle_->finish(lineup_); });
-    background = broadcast(exchange_, background);
     results_.moves = background.arrivals;
+    add_adoptions(background.arrivals);
+    background = broadcast(exchange_, background);
     Task<Comparison> comparison([this](const std::stop_token&) {
       if (!first()) return Comparison{};
       // This fails at once, and with its log, if a replica has died by itself.
       if (testbed_ != nullptr) {
         testbed_->with([&](cluster::LocalCluster& cluster) { cluster.wait_ready(plan_.patience); });
       }
-      return compare_replicas(plan_, testbed_ != nullptr);
+      return compare_replicas(plan_, testbed_ != nullptr || plan_.all_replicas_run);
     });
     const check::Verdict& verdict = results_.verdict =
         check::check(spool_, exchange_, 0, std::move(background));
@@ -250,6 +252,18 @@ class Share {
       problems.insert(problems.end(), found.problems.begin(), found.problems.end());
     });
     problems = broadcast(exchange_, problems);
+  }
+
+  // The heir creates an event that was reserved in a group which then retired. No move brought it
+  // there, so the check has to be told whose log its stamps are from.
+  void add_adoptions(std::vector<api::Arrival>& arrivals) const {
+    for (const api::EventId event : steward_.answered_by_heir()) {
+      const api::Arrival adoption{.event = event, .from = api::group_of(event), .to = api::kHeir};
+      const auto took_it_away = [&](const api::Arrival& move) {
+        return move.event == event && move.from == adoption.from;
+      };
+      if (std::ranges::none_of(arrivals, took_it_away)) arrivals.push_back(adoption);
+    }
   }
 
   // After the load, a cluster that lets a step down fails the check, and the report says why.

@@ -118,6 +118,10 @@ void Steward::on_reply(Step step, Instant sent, const client::Reply& reply) {
   const bool archived_by_earlier_try =
       status == api::Status::kEventArchived && std::holds_alternative<api::Archive>(step.command);
   if (status != api::Status::kOk && !archived_by_earlier_try) return fail(api::name_of(status));
+  if (std::holds_alternative<api::CreateEvent>(step.command) && reply.group == api::kHeir &&
+      api::group_of(step.event) != api::kHeir) {
+    answered_by_heir_.push_back(step.event);
+  }
   try {
     step.then(*reply.result);
   } catch (const std::bad_variant_access&) {

@@ -27,6 +27,9 @@ class Steward {
 
   [[nodiscard]] size_t datagram_bytes() const;
 
+  // Other groups' events whose creation the heir answered.
+  [[nodiscard]] std::span<const api::EventId> answered_by_heir() const { return answered_by_heir_; }
+
  private:
   // Keeps the replies in flight within a socket's buffer.
   static constexpr size_t kMaxOpenCalls = 16;
@@ -56,6 +59,7 @@ class Steward {
   std::deque<Step> ready_;  // At most one step for each event.
   std::vector<Step> to_retry_;
   Instant retry_at_ = kNever;
+  std::vector<api::EventId> answered_by_heir_;
   std::string failure_;
   client::EmbeddedClient client_;  // Last, because it calls back as it closes.
 };

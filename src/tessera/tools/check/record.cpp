@@ -18,6 +18,7 @@ enum Flag : uint8_t {
   kAnswered = 2,
   kFromOperator = 4,
   kResultIsDigest = 8,
+  kNotSent = 16,
 };
 
 // A client's IDs stay next to each other, which keeps sorting them cheap.
@@ -49,7 +50,6 @@ Bytes without_payloads(ByteView bytes) {
 Bytes payload_token(Checksum payload) { return payload == Checksum{} ? Bytes() : encode(payload); }
 
 void Recorder::record(const Call& call) {
-  if (call.fate == Fate::kNotSent) return;
   const bool answered = call.fate == Fate::kAnswered;
   const Bytes shrunk = answered ? without_payloads(call.result) : Bytes();
   const ByteView result = shrunk.empty() ? call.result : ByteView(shrunk);
@@ -61,7 +61,8 @@ void Recorder::record(const Call& call) {
   Writer out(stream.bytes);
   out.put(static_cast<uint8_t>((call.write ? kWrite : 0) | (answered ? kAnswered : 0) |
                                (call.from_operator ? kFromOperator : 0) |
-                               (as_digest ? kResultIsDigest : 0)),
+                               (as_digest ? kResultIsDigest : 0) |
+                               (call.fate == Fate::kNotSent ? kNotSent : 0)),
           (call.sent - stream.sent).count(), call.command);
   stream.sent = call.sent;
   if (call.write) out.put(id_digest(call.id), call.payload);
@@ -134,6 +135,7 @@ void unpack_calls(ByteView chunk, std::vector<Recorded>& calls) {
     call.stamp = stamp;
     call.write = (flags & kWrite) != 0;
     call.answered = (flags & kAnswered) != 0;
+    call.not_sent = (flags & kNotSent) != 0;
     call.from_operator = (flags & kFromOperator) != 0;
     call.result_is_digest = (flags & kResultIsDigest) != 0;
   }

@@ -12,7 +12,7 @@ namespace tessera::check {
 enum class Fate : uint8_t {
   kAnswered,
   kUnknown,  // Shed, timed out or abandoned. A write needs an answered call with the same ID.
-  kNotSent,  // It never left the process.
+  kNotSent,  // Called not done, and not by the log. No earlier try may have taken effect.
 };
 
 // One try of one request. The views need only last for Recorder::record.
@@ -67,11 +67,12 @@ struct Recorded {
   ByteView result;
   bool write = false;
   bool answered = false;
+  bool not_sent = false;
   bool from_operator = false;
   bool result_is_digest = false;  // Long results of reads are kept as their encoded Checksum.
 };
 
-// Appends the chunk's calls, with the times of its origin's clock. Leaves out those never sent.
+// Appends the chunk's calls, with the times of its origin's clock.
 void unpack_calls(ByteView chunk, std::vector<Recorded>& calls);
 
 // What stands for an order's payload in a recorded result.

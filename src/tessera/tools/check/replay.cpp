@@ -77,7 +77,7 @@ class EventCheck {
         call.ended_us += clock.most_us;
       }
     }
-    verdict_.calls += calls_.size();
+    verdict_.calls += std::ranges::count(calls_, false, &Recorded::not_sent);
   }
 
   // These answers are not stored. The catalogue gives event_archived too, but as an ordinary
@@ -110,12 +110,21 @@ class EventCheck {
 
     add_step(*winner);
     for (const auto& [id, call] : tries) {
-      if (call == winner) continue;
+      if (call == winner || call->not_sent) continue;
       // Any try with the winning content may be the one that was ordered first.
       if (same_content(*call, *winner)) winner->sent_us = std::min(winner->sent_us, call->sent_us);
       if (!call->answered || stands_alone(*call)) continue;
       winner->ended_us = std::min(winner->ended_us, call->ended_us);
       check_repeat(*call, *winner);
+    }
+    for (const auto& [id, call] : tries) {
+      // A first try speaks only for itself, so one that began later may still take effect.
+      if (!call->not_sent || !same_content(*call, *winner) || call->sent_us <= winner->sent_us)
+        continue;
+      report(
+          Flaw::kNotOnce, *call,
+          fmt::format("was called not done, but an earlier try was sent, and its ID got {} at {}",
+                      show_result(winner->result), describe(winner->stamp.position)));
     }
   }
 
@@ -133,12 +142,13 @@ class EventCheck {
       if (got(*call, Status::kIdReused)) {
         return report(Flaw::kUnsettled, *call, "got id_reused, but no try of its ID got a result");
       }
-      if (holds<api::Archive, api::Command>(call->command)) {
+      if (!call->not_sent && holds<api::Archive, api::Command>(call->command)) {
         unanswered_archive_us_ = std::min(unanswered_archive_us_, call->sent_us);
       }
     }
     for (const auto& [id, call] : tries) {
-      if (!is_ended(*call, tries)) return report(Flaw::kUnsettled, *call, "was never answered");
+      if (!call->not_sent && !is_ended(*call, tries))
+        return report(Flaw::kUnsettled, *call, "was never answered");
     }
   }
 
