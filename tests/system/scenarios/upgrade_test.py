@@ -11,12 +11,12 @@ from pathlib import Path
 
 import scenario
 from rig import Cluster, addresses, settings, tessera
-from scenario import promise
+from scenario import known_issue, promise
 
 RELEASES = Path(__file__).resolve().parent.parent / "old_data/releases"
 HEAD = "section,row,seat,tier,price\n"
 VENUE = HEAD + "".join(f"S,A,{seat},t,10\n" for seat in range(1, 9))
-WORDING = {"title": None, "detail": None}
+WORDING = {"detail": None}
 EARLY, MIDDLE, LATE = (f"{year}-01-01T00:00:00Z" for year in (2001, 2090, 2099))
 
 
@@ -94,7 +94,8 @@ def record(archive):
             out.add(name)
 
 
-def test_a_retry_gets_what_d131133_gave_but_for_its_wording():
+def retry_what_d131133_answered():
+    """Returns the path and both answers of each call whose bytes have changed."""
     scenario.system("tar", "--no-same-owner", "-xf", RELEASES / "d131133-answers.tar.gz")
     tessera("restore", "saved", "cluster", "--group", addresses(0, 1), *settings())
     cluster = Cluster()
@@ -105,9 +106,24 @@ def test_a_retry_gets_what_d131133_gave_but_for_its_wording():
     for one in calls:
         status, answer = web.raw(*one["call"])
         assert status == one["status"], (one, answer)
-        if json.loads(answer) | WORDING != json.loads(one["answer"]) | WORDING:
-            changed.append((one["answer"], answer.decode()))
-    promise(calls and not changed, changed)
+        if answer.decode() != one["answer"]:
+            changed.append((one["call"][1], json.loads(one["answer"]), json.loads(answer)))
+    assert calls
+    return changed
+
+
+def test_a_retry_gets_the_bytes_that_d131133_gave():
+    for path, first, again in retry_what_d131133_answered():
+        # The next test has these.
+        kind = path.rpartition("/")[2], first.get("code")
+        excused = kind in (("amend", "invalid"), ("imports", "mismatch"))
+        promise(excused and first | WORDING == again | WORDING, (path, first, again))
+
+
+@known_issue
+def test_so_does_the_detail_of_a_refused_amendment_or_import():
+    changed = retry_what_d131133_answered()
+    promise(not changed, changed)
 
 
 if __name__ == "__main__":
