@@ -13,8 +13,8 @@ from contextlib import ExitStack, closing, contextmanager
 from http.client import HTTPException
 from itertools import count, islice
 
-from harness import (PATIENCE_S, Answer, Caller, ClusterTest, cluster_up, eventually, seats,
-                     small_manifest)
+from harness import (PATIENCE_S, Answer, Caller, ClusterTest, cluster_up, eventually, read_answer,
+                     seats, small_manifest)
 
 ONE_PLACE = {"buyer": "1", "standing": {"pool": "Floor", "count": 1}}
 
@@ -73,7 +73,7 @@ class Faults(ClusterTest):
         manifest = small_manifest()
         manifest["pools"][0]["capacity"] = 1_000_000
         event = self.create(manifest, group=1)
-        # A thread queues 64 MiB for a group that is silent.
+        # The bodies of calls that wait for a silent group get 64 MiB.
         body, crowd = ONE_PLACE | {"payload": "x" * 16384}, 4500
         most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
@@ -86,11 +86,24 @@ class Faults(ClusterTest):
                         peer.request("POST", f"{event}/holds", json.dumps(body), caller.headers())
                         answered.register(peer.sock, selectors.EVENT_READ)
                     self.assertTrue(answered.select(PATIENCE_S))
-                    shed = caller.post(f"{event}/holds", body, "key")
+                    # The crowd may have left room, if some of it was shed for waiting.
+                    keyed = stack.enter_context(selectors.DefaultSelector())
+                    for key in map(str, range(crowd)):
+                        peers.append(peer := stack.enter_context(closing(caller.connect())))
+                        peer.request("POST", f"{event}/holds", json.dumps(body),
+                                     caller.headers() | {"Idempotency-Key": key})
+                        keyed.register(peer.sock, selectors.EVENT_READ, peer)
+                        caller.get("/healthz")  # Keeps pace with the gateway's one thread.
+                        if refused := keyed.select(0):
+                            break
+                    self.assertTrue(refused, "no call with a key was refused")
+                    peers.remove(peer := refused[0][0].data)
+                    shed = read_answer(peer, "POST", f"{event}/holds", body)
                 statuses = Counter(peer.getresponse().status for peer in peers)
         self.assertEqual(shed.problem, (429, "overloaded", "unknown"))
         self.assertEqual(shed.headers["Retry-After"], "1")
         self.assertEqual(set(statuses), {201, 429})
+        self.assertLess(statuses[201], crowd)
         self.assertEqual(self.sale.get(event)["total"]["held"], 1 + statuses[201])
 
     def test_a_stopping_gateway_answers_what_it_has_taken(self) -> None:
@@ -128,12 +141,14 @@ class Faults(ClusterTest):
 
         with self.gateway() as (doomed, process), ThreadPoolExecutor(8) as pool:
             with self.sale.stream(f"{event}/changes/stream") as messages:
-                workers = [pool.submit(buy, [doomed, self.sale], worker) for worker in range(8)]
+                callers = [doomed, self.sale]
+                workers = [pool.submit(buy, callers, worker) for worker in range(8)]
                 try:
                     go_on()
                     leader = eventually(lambda: self.leaders_of(1))[0]
                     self.signal_replica(1, leader, signal.SIGKILL)
                     process.kill()
+                    callers.remove(doomed)  # Or they might reach whoever takes its port next.
                     go_on()
                     cluster_up(self.folder)
                     go_on()

@@ -121,6 +121,16 @@ class Answer:
         return self.status, self["code"], self["outcome"]
 
 
+def read_answer(connection: http.client.HTTPConnection, method: str, path: str,
+                body: Any) -> Answer:
+    response = connection.getresponse()
+    text = response.read()
+    content_type = response.headers["Content-Type"]
+    got = text.decode() if content_type.startswith("text/plain") else json.loads(text)
+    contract.check(method, path, body, response.status, content_type, got)
+    return Answer(response.status, response.headers, text, got)
+
+
 @dataclass
 class Caller:
     url: str
@@ -141,12 +151,7 @@ class Caller:
         sent = json.dumps(body) if isinstance(body, dict) else body
         with closing(self.connect()) as connection:
             connection.request(method, path, sent, headers)
-            response = connection.getresponse()
-            text = response.read()
-        content_type = response.headers["Content-Type"]
-        got = text.decode() if content_type.startswith("text/plain") else json.loads(text)
-        contract.check(method, path, body, response.status, content_type, got)
-        return Answer(response.status, response.headers, text, got)
+            return read_answer(connection, method, path, body)
 
     def get(self, path: str) -> Answer:
         return self.call("GET", path)

@@ -53,7 +53,9 @@ Load::Load(const config::Cluster& cluster, const config::Keys& keys, const LoadO
             .keys = keys,
             .spool = {.memory_bytes = 16 * kMiB},
             .on_start = [this](Instant start) { started_.set_value(start); },
-            .end_load = end_.get_token()} {
+            .on_answers = [this](uint64_t count) { answers_ = count; },
+            .end_load = end_.get_token(),
+            .all_replicas_run = true} {
   std::future<Instant> start = started_.get_future();
   results_ = std::async(std::launch::async, [this] { return bench::run(plan_, nullptr); });
   while (start.wait_for(20ms) != std::future_status::ready) {
@@ -61,6 +63,14 @@ Load::Load(const config::Cluster& cluster, const config::Keys& keys, const LoadO
   }
   start_ = start.get();
   std::this_thread::sleep_for(start_ + 300ms - net::now());
+  // Under a sanitizer the clients can take longer than that to begin.
+  while (answers_ < options.rate_per_s / 10) {
+    if (elapsed() > 30s) {
+      end_.request_stop();
+      throw std::runtime_error("the load got only " + std::to_string(answers_) + " answers");
+    }
+    std::this_thread::sleep_for(3ms);
+  }
 }
 
 Duration Load::elapsed() const { return net::now() - start_; }

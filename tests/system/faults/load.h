@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <future>
 
 #include "tessera/tools/bench/run.h"
@@ -15,7 +16,7 @@ struct LoadOptions {
 // The benchmark's load and check, running in the background for as long as a test needs.
 class Load {
  public:
-  // Returns once requests are flowing.
+  // Returns once it has run for 300 ms, and has a tenth of a second's answers.
   Load(const config::Cluster& cluster, const config::Keys& keys, const LoadOptions& options);
   ~Load() { end_.request_stop(); }
 
@@ -30,6 +31,7 @@ class Load {
   bench::Plan plan_;
   std::promise<Instant> started_;
   Instant start_;
+  std::atomic<uint64_t> answers_ = 0;
   std::future<bench::Results> results_;
 };
 

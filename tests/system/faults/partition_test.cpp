@@ -72,21 +72,21 @@ TEST_F(Partitions, AMinorityAnswersNoWriteNoReadAndNoOldId) {
 
 TEST_F(Partitions, ALeaderThatSendsButCannotHearIsReplaced) {
   start();
-  inject({a}, {.deaf_to = set_of(all)});
+  inject_into_the_leader({.deaf_to = set_of(all)});
   await_leader_among({b, c, d, e});
   buy_the_seats();
 }
 
 TEST_F(Partitions, ALeaderThatHearsButCannotSendIsReplaced) {
   start();
-  inject({a}, {.mute_to = set_of(all)});
+  inject_into_the_leader({.mute_to = set_of(all)});
   await_leader_among({b, c, d, e});
   buy_the_seats();
 }
 
 TEST_F(Partitions, ALeaderDeafToClientsIsReplaced) {
   start();
-  inject({a}, {.deaf_to_clients = true});
+  inject_into_the_leader({.deaf_to_clients = true});
   await_leader_among({b, c, d, e});
   buy_the_seats();
 }
@@ -117,8 +117,7 @@ TEST_F(Partitions, ALeadersClockAnHourOffNeitherExpiresHoldsNorStopsTime) {
   start();
   const api::HoldId hold = hold_the_seats();  // For 15 minutes.
   for (const int64_t offset_ms : {3'600'000, -3'600'000}) {
-    cast();
-    inject({a}, {.clock_offset_ms = offset_ms});
+    inject_into_the_leader({.clock_offset_ms = offset_ms});
     wait(500ms);
     const UnixMs before = net::wall_clock();
     until("log time to move on", [&] {

@@ -32,7 +32,8 @@ void until(std::string_view what, const std::function<bool()>& condition, Durati
 void expect_checked(const bench::Results& results, size_t replicas) {
   EXPECT_EQ(results.problems, std::vector<std::string>{});
   EXPECT_GT(results.verdict.orders, 0);
-  EXPECT_EQ(results.replicas_compared, replicas);
+  EXPECT_EQ(results.replicas_compared, replicas)
+      << testing::PrintToString(results.replicas_left_out);
 }
 
 uint64_t total_of(const bench::Results& results, uint64_t Counters::*counter) {
@@ -114,6 +115,16 @@ void Rig::inject(const Replicas& replicas, const Faults& faults) {
   for (const auto& answer : admin->call_all(targets, faults, 30s)) {
     if (!answer.value) throw std::runtime_error("cannot inject a fault: " + answer.error);
   }
+}
+
+void Rig::inject_into_the_leader(const Faults& faults) {
+  until("the fault to strike a leader", [&] {
+    cast();
+    inject({a}, faults);
+    if (report(a).role == Role::kLeader) return true;
+    heal({a});
+    return false;
+  });
 }
 
 void Rig::power_cut(const Replicas& replicas) {

@@ -37,6 +37,8 @@ class Rig : public testing::Test {
   void without_a_majority(const std::function<void()>& steps);
 
   void inject(const Replicas& replicas, const Faults& faults);
+  // Casts the replicas anew, and sees to it that `a` still leads when the fault begins.
+  void inject_into_the_leader(const Faults& faults);
   void heal(const Replicas& replicas) { inject(replicas, {}); }
   void power_cut(const Replicas& replicas);
   // The same, but their machines also lose their memory.

@@ -14,7 +14,9 @@ namespace fs = std::filesystem;
 class Rollbacks : public Rig {
  protected:
   // C, D and E sell while A and B are down. All lose power, and C goes back to before the sale.
-  void sell_and_roll_back(const std::function<void()>& while_all_run = [] {}) {
+  // `running` are those that are up when its image is taken.
+  void sell_and_roll_back(
+      const Replicas& running, const std::function<void()>& after_the_image = [] {}) {
     const fs::path data = cluster->data_folder({0, c});
     const fs::path mark = storage::mark_file(setup.folder / "marks", {cluster->config().id, 0, c});
     power_cut({c});
@@ -22,8 +24,8 @@ class Rollbacks : public Rig {
     const std::string earlier_mark = config::read_text(mark);
     const std::string earlier_memory = config::read_text(memory_file(c));
     restart({c});
-    await_ready(all);
-    while_all_run();
+    await_ready(running);
+    after_the_image();
     power_cut({a, b});
     buy_the_seats();
     power_cut(all);
@@ -38,7 +40,7 @@ class Rollbacks : public Rig {
     with_memory = true;
     start();
     finish();
-    sell_and_roll_back([&] {
+    sell_and_roll_back(all, [&] {
       call({event, api::ReadAvailability{}});
       wait(500ms);
     });
@@ -99,7 +101,7 @@ TEST_F(Rollbacks, ARebootOfAllNeedsOnlyFourBack) {
 TEST_F(Rollbacks, LoseNothingWhenAllFiveStartAndTheWitnessesAreSlowest) {
   start();
   without_a_majority([&] {
-    sell_and_roll_back();
+    sell_and_roll_back(all);
     const Instant began = net::now();
     start_with_slow_syncs({d, e}, 600ms);
     restart({a, b, c});
@@ -147,7 +149,8 @@ TEST_F(Rollbacks, WithNoWitnessStopTheGroupLoudlyUntilTheOperatorHasChosen) {
   with_memory = true;
   start();
   finish();
-  sell_and_roll_back();
+  power_cut({a, b});  // Or they might see C go past its image, and so be witnesses.
+  sell_and_roll_back({c, d, e});
   restart({a, b, c});
   const api::HoldId second_sale = hold_the_seats(2);
   restart({d, e});

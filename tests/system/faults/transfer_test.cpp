@@ -112,6 +112,7 @@ TEST_F(Transfers, TwoTrimmedPastCarryTheQuorumBeforeTheyHaveTheState) {
   until(
       "footholds", [&] { return hollow(d) && hollow(e); }, kResumeLimit);
   const Index skipped_to = report(d).first;
+  until("D to sync its foothold", [&] { return report(d).synced + 1 >= skipped_to; });
   power_cut({d});
   restart({d});
   inject({d}, {.loss_ppm = 50'000});

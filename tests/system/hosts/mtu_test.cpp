@@ -1,7 +1,9 @@
 // Paths that carry less than their routes say, which is 9000.
 #include <fmt/format.h>
+#include <netinet/in.h>
 
 #include "system/hosts/site.h"
+#include "tessera/host/client/embedded_client.h"
 
 namespace tessera::hosts {
 namespace {
@@ -16,9 +18,39 @@ class NarrowPaths : public Site {
 
   // Before fragments are joined, and with no ICMP.
   void drop_large_packets_into(const std::string& host, int mtu) {
-    on(host, fmt::format("nft 'table ip hole {{ chain in {{ type filter hook prerouting priority "
-                         "-500; ip length > {} drop; }}; }}'",
+    on(host, fmt::format("nft 'table ip hole {{ set senders {{ type ipv4_addr; flags dynamic; }}; "
+                         "chain in {{ type filter hook prerouting priority -500; "
+                         "ip length > {} add @senders {{ ip saddr }} drop; }}; }}'",
                          mtu));
+  }
+
+  // A path is checked only once it has been given a large datagram.
+  void await_a_large_datagram_from_the_leader() {
+    until("a follower to drop a packet from the leader", [&] {
+      cast();
+      const std::string list = scratch / "senders";
+      on(machine(b), "nft list set ip hole senders | tr , ' ' > " + list);
+      return mentions(config::read_text(list), ip_of(a) + " ");
+    });
+  }
+
+  // Only A gets the body of this retry of the purchase, so the others must have it from A.
+  void make_a_repair_a_large_body(client::EmbeddedClient& client) {
+    sockaddr_in local{};
+    socklen_t size = sizeof local;
+    ASSERT_EQ(getsockname(client.fd(), reinterpret_cast<sockaddr*>(&local), &size), 0);
+    for (const ReplicaId id : {b, c, d, e}) {
+      on(machine(id), fmt::format("nft add rule ip hole in udp sport {} ip length gt 600 drop",
+                                  ntohs(local.sin_port)));
+    }
+    std::optional<client::Outcome> outcome;
+    purchase.timeout = 30s;
+    client.submit(purchase, [&](client::Reply&& reply) { outcome = reply.outcome; });
+    until("the retry's answer", [&] {
+      client.poll();
+      return outcome.has_value();
+    });
+    EXPECT_EQ(outcome, client::Outcome::kDone);
   }
 
   // By all, since whoever leads sends the entries.
@@ -42,8 +74,12 @@ TEST_F(NarrowPaths, IntoTheReplicas) {
   start();
   expect_large_requests_and_answers();
   // A path is checked once it carries a large datagram, as the leader's do only for a repair.
-  until(
-      "the leader's check", [&] { return status(a).datagram_bytes != 8972; }, 10s);
+  const Instant began = net::now();
+  cast();
+  client::EmbeddedClient client(client_options());  // It keeps the filtered port from others.
+  make_a_repair_a_large_body(client);
+  until("the leader's check", [&] { return status(a).datagram_bytes != 8972; });
+  EXPECT_LE((net::now() - began) / 1ms, 10'000);
   EXPECT_EQ(status(a).datagram_bytes, 1472);
   EXPECT_EQ(run_on(kWeb, {"status"}).code, 0);
   expect_a_flawless_load();
@@ -54,6 +90,7 @@ TEST_F(NarrowPaths, IntoTheReplicasAreFoundAtOnceByALeaderWithLargeEntries) {
   setup.settings.entry_gap = 20ms;
   for (const ReplicaId id : all) drop_large_packets_into(machine(id), 1500);
   start();
+  await_a_large_datagram_from_the_leader();
   expect_large_requests_and_answers();
   EXPECT_EQ(status(a).datagram_bytes, 1472);
 }
