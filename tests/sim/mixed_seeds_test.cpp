@@ -1,0 +1,61 @@
+// Seeds that have several of the runner's options at once.
+#include <gtest/gtest.h>
+
+#include "sim/cluster/move_seed.h"
+
+namespace tessera::sim {
+namespace {
+
+void expect_mix_to_pass(uint64_t first, uint64_t last, const Hardship& hardship) {
+  for (uint64_t seed = first; seed <= last; ++seed) {
+    EXPECT_EQ(run_seed(seed, 0, hardship).violation, std::nullopt) << "seed " << seed;
+  }
+}
+
+TEST(MixedSeeds, PassWithAnUpgradeAndSpills) {
+  expect_mix_to_pass(1, 60, {.upgrade = true, .spills = true});
+}
+
+TEST(MixedSeeds, PassWithAnUpgradeAndChangesOfHost) {
+  expect_mix_to_pass(1, 60, {.rollbacks = true, .upgrade = true, .host_changes = true});
+}
+
+TEST(MixedSeeds, PassWithAnUpgradeSpillsAndChangesOfHost) {
+  expect_mix_to_pass(61, 120,
+                     {.rollbacks = true, .upgrade = true, .host_changes = true, .spills = true});
+}
+
+TEST(MixedSeeds, PassWithSpillsAndStepsOfTheClocks) {
+  expect_mix_to_pass(1, 30, {.clocks = true, .spills = true});
+}
+
+TEST(MixedSeeds, PassWithSpillsOnNarrowLinks) {
+  expect_mix_to_pass(1, 30, {.narrow_links = true, .spills = true});
+}
+
+// A volume returned to a host that had kept its proof from before the switch, and split the group.
+TEST(MixedSeeds, OneThatFailedInAnUpgradePasses) {
+  for (const bool host_changes : {false, true}) {
+    expect_mix_to_pass(5060, 5060,
+                       {.rollbacks = true, .upgrade = true, .host_changes = host_changes});
+  }
+}
+
+// One disk was damaged, another went back to an earlier incarnation, and a third machine rebooted.
+TEST(MixedSeeds, ThoseThatWaitedForAVouchPass) {
+  for (const uint64_t seed : {6002752, 6004902}) {
+    expect_mix_to_pass(seed, seed, {.rollbacks = true, .host_changes = true, .spills = true});
+  }
+}
+
+TEST(MixedSeeds, ThoseThatFailedWithStepsOfTheClocksPass) {
+  // A new machine lacked its predecessor's steps.
+  for (const uint64_t seed : {815, 1545}) expect_mix_to_pass(seed, seed, {.clocks = true});
+  // A step ended a backup's leases, or a gap came while a moved event was ahead of its group.
+  for (const uint64_t seed : {91, 178, 384, 403, 118, 1116, 1409}) {
+    EXPECT_EQ(run_move_seed(seed, 0, Plot::kClocks).violation, std::nullopt) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace tessera::sim
