@@ -77,7 +77,9 @@ function(tessera_optimize_at_link name)
   if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND NOT TESSERA_SANITIZE AND NOT CMAKE_BUILD_TYPE STREQUAL Debug)
     # At -O3, GCC sees an overflow in every append to an empty vector.
     target_compile_options(tessera_${name} PRIVATE -O3 -flto -Wno-stringop-overflow)
-    target_link_options(tessera_${name} INTERFACE -flto=auto -Wno-stringop-overflow)
+    # A link below -O2 would otherwise merge functions that differ only in their types, although
+    # these objects rely on types not aliasing. That miscompiles them.
+    target_link_options(tessera_${name} INTERFACE -flto=auto -fstrict-aliasing -Wno-stringop-overflow)
     # mold 1.10 aborts on a program that names such a library and uses none of it.
     if(CMAKE_EXE_LINKER_FLAGS MATCHES "-fuse-ld=mold")
       target_link_options(tessera_${name} INTERFACE -fuse-ld=bfd)
