@@ -15,7 +15,7 @@ from scenario import PATIENCE_S, eventually, promise
 WORKLOAD = """duration_s = 2
 users = 1000
 clients = 2
-inventory = {events = 2, sections = 4, rows = 20, seats_per_row = 25, hold_ttl_s = 60}
+inventory = {events=2, sections=4, rows=20, seats_per_row=25, max_per_buyer=8, hold_ttl_s=60}
 traffic = {repeat_share = 0.2, repeat_after_ms = [10, 300]}
 mix = {hold_best = 0.8, read_availability = 0.1, read_order = 0.1}
 after_hold = {purchase = 0.7, release = 0.2, abandon = 0.1, think_ms = [10, 100]}

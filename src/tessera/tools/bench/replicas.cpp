@@ -220,8 +220,11 @@ Comparison judge_digests(GroupId group, Index at, size_t needed, const Digests& 
 Comparison compare_replicas(const Plan& plan, bool all_must_answer) {
   std::vector<std::future<Comparison>> groups;
   groups.reserve(plan.cluster.groups.size());
+  // A group may have retired since the run began.
+  const config::Cluster now =
+      plan.cluster_file.empty() ? plan.cluster : config::load_cluster(plan.cluster_file);
   for (size_t group = 0; group < plan.cluster.groups.size(); ++group) {
-    if (plan.cluster.groups[group].retired) continue;
+    if (group < now.groups.size() && now.groups[group].retired) continue;
     groups.push_back(std::async(std::launch::async, [&plan, group, all_must_answer] {
       return GroupComparison(plan, static_cast<GroupId>(group), all_must_answer).run();
     }));
