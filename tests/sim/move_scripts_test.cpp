@@ -4,6 +4,7 @@
 #include "sim/cluster/backups.h"
 #include "sim/cluster/faults.h"
 #include "sim/cluster/movers.h"
+#include "sim/harness/hooks.h"
 
 namespace tessera::sim {
 namespace {
@@ -192,6 +193,27 @@ TEST_F(MoveScripts, AFrozenCopyGoesWhileItsTargetIsDownIfTheEventHasMovedOn) {
   restart(1);
   keep_copies(1, false);
   await_stay(1, Stay::kAway);
+}
+
+TEST_F(MoveScripts, ARefusalFromBeforeTheCreationOutlastsItsGroup) {
+  const auto reached = [](std::string_view mark) { return reached_marks().contains(mark); };
+  reserve(1);
+  const auto hold = [&] {
+    Operation operation = operation_on(event_, api::HoldBest{1, 1});
+    operation.id = {{7, 7}};
+    std::optional<std::pair<Stamp, Bytes>> answer;
+    chief_.call(operation, kLimit, [&](const channel::Completion& end) {
+      answer = {end.stamp, copy_of(end.result)};
+    });
+    cluster_.run_until("the hold", kLimit, [&] { return answer.has_value(); });
+    return answer.value_or(std::pair<Stamp, Bytes>());
+  };
+  const auto first = hold();
+  ASSERT_EQ(first.second, encode(api::Result{api::Status::kUnknownEvent}));
+  retire(1);
+  EXPECT_TRUE(reached("refusals bequeathed"));
+  ASSERT_EQ(create(), api::Result{api::Status::kOk});
+  EXPECT_EQ(hold(), first);
 }
 
 TEST_F(MoveScripts, TheHeirRefusesNothingForAGroupThatOnlyTheFileCallsRetired) {

@@ -5,9 +5,9 @@
 namespace tessera::sim {
 namespace {
 
-constexpr std::array kSteps = {"claim", "freeze",  "undo",           "leave",  "open",
-                               "piece", "cancel",  "close",          "retire", "bequest",
-                               "note",  "inquire", "cancel if idle", "enlist", "enrol"};
+constexpr std::array kSteps = {"claim",          "freeze", "undo",   "leave",   "open", "piece",
+                               "cancel",         "close",  "retire", "bequest", "note", "inquire",
+                               "cancel if idle", "enlist", "enrol",  "refusals"};
 static_assert(kSteps.size() == std::variant_size_v<moves::Step>);
 constexpr std::array kKinds = {"crash", "power cut", "partition", "leader cut off",
                                "pause", "wipe",      "checkpoint"};

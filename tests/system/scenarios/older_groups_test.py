@@ -264,6 +264,13 @@ def test_one_that_is_written_off_before_the_switch_and_cannot_reach_group_0_stop
     promise(done.returncode != 0, "it holds a seat of an event that was archived")
 
 
+@known_issue
+def test_an_event_that_is_written_off_before_the_switch_does_not_sell_in_a_later_group():
+    cluster, deaf, event = move_a_written_off_event_to_a_later_group()
+    done = cluster("hold", event, "--buyer", 2, "--best", 1, file=deaf, check=False)
+    promise(done.returncode != 0, "it holds a seat of an event that was archived")
+
+
 def test_the_switch_enrols_a_group_that_has_never_reached_group_0():
     cluster = init_older(groups=2)
     cluster.start(1, 0, file=deaf_file(cluster))

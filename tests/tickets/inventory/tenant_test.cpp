@@ -21,13 +21,15 @@ struct Tenancy : testing::Test, Rig {
   }
 
   // Returns the round's last item, if that ends the move.
-  std::optional<tenants::Complete> ship(CopyStage stage) {
+  std::optional<tenants::Complete> ship(
+      CopyStage stage, const std::function<void()>& after_pair = [] {}) {
     tenants::Round round = tenant().ship(stage, {}).value();
     for (Bytes crate = round.pack(kKiB); !crate.empty(); crate = round.pack(kKiB)) {
       tenants::Item item;
       for (Reader reader(crate); !reader.done() && reader.get(item);) {
         if (const auto* last = std::get_if<tenants::Complete>(&item)) return *last;
         target.tenant().receive(item);
+        if (std::holds_alternative<tenants::Pair>(item)) after_pair();
       }
     }
     return std::nullopt;
@@ -58,6 +60,54 @@ TEST_F(Tenancy, ShippingTakesTheSeatsWithTheResults) {
   EXPECT_EQ(target.total().held, 3);
   for (api::SeatNumber seat = 0; seat < 3; ++seat)
     EXPECT_EQ(encode(hold_once(target, seat)), encode(firsts[seat]));
+}
+
+TEST_F(Tenancy, ATargetThatRestartsAfterAnyPairKnowsEveryKindOfId) {
+  const Bytes command = encode(api::Command{api::HoldBest{1, 1}});
+  std::vector<std::pair<Request, Bytes>> firsts;
+  for (uint8_t logged = kOldestFormat; logged <= kLogFormat; ++logged) {
+    for (const RequestId id :
+         {RequestId{{2, logged}}, RequestId{{3, logged}, 1}, wire::id_on_strand(logged, 5, 1),
+          wire::id_on_strand(10 + logged, 0, 1)}) {
+      Request request{.kind = RequestKind::kWrite,
+                      .scope = kEvent,
+                      .id = id,
+                      .command = command,
+                      .format = logged,
+                      .new_id = true};
+      const Bytes answer = encode(start(request).fetch());
+      request.format = kLogFormat;
+      firsts.emplace_back(request, answer);
+    }
+  }
+  checkpoint();
+  // Only one restart in each copy, since a later one would mend what it missed.
+  for (uint64_t turn = 1, pairs = 1; turn <= pairs; ++turn) {
+    target.tenant().settle({.stay = Stay::kArriving, .epoch = turn});
+    pairs = 0;
+    ship(CopyStage::kBulk, [&] {
+      if (++pairs == turn) target.restart();
+    });
+    for (const CopyStage stage : {CopyStage::kImage, CopyStage::kLoad}) ship(stage);
+    target.tenant().resume({.epoch = turn}, {now(), now()});
+    for (const auto& [request, answer] : firsts)
+      EXPECT_EQ(encode(target.start(request).fetch()), answer) << "after pair " << turn;
+  }
+}
+
+TEST_F(Tenancy, RefusalsOfEventsThatDoNotExistLeaveMemoryAndStayInForce) {
+  const Answer refusal = hold_once(target, 0);
+  const auto is_in_memory = [&] { return target.group().tenants().find(kEvent) != nullptr; };
+  for (const bool kept : {true, false}) {
+    target.checkpoint();
+    target.wait(1);
+    EXPECT_EQ(is_in_memory(), kept);
+    EXPECT_EQ(encode(hold_once(target, 0)), encode(refusal));
+  }
+  target.restart();
+  EXPECT_FALSE(is_in_memory());
+  EXPECT_EQ(target.group().tenants().resident_clients(), 0);
+  EXPECT_EQ(encode(hold_once(target, 0)), encode(refusal));
 }
 
 TEST_F(Tenancy, ANewEpochEndsTheShipping) {
@@ -117,6 +167,8 @@ TEST_F(Tenancy, ASweepLetsGoOfIdleClientsAndVacantTenantsOnly) {
   tenants::Tenants& all = target.group().tenants();
   const Answer refusal = hold_once(target, 0);
   std::ignore = all.of(stranger);
+  // A record keeps it in memory, so that its client has to fall idle.
+  target.tenant().settle({});
   for (const size_t clients : {1, 0}) {
     target.checkpoint();
     target.wait(uint64_t{600} * results::ClientLimits{}.idle_s);

@@ -24,13 +24,16 @@ class ResultsTest : public testing::Test {
     store_ = std::make_unique<state::Store>(backend_);
     recorder_ = std::make_unique<Recorder>(*store_, kReused, bytes_of("secret"), limits_);
     events_.clear();
-    for (Results& loaded : Results::load(*recorder_)) {
-      Results& own = results_of(loaded.event());
-      own = std::move(loaded);
+    // These are loaded as a start loads them, and the others when they are first used.
+    for (Results& loaded : Results::load(*recorder_, std::array<uint64_t, 2>{0, 1})) {
+      const uint64_t event = loaded.event();
+      events_.emplace(event, std::move(loaded));
     }
   }
   Results& results_of(uint64_t event) {
-    return events_.try_emplace(event, *recorder_, event).first->second;
+    const auto [found, added] = events_.try_emplace(event, *recorder_, event);
+    if (added) found->second.reload();
+    return found->second;
   }
 
   void finish_checkpoint() {
@@ -444,8 +447,8 @@ TEST(CallerFilter, KnowsAllThatItWasToldAndFewOthers) {
   for (uint64_t i = 0; i < kCallers; ++i) caller_filter.add(fingerprint_of({i, 0}, true), budget);
   uint64_t false_hits = 0;
   for (uint64_t i = 0; i < kCallers; ++i) {
-    ASSERT_TRUE(caller_filter.may_know(fingerprint_of({i, 0}, true), budget));
-    false_hits += caller_filter.may_know(fingerprint_of({i, 1}, true), budget) ? 1 : 0;
+    ASSERT_TRUE(caller_filter.may_know(fingerprint_of({i, 0}, true)));
+    false_hits += caller_filter.may_know(fingerprint_of({i, 1}, true)) ? 1 : 0;
   }
   EXPECT_LT(false_hits, kCallers / 50);
   caller_filter.clear(budget);
@@ -460,7 +463,7 @@ TEST(CallerFilter, StaysBoundedWithoutForgettingAnyone) {
   filters[0].clear(budget);
   filters[49].add(0, budget);
   for (uint64_t i = 1000; i < 50'000; ++i) {
-    ASSERT_TRUE(filters[i / 1000].may_know(fingerprint_of({i, 0}, true), budget));
+    ASSERT_TRUE(filters[i / 1000].may_know(fingerprint_of({i, 0}, true)));
   }
 }
 

@@ -80,6 +80,60 @@ TEST_F(Enrolment, ARefusedGroupSellsNothingEvenIfItIsOpenedAgain) {
   EXPECT_EQ(log.create(), (api::Result{api::Elsewhere{api::kHeir, 1}}));
 }
 
+TEST_F(Enrolment, Group0KnowsWhichGroupsCannotHaveSold) {
+  const auto waits = [](GroupLog& heir, GroupId group) {
+    heir.restart();
+    return heir.ask(api::WriteOffGroup{.group = group, .only_if_it_waits = true});
+  };
+  GroupLog founded(0, 5);
+  EXPECT_EQ(waits(founded, 1), ok_);
+
+  GroupLog upgraded(0, 3);
+  ASSERT_EQ(upgraded.ask(api::ClaimGroup{{1, {"a:1"}}}), ok_);
+  upgraded.format = 5;
+  ASSERT_EQ(upgraded.ask(api::ClaimGroup{{1, {"a:1"}}, 5}), ok_);
+  ASSERT_EQ(upgraded.ask(api::ClaimGroup{{2, {"b:1"}}, 5}), ok_);
+  EXPECT_EQ(waits(upgraded, 1), invalid_);
+  EXPECT_EQ(waits(upgraded, 2), ok_);
+}
+
+TEST_F(Enrolment, TheHeirRepeatsTheRefusalsOfAnEventThatItCreates) {
+  GroupLog heir(0, 5);
+  GroupLog log(1, 5);
+  ASSERT_EQ(log.take(moves::Enrol{true}), taken_);
+  heir.ask(api::ReserveEvent{.name = "gala", .group = 1, .group_count = 2});
+  std::vector<RequestId> ids;
+  const auto hold = [](GroupLog& at, RequestId id) {
+    return at.send({api::event_id(1, 1), id, api::HoldBest{1, 1}});
+  };
+  const api::Result unknown = api::Status::kUnknownEvent;
+  // They come to be only on the disk, there and in memory, and only in memory.
+  for (uint32_t round = 1; round <= 3; ++round) {
+    for (const RequestId id : {RequestId{{3, round}}, RequestId{{4, 4}, 9 - 2 * round},
+                               wire::id_on_strand(1, round, round)})
+      ASSERT_EQ(hold(log, ids.emplace_back(id)), unknown);
+    if (round == 1) log.restart();
+    if (round == 2) log.service->freeze(encode(log.index))();
+  }
+  const auto send_refusals = [&] {
+    results::Remains remains = log.service->custody().holdings().tenants.remains();
+    for (auto part = remains.take(1); !part.empty(); part = remains.take(1))
+      ASSERT_EQ(heir.take(moves::Refusals{1, part}), taken_);
+  };
+  send_refusals();
+  heir.restart();
+  send_refusals();
+  ASSERT_EQ(heir.take(moves::Bequest{.from = 1, .last = true}), taken_);
+  ASSERT_EQ(heir.send({api::event_id(1, 1),
+                       {{2, 2}, 1},
+                       api::CreateEvent{api::pack(api::grid_manifest(1, 1, 20))}}),
+            ok_);
+  send_refusals();
+  for (const RequestId id : ids) EXPECT_EQ(hold(heir, id), unknown);
+  EXPECT_EQ(api::status_of(hold(heir, {{5, 5}})), api::Status::kOk);
+  EXPECT_EQ(GroupLog(0, 4).take(moves::Refusals{1}), invalid_);
+}
+
 TEST_F(Enrolment, WhicheverGroup0LogsFirstStands) {
   GroupLog heir(0);
   ASSERT_EQ(heir.take(moves::Enlist{1}), taken_);

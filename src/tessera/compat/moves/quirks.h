@@ -34,6 +34,10 @@ constexpr Quirk kWriteOffInParts{3};
 constexpr Quirk kFreezeAgesHolds{3};
 // The times that aged no hold are not listed.
 constexpr Quirk kNoStandstills{3};
+// A group that retires leaves its stored refusals behind, and no step carries them.
+constexpr Quirk kRefusalsStayBehind{4};
+// Group 0 does not record which groups were founded in a format that waits for its acceptance.
+constexpr Quirk kFoundingsUnrecorded{4};
 
 // For kFreezeAgesHolds: the frozen events count a gap in the log.
 void note_gap(tenants::Tenants& tenants, uint64_t ms);

@@ -308,7 +308,7 @@ void add_group_commands(CLI::App& app) {
   add("retire", "Drain it, and take it out of the cluster for good", retire)
       ->add_flag(
           "--accept-loss", flags->accept_loss,
-          "If a group from before 0.3.0 no longer exists, archive the events that were in it");
+          "If a group that may have sold no longer exists, archive the events that were in it");
 }
 
 }  // namespace tessera::cli

@@ -9,9 +9,6 @@
 namespace tessera::client {
 namespace {
 
-// Longer than a change of leader.
-constexpr Duration kBriefTimeout = 3s;
-
 std::string silence_of(const Reply& reply) {
   return fmt::format("group 0 does not answer ({}), and only it knows which groups there are{}{}",
                      name_of(reply.cause), reply.detail.empty() ? "" : ": ", reply.detail);
@@ -42,6 +39,13 @@ api::Roster read_roster(Client& client) {
   const auto* info = reply.get<api::GroupInfo>();
   if (info == nullptr) throw std::runtime_error(silence_of(reply));
   return info->roster;
+}
+
+std::optional<api::GroupState> state_of(Client& client, GroupId group, Duration timeout) {
+  const Reply reply =
+      client.call({.event = api::group_scope(group), .command = api::Locate{}, .timeout = timeout});
+  const auto* located = reply.get<api::Located>();
+  return located != nullptr ? std::optional(located->state) : std::nullopt;
 }
 
 api::Roster require_every_group(Client& client, const config::Cluster& file) {
@@ -85,12 +89,15 @@ size_t write_off(Client& client, const config::Cluster& file, GroupId absent, bo
     throw std::runtime_error(fmt::format(
         "group {} has run, but this cluster file lacks its addresses. Use the newest file", group));
   }
-  if (const auto lost = write_off_older(client, file, roster, absent, accept_loss)) return *lost;
-  if (absent >= std::max<size_t>(roster.count, file.groups.size()) ||
-      !send_write_off(client, api::kHeir, {absent})) {
-    throw std::runtime_error(fmt::format("the cluster has no group {}", absent));
+  const bool is_known = absent < std::max<size_t>(roster.count, file.groups.size());
+  if (is_known && !roster.is_gone(absent)) {
+    // It has never sold if group 0's record or its own word says that it waits to be accepted.
+    if (send_write_off(client, api::kHeir, {.group = absent, .only_if_it_waits = true})) return 0;
+    if (state_of(client, absent, kBriefTimeout) == api::GroupState::kWaiting &&
+        send_write_off(client, api::kHeir, {absent}))
+      return 0;
   }
-  return 0;
+  return write_off_older(client, file, roster, absent, accept_loss);
 }
 
 }  // namespace tessera::client

@@ -6,7 +6,13 @@
 
 namespace tessera::client {
 
+// Longer than a change of leader.
+constexpr Duration kBriefTimeout = 3s;
+
 api::Roster read_roster(Client& client);
+// By the group's own word. Absent if it does not answer.
+std::optional<api::GroupState> state_of(Client& client, GroupId group,
+                                        Duration timeout = kDefaultTimeout);
 
 // Throws too if `file` lacks a group.
 api::Roster require_every_group(Client& client, const config::Cluster& file);

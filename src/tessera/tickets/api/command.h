@@ -146,6 +146,9 @@ struct Archive {
   bool force = false;             // Even while it sells, and without `seen` even if it has orders.
   std::optional<uint64_t> seen;   // From the export's last page. Not needed if there are no orders.
   bool discard_payloads = false;  // The export need not have had them.
+  // The catalogue lists the event, so it is archived even if it was never created. Only for
+  // archive_event to set, since the ID can never be used afterwards.
+  bool listed = false;
 };
 
 // Gives OrderPage.

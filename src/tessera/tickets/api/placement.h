@@ -131,6 +131,7 @@ struct NoteGroups {
 // Status::kNameTaken. It may be repeated. Gives Status::kOk. The fields after `group` are for
 // groups from before format 4: see compat/moves/write_offs.h.
 struct WriteOffGroup {
+  static constexpr size_t kFirstFields = 3;
   // Of an event whose trail leads through the group.
   struct Trace {
     EventId event = 0;
@@ -140,6 +141,8 @@ struct WriteOffGroup {
   GroupId group = 0;
   std::vector<Trace> traces;  // At most kMaxItemsPerPage.
   bool last = true;
+  // Gives Status::kInvalid unless group 0 has on record that the group cannot sell unaccepted.
+  bool only_if_it_waits = false;
 };
 
 // To group 0: for some seconds, place no new event in these. Gives Status::kOk.

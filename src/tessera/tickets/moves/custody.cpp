@@ -143,7 +143,12 @@ Result Custody::run(const api::RenewForBackup& command, Stamp stamp) {
 Result Custody::run(const api::ClaimGroup& command, Stamp /*stamp*/) {
   if (group_ != api::kHeir || command.format != api::format_as_named(holdings_.format()))
     return Status::kInvalid;
-  return holdings_.catalogue.claim(command.names, roster().count);
+  const bool is_new = command.names.group >= roster().count;
+  const Status status = holdings_.catalogue.claim(command.names, roster().count);
+  // An earlier claim of this number may have left directories of an older format.
+  if (status == Status::kOk && is_new && !holdings_.has(quirk::kFoundingsUnrecorded))
+    holdings_.standing.note_waiting_from(command.names.group);
+  return status;
 }
 
 Result Custody::run(const api::NoteGroups& command, Stamp /*stamp*/) {
@@ -170,6 +175,8 @@ Result Custody::run(const api::MoveStep& command, Stamp stamp) {
   const std::optional<Step> step = decode<Step>(command.step);
   constexpr size_t kFirstOfEnrolment = boost::mp11::mp_find<Step, Enlist>::value;
   if (!step || (holdings_.has(quirk::kNoEnrolment) && step->index() >= kFirstOfEnrolment))
+    return Status::kInvalid;
+  if (holdings_.has(quirk::kRefusalsStayBehind) && std::holds_alternative<Refusals>(*step))
     return Status::kInvalid;
   for (const api::GroupNames& names : command.groups) holdings_.standing.learn(names);
   // That is no verdict, so the source asks again.

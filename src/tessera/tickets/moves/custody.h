@@ -92,6 +92,8 @@ class Custody {
   void on_founded(uint8_t format) {
     holdings_.standing.set_waiting(group_ != api::kHeir && !quirk::kNoEnrolment.in(format) &&
                                    !TESSERA_PLANTED("group_sells_unaccepted"));
+    if (group_ == api::kHeir && !quirk::kFoundingsUnrecorded.in(format))
+      holdings_.standing.note_waiting_from(api::kHeir + 1);
   }
   void on_checkpoint() { arrivals_.on_checkpoint(); }
   // Comes first in each entry, and takes the group to its time and its format.

@@ -129,12 +129,24 @@ api::StepTaken Estate::take(const Bequest& step, Stamp stamp) {
   return {};
 }
 
+api::StepTaken Estate::take(const Refusals& step, Stamp /*stamp*/) {
+  for (const auto& [event, streak] : step.streaks) {
+    // Otherwise this step is a late copy, and the event has been awaited here since.
+    const Residence known = holdings_.tenants.residence_of(event);
+    if (known.stay == Stay::kAway && known.peer == step.from &&
+        !holdings_.tenants.is_archived(event))
+      holdings_.tenants.of(event).inherit(streak);
+  }
+  return {};
+}
+
 api::Status Estate::write_off(const api::WriteOffGroup& command, Stamp stamp) {
   const GroupId absent = command.group;
   if (absent == api::kHeir || absent == std::numeric_limits<GroupId>::max() ||
       command.traces.size() > api::kMaxItemsPerPage) {
     return api::Status::kInvalid;
   }
+  if (command.only_if_it_waits && !standing_.must_enlist(absent)) return api::Status::kInvalid;
   const inventory::Catalogue& catalogue = holdings_.catalogue;
   if (holdings_.has(quirk::kWriteOffInParts) ||
       catalogue.closure_of(absent) == Closure::kWrittenOff)

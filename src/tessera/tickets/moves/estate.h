@@ -21,6 +21,7 @@ class Estate {
   api::StepTaken take(const Close& step, Stamp stamp);
   api::StepTaken take(const Retire& step, Stamp stamp);
   api::StepTaken take(const Bequest& step, Stamp stamp);
+  api::StepTaken take(const Refusals& step, Stamp stamp);
   // In place of the bequest of a group that is not there to make one.
   api::Status write_off(const api::WriteOffGroup& command, Stamp stamp);
 

@@ -1,5 +1,7 @@
 #include "tessera/tickets/moves/mover.h"
 
+#include <fmt/format.h>
+
 namespace tessera::moves {
 namespace {
 
@@ -30,14 +32,18 @@ struct Mover::Visit {
   std::optional<api::EventId> bequeathed;
   std::optional<NoteHomes> homes;
   std::optional<Bequest> bequest;
+  bool has_remains = false;
+  std::shared_ptr<results::Remains> remains;
 
   void pay(Custody& custody) {
     for (Wanted& wanted : rounds) wanted.round = custody.next_round(wanted.attempt, wanted.stage);
     custody.note_stalls(std::move(stalls));
     agenda = custody.agenda();
     if (noted_arrivals && *noted_arrivals < agenda.arrivals) homes = custody.homes(*noted_arrivals);
-    if (bequeathed && agenda.state == api::GroupState::kClosed)
-      bequest = custody.bequest(*bequeathed);
+    if (!bequeathed || agenda.state != api::GroupState::kClosed) return;
+    bequest = custody.bequest(*bequeathed);
+    if (!has_remains && !custody.holdings().has(quirk::kRefusalsStayBehind))
+      remains = std::make_shared<results::Remains>(custody.holdings().tenants.remains());
   }
 };
 
@@ -98,6 +104,7 @@ void Mover::visit() {
   if (!errand_->busy && errand_->due <= now_ && (leads || needs_heir_ <= now_ - kAssistAfter)) {
     visit->noted_arrivals = noted_arrivals_;
     visit->bequeathed = bequeathed_;
+    visit->has_remains = remains_ != nullptr;
   }
   if (leads) visit->stalls = stalls();
   for (const std::string& stall : visit->stalls) {
@@ -145,7 +152,9 @@ void Mover::follow(Visit& visit) {
   needs_heir_ = needs_heir ? std::min(needs_heir_, now_) : kNever;
   if (role_ == Role::kLeads) tell_partners();
 
+  if (visit.remains) remains_ = std::move(visit.remains);
   if (visit.bequest) {
+    if (send_refusals()) return;
     const std::optional<api::EventId> through =
         visit.bequest->last ? std::nullopt : std::optional(visit.bequest->events.back().event);
     run(errand_, api::kHeir, *visit.bequest,
@@ -166,6 +175,18 @@ void Mover::follow(Visit& visit) {
 void Mover::end_job(const Job& job) {
   if (!job.shipped || job.verdict || !job.transit.residence.bound_for) return;
   run(std::make_shared<Errand>(), *job.transit.residence.bound_for, Cancel{job.transit.attempt});
+}
+
+bool Mover::send_refusals() {
+  if (!remains_) return false;
+  if (!refusals_) refusals_ = {group_, remains_->take(limits_.piece_bytes)};
+  if (refusals_->streaks.empty()) return false;
+  TESSERA_MARK("refusals bequeathed");
+  run(errand_, api::kHeir, *refusals_, [this](api::StepTaken) {
+    refusals_.reset();
+    send_refusals();
+  });
+  return true;
 }
 
 void Mover::tend_group() {
@@ -198,14 +219,21 @@ void Mover::tell_partners() {
 }
 
 std::vector<std::string> Mover::stalls() const {
-  std::vector<std::string> sentences;
+  // One sentence for each target, since a status must fit its datagram.
+  std::map<GroupId, std::pair<api::EventId, size_t>> first_and_count;
   for (const auto& [event, job] : jobs_) {
     if (job->verdict || job->frozen > now_ - kStalledAfter) continue;
     const GroupId target = job->transit.residence.bound_for.value_or(group_);
-    sentences.push_back(
-        "evt_" + std::to_string(event) + " is frozen on its way to group " +
-        std::to_string(target) + ", and may sell nowhere until " +
-        (is_retired(target) ? "group 0 answers for that retired group" : "that group answers"));
+    ++first_and_count.try_emplace(target, event, 0).first->second.second;
+  }
+  std::vector<std::string> sentences;
+  for (const auto& [target, frozen] : first_and_count) {
+    const auto [first, count] = frozen;
+    sentences.push_back(fmt::format(
+        "evt_{} {} way to group {}, and may sell nowhere until {}", first,
+        count == 1 ? "is frozen on its" : fmt::format("and {} more are frozen on their", count - 1),
+        target,
+        is_retired(target) ? "group 0 answers for that retired group" : "that group answers"));
   }
   if (needs_heir_ > now_ - kStalledAfter) return sentences;
   if (agenda_.waits) {

@@ -59,6 +59,8 @@ class Mover {
            std::function<void(api::StepTaken)> then = {});
   void send_off(const std::shared_ptr<Job>& job, size_t& under_way);
   void settle(const std::shared_ptr<Job>& job);
+  // Returns false once the heir has them all.
+  bool send_refusals();
   void tend_group();
   void tell_partners();
   [[nodiscard]] std::vector<std::string> stalls() const;
@@ -87,6 +89,8 @@ class Mover {
   std::shared_ptr<Errand> errand_ = std::make_shared<Errand>();  // For the group as a whole.
   uint64_t noted_arrivals_ = 0;
   std::optional<api::EventId> bequeathed_ = 0;  // Absent once all is.
+  std::shared_ptr<results::Remains> remains_;   // Once its group has closed.
+  std::optional<Refusals> refusals_;            // The part of those that the heir is to take next.
   Instant needs_heir_ = kNever;     // When this mover first saw the group waiting, or closed.
   std::optional<Enrol> enrolment_;  // The heir's answer.
   std::map<GroupId, std::shared_ptr<Partner>> partners_;

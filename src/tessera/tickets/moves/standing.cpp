@@ -15,6 +15,8 @@ Standing::Standing(state::Store& store, GroupId group) : store_(store), group_(g
   const std::shared_ptr<const state::View> view = store.view();
   if (const auto saved = view->get(Key::global(kOwnTable))) own_ = decode_stored<Own>(*saved);
   waits_ = view->get(Key::global(kWaitingTable)).has_value();
+  if (const auto saved = view->get(Key::global(kFirstWaitingTable)))
+    first_waiting_ = decode_stored<GroupId>(*saved);
 }
 
 void Standing::save_own() { store_.put(Key::global(kOwnTable), encode(own_)); }
@@ -22,6 +24,12 @@ void Standing::save_own() { store_.put(Key::global(kOwnTable), encode(own_)); }
 void Standing::set_waiting(bool waits) {
   if (std::exchange(waits_, waits) == waits) return;
   waits ? store_.put(Key::global(kWaitingTable), {}) : store_.erase(Key::global(kWaitingTable));
+}
+
+void Standing::note_waiting_from(GroupId group) {
+  if (must_enlist(group)) return;
+  first_waiting_ = group;
+  store_.put(Key::global(kFirstWaitingTable), encode(group));
 }
 
 bool Standing::keeps_departed(UnixMs now) const {
@@ -71,6 +79,9 @@ void Standing::rewind(uint64_t ms) {
   save_own();
 }
 
-Checksum Standing::digest() const { return {checksum_of(encode(own_)).value + (waits_ ? 1 : 0)}; }
+Checksum Standing::digest() const {
+  return {checksum_of(encode(own_)).value + (waits_ ? 1 : 0) +
+          uint64_t{2} * first_waiting_.value_or(0)};
+}
 
 }  // namespace tessera::moves

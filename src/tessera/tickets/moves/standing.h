@@ -16,6 +16,7 @@ enum Tables : state::Table {
   kOwnTable = 161,              // -> Standing::Own
   kArrivalsTable = 162,         // its number -> an api::Arrival
   kWaitingTable = 164,          // -> nothing. It is there while the group waits.
+  kFirstWaitingTable = 165,     // -> the lowest group for which Standing::must_enlist
   kStandstillsTable = 168,      // its number -> an api::Standstill
   kStandstillCountTable = 169,  // -> the newest one's number
   // Under an event that is arriving.
@@ -57,6 +58,12 @@ class Standing {
   // Whether the group lacks the heir's acceptance.
   [[nodiscard]] bool waits() const { return waits_; }
   void set_waiting(bool waits);
+  // In the heir: whether that group is known to sell nothing until the heir has accepted it.
+  [[nodiscard]] bool must_enlist(GroupId group) const {
+    return first_waiting_ && group >= *first_waiting_;
+  }
+  // That holds for this group, and so for all later ones.
+  void note_waiting_from(GroupId group);
   // Whether a backup needs the copies of events that have left.
   [[nodiscard]] bool keeps_departed(UnixMs now) const;
   void learn(const api::GroupNames& names);
@@ -79,6 +86,7 @@ class Standing {
   GroupId group_;
   Own own_;
   bool waits_ = false;
+  std::optional<GroupId> first_waiting_;
 };
 
 }  // namespace tessera::moves

@@ -9,6 +9,7 @@
 
 #include "tessera/replication/wire/request.h"
 #include "tessera/tickets/api/placement.h"
+#include "tessera/tickets/results/trail.h"
 
 namespace tessera::moves {
 
@@ -103,6 +104,14 @@ struct NoteHomes {
   std::vector<Home> homes;
 };
 
+// Some of what a group that has closed answered to writes for events that were never created. Such
+// an event may yet be created in the heir, where a retry must get the same. They precede the
+// bequest.
+struct Refusals {
+  GroupId from = 0;
+  std::vector<results::EventStreak> streaks;
+};
+
 // ---- To any group, while a frozen event's target is silent or retired ----
 
 // Any group may know that the event has arrived. Only the heir can refuse, and only for a target
@@ -127,6 +136,6 @@ struct Enrol {
 
 // The order is the encoding, so new ones go last.
 using Step = std::variant<Claim, Freeze, Undo, Leave, Open, Piece, Cancel, Close, Retire, Bequest,
-                          NoteHomes, Inquire, CancelIfIdle, Enlist, Enrol>;
+                          NoteHomes, Inquire, CancelIfIdle, Enlist, Enrol, Refusals>;
 
 }  // namespace tessera::moves

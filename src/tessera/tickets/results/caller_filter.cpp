@@ -29,8 +29,8 @@ CallerFilter::Block CallerFilter::bits_of(uint64_t fingerprint) {
   return bits;
 }
 
-bool CallerFilter::may_know(uint64_t fingerprint, const Budget& budget) const {
-  if (empty()) return budget.missed_an_event;
+bool CallerFilter::may_know(uint64_t fingerprint) const {
+  if (empty()) return blind_;
   const Block bits = bits_of(fingerprint);
   bool known = false;  // No early exit, so that the cache misses overlap.
   for (const Filter& filter : filters_) {
@@ -50,8 +50,8 @@ void CallerFilter::prefetch(uint64_t fingerprint) const {
 
 void CallerFilter::add(uint64_t fingerprint, Budget& budget) {
   if (empty()) {
-    budget.missed_an_event |= budget.bytes >= budget.max_bytes;
-    if (budget.missed_an_event) return;
+    blind_ |= budget.bytes >= budget.max_bytes;
+    if (blind_) return;
   }
   if (room_ <= 0 && budget.bytes < budget.max_bytes) grow(budget);
   --room_;

@@ -16,11 +16,10 @@ class CallerFilter {
   struct Budget {
     size_t max_bytes = 0;
     size_t bytes = 0;
-    bool missed_an_event = false;  // Then an empty filter is certain of nothing.
   };
 
   // False is certain.
-  [[nodiscard]] bool may_know(uint64_t fingerprint, const Budget& budget) const;
+  [[nodiscard]] bool may_know(uint64_t fingerprint) const;
   void prefetch(uint64_t fingerprint) const;
   void add(uint64_t fingerprint, Budget& budget);
   void clear(Budget& budget);
@@ -37,7 +36,8 @@ class CallerFilter {
   void grow(Budget& budget);
 
   std::vector<Filter> filters_;
-  int64_t room_ = 0;  // In the last one.
+  int64_t room_ = 0;    // In the last one.
+  bool blind_ = false;  // The budget had no room for its first filter, so it is certain of nothing.
 };
 
 }  // namespace tessera::results

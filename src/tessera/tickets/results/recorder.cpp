@@ -43,6 +43,7 @@ std::function<void(state::Batch&)> Recorder::freeze() {
   const std::shared_ptr<const Period> frozen = periods_[open_];
   auto before = rewritten_[open_].empty() ? store_.durable_view() : store_.view();
   open_ ^= 1;
+  ++freezes_;
   if (std::exchange(lent_[open_], false)) {
     periods_[open_] = std::make_shared<Period>(store_.pool(), periods_[open_].get());
   } else {

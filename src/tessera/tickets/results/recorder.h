@@ -27,6 +27,7 @@ class Recorder {
 
  private:
   friend class Results;
+  friend class Remains;
 
   // Where the event's older outcomes are.
   std::shared_ptr<const state::View> saved_view(uint64_t event);
@@ -45,6 +46,7 @@ class Recorder {
   // They take turns. The frozen one is cleared at the next freeze, when the store surely has it.
   std::array<std::shared_ptr<Period>, 2> periods_;
   size_t open_ = 0;
+  uint64_t freezes_ = 0;
   std::array<bool, 2> lent_{};  // To a trail, so it is replaced and not cleared.
   // For each period: the events that the store has dropped or been given a copy of.
   std::array<absl::flat_hash_set<uint64_t>, 2> rewritten_;

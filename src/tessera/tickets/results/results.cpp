@@ -35,6 +35,9 @@ constexpr size_t kClientsInCache = 8192;
 // Some 300 MB, and ten seconds of a whole group. A move that is further behind cannot catch up.
 constexpr size_t kMaxTrail = 4'000'000;
 
+// Before this format, an ID with a strand's mark and no draw runs again if format 3 filed it.
+constexpr uint8_t kDrawlessFormat = 5;
+
 Caller caller_of(const Request& request) {
   return {request.scope,
           wire::is_on_strand(request) ? wire::strand_of(request.id) : request.id.client};
@@ -47,15 +50,38 @@ bool send(const Outcome& outcome, AnswerSink& sink) {
 
 }  // namespace
 
-std::vector<Results> Results::load(Recorder& recorder, ForEach for_each) {
-  const std::shared_ptr<const state::View> view = recorder.store_.durable_view();
-  CallersByEvent loaded = recorder.rolls_->load(*view, for_each);
-  load_newcomers(*view, for_each, [&](uint64_t event, std::span<const Checksum> newcomers) {
+void Results::load_callers(Recorder& recorder, const state::View& view,
+                           std::span<const uint64_t> events, ForEach for_each,
+                           CallersByEvent& loaded) {
+  load_newcomers(view, events, for_each, [&](uint64_t event, std::span<const Checksum> newcomers) {
     CallerFilter& filter = loaded[event].filter;
     for (const Checksum caller : newcomers) filter.add(caller.value, recorder.filter_budget_);
   });
-  for (const Caller& caller : load_whole_clients(*view, for_each))
+  for (const Caller& caller : load_whole_clients(view, events, for_each))
     loaded[caller.event].whole.note(caller.client);
+}
+
+void Results::reload() {
+  const std::shared_ptr<const state::View> view = recorder_->saved_view(event_);
+  if (!has_saved(*view, event_)) return;
+  CallersByEvent loaded;
+  load_callers(*recorder_, *view, {&event_, 1}, in_turn, loaded);
+  callers_ = std::move(loaded[event_]);
+}
+
+bool Results::unload() {
+  if (recorder_->freezes_ < saved_by_) return false;
+  recorder_->resident_clients_ -= callers_.clients.size();
+  callers_.filter.clear(recorder_->filter_budget_);
+  callers_ = {};
+  return true;
+}
+
+std::vector<Results> Results::load(Recorder& recorder, std::span<const uint64_t> events,
+                                   ForEach for_each) {
+  const std::shared_ptr<const state::View> view = recorder.store_.durable_view();
+  CallersByEvent loaded = recorder.rolls_->load(*view, events, for_each);
+  load_callers(recorder, *view, events, for_each, loaded);
   std::vector<Results> all;
   for (auto& [event, callers] : loaded) {
     recorder.resident_clients_ += callers.clients.size();
@@ -102,10 +128,15 @@ void Results::apply(const Request& logged, Stamp stamp, AnswerSink& sink,
     const Caller off_strand{caller.event, wire::key_off_strand(request.id)};
     if (!request.new_id) {
       const uint64_t fingerprint = fingerprint_of(off_strand.client, /*free_form=*/true);
-      if (callers_.filter.may_know(fingerprint, recorder_->filter_budget_) &&
-          answer_key(off_strand, repeat, sink))
-        return;
+      if (callers_.filter.may_know(fingerprint) && answer_key(off_strand, repeat, sink)) return;
     } else if (const auto first = find(caller, *client, counter)) {
+      if (wire::draw_of(request.id) == 0 && request.format >= kDrawlessFormat) {
+        // Format 3 filed such an ID in this very place, but with no draw in its content.
+        Request whole = request;
+        whole.format = wire::kStrandFormat - 1;
+        if (first->content == recorder_->content_key_.content_of(whole))
+          return sink.answer(first->answer.stamp, first->answer.result);
+      }
       if (have_one_draw(first->content, repeat.content)) {
         return void(send(repeat.outcome_after(*first), sink));
       }
@@ -135,15 +166,15 @@ void Results::keep(const Caller& caller, Client* client, uint64_t counter, const
     period.add_key(caller, outcome);
   }
   recorder_->add_to_digest(caller, counter, outcome);
+  saved_by_ = recorder_->freezes_ + 2;
   if (!trail_) return;
   trail_->add({caller.client, counter}, outcome);
   if (trail_->size() > kMaxTrail) stop_trail();
 }
 
 void Results::forget() {
-  recorder_->resident_clients_ -= callers_.clients.size();
-  callers_.filter.clear(recorder_->filter_budget_);
-  callers_ = {};
+  saved_by_ = 0;
+  unload();
   recorder_->forget(event_);
   stop_trail();
 }
@@ -185,9 +216,22 @@ void Results::adopt(const Streak& streak) {
   }
 }
 
+void Results::adopt_unknown(const Streak& streak) {
+  const Caller caller{event_, streak.first.client};
+  uint64_t counter = streak.first.counter;
+  Client* const client = counter != 0 ? &client_of(caller) : nullptr;
+  for (PageReader page(streak.page); const auto outcome = page.next(); ++counter) {
+    std::optional<SavedOutcome> saved;
+    const bool known = client == nullptr ? find_key(caller, saved).has_value()
+                                         : client->seen.check(counter) != Seen::Verdict::kNew &&
+                                               find(caller, *client, counter);
+    if (!known) keep(caller, client, counter, *outcome);
+  }
+}
+
 bool Results::may_be_known(const Caller& caller, bool free_form) {
   const uint64_t fingerprint = fingerprint_of(caller.client, free_form);
-  if (callers_.filter.may_know(fingerprint, recorder_->filter_budget_)) return true;
+  if (callers_.filter.may_know(fingerprint)) return true;
   callers_.filter.add(fingerprint, recorder_->filter_budget_);
   return false;
 }
@@ -226,17 +270,21 @@ std::optional<Outcome> Results::find_in_memory(const Caller& caller, const Clien
   return recorder_->shelves_.find(caller, counter);
 }
 
-bool Results::answer_key(const Caller& key, const Repeat& repeat, AnswerSink& sink) {
-  if (!may_be_known(key, /*free_form=*/true)) return false;
+std::optional<Outcome> Results::find_key(const Caller& key, std::optional<SavedOutcome>& saved) {
+  if (!may_be_known(key, /*free_form=*/true)) return std::nullopt;
   for (const auto& period : recorder_->periods_) {
-    if (const auto* record = period->find_key(key)) {
-      return send(repeat.outcome_after(record->outcome()), sink);
-    }
+    if (const auto* record = period->find_key(key)) return record->outcome();
   }
-  if (const auto shelved = recorder_->shelves_.find(key, 0))
-    return send(repeat.outcome_after(*shelved), sink);
-  const auto saved = load_outcome(*recorder_->saved_view(key.event), key, 0);
-  return saved && send(repeat.outcome_after(*saved), sink);
+  if (const auto shelved = recorder_->shelves_.find(key, 0)) return shelved;
+  saved = load_outcome(*recorder_->saved_view(key.event), key, 0);
+  if (!saved) return std::nullopt;
+  return Outcome{saved->answer.stamp, saved->content, saved->answer.result};
+}
+
+bool Results::answer_key(const Caller& key, const Repeat& repeat, AnswerSink& sink) {
+  std::optional<SavedOutcome> saved;
+  const std::optional<Outcome> first = find_key(key, saved);
+  return first && send(repeat.outcome_after(*first), sink);
 }
 
 bool Results::answer_counter(const Caller& caller, const Client& client, uint64_t counter,

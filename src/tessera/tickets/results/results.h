@@ -12,10 +12,16 @@ namespace tessera::results {
 // One event's stored results. It belongs to its recorder's thread.
 class Results {
  public:
-  // For an event that `load` has not given, or whose last Results was empty.
+  // It knows nothing of what the store has.
   Results(Recorder& recorder, uint64_t event) : recorder_(&recorder), event_(event) {}
-  // Those of the events that have results in the recorder's store.
-  static std::vector<Results> load(Recorder& recorder, ForEach for_each = in_turn);
+  // At a start, for those of these events that have results. They ascend, and include each that is
+  // arriving.
+  static std::vector<Results> load(Recorder& recorder, std::span<const uint64_t> events,
+                                   ForEach for_each = in_turn);
+  // Comes first for any other event, and after `unload`. It may wait for the disk.
+  void reload();
+  // Gives back all its memory, and returns true, unless the store still lacks one of its outcomes.
+  bool unload();
 
   [[nodiscard]] uint64_t event() const { return event_; }
 
@@ -39,17 +45,20 @@ class Results {
   // that is in this store too, and then its trails.
   void note_copied(ByteView suffix, ByteView value);
   void adopt(const Streak& streak);
+  // For outcomes that may come twice. It passes over the IDs that it knows.
+  void adopt_unknown(const Streak& streak);
 
   // Lets go of the clients that are idle or too many, unless they are in either period.
   void sweep();
   [[nodiscard]] size_t resident_clients() const { return callers_.clients.size(); }
-  // Whether a new one would do as well.
-  [[nodiscard]] bool empty() const {
-    return callers_.clients.empty() && callers_.filter.empty() && callers_.whole.empty() && !trail_;
-  }
 
  private:
   struct Repeat;
+
+  // Fills in all but the clients.
+  static void load_callers(Recorder& recorder, const state::View& view,
+                           std::span<const uint64_t> events, ForEach for_each,
+                           CallersByEvent& loaded);
 
   // These two are on every write's path, and their second caller would keep them out of line.
   [[gnu::always_inline]] inline void keep(const Caller& caller, Client* client, uint64_t counter,
@@ -61,6 +70,8 @@ class Results {
   std::optional<SavedOutcome> find(const Caller& caller, const Client& client, uint64_t counter);
   std::optional<Outcome> find_in_memory(const Caller& caller, const Client& client,
                                         uint64_t counter);
+  // The outcome of a free-form key, if any. It may read the store, and then points into `saved`.
+  std::optional<Outcome> find_key(const Caller& key, std::optional<SavedOutcome>& saved);
   // Each returns false if the ID is new, and otherwise answers.
   bool answer_key(const Caller& key, const Repeat& repeat, AnswerSink& sink);
   bool answer_counter(const Caller& caller, const Client& client, uint64_t counter,
@@ -68,6 +79,8 @@ class Results {
 
   Recorder* recorder_;
   uint64_t event_;
+  uint64_t saved_by_ =
+      0;  // The recorder's count of freezes at which the store has all its outcomes.
   std::unique_ptr<Trail> trail_;
   Callers callers_;
 };

@@ -37,14 +37,15 @@ state::Key key_of(uint64_t number) { return state::Key::global(kRolls).add(numbe
 [[noreturn]] void fail() { throw state::Damaged("a roll of clients is malformed"); }
 
 // A client's newest line is the true one, since no newer roll is ever missing.
-void read_part(const std::vector<Roll>& newest_first, size_t part, CallersByEvent& events) {
+void read_part(const std::vector<Roll>& newest_first, size_t part,
+               const absl::flat_hash_set<uint64_t>& wanted, CallersByEvent& events) {
   absl::flat_hash_set<uint64_t> forgotten;
   for (const Roll& roll : newest_first) {
     forgotten.insert(roll.forgotten.begin(), roll.forgotten.end());
     Line line;
     for (Reader reader(roll.parts[part]); !reader.done();) {
       if (!reader.get(line)) fail();
-      if (forgotten.contains(line.event)) continue;
+      if (!wanted.contains(line.event) || forgotten.contains(line.event)) continue;
       const auto [client, added] = events[line.event].clients.try_emplace(line.client);
       if (added) client->second = {.seen = Seen(line.highest, {}), .gaps_unread = line.has_gaps};
     }
@@ -53,7 +54,8 @@ void read_part(const std::vector<Roll>& newest_first, size_t part, CallersByEven
 
 }  // namespace
 
-CallersByEvent Rolls::load(const state::View& view, ForEach for_each) {
+CallersByEvent Rolls::load(const state::View& view, std::span<const uint64_t> events,
+                           ForEach for_each) {
   std::deque<Bytes> stored;
   std::vector<Roll> rolls;
   view.scan(state::Key::global(kRolls), {}, [&](ByteView number, ByteView bytes) {
@@ -63,8 +65,9 @@ CallersByEvent Rolls::load(const state::View& view, ForEach for_each) {
     return true;
   });
   std::ranges::reverse(rolls);
+  const absl::flat_hash_set<uint64_t> wanted(events.begin(), events.end());
   std::array<CallersByEvent, kParts> parts;
-  for_each(kParts, [&](size_t part) { read_part(rolls, part, parts[part]); });
+  for_each(kParts, [&](size_t part) { read_part(rolls, part, wanted, parts[part]); });
   CallersByEvent all;
   for (CallersByEvent& part : parts) all.merge(part);
   return all;

@@ -16,8 +16,8 @@ class Rolls {
  public:
   explicit Rolls(size_t max_clients) : max_clients_(max_clients) {}
 
-  // The clients of the saved rolls. It comes first.
-  CallersByEvent load(const state::View& view, ForEach for_each);
+  // The clients that the saved rolls have for these events. It comes first.
+  CallersByEvent load(const state::View& view, std::span<const uint64_t> events, ForEach for_each);
 
   // It must be given each period in order, with the events that were dropped in its time.
   void save(const Period& period, std::vector<uint64_t> forgotten, state::Batch& batch);

@@ -173,15 +173,6 @@ void save_keys(const Period& period, state::Batch& batch) {
   newcomers.flush();
 }
 
-std::vector<uint64_t> events_in(const state::View& view) {
-  std::vector<uint64_t> events;
-  view.scan(Key::global(kEvents), {}, [&](ByteView suffix, ByteView /*nothing*/) {
-    events.push_back(state::number_in(suffix));
-    return true;
-  });
-  return events;
-}
-
 Uid uid_in(ByteView key) {
   return {state::number_in(key), state::number_in(key, sizeof(uint64_t))};
 }
@@ -300,6 +291,29 @@ void scan_results(const state::View& view,
   });
 }
 
+bool has_saved(const state::View& view, uint64_t event) {
+  return view.get(Key::global(kEvents).add(event)).has_value();
+}
+
+std::optional<uint64_t> first_saved_event(const state::View& view, uint64_t from) {
+  std::optional<uint64_t> event;
+  const Key prefix = Key::global(kEvents);
+  const Key start = Key(prefix).add(from);
+  view.scan(prefix, start.bytes().subspan(prefix.bytes().size()),
+            [&](ByteView id, ByteView /*nothing*/) {
+              event = state::number_in(id);
+              return false;
+            });
+  return event;
+}
+
+std::optional<RequestId> first_id_in(ByteView suffix) {
+  if (suffix.front() != kPages && suffix.front() != kKeys) return std::nullopt;
+  const ByteView name = suffix.subspan(1);
+  return RequestId{uid_in(name),
+                   suffix.front() == kPages ? ~state::number_in(name, sizeof(Uid)) : 0};
+}
+
 Seen load_seen(const state::View& view, const Caller& caller) {
   auto gaps = load<Gaps>(view, key_of(kClients, caller));
   if (!gaps) return {};
@@ -316,13 +330,12 @@ Gaps load_gaps(const state::View& view, const Caller& caller) {
   return load<Gaps>(view, key_of(kClients, caller)).value_or(Gaps());
 }
 
-void load_newcomers(const state::View& view, ForEach for_each,
+void load_newcomers(const state::View& view, std::span<const uint64_t> events, ForEach for_each,
                     absl::FunctionRef<void(uint64_t event, std::span<const Checksum>)> take) {
-  const std::vector<uint64_t> events = events_in(view);
   std::mutex mutex;
   for_each_stretch(for_each, events.size(), [&](size_t begin, size_t end) {
     const auto ordered = view.in_key_order({{kNewcomers, kNewcomers}});
-    for (const uint64_t event : std::span(events).subspan(begin, end - begin)) {
+    for (const uint64_t event : events.subspan(begin, end - begin)) {
       ordered->scan(Key::of_event(event, kNewcomers), {}, [&](ByteView /*name*/, ByteView list) {
         const std::lock_guard lock(mutex);
         take(event, decode_saved<std::vector<Checksum>>(list));
@@ -332,13 +345,13 @@ void load_newcomers(const state::View& view, ForEach for_each,
   });
 }
 
-std::vector<Caller> load_whole_clients(const state::View& view, ForEach for_each) {
-  const std::vector<uint64_t> events = events_in(view);
+std::vector<Caller> load_whole_clients(const state::View& view, std::span<const uint64_t> events,
+                                       ForEach for_each) {
   std::vector<Caller> found;
   std::mutex mutex;
   for_each_stretch(for_each, events.size(), [&](size_t begin, size_t end) {
     const auto ordered = view.in_key_order({{kClients, kClients}});
-    for (const uint64_t event : std::span(events).subspan(begin, end - begin)) {
+    for (const uint64_t event : events.subspan(begin, end - begin)) {
       ordered->scan(Key::of_event(event, kClients), {}, [&](ByteView name, ByteView /*gaps*/) {
         if (!quirk::WholeClients::is_one(uid_in(name))) return true;
         const std::lock_guard lock(mutex);

@@ -52,13 +52,19 @@ std::optional<SavedOutcome> load_outcome(const state::View& view, const Caller& 
 // Visits the results of every event, until told to stop.
 void scan_results(const state::View& view,
                   absl::FunctionRef<bool(uint64_t event, ByteView result)> visit);
+// For these two, an event that is still arriving may not count yet.
+bool has_saved(const state::View& view, uint64_t event);
+std::optional<uint64_t> first_saved_event(const state::View& view, uint64_t from);
+// The ID of the first outcome, if the key is a page's. `suffix` follows its event.
+std::optional<RequestId> first_id_in(ByteView suffix);
 Seen load_seen(const state::View& view, const Caller& caller);
 Gaps load_gaps(const state::View& view, const Caller& caller);
-// Gives the fingerprints of all saved callers, one list at a time.
-void load_newcomers(const state::View& view, ForEach for_each,
+// Gives the fingerprints of the events' saved callers, one list at a time. The events ascend.
+void load_newcomers(const state::View& view, std::span<const uint64_t> events, ForEach for_each,
                     absl::FunctionRef<void(uint64_t event, std::span<const Checksum>)> take);
 // Those of quirk::WholeClients.
-std::vector<Caller> load_whole_clients(const state::View& view, ForEach for_each);
+std::vector<Caller> load_whole_clients(const state::View& view, std::span<const uint64_t> events,
+                                       ForEach for_each);
 // The client that a key stands for, if any. `suffix` follows its event.
 std::optional<Uid> client_in(ByteView suffix);
 Checksum load_digest(const state::View& view);

@@ -12,6 +12,11 @@ struct Streak {
   Bytes page;
 };
 
+struct EventStreak {
+  uint64_t event = 0;
+  Streak streak;
+};
+
 // It may be handed to another thread.
 class Trail {
  public:

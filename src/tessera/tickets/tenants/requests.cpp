@@ -29,6 +29,12 @@ Result Group::run(Turn& turn, T& command, const Request& request, UnixMs now) {
     return create(turn, request, command.packed_manifest, now);
   } else {
     inventory::Event* const event = turn.seats();
+    if constexpr (std::same_as<T, api::Archive>) {
+      if (event == nullptr && command.listed && !api::is_group_scope(request.scope)) {
+        turn.archive();
+        return Status::kOk;
+      }
+    }
     if (event == nullptr) return Status::kUnknownEvent;
     if constexpr (std::same_as<T, api::Archive>) {
       const Status status = check_archive(*event, quirk::as_meant(command, request.format), now);

@@ -144,9 +144,8 @@ void Tenant::set_record(Residence next) {
 }
 
 bool Tenant::is_vacant() const {
-  return !record_ && std::ranges::all_of(shows_, [](const Show& own) {
-    return !own.seats_ && !own.archived_ && own.results_.empty();
-  });
+  return !record_ && !api::is_group_scope(id()) &&
+         std::ranges::all_of(shows_, [](const Show& own) { return !own.seats_ && !own.archived_; });
 }
 
 }  // namespace tessera::tenants

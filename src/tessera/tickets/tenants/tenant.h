@@ -42,6 +42,8 @@ class alignas(kCacheLineBytes) Tenant {
   Chore receive(const Item& item) { return shipped().receive(item); }
   // Whether it has received all that its source had.
   [[nodiscard]] bool is_complete(const Complete& complete);
+  // Before its event is created: takes the stored refusals of the group where it was reserved.
+  void inherit(const results::Streak& refusals) { shipped().results_.adopt_unknown(refusals); }
   // Ends its move, if it has one. It must not be frozen.
   void call_off_move();
 
@@ -69,7 +71,7 @@ class alignas(kCacheLineBytes) Tenant {
   Show& shipped();
   void save_record(Residence next);
   void set_record(Residence next);
-  // Whether a new one would do as well.
+  // Whether it has nothing but the refusals of writes to events that do not exist.
   [[nodiscard]] bool is_vacant() const;
 
   std::unique_ptr<Residence> record_;

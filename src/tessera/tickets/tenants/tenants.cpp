@@ -13,16 +13,25 @@ using api::EventId;
 Tenants::Tenants(state::Store& store, GroupId group, ByteView secret, ForEach for_each)
     : lane_(store, group, secret) {
   load_seats(for_each);
-  for (results::Results& loaded : results::Results::load(lane_.recorder, for_each)) {
-    Show& show = show_of(loaded.event());
-    show.results_ = std::move(loaded);
-  }
   store.view()->scan(state::Key::global(kResidencesTable), {}, [&](ByteView id, ByteView value) {
     std::optional<Residence> record = decode<Residence>(value);
     if (!record) throw state::Damaged("a record about moves is malformed");
-    of(state::number_in(id)).set_record(std::move(*record));
+    place(state::number_in(id)).set_record(std::move(*record));
     return true;
   });
+  place(api::group_scope(group));
+  load_results(for_each);
+}
+
+// The refusals of writes to IDs that have no tenant stay on the disk until such an ID is used
+// again.
+void Tenants::load_results(ForEach for_each) {
+  std::vector<EventId> events = events_that([](const Show& show) { return !show.archived(); });
+  std::ranges::sort(events);
+  for (results::Results& loaded : results::Results::load(lane_.recorder, events, for_each)) {
+    Show& show = show_of(loaded.event());
+    show.results_ = std::move(loaded);
+  }
 }
 
 void Tenants::load_seats(ForEach for_each) {
@@ -31,7 +40,7 @@ void Tenants::load_seats(ForEach for_each) {
   lane_.store.view()->scan(state::Key::global(kEventsTable), {}, [&](ByteView id, ByteView value) {
     Reader reader(value);
     const auto presence = read_stored<Presence>(reader, "the list of events");
-    Show& show = show_of(state::number_in(id));
+    Show& show = show_of(place(state::number_in(id)).id());
     show.dormant_ = presence == Presence::kDormant;
     show.archived_ = presence == Presence::kArchived;
     if (!show.archived_) live.push_back(&show);
@@ -49,8 +58,16 @@ void Tenants::load_seats(ForEach for_each) {
   for (Show* show : live) show->set_alarm(0);
 }
 
+Tenant& Tenants::place(EventId event) {
+  std::unique_ptr<Tenant>& tenant = all_[event];
+  if (!tenant) tenant = std::make_unique<Tenant>(lane_, event);
+  return *tenant;
+}
+
 Tenant& Tenants::add(EventId event) {
-  return *(all_[event] = std::make_unique<Tenant>(lane_, event));
+  Tenant& tenant = place(event);
+  for (Show& show : tenant.shows_) show.results_.reload();
+  return tenant;
 }
 
 Show& Tenants::show_of(EventId event) {

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "tessera/tickets/results/remains.h"
 #include "tessera/tickets/tenants/tenant.h"
 
 namespace tessera::tenants {
@@ -18,7 +19,7 @@ class Tenants {
   void set_format(uint8_t format) { lane_.format = format; }
 
   // The event's tenant, which is a vacant one if the group knows nothing of it. It lasts at least
-  // until the next `sweep`.
+  // until the next `sweep`. A new one may wait for the disk.
   [[nodiscard]] Tenant& of(api::EventId event) {
     const auto found = all_.find(event);
     return found != all_.end() ? *found->second : add(event);
@@ -69,6 +70,11 @@ class Tenants {
   // the last call. Returns the `finish` for a Store::freeze that follows at once.
   [[nodiscard]] std::function<void(state::Batch&)> save();
 
+  // For a group that has no event left: the refusals of writes to those that were never created.
+  [[nodiscard]] results::Remains remains() {
+    return {lane_.recorder, api::group_scope(lane_.group)};
+  }
+
   // Each is equal on replicas that have applied the same entries. The first takes about a
   // millisecond for each large event, and the second no time.
   [[nodiscard]] Checksum digest_of_events() const;
@@ -76,12 +82,15 @@ class Tenants {
   [[nodiscard]] Checksum digest_of_records() const;
 
  private:
+  // The same as `of`, but a new one does not look for stored results.
+  Tenant& place(api::EventId event);
   Tenant& add(api::EventId event);
   Show& show_of(api::EventId event);
   // Null if the event has no tenant.
   [[nodiscard]] Show* find_show(api::EventId event) const;
   [[nodiscard]] std::vector<api::EventId> events_that(bool (*fits)(const Show&)) const;
   void load_seats(ForEach for_each);
+  void load_results(ForEach for_each);
   // The event of the first alarm, or null. Alarms with nothing to expire are dropped on the way.
   Show* next_to_ring();
   // Tops up due_ with events whose alarms have rung. False if it stays empty.

@@ -117,10 +117,11 @@ void Tenants::sweep(UnixMs now) {
     passed += 1 + show.results_.resident_clients();
     show.results_.sweep();
     show.unswept_ = false;
-    if (show.results_.resident_clients() > 0) {
-      show.enlist(show.unswept_, lane_.unswept);
-    } else if (of(id).is_vacant()) {
+    const bool vacant = of(id).is_vacant();
+    if (vacant && show.results_.unload()) {
       all_.erase(id);
+    } else if (vacant || show.results_.resident_clients() > 0) {
+      show.enlist(show.unswept_, lane_.unswept);
     }
   }
 }

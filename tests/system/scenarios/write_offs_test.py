@@ -1,0 +1,81 @@
+"""A group that may have sold is written off only with --accept-loss, and any other without."""
+
+import shutil
+
+import scenario
+from groups_test import deaf_file, states
+from rig import Cluster, addresses, drop, ip_of
+from scenario import eventually, promise
+
+
+def forget(cluster, group):
+    """With a file that lacks the last group, a command does not wait for its answer."""
+    text = cluster.file.read_text()
+    assert len(cluster.groups()) == group + 1
+    cluster.file.write_text(text[:text.rindex("[[group]]")])
+
+
+def test_a_group_that_was_added_during_the_switch_and_has_sold_needs_accept_loss():
+    cluster = Cluster.up(flags=("--log-format", 3), balance="off")
+    leader = cluster.leader()
+    # The operator hears this follower, but its leader does not. So the switch begins, and waits.
+    drop(f"ip saddr {ip_of(0, (leader + 1) % 3)} ip daddr 127.1.0.0/24")
+    finishing = cluster.spawn("finish", "upgrade", "finish", "--config", cluster.file)
+    eventually(lambda: "files are now in format" in cluster.log(0, leader), "the pledge")
+    finishing.kill()
+    cluster("add-group", addresses(1, 1))
+    drop()
+    deaf = cluster.folder / "deaf.toml"
+    deaf.write_text(cluster.file.read_text().replace("127.1.0.", "127.1.9."))
+    cluster.start(1, 0, file=deaf)
+    eventually(lambda: [group["format"] > 3 for group in cluster.json("status", check=False)[
+        "groups"]] == [True, False], "group 0 to switch alone")
+    event = cluster.json("event", "create", "gala", "--grid", "1x1x5", "--group", 1)["event"]
+    cluster.sell("gala", 1)
+    cluster.stop((1, 0))
+    forget(cluster, 1)
+
+    done = cluster("group", "retire", 1, check=False)
+    promise(done.returncode == 1 and "--accept-loss" in done.stderr, done)
+    promise("1 live event" in cluster("group", "retire", 1, "--accept-loss").stdout, "no loss")
+    again = cluster.json("event", "create", "gala", "--grid", "1x1x5")["event"]
+    promise(again != event, "the event that had sold is made anew")
+    done = cluster("hold", event, "--buyer", 2, "--best", 1, "--json", check=False)
+    promise("event_archived" in done.stdout, done)
+    cluster("backup", "saved")
+
+
+def finish_the_upgrade_beside_a_waiting_group(log_format):
+    cluster = Cluster.init(groups=2, replicas=1, flags=("--log-format", log_format))
+    cluster.start(0, 0)
+    cluster.start(1, 0, file=deaf_file(cluster))
+    eventually(lambda: states(cluster) == ["open", "waiting"], "the groups")
+    cluster("upgrade", "finish")
+    cluster.stop((1, 0))
+    forget(cluster, 1)
+    done = cluster("group", "retire", 1, check=False)
+    promise(done.returncode == 0 and "written off" in done.stdout, done)
+    cluster("backup", "saved")
+
+
+def test_a_waiting_group_can_be_written_off_after_the_switch():
+    finish_the_upgrade_beside_a_waiting_group(4)
+
+
+def test_a_waiting_group_can_be_written_off_after_a_repeat_of_the_switch():
+    finish_the_upgrade_beside_a_waiting_group(5)
+
+
+def test_a_group_is_written_off_while_another_has_never_started_either():
+    cluster = Cluster.init(groups=3, replicas=1, flags=("--log-format", 3))
+    cluster.start(0, 0, file=shutil.copy(cluster.file, cluster.folder / "listed.toml"))
+    cluster.leader()
+    eventually(lambda: cluster("event", "list", check=False).returncode == 0, "group 0")
+    forget(cluster, 2)
+    eventually(lambda: "lacks" in cluster("status", check=False).stdout, "group 0 to count them")
+    done = cluster("group", "retire", 2, check=False)
+    promise(done.returncode == 0 and "written off" in done.stdout, done)
+
+
+if __name__ == "__main__":
+    scenario.main()
