@@ -240,6 +240,29 @@ TEST_F(MoveScripts, AnEventThatStaysFrozenIsReportedUntilItSells) {
   EXPECT_TRUE(stalls_of(1).empty());
 }
 
+TEST_F(MoveScripts, ManyKeptCopiesTakeFewStepsAndOneWarning) {
+  keep_copies(1);
+  for (int event = 0; event < 20; ++event) {
+    reserve(1, std::to_string(event));
+    create();
+    move(2);
+  }
+  cluster_.run_for(3s);
+  size_t steps = 0;
+  movers_.watch([&](const moves::Step& /*step*/, GroupId /*from*/, GroupId /*to*/) { ++steps; });
+  cluster_.run_for(2s);
+  movers_.watch({});
+  EXPECT_LE(steps, 5 * cluster_.group(1).nodes.size());
+
+  // Nobody can tell a new leader that they have arrived.
+  for (const GroupId group : {0, 2}) faults_.black_out(group);
+  restart(1);
+  cluster_.run_for(8s);
+  ASSERT_EQ(stalls_of(1).size(), 1);
+  EXPECT_TRUE(
+      stalls_of(1)[0].starts_with("evt_65537 and 19 more are frozen on their way to group 2"));
+}
+
 TEST_F(MoveScripts, ARefusedMoveLeavesATrailForACallerThatKnowsOnlyTheFirstGroup) {
   const auto is_found = [&](Ip ip) {
     Caller caller(cluster_, ip, KeyKind::kSale, 1);

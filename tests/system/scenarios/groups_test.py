@@ -8,7 +8,7 @@ import socket
 from pathlib import Path
 
 import scenario
-from rig import Cluster, addresses, ip_of, port_of, settings, tessera
+from rig import Cluster, addresses, drop, ip_of, port_of, settings, tessera
 from scenario import PATIENCE_S, eventually, promise, system, within
 
 
@@ -112,7 +112,8 @@ def test_a_backup_passes_over_a_group_that_has_retired_since_its_file():
     restored("order", "gala", order)
 
 
-def test_a_backup_passes_over_a_group_that_retires_before_its_lease():
+def stop_a_backup_before_its_leases():
+    """Returns a cluster of three groups, and the backup's process."""
     cluster = Cluster.init(groups=3, replicas=1)
     # So only the backup calls group 2, whose lease it takes first.
     deaf = cluster.folder / "deaf.toml"
@@ -127,6 +128,28 @@ def test_a_backup_passes_over_a_group_that_retires_before_its_lease():
         stand_in.recv(1)  # It has read which groups there are, and has no lease.
         backup.send_signal(signal.SIGSTOP)
     cluster.start_all()
+    return cluster, backup
+
+
+def test_a_backup_does_not_rely_on_the_lease_of_a_group_that_has_retired():
+    cluster, backup = stop_a_backup_before_its_leases()
+    # Group 1 cannot reach its heir until the command is gone, so nothing dismisses it.
+    drop(f"ip saddr {ip_of(1, 0)} ip daddr {ip_of(0, 0)}")
+    retiring = cluster.spawn("retire", "group", "retire", 1, "--config", cluster.file)
+    eventually(lambda: states(cluster) == ["open", "closed", "open"], "group 1 to close")
+    retiring.kill()
+    retiring.wait()
+    drop()
+    eventually(lambda: states(cluster) == ["open", "retired", "open"], "group 1 to retire")
+    # It still answers calls, but none of its files gets through, as if they were being deleted.
+    drop(f"ip saddr {ip_of(1, 0)} meta length > 1200")
+    backup.send_signal(signal.SIGCONT)
+    promise(backup.wait(PATIENCE_S) == 0, (cluster.folder / "backup.out").read_text())
+    tessera("verify-backup", "saved")
+
+
+def test_a_backup_passes_over_a_group_that_retires_before_its_lease():
+    cluster, backup = stop_a_backup_before_its_leases()
     cluster("group", "retire", 1)
     cluster.stop((1, 0))
     assert backup.poll() is None

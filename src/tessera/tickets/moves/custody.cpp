@@ -298,6 +298,7 @@ Agenda Custody::agenda() const {
                 .state = standing.own().state,
                 .waits = waits(),
                 .may_close = estate_.may_close(),
+                .has_backup = has_backup(),
                 .arrivals = standing.own().arrivals,
                 .groups = standing.own().groups};
   agenda.format = api::format_as_named(holdings_.group.format());

@@ -24,6 +24,7 @@ struct Agenda {
   api::GroupState state = api::GroupState::kOpen;
   bool waits = false;  // For the heir's acceptance.
   bool may_close = false;
+  bool has_backup = false;
   uint64_t arrivals = 0;
   std::vector<api::GroupNames> groups;  // Each that it has dealt with.
   uint8_t format = 0;                   // As in api::MoveStep.

@@ -279,7 +279,8 @@ void Mover::send_off(const std::shared_ptr<Job>& job, size_t& under_way) {
     }
     job->shipment = nullptr;
   }
-  const std::shared_ptr<Errand> errand(job, &job->errand);
+  const bool is_kept = agenda_.has_backup && job->verdict && job->verdict->arrived;
+  const auto errand = is_kept ? kept_errand_ : std::shared_ptr<Errand>(job, &job->errand);
   if (errand->busy || now_ < errand->due) return;
   if (!residence.bound_for) {
     // It is arriving. A source that has not given up by now is gone, or has no leader.

@@ -87,6 +87,8 @@ class Mover {
   size_t turn_ = 0;
 
   std::shared_ptr<Errand> errand_ = std::make_shared<Errand>();  // For the group as a whole.
+  // While a backup keeps the copies of events that have left, only one at a time asks to go.
+  std::shared_ptr<Errand> kept_errand_ = std::make_shared<Errand>();
   uint64_t noted_arrivals_ = 0;
   std::optional<api::EventId> bequeathed_ = 0;  // Absent once all is.
   std::shared_ptr<results::Remains> remains_;   // Once its group has closed.

@@ -151,6 +151,27 @@ SavedGroup copy_group(client::Client& client, admin::Client& admin, GroupId grou
   throw std::runtime_error(fmt::format("no replica of group {} could be copied", group));
 }
 
+// A retirement waits only for a backup whose lease came before its group's bequest. So a group
+// that has made its bequest by the time that all have a lease is taken out of `groups`.
+std::unique_ptr<Keeping> lease(client::Client& client, std::vector<GroupId>& groups,
+                               bool events_can_move) {
+  if (!events_can_move) return std::make_unique<Keeping>(client, std::vector<GroupId>());
+  const auto drop_retired = [&] {
+    const api::Roster roster = client::read_roster(client);
+    return std::erase_if(
+        groups, [&](GroupId group) { return std::ranges::count(roster.inherited, group) > 0; });
+  };
+  for (;;) {
+    std::unique_ptr<Keeping> keeping;
+    try {
+      keeping = std::make_unique<Keeping>(client, groups);
+    } catch (const std::runtime_error&) {
+      if (drop_retired() == 0) throw;
+    }
+    if (keeping && drop_retired() == 0) return keeping;
+  }
+}
+
 }  // namespace
 
 Contents take(const client::Options& options, const Path& folder,
@@ -170,19 +191,7 @@ Contents take(const client::Options& options, const Path& folder,
     if (!options.cluster.groups[group].retired && !roster.is_gone(group)) groups.push_back(group);
   }
   {
-    std::optional<Keeping> keeping;
-    while (!keeping) {
-      try {
-        keeping.emplace(client, contents.groups.size() > 1 ? groups : std::vector<GroupId>());
-      } catch (const std::runtime_error&) {
-        // A retirement waits only for a backup whose lease its group has.
-        const api::Roster later = client::read_roster(client);
-        const auto retired = [&](GroupId group) {
-          return std::ranges::count(later.inherited, group) > 0;
-        };
-        if (std::erase_if(groups, retired) == 0) throw;
-      }
-    }
+    const std::unique_ptr<Keeping> keeping = lease(client, groups, contents.groups.size() > 1);
     for (const GroupId group : groups) {
       contents.groups[group] = copy_group(client, admin, group, draft.path(), warn);
     }
