@@ -9,4 +9,4 @@ The first answer proves nothing: a body can be ordered twice, once before the ar
 
 **Fix.** The manual now says so.
 
-**Test.** `scenarios.answers.a_write_that_first_met_the_archived_event`.
+**Test.** `scenarios.answers.a_purchase_that_first_met_the_archived_event`. A hold has since become [not done](refusal-under-a-cached-name-is-unknown.md).

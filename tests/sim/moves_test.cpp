@@ -3,6 +3,7 @@
 
 #include "sim/cluster/move_seed.h"
 #include "sim/harness/hooks.h"
+#include "tessera/tickets/api/command.h"
 
 namespace tessera::sim {
 namespace {
@@ -37,6 +38,17 @@ TEST(MoveSeeds, AnEventThatTheHeirCreatesIsCheckedAgainstTheHeirsLog) {
   for (uint64_t seed = 352; seed < 552 && !reached("heir creates an event"); ++seed)
     EXPECT_EQ(run_move_seed(seed, 0, Plot::kNewcomers).violation, std::nullopt) << seed;
   EXPECT_TRUE(reached("heir creates an event"));
+}
+
+TEST(MoveSeeds, CreationsAndArchivingsThatAreCutShortCanBeFinishedOrUndone) {
+  reached_marks().clear();
+  for (uint64_t seed = 1; seed <= 40; ++seed)
+    EXPECT_EQ(run_move_seed(seed, 0, Plot::kSeasons).violation, std::nullopt) << seed;
+  EXPECT_TRUE(reached("early refusal repeated"));
+  for (const api::Command& step : std::vector<api::Command>{
+           api::FindEvent{}, api::ReadPlacement{}, api::ReserveEvent{}, api::CreateEvent{},
+           api::Archive{}, api::ListEvents{}, api::RetireEvent{}})
+    EXPECT_TRUE(reached("cut short at " + std::string(name_of(step)))) << name_of(step);
 }
 
 TEST(MoveSeeds, MovesAmidStepsOfTheClocksAndOutagesPass) {

@@ -3,6 +3,7 @@
 #include "sim/cluster/backups.h"
 #include "sim/cluster/faults.h"
 #include "sim/cluster/movers.h"
+#include "sim/cluster/promoters.h"
 #include "sim/harness/clock_faults.h"
 #include "sim/harness/violation.h"
 #include "tessera/tickets/inventory/catalogue.h"
@@ -84,6 +85,10 @@ class Story {
     stir();
     for (const GroupId id : away_) bring_in(id);
     if (plot_ == Plot::kUpgrade) plan_switches();
+    if (plot_ == Plot::kSeasons) {
+      for (const char* name : {"gala", "play"})
+        promoters_.emplace_back(cluster_, chief_, name).start();
+    }
     plot_ == Plot::kTour ? tour() : rage();
     settle();
     return {std::nullopt, audience_.history().size(), cluster_.fabric().fingerprint()};
@@ -199,7 +204,7 @@ class Story {
 
   void rage() {
     const Duration length = random_.between(1s, 3s);
-    if (random_.chance(0.3)) {
+    if (random_.chance(plot_ == Plot::kSeasons ? 0.8 : 0.3)) {
       cluster_.scheduler().after(random_.skewed(0us, length),
                                  [this] { retire(random_.between(1, cluster_.size() - 1)); });
     }
@@ -357,7 +362,8 @@ class Story {
     if (custody == nullptr) return false;
     const api::Result list = custody->holdings().catalogue.run(api::ListEvents{});
     return std::ranges::all_of(std::get<api::EventPage>(list).events, [&](const auto& entry) {
-      return entry.event == doomed_ || cluster_.seller_of(entry.event) == entry.group();
+      return entry.event == doomed_ || (entry.retired && plot_ == Plot::kSeasons) ||
+             cluster_.seller_of(entry.event) == entry.group();
     });
   }
 
@@ -367,8 +373,10 @@ class Story {
     audience_.set_buying(false);
     faults_.heal();
     movers_.set_lateness(0);
+    for (Promoter& promoter : promoters_) promoter.wind_up();
     cluster_.run_until("the end of all calls", kMovesSettleLimit, [this] {
-      return audience_.open() == 0 && orders_open_ == 0 && !backups_.under_way();
+      return audience_.open() == 0 && orders_open_ == 0 && !backups_.under_way() &&
+             std::ranges::all_of(promoters_, &Promoter::done);
     });
     for (const api::EventId event : audience_.events()) order(event, api::PinEvent{false});
     order(doomed_, api::PinEvent{false});
@@ -405,6 +413,7 @@ class Story {
   Movers movers_;
   Backups backups_;
   Faults faults_;
+  std::deque<Promoter> promoters_;
   Plot plot_;
   api::EventId doomed_ = 0;
   size_t orders_open_ = 0;

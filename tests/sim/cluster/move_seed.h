@@ -16,6 +16,8 @@ enum class Plot : uint8_t {
   kClocks,
   // As kBustle, but the groups begin in an earlier format, and each switches at its own time.
   kUpgrade,
+  // As kBustle, but events are also created and archived, and those operations are cut short.
+  kSeasons,
 };
 
 // Draws a cluster, a sale, moves, backups and faults from the seed, and checks all that happens.

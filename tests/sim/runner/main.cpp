@@ -129,6 +129,7 @@ int main(int argc, char** argv) {
   };
   add_plot("--tours", Plot::kTour, "Backups, retirements and called-off moves together");
   add_plot("--newcomers", Plot::kNewcomers, "New groups enlist while they are written off");
+  add_plot("--seasons", Plot::kSeasons, "Creations and archivings are cut short at any step");
   app.add_flag("--marks", options.marks, "Print how many seeds reached each mark");
   app.add_option("--plant", options.bug, "Plant this bug");
   CLI11_PARSE(app, argc, argv);

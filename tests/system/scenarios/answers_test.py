@@ -176,17 +176,16 @@ def test_a_reused_name_is_refused_with_its_newest_event():
         promise((status, answer["event"]) == (409, event), answer)
 
 
-def test_a_write_that_first_met_the_archived_event_of_its_name_is_unknown():
+def test_a_purchase_that_first_met_the_archived_event_of_its_name_is_unknown():
     cluster = with_gala()
     web = cluster.gateway()
-    too_many = {"buyer": "7", "best": {"count": 21}}
-    assert web("POST", GALA + "/holds", too_many)[1]["outcome"] == "not_done"
+    hold = web("POST", GALA + "/holds", {"buyer": "7", "best": {"count": 1}})[1]["hold"]
     event = create_anew(cluster)
     # The first is sent to the event that the gateway remembers, and may have been ordered twice.
     for outcome in ("unknown", "not_done"):
-        answer = web("POST", GALA + "/holds", too_many)[1]
+        answer = web("POST", f"{GALA}/holds/{hold}/purchase", {})[1]
         promise((answer["code"], answer["event"], answer["outcome"])
-                == ("sold_out", event, outcome), answer)
+                == ("unknown_hold", event, outcome), answer)
 
 
 def test_no_cursor_or_order_number_goes_on_in_another_event():

@@ -147,6 +147,7 @@ class Web:
 
     def __init__(self, port, token="", host="127.0.0.1"):
         self.port, self.token, self.host = port, token, host
+        self.last_headers = {}
 
     def raw(self, method, path, body=None, key=None, timeout=PATIENCE_S):
         headers = {"Authorization": f"Bearer {self.token}"}
@@ -157,6 +158,7 @@ class Web:
                 link.request(method, path, json.dumps(body) if isinstance(body, dict) else body,
                              headers)
                 answer = link.getresponse()
+                self.last_headers = answer.headers
                 return answer.status, answer.read()
         except (OSError, http.client.HTTPException):
             return 0, b""

@@ -29,7 +29,9 @@ TEST(PreviousRelease, HasTheFieldsThatFormat4Added) {
     Bytes bytes = encode(command);
     EXPECT_TRUE(previous::lacks(bytes, 3)) << name_of(command);
     EXPECT_FALSE(previous::lacks(bytes, 4)) << name_of(command);
+    EXPECT_EQ(previous::first_format_with(bytes), 4) << name_of(command);
     ++bytes[1];
+    EXPECT_EQ(previous::first_format_with(bytes), 5) << name_of(command);
     EXPECT_TRUE(previous::lacks(bytes, 4)) << name_of(command);
   }
 }

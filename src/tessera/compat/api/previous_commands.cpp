@@ -48,6 +48,12 @@ bool lacks(ByteView command, uint8_t format) {
          (command.size() > 1 && command[0] != tag && (added[tag] == 0 || command[1] > added[tag]));
 }
 
+uint8_t first_format_with(ByteView command) {
+  uint8_t format = kOldestFormat;
+  while (format < kLogFormat && lacks(command, format)) ++format;
+  return format > kOldestFormat ? format : 0;
+}
+
 Request as_read(const Request& request) {
   Request read = request;
   if (lacks(request.command, request.format)) {

@@ -10,6 +10,8 @@ namespace tessera::api::previous {
 
 // Of an encoded command: whether it, or a field that it uses, is newer than that earlier format.
 bool lacks(ByteView command, uint8_t format);
+// The format that a group must have switched to for that command, or 0 if any will do.
+uint8_t first_format_with(ByteView command);
 
 // The request as the rules of its format see it. A new command keeps only what that format's
 // release makes of it: at most a tag, with nothing that can be read behind it.

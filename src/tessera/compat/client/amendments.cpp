@@ -4,7 +4,7 @@ namespace tessera::client {
 namespace {
 
 // A change of nothing shows whether a second step was ever logged.
-void repeat_second_step(EmbeddedClient& client, const Amendment& amendment, const Reply& amended,
+void repeat_second_step(Submitter& client, const Amendment& amendment, const Reply& amended,
                         const Reply& refusal, const Callback& done) {
   const Request probe{.command = api::AmendEntry{amendment.event},
                       .id = id_in_catalogue(amendment.event, amendment.id.value_or(RequestId{})),
@@ -21,7 +21,7 @@ void repeat_second_step(EmbeddedClient& client, const Amendment& amendment, cons
 
 }  // namespace
 
-void repeat_bare_amendment(EmbeddedClient& client, const Amendment& amendment, Reply refusal,
+void repeat_bare_amendment(Submitter& client, const Amendment& amendment, Reply refusal,
                            Callback done) {
   // If the key has made this very amendment, nothing says whether it was sent with the rest.
   refusal.outcome = Outcome::kUnknown;

@@ -8,7 +8,7 @@ namespace {
 
 class OlderReservations : public std::enable_shared_from_this<OlderReservations> {
  public:
-  OlderReservations(EmbeddedClient& client, std::shared_ptr<PackedEvent> event, Callback done)
+  OlderReservations(Submitter& client, std::shared_ptr<PackedEvent> event, Callback done)
       : client_(client), event_(std::move(event)), done_(std::move(done)) {}
 
   void on_answer(Reply&& reply) {
@@ -84,7 +84,7 @@ class OlderReservations : public std::enable_shared_from_this<OlderReservations>
     done_(std::move(reply));
   }
 
-  EmbeddedClient& client_;
+  Submitter& client_;
   std::shared_ptr<PackedEvent> event_;
   Callback done_;
   RequestId id_;
@@ -93,7 +93,7 @@ class OlderReservations : public std::enable_shared_from_this<OlderReservations>
 
 }  // namespace
 
-Callback with_older_reservations(EmbeddedClient& client, std::shared_ptr<PackedEvent> event,
+Callback with_older_reservations(Submitter& client, std::shared_ptr<PackedEvent> event,
                                  Callback done) {
   return std::bind_front(
       &OlderReservations::on_answer,

@@ -126,6 +126,7 @@ client::Reply SaleSession::try_call(api::Command command) {
 }
 
 client::Reply SaleSession::try_amend(client::Amendment amendment) {
+  packed_manifest();  // As in try_call, an event that is archived then gets no write.
   amendment.event = event();
   amendment.id = request_id();
   amendment.timeout = timeout_;

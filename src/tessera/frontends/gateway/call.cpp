@@ -146,6 +146,9 @@ void ask_for_name_again(const SharedCall& call, const client::Reply& archived) {
                                   call->event = nullptr;
                                   call->has_newest = false;
                                   if (!named) return answer_look_up(call, why);
+                                  // A purchase or refund may be in the export of the event that is
+                                  // gone.
+                                  if (call->item.empty()) call->operation.start_over();
                                   with_named(call, *named, [call] { call->route.serve(call); });
                                 });
 }

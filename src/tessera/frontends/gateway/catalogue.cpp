@@ -143,7 +143,7 @@ Prepared prepare(const Call& call, Draft draft) {
 
 void create(const SharedCall& call, client::PackedEvent event) {
   call->services.operators->create_event(std::move(event), [call](client::Reply&& reply) {
-    if (const auto* entry = reply.get<api::EventEntry>()) call->group = entry->group();
+    if (reply.outcome == client::Outcome::kDone) call->group = reply.group;
     answer(call, std::move(reply));
   });
 }

@@ -9,7 +9,7 @@ namespace {
 
 // A reservation's content has its sender's count of the groups, and the first try may have come
 // from a host with any older or newer cluster file. The ID is used, so no other count takes effect.
-void try_each_count(EmbeddedClient& client, const Request& request, Callback done) {
+void try_each_count(Submitter& client, const Request& request, Callback done) {
   client.submit(request, [&client, next = request, done = std::move(done)](Reply&& reply) mutable {
     if (!reply.is(api::Status::kIdReused) ||
         --std::get<api::ReserveEvent>(next.command).group_count == 0) {
@@ -21,7 +21,7 @@ void try_each_count(EmbeddedClient& client, const Request& request, Callback don
 
 }  // namespace
 
-void reserve(EmbeddedClient& client, const PackedEvent& event, std::optional<RequestId> id,
+void reserve(Submitter& client, const PackedEvent& event, std::optional<RequestId> id,
              Callback done) {
   const Request first{.command = event.reserve, .id = id, .timeout = event.timeout};
   auto on_roster = [&client, request = first, done](Reply&& reply) mutable {
@@ -41,7 +41,7 @@ void reserve(EmbeddedClient& client, const PackedEvent& event, std::optional<Req
   });
 }
 
-void create(EmbeddedClient& client, PackedEvent packed, Callback done) {
+void create(Submitter& client, PackedEvent packed, Callback done) {
   const auto event = std::make_shared<PackedEvent>(std::move(packed));
   auto on_reserved = [&client, event, done = std::move(done)](Reply&& reserved) {
     reserved.encoded = {};
@@ -52,6 +52,7 @@ void create(EmbeddedClient& client, PackedEvent packed, Callback done) {
         [reserved, done](Reply&& reply) mutable {
           reply.encoded = {};
           reply.id = reserved.id;
+          reserved.group = reply.group;
           // The name is on record, as after an earlier try.
           reply = Operation(Operation::Tries::kKeyed).after_write(std::move(reply));
           done(std::move(reply.outcome == Outcome::kDone ? reserved : reply));

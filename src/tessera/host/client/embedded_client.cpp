@@ -51,14 +51,15 @@ struct EmbeddedClient::Parts {
     api::EventId event = 0;
     bool fresh = false;
     bool harmless = false;
-    bool needs_switch = false;
+    uint8_t first_format = 0;  // As api::previous::first_format_with.
   };
 
   Parts(Options options, EmbeddedClient& owner)
       : role(options.role),
         ids(options.uid),
         routes(std::move(options), std::bind_front(&Parts::complete, this)),
-        survey(std::bind_front(&EmbeddedClient::submit, &owner)) {}
+        submitter{std::bind_front(&EmbeddedClient::submit, &owner)},
+        survey(submitter.submit) {}
 
   // Open calls live in recycled slots, so that what a channel keeps is too small to allocate.
   uint32_t remember(Open call) {
@@ -85,7 +86,8 @@ struct EmbeddedClient::Parts {
     if (!reply.is(api::Status::kUnknownEvent)) ids.on_answer(call.event, completion.format);
     reply.group = group;
     if (reply.cause == Cause::kTimedOut) reply.detail = routes.explain_silence(group);
-    if (call.needs_switch && reply.is(api::Status::kInvalid))
+    // A retry's answer may have been stored in any earlier format.
+    if (call.first_format > (call.fresh ? completion.format : 0) && reply.is(api::Status::kInvalid))
       reply.detail = api::previous::kNeedsSwitch;
     call.done(std::move(reply));
   }
@@ -116,6 +118,7 @@ struct EmbeddedClient::Parts {
   KeyKind role;
   Ids ids;
   Routes routes;
+  Submitter submitter;
   Survey survey;
   absl::flat_hash_set<api::EventId> archived;  // As answers have said.
   std::vector<Open> open;
@@ -167,7 +170,7 @@ RequestId EmbeddedClient::submit(Request request, Callback done) {
   }
 
   const uint32_t slot = parts.remember({std::move(done), id, request.event, fresh, harmless,
-                                        api::previous::lacks(command, kOldestFormat)});
+                                        api::previous::first_format_with(command)});
   channel::Call call{.kind = kind,
                      .scope = request.event,
                      .id = id,
@@ -203,7 +206,7 @@ void EmbeddedClient::create_event(PackedEvent event, Callback done) {
       return done(operation.after_look_up(std::move(*failure)));
     }
     event.reserve.group_count = surveyed;
-    steps::create(*this, std::move(event), std::move(done));
+    steps::name_and_create(parts_->submitter, std::move(event), std::move(done));
   };
   parts_->survey.before(parts_->routes.group_count(), named, timeout, std::move(then));
 }
@@ -217,18 +220,20 @@ void EmbeddedClient::amend_event(Amendment amendment, Callback done) {
     parts_->refused.emplace_back(std::move(done), std::move(reply));
     return;
   }
-  steps::amend(*this, std::move(amendment), std::move(done));
+  steps::amend(parts_->submitter, std::move(amendment), std::move(done));
 }
 
 void EmbeddedClient::archive_event(api::EventId event, api::Archive archive, Callback done,
                                    Duration timeout) {
-  steps::archive(*this, event, archive, timeout, std::move(done));
+  steps::archive(parts_->submitter, event, archive, timeout, std::move(done));
 }
 
 Instant EmbeddedClient::poll(bool readable) {
   parts_->deliver_refusals();
   const bool retried = !parts_->refused.empty();
-  const Instant next = parts_->routes.poll(readable);
+  parts_->survey.note_poll();
+  const Instant routes_due = parts_->routes.poll(readable);
+  const Instant next = std::min(routes_due, parts_->survey.due());
   parts_->ids.end_burst();
   if (parts_->refused.empty()) return next;
   const bool in_vain = retried && std::ranges::all_of(parts_->refused, [](const auto& refusal) {

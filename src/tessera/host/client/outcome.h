@@ -26,6 +26,8 @@ class Operation {
   explicit Operation(Tries tries = Tries::kFirst) : tries_(tries) {}
 
   [[nodiscard]] Reply after_write(Reply reply);
+  // Its writes so far went to an event that has been archived, and it turns to another.
+  void start_over() { may_have_effect_ = false; }
   // Also for a rejection. It loses its stamp, which would say that the write was logged.
   [[nodiscard]] Reply after_look_up(Reply reply) const;
   // For a spreadsheet that is refused. Another release may have read it, so that is no proof if the

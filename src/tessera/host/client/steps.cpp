@@ -1,4 +1,4 @@
-// Amending and archiving, which go to the event's group first, and then to the catalogue.
+// Amending, which goes to the event's group first, and then to the catalogue.
 #include "tessera/host/client/steps.h"
 
 #include "tessera/base/codec.h"
@@ -10,9 +10,9 @@ namespace {
 
 // A key is unique within its event, so the event's log decides first what the key stands for. If
 // there is a step in the catalogue, the first step logs that as its payload.
-class Amending : public std::enable_shared_from_this<Amending> {
+class Amending : public Sequence<Amending> {
  public:
-  Amending(EmbeddedClient& client, Amendment amendment, Callback done)
+  Amending(Submitter& client, Amendment amendment, Callback done)
       : client_(client),
         amendment_(std::move(amendment)),
         entry_{amendment_.event, amendment_.name, amendment_.expected_demand},
@@ -27,16 +27,7 @@ class Amending : public std::enable_shared_from_this<Amending> {
   }
 
  private:
-  using Next = void (Amending::*)(Reply&&);
-
   [[nodiscard]] bool has_second_step() const { return entry_.name || entry_.expected_demand; }
-
-  Callback calling(Next next) {
-    return [self = shared_from_this(), next](Reply&& reply) {
-      reply.encoded = {};
-      ((*self).*next)(std::move(reply));
-    };
-  }
 
   void to_event(Bytes payload, Next next) {
     amendment_.id = client_.submit(
@@ -76,7 +67,7 @@ class Amending : public std::enable_shared_from_this<Amending> {
     done_(operation_.after_write(std::move(reply)));
   }
 
-  EmbeddedClient& client_;
+  Submitter& client_;
   Amendment amendment_;
   api::AmendEntry entry_;
   Callback done_;
@@ -86,25 +77,8 @@ class Amending : public std::enable_shared_from_this<Amending> {
 
 }  // namespace
 
-void amend(EmbeddedClient& client, Amendment amendment, Callback done) {
+void amend(Submitter& client, Amendment amendment, Callback done) {
   std::make_shared<Amending>(client, std::move(amendment), std::move(done))->start();
-}
-
-void archive(EmbeddedClient& client, api::EventId event, api::Archive archive, Duration timeout,
-             Callback done) {
-  client.submit({.event = event, .command = archive, .timeout = timeout},
-                [&client, event, timeout, done = std::move(done)](Reply&& archived) mutable {
-                  if (archived.is(api::Status::kEventArchived)) archived.outcome = Outcome::kDone;
-                  Operation operation;
-                  archived = operation.after_write(std::move(archived));
-                  if (archived.outcome != Outcome::kDone) return done(std::move(archived));
-                  client.submit({.command = api::RetireEvent{event}, .timeout = timeout},
-                                [operation, group = archived.group,
-                                 done = std::move(done)](Reply&& retired) mutable {
-                                  retired.group = group;
-                                  done(operation.after_write(std::move(retired)));
-                                });
-                });
 }
 
 }  // namespace tessera::client::steps

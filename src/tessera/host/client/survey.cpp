@@ -11,8 +11,19 @@ void Survey::before(GroupId groups, std::optional<GroupId> named, Duration timeo
   if (!under_way_) begin();
 }
 
+void Survey::note_poll() {
+  if (!under_way_) return;
+  const Instant before = std::exchange(polled_, net::now());
+  listened_ += std::min(polled_ - before, 2 * kPollGap);
+}
+
+bool Survey::is_named(GroupId group) const {
+  return std::ranges::any_of(waiting_, [&](const Waiter& waiter) { return waiter.named == group; });
+}
+
 void Survey::begin() {
   under_way_ = true;
+  polled_ = net::now();
   waiting_ = std::exchange(next_, {});
   report_ = {.surveyed = groups_};
   unanswered_ = 1;
@@ -23,8 +34,7 @@ void Survey::begin() {
 Duration Survey::patience_for(GroupId group) const {
   // No event can be created without it.
   if (group == api::kHeir) return std::ranges::min_element(waiting_, {}, &Waiter::timeout)->timeout;
-  const auto names_it = [&](const Waiter& waiter) { return waiter.named == group; };
-  return std::ranges::any_of(waiting_, names_it) ? kPatienceIfNamed : kPatience;
+  return is_named(group) ? kPatienceIfNamed : kPatience;
 }
 
 void Survey::ask(GroupId group) {
@@ -32,26 +42,33 @@ void Survey::ask(GroupId group) {
   if (group != api::kHeir && net::now() < silent_until_[{group, patience}])
     return report_.groups.push_back(group);
   ++unanswered_;
-  ask_until(group, patience, net::now() + patience);
+  ask_until(group, patience, listened_ + patience, patience);
 }
 
-void Survey::ask_until(GroupId group, Duration patience, Instant deadline) {
-  submit_({.event = api::group_scope(group), .command = api::Locate{}, .timeout = patience},
-          [this, group, patience, deadline](Reply&& reply) {
-            const auto* located = reply.get<api::Located>();
-            // A new group is accepted within moments, unless it cannot reach group 0.
-            if (located != nullptr && located->state == api::GroupState::kWaiting &&
-                net::now() < deadline)
-              return ask_until(group, patience, deadline);
-            if (located == nullptr || located->state != api::GroupState::kOpen)
-              report_.groups.push_back(group);
-            if (located == nullptr && group != api::kHeir) {
-              silent_until_[{group, patience}] = net::now() + kSilenceLasts;
-            } else if (!reply.result) {
-              failure_ = std::move(reply);
-            }
-            count_answer();
-          });
+void Survey::ask_until(GroupId group, Duration patience, Duration until, Duration timeout) {
+  const auto follow = [this, group, patience, until, timeout, asked = net::now(),
+                       before = listened_](Reply&& reply) {
+    const auto* located = reply.get<api::Located>();
+    // A new group is accepted within moments, unless it cannot reach group 0.
+    if (located != nullptr && located->state == api::GroupState::kWaiting && listened_ < until)
+      return ask_until(group, patience, until, timeout);
+    if (reply.cause == Cause::kTimedOut && group != api::kHeir && listened_ + kPollGap < until) {
+      // The caller did not poll for a while, and may do so again.
+      const Duration unheeded = net::now() - asked - (listened_ - before);
+      return ask_until(group, patience, until, until - listened_ + 2 * unheeded);
+    }
+    // A call that was shed says nothing of the group, so it refuses no creation.
+    const bool may_be_open = reply.cause == Cause::kShed && is_named(group);
+    if (located != nullptr ? located->state != api::GroupState::kOpen : !may_be_open)
+      report_.groups.push_back(group);
+    if (group == api::kHeir && !reply.result) {
+      failure_ = std::move(reply);
+    } else if (reply.cause == Cause::kTimedOut) {
+      silent_until_[{group, patience}] = net::now() + kSilenceLasts;
+    }
+    count_answer();
+  };
+  submit_({.event = api::group_scope(group), .command = api::Locate{}, .timeout = timeout}, follow);
 }
 
 void Survey::count_answer() {

@@ -29,7 +29,14 @@ class Survey {
   // `timeout`. Calls that succeed keep their order.
   void before(GroupId groups, std::optional<GroupId> named, Duration timeout, Then then);
 
+  // A group is silent only for as long as the client listens. So while a survey is under way, the
+  // client says when it polls, and does so again by `due`.
+  void note_poll();
+  [[nodiscard]] Instant due() const { return under_way_ ? polled_ + kPollGap : kNever; }
+
  private:
+  static constexpr Duration kPollGap = 50ms;
+
   struct Waiter {
     std::optional<GroupId> named;
     Duration timeout;
@@ -39,7 +46,9 @@ class Survey {
   void begin();
   [[nodiscard]] Duration patience_for(GroupId group) const;
   void ask(GroupId group);
-  void ask_until(GroupId group, Duration patience, Instant deadline);
+  // `until` is a value of `listened_`.
+  void ask_until(GroupId group, Duration patience, Duration until, Duration timeout);
+  [[nodiscard]] bool is_named(GroupId group) const;
   void count_answer();
   void finish();
 
@@ -50,6 +59,8 @@ class Survey {
   GroupId groups_ = 0;
   size_t unanswered_ = 0;
   bool under_way_ = false;
+  Instant polled_;
+  Duration listened_{};  // The time of all surveys, but for long gaps between polls.
   api::AvoidGroups report_;
   std::optional<Reply> failure_;
 };

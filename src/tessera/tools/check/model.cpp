@@ -20,7 +20,11 @@ api::Result Model::apply(const Recorded& call) {
   }
   if (const auto* creation = std::get_if<api::CreateEvent>(&*command))
     return create(*creation, call.stamp.time);
-  if (!sale_) return Status::kUnknownEvent;
+  if (!sale_) {
+    const auto* archive = std::get_if<api::Archive>(&*command);
+    archived_ = archive != nullptr && archive->listed && !api::is_group_scope(event_);
+    return archived_ ? Status::kOk : Status::kUnknownEvent;
+  }
 
   Circumstances circumstances{call.stamp.time, call.payload};
   if (!call.result_is_digest && holds<api::Held, api::Result>(call.result)) {

@@ -1,0 +1,105 @@
+// What a creation does about the other events that have had its name or its key.
+#include <fmt/format.h>
+
+#include "tessera/base/codec.h"
+#include "tessera/host/client/outcome.h"
+#include "tessera/host/client/steps.h"
+
+namespace tessera::client::steps {
+namespace {
+
+// For the group of another event that has the name. If that is silent, the name counts as taken.
+constexpr Duration kPatienceWithRival = 2s;
+
+class Naming : public Sequence<Naming> {
+ public:
+  Naming(Submitter& client, PackedEvent event, Callback done)
+      : client_(client), event_(std::move(event)), done_(std::move(done)) {}
+
+  void start() {
+    client_.submit({.command = api::FindEvent{event_.reserve.name}, .timeout = event_.timeout},
+                   calling(&Naming::on_bearer));
+  }
+
+ private:
+  void on_bearer(Reply&& reply) {
+    if (!reply.result) return give_up(std::move(reply));
+    const auto* entry = reply.get<api::EventEntry>();
+    if (entry == nullptr || entry->retired) return reserve();
+    bearer_ = entry->event;
+    is_repeat_ = is_repeat_of(event_, *entry);
+    const Duration timeout =
+        is_repeat_ ? event_.timeout : std::min(event_.timeout, kPatienceWithRival);
+    client_.submit({.event = entry->event, .command = api::ReadPlacement{}, .timeout = timeout},
+                   calling(&Naming::on_bearers_state));
+  }
+
+  // An archiving that was cut short is finished first. Otherwise the catalogue would take this
+  // creation for a repeat of the archived event's, and store that under the key.
+  void on_bearers_state(Reply&& reply) {
+    if (!reply.result && is_repeat_) return give_up(std::move(reply));
+    if (!reply.is(api::Status::kEventArchived)) return reserve();
+    client_.submit(
+        {.command = api::RetireEvent{std::exchange(bearer_, 0)}, .timeout = event_.timeout},
+        calling(&Naming::on_name_freed));
+  }
+
+  void on_name_freed(Reply&& reply) { reply.result ? reserve() : give_up(std::move(reply)); }
+
+  [[nodiscard]] bool file_lacks_group() const {
+    return event_.reserve.group.value_or(0) >= event_.reserve.group_count;
+  }
+
+  void reserve() {
+    // A repeat places nothing, so it may name a group that this client's cluster file lacks.
+    if (bearer_ != 0 && file_lacks_group())
+      event_.reserve.group_count = event_.reserve.group.value_or(0) + 1;
+    create(client_, event_, calling(&Naming::on_answer));
+  }
+
+  // A key is unique only within its event, but the catalogue stores every creation's. The first
+  // creation has the key itself there, and each later one the key together with its name.
+  void on_answer(Reply&& reply) {
+    if (reply.is(api::Status::kInvalid) && file_lacks_group())
+      reply.detail = fmt::format("this client's cluster file has no group {}",
+                                 event_.reserve.group.value_or(0));
+    if (!event_.id || !reply.is(api::Status::kIdReused)) return finish(std::move(reply));
+    reused_ = std::move(reply);
+    PackedEvent later = event_;
+    later.id = id_from_key(text_of(encode(*event_.id, event_.reserve.name)));
+    create(client_, std::move(later), calling(&Naming::on_second_answer));
+  }
+
+  void on_second_answer(Reply&& reply) {
+    // The key's first use may have made the very event that has the name.
+    const bool conflicts =
+        reply.is(api::Status::kNameTaken) || reply.is(api::Status::kPlacedOtherwise);
+    finish(std::move(conflicts ? reused_ : reply));
+  }
+
+  void give_up(Reply&& reply) {
+    const Operation operation(event_.id ? Operation::Tries::kKeyed : Operation::Tries::kFirst);
+    reply.id = {};
+    finish(operation.after_look_up(std::move(reply)));
+  }
+
+  void finish(Reply&& reply) {
+    reply.id = event_.id.value_or(reply.id);
+    done_(std::move(reply));
+  }
+
+  Submitter& client_;
+  PackedEvent event_;
+  Callback done_;
+  api::EventId bearer_ = 0;  // The live event that has the name, if any.
+  bool is_repeat_ = false;   // Of that one's creation.
+  Reply reused_;
+};
+
+}  // namespace
+
+void name_and_create(Submitter& client, PackedEvent event, Callback done) {
+  std::make_shared<Naming>(client, std::move(event), std::move(done))->start();
+}
+
+}  // namespace tessera::client::steps
