@@ -75,7 +75,8 @@ void Fabric::carry(const PacketPtr& packet, Address to) {
   if (random.chance(weather_.duplicate)) {
     deliver_at(arrival + random.between(0us, weather_.delay), packet, to.ip);
   }
-  if (random.chance(weather_.replay)) deliver_at(arrival + random.between(0us, 3s), packet, to.ip);
+  if (random.chance(weather_.replay))
+    deliver_at(arrival + random.between(0us, weather_.latest_replay), packet, to.ip);
 }
 
 void Fabric::deliver_at(Instant when, const PacketPtr& packet, Ip to) {

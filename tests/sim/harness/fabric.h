@@ -33,7 +33,8 @@ struct Weather {
   bool only_multicast_is_lost = false;
   double duplicate = 0;
   double reorder = 0;  // Held back by up to ten delays.
-  double replay = 0;   // Delivered again up to three seconds later.
+  double replay = 0;   // Delivered again, at most this much later:
+  Duration latest_replay = 3s;
 };
 
 class Fabric {

@@ -122,11 +122,25 @@ void rage_at_clocks(World& world, Nemesis& nemesis) {
   }
 }
 
+void record_and_restart(World& world) {
+  Weather& weather = world.fabric().weather();
+  const Weather usual = weather;
+  weather.replay = 1;
+  weather.latest_replay = 20s;
+  world.run_for(10s);
+  weather = usual;
+  for (const ReplicaId id : world.all()) {
+    world.node(id).kill();
+    world.node(id).start();
+  }
+}
+
 void play(World& world, Random& random, const Hardship& hardship) {
   world.fabric().weather() = draw_weather(random);
   for (const ReplicaId id : world.all()) {
     world.node(id).set_clock_error(random.between(0ms, 40ms) - 20ms);
   }
+  if (hardship.recordings) record_and_restart(world);
   const LoadShape load = draw_load(random);
   trace_plan(world, load);
   world.clients().set_load(load);

@@ -25,6 +25,8 @@ struct Hardship {
   bool upgrade = false;       // The group begins in an earlier format, and mixes the two releases.
   bool host_changes = false;  // Some rollbacks return a volume to a host that it had left.
   bool spills = false;        // Replicas have room to spill, and so need fewer snapshots.
+  bool recordings =
+      false;  // All of the first seconds' datagrams come again, after all have restarted.
 };
 
 // Draws settings, weather, load and faults from the seed, and checks all that happens.

@@ -29,9 +29,8 @@ bool Roster::replaced(const Peer& peer) const {
 bool Roster::displaced(const Peer& peer) const {
   const ReplicaId id = peer.header.from;
   const Peer& last = peers_[id];
-  if (peer.header.name != last.header.name || peer.answers || !alive(id)) return false;
-  if (peer.header.incarnation != last.header.incarnation) return last.answers || votes(id);
-  return last.answers && peer.run != last.run && peer.source != last.source;
+  return peer.run != last.run && peer.header.name == last.header.name && !peer.is_recent() &&
+         alive(id);
 }
 
 // Hosts may have different names for one place, and NAT may change its address. Then only the echo
@@ -69,7 +68,8 @@ bool Roster::outdated(const wire::PeerHeader& header, Run run, const wire::Statu
                       !members.members[header.from].has_left(under),
                       members_since <= members.since && under == name(header.from));
   };
-  return alive(header.from) && header.name != peer.header.name &&
+  return arrived_within(header.from, 3 * context_.settings.heartbeat) &&
+         header.name != peer.header.name &&
          claim(header.name, status.members_since) <=
              claim(peer.header.name, peer.status.members_since);
 }
@@ -84,7 +84,7 @@ ReplicaSet Roster::all_alive() const {
 
 bool Roster::others_heard() const {
   for (ReplicaId id = 0; id < context_.size(); ++id) {
-    if (id != context_.id && heard_within(id, 2 * context_.settings.heartbeat)) return true;
+    if (id != context_.id && arrived_within(id, 2 * context_.settings.heartbeat)) return true;
   }
   return false;
 }
@@ -104,8 +104,8 @@ bool Roster::electable(ReplicaId id) const {
 
 bool Roster::may_lead(ReplicaId id) const {
   const Peer& peer = peers_[id];
-  return peer.header.term < context_.term ||
-         (peer.status.leader == id && heard_within(id, context_.settings.election_timeout));
+  return peer.is_recent() && heard_within(id, context_.settings.election_timeout) &&
+         (peer.header.term < context_.term || peer.status.leader == id);
 }
 
 void Roster::note_turn() {
@@ -123,25 +123,29 @@ bool Roster::hear(const wire::PeerHeader& header, Run run, const wire::Status& s
   if (run != peer.run) {
     std::shift_right(next.earlier_runs.begin(), next.earlier_runs.end(), 1);
     next.earlier_runs.front() = {peer.run, peer.status.serial};
+    next.heard = Instant::min();
   }
-  next.heard = context_.now;
-  if (status.leader == context_.id) next.followed = context_.now;
+  next.arrived = context_.now;
   next.run = run;
   next.header = header;
   next.status = status;
   next.source = source;
   const uint64_t echo = status.echoes_us[context_.id];
   next.answers = echo >= first_us_ && echo <= run_clock_us() + context_.settings.heartbeat.count();
-  if (header.from != context_.id && (replaced(next) || displaced(next))) return false;
+  const Duration round_trip(run_clock_us() - std::min(echo, run_clock_us()));
+  next.round_trip = next.answers ? round_trip : 0us;
+  const bool running =
+      header.from == context_.id || next.is_recent() || next.heard != Instant::min();
+  if (running) next.heard = context_.now;
+  if (running && status.leader == context_.id) next.followed = context_.now;
   if (header.from != context_.id) {
-    const Duration round_trip(run_clock_us() - std::min(echo, run_clock_us()));
-    next.round_trip = next.answers ? round_trip : 0us;
+    if (replaced(next) || displaced(next)) return false;
     // Peers soon stop echoing a replica that is paused, so a status may have waited unseen.
     const Duration prompt = paths_.distance(header.from) + context_.settings.election_timeout;
     next.from_a_pause = context_.now < backlog_read_ && (!next.answers || round_trip > prompt);
     paths_.hear(header.from, run != peer.run, status,
                 next.answers ? std::optional(round_trip) : std::nullopt);
-    take(status.grant, paths_.link_queue());
+    if (running) take(status.grant, paths_.link_queue());
     // A replica that was paused has had no turn in which to miss its leader.
     const bool was_silent = !heard_within(header.from, context_.settings.election_timeout);
     if (was_silent && header.from == context_.leader) commit_on_return_.reset();
@@ -183,8 +187,8 @@ void Roster::stamp(wire::Status& status) {
   status.reckoned = reckoning();
   status.sent_us = run_clock_us();
   for (ReplicaId id = 0; id < context_.size(); ++id) {
-    if (id == context_.id || !heard_lately(id)) continue;
-    status.echoes_us[id] = peers_[id].status.sent_us + (context_.now - peers_[id].heard).count();
+    if (id == context_.id || !arrived_lately(id)) continue;
+    status.echoes_us[id] = peers_[id].status.sent_us + (context_.now - peers_[id].arrived).count();
   }
 }
 
@@ -271,20 +275,19 @@ Address Roster::address(ReplicaId id) const {
   // A peer with newer members than ours knows better where it lives.
   const Peer& peer = peers_[id];
   // The log's names are then the old ones, until a leader has corrected them.
-  const bool heard = id != context_.id && heard_lately(id);
+  const bool heard = id != context_.id && arrived_lately(id);
   if (moved_back(heard ? id : context_.id)) return heard ? peer.source : book_[id].listed;
   const Index since = context_.membership.since;
   const bool newer = peer.status.members_since > since ||
                      (id == context_.leader && peer.status.members_since != since);
-  const bool moved = newer && peer.header.name != book_[id].name && heard_lately(id);
+  const bool moved = newer && peer.header.name != book_[id].name && arrived_lately(id);
   return moved ? peer.source : book_[id].address;
 }
 
 // A status may have waited, on the way or through a pause here, for all of its round trip.
 bool Roster::is_timely(ReplicaId id) const {
   const Peer& peer = peers_[id];
-  return heard_lately(id) && !peer.from_a_pause &&
-         static_cast<UnixMs>(peer.round_trip / 1ms) <= kMostClockGapMs;
+  return heard_lately(id) && !peer.from_a_pause && (id == context_.id || peer.is_recent());
 }
 
 Clocks Roster::clocks() const {

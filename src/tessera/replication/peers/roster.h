@@ -9,6 +9,9 @@ namespace tessera::peers {
 
 // One replica's last word. The roster holds one for this replica too.
 struct Peer {
+  Instant arrived = Instant::min();
+  // The same, once its run has echoed this one. Until then the status may be a recording, and
+  // serves only to answer it.
   Instant heard = Instant::min();
   Instant followed = Instant::min();  // When it last said that this replica leads.
   Run run;
@@ -20,6 +23,11 @@ struct Peer {
   bool answers = false;   // Its status echoes one of this run's, so it is no older than this run.
   Duration round_trip{};  // By that echo, or zero without one.
   bool from_a_pause = false;  // Its status may have waited here through one.
+
+  // Its echo shows that it was sent within the last few seconds.
+  [[nodiscard]] bool is_recent() const {
+    return answers && static_cast<UnixMs>(round_trip / 1ms) <= kMostClockGapMs;
+  }
 
   // The last committed entry that it has synced. Unlike an acknowledgement, this outlives a term.
   Index reached{};
@@ -66,7 +74,7 @@ class Roster {
   [[nodiscard]] bool heard_lately(ReplicaId id) const { return heard_within(id, word_lasts()); }
   [[nodiscard]] ReplicaSet all_alive() const;
   [[nodiscard]] bool quorum_alive() const;
-  // Whether any peer has sent its last heartbeat or the one before.
+  // Whether any peer's last heartbeat, or the one before, has got through to here.
   [[nodiscard]] bool others_heard() const;
   // Whether it and a quorum of voters hear each other, as far as is known here.
   [[nodiscard]] bool electable(ReplicaId id) const;
@@ -84,7 +92,7 @@ class Roster {
   [[nodiscard]] bool follows(ReplicaId id, Duration time) const {
     return votes(id) && peers_[id].followed >= context_.now - time;
   }
-  // Whether it has lately said that it leads, or has yet to say anything in this term.
+  // Whether it has just been heard, and said that it leads or had yet to begin this term.
   [[nodiscard]] bool may_lead(ReplicaId id) const;
   // What it has acknowledged in the current term.
   [[nodiscard]] Index matched(ReplicaId id) const {
@@ -128,9 +136,13 @@ class Roster {
   [[nodiscard]] Clocks clocks() const;
 
  private:
+  [[nodiscard]] bool arrived_within(ReplicaId id, Duration time) const {
+    return peers_[id].arrived >= context_.now - time;
+  }
+  [[nodiscard]] bool arrived_lately(ReplicaId id) const { return arrived_within(id, word_lasts()); }
   [[nodiscard]] bool is_timely(ReplicaId id) const;
   [[nodiscard]] bool replaced(const Peer& peer) const;
-  // Whether it comes from a machine that has lost the place's name to the one last heard.
+  // Whether it comes from a run or a machine that has lost the place's name to the one last heard.
   [[nodiscard]] bool displaced(const Peer& peer) const;
   [[nodiscard]] bool outdated(const wire::PeerHeader& header, Run run,
                               const wire::Status& status) const;
