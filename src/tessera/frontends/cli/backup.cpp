@@ -10,6 +10,7 @@
 #include "tessera/host/storage/data_directory.h"
 #include "tessera/host/storage/real_disk.h"
 #include "tessera/tools/audit/log_printer.h"
+#include "tessera/tools/backup/draft_folder.h"
 #include "tessera/tools/backup/restore.h"
 #include "tessera/tools/backup/take.h"
 
@@ -38,6 +39,7 @@ void add_backup(CLI::App& app) {
   command.add_option("folder", flags->folder, "Where to write the backup")->required();
   flags->cluster.add_to(command);
   command.callback([flags] {
+    backup::DraftFolder::remove_all_on_signals();
     const backup::Contents contents = backup::take(
         client::load_options(flags->cluster.file, KeyKind::kOperator, flags->cluster.key_folder()),
         flags->folder,
@@ -58,6 +60,7 @@ void add_verify(CLI::App& app) {
   command.add_option("--scratch", flags->scratch,
                      "A folder with room for the largest group (default: the temporary folder)");
   command.callback([flags] {
+    backup::DraftFolder::remove_all_on_signals();
     const backup::Contents contents = backup::read_contents(flags->folder);
     backup::verify(flags->folder, contents,
                    flags->scratch.empty() ? std::filesystem::temp_directory_path()
@@ -65,6 +68,18 @@ void add_verify(CLI::App& app) {
     fmt::print("{} is intact.\n", flags->folder);
     print_groups(contents);
   });
+}
+
+void require_format(const backup::Contents& contents, unsigned format) {
+  for (const backup::SavedGroup& group : contents.groups) {
+    if (group.retired()) continue;
+    const unsigned saved = std::max(kOldestFormat, backup::checkpoint_of(group.snapshot).format);
+    if (saved == format) continue;
+    throw std::runtime_error(
+        fmt::format("the backup has a group in format {}, not {}, and a restore keeps that. Leave "
+                    "out --log-format. To raise the format afterwards, run: tessera upgrade finish",
+                    saved, format));
+  }
 }
 
 void add_restore(CLI::App& app) {
@@ -80,13 +95,16 @@ void add_restore(CLI::App& app) {
   command.add_flag("--accept-loss", flags->accept_loss,
                    "Restore a backup that lacks a group, without that group's events");
   command.get_option("--groups")->description("It must be as in the backup")->default_str("");
+  command.get_option("--log-format")->description("It must be as in the backup")->default_str("");
   command.callback([flags, &command] {
+    backup::DraftFolder::remove_all_on_signals();
     const backup::Contents contents = backup::read_contents(flags->backup);
     InitFlags& init = flags->init;
     if (command.count("--groups") == 0) {
       init.founding.groups =
           std::ranges::count(contents.groups, false, &backup::SavedGroup::retired);
     }
+    if (command.count("--log-format") > 0) require_format(contents, init.founding.format);
     cluster::PortLeases ports(config::cluster_file_in(init.folder));
     const backup::Restored restored =
         backup::restore(flags->backup, contents, init.folder, init.groups(ports),

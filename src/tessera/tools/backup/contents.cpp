@@ -20,6 +20,13 @@ bool is_sound(const SavedGroup& group) {
   return group.digests.size() == group.snapshot.files.size();
 }
 
+// The checksum leaves out the zeros that fill the last block.
+bool has_only_padding_after(ByteView bytes, size_t size) {
+  const size_t block = storage::RealDisk().block_bytes();
+  return bytes.size() % block == 0 && bytes.size() - size < block &&
+         std::ranges::all_of(bytes.subspan(size), std::logical_not());
+}
+
 }  // namespace
 
 Contents read_contents(const Path& folder) {
@@ -31,7 +38,7 @@ Contents read_contents(const Path& folder) {
   const Bytes bytes = state::read_at(file, 0, std::filesystem::file_size(file));
   const auto unwrapped = storage::unwrap(storage::Magic::kBackup, bytes);
   std::optional<Contents> contents;
-  if (unwrapped) {
+  if (unwrapped && has_only_padding_after(bytes, unwrapped->size)) {
     contents = unwrapped->version < 3 ? decode_with_keys(unwrapped->contents)
                                       : decode<Contents>(unwrapped->contents);
   }
